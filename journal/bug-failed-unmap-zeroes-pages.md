@@ -1,4 +1,4 @@
-# A call that failed turned evicted pages to zeros (open in one corner for a raw call)
+# A call that failed turned evicted pages to zeros
 
 **How it showed.** A tester of the core had `mmap` with `MAP_FIXED` fail under `ulimit -v`, and `munmap` fail on a range whose last page was sealed. A plain run keeps its memory. The job read 16 MB of zeros, with status 0.
 0.2.0 does the same.
@@ -35,7 +35,7 @@ over the same addresses. The pages must stay in the first case, and be zeros in 
 The first fix looked only whether the range was watched and cut off from below, and then ended the job. It did not look while other events waited, so it still gave zeros. And it ended correct jobs that
 made a raw `munmap`, `mremap` and `mprotect` in a row. Before that it had done nothing at all: just after an event has been read, the kernel still says that it is busy.
 
-**Fix.** The node now judges each such event, at a moment when no other is on its way, and serves no fault until then (`FailedUnmaps`). It leaves out what moves have filled and what later events have emptied, and takes the first sign that applies.
+**The second fix,** of 0.3.0. The node judged each such event, at a moment when no other is on its way, and served no fault until then (`FailedUnmaps`). It left out what moves had filled and what later events had emptied, and took the first sign that applied.
 
 | Sign | The call has |
 |---|---|
@@ -61,9 +61,9 @@ it after `MADV_FREE`, a second sign must agree. `overflow_and_fail_from_an_untou
 **Cost.** One more call to the node for each `munmap` and `MAP_FIXED` of a paged process, which made them 35% and 53% slower ([figures](../docs/figures/speed.md)). The event of a raw unmap is applied some 50 µs later,
 and takes one more question to the kernel. If the range is watched again by then, the node reads `pagemap`, and for a range without a resident page `smaps` too.
 
-## Still open
+## What the signs left open
 
-All of this needs a range that is wholly evicted and lies just above other paged memory, and a program that has changed more before the node looks.
+This describes 0.3.0. All of it needs a range that is wholly evicted and lies just above other paged memory, and a program that has changed more before the node looks.
 
 - If the last two signs disagree, the job is ended. A failure does that if `mprotect` has joined the mappings again, or if they differed before.
   So does a success, if growth has covered every evicted page but not the whole range, and `mprotect` has cut it off: a limit that was just lifted would leave the same. A program that shrank, grew and protected at random met
@@ -81,3 +81,50 @@ Nor did the rule cover a process that is already beyond its limit, where a call 
 
 No look can settle it. The event, the mappings, the entries and the limits are exactly those that a success and growth leave, after which zeros are right. Nothing records an earlier limit, and a look before the event is read can be overtaken.
 Only [markers](bug-raw-advice-overtakes-fork.md#a-raw-fork) could.
+
+## The unexplained zeros
+
+The joined mappings gave zeros in 8 runs of 30 once the agent's thread was made slow. Our guess, that `/proc` had given no answer, was wrong. The signs had rightly said "unknown".
+But a doubt counted as a success if the range had nothing stored, and a page that had never been stored counted as such although the agent had already moved it out.
+
+The kind is: *the process does not have the page, and the tables do not say so yet.* Reading the agent for it found a second case. The event marks the orders at once, and the agent then does not put back
+a page that the kernel is still using. If the unmap had failed, a write by that user was lost.
+
+| Case | Now |
+|---|---|
+| A page under an order | It counts as stored. |
+| A page that was not put back | The agent tries to free it a few more times, since most references are the kernel's own and pass. Then it marks the order, and the job is ended if the unmap turns out to have failed. Having the agent wait for the verdict would deadlock, since an earlier change can be waiting for the agent. |
+| Over 4,096 events without a calm, after which every raw unmap counted as a success | It is judged as ever, and a doubt ends the job. |
+
+`overflow_and_fail_during_an_eviction` holds the agent's `sendmsg` by a seccomp notification, so it meets that moment in every run.
+
+## Ruling growth out
+
+The last five signs are gone, with the looks at `smaps`, `pagemap` and the limits. Memory is watched after a success only if something has come there, so it is enough to know of all that comes.
+
+| What comes | How the node knows |
+|---|---|
+| A move | Its event, as before |
+| Growth by the C library's `mremap` | The hook says in shared memory that it is inside such a call, and then what it has added, until the node has answered. This is what ending the job had lacked, when it killed `dlclose` beside `realloc`. |
+| Growth by a raw `mremap` | A filter refuses it. Where there is none, the range is watched and has stored pages, and so is the memory just below, the job is ended. |
+
+So no byte depends on the filter. It only turns an ended job into one that goes on, and that let us choose freely who gets it. A filter is inherited by every descendant, and one without the agent cannot pass it.
+
+| Option | Result |
+|---|---|
+| Every process, from its start | Every static child of every job's shell would copy at each `realloc`, which is quadratic for a buffer that grows by small steps, and its direct `mremap` would fail. |
+| Before the second thread | The same for the children of Snakemake and Nextflow. |
+| Before each process's first eviction | A driver has its job's oldest pages, so it is evicted first. And with threads it proves nothing: one may be past the filter already, and grow later. |
+| Only callers at some addresses, or only mappings in a window | Generated code can be anywhere, and a child's random addresses would meet the window now and then. |
+| No filter | It ends a program whose raw allocator unmaps and then grows, and ten scenarios that 0.3.0 passed. |
+| **Before the first eviction, if the process has one thread and has had no child, or has a raw `mremap` in its own file** | Chosen. The node trusts it only once it has seen one thread, and no other process on that memory. |
+
+Moves that do not grow are not refused, since events tell of them. A child without the agent's thread cannot tell of its hooks' growth. We first had the filter refuse that too, so that the node
+could trust it there. But that failed the C library's `mremap` at a `ulimit`, as `test_lone_children.py` showed. So its hooks pass, and a doubt ends the job.
+
+**The errno.** ENOMEM is what every caller expects, but for one. musl's `pthread_getattr_np` finds the end of the main stack by trying to grow one page after another, for as long as that gives ENOMEM. It would walk all 2^35 pages.
+Any other errno would stop it at once, with a stack of one page. So that one shape of call passes at the addresses of stacks, and gets EAGAIN elsewhere. 32-bit calls pass too. The node does not count on the filter where those two reach.
+
+**The password stayed in its register.** The filter knows the agent's calls by an argument that the kernel ignores. A raw call with fewer arguments, made just after a hook, could have carried it. The agent now wipes it.
+
+**What it costs.** A process that had threads or children before its first eviction is now ended by a failed raw unmap where the signs had let it go on. We know of no program that goes on after such a failure.

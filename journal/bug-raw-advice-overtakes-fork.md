@@ -1,11 +1,11 @@
-# Fork advice by a raw call overtook a fork (open if the fork is raw too)
+# Fork advice by a raw call overtook a fork
 
 **How it showed.** Its fixer found by reading that one thread can fork while another gives `MADV_DONTFORK` or `MADV_WIPEONFORK` by its own `syscall`
 instruction. The child then read zeros in evicted pages that it had inherited, or its parent's bytes in memory that was wiped, with no message.
 
 **Cause.** That of [the case with the C library's calls](bug-advice-overtakes-fork.md), but no hook can wait here.
 
-**Fix.** The child of a fork that the C library has announced keeps all of its tables until its agent attaches, which is its first act. The node then reads the
+**The first fix,** which [the filter](#refusing-it) has replaced. The child of a fork that the C library has announced keeps all of its tables until its agent attaches, which is its first act. The node then reads the
 child's own `smaps`, and only then lets the program go on. A record keeps that state through a restart. If the child touches wiped memory sooner, or
 changes its mappings, the parent's advice decides as before.
 
@@ -30,8 +30,8 @@ whether a mapping is there, and, where the advice to wipe differs from the table
 
 **Cost.** Such a `madvise` of a paged process takes a second round trip.
 
-**Still open.** A *raw* `MADV_WIPEONFORK` or `MADV_KEEPONFORK` can overtake another thread's *raw* fork, if the range is wholly evicted or the advice is undone at once.
-`test_raw_advice_does_not_overtake_a_raw_fork` shows it, and is expected to fail.
+**Left open in 0.3.0.** A *raw* `MADV_WIPEONFORK` or `MADV_KEEPONFORK` can overtake another thread's *raw* fork, if the range is wholly evicted or the advice is undone at once.
+`test_raw_advice_does_not_overtake_a_raw_fork` showed it.
 
 The node cannot tell. An evicted page and a wiped one are the same empty entry, so only the flag of the child's mapping differs. Only `smaps` shows that, and the child gets its pid
 after the last point at which the node can hold it. By then it can have changed the flag by a raw call of its own.
@@ -59,3 +59,18 @@ child's userfaultfd tells which by EEXIST. So that would work, and would settle 
 | Read the child's `smaps` at its first fault | Where that differs from the parent's, either may have changed. Correct jobs that have no race would have to be ended. |
 | Stop all threads for the hook's advice | That [cuts calls short](bug-holds-of-threads.md), in programs that never fork. |
 | Refuse raw advice by the seccomp filter | That fails correct programs, and the filter exists only from Linux 6.13. |
+
+## Refusing it
+
+That last option is now built, since a refused call is better than a wrong byte. The four kinds of advice give EINVAL by `madvise`, its 32-bit and x32 forms and `process_madvise`, unless the agent makes the call.
+Libraries that use `MADV_WIPEONFORK` expect that of kernels before 4.14. The hook's advice changes at most once while a fork is held, and the questions to the child's userfaultfd settle that.
+
+| Choice | Why |
+|---|---|
+| `MADV_DONTFORK` and `MADV_DOFORK` too | The child's userfaultfd shows whether a mapping is there, but only for a page at a time. Two raw calls on either side of the copy could make one mapping of a part that the child has and a part that it lacks. |
+| A filter of its own, when the process is attached | That is before its second thread, so no call is past it. A shell is seldom attached and waits for its first eviction, so the static programs of a script are refused nothing. Earlier advice stays as it is, and `smaps` shows it. |
+| The filter against rings on every kernel | `IORING_OP_MADVISE` gives this advice too. So `no_new_privs` and the rules for rings now start at Linux 6.8. |
+| Each filter answers a probe | A program installs none that it has inherited. Before, each `exec` added one. |
+
+It deleted the state in which a child's advice is undecided, its record, and the child's own `smaps`, so a fork of a paged process reads that file once.
+The doubts of `ForkOrder` stay. They are about raw unmaps, discards and moves that overtake a fork, which no filter can refuse.

@@ -5,7 +5,6 @@
 #include "agent/core_limit.h"
 #include "agent/files.h"
 #include "agent/grant.h"
-#include "agent/guards.h"
 #include "agent/hooks.h"
 #include "agent/lines.h"
 #include "agent/marks.h"
@@ -22,10 +21,10 @@ constexpr timespec kPause{.tv_nsec = 500'000};
 // The kernel stops at the first mapping that refuses, so the node must not forget what lies after
 // it. The discard tells the node, and takes away what that has put in the guard's place meanwhile.
 long guard(Range range) {
-  const long result = install_guard(range);
+  const long result = advise(range, kInstallGuard);
   if (result == 0 || result == -ENOMEM) {
     advise(range, MADV_DONTNEED);
-    return install_guard(range);
+    return advise(range, kInstallGuard);
   }
   if (range.bytes() == kOsPageBytes) return result;
   const uintptr_t middle = round_down(range.start + range.bytes() / 2, kOsPageBytes);
@@ -100,7 +99,7 @@ long discard(const Session& session, Range range, int advice) {
 }
 
 long on_madvise(uintptr_t address, size_t bytes, int advice) {
-  const auto pass_on = [&] { return sys(SYS_madvise, address, bytes, advice); };
+  const auto pass_on = [&] { return pass_filter(SYS_madvise, address, bytes, advice); };
   const auto advise_part = [&](uintptr_t at, size_t part) {
     return advise(pages_at(at, part), advice);
   };
@@ -108,7 +107,6 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
     return discard(Session(), pages_at(at, part), advice);
   };
   const Range range = pages_at(address, bytes);
-  if (advice == kInstallGuard && bytes == 0) return install_guard(range);
   if (address % kOsPageBytes != 0 || range.empty()) return pass_on();
   const WithoutLines cleared(range);
   if (advice == MADV_DONTDUMP || advice == MADV_DONTFORK) note_mark();

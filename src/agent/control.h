@@ -36,6 +36,10 @@ struct Range {
 };
 inline constexpr Range kEverywhere{0, uintptr_t{1} << 57U};
 
+/// Where the agent's filter keeps a raw mremap from adding anything. It lets 32-bit calls pass,
+/// which reach only what is below this, and a probe of the main stack, which is above.
+inline constexpr Range kWithoutRawGrowth{uintptr_t{2} << 32U, uintptr_t{0x7ffc} << 32U};
+
 /// Marks anonymous memory, on which it has no other effect, that the node must leave alone.
 inline constexpr int kNeverPagedAdvice = MADV_RANDOM;
 
@@ -126,6 +130,8 @@ struct Order {
   static constexpr uint8_t kUnmapped = 4;
   static constexpr uint8_t kMoved = 8;
   static constexpr uint8_t kForked = 16;
+  /// Set by the agent: a half that the kernel is using has not been put back, because of an unmap.
+  static constexpr uint8_t kAbandoned = 32;
 
   /// Both sides cancel: the agent under the lock that eviction takes, the node when it hears of it.
   bool leave_posted(State next) {
@@ -234,6 +240,14 @@ struct Core {
   std::atomic<State> state;
 };
 
+/// What a hook's mremap adds to a mapping is watched at once, and no event tells of it. This does,
+/// until the node has answered the hook's Call.
+struct Growth {
+  std::atomic<uint8_t> is_under_way;
+  std::atomic<uintptr_t> start;
+  std::atomic<uintptr_t> end;
+};
+
 struct Control {
   /// A small node uses only a part of each.
   static constexpr size_t kMaxOrders = 256;
@@ -254,6 +268,8 @@ struct Control {
   std::atomic<uint8_t> is_anchored;
   /// Set by the agent: its first eviction will leave the process unable to gain privileges.
   std::atomic<uint8_t> needs_filter;
+  /// Set by the agent: all of its threads have the filter against a raw mremap that grows.
+  std::atomic<uint8_t> refuses_raw_growth;
   /// Set by the agent: a clean page may have been written without a fault.
   std::atomic<uint8_t> distrusts_clean_pages;
   /// While it is not 0, a new daemon waits for the answer to this Kind::resume. The lines of the
@@ -274,6 +290,7 @@ struct Control {
   /// the agent's code with signals blocked, until a system call that it makes on its own stack.
   Range hook_stack;
   LayoutCall layout_call;
+  Growth growth;
   /// Set by the agent: how often code from a file has been loaded. The thread that counts then
   /// waits at the gate, so the code cannot run during a hold that has not seen the count.
   std::atomic<uint32_t> loads_of_code;

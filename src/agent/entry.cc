@@ -10,6 +10,7 @@
 #include "agent/apptainer.h"
 #include "agent/environment.h"
 #include "agent/files.h"
+#include "agent/filter_code.h"
 #include "agent/futexes.h"
 #include "agent/hooks.h"
 #include "agent/identity.h"
@@ -181,11 +182,12 @@ __attribute__((constructor)) void start(int count, char** arguments, char** envi
   if (membership.read(environ)) warn_unpaged(program_invocation_name, kLacksGnuLibc);
 }
 
-}  // namespace
+long remap_unpaged(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+  if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) target = 0;
+  return pass_filter(SYS_mremap, address, bytes, new_bytes, flags, target);
+}
 
-void start_agent(int count, char** arguments, char** environment) {
-  static bool has_started = false;
-  if (std::exchange(has_started, true) || !membership.read(environment)) return;
+void enter_job(int count, char** arguments, char** environment) {
   adopt_passage();
   const char* program = count > 0 ? arguments[0] : "a program";
   look_at_tracer();
@@ -258,6 +260,17 @@ void start_agent(int count, char** arguments, char** environment) {
   __register_atfork(forks, forked, forked, nullptr);
   if (!redirect_libc(others)) give_up("its C library cannot be patched");
   follow_loader();
+}
+
+}  // namespace
+
+void start_agent(int count, char** arguments, char** environment) {
+  static bool has_started = false;
+  if (std::exchange(has_started, true) || !membership.read(environment)) return;
+  enter_job(count, arguments, environment);
+  // A program that is left unpaged need not suffer from its parent's filter.
+  if (process == nullptr && is_in_force(Filter::growth))
+    redirect_libc(std::array{redirect<remap_unpaged>("mremap")});
 }
 
 }  // namespace pagelend::agent

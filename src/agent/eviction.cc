@@ -22,6 +22,8 @@ using State = Order::State;
 using Task = Order::Task;
 
 constexpr int kProtectionKeys = 16;
+/// The kernel's own references to a page soon pass, unlike those of a pipe or a direct read.
+constexpr int kMaxReleases = 8;
 /// They take a minute or more.
 constexpr int kMaxWaitsForReaders = 600'000;
 
@@ -211,9 +213,18 @@ void Eviction::take(Victims victims) {
       before = &victim;
     }
   });
-  staging_.release(victims);
+  for (int left = kMaxReleases; left > 0; --left) {
+    staging_.release(victims);
+    for (Victim& victim : victims) {
+      if (victim.fate == Fate::staged) put_back(victim);
+    }
+    if (!any_is(victims, Fate::staged)) break;
+    wait_for_node(link_);
+  }
   for (Victim& victim : victims) {
-    if (victim.fate == Fate::staged) put_back(victim);
+    if (victim.fate != Fate::staged) continue;
+    victim.order->events |= Order::kAbandoned;
+    victim.fate = Fate::gone;
   }
   staging_.clear();
 }
@@ -253,7 +264,8 @@ void Eviction::put_back(Victim& victim) {
   damaged_ |= failed(result);
 }
 
-// The node holds every fault on the page meanwhile, and marks the order as it reads events.
+// The node holds every fault on the page meanwhile, and marks the order as it reads events. After
+// an unmap the page stays staged: it has no place to go back to, but the call may have failed.
 long Eviction::try_to_put_back(Victim& victim) {
   for (;; wait_for_node(link_)) {
     const MoveTurn turn(link_);
@@ -267,6 +279,7 @@ long Eviction::try_to_put_back(Victim& victim) {
     // A move leaves a page writable. A store that comes first is found by the digest.
     if (result == 0 && !emptied && is_read_only(victim))
       write_protect(userfaultfd_, victim.range());
+    if (result == 0 && emptied && (events & Order::kUnmapped) != 0) return 0;
     victim.fate = emptied ? Fate::gone : Fate::put_back;
     return result;
   }

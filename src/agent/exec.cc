@@ -4,7 +4,7 @@
 
 #include "agent/core_limit.h"
 #include "agent/environment.h"
-#include "agent/guards.h"
+#include "agent/filters.h"
 #include "agent/hooks.h"
 #include "agent/libc.h"
 #include "agent/link.h"
@@ -49,6 +49,7 @@ bool is_for_another_job(char* const* environment) {
 // A program may empty or replace its child's environment. The child stays in the job all the same.
 long on_execveat(int folder, const char* path, char* const* arguments, char* const* environment,
                  int flags) {
+  note_offspring();
   const char* reason = why_not_loadable(folder, path, flags);
   // A program with musl loads the agent, which then says so itself.
   bool is_named = reason != nullptr;

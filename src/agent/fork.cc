@@ -1,6 +1,7 @@
 #include <linux/sched.h>
 
 #include "agent/core_limit.h"
+#include "agent/filters.h"
 #include "agent/futexes.h"
 #include "agent/grant.h"
 #include "agent/held_pages.h"
@@ -35,6 +36,7 @@ Redirect streams_redirect() {
 
 void before_fork() {
   if (process == nullptr) return;
+  note_offspring();
   const Session session;
   if (process->control == nullptr) return;
   note_fork();

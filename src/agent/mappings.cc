@@ -217,6 +217,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   const Range added{start + from.bytes(), pages_at(start, new_bytes).end};
   // Even for nothing: a call shows the node that no event is late.
   if (!session.is_granted()) session.call(Kind::grow, added);
+  forget_growth();
   if (!added.empty()) review_lock(session, added);
   return start;
 }

@@ -8,8 +8,8 @@
 #include <utility>
 
 #include "agent/anchors.h"
+#include "agent/filters.h"
 #include "agent/grant.h"
-#include "agent/guards.h"
 #include "agent/libc.h"
 #include "agent/link.h"
 #include "agent/passage.h"
@@ -113,6 +113,7 @@ bool stay_unattached(const char* reason) {
 constinit Process* process = nullptr;
 constinit bool makes_raw_calls = false;
 constinit bool makes_raw_protections = false;
+constinit bool makes_raw_remaps = false;
 
 Range own_data() {
   return {round_down(reinterpret_cast<uintptr_t>(__bss_start), kOsPageBytes),
@@ -140,6 +141,7 @@ void attach_program() {
   const RawCalls raw_calls = raw_calls_of_program();
   makes_raw_calls = raw_calls.changes_memory;
   makes_raw_protections = raw_calls.calls_mprotect;
+  makes_raw_remaps = raw_calls.calls_mremap;
   for (const Range site : raw_calls.ring_sites) {
     if (!site.empty() && restricts_rings()) divert_ring_site(site);
   }
@@ -150,7 +152,7 @@ void attach_program() {
          job::kNeverPagedAdvice);
   sys(SYS_prctl, kSetMemoryMerge, 0);
   process->owner = sys(SYS_getpid);
-  try_to_refuse_raw_guards();
+  filter_at_start();
   rlimit stack{};
   sys(SYS_getrlimit, RLIMIT_STACK, &stack);
   // The agent's thread would keep a program such as `unshare` from entering a user namespace.

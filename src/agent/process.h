@@ -24,7 +24,7 @@ struct Process {
   Lock hook_stack_user;
   /// Held while the agent's thread is told of a change of user.
   Lock identity;
-  /// Held while the process gets its seccomp filter.
+  /// Held while the process gets its seccomp filters.
   Lock filter;
 
   /// What the hook that holds `layout` changes.
@@ -84,6 +84,8 @@ extern constinit Process* process;  // NOLINT(*-dynamic-static-initializers)
 extern constinit bool makes_raw_calls;  // NOLINT(*-dynamic-static-initializers)
 /// The same for mprotect, of which nothing tells.
 extern constinit bool makes_raw_protections;  // NOLINT(*-dynamic-static-initializers)
+/// And for mremap, of whose growth nothing tells.
+extern constinit bool makes_raw_remaps;  // NOLINT(*-dynamic-static-initializers)
 
 /// Makes a new program part of its job, or exits with a message. Most programs are short and small,
 /// so each is attached to the node only when it grows, starts a thread or needs the node otherwise.

@@ -82,6 +82,7 @@ void RawCalls::search(Code code, uintptr_t address) {
       const Code before = code.first(end).last(std::min(end, kReach));
       changes_memory |= loads(before, SYS_mmap) || loads(before, SYS_madvise);
       calls_mprotect |= loads(before, SYS_mprotect);
+      calls_mremap |= loads(before, SYS_mremap);
       const Range site{address + end - ring_site_bytes(before), address + end};
       if (site.empty()) continue;
       auto* const place = std::ranges::find_if(

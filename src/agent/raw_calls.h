@@ -14,6 +14,7 @@ struct RawCalls {
   /// mmap or madvise. Go's programs call them so, and some of Rust's.
   bool changes_memory = false;
   bool calls_mprotect = false;
+  bool calls_mremap = false;
   /// Each loads io_uring_setup's number, goes on with instructions that would do the same at
   /// another address, and ends just before the `syscall`. Unused ones are empty.
   std::array<Range, 32> ring_sites{};

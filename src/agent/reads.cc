@@ -16,8 +16,8 @@
 #include "agent/buffer_check.h"
 #include "agent/environment.h"
 #include "agent/files.h"
+#include "agent/filters.h"
 #include "agent/grant.h"
-#include "agent/guards.h"
 #include "agent/libc.h"
 #include "agent/memory_file.h"
 #include "agent/offer.h"
@@ -75,7 +75,7 @@ bool read_fully(int fd, Range range, off_t offset) {
 Imported import(Range slice, uint64_t position) {
   const Session session;
   const Imported none{{slice.start, slice.start}};
-  if (!refuse_raw_guards()) return none;
+  if (!filter_before_paging()) return none;
   withhold_core(session);
   expect_paged_file(slice);
   const int64_t answer = session.call(job::Call::Kind::import, slice, position);

@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "agent/guards.h"
+#include "agent/filters.h"
 #include "agent/process.h"
 #include "agent/ring_census.h"
 
@@ -44,7 +44,7 @@ long allow_all_but_advice(int ring, unsigned flags) {
 
 }  // namespace
 
-bool restricts_rings() { return process != nullptr && install_guard({}) == 0; }
+bool restricts_rings() { return process != nullptr; }
 
 RingRequest::RingRequest(io_uring_params& asked) : asked_(asked), copy_{.parameters = asked} {
   copy_.parameters.flags |= IORING_SETUP_R_DISABLED;

@@ -1,8 +1,8 @@
 #pragma once
 
-// IORING_OP_MADVISE can install a guard, and no seccomp filter sees it. So where the kernel has
-// guards, the agent restricts each ring to the other operations. That is possible only before the
-// ring is enabled, so the filter of guards.h refuses rings that the agent does not make.
+// IORING_OP_MADVISE can install a guard or give fork advice, and no seccomp filter sees it. So the
+// agent restricts each ring to the other operations. That is possible only before the ring is
+// enabled, so a filter of filter_code.h refuses rings that the agent does not make.
 
 #include <linux/io_uring.h>
 

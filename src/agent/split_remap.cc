@@ -16,7 +16,7 @@ std::atomic<bool> is_split;
 bool spans_mappings(Range range) {
   constexpr size_t kAllAddresses = (size_t{1} << 47U) - kOsPageBytes;
   const auto is_refused = [&](size_t bytes) {
-    return sys(SYS_mremap, range.start, bytes, kAllAddresses, 0) == -EFAULT;
+    return pass_filter(SYS_mremap, range.start, bytes, kAllAddresses, 0) == -EFAULT;
   };
   return range.bytes() > kOsPageBytes && is_refused(range.bytes()) && !is_refused(kOsPageBytes);
 }
@@ -42,7 +42,7 @@ long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) 
   const uintptr_t last = kept.end - kOsPageBytes;
   const size_t last_bytes = kOsPageBytes + (new_bytes - kept.bytes());
   if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) {
-    const long grown = sys(SYS_mremap, last, kOsPageBytes, last_bytes, 0);
+    const long grown = pass_filter(SYS_mremap, last, kOsPageBytes, last_bytes, 0);
     if (!failed(grown)) return static_cast<long>(from.start);
     if (flags == 0) return grown;
   }
@@ -53,7 +53,7 @@ long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) 
   if (failed(to)) return to;
   flags |= MREMAP_FIXED;
   const long grown =
-      sys(SYS_mremap, last, kOsPageBytes, last_bytes, flags, to + (last - from.start));
+      pass_filter(SYS_mremap, last, kOsPageBytes, last_bytes, flags, to + (last - from.start));
   if (failed(grown)) {
     if (!is_fixed) sys(SYS_munmap, to, new_bytes);
     return grown;
@@ -64,13 +64,11 @@ long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) 
   return to;
 }
 
-}  // namespace
-
-void note_split() { is_split = true; }
-
 // Only a plain move can fail halfway. The kernel checks any other request, and changes nothing.
-long remap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
-  const auto ask_kernel = [=] { return sys(SYS_mremap, address, bytes, new_bytes, flags, target); };
+long remap_whole(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+  const auto ask_kernel = [=] {
+    return pass_filter(SYS_mremap, address, bytes, new_bytes, flags, target);
+  };
   const Range from = pages_at(address, bytes);
   const Range to = pages_at(target, new_bytes);
   const bool is_plain_move =
@@ -80,6 +78,28 @@ long remap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr
   if (!may_be_refused || may_be_sealed(from) || !has_no_hole(from)) return ask_kernel();
   const long moved = is_plain_move && spans_mappings(from) ? -EFAULT : ask_kernel();
   return moved == -EFAULT ? remap_in_pieces(from, new_bytes, flags, target) : moved;
+}
+
+}  // namespace
+
+void note_split() { is_split = true; }
+
+long remap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+  if (process->control == nullptr || new_bytes <= bytes)
+    return remap_whole(address, bytes, new_bytes, flags, target);
+  job::Growth& growth = process->control->growth;
+  growth.is_under_way = 1;
+  const long start = remap_whole(address, bytes, new_bytes, flags, target);
+  if (!failed(start)) {
+    growth.start = pages_at(start, bytes).end;
+    growth.end = pages_at(start, new_bytes).end;
+  }
+  growth.is_under_way = 0;
+  return start;
+}
+
+void forget_growth() {
+  if (process->control != nullptr) process->control->growth.end = 0;
 }
 
 }  // namespace pagelend::agent

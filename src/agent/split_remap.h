@@ -10,5 +10,7 @@ void note_split();
 /// mremap, also for memory that the program has as one mapping and the kernel as several, as it may
 /// once an image has been there. It gives what the system call would.
 long remap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target);
+/// Call it once the node has answered the Call that tells of what `remap` has added.
+void forget_growth();
 
 }  // namespace pagelend::agent

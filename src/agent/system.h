@@ -46,8 +46,27 @@ long sys(long number, Args... args) {
 
 inline bool failed(long result) { return result < 0 && result > -4096; }
 
+/// The agent's filters let a call pass that has this in an argument which the kernel ignores: the
+/// sixth of mremap, and the fourth of madvise and pidfd_getfd.
+inline constexpr uint32_t kPassword = 0x706c6e64;
+/// MADV_GUARD_INSTALL, of Linux 6.13.
+inline constexpr int kInstallGuard = 102;
+
+/// Makes one of those calls. It wipes the password, or the program's next raw call might have it.
+inline long pass_filter(long number, uint64_t a, uint64_t b, uint64_t c, uint64_t d = kPassword,
+                        uint64_t e = 0) {
+  register uint64_t r10 asm("r10") = d;
+  register uint64_t r8 asm("r8") = e;
+  register uint64_t r9 asm("r9") = kPassword;
+  asm volatile("syscall; xor %k1, %k1; xor %k2, %k2"
+               : "+a"(number), "+r"(r10), "+r"(r9)
+               : "D"(a), "S"(b), "d"(c), "r"(r8)
+               : "rcx", "r11", "memory", "cc");
+  return number;
+}
+
 inline long advise(Range range, int advice) {
-  return sys(SYS_madvise, range.start, range.bytes(), advice);
+  return pass_filter(SYS_madvise, range.start, range.bytes(), advice);
 }
 
 /// The kernel reads a signal mask before it finds that nothing can be done with it.

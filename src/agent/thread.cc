@@ -13,9 +13,9 @@
 #include "agent/core_limit.h"
 #include "agent/eviction.h"
 #include "agent/files.h"
+#include "agent/filters.h"
 #include "agent/folder.h"
 #include "agent/grant.h"
-#include "agent/guards.h"
 #include "agent/identity.h"
 #include "agent/last_thread.h"
 #include "agent/lifeline.h"
@@ -149,7 +149,7 @@ bool attach(const Link& link, Userfaultfds& fds) {
   process->control = reinterpret_cast<job::Control*>(control);
   process->control->finisher = reinterpret_cast<uintptr_t>(pagelend_finish_stopped_call);
   process->control->gate.is_heeded = 1;
-  process->control->needs_filter = try_to_refuse_raw_guards() ? 0 : 1;
+  filter_at_attaching();
   return true;
 }
 
@@ -209,7 +209,7 @@ bool carry_out_batch(const Link::Received& request, Eviction& eviction) {
     give_back(orders, request.fd);
     return true;
   }
-  if (!refuse_raw_guards()) {
+  if (!filter_before_paging()) {
     say_why_killed("it must be paged out, and the kernel gives it no seccomp filter");
     return false;
   }

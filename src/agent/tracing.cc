@@ -7,8 +7,8 @@
 #include <charconv>
 #include <string_view>
 
+#include "agent/filters.h"
 #include "agent/grant.h"
-#include "agent/guards.h"
 #include "agent/libc.h"
 #include "agent/proc_file.h"
 #include "agent/protocol.h"
@@ -32,9 +32,9 @@ int number_in(const char* path, std::string_view name) {
   return number;
 }
 
-// The agent's filter is inherited from an earlier program of the job, which the tracer may not be.
-bool has_filter_beyond(const char* tracers_environment) {
-  if (advise({}, kInstallGuard) == 0 || install_guard({}) != 0) return false;
+// The agent's filters are inherited from an earlier program of the job, which the tracer may not
+// be.
+bool is_outside_job(const char* tracers_environment) {
   constexpr std::string_view kName = job::kTokenVariable;
   const ProcFile file(tracers_environment);
   char room[4096];
@@ -72,7 +72,7 @@ void look_at_tracer() {
   if (!is_traced) return;
   const int more =
       number_in(kOurs, kFilters) - number_in(file_of(tracer, "/status").data(), kFilters);
-  if (more == 0 || (more == 1 && has_filter_beyond(file_of(tracer, "/environ").data())))
+  if (more == 0 || (more == count_filters() && is_outside_job(file_of(tracer, "/environ").data())))
     flags = CLONE_UNTRACED;
 }
 

@@ -1,5 +1,9 @@
 // Calls that the kernel gives up after it has begun on them, and evictions that have to be undone.
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -116,6 +120,76 @@ void lock_during_eviction(const std::function<long(char*)>& lock) {
   EXPECT(holds(table, kHeld, 1));
 }
 
+/// Each sendmsg of any thread then waits for an answer through the descriptor.
+int intercept_messages() {
+  static std::array<sock_filter, 4> rules{{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+                                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_sendmsg, 0, 1),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
+                                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{rules.size(), rules.data()};
+  EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  const long listener = syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                                SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_TSYNC |
+                                    SECCOMP_FILTER_FLAG_TSYNC_ESRCH,
+                                &program);
+  EXPECT(listener >= 0);
+  return static_cast<int>(listener);
+}
+
+// The agent has taken a page that was never stored, and is kept from saying so until the call has
+// failed. The thread that keeps it has used its stack before, since no fault is served meanwhile.
+void fail_during_eviction() {
+  static std::atomic<char*> victim = nullptr;
+  static std::atomic<bool> is_kept = false;
+  static std::atomic<int> listener = -1;
+  static std::atomic<bool> is_ready = false;
+  char* low = reinterpret_cast<char*>(size_t{1} << 44U);
+  char* half = low + kHeld;
+  churn();
+  std::thread([] {
+    for (is_present(nullptr); listener < 0; is_ready = true) usleep(1000);
+    for (;;) {
+      seccomp_notif message{};
+      if (ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &message) != 0) continue;
+      if (victim != nullptr && !is_present(victim)) {
+        for (is_kept = true; victim != nullptr;) usleep(1000);
+        usleep(200'000);
+      }
+      seccomp_notif_resp answer{.id = message.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+      ioctl(listener, SECCOMP_IOCTL_NOTIF_SEND, &answer);
+    }
+  }).detach();
+  while (!is_ready) usleep(1000);
+  limit_by_raw_call(size_t{1} << 30U);
+  EXPECT(mmap(low, 2 * kHeld, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == low);
+  fail_and_join(half, size_t{2} << 30U);
+  EXPECT(mmap(low, 2 * kHeld, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == low);
+  listener = intercept_messages();
+  fill(half, 2 * kHalf, 1);
+  victim = half;
+  while (is_job() && !is_kept) {
+    if (is_present(half)) EXPECT(madvise(half, 2 * kHalf, MADV_PAGEOUT) == 0);
+    usleep(1000);
+  }
+  fail_and_join(half, size_t{2} << 30U);
+  victim = nullptr;
+  EXPECT(holds(half, 2 * kHalf, 1));
+}
+
+/// Has `unmap_and_grow` take away the evicted tail of a mapping, and make the rest as long again.
+void grow_over_evicted_tail(const std::function<void(char*, char*)>& unmap_and_grow) {
+  churn();
+  char* low = reinterpret_cast<char*>(size_t{1} << 44U);
+  char* tail = low + kHeld;
+  EXPECT(mmap(low, 2 * kHeld, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == low);
+  for (int round = 0; round < 200; ++round) {
+    fill(tail, kHeld, 2);
+    await_eviction(tail, kHeld);
+    unmap_and_grow(low, tail);
+    EXPECT(holds(tail, kHeld, 0));
+  }
+}
+
 thread_local sigjmp_buf after_store;
 
 }  // namespace
@@ -186,14 +260,46 @@ SCENARIO(overflow_fail_beyond_a_limit_join_and_lift_it) {
 }
 
 SCENARIO(overflow_fail_and_join_in_a_raw_child) {
-  fail_on_upper_half(0, [call = from_library()](char* at, size_t bytes) {
+  uint64_t round = 0;
+  fail_on_upper_half(0, [&round, call = from_library()](char* at, size_t bytes) {
     const auto child = static_cast<pid_t>(call(SYS_fork, nullptr, 0, 0, 0, 0));
     if (child == 0) {
       fail_and_join(at, bytes);
-      _exit(holds(at, kHeld, 0) ? 1 : 0);
+      _exit(holds(at, kHeld, round + 1) ? 0 : 1);
     }
     const int status = status_of(child);
     EXPECT(!WIFEXITED(status) || WEXITSTATUS(status) == 0);
+    ++round;
+  });
+}
+
+SCENARIO(overflow_and_fail_during_an_eviction) { fail_during_eviction(); }
+
+SCENARIO(overflow_and_fail_during_an_eviction_without_the_filter) {
+  keep_raw_growth();
+  fail_during_eviction();
+}
+
+SCENARIO(overflow_fail_join_and_lift_the_limit_without_the_filter) {
+  keep_raw_growth();
+  overflow_fail_join_and_lift_the_limit();
+}
+
+// As when the loader unmaps a library for dlclose, beside another thread's realloc.
+SCENARIO(overflow_and_grow_over_what_another_thread_unmaps) {
+  keep_raw_growth();
+  grow_over_evicted_tail([call = from_library()](char* low, char* tail) {
+    const std::jthread grower([=] {
+      while (mremap(low, kHeld, 2 * kHeld, 0) != low) std::this_thread::yield();
+    });
+    EXPECT(call(SYS_munmap, tail, kHeld, 0, 0, 0) == 0);
+  });
+}
+
+SCENARIO(overflow_and_grow_over_what_a_raw_call_has_unmapped) {
+  keep_raw_growth();
+  grow_over_evicted_tail([call = from_library()](char* low, char* tail) {
+    EXPECT(call(SYS_munmap, tail, kHeld, 0, 0, 0) == 0 && mremap(low, kHeld, 2 * kHeld, 0) == low);
   });
 }
 
@@ -239,7 +345,7 @@ SCENARIO(overflow_and_shrink_grow_and_protect_by_raw_calls) {
     fill(tail, kHeld, 2);
     if (round % 2 == 0) await_eviction(tail, kHeld);
     EXPECT(call(SYS_munmap, tail, kHeld, 0, 0, 0) == 0);
-    EXPECT(call(SYS_mremap, table, kMiB, kMiB + kHeld, 0, 0) == reinterpret_cast<long>(table));
+    EXPECT(grow_raw_if_allowed(call, table, kMiB, kMiB + kHeld) == table);
     EXPECT(call(SYS_mprotect, tail, kHeld, PROT_READ, 0, 0) == 0 && holds(tail, kHeld, 0));
     EXPECT(mprotect(tail, kHeld, kReadWrite) == 0);
     // The node would take some milliseconds to page what has been added.
@@ -248,7 +354,6 @@ SCENARIO(overflow_and_shrink_grow_and_protect_by_raw_calls) {
   EXPECT(holds(table, kMiB, 1));
 }
 
-// A limit that has since been lifted could have refused a mapping of the part that stays free.
 SCENARIO(overflow_and_grow_back_in_part_by_raw_calls) {
   const SystemCall call = from_library();
   churn();
@@ -259,7 +364,7 @@ SCENARIO(overflow_and_grow_back_in_part_by_raw_calls) {
     fill(tail, kHeld, 2);
     await_eviction(tail, kHeld);
     EXPECT(call(SYS_munmap, tail, 2 * kHeld, 0, 0, 0) == 0);
-    EXPECT(call(SYS_mremap, low, kHeld, 2 * kHeld, 0, 0) == reinterpret_cast<long>(low));
+    EXPECT(grow_raw_if_allowed(call, low, kHeld, 2 * kHeld) == low);
     EXPECT(call(SYS_mprotect, tail, kHeld, PROT_READ, 0, 0) == 0 && holds(tail, kHeld, 0));
   }
 }
@@ -326,11 +431,12 @@ SCENARIO(read_only_pages_are_sealed_during_their_eviction) {
 
 // To the node, the mapping then looks as it does after an unmap that has failed.
 SCENARIO(unmapped_tail_grows_back_and_is_protected) {
+  keep_raw_growth();
   const SystemCall call = from_library();
   char* table = evicted_table();
   for (int round = 0; round < 200; ++round) {
     EXPECT(munmap(table + kMiB, kHeld) == 0);
-    EXPECT(call(SYS_mremap, table, kMiB, kMiB + kHeld, 0, 0) == reinterpret_cast<long>(table));
+    EXPECT(grow_raw_if_allowed(call, table, kMiB, kMiB + kHeld) == table);
     EXPECT(mprotect(table + kMiB, kHeld, PROT_READ) == 0 && holds(table + kMiB, kHeld, 0));
     EXPECT(mprotect(table + kMiB, kHeld, kReadWrite) == 0);
     fill(table + kMiB, kHeld, 2);
@@ -354,6 +460,7 @@ SCENARIO(overflow_and_fork_while_raw_calls_fail) {
 
 // The unmap's event may still be waiting when a later call fails.
 SCENARIO(unmapped_tail_grows_back_before_a_call_fails) {
+  keep_raw_growth();
   const SystemCall call = from_library();
   char* table = evicted_table();
   char* tail = table + kMiB;
@@ -362,7 +469,7 @@ SCENARIO(unmapped_tail_grows_back_before_a_call_fails) {
     EXPECT(madvise(tail, kHeld, MADV_PAGEOUT) == 0);
     usleep(2000);
     EXPECT(munmap(tail, kHeld) == 0);
-    EXPECT(call(SYS_mremap, table, kMiB, kMiB + kHeld, 0, 0) == reinterpret_cast<long>(table));
+    EXPECT(grow_raw_if_allowed(call, table, kMiB, kMiB + kHeld) == table);
     if (round % 2 == 0) EXPECT(mremap(table, kMiB + kHeld, 2 * kMiB, 0) == MAP_FAILED);
     EXPECT(mmap(tail, kHeld, kReadWrite, MAP_SHARED | MAP_FIXED, -1, 0) == MAP_FAILED);
     EXPECT(holds(tail, kHeld, 0));

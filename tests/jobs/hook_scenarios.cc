@@ -84,9 +84,12 @@ void in_raw_child(const std::function<void()>& body) {
   EXPECT(status_of(static_cast<pid_t>(child)) == 0);
 }
 
+// A job's raw call is refused, and so the C library gives the advice.
 long advise_by_raw_call(void* memory, size_t bytes, int advice) {
   static const auto raw = from_library();
-  return raw(SYS_madvise, memory, bytes, advice, 0, 0);
+  const long result = raw(SYS_madvise, memory, bytes, advice, 0, 0);
+  EXPECT(result == (is_job() ? -EINVAL : 0));
+  return is_job() ? madvise(memory, bytes, advice) : result;
 }
 
 /// Forks again and again while a thread repeats `change`.

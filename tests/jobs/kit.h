@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -128,6 +129,19 @@ inline SystemCall from_library() {
   void* library = dlopen("./job_raw_library", RTLD_NOW);
   EXPECT(library != nullptr);
   return reinterpret_cast<SystemCall>(dlsym(library, "raw_call"));
+}
+
+/// A process that has had a child before its first eviction gets no filter against raw growth.
+inline void keep_raw_growth() {
+  in_child([] {});
+}
+
+/// Makes a raw mremap, and the C library's if the agent's filter refuses that.
+inline char* grow_raw_if_allowed(SystemCall call, char* memory, size_t bytes, size_t new_bytes,
+                                 int flags = 0) {
+  const long grown = call(SYS_mremap, memory, bytes, static_cast<long>(new_bytes), flags, 0);
+  return grown == -ENOMEM ? static_cast<char*>(mremap(memory, bytes, new_bytes, flags))
+                          : reinterpret_cast<char*>(grown);
 }
 
 /// Has `replace` map fresh memory over pages that are being evicted, at many different moments.

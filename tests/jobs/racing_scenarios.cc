@@ -130,10 +130,10 @@ SCENARIO(library_unmaps_while_others_move) {
 
 // This may end the job on any kernel.
 SCENARIO(library_moves_while_others_move) {
+  keep_raw_growth();
   const SystemCall call = from_library();
   take_each_others_addresses([&](char* memory, size_t bytes, size_t new_bytes) {
-    return reinterpret_cast<char*>(
-        call(SYS_mremap, memory, bytes, static_cast<long>(new_bytes), MREMAP_MAYMOVE, 0));
+    return grow_raw_if_allowed(call, memory, bytes, new_bytes, MREMAP_MAYMOVE);
   });
 }
 

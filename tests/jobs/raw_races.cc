@@ -74,6 +74,7 @@ namespace {
 
 // Gives a mapping of a whole file, of which only the first half was mapped through the C library.
 char* grown_file() {
+  keep_raw_growth();
   churn();
   char* mapped = map(kOverflow, PROT_READ, MAP_SHARED, make_file("index", 2 * kOverflow, 4));
   return reinterpret_cast<char*>(

@@ -73,8 +73,9 @@ SCENARIO(raw_mmap) {
 }
 
 SCENARIO(raw_mremap) {
-  char* memory = reinterpret_cast<char*>(
-      sys(SYS_mremap, filled(kOverflow, 1), kOverflow, 2 * kOverflow, MREMAP_MAYMOVE));
+  keep_raw_growth();
+  char* memory = grow_raw_if_allowed(from_library(), filled(kOverflow, 1), kOverflow, 2 * kOverflow,
+                                     MREMAP_MAYMOVE);
   EXPECT(holds(memory + kOverflow, kOverflow, 0));
   fill(memory + kOverflow, kOverflow, 2);
   EXPECT(holds(memory, kOverflow, 1) && holds(memory + kOverflow, kOverflow, 2));

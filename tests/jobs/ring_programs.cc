@@ -20,6 +20,7 @@ void check_guard(const Run& run) {
   const bool installed = run(advice_request(guarded, kMiB, kInstallGuard)) == 0;
   if (installed) EXPECT(run(advice_request(guarded, kMiB, kRemoveGuard)) == 0);
   EXPECT(holds(guarded, kMiB, installed ? 0 : 1));
+  EXPECT(!is_job() || run(advice_request(guarded, kMiB, MADV_WIPEONFORK)) != 0);
 }
 
 // A read into evicted memory works too.

@@ -8,7 +8,10 @@ STORES = "overflow_and_store_to_read_only_pages_in_a_pipe"
 
 
 @pytest.fixture
-def outcome(cluster, built_program, work, scenarios):
+def outcome(cluster, built_program, work, scenarios, monkeypatch):
+    # These wait until a range has left, and with scouts a page of a fresh mapping may never do so.
+    monkeypatch.setenv("PAGELEND_SCOUTS", "off")
+
     def of(name):
         copy_job_program(built_program, work, "raw_library")
         assert run([scenarios, name], cwd=work).stdout == "passed\n"
@@ -19,30 +22,38 @@ def outcome(cluster, built_program, work, scenarios):
     return of
 
 
-RACE = pytest.mark.xfail(strict=False, reason="the failure can pass for a success")
-
-
-@pytest.mark.parametrize(
-    "name, reason", [pytest.param(JOINS, "have failed", marks=RACE), (STORES, "read-only")]
-)
+@pytest.mark.parametrize("name, reason", [(JOINS, None), (STORES, "read-only")])
 def test_no_byte_changes_in_silence(outcome, name, reason):
     done = outcome(name)
-    is_ended = done.returncode == 125 and reason in done.stderr
+    is_ended = reason and done.returncode == 125 and reason in done.stderr
     assert is_ended or (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
 
 
-@pytest.mark.xfail(strict=False, reason="the kernel shows what a success and growth would leave")
 @pytest.mark.parametrize(
     "name",
     [
         "overflow_fail_join_and_lift_the_limit",
         "overflow_fail_beyond_a_limit_join_and_lift_it",
-        "overflow_fail_and_join_in_a_raw_child",
+        "overflow_and_fail_during_an_eviction",
     ],
 )
 def test_a_failure_whose_signs_are_all_undone_leaves_no_zeros(outcome, name):
     done = outcome(name)
-    assert done.returncode in (0, 125), done.stderr
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "overflow_fail_join_and_lift_the_limit_without_the_filter",
+        "overflow_and_fail_during_an_eviction_without_the_filter",
+        "overflow_fail_and_join_in_a_raw_child",
+    ],
+)
+def test_where_a_mapping_may_grow_unseen_such_a_failure_ends_the_job(outcome, name):
+    done = outcome(name)
+    assert (done.returncode, done.stdout) == (125, "") and "may have failed" in done.stderr
+    assert "does not hold" not in done.stderr
 
 
 ENDED = pytest.mark.xfail(strict=False, reason="the node can only end the job")
@@ -62,8 +73,9 @@ ENDED = pytest.mark.xfail(strict=False, reason="the node can only end the job")
         "overflow_and_shrink_grow_and_protect_by_raw_calls",
         "overflow_and_fork_while_calls_fail",
         "overflow_and_fork_while_raw_calls_fail",
-        pytest.param(JOINS, marks=ENDED),
-        pytest.param("overflow_and_grow_back_in_part_by_raw_calls", marks=ENDED),
+        "overflow_and_grow_back_in_part_by_raw_calls",
+        "overflow_and_grow_over_what_another_thread_unmaps",
+        "overflow_and_grow_over_what_a_raw_call_has_unmapped",
         pytest.param(STORES, marks=ENDED),
     ],
 )

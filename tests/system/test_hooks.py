@@ -218,7 +218,6 @@ def test_advice_does_not_overtake_a_raw_fork(cluster, built_program, work, scena
     assert was_paged(report)
 
 
-@pytest.mark.xfail(strict=False, reason="nothing shows whether evicted memory has been wiped")
 def test_raw_advice_does_not_overtake_a_raw_fork(cluster, built_program, work, scenarios):
     copy_job_program(built_program, work, "raw_library")
     command = [scenarios, "overflow_and_advise_by_raw_calls_during_raw_forks"]

@@ -5,7 +5,7 @@ import shutil
 import sys
 
 import pytest
-from pager_kit import copy_job_program, kernel_has_guards, run, run_job, was_paged
+from pager_kit import copy_job_program, run, run_job, was_paged
 
 
 @pytest.fixture
@@ -35,7 +35,4 @@ def test_a_launcher_starts_a_setuid_program(cluster, work, ordinary_user):
 def test_a_process_that_was_paged_out_is_told_why_it_cannot(cluster, work, ordinary_user):
     script = "import os; heap = b'.' * (32 << 20); os.execl('./id', 'id', '-u')"
     done, _ = run_job(cluster, work, [sys.executable, "-c", script], **ordinary_user)
-    if kernel_has_guards():
-        assert done.stdout == f"{ordinary_user['user']}\n" and "gains no privileges" in done.stderr
-    else:
-        assert done.stdout == "0\n"
+    assert done.stdout == f"{ordinary_user['user']}\n" and "gains no privileges" in done.stderr

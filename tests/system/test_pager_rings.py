@@ -1,4 +1,4 @@
-"""io_uring can install a guard unseen, so a job's rings take no advice. They do everything else."""
+"""io_uring can give advice unseen, so a job's rings take no advice. They do everything else."""
 
 import os
 import re
@@ -7,15 +7,15 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from pager_kit import copy_job_program, kernel_has_guards, run, run_job, was_paged
+from pager_kit import copy_job_program, run, run_job, was_paged
 
 SOURCE = Path(__file__).resolve().parents[1] / "jobs" / "ring_programs.cc"
 SEEN = re.findall(r"^SCENARIO\((?!unseen)(\w+)\)", SOURCE.read_text(), re.MULTILINE)
 SWITCH = Path("/proc/sys/kernel/io_uring_disabled")
 
 pytestmark = pytest.mark.skipif(
-    not kernel_has_guards() or not SWITCH.exists() or SWITCH.read_text() != "0\n",
-    reason="needs guards and io_uring",
+    not SWITCH.exists() or SWITCH.read_text() != "0\n",
+    reason="needs io_uring",
 )
 
 

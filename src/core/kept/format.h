@@ -60,7 +60,7 @@ enum class Kind : uint8_t {
   expected_forks,
   overtaken,
   unused,
-  undecided_advice,
+  unused_too,
   option_rules,
   program_use,
 };
@@ -204,6 +204,8 @@ struct Process {
   bool makes_raw_calls;
   /// Control::is_anchored, while it has no agent.
   bool is_anchored;
+  /// No raw mremap can add to its memory, as long as it has an agent.
+  bool lacks_raw_growth;
   uint64_t number;
   uint64_t doorbell;
   /// The number of its parent, for as long as that is held inside the fork.
@@ -216,12 +218,6 @@ struct Process {
 struct ExpectedForks {
   static constexpr Kind kKind = Kind::expected_forks;
   uint64_t count;
-};
-
-/// The tables of a forked Process still have what fork advice may have kept from it.
-struct UndecidedAdvice {
-  static constexpr Kind kKind = Kind::undecided_advice;
-  uint64_t unused;
 };
 
 /// The last read of a process's userfaultfd.

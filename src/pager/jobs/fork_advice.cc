@@ -6,11 +6,6 @@ namespace pagelend::pager {
 
 using Status = ProcessMemory::Status;
 
-void ForkAdvice::await_agent() {
-  undecided_ = {process_, {}};
-  paging_.loader().set_only_faults(true);
-}
-
 void ForkAdvice::follow(const std::vector<KernelMapping>& parents,
                         std::span<const Range> replaced) {
   std::vector<Area> unchanged;
@@ -28,7 +23,7 @@ void ForkAdvice::follow(const std::vector<KernelMapping>& parents,
     space_.set_fork_advice(area.range, area.wiped_on_fork ? MADV_WIPEONFORK : MADV_KEEPONFORK);
     space_.set_fork_advice(area.range, area.omitted_on_fork ? MADV_DONTFORK : MADV_DOFORK);
   }
-  if (!undecided_) apply();
+  apply();
 }
 
 // Advice that the tables lacked may have come before the copy or after it.
@@ -58,53 +53,7 @@ std::optional<bool> ForkAdvice::is_wiped_in_child(Range range) {
 
 void ForkAdvice::give_up() {
   is_unknown_ = true;
-  paging_.loader().set_only_faults(true);
   paging_.changes().apply();
-}
-
-void ForkAdvice::before_event() {
-  if (undecided_ && !has_asked_) apply();
-}
-
-// A child may never get an agent. It can grow a mapping into what was omitted, without an event.
-void ForkAdvice::before_fault(uintptr_t address) {
-  if (!undecided_ || has_asked_) return;
-  // The other half of its page is loaded too.
-  const Range near{address - std::min(address, kOsPageBytes), address + kOsPageBytes + 1};
-  const auto has_advice = [](const Area& area) {
-    return area.wiped_on_fork || area.omitted_on_fork;
-  };
-  if (std::ranges::none_of(space_.areas().within(near), has_advice)) return;
-  apply();
-  paging_.changes().apply();
-}
-
-void ForkAdvice::ask_child(const ProcessHandle& child, uint64_t control,
-                           std::shared_ptr<void> hold) {
-  if (!undecided_ || std::exchange(has_asked_, true)) return;
-  paging_.queue_step([this, control, hold = std::move(hold)] {
-    if (!answer_) return false;
-    take_childs(*std::exchange(answer_, {}), control);
-    apply();
-    return true;
-  });
-  blocking_.fetch([child] { return read_mappings(child, "smaps"); },
-                  lifetime_.guard([this](const std::vector<KernelMapping>& mappings) {
-                    answer_ = mappings;
-                    paging_.changes().apply();
-                  }));
-}
-
-void ForkAdvice::take_childs(const std::vector<KernelMapping>& mappings, uint64_t control) {
-  if (mappings.empty()) return;
-  uintptr_t end = 0;
-  for (const KernelMapping& mapping : mappings) {
-    if (mapping.shared && mapping.file.second == control) continue;
-    if (end < mapping.range.start)
-      space_.set_fork_advice({end, mapping.range.start}, MADV_DONTFORK);
-    take_fork_advice(space_, mapping);
-    end = mapping.range.end;
-  }
 }
 
 void ForkAdvice::apply() {
@@ -112,7 +61,6 @@ void ForkAdvice::apply() {
     if (area.omitted_on_fork) paging_.changes().add(Changes::Unmapped{area.range});
     if (area.wiped_on_fork) paging_.changes().add(Changes::Discarded{area.range});
   }
-  undecided_ = {};
   // It resumes once those changes have been applied.
   if (!paging_.changes().empty()) paging_.loader().pause();
   paging_.loader().set_only_faults(false);

@@ -103,13 +103,13 @@ void Job::resume(const kept::Estate::Node& earlier, const Inherited& all, const 
 void Process::inherit_tables(const Earlier& earlier,
                              const AddressSpace::FindContent& find_content) {
   record_->is_anchored = earlier->is_anchored;
+  record_->lacks_raw_growth = earlier->lacks_raw_growth;
   record_->forking_parent = earlier->forking_parent;
   record_->announced = earlier->announced;
   if (!earlier.newest<kept::Agent>()) space_.residency().park();
   space_.inherit(earlier.the<kept::Space>(), find_content);
   grant_.inherit(earlier.the<kept::Grant>(), space_.residency().size());
   fork_room_.inherit(earlier);
-  if (earlier.newest<kept::UndecidedAdvice>()) fork_advice_.await_agent();
   images_.follow_areas();
   page_check_.set_due(true);
   loader().pause();
@@ -122,7 +122,6 @@ void Process::resume_agent(const kept::Estate::Node& job, const kept::Found<kept
                      inherit_descriptor(earlier, earlier->descriptors[3]), 0, userfault_, gates_);
   fork_gate_->inherit_doubts(job, earlier->descriptors[3]);
   fork_gate_->order().announce({record_->announced[0], record_->announced[1]});
-  ask_for_fork_advice();
   agent_->resume(held_userfaults_.parked_files());
 }
 

@@ -31,12 +31,11 @@ void Process::inherit(Process& parent) {
   images_.follow_areas();
   record_->is_anchored =
       parent.agent_ ? parent.agent_->orders().is_anchored() : parent.record_->is_anchored;
+  record_->lacks_raw_growth = parent.rules_out_raw_growth();
   const auto pause = parent.fork_gate_ ? parent.fork_gate_->keep_closed() : nullptr;
   if (const size_t freed = grant_.inherit(parent.grant_); freed > 0) {
     space_.residency().charge_inherited(freed, pause);
-  } else if (parent.fork_room_.pass_to(space_.residency(), pause)) {
-    if (!grant_.is_kernels()) fork_advice_.await_agent();
-  } else {
+  } else if (!parent.fork_room_.pass_to(space_.residency(), pause)) {
     end_job_if_exposed();
   }
   page_check_.set_due(parent.page_check_.is_due());
@@ -46,6 +45,7 @@ void Process::inherit(Process& parent) {
 }
 
 void Process::inspect_fork(Process* parent) {
+  fork_advice_.await();
   if (parent == nullptr || !parent->fork_gate_) return follow_fork({}, {});
   parent->fork_gate_->inspect(!grant_.is_kernels(),
                               lifetime_.guard(std::bind_front(&Process::follow_fork, this)));
@@ -69,24 +69,17 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents, const ForkD
     // The parent has mostly been killed inside the fork, and then the child never runs.
     if (space_.has_scratch_pages()) return fork_advice_.give_up();
     changes().add(Changes::Discarded{job::kEverywhere});
-    record_->forking_parent = 0;
-    return changes().apply();
   }
   fork_advice_.follow(parents, doubts.replaced);
   record_->forking_parent = 0;
   changes().apply();
 }
 
-void Process::ask_for_fork_advice() {
-  if (fork_advice_.is_unknown()) return status_.fail(kUnseenFork);
-  fork_advice_.ask_child(agent_->process(), agent_->control_inode(), agent_->hold_program());
-}
-
 int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
   if (!fork_gate_)
     fork_gate_.emplace(loop_, blocking_, status_, agent_->process(), std::move(userfault), page,
                        userfault_, gates_);
-  ask_for_fork_advice();
+  if (fork_advice_.is_unknown()) status_.fail(kUnseenFork);
   return held_userfaults_.parked_files();
 } catch (const std::system_error& error) {
   status_.fail(error.what());
@@ -129,7 +122,7 @@ void Process::set_current(bool current) {
 
 bool Process::admit_event(const KernelMessage& event) {
   using Kind = KernelMessage::Kind;
-  fork_advice_.is_unknown() ? status_.fail(kUnseenFork) : fork_advice_.before_event();
+  if (fork_advice_.is_unknown()) status_.fail(kUnseenFork);
   if (event.kind == Kind::discard) grant_.discarding(event.range);
   if (event.kind != Kind::fork && grant_.is_kernels()) {
     if (event.kind != Kind::discard) grant_.unmapped(event.range);
@@ -155,7 +148,6 @@ bool Process::admit_fault(Fault& fault) {
     status_.fail(kUnseenFork);
     return false;
   }
-  fork_advice_.before_fault(fault.address);
   if (fault.protection && grant_.intercept_write(fault.address)) return false;
   if (!fault.protection && grant_.is_open() && space_.areas().find(fault.address) == nullptr &&
       grant_.intercept_touch(fault.address))
@@ -173,7 +165,22 @@ Changes::MakeChild Process::forked(int userfaultfd) {
   return [this, child = held_userfaults_.hold(Fd(userfaultfd))] { return make_child(child); };
 }
 
+// The filter comes late, so another thread may have been past it already, and a process that shares
+// the memory does not get it. One look that finds neither settles that for good. Hooks pass the
+// filter even where there is no agent, and then nobody hears of their growth.
+bool Process::rules_out_raw_growth() {
+  if (!agent_) return false;
+  if (!agent_->orders().refuses_raw_growth()) {
+    record_->lacks_raw_growth = false;
+  } else if (fork_gate_ && !record_->lacks_raw_growth &&
+             !std::exchange(has_counted_threads_, true)) {
+    record_->lacks_raw_growth = has_one_thread();
+  }
+  return record_->lacks_raw_growth;
+}
+
 void Process::changes_applied() {
+  rules_out_raw_growth();
   if (changes().empty()) images_.follow_areas();
 }
 

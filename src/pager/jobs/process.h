@@ -106,7 +106,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void inherit(Process& parent);
   void inspect_fork(Process* parent);
   void follow_fork(const std::vector<KernelMapping>& parents, const ForkDoubts& doubts);
-  void ask_for_fork_advice();
   /// Ends the job if the process has no agent, and could read zeros once the daemon has died.
   void end_job_if_exposed();
 
@@ -121,6 +120,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void vacating(Range range) override { adopter_.forget(range); }
   void carry_out(const Call& call) override;
   bool has_one_thread() override { return fork_gate_ && fork_gate_->has_one_thread(); }
+  bool rules_out_raw_growth() override;
   void changes_applied() override;
   void held_faults_served() override;
   void unknown_memory(uintptr_t address) override { adopter_.adopt_growth_at(address); }
@@ -167,7 +167,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   UserfaultMemory memory_;
   Paging paging_;
   PageCheck page_check_;
-  ForkAdvice fork_advice_{blocking_, space_, memory_, paging_, record_.id()};
+  ForkAdvice fork_advice_{space_, memory_, paging_};
   Calls calls_;
   ForkFlush fork_flush_;
   ForkRoom fork_room_;
@@ -188,6 +188,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   /// It is set once the agent has gone, and belongs in the blocking pool.
   std::function<bool()> is_shared_;
   bool is_asking_if_shared_ = false;
+  bool has_counted_threads_ = false;
   Timer review_;
   Timer read_again_;
   std::optional<Watch> watch_;

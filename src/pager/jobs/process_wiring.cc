@@ -4,7 +4,6 @@
 #include "pager/jobs/job_parts.h"
 #include "pager/jobs/node_parts.h"
 #include "pager/jobs/process.h"
-#include "pager/jobs/unmap_inquiry.h"
 
 namespace pagelend::pager {
 
@@ -59,7 +58,6 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
                  std::move(channel), number_, static_cast<AgentLink::Listener&>(*this), earlier);
   prepare_core_limit();
   const ProcessHandle& process = agent_->process();
-  changes().failed_unmaps().use(inquiry_of(process, job.blocking));
   adopter_.attach(process);
   options_.attach(process);
   // The agent of 0.2.0 cannot move a mapping of which only some blocks are watched, and no record

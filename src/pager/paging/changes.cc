@@ -19,6 +19,8 @@ constexpr const char* kTooLate =
     "a raw system call moved memory, and the kernel told of that too late to follow it";
 constexpr const char* kFailed =
     "the kernel told of an unmap by a raw system call that may have failed";
+constexpr const char* kFailedInUse =
+    "an unmap by a raw system call failed during the eviction of a page that was in use";
 
 }  // namespace
 
@@ -236,33 +238,47 @@ FailedUnmaps::Others Changes::others_near(Range unmapped) const {
   for (const Change& change : queue_ | std::views::drop(1)) {
     if (const auto* later = std::get_if<Unmapped>(&change)) {
       note(others.left_after, later->range);
-    } else if (const auto* discarded = std::get_if<Discarded>(&change)) {
-      note(others.discarded_after, discarded->range);
     } else if (const auto* moved = std::get_if<Moved>(&change)) {
       note(others.left_after, moved->from);
+      note(others.moved_after, moved->from);
       note(others.filled, {moved->to, moved->to + moved->from.bytes()});
     }
   }
   return others;
 }
 
-// A hook that has failed waits for an answer, so no other's note can have replaced its own. With
-// `doubt_`, some moves are missing from `applied_`.
+// A hook that has failed waits for an answer, so no other's note can have replaced its own. So does
+// one that has grown a mapping, but that may begin while the node looks.
 UnmapOutcome Changes::outcome_of(const Unmapped& change) {
   using State = job::LayoutCall::State;
   const State hook = change.is_of_hook ? listener_.layout_call() : State::none;
-  if (change.is_of_hook ? hook == State::trusted || hook == State::none : bool(doubt_))
+  if (change.is_of_hook && (hook == State::trusted || hook == State::none))
     return UnmapOutcome::done;
-  return failed_unmaps_.judge(change.range, others_near(change.range), hook);
+  const std::optional<Range> growth = listener_.growth();
+  FailedUnmaps::Others others = others_near(change.range);
+  others.are_complete = !doubt_;
+  others.may_grow_unseen = !listener_.rules_out_raw_growth();
+  others.is_growing = !growth;
+  if (growth && !growth->empty()) others.filled.push_back(*growth);
+  const UnmapOutcome outcome = failed_unmaps_.judge(change.range, others, hook);
+  return outcome == UnmapOutcome::done || listener_.growth() == growth ? outcome
+                                                                       : UnmapOutcome::undecided;
+}
+
+// The agent has heard of the unmap, and may have believed it.
+bool Changes::keep_range(Range range) {
+  if (!evictor_.recall(range)) return false;
+  return !evictor_.has_abandoned(range) || give_up(kFailedInUse);
 }
 
 bool Changes::apply(Unmapped& change) {
   if (change.outcome) {
-    const UnmapOutcome outcome = *change.outcome = outcome_of(change);
+    UnmapOutcome& outcome = *change.outcome;
+    if (outcome == UnmapOutcome::undecided) outcome = outcome_of(change);
     if (outcome == UnmapOutcome::unknown) return give_up(kFailed);
-    if (outcome == UnmapOutcome::undecided && !failed_unmaps_.is_asking())
-      ask_again_.start_in(kRetryDelay);
-    if (outcome != UnmapOutcome::done) return outcome == UnmapOutcome::failed;
+    if (outcome == UnmapOutcome::undecided) ask_again_.start_in(kRetryDelay);
+    if (outcome != UnmapOutcome::done)
+      return outcome == UnmapOutcome::failed && keep_range(change.range);
     change.outcome.reset();
   }
   const std::optional<bool> late = change.admitted ? false : is_late(change.range);

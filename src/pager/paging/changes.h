@@ -32,6 +32,10 @@ class Changes {
     virtual bool has_one_thread() = 0;
     /// How the last hook's call has ended.
     virtual job::LayoutCall::State layout_call() { return {}; }
+    /// What a hook's mremap has added that no Call has yet been applied for. Nothing during one.
+    virtual std::optional<Range> growth() { return Range{}; }
+    /// No raw mremap can add anything in job::kWithoutRawGrowth. It may be slow once.
+    virtual bool rules_out_raw_growth() { return false; }
     /// Called at the end of each `apply`.
     virtual void applied() = 0;
   };
@@ -73,8 +77,6 @@ class Changes {
 
   Changes(Slicer& slicer, JobStatus& status, AddressSpace& space, ProcessMemory& memory,
           Loader& loader, Evictor& evictor, Listener& listener);
-
-  FailedUnmaps& failed_unmaps() { return failed_unmaps_; }
 
   void add(Change change);
   /// Goes on with an unmap or a move that an earlier daemon had begun or finished.
@@ -118,6 +120,8 @@ class Changes {
   std::optional<bool> is_late(Range unmapped) const;
   FailedUnmaps::Others others_near(Range unmapped) const;
   UnmapOutcome outcome_of(const Unmapped& change);
+  /// For an unmap that has failed. False while it waits.
+  bool keep_range(Range range);
   void await_calm();
   bool give_up(const char* reason);
   bool advance(Range& left, Range slice);
@@ -131,7 +135,7 @@ class Changes {
   Evictor& evictor_;
   Listener& listener_;
   std::deque<Change> queue_;
-  FailedUnmaps failed_unmaps_{space_, memory_, [this] { apply(); }};
+  FailedUnmaps failed_unmaps_{space_, memory_};
   LateEvents late_events_;
   /// The events that `late_events_` has heard of, for the next daemon's.
   std::vector<Record> applied_;

@@ -16,6 +16,9 @@ class Evictor {
   void use(Orders* orders) { orders_ = orders; }
   /// Takes back the agent's orders in the range. False if it is at work on one.
   bool recall(Range range) { return orders_ == nullptr || orders_->recall(range); }
+  bool has_abandoned(Range range) const {
+    return orders_ != nullptr && orders_->has_abandoned(range);
+  }
 
   /// The agent may be at work on a batch.
   bool is_busy() const { return orders_ != nullptr && orders_->busy(); }

@@ -11,6 +11,7 @@ void Orders::post(job::Kind kind, std::vector<Entry> orders, Settle settle, int 
   busy_ = true;
   kind_ = kind;
   orders_ = std::move(orders);
+  abandoned_.clear();
   settle_ = std::move(settle);
   for (size_t i = 0; i < orders_.size(); ++i) {
     job::Order& shared = control_->orders[i];
@@ -90,6 +91,16 @@ bool Orders::recall(Range range) {
   return recalled;
 }
 
+bool Orders::has_abandoned(Range range) const {
+  return std::ranges::any_of(abandoned_, [range](Range page) { return page.overlaps(range); });
+}
+
+std::optional<Range> Orders::growth() const {
+  const job::Growth& growth = control_->growth;
+  if (growth.is_under_way != 0) return std::nullopt;
+  return Range{growth.start, growth.end};
+}
+
 bool Orders::finish() {
   bool whole = true;
   for (size_t i = 0; i < orders_.size(); ++i) {
@@ -107,6 +118,8 @@ bool Orders::finish() {
 
 void Orders::settle(size_t index, State state) {
   orders_[index].has_rest = control_->orders[index].has_rest != 0;
+  if ((control_->orders[index].events & job::Order::kAbandoned) != 0)
+    abandoned_.push_back(orders_[index].range);
   settle_(std::exchange(orders_[index], {}), state);
 }
 

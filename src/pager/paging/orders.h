@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "agent/protocol.h"
 #include "pager/paging/process_memory.h"
@@ -49,6 +50,9 @@ class Orders {
 
   bool is_anchored() const { return control_->is_anchored != 0; }
   bool needs_filter() const { return control_->needs_filter != 0; }
+  bool refuses_raw_growth() const { return control_->refuses_raw_growth != 0; }
+  /// As in Changes::Listener.
+  std::optional<Range> growth() const;
   bool distrusts_clean_pages() const { return control_->distrusts_clean_pages != 0; }
   void insist() { control_->insists = 1; }
   bool busy() const { return busy_; }
@@ -69,6 +73,8 @@ class Orders {
   void resume(std::vector<Entry> evictions, Settle settle);
   /// Cancels the orders that overlap the range. False if the agent has begun on one of them.
   bool recall(Range range);
+  /// Whether the last batch has left a page of the range with job::Order::kAbandoned.
+  bool has_abandoned(Range range) const;
   /// The agent has finished, or died. Settles the rest; false if it was in the middle of one.
   bool finish();
 
@@ -82,6 +88,7 @@ class Orders {
   /// An order's range is emptied once it is settled.
   std::vector<Entry> orders_;
   Settle settle_;
+  std::vector<Range> abandoned_;
 };
 
 }  // namespace pagelend::pager

@@ -152,6 +152,8 @@ void Paging::on_doorbell() {
 
 job::LayoutCall::State Paging::layout_call() { return hook_note().state; }
 
+std::optional<Range> Paging::growth() { return agent_ ? agent_->orders().growth() : Range{}; }
+
 Paging::HookNote Paging::hook_note() {
   if (!agent_) return {};
   const job::LayoutCall& call = agent_->orders().layout_call();

@@ -31,6 +31,7 @@ class Paging : Changes::Listener {
     virtual void vacating(Range range) = 0;
     /// Of the program, besides the agent's. It may be slow.
     virtual bool has_one_thread() = 0;
+    virtual bool rules_out_raw_growth() { return false; }
     /// It is the call's turn. `answer` must follow.
     virtual void carry_out(const Call& call) = 0;
     /// As many changes as could be have been applied. Faults that they held up are served between
@@ -99,6 +100,8 @@ class Paging : Changes::Listener {
   void carry_out(const Call& call) override { listener_.carry_out(call); }
   bool has_one_thread() override { return listener_.has_one_thread(); }
   job::LayoutCall::State layout_call() override;
+  std::optional<Range> growth() override;
+  bool rules_out_raw_growth() override { return listener_.rules_out_raw_growth(); }
   void applied() override;
   HookNote hook_note();
   /// `before` is from before the event was read.

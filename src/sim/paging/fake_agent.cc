@@ -193,6 +193,7 @@ Task FakeAgent::put_back(Victim& victim) {
       OsPage& page = process_.at(victim.address);
       damaged_ |= moved || (!emptied && (!page.is_watched || page.frame));
       if (!emptied && !damaged_) page.frame = std::move(victim.frame);
+      if (emptied && (events & Order::kUnmapped) != 0) victim.order->events |= Order::kAbandoned;
       victim.fate = emptied ? Victim::Fate::gone : Victim::Fate::put_back;
       co_return;
     }

@@ -59,6 +59,13 @@ Task FakeProcess::unmap(Range range, bool maps_again) {
   co_await report(Kind::unmap, range);
 }
 
+Task FakeProcess::fail_to_unmap(Range range) {
+  if (std::ranges::none_of(pages(range), &OsPage::is_watched)) co_return;
+  verdict_.probe("kernel: unmap failed");
+  ++changing_;
+  co_await report(Kind::unmap, range);
+}
+
 // This event alone comes before its change.
 Task FakeProcess::discard(Range range) {
   ++changing_;

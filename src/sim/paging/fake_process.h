@@ -43,7 +43,7 @@ struct OsPage {
   bool is_usable = false;
   /// The page may hold zeros already.
   bool is_being_discarded = false;
-  /// The pager leaves it to the kernel: a raw mremap has added it, or a fork has put it in doubt.
+  /// The pager leaves it to the kernel: a raw mremap has added it, or it has come into doubt.
   bool is_unpaged = false;
   int users = 0;
 };
@@ -75,6 +75,8 @@ class FakeProcess {
   void map(Range range);
   /// With `maps_again` this is mmap with MAP_FIXED.
   Task unmap(Range range, bool maps_again = false);
+  /// The kernel tells of it, and leaves all as it was.
+  Task fail_to_unmap(Range range);
   /// As shmat with SHM_REMAP, of which no event tells.
   void replace_unseen(Range range) { map(range); }
   Task discard(Range range);
@@ -106,6 +108,7 @@ class FakeProcess {
   Threads threads;
   /// Of the program, without the agent's.
   size_t running_threads = 0;
+  bool refuses_raw_growth = false;
 
  private:
   struct Waiter {

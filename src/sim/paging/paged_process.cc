@@ -23,10 +23,6 @@ PagedProcess::PagedProcess(Host& host, Slicer& slicer, Pace pace, Job job,
       advice_(slicer, job_.quota, *space_, paging_.loader(), paging_.evictor()),
       fork_room_(slicer.timers(), job_.quota, job_.fork_pages, space_->residency()) {
   process_.readable = lifetime_.guard([this] { poll(); });
-  // No call fails here, which the daemon would learn from /proc.
-  paging_.changes().failed_unmaps().use([this](const auto& /*question*/, const auto& answer) {
-    later([answer] { answer(pager::UnmapOutcome::done); });
-  });  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the scheduler owns the action.
 }
 
 PagedProcess::~PagedProcess() {
@@ -144,9 +140,11 @@ void PagedProcess::finish_fork(PagedProcess& child,
   later([this, &child, doubts] {
     if (process_.is_changing()) return finish_fork(child, doubts);
     fork_order_.calm();
+    if (doubts->is_undecided()) return finish_fork(child, doubts);
     doubts->settle(child.paging_, child.space_->areas());
     for (const auto& ranges : {doubts->unknown, doubts->perhaps_unmapped}) {
       for (const pager::DoubtedRange& doubt : ranges) {
+        if (doubt.is(pager::UnmapOutcome::failed)) continue;
         for (OsPage& page : child.process_.pages(doubt.range)) page.is_unpaged = true;
       }
     }

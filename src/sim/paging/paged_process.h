@@ -53,6 +53,7 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   void vacating(Range /*range*/) override {}
   void carry_out(const pager::Call& call) override;
   bool has_one_thread() override { return process_.running_threads == 1; }
+  bool rules_out_raw_growth() override { return process_.refuses_raw_growth; }
   void changes_applied() override {}
   void held_faults_served() override {}
   void unknown_memory(uintptr_t address) override;

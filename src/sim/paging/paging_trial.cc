@@ -90,6 +90,7 @@ class PagingTrial {
                           .forks = one_of(random, {0.0, 0.003, 0.03}),
                           .pins = one_of(random, {0.0, 0.02}),
                           .raw_calls = one_of(random, {0.0, 0.0, 0.1, 0.7}),
+                          .refuses_raw_growth = chance(random, 0.6),
                           .exits_abruptly = chance(random, 0.5)};
       narrate_(
           fmt::format("job {} has {} threads, {} OS pages, a cap of {} pages and {}% raw calls",

@@ -14,6 +14,7 @@ constexpr Words kZeros{};
 void Program::start(bool is_forked) {
   steps_left_ = is_forked ? habits_.steps / one_of(world_.random, {4, 10, 40}) : habits_.steps;
   process_.running_threads = 1;
+  process_.refuses_raw_growth = habits_.refuses_raw_growth;
   process_.threads.start(main(is_forked));
 }
 

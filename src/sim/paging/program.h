@@ -19,6 +19,8 @@ struct Habits {
   double pins = 0;
   /// The share of changes that bypass the agent's hooks.
   double raw_calls = 0;
+  /// It has the filter against a raw mremap that grows.
+  bool refuses_raw_growth = false;
   /// A process exits when its first thread has finished, and not its last.
   bool exits_abruptly = false;
 };
@@ -78,6 +80,7 @@ class Program {
   Task replace(Thread& thread, Range range);
   Task discard(Thread& thread, Range range, bool raw);
   Task remap(Thread& thread, Range from, bool raw);
+  Task move_in_hook(Range from, size_t added, Range& to);
   Task move_somewhere(Range from, size_t bytes, bool raw, Range& to);
   /// Runs the system call under the agent's hook for it, unless it is `raw`.
   Task hooked(Thread& thread, Range range, bool raw, Task call);

@@ -27,6 +27,11 @@ Task Program::change(Thread& thread) {
     co_await discard(thread, range, raw);
   } else if (how < 6) {
     co_await remap(thread, range, raw);
+  } else if (how < 7 && raw && chance(random, 0.5)) {
+    begin(thread, "program: raw munmap that fails");
+    // In doubt, the pager leaves the range to the kernel.
+    for (OsPage& page : process_.pages(range)) page.is_unpaged |= !process_.refuses_raw_growth;
+    co_await process_.fail_to_unmap(range);
   } else if (how < 8) {
     begin(thread, raw ? "program: raw munmap" : "program: munmap");
     set_usable(range, false);
@@ -86,7 +91,8 @@ Task Program::remap(Thread& thread, Range from, bool raw) {
   Random& random = world_.random;
   begin(thread, raw ? "program: raw mremap" : "program: mremap");
   set_usable(from, false);
-  const size_t added = chance(random, raw ? 0.7 : 0.5) ? 0 : between(random, 1, 40) * kOsPageBytes;
+  const bool grows = chance(random, raw ? 0.3 : 0.5) && !(raw && process_.refuses_raw_growth);
+  const size_t added = grows ? between(random, 1, 40) * kOsPageBytes : 0;
   Range to = chance(random, 0.3) ? find_idle(from.bytes() / kOsPageBytes) : Range();
   if (to.bytes() != from.bytes()) to = {};
   set_usable(to, false);
@@ -94,14 +100,23 @@ Task Program::remap(Thread& thread, Range from, bool raw) {
     co_await move_somewhere(from, from.bytes() + added, raw, to);
   } else {
     co_await agent_.session.lock();
-    co_await agent_.change_layout(from, to, thread.id,
-                                  move_somewhere(from, from.bytes() + added, raw, to));
-    const Range growth{to.start + from.bytes(), to.end};
-    co_await agent_.call(CallKind::grow, growth, thread.id);
+    co_await agent_.change_layout(from, to, thread.id, move_in_hook(from, added, to));
+    co_await agent_.call(CallKind::grow, {to.start + from.bytes(), to.end}, thread.id);
+    agent_.control().growth.end = 0;
     agent_.session.unlock();
   }
   set_usable(to, true);
   last_changed_ = chance(random, 0.5) ? to.start : from.start;
+}
+
+Task Program::move_in_hook(Range from, size_t added, Range& to) {
+  job::Growth& growth = agent_.control().growth;
+  growth.is_under_way = added > 0 ? 1 : 0;
+  co_await move_somewhere(from, from.bytes() + added, false, to);
+  co_await process_.threads.yield();
+  growth.start = to.start + from.bytes();
+  growth.end = to.end;
+  growth.is_under_way = 0;
 }
 
 // With an empty `to` the kernel chooses, and if it finds no room the mapping stays as it is.

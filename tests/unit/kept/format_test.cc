@@ -54,7 +54,6 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<Note>(37, 8);
   expect<ExpectedForks>(38, 8);
   expect<Overtaken>(39, 16);
-  expect<UndecidedAdvice>(41, 8);
   expect<OptionRules>(42, 8);
   expect<ProgramUse>(43, 12);
 }

@@ -1,0 +1,26 @@
+#pragma once
+
+// The agent's seccomp filters. Each refuses calls that change memory without an event, unless they
+// carry the password of system.h. filters.h says when a process gets which.
+
+#include <cstdint>
+
+namespace pagelend::agent {
+
+enum class Filter : uint8_t {
+  /// MADV_GUARD_INSTALL empties memory, so an evicted page would keep its content. It gives EINVAL,
+  /// as before Linux 6.13. The ways to a ring that the agent does not see fail too: see rings.h.
+  guards_and_rings,
+  /// Nothing shows which advice a child was copied under. It gives EINVAL.
+  fork_advice,
+  /// An mremap that grows makes an unmap that has succeeded look like one that has failed. It gives
+  /// ENOMEM, on which realloc copies. job::kWithoutRawGrowth says what it leaves out.
+  growth,
+};
+
+/// For all threads. It takes CAP_SYS_ADMIN or no_new_privs.
+bool install(Filter filter);
+/// Whether this thread has it, perhaps from an earlier program.
+bool is_in_force(Filter filter);
+
+}  // namespace pagelend::agent
