@@ -56,7 +56,7 @@ void show_true_kind(const Session& session, Range range) {
 
 long advise_and_tell(const Session& session, Range range, int advice, Kind kind) {
   const auto give = [=] { return advise(range, advice); };
-  const long result = kind == Kind::on_fork ? between_evictions(give, range) : give();
+  const long result = kind == Kind::on_fork ? between_evictions(give) : give();
   const bool matters = !session.is_granted() || kind != Kind::will_need;
   if (result != -EINVAL && matters) session.call(kind, range, advice);
   return result;

@@ -53,7 +53,7 @@ struct Call {
     grow,          ///< mremap added this to the mapping before it.
     import,        ///< Read the offered file into this, from byte `value`. Gives an ImportResult.
     give_back,     ///< Return the files mapped here to the kernel.
-    leave_file,    ///< The kernel's mapping of the offered file stays here while it fits.
+    leave_file,    ///< The kernel's mapping of the offered file stays here.
     forget_files,  ///< Such mappings have gone from here.
     unshare,       ///< The heap here must be anonymous memory, and no image.
     on_fork,       ///< `value` is MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK or MADV_KEEPONFORK.
@@ -199,15 +199,11 @@ struct StandIn {
   /// Set by the agent: where it has made the memory, and whether that has reached its place.
   Range spare;
   uint8_t is_placed;
-  /// No hook could change the range meanwhile, even if the daemon's death let the threads go.
-  uint8_t kept_hooks_out;
 };
 
 /// Every hook that changes or copies mappings passes it. So once the node has closed it and finds
 /// no change under way, only the agent's thread or a raw system call can make one.
 struct Gate {
-  /// Set by the agent. That of 0.2.0 knows no gate.
-  std::atomic<uint32_t> is_heeded;
   /// Set by the node. It is a futex.
   std::atomic<uint32_t> is_closed;
   std::atomic<uint32_t> changes;
@@ -281,8 +277,6 @@ struct Control {
   Call call;
   StandIn stand_in;
   std::array<Order, kMaxOrders> orders;
-  /// Set by the agent: where it finishes stopped calls, as stopped_call.h describes.
-  std::atomic<uintptr_t> finisher;
   Gate gate;
   /// Set by the node: what the agent would rather keep must leave, since nothing else does.
   std::atomic<uint8_t> insists;
@@ -292,7 +286,7 @@ struct Control {
   LayoutCall layout_call;
   Growth growth;
   /// Set by the agent: how often code from a file has been loaded. The thread that counts then
-  /// waits at the gate, so the code cannot run during a hold that has not seen the count.
+  /// waits at the gate, so the code cannot run beside a replacement that has not seen the count.
   std::atomic<uint32_t> loads_of_code;
   /// Set by the agent: threads that are inside exec, so that what ends the process next may be
   /// another program's doing.

@@ -31,7 +31,6 @@
 #include "agent/reads.h"
 #include "agent/rings.h"
 #include "agent/self_sizing.h"
-#include "agent/stopped_call.h"
 #include "agent/thread.h"
 #include "agent/tools.h"
 #include "agent/tracing.h"
@@ -88,8 +87,7 @@ long on_mseal(uintptr_t address, size_t bytes, unsigned long flags) {
   const Session session;
   unpage_files(session, pages_at(address, bytes));
   // Eviction makes read-only memory writable for a moment, and a seal would keep it so.
-  const long result = between_evictions([=] { return sys(kSysMseal, address, bytes, flags); },
-                                        pages_at(address, bytes));
+  const long result = between_evictions([=] { return sys(kSysMseal, address, bytes, flags); });
   if (!failed(result)) note_seal(pages_at(address, bytes));
   return result;
 }
@@ -162,8 +160,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     default: break;
   }
   // clang-format on
-  const SystemCall call{number, {a, b, c, d, e, f}};
-  return call.is_timed() ? make_timed_call(call) : system_call(number, a, b, c, d, e, f);
+  return system_call(number, a, b, c, d, e, f);
 }
 
 void note_self_sizing(char** arguments, char** environment) {

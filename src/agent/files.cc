@@ -67,8 +67,6 @@ bool try_to_page(const Session& session, Range mapping, Range range, int fd, off
   expect_paged_file(range);
   if (answer.message.number != 0) {
     no_locks.reset();
-    // A take-over would part the range from its tail for good.
-    if (has_tail) note_split();
     return session.call(job::Call::Kind::leave_file, range) != -EAGAIN;
   }
   if (maps_tail) {

@@ -10,7 +10,7 @@ namespace pagelend::agent {
 extern constinit std::atomic<bool> has_paged_a_file;  // NOLINT(*-dynamic-static-initializers)
 
 /// Replaces the kernel's fresh read-only mapping of a file by paged memory with the same content.
-/// If it fits the node, that may happen later. If the node declines, the kernel's mapping stays.
+/// If it fits the node, or the node declines, the kernel's mapping stays for good.
 void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared);
 
 /// What was mapped in the range has gone.

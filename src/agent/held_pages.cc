@@ -32,7 +32,7 @@ void hold_pages(const void* start, size_t bytes) {
   each_counter(reinterpret_cast<uintptr_t>(start), bytes, [](auto& count) { ++count; });
   if (!process->layout.is_locked()) return;
   const SignalsBlocked signals;
-  between_evictions([] { return 0; }, {});
+  between_evictions([] { return 0; });
 }
 
 // The lock may have been taken in a way that the agent did not see, so a count stops at zero.

@@ -21,8 +21,7 @@ constinit std::atomic<bool> has_locked = false;
 // The kernel moves no page back into a mapping that has been locked during its eviction.
 long lock_between_evictions(uintptr_t address, size_t bytes, unsigned flags = 0) {
   const SignalsBlocked signals;
-  return between_evictions([=] { return sys(SYS_mlock2, address, bytes, flags | MLOCK_ONFAULT); },
-                           {round_down(address, kOsPageBytes), address + bytes});
+  return between_evictions([=] { return sys(SYS_mlock2, address, bytes, flags | MLOCK_ONFAULT); });
 }
 
 bool may_lock(const Session& session, Range range) {

@@ -108,10 +108,8 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   const bool locks = anonymous && (flags & MAP_LOCKED) != 0;
   flags = flags_for_kernel(session, bytes, protection, flags);
   const auto map = [=] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
-  // The node may be taking over the mappings of this file, by a list that lacks the new one.
-  // And a stand-in may lie for a moment at the address that is asked for.
-  const bool waits = is_read_only_file(protection, flags) || address != 0;
-  const auto add = [=] { return waits ? past_gate(map) : map(); };
+  // A stand-in may lie for a moment at the address that is asked for.
+  const auto add = [=] { return address != 0 ? past_gate(map) : map(); };
   const long start = (flags & MAP_FIXED) != 0
                          ? session.change_layout(pages_at(address, bytes), {}, map, true)
                          : add();
@@ -153,11 +151,9 @@ long protect_memory(uintptr_t address, size_t bytes, int protection, int key) {
   const auto protect = [&] {
     // Eviction changes the protection of read-only pages, and then changes it back.
     const long result = in_slices(address, bytes, [&](uintptr_t at, size_t part) {
-      return between_evictions(
-          [=] {
-            return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, at, part, protection, key);
-          },
-          pages_at(at, part));
+      return between_evictions([=] {
+        return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, at, part, protection, key);
+      });
     });
     return writable ? explain_refusal(result) : result;
   };

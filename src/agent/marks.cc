@@ -24,7 +24,8 @@ struct Marked {
   bool is_not_forked = false;
 };
 
-/// Reading smaps takes long in a large process, so one reading serves all replacements of a hold.
+/// Reading smaps takes long in a large process, so one reading serves all replacements until a hook
+/// changes anything.
 struct Survey {
   bool covers(Range range) const {
     return number == process->number && changes_made == process->changes_made &&

@@ -17,7 +17,7 @@ namespace {
 using Write = ssize_t(int, const void*, size_t);
 using Pwrite = ssize_t(int, const void*, size_t, off_t);
 
-// Such a write gives a file's mapping a page of its own, so the node must not be replacing it.
+// Such a write would give a mapping of an image a page of its own, without a fault.
 void before_write(int fd, size_t bytes, off_t offset) {
   if (!has_opened_memory_file || bytes == 0 || !may_be_memory_file(fd)) return;
   const uintptr_t start = offset < 0 ? position_of(fd) : offset;

@@ -14,8 +14,6 @@ namespace pagelend::agent {
 
 /// The program has opened a file of that name.
 inline constinit std::atomic<bool> has_opened_memory_file = false;
-/// The same as a stream for writing, after which no mapped file is paged.
-inline constinit std::atomic<bool> has_memory_stream = false;
 
 /// Whether this may be a descriptor of a job's /proc/self/mem. It leaves errno alone.
 bool may_be_memory_file(int fd);

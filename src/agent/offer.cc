@@ -7,7 +7,6 @@
 #include <optional>
 #include <utility>
 
-#include "agent/memory_file.h"
 #include "agent/opened_files.h"
 #include "seal/suffix.h"
 
@@ -36,12 +35,9 @@ long open_seal(const char* file_in_proc) {
 
 bool may_offer(int fd) {
   static bool has_noted = false;
-  if (!has_memory_stream && is_still_named(fd)) return true;
-  if (!std::exchange(has_noted, true)) {
-    note(has_memory_stream
-             ? "a file could not be paged: the program writes its memory by stdio"
-             : "a file could not be paged: its server may have replaced it since it was opened");
-  }
+  if (is_still_named(fd)) return true;
+  if (!std::exchange(has_noted, true))
+    note("a file could not be paged: its server may have replaced it since it was opened");
   return false;
 }
 

@@ -78,13 +78,9 @@ bool keep_soft_dirty_bits(int fd, std::string_view path) {
 bool is_memory_file(std::string_view path) { return path == "mem" || path.ends_with("/mem"); }
 
 // It may run inside a library's wrapper, and so calls nothing by name.
-FILE* on_open_stream(const char* path, std::string_view mode, FILE* stream) {
+FILE* on_open_stream(const char* path, FILE* stream) {
   if (process == nullptr || stream == nullptr) return stream;
-  // No hook sees the stream's writes, which would be lost in a file that is just being paged.
-  if (is_memory_file(path) && mode != "r" && mode != "rb" && is_in_proc(stream->_fileno)) {
-    has_memory_stream = true;
-    unpage_files(Session(), job::kEverywhere);
-  }
+  if (is_memory_file(path)) has_opened_memory_file = true;
   note_opened(stream->_fileno);
   if (keep_soft_dirty_bits(stream->_fileno, path)) return stream;
   static constinit Found<int(FILE*), find_in_libc> close_stream("fclose");
@@ -165,7 +161,7 @@ long on_truncate(const char* path, off_t bytes) {
     static constinit Found<OpenStream, find_open> next(symbol);                                \
     const auto open = [&] { return next.get()(path, mode); };                                  \
     return on_open_stream(                                                                     \
-        path, mode,                                                                            \
+        path,                                                                                  \
         outlast_signals(AT_FDCWD, path, std::strpbrk(mode, "wa+") != nullptr, open, nullptr)); \
   }
 

@@ -27,10 +27,8 @@ class PageMap {
   }
   /// At least the range's resident bytes. It is quick in a range that is mostly untouched.
   size_t most_resident_bytes(Range range) const {
-    return most_bytes(range, 0).value_or(range.bytes());
+    return most_bytes(range).value_or(range.bytes());
   }
-  /// Whether a page is resident that is no file's. False if the process may not look.
-  bool has_own_page(Range range) const { return most_bytes(range, kOfFile).value_or(0) > 0; }
   /// Until somebody clears them every page shows one, on a kernel that has them.
   bool has_all_soft_dirty_bits() const { return shows_soft_dirty_bit(&kNeverWritten, 1); }
   bool has_cleared_soft_dirty_bits() const {
@@ -43,8 +41,7 @@ class PageMap {
   static bool is_swapped(uint64_t entry) { return entry >> 62U == 1; }
 
  private:
-  /// Kinds of page in PAGEMAP_SCAN, of Linux 6.7.
-  static constexpr uint64_t kOfFile = 4;
+  /// A kind of page in PAGEMAP_SCAN, of Linux 6.7.
   static constexpr uint64_t kPresent = 8;
 
   static constexpr char kNeverWritten = 1;
@@ -55,8 +52,7 @@ class PageMap {
     return read(pages_at(half, kOsPageBytes), &entry) && (entry >> 55U & 1U) == bit;
   }
 
-  /// At least the resident bytes that are of none of these kinds.
-  std::optional<size_t> most_bytes(Range range, uint64_t left_out) const {
+  std::optional<size_t> most_bytes(Range range) const {
     struct Run {
       Range range;
       uint64_t kinds;
@@ -71,8 +67,7 @@ class PageMap {
            .range = range,
            .runs = runs,
            .most_runs = std::size(runs),
-           .inverted = left_out,
-           .all_of = kPresent | left_out};
+           .all_of = kPresent};
     const long found = sys(SYS_ioctl, file_, _IOWR('f', 16, scan), &scan);
     if (failed(found)) return std::nullopt;
     size_t bytes = range.end - scan.reached;

@@ -27,12 +27,6 @@ struct Process {
   /// Held while the process gets its seccomp filters.
   Lock filter;
 
-  /// What the hook that holds `layout` changes.
-  Range changing[2];
-  /// The agent's thread is replacing a mapping. No hook begins a change meanwhile, even if the
-  /// daemon dies and so lets the threads go.
-  std::atomic<uint32_t> is_replacing;
-
   /// Counts those of hooks, once the process is attached.
   std::atomic<uint64_t> changes_made;
 
@@ -120,17 +114,13 @@ long past_gate(const Change& change) {
   return result;
 }
 
-/// Runs `change` of these mappings under Process::layout. A fault there could wait for an eviction,
+/// Runs `change` of mappings under Process::layout. A fault there could wait for an eviction,
 /// and that for the lock. So it runs on a stack that is never paged, and must capture by value.
 /// Block signals first.
 template <class Change>
-long between_evictions(Change change, Range from = job::kEverywhere, Range to = {}) {
+long between_evictions(Change change) {
   const auto locked = [=] {
     const std::scoped_lock lock(process->layout);
-    process->changing[0] = from;
-    process->changing[1] = to;
-    std::atomic_thread_fence(std::memory_order_seq_cst);
-    while (process->is_replacing != 0 && !is_orphan()) await_change(process->is_replacing, 1);
     return change();
   };
   using Locked = decltype(locked);
@@ -189,7 +179,7 @@ class Session {
       }
       return result;
     };
-    const long result = between_evictions(change_and_cancel, from, to);
+    const long result = between_evictions(change_and_cancel);
     if (may_give_up && failed(result)) call(job::Call::Kind::announce, {});
     return result;
   }

@@ -7,7 +7,6 @@
 #include "agent/libraries.h"
 #include "agent/link.h"
 #include "agent/marks.h"
-#include "agent/page_map.h"
 #include "agent/process.h"
 #include "agent/split_remap.h"
 #include "agent/userfaultfd.h"
@@ -16,30 +15,6 @@ namespace pagelend::agent {
 namespace {
 
 constinit std::atomic<bool> has_had_image = false;
-
-/// Keeps hooks from beginning to change mappings.
-class Replacing {
- public:
-  Replacing() { process->is_replacing = 1; }
-  Replacing(const Replacing&) = delete;
-  Replacing& operator=(const Replacing&) = delete;
-  ~Replacing() {
-    process->is_replacing = 0;
-    sys(SYS_futex, &process->is_replacing, FUTEX_WAKE_PRIVATE, 1);
-  }
-};
-
-bool has_begun_to_change(Range range) {
-  const auto overlaps = [range](Range other) { return other.overlaps(range); };
-  return (process->layout.is_held() && std::ranges::any_of(process->changing, overlaps)) ||
-         process->forks > 0;
-}
-
-// A debugger may have written to the file's mapping since the node looked, with this thread
-// stopped.
-bool would_lose_write(const job::StandIn& request) {
-  return request.protection == job::StandIn::kForFile && PageMap().has_own_page(request.range);
-}
 
 }  // namespace
 
@@ -60,8 +35,6 @@ void before_new_code(bool is_from_file) {
 
 // It is set up elsewhere and moved into place, so that no system call can see it unwatched.
 void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
-  const Replacing replacing;
-  request.kept_hooks_out = has_begun_to_change(request.range) ? 0 : 1;
   if (image == Link::kDroppedFd) return;
   // A hook may have been told that its range holds no image, and be about to make its system call.
   // A thread that is about to fork has been told the same.
@@ -88,18 +61,15 @@ void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
                                 (image < 0 ? 0 : UFFDIO_REGISTER_MODE_MINOR)};
   const int protection =
       request.protection == job::StandIn::kForFile ? stand_in_protection() : request.protection;
-  // A debugger or a scout that looked before it was watched has left zeros there. That discard
-  // waits for the node, and a new daemon does not hold the threads.
-  const bool placed =
-      !failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &watch)) &&
-      !failed(advise(request.spare, MADV_DONTNEED)) && process->control->resuming == 0 &&
-      (!request.omitted_on_fork || !failed(advise(request.spare, MADV_DONTFORK))) &&
-      !failed(sys(SYS_mprotect, spare, bytes, protection)) && !would_lose_write(request) &&
-      !failed(
-          sys(SYS_mremap, spare, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, request.range.start));
+  // A debugger or a scout that looked before it was watched has left zeros there.
+  const bool placed = !failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &watch)) &&
+                      !failed(advise(request.spare, MADV_DONTNEED)) &&
+                      (!request.omitted_on_fork || !failed(advise(request.spare, MADV_DONTFORK))) &&
+                      !failed(sys(SYS_mprotect, spare, bytes, protection)) &&
+                      !failed(sys(SYS_mremap, spare, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED,
+                                  request.range.start));
   placed ? marks.restore() : void(sys(SYS_munmap, spare, bytes));
   if (placed && image >= 0) note_split();
-  if (placed && request.protection == job::StandIn::kForFile) has_paged_a_file = true;
   request.is_placed = placed ? 1 : 0;
 }
 

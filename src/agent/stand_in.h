@@ -4,7 +4,7 @@
 
 namespace pagelend::agent {
 
-/// Carries out the request on the agent's thread, while the node holds all others still. `image` is
+/// Carries out the request on the agent's thread, while hooks wait at their gate. `image` is
 /// the memory to map, or negative for anonymous memory. It is closed.
 void place_stand_in(job::StandIn& request, int image, int userfaultfd);
 

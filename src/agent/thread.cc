@@ -15,19 +15,18 @@
 #include "agent/files.h"
 #include "agent/filters.h"
 #include "agent/folder.h"
+#include "agent/give_back.h"
 #include "agent/grant.h"
 #include "agent/identity.h"
 #include "agent/last_thread.h"
 #include "agent/lifeline.h"
 #include "agent/lines.h"
 #include "agent/link.h"
-#include "agent/marks.h"
 #include "agent/memory_anchor.h"
 #include "agent/passage.h"
 #include "agent/places.h"
 #include "agent/process.h"
 #include "agent/stand_in.h"
-#include "agent/stopped_call.h"
 #include "agent/tracing.h"
 #include "agent/userfaultfd.h"
 
@@ -35,7 +34,6 @@ namespace pagelend::agent {
 namespace {
 
 using job::Kind;
-using job::Order;
 
 /// How soon a process ends whose last thread has left without passing a hook.
 constexpr long kIdleSeconds = 1;
@@ -147,8 +145,6 @@ bool attach(const Link& link, Userfaultfds& fds) {
   sys(SYS_close, answer.fd);
   if (failed(control)) return fail("it has no address space or descriptor left");
   process->control = reinterpret_cast<job::Control*>(control);
-  process->control->finisher = reinterpret_cast<uintptr_t>(pagelend_finish_stopped_call);
-  process->control->gate.is_heeded = 1;
   filter_at_attaching();
   return true;
 }
@@ -171,20 +167,6 @@ void anchor_userfaultfds(int parked_files) {
   process->control->is_anchored = is_anchored ? 1 : 0;
 }
 
-// The node holds all other threads still meanwhile, perhaps with the layout lock in their hands.
-void give_back(std::span<Order> orders, int file) {
-  for (Order& order : orders) {
-    if (!order.leave_posted(Order::State::claimed)) continue;
-    const int sharing = order.task == Order::Task::map_shared ? MAP_SHARED : MAP_PRIVATE;
-    const Marks marks(order.range);
-    const long mapped = sys(SYS_mmap, order.range.start, order.range.bytes(), PROT_READ,
-                            sharing | MAP_FIXED, file, order.offset);
-    if (!failed(mapped)) marks.restore();
-    order.state = failed(mapped) ? Order::State::kept : Order::State::evicted;
-  }
-  sys(SYS_close, file);
-}
-
 void say_why_killed(const char* reason) {
   const long self = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
   say({"a process was ended: ", reason}, take_descriptor(self, STDERR_FILENO));
@@ -203,10 +185,10 @@ void kill_children() {
 }
 
 /// False if the process must end.
-bool carry_out_batch(const Link::Received& request, Eviction& eviction) {
+bool carry_out_batch(const Link::Received& request, Eviction& eviction, int userfaultfd) {
   const std::span orders = std::span(process->control->orders).first(request.message.number);
   if (request.message.kind == Kind::give_back) {
-    give_back(orders, request.fd);
+    give_back(orders, request.fd, userfaultfd);
     return true;
   }
   if (!filter_before_paging()) {
@@ -227,11 +209,11 @@ bool carry_out_batch(const Link::Received& request, Eviction& eviction) {
 }
 
 // The node holds every fault on a victim until it has heard that the batch is done.
-bool finish_batch(const Link::Received& request, Eviction& eviction, const Link& link,
-                  const std::optional<Lifeline>& lifeline) {
+bool finish_batch(const Link::Received& request, Eviction& eviction, int userfaultfd,
+                  const Link& link, const std::optional<Lifeline>& lifeline) {
   bool goes_on = false;
   run_untraced([&] {
-    goes_on = carry_out_batch(request, eviction);
+    goes_on = carry_out_batch(request, eviction, userfaultfd);
     if (!goes_on) return;
     if (lifeline) lifeline->disarm();
     link.send({.kind = Kind::done});
@@ -293,7 +275,7 @@ bool serve(const Link& link, const Userfaultfds& fds) {
       if (!supervised) say_why_killed("its node's daemon has stopped, or has ended its job");
       return true;
     }
-    if (!finish_batch(request, eviction, link, lifeline)) return true;
+    if (!finish_batch(request, eviction, userfaultfd, link, lifeline)) return true;
   }
 }
 

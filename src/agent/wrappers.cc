@@ -13,7 +13,6 @@
 #include "agent/opened_files.h"
 #include "agent/own_stacks.h"
 #include "agent/passage.h"
-#include "agent/stopped_call.h"
 
 namespace pagelend::agent {
 namespace {
@@ -43,25 +42,6 @@ int start_clone(void* start) {
   after_fork(0);
   const auto [function, argument] = *static_cast<CloneStart*>(start);
   return static_cast<int>(on_thread_exit(function(argument)));
-}
-
-// It is a cancellation point, in the way that libc makes one.
-long wait_cancellably(const SystemCall& wait) {
-  static constinit Found<int(int, int*)> set_cancel_type("pthread_setcanceltype");
-  static constinit Found<char, find_libc_variable> has_one_thread("__libc_single_threaded");
-  if (has_one_thread.get() != nullptr && *has_one_thread.get() != 0) return make_timed_call(wait);
-  int type = 0;
-  set_cancel_type.get()(PTHREAD_CANCEL_ASYNCHRONOUS, &type);
-  const long result = make_timed_call(wait);
-  set_cancel_type.get()(type, &type);
-  return result;
-}
-
-long wait_for_signal(const SystemCall& wait) {
-  const long result = wait_cancellably(wait);
-  auto* about = reinterpret_cast<siginfo_t*>(wait.arguments[1]);
-  if (!failed(result) && about != nullptr && about->si_code == SI_TKILL) about->si_code = SI_USER;
-  return result;
 }
 
 }  // namespace
@@ -198,25 +178,6 @@ SETS_HANDLER(bsd_signal)
 SETS_HANDLER(signal)
 SETS_HANDLER(sigset)
 SETS_HANDLER(sysv_signal)
-
-/// The agent makes the call if it has a timeout, unless another library replaces the function.
-#define WAITS(symbol, wait, number, ...)                                      \
-  WRAPPER(symbol, (long a, long b, long c, long d, long e)) {                 \
-    static constinit Found<Function, find_in_libc> in_libc(#symbol);          \
-    const SystemCall made{number, {__VA_ARGS__}};                             \
-    if (process == nullptr || !made.is_timed() || in_libc.get() == nullptr || \
-        in_libc.get() != next_##symbol.get())                                 \
-      return NEXT(symbol, a, b, c, d, e);                                     \
-    const long result = wait(made);                                           \
-    if (failed(result)) errno = static_cast<int>(-result);                    \
-    return failed(result) ? -1 : static_cast<int>(result);                    \
-  }
-
-WAITS(epoll_wait, wait_cancellably, SYS_epoll_wait, a, b, c, d)
-WAITS(epoll_pwait, wait_cancellably, SYS_epoll_pwait, a, b, c, d, e, sizeof(uint64_t))
-WAITS(epoll_pwait2, wait_cancellably, SYS_epoll_pwait2, a, b, c, d, e, sizeof(uint64_t))
-WAITS(semtimedop, make_timed_call, SYS_semtimedop, a, b, c, d)
-WAITS(sigtimedwait, wait_for_signal, SYS_rt_sigtimedwait, a, b, c, sizeof(uint64_t))
 
 // A thread that is cancelled inside a stub could not be unwound.
 WRAPPER(pthread_setcanceltype, (int type, long before)) {

@@ -6,7 +6,6 @@
 
 #include "config/units.h"
 #include "os/progress_watch.h"
-#include "pager/linux/thread_hold.h"
 
 namespace pagelend {
 namespace {
@@ -91,8 +90,7 @@ void Handover::leave() {
   give_up_ = std::min(give_up_, now + kMaxWaitForDoubts);
   const kept::Heap& heap = *kept::Heap::current();
   const bool is_in_doubt = heap.count(kept::Kind::doubt) + heap.count(kept::Kind::replacement) > 0;
-  const bool must_wait =
-      (is_in_doubt || pager::ThreadHold::any_under_way() || !holder_.is_ready()) && now < give_up_;
+  const bool must_wait = (is_in_doubt || !holder_.is_ready()) && now < give_up_;
   // A read that waits for a lock of a job, which waits for a page, would keep us from exiting.
   const bool is_reading = node_.disk.hold_users_reads(!must_wait);
   if (!must_wait) give_up_on_reads_ = std::min(give_up_on_reads_, now + kMaxWaitForReads);

@@ -1,4 +1,4 @@
-// What a process may be doing when the node holds its threads still, or when it dies.
+// What a process may be doing when the node holds its hooks at their gate, or when it dies.
 
 #include <poll.h>
 #include <pthread.h>
@@ -48,14 +48,22 @@ std::string status_line(pid_t thread, const std::string& name) {
 
 char state_of(pid_t thread) { return status_line(thread, "State:")[0]; }
 
-/// The node stops the threads only of a process that has code with raw memory calls.
 bool has_raw_code() { return std::getenv("RAW_CODE") != nullptr; }
-bool is_stopped_by_holds() { return is_job() && has_raw_code(); }
 
-/// The node holds the threads whenever a paged file goes back to the kernel.
+bool is_paged(const char* file) {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    const uintptr_t end = std::stoul(line.substr(line.find('-') + 1), nullptr, 16);
+    if (end > reinterpret_cast<uintptr_t>(file)) return line.find('/') == std::string::npos;
+  }
+  return false;
+}
+
+/// The node holds the hooks whenever a paged file goes back to the kernel.
 void cause_hold() {
   static const int file = open("index", O_RDONLY);
   char* mapping = map(kOverflow, PROT_READ, MAP_PRIVATE, file);
+  EXPECT(is_paged(mapping) == is_job());
   EXPECT(mprotect(mapping, kOverflow, kReadWrite) == 0 && munmap(mapping, kOverflow) == 0);
 }
 
@@ -70,7 +78,7 @@ class Caller {
           is_done_ = true;
         }) {}
 
-  /// Holds it while it sleeps in the call. False if it has returned.
+  /// Causes a hold while it sleeps in the call. False if it has returned.
   bool hold() {
     const auto is_in_call = [this] {
       long call = -1;
@@ -78,12 +86,7 @@ class Caller {
       return id_ != 0 && call >= 0 && state_of(id_) == 'S';
     };
     await([&] { return is_done_ || is_in_call(); });
-    const std::string before = status_line(id_, "voluntary_ctxt_switches:");
     cause_hold();
-    await([&] {
-      return is_done_ || !is_stopped_by_holds() ||
-             (status_line(id_, "voluntary_ctxt_switches:") != before && is_in_call());
-    });
     return !is_done_;
   }
   std::string sleeps() const { return status_line(id_, "voluntary_ctxt_switches:"); }
@@ -214,7 +217,9 @@ void pause_for_ever() {
 
 }  // namespace
 
-SCENARIO(one_hold) { cause_hold(); }
+SCENARIO(maps_a_large_file) {
+  EXPECT(holds(map(kOverflow, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY)), kMiB, 0));
+}
 
 SCENARIO(blocked_transfers) {
   const Ends pipe = make_pipe();
@@ -241,7 +246,7 @@ SCENARIO(blocked_transfers) {
                ends[0], false);
 }
 
-// The buffer is paged, so many of the calls are waiting for a page when they are stopped.
+// The buffer is paged, so many of the calls are waiting for a page during a hold.
 SCENARIO(busy_transfers) {
   const Ends pipe = make_pipe();
   char* data = filled(kOverflow, 1);
@@ -292,35 +297,6 @@ SCENARIO(socket_that_is_held_late) {
   expect_on_time({[&] { return recv(socket, &byte, 1, 0); }});
 }
 
-SCENARIO(timed_waits_are_the_librarys) {
-  sigset_t wanted{};
-  EXPECT(sigaddset(&wanted, SIGUSR1) == 0 && sigprocmask(SIG_BLOCK, &wanted, nullptr) == 0);
-  const timespec time{.tv_sec = 60};
-  siginfo_t about{};
-  EXPECT(raise(SIGUSR1) == 0 && sigtimedwait(&wanted, &about, &time) == SIGUSR1);
-  EXPECT(about.si_code == SI_USER);
-  epoll_event event{};
-  EXPECT(epoll_wait(-1, &event, 1, 1) == -1 && errno == EBADF);
-
-  static int type = -1;
-  EXPECT(signal(SIGALRM, [](int /*signal*/) {
-           pthread_setcanceltype(PTHREAD_CANCEL_DEFERRED, &type);
-         }) != SIG_ERR);
-  ualarm(10'000, 10'000);
-  EXPECT(epoll_wait(epoll_create1(0), &event, 1, 600'000) == -1);
-  EXPECT(type == PTHREAD_CANCEL_DEFERRED && signal(SIGALRM, SIG_IGN) != SIG_ERR);
-  ualarm(0, 0);
-
-  static bool has_unwound = false;
-  Caller cancelled([&] {
-    const std::shared_ptr<void> guard(nullptr, [](void* /*none*/) { has_unwound = true; });
-    return epoll_wait(epoll_create1(0), &event, 1, 600'000);
-  });
-  EXPECT(cancelled.hold() && pthread_cancel(cancelled.handle()) == 0);
-  cancelled.result();
-  EXPECT(has_unwound);
-}
-
 SCENARIO(signals_still_end_calls) {
   struct sigaction action{};
   action.sa_handler = [](int /*signal*/) {};
@@ -362,7 +338,6 @@ SCENARIO(begun_transfers_end_as_usual) {
   EXPECT(write(ends[0], "", 1) == 1 && write(ends[1], data.data(), 100) == 100);
   Caller reader([&] { return recv(ends[0], data.data(), 1000, MSG_WAITALL); });
   EXPECT(reader.hold() && close(ends[1]) == 0 && reader.result() == 100);
-  if (is_stopped_by_holds()) EXPECT(read(ends[0], data.data(), 1) == -1 && errno == ECONNRESET);
 }
 
 // No call can be disturbed, whichever it is, since its thread is never woken.
@@ -377,7 +352,7 @@ SCENARIO(sleepers_are_left_alone) {
   EXPECT(reader.hold());
   const std::string before = reader.sleeps();
   cause_hold();
-  // It fits at first, and is taken over once the heap has overflowed.
+  // It fits at first, and the heap then overflows.
   char* small = map(2 * kMiB, PROT_READ, MAP_SHARED, file);
   churn();
   EXPECT(holds(small, 2 * kMiB, 0) && reader.sleeps() == before);
@@ -417,20 +392,64 @@ SCENARIO(spawned_child_opens_paged_files) {
   EXPECT(status_of(child) == 0);
 }
 
-// A child may start its program just as it is seized, and the agent's code is then no longer there.
-SCENARIO(spawns_during_holds) {
-  const auto spawn = [](const std::stop_token& stop) {
-    std::string name = "./job_static";
-    std::string what = "write";
-    const std::array<char*, 3> words{name.data(), what.data()};
-    for (pid_t child = 0; !stop.stop_requested();) {
-      EXPECT(posix_spawn(&child, words[0], nullptr, nullptr, words.data(), environ) == 0);
-      EXPECT(status_of(child) == 0);
+// The loader's unmaps are raw calls, and the C library's moves then take their addresses.
+SCENARIO(plugins_come_and_go_beside_realloc) {
+  churn();
+  const std::jthread loader([](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      void* plugin = dlopen("./job_array_library", RTLD_NOW);
+      EXPECT(plugin != nullptr && dlclose(plugin) == 0);
     }
-  };
-  const std::array threads{std::jthread(spawn), std::jthread(spawn), std::jthread(spawn)};
-  for (const auto end = Clock::now() + 5s; Clock::now() < end;) cause_hold();
+  });
+  const std::jthread grower([](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      std::unique_ptr<void, decltype(&free)> block(malloc(kMiB / 4), free);
+      fill(block.get(), kHalf, 3);
+      for (size_t bytes = kMiB; bytes <= 64 * kMiB; bytes *= 4) {
+        block.reset(realloc(block.release(), bytes));
+        EXPECT(holds(block.get(), kHalf, 3));
+      }
+    }
+  });
+  for (int round = 0; round < 40; ++round) cause_hold();
 }
+
+namespace {
+
+SystemCall generate_raw_call() {
+  // It moves each argument to the kernel's register, clears the last, and makes the call.
+  constexpr std::string_view kCode =
+      "\x48\x89\xf8\x48\x89\xf7\x48\x89\xd6\x48\x89\xca\x4d\x89\xc2\x4d\x89\xc8\x4d\x31\xc9\x0f\x05"
+      "\xc3";
+  char* code = map(kHalf, kReadWrite | PROT_EXEC);
+  std::ranges::copy(kCode, code);
+  return reinterpret_cast<SystemCall>(code);
+}
+
+// No search could see this code before the file was paged. The first byte of the input chooses the
+// call, which needs no page from the node.
+void call_beside_paged_file(SystemCall (*make_code)()) {
+  char* file = map(kOverflow, PROT_READ, MAP_SHARED, open("index", O_RDONLY));
+  char* other = filled(kMiB, 1);
+  const SystemCall call = make_code();
+  const auto zeros = [call](char* start, size_t bytes) {
+    return call(SYS_mmap, start, bytes, kReadWrite, kAnonymous | MAP_FIXED, -1);
+  };
+  EXPECT(is_paged(file) && call(SYS_getpid, nullptr, 0, 0, 0, 0) == getpid());
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  char choice = 0;
+  EXPECT(read(STDIN_FILENO, &choice, 1) == 1);
+  if (choice == 'u') call(SYS_munmap, file, kOverflow, 0, 0, 0);
+  if (choice == 'f') zeros(file, kOverflow);
+  if (choice == 'o') zeros(other, kMiB);
+  EXPECT(close(creat("called", 0644)) == 0 && read(STDIN_FILENO, &choice, 1) == 0);
+  EXPECT(!is_paged(file) && file[0] == 'x' && file[kOverflow - 1] == 'x' && holds(other, kMiB, 0));
+}
+
+}  // namespace
+
+SCENARIO(generated_call) { call_beside_paged_file(generate_raw_call); }
+SCENARIO(loaded_call) { call_beside_paged_file(from_library); }
 
 SCENARIO(file_goes_back_with_its_marks) {
   char* mapping = map(kOverflow, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
@@ -501,9 +520,9 @@ SCENARIO(execs_during_holds) {
   for (int round = 0; round < 40; ++round) {
     in_child([&] {
       for (int idle = 0; idle < 32; ++idle) std::thread(pause_for_ever).detach();
-      // It goes as soon as the node has begun with the first thread.
-      const std::jthread last([] {
-        await([] { return !is_job() || status_line(getpid(), "TracerPid:") != "0"; });
+      cause_hold();
+      const std::jthread last([round] {
+        usleep(round * 100);
         execl("/bin/true", "true", nullptr);
       });
       for (;;) cause_hold();
@@ -516,7 +535,7 @@ SCENARIO(stops_during_holds) {
     for (;;) cause_hold();
   });
   for (int round = 0; round < 50; ++round) {
-    await([&] { return !is_job() || state_of(worker) == 't'; });
+    usleep(round * 200);
     int status = 0;
     EXPECT(kill(worker, SIGSTOP) == 0 && waitpid(worker, &status, WUNTRACED) == worker);
     EXPECT(WIFSTOPPED(status) && kill(worker, SIGCONT) == 0);
@@ -560,9 +579,6 @@ SCENARIO(sharers_die_during_holds) {
     _exit(7);
   });
   EXPECT(write(go[1], "go", 2) == 2);
-  await([&] {
-    return !is_stopped_by_holds() || state_of(workers[0]) == 't' || state_of(workers[0]) == 'Z';
-  });
   usleep(10'000);
   for (const pid_t worker : workers) EXPECT(kill(worker, SIGKILL) == 0);
   for (const pid_t worker : workers) status_of(worker);

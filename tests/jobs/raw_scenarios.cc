@@ -32,12 +32,11 @@ SCENARIO(raw_program_maps_a_file) {
 }
 
 // The file is left with the kernel until a line of input has come.
-SCENARIO(wait_and_outgrow_the_node) {
-  const char* file = map(24 * kMiB, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
+SCENARIO(file_goes_back_beside_nothing) {
+  const char* file = map(48 * kMiB, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
-  char line = 0;
-  EXPECT(read(STDIN_FILENO, &line, 1) == 1);
-  EXPECT(holds(filled(80 * kMiB, 1), 80 * kMiB, 1) && file[kMiB] == 'x');
+  for (char line = 0; read(STDIN_FILENO, &line, 1) == 1;) continue;
+  EXPECT(file[kMiB] == 'x');
 }
 
 SCENARIO(raw_madvise) {
@@ -126,14 +125,16 @@ SCENARIO(raw_fork) {
 int main(int count, char** arguments) { return run_scenario(count, arguments); }
 
 // The node hears no call while an event is on its way.
-SCENARIO(hooks_get_on_beside_endless_raw_discards) {
+namespace {
+
+void call_beside_raw_discards(int discarders) {
   char* memory = filled(kOverflow, 1);
   std::deque<std::jthread> threads;
-  for (int made = 0; made < 12; ++made) {
-    threads.emplace_back([page = map(2 * kHalf)](const std::stop_token& stop) {
+  for (int made = 0; made < discarders; ++made) {
+    threads.emplace_back([=, page = map(2 * kHalf)](const std::stop_token& stop) {
       const timespec pause{.tv_nsec = 1'000'000};
       static std::atomic<int> started;
-      for (++started; started < 12;) sys(SYS_nanosleep, &pause, nullptr);
+      for (++started; started < discarders;) sys(SYS_nanosleep, &pause, nullptr);
       while (!stop.stop_requested()) sys(SYS_madvise, page, 2 * kHalf, MADV_DONTNEED);
     });
   }
@@ -144,3 +145,9 @@ SCENARIO(hooks_get_on_beside_endless_raw_discards) {
   threads.clear();
   EXPECT(holds(memory, kOverflow, 1));
 }
+
+}  // namespace
+
+SCENARIO(hooks_get_on_beside_endless_raw_discards) { call_beside_raw_discards(1); }
+// The kernel installs no page as long as any of them is inside its call.
+SCENARIO(raw_discards_leave_no_pause) { call_beside_raw_discards(12); }

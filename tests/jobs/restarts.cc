@@ -4,8 +4,6 @@
 #include <sys/syscall.h>
 
 #include <atomic>
-#include <fstream>
-#include <string>
 #include <thread>
 #include <utility>
 
@@ -83,9 +81,10 @@ SCENARIO(moves_without_a_pause) {
   EXPECT(holds(moving, kMiB, 1));
 }
 
-SCENARIO(outgrows_its_node_beside_memory_calls) {
-  constexpr size_t kBytes = 24 * kMiB;
-  char* file = map(kBytes, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
+constexpr size_t kIndexBytes = 48 * kMiB;
+
+SCENARIO(file_goes_back_beside_memory_calls) {
+  char* file = map(kIndexBytes, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
   EXPECT(file[0] == 'x');
   char* hole = map(3 * kHalf) + kHalf;
   for (int i = 0; i < 2; ++i) {
@@ -95,53 +94,20 @@ SCENARIO(outgrows_its_node_beside_memory_calls) {
   }
   say_ready();
   await_line();
-  std::thread replacer([file] {
-    await_line();
-    EXPECT(mmap(file, kMiB, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == file);
-    fill(file, kMiB, 2);
-  });
-  EXPECT(holds(filled(80 * kMiB, 1), 80 * kMiB, 1));
-  replacer.join();
+  EXPECT(mmap(file, kMiB, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == file);
+  fill(file, kMiB, 2);
+  await_line();
   EXPECT(holds(file, kMiB, 2) && file[kMiB] == 'x');
 }
 
-// A handler of SIGUSR1 keeps the first thread inside `fork` until another has outgrown the node.
-SCENARIO(outgrows_its_node_inside_a_fork) {
-  static std::atomic<bool> is_inside = false;
-  static std::atomic<bool> has_grown = false;
-  constexpr size_t kBytes = 24 * kMiB;
-  const char* file = map(kBytes, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
+SCENARIO(file_goes_back_beside_a_fork) {
+  const char* file = map(kIndexBytes, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
   EXPECT(file[0] == 'x');
-  std::ignore = signal(SIGUSR1, [](int /*number*/) {
-    for (is_inside = true; !has_grown;) usleep(10'000);
-  });
-  std::thread grower([] {
-    while (!is_inside) usleep(10'000);
-    EXPECT(munmap(filled(80 * kMiB, 1), 80 * kMiB) == 0);
-    has_grown = true;
-  });
   say_ready();
   await_line();
-  in_child([file] { EXPECT(file[kBytes - 1] == 'x'); });
-  grower.join();
+  in_child([file] { EXPECT(file[kIndexBytes - 1] == 'x'); });
+  await_line();
   EXPECT(file[kMiB] == 'x');
-}
-
-// It takes away the one mark by which the node tells its agent from that of 0.2.0.
-SCENARIO(grows_a_partly_touched_buffer_as_an_old_agent) {
-  constexpr size_t kBytes = 200 * kMiB;
-  char* buffer = map(kBytes);
-  fill(buffer, 8 * kMiB, 1);
-  std::ifstream maps("/proc/self/maps");
-  std::string line;
-  while (std::getline(maps, line) && !line.ends_with("/memfd:pagelend (deleted)")) {
-  }
-  auto& control = *reinterpret_cast<pagelend::job::Control*>(std::stoul(line, nullptr, 16));
-  EXPECT(control.grant.untouched_bytes != 0 && control.gate.is_heeded.exchange(0) == 1);
-  say_ready();
-  await_line();
-  buffer = static_cast<char*>(mremap(buffer, kBytes, kBytes + kMiB, MREMAP_MAYMOVE));
-  EXPECT(control.grant.holder == pagelend::job::Grant::Holder::node && holds(buffer, 8 * kMiB, 1));
 }
 
 int main(int count, char** arguments) { return run_scenario(count, arguments); }

@@ -1,7 +1,5 @@
-"""A mapped file that fits stays the kernel's, and is paged once memory runs short."""
+"""A mapped file that fits stays the kernel's for good, and other memory makes room for it."""
 
-import copy
-import ctypes
 import os
 import random
 import resource
@@ -13,9 +11,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, run, run_job, start_job
-
-from pagelend.cluster import wait_for
+from pager_kit import MIB, run_job, start_job
 
 SIZE = 24 * MIB
 CONTENT = random.Random(1).randbytes(SIZE)
@@ -82,64 +78,89 @@ def test_many_jobs_pay_for_it_once_until_the_last_has_unmapped_it(cluster, index
         mapper.finish()
 
 
+def resident_mib(pid):
+    return int(Path(f"/proc/{pid}/status").read_text().partition("VmRSS:")[2].split()[0]) / 1024
+
+
+def assert_heap_has_made_room(mapper, cluster, limit_mib=64):
+    """Python's own code takes under 10 MB."""
+    assert mapper.ask(OVERFLOW) == str(80 * MIB)
+    assert mapper.ask("zlib.crc32(data)") == SUM and mapper.is_the_kernels()
+    assert resident_mib(mapper.pid) < limit_mib + 10
+    assert cluster.nodes()[0]["excess_bytes"] == 0
+
+
 @pytest.mark.parametrize("sealed", [False, True])
-def test_it_is_paged_under_its_readers_when_the_heap_overflows(cluster, index, sealed):
+def test_it_stays_and_is_charged_when_the_heap_overflows(cluster, index, sealed):
     if sealed:
         cluster.call("seal", index)
     mapper = Mapper(cluster, index)
-    mapper.ask("(sums := [], stop := [])")
-    mapper.ask("(read := lambda: any(sums.append(zlib.crc32(data)) for _ in iter(stop.copy, [1])))")
-    mapper.ask("[thread.start() for thread in [threading.Thread(target=read) for _ in range(3)]]")
-    mapper.ask(OVERFLOW)
-    assert not mapper.is_the_kernels()
-    assert mapper.ask("stop.append(1) or {*sums, zlib.crc32(data)}") == f"{{{SUM}}}"
-    assert (cluster.nodes()[0]["directory"]["from_disk"] > 0) == sealed
+    assert_heap_has_made_room(mapper, cluster)
     with open(index, "r+b") as file:
         file.write(b"new")
     assert mapper.ask("data[:3]") == "b'new'"
+    assert mapper.ask("libc.munmap(at, size), heap.count(0) > 0") == "(0, True)"
+    assert resident_mib(mapper.pid) > 56, "the heap has not got the file's room"
     mapper.finish()
 
 
-def test_a_jobs_cap_counts_it(cluster, index, work):
-    script = MAPPER.replace("sys.stdin", '["len(h := os.urandom(20 << 20))", "zlib.crc32(data)"]')
-    job = cluster.job(0, [sys.executable, "-c", script, index], work / "report")
-    job[2:2] = ["--memory", "40M"]
-    assert run(job).stdout.split()[-1] == SUM
-    assert cluster.nodes()[0]["disk"]["read_bytes"] >= SIZE
+def test_a_jobs_cap_counts_it(cluster, index):
+    class Capped:
+        def job(self, node, command):
+            words = cluster.job(node, command)
+            return [*words[:2], "--memory", "40M", *words[2:]]
+
+    mapper = Mapper(Capped(), index)
+    assert_heap_has_made_room(mapper, cluster, 40)
+    mapper.finish()
 
 
-def test_a_forked_child_is_taken_over_too(cluster, index, work):
-    script = """
-import mmap, os, sys, zlib
-data = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
-pipe = os.pipe()
-if os.fork() == 0:
-    os.read(pipe[0], 1)
-    maps = open("/proc/self/maps")
-    print(zlib.crc32(data), sum(" r--s " in line and sys.argv[1] in line for line in maps))
-else:
-    heap = os.urandom(100 << 20)
-    os.write(pipe[1], b".")
-    os.wait()
-"""
-    done, _ = run_job(cluster, work, [sys.executable, "-c", script, index])
-    assert done.stdout == f"{SUM} 0\n"
+def test_the_next_job_pays_for_it_on_a_full_node(cluster, index):
+    first, second = Mapper(cluster, index), Mapper(cluster, index)
+    second.ask(OVERFLOW)
+    first.finish()
+    assert_heap_has_made_room(second, cluster)
+    second.finish()
 
 
-@pytest.mark.parametrize("still_open", [False, True])
-def test_its_lease_and_seal_are_checked_when_it_is_taken_over(cluster, index, still_open):
-    cluster.call("seal", index)
+def test_of_two_that_fit_only_alone_the_second_is_paged(cluster, index, work):
+    (work / "other").write_bytes(CONTENT * 2)
     mapper = Mapper(cluster, index)
-    with open(index, "r+b", 0) as file:
-        file.write(b"one")
-        if not still_open:
-            file.close()
-        mapper.ask(OVERFLOW)
-        assert (mapper.is_the_kernels(), mapper.ask("data[:3]")) == (still_open, "b'one'")
-        if still_open:
-            os.pwrite(file.fileno(), b"two", 0)
-            assert mapper.ask("data[:3]") == "b'two'"
-    assert cluster.nodes()[0]["directory"]["from_disk"] == 0
+    other = f"mmap.mmap(os.open('{work}/other', os.O_RDONLY), 0, prot=mmap.PROT_READ)"
+    assert mapper.ask(f"zlib.crc32(other := {other})") == str(zlib.crc32(CONTENT * 2))
+    assert cluster.nodes()[0]["disk"]["read_bytes"] >= 2 * SIZE
+    assert_heap_has_made_room(mapper, cluster)
+    mapper.finish()
+
+
+def test_what_would_leave_too_little_to_page_in_is_an_excess(start_cluster, index, work):
+    """Five eighths of the node are charged for it."""
+    cluster = start_cluster(1, memory="128M", disk="none")
+    index.write_bytes(CONTENT * 4 + CONTENT[: 8 * MIB])
+    script = """
+import json, mmap, os, subprocess, sys, zlib
+data = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+heap = os.urandom(100 << 20)
+print(zlib.crc32(data), sum(" r--s " in m and sys.argv[1] in m for m in open("/proc/self/maps")))
+print(open("/proc/self/status").read().partition("VmRSS:")[2].split()[0])
+while json.loads(subprocess.check_output(sys.argv[2:]))["nodes"][0]["excess_bytes"] < 16 << 20:
+    pass
+"""
+    status = [cluster.program, "status", "--dir", cluster.dir, "--json"]
+    done, report = run_job(cluster, work, [sys.executable, "-c", script, index, *status])
+    total, mappings, resident = map(int, done.stdout.split())
+    assert (total, mappings) == (zlib.crc32(index.read_bytes()), 1)
+    assert resident * 1024 - 138 * MIB < report["peak_excess_bytes"] < 32 * MIB
+
+
+def test_it_is_charged_as_long_as_a_forked_child_has_it(cluster, index):
+    mapper = Mapper(cluster, index)
+    child = int(mapper.ask("os.fork() or libc.pause()"))
+    try:
+        assert mapper.ask(f"libc.munmap(at, size), {OVERFLOW}") == f"(0, {80 * MIB})"
+        assert resident_mib(mapper.pid) < 64 - 24 + 10
+    finally:
+        os.kill(child, signal.SIGKILL)
     mapper.finish()
 
 
@@ -163,7 +184,7 @@ def test_what_a_raw_call_has_changed_is_left_alone(cluster, index, built_program
     mapper.finish()
 
 
-def test_a_stopped_job_holds_up_no_other_and_is_taken_over_when_it_goes_on(start_cluster, index):
+def test_a_stopped_job_holds_up_no_other(start_cluster, index):
     cluster = start_cluster(2, memory="40M", disk="none", net_delay=0)
     mapper = Mapper(cluster, index)
     assert mapper.is_the_kernels()
@@ -171,34 +192,17 @@ def test_a_stopped_job_holds_up_no_other_and_is_taken_over_when_it_goes_on(start
     other = cluster.job(0, [sys.executable, "-c", f"import os; print({OVERFLOW})"])
     assert subprocess.check_output(other, timeout=60) == b"83886080\n"
     os.kill(mapper.pid, signal.SIGCONT)
-    wait_for(lambda: not mapper.is_the_kernels(), "the file to be paged")
-    assert mapper.ask("zlib.crc32(data)") == SUM
+    assert mapper.ask("zlib.crc32(data)") == SUM and mapper.is_the_kernels()
     mapper.finish()
 
 
-def test_it_is_paged_by_the_next_daemon_if_one_dies_midway(start_cluster, index):
+def test_the_next_daemon_charges_for_it_on_a_full_node(start_cluster, index):
     cluster = start_cluster(3, memory="64M", disk="none", net_delay=0, restart_wait="5m")
     mapper = Mapper(cluster, index)
-    sleeper = copy.copy(mapper)
-    sleeper.pid = int(mapper.ask("os.fork() or (open(sys.argv[1] + '.forked', 'w'), libc.pause())"))
-    wait_for(index.with_suffix(".forked").exists, "the child")
-    tasks = f"/proc/{sleeper.pid}/task"
-    agent = next(int(each) for each in os.listdir(tasks) if int(each) != sleeper.pid)
-    ptrace, seize, interrupt, detach = ctypes.CDLL(None).ptrace, 0x4206, 0x4207, 17
-    assert ptrace(seize, agent, None, None) == 0 and ptrace(interrupt, agent, None, None) == 0
-    os.waitpid(agent, 0x40000000)  # __WALL
-    try:
-        assert mapper.ask(OVERFLOW) == str(80 * MIB)
-        wait_for(lambda: not mapper.is_the_kernels(), "the parent's mapping to be paged")
-        assert sleeper.is_the_kernels()
-        cluster.kill_daemon(0)
-        cluster.restart(0)
-        assert ptrace(detach, agent, None, None) == 0
-        assert mapper.ask(OVERFLOW) == str(80 * MIB)
-        wait_for(lambda: not sleeper.is_the_kernels(), "the child's to be paged")
-    finally:
-        os.kill(sleeper.pid, signal.SIGKILL)
-    assert mapper.ask("zlib.crc32(data)") == SUM
+    mapper.ask(OVERFLOW)
+    cluster.kill_daemon(0)
+    cluster.restart(0)
+    assert_heap_has_made_room(mapper, cluster)
     mapper.finish()
 
 
@@ -211,18 +215,17 @@ def test_many_mappings_of_one_open_file_take_few_more_of_the_kernels(cluster, in
     mapper.finish()
 
 
-@pytest.mark.parametrize("is_taken_over", [False, True])
-def test_a_mapping_past_its_end_fits_too_and_shows_its_growth(cluster, index, is_taken_over):
+@pytest.mark.parametrize("overflows", [False, True])
+def test_a_mapping_past_its_end_fits_too_and_shows_its_growth(cluster, index, overflows):
     script = MAPPER.replace("mmap(None, size,", "mmap(None, 1 << 30,")
     mappers = [Mapper(cluster, index, script) for _ in range(4)]
     assert cluster.nodes()[0]["disk"]["read_bytes"] == 0
     mapper = mappers.pop()
     for other in mappers:
         other.finish()
-    if is_taken_over:
+    if overflows:
         mapper.ask(OVERFLOW)
-        assert mapper.ask("zlib.crc32(data)") == SUM
-        assert cluster.nodes()[0]["disk"]["read_bytes"] >= SIZE
+        assert mapper.ask("zlib.crc32(data)") == SUM and mapper.is_the_kernels()
     with open(index, "ab") as file:
         file.write(b"more")
     assert mapper.ask("ctypes.string_at(start + size, 4)") == "b'more'"

@@ -1,12 +1,10 @@
-"""A program does not notice that the node holds its threads, and a process may die at any time."""
+"""The node replaces a mapping without stopping a thread, and a process may die at any time."""
 
-import ctypes
 import os
 import select
 import signal
 import socket
 import subprocess
-import time
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -15,8 +13,7 @@ from threading import Thread
 import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, run, run_job, start_job
 from test_neighbours import JOIN
-from test_pager_raw_races import write_under_a_debugger
-from tracer import Tracer
+from tracer import WITH_TRACEABLE_AGENT, trace_agent
 
 from pagelend.cluster import wait_for
 
@@ -25,7 +22,8 @@ from pagelend.cluster import wait_for
 def holds(built_program, work):
     with open(work / "index", "wb") as index:
         index.truncate(32 * MIB)
-    copy_job_program(built_program, work, "raw_library")
+    for library in ["raw_library", "array_library"]:
+        copy_job_program(built_program, work, library)
     return copy_job_program(built_program, work, "holds")
 
 
@@ -40,22 +38,22 @@ ANY_HOLD = [
     "traced_sharer",
     "undumpable_sharer",
     "sharers_die_during_holds",
-    "spawned_child_opens_paged_files",
-]
-AT_THE_GATE = [
     "sleepers_are_left_alone",
     "socket_that_is_held_late",
+]
+WITHOUT_RAW_CODE = [
+    "spawned_child_opens_paged_files",
+    "plugins_come_and_go_beside_realloc",
     "hooks_change_a_file_that_goes_back",
     "file_goes_back_with_its_marks",
     "file_goes_back_without_descriptors",
 ]
-BY_PTRACE = [
+WITH_RAW_CODE = [
     "blocked_transfers",
     "busy_transfers",
     "begun_transfers_end_as_usual",
     "timed_waits",
     "waits_that_are_held_late",
-    "timed_waits_are_the_librarys",
     "signals_still_end_calls",
     "execs_during_holds",
     "stops_during_holds",
@@ -73,12 +71,12 @@ def passes_as_plainly(cluster, work, ordinary_user):
     return check
 
 
-@pytest.mark.parametrize("name", ANY_HOLD + AT_THE_GATE)
+@pytest.mark.parametrize("name", ANY_HOLD + WITHOUT_RAW_CODE)
 def test_a_process_whose_hooks_are_held(passes_as_plainly, holds, name):
     passes_as_plainly(holds, name)
 
 
-def test_the_raw_calls_of_liburing_get_no_thread_stopped(passes_as_plainly, holds):
+def test_the_raw_calls_of_liburing_keep_no_file_unpaged(passes_as_plainly, holds):
     preload = 'LD_PRELOAD="$LD_PRELOAD liburing.so.2" exec "$@"'
     passes_as_plainly("sh", "-c", preload, "sh", holds, "sleepers_are_left_alone")
 
@@ -94,68 +92,60 @@ def build_large_library(work, last_instruction):
     )
 
 
-def test_large_code_gets_no_thread_stopped(passes_as_plainly, holds, work):
-    build_large_library(work, "ret")
-    preload = 'LD_PRELOAD="$LD_PRELOAD ./large.so" exec "$@"'
-    passes_as_plainly("sh", "-c", preload, "sh", holds, "sleepers_are_left_alone")
-
-
-@pytest.mark.parametrize(("last_instruction", "status"), [("ret", 0), ("syscall", 125)])
-def test_large_code_is_searched_to_its_end(cluster, work, last_instruction, status):
-    """A debugger shows whether the node needs to stop the threads."""
-    build_large_library(work, last_instruction)
-    job, pid = write_under_a_debugger(cluster, work, "./large.so")
-    os.waitpid(pid, 0)
-    job.communicate(timeout=TIMEOUT)
-    assert job.returncode == status
-
-
-SWAPS_A_PLUGIN = """
+MAPS_FILES = """
 import _ctypes, ctypes, mmap, os, sys
-def map_file(name):
-    return mmap.mmap(os.open(name, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+def is_paged(name):
+    mapped = mmap.mmap(os.open(name, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+    assert mapped.find(b"y") == -1
+    return not any(" r--s " in line and name in line for line in open("/proc/self/maps"))
 def code():
     return [line.split()[0] for line in open("/proc/self/maps") if " r-xp " in line]
-first, second = map_file("first"), map_file("second")
-plugin = ctypes.CDLL("./ret.so")
-open("first", "r+b")
-before = code()
-_ctypes.dlclose(plugin._handle)
-plugin = ctypes.CDLL(sys.argv[1])
-assert code() == before
-print("ready", os.getpid(), flush=True)
-input()
-open("second", "r+b")
 """
+IS_UNSEALED = "index could not be paged: it has no seal, and the program has code that may make raw"
 
 
-@pytest.mark.parametrize(("instruction", "status"), [("nop", 0), ("syscall", 125)])
-def test_a_plugin_in_anothers_place_is_searched(cluster, work, instruction, status):
-    """A debugger shows whether the node needs to stop the threads."""
-    ptrace_seize = 0x4206
+def assert_paged(cluster, work, script, is_paged):
+    """If it is not, the job has been told why."""
+    command = ["/usr/bin/python3", "-c", f"{MAPS_FILES}{script}\nprint(is_paged('index'))"]
+    done, report = run_job(cluster, work, command)
+    assert (done.returncode, done.stdout) == (0, f"{is_paged}\n"), done.stderr
+    assert any(IS_UNSEALED in note for note in report["notes"]) != is_paged
+
+
+@pytest.mark.parametrize("lend", ["on", "off"])
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_with_raw_calls_only_a_sealed_file_is_paged(start_cluster, work, holds, is_sealed, lend):
+    cluster = start_cluster(1, memory="24M", disk="none", lend=lend)
+    if is_sealed:
+        cluster.call("seal", work / "index")
+    assert_paged(cluster, work, 'ctypes.CDLL("./job_raw_library")', is_sealed)
+
+
+@pytest.mark.parametrize("last_instruction", ["ret", "syscall"])
+def test_large_code_is_searched_to_its_end(cluster, work, holds, last_instruction):
+    build_large_library(work, last_instruction)
+    assert_paged(cluster, work, 'ctypes.CDLL("./large.so")', last_instruction == "ret")
+
+
+@pytest.mark.parametrize("instruction", ["nop", "syscall"])
+def test_a_plugin_in_anothers_place_is_searched(cluster, work, holds, instruction):
     for last in ["ret", instruction]:
         code = f"mov $11, %eax; {last}; .balign 16; .section .note.GNU-stack\n"
         build = ["cc", "-shared", "-xassembler", "-", "-o", work / f"{last}.so"]
         assert run(build, input=code).returncode == 0
-    for name in ["first", "second"]:
-        (work / name).write_bytes(b"x" * 32 * MIB)
-    command = ["/usr/bin/python3", "-c", SWAPS_A_PLUGIN, f"./{instruction}.so"]
-    job, pid = start_job(cluster, command, cwd=work)
-    assert ctypes.CDLL(None).ptrace(ptrace_seize, pid, None, None) == 0
-    print(file=job.stdin, flush=True)
-    os.waitpid(pid, 0)
-    errors = job.communicate(timeout=TIMEOUT)[1]
-    assert job.returncode == status and ("debugger" in errors) == bool(status)
+    script = f"""
+plugin = ctypes.CDLL("./ret.so")
+assert is_paged("index")
+before = code()
+_ctypes.dlclose(plugin._handle)
+plugin = ctypes.CDLL("./{instruction}.so")
+assert code() == before"""
+    assert_paged(cluster, work, script, instruction == "nop")
 
 
-@pytest.mark.parametrize("name", ANY_HOLD + BY_PTRACE)
-def test_a_process_whose_threads_are_stopped(passes_as_plainly, holds, name):
-    passes_as_plainly(*RAW_CODE, holds, name)
-
-
-@pytest.mark.xfail(strict=False, reason="a stop ends some calls in a way that cannot be mended")
-@pytest.mark.parametrize("name", ["sleepers_are_left_alone", "socket_that_is_held_late"])
-def test_a_stop_disturbs_no_call(passes_as_plainly, holds, name):
+@pytest.mark.parametrize("name", ANY_HOLD + WITH_RAW_CODE)
+def test_a_process_with_raw_calls_notices_no_hold(passes_as_plainly, cluster, work, holds, name):
+    cluster.call("seal", work / "index")
     passes_as_plainly(*RAW_CODE, holds, name)
 
 
@@ -165,37 +155,26 @@ def test_a_worker_that_is_forked_as_another_user_is_still_the_jobs(cluster, work
     assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
 
 
-def test_a_child_that_starts_its_program_during_a_hold(cluster, built_program, work, holds):
-    copy_job_program(built_program, work, "static")
-    # The race is wider if the daemon must share its core with the job.
-    core = min(os.sched_getaffinity(0))
-    for thread in os.listdir(f"/proc/{cluster.daemon(0)}/task"):
-        with suppress(ProcessLookupError):
-            os.sched_setaffinity(int(thread), [core])
-    command = ["taskset", "-c", core, *RAW_CODE, holds, "spawns_during_holds"]
-    done, _ = run_job(cluster, work, command, cwd=work)
-    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+MMAP, FUTEX = 9, 202
+TRACED_PYTHON = [*WITH_TRACEABLE_AGENT, "/usr/bin/python3", "-c"]
+traces = pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
 
 
-def is_traced(pid):
-    return "TracerPid:\t0\n" not in Path(f"/proc/{pid}/status").read_text()
-
-
-UNMENDED = pytest.mark.xfail(strict=False, reason="the daemon dies between a stop and its mending")
-
-
-@pytest.mark.parametrize("number", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=UNMENDED)])
-def test_a_daemon_that_goes_during_a_stop_cuts_no_write_short(cluster, work, holds, number):
-    job, pid = start_job(cluster, [*RAW_CODE, holds, "writes_during_holds"], cwd=work)
+@traces
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_a_daemon_that_goes_during_a_hold_cuts_no_write_short(cluster, work, holds, number):
+    cluster.call("seal", work / "index")
+    job, pid = start_job(
+        cluster, [*RAW_CODE, *WITH_TRACEABLE_AGENT, holds, "writes_during_holds"], cwd=work
+    )
     for _ in range(5):
-        daemon, end = cluster.daemon(0), time.monotonic() + 1
-        with suppress(FileNotFoundError, ProcessLookupError):
-            while is_traced(pid) and time.monotonic() < end:
-                continue
-            while not is_traced(pid) and time.monotonic() < end:
-                continue
+        wait_for(lambda: len(os.listdir(f"/proc/{pid}/task")) > 2, "its writers", TIMEOUT)
+        daemon, agent = cluster.daemon(0), trace_agent(pid)
+        # Only the kernel's mapping of a file has a fixed address.
+        assert agent.run_to(lambda number, address: number == MMAP and address != 0)
         os.kill(daemon, number)
         wait_for(partial(is_gone, daemon), "the daemon to go", TIMEOUT)
+        agent.let_go()
         cluster.restart(0)
     assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
 
@@ -230,57 +209,77 @@ print("index" not in "".join(m for m in open("/proc/self/maps") if " r--s " in m
 """
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
+@traces
 def test_a_hook_waits_while_its_mapping_is_replaced(cluster, work, holds):
-    mmap, futex = 9, 202
-    job, pid = start_job(cluster, ["/usr/bin/python3", "-c", WAITS_TO_UNMAP], cwd=work)
-    tasks = Path(f"/proc/{pid}/task").iterdir()
-    agent = Tracer(next(int(t.name) for t in tasks if (t / "comm").read_text() == "pagelend\n"))
+    job, pid = start_job(cluster, [*TRACED_PYTHON, WAITS_TO_UNMAP], cwd=work)
+    agent = trace_agent(pid)
     with subprocess.Popen(["touch", work / "index"]):
-        assert agent.run_to(lambda number, _: number == mmap)
+        assert agent.run_to(lambda number, _: number == MMAP)
         print(file=job.stdin, flush=True)
         call = Path(f"/proc/{pid}/syscall")
         try:
-            wait_for(lambda: call.read_text().startswith(f"{futex} "), "the hook to wait", 10)
+            wait_for(lambda: call.read_text().startswith(f"{FUTEX} "), "the hook to wait", 10)
         finally:
             agent.let_go()
     assert job.communicate(timeout=TIMEOUT) == ("True\n", "")
 
 
-GENERATES_A_RAW_CALL = """
-import ctypes, mmap, os
-mapped = mmap.mmap(os.open("index", os.O_RDONLY), 0, prot=mmap.PROT_READ)
-start = ctypes.c_long.from_address(id(mapped) + object.__basicsize__).value
-code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, 7)
-code.write(bytes.fromhex("4989ca b809000000 0f05 c3"))
-raw = ctypes.CFUNCTYPE(*[ctypes.c_long] * 7)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
-print("ready", os.getpid(), flush=True)
-input()
-assert raw(start, len(mapped), 3, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | 0x10, -1, 0) == start
-open("replaced", "w")
-input()
-print(mapped[0])
-"""
+@pytest.fixture
+def call_during_a_replacement(cluster, work, holds):
+    def play(code, call, has_begun=False, kills_daemon=False):
+        """The agent stands still just before its first `mmap`, or just after it."""
+        (work / "index").write_bytes(b"x" * 32 * MIB)
+        job, pid = start_job(cluster, [*WITH_TRACEABLE_AGENT, holds, f"{code}_call"], cwd=work)
+        agent = trace_agent(pid)
+
+        def waits_in_call():
+            number = Path(f"/proc/{pid}/syscall").read_text().split()[0]
+            return number == str(MMAP) and "(disk sleep)" in Path(f"/proc/{pid}/status").read_text()
+
+        def has_called():
+            return (work / "called").exists() or is_gone(pid)
+
+        with subprocess.Popen(["touch", work / "index"]):
+            for _ in range(1 + has_begun):
+                assert agent.run_to(lambda number, _: number == MMAP)
+            if kills_daemon:
+                cluster.kill_daemon(0)
+            print(call[0], end="", file=job.stdin, flush=True)
+            wait_for(waits_in_call if kills_daemon else has_called, "the raw call", TIMEOUT)
+            try:
+                agent.let_go()
+            except ProcessLookupError:
+                agent.kill()
+            if kills_daemon:
+                cluster.restart(0)
+        output, errors = job.communicate("", timeout=TIMEOUT)
+        return job.returncode, output, errors
+
+    return play
 
 
-@pytest.mark.xfail(strict=False, reason="nothing holds a raw call of generated code")
-@pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
-def test_generated_code_waits_while_its_mapping_is_replaced(cluster, work):
-    """It puts fresh zeros in the file's place."""
-    mmap = 9
-    (work / "index").write_bytes(b"x" * 32 * MIB)
-    job, pid = start_job(cluster, ["/usr/bin/python3", "-c", GENERATES_A_RAW_CALL], cwd=work)
-    tasks = Path(f"/proc/{pid}/task").iterdir()
-    agent = Tracer(next(int(t.name) for t in tasks if (t / "comm").read_text() == "pagelend\n"))
-    with subprocess.Popen(["touch", work / "index"]):
-        try:
-            assert agent.run_to(lambda number, _: number == mmap)
-            print(file=job.stdin, flush=True)
-            with suppress(TimeoutError):
-                wait_for((work / "replaced").exists, "the raw call", 2)
-        finally:
-            agent.let_go()
-    assert job.communicate("\n", timeout=TIMEOUT) == ("0\n", "")
+@traces
+@pytest.mark.parametrize(
+    ("code", "call", "options"),
+    [
+        ("generated", "fresh zeros", {}),
+        ("generated", "fresh zeros", {"has_begun": True}),
+        ("generated", "fresh zeros", {"kills_daemon": True}),
+        ("loaded", "fresh zeros", {}),
+        ("loaded", "unmap", {}),
+    ],
+)
+def test_a_raw_unmap_that_meets_a_replacement_ends_the_job(
+    call_during_a_replacement, code, call, options
+):
+    status, output, errors = call_during_a_replacement(code, call, **options)
+    assert (status, output) == (125, "") and "just as the node was replacing" in errors
+
+
+@traces
+@pytest.mark.parametrize("options", [{}, {"has_begun": True}, {"kills_daemon": True}])
+def test_one_of_other_memory_does_not(call_during_a_replacement, options):
+    assert call_during_a_replacement("generated", "other", **options) == (0, "passed\n", "")
 
 
 def test_a_process_that_is_slow_to_die_ends_no_job(cluster, work, holds, built_program):
@@ -330,8 +329,9 @@ def relay(job, path, for_agent):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
-def test_the_node_stops_no_process_of_another_user(cluster, work, holds, ordinary_user):
-    """That process has the pid which once connected for the job, as if it had been used again."""
+def test_the_node_reads_no_process_of_another_user(cluster, work, holds, ordinary_user):
+    """That process has the pid which once connected for the job, as if it had been used again.
+    Its code has no raw calls, so a search of that would let the file be paged."""
     path = str(cluster.dir / "node0" / "run" / "jobs.sock")
     for_agent, listener = (socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(2))
     listener.bind(str(work / "jobs.sock"))
@@ -346,8 +346,8 @@ def test_the_node_stops_no_process_of_another_user(cluster, work, holds, ordinar
     other = connect_as_one_user_and_become_another(for_agent, path, ordinary_user["user"])
     with other, for_agent, listener:
         Thread(target=serve, daemon=True).start()
-        command = [*RAW_CODE, f"PAGELEND_RUN_DIR={work}", holds, "one_hold"]
+        command = [*RAW_CODE, f"PAGELEND_RUN_DIR={work}", holds, "maps_a_large_file"]
         done, report = run_job(cluster, work, command, **ordinary_user)
         listener.shutdown(socket.SHUT_RDWR)
         assert other.poll() is None
-    assert done.returncode == 125 and "cannot trace the threads" in report["error"]
+    assert done.returncode == 0 and any(IS_UNSEALED in note for note in report["notes"])

@@ -192,9 +192,7 @@ def prepare_last_peek(job):
 
 
 @pytest.mark.parametrize("restart", [False, True])
-def test_a_file_is_an_excess_until_its_writer_has_gone_and_is_then_paged_again(
-    cluster, index, restart
-):
+def test_a_file_that_has_had_a_writer_is_an_excess_until_it_is_mapped_anew(cluster, index, restart):
     def read_all():
         assert peek(job, "print(data.find(b'b'), end=' ')") == f"{SIZE - 1} 97\n"
 
@@ -209,7 +207,9 @@ def test_a_file_is_an_excess_until_its_writer_has_gone_and_is_then_paged_again(
             cluster.kill_daemon(0)
             cluster.restart(0)
         wait_for(lambda: cluster.nodes()[0]["excess_bytes"] >= SIZE, "the excess to show")
-    wait_for(lambda: not is_the_kernels(pid, index), "the file to be paged again", 60)
+    assert peek(job, "None") == "97\n" and is_the_kernels(pid, index)
+    assert peek(job, "(old := data), (data := mmap.mmap(fd, 0, prot=mmap.PROT_READ)), old.close()")
+    assert not is_the_kernels(pid, index)
     read_all()
     wait_for(lambda: cluster.nodes()[0]["excess_bytes"] == 0, "the excess to go")
     with open(index, "r+b", buffering=0) as writer:

@@ -5,7 +5,7 @@ import sys
 from pager_kit import MIB, run_job
 
 UNLOCKER = """
-import ctypes, mmap, os, time
+import ctypes, mmap, os
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
 size = ctypes.c_size_t(os.path.getsize("file"))
@@ -16,24 +16,17 @@ def is_the_kernels():
     return any(" r--p " in line and line.endswith("/file\\n") for line in open("/proc/self/maps"))
 def locked():
     return int(open("/proc/self/status").read().split("VmLck:")[1].split()[0])
-def await_paging():
-    end = time.monotonic() + 60
-    while is_the_kernels():
-        libc.memchr(data, ord("y"), size)
-        time.sleep(0.1)
-        assert time.monotonic() < end
 assert libc.madvise(data, size, mmap.MADV_DONTDUMP) == 0
-await_paging()
+assert not is_the_kernels()
 assert libc.mlock(data, 32768) == 0
 open("file", "r+b").close()
 print(is_the_kernels(), locked())
 assert libc.munlock(data, 32768) == 0
-await_paging()
 print(locked(), libc.madvise(data, size, mmap.MADV_DONTNEED))
 """
 
 
-def test_an_unlocked_file_stays_unlocked_when_it_is_paged_again(start_cluster, work):
+def test_a_file_goes_back_with_its_lock_which_can_then_be_undone(start_cluster, work):
     cluster = start_cluster(3, memory="32M", disk="none")
     (work / "file").write_bytes(b"x" * 64 * MIB)
     done, _ = run_job(cluster, work, [sys.executable, "-c", UNLOCKER])

@@ -2,11 +2,9 @@
 
 import os
 import sys
-from pathlib import Path
 
 import pytest
 from pager_kit import MIB, TIMEOUT, run_briefly, run_job, was_paged, start_job
-from tracer import Tracer
 
 VECTORS = """
 import ctypes, mmap, os, sys
@@ -32,37 +30,8 @@ for at in range(0, len(heap), 2**20):
     assert os.lseek(memory, 0, os.SEEK_CUR) == start + at + (0 if call.startswith("p") else done)
 """
 
+
 # A writer sends the file back to the kernel. Some seconds after it has gone, it is paged again.
-PATCHER = """
-import ctypes, mmap, os, sys, time
-word = [b"word"] if sys.argv[1] == "pwritev" else b"word"
-libc = ctypes.CDLL(None)
-libc.mmap.restype = ctypes.c_void_p
-fd, memory, size = os.open("file", os.O_RDONLY), os.open("/proc/self/mem", os.O_RDWR), 2**21
-parts = [
-    libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_PRIVATE, fd, ctypes.c_long(at))
-    for at in range(0, os.path.getsize("file"), size)
-]
-ends = [f"/proc/self/map_files/{part:x}-{part + size:x}" for part in (parts[0], parts[-1])]
-
-def wait_until_the_kernel_has_it(wanted):
-    while all(map(os.path.lexists, ends)) != wanted:
-        time.sleep(0.0001)
-
-for part in parts:
-    ctypes.string_at(part, size)
-wait_until_the_kernel_has_it(False)
-with open("file", "r+b"):
-    wait_until_the_kernel_has_it(True)
-wait_until_the_kernel_has_it(False)
-for pair in zip(parts[1::2], parts[-2::-2]):
-    for part in pair:
-        assert getattr(os, sys.argv[1])(memory, word, part) == 4
-time.sleep(1)
-print(sum(ctypes.string_at(part, 4) != b"word" for part in parts), "lost")
-"""
-
-
 @pytest.mark.parametrize("call", ["readv", "preadv", "writev", "pwritev", "fwrite"])
 def test_a_call_with_vectors_or_a_stream_reaches_an_evicted_page(cluster, work, call):
     command = [sys.executable, "-c", VECTORS, call]
@@ -87,49 +56,46 @@ for line in b"one\\n", b"three\\n":
     assert (done.returncode, done.stdout, done.stderr) == (0, "one\nthree\n", "")
 
 
-@pytest.mark.parametrize("call", ["pwrite", "pwritev"])
-def test_a_write_stays_in_a_file_that_is_just_being_paged_again(start_cluster, work, call):
-    cluster = start_cluster(5, memory="64M", disk="none")
-    (work / "file").write_bytes(b"x" * 120 * MIB)
-    done, _ = run_job(cluster, work, [sys.executable, "-c", PATCHER, call])
-    assert (done.returncode, done.stdout) == (0, "0 lost\n"), done.stderr
-
-
-MPROTECT, MREMAP, SENDMSG = 10, 25, 46
-TOO_LATE = pytest.mark.xfail(
-    strict=True, reason="no call replaces a mapping only if it is unchanged"
-)
-
-
-@pytest.mark.parametrize(
-    "moment", [MPROTECT, pytest.param(MREMAP, marks=TOO_LATE)], ids=["mprotect", "mremap"]
-)
-def test_a_debuggers_write_stays_although_the_agent_was_about_to_page_the_file(
-    cluster, work, moment
-):
-    (work / "file").write_bytes(b"x" * 32 * MIB)
-    script = """
-import mmap, os
+WRITES_A_FILES_MAPPING = """
+import ctypes, mmap, os, sys
+libc = ctypes.CDLL(None)
+libc.fopen.restype = ctypes.c_void_p
+stream = ctypes.c_void_p(libc.fopen(b"/proc/self/mem", b"r+"))
 data = mmap.mmap(os.open("file", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
-open("file", "r+b").close()
-print("ready", os.getpid(), flush=True)
-input()
-print(data[:4].decode())
+start = ctypes.c_long.from_address(id(data) + object.__basicsize__).value
+def is_the_kernels():
+    return any(" r--p " in line and line.endswith("/file\\n") for line in open("/proc/self/maps"))
+assert data[0] == ord("x") and not is_the_kernels()
+if sys.argv[1] == "debugger":
+    open("file", "r+b").close()
+    print("ready", os.getpid(), flush=True)
+    print(start, flush=True)
+    input()
+elif sys.argv[1] == "fwrite":
+    assert libc.fseek(stream, ctypes.c_long(start), 0) == 0 and libc.fputs(b"word", stream) >= 0
+    assert libc.fflush(stream) == 0
+else:
+    word = [b"word"] if sys.argv[1] == "pwritev" else b"word"
+    assert getattr(os, sys.argv[1])(libc.fileno(stream), word, start) == 4
+heap = os.urandom(32 << 20)
+print(data[:4].decode(), is_the_kernels())
 """
-    job, pid = start_job(cluster, [sys.executable, "-c", script], cwd=work)
-    maps = Path(f"/proc/{pid}/maps")
-    with open(work / "file", "r+b"):
-        lines = (line for line in maps.read_text().splitlines() if str(work / "file") in line)
-        start = int(next(line for line in lines if " r--p " in line).partition("-")[0], 16)
-        tasks = Path(f"/proc/{pid}/task").iterdir()
-        agent = next(task for task in tasks if (task / "comm").read_text() == "pagelend\n")
-        tracer = Tracer(int(agent.name))
-    assert tracer.run_to(lambda call, _: call == moment)
+
+
+@pytest.mark.parametrize("call", ["pwrite", "pwritev", "fwrite"])
+def test_a_write_to_a_paged_files_mapping_stays(cluster, work, call):
+    (work / "file").write_bytes(b"x" * 32 * MIB)
+    done, _ = run_job(cluster, work, [sys.executable, "-c", WRITES_A_FILES_MAPPING, call])
+    assert (done.returncode, done.stdout) == (0, "word True\n"), done.stderr
+
+
+def test_a_debuggers_write_stays_since_a_file_that_has_gone_back_is_not_paged_again(cluster, work):
+    (work / "file").write_bytes(b"x" * 32 * MIB)
+    command = [sys.executable, "-c", WRITES_A_FILES_MAPPING, "debugger"]
+    job, pid = start_job(cluster, command, cwd=work)
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
-        assert os.pwrite(memory.fileno(), b"word", start) == 4
-    assert tracer.run_to(lambda call, _: call == SENDMSG)
-    tracer.let_go()
-    assert job.communicate("\n", TIMEOUT)[0] == "word\n"
+        assert os.pwrite(memory.fileno(), b"word", int(job.stdout.readline())) == 4
+    assert job.communicate("\n", TIMEOUT)[0] == "word True\n"
 
 
 UNTOUCHED_HALVES = """
@@ -155,15 +121,3 @@ for at in range(start + 4096, start + len(heap), 16384):
 def test_a_half_that_was_untouched_when_paging_began(cluster, work, protection):
     done, _ = run_job(cluster, work, [sys.executable, "-c", UNTOUCHED_HALVES, protection])
     assert (done.returncode, done.stderr) == (0, "")
-
-
-def test_no_file_is_paged_beside_a_stream_that_writes_memory(cluster, work):
-    (work / "file").write_bytes(b"x" * 32 * MIB)
-    script = """
-import ctypes, mmap, os
-assert ctypes.CDLL(None).fopen(b"/proc/self/mem", b"r+")
-data = mmap.mmap(os.open("file", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
-assert data.find(b"y") == -1 and os.path.abspath("file") in open("/proc/self/maps").read()
-"""
-    done, report = run_job(cluster, work, [sys.executable, "-c", script])
-    assert done.returncode == 0 and any("by stdio" in note for note in report["notes"])

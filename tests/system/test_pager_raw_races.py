@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
+from test_leased_files import is_the_kernels
 
 from pagelend.cluster import wait_for
 
@@ -65,43 +66,26 @@ def test_a_change_that_overtakes_a_fork_ends_only_a_child_that_needs_it(run_scen
 
 MAP_AND_WRITE = """
 import ctypes, mmap, os, sys
-libraries = [ctypes.CDLL(name) for name in sys.argv[1:]]
 with open("index", "rb") as file:
     mapped = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+libraries = [ctypes.CDLL(name) for name in sys.argv[1:]]
 print("ready", os.getpid(), flush=True)
 input()
-open("index", "r+b")
-print("opened")
+open("index", "r+b", 0).write(b"new")
+print(mapped[:3].decode())
 """
 
 
-def write_under_a_debugger(cluster, work, *libraries):
+@pytest.mark.parametrize("libraries", [[], ["./job_raw_library"]], ids=["plain", "raw_calls"])
+def test_a_file_goes_back_under_a_debugger(cluster, work, libraries):
     ptrace_seize = 0x4206
     (work / "index").write_bytes(os.urandom(32 << 20))
     job, pid = start_job(cluster, ["/usr/bin/python3", "-c", MAP_AND_WRITE, *libraries], cwd=work)
+    assert not is_the_kernels(pid, work / "index")
     assert ctypes.CDLL(None).ptrace(ptrace_seize, pid, None, None) == 0
     print(file=job.stdin, flush=True)
-    return job, pid
-
-
-def test_a_file_goes_back_under_a_debugger(cluster, work):
-    job, pid = write_under_a_debugger(cluster, work)
     assert os.waitpid(pid, 0)[1] == 0
-    assert job.communicate(timeout=TIMEOUT) == ("opened\n", "") and job.returncode == 0
-
-
-@pytest.mark.xfail(strict=True, reason="its threads must be stopped, and can have only one tracer")
-def test_with_raw_calls_a_file_goes_back_under_a_debugger(cluster, work):
-    job, pid = write_under_a_debugger(cluster, work, "./job_raw_library")
-    os.waitpid(pid, 0)
-    assert job.communicate(timeout=TIMEOUT) == ("opened\n", "")
-
-
-def test_a_file_that_cannot_go_back_ends_the_job_before_it_is_written(cluster, work):
-    job, pid = write_under_a_debugger(cluster, work, "./job_raw_library")
-    assert os.WIFSIGNALED(os.waitpid(pid, 0)[1])
-    output, errors = job.communicate(timeout=TIMEOUT)
-    assert (job.returncode, output) == (125, "") and "is a debugger attached" in errors
+    assert job.communicate(timeout=TIMEOUT) == ("new\n", "") and job.returncode == 0
 
 
 CHILDREN = ["wait_in_a_raw_child", "wait_in_a_child_that_shares_memory"]

@@ -1,6 +1,5 @@
 """A daemon dies at a moment that chance would seldom hit."""
 
-import ctypes
 import json
 import os
 import signal
@@ -12,14 +11,14 @@ from pathlib import Path
 import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, parent_of, start_job
 from test_restarts import has_said_finish
-from tracer import Tracer
+from tracer import WITH_TRACEABLE_AGENT, Tracer, trace_agent
 
 from pagelend.cluster import wait_for
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it traces other processes")
 
 FREEZER = Path("/sys/fs/cgroup/freezer")
-READ, MREMAP, SENDMSG, CLONE = 0, 25, 46, 56
+READ, MMAP, MREMAP, SENDMSG, CLONE = 0, 9, 25, 46, 56
 WAITS = {7, 232, 271, 281, 441}
 FORKS = """
 import os
@@ -93,106 +92,40 @@ def test_two_raw_moves_that_the_kernel_tells_out_of_order(cluster, restarts):
     passes(job)
 
 
-def test_a_thread_that_moves_memory_without_a_pause(cluster, restarts):
+def test_a_thread_that_moves_memory_without_a_pause_reads_no_wrong_byte(cluster, restarts):
+    """The new daemon needs a moment without a move, and stops no thread to get one."""
     job, _ = start_job(cluster, [restarts, "moves_without_a_pause"])
     cluster.kill_daemon(0)
     print(file=job.stdin, flush=True)
     cluster.restart(0)
-    passes(job)
+    output, errors = job.communicate(timeout=TIMEOUT)
+    assert (job.returncode, output) in [
+        (0, "passed\n"),
+        (125, ""),
+    ] and "does not hold" not in errors
+    assert job.returncode == 0 or "raw system call" in errors or "kept moving memory" in errors
 
 
-def test_the_replacement_of_a_mapping_beside_threads_in_hooks(start_cluster, restarts, work):
-    cluster = start_cluster(3, memory="64M", disk="none", net_delay=0, restart_wait="5m")
-    (work / "index").write_bytes(b"x" * 24 * MIB)
-    for _ in range(4):
-        command = [restarts, "outgrows_its_node_beside_memory_calls"]
-        job, pid = start_job(cluster, command, cwd=work)
-        agent = next(task for task in threads(pid) if (task / "comm").read_text() == "pagelend\n")
-        tracer = Tracer(int(agent.name))
-        print(file=job.stdin, flush=True)
-        assert tracer.run_to(lambda number, _: number == MREMAP)
+@pytest.mark.parametrize("has_mapped", [False, True])
+@pytest.mark.parametrize(
+    ("binary", "beside"),
+    [("restarts", "memory_calls"), ("restarts", "a_fork"), ("raw_scenarios", "nothing")],
+)
+def test_the_replacement_of_a_mapping(cluster, built_program, work, binary, beside, has_mapped):
+    (work / "index").write_bytes(b"x" * 48 * MIB)
+    cluster.call("seal", work / "index")
+    command = [copy_job_program(built_program, work, binary), f"file_goes_back_beside_{beside}"]
+    job, pid = start_job(cluster, WITH_TRACEABLE_AGENT + command, cwd=work)
+    tracer = trace_agent(pid)
+    with subprocess.Popen(["touch", work / "index"]):
+        for _ in range(1 + has_mapped):
+            assert tracer.run_to(lambda number, _: number == MMAP)
         cluster.kill_daemon(0)
-        # A thread now maps other memory in the place that the agent is about to fill.
+        # A thread now forks, or maps other memory in the place that the agent is about to fill.
         print(file=job.stdin, flush=True)
         time.sleep(0.1)
         tracer.let_go()
         cluster.restart(0)
-        passes(job)
-
-
-@pytest.mark.parametrize(
-    "has_moved",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="the daemon's death lets threads go")
-        ),
-    ],
-)
-def test_the_replacement_of_a_mapping_in_a_program_with_raw_calls(
-    start_cluster, built_program, work, has_moved
-):
-    cluster = start_cluster(3, memory="64M", disk="none", net_delay=0, restart_wait="5m")
-    (work / "index").write_bytes(b"x" * 24 * MIB)
-    raw = copy_job_program(built_program, work, "raw_scenarios")
-    job, pid = start_job(cluster, [raw, "wait_and_outgrow_the_node"], cwd=work)
-    agent = next(task for task in threads(pid) if (task / "comm").read_text() == "pagelend\n")
-    tracer = Tracer(int(agent.name))
-    print(file=job.stdin, flush=True)
-    for _ in range(1 + has_moved):
-        assert tracer.run_to(lambda number, _: number == MREMAP)
-    # The daemon has finished the turn in which it read of the move.
-    cluster.nodes()
-    cluster.kill_daemon(0)
-    tracer.let_go()
-    cluster.restart(0)
-    passes(job)
-
-
-@pytest.mark.xfail(strict=False, reason="the daemon's death lets a forking thread go")
-def test_the_replacement_of_a_mapping_beside_a_fork(start_cluster, restarts, work):
-    cluster = start_cluster(1, memory="64M", disk="none", restart_wait="5m")
-    (work / "index").write_bytes(b"x" * 24 * MIB)
-    job, pid = start_job(cluster, [restarts, "outgrows_its_node_inside_a_fork"], cwd=work)
-    agent = next(task for task in threads(pid) if (task / "comm").read_text() == "pagelend\n")
-    forker = Tracer(pid)
-    print(file=job.stdin, flush=True)
-    assert forker.run_to(lambda number, _: number == CLONE)
-    tracer = Tracer(int(agent.name))
-    assert ctypes.CDLL(None).tgkill(pid, pid, signal.SIGUSR1) == 0
-    forker.let_go()
-    assert tracer.run_to(lambda number, _: number == MREMAP)
-    cluster.kill_daemon(0)
-    tracer.let_go()
-    cluster.restart(0)
-    passes(job)
-
-
-def test_no_hold_stops_the_thread_that_works_for_a_traced_agent(start_cluster, built_program, work):
-    """That thread has its agent's low priority, so the daemon runs as soon as it has reported."""
-    cluster = start_cluster(1, memory="64M", disk="none")
-    (work / "index").write_bytes(b"x" * 24 * MIB)
-    raw = copy_job_program(built_program, work, "raw_scenarios")
-    for _ in range(4):
-        job, pid = start_job(cluster, [raw, "wait_and_outgrow_the_node"], cwd=work)
-        agent = next(task for task in threads(pid) if (task / "comm").read_text() == "pagelend\n")
-        for task in (int(agent.name), cluster.daemon(0)):
-            os.sched_setaffinity(task, [max(os.sched_getaffinity(0))])
-        os.sched_setscheduler(int(agent.name), os.SCHED_IDLE, os.sched_param(0))
-        tracer = Tracer(int(agent.name))
-        print(file=job.stdin, flush=True)
-        assert tracer.run_to(lambda number, _: number == MREMAP)
-        os.sched_setscheduler(int(agent.name), os.SCHED_OTHER, os.sched_param(0))
-        tracer.let_go()
-        passes(job)
-
-
-def test_a_process_of_0_2_0_with_untouched_blocks_is_paged_at_once(start_cluster, restarts):
-    """Its agent would end it for moving a mapping that is watched in part."""
-    cluster = start_cluster(1, memory="400M", disk="none", restart_wait="5m")
-    job, _ = start_job(cluster, [restarts, "grows_a_partly_touched_buffer_as_an_old_agent"])
-    cluster.kill_daemon(0, signal.SIGTERM)
-    cluster.restart(0)
     passes(job, "\n")
 
 

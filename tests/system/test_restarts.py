@@ -230,7 +230,7 @@ def test_random_memory_calls_through_kills(cluster, built_program, work, ordinar
     assert json.loads((work / "report").read_text())["takeovers"] > 0
 
 
-def test_a_file_that_fits_is_still_paged_when_it_no_longer_does(start_cluster, index, work):
+def test_a_file_that_fits_keeps_its_memory_beside_a_later_job(start_cluster, index, work):
     cluster = start_cluster(4, memory="96M", disk="none", net_delay=0, restart_wait="5m")
     job, pid = start_job(cluster, [PYTHON, "-c", CHECKER, "map", index])
 
@@ -242,9 +242,10 @@ def test_a_file_that_fits_is_still_paged_when_it_no_longer_does(start_cluster, i
     for _ in range(2):
         replace_daemon(cluster)
     assert check(job) == "same\n" and is_kernels()
-    assert run(cluster.job(0, [PYTHON, "-c", "b'x' * (120 << 20)"])).returncode == 0
-    wait_for(lambda: not is_kernels(), "the file to be paged")
-    assert check(job) == "same\n"
+    later = cluster.job(0, [PYTHON, "-c", "b'x' * (120 << 20)"], work / "report")
+    assert run(later).returncode == 0
+    assert json.loads((work / "report").read_text())["peak_resident_bytes"] <= (96 - 48) * MIB
+    assert check(job) == "same\n" and is_kernels()
     finish(job)
 
 

@@ -48,8 +48,8 @@ GROWS_BESIDE_A_FILE = """
 #include <unistd.h>
 int main() {
   __asm__ volatile("xor %%esi, %%esi; mov $11, %%eax; syscall" ::: "rax", "rsi", "rcx", "r11");
-  const volatile char* file = mmap(0, 12 << 20, PROT_READ, MAP_SHARED, open("index", O_RDONLY), 0);
   memset(malloc(96 << 20), 1, 96 << 20);
+  const volatile char* file = mmap(0, 12 << 20, PROT_READ, MAP_SHARED, open("index", O_RDONLY), 0);
   for (int at = 0; at < 12 << 20; at += 4096) file[at];
   dprintf(1, "%d\\n", getpid());
   getchar();
@@ -57,7 +57,7 @@ int main() {
 """
 
 
-def test_a_small_program_hides_none_of_a_file_that_a_tracer_keeps_unpaged(start_cluster, work):
+def test_a_small_program_hides_none_of_a_file_that_raw_calls_keep_unpaged(start_cluster, work):
     def unreported_bytes():
         resident = Path(f"/proc/{pid}/status").read_text().partition("VmRSS:")[2].split()[0]
         return int(resident) * 1024 - 64 * MIB - cluster.nodes()[0]["excess_bytes"]
@@ -66,11 +66,11 @@ def test_a_small_program_hides_none_of_a_file_that_a_tracer_keeps_unpaged(start_
     (work / "index").write_bytes(b"a" * 12 * MIB)
     build = ["gcc", "-xc", "-", "-o", work / "grows"]
     assert run(build, input=GROWS_BESIDE_A_FILE).returncode == 0
-    command = cluster.job(0, ["strace", "-fo", "calls", work / "grows"], work / "report")
+    command = cluster.job(0, [work / "grows"], work / "report")
     with Popen(command, cwd=work, stdin=PIPE, stdout=PIPE) as job:
         pid = int(job.stdout.readline())
         wait_for(lambda: unreported_bytes() < 4 * MIB, "room for the file, or its excess", 60)
-    assert "cannot trace the process" in (work / "report").read_text()
+    assert "may make raw memory calls" in (work / "report").read_text()
 
 
 FILLS = """

@@ -12,6 +12,8 @@ from pager_kit import TIMEOUT
 
 SEIZE, INTERRUPT, SYSCALL, DETACH = 0x4206, 0x4207, 24, 17
 MARK_CALLS, ANY_CHILD = 1, 0x40000000
+# In a program that starts like this, the agent's thread passes no work to one that is hidden.
+WITH_TRACEABLE_AGENT = ["strace", "-o/dev/null", "-etrace=none"]
 
 
 class Tracer:
@@ -68,3 +70,8 @@ class Tracer:
         """For a process's first thread."""
         os.kill(self.thread, signal.SIGKILL)
         os.waitpid(self.thread, ANY_CHILD)
+
+
+def trace_agent(pid):
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    return Tracer(next(int(t.name) for t in tasks if (t / "comm").read_text() == "pagelend\n"))

@@ -317,10 +317,7 @@ struct Replacement {
   static constexpr Kind kKind = Kind::replacement;
   /// What is there if it succeeds.
   Area area;
-  /// The mapping was the kernel's. Otherwise only its image changes.
-  bool is_new;
-  /// The agent was seen to finish while the process's threads were still held.
-  bool was_held;
+  uint64_t unused;
 };
 
 struct Grant {
@@ -347,7 +344,7 @@ struct Agent {
 /// A file that is paged, imported or left with the kernel. Its tail is its name.
 struct File {
   static constexpr Kind kKind = Kind::file;
-  /// For the disk, for the job, and its seal. A file that is left has the job's own last two.
+  /// For the disk, for the job, and its seal. A file that is left has none.
   Descriptors<3> descriptors;
   bool is_leased;
   bool has_true_ctime;
@@ -385,7 +382,8 @@ struct Image {
   uint32_t user;
 };
 
-/// A process's mapping of a File that is left with the kernel. It belongs to the Space.
+/// A process's mapping that the kernel serves. It has a File if memory is set aside for it, and
+/// belongs to the Space.
 struct LeftMapping {
   static constexpr Kind kKind = Kind::left_mapping;
   uint64_t start;

@@ -112,6 +112,9 @@ class ResidentSet final : private Memory::Watcher {
   /// shares and can grow into them.
   size_t claimed_beside(size_t pages) const;
 
+  /// Those of the fixed pages that tenants have left with the kernel for good.
+  size_t firm = 0;
+
  private:
   friend class Tenant;
   void demand_grew() override;

@@ -1,15 +1,8 @@
 #include "pager/files/file_access.h"
 
-#include <fcntl.h>
-
 #include "seal/file_system.h"
 
 namespace pagelend::pager {
-namespace {
-
-Fd copy(const Fd& file) { return Fd(fcntl(file.get(), F_DUPFD_CLOEXEC, 0)); }
-
-}  // namespace
 
 void FileAccess::prepare(Offer offer, std::function<void(OfferedFile&)> steps, Prepared done) {
   const auto file = blocking_.keep(
@@ -27,40 +20,18 @@ void FileAccess::prepare(Offer offer, std::function<void(OfferedFile&)> steps, P
   blocking_.run(work, [file, done = std::move(done)] { done(file); });
 }
 
+void FileAccess::examine(Offer& offer, Prepared done) {
+  prepare(std::move(offer), [](OfferedFile& /*offered*/) {}, std::move(done));
+}
+
 // A node that shares nothing needs a seal only in place of a lease.
-void FileAccess::prepare_for_paging(Offer offer, std::optional<OfferedFile::Id> mapped,
-                                    Prepared done) {
+void FileAccess::prepare_for_mapping(Offer& offer, Prepared done) {
   const auto steps = [&disk = disk_, trust = seals_.trust_of(blocking_.user()),
-                      shares = seals_.shares(), mapped](OfferedFile& offered) {
-    // A server that works by name shows whichever file has that name by now.
-    if (mapped && offered.id() != *mapped && FileSystem(offered.shown.get()).is_unknown())
-      throw std::runtime_error("it has changed, or been replaced, since it was mapped");
+                      shares = seals_.shares()](OfferedFile& offered) {
     if (shares || !FileSystem(offered.shown.get()).shows_every_writer()) offered.find_seal(trust);
     offered.secure(disk);
-    if (mapped) offered.find_name_in_proc();
   };
   prepare(std::move(offer), steps, std::move(done));
-}
-
-void FileAccess::prepare_for_leaving(Offer& offer, Prepared done) {
-  prepare(std::move(offer), &OfferedFile::keep_for_later, std::move(done));
-}
-
-void FileAccess::prepare_for_mapping(Offer& offer, Prepared done) {
-  prepare_for_paging(std::move(offer), {}, std::move(done));
-}
-
-void FileAccess::prepare_again(OfferedFile& left, Prepared done) {
-  prepare_for_paging({std::move(left.shown), std::move(left.shown_seal)}, {}, std::move(done));
-}
-
-void FileAccess::prepare_for_taking_over(const OfferedFile& left, Prepared done) {
-  prepare_for_paging({copy(left.shown), copy(left.shown_seal)}, left.id(), std::move(done));
-}
-
-std::shared_ptr<OfferedFile> FileAccess::keep_for_later(const OfferedFile& leased) {
-  return blocking_.keep(
-      OfferedFile{.shown = copy(leased.for_job), .name = leased.name, .status = leased.status});
 }
 
 // The node would otherwise wait for a server in the job's place, with its own memory and threads.
@@ -90,7 +61,7 @@ void FileAccess::look_for_change(const std::shared_ptr<OfferedFile>& file,
 
 std::shared_ptr<OfferedFile> FileAccess::inherit(const kept::Found<kept::File>& earlier) {
   auto file = blocking_.keep(OfferedFile{});
-  (earlier->descriptors[0] < 0 ? inherit_left_file : inherit_file)(earlier, *file);
+  inherit_file(earlier, *file);
   return file;
 }
 

@@ -36,16 +36,9 @@ class FileAccess {
         disk_(disk),
         seals_(seals) {}
 
-  /// These take the offer's descriptors. For leaving with the kernel, the file is only examined.
-  void prepare_for_leaving(Offer& offer, Prepared done);
+  /// These take the offer's descriptors. The first is all that a file needs which may fit.
+  void examine(Offer& offer, Prepared done);
   void prepare_for_mapping(Offer& offer, Prepared done);
-  /// For a file that has been prepared for leaving, and is to be paged after all.
-  void prepare_again(OfferedFile& left, Prepared done);
-  /// The same once it must be recognised among a process's mappings. It keeps its descriptors, for
-  /// the sake of a next daemon.
-  void prepare_for_taking_over(const OfferedFile& left, Prepared done);
-  /// A leased file, as if it had been prepared for leaving. It waits for no server.
-  std::shared_ptr<OfferedFile> keep_for_later(const OfferedFile& leased);
   /// It is opened only if it has a seal, and its file system is local.
   void prepare_for_import(Offer offer, Prepared done);
   /// When the last copy of the pointer that this gives has gone, the file is closed and emptied.
@@ -56,7 +49,7 @@ class FileAccess {
   /// As OfferedFile::has_changed. `done` is called later.
   void look_for_change(const std::shared_ptr<OfferedFile>& file, std::function<void(bool)> done);
 
-  /// As `inherit_file`, or `inherit_left_file`.
+  /// As `inherit_file`.
   std::shared_ptr<OfferedFile> inherit(const kept::Found<kept::File>& earlier);
   /// As `inherit_description`, or `inherit_file` if an earlier release has kept it open.
   std::shared_ptr<OfferedFile> inherit_import(const kept::Found<kept::File>& earlier);
@@ -80,8 +73,6 @@ class FileAccess {
 
  private:
   void prepare(Offer offer, std::function<void(OfferedFile&)> steps, Prepared done);
-  /// `mapped` is the file as it was, if processes have it mapped already.
-  void prepare_for_paging(Offer offer, std::optional<OfferedFile::Id> mapped, Prepared done);
 
   BlockingCalls blocking_;
   DescriptorBudget& descriptors_;

@@ -18,7 +18,7 @@ class ForkedRegion {
   /// The page's place in the image, if it has the slot that is bound there.
   std::optional<PageIndex> index_of(PageRef page) const;
   /// Binds to the process's slots the pages of `image` that are still unbound. The process's
-  /// threads are held still from now until it maps the image.
+  /// hooks wait at their gate from now until it maps the image.
   void bind(const std::shared_ptr<Image>& image, AddressSpace& space);
 
  private:

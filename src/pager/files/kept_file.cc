@@ -8,7 +8,6 @@ namespace {
 constexpr int64_t kSecond = 1s / 1ns;
 
 kept::Descriptors<3> descriptors_of(const OfferedFile& file) {
-  if (!file.content) return {-1, file.shown.get(), file.shown_seal.get()};
   return {file.content.get(), file.for_job.get(), file.seal ? file.seal->fd() : -1};
 }
 
@@ -54,12 +53,6 @@ void inherit_file(const kept::Found<kept::File>& earlier, OfferedFile& file) try
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(
       fmt::format("{} could not be opened again: {}", file.name, error.what()));
-}
-
-void inherit_left_file(const kept::Found<kept::File>& earlier, OfferedFile& file) {
-  inherit_status(earlier, file);
-  file.shown = inherit_descriptor(earlier, earlier->descriptors[1]);
-  file.shown_seal = inherit_descriptor(earlier, earlier->descriptors[2]);
 }
 
 void inherit_description(const kept::Found<kept::File>& earlier, OfferedFile& file) {

@@ -63,7 +63,6 @@ void MappedFile::drop_lease() {
   // Whoever found the record without the lease would take the file for changed.
   if (lease_) record_.set_owner(kept::kNobody);
   lease_.reset();
-  successor.reset();
 }
 
 void MappedFile::note_if_unsealed() const {
@@ -93,96 +92,47 @@ MappedFiles::MappedFiles(Timers& timers, FileAccess& access, Quota& quota,
       status_(status),
       users_(users),
       hooks_(std::move(hooks)),
-      give_back_(std::exchange(hooks_.writer_appeared, [this] { on_writer(); })),
       recent_(recent) {}
 
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> done) {
-  const Prepared paged = opening([done](auto file) { done({.paged = std::move(file)}); });
+  const Prepared paged = lifetime_.guard(
+      [this, done](const std::shared_ptr<OfferedFile>& file) { done({.paged = open(file)}); });
   if (bytes == 0 ||
       (bytes / kPageBytes > quota_.limit() && !is_free_to_map(offer.file.get(), quota_))) {
     return access_.prepare_for_mapping(offer, paged);
   }
   auto examined = [this, bytes, paged, done = std::move(done)](const auto& file) {
     if (!file->why_not.empty()) return paged(file);
-    auto left = leave(file, bytes);
-    left ? done({.left = std::move(left)}) : access_.prepare_again(*file, paged);
+    if (const auto left = leave(*file, bytes)) {
+      // The program's descriptor has its locks, which must go as soon as the program closes it.
+      access_.close_after_use(file, lifetime_.guard([done, left] { done({.left = left}); }));
+      return;
+    }
+    Offer again{std::move(file->shown), std::move(file->shown_seal)};
+    access_.prepare_for_mapping(again, paged);
   };
-  access_.prepare_for_leaving(offer, lifetime_.guard(std::move(examined)));
+  access_.examine(offer, lifetime_.guard(std::move(examined)));
 }
+// NOLINTEND(*NewDeleteLeaks)
 
-// The job may have the file paged already, under an offer that did not need its name in /proc.
-Prepared MappedFiles::opening(std::function<void(std::shared_ptr<MappedFile>)> done) {
-  return lifetime_.guard([this, done = std::move(done)](const std::shared_ptr<OfferedFile>& file) {
-    auto mapped = open(file);
-    if (mapped && !file->name_in_proc.first.empty()) mapped->set_name_in_proc(file->name_in_proc);
-    done(std::move(mapped));
-  });
-}
-
-std::shared_ptr<KernelMappings::Mapping> MappedFiles::leave(
-    const std::shared_ptr<OfferedFile>& file, size_t bytes) {
-  std::erase_if(left_, [](const auto& known) { return known.expired(); });
-  const auto known = std::ranges::find_if(left_, [&](const auto& each) {
-    return each.lock()->file().id() == file->id() && !each.lock()->is_revoked();
-  });
-  std::shared_ptr<KernelFile> left = known != left_.end() ? known->lock() : nullptr;
-  if (!left) {
-    auto ticket = access_.ticket_for(*file);
-    if (!ticket) return nullptr;
-    left = add_left(file, std::move(ticket));
-  }
+std::shared_ptr<KernelMappings::Mapping> MappedFiles::leave(const OfferedFile& file, size_t bytes) {
+  const auto left =
+      add_left({.device = file.status.st_dev,
+                .inode = file.status.st_ino,
+                .bytes = is_free_to_map(file.shown.get(), quota_) ? 0 : file.bytes()});
   return left->add_mapping(bytes) ? std::make_shared<KernelMappings::Mapping>(left, bytes)
                                   : nullptr;
 }
 
-std::shared_ptr<KernelFile> MappedFiles::add_left(const std::shared_ptr<OfferedFile>& file,
-                                                  DescriptorBudget::Ticket ticket) {
-  auto left = std::make_shared<KernelFile>(timers_, users_, quota_, file, std::move(ticket));
-  left->take_over = [this, weak = std::weak_ptr(left)] { take_over(weak.lock()); };
-  left->record() = keep_file(status_.record(), *file);
+std::shared_ptr<KernelFile> MappedFiles::add_left(const kept::File& file) {
+  std::erase_if(left_, [](const auto& known) { return known.expired(); });
+  for (const auto& known : left_) {
+    if (auto left = known.lock(); left->is(file)) return left;
+  }
+  auto left = std::make_shared<KernelFile>(timers_, users_, quota_, status_.record(), file);
   left_.push_back(left);
   return left;
-}
-
-std::shared_ptr<KernelFile> MappedFiles::inherit_left(const kept::Found<kept::File>& earlier) {
-  const std::shared_ptr<OfferedFile> file = access_.inherit(earlier);
-  return add_left(file, access_.ticket_for(*file));
-}
-
-void MappedFiles::take_over(const std::shared_ptr<KernelFile>& file) {
-  const auto prepared = [this, weak = std::weak_ptr(file)](const auto& offered) {
-    const auto left = weak.lock();
-    if (!left) return;
-    // A writer may also leave the file empty for a while.
-    if (left->awaits_writer() && !offered->why_not.empty()) return left->await_writer();
-    opening([&](std::shared_ptr<MappedFile> paged) {
-      const bool has_writer = offered->why_not == OfferedFile::kHasWriter;
-      has_writer ? left->await_writer() : left->page_as(std::move(paged));
-    })(offered);
-    hooks_.take_over();
-  };
-  access_.prepare_for_taking_over(file->file(), lifetime_.guard(prepared));
-}
-
-// NOLINTEND(*NewDeleteLeaks)
-
-// A mapping that is still the kernel's need not hold the writer up.
-void MappedFiles::on_writer() {
-  for (const auto& known : left_) {
-    const auto left = known.lock();
-    if (left && left->paged() && left->paged()->is_wanted()) left->await_writer();
-  }
-  for (const auto& [id, known] : files_) {
-    const auto mapped = known.lock();
-    if (!mapped || !mapped->is_wanted() || mapped->successor) continue;
-    const auto file = access_.keep_for_later(mapped->offered());
-    auto ticket = access_.ticket_for(*file);
-    if (!ticket || !file->shown) continue;
-    mapped->successor = add_left(file, std::move(ticket));
-    mapped->successor->await_writer();
-  }
-  give_back_();
 }
 
 std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>& file) {

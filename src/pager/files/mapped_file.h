@@ -8,7 +8,7 @@
 #include "pager/limits/table_budget.h"
 #include "pager/paging/content.h"
 #include "pager/paging/job_status.h"
-#include "pager/unpaged/kernel_files.h"
+#include "pager/unpaged/kernel_mappings.h"
 
 namespace pagelend::pager {
 
@@ -21,8 +21,6 @@ bool is_sealing_advice(std::string_view note);
 struct FileHooks {
   /// Gives back to the kernel the files that writers wait for.
   std::function<void()> writer_appeared;
-  /// Pages the mappings of files that were left with the kernel, and are ready.
-  std::function<void()> take_over;
   /// Called for each file that is leased, before any process can read it.
   std::function<void()> leased;
 };
@@ -43,8 +41,6 @@ class MappedFile {
   const Content& content() const { return content_; }
   uint64_t bytes() const { return file_->bytes(); }
   const std::string& name() const { return file_->name; }
-  const KernelMapping::File& name_in_proc() const { return file_->name_in_proc; }
-  void set_name_in_proc(KernelMapping::File name) { file_->name_in_proc = std::move(name); }
   std::string damage() const { return file_->damage(); }
   bool is_leased() const { return lease_.has_value(); }
   bool is_sealed() const { return !unsealed_; }
@@ -70,8 +66,6 @@ class MappedFile {
   void note_if_unsealed() const;
   uint64_t disk_reads = 0;
 
-  /// Once it is wanted: what its mappings are of while the kernel has them. It may be null.
-  std::shared_ptr<KernelFile> successor;
   const OfferedFile& offered() const { return *file_; }
 
  private:
@@ -118,21 +112,14 @@ class MappedFiles {
   size_t lent_pages() const;
   /// Takes over a file that an earlier daemon was paging. Throws std::runtime_error.
   std::shared_ptr<MappedFile> inherit(const kept::Found<kept::File>& earlier);
-  /// The same for one that it had left with the kernel.
-  std::shared_ptr<KernelFile> inherit_left(const kept::Found<kept::File>& earlier);
+  /// For a file that stays with the kernel, as in KernelFile.
+  std::shared_ptr<KernelFile> add_left(const kept::File& file);
 
  private:
-  /// Opens the file once it has been prepared, and passes it on.
-  Prepared opening(std::function<void(std::shared_ptr<MappedFile>)> done);
   std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file);
-  std::shared_ptr<KernelMappings::Mapping> leave(const std::shared_ptr<OfferedFile>& file,
-                                                 size_t bytes);
-  std::shared_ptr<KernelFile> add_left(const std::shared_ptr<OfferedFile>& file,
-                                       DescriptorBudget::Ticket ticket);
-  void take_over(const std::shared_ptr<KernelFile>& file);
+  std::shared_ptr<KernelMappings::Mapping> leave(const OfferedFile& file, size_t bytes);
   /// Lets no file go, and with it the evidence, that may have changed.
   std::shared_ptr<MappedFile> share(std::unique_ptr<MappedFile> file);
-  void on_writer();
 
   Timers& timers_;
   FileAccess& access_;
@@ -141,7 +128,6 @@ class MappedFiles {
   JobStatus& status_;
   KernelFileUsers& users_;
   FileHooks hooks_;
-  std::function<void()> give_back_;
   RecentFiles& recent_;
   std::map<OfferedFile::Id, std::weak_ptr<MappedFile>> files_;
   size_t sweep_at_ = 64;

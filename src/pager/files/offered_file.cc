@@ -1,7 +1,6 @@
 #include "pager/files/offered_file.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 
 #include "pager/files/file_leases.h"
 #include "seal/file_system.h"
@@ -97,21 +96,6 @@ OfferedFile OfferedFile::description() const {
 void OfferedFile::drop_leases() {
   if (!std::exchange(is_leased, false)) return;
   for (const Fd* each : {&content, &for_job}) fcntl(each->get(), F_SETLEASE, F_UNLCK);
-}
-
-// Beside a seal, the agent has opened the file anew if it could, and the node may be unable to.
-void OfferedFile::keep_for_later() {
-  if (!shown_seal || FileSystem(shown.get()).shows_every_writer()) shown = open_anew(shown);
-}
-
-// On Btrfs and overlayfs it is not what stat gives.
-void OfferedFile::find_name_in_proc() {
-  void* mapped = mmap(nullptr, kOsPageBytes, PROT_NONE, MAP_PRIVATE, for_job.get(), 0);
-  must(mapped == MAP_FAILED ? -1 : 0, "the node cannot map it");
-  for (const KernelMapping& mapping : read_mappings(getpid(), "maps")) {
-    if (mapping.range.contains(reinterpret_cast<uintptr_t>(mapped))) name_in_proc = mapping.file;
-  }
-  munmap(mapped, kOsPageBytes);
 }
 
 bool OfferedFile::has_changed() const try {

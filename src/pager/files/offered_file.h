@@ -5,7 +5,6 @@
 #include <optional>
 #include <string>
 
-#include "pager/linux/proc_maps.h"
 #include "seal/seal.h"
 
 namespace pagelend {
@@ -34,9 +33,6 @@ struct OfferedFile {
   /// It waits for no server.
   void drop_leases();
 
-  /// Makes `shown` a descriptor that keeps none of the job's locks, to prepare the file by later.
-  void keep_for_later();
-  void find_name_in_proc();
   /// Whether it has changed since it was examined, or its server no longer knows it.
   bool has_changed() const;
 
@@ -60,7 +56,6 @@ struct OfferedFile {
   bool is_leased = false;
   Fd content;
   Fd for_job;
-  KernelMapping::File name_in_proc;
   /// Some of its pages have been read without the seal's check.
   bool has_damaged_seal = false;
   bool has_true_ctime = false;

@@ -7,7 +7,8 @@ namespace {
 
 /// One load in this many is looked at. It is prime, so that no stride hides a file.
 constexpr size_t kLoadsASample = 31;
-/// Changing over stops the process for a millisecond or more, and so do this many loads.
+/// Changing over holds up the process's faults for a millisecond or more, and so do this many
+/// loads.
 constexpr size_t kFirstSamples = 4;
 constexpr size_t kMaxSetbacks = 24;
 constexpr size_t kMaxRefusals = 16;
@@ -165,7 +166,7 @@ void ProcessImages::start_unsharing() {
   const auto refused = [this] {
     status_.fail(
         "it changes memory that it shares with other processes, and the node cannot give it its "
-        "own copy; is a debugger attached, is it at its limit of addresses, or has a device been "
+        "own copy; is it at its limit of addresses, or has a device been "
         "reading that memory?");
   };
   const auto plan = [this, refused](const std::vector<KernelMapping>& actual) {

@@ -20,7 +20,7 @@ class ProcessImages {
   ~ProcessImages();
 
   using MayShare = std::function<bool(const Content&, const std::vector<KernelMapping>&)>;
-  /// Null while the process has no agent. The others are called with its threads held. `room` is
+  /// Null while the process has no agent. The others are called with its gate closed. `room` is
   /// as `room_for_mappings`.
   void use(Remapper* remapper, MayShare may_share = {}, CheckPages check = {},
            std::function<size_t()> room = {});

@@ -2,6 +2,8 @@
 
 #include <immintrin.h>
 
+#include <random>
+
 #include "os/inherit_descriptor.h"
 #include "pager/files/mapped_file.h"
 #include "pager/linux/proc_threads.h"
@@ -17,17 +19,25 @@ constexpr Duration kMaxLookInterval = 500ms;
 /// A move takes about 10 µs. An agent that needs much longer has lost its core.
 constexpr Duration kLongestWaitForMove = 30us;
 /// A thread may be waiting inside fork for evictions, which need the agent and perhaps a lock that
-/// a held thread has. So a hold gives way. The next waits longer, in case the machine is just busy.
+/// a waiting hook has. So the gate gives way. The next try is longer, in case the machine is busy.
 constexpr Duration kFirstPatience = 100ms;
 constexpr Duration kMaxPatience = 3s;
-constexpr Duration kPauseBetweenHolds = 50ms;
+constexpr Duration kPauseBetweenTries = 50ms;
 /// Many times kRetryDelay, so that the pages which the kernel has refused get in.
 constexpr Duration kCalmTime = 1ms;
-constexpr Duration kMaxPauseInReading = 20ms;
 
 Fd inherited(const kept::Found<kept::Agent>* earlier, size_t place) {
   return earlier != nullptr ? inherit_descriptor(*earlier, (*earlier)->descriptors.at(place))
                             : Fd();
+}
+
+// The kernel does not say whose unmap it reports. So the agent replaces a mapping in two parts, of
+// sizes that the program cannot know, and an event with any other range is a raw call's.
+uintptr_t secret_cut_of(Range range) {
+  static std::minstd_rand draw(std::random_device{}());
+  const size_t halves = range.bytes() / kOsPageBytes;
+  if (halves < 2) return range.end;
+  return range.start + kOsPageBytes * std::uniform_int_distribution<size_t>(1, halves - 1)(draw);
 }
 
 }  // namespace
@@ -46,7 +56,8 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
       lifeline_(inherited(earlier, 2)),
       control_(inherited(earlier, 1)),
       listener_(listener),
-      hold_(loop, {blocking, process_.user()}, process_, control_.get()),
+      code_({blocking, process_.user()}, process_, control_.get()),
+      gate_(control_.get().gate),
       patience_(kFirstPatience),
       give_way_(loop.timers(), [this] { give_way(); }),
       try_again_(loop.timers(), [this] { wake(); }),
@@ -129,14 +140,19 @@ void AgentLink::give_back_written(uintptr_t address) {
   give_back({}, {});
 }
 
-void AgentLink::borrow(std::function<void(Grip)> lent) {
+void AgentLink::borrow(std::function<void()> lent) {
   borrower_ = std::move(lent);
   wake();
 }
 
+void AgentLink::resume_loan() {
+  gate_.close();
+  is_lent_ = true;
+}
+
 void AgentLink::end_loan() {
   is_lent_ = false;
-  release_threads();
+  release_hooks();
   wake();
 }
 
@@ -157,7 +173,7 @@ void AgentLink::on_message(Parcel* parcel) {
   if (resuming_ != 0 && parcel->message.kind != job::Kind::read_events) {
     if (parcel->message.kind != job::Kind::resume || parcel->message.number != resuming_) return;
     control_.get().resuming = resuming_ = 0;
-    hold_.forget_earlier();
+    if (!is_lent_) release_hooks();
     return driver().batch_done();
   }
   if (parcel->message.kind == job::Kind::lines_mapped)
@@ -190,14 +206,17 @@ void AgentLink::batch_settled() {
 bool AgentLink::has_other_work() {
   if (!record_ || is_lent_ || post_give_back()) return true;
   if (!borrower_ || try_again_.running()) return false;
-  if (!are_threads_still()) return true;
+  if (!code_.is_current()) {
+    if (!code_.is_running()) code_.run([this](bool /*has_raw_calls*/) { wake(); });
+    return gate_.is_closed();
+  }
+  if (!are_hooks_still(Need::must_wait)) return true;
   is_lent_ = true;
-  std::exchange(borrower_, {})(*grip_);
+  std::exchange(borrower_, {})();
   return true;
 }
 
-// Only the agent's own thread tells of a stop, since a ThreadHold stops all the others. A stop
-// counts only if the node cannot make the agent run.
+// A stop counts only if the node cannot make the agent run.
 bool AgentLink::is_stopped() const {
   const bool is_refused = lone_agent_ && lone_agent_->state() == LoneThread::State::refused;
   return process_.look([is_refused](pid_t agent) {
@@ -243,25 +262,22 @@ bool AgentLink::post_give_back() {
       continue;
     file = area.file;
     const auto task = area.shared ? job::Order::Task::map_shared : job::Order::Task::map_private;
-    batch.push_back({area.range, area.offset, task});
-    if (batch.size() == job::Control::kMaxOrders) break;
+    const uintptr_t cut = secret_cut_of(area.range);
+    for (const Range part : {Range{area.range.start, cut}, {cut, area.range.end}}) {
+      if (!part.empty()) batch.push_back({part, area.within(part).offset, task});
+    }
+    if (batch.size() + 2 > job::Control::kMaxOrders) break;
   }
   if (batch.empty()) {
     giving_back_ = false;
-    release_threads();
+    release_hooks();
     to_give_back_ = {};
     written_ = 0;
     if (given_back_) std::exchange(given_back_, {})();
     return false;
   }
   if (try_again_.running()) return false;
-  if (!are_threads_still()) return true;
-  if (grip_ != Grip::firm) {
-    fail_unless_dying(
-        "a mapped file must go back to the kernel, and the node cannot trace the threads that "
-        "map it; is a debugger attached?");
-    return true;
-  }
+  if (!are_hooks_still(Need::may_pass)) return true;
   if (!std::ranges::all_of(batch,
                            [&](const auto& order) { return userfault_.watches(order.range); })) {
     fail_unless_dying("a mapped file was replaced unseen, and could not go back to the kernel");
@@ -271,61 +287,63 @@ bool AgentLink::post_give_back() {
     if (state == Orders::State::kept)
       fail_unless_dying("a mapped file could not go back to the kernel");
   };
+  for (const Orders::Entry& order : batch) listener_.giving_back(order.range);
   orders().post(job::Kind::give_back, std::move(batch), settle, file->fd());
   driver().await_batch();
   return true;
 }
 
-Duration AgentLink::make_calm() {
-  const Time now = Time::clock::now();
-  if (!await_calm_.running()) {
-    calm_wanted_since_ = now;
-    await_calm_.soon();
-  }
-  return grip_ ? Duration{} : std::min((now - calm_wanted_since_) / 4, kMaxPauseInReading);
+void AgentLink::make_calm() {
+  if (!await_calm_.running()) await_calm_.soon();
 }
 
-// A batch of evictions may be waiting for a held thread's lock, so only a hold that is in use
-// lasts.
+// A batch of evictions may be waiting for a lock of a hook's thread, so the gate stays closed only
+// while it is in use.
 void AgentLink::await_calm() {
   if (paging_.changes().needs_calm()) {
-    if (!try_again_.running()) are_threads_still();
+    if (!try_again_.running()) are_hooks_still(Need::must_wait);
     await_calm_.start_in(kCalmTime);
-  } else if (!is_lent_ && !(orders().busy() && last_batch_ == job::Kind::give_back)) {
-    release_threads();
+  } else if (!is_replacing()) {
+    release_hooks();
     wake();
   }
 }
 
-// True once our tables are the kernel's, and no thread but the agent's can change that.
-bool AgentLink::are_threads_still() {
-  if (!grip_ && !give_way_.running()) {
-    give_way_.start_in(patience_);
-    hold_.hold([this](Grip grip) {
-      grip_ = grip;
-      wake();
-    });
+// An earlier daemon may have given the agent such work.
+bool AgentLink::is_replacing() {
+  return is_lent_ || resuming_ != 0 || (orders().busy() && last_batch_ == job::Kind::give_back);
+}
+
+// True once our tables are the kernel's, and no hook can change that. A file need not wait for ever
+// for a stopped hook or for raw calls without a pause, since an unmap that meets it is found out.
+bool AgentLink::are_hooks_still(Need need) {
+  const Time now = Time::clock::now();
+  if (!gate_.is_closed()) {
+    gate_.close();
+    closed_at_ = now;
   }
-  if (!grip_) return false;
-  if (userfault_.has_event() || !paging_.changes().empty()) {
-    driver().wake_in(kRetryDelay);
+  const bool is_busy = gate_.has_hook_inside() || userfault_.has_event();
+  if ((is_busy && (need == Need::must_wait || patience_ < kMaxPatience)) ||
+      !paging_.changes().empty()) {
+    if (!give_way_.running()) give_way_.start_in(patience_);
+    driver().wake_in(kRetryDelay + std::min(now - closed_at_, kFirstPatience) / 16);
     return false;
   }
   give_way_.cancel();
-  patience_ = kFirstPatience;
+  if (!is_busy) patience_ = kFirstPatience;
   return true;
 }
 
-void AgentLink::release_threads() {
+void AgentLink::release_hooks() {
   give_way_.cancel();
-  grip_.reset();
-  hold_.release();
+  gate_.open();
 }
 
 void AgentLink::give_way() {
-  release_threads();
+  if (is_replacing()) return;
+  release_hooks();
   patience_ = std::min(2 * patience_, kMaxPatience);
-  try_again_.start_in(kPauseBetweenHolds);
+  try_again_.start_in(kPauseBetweenTries);
   wake();
 }
 

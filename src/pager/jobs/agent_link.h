@@ -1,8 +1,9 @@
 #pragma once
 
 #include "pager/jobs/channel.h"
+#include "pager/jobs/code_search.h"
 #include "pager/jobs/control_memory.h"
-#include "pager/jobs/mapping_hold.h"
+#include "pager/jobs/hook_gate.h"
 #include "pager/linux/lone_thread.h"
 #include "pager/linux/userfault.h"
 #include "pager/paging/paging.h"
@@ -20,6 +21,8 @@ class AgentLink final : AgentDriver::Thread {
     virtual void agent_gone(bool whole) = 0;
     /// Gives the descriptor that goes with the answer.
     virtual int open_fork_gate(Fd userfault, uintptr_t page) = 0;
+    /// The kernel is to serve the file that is paged here.
+    virtual void giving_back(Range range) = 0;
     /// Gives the record of the process, and the descriptor of its fork gate if it has one.
     virtual std::pair<kept::Id, int> kept_parts() const = 0;
     virtual void lines_mapped(const job::Message& answer) = 0;
@@ -52,21 +55,20 @@ class AgentLink final : AgentDriver::Thread {
   void give_back(Range range, std::function<void()> done);
   /// The same for the file that is mapped at this address.
   void give_back_written(uintptr_t address);
-  /// Calls `lent` from the loop once the agent is idle, the other threads are held, and no event
-  /// is on its way. That lasts, and the agent gets no other work, until `end_loan`.
-  void borrow(std::function<void(Grip)> lent);
+  /// Calls `lent` from the loop once the agent is idle, the code has been searched, hooks wait at
+  /// their gate and no event is on its way. That lasts, and the agent gets no other work, until
+  /// `end_loan`.
+  void borrow(std::function<void()> lent);
+  /// Goes on with a loan of an earlier daemon's.
+  void resume_loan();
   void end_loan();
   /// For the borrower. The orders are busy until the agent has carried out Orders::stand_in.
   void post_stand_in(int image);
-  /// Holds the threads until Changes has had its calm moment. Gives the time for which no more
-  /// events should be read, so that few come before the threads are held.
-  Duration make_calm();
+  /// Keeps hooks at their gate until Changes has had its calm moment.
+  void make_calm();
   /// A program that has just got its agent does not go on until the result has gone.
   std::shared_ptr<void> hold_program();
-  size_t searched_bytes() const { return hold_.searched_bytes(); }
-  bool lacks_raw_calls(const std::vector<KernelMapping>& mappings) const {
-    return hold_.lacks_raw_calls(mappings);
-  }
+  CodeSearch& code() { return code_; }
   void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
   /// Anything can fail in a process that is dying, and then does not matter.
   void fail_unless_dying(const std::string& reason);
@@ -87,8 +89,10 @@ class AgentLink final : AgentDriver::Thread {
   void look_for_stop();
   bool post_give_back();
   void await_calm();
-  bool are_threads_still();
-  void release_threads();
+  bool is_replacing();
+  enum class Need : uint8_t { must_wait, may_pass };
+  bool are_hooks_still(Need need);
+  void release_hooks();
   void give_way();
 
   BlockingPool& blocking_;
@@ -110,22 +114,21 @@ class AgentLink final : AgentDriver::Thread {
   std::optional<int> parked_files_;
   /// The agent's, as its process numbers it. It is zero until the agent has said.
   pid_t thread_ = 0;
-  MappingHold hold_;
-  /// It is set while the threads are held.
-  std::optional<Grip> grip_;
-  /// How long the next hold may take.
+  CodeSearch code_;
+  HookGate gate_;
+  Time closed_at_;
+  /// How long the gate may stay closed in vain, the next time.
   Duration patience_;
-  /// One runs while a hold is under way, and the other between two tries.
+  /// One runs while the gate is closed in vain, and the other between two tries.
   Timer give_way_;
   Timer try_again_;
-  Time calm_wanted_since_;
   Timer await_calm_;
   job::Kind last_batch_ = job::Kind::evict;
   bool giving_back_ = false;
   Range to_give_back_;
   uintptr_t written_ = 0;
   std::function<void()> given_back_;
-  std::function<void(Grip)> borrower_;
+  std::function<void()> borrower_;
   bool is_lent_ = false;
   /// It exists while a stopped process has work for its agent, and a little longer.
   std::optional<LoneThread> lone_agent_;

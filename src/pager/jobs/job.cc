@@ -43,15 +43,8 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
              node.kernel_files, recent_files_,
              {.writer_appeared =
                   [this] {
-                    for (const auto& [number, process] : processes_) {
-                      process->take_over().follow_wanted_files();
-                      process->give_back_wanted_files();
-                    }
-                  },
-              .take_over =
-                  [this] {
                     for (const auto& [number, process] : processes_)
-                      process->take_over().page_due_files();
+                      process->give_back_wanted_files();
                   },
               .leased = [this] { mark_as_leasing(held_userfaults_.parked_files()); }}),
       reaper_(node.slicer, [this] { reap_.soon(); }),
@@ -160,17 +153,13 @@ void Job::tell_keeper(const job::Message& message, int fd) {
 
 void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t bytes) {
   channel->set_handler([](const Parcel*) {});
-  auto answer = [this, channel = std::move(channel), process](MappedFiles::Answer decided) {
+  auto answer = [this, channel = std::move(channel), process, bytes,
+                 shows_seal = seals_.contains(process)](MappedFiles::Answer decided) {
     const auto found = processes_.find(process);
     if (found == processes_.end() || (!decided.paged && !decided.left)) {
       return channel->refuse("the file cannot be paged");
     }
-    if (decided.left) {
-      channel->send({.kind = Kind::accepted, .number = 1});
-      return found->second->take_over().offer(std::move(decided.left));
-    }
-    channel->send({.kind = Kind::accepted}, {}, decided.paged->fd());
-    found->second->offer(std::move(decided.paged));
+    found->second->offer(channel, std::move(decided), bytes, shows_seal);
   };
   files_.offer(with_seal(process, std::move(file)), bytes, std::move(answer));
 }

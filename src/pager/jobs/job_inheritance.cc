@@ -5,22 +5,6 @@
 #include "pager/jobs/job.h"
 
 namespace pagelend::pager {
-namespace {
-
-void inherit_left_mappings(const Process::Earlier& process,
-                           const std::map<kept::Id, std::shared_ptr<KernelFile>>& files,
-                           TakeOver& take_over) {
-  for (const auto& mapping : process.the<kept::Space>().all<kept::LeftMapping>()) {
-    const auto file = files.find(mapping->file);
-    if (file == files.end()) continue;
-    const Range range{mapping->start, mapping->end};
-    file->second->take_over_mapping(range.bytes());
-    take_over.inherit(range,
-                      std::make_shared<KernelMappings::Mapping>(file->second, range.bytes()));
-  }
-}
-
-}  // namespace
 
 void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   if (const auto doubt = earlier.doubt()) throw std::runtime_error(std::string(*doubt));
@@ -48,9 +32,10 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   record_->processes_started = processes_started;
   std::map<kept::Id, std::shared_ptr<KernelFile>> left;
   for (const auto& file : earlier.all<kept::File>()) {
-    if (file->descriptors[0] < 0) left[file.id()] = files_.inherit_left(file);
+    if (file->descriptors[0] < 0) left[file.id()] = files_.add_left(*file);
   }
-  for (const auto& [process, found] : all) inherit_left_mappings(found, left, process->take_over());
+  for (const auto& [process, found] : all)
+    process->kernel_mappings().inherit(found.the<kept::Space>(), left);
   parts_.patches.finish_inheriting(earlier);
   parts_.scratch.finish_inheriting();
   for (const auto& [process, found] : all)
@@ -125,23 +110,12 @@ void Process::resume_agent(const kept::Estate::Node& job, const kept::Found<kept
   agent_->resume(held_userfaults_.parked_files());
 }
 
-// The threads were let go when the daemon died. If one could have changed the mapping before the
-// agent replaced it, the agent may have replaced something else.
+// The gate has stayed closed, and the kernel has kept the events of raw calls.
 void Process::resume_replacement(const kept::Replacement& earlier,
                                  const AddressSpace::FindContent& find_content) {
   Area area = area_of(earlier.area);
   find_content(earlier.area, area);
-  auto finish = [this, earlier, area, enter = enter_image(space_, area, [] {})](bool placed) {
-    const bool nobody_ran =
-        agent_->orders().stand_in().kept_hooks_out != 0 && !program_.makes_raw_calls;
-    if (placed && !earlier.was_held && !nobody_ran) {
-      status_.fail("its node's daemon died while one of its mappings was being replaced");
-    }
-    if (!earlier.is_new) return enter(placed);
-    if (placed) space_.map(area);
-    return true;
-  };
-  remapper_->resume({.area = area, .is_new = earlier.is_new, .finish = finish}, earlier.was_held);
+  remapper_->resume({.area = area, .finish = enter_image(space_, area, [] {})});
 }
 
 void Process::resume_fork(Process* parent) {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 
-#include "pager/files/mapped_file.h"
 #include "pager/linux/proc_threads.h"
 
 namespace pagelend::pager {
@@ -27,7 +26,7 @@ std::optional<Changes::Child> Process::make_child(Userfault userfault) {
 void Process::inherit(Process& parent) {
   start();
   faults().inherit(parent.faults());
-  take_over_.inherit(parent.take_over_);
+  kernel_mappings_.copy_from(parent.kernel_mappings_);
   images_.follow_areas();
   record_->is_anchored =
       parent.agent_ ? parent.agent_->orders().is_anchored() : parent.record_->is_anchored;
@@ -86,8 +85,32 @@ int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
   return -1;
 }
 
-void Process::offer(std::shared_ptr<MappedFile> file) {
-  calls_.offered = std::move(file);
+// An unsealed file must go back at a writer's wish, and nothing could keep a raw call from meeting
+// that. A node that shares nothing has not looked at the seal.
+void Process::offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file, size_t bytes,
+                    bool shows_seal) {
+  if (!agent_) return channel->refuse("the file cannot be paged");
+  if (!file.paged || file.paged->is_sealed() ||
+      (shows_seal && file.paged->offered().why_unsealed.empty())) {
+    return accept_offer(*channel, std::move(file));
+  }
+  agent_->code().run([this, channel, file, bytes](bool has_raw_calls) {
+    if (!has_raw_calls) return accept_offer(*channel, file);
+    status_.note(fmt::format(
+        "{} could not be paged: it has no seal, and the program has code that may make raw memory "
+        "calls; see 'pagelend seal'",
+        file.paged->name()));
+    accept_offer(*channel, {.left = std::make_shared<KernelMappings::Mapping>(nullptr, bytes)});
+  });
+}
+
+void Process::accept_offer(Channel& channel, MappedFiles::Answer file) {
+  if (file.left) {
+    channel.send({.kind = job::Kind::accepted, .number = 1});
+    return kernel_mappings_.offer(std::move(file.left));
+  }
+  channel.send({.kind = job::Kind::accepted}, {}, file.paged->fd());
+  calls_.offered = std::move(file.paged);
   faults().suspect_files();
 }
 
@@ -113,7 +136,7 @@ void Process::kill() {
 }
 
 void Process::set_reading(bool wanted) {
-  if (watch_) watch_->set_events(wanted && !read_again_.running() ? uint32_t{EPOLLIN} : 0);
+  if (watch_) watch_->set_events(wanted ? uint32_t{EPOLLIN} : 0);
 }
 
 void Process::set_current(bool current) {
@@ -136,10 +159,7 @@ bool Process::admit_event(const KernelMessage& event) {
 
 void Process::events_read() {
   if (fork_gate_) fork_gate_->settle();
-  const Duration pause = agent_ && changes().needs_calm() ? agent_->make_calm() : Duration{};
-  if (pause == Duration{}) return;
-  read_again_.start_in(pause);
-  set_reading(false);
+  if (agent_ && changes().needs_calm()) agent_->make_calm();
 }
 
 bool Process::admit_fault(Fault& fault) {
@@ -194,18 +214,20 @@ void Process::wrote_to_file(uintptr_t address) {
 }
 
 // A debugger's write to an image would cause no fault.
-// A raw call would find a file's mapping for its heap, and a device would go on reading old pages.
-// A private copy is made beside the image, for which a limit may leave no room.
+// A raw call could meet the change, or find a file's mapping for its heap, and a device would go on
+// reading old pages. A private copy is made beside the image, for which a limit may leave no room.
 bool Process::may_share(const Content& content, const std::vector<KernelMapping>& mappings) {
-  if (has_foreign_tracer(agent_->process().pid())) return false;
+  if (has_foreign_tracer(agent_->process().pid()) || program_.makes_raw_calls ||
+      !agent_->code().lacks_raw_calls(mappings)) {
+    return false;
+  }
   faults().suspect_files();
   return content.mapped != nullptr ||
-         (!program_.makes_raw_calls && agent_->lacks_raw_calls(mappings) &&
-          !agent_->orders().distrusts_clean_pages() && agent_->process().look([](pid_t thread) {
-            return std::strtoull(status_line(thread, "VmPin:").c_str(), nullptr, 10) == 0 &&
-                   limits_of(thread, "Max address space").soft == Limits::kNone &&
-                   limits_of(thread, "Max data size").soft == Limits::kNone;
-          }));
+         (!agent_->orders().distrusts_clean_pages() && agent_->process().look([](pid_t thread) {
+           return std::strtoull(status_line(thread, "VmPin:").c_str(), nullptr, 10) == 0 &&
+                  limits_of(thread, "Max address space").soft == Limits::kNone &&
+                  limits_of(thread, "Max data size").soft == Limits::kNone;
+         }));
 }
 
 // The C library writes to a child's heap before the child has an agent that could unshare it.
@@ -217,7 +239,7 @@ void Process::prepare_fork() {
 }
 
 void Process::carry_out(const Call& call) {
-  if (!take_over_.follow(call)) return answer(-EAGAIN);
+  if (!kernel_mappings_.follow(call)) return answer(-EAGAIN);
   if (call.kind == job::Call::Kind::fork) return prepare_fork();
   if (call.adopts_range()) {
     adopter_.adopt(call.range);
@@ -310,7 +332,6 @@ void Process::go_on_without_agent() {
   agent_->forget_record();
   fork_gate_.reset();
   end_job_if_exposed();
-  take_over_.use(nullptr);
   images_.use(nullptr);
   remapper_.reset();
   agent_.reset();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pager/files/mapped_file.h"
 #include "pager/files/process_images.h"
 #include "pager/jobs/agent_link.h"
 #include "pager/jobs/calls.h"
@@ -16,7 +17,7 @@
 #include "pager/paging/paging.h"
 #include "pager/prefetch/ahead_pages.h"
 #include "pager/prefetch/scouts.h"
-#include "pager/unpaged/take_over.h"
+#include "pager/unpaged/remapper.h"
 #include "pager/unpaged/unpaged_watch.h"
 
 namespace pagelend::pager {
@@ -65,7 +66,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   bool is_dead() const { return userfault_.is_dead(); }
   bool is_paged() const { return !grant_.is_kernels(); }
   ProcessOptions& options() { return options_; }
-  TakeOver& take_over() { return take_over_; }
+  KernelMappings& kernel_mappings() { return kernel_mappings_; }
 
   /// Begins to read its userfaultfd.
   void start() { follow(life_.start()); }
@@ -75,7 +76,10 @@ class Process final : Paging::Listener, AgentLink::Listener {
   /// does.
   void attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel,
               const kept::Found<kept::Agent>* earlier = nullptr);
-  void offer(std::shared_ptr<MappedFile> file);
+  /// Tells the agent on `channel` whether its new mapping of `bytes` is paged or left to the
+  /// kernel.
+  void offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file, size_t bytes,
+             bool shows_seal);
   void offer(std::unique_ptr<Imports::Reading> file) { calls_.reading = std::move(file); }
   /// A writer waits for one of the job's files.
   void give_back_wanted_files();
@@ -130,6 +134,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   // These are what AgentLink tells.
   void agent_gone(bool whole) override;
   int open_fork_gate(Fd userfault, uintptr_t page) override;
+  void giving_back(Range range) override { kernel_mappings_.add_unpaid(range); }
   std::pair<kept::Id, int> kept_parts() const override {
     return {record_.id(), fork_gate_ ? fork_gate_->fd() : -1};
   }
@@ -138,6 +143,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Changes& changes() { return paging_.changes(); }
   Faults& faults() { return paging_.faults(); }
   void answer(int64_t result) { paging_.answer(result); }
+  void accept_offer(Channel& channel, MappedFiles::Answer file);
   void prepare_fork();
   void prepare_core_limit();
   bool may_share(const Content& content, const std::vector<KernelMapping>& mappings);
@@ -169,6 +175,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   PageCheck page_check_;
   ForkAdvice fork_advice_{space_, memory_, paging_};
   Calls calls_;
+  KernelMappings kernel_mappings_{space_, status_};
   ForkFlush fork_flush_;
   ForkRoom fork_room_;
   Adopter adopter_;
@@ -182,7 +189,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
   std::optional<Scouts> run_ahead_;
   std::optional<ProcessLines> lines_;
   std::optional<Remapper> remapper_;
-  TakeOver take_over_;
   ProcessImages images_;
   ProcessLife life_;
   /// It is set once the agent has gone, and belongs in the blocking pool.
@@ -190,7 +196,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
   bool is_asking_if_shared_ = false;
   bool has_counted_threads_ = false;
   Timer review_;
-  Timer read_again_;
   std::optional<Watch> watch_;
   Lifetime lifetime_;
 };

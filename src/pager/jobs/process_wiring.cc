@@ -38,12 +38,9 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
              userfault_, program.makes_raw_calls, paging_),
       options_(job.blocking, job.programs, node.private_loaders),
       ahead_pages_(space_, memory_, loader(), node.cache.epochs.placement()),
-      take_over_(node.loop.timers(), space_, grant_, job.status, faults(),
-                 [this] { give_back_wanted_files(); }),
       images_(node.images, node.slicer, space_, loader(), job.blocking.user(), job.status,
               job.slots, job.forked_heap, options_),
-      review_(node.loop.timers(), [this] { review(); }),
-      read_again_(node.loop.timers(), [this] { set_reading(true); }) {
+      review_(node.loop.timers(), [this] { review(); }) {
   memory_.record().set_owner(record_.id());
   space_.record().set_owner(record_.id());
   grant_.record().set_owner(record_.id());
@@ -60,18 +57,13 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   const ProcessHandle& process = agent_->process();
   adopter_.attach(process);
   options_.attach(process);
-  // The agent of 0.2.0 cannot move a mapping of which only some blocks are watched, and no record
-  // tells which those are.
-  const job::Control& control = agent_->control().get();
-  if (earlier != nullptr && control.gate.is_heeded == 0 && control.grant.untouched_bytes != 0)
-    grant_.take_over();
   grant_.attach(agent_->orders().grant(), process);
   unpaged_watch_.emplace(
       node.loop.timers(), node.slicer, job.blocking, job.unpaged, job.status, space_, loader(),
       adopter_, grant_, process, program_.makes_raw_calls, [this] {
-        return UnpagedWatch::Files{
-            take_over_.left_bytes() + agent_->searched_bytes() + (lines_ ? lines_->bytes() : 0),
-            take_over_.has_unpaid_files()};
+        return UnpagedWatch::Files{kernel_mappings_.paid_bytes() + agent_->code().searched_bytes() +
+                                       (lines_ ? lines_->bytes() : 0),
+                                   kernel_mappings_.has_unpaid()};
       });
   freeze_watch_.emplace(node.loop.timers(), job.blocking, node.disk, faults(), process);
   run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead, options_);
@@ -80,8 +72,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
                  program_.makes_raw_calls);
   faults().predictors().add(*run_ahead_);
   faults().predictors().add(*lines_);
-  take_over_.use(&remapper_.emplace(node.loop, node.blocking, *agent_, userfault_, changes(),
-                                    space_.record().id()));
+  remapper_.emplace(node.loop, node.blocking, *agent_, userfault_, changes(), space_.record().id());
   images_.use(&*remapper_, std::bind_front(&Process::may_share, this),
               std::bind_front(&PageCheck::check_now, &page_check_),
               [&process] { return room_for_mappings(process); });

@@ -63,6 +63,33 @@ void Quota::unreserve(size_t pages) {
   resident_.add_fixed(-static_cast<ptrdiff_t>(pages));
 }
 
+void Quota::make_firm(size_t pages) {
+  tenant_.reserved -= pages;
+  firm_ += pages;
+  resident_.firm += pages;
+}
+
+void Quota::change_firm(size_t pages, size_t next) {
+  firm_ += next - pages;
+  resident_.firm += next - pages;
+  if (next > pages) charge_unbidden(next - pages);
+  if (next < pages) release(pages - next);
+  resident_.add_fixed(static_cast<ptrdiff_t>(next - pages));
+}
+
+size_t Quota::room_for_firm(size_t mine) const {
+  const auto left = [mine](size_t limit, size_t firm) {
+    return limit * 5 / 8 - std::min(limit * 5 / 8, firm - mine);
+  };
+  size_t room = left(memory_.limit(), resident_.firm);
+  for (const auto& cap : caps_) {
+    size_t firm = 0;
+    for (const Quota* member : cap->members_) firm += member->firm_;
+    room = std::min(room, left(std::min(cap->cap(), memory_.limit()), firm));
+  }
+  return room;
+}
+
 // A small one is not worth a look at /proc, and counts as used.
 size_t Quota::unused_reserved() const {
   constexpr size_t kSmallPages = 512;
@@ -78,9 +105,14 @@ size_t Quota::unused_reserved() const {
 // One goes at a time, since it may free enough. A small one beside much that is paged would free
 // little, and so a job's shell and its other helpers stay with the kernel.
 bool Quota::revoke_a_reservation() {
-  const auto is_going = [](const Reservation* each) { return each->revoked_ && each->pages() > 0; };
+  const auto revocable = [](const Reservation* each) {
+    return each->is_firm() ? 0 : each->pages();
+  };
+  const auto is_going = [&](const Reservation* each) {
+    return each->revoked_ && revocable(each) > 0;
+  };
   if (std::ranges::any_of(reservations_, is_going)) return false;
-  Reservation& largest = **std::ranges::max_element(reservations_, {}, &Reservation::pages);
+  Reservation& largest = **std::ranges::max_element(reservations_, {}, revocable);
   if (largest.pages() < held_ / 16 && tenant_.reserved <= tenant_.staying()) return false;
   largest.revoke();
   return true;

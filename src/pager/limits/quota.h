@@ -67,6 +67,9 @@ class Quota {
   size_t spare() const { return room() - std::min(room(), margin()); }
   /// The node or one of the job's caps is evicting, or about to.
   bool is_short() const { return room() < margin() / 3 * 2; }
+  /// Memory that cannot be paged is charged for up to five eighths of the node and of each cap, so
+  /// that something is left to page in. Gives what firm Reservations leave of that, but for `mine`.
+  size_t room_for_firm(size_t mine = 0) const;
   /// Reserved pages that no anonymous memory takes up. It reads /proc.
   size_t unused_reserved() const;
 
@@ -109,6 +112,8 @@ class Quota {
   size_t own_floor() const { return frozen_ > 0 ? std::max(limit_ / 8, 4 * longest_run()) : 0; }
   void reserve(size_t pages);
   void unreserve(size_t pages);
+  void make_firm(size_t pages);
+  void change_firm(size_t pages, size_t next);
   bool revoke_a_reservation();
   bool fits(size_t pages) const;
   bool is_next(size_t pages) const;
@@ -130,6 +135,8 @@ class Quota {
   /// Since the last charge that found room.
   size_t unbidden_ = 0;
   size_t frozen_ = 0;
+  /// The part of `held_` that is in firm Reservations.
+  size_t firm_ = 0;
   size_t peak_ = 0;
   size_t peak_excess_ = 0;
   std::deque<Waiter> waiters_;

@@ -28,10 +28,9 @@ std::vector<KernelMapping> parse_mappings(std::istream& text) {
       mapping.anonymous = mapping.file.second == 0 && !mapping.shared;
     } else if (!mappings.empty() && line.starts_with("Rss:")) {
       mappings.back().resident_bytes = std::strtoull(&line[4], nullptr, 10) * 1024;
-    } else if (!mappings.empty() && (line.starts_with("Anonymous:") || line.starts_with("Swap"))) {
-      const size_t bytes = std::strtoull(&line[line.find(':') + 1], nullptr, 10) * 1024;
-      if (!line.starts_with("SwapPss:")) mappings.back().own_bytes += bytes;
-      if (!line.starts_with("Swap:")) mappings.back().copied_bytes += bytes;
+    } else if (!mappings.empty() &&
+               (line.starts_with("Anonymous:") || line.starts_with("SwapPss:"))) {
+      mappings.back().copied_bytes += std::strtoull(&line[line.find(':') + 1], nullptr, 10) * 1024;
     } else if (!mappings.empty() && line.starts_with("ProtectionKey:")) {
       mappings.back().protection_key = std::strtoul(&line[line.find(':') + 1], nullptr, 10);
     } else if (!mappings.empty() && line.starts_with("VmFlags:")) {

@@ -27,9 +27,7 @@ struct KernelMapping {
   std::string name;
   /// These are in smaps only.
   size_t resident_bytes = 0;
-  /// Anonymous or swapped out.
-  size_t own_bytes = 0;
-  /// The same without shared memory that is swapped out. A swapped page that many processes have
+  /// Anonymous or swapped out, but for shared memory. A swapped page that many processes have
   /// inherited may be missed.
   size_t copied_bytes = 0;
   unsigned long protection_key = 0;

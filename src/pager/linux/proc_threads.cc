@@ -10,18 +10,11 @@
 
 namespace pagelend::pager {
 
-bool share_memory(pid_t one, pid_t other) {
-  return syscall(SYS_kcmp, one, other, KCMP_VM, 0, 0) == 0;
-}
-
-bool share_descriptors(pid_t one, pid_t other) {
-  return syscall(SYS_kcmp, one, other, KCMP_FILES, 0, 0) == 0;
-}
-
 std::vector<pid_t> memory_sharers(pid_t process, pid_t thread) {
   std::vector<pid_t> others = all_processes();
-  std::erase_if(others,
-                [&](pid_t other) { return other == process || !share_memory(thread, other); });
+  std::erase_if(others, [&](pid_t other) {
+    return other == process || syscall(SYS_kcmp, thread, other, KCMP_VM, 0, 0) != 0;
+  });
   return others;
 }
 

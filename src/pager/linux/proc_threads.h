@@ -12,8 +12,6 @@
 
 namespace pagelend::pager {
 
-bool share_memory(pid_t one, pid_t other);
-bool share_descriptors(pid_t one, pid_t other);
 /// The processes other than `process` that share the memory of its thread `thread`.
 std::vector<pid_t> memory_sharers(pid_t process, pid_t thread);
 

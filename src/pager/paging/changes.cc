@@ -14,6 +14,10 @@ constexpr size_t kMaxChangesAtOnce = 64;
 /// Of those that are kept until no other is on its way.
 constexpr size_t kMaxApplied = 4096;
 constexpr size_t kEventsUntilCalmIsNeeded = kMaxApplied / 8;
+/// They take some seconds. The kernel installs no page meanwhile, so the job would wait for ever.
+constexpr size_t kMaxEventsWithoutCalm = kMaxChanges;
+constexpr const char* kRestless =
+    "its raw system calls never pause, so it can get no page; see pagelend run --swap";
 constexpr const char* kOutOfOrder = "the kernel had told of its raw system calls out of order";
 constexpr const char* kTooLate =
     "a raw system call moved memory, and the kernel told of that too late to follow it";
@@ -57,7 +61,7 @@ void Changes::cut_later(uintptr_t address) {
 }
 
 void Changes::count_unrest() {
-  ++events_since_calm_;
+  if (++events_since_calm_ == kMaxEventsWithoutCalm) status_.fail(kRestless);
   await_calm_.no_later_than(timers_.now() + kRetryDelay);
 }
 

@@ -77,6 +77,16 @@ void Orders::mark(Range range, uint8_t event) {
   }
 }
 
+// The orders may be an earlier daemon's. They stay claimed until all such events have been heard.
+bool Orders::meets_give_back(Range range, bool is_move) const {
+  using Task = job::Order::Task;
+  return busy_ && std::ranges::any_of(control_->orders, [&](const job::Order& order) {
+           return order.range.overlaps(range) && order.state == State::claimed &&
+                  (order.task == Task::map_private || order.task == Task::map_shared) &&
+                  (is_move || order.range != range);
+         });
+}
+
 bool Orders::recall(Range range) {
   bool recalled = true;
   for (size_t i = 0; i < orders_.size(); ++i) {

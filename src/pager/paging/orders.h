@@ -8,6 +8,9 @@
 
 namespace pagelend::pager {
 
+inline constexpr const char* kMetReplacement =
+    "a raw system call unmapped memory just as the node was replacing it";
+
 /// The memory that the node shares with one agent, and the one batch of orders that it is working
 /// on.
 class Orders {
@@ -63,6 +66,9 @@ class Orders {
   /// While reading: tells the agent of an event in the range. `event` is one of job::Order's bits,
   /// or 0 for a discard. Orders are cancelled where other memory may have come.
   void mark(Range range, uint8_t event);
+  /// While reading: whether this unmap or move of the program's has met a mapping that is going
+  /// back to the kernel. The agent may then have replaced what the program had put there.
+  bool meets_give_back(Range range, bool is_move) const;
   /// At most Control::kMaxOrders, and only when not busy. They are sorted by address. `file` goes
   /// with Kind::give_back.
   void post(job::Kind kind, std::vector<Entry> orders, Settle settle, int file = -1);

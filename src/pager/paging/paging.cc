@@ -120,6 +120,8 @@ void Paging::on_event(KernelMessage event, const HookNote& before) {
     return changes_.add(Changes::Discarded{event.range});
   }
   mark(event.range, event.kind == Kind::move ? job::Order::kMoved : job::Order::kUnmapped);
+  if (agent_ && agent_->orders().meets_give_back(event.range, event.kind == Kind::move))
+    status_.fail(kMetReplacement);
   event.kind == Kind::move
       ? changes_.add(Changes::Moved{event.range, event.to})
       : changes_.add(Changes::Unmapped{.range = event.range,

@@ -20,21 +20,14 @@ void Remapper::add(Plan plan, std::function<void()> done) {
 }
 
 void Remapper::borrow_agent() {
-  agent_.borrow([this](Grip grip) {
-    grip_ = grip;
-    read_mappings();
-  });
+  agent_.borrow([this] { read_mappings(); });
 }
 
 // A dying process keeps the agent until its link breaks, which ends the remapper.
 void Remapper::read_mappings() {
   const ProcessHandle& process = agent_.process();
-  const bool may_go_on = grip_ == Grip::firm || (grip_ == Grip::loose && plans_.front().second);
   blocking_.fetch(
-      process.user(),
-      [=] {
-        return may_go_on ? pager::read_mappings(process, "smaps") : std::vector<KernelMapping>();
-      },
+      process.user(), [=] { return pager::read_mappings(process, "smaps"); },
       lifetime_.guard([this](const std::vector<KernelMapping>& mappings) {
         if (agent_.process().is_alive()) follow(mappings);
       }));
@@ -62,35 +55,30 @@ void Remapper::go_on() {
 }
 
 void Remapper::begin(const Replacement& next) {
-  record_ = {space_, {.area = fields_of(next.area), .is_new = next.is_new, .was_held = false}};
+  record_ = {space_, {.area = fields_of(next.area)}};
   stage_ = Stage::posted;
 }
 
-void Remapper::resume(Replacement replacement, bool was_held) {
+void Remapper::resume(Replacement replacement) {
+  agent_.resume_loan();
   plans_.emplace_back();
   begin(replacements_.emplace_back(std::move(replacement)));
-  record_->was_held = is_held_ = was_held;
   changes_.add(Changes::Step{[this] { return advance(); }});
 }
 
-// What a thread that was not held has done to the range shows as an event, or is about to.
+// What a raw call has done to the range shows as an event, or is about to.
 bool Remapper::take_result(const Replacement& next) {
-  // The agent may take long to say that it has finished, and the event shows its move at once.
-  if (is_held_ && changes_.has_moves_to(next.area.range)) record_->was_held = true;
   if (agent_.orders().busy()) return false;
   const job::StandIn& request = agent_.orders().stand_in();
   placed_ = request.is_placed != 0;
   if (!placed_ && !agent_.process().is_alive()) return false;
-  if (grip_ == Grip::loose && userfault_.has_event()) {
+  if (userfault_.has_event()) {
     changes_.apply_later();
     return false;
   }
-  record_->was_held = is_held_;
   changes_.forget_replacement(placed_ ? next.area.range : Range{}, request.spare);
-  if (grip_ == Grip::loose && changes_.vacates(next.area.range)) {
-    agent_.fail_unless_dying(
-        "a debugger kept the node from holding its threads, and one of them unmapped memory that "
-        "the node was replacing");
+  if (changes_.vacates(next.area.range)) {
+    agent_.fail_unless_dying(kMetReplacement);
     return false;
   }
   stage_ = Stage::finishing;
@@ -104,7 +92,6 @@ bool Remapper::advance() {
     request = {next.area.range, next.offset, next.protection, next.omitted_on_fork};
     begin(next);
     agent_.post_stand_in(next.image);
-    is_held_ = grip_ == Grip::firm;
   }
   if (stage_ == Stage::posted && !take_result(next)) return false;
   if (stage_ == Stage::finishing && !next.finish(placed_)) {

@@ -7,14 +7,12 @@
 namespace pagelend::pager {
 
 /// Has the agent replace mappings of a running process, each by a stand-in that the node watches.
-/// The process's threads are held still meanwhile, and no fault is served.
+/// Hooks wait at their gate meanwhile, and no fault is served.
 class Remapper {
  public:
   struct Replacement {
     /// What is there if it succeeds.
     Area area;
-    /// The mapping is the kernel's so far.
-    bool is_new = false;
     /// That of mmap, or job::StandIn::kForFile.
     int protection = 0;
     bool omitted_on_fork = false;
@@ -26,19 +24,18 @@ class Remapper {
     /// Brings the tables in line, which have heard nothing of it. It is called until it gives true.
     std::function<bool(bool placed)> finish;
   };
-  /// Is given /proc/PID/smaps as it is with the threads held, or nothing if they cannot be.
+  /// Is given /proc/PID/smaps as it is with the gate closed, or nothing if it cannot be read.
   using Plan = std::function<std::vector<Replacement>(const std::vector<KernelMapping>&)>;
 
   Remapper(EventLoop& loop, BlockingPool& blocking, AgentLink& agent, Userfault& userfault,
            Changes& changes, kept::Id space);
 
   /// Plans are carried out in their order. What is left is dropped with the remapper.
-  /// `done` follows the plan's last replacement. A plan that has one is waited for, and so is
-  /// carried out even if a debugger keeps the node from holding the threads.
+  /// `done` follows the plan's last replacement.
   void add(Plan plan, std::function<void()> done = {});
   /// Waits for the result of one that an earlier daemon has posted. Call it before any change is
-  /// added. `was_held` is as in its record.
-  void resume(Replacement replacement, bool was_held);
+  /// added.
+  void resume(Replacement replacement);
   /// Whether the process's mappings may differ from its tables.
   bool is_midway() const { return stage_ != Stage::unposted; }
 
@@ -62,12 +59,9 @@ class Remapper {
   std::deque<Replacement> replacements_;
   Stage stage_ = Stage::unposted;
   bool placed_ = false;
-  /// The threads have been held since the replacement was posted.
-  bool is_held_ = false;
   kept::Id space_;
   /// It exists while `is_midway`.
   kept::Record<kept::Replacement> record_;
-  Grip grip_ = Grip::firm;
   /// What to do once the tables have caught up with the kernel's events.
   std::function<void()> when_calm_;
   Timer await_calm_;

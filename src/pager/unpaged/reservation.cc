@@ -17,7 +17,7 @@ Reservation::Reservation(Timers& timers, Quota& quota, Hooks hooks)
 }
 
 Reservation::~Reservation() {
-  shrink(pages_);
+  is_firm_ ? quota_.change_firm(pages_, 0) : shrink(pages_);
   std::erase(quota_.reservations_, this);
 }
 
@@ -55,6 +55,14 @@ void Reservation::shrink(size_t pages) {
 void Reservation::take_from(Reservation& other, size_t pages) {
   other.pages_ -= pages;
   pages_ += pages;
+}
+
+void Reservation::hold_firmly(size_t pages) {
+  grow_.cancel();
+  grown_ = {};
+  if (!std::exchange(is_firm_, true)) quota_.make_firm(pages_);
+  pages = std::min(pages, quota_.room_for_firm(pages_));
+  quota_.change_firm(std::exchange(pages_, pages), pages);
 }
 
 void Reservation::revoke() {

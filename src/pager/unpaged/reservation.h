@@ -10,7 +10,7 @@ class Reservation {
  public:
   struct Hooks {
     /// The job has to give memory up. The holder pages what this stands for, and shrinks or
-    /// destroys it as that goes on. It is called once, from the loop.
+    /// destroys it as that goes on, or else holds it firmly. It is called once, from the loop.
     std::function<void()> revoke;
     /// How many pages of anonymous memory it really stands for at present. Unset for a file.
     std::function<size_t()> anonymous_pages;
@@ -22,6 +22,7 @@ class Reservation {
   ~Reservation();
 
   size_t pages() const { return pages_; }
+  bool is_firm() const { return is_firm_; }
   bool is_growing() const { return static_cast<bool>(grown_); }
 
   /// False if there is no room, or it has been revoked. It drops hosted pages all at once.
@@ -32,6 +33,9 @@ class Reservation {
   /// By at most what it has. If nothing is left, a growth that is under way fails.
   void shrink(size_t pages);
   void take_from(Reservation& other, size_t pages);
+  /// For memory that can never be paged: brings it as near to `pages` as Quota::room_for_firm
+  /// allows, whatever that evicts. From now on nothing else may change it, and it is never revoked.
+  void hold_firmly(size_t pages);
 
  private:
   friend class Quota;
@@ -42,6 +46,7 @@ class Reservation {
   Hooks hooks_;
   size_t pages_ = 0;
   bool revoked_ = false;
+  bool is_firm_ = false;
   size_t to_grow_ = 0;
   bool given_up_ = false;
   std::function<void(bool)> grown_;

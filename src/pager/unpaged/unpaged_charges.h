@@ -9,7 +9,8 @@ namespace pagelend::pager {
 
 /// Charges one job for the memory that its processes have outside the pager. That takes at most
 /// three eighths of the job's memory, and of the node's, so that something is left to page in.
-/// What is beyond that, and does not fit, is reported as an excess.
+/// Files that are held firmly may leave less. What is beyond that, and does not fit, is reported as
+/// an excess.
 class UnpagedCharges {
  public:
   UnpagedCharges(Quota& quota, FixedPages& on_node, size_t node_limit)
@@ -27,8 +28,10 @@ class UnpagedCharges {
     const auto room = [&](size_t limit, size_t charged) {
       return 3 * limit / 8 - (charged - mine);
     };
+    const size_t beside_files = quota_.room_for_firm();
     const size_t pages =
-        std::min({wanted, room(quota_.limit(), pages_), room(node_limit_, on_node_.total())});
+        std::min({wanted, room(quota_.limit(), pages_), room(node_limit_, on_node_.total()),
+                  beside_files - std::min(beside_files, pages_ - mine)});
     quota_.change_unpaged(mine, pages);
     pages_ += pages - mine;
     on_node_.set(mine, pages);

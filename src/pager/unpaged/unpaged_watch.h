@@ -17,7 +17,7 @@ class UnpagedWatch {
   struct Files {
     /// Those that are charged for already.
     size_t paid_bytes = 0;
-    /// Some others would be paged but for a writer.
+    /// Some others have gone back to the kernel, could not be paged, or no longer fit.
     bool has_unpaid = false;
   };
 

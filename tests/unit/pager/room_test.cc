@@ -2,15 +2,11 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
-#include <sched.h>
-#include <sys/syscall.h>
 
 #include "pager/files/unsealed_pages.h"
 #include "pager/jobs/space_reaper.h"
 #include "pager/limits/fork_room.h"
 #include "pager/linux/proc_maps.h"
-#include "pager/linux/proc_threads.h"
-#include "pager/linux/thread_hold.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {
@@ -123,42 +119,6 @@ TEST_F(ForkRoomTest, AForkIsNotHeldForRoomThatOnlyItsChildCanMake) {
   ASSERT_FALSE(paused.expired());
   EXPECT_TRUE(turn_until(live.loop, [&] { return paused.expired(); }, 20s));
   EXPECT_TRUE(child->residency().has_uncharged());
-}
-
-// ThreadSanitizer takes every `clone` for a fork, so it must see neither the call nor the thread.
-extern "C" int bare_clone(int (*)(void*), void*, int, void*) __asm__("__clone");
-__attribute__((no_sanitize("thread"))) int wait_for_ever(void* /*unused*/) {
-  return static_cast<int>(syscall(SYS_pause));
-}
-
-// A process that counts as stopped has its pages given to others, and comes back as an excess.
-TEST(StoppedProcessTest, IsNotOneThatTheNodeItselfHoldsStill) {
-  LiveJob live_job;
-  std::array<int, 2> ends{};
-  ASSERT_EQ(pipe(ends.data()), 0);
-  const Fd reader(ends[0]);
-  const Fd writer(ends[1]);
-  const pid_t child = fork();
-  if (child == 0) {
-    static std::array<std::byte, 65536> stack;
-    const pid_t thread = bare_clone(wait_for_ever, stack.data() + stack.size(),
-                                    CLONE_VM | CLONE_SIGHAND | CLONE_THREAD, nullptr);
-    std::ignore = write(writer.get(), &thread, sizeof thread);
-    _exit(pause());
-  }
-  const std::shared_ptr<void> reap(nullptr, [child](void*) { kill(child, SIGKILL); });
-  pid_t agent = 0;
-  ASSERT_EQ(read(reader.get(), &agent, sizeof agent), sizeof agent);
-  const ProcessHandle process(open_process(child), child, geteuid());
-  process.set_witness(agent);
-  {
-    ThreadHold hold(live_job.live.loop, live_job.job.blocking, process);
-    hold.hold(0, [](Grip) {});
-    ASSERT_TRUE(turn_until(live_job.live.loop, [&] { return is_stopped(child); }));
-    EXPECT_FALSE(process.look(is_stopped));
-  }
-  kill(child, SIGSTOP);
-  EXPECT_TRUE(turn_until(live_job.live.loop, [&] { return process.look(is_stopped); }));
 }
 
 /// A small file, on a node that has an idle lender.
