@@ -8,6 +8,7 @@
 #include "sim/experiments/rack.h"
 #include "sim/experiments/replacement.h"
 #include "sim/experiments/scenarios.h"
+#include "sim/experiments/sleepers.h"
 
 namespace pagelend::sim {
 namespace {
@@ -32,7 +33,7 @@ void add_duration(CLI::App& command, const std::string& name, Duration& value,
 void add_cluster_options(CLI::App& command, size_t& nodes, size_t& pages, Duration& epoch,
                          uint64_t& seed) {
   command.add_option("--nodes", nodes)->check(CLI::Range(2, 20'000));
-  command.add_option("--pages", pages, "Of each node's memory")->check(CLI::Range(64, 1 << 18));
+  command.add_option("--pages", pages, "Of each node's memory")->check(CLI::Range(64, 1 << 23));
   add_duration<std::chrono::milliseconds>(command, "--epoch-ms", epoch, "The length of an epoch");
   command.add_option("--seed", seed);
 }
@@ -125,6 +126,31 @@ void add_queue(CLI::App& app) {
   });
 }
 
+void add_sleepers(CLI::App& app) {
+  using Habit = SleeperOptions::Habit;
+  const auto options = std::make_shared<SleeperOptions>();
+  const auto policies = std::make_shared<std::vector<std::string>>(sleeper_policies());
+  CLI::App& command =
+      *app.add_subcommand("sleepers", "Start busy jobs where idle ones have filled the lenders");
+  add_cluster_options(command, options->nodes, options->node_pages, options->epoch, options->seed);
+  command.add_option("--habit", options->habit, "Of the jobs that came first")
+      ->transform(CLI::CheckedTransformer(std::map<std::string, Habit>{
+          {"asleep", Habit::asleep}, {"slow", Habit::slow}, {"partial", Habit::partial}}));
+  add_duration<std::chrono::seconds>(command, "--slept", options->slept,
+                                     "Seconds before the busy jobs start");
+  add_duration<std::chrono::seconds>(command, "--seconds", options->measured, "Seconds measured");
+  command.add_option("--threads", options->threads, "Up to 16 are used. The result is the same");
+  command.add_option("--policies", *policies)
+      ->delimiter(',')
+      ->check(CLI::IsMember(sleeper_policies()));
+  command.callback([options, policies] {
+    for (const std::string& policy : *policies) {
+      fmt::print("{:10}{}\n", policy, run_beside_sleepers(policy, *options).dump());
+      (void)std::fflush(stdout);
+    }
+  });
+}
+
 struct Traces {
   std::vector<std::filesystem::path> paths;
   size_t pages = 8192;
@@ -167,6 +193,7 @@ void add_experiment_commands(CLI::App& app) {
   add_queue(app);
   add_rack(app);
   add_replace(app);
+  add_sleepers(app);
 }
 
 }  // namespace pagelend::sim

@@ -32,6 +32,14 @@ Time Job::waiting_since() const {
   return since;
 }
 
+void Job::change(const Behaviour& behaviour) {
+  behaviour_ = behaviour;
+  for (Thread& thread : threads_) {
+    thread.keys = Keys(behaviour_.pattern, context_.random());
+    if (thread.waiting_since == kNever) thread.run.soon();
+  }
+}
+
 PageIndex Job::next_page(Thread& thread) {
   const bool filling = behaviour_.fills_first && filled_ < behaviour_.pattern.pages;
   return filling ? filled_++ : thread.keys.next();

@@ -42,6 +42,8 @@ class Job final : public Client {
 
   bool finished() const override { return uses_ >= behaviour_.uses || region_->failed(); }
   Time waiting_since() const override;
+  /// The same threads go on in another way, with the same pages or the first of them.
+  void change(const Behaviour& behaviour);
   uint64_t uses() const { return uses_; }
   const Region& region() const { return *region_; }
 

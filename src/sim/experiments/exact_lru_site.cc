@@ -28,13 +28,22 @@ class ExactLruSite final : public JobSite {
 
   void start(NodeIndex node, size_t job) override {
     traffic_.jobs[job].node = node;
-    Running& running =
-        running_[node] = {.job = job, .disk_slots = std::vector<Duration>(disk_.at_once)};
-    for (size_t thread = 0; thread < plan_.jobs[job].threads; ++thread) {
-      running.threads.emplace_back(plan_.jobs[job].pattern, random_());
-      clock_.in(0s, [this, &running, thread] { run(running, running.threads[thread]); });
+    running_[node] = {.job = job,
+                      .disk_slots = std::vector<Duration>(disk_.at_once),
+                      .ended_threads = plan_.jobs[job].threads};
+    change(node, plan_.jobs[job]);
+  }
+
+  void change(NodeIndex node, const Behaviour& behaviour) override {
+    Running& running = running_[node];
+    running.behaviour = behaviour;
+    running.keys.emplace(behaviour.pattern, random_());
+    for (; running.ended_threads > 0; --running.ended_threads) {
+      clock_.in(0s, [this, &running] { run(running); });
     }
   }
+
+  uint64_t uses(NodeIndex node) override { return running_[node].uses; }
 
   void run_for(Duration duration) override {
     for (const Duration end = clock_.now() + duration; clock_.step(end);) continue;
@@ -42,7 +51,7 @@ class ExactLruSite final : public JobSite {
 
   std::optional<uint64_t> reap(NodeIndex node) override {
     const Running& running = running_[node];
-    if (running.ended_threads < running.threads.size()) return std::nullopt;
+    if (running.ended_threads < running.behaviour.threads) return std::nullopt;
     cluster_->end(running.job);
     nodes_->end(running.job);
     return running.disk_faults;
@@ -55,20 +64,22 @@ class ExactLruSite final : public JobSite {
     size_t job = 0;
     /// When each of the disk's requests at once is done.
     std::vector<Duration> disk_slots;
-    std::vector<Keys> threads;
+    Behaviour behaviour;
+    /// All threads draw from these.
+    std::optional<Keys> keys;
     size_t ended_threads = 0;
     uint64_t uses = 0;
     uint64_t disk_faults = 0;
   };
 
-  /// Runs the thread until its next miss.
-  void run(Running& running, Keys& keys) {
-    const Behaviour& job = plan_.jobs[running.job];
-    if (running.uses == job.uses) return void(++running.ended_threads);
+  /// Runs a thread until its next miss.
+  void run(Running& running) {
+    const Behaviour& job = running.behaviour;
+    if (running.uses >= job.uses) return void(++running.ended_threads);
     Duration next = clock_.now();
     for (bool missed = false; !missed && running.uses < job.uses; ++running.uses) {
-      const PageIndex page =
-          running.uses < job.pattern.pages ? static_cast<PageIndex>(running.uses) : keys.next();
+      const PageIndex page = running.uses < job.pattern.pages ? static_cast<PageIndex>(running.uses)
+                                                              : running.keys->next();
       missed = misses(*nodes_, running.job, page);
       next += job.think;
       if (misses(*cluster_, running.job, page)) {
@@ -80,7 +91,7 @@ class ExactLruSite final : public JobSite {
         next += kRoundTrip;
       }
     }
-    clock_.at(next, [this, &running, &keys] { run(running, keys); });
+    clock_.at(next, [this, &running] { run(running); });
   }
 
   static bool misses(Policy& policy, size_t job, PageIndex page) {

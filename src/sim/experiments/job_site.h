@@ -20,6 +20,10 @@ class JobSite {
   virtual ~JobSite() = default;
 
   virtual void start(NodeIndex node, size_t job) = 0;
+  /// As Job::change.
+  virtual void change(NodeIndex node, const Behaviour& behaviour) = 0;
+  /// Of the node's job, if it has one.
+  virtual uint64_t uses(NodeIndex node) = 0;
   virtual void run_for(Duration duration) = 0;
   /// If the node's job is done, this ends it and gives the number of its faults on the disk.
   virtual std::optional<uint64_t> reap(NodeIndex node) = 0;

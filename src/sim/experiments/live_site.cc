@@ -48,11 +48,19 @@ class LiveSite final : public JobSite {
                        behaviour);
   }
 
+  void change(NodeIndex node, const Behaviour& behaviour) override {
+    members_[node]->job->change(behaviour);
+  }
+
+  uint64_t uses(NodeIndex node) override {
+    const Member& member = checked(node);
+    return member.job ? member.job->uses() : 0;
+  }
+
   void run_for(Duration duration) override { world_.run_for(duration); }
 
   std::optional<uint64_t> reap(NodeIndex node) override {
-    Member& member = *members_[node];
-    if (!member.verdict.failure().empty()) throw std::runtime_error(member.verdict.failure());
+    Member& member = checked(node);
     if (!member.job->finished()) return std::nullopt;
     const uint64_t disk_faults = member.job->region().counters().disk;
     member.job.reset();
@@ -77,6 +85,12 @@ class LiveSite final : public JobSite {
     Opener opener;
     std::optional<Job> job;
   };
+
+  Member& checked(NodeIndex node) {
+    Member& member = *members_[node];
+    if (!member.verdict.failure().empty()) throw std::runtime_error(member.verdict.failure());
+    return member;
+  }
 
   void boot(NodeIndex node) {
     const NodeOptions options{
