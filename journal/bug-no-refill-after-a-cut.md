@@ -11,7 +11,13 @@ and the owner's `lent_bytes` still said 140 MiB. The job's next pass took 14,000
 
 **Cost.** Those reads of the disk, behind the faults, also for pages that the job never wants again. `lent_bytes` still counts a lost copy until its page has been lent anew or used.
 
-## Still open
+## The first fix was not enough
 
 A tester of this fix found that the refill is still forgotten after a second cut during it, after the lenders have run jobs of their own for 3 s, and if all of them stall for 100 ms meanwhile.
-By reading, the loader still forgets what was earned whenever no lender has room. The test above also failed once in 33 runs, probably for that reason, so it is marked as a race. No further fix was built.
+By reading, the loader still forgets what was earned whenever no lender has room. The test above also failed once in 33 runs, probably for that reason.
+
+The first fix remembered the loss only until the refill began. The loader now keeps two counts. What is *earned* lapses whenever there is no room, as before. What is *owed*
+goes down only as holes are read, or to nothing once a whole search has found no more. Lost copies, dropped ones, and pages that were read for that debt and then found no lender are all owed.
+Each epoch in which a quarter of idle memory is free earns the debt anew. With less, a busy job's misses earn its refill, and a sleeping job's would only take room from others.
+
+`Repair.ARefillThatFindsNoRoomForAWhileGoesOnAfterwards` closes all lenders in the middle of a refill, and the system test has lost its mark.

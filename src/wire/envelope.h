@@ -11,7 +11,7 @@
 namespace pagelend {
 
 /// The first byte of every datagram. Nodes of different versions ignore each other.
-inline constexpr uint8_t kProtocolVersion = 3;
+inline constexpr uint8_t kProtocolVersion = 4;
 
 /// Puts messages into datagrams and takes them out again: encrypted, authenticated, bound to both
 /// boots and accepted once. docs/security.md has the format. It does no I/O.

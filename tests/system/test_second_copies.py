@@ -54,7 +54,6 @@ def test_second_copies_take_no_room_from_hosted_pages(start_cluster):
                 assert held <= node["memory_bytes"]
 
 
-@pytest.mark.xfail(strict=False, reason="a refill is forgotten if no lender has room for a moment")
 def test_pages_that_were_lost_in_a_cut_are_lent_anew_when_it_heals(start_cluster):
     cluster = start_cluster(6, memory="32M", disk="hdd")
     with heap_job(cluster.job(0, heap_command(64))) as job:

@@ -11,9 +11,9 @@ constexpr size_t kMaxRunsWhileCopying = 12;
 
 }  // namespace
 
-Claims::Claims(Timers& timers, Memory& memory, Refill& refill, DirectoryCounters& counters,
-               const SetId& set, Hints& hints, Share& share, Fetches& fetches,
-               std::function<bool()> vouched)
+Claims::Claims(Timers& timers, Memory& memory, Needs* needs, Refill& refill,
+               DirectoryCounters& counters, const SetId& set, Hints& hints, Share& share,
+               Fetches& fetches, std::function<bool()> vouched)
     : timers_(timers),
       memory_(memory),
       counters_(counters),
@@ -21,6 +21,7 @@ Claims::Claims(Timers& timers, Memory& memory, Refill& refill, DirectoryCounters
       hints_(hints),
       share_(share),
       vouched_(std::move(vouched)),
+      need_(needs, [this] { return Need::Pages{.holes = layout_.pages()}; }),
       loader_(refill, fetches, *this),
       ask_again_(timers, [this] { ask_again(); }) {}
 
@@ -36,10 +37,11 @@ bool Claims::can_copy() const {
 
 BulkLoader::Room Claims::room() const {
   if (!can_load()) return BulkLoader::Room::none;
-  return share_.has_free_place() ? BulkLoader::Room::free : BulkLoader::Room::for_wanted;
+  return roomy() ? BulkLoader::Room::free : BulkLoader::Room::for_wanted;
 }
 
 void Claims::missed(Run run, bool fault) {
+  if (fault) need_.missed();
   if (!can_load()) return;
   const PageIndex first = run * kRunPages;
   if (loader_.want(first) && missed_.insert(run).second)
@@ -56,6 +58,7 @@ std::map<PageIndex, Claims::Claim>::iterator Claims::claim_of(Run run) {
 
 bool Claims::covers_fault(Run run) {
   if (!hints_.loading(run) && loader_.widen(run * kRunPages)) {
+    need_.missed();
     loader_.missed(run * kRunPages);
   }
   return claim_of(run) != claims_.end();
@@ -63,14 +66,14 @@ bool Claims::covers_fault(Run run) {
 
 // When memory is short, only what was missed is worth another node's pages.
 bool Claims::claim(PageIndex first, PageIndex end) {
-  const bool roomy = share_.has_free_place();
+  const bool has_room = roomy();
   std::vector<Run> granted;
   std::vector<Run> holes;
   for (Run run = first / kRunPages; run * kRunPages < end; ++run) {
     const bool missed = missed_.erase(run) != 0;
     if (granted_.erase(run) != 0) {
       granted.push_back(run);
-    } else if ((roomy || missed) && !hints_.holder(run) && !hints_.loading(run) &&
+    } else if ((has_room || missed) && !hints_.holder(run) && !hints_.loading(run) &&
                !share_.held(run * kRunPages)) {
       holes.push_back(run);
     }

@@ -15,7 +15,7 @@ namespace pagelend {
 class Claims : BulkLoader::Source {
  public:
   /// `vouched` is as in SharedContent.
-  Claims(Timers& timers, Memory& memory, Refill& refill, DirectoryCounters& counters,
+  Claims(Timers& timers, Memory& memory, Needs* needs, Refill& refill, DirectoryCounters& counters,
          const SetId& set, Hints& hints, Share& share, Fetches& fetches,
          std::function<bool()> vouched);
   ~Claims() override;
@@ -52,6 +52,8 @@ class Claims : BulkLoader::Source {
   void unwanted() override;
   bool needs_lenders() const override { return false; }
 
+  /// Whether runs that nobody has missed yet have somewhere to go.
+  bool roomy() const { return share_.has_place(need_.age_of_loads()); }
   /// The claim that has this run, or the end.
   std::map<PageIndex, Claim>::iterator claim_of(Run run);
   void read(PageIndex first, const std::vector<Run>& runs);
@@ -70,6 +72,8 @@ class Claims : BulkLoader::Source {
   /// Claims without an answer, by their first page.
   std::map<PageIndex, Claim> claims_;
   std::map<Run, Read> reads_;
+  /// A reader does not know how many runs have no holder, so all count as its holes.
+  Need need_;
   BulkLoader loader_;
   Timer ask_again_;
 };

@@ -27,10 +27,8 @@ class Share : Holdings::Store {
   /// The page, if it is kept here or on its way to a lender.
   Frame held(PageIndex index) const;
 
-  /// Whether a run that a job needs would find a place, and whether one that no job needs yet
-  /// would, without displacing anything.
-  bool has_place() const { return has_place(0); }
-  bool has_free_place() const { return has_place(kAgeBuckets - 1); }
+  /// Whether a run would find a place. The age is as for Placement::would_place.
+  bool has_place(Age age = 0) const;
   void place(Run run, std::vector<Frame> frames, std::vector<Peer> holders);
   /// Tells the run's home that this node will not load it after all.
   void give_up(Run run);
@@ -45,7 +43,6 @@ class Share : Holdings::Store {
   void drop(Run run) override;
   Bytes encrypted(PageIndex index) override;
 
-  bool has_place(Age age) const;
   /// Whether there is room for that many more runs.
   bool memory_allows(size_t runs) const;
   bool may_keep(size_t runs) const;

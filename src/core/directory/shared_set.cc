@@ -27,8 +27,8 @@ SharedSet::SharedSet(Borrowing& borrowing, Refill& refill, const Homes& homes,
       hints_(borrowing.context, borrowing.links, homes, counters, epoch, set, reader,
              [this] { return claims_.can_copy(); }),
       fetches_(borrowing, set, share_->cipher(), *content_, *this),
-      claims_(borrowing.context.timers, borrowing.memory, refill, counters, set, hints_, *share_,
-              fetches_, [this] { return content_->vouched(); }),
+      claims_(borrowing.context.timers, borrowing.memory, borrowing.placement.needs(), refill,
+              counters, set, hints_, *share_, fetches_, [this] { return content_->vouched(); }),
       look_again_(borrowing.context.timers, [this] { look_again(); }) {
   readers_.emplace(reader, this);
 }

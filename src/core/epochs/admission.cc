@@ -87,7 +87,8 @@ std::vector<StarvedJobs> Admission::report(Time now) {
 Rank Admission::oldest_running() const {
   Rank oldest = kLastRank;
   for (const Entry& entry : entries_) {
-    if (!entry.starved && entry.applicant->lent_pages() > 0) oldest = std::min(oldest, entry.rank);
+    if (!entry.starved && entry.applicant->is_busy() && entry.applicant->lent_pages() > 0)
+      oldest = std::min(oldest, entry.rank);
   }
   return oldest;
 }

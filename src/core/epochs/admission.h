@@ -29,7 +29,8 @@ struct StarvedJobs {
 void merge(std::vector<StarvedJobs>& into, const std::vector<StarvedJobs>& others);
 
 /// The last rank for which there is room, if starved jobs of a later one give theirs up.
-/// `oldest_running` is the first rank among the jobs that have lent pages and are not starved.
+/// `oldest_running` is the first rank among the jobs that are busy with lent pages, and are not
+/// starved.
 Rank choose_admitted(const std::vector<StarvedJobs>& starved, uint64_t free_pages,
                      Rank oldest_running = kLastRank);
 
@@ -42,6 +43,8 @@ class Admission {
     virtual ~Applicant() = default;
     /// Its faults that have gone to a slow disk since the last call.
     virtual size_t take_disk_faults() = 0;
+    /// Whether it has fetched or evicted more than a few pages lately.
+    virtual bool is_busy() const = 0;
     virtual size_t evicted_pages() const = 0;
     virtual size_t lent_pages() const = 0;
     /// While it waits, it lends nothing.

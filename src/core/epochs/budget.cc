@@ -36,6 +36,7 @@ AgeHistogram Budget::report() { return reported_ = demand_.take(context_.now());
 
 void Budget::adopt(const Plan& plan) {
   totals_ = plan.totals;
+  needs_.adopt(plan.relief);
   admission_.adopt(plan.round.number, plan.admitted);
   contested_ = totals_.shortage || totals_.demand > totals_.weight;
   fleeting_ = totals_.shortage && plan.hurry;
@@ -217,7 +218,13 @@ void Budget::silent(const Peer& lender) {
 
 bool Budget::scarce() const { return free_pages() < kScarce * real(totals_.pool); }
 
-bool Budget::full() const { return free_pages() <= real(totals_.pool / kStillFree); }
+bool Budget::frees_duplicates() const {
+  return free_pages() + real(totals_.unused) < kScarce * real(totals_.pool);
+}
+
+bool Budget::full() const {
+  return free_pages() + real(totals_.stale) <= real(totals_.pool / kStillFree);
+}
 
 Budget::Account* Budget::find(const Peer& lender) {
   const auto found = std::ranges::find(accounts_, lender, &Account::lender);

@@ -34,9 +34,11 @@ class Budget final : public Placement {
   void freed(const Peer& lender, size_t pages) override;
   void silent(const Peer& lender) override;
   bool scarce() const override;
+  bool frees_duplicates() const override;
   bool full() const override;
   bool fleeting() const override { return fleeting_; }
   Admission* admission() override { return &admission_; }
+  Needs* needs() override { return &needs_; }
 
  private:
   struct Account {
@@ -91,6 +93,7 @@ class Budget final : public Placement {
   size_t bulk_;
   const Roster& roster_;
   Admission admission_{context_.self.boot};
+  Needs needs_{context_.now(), epoch_};
   Demand demand_;
   AgeHistogram reported_;
   Totals totals_;

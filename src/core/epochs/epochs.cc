@@ -32,6 +32,7 @@ std::pair<Summary, size_t> Epochs::report(Age cutoff) {
   Summary summary = offer_.review(cutoff);
   if (lend_) {
     summary.demand = PackedAges::of(budget_.report());
+    summary.needs = PackedAges::of(budget_.needs()->report(timers_.now()));
     summary.starved = budget_.admission()->report(timers_.now());
     summary.oldest_running = budget_.admission()->oldest_running();
   }
@@ -41,6 +42,7 @@ std::pair<Summary, size_t> Epochs::report(Age cutoff) {
 void Epochs::planned(const Plan& plan) {
   plan_ = plan;
   offer_.set_shortage(plan.totals.shortage);
+  offer_.set_stale_from(plan.relief.stale_from);
   if (lend_) budget_.adopt(plan_);
   if (plan.totals.demand > plan.totals.free)
     offer_.make_room(plan.totals.demand - plan.totals.free);

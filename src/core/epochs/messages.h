@@ -3,6 +3,7 @@
 // The messages of an epoch. None is needed for a right answer, and any may be lost. The bounds on
 // their lists keep each within kMaxHeaderBytes.
 
+#include "core/epochs/needs.h"
 #include "core/epochs/roster_outline.h"
 #include "core/epochs/summary.h"
 
@@ -129,12 +130,16 @@ struct Totals {
   uint64_t demand = 0;
   uint64_t free = 0;
   uint64_t pool = 0;
+  /// Hosted pages that give way by the plan's relief.
+  uint64_t stale = 0;
+  /// Hosted pages that are hardly ever fetched. They become stale as their places are wanted.
+  uint64_t unused = 0;
   /// Memory that is expected to stay idle is running out, so any that is free is to be offered.
   bool shortage = false;
 
   static auto fields(auto& self) {
     return std::tie(self.nodes, self.lenders, self.weight, self.demand, self.free, self.pool,
-                    self.shortage);
+                    self.stale, self.unused, self.shortage);
   }
 };
 
@@ -148,6 +153,7 @@ struct Plan {
   Age cutoff = kAgeBuckets;
   /// Starved jobs of a later rank wait.
   Rank admitted = kLastRank;
+  Relief relief;
   Totals totals;
   std::vector<Pick> sample;
   RosterNews roster;
@@ -159,8 +165,8 @@ struct Plan {
   bool hurry = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.round, self.cutoff, self.admitted, self.totals, self.sample, self.roster,
-                    self.next_number, self.next_cutoff, self.heir, self.hurry);
+    return std::tie(self.round, self.cutoff, self.admitted, self.relief, self.totals, self.sample,
+                    self.roster, self.next_number, self.next_cutoff, self.heir, self.hurry);
   }
 };
 

@@ -20,7 +20,9 @@ size_t less(size_t pages, size_t taken) { return pages - std::min(pages, taken);
 
 Offer::Offer(Timers& timers, Duration epoch, Memory& memory, ResidentSet& resident, Lender& lender,
              bool lend, std::function<void(size_t room)> opened)
-    : memory_(memory),
+    : timers_(timers),
+      epoch_(epoch),
+      memory_(memory),
       lender_(lender),
       lend_(lend),
       intake_(kIntakePagesASecond * static_cast<size_t>(epoch / 1ms) / 1000),
@@ -28,12 +30,14 @@ Offer::Offer(Timers& timers, Duration epoch, Memory& memory, ResidentSet& reside
       idle_(timers, resident),
       opened_(std::move(opened)),
       give_back_(timers, [this] { give_back(); }),
-      reopen_(timers, [this] { reopen(); }) {}
+      reopen_(timers, [this] { reopen(); }),
+      reviewed_(timers.now()) {}
 
 Summary Offer::review(Age cutoff) {
   cutoff_ = cutoff;
   forecast_.review();
   idle_.review();
+  const AgeHistogram fetched = review_fetches();
   reclaimed_at_review_ = lender_.counters().reclaimed;
 
   set_terms();
@@ -52,7 +56,22 @@ Summary Offer::review(Age cutoff) {
   AgeHistogram held = lender_.ages();
   held += idle_.ages();
   summary.held = PackedAges::of(held);
+  summary.fetched = PackedAges::of(fetched);
   return summary;
+}
+
+AgeHistogram Offer::review_fetches() {
+  const Duration passed = timers_.now() - std::exchange(reviewed_, timers_.now());
+  AgeHistogram fetched = lender_.take_fetches();
+  for (Age age = 0; age < kAgeBuckets; ++age) {
+    fetches_.at(age).update(fetched.pages.at(age), passed, epoch_);
+    fetched.pages.at(age) = static_cast<uint64_t>(fetches_.at(age).a_second() * 3600);
+  }
+  return fetched;
+}
+
+void Offer::set_stale_from(Age age) {
+  if (std::exchange(stale_from_, age) != age) set_terms();
 }
 
 void Offer::make_room(size_t pages) {
@@ -130,7 +149,7 @@ void Offer::set_terms() {
   const size_t slack = slack_for(memory_.hosted());
   lender_.set_terms(
       {.intake = open() ? 2 * intake_ : 0,
-       .displace_from = cutoff_,
+       .displace_from = std::min(cutoff_, stale_from_),
        .keep_free = held_back(),
        .latecomers_above = lends() && !limit_ ? forecast_.promised() + 2 * lead() : memory_.limit(),
        .slack = slack});

@@ -2,6 +2,7 @@
 
 #include "core/epochs/forecast.h"
 #include "core/epochs/idle_pages.h"
+#include "core/epochs/recent_rate.h"
 #include "core/epochs/summary.h"
 #include "core/lender/lender.h"
 #include "core/lender/serving_limit.h"
@@ -21,6 +22,8 @@ class Offer {
   Summary review(Age cutoff);
   /// In a shortage, it also offers memory that own demand has just left or may soon want.
   void set_shortage(bool shortage) { shortage_ = shortage; }
+  /// Hosted pages of this age give way from now on, even below the cutoff.
+  void set_stale_from(Age age);
   /// The pages that it takes in this epoch.
   size_t weight() const { return weight_; }
   /// Gives up some of its idle own pages, because the cluster is short of this many.
@@ -33,6 +36,8 @@ class Offer {
   bool draining() const { return draining_; }
 
  private:
+  /// Fetches an hour of late, by the age of the page.
+  AgeHistogram review_fetches();
   void demand_grew(bool rose);
   /// Whether hosted pages should leave now.
   bool in_the_way() const;
@@ -45,6 +50,8 @@ class Offer {
   bool open() const;
   void set_terms();
 
+  Timers& timers_;
+  Duration epoch_;
   Memory& memory_;
   Lender& lender_;
   bool lend_;
@@ -60,6 +67,9 @@ class Offer {
   std::optional<size_t> limit_;
   Surplus surplus_ = Surplus::give_back;
   Age cutoff_ = kAgeBuckets;
+  Age stale_from_ = kAgeBuckets;
+  Time reviewed_;
+  std::array<RecentRate, kAgeBuckets> fetches_;
   size_t weight_ = 0;
   /// The lowest weight since others were last told of it.
   size_t known_ = 0;

@@ -5,6 +5,7 @@
 #include "core/base/ages.h"
 #include "core/base/types.h"
 #include "core/epochs/admission.h"
+#include "core/epochs/needs.h"
 
 namespace pagelend {
 
@@ -40,8 +41,11 @@ class Placement {
   /// The lender does not answer. It is not drawn until it is heard again.
   virtual void silent(const Peer& lender) = 0;
 
-  /// Whether idle memory is short, so that a fetch should free the lender's copy.
+  /// Whether idle memory is short, so that nothing should be lent that can do without.
   virtual bool scarce() const = 0;
+  /// Whether a fetch should free the lender's copy. Keeping it saves a push, which is worth more
+  /// than a page that nobody uses.
+  virtual bool frees_duplicates() const { return scarce(); }
   /// Whether all idle memory is taken, so that one more page there means one fewer of another.
   virtual bool full() const { return false; }
   /// Whether free memory will soon be taken, by victims or by its node's next job.
@@ -49,6 +53,8 @@ class Placement {
 
   /// Null if jobs do not take turns in a shortage.
   virtual Admission* admission() { return nullptr; }
+  /// Null if hosted pages do not give way to holes.
+  virtual Needs* needs() { return nullptr; }
 };
 
 }  // namespace pagelend

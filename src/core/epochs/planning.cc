@@ -19,6 +19,25 @@ bool next_plan_is_urgent(const Plan& plan, const Summary& cluster) {
           (plan.cutoff == kAgeBuckets && plan.next_cutoff < kAgeBuckets));
 }
 
+/// Decides which hosted pages are stale, and which jobs have their turn in the room that they make.
+void relieve(Plan& plan, const Summary& cluster, Duration epoch) {
+  const AgeHistogram held = cluster.held.unpack();
+  const AgeHistogram fetched = cluster.fetched.unpack();
+  // In a shortage the little that is free is too scattered to be refilled.
+  plan.relief = choose_relief(held, fetched, cluster.needs.unpack(),
+                              plan.totals.shortage ? 0 : cluster.free, epoch);
+  Age& stale_from = plan.relief.stale_from;
+  plan.admitted = choose_admitted(cluster.starved, cluster.free + held.at_least(stale_from),
+                                  cluster.oldest_running);
+  // Or jobs would have to lose pages to their disks again and again, to show that they need room.
+  if (plan.totals.shortage) {
+    const uint64_t wanted = plan.totals.demand + 2 * plan.totals.pool / kStillFree;
+    stale_from = std::min(stale_from, choose_unused(held, fetched, wanted, epoch));
+  }
+  plan.totals.stale = held.at_least(stale_from);
+  plan.totals.unused = held.at_least(choose_unused(held, fetched, held.total(), epoch));
+}
+
 double mass_of(const Pick& pick) { return static_cast<double>(pick.mass.pages()); }
 
 /// Picks of at least this mass are certain to be drawn, and the others stand for this much each.
@@ -55,8 +74,7 @@ Plan make_plan(const Report& cluster, Age cutoff, Duration epoch, Random& random
     plan.sample.push_back({weight, weight.amount});
   }
   plan.next_cutoff = choose_cutoff(cluster.summary, epoch);
-  plan.admitted = choose_admitted(cluster.summary.starved, cluster.summary.free,
-                                  cluster.summary.oldest_running);
+  relieve(plan, cluster.summary, epoch);
   plan.hurry = next_plan_is_urgent(plan, cluster.summary);
   return plan;
 }

@@ -36,6 +36,8 @@ Summary& Summary::operator+=(const Summary& other) {
   passing += other.passing;
   held = sum(held, other.held);
   demand = sum(demand, other.demand);
+  fetched = sum(fetched, other.fetched);
+  needs = sum(needs, other.needs);
   merge(starved, other.starved);
   oldest_running = std::min(oldest_running, other.oldest_running);
   return *this;

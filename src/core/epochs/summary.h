@@ -51,6 +51,10 @@ struct Summary {
   PackedAges held;
   /// Evictions an epoch that want more lent memory than their owners free, by the victim's age.
   PackedAges demand;
+  /// Fetches of hosted pages in an hour, by the age that the page had reached.
+  PackedAges fetched;
+  /// Pages that only a disk has, by the age of their set's need: see Relief.
+  PackedAges needs;
   std::vector<StarvedJobs> starved;
   Rank oldest_running = kLastRank;
 
@@ -59,7 +63,7 @@ struct Summary {
   Summary& operator+=(const Summary& other);
   static auto fields(auto& self) {
     return std::tie(self.nodes, self.free, self.lasting, self.passing, self.held, self.demand,
-                    self.starved, self.oldest_running);
+                    self.fetched, self.needs, self.starved, self.oldest_running);
   }
 };
 

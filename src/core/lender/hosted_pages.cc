@@ -26,9 +26,10 @@ void HostedPages::put(const Key& key, Bytes encrypted, Age age) {
   if (changed) changed(key, true);
 }
 
-std::optional<HostedPages::Encrypted> HostedPages::get(const Key& key) {
+std::optional<HostedPages::Encrypted> HostedPages::get(const Key& key, size_t fetches) {
   const std::optional<Arena::Cell> cell = find(key);
   if (!cell) return std::nullopt;
+  fetches_.pages.at(queues_.age(*cell, timers_.now())) += fetches;
   queues_.remove(*cell, timers_.now());
   queues_.add(*cell, 0, timers_.now());
   return Encrypted{arena_.bytes(*cell), pages_[*cell].tag};
@@ -44,6 +45,16 @@ std::optional<HostedPages::Encrypted> HostedPages::line(const SetId& set, LineNa
 std::array<Bytes, 3> HostedPages::as_stored(const Key& key) const {
   const Arena::Cell cell = find(key).value();
   return {arena_.bytes(cell), pages_[cell].tag, arena_.line_tags(cell)};
+}
+
+void HostedPages::redate(const SetId& set, uint32_t run, Age age) {
+  const std::optional<RunId> id = find_run(set, run);
+  if (!id) return;
+  for (uint32_t left = runs_[*id].mask.pages; left != 0; left &= left - 1) {
+    const Arena::Cell cell = runs_[*id].cells.at(static_cast<size_t>(std::countr_zero(left)));
+    queues_.remove(cell, timers_.now());
+    queues_.add(cell, age, timers_.now());
+  }
 }
 
 bool HostedPages::erase(const Key& key) {

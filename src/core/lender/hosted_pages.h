@@ -3,6 +3,7 @@
 #include <tsl/robin_map.h>
 
 #include <unordered_map>
+#include <utility>
 
 #include "core/base/cipher.h"
 #include "core/lender/age_queues.h"
@@ -34,12 +35,14 @@ class HostedPages {
 
   /// Replaces any page of that name. Without the tags of its lines, only the whole page is of use.
   void put(const Key& key, Bytes encrypted, Age age);
-  /// Counts as a use.
-  std::optional<Encrypted> get(const Key& key);
+  /// Counts as a use, and as this many fetches.
+  std::optional<Encrypted> get(const Key& key, size_t fetches = 0);
   /// A line and its tag. This does not count as a use.
   std::optional<Encrypted> line(const SetId& set, LineName name) const;
   /// A page that is here, in the form that `put` takes. This does not count as a use either.
   std::array<Bytes, 3> as_stored(const Key& key) const;
+  /// The run's pages count as having been unused for that long.
+  void redate(const SetId& set, uint32_t run, Age age);
   bool contains(const Key& key) const { return find(key).has_value(); }
   bool erase(const Key& key);
   /// Erases whole runs of the set until `pages` are gone. True if none is left.
@@ -59,6 +62,8 @@ class HostedPages {
   /// Up to `limit` of the set's runs, in no order, after skipping some and wrapping around.
   std::vector<RunMask> runs(const SetId& set, size_t limit, size_t skip = 0) const;
   AgeHistogram ages() const { return queues_.histogram(timers_.now()); }
+  /// The fetches since the last call, by the age that their page had reached.
+  AgeHistogram take_fetches() { return std::exchange(fetches_, {}); }
 
  private:
   using RunId = uint32_t;
@@ -95,6 +100,7 @@ class HostedPages {
   std::vector<RunId> free_runs_;
   std::deque<Page> pages_;
   AgeQueues queues_;
+  AgeHistogram fetches_;
   size_t size_ = 0;
 };
 

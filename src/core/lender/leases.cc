@@ -49,6 +49,9 @@ void Leases::renew(const Peer& owner, const RenewLease& renewal) {
   if (known) {
     extend(renewal.set, owner);
     if (renewal.pages == RenewLease::kTakingOver) found.value().end += kTermsToTakeOver * term_;
+    if (std::exchange(found.value().asleep, renewal.asleep) != renewal.asleep) {
+      redating_.start(renewal.set, renewal.asleep ? kAgeBuckets - 1 : 0);
+    }
     reply.pages = static_cast<uint32_t>(pages_.size(renewal.set));
     if (reply.pages > renewal.pages) {
       reply.inventory = pages_.runs(renewal.set, LeaseRenewed::kMaxRuns, found->second.runs_listed);

@@ -2,6 +2,7 @@
 
 #include "core/base/context.h"
 #include "core/lender/hosted_pages.h"
+#include "core/lender/redating.h"
 
 namespace pagelend {
 
@@ -23,6 +24,7 @@ class Leases {
     Peer owner;
     Time end;
     size_t runs_listed = 0;
+    bool asleep = false;
   };
 
   void renew(const Peer& owner, const RenewLease& renewal);
@@ -33,6 +35,7 @@ class Leases {
   Duration term_;
   tsl::robin_map<SetId, Lease, Hash> leases_;
   uint64_t abandoned_ = 0;
+  Redating redating_{context_.timers, pages_};
   Timer expire_;
 };
 

@@ -103,7 +103,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
     reply.missing.clear();
   };
   for (const auto [ticket, index] : fetch.pages) {
-    if (const auto page = store.get({fetch.set, index})) {
+    if (const auto page = store.get({fetch.set, index}, 1)) {
       reply.found.push_back(ticket);
       for (const Bytes piece : *page) payload.at(pieces++) = piece;
       if (reply.found.size() == kMaxPagesInMessage) send();
@@ -130,7 +130,7 @@ void Lender::serve(const Peer& from, const FetchLines& fetch) {
   ++counters_.line_requests;
   context_.router.send(from, answer.message, std::span(&answer.payload, 1));
   for (const PageIndex index : answer.sampled) {
-    pages_.get({fetch.set, index});
+    pages_.get({fetch.set, index}, kPageBytes / kLineBytes);
     ++counters_.served;
     if (!leased && sharing_ != nullptr) sharing_->served({fetch.set, index});
   }

@@ -71,6 +71,8 @@ class Lender final : private Memory::Guest {
   size_t room() const;
   /// Hosted pages by the time since their last use. Costs no scan.
   AgeHistogram ages() const { return pages_.ages(); }
+  /// The fetches since the last call, by the age that their page had reached.
+  AgeHistogram take_fetches() { return pages_.take_fetches(); }
   LenderCounters counters() const;
 
   /// For the replicator: that node has just fetched or pushed.

@@ -152,7 +152,9 @@ struct RenewLease {
   SetId set;
   /// The most pages that the owner expects the lender to have.
   uint32_t pages = 0;
-  static auto fields(auto& self) { return std::tie(self.set, self.pages); }
+  /// The set is hardly used, so its pages count as the oldest until it wakes.
+  bool asleep = false;
+  static auto fields(auto& self) { return std::tie(self.set, self.pages, self.asleep); }
 };
 
 /// Some of a run's pages: bit i of `pages` stands for page `run * kRunPages + i`.

@@ -24,6 +24,15 @@ void BulkLoader::earn(size_t pages, std::optional<PageIndex> near) {
   refill_.wake(*this);
 }
 
+void BulkLoader::owe(size_t pages) {
+  owed_ = std::min<size_t>(owed_ + pages, source_.pages());
+  earn(pages);
+}
+
+void BulkLoader::resume() {
+  if (owed_ > earned_) earn(owed_ - earned_);
+}
+
 bool BulkLoader::want(PageIndex index) {
   if (std::ranges::count(wanted_, stretch_of(index)) != 0) return true;
   if (wanted_.size() == kMaxWanted) return false;
@@ -45,6 +54,7 @@ bool BulkLoader::widen(PageIndex index) {
 
 bool BulkLoader::has_work() {
   const Room room = source_.room();
+  if (unsearched_ == 0) owed_ = 0;
   if (room != Room::free || unsearched_ == 0) earned_ = 0;
   if (room == Room::none && !std::exchange(wanted_, {}).empty()) source_.unwanted();
   return earned_ > 0 || !wanted_.empty();
@@ -93,6 +103,8 @@ bool BulkLoader::begin(PageIndex first, PageIndex count, bool background) {
 // A fault that comes meanwhile joins the read, and makes it urgent.
 void BulkLoader::read(PageIndex first, const std::vector<PageIndex>& pages) {
   earned_ -= std::min(earned_, pages.size());
+  if (owed_ > 0) repaid_at_ = refill_.now();
+  owed_ -= std::min(owed_, pages.size());
   release(stretch_of(first), refill_.buffer_pages() - pages.size());
   for (const PageIndex index : pages) {
     fetches_.fetch(index, Urgency::ahead, [this, index](const Fetched& fetched) {

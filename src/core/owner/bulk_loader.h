@@ -44,6 +44,13 @@ class BulkLoader {
 
   /// Allows this many more holes to be loaded. If there was no work, the search starts `near`.
   void earn(size_t pages, std::optional<PageIndex> near = {});
+  /// As `earn`, for pages that had a place and lost it. What is earned lapses whenever there is no
+  /// room, but this stays owed until as many holes have been read, or all.
+  void owe(size_t pages);
+  /// Earns what is still owed.
+  void resume();
+  /// When owed pages were last read.
+  Time repaid_at() const { return repaid_at_; }
   /// A fault has gone to disk. Its own page is the first of those that it earns.
   void missed(PageIndex index) {
     refill_.missed();
@@ -83,6 +90,8 @@ class BulkLoader {
   size_t earned_ = 0;
   PageIndex cursor_ = 0;
   size_t unsearched_ = 0;
+  size_t owed_ = 0;
+  Time repaid_at_ = Time::min();
 };
 
 }  // namespace pagelend

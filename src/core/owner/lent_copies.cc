@@ -48,6 +48,12 @@ std::optional<Peer> LentCopies::lender_of_run(PageIndex index) const {
   return std::nullopt;
 }
 
+size_t LentCopies::count_usable() const {
+  size_t pages = 0;
+  for (const auto& [lender, id] : ids_) pages += lost(holders_[id]) ? 0 : holders_[id].pages;
+  return pages;
+}
+
 size_t LentCopies::count_at(const Peer& lender) const {
   const auto found = ids_.find(lender);
   return found == ids_.end() ? 0 : holders_[found->second].pages;
@@ -136,14 +142,14 @@ void LentCopies::served(PageIndex index, size_t hosted) {
   if (hosted == holder.pages) holder.in_order = borrowing_.context.now();
 }
 
-void LentCopies::renew_leases(size_t in_flight, Time lately) {
+void LentCopies::renew_leases(size_t in_flight, Time lately, bool asleep) {
   std::vector<Peer> emptied;
   for (const auto& [lender, id] : ids_) {
     if (holders_[id].in_order > lately && holders_[id].pages > 0) continue;
     const auto expected = static_cast<uint32_t>(holders_[id].pages + in_flight);
     if (holders_[id].pages == 0) emptied.push_back(lender);
     borrowing_.pushes.flush_releases(lender, set_);
-    borrowing_.context.router.send(lender, RenewLease{set_, expected});
+    borrowing_.context.router.send(lender, RenewLease{set_, expected, asleep});
     if (expected > 0) borrowing_.links.asked(lender);
   }
   for (const Peer& lender : emptied) write_off(lender);

@@ -29,6 +29,8 @@ class LentCopies {
   bool is_at(PageIndex index, const Peer& lender) const;
   std::optional<Peer> lender_of_run(PageIndex index) const;
   size_t size() const { return size_; }
+  /// Those whose lender is not lost.
+  size_t count_usable() const;
   /// How many copies are recorded at the lender.
   size_t count_at(const Peer& lender) const;
 
@@ -49,7 +51,7 @@ class LentCopies {
   void served(PageIndex index, size_t hosted);
   /// Spares the lenders that have served since `lately` and had no page too many. `in_flight` more
   /// pages than are recorded may be at any lender.
-  void renew_leases(size_t in_flight, Time lately);
+  void renew_leases(size_t in_flight, Time lately, bool asleep);
 
  private:
   using HolderId = uint16_t;

@@ -8,7 +8,9 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
     : owner_(owner),
       borrowing_(owner.borrowing()),
       id_(id),
+      activity_(borrowing_.context.now(), owner.epoch_),
       copies_(borrowing_, id, *owner.eras_, backing.place()),
+      need_(borrowing_.placement.needs(), [this] { return Need::Pages{away_count_, holes()}; }),
       duplicates_(borrowing_.context.timers,
                   [this](PageIndex index) {
                     if (!away(index) && !fetches_.pending(index)) copies_.release(index);
@@ -29,6 +31,8 @@ OwnedSet::~OwnedSet() {
 }
 
 void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
+  activity_.count();
+  need_.fetched();
   if (urgency == Urgency::fault && is_hole(index)) loader_.widen(index);
   // A guess may be skipped, so the page is back only once it has arrived.
   if (urgency != Urgency::guess) set_away(index, false);
@@ -37,6 +41,8 @@ void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
 
 bool OwnedSet::fetch_line(const LineRequest& request,
                           const std::shared_ptr<LineReceiver>& receiver) {
+  activity_.count();
+  need_.fetched();
   fetches_.choice().wants_line();
   const auto copy = copies_.recorded(request.page);
   return copy && borrowing_.lines.ask(*this, copy->lender, copy->version, request, receiver);
@@ -55,6 +61,7 @@ bool OwnedSet::wants_bytes(PageIndex index) {
 }
 
 void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
+  activity_.count();
   on_disk(index, 1);
   if (has_place(index)) return;
   SourceChoice& choice = fetches_.choice();
@@ -65,12 +72,15 @@ void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
   }
   if (!choice.worth_pushing()) return;
   if (frame) choice.pushed();
-  if (frame && borrowing_.placement.full())
+  // A load's buffer would take the victims' frames, and so make the holes for the next load.
+  if (frame && borrowing_.placement.full() && !need_.served())
     return owner_.victim_cache_.keep(id_, index, frame.bytes(), age);
   place(index, std::move(frame), age);
 }
 
+// The victims of a set that waits for its disk look old only because it does.
 void OwnedSet::place(PageIndex index, Frame frame, Age age) {
+  if (need_.served()) age = 0;
   if (frame && !waiting_ && borrowing_.placement.would_place(age)) {
     pushes_.push(index, std::move(frame), age);
   } else {
@@ -90,8 +100,9 @@ void OwnedSet::set_away(PageIndex index, bool is_away) {
 }
 
 void OwnedSet::set_waiting(bool waiting) {
-  waiting_ = waiting;
-  if (waiting) copies_.release_all();
+  waiting_ = waiting && !need_.exempt();
+  need_.set_in_turn(!waiting_);
+  if (waiting_) copies_.release_all();
 }
 
 void OwnedSet::forget(PageIndex index) {
@@ -107,7 +118,7 @@ void OwnedSet::dropped(const Peer& lender, std::span<const PageIndex> pages) {
     if (!copies_.is_at(index, lender)) continue;
     copies_.erase(index);
     ++borrowing_.counters.dropped;
-    if (away(index)) earn(1);
+    if (away(index)) lost(1);
   }
 }
 
@@ -138,17 +149,16 @@ void OwnedSet::renewed(const Peer& lender, const LeaseRenewed& reply) {
   }
 }
 
-void OwnedSet::lender_lost(const Peer& lender) {
-  const size_t pages = copies_.count_at(lender);
-  if (room() != BulkLoader::Room::free) unrefilled_ += pages;
-  earn(pages);
-}
+void OwnedSet::lender_lost(const Peer& lender) { lost(copies_.count_at(lender)); }
 
 void OwnedSet::maintain() {
-  if (unrefilled_ > 0 && room() == BulkLoader::Room::free) earn(std::exchange(unrefilled_, 0));
-  if (borrowing_.placement.scarce()) duplicates_.sweep();
+  const Time now = borrowing_.context.now();
+  activity_.review(now, copies_.size());
+  if (borrowing_.placement.frees_duplicates()) duplicates_.sweep();
+  if (!borrowing_.placement.scarce()) loader_.resume();
   // A lease that is spared now must outlast the loss of its next renewal.
-  copies_.renew_leases(pushes_.in_flight(), borrowing_.context.now() - owner_.epoch_ * 9 / 20);
+  const Time lately = activity_.slept_lately() ? kNever : now - owner_.epoch_ * 9 / 20;
+  copies_.renew_leases(pushes_.in_flight(), lately, activity_.asleep());
 }
 
 Frame OwnedSet::held(PageIndex index) {
@@ -173,7 +183,7 @@ void OwnedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failu
 void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency) {
   if (urgency == Urgency::guess) set_away(index, false);
   if (fetched.outcome == Outcome::remote) copies_.served(index, fetched.hosted);
-  if (fetched.outcome == Outcome::remote && borrowing_.placement.scarce()) {
+  if (fetched.outcome == Outcome::remote && borrowing_.placement.frees_duplicates()) {
     copies_.release(index);
   } else {
     duplicates_.suspect(index);
@@ -181,6 +191,7 @@ void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency)
   if (fetched.outcome == Outcome::disk && urgency == Urgency::fault) {
     if (!fetches_.choice().worth_refilling()) return;
     ++disk_faults_;
+    need_.missed();
     loader_.missed(index);
   }
 }
@@ -190,8 +201,12 @@ void OwnedSet::placed(PageIndex index, const Peer& lender, uint64_t version) {
   if (!away(index)) duplicates_.suspect(index);
 }
 
-void OwnedSet::earn(size_t pages) {
-  if (pages > 0 && fetches_.choice().worth_refilling()) loader_.earn(pages);
+void OwnedSet::unplaced(PageIndex /*index*/) {
+  if (borrowing_.context.now() < loader_.repaid_at() + owner_.epoch_) lost(1);
+}
+
+void OwnedSet::lost(size_t pages) {
+  if (pages > 0 && fetches_.choice().worth_refilling()) loader_.owe(pages);
 }
 
 bool OwnedSet::has_place(PageIndex index) const {
@@ -202,9 +217,14 @@ bool OwnedSet::is_hole(PageIndex index) const {
   return away(index) && !has_place(index) && !fetches_.pending(index);
 }
 
-// Only free memory is refilled. Displacing others' pages would only make holes elsewhere.
+// Copies of resident pages make it too few, but they are freed once memory is scarce.
+size_t OwnedSet::holes() const {
+  return away_count_ - std::min(away_count_, copies_.count_usable());
+}
+
+// Stale pages count as free memory. Displacing others would only make holes elsewhere.
 BulkLoader::Room OwnedSet::room() const {
-  const bool free = !waiting_ && borrowing_.placement.would_place(kAgeBuckets - 1);
+  const bool free = !waiting_ && borrowing_.placement.would_place(need_.age_of_loads());
   return free && !fetches_.choice().disk_is_quick() ? BulkLoader::Room::free
                                                     : BulkLoader::Room::none;
 }
@@ -228,7 +248,7 @@ void OwnedSet::loaded(PageIndex index, const Fetched& fetched) {
   pushes_.push(
       index,
       fetched.frame != nullptr ? *fetched.frame : borrowing_.memory.copy_to_frame(fetched.bytes),
-      0);
+      activity_.asleep() ? kAgeBuckets - 1 : 0);
 }
 
 }  // namespace pagelend

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/owner/activity.h"
 #include "core/owner/bulk_loader.h"
 #include "core/owner/duplicates.h"
 #include "core/owner/lent_copies.h"
@@ -63,15 +64,18 @@ class OwnedSet : public PrivateSet,
     return copies_.lender_of_run(index);
   }
   void placed(PageIndex index, const Peer& lender, uint64_t version) override;
+  void unplaced(PageIndex index) override;
 
   BulkLoader::Room room() const override;
   PageIndex pages() const override { return static_cast<PageIndex>(away_.size()); }
   size_t backlog() const override { return pushes_.waiting(); }
   bool claim(PageIndex first, PageIndex end) override;
   void loaded(PageIndex index, const Fetched& fetched) override;
-  void earn(size_t pages);
+  /// These many pages have become holes through no fault of the set.
+  void lost(size_t pages);
 
   size_t take_disk_faults() override { return std::exchange(disk_faults_, 0); }
+  bool is_busy() const override { return activity_.busy(); }
   size_t evicted_pages() const override { return away_count_; }
   void set_waiting(bool waiting) override;
 
@@ -79,6 +83,8 @@ class OwnedSet : public PrivateSet,
   bool away(PageIndex index) const { return index < away_.size() && away_[index]; }
   bool has_place(PageIndex index) const;
   bool is_hole(PageIndex index) const;
+  /// About how many there are.
+  size_t holes() const;
 
   Owner& owner_;
   Borrowing& borrowing_;
@@ -86,11 +92,11 @@ class OwnedSet : public PrivateSet,
   std::vector<bool> away_;
   size_t away_count_ = 0;
   size_t disk_faults_ = 0;
-  /// Copies that were lost while no lender had room, as when this node was cut off.
-  size_t unrefilled_ = 0;
+  Activity activity_;
   /// For its turn, in a shortage.
   bool waiting_ = false;
   LentCopies copies_;
+  Need need_;
   Duplicates duplicates_;
   Pushes pushes_;
   Fetches fetches_;

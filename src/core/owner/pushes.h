@@ -17,6 +17,8 @@ class Pushes : public PushQueue {
     /// The lender that the page's neighbours went to.
     virtual std::optional<Peer> lender_of_run(PageIndex index) = 0;
     virtual void placed(PageIndex index, const Peer& lender, uint64_t version) = 0;
+    /// No lender has taken the page, which has been dropped.
+    virtual void unplaced(PageIndex index) = 0;
   };
 
   Pushes(Borrowing& borrowing, const SetId& set, bool shared, PageCipher& cipher,
@@ -38,7 +40,10 @@ class Pushes : public PushQueue {
     listener_.placed(index, lender, version);
   }
   void failed(PageIndex index, const Peer& lender, uint8_t times) override;
-  void unplaced(PageIndex /*index*/) override { ++borrowing().counters.not_placed; }
+  void unplaced(PageIndex index) override {
+    ++borrowing().counters.not_placed;
+    listener_.unplaced(index);
+  }
 
   std::optional<Peer> draw_lender(PageIndex index, Age age);
   bool spend(const Peer& lender, Age age);

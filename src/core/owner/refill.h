@@ -26,6 +26,8 @@ class Refill {
   /// The pages of a buffer, which are a power of two and at least a run.
   PageIndex buffer_pages() const { return buffer_pages_; }
 
+  Time now() const { return timers_.now(); }
+
   /// Gives the loader turns until it has nothing more to do.
   void wake(BulkLoader& loader);
   void leave(BulkLoader& loader) { std::erase(waiting_, &loader); }

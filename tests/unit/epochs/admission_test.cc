@@ -36,10 +36,12 @@ TEST(Admission, ALongListStaysShortAndDecidesNearlyTheSame) {
 
 struct Job : Admission::Applicant {
   size_t take_disk_faults() override { return faults; }
+  bool is_busy() const override { return busy; }
   size_t evicted_pages() const override { return 100; }
   size_t lent_pages() const override { return 60; }
   void set_waiting(bool now) override { waiting = now; }
   size_t faults = 0;
+  bool busy = true;
   bool waiting = false;
 };
 
@@ -56,6 +58,8 @@ TEST(Admission, OnlyAYoungerJobThatTheDiskHoldsBackWaitsAndOnlyUntilItsTurn) {
   EXPECT_EQ(std::tuple(jobs[0].waiting, jobs[1].waiting, jobs[2].waiting),
             std::tuple(false, true, false));
   EXPECT_EQ(admission.oldest_running() >> 16U, 2);
+  jobs[2].busy = false;
+  EXPECT_EQ(admission.oldest_running(), kLastRank) << "nobody waits for a job that sleeps";
   admission.leave(jobs[0]);
   admission.adopt(4, choose_admitted(admission.report(Time(2s)), 0));
   EXPECT_FALSE(jobs[1].waiting);

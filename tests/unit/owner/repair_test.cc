@@ -67,6 +67,27 @@ TEST_F(Repair, ALostLendersPagesReturnInLongReads) {
   EXPECT_TRUE(placement.freed_at.empty()) << "room at a dead lender would draw pages to it";
 }
 
+TEST_F(Repair, ARefillThatFindsNoRoomForAWhileGoesOnAfterwards) {
+  lend(3072);
+  const auto dropped = lenders[0]->memory.usable();
+  ASSERT_TRUE(lenders[0]->memory.try_charge(dropped));
+  ASSERT_TRUE(world.run_until([&] { return owner.counters().refilled > 100; }, 1s));
+  for (const auto& node : lenders) node->lender.set_terms({});
+  world.run_for(3 * kEpoch);
+  ASSERT_LT(hosted(), 2600);
+  ASSERT_GT(owner.counters().not_placed, 0);
+  lenders[0]->memory.release(dropped);
+  for (const auto& node : lenders) {
+    node->lender.set_terms({.intake = kPages});
+    placement.heard(node->host.peer(), kPages, 0);
+  }
+  world.run_for(3 * kEpoch);
+  EXPECT_EQ(hosted(), 3072);
+  const uint64_t reads = disk.counters().reads;
+  for (PageIndex index = 0; index < 3072; ++index) EXPECT_EQ(read(index), Outcome::remote);
+  EXPECT_EQ(disk.counters().reads, reads);
+}
+
 TEST_F(Repair, OwnDemandDropsGuestsAtOnceAndTheyMoveElsewhere) {
   lend(900);
   ASSERT_TRUE(lenders[0]->memory.try_charge(lenders[0]->memory.usable()));
