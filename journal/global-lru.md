@@ -1,0 +1,68 @@
+# The cluster's oldest pages give way
+
+## Problem
+
+A job filled the lenders and slept. A busy job beside it had 3% of its speed, for as long as anybody watched. The cutoff should have displaced the sleeper's pages, and three things kept it from that.
+
+- [Turns](shortage.md) counted only free memory and starved jobs' pages as room. The sleeper was an older job that "ran well", so the busy one was told to wait and lent nothing.
+- Refills took only free memory. Even an admitted job would have got its pages one 8 ms miss at a time.
+- A victim's age is how long its like stay away. At the disk's pace that is tens of seconds, so a starved job's victims look as old as a sleeper's pages.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Pages older than some seconds count as free | Not built. A job with 36 GB lent and 5,000 faults a second has pages of 15 minutes in the mean, and would lose them all. |
+| Pages older than the time between two uses of a starved job's hole | Not built. That is exact LRU, and is 22 s in the small case and five hours at 64 GB. |
+| The same, at the speed that the job would have | Not built. Taking N pages of age A costs others about N / A misses a second, which with uneven keys is several times what the job had. |
+| Sleepers release their pages, as waiting jobs do | Not built. It frees too much or too little, and does nothing about the unused part of a job that is awake. |
+| **Lenders count fetches by the page's age, and the plan compares that with the misses** | Chosen. It needs no constant in seconds, and protects loops, whose oldest pages are the next to be used. |
+
+The plan only lowers the age from which lenders displace. Weights, grants and draws are as before, so they still keep herds away, and nothing is dropped until a page arrives for its place.
+
+At 64 GB that is not enough. Among 400 running jobs, a sleeper's pages stand out only after about ten times their mean age, which is hours. So an owner tells its lenders when a set is asleep, and they
+date its pages back. That costs one pass over them, in slices, for each sleep and each waking. Sealed indexes that nobody reads already made way, and still do so by themselves.
+
+## What each step gained
+
+`pagelend-sim sleepers --nodes 16`. Cells are the busy jobs' speed over the first twenty epochs, leaving out their start. The steps were not committed one by one.
+
+| Step | Asleep | Uses a small part | Why |
+|---|---|---|---|
+| Stale pages for needs | 72% to 97% | 64% to 100% | Each refill's buffer emptied the victim cache, which made the next refill's holes. And once a job had all its pages, nothing was stale, so it lost some again. |
+| Unused pages are stale without a need, and a cluster with stale pages is not full | 98% to 100% | 4% for three epochs, or for twelve and more | The other job missed pages that it had not yet come back to, so it was starved and the oldest. It refilled its dead pages, which then looked new, and all others waited. |
+| A need displaces only pages twice its own age | | One seed of two still at 5% | |
+| Or instead: no job waits for one that misses its holes far less often | | One seed of two at 55% after twelve epochs | |
+| **Both** | | At least 93% from the eighth epoch, in both | |
+
+Victims of a served set count as new. Without that, one seed of three had 42% after ten epochs. A margin of 8 in place of 4 as well left one at 5% beside slow jobs.
+
+On running nodes the busy job then had 73% and 81% of its speed, with no disk read at all. Memory counted as scarce, so each fetch freed its copy and each eviction was a push: 5,000 a second, against next to none when it ran alone.
+The simulator charges nothing for that. Copies now stay while a quarter of the pool is free or unused, and pushes fell to 100 a second. The price is that a sleeper may lose as many pages as the busy job has, and not only as many as it lacks.
+
+## What it costs elsewhere
+
+`pagelend-sim compare SCENARIO --nodes 50 --demand 1.2`, seed 1, in thousands of disk reads.
+
+| | uniform | uneven | loop | scan | moving | ambush |
+|---|---|---|---|---|---|---|
+| Before | 103 | 29 | 193 | 52 | 46 | 20 |
+| Needs by misses for each hole | 144 | 29 | 287 | 69 | 56 | 22 |
+| And no denser than the set's other fetches | 130 | 29 | 215 | 63 | 48 | 22 |
+| **And only where many pages are stale** | 103 | 29 | 190 | 61 | 47 | 20 |
+
+I had expected no change, since nobody sleeps there. But a loop meets its holes in bursts, and nine stray pages that nobody fetched were enough to set every node refilling, in place of pages that were merely beyond the cutoff.
+Scans still make 4% to 25% more reads in their first 20 s (four seeds). Presumably pages that have not yet come round look stale. From the 40th second to the 80th, two seeds made 3% more and 3% fewer.
+
+`pagelend-sim queue --nodes 16 --pages 4096`, in jobs an hour, means of seeds 1 to 3:
+
+| Demand | 120% | 150% | 200% | 150%, uneven keys |
+|---|---|---|---|---|
+| Before | 1,277 | 1,040 | 819 | 1,337 |
+| After | 1,276 | 1,080 | 824 | 1,365 |
+
+## Not done
+
+- Only lent pages give way. If sleepers fill every node with resident pages, there is nothing to displace, and a busy job still had 13% of its speed after two minutes. A full node makes no offer, and gives up idle pages of its own only for victims that find no place.
+- Of two busy sealed indexes that do not fit, the slower may load 2,300 pages a second in place of its own, by the ordinary cutoff. It is 4% slower for it. Release 0.3.0 does the same.
+- No cluster of 64 GB nodes was simulated page by page. `tests/unit/epochs/needs_test.cc` gives the plan the reports of 400 such jobs.
