@@ -18,4 +18,13 @@ Now a copy that the witnesses contradict goes from its claim straight to the not
 A changed node of a volume's map counts against the node's write buffers until its commit begins. A strict volume begins none while its witnesses are silent, so writes to 500 regions kept all the buffers of a node of 64 MiB for the whole cut.
 An ordinary volume beside it then committed every few writes, and fell from 17,000 random writes a second to 103 on `hdd`.
 
-The changed nodes of all strict volumes now get half of the buffers. A limit only for volumes that are already waiting would come too late, since a busy one fills the buffers during its last commit. Leaving their nodes out of the count would let each of 64 volumes take as much again.
+The changed nodes of all strict volumes now get three quarters of the buffers, and a volume that waits for its witnesses stops at half. The second limit alone would come too late, since a busy volume fills the buffers during its last commit.
+Leaving their nodes out of the count would let each of 64 volumes take as much again.
+
+| Limit | Random writes a second to a strict volume of 4 GiB, with no cut (three runs) | To the other volume in a cut (one run) |
+|---|---|---|
+| None | 7,800 to 8,100 | 103 |
+| Half | 4,800 to 5,600 | 8,000 |
+| Three quarters | 7,900 to 8,000 | 3,000 |
+
+So the pair costs nothing without a cut, and in one it gives the second row or the third, by how busy the strict volume was.

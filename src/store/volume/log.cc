@@ -193,13 +193,14 @@ void Log::account() {
 }
 
 // Each volume may have a run of pages whatever the others do, so its own writes are what wakes it.
-// Strict volumes keep their nodes for as long as their witnesses are silent, so those get half.
+// Strict volumes keep their nodes for as long as their witnesses are silent, so they leave a part.
 bool Log::has_buffer_room() const {
   const size_t room =
       size_t{3} * resources_.memory.tuning().write_batch + most_changed_nodes(resources_.memory);
+  const size_t for_strict = room / 4 * (awaits_witnesses_ ? 2 : 3);
   return unwritten_pages_ < kRunPages ||
          (resources_.unwritten_pages < room &&
-          (!image_->root.strict || resources_.strict_nodes < room / 2));
+          (!image_->root.strict || resources_.strict_nodes < for_strict));
 }
 
 // The last few segments of the allowance are for the roots, and for what has been admitted.
