@@ -12,7 +12,7 @@ and exited with 0. Three tests were expected to fail.
 The claim is now about the status. The kernel keeps two facts for as long as we have the leased descriptor, and neither can be undone:
 
 - A lease that has lapsed is gone from `fdinfo`, and nobody takes it again.
-- A file that was emptied past a lease stays empty while that holds. Every way to grow it breaks the lease first.
+- A file that was emptied past a lease stays empty while that holds. Every way to grow it breaks the lease first. (That was wrong for [two ways](bug-cut-past-a-lease.md), so the look reads one byte too.)
 
 So one look, after the job's last read and before the lease is given up, shows whether anything got past. It is `has_kept_writers_out`. A file that was emptied and
 rewritten to its old size has outwaited the lease, and fails by the first fact. The times are not used, so `touch`, `chmod` and links mean nothing to it.

@@ -1,5 +1,6 @@
 """A job whose paged file may have changed unseen gets status 125, whoever sees it end."""
 
+import contextlib
 import ctypes
 import mmap
 import os
@@ -29,6 +30,7 @@ from test_leased_files import (
     peek,
     prepare_last_peek,
 )
+from test_pager_overlay import MOUNT
 from test_restarts import has_said_finish
 
 from pagelend.cluster import holder_of, wait_for
@@ -161,8 +163,46 @@ def test_a_file_that_is_emptied_past_a_dead_gate_ends_the_job(cluster, index):
     assert is_ended_for_a_change(job, index)
 
 
+@pytest.mark.parametrize(
+    "data, kept, is_restarted",
+    [
+        (32 * MIB, 0, False),
+        (32 * MIB, 32 * MIB - 1, False),
+        (32 * MIB, 0, True),
+        (1, 0, False),
+        (MIB, MIB, False),
+    ],
+)
+def test_a_file_that_is_cut_and_regrown_past_its_lease_ends_the_job_if_it_has_lost_data(
+    cluster, work, data, kept, is_restarted
+):
+    """An overlay changes the size of the file below it as nfsd does, and breaks no lease."""
+    for name in ("lower", "upper", "upper.work", "overlay"):
+        (work / name).mkdir()
+    index = work / "upper" / "index"
+    index.write_bytes(b"a" * data)
+    os.truncate(index, 32 * MIB)
+    job, pid = start_peeker(cluster, index)
+    finish = prepare_finish(job, pid)
+    script = f"import os; [os.truncate('overlay/index', size) for size in ({kept}, {32 * MIB})]"
+    command = ["unshare", "--mount", "sh", "-c", MOUNT, "upper", sys.executable, "-c", script]
+    with contextlib.nullcontext(cluster.kill_daemon(0)) if is_restarted else paused(cluster):
+        if (done := run(command, cwd=work)).returncode != 0:
+            job.kill()
+            pytest.skip(f"it takes an overlay: {done.stderr}")
+        finish()
+    if is_restarted:
+        cluster.restart(0)
+    if kept < data:
+        assert is_ended_for_a_change(job, index)
+    else:
+        assert job.communicate(timeout=TIMEOUT) == ("", "") and job.returncode == 0
+
+
 @with_and_without_gate
-@pytest.mark.parametrize("last", ["cp moved new && mv new moved", "rm moved", "touch moved"])
+@pytest.mark.parametrize(
+    "last", ["cp moved new && mv new moved", "rm moved", "touch moved", "touch -cm moved"]
+)
 def test_what_leaves_the_content_alone_ends_no_job(cluster, index, work, gate, last):
     set_gate(cluster, gate)
     job, _ = start_peeker(cluster, index)

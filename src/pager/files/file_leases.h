@@ -69,9 +69,10 @@ class FileLease {
 /// Whether no writer waits for the descriptor's lease or has got past it, and the file still has
 /// that size.
 bool is_lease_intact(int file, uint64_t bytes);
-/// The same, but a writer may be waiting. It is the proof that the file has not changed since it
-/// was leased: a lease that has lapsed never comes back, and an emptied file cannot grow while one
-/// holds. So a job must pass it after its last read of the file, and before it gets its status.
+/// The same, but a writer may be waiting. After `has_been_cut`, it is the proof that the file has
+/// not changed since it was leased: a lease that has lapsed never comes back, and nothing is
+/// written while one holds. A job must pass both after its last read of the file, and before its
+/// status.
 bool has_kept_writers_out(int file, uint64_t bytes);
 /// Why a job that does not is ended.
 std::string unseen_change_of(std::string_view name);

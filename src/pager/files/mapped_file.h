@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "pager/files/cut_files.h"
 #include "pager/files/file_access.h"
 #include "pager/files/unsealed_pages.h"
 #include "pager/limits/quota.h"
@@ -56,7 +57,8 @@ class MappedFile {
 
   /// Whether a change may have got past its lease. The job must then be ended.
   bool may_have_changed() const {
-    return lease_ && !has_kept_writers_out(file_->content.get(), bytes());
+    return lease_ && (has_been_cut(fd(), file_->id().second.ctime_ns) ||
+                      !has_kept_writers_out(file_->content.get(), bytes()));
   }
 
   /// No process has it mapped any more, and it has not changed.

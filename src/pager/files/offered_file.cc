@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "pager/files/cut_files.h"
 #include "pager/files/file_leases.h"
 #include "seal/file_system.h"
 #include "store/file_disk.h"
@@ -72,6 +73,7 @@ void OfferedFile::secure(const FileDisk& disk) {
   }
   Fd ours = with_lease(disk.reopen(open_anew(shown).get()), getpid());
   Fd jobs = open_anew(shown);
+  note_last_data(jobs.get(), bytes());
   require(FileIdentity::of(fresh_status(ours.get())) == FileIdentity::of(status), kJustChanged);
   has_true_ctime = system.has_true_ctime();
   content = std::move(ours);
@@ -113,7 +115,7 @@ std::string OfferedFile::damage() const {
 
 // No lease keeps the times from being set. They count only for a read that outlasts the lease.
 bool OfferedFile::is_unchanged() const {
-  struct stat now{};
+  struct stat now {};
   return is_leased &&
          (has_kept_writers_out(content.get(), bytes()) ||
           (fstat(content.get(), &now) == 0 && FileIdentity::of(now) == FileIdentity::of(status)));

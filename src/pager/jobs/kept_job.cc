@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "os/process_handle.h"
+#include "pager/files/cut_files.h"
 #include "pager/files/file_leases.h"
 #include "pager/linux/datagrams.h"
 
@@ -29,14 +30,15 @@ KeptJob::KeptJob(const kept::Found<kept::Job>& job, const std::function<int(int3
   }
   for (const auto& file : job.all<kept::File>()) {
     if (!file->is_leased || file->descriptors[0] < 0) continue;
-    leased_files.push_back(
-        {descriptor(file->descriptors[0]), file->bytes, std::string(file.text())});
+    leased_files.push_back({descriptor(file->descriptors[0]), descriptor(file->descriptors[1]),
+                            file->bytes, file->ctime_ns, std::string(file.text())});
   }
 }
 
 std::string KeptJob::unseen_change() const {
   for (const LeasedFile& file : leased_files) {
-    if (!has_kept_writers_out(file.fd, file.bytes)) return unseen_change_of(file.name);
+    if (has_been_cut(file.for_job, file.ctime_ns) || !has_kept_writers_out(file.fd, file.bytes))
+      return unseen_change_of(file.name);
   }
   return {};
 }

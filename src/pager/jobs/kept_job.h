@@ -14,7 +14,9 @@ namespace pagelend::pager {
 struct KeptJob {
   struct LeasedFile {
     int fd;
+    int for_job;
     uint64_t bytes;
+    int64_t ctime_ns;
     std::string name;
   };
 

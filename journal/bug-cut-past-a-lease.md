@@ -1,0 +1,27 @@
+# A file was emptied and grown again under its lease
+
+Found by a tester of [the look at lease and size](unseen-changes.md).
+
+**How it showed.** A job mapped a file in an overlay's upper folder. Another program called `truncate` on it through the overlay, to 0 and then to its old size.
+In 4 runs of 5 the job read its old byte and exited with 0. The daemon was running, but found the old size when inotify woke it.
+
+**Cause.** The look took it that every way to grow a file breaks its lease. But the kernel breaks the lease in `vfs_truncate`, on the inode that the caller named, and not in `notify_change`, which does the work.
+An overlay calls the second for the file below it. By `fs/nfsd/vfs.c` so does nfsd, for a client's SETATTR. That case was not run, but it is the likelier one: a node that also exports the disk with its indexes.
+
+**Fix.** Such a change can only put zeros in place of a file's tail, since a write still needs an open. So the node notes the last byte that is not zero as it takes the lease. If the ctime has
+changed, the look reads that byte again. The place is kept as a descriptor's position, so a holder and a next daemon have it, and the records are as before.
+
+| Option | Why not |
+|---|---|
+| End the job on inotify's `IN_MODIFY`, or on a new mtime | `touch -cm` gives just the same. |
+| Compare `st_blocks` | It also falls when XFS trims what it has allocated ahead, and misses a cut inside a block. |
+| `SEEK_DATA` | Space from `fallocate` counts as data only while it is cached. |
+| A private mapping of the last page, whose copy a cut takes away | It dies with the daemon. |
+
+Only the first option's fact was known from a trial. The others were judged by reading.
+
+**Cost.** Leasing reads 8 KB, or that much for each halving if the file ends in zeros. A look reads one byte, and only after the ctime has changed.
+
+**Test.** `test_a_file_that_is_cut_and_regrown_past_its_lease_ends_the_job_if_it_has_lost_data`. Four of its five cases had status 0 before. The fifth cuts only zeros, and must keep that status.
+
+**What is left.** If a file ends in 8 KB of zeros, the byte may not be its last of data. A cut between the two is then missed, if the file has its size again before the daemon looks.
