@@ -33,8 +33,10 @@ None of this asks the agent, so it covers a child of a raw `fork`. Slurm's plugi
 Three details were wrong, or would have been:
 
 - The old test read the lease and then the size. Between the two the lease can lapse and the file grow again. The size now comes first.
-- The agent made a job's own `O_RDONLY | O_TRUNC` wait *after* the open. Without a gate the node now finds that file emptied, and would end the job. So the agent calls `truncate` first, which waits
+- The agent made a job's own `O_RDONLY | O_TRUNC` wait *after* the open. Without a gate the node now finds that file emptied, and would end the job. So the agent opens it without `O_TRUNC` and calls `truncate`, which waits
   for the lease. That needs no descriptor that could end a record lock, so the special case for locks has gone.
+- At first `truncate` came before the open, behind a list of reasons why an open could fail. A tester had a file emptied by an open that then failed, under an effective user who could only write it.
+  Landlock and `fs.protected_regular` would do the same, and the flags on that list ended a job without a gate. `test_nor_does_one_by_a_user_who_may_only_write` failed before.
 - For the last row, `pagelend run` must know that the job has had a lease. A message can be stuck in a stalled daemon's queue, so it is a flag on a socket that both have open.
 
 ## Options that lost

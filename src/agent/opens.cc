@@ -24,11 +24,9 @@ namespace {
 /// The node gives a file back, or ends the job that has it, within 20 s.
 constexpr int kMaxPauses = 2500;
 constexpr timespec kPause{.tv_nsec = 10'000'000};
-/// An open with one of these may leave a file as it is, although the user may write it.
-constexpr int kMayKeepContent = O_EXCL | O_PATH | O_DIRECT | O_NOATIME;
 
 bool is_regular(int folder, const char* path, int flags) {
-  struct stat file{};
+  struct stat file {};
   return !failed(sys(SYS_newfstatat, folder, path, &file, flags)) && S_ISREG(file.st_mode);
 }
 
@@ -44,22 +42,29 @@ auto outlast_signals(int folder, const char* path, bool writes, Call call,
 }
 
 // `O_RDONLY | O_TRUNC` breaks no lease, so the jobs that have the file paged would be ended. The
-// call `truncate` waits until every mapping has gone back to the kernel. The file is named by
-// `O_PATH`, since closing any other descriptor would end the program's record locks.
+// call `truncate` waits until every mapping has gone back to the kernel. It comes last, since an
+// open that fails must empty nothing. The file is examined by `O_PATH`, since closing any other
+// descriptor would end the program's record locks.
 template <class Open>
-void empty_as_a_writer(int flags, Open open) {
+int open_and_empty_as_a_writer(int flags, Open open) {
   const int error = errno;
-  const int fd = open(O_PATH | O_CLOEXEC | (flags & (O_NOFOLLOW | O_DIRECTORY)));
+  const int path = open(O_PATH | O_CLOEXEC);
   errno = error;
-  if (fd < 0) return;
-  const std::array name = name_in_proc(fd);
-  if (is_regular(fd, "", AT_EMPTY_PATH) && !failed(sys(SYS_access, name.data(), R_OK)))
-    on_truncate(name.data(), 0);
+  if (path < 0) return open(flags);
+  struct stat file {};
+  const bool may_be_paged = !failed(sys(SYS_fstat, path, &file)) && S_ISREG(file.st_mode) &&
+                            file.st_size > 0 &&
+                            !failed(sys(SYS_access, name_in_proc(path).data(), W_OK));
+  sys(SYS_close, path);
+  if (!may_be_paged) return open(flags);
+  const int fd = open(flags & ~O_TRUNC);
+  if (fd < 0 || !failed(on_truncate(name_in_proc(fd).data(), 0))) return fd;
   sys(SYS_close, fd);
+  return open(flags);
 }
 
 bool is_in_proc(int fd) {
-  struct statfs system{};
+  struct statfs system {};
   return !failed(sys(SYS_fstatfs, fd, &system)) && system.f_type == PROC_SUPER_MAGIC;
 }
 
@@ -92,9 +97,10 @@ FILE* on_open_stream(const char* path, FILE* stream) {
 template <class Open>
 int on_open(int folder, const char* path, int flags, Open open) {
   const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
-  if (process != nullptr && only_reads && (flags & (O_TRUNC | kMayKeepContent)) == O_TRUNC)
-    empty_as_a_writer(flags, open);
-  int fd = outlast_signals(folder, path, !only_reads, [&] { return open(flags); }, -1);
+  int fd = process != nullptr && only_reads && (flags & (O_TRUNC | O_PATH)) == O_TRUNC
+               ? open_and_empty_as_a_writer(flags, open)
+               : outlast_signals(
+                     folder, path, !only_reads, [&] { return open(flags); }, -1);
   if (process == nullptr || (flags & O_PATH) != 0) return fd;
   if (fd >= 0 && failed(after_open(fd, path))) {
     errno = EACCES;

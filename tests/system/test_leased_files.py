@@ -269,15 +269,18 @@ while json.loads(subprocess.check_output(sys.argv[2:]))["nodes"][0]["excess_byte
     assert 16 * MIB <= report["peak_excess_bytes"] <= report["peak_unpaged_bytes"]
 
 
-@pytest.mark.parametrize("first", ["None", "fcntl.lockf(fd, fcntl.LOCK_SH)"])
+@pytest.mark.parametrize(
+    "first, flag",
+    [("None", "0"), ("fcntl.lockf(fd, fcntl.LOCK_SH)", "0"), ("None", "os.O_NOATIME")],
+)
 @with_and_without_gate
 def test_a_file_that_the_job_empties_has_gone_back_when_the_open_returns(
-    cluster, index, first, gate
+    cluster, index, first, flag, gate
 ):
     set_gate(cluster, gate)
     job, pid = start_job(cluster, [sys.executable, "-c", PEEKER, index])
     assert peek(job, first) == "97\n" and not is_the_kernels(pid, index)
-    assert peek(job, "os.open(sys.argv[1], os.O_RDONLY | os.O_TRUNC)") == ""
+    assert peek(job, f"os.open(sys.argv[1], os.O_RDONLY | os.O_TRUNC | {flag})") == ""
     job.communicate("", 60)
     assert job.returncode == -signal.SIGBUS
 
@@ -299,6 +302,14 @@ def test_an_open_that_fails_empties_nothing(cluster, index, work, flags):
     script = f"import os; os.open('link', os.O_RDONLY | os.O_TRUNC | os.{flags})"
     done, _ = run_job(cluster, work, [sys.executable, "-c", script])
     assert "Errno" in done.stderr and index.stat().st_size == SIZE
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it changes its user")
+def test_nor_does_one_by_a_user_who_may_only_write(cluster, index, work):
+    index.chmod(0o622)
+    script = "import os; os.seteuid(65534); os.open('index', os.O_RDONLY | os.O_TRUNC)"
+    done, _ = run_job(cluster, work, [sys.executable, "-c", script])
+    assert "PermissionError" in done.stderr and index.stat().st_size == SIZE
 
 
 REFUSED = pytest.mark.xfail(strict=True, reason="a lease refuses such an open")
