@@ -34,11 +34,27 @@ The columns are from `fs/coredump.c`, and the first two were tried. The guest's 
 
 **Gain.** The change deletes about 400 more lines of the product than it adds, and the second fault for each write to an evicted page while `ulimit -c` allows a core.
 
+### Can a raised limit be ruled out?
+
+A tester got a core with zeros at the first try from `prlimit --core=unlimited --pid P; kill -ABRT P` in the job's script, which is how people get the core of a process that hangs. So did a thread that named
+itself to `prlimit`. Both pass the hook, which now keeps the one byte and names `--swap`. `test_the_jobs_own_prlimit_raises_it_only_for_a_whole_core` and `crash_after_raising_its_limit_by_a_threads_id` failed before.
+The price is that a paged parent cannot raise its forked child's limit for the program that this will start.
+
+Raw calls and programs outside the job pass no hook. Each way to stop those was tried on ordinary programs, without pagelend:
+
+| Way | What it stops | What it broke |
+|---|---|---|
+| A filter that refuses a new `RLIMIT_CORE` | Raw calls | A filter cannot read the new limit, and every later program inherits it. A program built with AddressSanitizer exited with 1, `gpg` with "can't disable core dumps", and `busybox sh` failed `ulimit -c 0`. A hook could spare only dynamic programs, once it is installed. |
+| A hard limit of one byte | Both, but not root's `prlimit` | `ulimit -c unlimited` ended a child's `bash -e`, and no later program can have its core. Only a daemon with `CAP_SYS_RESOURCE` could put the limit back, in each `exec`. |
+| Undumpable | All, also the crash inside `exec` | An ordinary user's process could not open its own `environ`, `auxv`, `io` or `oom_score_adj` in `/proc`, and its child could not read its `smaps_rollup` or `fd`. |
+
+Each would harm programs that never crash, so none is used. Deleting such a core afterwards would again miss the script that reads it at once, and the pipe.
+
 ### What is left
 
 | Case | Why it stays |
 |---|---|
-| A raw call or another program raises the limit, and the process crashes within a second | Only being undumpable stops that, at the price above. The core is called incomplete. |
+| A raw call or a program outside the job raises the limit, and the process crashes within a second | Only being undumpable stops that, at the price above. The core is called incomplete. |
 | A crash inside `exec`, a child of `vfork` or of a raw `fork` that is made just as the first page leaves | The next program may be static, so its limit must be in place before the call. The two children pass no hook. |
 | `gcore` | It is no dump of the kernel's. It reads `/proc/PID/mem`, gets EIO, warns and goes on. |
 

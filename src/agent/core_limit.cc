@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include "agent/folder.h"
+#include "agent/link.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -106,6 +107,26 @@ void enforce(rlimit real) {
   tell_node();
 }
 
+// Its own agent would take the limit back too late for the signal that usually comes next.
+long set_anothers_limit(int pid, rlimit wanted, rlimit* before) {
+  rlimit now{};
+  sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, &now);
+  const bool keeps = now.rlim_cur == kNoCore && wanted.rlim_cur >= kOsPageBytes &&
+                     wanted.rlim_cur <= wanted.rlim_max;
+  if (keeps) wanted.rlim_cur = kNoCore;
+  const long result = sys(SYS_prlimit64, pid, RLIMIT_CORE, &wanted, before);
+  if (keeps && !failed(result)) {
+    warn("the core limit of a process that lacks pages was not raised",
+         "; for a whole core, use pagelend run --swap");
+  }
+  return result;
+}
+
+bool is_own_thread(int pid) {
+  const long self = sys(SYS_getpid);
+  return pid == 0 || pid == self || sys(SYS_tgkill, self, pid, 0) == 0;
+}
+
 }  // namespace
 
 // A thread that is inside exec has put the program's limit back, for the next program.
@@ -153,10 +174,14 @@ void reclaim_core_limit() {
   change_limit(&limit);
 }
 
-long on_core_limit(const rlimit* limit, rlimit* before) {
+long on_core_limit(int pid, const rlimit* limit, rlimit* before) {
   if (limit != nullptr && !(is_readable(&limit->rlim_cur) && is_readable(&limit->rlim_max)))
     return -EFAULT;
   const rlimit wanted = limit != nullptr ? *limit : rlimit{};
+  if (!is_own_thread(pid)) {
+    return limit != nullptr ? set_anothers_limit(pid, wanted, before)
+                            : sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, before);
+  }
   if (before != nullptr) {
     if (const long result = change_limit(nullptr, before); failed(result)) return result;
     *before = as_program_sees(*before);

@@ -30,7 +30,7 @@ void release_core_limit();
 void reclaim_core_limit();
 
 /// The program's own calls. Either pointer may be null.
-long on_core_limit(const rlimit* limit, rlimit* before);
+long on_core_limit(int pid, const rlimit* limit, rlimit* before);
 long on_set_dumpable(long value);
 
 }  // namespace pagelend::agent

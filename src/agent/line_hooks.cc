@@ -71,8 +71,7 @@ long on_setrlimit(int resource, const rlimit* limit) {
 }
 
 long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
-  if (resource == RLIMIT_CORE && (pid == 0 || pid == sys(SYS_getpid)))
-    return on_core_limit(limit, before);
+  if (resource == RLIMIT_CORE) return on_core_limit(pid, limit, before);
   const auto set = [=] { return sys(SYS_prlimit64, pid, resource, limit, before); };
   if (limit != nullptr && resource == RLIMIT_NOFILE) before_descriptor_limit(pid, limit);
   const bool bounds_memory = limit != nullptr && (resource == RLIMIT_AS || resource == RLIMIT_DATA);

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include <atomic>
+#include <thread>
 
 #include "kit.h"
 
@@ -117,6 +118,14 @@ SCENARIO(crash_after_setting_its_limit) {
   EXPECT(syscall(SYS_setrlimit, RLIMIT_CORE, &limit) == 0 && is_limit(kOverflow, 2 * kOverflow));
   EXPECT(prctl(PR_GET_DUMPABLE) == 1);
   std::abort();
+}
+
+SCENARIO(crash_after_raising_its_limit_by_a_threads_id) {
+  make_table();
+  std::thread([] {
+    EXPECT(prlimit(gettid(), RLIMIT_CORE, &kAnyCore, nullptr) == 0);
+    std::abort();
+  }).join();
 }
 
 SCENARIO(crash_after_forbidding_cores) {

@@ -78,6 +78,7 @@ def test_a_process_that_fits_has_its_whole_core(cluster, work, scenarios):
         ("crash", signal.SIGABRT),
         ("crash_as_the_first_page_leaves", signal.SIGILL),
         ("crash_after_setting_its_limit", signal.SIGABRT),
+        ("crash_after_raising_its_limit_by_a_threads_id", signal.SIGABRT),
         ("crash_after_a_failed_exec", signal.SIGABRT),
     ],
 )
@@ -166,6 +167,20 @@ def test_a_limit_that_is_raised_from_outside_is_taken_back(cluster, work, scenar
     wait_for(lambda: resource.prlimit(pid, resource.RLIMIT_CORE)[0] == 1, "the limit", TIMEOUT)
     errors = job.communicate("\n", TIMEOUT)[1]
     assert_is_said_to_be_absent(work, errors)
+
+
+@pytest.mark.parametrize("is_paged", [False, True])
+def test_the_jobs_own_prlimit_raises_it_only_for_a_whole_core(cluster, work, scenarios, is_paged):
+    """The process is stopped, so that its agent takes nothing back."""
+    waiter = f"{scenarios} wait_to_crash" if is_paged else "sh -c 'echo ready $$; read _'"
+    script = f"""ulimit -Sc 0; exec 3<&0; {waiter} <&3 | {{
+        read _ pid; kill -STOP $pid; prlimit --core=unlimited --pid $pid || exit
+        echo ready $pid; kill -ABRT $pid; kill -CONT $pid; }}"""
+    job, _ = start_job(cluster, ["sh", "-c", script], cwd=work)
+    assert job.wait(TIMEOUT) == 0
+    errors = job.communicate()[1]
+    assert bool(list(work.glob("core*"))) != is_paged and INCOMPLETE not in errors
+    assert ("was not raised; for a whole core, use pagelend run --swap" in errors) == is_paged
 
 
 def test_a_core_that_gets_out_before_that_is_said_to_be_incomplete(
