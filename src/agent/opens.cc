@@ -26,7 +26,7 @@ constexpr int kMaxPauses = 2500;
 constexpr timespec kPause{.tv_nsec = 10'000'000};
 
 bool is_regular(int folder, const char* path, int flags) {
-  struct stat file {};
+  struct stat file{};
   return !failed(sys(SYS_newfstatat, folder, path, &file, flags)) && S_ISREG(file.st_mode);
 }
 
@@ -51,7 +51,7 @@ int open_and_empty_as_a_writer(int flags, Open open) {
   const int path = open(O_PATH | O_CLOEXEC);
   errno = error;
   if (path < 0) return open(flags);
-  struct stat file {};
+  struct stat file{};
   const bool may_be_paged = !failed(sys(SYS_fstat, path, &file)) && S_ISREG(file.st_mode) &&
                             file.st_size > 0 &&
                             !failed(sys(SYS_access, name_in_proc(path).data(), W_OK));
@@ -64,7 +64,7 @@ int open_and_empty_as_a_writer(int flags, Open open) {
 }
 
 bool is_in_proc(int fd) {
-  struct statfs system {};
+  struct statfs system{};
   return !failed(sys(SYS_fstatfs, fd, &system)) && system.f_type == PROC_SUPER_MAGIC;
 }
 
@@ -99,8 +99,7 @@ int on_open(int folder, const char* path, int flags, Open open) {
   const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
   int fd = process != nullptr && only_reads && (flags & (O_TRUNC | O_PATH)) == O_TRUNC
                ? open_and_empty_as_a_writer(flags, open)
-               : outlast_signals(
-                     folder, path, !only_reads, [&] { return open(flags); }, -1);
+               : outlast_signals(folder, path, !only_reads, [&] { return open(flags); }, -1);
   if (process == nullptr || (flags & O_PATH) != 0) return fd;
   if (fd >= 0 && failed(after_open(fd, path))) {
     errno = EACCES;

@@ -190,6 +190,8 @@ def test_a_core_that_gets_out_before_that_is_said_to_be_incomplete(
     done = crash_with_pages_out(cluster, work, scenarios, "crash_right_after_a_raw_raise")
     has_core = bool(list(work.glob("core*")))
     assert (INCOMPLETE in done.stderr, not NO_CORE.search(done.stderr)) == (has_core, has_core)
+    if has_core:
+        pytest.xfail("only being undumpable would stop that core")
 
 
 def test_a_new_daemon_changes_nothing(cluster, work, scenarios):

@@ -115,7 +115,7 @@ std::string OfferedFile::damage() const {
 
 // No lease keeps the times from being set. They count only for a read that outlasts the lease.
 bool OfferedFile::is_unchanged() const {
-  struct stat now {};
+  struct stat now{};
   return is_leased &&
          (has_kept_writers_out(content.get(), bytes()) ||
           (fstat(content.get(), &now) == 0 && FileIdentity::of(now) == FileIdentity::of(status)));
