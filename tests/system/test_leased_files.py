@@ -13,6 +13,7 @@ import pytest
 from pager_kit import (
     MIB,
     is_gone,
+    open_files,
     remove_gate,
     require_gate,
     run,
@@ -438,6 +439,8 @@ def test_a_job_may_map_more_files_than_it_may_have_open(cluster, work):
         == 0
     )
     assert len(os.listdir(f"/proc/{job.pid}/fd")) < 64
+    held = {name for _, name, _ in open_files(f"/proc/{cluster.daemon(0)}") if "/many/" in name}
+    assert len(held) > 128
     errors = job.communicate("\n", 60)[1]
     assert job.returncode == 0, errors
     assert "ulimit -n" not in (work / "report").read_text()
