@@ -76,15 +76,14 @@ void RunAhead::use_lines(JobLines* sink, std::vector<PatchedLoad> loads) {
 }
 
 void RunAhead::start_scout(pid_t id, Thread& thread) {
+  if (pool_.loop().timers().now() < refused_until_) return thread.seat.reset();
   if (!thread.seat && thread.pause == 0) {
     if (pool_.full()) return hooks_.tell(OptionOutcome::no_seat);
     thread.seat.emplace(pool_);
   }
   if (!thread.seat || !thread.seat->ready()) return;
   const auto lost = [this, &thread](std::optional<Refusal> refusal) {
-    if (refusal)
-      hooks_.tell(refusal == Refusal::few_tasks ? OptionOutcome::few_tasks
-                                                : OptionOutcome::cannot_watch);
+    if (refusal) refused(*refusal);
     thread.lose_scout();
   };
   try {
@@ -93,6 +92,14 @@ void RunAhead::start_scout(pid_t id, Thread& thread) {
     lost(Refusal::cannot_watch);
     spdlog::warn("no run-ahead for process {}: {}", process_.pid(), error.what());
   }
+}
+
+void RunAhead::refused(Refusal why) {
+  hooks_.tell(why == Refusal::few_tasks ? OptionOutcome::few_tasks : OptionOutcome::cannot_watch);
+  const Time now = pool_.loop().timers().now();
+  if (now < refused_until_) return;
+  refused_until_ = now + next_refusal_pause_ * kReviewPeriod;
+  next_refusal_pause_ = std::min(4 * next_refusal_pause_, kMaxPause);
 }
 
 void RunAhead::Thread::lose_scout() {

@@ -47,6 +47,7 @@ class RunAhead {
   };
 
   void start_scout(pid_t id, Thread& thread);
+  void refused(Refusal why);
   void review();
 
   ScoutPool& pool_;
@@ -54,6 +55,9 @@ class RunAhead {
   JobPages& pages_;
   Counters& counters_;
   Hooks hooks_;
+  /// What has refused one thread a scout is likely to refuse all.
+  Time refused_until_{};
+  uint32_t next_refusal_pause_ = 1;
   Lines lines_;
   std::map<pid_t, Thread> threads_;
   Timer review_;

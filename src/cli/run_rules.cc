@@ -1,6 +1,9 @@
 #include "cli/run_rules.h"
 
 #include <fmt/format.h>
+#include <pwd.h>
+#include <sys/auxv.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 
@@ -33,10 +36,19 @@ Setting checked(Option option, const std::string& word, std::string_view origin)
       fmt::format("{} must be {}, not {:?}", origin, choices_of(option), word));
 }
 
+// `srun --export=NONE` and services leave HOME out.
+std::filesystem::path home_folder() {
+  if (const std::string home = variable("HOME"); !home.empty()) return home;
+  // pagelend-static could crash in the name service of a container's C library.
+  if (getauxval(AT_BASE) == 0) return {};
+  const passwd* account = getpwuid(getuid());  // NOLINT(concurrency-mt-unsafe)
+  return account != nullptr ? account->pw_dir : "";
+}
+
 // After `su` or `sudo`, the variables may name a folder that this user cannot enter.
 OptionRules users_rules() {
   std::filesystem::path folder = variable("XDG_CONFIG_HOME");
-  if (!folder.is_absolute()) folder = std::filesystem::path(variable("HOME")) / ".config";
+  if (!folder.is_absolute()) folder = home_folder() / ".config";
   const std::filesystem::path file = folder / "pagelend" / "programs.toml";
   std::error_code unknown;
   return file.is_absolute() && exists(file, unknown) ? read_programs_file(file) : OptionRules();

@@ -1,7 +1,5 @@
 #include "config/job_options.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
@@ -35,11 +33,7 @@ std::string text_of(const OptionRules& rules) {
     all.push_back(
         {rule.source, rule.settings.values, rule.names, rule.texts, rule.without, rule.libraries});
   }
-  std::string text = all.dump();
-  if (text.size() <= kMaxRulesBytes) return text;
-  throw std::invalid_argument(
-      fmt::format("the site's and the user's [[program]] entries take {} bytes, and may take {}",
-                  text.size(), kMaxRulesBytes));
+  return all.dump();
 }
 
 OptionRules rules_of(std::string_view text) try {

@@ -83,7 +83,8 @@ std::string_view choices_of(Option option);
 
 /// The rules travel to the node as this text, which has no zero byte, and it keeps them so.
 inline constexpr size_t kMaxRulesBytes = 16000;
-/// Throws std::invalid_argument if they are too large.
+/// The most for the site's, and for the user's. That leaves room for the rest.
+inline constexpr size_t kMaxRulesBytesOfFile = 7000;
 std::string text_of(const OptionRules& rules);
 /// Any user may have written the text. One that makes no sense has no rules.
 OptionRules rules_of(std::string_view text);

@@ -81,6 +81,10 @@ OptionRules take_programs(toml::table& table, const std::filesystem::path& file,
     reject("{}:{}: program: {}", file.native(), entries->source().begin.line, kStart);
   for (const toml::node& entry : *entries->as_array())
     rules.push_back(rule_of(*entry.as_table(), file, source));
+  if (const size_t bytes = text_of(rules).size(); bytes > kMaxRulesBytesOfFile) {
+    reject("{}: its entries take {} bytes, and may take {}: shorten their texts, or remove some",
+           file.native(), bytes, kMaxRulesBytesOfFile);
+  }
   table.erase("program");
   return rules;
 }

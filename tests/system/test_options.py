@@ -14,7 +14,15 @@ from pagelend.cluster import wait_for
 
 TEXT = "the prober that the tests know by this text"
 ENTRY = f'[[program]]\nname = "prober"\ntexts = ["{TEXT}"]\nlines = "always"\n'
-UNLISTED = "'--lines auto' may make {} quicker, and is safe if that never reads its own code"
+UNLISTED = "'--lines auto' may make {} quicker, if no program of the job reads its own code"
+THREAD_AFTER_THREAD = """
+import os, random, threading
+heap = os.urandom(64 << 20)
+for _ in range(50):
+    thread = threading.Thread(target=lambda: [random.choice(heap) for _ in range(200)])
+    thread.start()
+    thread.join()
+"""
 FORKED_READERS = """
 import os, random, socket
 ends = socket.socketpair()
@@ -148,7 +156,7 @@ def test_a_program_without_scouts_is_told_of_them(lending, prober, users_file):
         pass
     assert job.report["run_ahead"]["runs"] == 0
     assert job.report["advice"] == [
-        "'--scouts on' may make prober quicker. It has none, since the user's file says off"
+        "'--scouts on' may make prober quicker. It has none now, since the user's file says off"
     ]
 
 
@@ -160,13 +168,18 @@ def test_a_job_that_mostly_waits_names_the_option(start_cluster, prober, monkeyp
     assert "waiting for pages" in advice and "'--scouts on' may make prober quicker" in advice
 
 
-def test_a_job_is_told_that_its_node_can_start_no_scout(lending, prober, built_program):
+def test_a_job_is_told_that_its_node_can_start_no_scout(lending, prober, built_program, work):
     lending.kill(0)
     restart = [lending.program, "cluster", "restart", "--dir", lending.dir, 0]
     assert run([built_program.parent / "job_without_io_uring", *restart]).returncode == 0
     with probing(lending, [prober(), "own"]) as job:
         job.until_advised("prober got no scouts: the node cannot start one")
     assert "perf_event_open" in job.report["programs"]["prober"]["scouts"]["why_not"]
+    before = lending.log(0).count("pagelend-scout:")
+    assert (
+        run_job(lending, work, ["/usr/bin/python3", "-c", THREAD_AFTER_THREAD])[0].returncode == 0
+    )
+    assert 0 < lending.log(0).count("pagelend-scout:") - before < 10, "one try for each thread"
 
 
 def test_processes_that_load_the_same_pages_are_told_of_images(lending, work):
@@ -247,4 +260,14 @@ def test_the_file_is_in_the_home_folder_by_default(cluster, work):
     (work / ".config/pagelend/programs.toml").write_text("[program]\n")
     variables = {**os.environ, "HOME": str(work), "XDG_CONFIG_HOME": ""}
     done, _ = run_job(cluster, work, ["true"], env=variables)
+    assert done.returncode == 125 and "starts with the line [[program]]" in done.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_the_home_folder_is_found_without_an_environment(cluster, work):
+    (work / ".config/pagelend").mkdir(parents=True)
+    (work / ".config/pagelend/programs.toml").write_text("[program]\n")
+    (work / "passwd").write_text(f"root:x:0:0::{work}:/bin/sh\n")
+    script = 'mount --bind passwd /etc/passwd && exec env -i "$@"'
+    done, _ = run_job(cluster, work, ["true"], prefix=["unshare", "-m", "sh", "-c", script, "sh"])
     assert done.returncode == 125 and "starts with the line [[program]]" in done.stderr

@@ -77,9 +77,10 @@ std::string advice_of(const std::string& program, Option option, Use use) {
     return fmt::format("{} got no {}: {}", program, name_of(option),
                        clause_of(option, use.outcome));
   if (use.outcome != OptionOutcome::would_help) return {};
-  return fmt::format("'--{} {}' may make {} quicker{}. It has none, since {}", name_of(option),
+  return fmt::format("'--{} {}' may make {} quicker{}. It has none now, since {}", name_of(option),
                      name_of(option, Setting::on), program,
-                     option == Option::lines    ? ", and is safe if that never reads its own code"
+                     option == Option::lines ? ", if no program of the job reads its own code. An "
+                                               "entry in programs.toml gives lines to it alone"
                      : option == Option::images ? ": another process loads the same pages"
                                                 : "",
                      why_unused(option, use));

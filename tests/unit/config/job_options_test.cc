@@ -86,9 +86,13 @@ TEST(ProgramsFile, TheSitesEntriesStandInItsConfiguration) {
 }
 
 TEST(OptionRules, TooManyAreRefused) {
-  EXPECT_LT(text_of(default_rules()).size(), kMaxRulesBytes / 10);
-  EXPECT_THAT([] { text_of(OptionRules(1000)); },
-              ThrowsMessage<std::invalid_argument>(HasSubstr("may take 16000")));
+  constexpr size_t kRestBytes = 200;
+  EXPECT_LT(text_of(default_rules()).size() + 2 * kMaxRulesBytesOfFile + kRestBytes,
+            kMaxRulesBytes);
+  const auto load = [] {
+    read("[[program]]\nlines = 'off'\nname = '" + std::string(7000, 'a') + "'");
+  };
+  EXPECT_THAT(load, ThrowsMessage<std::invalid_argument>(HasSubstr("may take 7000")));
 }
 
 TEST(OptionRules, NonsenseHasNone) {
