@@ -1,5 +1,7 @@
 # A daemon's death during raw moves, a fork or a replacement ended the job
 
+A death during a replacement no longer ends a job, and no thread is stopped for a calm moment: see [the decision](decide-in-mmap.md). This is how it was up to 0.3.0.
+
 Found by the review of 0.2.0.
 
 The tests are in `test_restart_moments.py`, and stop a thread at the system call in question.

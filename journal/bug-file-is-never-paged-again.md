@@ -1,5 +1,7 @@
 # One `touch` took a mapped index out of the limit for good
 
+A file that has gone back now [stays the kernel's](decide-in-mmap.md), and is reported as an excess. This is how it was up to 0.3.0.
+
 The check of the promises found it. After `touch`, a job held 259 MiB on a node of 64 until it ended, and `status` showed no excess.
 
 **Causes.** A file that got a writer went back to the kernel, and nothing offered it again. At most three eighths of a job's memory is charged for

@@ -1,5 +1,7 @@
 # Holding a process's threads showed, or hung it
 
+No thread is stopped any more, and no file is taken over late: see [the decision](decide-in-mmap.md). This is how it was up to 0.3.0.
+
 Nothing else may change a mapping while the agent replaces it. In 0.2.0 the node stopped the process's threads by `ptrace` for that.
 The tests are in `test_held_threads.py`, and most are scenarios of `tests/jobs/holds.cc`.
 

@@ -1,5 +1,7 @@
 # The search for raw calls missed a swapped plugin, and generated code
 
+No thread is stopped any more, and a raw unmap that meets a replacement [ends the job](decide-in-mmap.md). This is how it was up to 0.3.0.
+
 **How it showed.** A tester of the options swapped a plugin for one of the same size that made raw calls. The process went on sharing its heap, so a raw `MADV_FREE` failed and a raw fork's child ended the job.
 Nor were its [threads stopped](bug-holds-of-threads.md) when a mapped file went back, which needs no option.
 

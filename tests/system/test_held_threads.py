@@ -81,10 +81,14 @@ def test_the_raw_calls_of_liburing_keep_no_file_unpaged(passes_as_plainly, holds
     passes_as_plainly("sh", "-c", preload, "sh", holds, "sleepers_are_left_alone")
 
 
-def build_large_library(work, last_instruction):
-    """It has more code than the node searches in memory. 11 is the number of munmap."""
+def require_map_files():
     if not os.access(next(Path("/proc/self/map_files").iterdir()), os.R_OK):
         pytest.skip("the node cannot open a process's files")
+
+
+def build_large_library(work, last_instruction):
+    """It has more code than the node searches in memory. 11 is the number of munmap."""
+    require_map_files()
     code = f".fill 20 << 20, 1, 0xcc; mov $11, %eax; {last_instruction}; .section .note.GNU-stack\n"
     assert (
         run(["cc", "-shared", "-xassembler", "-", "-o", work / "large.so"], input=code).returncode
@@ -119,6 +123,36 @@ def test_with_raw_calls_only_a_sealed_file_is_paged(start_cluster, work, holds, 
     if is_sealed:
         cluster.call("seal", work / "index")
     assert_paged(cluster, work, 'ctypes.CDLL("./job_raw_library")', is_sealed)
+
+
+JAVA = """
+import java.nio.channels.FileChannel;
+import java.nio.file.*;
+public class Mapper {
+  static boolean isPaged() throws Exception {
+    var maps = Files.readAllLines(Path.of("/proc/self/maps"));
+    return maps.stream().noneMatch(line -> line.contains(" r--s ") && line.endsWith("/index"));
+  }
+  public static void main(String[] words) throws Exception {
+    var file = FileChannel.open(Path.of("index"));
+    var index = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
+    System.out.println(index.get(0) + " " + isPaged());
+    Files.write(Path.of("index"), new byte[] {7}, StandardOpenOption.WRITE);
+    System.out.println(index.get(0) + " " + isPaged());
+  }
+}
+"""
+
+
+def test_java_has_its_file_paged_until_it_is_written(start_cluster, work, holds):
+    """Its code is large, and it generates more."""
+    require_map_files()
+    cluster = start_cluster(1, memory="128M", disk="none")
+    os.truncate(work / "index", 256 * MIB)
+    (work / "Mapper.java").write_text(JAVA)
+    assert run(["javac", work / "Mapper.java"]).returncode == 0
+    done, _ = run_job(cluster, work, ["java", "-Xmx32m", "Mapper"])
+    assert (done.returncode, done.stdout) == (0, "0 true\n7 false\n"), done.stderr
 
 
 @pytest.mark.parametrize("last_instruction", ["ret", "syscall"])
