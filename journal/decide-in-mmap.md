@@ -41,7 +41,7 @@ So the agent replaces each mapping in two parts, cut at a random page. An unmap 
 The kernel queues an event after it has unlocked the mappings, so a raw call's can come after the agent's. The agent therefore keeps its orders claimed until no event is on its way.
 The rule needs no state but the orders, and so also serves the next daemon. Calls on other addresses are not looked at, so `dlclose` beside `realloc` ends nothing.
 
-`test_a_raw_unmap_that_meets_a_replacement_ends_the_job` holds the agent at its `mmap`. Without the cut, its cases in which the agent has not begun get status 0 or a crash.
+`test_a_raw_unmap_that_meets_a_replacement_ends_the_job` holds the agent at its `mmap`. Without the cut, none of its five cases is ended by the node.
 
 ## Calm without a stop
 
