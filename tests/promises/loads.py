@@ -55,6 +55,7 @@ class Style:
     names: tuple[str, ...] = ()  # Each job draws one for a copy of its program.
     containers: tuple[str, ...] = ()  # Each job draws a command that starts it in one.
     plain: bool = False  # Their program makes no raw call.
+    raw: bool = False  # It has one even if they map their own file.
     outsider: bool = False  # Another program changes their own file, when they ask.
     stalled: str = ""  # What stands still meanwhile: the "daemon", or the whole "node".
 
@@ -273,7 +274,10 @@ class StampedJobs:
         options += style.always
         lines = draw.choice(style.lines) if style.lines else None
         container = draw.choice(style.containers) if style.containers else ""
-        ways = {"lines": lines, "container": container, "plain": style.plain}
+        # Beside raw calls, their own file is paged only until its seal is outdated.
+        needs_raw_calls = style.raw or "--orphan" in options
+        plain = style.plain or (own in maps and not needs_raw_calls)
+        ways = {"lines": lines, "container": container, "plain": plain}
         ways["name"] = draw.choice(style.names) if style.names else None
         with self.outsider() if style.outsider else contextlib.nullcontext(()) as asks:
             return self.jobs.run_stamped(self.node, *options, *asks, load=load, maps=maps, **ways)

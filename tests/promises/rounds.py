@@ -390,7 +390,7 @@ ROUNDS = {
     "raw-calls": Round(
         4,
         job_nodes=(0, 1, 1),
-        style=replace(CALLERS, plain=False),
+        style=replace(CALLERS, plain=False, raw=True),
         spare_owners=True,
         reaches=ODD_CALLS,
     ),
