@@ -312,6 +312,31 @@ SCENARIO(agent_is_read_through_proc) {
   });
 }
 
+// So does a scout that has seen the earlier mapping's page present.
+SCENARIO(mapping_is_read_before_it_is_watched) {
+  constexpr size_t kMapped = 16 * kHalf;
+  churn();
+  char* memory = map(kMapped);
+  char* read_early = memory + 5 * kHalf;
+  const int file = open("/proc/self/mem", O_RDONLY);
+  EXPECT(file >= 0);
+  const std::jthread reader([=](const std::stop_token& stop) {
+    for (char byte = 0; !stop.stop_requested();)
+      pread(file, &byte, 1, reinterpret_cast<off_t>(read_early));
+  });
+  for (uint64_t round = 1; round <= 5; ++round) {
+    do {
+      EXPECT(mmap(memory, kMapped, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == memory);
+    } while (!is_present(read_early));
+    fill(memory, kMapped, round);
+    for (int tries = 0; is_job() && is_present(read_early); ++tries) {
+      EXPECT(tries < 10'000 && madvise(memory, kMapped, MADV_PAGEOUT) == 0);
+      usleep(1000);
+    }
+    EXPECT(holds(memory, kMapped, round));
+  }
+}
+
 SCENARIO(agent_is_read_by_system_call) {
   read_the_agent_while_evicting([](const iovec& to, char* from) {
     const iovec remote{from, to.iov_len};

@@ -8,10 +8,7 @@ STORES = "overflow_and_store_to_read_only_pages_in_a_pipe"
 
 
 @pytest.fixture
-def outcome(cluster, built_program, work, scenarios, monkeypatch):
-    # These wait until a range has left, and with scouts a page of a fresh mapping may never do so.
-    monkeypatch.setenv("PAGELEND_SCOUTS", "off")
-
+def outcome(cluster, built_program, work, scenarios):
     def of(name):
         copy_job_program(built_program, work, "raw_library")
         assert run([scenarios, name], cwd=work).stdout == "passed\n"

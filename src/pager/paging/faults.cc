@@ -226,7 +226,10 @@ Status Faults::fill_run(Streaks::Run pages, PageRef faulted, Charge& charge) {
     const size_t half = (page.range().start - run.start) / kOsPageBytes;
     const uint64_t new_halves = filled.halves >> half & halves;
     if (new_halves != 0) page->incomplete = true;
-    if (new_halves != halves) continue;
+    if (new_halves != halves &&
+        (filled.status != Status::done || page->touched || !fresh_mappings_.have(page.range()))) {
+      continue;
+    }
     const bool demanded = page.index == faulted.index;
     space_.residency().arrive(
         page, State::dirty,

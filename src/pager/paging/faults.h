@@ -3,6 +3,7 @@
 #include <tsl/robin_set.h>
 
 #include "pager/paging/evictor.h"
+#include "pager/paging/fresh_mappings.h"
 #include "pager/paging/loader.h"
 #include "pager/prefetch/streaks.h"
 #include "pager/prefetch/streams.h"
@@ -33,6 +34,7 @@ class Faults {
 
   /// It has Streams from the start.
   Predictors& predictors() { return predictors_; }
+  FreshMappings& fresh_mappings() { return fresh_mappings_; }
 
   void serve(const Fault& fault, Charge charge = {});
   /// Call it when the agent has finished a batch, the loader has resumed or the process is
@@ -97,6 +99,7 @@ class Faults {
   Streams streams_;
   Predictors predictors_;
   WriteHabit write_habit_;
+  FreshMappings fresh_mappings_;
   Streaks first_touches_;
   Streaks first_writes_;
   std::vector<Fault> held_;

@@ -173,6 +173,7 @@ bool Paging::is_of_hook(Range unmapped, const HookNote& before) {
 
 void Paging::vacating(Range range) {
   loader_.known_access().forget(range);
+  faults_.fresh_mappings().forget(range);
   listener_.vacating(range);
 }
 
@@ -203,6 +204,7 @@ void Paging::ring_back() {
 int64_t Paging::map(const Area& area) {
   if (!memory_.watch(area.range)) return -ENOMEM;
   space_.map(area);
+  faults_.fresh_mappings().add(area.range);
   return 0;
 }
 
