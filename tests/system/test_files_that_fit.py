@@ -151,6 +151,7 @@ while json.loads(subprocess.check_output(sys.argv[2:]))["nodes"][0]["excess_byte
     total, mappings, resident = map(int, done.stdout.split())
     assert (total, mappings) == (zlib.crc32(index.read_bytes()), 1)
     assert resident * 1024 - 138 * MIB < report["peak_excess_bytes"] < 32 * MIB
+    assert any(f"{index} stays with the kernel" in note for note in report["notes"])
 
 
 def test_it_is_charged_as_long_as_a_forked_child_has_it(cluster, index):

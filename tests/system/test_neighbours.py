@@ -127,6 +127,7 @@ def test_failing_forks_take_no_memory_from_others(cluster, work, scenarios, ordi
 
 SPARSE_READER = """
 import mmap, os
+heap = os.urandom(32 << 20)
 files, data = [], os.urandom(2 << 20)
 for size in [4 << 40, 4 << 40, 40 << 30, 40 << 30]:
     with open(f"sparse{len(files)}", "wb") as file:
@@ -136,7 +137,6 @@ for size in [4 << 40, 4 << 40, 40 << 30, 40 << 30]:
         end = mmap.mmap(file.fileno(), len(data), prot=mmap.PROT_READ, offset=size - len(data))
     assert end[:] == data
     files.append(end)
-heap = os.urandom(32 << 20)
 assert all(end[:] == data for end in files)
 """
 

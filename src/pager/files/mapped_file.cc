@@ -117,20 +117,20 @@ void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> d
 // NOLINTEND(*NewDeleteLeaks)
 
 std::shared_ptr<KernelMappings::Mapping> MappedFiles::leave(const OfferedFile& file, size_t bytes) {
-  const auto left =
-      add_left({.device = file.status.st_dev,
-                .inode = file.status.st_ino,
-                .bytes = is_free_to_map(file.shown.get(), quota_) ? 0 : file.bytes()});
+  const auto left = add_left({.device = file.status.st_dev,
+                              .inode = file.status.st_ino,
+                              .bytes = is_free_to_map(file.shown.get(), quota_) ? 0 : file.bytes()},
+                             file.name);
   return left->add_mapping(bytes) ? std::make_shared<KernelMappings::Mapping>(left, bytes)
                                   : nullptr;
 }
 
-std::shared_ptr<KernelFile> MappedFiles::add_left(const kept::File& file) {
+std::shared_ptr<KernelFile> MappedFiles::add_left(const kept::File& file, std::string_view name) {
   std::erase_if(left_, [](const auto& known) { return known.expired(); });
   for (const auto& known : left_) {
     if (auto left = known.lock(); left->is(file)) return left;
   }
-  auto left = std::make_shared<KernelFile>(timers_, users_, quota_, status_.record(), file);
+  auto left = std::make_shared<KernelFile>(timers_, users_, quota_, status_.record(), file, name);
   left_.push_back(left);
   return left;
 }

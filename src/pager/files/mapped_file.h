@@ -115,7 +115,7 @@ class MappedFiles {
   /// Takes over a file that an earlier daemon was paging. Throws std::runtime_error.
   std::shared_ptr<MappedFile> inherit(const kept::Found<kept::File>& earlier);
   /// For a file that stays with the kernel, as in KernelFile.
-  std::shared_ptr<KernelFile> add_left(const kept::File& file);
+  std::shared_ptr<KernelFile> add_left(const kept::File& file, std::string_view name);
 
  private:
   std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file);

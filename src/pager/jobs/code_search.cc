@@ -18,9 +18,9 @@ bool may_be_generated(const KernelMapping& code) {
 }  // namespace
 
 void CodeSearch::run(std::function<void(bool)> done) {
-  const auto search = [process = process_, known = found_, loads = control_.loads_of_code.load()] {
+  if (is_current()) return done(found_.has_raw_calls);
+  const auto search = [process = process_, loads = control_.loads_of_code.load()] {
     const std::vector<job::Range> code = foreign_code(process, kCalls);
-    if (loads == known.loads && code == known.code) return known;
     const bool lacks = bytes_of(code) > kMaxSearchedBytes ? files_lack_calls(process, code, kCalls)
                                                           : lacks_calls(process, code, kCalls);
     return Found{code, loads, !lacks};

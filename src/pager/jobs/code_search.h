@@ -15,8 +15,7 @@ class CodeSearch {
   CodeSearch(BlockingCalls blocking, const ProcessHandle& process, const job::Control& control)
       : blocking_(blocking), process_(process), control_(control) {}
 
-  /// Calls `done` later, with whether it may make one. Code is searched again only if it has
-  /// changed.
+  /// Calls `done` with whether it may make one, at once if the last search is current.
   void run(std::function<void(bool)> done);
   /// No code has been loaded since the last search began, and that has ended.
   bool is_current() const { return found_.loads == control_.loads_of_code; }

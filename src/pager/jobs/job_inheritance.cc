@@ -32,7 +32,7 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   record_->processes_started = processes_started;
   std::map<kept::Id, std::shared_ptr<KernelFile>> left;
   for (const auto& file : earlier.all<kept::File>()) {
-    if (file->descriptors[0] < 0) left[file.id()] = files_.add_left(*file);
+    if (file->descriptors[0] < 0) left[file.id()] = files_.add_left(*file, file.text());
   }
   for (const auto& [process, found] : all)
     process->kernel_mappings().inherit(found.the<kept::Space>(), left);

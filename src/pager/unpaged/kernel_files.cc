@@ -13,13 +13,16 @@ bool is_free_to_map(int file, const Quota& quota) {
 }
 
 KernelFile::KernelFile(Timers& timers, KernelFileUsers& users, Quota& quota, kept::Id job,
-                       const kept::File& file)
+                       const kept::File& file, std::string_view name)
     : all_users_(users),
       users_(users.try_emplace({file.device, file.inode}).first),
-      record_(job, {.descriptors = {-1, -1, -1},
-                    .device = file.device,
-                    .inode = file.inode,
-                    .bytes = file.bytes}),
+      record_(job,
+              {.descriptors = {-1, -1, -1},
+               .device = file.device,
+               .inode = file.inode,
+               .bytes = file.bytes},
+              kept::tail_of(name)),
+      name_(name),
       file_bytes_(file.bytes),
       quota_(quota),
       start_paying_(timers, [this] { payer().settle(); }) {

@@ -26,12 +26,13 @@ class KernelFile {
  public:
   /// Of `file` it uses the device, the inode and `bytes`, which is the most that mappings can take.
   KernelFile(Timers& timers, KernelFileUsers& users, Quota& quota, kept::Id job,
-             const kept::File& file);
+             const kept::File& file, std::string_view name);
   KernelFile(const KernelFile&) = delete;
   KernelFile& operator=(const KernelFile&) = delete;
   ~KernelFile();
 
   const kept::Record<kept::File>& record() const { return record_; }
+  const std::string& name() const { return name_; }
   bool is(const kept::File& file) const {
     return users_->first == std::pair(file.device, file.inode) && file_bytes_ == file.bytes;
   }
@@ -55,6 +56,7 @@ class KernelFile {
   KernelFileUsers& all_users_;
   KernelFileUsers::iterator users_;
   kept::Record<kept::File> record_;
+  std::string name_;
   uint64_t file_bytes_;
   Quota& quota_;
   size_t mapped_bytes_ = 0;

@@ -1,5 +1,7 @@
 #include "pager/unpaged/kernel_mappings.h"
 
+#include <set>
+
 #include "pager/files/mapped_file.h"
 
 namespace pagelend::pager {
@@ -86,10 +88,19 @@ size_t KernelMappings::paid_bytes() const {
   return paid;
 }
 
-bool KernelMappings::has_unpaid() const {
-  return std::ranges::any_of(parts_, [](const Part& part) {
-    return !part.mapping || part.mapping->file->unpaid_bytes() > 0;
-  });
+bool KernelMappings::has_unpaid() {
+  std::set<const KernelFile*> too_large;
+  for (const Part& part : parts_) {
+    if (part.mapping && part.mapping->file->unpaid_bytes() > 0)
+      too_large.insert(part.mapping->file.get());
+  }
+  for (const KernelFile* file : too_large) {
+    status_.note(fmt::format(
+        "{} stays with the kernel: it fitted when it was mapped, and may now pass the limit",
+        file->name()));
+  }
+  return !too_large.empty() ||
+         std::ranges::any_of(parts_, [](const Part& part) { return !part.mapping; });
 }
 
 }  // namespace pagelend::pager

@@ -40,7 +40,8 @@ class KernelMappings {
   void add_unpaid(Range range) { add(range, nullptr); }
 
   size_t paid_bytes() const;
-  bool has_unpaid() const;
+  /// It names in the job's report each file that no longer fits.
+  bool has_unpaid();
 
  private:
   struct Part {

@@ -38,7 +38,9 @@ ORPHAN = 2**32 - 1  # The process that outlives its command.
 ENDED = 125
 UNCHARGED_BYTES = 8 << 20  # Of what a process has outside the pager.
 STOPS = {"stop-job", "stop-process", "trace", "suspend-job", "freeze-job"}
-KERNELS_FILE = "went back to the kernel|could not be paged: it (is open for writing|has no seal)"
+KERNELS_FILE = (
+    "(went back to|stays with) the kernel|could not be paged: it (is open for writing|has no seal)"
+)
 BY_FILE = ", with a file that went back to the kernel or had a writer"
 BY_STOP = ", beside a job that was stopped"
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
