@@ -40,6 +40,8 @@ A tester got a core with zeros at the first try from `prlimit --core=unlimited -
 itself to `prlimit`. Both pass the hook, which now keeps the one byte and names `--swap`. `test_the_jobs_own_prlimit_raises_it_only_for_a_whole_core` and `crash_after_raising_its_limit_by_a_threads_id` failed before.
 The price is that a paged parent cannot raise its forked child's limit for the program that this will start.
 
+The limit was also back during each failed `exec` of a search of `PATH`, where a Ctrl-\\ would have found the old memory. It now stays one byte if the file is missing, as `test_nor_while_it_searches_for_a_program` shows.
+
 Raw calls and programs outside the job pass no hook. Each way to stop those was tried on ordinary programs, without pagelend:
 
 | Way | What it stops | What it broke |
@@ -55,7 +57,7 @@ Each would harm programs that never crash, so none is used. Deleting such a core
 | Case | Why it stays |
 |---|---|
 | A raw call or a program outside the job raises the limit, and the process crashes within a second | Only being undumpable stops that, at the price above. The core is called incomplete. |
-| A crash inside `exec`, a child of `vfork` or of a raw `fork` that is made just as the first page leaves | The next program may be static, so its limit must be in place before the call. The two children pass no hook. |
+| A crash inside the `exec` of a file that exists, a child of `vfork` or of a raw `fork` that is made just as the first page leaves | The next program may be static, so its limit must be in place before the call. The two children pass no hook. |
 | `gcore` | It is no dump of the kernel's. It reads `/proc/PID/mem`, gets EIO, warns and goes on. |
 
 ## The repair of 0.3.0

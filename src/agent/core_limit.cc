@@ -2,6 +2,7 @@
 
 #include <linux/kcmp.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 
 #include "agent/folder.h"
 #include "agent/link.h"
@@ -160,8 +161,10 @@ void review_core_limit() {
 
 void before_sharing_memory() { has_shared_memory = true; }
 
-void release_core_limit() {
-  if (!is_withheld) return;
+// A signal that comes during a failed exec finds the old memory, and most fail in a search of PATH.
+void release_core_limit(int folder, const char* path, int flags) {
+  struct stat program{};
+  if (!is_withheld || sys(SYS_newfstatat, folder, path, &program, flags) == -ENOENT) return;
   rlimit limit = real_limit();
   if (limit.rlim_cur != kNoCore) return;
   limit.rlim_cur = as_program_sees(limit).rlim_cur;

@@ -25,8 +25,8 @@ void review_core_limit();
 /// Another process is about to have this memory, and not just until its exec.
 void before_sharing_memory();
 
-/// Bracket exec, also in a child of vfork.
-void release_core_limit();
+/// Bracket exec, also in a child of vfork. The arguments are those of execveat.
+void release_core_limit(int folder, const char* path, int flags);
 void reclaim_core_limit();
 
 /// The program's own calls. Either pointer may be null.

@@ -23,7 +23,7 @@ long execute(int folder, const char* path, char* const* arguments, char* const* 
   const bool is_attached =
       process != nullptr && process->control != nullptr && process->pid == sys(SYS_getpid);
   if (is_attached) ++process->control->execs;
-  release_core_limit();
+  release_core_limit(folder, path, flags);
   const long result = folder == AT_FDCWD && flags == 0
                           ? sys(SYS_execve, path, arguments, environment)
                           : sys(SYS_execveat, folder, path, arguments, environment, flags);

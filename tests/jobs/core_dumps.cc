@@ -147,6 +147,24 @@ SCENARIO(crash_after_a_failed_exec) {
   std::abort();
 }
 
+// As a search of the PATH does.
+SCENARIO(crash_while_a_thread_tries_missing_programs) {
+  const SystemCall call = from_library();
+  make_table();
+  static std::atomic<bool> has_tried;
+  std::thread([] {
+    for (int left = 5000; left > 0; --left) execl("./missing", "missing", nullptr);
+    has_tried = true;
+  }).detach();
+  while (!has_tried) {
+    rlimit real{};
+    call(SYS_getrlimit, reinterpret_cast<void*>(RLIMIT_CORE), reinterpret_cast<long>(&real), 0, 0,
+         0);
+    EXPECT(real.rlim_cur == 1);
+  }
+  std::abort();
+}
+
 SCENARIO(crash_right_after_a_raw_raise) {
   const SystemCall call = from_library();
   make_table();

@@ -89,6 +89,14 @@ def test_a_process_with_pages_out_leaves_no_core(cluster, work, scenarios, name,
     assert done.stderr.splitlines() == [f"pagelend: {note}" for note in report["notes"]]
 
 
+def test_nor_while_it_searches_for_a_program(built_program, cluster, work, scenarios):
+    copy_job_program(built_program, work, "raw_library")
+    name = "crash_while_a_thread_tries_missing_programs"
+    done = crash_with_pages_out(cluster, work, scenarios, name)
+    assert (done.returncode, done.stdout) == (-signal.SIGABRT, "")
+    assert_is_said_to_be_absent(work, done.stderr)
+
+
 def test_nor_does_one_with_a_paged_file(cluster, work, scenarios):
     done, report = crash(cluster, work, scenarios, "crash_with_a_mapped_file")
     assert sum(report["evictions"].values()) == 0 and report["faults"]["disk"] > 0
