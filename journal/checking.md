@@ -282,6 +282,48 @@ run recorded no such time. The runs also show that this job of one thread now fe
 `test_ahead.py` now counts memory that a job shares with its node once (d57a079), after it had failed by 90 KB. That is right, and it leaves
 about 260 KB more room, most of which the daemon's kept tables have taken.
 
+## Strict volumes, unseen changes, cores, code and stops
+
+The checks of these promises were written from the safety rules and the authors' statements of each promise, without reading the fixes or their tests' assertions.
+Each first ran against a product that breaks it.
+
+| Promise | How a client sees it | Against 0.3.0 |
+|---|---|---|
+| No status 0 after old bytes | The job asks a program outside to change its file, reads 100 cells and leaves at once. The daemon is stopped until 0.3 s later. | `emptied-unseen`: 21 of 24 jobs read old bytes and had status 0. In `rewritten-unseen`, six read old bytes and were then ended, which the promise allows. |
+| A core is whole or absent | The parent opens the core as soon as `waitpid` returns, and records each cell as a read of the dead child. The model of heaps then judges it unchanged. | `cores`: 33,933 wrong cells in 83 cores. |
+| No thread is stopped | A thread blocks all signals and calls `pause`. Its count of voluntary switches must not rise. | `raw-calls`: 4 of 12 such threads ran, two to six times. In `calls`, whose program has no raw call, none did. |
+| Unlisted code is unchanged | The job compares its code with its file, under the names `classify`, `kraken2`, `bwa` and `minimap2`. | With `PAGELEND_LINES=always`, which stands for a wrong default, it found four changed bytes. |
+| A strict volume serves no old data | The node is paused and both its disk and its notes are copied. They are later written back in place. | With ordinary volumes, 8 of 26 snapshots were served although they lacked a saved write. Each followed a cut or deaths of witnesses. |
+| Old pages give way | A job's record grows with its accesses. | `run sleeper`: 6% of the speed, with every miss from disk. |
+
+Looking for `EINTR` or a short `write` would not have shown a stop, since 0.3.0 completes most such calls. Polling `TracerPid` would miss a hold of a millisecond. The count of switches misses none.
+
+**Old bytes are excused narrowly.** A read may give the stamp from before the change only if the job itself has recorded that it asked for a change behind its node's back, and only if the job then has status 125.
+Zeros, a mixture, and old bytes in `emptied` and `emptied-outside` still break `newest`.
+
+**A live snapshot needed a sharper model.** The old rule took any FUA reply after a copy for a write that the copy lacks. With the client running, a reply can be recorded after a copy that has its write. The model now asks
+whether the copy can hold that value. It also counts writes that only a FLUSH saved, which it had missed.
+
+**Defaults.** Every job that read a file into its heap had asked for imports, so no round had covered that load with default options. Half of the jobs now have no option at all, and `ordinary` and `listed` fail
+unless scouts and lines engage unasked.
+
+**Wrong guess.** The first `cores` round on the fixed product reported 40 missing cells. The kernel leaves a mapping that was never touched out of any core, and a debugger shows zeros for it. The client now reads a core as a debugger does,
+so a mapping that was left out although it had data still fails.
+
+### Whose failures they were
+
+The last long run of 0.3.0 had failed `no-excess` in 39 rounds and `memory` in 18, and the second check had failed its P3 once. Their records were gone. 27 of the rounds were played again on 0.3.0, with the same seed and 50 faults,
+and each case was matched with the notes of the jobs that ran on its node then.
+
+| Failure | Cases | Cause | Whose |
+|---|---|---|---|
+| `no-excess` | 287, in 12 rounds | A mapped file had got a writer, and the kernel mapped its pages before the node could make room. Four of the cases were beside a job that died without a report. | The product's. It is the known issue. |
+| `memory`, in a report | 15, in 7 rounds | The same. The check prints this name where the process had under 8 MiB outside the pager, or the excess passed three eighths. | The product's, and the same bug under another name |
+| `memory`, in `/proc` | 1, by 1% | A job of 64 threads had 2.1 MB beside its pages, which fits the unpaged tops of their stacks. The check allows a process 2 MB, and the design 10 MB. | The check's bound is the stricter one. It was kept, since a node here has only 16 MB. |
+| P3 of the second check | 1, in the first replay of its scenario `site` | After a daemon's crash, each connection's first FLUSH fails once, as documented. That client flushes once in 170 requests, so one connection first did so 2.3 s after the restart, and the check excuses 2 s. | The check's |
+
+The earlier reading of 9% too much did not recur, so its cause is still unknown.
+
 ## Earlier runs
 
 The figures for own demand, which are still in the manual, were taken at 09eac31.
