@@ -115,6 +115,7 @@ class Jobs:
 
     def seal(self, file):
         self.call(self.cluster.program, "seal", file["path"])
+        file["sealed"] = True
         return file
 
     def call(self, *words):
@@ -200,6 +201,7 @@ class Jobs:
         command += [word for file in maps for word in ("--map", file["path"])]
         stamps = [file["stamp"] if file else 0 for file in (load, *maps)]
         facts = {"number": number, "stamps": stamps, "fits": fits, "container": container}
+        facts["sealed"] = ["sealed" in file for file in maps]
         return self.run(node, command, lines=lines, **facts)
 
     def run_table(self, node, draw):
@@ -377,8 +379,11 @@ class Volume:
         self.client = subprocess.Popen(list(map(str, [*words, self.leaving])))
 
     def create(self):
-        words = [*self.cluster.target(self.node), *["--strict"] * self.strict, "checked"]
-        return self.cluster.call("volume", "create", *words, f"{VOLUME_MIB}M").strip()
+        size = f"{VOLUME_MIB}M"
+        if not self.strict:
+            return self.cluster.create_volume(self.node, "checked", size)
+        words = [*self.cluster.target(self.node), "--strict", "checked", size]
+        return self.cluster.call("volume", "create", *words).strip()
 
     def accept_loss(self):
         try:

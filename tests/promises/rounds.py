@@ -97,7 +97,7 @@ POKERS = replace(PROBERS, always=(*PROBERS.always, "--poke"), write_percents=(50
 LIGHT = Style(
     threads=(1, 4, 16), options=("--light", "--sparse", "--hurry", "--thorough"), loading=0
 )
-CUTTERS = Style(threads=(1, 4), always=("--remap", "--truncate"), file_mib=FILE_MIB)
+CUTTERS = Style(threads=(1, 4), always=("--remap", "--truncate", "--sleeper"), file_mib=FILE_MIB)
 CALLERS = Style(
     threads=(1, 4, 8),
     options=("--hurry", "--truncate", "--hide", "--kill-children"),
@@ -165,6 +165,7 @@ ROUNDS = {
         style=Style(heap_mib=2, options=("--remap",), seals=False, file_mib=FILE_MIB),
         always_borrow=False,
         kinds=("corrupt-reads", "pause"),
+        reaches=("unsealed files that were paged",),
     ),
     "users": Round(
         6,

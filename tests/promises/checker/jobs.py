@@ -21,7 +21,7 @@ from .verdict import (
 
 ENTRY = struct.Struct("<QQIIIHBx")
 READ, WRITE, DISCARD, FORK, DONE, REWRITE, TRUNCATE, INHERIT, GROW, SHARE = range(10)
-START, MOVE, KILL, CALL, FREE, ASK, WAKE, CODE, CRASH = range(10, 19)
+START, MOVE, KILL, CALL, FREE, ASK, WAKE, CODE, CRASH, MAP = range(10, 20)
 # What each call of clients/odd_calls.h gives in a plain run. A long write gives what it left out.
 CALLS = (
     ("locks", 0),
@@ -41,7 +41,7 @@ STOPS = {"stop-job", "stop-process", "trace", "suspend-job", "freeze-job"}
 KERNELS_FILE = (
     "(went back to|stays with) the kernel|could not be paged: it (is open for writing|has no seal)"
 )
-BY_FILE = ", with a file that went back to the kernel or had a writer"
+BY_FILE = ", with a file that was left to the kernel or went back to it"
 BY_STOP = ", beside a job that was stopped"
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
 # What a job that is ended must be told, by the fault of its own node.
@@ -146,6 +146,9 @@ def replay(job, accesses, verdict):
             before[region] = stamps[region]
             job["changed_unseen"] = job.get("changed_unseen") or bool(stamp)
             verdict.counts["paged files changed behind their node"] += stamp
+        elif act == MAP:
+            kind = "sealed" if job["sealed"][region - 1] else "unsealed"
+            verdict.counts[f"{kind} files that were paged"] += stamp
         elif act == WAKE:
             job["wake_ups"] = stamp
         elif act == CODE:

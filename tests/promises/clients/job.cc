@@ -125,6 +125,7 @@ class Job {
 
   void run() {
     record_.mark(Act::start);
+    note_files();
     fill();
     if (options_.sleeper) sleeper_ = std::make_unique<Sleeper>();
     if (!options_.nap_until.empty()) nap();
@@ -188,6 +189,14 @@ class Job {
 
   void note(Call call, uint64_t result) const {
     note({.stamp = result, .cell = static_cast<uint32_t>(call), .act = Act::call});
+  }
+
+  void note_if_paged(uint16_t region, Act act) const {
+    note({.stamp = is_paged(regions_[region][0]) ? 1U : 0U, .region = region, .act = act});
+  }
+
+  void note_files() const {
+    for (size_t region = 1; region < regions_.size(); ++region) note_if_paged(region, Act::map);
   }
 
   uint64_t clock() const { return options_.hurry && !options_.timed ? 0 : now_us(); }
@@ -497,7 +506,7 @@ class Job {
     }
     read_changed(1, kHot);
     const uint64_t stamp = options_.empty ? kZeros : random_() & kPlainMask;
-    note({.stamp = is_paged(regions_[1][0]) ? 1U : 0U, .region = 1, .act = Act::ask});
+    note_if_paged(1, Act::ask);
     ask_outsider(options_.outsider, stamp);
     note({.stamp = stamp, .region = 1, .act = options_.empty ? Act::truncate : Act::rewrite});
     read_changed(1, kHot);
