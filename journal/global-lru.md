@@ -61,8 +61,12 @@ Scans still make 4% to 25% more reads in their first 20 s (four seeds). Presumab
 | Before | 1,277 | 1,040 | 819 | 1,337 |
 | After | 1,276 | 1,080 | 824 | 1,365 |
 
+A tester ran a job of 200 MiB that works for 3 s and pauses for 5, beside one of 700 MiB that cannot fit, on six local nodes of 80 MiB. In three runs the first made 115,000 to 136,000 reads, against 179,000 to 212,000 under 0.3.0.
+The second gained nothing, and read 30 times as many pages from its disk. With a second job of 330 MiB, which fits, the two made 331,000 reads against 216,000, but the first only 12,000 of them against 163,000 (one run).
+
 ## Not done
 
 - Only lent pages give way. If sleepers fill every node with resident pages, there is nothing to displace, and a busy job still had 13% of its speed after two minutes. A full node makes no offer, and gives up idle pages of its own only for victims that find no place.
-- Of two busy sealed indexes that do not fit, the slower may load 2,300 pages a second in place of its own, by the ordinary cutoff. It is 4% slower for it. Release 0.3.0 does the same.
+- Of two busy sealed indexes that do not fit, the slower may load 2,300 pages a second in place of its own, by the ordinary cutoff. It is 4% slower for it. Release 0.3.0 does the same: in three runs of five, against four.
+- A sleeper on the busy job's own node keeps its equal share, 35 of 78 MiB, so the busy job has half its speed, as under 0.3.0. A job that has no faults may still be using its resident pages.
 - No cluster of 64 GB nodes was simulated page by page. `tests/unit/epochs/needs_test.cc` gives the plan the reports of 400 such jobs.
