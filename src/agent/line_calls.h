@@ -20,8 +20,9 @@ struct LineCalls {
   std::atomic<bool> is_serving;
   /// The window was mapped for this process, and not for its parent.
   std::atomic<bool> owns_window;
-  /// What hooks are about to change. Those that found no place here are only counted.
-  std::array<AtomicRange, 16> changing;
+  /// What hooks are about to change. Those that found no place here are only counted, and keep
+  /// lines from starting. Under memory pressure most of a program's threads may wait in hooks.
+  std::array<AtomicRange, 512> changing;
   std::atomic<uint32_t> unlisted;
 };
 

@@ -533,6 +533,21 @@ SCENARIO(sets_a_handler_beside_many_busy_threads) {
   EXPECT(spent < CLOCKS_PER_SEC / 1000 * kThreads * kThreads);
 }
 
+// They wait for each other inside the hooks, as an aligner's do in malloc.
+SCENARIO(probes_while_many_threads_unmap) {
+  constexpr size_t kThreads = 64;
+  const char* table = filled(kTableBytes, kTableTag);
+  std::vector<std::jthread> unmappers;
+  unmappers.reserve(kThreads);
+  while (unmappers.size() < kThreads) {
+    unmappers.emplace_back([](const std::stop_token& stop) {
+      while (is_job() && !stop.stop_requested()) EXPECT(munmap(map(kPage), kPage) == 0);
+    });
+  }
+  Probers(table).patched();
+  for (std::jthread& thread : unmappers) thread.request_stop();
+}
+
 SCENARIO(probes_by_64_loads) {
   constexpr size_t kAtOnce = 8;
   static std::atomic<size_t> first = 0;

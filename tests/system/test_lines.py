@@ -57,6 +57,7 @@ def as_plain_run(cluster, job, scenario, **options):
         "catches_faults_the_old_way",
         "handles_a_signal_only_at_first",
         "sets_a_handler_beside_many_busy_threads",
+        "probes_while_many_threads_unmap",
         "probes_by_64_loads",
         "handles_a_signal_in_a_child_of_a_raw_fork",
         "has_no_room_on_its_stack",

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import resource
 import shutil
 import subprocess
 from pathlib import Path
@@ -148,6 +149,16 @@ def test_a_program_with_a_handler_is_told_why_it_got_no_lines(lending, prober, u
     with probing(lending, [prober(), "handler"]) as job:
         job.until_advised("prober got no lines: it has signal handlers")
     assert job.report["programs"]["prober"]["lines"]["why_not"] == "it has signal handlers"
+
+
+def test_lines_come_once_the_agent_no_longer_refuses(lending, prober, users_file):
+    users_file.write_text(ENTRY)
+    limited = ["sh", "-c", 'ulimit -S -v 8000000 && echo $$ && exec "$0" "$1"', prober(), "own"]
+    with probing(lending, limited, changes=True) as job:
+        pid = int(job.process.stdout.readline())
+        job.until_advised("a limit on its addresses")
+        resource.prlimit(pid, resource.RLIMIT_AS, (resource.RLIM_INFINITY,) * 2)
+        job.until_changed()
 
 
 def test_a_program_without_scouts_is_told_of_them(lending, prober, users_file):

@@ -19,6 +19,7 @@ constexpr size_t kMaxFilling = 512;
 /// Runs leave this part of the job's memory spare, for its heap to grow into.
 constexpr size_t kHeadroomDivisor = 32;
 constexpr uint64_t kReviewsOfSeat = 40;
+constexpr Duration kLongestRefusalPause = 300s;
 /// These take about a millisecond.
 constexpr size_t kLinesDroppedAtOnce = 1024;
 
@@ -171,6 +172,7 @@ void ProcessLines::survey() {
     return trial_.rest(loop_.timers().now());
   }
   if (refusal_) return rest(*refusal_);
+  if (loop_.timers().now() < ask_again_at_) return rest(OptionOutcome::agent_refused);
   if (const Hazard hazard = hazard_of(patcher_.process()); hazard != Hazard::none)
     return rest(hazard == Hazard::traced ? OptionOutcome::traced : OptionOutcome::handles_signals);
   is_busy_ = true;
@@ -226,8 +228,13 @@ void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
                                     .prefetch = std::bind_front(&ProcessLines::prefetch, this)});
   server_->marks().set_current(is_current_);
   patcher_.open(server_->window(), [this, loads](std::optional<OptionOutcome> refusal) {
-    refusal_ = refusal;
     if (!refusal) return patch(loads);
+    if (refusal == OptionOutcome::agent_refused) {
+      ask_again_at_ = loop_.timers().now() + refusal_pause_;
+      refusal_pause_ = std::min(2 * refusal_pause_, kLongestRefusalPause);
+    } else {
+      refusal_ = refusal;
+    }
     options_.tell(Option::lines, *refusal);
     end();
   });

@@ -91,6 +91,10 @@ class ProcessLines final : public Predictor, private PageObserver {
   bool is_busy_ = false;
   /// Why it never gets lines.
   std::optional<OptionOutcome> refusal_;
+  /// The agent may have refused only for the moment. Each try evicts pages to make room for a
+  /// cache.
+  Time ask_again_at_{};
+  Duration refusal_pause_ = 1s;
   Timer review_;
   SlicedTask finish_{slicer_, [this] { finish(); }};
   Lifetime lifetime_;
