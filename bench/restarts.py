@@ -41,7 +41,6 @@ print(digest.hexdigest())
 # Each file goes back to the kernel when it is written, and is paged again before its next turn.
 WRITER = """
 import ctypes, hashlib, mmap, random, sys, time
-libraries = [ctypes.CDLL(path) for path in sys.argv[1:]]
 draw, digest, size, files = random.Random(1), hashlib.md5(), 2 << 20, []
 heap = draw.randbytes(8 << 20)
 for name in "abcdefgh":
@@ -49,6 +48,7 @@ for name in "abcdefgh":
         file.write(draw.randbytes(size))
     with open(name, "rb") as file:
         files.append((name, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)))
+libraries = [ctypes.CDLL(path) for path in sys.argv[1:]]
 for name, data in files * 4:
     digest.update(data)
     with open(name, "r+b") as file:
@@ -95,7 +95,7 @@ def lanes(work: Path) -> dict[str, list[list[Word]]]:
         "mapped": [reader("map", "sealed", 1), reader("map", "unsealed", 2)],
         "read": [reader("read", "sealed", 3), reader("map", "sealed", 4)],
         "rewritten": [["/usr/bin/python3", "-c", WRITER]],
-        # A library with raw memory calls has the job's threads stopped for each change.
+        # It loads a library with raw memory calls once its files are paged.
         "rewritten, raw": [["/usr/bin/python3", "-c", WRITER, BUILD / "job_raw_library"]],
         "shared heap": [table("look-up-forked", 24, 3, 60_000, 4)],
         "short processes": [

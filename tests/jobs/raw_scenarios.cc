@@ -24,15 +24,16 @@ bool is_paged() {
 
 }  // namespace
 
-SCENARIO(raw_program_maps_a_file) {
-  const char* mapped = map(kOverflow, PROT_READ, MAP_SHARED, make_file("index", kOverflow, 4));
-  EXPECT(holds(mapped, kOverflow, 4));
-  in_child([&] { EXPECT(holds(mapped, kOverflow, 4)); });
-  EXPECT(holds(mapped, kOverflow, 4) && (!is_paged() || resident_bytes() < 24 * kMiB));
+// The test makes the file, since only a sealed one is paged for this program.
+SCENARIO(overflow_with_a_sealed_file) {
+  const char* mapped = map(kOverflow, PROT_READ, MAP_SHARED, open("index", O_RDONLY));
+  const auto is_right = [=] { return std::count(mapped, mapped + kOverflow, 'x') == kOverflow; };
+  EXPECT(is_right());
+  in_child([&] { EXPECT(is_right()); });
+  EXPECT(is_right() && (!is_paged() || resident_bytes() < 24 * kMiB));
 }
 
-// The file is left with the kernel until a line of input has come.
-SCENARIO(file_goes_back_beside_nothing) {
+SCENARIO(wait_while_a_file_goes_back) {
   const char* file = map(48 * kMiB, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
   for (char line = 0; read(STDIN_FILENO, &line, 1) == 1;) continue;

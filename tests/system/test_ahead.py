@@ -151,6 +151,7 @@ def test_leaves_a_cold_file_to_long_reads(start_cluster, job_program, work):
     cluster = start_cluster(4, memory="256M", disk="hdd")
     index, report_file = work / "index", work / "report.json"
     index.write_bytes(random.Random(1).randbytes(MB) * 350)
+    cluster.call("seal", index)  # The program makes a raw call.
     command = [job_program, "mapped", index, "200000"]
     output = subprocess.check_output(cluster.job(0, command, report_file), timeout=120)
     assert output == subprocess.check_output(command)

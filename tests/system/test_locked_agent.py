@@ -33,6 +33,7 @@ def test_a_file_is_paged_after_raw_locks(start_cluster, built_program, work, how
     copy_job_program(built_program, work, "raw_library")
     content = os.urandom(MIB) * 128
     (work / "index").write_bytes(content)
+    cluster.call("seal", work / "index")
     done, report = run_job(cluster, work, ["/usr/bin/python3", "-c", SCRIPT, how])
     assert (done.returncode, done.stdout.split()) == (0, [str(zlib.crc32(content))] * 2), done
     assert was_paged(report)

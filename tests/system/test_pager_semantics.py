@@ -61,6 +61,19 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
     assert name in NOT_OVERFLOWING or sum(report["evictions"].values()) > 0
 
 
+@pytest.mark.usefixtures("node_state")
+def test_a_raw_program_maps_a_sealed_file(cluster, built_program, work, ordinary_user):
+    (work / "index").write_bytes(b"x" * (32 << 20))
+    cluster.call("seal", work / "index")
+    command = [
+        copy_job_program(built_program, work, "raw_scenarios"),
+        "overflow_with_a_sealed_file",
+    ]
+    done, report = run_job(cluster, work, command, **ordinary_user)
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", "passed\n")
+    assert sum(report["evictions"].values()) > 0
+
+
 def test_a_kernel_without_moves_is_refused(cluster, built_program, work, ordinary_user):
     prefix = [copy_job_program(built_program, work, "old_kernel")]
     done, _report = run_job(cluster, work, ["echo", "ran"], prefix=prefix, **ordinary_user)

@@ -108,13 +108,17 @@ def test_a_thread_that_moves_memory_without_a_pause_reads_no_wrong_byte(cluster,
 
 @pytest.mark.parametrize("has_mapped", [False, True])
 @pytest.mark.parametrize(
-    ("binary", "beside"),
-    [("restarts", "memory_calls"), ("restarts", "a_fork"), ("raw_scenarios", "nothing")],
+    ("binary", "name"),
+    [
+        ("restarts", "file_goes_back_beside_memory_calls"),
+        ("restarts", "file_goes_back_beside_a_fork"),
+        ("raw_scenarios", "wait_while_a_file_goes_back"),
+    ],
 )
-def test_the_replacement_of_a_mapping(cluster, built_program, work, binary, beside, has_mapped):
+def test_the_replacement_of_a_mapping(cluster, built_program, work, binary, name, has_mapped):
     (work / "index").write_bytes(b"x" * 48 * MIB)
     cluster.call("seal", work / "index")
-    command = [copy_job_program(built_program, work, binary), f"file_goes_back_beside_{beside}"]
+    command = [copy_job_program(built_program, work, binary), name]
     job, pid = start_job(cluster, WITH_TRACEABLE_AGENT + command, cwd=work)
     tracer = trace_agent(pid)
     with subprocess.Popen(["touch", work / "index"]):
