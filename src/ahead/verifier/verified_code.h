@@ -1,0 +1,62 @@
+#pragma once
+
+#include <vector>
+
+#include "ahead/verifier/rules.h"
+
+namespace pagelend::ahead {
+
+/// The only writer of the code that a scout runs in its job's memory, and of its jump table.
+/// Whatever a translator hands it, a scout that starts at a slot of the table stores only in its
+/// span, makes no system call, and leaves this code only by `exit` or by a signal.
+///
+/// Whoever starts the scout must see to the rest:
+/// - The code, the table and the span are the scout's own mappings for as long as it runs, and the
+///   span overlaps neither of the others.
+/// - Each of its signal handlers has a stack in the span, since its stack pointer may be anything.
+/// - `exit` and those handlers trust no register and nothing in the span.
+/// - Loads are not confined, and must be kept from filling holes and from reading devices.
+///
+/// One thread may call it, also while the scout runs.
+class VerifiedCode {
+ public:
+  struct Place {
+    /// Under 2 GiB, and aligned to a page.
+    std::span<uint8_t> code;
+    /// Where the scout has that.
+    uint64_t address;
+    std::span<uint64_t, kJumpSlots> table;
+    /// Where each slot leads until it is published.
+    uint64_t exit;
+  };
+  struct Verdict {
+    Refusal refusal = Refusal::none;
+    /// Of the step in its block, if it is refused.
+    size_t offset = 0;
+  };
+
+  explicit VerifiedCode(Place place);
+
+  /// The offset at which the next block will lie.
+  size_t size() const { return marks_.size(); }
+  /// Adds all of the block, or nothing. Its jumps may lead to any step of its own or an earlier
+  /// one.
+  Verdict append(std::span<const uint8_t> block);
+  /// Aims the direct jump that ends at an offset at another step. Its distance must be a word of
+  /// four bytes and aligned, so that it changes at once. False if it is refused.
+  bool link(size_t jump_end, size_t target);
+  /// Has a slot of the table lead to a step. False if none starts at that offset.
+  bool publish(uint16_t slot, size_t target);
+
+ private:
+  enum class Mark : uint8_t { none, step, distance };
+
+  bool has(size_t offset, Mark mark) const { return offset < size() && marks_[offset] == mark; }
+  Verdict mark_steps(std::span<const uint8_t> block);
+
+  Place place_;
+  /// What starts at each byte of the code.
+  std::vector<Mark> marks_;
+};
+
+}  // namespace pagelend::ahead
