@@ -128,3 +128,27 @@ Any other errno would stop it at once, with a stack of one page. So that one sha
 **The password stayed in its register.** The filter knows the agent's calls by an argument that the kernel ignores. A raw call with fewer arguments, made just after a hook, could have carried it. The agent now wipes it.
 
 **What it costs.** A process that had threads or children before its first eviction is now ended by a failed raw unmap where the signs had let it go on. We know of no program that goes on after such a failure.
+
+## What a random program found
+
+A tester's program made two to six random calls on 48 evicted halves (failing and succeeding `mmap`, `munmap`, moves, growth, discards and forks, raw and not), and compared every page with a model.
+It read zeros with status 0 within 300 rounds, in every run that mixed failures with unmaps. The rule "still watched means failed" was right, but the node asked about the wrong ranges.
+
+| Calls | Cause | Now | Scenario |
+|---|---|---|---|
+| A failure, an unmap of a part, a failure | Each later unmap's range was asked about as a whole. None was whole, so the first call passed for a success. | The range is cut at the ends of all later events, and one watched piece is enough. | `overflow_and_fail_around_an_unmap_of_a_part` |
+| A failure, a move away, growth over the place | What was filled was left out whenever that happened, and with it the move that proved the failure. | Later moves are followed in their order. | `overflow_fail_move_away_and_grow_over_the_place` |
+| A move, a failure on its target, an unmap of its first half | Every earlier move's target was left out. The check for late unmaps, which should then have ended the job, looks only at the first half. | Only what a move has overtaken is left out. The rest is no proof of a failure, so the job is ended. | `overflow_move_and_fail_on_the_target` |
+
+Of 40 short runs with failures, unmaps, moves and growth, 28 gave zeros, 3 were ended and 9 passed. Now none gives zeros, 3 are ended and 37 pass. Nor did 729 restarts of the daemon during such runs change a byte.
+A wrong guess was that the main stack could grow back over a raw unmap. It is never paged.
+
+**Scripts get no filter against growth.** A Python script that overflowed and only then started a static program passed the filter on. That child's `realloc` of a block, a page at a time, took over 40 s where a plain run takes
+0.1 s (musl, 16 MiB) or 0.4 s (glibc, 64 MiB). The filter spares a job only a rare end, and scripts start programs all the time, so interpreters are now known by name and go without. A compiled program that does the same still passes it on.
+
+| Not chosen | Why |
+|---|---|
+| Only if the node's search finds raw calls in the code | It would be exact, but the first eviction and each later `dlopen` would have to wait for that search. |
+| Not if the program imports `execve` or the like | R and Ruby have that in a library, and many programs that never start one import it. |
+
+A program that has the agent but is not paged, as one with a sanitizer, was also refused the C library's fork advice under its parent's filter. It now passes that one too.

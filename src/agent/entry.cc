@@ -184,6 +184,10 @@ long remap_unpaged(uintptr_t address, size_t bytes, size_t new_bytes, int flags,
   return pass_filter(SYS_mremap, address, bytes, new_bytes, flags, target);
 }
 
+long advise_unpaged(uintptr_t address, size_t bytes, int advice) {
+  return pass_filter(SYS_madvise, address, bytes, advice);
+}
+
 void enter_job(int count, char** arguments, char** environment) {
   adopt_passage();
   const char* program = count > 0 ? arguments[0] : "a program";
@@ -265,9 +269,11 @@ void start_agent(int count, char** arguments, char** environment) {
   static bool has_started = false;
   if (std::exchange(has_started, true) || !membership.read(environment)) return;
   enter_job(count, arguments, environment);
-  // A program that is left unpaged need not suffer from its parent's filter.
-  if (process == nullptr && is_in_force(Filter::growth))
-    redirect_libc(std::array{redirect<remap_unpaged>("mremap")});
+  // A program that is left unpaged need not suffer from its parent's filters.
+  if (process != nullptr) return;
+  if (is_in_force(Filter::growth)) redirect_libc(std::array{redirect<remap_unpaged>("mremap")});
+  if (is_in_force(Filter::fork_advice))
+    redirect_libc(std::array{redirect<advise_unpaged>("madvise")});
 }
 
 }  // namespace pagelend::agent

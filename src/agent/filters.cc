@@ -49,7 +49,9 @@ bool has_one_thread() {
 // No byte depends on this filter: without it the node ends a job whose unmap it cannot judge. So
 // it comes only where it prevents that, and where no static child is likely to suffer for it.
 bool gains_by_refusing_growth() {
-  return may_open_files() && (makes_raw_remaps || (!has_offspring && has_one_thread()));
+  if (!may_open_files()) return false;
+  return makes_raw_remaps ||
+         (!has_offspring && has_one_thread() && !is_interpreter() && !is_launcher());
 }
 
 void tell_node() {

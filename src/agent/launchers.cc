@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <string_view>
 
 #include "agent/system.h"
 
@@ -33,6 +34,17 @@ bool is_launcher() {
     if (is_self(line)) return true;
   }
   return false;
+}
+
+bool is_interpreter() {
+  std::array<char, 4096> path{};
+  if (failed(sys(SYS_readlink, "/proc/self/exe", path.data(), path.size() - 1))) return false;
+  std::string_view name = path.data();
+  name.remove_prefix(name.rfind('/') + 1);
+  name.remove_suffix(name.size() - std::min(name.size(), name.find_first_of("0123456789")));
+  constexpr std::array<std::string_view, 10> kNames{"python", "pypy", "perl",  "R",    "ruby",
+                                                    "lua",    "php",  "tclsh", "gawk", "mawk"};
+  return std::ranges::count(kNames, name) > 0;
 }
 
 }  // namespace pagelend::agent

@@ -6,4 +6,7 @@ namespace pagelend::agent {
 /// /etc/shells, or the likes of env and timeout. They make no io_uring ring and install no guard.
 bool is_launcher();
 
+/// Whether it runs the interpreter of a language in which scripts start other programs.
+bool is_interpreter();
+
 }  // namespace pagelend::agent

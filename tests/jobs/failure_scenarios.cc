@@ -22,6 +22,7 @@ namespace {
 
 constexpr size_t kBytes = 4 * kMiB;
 constexpr size_t kHeld = 16 * kHalf;
+constexpr size_t kBeyondLimit = size_t{2} << 30U;
 
 char* evicted_table() {
   char* table = filled(kBytes + kHalf, 1);
@@ -90,6 +91,26 @@ void limit_by_raw_call(rlim_t bytes) {
   static const SystemCall call = from_library();
   const rlimit limit{bytes, RLIM_INFINITY};
   EXPECT(call(SYS_prlimit64, nullptr, RLIMIT_AS, reinterpret_cast<long>(&limit), 0, 0) == 0);
+}
+
+/// Gives `change` a mapping whose evicted halves hold tags 1 and 2, again and again.
+void fail_between_changes(const std::function<void(char*)>& change) {
+  churn();
+  limit_by_raw_call(kBeyondLimit / 2);
+  char* table = reinterpret_cast<char*>(size_t{1} << 44U);
+  for (int round = 0; round < 200; ++round) {
+    EXPECT(mmap(table, 2 * kHeld, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == table);
+    fill(table, kHeld, 1);
+    fill(table + kHeld, kHeld, 2);
+    // A raw move must not meet an eviction. The hook for mprotect waits for the end of one.
+    for (bool has_left = false; !has_left;) {
+      await_eviction(table, 2 * kHeld);
+      has_left = mprotect(table, 2 * kHeld, kReadWrite) == 0;
+      for (size_t at = 0; is_job() && at < 2 * kHeld; at += kHalf)
+        has_left &= !is_present(table + at);
+    }
+    change(table);
+  }
 }
 
 void fork_while_calls_fail(const std::function<long(char*, size_t, int)>& replace) {
@@ -218,6 +239,44 @@ SCENARIO(overflow_and_fail_on_an_evicted_half) { fail_on_upper_half(0, fail_by_r
 SCENARIO(overflow_and_fail_again_and_again) {
   fail_on_upper_half(0, [](char* at, size_t bytes) {
     for (int tries = 0; tries < 5; ++tries) fail_by_raw_call(at, bytes);
+  });
+}
+
+// The node mostly hears of all three calls before it can judge the first.
+SCENARIO(overflow_and_fail_around_an_unmap_of_a_part) {
+  const SystemCall call = from_library();
+  fail_between_changes([call](char* table) {
+    fail_by_raw_call(table, kBeyondLimit);
+    EXPECT(call(SYS_munmap, table, kHeld, 0, 0, 0) == 0);
+    fail_by_raw_call(table, kBeyondLimit);
+    EXPECT(holds(table + kHeld, kHeld, 2));
+  });
+}
+
+SCENARIO(overflow_fail_move_away_and_grow_over_the_place) {
+  const SystemCall call = from_library();
+  fail_between_changes([call](char* table) {
+    char* tail = table + kHeld;
+    char* aside = table - 4 * kHeld;
+    fail_by_raw_call(tail, kBeyondLimit);
+    EXPECT(call(SYS_mremap, tail, kHeld, kHeld, MREMAP_MAYMOVE | MREMAP_FIXED,
+                reinterpret_cast<long>(aside)) == reinterpret_cast<long>(aside));
+    EXPECT(mremap(table, kHeld, 2 * kHeld, 0) == table);
+    EXPECT(holds(aside, kHeld, 2) && holds(tail, kHeld, 0) && munmap(aside, kHeld) == 0);
+  });
+}
+
+// To the node, the failure may be an earlier unmap that is late.
+SCENARIO(overflow_move_and_fail_on_the_target) {
+  const SystemCall call = from_library();
+  fail_between_changes([call](char* table) {
+    char* target = table + 2 * kHeld;
+    EXPECT(call(SYS_mremap, table, kHeld, kHeld, MREMAP_MAYMOVE | MREMAP_FIXED,
+                reinterpret_cast<long>(target)) == reinterpret_cast<long>(target));
+    fail_by_raw_call(target, kBeyondLimit);
+    EXPECT(call(SYS_munmap, target, kHalf, 0, 0, 0) == 0);
+    EXPECT(reinterpret_cast<uint64_t*>(target)[kHeld / 8 - 1] == word_of(1, kHeld / 8 - 1));
+    EXPECT(munmap(target, kHeld) == 0);
   });
 }
 

@@ -154,6 +154,24 @@ def test_a_driver_passes_no_filter_against_growth_on(errors_of, build, first):
     assert errors_of("./steps", *steps) == [0, 0]
 
 
+# Each holds twice the node's memory before it starts its first child.
+SCRIPTS = {
+    "python": [
+        sys.executable,
+        "-c",
+        "import os, sys; table = b'.' * (32 << 20); del table; os.system(sys.argv[1])",
+    ],
+    "perl": ["perl", "-e", "$table .= '.' x 4096 for 1 .. 8192; undef $table; system $ARGV[0]"],
+}
+
+
+@pytest.mark.parametrize("language", SCRIPTS)
+def test_nor_does_a_script_that_overflows_first(errors_of, build, language):
+    """With the filter, the child's realloc would copy the whole block for each page."""
+    child = f"{build('static', 'gcc', '-static')} grow # after an overflow"
+    assert errors_of(*SCRIPTS[language], child) == [0]
+
+
 @pytest.mark.parametrize(
     "how", [("gcc", "-static"), ("musl-gcc", "-static"), ("musl-gcc",)], ids="".join
 )
@@ -165,7 +183,8 @@ def test_a_child_without_the_agent_lives_with_that_filter(errors_of, build, how)
 def test_a_child_with_the_agent_passes_it_even_if_it_is_not_paged(errors_of, build):
     sanitized = build("sanitized", "gcc", "-fsanitize=leak")
     steps = ["overflow", "exec", "./steps", "grow", "exec", sanitized, "raw_grow", "grow"]
-    assert errors_of("./steps", *steps, "exec", "true") == [0, errno.ENOMEM, 0]
+    steps += ["raw_advise", "advise", "exec", "true"]
+    assert errors_of("./steps", *steps) == [0, errno.ENOMEM, 0, *REFUSED, *GIVEN]
 
 
 def test_a_chain_of_programs_gets_each_filter_once(errors_of):

@@ -4,6 +4,7 @@ import pytest
 from pager_kit import copy_job_program, run, run_job
 
 JOINS = "overflow_fail_and_join_an_evicted_half"
+MOVES = "overflow_move_and_fail_on_the_target"
 STORES = "overflow_and_store_to_read_only_pages_in_a_pipe"
 
 
@@ -19,7 +20,9 @@ def outcome(cluster, built_program, work, scenarios):
     return of
 
 
-@pytest.mark.parametrize("name, reason", [(JOINS, None), (STORES, "read-only")])
+@pytest.mark.parametrize(
+    "name, reason", [(JOINS, None), (STORES, "read-only"), (MOVES, "may have failed")]
+)
 def test_no_byte_changes_in_silence(outcome, name, reason):
     done = outcome(name)
     is_ended = reason and done.returncode == 125 and reason in done.stderr
@@ -63,6 +66,8 @@ ENDED = pytest.mark.xfail(strict=False, reason="the node can only end the job")
         "overflow_unmap_and_fail_to_replace_by_a_raw_call",
         "overflow_and_fail_on_an_evicted_half",
         "overflow_and_fail_again_and_again",
+        "overflow_and_fail_around_an_unmap_of_a_part",
+        "overflow_fail_move_away_and_grow_over_the_place",
         "overflow_and_fail_beside_raw_discards",
         "overflow_fail_and_join_a_half_with_a_resident_page",
         "overflow_and_fail_from_an_untouched_half",

@@ -231,23 +231,22 @@ std::optional<bool> Changes::is_late(Range unmapped) const {
 FailedUnmaps::Others Changes::others_near(Range unmapped) const {
   FailedUnmaps::Others others;
   const Range near{unmapped.start - std::min(unmapped.start, kOsPageBytes), unmapped.end};
-  const auto note = [near](std::vector<Range>& ranges, Range range) {
-    if (range.overlaps(near)) ranges.push_back(range);
+  const auto note = [near](auto& events, Range from, std::optional<uintptr_t> moved_to) {
+    const Range to = moved_to ? Range{*moved_to, *moved_to + from.bytes()} : Range{};
+    if (from.overlaps(near) || to.overlaps(near)) events.push_back({from, to});
   };
   for (const Record& event : applied_) {
-    note(others.left_before, {event->start, event->end});
-    if (event->type == Type::moved)
-      note(others.filled, {event->to, event->to + (event->end - event->start)});
+    note(others.before, {event->start, event->end},
+         event->type == Type::moved ? std::optional(event->to) : std::nullopt);
   }
   for (const Change& change : queue_ | std::views::drop(1)) {
     if (const auto* later = std::get_if<Unmapped>(&change)) {
-      note(others.left_after, later->range);
+      note(others.after, later->range, {});
     } else if (const auto* moved = std::get_if<Moved>(&change)) {
-      note(others.left_after, moved->from);
-      note(others.moved_after, moved->from);
-      note(others.filled, {moved->to, moved->to + moved->from.bytes()});
+      note(others.after, moved->from, moved->to);
     }
   }
+  others.overtaken = late_events_.overtaken();
   return others;
 }
 
@@ -263,7 +262,7 @@ UnmapOutcome Changes::outcome_of(const Unmapped& change) {
   others.are_complete = !doubt_;
   others.may_grow_unseen = !listener_.rules_out_raw_growth();
   others.is_growing = !growth;
-  if (growth && !growth->empty()) others.filled.push_back(*growth);
+  if (growth && !growth->empty()) others.grown = *growth;
   const UnmapOutcome outcome = failed_unmaps_.judge(change.range, others, hook);
   return outcome == UnmapOutcome::done || listener_.growth() == growth ? outcome
                                                                        : UnmapOutcome::undecided;

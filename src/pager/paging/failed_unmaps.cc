@@ -1,13 +1,27 @@
 #include "pager/paging/failed_unmaps.h"
 
+#include <set>
+
 namespace pagelend::pager {
 namespace {
 
 using State = job::LayoutCall::State;
 using Status = ProcessMemory::Status;
 
-bool any_overlaps(std::span<const Range> ranges, Range range) {
-  return std::ranges::any_of(ranges, [range](Range each) { return each.overlaps(range); });
+using Event = FailedUnmaps::Others::Event;
+
+/// Cuts the range so that each event has all of a piece or none of it.
+std::vector<Range> pieces_of(Range range, std::span<const Event> events) {
+  std::set<uintptr_t> ends{range.end};
+  for (const Event& event : events) {
+    for (const uintptr_t end : {event.from.start, event.from.end}) {
+      if (range.start < end && end < range.end) ends.insert(end);
+    }
+  }
+  std::vector<Range> pieces;
+  pieces.reserve(ends.size());
+  for (const uintptr_t end : ends) pieces.push_back({std::exchange(range.start, end), end});
+  return pieces;
 }
 
 }  // namespace
@@ -19,38 +33,51 @@ bool FailedUnmaps::is_watched(Range range) {
   return status == Status::failed || status == Status::done;
 }
 
-// One hole that no later event explains shows a success. Where a later unmap has left the memory
-// watched, both may have failed.
+bool FailedUnmaps::is_whole(Range part) {
+  return is_watched({part.start, part.start + kOsPageBytes}) &&
+         is_watched({part.end - kOsPageBytes, part.end});
+}
+
+// One hole that no later event explains shows a success. Each later unmap may have failed too, so
+// any piece of those can be all that is left. Only watched memory causes the event of a move.
 std::vector<Range> FailedUnmaps::watched_parts(Range unmapped, const Others& others) {
-  const auto is_whole = [this](Range part) {
-    return is_watched({part.start, part.start + kOsPageBytes}) &&
-           is_watched({part.end - kOsPageBytes, part.end});
-  };
   AreaMap own;
   for (const Area& area : space_.areas().within(unmapped)) own.put({.range = area.range});
-  for (const Range range : others.filled) own.erase(range);
-  AreaMap quiet = own;
-  for (const Range range : others.left_after) quiet.erase(range);
+  for (const Range range : others.overtaken) own.erase(range);
   std::vector<Range> parts;
+  for (const Event& move : others.after) {
+    if (move.to.empty()) continue;
+    for (const Area& area : own.within(move.from)) parts.push_back(area.range);
+    own.erase(move.from);
+    own.erase(move.to);
+  }
+  if (!others.grown.empty()) own.erase(others.grown);
+  AreaMap quiet = own;
+  for (const Event& event : others.after) quiet.erase(event.from);
   for (const Area& area : quiet.within(unmapped)) {
     if (!is_whole(area.range)) return {};
     parts.push_back(area.range);
   }
-  for (const Range range : others.left_after) {
-    if (!parts.empty()) break;
-    for (const Area& area : own.within(range)) {
-      if (std::ranges::count(others.moved_after, range) > 0 || is_whole(area.range))
-        parts.push_back(area.range);
+  if (!parts.empty()) return parts;
+  for (const Area& area : own.within(unmapped)) {
+    for (const Range piece : pieces_of(area.range, others.after)) {
+      if (is_whole(piece)) parts.push_back(piece);
     }
   }
   return parts;
 }
 
-bool FailedUnmaps::cannot_have_grown(Range part, const Others& others) {
+// The unmap may be late, and so older than a move that was told before it.
+bool FailedUnmaps::cannot_have_come(Range part, const Others& others) {
+  if (std::ranges::any_of(others.before, [part](Event each) { return each.to.overlaps(part); }))
+    return false;
   if (!others.may_grow_unseen && part.within(job::kWithoutRawGrowth) == part) return true;
   const Range below{part.start - kOsPageBytes, part.start};
-  return !any_overlaps(others.filled, below) && !any_overlaps(others.left_before, below) &&
-         !any_overlaps(others.left_after, below) && !is_watched(below);
+  const auto meets = [below](Event each) {
+    return each.from.overlaps(below) || each.to.overlaps(below);
+  };
+  return std::ranges::none_of(others.before, meets) && std::ranges::none_of(others.after, meets) &&
+         !others.grown.overlaps(below) && !is_watched(below);
 }
 
 // A page that has never been stored leaves the process as soon as the agent takes its order.
@@ -68,11 +95,12 @@ bool FailedUnmaps::has_bytes_elsewhere(Range part) const {
 // Nothing is read meanwhile, so the last look shows that none has met an event that is not known.
 UnmapOutcome FailedUnmaps::judge(Range unmapped, const Others& others, State hook) {
   // Each move is followed by an unmap of the addresses that it has left untouched.
-  if (std::ranges::count(others.left_before, unmapped) > 0 && !has_bytes_elsewhere(unmapped))
+  if (std::ranges::count(others.before, unmapped, &Event::from) > 0 &&
+      !has_bytes_elsewhere(unmapped))
     return UnmapOutcome::done;
   was_busy_ = false;
   const std::vector<Range> parts = watched_parts(unmapped, others);
-  const auto is_proof = [&](Range part) { return cannot_have_grown(part, others); };
+  const auto is_proof = [&](Range part) { return cannot_have_come(part, others); };
   const bool has_failed =
       hook != State::none || (others.are_complete && std::ranges::any_of(parts, is_proof));
   if (was_busy_ || memory_.has_event()) return UnmapOutcome::undecided;

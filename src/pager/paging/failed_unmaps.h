@@ -12,13 +12,19 @@ class FailedUnmaps {
  public:
   /// What else has happened to the unmap's range, and to the half below that.
   struct Others {
-    /// By moves, before it or after, and by a hook's growth.
-    std::vector<Range> filled;
-    /// Unmaps and moves that were told before it, since the last calm.
-    std::vector<Range> left_before;
-    std::vector<Range> left_after;
-    /// Those of the later ones that are moves. Only watched memory causes one.
-    std::vector<Range> moved_after;
+    /// An unmap has no `to`.
+    struct Event {
+      Range from;
+      Range to = {};
+    };
+    /// Told before it, since the last calm.
+    std::vector<Event> before;
+    /// Told after it, in their order.
+    std::vector<Event> after;
+    /// Where earlier moves have landed on memory whose event is still to come.
+    std::span<const Range> overtaken;
+    /// What a hook has added. The program cannot use that until the node has answered.
+    Range grown = {};
     /// No move is missing from those.
     bool are_complete = true;
     bool may_grow_unseen = true;
@@ -36,9 +42,10 @@ class FailedUnmaps {
  private:
   /// Whether one watched mapping has it all. That means nothing once it has set `was_busy_`.
   bool is_watched(Range range);
-  /// Of the range's areas, without what has been filled.
+  bool is_whole(Range part);
+  /// The parts of the range's areas that were still there after the call, or have grown back.
   std::vector<Range> watched_parts(Range unmapped, const Others& others);
-  bool cannot_have_grown(Range part, const Others& others);
+  bool cannot_have_come(Range part, const Others& others);
   /// Whether the node or the agent may have bytes for it that the process lacks.
   bool has_bytes_elsewhere(Range part) const;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "pager/paging/area_map.h"
 
@@ -19,6 +20,8 @@ class LateEvents {
   /// The parts of the range that moves have filled where there was no area. What a raw mremap had
   /// added to a mapping may have been there, in which case an unmap of it may be late.
   std::vector<Area> filled_unseen(Range range) const { return filled_unseen_.within(range); }
+  /// What moves have taken over, and the next unmap there is not meant for.
+  std::span<const Range> overtaken() const { return overtaken_; }
   /// No move can have put anything where a late unmap is to come.
   bool is_calm() const {
     return vacated_.size() == 0 && filled_unseen_.size() == 0 && overtaken_.empty();
