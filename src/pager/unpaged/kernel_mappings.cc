@@ -69,7 +69,7 @@ void KernelMappings::append(Range range, std::shared_ptr<Mapping> mapping) {
 
 // The sides are recorded before the whole goes, so that a next daemon misses none.
 void KernelMappings::erase(Range range) {
-  for (size_t i = 0, count = parts_.size(); i < count; ++i) {
+  for (size_t i = parts_.size(); i-- > 0;) {
     const Range whole = parts_[i].range;
     if (!whole.overlaps(range)) continue;
     append({whole.start, range.start}, parts_[i].mapping);
