@@ -64,6 +64,25 @@ Scans still make 4% to 25% more reads in their first 20 s (four seeds). Presumab
 A tester ran a job of 200 MiB that works for 3 s and pauses for 5, beside one of 700 MiB that cannot fit, on six local nodes of 80 MiB. In three runs the first made 115,000 to 136,000 reads, against 179,000 to 212,000 under 0.3.0.
 The second gained nothing, and read 30 times as many pages from its disk. With a second job of 330 MiB, which fits, the two made 331,000 reads against 216,000, but the first only 12,000 of them against 163,000 (one run).
 
+### What the simulator missed
+
+`bench/run shortage --owners 3 5 --jobs 10`, alternately on a quiet machine, made 1,842, 1,780 and 1,953 jobs an hour with three owners before the change, and 2,057, 1,769 and 1,769 after.
+With five it fell from 1,840, 1,836 and 1,763 to 1,668, 1,588 and 1,484. The same runs had a busy job at 3% to 8% beside sleepers before, and 74% to 100% after.
+
+I suspected that the pages of jobs that were still loading looked stale. Switching the parts off one at a time showed that it was the exemption from turns. A young job with most of its pages lent
+misses each hole far more often than a job that waits, so it never gave way. What counts for that is now the job's misses against all its evicted pages. These runs were on a crowded machine, several at once, so only their disk reads compare.
+
+| Five owners | Thousands of pages from disk |
+|---|---|
+| Nothing stale, nobody exempt | 15, 15 |
+| As first committed | 35, 29 |
+| Without unused pages | 26, 44 |
+| Without stale pages for needs | 32 |
+| Without that exemption | 18, 16 |
+| **Exempt by all evicted pages** | 17, 15, 15, 12 |
+
+The simulator's figures above are from before this fix.
+
 ## Not done
 
 - Only lent pages give way. If sleepers fill every node with resident pages, there is nothing to displace, and a busy job still had 13% of its speed after two minutes. A full node makes no offer, and gives up idle pages of its own only for victims that find no place.

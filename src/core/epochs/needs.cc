@@ -27,6 +27,11 @@ int youngest_stale(Duration epoch) {
 
 double real(uint64_t count) { return static_cast<double>(count); }
 
+Age age_of_need(size_t pages, double uses_a_second) {
+  const std::chrono::duration<double> between(real(pages) / kRunPages / uses_a_second);
+  return age_of(std::chrono::duration_cast<Duration>(between));
+}
+
 /// The age from which it gains most to replace hosted pages by holes that are each worth `worth`
 /// fetches a second. It goes no further than it takes to find `wanted` pages.
 Age stale_for(const AgeHistogram& held, const AgeHistogram& fetched, double worth, uint64_t wanted,
@@ -69,10 +74,8 @@ Relief choose_relief(const AgeHistogram& held, const AgeHistogram& fetched,
   }
   Age median = kAgeBuckets - 1;
   while (2 * needs.at_least(median) < needs.total()) --median;
-  if (needs.total() > 0) {
-    relief.exempt_below =
-        static_cast<Age>(std::max<int>(relief.exempt_below, median - 2 * kTwice + 1));
-  }
+  if (needs.total() > 0)
+    relief.urgent_below = static_cast<Age>(std::max(median - 2 * kTwice + 1, 0));
   return relief;
 }
 
@@ -104,18 +107,23 @@ bool Need::served() const {
   return age_ < (in_turn_ ? needs_->relief_.served_in_turn_below : needs_->relief_.served_below);
 }
 
+bool Need::exempt() const {
+  if (needs_ == nullptr) return false;
+  return age_ < needs_->relief_.exempt_below || age_without_places_ < needs_->relief_.urgent_below;
+}
+
 // A loop meets its holes in bursts, and the rate of misses outlasts holes that have been filled. So
 // a hole never counts for more than the set's other evicted pages.
 size_t Need::review(Duration passed, Duration epoch) {
   fetch_rate_.update(std::exchange(fetches_, 0), passed, epoch);
   miss_rate_.update(std::exchange(misses_, 0), passed, epoch);
-  age_ = kAgeBuckets;
+  age_ = age_without_places_ = kAgeBuckets;
   const double misses = miss_rate_.a_second();
   if (misses < kLeastMissesASecond) return 0;
   const Pages pages = pages_();
-  const std::chrono::duration<double> between_uses(std::max(
-      real(pages.holes) / misses, real(pages.evicted) / std::max(fetch_rate_.a_second(), misses)));
-  age_ = age_of(std::chrono::duration_cast<Duration>(between_uses / kRunPages));
+  age_ = std::max(age_of_need(pages.holes, misses),
+                  age_of_need(pages.evicted, std::max(fetch_rate_.a_second(), misses)));
+  age_without_places_ = std::max(age_, age_of_need(pages.evicted, misses));
   return pages.holes;
 }
 

@@ -22,14 +22,15 @@ struct Relief {
   Age served_below = 0;
   /// So may needs below this age, if it is their job's turn.
   Age served_in_turn_below = 0;
-  /// Needs below this age take no turns: there are enough stale pages for all of them, or they are
-  /// far more pressing than those that they would wait for.
+  /// Needs below this age take no turns, since there are enough stale pages for all of them.
   Age exempt_below = 0;
+  /// Nor does a set whose need would be below this age even if all its evicted pages were holes. It
+  /// is far more pressing than those that it would wait for.
+  Age urgent_below = 0;
 
-  bool operator==(const Relief&) const = default;
   static auto fields(auto& self) {
     return std::tie(self.stale_from, self.served_below, self.served_in_turn_below,
-                    self.exempt_below);
+                    self.exempt_below, self.urgent_below);
   }
 };
 
@@ -88,7 +89,7 @@ class Need {
   /// What its loads ask Placement::would_place about: any room, or only free memory.
   Age age_of_loads() const { return served() ? 0 : kAgeBuckets - 1; }
   /// Whether it goes on lending when it is not its turn.
-  bool exempt() const { return needs_ != nullptr && age_ < needs_->relief_.exempt_below; }
+  bool exempt() const;
 
  private:
   friend class Needs;
@@ -105,6 +106,8 @@ class Need {
   RecentRate miss_rate_;
   /// As last reported, or kAgeBuckets if it was not.
   Age age_ = kAgeBuckets;
+  /// The same if all its evicted pages were holes.
+  Age age_without_places_ = kAgeBuckets;
 };
 
 }  // namespace pagelend

@@ -54,7 +54,10 @@ TEST(Relief, OneSleeperAmongFourHundredLargeJobsGivesWay) {
   cluster.add_running(400 * kLent, 400 * 10'000);
   cluster.held.pages.at(kOldest) += kLent;
   const Age need = cluster.add_starved(kLent, 250);
-  EXPECT_EQ(cluster.relief(), (Relief{kOldest, Age(need + 1), Age(need + 1), Age(need + 1)}));
+  const Relief relief = cluster.relief();
+  EXPECT_EQ(relief.stale_from, kOldest);
+  EXPECT_EQ(relief.served_below, need + 1);
+  EXPECT_EQ(relief.exempt_below, need + 1);
 }
 
 TEST(Relief, OnlyAsManyOfTheOldestGiveWayAsAreNeeded) {
@@ -109,8 +112,24 @@ TEST(Relief, NoJobWaitsForOneThatMissesItsHolesFarLessOften) {
   Reports cluster;
   const Age sparse = cluster.add_starved(50'000, 50);
   const Age busy = cluster.add_starved(5000, 250);
-  EXPECT_GT(cluster.relief().exempt_below, busy);
-  EXPECT_LE(cluster.relief().exempt_below, sparse);
+  EXPECT_GT(cluster.relief().urgent_below, busy);
+  EXPECT_LE(cluster.relief().urgent_below, sparse);
+}
+
+TEST(Needs, AJobIsNoMoreUrgentThanItsLikeForHavingMostOfItsPagesLent) {
+  Needs needs(Time(0s), kEpoch);
+  Need large(&needs, [] { return Need::Pages{.evicted = 32'000, .holes = 1000}; });
+  Need small(&needs, [] { return Need::Pages{.evicted = 1000, .holes = 1000}; });
+  for (int fetch = 0; fetch < 64'000; ++fetch) large.fetched();
+  for (int miss = 0; miss < 2000; ++miss) {
+    large.missed();
+    small.missed();
+  }
+  Reports cluster{.needs = needs.report(Time(20s))};
+  cluster.add_starved(32'000, 100);
+  needs.adopt(cluster.relief());
+  EXPECT_FALSE(large.exempt());
+  EXPECT_TRUE(small.exempt());
 }
 
 TEST(Needs, ABurstOfMissesCountsNoMoreThanTheSetsOtherFetches) {
