@@ -322,7 +322,17 @@ and each case was matched with the notes of the jobs that ran on its node then.
 | `memory`, in `/proc` | 1, by 1% | A job of 64 threads had 2.1 MB beside its pages, which fits the unpaged tops of their stacks. The check allows a process 2 MB, and the design 10 MB. | The check's bound is the stricter one. It was kept, since a node here has only 16 MB. |
 | P3 of the second check | 1, in the first replay of its scenario `site` | After a daemon's crash, each connection's first FLUSH fails once, as documented. That client flushes once in 170 requests, so one connection first did so 2.3 s after the restart, and the check excuses 2 s. | The check's |
 
-The earlier reading of 9% too much did not recur, so its cause is still unknown.
+The earlier reading of 9% too much did not recur, so its cause is still unknown. On the new code the round `imports` was 2% over, again with 64 threads, and 11 more failures of P3 were all a connection's first FLUSH.
+
+### What deciding in `mmap` did to the check
+
+Three rounds of the short form failed once a file was no longer taken over late. None had a wrong byte.
+
+| Change to the check | Judgement |
+|---|---|
+| Jobs that map their own file use the client without raw calls. | Right. With the other, the file is not paged once its seal is outdated, so `threads`, `damaged` and `unsealed` would have passed without reaching it. `unsealed` now demands a paged file. |
+| The short form expects an excess beside an unsealed file that a program with raw calls maps. | **Weaker.** It is the stated cost of stopping no thread. `raw-calls` and `emptied` showed it at up to 15 MB over a limit of 16. |
+| It also came to expect one beside a file that had fitted. | **Weaker, and it hid a regression.** In `hidden-pool`, 32 MiB of files fitted a node of 32, only five eighths were charged, and the heap then took the job 6.8 MB over in every play. |
 
 ## Earlier runs
 

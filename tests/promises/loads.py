@@ -22,7 +22,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness import proc
-from pagelend.cluster import holder_of, wait_for
+from pagelend.cluster import as_options, holder_of, wait_for
 
 from .record import append
 
@@ -51,7 +51,7 @@ class Style:
     loads_own: bool = False  # Half of those read their own file instead, and then rewrite it.
     file_mib: int = 8  # Of their own file.
     always: tuple[str, ...] = ()  # Options that every job gets.
-    lines: tuple[str | None, ...] = ()  # Each job draws one for `pagelend run --lines`, or none.
+    lines: tuple[str, ...] = ()  # Each job draws one for `pagelend run --lines`.
     names: tuple[str, ...] = ()  # Each job draws one for a copy of its program.
     containers: tuple[str, ...] = ()  # Each job draws a command that starts it in one.
     plain: bool = False  # Their program makes no raw call.
@@ -122,12 +122,12 @@ class Jobs:
         subprocess.run(list(map(str, words)), check=True, capture_output=True, timeout=HANG_S)
 
     def options(self, lines, may_load):
-        chosen = next(self.variants) | {"lines": lines}
+        chosen = {"lines": lines} | next(self.variants)
         if self.images:
             chosen |= {"images": "on", "imports": "on"}
         if not may_load:
             chosen["imports"] = None
-        return [word for name, value in chosen.items() if value for word in (f"--{name}", value)]
+        return {name: value for name, value in chosen.items() if value}
 
     def run(self, node, command, answer=None, lines=None, **facts):
         """`answer` gives the digest of the output, from the job's folder."""
@@ -140,7 +140,7 @@ class Jobs:
                 options = self.options(lines, "--load" in command or facts.get("meddles"))
                 paged = self.cluster.job(node, command, report)
                 at = paged.index("run") + 1  # A real node's job starts with its namespace.
-                paged[at:at] = options
+                paged[at:at] = as_options(options)
                 paged[:0] = self.prefix
                 job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log, **self.as_user)
             ended = threading.Event()
@@ -166,7 +166,7 @@ class Jobs:
                 began=began,
                 command=list(map(str, command)),
                 options=options,
-                lines=lines,
+                lines=options.get("lines"),
                 status=status,
                 said=(folder / "log").read_text(errors="replace")[-2000:],
                 report=json.loads(report.exists() and report.read_text() or "{}"),

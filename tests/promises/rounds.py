@@ -369,10 +369,10 @@ ROUNDS = {
         style=replace(
             PROBERS,
             always=(*PROBERS.always, "--own-code"),
-            lines=(None, None, "always"),
+            lines=(),
             names=("classify", "kraken2", "bwa", "minimap2"),
         ),
-        variants=DEFAULTS,
+        variants=({"lines": "always"}, {}, {}),
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=(
