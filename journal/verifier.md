@@ -63,6 +63,24 @@ It decodes nothing. 600,000 seeded inputs of up to 1 KB found no escape. Then ea
 
 The three in one row guard against what another processor might do. Without the last, the fuzzer's jumps only read unmapped memory.
 
+## A second look
+
+Someone who had not written it then swept the opcodes: 31 million encodings, with each prefix and pair of prefixes, REX, VEX and EVEX. The verifier accepted 596,000. Each ran on an AMD EPYC twice, once with small
+addresses and once with negative ones. None left its bounds, and the processor took the same length for each that it finished. 25,000 were illegal there: `ud2`, half-precision arithmetic and the Xeon Phi's. So `objdump` was asked too.
+It gave the same lengths, but for a REX before `fwait` and some aliases of x87 and fence instructions that it does not know. And it showed no store that Zydis takes for a load.
+I had expected such a mistake in Zydis's tables, or an address of 32 bits that a processor extends by its sign. There was neither. No Intel processor was at hand.
+
+| Found | Fix |
+|---|---|
+| `66 f3 0f 7e` passed as a load. With 66 alone it is a store, and the manuals do not define the mix. This processor loads. | One such prefix at most, but for four instructions that need two |
+| If memory ran out inside `append`, its marks stayed, and `publish` then accepted code that was never written. Zeros are a store. A failing `operator new` showed it. | The size grows only after the bytes are written. |
+| A copy of a `VerifiedCode` would write over the blocks of the first. | It cannot be copied. |
+| The fuzzer saw a wrong length only if the stray bytes escaped. | It compares each length with the processor's. |
+| A stack pointer 4 KB above the end of the signal stack had the handler write below that stack, where the table could lie. With SS_AUTODISARM it did not. | The header asks for that flag, and the fuzzer sets it. |
+| The header did not ask for the gs base, for dropping the job's handlers, for care in resuming after a failed load, for serializing before new code, or for an end without a core. | It does. |
+
+`translator_test.cc` has a small translator. Its output is accepted, runs, and leaves its results in the span alone. Each of ten deliberate flaws in it is refused.
+
 ## What it leaves to the scout's runtime
 
 `verified_code.h` lists that. Above all, loads are not confined, so the translator must keep them from filling holes and reading devices. And a program that maps over the span

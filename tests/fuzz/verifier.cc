@@ -101,6 +101,7 @@ void run(Input& input) {
     if (!input.one_in(16)) add(block, {0x0f, 0x0b});
     const size_t start = code.size();
     if (code.append(block).refusal != ahead::Refusal::none) continue;
+    const ahead::Step first = ahead::judge_step(block);
     code.link(code.size() - input.below(4), input.below(code.size()));
     code.publish(input.below(2), input.below(code.size()));
     const auto other = input.one_of<uint64_t>({0, 1, cpu.bait(), UINT32_MAX, UINT64_MAX});
@@ -110,6 +111,9 @@ void run(Input& input) {
         are_odd >>= 1U;
       }
       PL_CHECK(cpu.run(start, code.size(), registers) == Escape::none);
+      // With another length, the processor would go on in bytes that nobody has judged.
+      PL_CHECK(first.flow != ahead::Step::Flow::goes_on || cpu.first_advance() == 0 ||
+               cpu.first_advance() == first.length);
     }
   }
 }

@@ -53,12 +53,16 @@ class WatchedCpu {
     return escape_;
   }
 
+  /// How far the last run's first instruction led. It is 0 if that one did not finish.
+  uint64_t first_advance() const { return first_advance_; }
+
   /// While it exists, the signals and the gs base are the runs'.
   class Scope {
    public:
     Scope() {
       const WatchedCpu& cpu = instance();
-      const stack_t stack{.ss_sp = cpu.signal_stack_, .ss_size = kSignalStackBytes};
+      const stack_t stack{
+          .ss_sp = cpu.signal_stack_, .ss_flags = kAutoDisarm, .ss_size = kSignalStackBytes};
       PL_CHECK(sigaltstack(&stack, &stack_) == 0);
       struct sigaction action{};
       action.sa_sigaction = on_signal;
@@ -75,6 +79,8 @@ class WatchedCpu {
     }
 
    private:
+    /// SS_AUTODISARM, since the code may point its stack pointer into that stack.
+    static constexpr int kAutoDisarm = INT32_MIN;
     static constexpr std::array kSignals{SIGUSR1, SIGTRAP, SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGSYS};
 
     stack_t stack_{};
@@ -152,6 +158,7 @@ class WatchedCpu {
       return;
     }
     escape_ = judge(signal, now);
+    if (steps_ == 0) first_advance_ = now[REG_RIP] - start_;
     if (escape_ == Escape::none && signal == SIGTRAP && ++steps_ < kMostSteps &&
         static_cast<uint64_t>(now[REG_RIP]) != place().exit) {
       return;
@@ -190,6 +197,7 @@ class WatchedCpu {
   gregset_t caller_{};
   uint64_t fs_base_ = 0;
   int steps_ = 0;
+  volatile uint64_t first_advance_ = 0;
   volatile Escape escape_ = Escape::none;
 };
 

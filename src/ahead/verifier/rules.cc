@@ -37,6 +37,12 @@ constexpr ZydisMnemonic kOthers[] = {ZYDIS_MNEMONIC_CLC, ZYDIS_MNEMONIC_CMC,  ZY
 constexpr ZydisMnemonic kBitWriters[] = {ZYDIS_MNEMONIC_BTC, ZYDIS_MNEMONIC_BTR,
                                          ZYDIS_MNEMONIC_BTS};
 
+/// Each of these may choose among instructions with one opcode, of which one loads and one stores.
+constexpr uint8_t kChoosingPrefixes[] = {0x66, 0xf2, 0xf3};
+/// Only here do the manuals allow two: one chooses, and 66 gives the width.
+constexpr ZydisMnemonic kChosenAndNarrowed[] = {ZYDIS_MNEMONIC_CRC32, ZYDIS_MNEMONIC_LZCNT,
+                                                ZYDIS_MNEMONIC_POPCNT, ZYDIS_MNEMONIC_TZCNT};
+
 constexpr ZydisRegisterClass kPlainClasses[] = {
     ZYDIS_REGCLASS_GPR8, ZYDIS_REGCLASS_GPR16, ZYDIS_REGCLASS_GPR32, ZYDIS_REGCLASS_GPR64,
     ZYDIS_REGCLASS_X87,  ZYDIS_REGCLASS_MMX,   ZYDIS_REGCLASS_XMM,   ZYDIS_REGCLASS_YMM,
@@ -64,8 +70,12 @@ std::optional<Instruction> decode(std::span<const uint8_t> code) {
 }
 
 bool has_needless_prefix(const Instruction& one) {
-  return std::ranges::any_of(std::span(one.raw.prefixes).first(one.raw.prefix_count),
-                             [](auto prefix) { return prefix.type == ZYDIS_PREFIX_TYPE_IGNORED; });
+  int choices = 0;
+  for (const auto& prefix : std::span(one.raw.prefixes).first(one.raw.prefix_count)) {
+    if (prefix.type == ZYDIS_PREFIX_TYPE_IGNORED) return true;
+    if (is_in(prefix.value, kChoosingPrefixes)) ++choices;
+  }
+  return choices > (is_in(one.mnemonic, kChosenAndNarrowed) ? 2 : 1);
 }
 
 // The opcodes beside these two no-ops are where new processors get new instructions.

@@ -3,9 +3,12 @@
 #include <algorithm>
 #include <atomic>
 
+#include "core/base/check.h"
+
 namespace pagelend::ahead {
 
 VerifiedCode::VerifiedCode(Place place) : place_(place) {
+  PL_CHECK(place_.code.size() <= INT32_MAX);
   std::ranges::fill(place_.table, place_.exit);
 }
 
@@ -17,8 +20,7 @@ VerifiedCode::Verdict VerifiedCode::append(std::span<const uint8_t> block) {
   const Verdict verdict = mark_steps(copy);
   if (verdict.refusal == Refusal::none) {
     std::ranges::copy(copy, place_.code.begin() + start);
-  } else {
-    marks_.resize(start);
+    size_ += copy.size();
   }
   return verdict;
 }
@@ -30,6 +32,7 @@ VerifiedCode::Verdict VerifiedCode::mark_steps(std::span<const uint8_t> block) {
     size_t target;
   };
   const size_t start = size();
+  marks_.resize(start);
   marks_.resize(start + block.size());
   std::vector<Jump> direct;
   Step step;
@@ -46,7 +49,9 @@ VerifiedCode::Verdict VerifiedCode::mark_steps(std::span<const uint8_t> block) {
     return {Refusal::runs_off_the_end, block.size() - step.length};
   }
   for (const Jump& jump : direct) {
-    if (!has(jump.target, Mark::step)) return {Refusal::unconfined_jump, jump.offset};
+    if (jump.target >= marks_.size() || marks_[jump.target] != Mark::step) {
+      return {Refusal::unconfined_jump, jump.offset};
+    }
   }
   return {};
 }

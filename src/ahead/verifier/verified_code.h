@@ -12,12 +12,19 @@ namespace pagelend::ahead {
 ///
 /// Whoever starts the scout must see to the rest:
 /// - The code, the table and the span are the scout's own mappings for as long as it runs, and the
-///   span overlaps neither of the others.
-/// - Each of its signal handlers has a stack in the span, since its stack pointer may be anything.
-/// - `exit` and those handlers trust no register and nothing in the span.
+///   span overlaps neither of the others. Its gs base is the span's start.
+/// - It has none of the job's signal handlers. Its own have a stack in the span, set with
+///   SS_AUTODISARM: its stack pointer may be anything, even the last bytes of that stack.
+/// - A handler resumes it unchanged, or at the start of a step. One that skipped a failed `movzx`
+///   would leave the jump of that pair with any index.
+/// - `exit` and those handlers trust nothing in the span and no register, not even the x87's state
+///   or MXCSR.
 /// - Loads are not confined, and must be kept from filling holes and from reading devices.
+/// - It may loop for ever, or crash. It must still end with the job, and dump no core.
 ///
-/// One thread may call it, also while the scout runs.
+/// One thread may call it. If the scout runs meanwhile, its core must serialize, as by
+/// `membarrier`, before `link` or `publish` leads it to a new block. Otherwise the manuals let it
+/// run the bytes that lay there before.
 class VerifiedCode {
  public:
   struct Place {
@@ -36,9 +43,11 @@ class VerifiedCode {
   };
 
   explicit VerifiedCode(Place place);
+  VerifiedCode(const VerifiedCode&) = delete;
+  VerifiedCode& operator=(const VerifiedCode&) = delete;
 
   /// The offset at which the next block will lie.
-  size_t size() const { return marks_.size(); }
+  size_t size() const { return size_; }
   /// Adds all of the block, or nothing. Its jumps may lead to any step of its own or an earlier
   /// one.
   Verdict append(std::span<const uint8_t> block);
@@ -55,7 +64,8 @@ class VerifiedCode {
   Verdict mark_steps(std::span<const uint8_t> block);
 
   Place place_;
-  /// What starts at each byte of the code.
+  size_t size_ = 0;
+  /// What starts at each byte of the code. Any beyond its size are of a block that was not added.
   std::vector<Mark> marks_;
 };
 

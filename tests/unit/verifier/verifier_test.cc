@@ -1,37 +1,12 @@
 #include <gtest/gtest.h>
-#include <xbyak/xbyak.h>
 
-#include <functional>
-
-#include "ahead/verifier/verified_code.h"
+#include "unit/verifier/assembly.h"
 
 namespace pagelend::ahead {
 namespace {
 
-using namespace Xbyak::util;  // NOLINT(*-using-namespace)
-using Writer = Xbyak::CodeGenerator;
-using Code = std::vector<uint8_t>;
-
 constexpr uint64_t kAddress = 0x7000'0000'0000;
 constexpr uint64_t kExit = 0x1234;
-
-Code assembled(const std::function<void(Writer&)>& write) {
-  Code code(4096);
-  Writer writer(code.size(), code.data());
-  write(writer);
-  code.resize(writer.getSize());
-  return code;
-}
-
-Writer& in_span(Writer& writer) {
-  writer.putSeg(gs);
-  return writer;
-}
-
-void jump_through_table(Writer& writer, const Xbyak::Reg64& slot = rax,
-                        int64_t table = -kJumpTableBytes) {
-  in_span(writer).jmp(qword[slot * 8 + table]);
-}
 
 class Verifier : public testing::Test {
  protected:
@@ -81,6 +56,16 @@ TEST_F(Verifier, RefusesEachStoreThatCouldLeaveTheSpan) {
   EXPECT_VERDICT(unlisted_instruction, w.stosb());
   EXPECT_VERDICT(unlisted_instruction, w.enter(8, 0));
   EXPECT_VERDICT(unlisted_instruction, w.clzero());
+}
+
+// With 66 alone, the first two would be a store.
+TEST_F(Verifier, RefusesPrefixesThatEachChooseAnotherInstruction) {
+  EXPECT_EQ(refusal_of({0x66, 0xf3, 0x0f, 0x7e, 0x00}), Refusal::needless_prefix);
+  EXPECT_EQ(refusal_of({0xf3, 0x66, 0x0f, 0x7e, 0x00}), Refusal::needless_prefix);
+  EXPECT_EQ(refusal_of({0x66, 0xf2, 0x0f, 0x10, 0x00}), Refusal::needless_prefix);
+  EXPECT_VERDICT(none, w.movq(xmm0, ptr[rax]));
+  EXPECT_EQ(refusal_of({0x66, 0xf3, 0x0f, 0xb8, 0xc1}), Refusal::none);        // popcnt ax, cx
+  EXPECT_EQ(refusal_of({0x66, 0xf2, 0x0f, 0x38, 0xf1, 0x00}), Refusal::none);  // crc32 of a word
 }
 
 TEST_F(Verifier, RefusesTheKernelAndChangesOfMode) {
@@ -137,6 +122,10 @@ TEST_F(Verifier, KeepsNothingOfARefusedBlock) {
   EXPECT_EQ(code, Code(code.size()));
   EXPECT_FALSE(verified.publish(0, 0));
 }
+
+// A second writer would put its blocks over those that the first has published.
+static_assert(!std::is_copy_constructible_v<VerifiedCode> &&
+              !std::is_move_constructible_v<VerifiedCode>);
 
 TEST_F(Verifier, PublishesAndLinksOnlySteps) {
   // An aligned jump, an immediate that is aligned too, and a jump that is not.
