@@ -52,6 +52,19 @@ Raw calls and programs outside the job pass no hook. Each way to stop those was 
 
 Each would harm programs that never crash, so none is used. Deleting such a core afterwards would again miss the script that reads it at once, and the pipe.
 
+A second search tried four more ways, again without pagelend. None is used.
+
+| Way | What came of it |
+|---|---|
+| A filter that answers a new `RLIMIT_CORE` with success and no effect | AddressSanitizer and `gpg` now start. But a static program that set its limit to 0 and aborted **left a core with its password in it**, and had none without the filter. Its `prlimit` did not fill in the old limit, and in `busybox sh` neither `ulimit -c 0` nor `ulimit -c unlimited` did anything. A filter that fits only the addresses of the process's own code would spare most children. It would miss later libraries and generated code, and all static programs share their addresses. That one was not built. |
+| Only a process whose code may make such a raw call is undumpable | A Go program whose `main` only exits has `syscall.Setrlimit`, with the resource in a register. So Go's programs would lose `gdb -p`, and `prlimit` from outside would still work. |
+| A `coredump_filter` of 0, so that an escaped core has no memory | It was a wrong answer still: gdb printed 7217920213607525938 for a global that held 4242, with no error. |
+| Remove or empty a plain core that has escaped | Not built. The parent hears of the crash before the node can act, which is how the repair failed, and a pipe has no file. |
+
+**Why no way is left.** Of the crashing process's own state, `do_coredump` asks for two things before it pipes a core: whether the memory is dumpable, and the soft limit. A filter binds only the threads that have it, so
+a program outside the job can write the limit at any time: the same user up to the hard limit, and root beyond it. It can send the signal while the process is stopped, so nothing in the process gets to
+put the limit back. That leaves the dumpable flag, and `ptrace_may_access` reads the same flag. So "no core, whatever an outsider does" means "no `gdb -p` for the job's user". The project keeps the debugger, and calls such a core incomplete.
+
 ### What is left
 
 | Case | Why it stays |
