@@ -28,6 +28,23 @@ The texts are read from the process's memory, not from its file. The daemon may 
 happens in the user's blocking pool, at the first miss, and only if the name fits. A job that fits its node pays nothing. Until the answer is there, an option that
 depends on it is off, so a hung server costs that process its lines and nobody else anything.
 
+## A preload read the jumps
+
+A tester preloaded a library that sums the program's code into a listed program, set no option, and got another sum. The list had vouched for the executable, and anything in the process can read that.
+
+| Test for foreign code | Verdict |
+|---|---|
+| `LD_PRELOAD` and `LD_AUDIT` in the environment | It misses `/etc/ld.so.preload`, which is the container's own, and `DT_AUDIT`. A preload may also unset the variable. |
+| The agent compares the loader's list with `DT_NEEDED` | It allows any library that a build is linked with, which nobody has read. Auditors are in another list, and the node would have to be told. |
+| Search the foreign library for ways to find the code | A return address is enough. |
+| **Every file that is mapped as code is the executable, the agent, or has the name of a usual library** | Chosen. It does not matter how the code came. Paths do not count, so conda's and a container's copies pass. The node reads the mappings for each survey anyway. |
+
+The test is part of each survey, and a new library ends lines until the next one, so a late `dlopen` counts too. The names are those of glibc, zlib and the compilers' runtimes, also as CentOS 7 spells them.
+Debian's three programs need seven of them. Slurm adds no library to a task. An allocator such as jemalloc, or a site's accounting preload, costs the default lines: the advice says so, and an entry brings them back.
+A foreign library under a usual name still passes, as a fork of the program does.
+
+`test_a_preload_finds_the_code_as_it_was` failed before, and `test_an_entry_gives_lines_beside_a_preload` shows that its preload does see jumps.
+
 ## Who reads the entries
 
 | Option | Verdict |

@@ -1,5 +1,8 @@
 #include "config/default_options.h"
 
+#include <algorithm>
+#include <filesystem>
+
 namespace pagelend {
 namespace {
 
@@ -51,6 +54,23 @@ OptionRules default_rules() {
                                         "use homopolymer-compressed k-mer"}),
       for_every_other(),
   };
+}
+
+// They are glibc, zlib and the runtimes of GCC, Clang and Intel's compilers. A file's version
+// stands after ".so", or on older systems before it, as in libm-2.17.so.
+bool is_usual_library(const std::string& path) {
+  constexpr std::string_view kNames[] = {
+      "ld",       "ld-linux-x86-64", "libc",    "libm",      "libmvec",   "libpthread",
+      "librt",    "libdl",           "libz",    "libz-ng",   "libstdc++", "libgcc_s",
+      "libgomp",  "libatomic",       "libc++",  "libc++abi", "libunwind", "libomp",
+      "libiomp5", "libimf",          "libsvml", "libintlc",  "libirng"};
+  const std::string file = std::filesystem::path(path).filename();
+  return std::ranges::any_of(kNames, [&](std::string_view name) {
+    if (!file.starts_with(name)) return false;
+    const std::string_view rest = std::string_view(file).substr(name.size());
+    return rest.starts_with(".so") ||
+           (rest.starts_with('-') && rest.find_first_of("0123456789") == 1);
+  });
 }
 
 }  // namespace pagelend

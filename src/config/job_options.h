@@ -36,6 +36,7 @@ enum class OptionOutcome : uint8_t {
   // Of lines.
   no_hot_loads,
   hot_loads_in_library,
+  unusual_library,
   traced,
   handles_signals,
   agent_refused,

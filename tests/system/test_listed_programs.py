@@ -10,10 +10,13 @@ import time
 from pathlib import Path
 
 import pytest
-from pager_kit import TIMEOUT, run
+from pager_kit import TIMEOUT, copy_job_program, run
 
 BASES = bytes(b"ACGT"[byte % 4] for byte in range(256))
 READS_A_ROUND = 400
+PRELOAD = "LD_PRELOAD=./job_checksum_library"
+CHANGED = "the code has changed"
+UNUSUAL = "it has a preload or another unusual library"
 
 
 def tool(*words, **how):
@@ -63,31 +66,90 @@ def has_changed_code(pid, name):
     return any(map(int, re.findall(own_copies, Path(f"/proc/{pid}/smaps").read_text())))
 
 
-@pytest.mark.parametrize(
-    ("prepare", "megabases", "memory"), [(kraken2, 6, "12M"), (bwa, 9, "12M"), (minimap2, 6, "24M")]
-)
-def test_it_gets_lines_and_the_plain_answer(start_cluster, work, prepare, megabases, memory):
+def write_genome(work, megabases):
     genome = random.Random(1).randbytes(megabases * 10**6).translate(BASES)
     (work / "genome.fa").write_bytes(b">genome\n%s\n" % genome)
-    name, command = prepare(work)
-    cluster = start_cluster(7, memory=memory, disk="none")
+    return genome
+
+
+def align_until(is_reached, cluster, work, genome, command, prefix=()):
+    """Feeds reads until shortly after is_reached(pid), checks the answer, and gives the report."""
     reads = b""
-    with open(work / "answer", "wb") as answer, subprocess.Popen(
-        cluster.job(0, command, work / "report"), stdin=subprocess.PIPE, stdout=answer, cwd=work
-    ) as job:
+    words = cluster.job(0, [*prefix, *command], work / "report")
+    with open(work / "answer", "wb") as answer, open(work / "errors", "wb") as errors:
+        job = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=answer, stderr=errors, cwd=work)
+    with job:
         deadline, rounds_left = time.monotonic() + 120, 3
         for first in itertools.count(0, READS_A_ROUND):
             more = reads_of(genome, range(first, first + READS_A_ROUND))
             job.stdin.write(more)
             reads += more
-            rounds_left -= rounds_left < 3 or has_changed_code(job.pid, name)
+            rounds_left -= rounds_left < 3 or is_reached(job.pid)
             if rounds_left == 0 or time.monotonic() > deadline:
                 break
         job.communicate(timeout=TIMEOUT)
-    assert job.returncode == 0
-    report = json.loads((work / "report").read_text())
+    assert job.returncode == 0, (work / "errors").read_text()
+    plain = subprocess.run(command, input=reads, cwd=work, capture_output=True, check=True).stdout
+    assert plain.count(b"\n") >= reads.count(b">") and (work / "answer").read_bytes() == plain
+    return json.loads((work / "report").read_text())
+
+
+@pytest.mark.parametrize(
+    ("prepare", "megabases", "memory"), [(kraken2, 6, "12M"), (bwa, 9, "12M"), (minimap2, 6, "24M")]
+)
+def test_it_gets_lines_and_the_plain_answer(start_cluster, work, prepare, megabases, memory):
+    genome = write_genome(work, megabases)
+    name, command = prepare(work)
+    cluster = start_cluster(7, memory=memory, disk="none")
+    report = align_until(lambda pid: has_changed_code(pid, name), cluster, work, genome, command)
     lines = report["programs"][name]["lines"]
     assert lines == {"setting": "auto", "set_by": "the shipped list", "used": True}
     assert report["lines"]["fetched"] > 0
-    plain = subprocess.run(command, input=reads, cwd=work, capture_output=True, check=True).stdout
-    assert plain.count(b"\n") >= reads.count(b">") and (work / "answer").read_bytes() == plain
+
+
+@pytest.fixture
+def align_with(start_cluster, built_program, work):
+    """align_with(variable) runs minimap2 until it has lines or is told why not. It gives the report
+    and the standard error."""
+    copy_job_program(built_program, work, "checksum_library")
+    genome = write_genome(work, 6)
+    _, command = minimap2(work)
+    cluster = start_cluster(7, memory="24M", disk="none")
+
+    def is_decided(_):
+        jobs = cluster.call("jobs", "--json", "--dir", cluster.dir)
+        return UNUSUAL in jobs or CHANGED in (work / "errors").read_text()
+
+    def align(variable):
+        report = align_until(is_decided, cluster, work, genome, command, ["env", variable])
+        return report, (work / "errors").read_text()
+
+    return align
+
+
+def assert_got_no_lines(report):
+    assert report["lines"]["patched_loads"] == 0
+    assert report["programs"]["minimap2"]["lines"]["why_not"].startswith(UNUSUAL)
+    assert any(UNUSUAL in each and "'--lines auto'" in each for each in report["advice"])
+
+
+def test_a_preload_finds_the_code_as_it_was(align_with):
+    report, errors = align_with(PRELOAD)
+    assert CHANGED not in errors and "the code is as it was" in errors
+    assert_got_no_lines(report)
+
+
+def test_nor_are_there_lines_beside_an_auditor(align_with, work):
+    source = "unsigned la_version(unsigned version) { return version; }"
+    tool("gcc", "-shared", "-nostdlib", "-xc", "-", "-o", work / "libaudit.so", input=source)
+    assert_got_no_lines(align_with("LD_AUDIT=./libaudit.so")[0])
+
+
+def test_an_entry_gives_lines_beside_a_preload(align_with, work, monkeypatch):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(work))
+    (work / "pagelend").mkdir()
+    (work / "pagelend/programs.toml").write_text('[[program]]\nname = "minimap2"\nlines = "auto"\n')
+    report, errors = align_with(PRELOAD)
+    lines = report["programs"]["minimap2"]["lines"]
+    assert lines == {"setting": "auto", "set_by": "the user's file", "used": True}
+    assert CHANGED in errors

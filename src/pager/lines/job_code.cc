@@ -9,6 +9,7 @@
 #include <map>
 #include <thread>
 
+#include "config/default_options.h"
 #include "pager/linux/proc_maps.h"
 #include "pager/linux/proc_threads.h"
 
@@ -85,6 +86,15 @@ bool is_c_library(const KernelMapping& code, const std::vector<KernelMapping>& m
 // Its raw calls map and unmap only its own rings.
 bool is_liburing(const KernelMapping& code) {
   return std::filesystem::path(code.name).filename().native().starts_with("liburing.so.");
+}
+
+// However it came: by a preload, as an auditor, by the linker or by dlopen.
+bool has_unusual_library(const std::vector<KernelMapping>& mappings,
+                         const PatchableFiles& patchable) {
+  return std::ranges::any_of(mappings, [&](const KernelMapping& code) {
+    return code.executable && !code.anonymous && code.file != patchable.executable &&
+           !is_agent(code) && !is_usual_library(code.name);
+  });
 }
 
 // Stubs call the agent, and the C library handles signals, so the loads of both are left alone.
@@ -245,14 +255,16 @@ Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& kn
 
   const std::vector<KernelMapping> mappings = read_mappings(process, "maps");
   std::vector<Range> gaps = gaps_between(mappings);
-  Survey survey{.has_samples = true};
+  Survey survey{.has_samples = true,
+                .has_unusual_library =
+                    patchable.needs_usual_libraries && has_unusual_library(mappings, patchable)};
   for (const auto& [share, address] : hottest) {
     Load::Code code{};
     const KernelMapping* file = files_code_at(mappings, {address, address + code.size()});
     if (share < kLeastShare || file == nullptr || !read_at(memory, address, code)) continue;
     const std::optional<Load> load = Load::decode(address, code);
     if (!load) continue;
-    if (!patchable.has(*file)) {
+    if (survey.has_unusual_library || !patchable.has(*file)) {
       survey.forbidden_share += share;
       continue;
     }

@@ -39,6 +39,8 @@ struct Survey {
   double forbidden_share = 0;
   /// The threads waited often enough to tell.
   bool has_samples = false;
+  /// Every file is forbidden, by `PatchableFiles::needs_usual_libraries`.
+  bool has_unusual_library = false;
 };
 
 /// Watches for some milliseconds where the threads wait. `known` loads keep their places.

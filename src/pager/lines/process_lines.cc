@@ -196,6 +196,7 @@ void ProcessLines::use(const Survey& survey) {
     if (!survey.has_samples) return rest(OptionOutcome::not_needed);
     if (survey.share + survey.forbidden_share < Trial::kLeastShare)
       return rest(OptionOutcome::no_hot_loads);
+    if (survey.has_unusual_library) return rest(OptionOutcome::unusual_library);
     return rest(options_.is_on(Option::lines) ? OptionOutcome::hot_loads_in_library
                                               : OptionOutcome::would_help);
   }

@@ -122,6 +122,7 @@ Choices choose_for(const ProcessHandle& process, const OptionRules& rules) {
     choices.patchable = rule->is_for_all() ? PatchableFiles{.are_all = true}
                                            : PatchableFiles{.executable = executable.file(),
                                                             .libraries = rule->libraries};
+    choices.patchable.needs_usual_libraries = rule->source == OptionSource::shipped;
   }
   return choices;
 }

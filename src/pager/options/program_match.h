@@ -12,6 +12,9 @@ struct PatchableFiles {
   bool are_all = false;
   std::optional<KernelMapping::File> executable;
   std::vector<std::string> libraries;
+  /// The shipped list vouches for a program and its usual libraries. Beside any other code, which
+  /// may read the executable, no file may be changed.
+  bool needs_usual_libraries = false;
 };
 
 /// What the rules say of one process.

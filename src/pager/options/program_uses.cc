@@ -50,6 +50,9 @@ const char* clause_of(Option option, OptionOutcome outcome) {
       return "most of its waits are not at a few instructions that can be redirected";
     case OptionOutcome::hot_loads_in_library:
       return "it waits in a library that its entry does not name";
+    case OptionOutcome::unusual_library:
+      return "it has a preload or another unusual library, which may read its code. If none does, "
+             "give it lines by an entry in programs.toml, or by '--lines auto'";
     case OptionOutcome::cannot_watch:
       return "the node cannot start one, as without perf_event_open: see 'pagelend doctor'";
     case OptionOutcome::few_tasks:

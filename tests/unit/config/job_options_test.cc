@@ -102,5 +102,18 @@ TEST(OptionRules, NonsenseHasNone) {
   }
 }
 
+TEST(ShippedList, KnowsTheUsualLibrariesWhereverTheyLie) {
+  for (const char* path :
+       {"/usr/lib/x86_64-linux-gnu/libz.so.1.2.13", "/usr/lib64/ld-2.17.so",
+        "/usr/lib64/libgcc_s-4.8.5-20150702.so.1", "/opt/conda/lib/libstdc++.so.6.0.33",
+        "/opt/conda/lib/libomp.so", "/usr/lib/libc.so.6 (deleted)"}) {
+    EXPECT_TRUE(is_usual_library(path)) << path;
+  }
+  for (const char* path : {"/usr/lib/libmemusage.so", "/usr/lib/libc-check.so", "/opt/libz.so.1/a",
+                           "/usr/lib/libc_malloc_debug.so.0", "/memfd:libc.so.6", "/lib/libm-"}) {
+    EXPECT_FALSE(is_usual_library(path)) << path;
+  }
+}
+
 }  // namespace
 }  // namespace pagelend
