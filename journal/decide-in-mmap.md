@@ -58,6 +58,23 @@ Two remedies were built and taken out. Repeating a refused request for 200 µs a
 Having the new daemon take every page for present and written got it past its page check, but `LateEvents` still gave up after 4,096 moves, and it loads the whole heap once.
 Such programs belong on kernel swap, as their message says.
 
+## What a tester found
+
+No wrong byte came from about 4,300 writers beside the C library's memory calls, forks, stops, images and killed daemons, nor from 2,400 rounds of raw calls on a sealed file.
+But four correct jobs had lost what 0.3.0 gave them.
+
+| Job | Cause | Fix | Test |
+|---|---|---|---|
+| A heap of 80 MiB beside an unread file of 70, on a node of 128, made 13,000 reads in 1.5 s. It had made 1,800,000. Java maps 122 MB of modules so. | A firm reservation covered the whole mapping, for good. | It covers the most that its processes have had resident of all files: 1,500,000 reads. | `test_it_takes_room_from_a_heap_only_once_it_is_read` |
+| An unsealed file was not paged beside a thread that calls `dlclose`. | Code that could not be read counted as having raw calls. | If the search in memory finds any, the files decide. | `test_code_that_has_gone_from_memory_has_no_raw_call` |
+| Nor beside LLVM or libclang. | Their constants and symbols are mapped with their code, and some decode as calls. | In a file only the executable sections are searched. | `test_data_in_the_mapping_of_the_code_is_no_call` |
+| Nor with over 16 MiB of code, as NumPy has with OpenBLAS, if the daemon has few capabilities. | It could not open `map_files`. | It then opens the name, if device and inode match. | `test_large_code_is_searched_without_capabilities` |
+
+The resident size of each mapping would be exact, but `smaps` walks all page tables. The process's total costs nothing, and errs only towards the full charge.
+The price is that a file which is first read on a full node is an excess until the heap has been evicted: 67 MiB on a node of 128, of pages that the page cache had anyway.
+So the whole charge stands for 2 s. Without that, a file that had only just been read was taken for an unread one.
+Images still go by the search in memory, which sees what a program has written into its code.
+
 ## What went
 
 The tracer, the finishing of stopped calls, the agent's own timed waits and their five wrappers, the take-over of files, and the agent's lock against hooks during a replacement. The source is 1,100 lines shorter.
@@ -68,4 +85,6 @@ The tracer, the finishing of stopped calls, the agent's own timed waits and thei
 - A raw call of generated or later code whose range is exactly one of the agent's two parts passes for the agent's. Unless the mapping is of one 4 KiB page, the program cannot know that range.
 - A raw `mprotect` of such code at that moment is undone. The next write then gets SIGSEGV.
 - With `--images on`, an image that must leave a process which has since got such code is replaced in one part.
+- A raw `fork` that meets a sealed file's going back ends the job if the child reads that file. A loop of raw forks was ended in 20 rounds of 91, and in 1 of 76 when threads were stopped.
+- A file that fitted and was read keeps its memory while its job sleeps.
 - A file that has had a writer, even `touch`, is an excess until it is unmapped.

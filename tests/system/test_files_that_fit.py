@@ -11,7 +11,9 @@ import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, run_job, start_job
+from pager_kit import MIB, TIMEOUT, run_job, start_job
+
+from pagelend.cluster import wait_for
 
 SIZE = 24 * MIB
 CONTENT = random.Random(1).randbytes(SIZE)
@@ -104,6 +106,22 @@ def test_it_stays_and_is_charged_when_the_heap_overflows(cluster, index, sealed)
     mapper.finish()
 
 
+def test_it_takes_room_from_a_heap_only_once_it_is_read(start_cluster, index):
+    cluster = start_cluster(3, memory="128M", disk="none", net_delay=0)
+    index.write_bytes(CONTENT * 3)
+    mapper = Mapper(cluster, index, MAPPER.replace("zlib.crc32(data)\n", ""))
+    assert mapper.ask("len(heap := os.urandom(160 << 20))") == str(160 * MIB)
+
+    def has_room():
+        return mapper.ask("heap.count(0)") and resident_mib(mapper.pid) > 100
+
+    wait_for(has_room, "the heap to get the file's room", TIMEOUT)
+    assert mapper.is_the_kernels()
+    assert mapper.ask("zlib.crc32(data)") == str(zlib.crc32(CONTENT * 3))
+    wait_for(lambda: resident_mib(mapper.pid) < 128 + 10, "the heap to make room", TIMEOUT)
+    mapper.finish()
+
+
 def test_a_jobs_cap_counts_it(cluster, index):
     class Capped:
         def job(self, node, command):
@@ -140,6 +158,7 @@ def test_what_would_leave_too_little_to_page_in_is_an_excess(start_cluster, inde
     script = """
 import json, mmap, os, subprocess, sys, zlib
 data = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+zlib.crc32(data)
 heap = os.urandom(100 << 20)
 print(zlib.crc32(data), sum(" r--s " in m and sys.argv[1] in m for m in open("/proc/self/maps")))
 print(open("/proc/self/status").read().partition("VmRSS:")[2].split()[0])
@@ -156,8 +175,9 @@ while json.loads(subprocess.check_output(sys.argv[2:]))["nodes"][0]["excess_byte
 
 def test_it_is_charged_as_long_as_a_forked_child_has_it(cluster, index):
     mapper = Mapper(cluster, index)
-    child = int(mapper.ask("os.fork() or libc.pause()"))
+    child = int(mapper.ask("os.fork() or (zlib.crc32(data), libc.pause())"))
     try:
+        wait_for(lambda: resident_mib(child) > 24, "the child to read it", TIMEOUT)
         assert mapper.ask(f"libc.munmap(at, size), {OVERFLOW}") == f"(0, {80 * MIB})"
         assert resident_mib(mapper.pid) < 64 - 24 + 10
     finally:

@@ -161,6 +161,37 @@ def test_large_code_is_searched_to_its_end(cluster, work, holds, last_instructio
     assert_paged(cluster, work, 'ctypes.CDLL("./large.so")', last_instruction == "ret")
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="it takes capabilities from a daemon")
+@pytest.mark.parametrize("last_instruction", ["ret", "syscall"])
+def test_large_code_is_searched_without_capabilities(cluster, work, holds, last_instruction):
+    build_large_library(work, last_instruction)
+    if os.major(work.stat().st_dev) == 0:
+        pytest.skip("/proc may give this file system another device")
+    cluster.kill(0)
+    restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
+    assert run(["setpriv", "--bounding-set=-sys_admin,-cap_40", *restart]).returncode == 0
+    assert_paged(cluster, work, 'ctypes.CDLL("./large.so")', last_instruction == "ret")
+
+
+@pytest.mark.parametrize("section", [".rodata", ".text"])
+def test_data_in_the_mapping_of_the_code_is_no_call(cluster, work, holds, section):
+    require_map_files()
+    code = f".section {section}; .fill 600, 1, 0x90; mov $11, %eax; syscall; .fill 600, 1, 0x90\n"
+    build = ["cc", "-shared", "-Wl,-z,noseparate-code,-z,noexecstack", "-xassembler", "-"]
+    assert run([*build, "-o", work / "joint.so"], input=code).returncode == 0
+    assert_paged(cluster, work, 'ctypes.CDLL("./joint.so")', section == ".rodata")
+
+
+def test_code_that_has_gone_from_memory_has_no_raw_call(cluster, work, holds):
+    """So the search finds it if another thread calls `dlclose` meanwhile."""
+    require_map_files()
+    (work / "code").write_bytes(b"\x90" * 8192)
+    script = """
+code = mmap.mmap(os.open("code", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_EXEC)
+os.truncate("code", 4096)"""
+    assert_paged(cluster, work, script, True)
+
+
 @pytest.mark.parametrize("instruction", ["nop", "syscall"])
 def test_a_plugin_in_anothers_place_is_searched(cluster, work, holds, instruction):
     for last in ["ret", instruction]:

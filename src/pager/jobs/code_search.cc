@@ -21,9 +21,11 @@ void CodeSearch::run(std::function<void(bool)> done) {
   if (is_current()) return done(found_.has_raw_calls);
   const auto search = [process = process_, loads = control_.loads_of_code.load()] {
     const std::vector<job::Range> code = foreign_code(process, kCalls);
-    const bool lacks = bytes_of(code) > kMaxSearchedBytes ? files_lack_calls(process, code, kCalls)
-                                                          : lacks_calls(process, code, kCalls);
-    return Found{code, loads, !lacks};
+    const bool is_small = bytes_of(code) <= kMaxSearchedBytes;
+    // The files tell if what was found is only data, or if a library went during the search.
+    const bool is_doubtful = is_small && !lacks_calls(process, code, kCalls);
+    const bool lacks = (is_small && !is_doubtful) || files_lack_calls(process, code, kCalls);
+    return Found{code, loads, !lacks, is_doubtful};
   };
   ++running_;
   blocking_.fetch(search, lifetime_.guard([this, done = std::move(done)](const Found& found) {
@@ -39,7 +41,7 @@ size_t CodeSearch::searched_bytes() const {
 }
 
 bool CodeSearch::lacks_raw_calls(const std::vector<KernelMapping>& mappings) const {
-  return !found_.has_raw_calls && is_current() &&
+  return !found_.has_raw_calls && !found_.is_doubtful && is_current() &&
          std::ranges::none_of(mappings, may_be_generated) &&
          foreign_code(mappings, kCalls) == found_.code;
 }

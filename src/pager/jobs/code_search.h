@@ -32,6 +32,8 @@ class CodeSearch {
     /// Control::loads_of_code as it began. Other code may since have come to the same addresses.
     std::optional<uint32_t> loads;
     bool has_raw_calls = true;
+    /// Only its files lack them. The program may have written one into its code.
+    bool is_doubtful = false;
   };
 
   BlockingCalls blocking_;

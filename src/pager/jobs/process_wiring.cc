@@ -60,7 +60,8 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   grant_.attach(agent_->orders().grant(), process);
   unpaged_watch_.emplace(
       node.loop.timers(), node.slicer, job.blocking, job.unpaged, job.status, space_, loader(),
-      adopter_, grant_, process, program_.makes_raw_calls, [this] {
+      adopter_, grant_, process, program_.makes_raw_calls, [this](size_t resident) {
+        kernel_mappings_.saw_resident(resident);
         return UnpagedWatch::Files{kernel_mappings_.paid_bytes() + agent_->code().searched_bytes() +
                                        (lines_ ? lines_->bytes() : 0),
                                    kernel_mappings_.has_unpaid()};

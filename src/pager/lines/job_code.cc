@@ -1,9 +1,12 @@
 #include "pager/lines/job_code.h"
 
+#include <elf.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -171,16 +174,48 @@ bool may_make(lines::Calls calls, const Fd& memory, Range code) {
   return false;
 }
 
+// The first way takes CAP_SYS_ADMIN, and fails once the library has been unloaded.
+Fd find_file(const ProcessHandle& process, const KernelMapping& code) {
+  Fd found = process.open(
+      fmt::format("map_files/{:x}-{:x}", code.range.start, code.range.end).c_str(), O_PATH);
+  if (found) return found;
+  found = process.open(("root" + code.name).c_str(), O_PATH);
+  struct stat status{};
+  if (fstat(found.get(), &status) != 0) return {};
+  const KernelMapping::File named{
+      fmt::format("{:02x}:{:02x}", major(status.st_dev), minor(status.st_dev)), status.st_ino};
+  return named == code.file ? std::move(found) : Fd();
+}
+
+// Many linkers put constants and symbols in the mapping of the code, and some look like calls.
+Range instructions_in(const Fd& file, uint64_t bytes) {
+  const Range whole{0, bytes};
+  Elf64_Ehdr header{};
+  if (pread(file.get(), &header, sizeof header, 0) != sizeof header ||
+      std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0 || header.e_ident[EI_CLASS] != ELFCLASS64) {
+    return whole;
+  }
+  Range found{bytes, 0};
+  for (uint64_t i = 0; i < header.e_shnum; ++i) {
+    Elf64_Shdr section{};
+    const auto at = static_cast<off_t>(header.e_shoff + i * sizeof section);
+    if (pread(file.get(), &section, sizeof section, at) != sizeof section) return whole;
+    if ((section.sh_flags & SHF_EXECINSTR) == 0) continue;
+    found = {std::min(found.start, section.sh_offset),
+             std::max(found.end, section.sh_offset + section.sh_size)};
+  }
+  return found.empty() ? whole : found.within(whole);
+}
+
 // Opening a device could do something.
 bool file_may_make(lines::Calls calls, const ProcessHandle& process, const KernelMapping& code) {
-  const Fd found = process.open(
-      fmt::format("map_files/{:x}-{:x}", code.range.start, code.range.end).c_str(), O_PATH);
+  const Fd found = find_file(process, code);
   struct stat status{};
   if (fstat(found.get(), &status) != 0 || !S_ISREG(status.st_mode)) return true;
   const Fd file(open(fmt::format("/proc/self/fd/{}", found.get()).c_str(),
                      O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   const Range part{code.offset, code.offset + code.range.bytes()};
-  return may_make(calls, file, part.within({0, static_cast<uint64_t>(status.st_size)}));
+  return may_make(calls, file, part.within(instructions_in(file, status.st_size)));
 }
 
 }  // namespace

@@ -56,7 +56,7 @@ size_t bytes_of(std::span<const job::Range> codes);
 bool lacks_calls(const ProcessHandle& process, std::span<const job::Range> codes,
                  lines::Calls calls);
 /// The same, but the code is read from its files and so does not become resident.
-/// It misses what the process has changed in it.
+/// It misses what the process has changed in it, and leaves out the data among it.
 bool files_lack_calls(const ProcessHandle& process, std::span<const job::Range> codes,
                       lines::Calls calls);
 /// False if some code that the process has loaded may make such system calls by itself.

@@ -4,6 +4,12 @@
 #include <sys/stat.h>
 
 namespace pagelend::pager {
+namespace {
+
+/// By then each process has been looked at, and a file that was about to be read has been.
+constexpr Duration kTimeUntilTrim = 2s;
+
+}  // namespace
 
 // Only files in memory have seals of this kind. Reading a hole through a mapping would fill it.
 bool is_free_to_map(int file, const Quota& quota) {
@@ -25,7 +31,8 @@ KernelFile::KernelFile(Timers& timers, KernelFileUsers& users, Quota& quota, kep
       name_(name),
       file_bytes_(file.bytes),
       quota_(quota),
-      start_paying_(timers, [this] { payer().settle(); }) {
+      start_paying_(timers, [this] { payer().settle(); }),
+      trim_(timers, [this] { stand_firm(); }) {
   reservation_.emplace(timers, quota, Reservation::Hooks{.revoke = [this] { stand_firm(); }});
   users_->second.push_back(this);
 }
@@ -56,6 +63,11 @@ void KernelFile::remove_mapping(size_t bytes) {
   payer().settle();
 }
 
+void KernelFile::add_touched(size_t bytes) {
+  touched_bytes_ = std::min(touched_bytes_ + bytes, file_bytes_);
+  if (payer().reservation_->is_firm()) payer().stand_firm();
+}
+
 size_t KernelFile::unpaid_bytes() const {
   const Reservation& paid = *payer().reservation_;
   return paid.is_firm() ? (needed_pages() - std::min(needed_pages(), paid.pages())) * kPageBytes
@@ -72,6 +84,12 @@ size_t KernelFile::needed_pages() const {
   return (std::min(mapped, size) + kPageBytes - 1) / kPageBytes;
 }
 
+size_t KernelFile::touched_pages() const {
+  uint64_t touched = 0;
+  for (const KernelFile* user : users_->second) touched += user->touched_bytes_;
+  return std::min<uint64_t>(needed_pages(), (touched + kPageBytes - 1) / kPageBytes);
+}
+
 // Hosted pages are dropped in slices, but far quicker than a job can fill their place.
 void KernelFile::settle() {
   if (reservation_->is_firm()) return stand_firm();
@@ -82,6 +100,9 @@ void KernelFile::settle() {
                      [this](bool grown) { grown ? settle() : stand_firm(); });
 }
 
-void KernelFile::stand_firm() { reservation_->hold_firmly(needed_pages()); }
+void KernelFile::stand_firm() {
+  if (!reservation_->is_firm()) trim_.start_in(kTimeUntilTrim);
+  reservation_->hold_firmly(trim_.running() ? needed_pages() : touched_pages());
+}
 
 }  // namespace pagelend::pager

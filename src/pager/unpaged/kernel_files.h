@@ -21,7 +21,8 @@ using KernelFileUsers = std::map<std::pair<uint64_t, uint64_t>, std::list<Kernel
 bool is_free_to_map(int file, const Quota& quota);
 
 /// A file that one job has left with the kernel. When memory runs short, its reservation becomes
-/// firm. What that cannot cover is memory outside the pager, as far as it is resident.
+/// firm, and soon covers only what may have been touched. What it cannot cover is memory outside
+/// the pager, as far as it is resident.
 class KernelFile {
  public:
   /// Of `file` it uses the device, the inode and `bytes`, which is the most that mappings can take.
@@ -42,6 +43,8 @@ class KernelFile {
   /// pages again.
   void inherit_mapping(size_t bytes);
   void remove_mapping(size_t bytes);
+  /// This much more of it may have become resident.
+  void add_touched(size_t bytes);
   /// How much of all jobs' mappings of it no memory is set aside for.
   size_t unpaid_bytes() const;
 
@@ -49,6 +52,8 @@ class KernelFile {
   KernelFile& payer() const { return *users_->second.front(); }
   /// What all users need.
   size_t needed_pages() const;
+  /// The part of that which may be resident.
+  size_t touched_pages() const;
   /// For the payer: brings its reservation as near to that as it can.
   void settle();
   void stand_firm();
@@ -60,8 +65,11 @@ class KernelFile {
   uint64_t file_bytes_;
   Quota& quota_;
   size_t mapped_bytes_ = 0;
+  uint64_t touched_bytes_ = 0;
   std::optional<Reservation> reservation_;
   Timer start_paying_;
+  /// It runs while a firm reservation covers what has not been touched too.
+  Timer trim_;
 };
 
 }  // namespace pagelend::pager

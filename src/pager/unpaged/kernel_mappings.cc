@@ -78,6 +78,14 @@ void KernelMappings::erase(Range range) {
   std::erase_if(parts_, [&](const Part& part) { return part.range.overlaps(range); });
 }
 
+void KernelMappings::saw_resident(size_t bytes) {
+  for (Part& part : parts_) {
+    const size_t touched = std::min(bytes, part.range.bytes());
+    if (!part.mapping || touched <= part.touched_bytes) continue;
+    part.mapping->file->add_touched(touched - std::exchange(part.touched_bytes, touched));
+  }
+}
+
 size_t KernelMappings::paid_bytes() const {
   std::map<const KernelFile*, size_t> mapped;
   for (const Part& part : parts_) {

@@ -39,6 +39,9 @@ class KernelMappings {
   /// A paged file goes back to the kernel here.
   void add_unpaid(Range range) { add(range, nullptr); }
 
+  /// The process has this much resident of all its files. Which files those are would take a walk
+  /// of its page tables, so it counts for each.
+  void saw_resident(size_t bytes);
   size_t paid_bytes() const;
   /// It names in the job's report each file that no longer fits.
   bool has_unpaid();
@@ -49,6 +52,8 @@ class KernelMappings {
     /// Null if it is unpaid.
     std::shared_ptr<Mapping> mapping;
     kept::Record<kept::LeftMapping> record;
+    /// What its file has been told of.
+    size_t touched_bytes = 0;
   };
 
   void add(Range range, std::shared_ptr<Mapping> mapping);

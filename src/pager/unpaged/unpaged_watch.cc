@@ -36,7 +36,7 @@ UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blockin
                            UnpagedCharges& charges, JobStatus& status, AddressSpace& space,
                            const Loader& loader, Adopter& adopter, Grant& grant,
                            ProcessHandle process, bool makes_raw_calls,
-                           std::function<Files()> files)
+                           std::function<Files(size_t)> files)
     : blocking_(blocking),
       charges_(charges),
       status_(status),
@@ -82,7 +82,7 @@ void UnpagedWatch::check() {
   const size_t in_transit = bytes_in_transit();
   const ProcessSize size = size_of(process_);
   grant_.review(size);
-  const Files files = files_();
+  const Files files = files_(size.resident - size.anonymous);
   const size_t seen = bytes_outside(size, files.paid_bytes);
   const size_t outside = outside_ = std::clamp(outside_, seen - std::min(seen, in_transit), seen);
   // What a small program leaves of the usual bytes is no room for a file's pages.

@@ -22,10 +22,11 @@ class UnpagedWatch {
   };
 
   /// If the program makes raw calls, anonymous memory that is found outside the pager is adopted.
+  /// `files` is told at each look how much of all files is resident.
   UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blocking, UnpagedCharges& charges,
                JobStatus& status, AddressSpace& space, const Loader& loader, Adopter& adopter,
                Grant& grant, ProcessHandle process, bool makes_raw_calls,
-               std::function<Files()> files);
+               std::function<Files(size_t)> files);
 
   UnpagedWatch(const UnpagedWatch&) = delete;
   UnpagedWatch& operator=(const UnpagedWatch&) = delete;
@@ -49,7 +50,7 @@ class UnpagedWatch {
   Grant& grant_;
   ProcessHandle process_;
   bool makes_raw_calls_;
-  std::function<Files()> files_;
+  std::function<Files(size_t)> files_;
   /// What the last look found outside the pager.
   size_t outside_ = 0;
   /// The same for the last one that found no unpaid file, or else for the first.
