@@ -11,7 +11,7 @@ No call replaces a mapping only if it is unchanged, so the node kept hooks at a 
 
 | Question | Options | Chosen |
 |---|---|---|
-| A file that fitted, when memory runs short | Take it over; stop paying and charge what is resident; keep paying | Keep paying, up to five eighths. |
+| A file that fitted, when memory runs short | Take it over; stop paying and charge what is resident; keep paying | Keep paying. At first that was up to five eighths: see [below](#what-a-tester-found). |
 | A file whose writer has gone | Page it again; leave it | Leave it. With the take-over, that removes the only replacement of a mapping that a debugger can write. |
 | Raw calls in the code at `mmap` | Page it and detect a race; do not page it | Not paged, unless it is sealed. No event tells of a raw `mprotect`. |
 | Such code comes later, or is generated | Give all files back at `dlopen`; keep them | Keep them. One `import` would otherwise take an index out of the limit, and every Java job generates code. |
@@ -72,8 +72,15 @@ But four correct jobs had lost what 0.3.0 gave them.
 
 The resident size of each mapping would be exact, but `smaps` walks all page tables. The process's total costs nothing, and errs only towards the full charge.
 The price is that a file which is first read on a full node is an excess until the heap has been evicted: 67 MiB on a node of 128, of pages that the page cache had anyway.
-So the whole charge stands for 2 s. Without that, a file that had only just been read was taken for an unread one.
+So the whole charge stands for 10 s, in which most programs have begun to read. With no delay, a file that had only just been read was taken for an unread one.
 Images still go by the search in memory, which sees what a program has written into its code.
+
+**Five eighths broke the limit.** The round `hidden-pool` of the promises had a job 6.8 MB over its 32 MiB for good, with no writer: two files had fitted, and then its heap grew.
+Files are now left to the kernel only while they take three quarters of each limit, and memory that cannot be paged is charged up to seven eighths. So each can be charged in full.
+Seven eighths for the files was the other choice, and was not measured. It keeps more files shared, but leaves a heap one eighth, and nothing for shared memory.
+A file of between three quarters and all of a limit is now paged, although it ran from the page cache before.
+
+**A plain `touch` still sends a file back.** It opens for writing as any writer does. The gate could refuse that open, after which `touch` sets the times by name, but it cannot tell it from a writer's.
 
 ## What went
 

@@ -1,5 +1,6 @@
 """A mapped file that fits stays the kernel's for good, and other memory makes room for it."""
 
+import json
 import os
 import random
 import resource
@@ -11,7 +12,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, run_job, start_job
+from pager_kit import MIB, TIMEOUT, start_job
 
 from pagelend.cluster import wait_for
 
@@ -151,26 +152,27 @@ def test_of_two_that_fit_only_alone_the_second_is_paged(cluster, index, work):
     mapper.finish()
 
 
-def test_what_would_leave_too_little_to_page_in_is_an_excess(start_cluster, index, work):
-    """Five eighths of the node are charged for it."""
-    cluster = start_cluster(1, memory="128M", disk="none")
-    index.write_bytes(CONTENT * 4 + CONTENT[: 8 * MIB])
+@pytest.mark.parametrize("limit", ["node", "job"])
+def test_files_stay_only_as_far_as_all_can_be_charged(start_cluster, index, work, limit):
+    """The first is charged in full. Beside it the second would leave too little to page in."""
+    cluster = start_cluster(1, memory="128M" if limit == "node" else "256M", disk="none")
+    index.write_bytes(CONTENT * 3 + CONTENT[: 20 * MIB])
+    (work / "other").write_bytes(CONTENT[: 12 * MIB])
     script = """
-import json, mmap, os, subprocess, sys, zlib
-data = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
-zlib.crc32(data)
+import mmap, os, sys, zlib
+files = [mmap.mmap(os.open(name, os.O_RDONLY), 0, prot=mmap.PROT_READ) for name in sys.argv[1:]]
+sums = list(map(zlib.crc32, files))
 heap = os.urandom(100 << 20)
-print(zlib.crc32(data), sum(" r--s " in m and sys.argv[1] in m for m in open("/proc/self/maps")))
+assert sums == list(map(zlib.crc32, files))
+maps = list(open("/proc/self/maps"))
+print(*(sum(" r--s " in line and name in line for line in maps) for name in sys.argv[1:]))
 print(open("/proc/self/status").read().partition("VmRSS:")[2].split()[0])
-while json.loads(subprocess.check_output(sys.argv[2:]))["nodes"][0]["excess_bytes"] < 16 << 20:
-    pass
 """
-    status = [cluster.program, "status", "--dir", cluster.dir, "--json"]
-    done, report = run_job(cluster, work, [sys.executable, "-c", script, index, *status])
-    total, mappings, resident = map(int, done.stdout.split())
-    assert (total, mappings) == (zlib.crc32(index.read_bytes()), 1)
-    assert resident * 1024 - 138 * MIB < report["peak_excess_bytes"] < 32 * MIB
-    assert any(f"{index} stays with the kernel" in note for note in report["notes"])
+    job = cluster.job(0, [sys.executable, "-c", script, index, work / "other"], work / "report")
+    job[2:2] = ["--memory", "128M"] if limit == "job" else []
+    *mappings, resident = map(int, subprocess.check_output(job, timeout=TIMEOUT).split())
+    assert mappings == [1, 0] and resident < (128 + 10) * 1024
+    assert json.loads((work / "report").read_text())["peak_excess_bytes"] < 2 * MIB
 
 
 def test_it_is_charged_as_long_as_a_forked_child_has_it(cluster, index):

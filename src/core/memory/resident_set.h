@@ -114,6 +114,8 @@ class ResidentSet final : private Memory::Watcher {
 
   /// Those of the fixed pages that tenants have left with the kernel for good.
   size_t firm = 0;
+  /// The pages of all files that they have left with it, whether they are firm yet or not.
+  size_t files = 0;
 
  private:
   friend class Tenant;

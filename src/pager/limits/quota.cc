@@ -79,7 +79,7 @@ void Quota::change_firm(size_t pages, size_t next) {
 
 size_t Quota::room_for_firm(size_t mine) const {
   const auto left = [mine](size_t limit, size_t firm) {
-    return limit * 5 / 8 - std::min(limit * 5 / 8, firm - mine);
+    return limit * 7 / 8 - std::min(limit * 7 / 8, firm - mine);
   };
   size_t room = left(memory_.limit(), resident_.firm);
   for (const auto& cap : caps_) {
@@ -88,6 +88,23 @@ size_t Quota::room_for_firm(size_t mine) const {
     room = std::min(room, left(std::min(cap->cap(), memory_.limit()), firm));
   }
   return room;
+}
+
+void Quota::change_files(Files before, Files next) {
+  files_.mapped += next.mapped - before.mapped;
+  files_.owed += next.owed - before.owed;
+  resident_.files += next.owed - before.owed;
+}
+
+// The job may come to pay for all that it maps.
+bool Quota::can_charge_files() const {
+  const auto is_within = [](size_t pages, size_t limit) { return pages <= limit - limit / 4; };
+  return is_within(resident_.files, memory_.limit()) &&
+         std::ranges::all_of(caps_, [&](const auto& cap) {
+           size_t owed = 0;
+           for (const Quota* member : cap->members_) owed += member->files_.owed;
+           return is_within(std::max(owed, files_.mapped), cap->cap());
+         });
 }
 
 // A small one is not worth a look at /proc, and counts as used.

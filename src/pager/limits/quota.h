@@ -67,9 +67,19 @@ class Quota {
   size_t spare() const { return room() - std::min(room(), margin()); }
   /// The node or one of the job's caps is evicting, or about to.
   bool is_short() const { return room() < margin() / 3 * 2; }
-  /// Memory that cannot be paged is charged for up to five eighths of the node and of each cap, so
+  /// Memory that cannot be paged is charged for up to seven eighths of the node and of each cap, so
   /// that something is left to page in. Gives what firm Reservations leave of that, but for `mine`.
   size_t room_for_firm(size_t mine = 0) const;
+  /// Pages of files that are left with the kernel.
+  struct Files {
+    size_t mapped = 0;
+    /// Of all jobs' mappings of those files that this job pays for.
+    size_t owed = 0;
+  };
+  void change_files(Files before, Files next);
+  /// They take at most three quarters of the node and of each cap, so all can be charged for, and
+  /// some other memory that cannot be paged too.
+  bool can_charge_files() const;
   /// Reserved pages that no anonymous memory takes up. It reads /proc.
   size_t unused_reserved() const;
 
@@ -137,6 +147,7 @@ class Quota {
   size_t frozen_ = 0;
   /// The part of `held_` that is in firm Reservations.
   size_t firm_ = 0;
+  Files files_;
   size_t peak_ = 0;
   size_t peak_excess_ = 0;
   std::deque<Waiter> waiters_;

@@ -6,8 +6,8 @@
 namespace pagelend::pager {
 namespace {
 
-/// By then each process has been looked at, and a file that was about to be read has been.
-constexpr Duration kTimeUntilTrim = 2s;
+/// A file that is read after this is an excess for a moment, so a program gets time to start.
+constexpr Duration kTimeUntilTrim = 10s;
 
 }  // namespace
 
@@ -40,27 +40,46 @@ KernelFile::KernelFile(Timers& timers, KernelFileUsers& users, Quota& quota, kep
 // The next job takes the charge over.
 KernelFile::~KernelFile() {
   reservation_.reset();
+  quota_.change_files(counted_, {});
   users_->second.remove(this);
-  users_->second.empty() ? void(all_users_.erase(users_)) : payer().settle();
+  if (users_->second.empty()) {
+    all_users_.erase(users_);
+    return;
+  }
+  payer().count();
+  payer().settle();
 }
 
 bool KernelFile::add_mapping(size_t bytes) {
   const size_t before = needed_pages();
-  mapped_bytes_ += bytes;
-  const bool fits = std::min<uint64_t>(mapped_bytes_, file_bytes_) / kPageBytes <= quota_.limit() &&
-                    needed_pages() - before <= payer().quota_.spare();
-  fits ? payer().settle() : void(mapped_bytes_ -= bytes);
+  set_mapped(mapped_bytes_ + bytes);
+  const bool fits =
+      file_bytes_ == 0 || (quota_.can_charge_files() && payer().quota_.can_charge_files() &&
+                           needed_pages() - before <= payer().quota_.spare());
+  fits ? payer().settle() : set_mapped(mapped_bytes_ - bytes);
   return fits;
 }
 
 void KernelFile::inherit_mapping(size_t bytes) {
-  mapped_bytes_ += bytes;
+  set_mapped(mapped_bytes_ + bytes);
   start_paying_.soon();
 }
 
 void KernelFile::remove_mapping(size_t bytes) {
-  mapped_bytes_ -= bytes;
+  set_mapped(mapped_bytes_ - bytes);
   payer().settle();
+}
+
+void KernelFile::set_mapped(size_t bytes) {
+  mapped_bytes_ = bytes;
+  count();
+  payer().count();
+}
+
+void KernelFile::count() {
+  const Quota::Files now{.mapped = std::min<uint64_t>(mapped_bytes_, file_bytes_) / kPageBytes,
+                         .owed = this == &payer() ? needed_pages() : 0};
+  quota_.change_files(std::exchange(counted_, now), now);
 }
 
 void KernelFile::add_touched(size_t bytes) {

@@ -37,7 +37,8 @@ class KernelFile {
   bool is(const kept::File& file) const {
     return users_->first == std::pair(file.device, file.inode) && file_bytes_ == file.bytes;
   }
-  /// Sets memory aside for one more mapping, unless that would take an eviction.
+  /// Sets memory aside for one more mapping, unless that would take an eviction, or could not be
+  /// kept up.
   bool add_mapping(size_t bytes);
   /// For one that an earlier daemon had left. What fits is known only once all jobs have their
   /// pages again.
@@ -54,6 +55,9 @@ class KernelFile {
   size_t needed_pages() const;
   /// The part of that which may be resident.
   size_t touched_pages() const;
+  /// Tells the quota what it maps and owes now.
+  void count();
+  void set_mapped(size_t bytes);
   /// For the payer: brings its reservation as near to that as it can.
   void settle();
   void stand_firm();
@@ -64,6 +68,7 @@ class KernelFile {
   std::string name_;
   uint64_t file_bytes_;
   Quota& quota_;
+  Quota::Files counted_;
   size_t mapped_bytes_ = 0;
   uint64_t touched_bytes_ = 0;
   std::optional<Reservation> reservation_;
