@@ -15,12 +15,13 @@ sys.path.append(str(Path(__file__).parents[1] / "system"))
 
 from swap_kit import CGROUPS, NODE_MB, areas, settings, swap  # noqa: E402
 
-# Every job here mostly waits, and would say so on standard error.
-os.environ["PAGELEND_ADVICE"] = "off"
-# Only test_nfs.py has sealed files, and it is about their imports too.
-os.environ["PAGELEND_IMPORTS"] = "on"
-
-if not os.environ.get("THROW_AWAY_MACHINE"):
+# Every run of pytest loads this file, and the other tests must get the default options.
+if os.environ.get("THROW_AWAY_MACHINE"):
+    # Every job here mostly waits, and would say so on standard error.
+    os.environ["PAGELEND_ADVICE"] = "off"
+    # Only test_nfs.py has sealed files, and it is about their imports too.
+    os.environ["PAGELEND_IMPORTS"] = "on"
+else:
     collect_ignore_glob = ["*"]
 
 
