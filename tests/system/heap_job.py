@@ -8,10 +8,18 @@ import hashlib, os, sys
 heap = [os.urandom(1 << 16) for _ in range(16 * int(sys.argv[1]))]
 def digest():
     return [hashlib.md5(part).digest() for part in heap]
+def grow(megabytes):
+    for _ in range(16 * megabytes):
+        heap.append(os.urandom(1 << 16))
+        right.append(hashlib.md5(heap[-1]).digest())
 right = digest()
 print("ready", os.getpid(), flush=True)
-for _ in sys.stdin:
-    print("right" if digest() == right else "wrong", flush=True)
+for line in sys.stdin:
+    if line.startswith("grow"):
+        grow(int(line.split()[1]))
+        print("grown", flush=True)
+    else:
+        print("right" if digest() == right else "wrong", flush=True)
 """
 
 
@@ -25,6 +33,10 @@ class HeapJob:
         word, pid = process.stdout.readline().split()
         assert word == "ready"
         self.pid = int(pid)
+
+    def grow(self, megabytes):
+        print("grow", megabytes, file=self.process.stdin, flush=True)
+        assert self.process.stdout.readline() == "grown\n"
 
     def check(self):
         print(file=self.process.stdin, flush=True)
