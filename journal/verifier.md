@@ -79,6 +79,9 @@ I had expected such a mistake in Zydis's tables, or an address of 32 bits that a
 | A stack pointer 4 KB above the end of the signal stack had the handler write below that stack, where the table could lie. With SS_AUTODISARM it did not. | The header asks for that flag, and the fuzzer sets it. |
 | The header did not ask for the gs base, for dropping the job's handlers, for care in resuming after a failed load, for serializing before new code, or for an end without a core. | It does. |
 
+The fuzzer's 5,000 seeded inputs pass with and without random addresses, in the legacy layout, and on QEMU's Nehalem, which has no AVX. On its Haswell they hung at an input that has `fwait`, but not when that ran alone:
+one run left its x87 state to the next. Each now ends with `fninit`. QEMU 7.2 itself then aborts at input 2,414, on a valid `vroundss`, so the fuzzer is not for that emulator.
+
 `translator_test.cc` has a small translator. Its output is accepted, runs, and leaves its results in the span alone. Each of ten deliberate flaws in it is refused.
 
 ## What it leaves to the scout's runtime

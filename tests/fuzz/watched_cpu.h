@@ -49,6 +49,8 @@ class WatchedCpu {
     steps_ = 0;
     fill_masks();
     PL_CHECK(raise(SIGUSR1) == 0);
+    // The C library would keep the x87's stack and a part of its status for the next run.
+    asm volatile("fninit");
     (void)std::fesetenv(FE_DFL_ENV);
     return escape_;
   }
