@@ -56,7 +56,7 @@ The kernel refuses to install a page from the start of a raw unmap, move or disc
 
 Two remedies were built and taken out. Repeating a refused request for 200 µs after each event did not save the last program on a busy machine, probably because the woken thread gets the daemon's core.
 Having the new daemon take every page for present and written got it past its page check, but `LateEvents` still gave up after 4,096 moves, and it loads the whole heap once.
-Such programs belong on kernel swap, as their message says.
+Both programs [run again](calm-without-a-stop.md).
 
 ## What a tester found
 

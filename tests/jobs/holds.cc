@@ -428,7 +428,7 @@ SystemCall generate_raw_call() {
 
 // No search could see this code before the file was paged. The first byte of the input chooses the
 // call, which needs no page from the node.
-void call_beside_paged_file(SystemCall (*make_code)()) {
+void call_beside_paged_file(SystemCall (*make_code)(), size_t kept = kOverflow) {
   char* file = map(kOverflow, PROT_READ, MAP_SHARED, open("index", O_RDONLY));
   char* other = filled(kMiB, 1);
   const SystemCall call = make_code();
@@ -436,20 +436,22 @@ void call_beside_paged_file(SystemCall (*make_code)()) {
     return call(SYS_mmap, start, bytes, kReadWrite, kAnonymous | MAP_FIXED, -1);
   };
   EXPECT(is_paged(file) && call(SYS_getpid, nullptr, 0, 0, 0, 0) == getpid());
+  if (kept < kOverflow) EXPECT(munmap(file + kept, kOverflow - kept) == 0);
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
   char choice = 0;
   EXPECT(read(STDIN_FILENO, &choice, 1) == 1);
-  if (choice == 'u') call(SYS_munmap, file, kOverflow, 0, 0, 0);
-  if (choice == 'f') zeros(file, kOverflow);
+  if (choice == 'u') call(SYS_munmap, file, kept, 0, 0, 0);
+  if (choice == 'f') zeros(file, kept);
   if (choice == 'o') zeros(other, kMiB);
   EXPECT(close(creat("called", 0644)) == 0 && read(STDIN_FILENO, &choice, 1) == 0);
-  EXPECT(!is_paged(file) && file[0] == 'x' && file[kOverflow - 1] == 'x' && holds(other, kMiB, 0));
+  EXPECT(!is_paged(file) && file[0] == 'x' && file[kept - 1] == 'x' && holds(other, kMiB, 0));
 }
 
 }  // namespace
 
 SCENARIO(generated_call) { call_beside_paged_file(generate_raw_call); }
 SCENARIO(loaded_call) { call_beside_paged_file(from_library); }
+SCENARIO(remnant_call) { call_beside_paged_file(generate_raw_call, kHalf); }
 
 SCENARIO(file_goes_back_with_its_marks) {
   char* mapping = map(kOverflow, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));

@@ -125,10 +125,9 @@ SCENARIO(raw_fork) {
 
 int main(int count, char** arguments) { return run_scenario(count, arguments); }
 
-// The node hears no call while an event is on its way.
 namespace {
 
-void call_beside_raw_discards(int discarders) {
+void beside_raw_discards(int discarders, void (*work)(const char* evicted)) {
   char* memory = filled(kOverflow, 1);
   std::deque<std::jthread> threads;
   for (int made = 0; made < discarders; ++made) {
@@ -141,14 +140,22 @@ void call_beside_raw_discards(int discarders) {
   }
   alarm(100);
   usleep(50'000);
-  for (int round = 0; round < 50; ++round) EXPECT(munmap(map(kHalf), kHalf) == 0);
+  work(memory);
   for (std::jthread& thread : threads) thread.request_stop();
   threads.clear();
   EXPECT(holds(memory, kOverflow, 1));
 }
 
+// The node hears no call while an event is on its way.
+void call_hooks(const char* /*evicted*/) {
+  for (int round = 0; round < 50; ++round) EXPECT(munmap(map(kHalf), kHalf) == 0);
+}
+
 }  // namespace
 
-SCENARIO(hooks_get_on_beside_endless_raw_discards) { call_beside_raw_discards(1); }
+SCENARIO(hooks_get_on_beside_endless_raw_discards) { beside_raw_discards(1, call_hooks); }
 // The kernel installs no page as long as any of them is inside its call.
-SCENARIO(raw_discards_leave_no_pause) { call_beside_raw_discards(12); }
+SCENARIO(raw_discards_leave_no_pause) { beside_raw_discards(12, call_hooks); }
+SCENARIO(faults_get_on_beside_endless_raw_discards) {
+  beside_raw_discards(12, [](const char* evicted) { EXPECT(holds(evicted, 16 * kHalf, 1)); });
+}

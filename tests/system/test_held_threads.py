@@ -332,6 +332,12 @@ def call_during_a_replacement(cluster, work, holds):
         ("generated", "fresh zeros", {"kills_daemon": True}),
         ("loaded", "fresh zeros", {}),
         ("loaded", "unmap", {}),
+        pytest.param(
+            "remnant",
+            "fresh zeros",
+            {},
+            marks=pytest.mark.xfail(strict=True, reason="a rest of 4 KiB cannot be cut in two"),
+        ),
     ],
 )
 def test_a_raw_unmap_that_meets_a_replacement_ends_the_job(

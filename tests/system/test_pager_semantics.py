@@ -18,7 +18,7 @@ SCENARIOS = [
 # These fit in the node, or page out too little to count on a fetch.
 NOT_OVERFLOWING = {"writer_came_first", "file_is_truncated", "own_thread_stack"}
 # Their raw calls can come at a moment when the node cannot follow them.
-MAY_BE_ENDED = {"library_moves_while_others_move", "raw_discards_leave_no_pause"}
+MAY_BE_ENDED = {"library_moves_while_others_move"}
 # Their file goes back to the kernel. They say so if the node has had time to notice.
 GIVING_BACK = {
     "another_process_writes",

@@ -92,18 +92,12 @@ def test_two_raw_moves_that_the_kernel_tells_out_of_order(cluster, restarts):
     passes(job)
 
 
-def test_a_thread_that_moves_memory_without_a_pause_reads_no_wrong_byte(cluster, restarts):
-    """The new daemon needs a moment without a move, and stops no thread to get one."""
+def test_a_thread_that_moves_memory_without_a_pause(cluster, restarts):
     job, _ = start_job(cluster, [restarts, "moves_without_a_pause"])
     cluster.kill_daemon(0)
     print(file=job.stdin, flush=True)
     cluster.restart(0)
-    output, errors = job.communicate(timeout=TIMEOUT)
-    assert (job.returncode, output) in [
-        (0, "passed\n"),
-        (125, ""),
-    ] and "does not hold" not in errors
-    assert job.returncode == 0 or "raw system call" in errors or "kept moving memory" in errors
+    passes(job)
 
 
 @pytest.mark.parametrize("has_mapped", [False, True])

@@ -294,13 +294,14 @@ bool AgentLink::post_give_back() {
 }
 
 void AgentLink::make_calm() {
+  if (paging_.changes().is_restless()) lock_jam_.apply();
   if (!await_calm_.running()) await_calm_.soon();
 }
 
 // A batch of evictions may be waiting for a lock of a hook's thread, so the gate stays closed only
-// while it is in use.
+// while it is in use. Beside raw calls it would hardly ever open, and the jam slows hooks too.
 void AgentLink::await_calm() {
-  if (paging_.changes().needs_calm()) {
+  if (paging_.changes().needs_calm() && !lock_jam_.is_applied()) {
     if (!try_again_.running()) are_hooks_still(Need::must_wait);
     await_calm_.start_in(kCalmTime);
   } else if (!is_replacing()) {

@@ -4,6 +4,7 @@
 #include "pager/jobs/code_search.h"
 #include "pager/jobs/control_memory.h"
 #include "pager/jobs/hook_gate.h"
+#include "pager/jobs/lock_jam.h"
 #include "pager/linux/lone_thread.h"
 #include "pager/linux/userfault.h"
 #include "pager/paging/paging.h"
@@ -64,7 +65,7 @@ class AgentLink final : AgentDriver::Thread {
   void end_loan();
   /// For the borrower. The orders are busy until the agent has carried out Orders::stand_in.
   void post_stand_in(int image);
-  /// Keeps hooks at their gate until Changes has had its calm moment.
+  /// Keeps hooks at their gate, and slows raw calls, until Changes has had its calm moment.
   void make_calm();
   /// A program that has just got its agent does not go on until the result has gone.
   std::shared_ptr<void> hold_program();
@@ -116,6 +117,7 @@ class AgentLink final : AgentDriver::Thread {
   pid_t thread_ = 0;
   CodeSearch code_;
   HookGate gate_;
+  LockJam lock_jam_{{blocking_, process_.user()}, process_};
   Time closed_at_;
   /// How long the gate may stay closed in vain, the next time.
   Duration patience_;

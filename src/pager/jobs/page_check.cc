@@ -5,8 +5,10 @@
 namespace pagelend::pager {
 namespace {
 
-/// Each takes another move or fork in the middle of the check, for which faults do not wait.
+/// Each takes another fork in the middle of the check, for which faults do not wait.
 constexpr size_t kMaxAttempts = 1000;
+/// After those, whatever moves during the check counts as present and written, and is loaded once.
+constexpr size_t kAttemptsToAvoidMoves = 2;
 constexpr uint64_t kPresentOrSwapped = uint64_t{3} << 62U;
 constexpr uint64_t kWriteProtected = uint64_t{1} << 57U;
 
@@ -36,15 +38,17 @@ void PageCheck::queue_step() {
 // unmap or a discard has touched is emptied anyway, unless a fork copies it first.
 bool PageCheck::advance() {
   if (paging_.agent()->orders().busy()) return false;
-  if (!has_asked_ && !paging_.changes().has_moves() && !paging_.changes().has_forks()) ask_kernel();
+  const bool is_disturbed = paging_.changes().has_forks() ||
+                            (attempts_ < kAttemptsToAvoidMoves && paging_.changes().has_moves());
+  if (!has_asked_ && !is_disturbed) ask_kernel();
   if (has_asked_ && !seen_) return false;
   if (memory_.has_event()) {
     await_calm_.start_in(kRetryDelay);
     return false;
   }
-  if (!seen_ || paging_.changes().has_moves() || paging_.changes().has_forks()) {
+  if (!seen_ || is_disturbed) {
     if (++attempts_ == kMaxAttempts)
-      status_.fail("it kept moving memory while a new daemon was taking it over");
+      status_.fail("it kept forking while a new daemon was taking it over");
     queue_step();
     return true;
   }
@@ -55,10 +59,27 @@ bool PageCheck::advance() {
       status_.fail("the node's new daemon cannot see which pages one of its processes has");
     return false;
   }
+  assume_worst_of_moved(*seen_);
   correct(*seen_);
   seen_.reset();
   is_due_ = false;
   return true;
+}
+
+// The kernel may have shown the place that such memory has left. What a move replaces is lost
+// anyway.
+void PageCheck::assume_worst_of_moved(Seen& seen) const {
+  const AreaMap moved = paging_.changes().left_by_moves();
+  size_t first = 0;
+  for (const Range range : seen.ranges) {
+    for (const Area& area : moved.within(range)) {
+      for (uintptr_t at = area.range.start; at < area.range.end; at += kOsPageBytes) {
+        const size_t half = first + (at - range.start) / kOsPageBytes;
+        seen.present[half] = seen.writable[half] = true;
+      }
+    }
+    first += range.bytes() / kOsPageBytes;
+  }
 }
 
 bool PageCheck::check_now(Range range) {

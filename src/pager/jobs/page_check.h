@@ -40,6 +40,7 @@ class PageCheck {
   void queue_step();
   bool advance();
   void ask_kernel();
+  void assume_worst_of_moved(Seen& seen) const;
   void correct(const Seen& seen);
   /// `page` is the chunk's first, and `half` its place in `seen`.
   void correct_chunk(PageRef page, const Seen& seen, size_t half);

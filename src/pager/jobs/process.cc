@@ -8,6 +8,8 @@ namespace pagelend::pager {
 
 using Stage = ProcessLife::Stage;
 
+/// Between two reads of its events, so that few more come before the calm.
+constexpr Duration kPauseOfRestless = 250us;
 constexpr const char* kUnseenFork =
     "it forked with pages evicted, and the node could not see the parent's mappings";
 
@@ -136,7 +138,7 @@ void Process::kill() {
 }
 
 void Process::set_reading(bool wanted) {
-  if (watch_) watch_->set_events(wanted ? uint32_t{EPOLLIN} : 0);
+  if (watch_) watch_->set_events(wanted && !read_again_.running() ? uint32_t{EPOLLIN} : 0);
 }
 
 void Process::set_current(bool current) {
@@ -160,6 +162,9 @@ bool Process::admit_event(const KernelMessage& event) {
 void Process::events_read() {
   if (fork_gate_) fork_gate_->settle();
   if (agent_ && changes().needs_calm()) agent_->make_calm();
+  if (!changes().is_restless()) return;
+  read_again_.start_in(kPauseOfRestless);
+  set_reading(false);
 }
 
 bool Process::admit_fault(Fault& fault) {

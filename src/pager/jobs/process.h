@@ -196,6 +196,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   bool is_asking_if_shared_ = false;
   bool has_counted_threads_ = false;
   Timer review_;
+  Timer read_again_;
   std::optional<Watch> watch_;
   Lifetime lifetime_;
 };

@@ -40,7 +40,8 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
       ahead_pages_(space_, memory_, loader(), node.cache.epochs.placement()),
       images_(node.images, node.slicer, space_, loader(), job.blocking.user(), job.status,
               job.slots, job.forked_heap, options_),
-      review_(node.loop.timers(), [this] { review(); }) {
+      review_(node.loop.timers(), [this] { review(); }),
+      read_again_(node.loop.timers(), [this] { set_reading(true); }) {
   memory_.record().set_owner(record_.id());
   space_.record().set_owner(record_.id());
   grant_.record().set_owner(record_.id());

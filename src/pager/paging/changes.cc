@@ -14,7 +14,7 @@ constexpr size_t kMaxChangesAtOnce = 64;
 /// Of those that are kept until no other is on its way.
 constexpr size_t kMaxApplied = 4096;
 constexpr size_t kEventsUntilCalmIsNeeded = kMaxApplied / 8;
-/// They take some seconds. The kernel installs no page meanwhile, so the job would wait for ever.
+/// Nothing has slowed the process, which can get no page meanwhile and would wait for ever.
 constexpr size_t kMaxEventsWithoutCalm = kMaxChanges;
 constexpr const char* kRestless =
     "its raw system calls never pause, so it can get no page; see pagelend run --swap";
@@ -139,6 +139,8 @@ void Changes::forget_late_events() {
 
 bool Changes::needs_calm() const { return events_since_calm_ >= kEventsUntilCalmIsNeeded; }
 
+bool Changes::is_restless() const { return events_since_calm_ >= 2 * kEventsUntilCalmIsNeeded; }
+
 void Changes::await_calm() {
   queue_.empty() && !memory_.has_event() ? forget_late_events() : await_calm_.start_in(kRetryDelay);
 }
@@ -178,6 +180,14 @@ bool Changes::has_forks() const {
 bool Changes::has_moves() const {
   return std::ranges::any_of(
       queue_, [](const Change& change) { return std::holds_alternative<Moved>(change); });
+}
+
+AreaMap Changes::left_by_moves() const {
+  AreaMap left;
+  for (const Change& change : queue_) {
+    if (const auto* move = std::get_if<Moved>(&change)) left.put({.range = move->from});
+  }
+  return left;
 }
 
 bool Changes::has_moves_to(Range range) const {

@@ -95,12 +95,13 @@ class Changes {
   /// Many events have come without a moment in which none was on its way. Late ones cannot be told
   /// apart for much longer, and the kernel installs no page meanwhile.
   bool needs_calm() const;
-  /// Counts an event towards that.
+  /// As many again have come, although hooks have been waiting.
+  bool is_restless() const;
+  /// Counts an event towards those.
   void count_unrest();
-  /// The first change waits for a moment in which no event is on its way.
-  bool awaits_kernel() const { return ask_again_.running(); }
   bool has_forks() const;
   bool has_moves() const;
+  AreaMap left_by_moves() const;
   bool has_moves_to(Range range) const;
   /// Whether one that waits unmaps or moves some of the range.
   bool vacates(Range range) const;

@@ -114,9 +114,7 @@ void Paging::on_event(KernelMessage event, const HookNote& before) {
   }
   if (event.kind == Kind::discard) {
     mark(event.range, 0);
-    // A call or an unmap waits until no event is on its way, and raw ones can go on for ever.
-    if (hear_call_.running() || ring_back_.running() || changes_.awaits_kernel())
-      changes_.count_unrest();
+    changes_.count_unrest();
     return changes_.add(Changes::Discarded{event.range});
   }
   mark(event.range, event.kind == Kind::move ? job::Order::kMoved : job::Order::kUnmapped);
