@@ -42,15 +42,23 @@ def test_a_lost_lenders_pages_come_from_its_mirrors(start_cluster, failure):
 
 def test_second_copies_take_no_room_from_hosted_pages(start_cluster):
     cluster = start_cluster(4, memory="32M", disk="none", net_delay=0)
+
+    def hosted_within_limits():
+        nodes = cluster.nodes()
+        for node in nodes:
+            held = node["own_bytes"] + node["hosted_bytes"] + node["replica_bytes"]
+            assert held <= node["memory_bytes"]
+        return sum(node["hosted_bytes"] for node in nodes)
+
     with heap_job(cluster.job(0, heap_command(48))) as job:
         wait_for(lambda: total(cluster, "replica_bytes") > 8 << 20, "second copies")
         # With another job in its place, this one's pages would be old and rightly give way.
-        job.grow(80)
-        wait_for(lambda: total(cluster, "hosted_bytes") > 80 << 20, "full lenders")
+        for _ in range(10):
+            job.grow(8)
+            hosted_within_limits()
+        wait_for(lambda: hosted_within_limits() > 80 << 20, "full lenders")
         job.check()
-        for node in cluster.nodes():
-            held = node["own_bytes"] + node["hosted_bytes"] + node["replica_bytes"]
-            assert held <= node["memory_bytes"]
+        hosted_within_limits()
 
 
 def test_pages_that_were_lost_in_a_cut_are_lent_anew_when_it_heals(start_cluster):
