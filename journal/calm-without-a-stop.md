@@ -28,6 +28,10 @@ The limit of 65,536 events stays, for a process that cannot be slowed so. It wou
 
 A new daemon's page check needed a whole look at the process without a move, which no brief calm gives. After two attempts it now takes just what has moved meanwhile for present and written.
 
+The mover was then still ended in 1 run of 11. The unmap after each move made the node look whether it was late, and a look at unmapped addresses waits for the lock, so the queue probably grew faster than it was applied.
+That look is only for what a raw `mremap` has added, so a restless process is spared it where [such growth is ruled out](bug-failed-unmap-zeroes-pages.md). Elsewhere it can still be ended.
+It now passes 75 of 75 runs, in 0.9 to 1.5 s. Sparing the look whenever the memory has moved on passed as many, but was wrong: that move may itself be the late event.
+
 ## Not closed: a raw unmap that equals a part of a replacement
 
 A mapping of 4 KiB is never paged, but a partial unmap can leave such a rest, and one of 8 KiB has only one cut. The rest is an expected failure in `test_a_raw_unmap_that_meets_a_replacement_ends_the_job`.

@@ -226,6 +226,11 @@ void Changes::apply() {
 // mapping below may also have grown by it, which only a program with one thread is trusted to do.
 std::optional<bool> Changes::is_late(Range unmapped) const {
   using Status = ProcessMemory::Status;
+  // A look at unmapped addresses takes the mapping lock, and so outlasts the calm that it needs.
+  if (is_restless() && unmapped.within(job::kWithoutRawGrowth) == unmapped &&
+      listener_.rules_out_raw_growth()) {
+    return false;
+  }
   for (const Area& part : late_events_.filled_unseen(unmapped)) {
     const Range half{part.range.start, part.range.start + kOsPageBytes};
     const Status alone = memory_.status_at(half);
