@@ -80,6 +80,9 @@ Files are now left to the kernel only while they take three quarters of each lim
 Seven eighths for the files was the other choice, and was not measured. It keeps more files shared, but leaves a heap one eighth, and nothing for shared memory.
 A file of between three quarters and all of a limit is now paged, although it ran from the page cache before.
 
+**A parent saw its child die.** `test_a_change_that_overtakes_a_fork_ends_only_a_child_that_needs_it` failed in 5 of 108 runs on a busy machine. An ended job's processes were killed in the order of
+their numbers, which are random, and the parent had time to complain. They now go oldest first.
+
 **A plain `touch` still sends a file back.** It opens for writing as any writer does. The gate could refuse that open, after which `touch` sets the times by name, but it cannot tell it from a writer's.
 
 ## What went

@@ -300,9 +300,13 @@ void Job::keep_leases() {
   }
 }
 
+// The oldest go first, so that no parent sees its child die and acts on that.
 void Job::kill_all() {
   killed_ = true;
-  for (const auto& [number, process] : processes_) process->kill();
+  std::multimap<Time, Process*> by_age;
+  for (const auto& [number, process] : processes_)
+    by_age.emplace(process->known_since(), process.get());
+  for (const auto& [since, process] : by_age) process->kill();
   reap_.soon();
 }
 

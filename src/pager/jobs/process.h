@@ -54,6 +54,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   ~Process() override;
 
   uint64_t number() const { return number_; }
+  Time known_since() const { return known_since_; }
   Program program() const { return program_; }
   int userfault_fd() const { return userfault_.fd(); }
   /// Zero until it is attached.
@@ -160,6 +161,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   BlockingCalls blocking_;
   JobStatus& status_;
   uint64_t number_;
+  Time known_since_ = Time::clock::now();
   /// A copy of its gate's userfaultfd once it has been killed, for the blocking pool to close last.
   std::shared_ptr<Fd> last_to_close_;
   Userfault userfault_;
