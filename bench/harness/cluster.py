@@ -1,20 +1,33 @@
 """Clusters under the test conditions, in folders that go away with them."""
 
+import json
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from pagelend.cluster import Cluster
+from pagelend.cluster import Cluster, Word, wait_for
 
 from . import proc
 
 
 @contextmanager
-def local_cluster(program: Path, nodes: int, **options: str) -> Iterator[Cluster]:
+def local_cluster(program: Path, nodes: int, **options: Word) -> Iterator[Cluster]:
+    options = {"memory": "64M", **options}
     with tempfile.TemporaryDirectory(prefix="pagelend-") as work:
-        with Cluster(program, Path(work) / "c", nodes, **{"memory": "64M", **options}) as cluster:
+        with Cluster(program, Path(work) / "c", nodes, **options) as cluster:
             yield cluster
+
+
+def resize(cluster: Cluster, node: int, memory_bytes: int) -> None:
+    """Restarts one node with another amount of memory than the rest."""
+    path = cluster.dir / "cluster.json"
+    usual = path.read_text()
+    cluster.kill(node)
+    path.write_text(json.dumps({**json.loads(usual), "memory_bytes": memory_bytes}))
+    cluster.restart(node)
+    path.write_text(usual)
+    wait_for(lambda: all(n.get("members") == cluster.size for n in cluster.nodes()), "all to join")
 
 
 def daemons(cluster: Cluster) -> list[list[int]]:

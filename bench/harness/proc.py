@@ -90,6 +90,11 @@ def own_cpu_s(pids: Iterable[int]) -> float:
     return _sum_of_times(pids, slice(11, 13))
 
 
+def main_thread_cpu_s(pid: int) -> float:
+    """User and system time so far, of the process's first thread alone."""
+    return int(read(Path(f"/proc/{pid}/schedstat")).split()[0]) / 1e9
+
+
 def user_cpu_s(pids: Iterable[int]) -> float:
     """User time so far, with that of reaped children."""
     return _sum_of_times(pids, slice(11, 14, 2))

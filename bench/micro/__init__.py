@@ -4,7 +4,7 @@ import argparse
 import json
 from pathlib import Path
 
-from . import commands, ethernet, kernel, patterns, programs, unmap, volumes
+from . import commands, ethernet, kernel, page_path, patterns, programs, unmap, volumes
 
 QUICK = {
     "faults": patterns.faults,
@@ -19,6 +19,9 @@ QUICK = {
 ON_REQUEST = {
     "threads": patterns.threads,
     "crowded": patterns.crowded,
+    "owner": page_path.owner,
+    "lender": page_path.lender,
+    "link": page_path.link,
     "unmap": unmap.fault_after,
     "kraken2-mapped": programs.kraken2_mapped,
     "kraken2-off": programs.kraken2_without_lending,
