@@ -1,3 +1,4 @@
+#include "core/base/knob.h"
 #include "core/lender/lender.h"
 
 namespace pagelend {
@@ -93,7 +94,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
   if (leased && !leases_.extend(fetch.set, from)) return;
   HostedPages& store = store_for(from, fetch.set);
   FetchedPages reply{room_to_tell(), static_cast<uint32_t>(store.size(fetch.set))};
-  std::array<Bytes, 2 * kMaxPagesInMessage> payload;
+  std::array<Bytes, 16> payload;
   size_t pieces = 0;
   const auto send = [&] {
     context_.router.send(from, reply, std::span(payload).first(std::exchange(pieces, 0)));
@@ -106,7 +107,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
     if (const auto page = store.get({fetch.set, index}, 1)) {
       reply.found.push_back(ticket);
       for (const Bytes piece : *page) payload.at(pieces++) = piece;
-      if (reply.found.size() == kMaxPagesInMessage) send();
+      if (reply.found.size() == size_t(KNOB(REPLY,4))) send();
     } else if (const Bytes own =
                    sharing_ != nullptr ? sharing_->find_elsewhere({fetch.set, index}) : Bytes{};
                !own.empty()) {
