@@ -1,4 +1,3 @@
-#include "core/base/knob.h"
 #include "os/worker_count.h"
 
 #include <algorithm>
@@ -25,7 +24,7 @@ size_t WorkerCount::review(const NodeLoad& load) {
   if (on_duty_ == 0) return on_duty_ = start(load);
   on_duty_ = adjust(load);
   during_ += load.progress;
-  if (++served_ >= std::max(stint_,size_t(KNOB(STINT,0))) || on_duty_ == 0) end_stint();
+  if (++served_ >= stint_ || on_duty_ == 0) end_stint();
   return on_duty_;
 }
 
@@ -33,14 +32,14 @@ void WorkerCount::end_stint() {
   const double gain = std::min(during_ / static_cast<double>(served_) / (before_ + 1), 2.0);
   gain_ += (gain - gain_) / kStintsRecalled;
   relieved_ = std::exchange(on_duty_, 0);
-  if (gain_ < KNOB(GAIN,kLeastGain)) rest_ = kRestingReviews;
+  if (gain_ < kLeastGain) rest_ = kRestingReviews;
 }
 
 size_t WorkerCount::start(const NodeLoad& load) {
   const size_t relieved = std::exchange(relieved_, 0);
   if (rest_ > 0) --rest_;
   if (rest_ > 0) return 0;
-  const bool is_full = load.deciding + load.carrying > KNOB(FULL,kFullLoop) && load.carrying > KNOB(WORTH,kWorthAWorker);
+  const bool is_full = load.deciding + load.carrying > kFullLoop && load.carrying > kWorthAWorker;
   if (!is_full || load.spare_cores < (relieved > 0 ? 0 : 1)) return 0;
   stint_ = relieved > 0 ? std::min(2 * stint_, kLongestStint) : kShortestStint;
   served_ = 0;
@@ -51,10 +50,10 @@ size_t WorkerCount::start(const NodeLoad& load) {
 
 size_t WorkerCount::adjust(const NodeLoad& load) const {
   const auto workers = static_cast<double>(on_duty_);
-  const double least = on_duty_ == 1 ? KNOB(WORTH,kWorthAWorker) : KNOB(COMF,kComfortable) * (workers - 1);
+  const double least = on_duty_ == 1 ? kWorthAWorker : kComfortable * (workers - 1);
   if (load.carrying < least || load.spare_cores < 0) return on_duty_ - 1;
-  const bool grows = load.carrying > KNOB(GROW,kFullWorker) * workers && load.spare_cores >= 1;
-  return std::min(on_duty_ + (grows ? 1 : 0), size_t(KNOB(MOST,kMost)));
+  const bool grows = load.carrying > kFullWorker * workers && load.spare_cores >= 1;
+  return std::min(on_duty_ + (grows ? 1 : 0), kMost);
 }
 
 }  // namespace pagelend

@@ -1,4 +1,3 @@
-#include "core/base/knob.h"
 #include "wire/udp_socket.h"
 
 #include <arpa/inet.h>
@@ -126,7 +125,7 @@ void UdpSocket::listen() {
 }
 
 void UdpSocket::receive() {
-  for (int round = 0; round < int(KNOB(ROUNDS,kReceiveRounds)); ++round) {
+  for (int round = 0; round < kReceiveRounds; ++round) {
     std::array<Control, kReceiveBatch> controls{};
     for (size_t i = 0; i < kReceiveBatch; ++i) {
       in_.messages.at(i).msg_hdr.msg_control = &controls.at(i);

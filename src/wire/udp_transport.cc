@@ -1,4 +1,3 @@
-#include "core/base/knob.h"
 #include "wire/udp_transport.h"
 
 namespace pagelend {
@@ -7,9 +6,8 @@ UdpTransport::UdpTransport(EventLoop& loop, const Peer& self, const KeyRing& key
                            std::optional<NetworkShape> shape)
     : timers_(loop.timers()),
       socket_(loop, self.address, counters_,
-              [this, &loop](const Address& from, MutableBytes datagram) {
-                if (KNOB(LPOLL,0) > 0 && datagram.size() < 1000) loop.polling().faulted(loop.timers().now());
- local_ ? local_->arrived(from, datagram) : receive(from, datagram);
+              [this](const Address& from, MutableBytes datagram) {
+                local_ ? local_->arrived(from, datagram) : receive(from, datagram);
               }),
       self_{socket_.address(), self.boot},
       envelope_(self_, keys, counters_) {

@@ -1,4 +1,3 @@
-#include "core/base/knob.h"
 #include "core/epochs/offer.h"
 
 namespace pagelend {
@@ -26,7 +25,7 @@ Offer::Offer(Timers& timers, Duration epoch, Memory& memory, ResidentSet& reside
       memory_(memory),
       lender_(lender),
       lend_(lend),
-      intake_(size_t(KNOB(INTAKE,kIntakePagesASecond)) * static_cast<size_t>(epoch / 1ms) / 1000),
+      intake_(kIntakePagesASecond * static_cast<size_t>(epoch / 1ms) / 1000),
       forecast_(timers, epoch, memory, [this](bool rose) { demand_grew(rose); }),
       idle_(timers, resident),
       opened_(std::move(opened)),

@@ -1,4 +1,3 @@
-#include "core/base/knob.h"
 #include "core/lender/lender.h"
 
 namespace pagelend {
@@ -94,7 +93,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
   if (leased && !leases_.extend(fetch.set, from)) return;
   HostedPages& store = store_for(from, fetch.set);
   FetchedPages reply{room_to_tell(), static_cast<uint32_t>(store.size(fetch.set))};
-  std::array<Bytes, 16> payload;
+  std::array<Bytes, 2 * kMaxPagesInMessage> payload;
   size_t pieces = 0;
   const auto send = [&] {
     context_.router.send(from, reply, std::span(payload).first(std::exchange(pieces, 0)));
@@ -107,7 +106,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
     if (const auto page = store.get({fetch.set, index}, 1)) {
       reply.found.push_back(ticket);
       for (const Bytes piece : *page) payload.at(pieces++) = piece;
-      if (reply.found.size() == size_t(KNOB(REPLY,4))) send();
+      if (reply.found.size() == kMaxPagesInMessage) send();
     } else if (const Bytes own =
                    sharing_ != nullptr ? sharing_->find_elsewhere({fetch.set, index}) : Bytes{};
                !own.empty()) {

@@ -1,4 +1,3 @@
-#include "core/base/knob.h"
 #include "core/memory/resident_set.h"
 
 #include <algorithm>
@@ -25,7 +24,7 @@ ResidentSet::ResidentSet(Context& context, Memory& memory)
       context_(context),
       memory_(memory),
       batch_(memory.tuning().eviction_batch),
-      headroom_(size_t(KNOB(HEAD,2)) * batch_),
+      headroom_(2 * batch_),
       evict_(context.timers, [this] { evict_ahead(); }),
       unblock_(context.timers, [this] { unblock(); }) {}
 

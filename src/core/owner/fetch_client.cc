@@ -103,7 +103,6 @@ void FetchClient::ask_again() {
     } else {
       ++counters_.asked_again;
       if (request.tries == 1) links_.late(request.lender);
-      if (KNOB(CUT,0) > 0 && request.tries == 1) window_.answered(1, 1s);
       make_ready(each->first, request);
     }
   }

@@ -1,4 +1,3 @@
-#include "core/base/knob.h"
 #include "core/owner/read_ahead.h"
 
 #include <algorithm>
@@ -34,7 +33,7 @@ int64_t next_window(int64_t window, uint64_t strays) {
 }  // namespace
 
 ReadAhead::ReadAhead(size_t memory_pages)
-    : max_window_(static_cast<int64_t>(Tuning{memory_pages}.part(24,1,size_t(KNOB(STREAM,512))))) {}
+    : max_window_(static_cast<int64_t>(Tuning{memory_pages}.stream_window)) {}
 
 ReadAhead::Pages ReadAhead::on_fault(int64_t page, int64_t walked) {
   ++faults_;

@@ -1,4 +1,3 @@
-#include "core/base/knob.h"
 #pragma once
 
 #include <algorithm>
@@ -22,7 +21,7 @@ class Window {
   /// Pages were answered after `delay` more than the path's shortest round trip.
   void answered(size_t pages, Duration delay) {
     const size_t step = (pages + 1) / 2;
-    size_ = std::clamp(delay < kQueueing ? size_ + step : size_ - step, kSmallest, size_t(KNOB(WIN,kLargest)));
+    size_ = std::clamp(delay < kQueueing ? size_ + step : size_ - step, kSmallest, kLargest);
   }
 
  private:

@@ -1,4 +1,3 @@
-#include "core/base/knob.h"
 #include "pager/linux/installer.h"
 
 #include <immintrin.h>
@@ -14,7 +13,7 @@ using Status = Userfault::Status;
 /// A copy takes 3 µs. A worker that needs longer has lost its core, and the loop has other work.
 constexpr Duration kLongestWaitToRead = 10us;
 /// Each read holds the workers up, so faults are left to gather for this long while they work.
-[[maybe_unused]] constexpr Duration kBetweenReads = 20us;
+constexpr Duration kBetweenReads = 20us;
 /// The buffers count among a node's tables, which get 0.5% of its memory.
 constexpr size_t kPagesForEachBuffer = 512;
 
@@ -38,7 +37,7 @@ bool wakes(const Install& install, Userfault::Filled filled) {
 
 Installer::Installer(WorkerPool& workers, size_t memory_pages)
     : workers_(workers),
-      buffers_(std::clamp<size_t>(memory_pages / kPagesForEachBuffer, 1, size_t(KNOB(BUFS,32)))) {
+      buffers_(std::clamp<size_t>(memory_pages / kPagesForEachBuffer, 1, kMostWaiting)) {
   workers_.add(*this);
 }
 
@@ -72,7 +71,7 @@ std::span<uffd_msg> Installer::read(Client& client, Userfault& userfault,
   const auto is_event = [](const uffd_msg& each) { return each.event != UFFD_EVENT_PAGEFAULT; };
   if (std::ranges::any_of(messages, is_event)) refuse_waiting(client);
   open_gate();
-  next_read_ = now() + int(KNOB(BETWEEN,20))*1us;
+  next_read_ = now() + kBetweenReads;
   return messages;
 }
 
@@ -84,15 +83,11 @@ void Installer::withdraw(Client& client) {
   open_gate();
 }
 
-static std::atomic<int> hands;
 bool Installer::has_work() const {
-  if (hands.load(std::memory_order_relaxed) >= KNOB(INST,9)) return false;
   return ring_.has_waiting() && (gate_.load(std::memory_order_relaxed) & kClosed) == 0;
 }
 
 bool Installer::run_one() {
-  struct Hand { int before = hands++; ~Hand() { --hands; } } hand;
-  if (hand.before >= KNOB(INST,9)) return false;
   const bool passed = (gate_.fetch_add(1, std::memory_order_acquire) & kClosed) == 0;
   Task* task = passed ? ring_.take() : nullptr;
   std::optional<Userfault> to_wake;

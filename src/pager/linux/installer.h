@@ -20,7 +20,7 @@ class Installer final : WorkerPool::Queue {
   using Install = ProcessMemory::Install;
 
   /// No more installs than this are ever unreported.
-  static constexpr size_t kMostWaiting = 128;
+  static constexpr size_t kMostWaiting = 32;
 
   /// The node has `memory_pages`, in proportion to which pages may wait for a worker.
   Installer(WorkerPool& workers, size_t memory_pages);
