@@ -36,6 +36,7 @@ mapping just before the agent does, the agent's call causes no event, and the no
 | The node reads only once the agent is seen to wait for its event | It takes `wchan`, or a look at the mappings for each order. A wrong guess hangs the process. |
 | A killed helper makes the call, so that it leaves no event | It takes a process, and rests on what the kernel does not document. |
 | The agent's range is larger than the program's | It would need spare addresses beside every part of a mapping. |
+| The node reads only once the file is in place and `/proc` shows the agent asleep in `mmap` | Not built yet. That would be exact for any size, since nothing else then makes that call sleep. It takes a look at the mappings for each order. |
 
 So the agent replaces each mapping in two parts, cut at a random page. An unmap that touches a claimed order and has any other range ends the job, and so does any move.
 The kernel queues an event after it has unlocked the mappings, so a raw call's can come after the agent's. The agent therefore keeps its orders claimed until no event is on its way.
