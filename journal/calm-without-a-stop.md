@@ -32,6 +32,11 @@ The mover was then still ended in 1 run of 11. The unmap after each move made th
 That look is only for what a raw `mremap` has added, so a restless process is spared it where [such growth is ruled out](bug-failed-unmap-zeroes-pages.md). Elsewhere it can still be ended.
 It now passes 75 of 75 runs, in 0.9 to 1.5 s. Sparing the look whenever the memory has moved on passed as many, but was wrong: that move may itself be the late event.
 
+## Not closed: moves that go on for seconds
+
+A tester had one to three threads move memory by raw calls to ever new addresses, for 7 to 9 s. The job was ended in 15 runs of 18, as too late to follow or out of order, and in 4 of the 6 that had no restart. No byte was wrong.
+Release 0.3.0, which stopped the threads, ran all 18. The test of such a mover makes only 5,000 moves, and passes. The cause was not traced, and the longer form has no test yet.
+
 ## Not closed: a raw unmap that equals a part of a replacement
 
 A mapping of 4 KiB is never paged, but a partial unmap can leave such a rest, and one of 8 KiB has only one cut. The rest is an expected failure in `test_a_raw_unmap_that_meets_a_replacement_ends_the_job`.
