@@ -43,6 +43,7 @@ if(NOT SANITIZE)
   target_link_libraries(pagelend-static PRIVATE -static -Wl,--gc-sections,--start-group ${archives}
                         -Wl,--end-group crypto IPSec_MB lz4 xxhash)
   target_link_options(pagelend-static PRIVATE
-                      LINKER:--wrap=dlopen,--wrap=getaddrinfo,--wrap=gethostbyname,--wrap=getpwnam)
+                      LINKER:--wrap=dlopen,--wrap=getaddrinfo,--wrap=gethostbyname
+                      LINKER:--wrap=getpwnam,--wrap=getpwuid)
   install(TARGETS pagelend-static OPTIONAL)
 endif()

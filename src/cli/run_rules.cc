@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <pwd.h>
-#include <sys/auxv.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -39,8 +38,6 @@ Setting checked(Option option, const std::string& word, std::string_view origin)
 // `srun --export=NONE` and services leave HOME out.
 std::filesystem::path home_folder() {
   if (const std::string home = variable("HOME"); !home.empty()) return home;
-  // pagelend-static could crash in the name service of a container's C library.
-  if (getauxval(AT_BASE) == 0) return {};
   const passwd* account = getpwuid(getuid());  // NOLINT(concurrency-mt-unsafe)
   return account != nullptr ? account->pw_dir : "";
 }

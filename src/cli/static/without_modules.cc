@@ -12,5 +12,6 @@ void* __wrap_dlopen() { return nullptr; }
 hostent* __wrap_gethostbyname() { return nullptr; }
 int __wrap_getaddrinfo() { return EAI_FAIL; }
 passwd* __wrap_getpwnam() { return nullptr; }
+passwd* __wrap_getpwuid() { return nullptr; }
 }
 // NOLINTEND(*-reserved-identifier, *-use-internal-linkage, *-mt-unsafe)
