@@ -116,6 +116,8 @@ class ResidentSet final : private Memory::Watcher {
   size_t firm = 0;
   /// The pages of all files that they have left with it, whether they are firm yet or not.
   size_t files = 0;
+  /// Those of the fixed pages that the daemon's tables take.
+  size_t tables = 0;
 
  private:
   friend class Tenant;

@@ -6,6 +6,8 @@
 namespace pagelend::pager {
 namespace {
 
+size_t less(size_t pages, size_t taken) { return pages - std::min(pages, taken); }
+
 size_t lowest(const Quota::Caps& caps, size_t limit) {
   for (const auto& cap : caps) limit = std::min(limit, cap->cap());
   return limit;
@@ -77,15 +79,18 @@ void Quota::change_firm(size_t pages, size_t next) {
   resident_.add_fixed(static_cast<ptrdiff_t>(next - pages));
 }
 
+size_t Quota::room_for_firm_on_node(size_t mine) const {
+  const size_t limit = memory_.limit();
+  const size_t most = std::min(limit * 7 / 8, less(limit * 15 / 16, resident_.tables));
+  return less(most, resident_.firm - mine);
+}
+
 size_t Quota::room_for_firm(size_t mine) const {
-  const auto left = [mine](size_t limit, size_t firm) {
-    return limit * 7 / 8 - std::min(limit * 7 / 8, firm - mine);
-  };
-  size_t room = left(memory_.limit(), resident_.firm);
+  size_t room = room_for_firm_on_node(mine);
   for (const auto& cap : caps_) {
     size_t firm = 0;
     for (const Quota* member : cap->members_) firm += member->firm_;
-    room = std::min(room, left(std::min(cap->cap(), memory_.limit()), firm));
+    room = std::min(room, less(std::min(cap->cap(), memory_.limit()) * 7 / 8, firm - mine));
   }
   return room;
 }

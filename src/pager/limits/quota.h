@@ -70,6 +70,8 @@ class Quota {
   /// Memory that cannot be paged is charged for up to seven eighths of the node and of each cap, so
   /// that something is left to page in. Gives what firm Reservations leave of that, but for `mine`.
   size_t room_for_firm(size_t mine = 0) const;
+  /// The node's part in that. With the tables, such memory leaves a sixteenth of it.
+  size_t room_for_firm_on_node(size_t mine = 0) const;
   /// Pages of files that are left with the kernel.
   struct Files {
     size_t mapped = 0;

@@ -19,7 +19,12 @@ TableBudget::TableBudget(Memory& memory, ResidentSet& resident)
 void TableBudget::charge() {
   const size_t allowance = (size_t{4} << 20U) / kPageBytes + memory_.limit() / 200;
   const size_t all = allocated_bytes_ / 3 * 4 / kPageBytes;
-  const size_t pages = std::min(all - std::min(all, allowance), memory_.limit() / 3);
+  const size_t limit = memory_.limit();
+  // Something must be left to page in, beside firm files and the most that jobs have unpaged.
+  const size_t unpageable = std::min(resident_.firm + limit * 3 / 8, limit * 7 / 8);
+  const size_t pages =
+      std::min({all - std::min(all, allowance), limit / 3, limit * 15 / 16 - unpageable});
+  resident_.tables = pages;
   const size_t before = std::exchange(charged_pages_, pages);
   if (pages == before) return;
   pages > before ? memory_.charge_unbidden(pages - before) : memory_.release(before - pages);

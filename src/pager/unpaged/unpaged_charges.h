@@ -28,10 +28,13 @@ class UnpagedCharges {
     const auto room = [&](size_t limit, size_t charged) {
       return 3 * limit / 8 - (charged - mine);
     };
-    const size_t beside_files = quota_.room_for_firm();
+    const auto beside_files = [&](size_t left, size_t charged) {
+      return left - std::min(left, charged - mine);
+    };
     const size_t pages =
         std::min({wanted, room(quota_.limit(), pages_), room(node_limit_, on_node_.total()),
-                  beside_files - std::min(beside_files, pages_ - mine)});
+                  beside_files(quota_.room_for_firm(), pages_),
+                  beside_files(quota_.room_for_firm_on_node(), on_node_.total())});
     quota_.change_unpaged(mine, pages);
     pages_ += pages - mine;
     on_node_.set(mine, pages);
