@@ -334,6 +334,20 @@ Three rounds of the short form failed once a file was no longer taken over late.
 | The short form expects an excess beside an unsealed file that a program with raw calls maps. | **Weaker.** It is the stated cost of stopping no thread. `raw-calls` and `emptied` showed it at up to 15 MB over a limit of 16. |
 | It also came to expect one beside a file that had fitted. | **Weaker, and it hid a regression.** In `hidden-pool`, 32 MiB of files fitted a node of 32, only five eighths were charged, and the heap then took the job 6.8 MB over in every play. Files now stay with the kernel only as far as they can be charged, and that excuse has gone. |
 
+### After the last fixes
+
+The [figures](../docs/figures/faults.md#right-answers) replace a run of the 110 rounds at e8ff1c1, with the seed 4103 and 3,345 faults. That had no wrong byte or hang, and failed `no-excess` in 35 rounds and `memory` in 30.
+
+A tester who had written none of the last fixes also ran these, beside 0.3.0.
+
+| Programs | Result |
+|---|---|
+| Twelve threads on glibc's allocator, jemalloc, mimalloc and tcmalloc, the last three set to give memory back quickly. Python, Node, Java and R. | Right |
+| Up to 32 threads that loop on raw discards, and fewer across restarts | Right. The longest wait for a page was 1.1 s, and 4.0 s on 0.3.0. |
+| A file of up to 71% of the node, with 64 threads, forks or restarts. At e538b75 alone, three jobs with unpaged memory beside such files. | Right, with no hang |
+| One to three threads that loop on raw moves to ever new addresses for 7 to 9 s | **Ended with status 125 in 18 runs of 24,** 7 of 12 without a restart. The filter against growth was in force in those that checked. 0.3.0 was ended in 0 of 18. No byte was wrong. |
+| The same, back and forth between two places | Ended on both, as the manual says |
+
 ## Earlier runs
 
 The figures for own demand, which are still in the manual, were taken at 09eac31.
