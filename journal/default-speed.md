@@ -12,5 +12,5 @@ Release 0.3.0 made 46 jobs an hour in the large night, and the aim for its defau
 - The list costs `random-writes` four times its time. The night hardly shows it, since minimap2 ends last either way, and it gains nothing from lines or scouts. Its searches depend on each other, and it waited about four million times.
   Any further gain in this night must come from minimap2.
 - The night of small jobs went from 724 to 1,047 jobs an hour in the median, alternated. Most of that is kraken2, which fell from over 120 s to 6 or 7.
-- The wait of 350 ms came in each of three runs, and not with lines for every program. So I suspect `random-writes` on whole pages with scouts. It was not traced.
+- The wait of 350 ms came in each of three runs, and not with lines for every program. `bench/run large-job random-writes` alone shows it: 395 ms in one run on a busy machine, with 78 disk reads and 2.5 GB written. So it is probably a wait for memory and not for a page. It was not traced further.
 - [Global LRU](global-lru.md) costs a shortage nothing. `bench/run shortage --owners 5 --jobs 10` made 1,707, 1,926 and 1,725 jobs an hour, alternated with 1,726, 1,665 and 1,708 for 0.3.0 with lines and scouts.
