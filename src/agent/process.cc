@@ -7,19 +7,19 @@
 
 #include <utility>
 
-#include "agent/anchors.h"
-#include "agent/filters.h"
-#include "agent/grant.h"
-#include "agent/libc.h"
-#include "agent/link.h"
-#include "agent/passage.h"
-#include "agent/places.h"
+#include "agent/attaching/link.h"
+#include "agent/attaching/passage.h"
+#include "agent/attaching/tracing.h"
+#include "agent/base/places.h"
+#include "agent/files/anchors.h"
+#include "agent/filter/filters.h"
+#include "agent/filter/raw_calls.h"
+#include "agent/filter/ring_sites.h"
+#include "agent/filter/rings.h"
+#include "agent/hooks/grant.h"
+#include "agent/hooks/libc.h"
 #include "agent/protocol.h"
-#include "agent/raw_calls.h"
-#include "agent/ring_sites.h"
-#include "agent/rings.h"
 #include "agent/thread.h"
-#include "agent/tracing.h"
 
 // The linker's names for this library's zeroed data.
 // NOLINTNEXTLINE(bugprone-reserved-identifier)

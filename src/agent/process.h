@@ -4,9 +4,9 @@
 #include <new>
 #include <type_traits>
 
-#include "agent/line_calls.h"
-#include "agent/signals.h"
-#include "agent/system.h"
+#include "agent/base/system.h"
+#include "agent/hooks/signals.h"
+#include "agent/lines/line_calls.h"
 
 namespace pagelend::agent {
 

@@ -8,8 +8,8 @@
 
 #include "ahead/lines.h"
 #include "ahead/registers.h"
+#include "ahead/stubs/window.h"
 #include "core/base/types.h"
-#include "lines/window.h"
 
 /// What the daemon and a scout say to each other, one message a packet, on a socket that is the
 /// scout's standard input.

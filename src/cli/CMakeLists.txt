@@ -33,10 +33,10 @@ install(TARGETS pagelend)
 if(NOT SANITIZE)
   add_program(pagelend-static run)
   target_sources(pagelend-static PRIVATE static/libraries.cc static/without_modules.cc
-    "$<FILTER:$<TARGET_OBJECTS:pagelend_cli>,INCLUDE,/(run_[a-z_]+|target)[.]cc[.]o$>")
+    "$<FILTER:$<TARGET_OBJECTS:pagelend_cli>,INCLUDE,/run_command[.]cc[.]o$>")
   target_compile_definitions(pagelend-static PRIVATE
     $<TARGET_PROPERTY:pagelend_cli,INTERFACE_COMPILE_DEFINITIONS> TOML_HEADER_ONLY=0)
-  set(archives admin ahead cluster config core os pager store swap wire)
+  set(archives admin ahead cluster config core launch os pager store swap wire)
   list(TRANSFORM archives PREPEND pagelend_)
   add_dependencies(pagelend-static ${archives})
   list(TRANSFORM archives REPLACE ".+" "$<TARGET_FILE:\\0>")

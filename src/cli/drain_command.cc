@@ -4,7 +4,7 @@
 
 #include "admin/client.h"
 #include "cli/options.h"
-#include "cli/target.h"
+#include "launch/target.h"
 
 namespace pagelend {
 namespace {

@@ -1,6 +1,6 @@
 #include <CLI/CLI.hpp>
 
-#include "pager/files/open_gate_process.h"
+#include "files/mapped/open_gate_process.h"
 
 namespace pagelend {
 

@@ -7,16 +7,16 @@
 
 #include "admin/client.h"
 #include "admin/job_facts.h"
-#include "agent/say.h"
-#include "agent/self_sizing.h"
+#include "agent/base/say.h"
+#include "agent/hooks/self_sizing.h"
 #include "cli/options.h"
-#include "cli/run_last_signals.h"
-#include "cli/run_rules.h"
-#include "cli/run_summary.h"
-#include "cli/run_supervisor.h"
-#include "cli/target.h"
 #include "config/units.h"
-#include "pager/jobs/core_notes.h"
+#include "heap/jobs/core_notes.h"
+#include "launch/last_signals.h"
+#include "launch/rules.h"
+#include "launch/summary.h"
+#include "launch/supervisor.h"
+#include "launch/target.h"
 
 namespace pagelend {
 namespace {

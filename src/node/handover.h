@@ -2,9 +2,9 @@
 
 #include <memory>
 
-#include "holder/holder.h"
-#include "holder/inheritance.h"
 #include "node/node.h"
+#include "restart/holder/holder.h"
+#include "restart/holder/inheritance.h"
 
 namespace pagelend {
 

@@ -1,8 +1,8 @@
 #include "swap/jobs.h"
 
 #include "admin/client.h"
+#include "heap/limits/allocations.h"
 #include "os/processes.h"
-#include "pager/limits/allocations.h"
 #include "swap/cgroup_files.h"
 #include "swap/protocol.h"
 #include "swap/shares.h"

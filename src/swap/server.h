@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
+#include "heap/paging/counters.h"
 #include "os/fd.h"
-#include "pager/paging/counters.h"
 #include "store/disk.h"
 
 namespace pagelend::swap {

@@ -3,8 +3,8 @@
 #include "admin/unix_socket.h"
 #include "fuzz/input.h"
 #include "fuzz/surroundings.h"
-#include "nbd/server.h"
 #include "unit/store/rig.h"
+#include "volume/nbd/server.h"
 
 namespace pagelend::fuzz {
 namespace {

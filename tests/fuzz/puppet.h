@@ -11,7 +11,7 @@
 
 #include "agent/control.h"
 #include "fuzz/surroundings.h"
-#include "pager/linux/datagrams.h"
+#include "heap/linux/datagrams.h"
 
 namespace pagelend::fuzz {
 

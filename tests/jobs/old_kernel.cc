@@ -6,7 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
-#include "agent/userfaultfd.h"
+#include "agent/base/userfaultfd.h"
 #include "kit.h"
 
 int main(int /*count*/, char** arguments) {

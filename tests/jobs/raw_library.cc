@@ -1,6 +1,6 @@
 // A shared library with a system call wrapper of its own.
 
-#include "agent/system.h"
+#include "agent/base/system.h"
 
 extern "C" __attribute__((visibility("default"), flatten)) long raw_call(long number, long a,
                                                                          long b, long c, long d,

@@ -7,7 +7,7 @@
 #include <random>
 #include <thread>
 
-#include "agent/system.h"
+#include "agent/base/system.h"
 #include "kit.h"
 
 using namespace kit;  // NOLINT(google-build-using-namespace)

@@ -7,7 +7,7 @@
 #include <thread>
 #include <utility>
 
-#include "agent/system.h"
+#include "agent/base/system.h"
 #include "kit.h"
 
 using namespace kit;  // NOLINT(google-build-using-namespace)

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "core/base/types.h"
-#include "core/kept/heap.h"
+#include "restart/kept/heap.h"
 
 namespace pagelend {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/kept/estate.h"
-#include "core/kept/record.h"
+#include "restart/kept/estate.h"
+#include "restart/kept/record.h"
 
 namespace pagelend {
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "pager/paging/process_memory.h"
+#include "heap/paging/process_memory.h"
 #include "sim/cluster/verdict.h"
 #include "sim/paging/threads.h"
 

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "pager/jobs/space_reaper.h"
-#include "pager/limits/fork_room.h"
-#include "pager/paging/fork_order.h"
-#include "pager/paging/paging.h"
-#include "pager/prefetch/advice.h"
-#include "pager/prefetch/ahead_pages.h"
+#include "heap/jobs/space_reaper.h"
+#include "heap/limits/fork_room.h"
+#include "heap/paging/fork_order.h"
+#include "heap/paging/paging.h"
+#include "heap/prefetch/advice.h"
+#include "heap/prefetch/ahead_pages.h"
 #include "sim/paging/fake_agent.h"
 #include "sim/paging/fake_memory.h"
 

@@ -1,1 +1,1 @@
-pagelend_library(pagelend_sim_trials pagelend_sim_cluster)
+pagelend_library(pagelend_sim_trials pagelend_sim_cluster pagelend_volume)

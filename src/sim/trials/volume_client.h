@@ -2,8 +2,8 @@
 
 #include "sim/cluster/job.h"
 #include "sim/trials/volume_record.h"
-#include "store/volume/volume.h"
-#include "store/volume/witness_client.h"
+#include "volume/volume.h"
+#include "volume/witness_client.h"
 
 namespace pagelend::sim {
 

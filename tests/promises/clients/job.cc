@@ -14,7 +14,7 @@
 #include <thread>
 #include <vector>
 
-#include "agent/system.h"
+#include "agent/base/system.h"
 #include "held_mutexes.h"
 #include "job_record.h"
 #include "looks.h"

@@ -1,7 +1,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
-#include "pager/files/importing.h"
+#include "files/imports/importing.h"
 #include "seal/sealer.h"
 #include "unit/pager/live_job.h"
 

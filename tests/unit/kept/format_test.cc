@@ -1,4 +1,4 @@
-#include "core/kept/format.h"
+#include "restart/kept/format.h"
 
 #include <gtest/gtest.h>
 

@@ -2,8 +2,8 @@
 
 #include <sys/mman.h>
 
-#include "core/kept/record.h"
-#include "holder/mapped_memory.h"
+#include "restart/holder/mapped_memory.h"
+#include "restart/kept/record.h"
 
 namespace pagelend::test {
 

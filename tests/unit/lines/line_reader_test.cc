@@ -1,4 +1,4 @@
-#include "agent/line_reader.h"
+#include "agent/lines/line_reader.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

@@ -1,4 +1,4 @@
-#include "lines/miss_history.h"
+#include "ahead/stubs/miss_history.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "lines/shared_window.h"
+#include "ahead/stubs/shared_window.h"
 
 #include <gtest/gtest.h>
 #include <sys/mman.h>

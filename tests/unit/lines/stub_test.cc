@@ -6,8 +6,8 @@
 
 #include <set>
 
-#include "lines/load.h"
-#include "lines/shared_window.h"
+#include "ahead/stubs/load.h"
+#include "ahead/stubs/shared_window.h"
 
 namespace pagelend::lines {
 namespace {

@@ -1,4 +1,4 @@
-#include "lines/system_calls.h"
+#include "ahead/stubs/system_calls.h"
 
 #include <gtest/gtest.h>
 #include <sys/syscall.h>

@@ -1,4 +1,4 @@
-#include "lines/trial.h"
+#include "ahead/stubs/trial.h"
 
 #include <gtest/gtest.h>
 

@@ -1,10 +1,10 @@
 // What a scout's guesses may do to a process's tables.
 
-#include "pager/prefetch/ahead_pages.h"
+#include "heap/prefetch/ahead_pages.h"
 
 #include <gtest/gtest.h>
 
-#include "pager/linux/userfault_memory.h"
+#include "heap/linux/userfault_memory.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {

@@ -1,9 +1,9 @@
-#include "pager/paging/changes.h"
+#include "heap/paging/changes.h"
 
 #include <gtest/gtest.h>
 
-#include "pager/jobs/space_reaper.h"
-#include "pager/linux/userfault_memory.h"
+#include "heap/jobs/space_reaper.h"
+#include "heap/linux/userfault_memory.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {

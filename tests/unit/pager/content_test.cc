@@ -1,11 +1,11 @@
 // Which pages may go into a file's image.
 
-#include "pager/paging/content.h"
+#include "heap/paging/content.h"
 
 #include <gtest/gtest.h>
 
-#include "pager/files/offered_file.h"
-#include "pager/paging/page_table.h"
+#include "files/mapped/offered_file.h"
+#include "heap/paging/page_table.h"
 
 namespace pagelend::pager {
 namespace {

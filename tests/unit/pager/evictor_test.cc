@@ -1,4 +1,4 @@
-#include "pager/paging/evictor.h"
+#include "heap/paging/evictor.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 // Which pages of forked processes may come from one image.
 
-#include "pager/files/forked_heap.h"
+#include "files/images/forked_heap.h"
 
 #include <gtest/gtest.h>
 

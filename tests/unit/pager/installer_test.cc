@@ -1,4 +1,4 @@
-#include "pager/linux/installer.h"
+#include "heap/linux/installer.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "pager/paging/late_releases.h"
+#include "heap/paging/late_releases.h"
 
 #include <gmock/gmock.h>
 

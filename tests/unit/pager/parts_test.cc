@@ -2,14 +2,14 @@
 
 #include <sstream>
 
-#include "agent/raw_calls.h"
-#include "pager/limits/descriptors.h"
-#include "pager/linux/proc_maps.h"
-#include "pager/paging/counters.h"
-#include "pager/paging/page_table.h"
-#include "pager/prefetch/early_wake.h"
-#include "pager/prefetch/streaks.h"
-#include "pager/prefetch/write_habit.h"
+#include "agent/filter/raw_calls.h"
+#include "heap/limits/descriptors.h"
+#include "heap/linux/proc_maps.h"
+#include "heap/paging/counters.h"
+#include "heap/paging/page_table.h"
+#include "heap/prefetch/early_wake.h"
+#include "heap/prefetch/streaks.h"
+#include "heap/prefetch/write_habit.h"
 
 namespace pagelend::pager {
 namespace {

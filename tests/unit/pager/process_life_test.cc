@@ -1,4 +1,4 @@
-#include "pager/jobs/process_life.h"
+#include "heap/jobs/process_life.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
 // How jobs share a node's memory, their allocations and the daemon's tables.
 
-#include "pager/limits/quota.h"
+#include "heap/limits/quota.h"
 
 #include <gtest/gtest.h>
 
-#include "pager/limits/allocations.h"
-#include "pager/limits/table_budget.h"
+#include "heap/limits/allocations.h"
+#include "heap/limits/table_budget.h"
 #include "sim/world/host.h"
 #include "unit/config/fake_machine.h"
 

@@ -1,4 +1,4 @@
-#include "pager/unpaged/reservation.h"
+#include "heap/unpaged/reservation.h"
 
 #include <gtest/gtest.h>
 

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
-#include "pager/files/unsealed_pages.h"
-#include "pager/jobs/space_reaper.h"
-#include "pager/limits/fork_room.h"
-#include "pager/linux/proc_maps.h"
+#include "files/mapped/unsealed_pages.h"
+#include "heap/jobs/space_reaper.h"
+#include "heap/limits/fork_room.h"
+#include "heap/linux/proc_maps.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "pager/jobs/space_reaper.h"
+#include "heap/jobs/space_reaper.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {

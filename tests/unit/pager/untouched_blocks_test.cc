@@ -1,4 +1,4 @@
-#include "pager/unpaged/untouched_blocks.h"
+#include "heap/unpaged/untouched_blocks.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

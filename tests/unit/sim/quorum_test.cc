@@ -1,4 +1,4 @@
-#include "store/volume/quorum.h"
+#include "volume/quorum.h"
 
 #include <gmock/gmock.h>
 

@@ -2,7 +2,7 @@
 
 #include "sim/cluster/node.h"
 #include "sim/world/dice.h"
-#include "store/volume/witness_client.h"
+#include "volume/witness_client.h"
 
 namespace pagelend::sim {
 namespace {

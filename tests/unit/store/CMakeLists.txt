@@ -1,1 +1,1 @@
-pagelend_test(store_test pagelend_store)
+pagelend_test(store_test pagelend_volume)

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "store/volume/volume.h"
 #include "unit/store/rig.h"
+#include "volume/volume.h"
 
 namespace pagelend::volume {
 

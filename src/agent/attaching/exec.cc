@@ -1,0 +1,91 @@
+#include <alloca.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include "agent/attaching/environment.h"
+#include "agent/attaching/link.h"
+#include "agent/attaching/loadable.h"
+#include "agent/attaching/passage.h"
+#include "agent/filter/filters.h"
+#include "agent/hooks/core_limit.h"
+#include "agent/hooks/hooks.h"
+#include "agent/hooks/libc.h"
+#include "config/config.h"
+
+namespace pagelend::agent {
+namespace {
+
+/// posix_spawn runs this on a small stack.
+constexpr size_t kMaxStackBytes = 8192;
+
+long execute(int folder, const char* path, char* const* arguments, char* const* environment,
+             int flags) {
+  const bool is_attached =
+      process != nullptr && process->control != nullptr && process->pid == sys(SYS_getpid);
+  if (is_attached) ++process->control->execs;
+  release_core_limit(folder, path, flags);
+  const long result = folder == AT_FDCWD && flags == 0
+                          ? sys(SYS_execve, path, arguments, environment)
+                          : sys(SYS_execveat, folder, path, arguments, environment, flags);
+  reclaim_core_limit();
+  if (is_attached) --process->control->execs;
+  return result;
+}
+
+bool is_ready(char* const* environment, const char* agent) {
+  return agent != nullptr && names_job(find_entry(environment, job::kTokenVariable)) &&
+         find_entry(environment, kRunDirVariable) != nullptr &&
+         std::strstr(value_of(find_entry(environment, kPreload)), agent) != nullptr;
+}
+
+// A `pagelend run` inside the job has started a job of its own, with the agent that it has found.
+bool is_for_another_job(char* const* environment) {
+  return is_ready(environment, PAGELEND_AGENT_FILE) &&
+         std::strcmp(find_entry(environment, job::kTokenVariable), membership.token_entry) != 0;
+}
+
+}  // namespace
+
+// A program may empty or replace its child's environment. The child stays in the job all the same.
+long on_execveat(int folder, const char* path, char* const* arguments, char* const* environment,
+                 int flags) {
+  note_offspring();
+  const char* reason = why_not_loadable(folder, path, flags);
+  // A program with musl loads the agent, which then says so itself.
+  bool is_named = reason != nullptr;
+  if (reason == kGainsPrivileges && has_paid_for_filter()) {
+    warn(path, " gains no privileges: start it from the job's shell script");
+    is_named = false;
+  } else if (reason != nullptr && reason != kLacksGnuLibc) {
+    warn_unpaged(path, reason);
+  }
+  const char* agent = preloadable_agent();
+  if (is_for_another_job(environment) || (is_ready(environment, agent) && !is_named)) {
+    return execute(folder, path, arguments, environment, flags);
+  }
+  if (agent == nullptr && !failed(sys(SYS_faccessat, folder, path, X_OK))) {
+    warn_unpaged(path,
+                 "the agent reaches a container only if that has /proc mounted, and if ulimit -f "
+                 "allows a copy of it");
+  }
+
+  const size_t bytes = JobEnvironment::bytes_for(environment);
+  const bool on_stack = bytes <= kMaxStackBytes;
+  const long memory = on_stack ? reinterpret_cast<long>(alloca(bytes))
+                               : sys(SYS_mmap, 0, bytes, PROT_READ | PROT_WRITE,
+                                     MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (failed(memory)) return memory;
+
+  JobEnvironment changed(environment, reinterpret_cast<void*>(memory));
+  if (agent != nullptr && preloads_the_same_again(environment)) {
+    changed.join_unseen(agent, value_of(find_entry(environment, kPreload)));
+  } else if (agent != nullptr) {
+    changed.join(agent, value_of(find_entry(changed.entries(), kPreload)));
+  }
+  if (is_named) changed.mark_as_named();
+  const long result = execute(folder, path, arguments, changed.entries(), flags);
+  if (!on_stack) sys(SYS_munmap, memory, bytes);
+  return result;
+}
+
+}  // namespace pagelend::agent

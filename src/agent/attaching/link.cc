@@ -1,0 +1,180 @@
+#include "agent/attaching/link.h"
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <ranges>
+
+#include "agent/attaching/environment.h"
+#include "agent/attaching/passage.h"
+#include "agent/base/system.h"
+#include "config/config.h"
+
+namespace pagelend::agent {
+namespace {
+
+template <size_t kBytes>
+bool copy_entry(char (&to)[kBytes], const char* entry) {
+  if (entry == nullptr || std::strlen(entry) >= kBytes) return false;
+  std::memcpy(to, entry, std::strlen(entry) + 1);
+  return true;
+}
+
+// The path is empty without a passage.
+sockaddr_un address_in_passage() {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (const int fd = passage_to_node(); fd >= 0) {
+    std::to_chars(stpcpy(address.sun_path, "/proc/thread-self/fd/"), std::end(address.sun_path),
+                  fd);
+  }
+  return address;
+}
+
+bool connect_to(long socket, const sockaddr_un& address) {
+  long result = -EINTR;
+  while (*address.sun_path != '\0' && result == -EINTR) {
+    result = sys(SYS_connect, socket, &address, sizeof address);
+  }
+  return result == 0;
+}
+
+uint64_t hexadecimal(const char* digits) {
+  uint64_t value = 0;
+  std::from_chars(digits, digits + 16, value, 16);
+  return value;
+}
+
+// Empty unless Slurm has started this very process.
+std::string_view slurm_job_of_task(char** environment) {
+  constexpr size_t kMaxBytes = 20;
+  const std::string_view task = value_of(find_entry(environment, "SLURM_TASK_PID"));
+  long process = 0;
+  std::from_chars(task.begin(), task.end(), process);
+  if (process != sys(SYS_getpid)) return {};
+  const char* job = value_of(find_entry(environment, "SLURM_JOB_ID"));
+  return {job, strnlen(job, kMaxBytes)};
+}
+
+}  // namespace
+
+constinit Membership membership{};
+
+sockaddr_un node_address() {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  stpcpy(stpcpy(stpcpy(address.sun_path, value_of(membership.run_dir_entry)), "/"),
+         job::kSocketName);
+  return address;
+}
+
+bool can_reach_node() {
+  return sys(SYS_access, address_in_passage().sun_path, F_OK) == 0 ||
+         sys(SYS_access, node_address().sun_path, F_OK) == 0;
+}
+
+bool names_job(const char* entry) { return *value_of(entry) != '\0'; }
+
+// The entry stays in its place, since some runtimes find the kernel's vector by counting entries.
+void leave_job(char** environment) {
+  membership.token = {};
+  *const_cast<char*>(value_of(find_entry(environment, job::kTokenVariable))) = '\0';
+}
+
+bool confirm_job(char** environment, int& device) {
+  const Link::Received received = ask_node([environment](const Link& link) {
+    link.send({.kind = job::Kind::want_device}, -1, slurm_job_of_task(environment));
+    return link.receive();
+  });
+  const job::Message& answer = received.message;
+  device = received.fd;
+  if (answer.kind == job::Kind::accepted || answer.number == job::kNodeIsFull) return true;
+  leave_job(environment);
+  return false;
+}
+
+bool Membership::read(char** environment) {
+  if (!names_job(find_entry(environment, job::kTokenVariable))) return false;
+  if (!copy_entry(run_dir_entry, find_entry(environment, kRunDirVariable)) ||
+      !copy_entry(token_entry, find_entry(environment, job::kTokenVariable))) {
+    return false;
+  }
+  const std::string_view given = value_of(find_entry(environment, kErrorsVariable));
+  if (given.size() < errors.size()) std::ranges::copy(given, errors.data());
+  token = {hexadecimal(value_of(token_entry)), hexadecimal(value_of(token_entry) + 16)};
+  return true;
+}
+
+Link::Link() : socket_(sys(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0)) {
+  if (!connect_to(socket_, address_in_passage())) connect_to(socket_, node_address());
+}
+
+Link::~Link() { sys(SYS_close, socket_); }
+
+void Link::send(job::Message message, int fd, std::string_view text) const {
+  message.token = membership.token;
+  job::Datagram datagram(message, const_cast<char*>(text.data()), text.size());
+  long sent = 0;
+  do {
+    sent = sys(SYS_sendmsg, socket_, datagram.to_send(fd), MSG_NOSIGNAL);
+  } while (sent == -EINTR);
+  if (failed(sent)) sys(SYS_shutdown, socket_, SHUT_RDWR);
+}
+
+void Link::limit_waits(long seconds) const {
+  const timeval limit{.tv_sec = seconds};
+  sys(SYS_setsockopt, socket_, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit);
+}
+
+Link::Received Link::receive(bool takes_fd) const {
+  Received received;
+  job::Datagram datagram(received.message, received.text, sizeof received.text - 1);
+  long bytes = 0;
+  msghdr* header = nullptr;
+  do {
+    header = datagram.to_receive(takes_fd);
+    bytes = sys(SYS_recvmsg, socket_, header, MSG_CMSG_CLOEXEC);
+  } while (bytes == -EINTR);
+  if (bytes == -EAGAIN) return {.message = {.kind = job::Kind::idle}};
+  if (bytes < static_cast<long>(sizeof received.message)) {
+    return {.text = "the node's daemon cannot be reached", .is_lost = true};
+  }
+  received.fd = datagram.received_fd();
+  if (received.fd < 0 && (header->msg_flags & MSG_CTRUNC) != 0) received.fd = kDroppedFd;
+  return received;
+}
+
+bool Link::is_broken() const {
+  pollfd hung_up{.fd = static_cast<int>(socket_), .events = POLLRDHUP};
+  return sys(SYS_poll, &hung_up, 1, 0) > 0;
+}
+
+void warn(const char* subject, std::string_view text, const char* more) {
+  // The node keeps 400 bytes of a note.
+  char line[400] = {};
+  char* end = line;
+  const auto add = [&](std::string_view part) {
+    const size_t room = std::end(line) - 1 - kUnsaidEnd.size() - end;
+    end = std::ranges::copy(part | std::views::take(room), end).out;
+  };
+  add({subject, strnlen(subject, 200)});
+  add(text);
+  add(more);
+  if (membership.errors[0] != '\0' && identity_of(STDERR_FILENO) == membership.errors) {
+    say({line});
+  } else {
+    std::ranges::copy(kUnsaidEnd, end);
+  }
+  note(line);
+}
+
+void warn_unpaged(const char* path, const char* reason) {
+  warn(path, " runs outside the node's memory limit: ", reason);
+}
+
+void note(std::string_view text) {
+  const Link link;
+  link.send({.kind = job::Kind::note}, -1, text);
+  link.receive();
+}
+
+}  // namespace pagelend::agent

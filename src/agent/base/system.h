@@ -1,0 +1,113 @@
+#pragma once
+
+// The agent makes its own system calls: libc's entry points lead back into the agent, and the
+// agent's thread has no errno.
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <atomic>
+#include <cerrno>
+#include <csignal>
+#include <cstdint>
+#include <initializer_list>
+
+#include "agent/attaching/orphans.h"
+#include "agent/control.h"
+
+#ifndef __x86_64__
+#error "The agent supports x86-64 only."
+#endif
+
+namespace pagelend::agent {
+
+using job::kOsPageBytes;
+using job::Range;
+using job::round_down;
+using job::round_up;
+
+inline long system_call(long number, long a = 0, long b = 0, long c = 0, long d = 0, long e = 0,
+                        long f = 0) {
+  register long r10 asm("r10") = d;
+  register long r8 asm("r8") = e;
+  register long r9 asm("r9") = f;
+  asm volatile("syscall"
+               : "+a"(number)
+               : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9)
+               : "rcx", "r11", "memory");
+  return number;
+}
+
+/// Gives a negative errno on failure.
+template <class... Args>
+long sys(long number, Args... args) {
+  return system_call(number, (long)args...);
+}
+
+inline bool failed(long result) { return result < 0 && result > -4096; }
+
+/// The agent's filters let a call pass that has this in an argument which the kernel ignores: the
+/// sixth of mremap, and the fourth of madvise and pidfd_getfd.
+inline constexpr uint32_t kPassword = 0x706c6e64;
+/// MADV_GUARD_INSTALL, of Linux 6.13.
+inline constexpr int kInstallGuard = 102;
+
+/// Makes one of those calls. It wipes the password, or the program's next raw call might have it.
+inline long pass_filter(long number, uint64_t a, uint64_t b, uint64_t c, uint64_t d = kPassword,
+                        uint64_t e = 0) {
+  register uint64_t r10 asm("r10") = d;
+  register uint64_t r8 asm("r8") = e;
+  register uint64_t r9 asm("r9") = kPassword;
+  asm volatile("syscall; xor %k1, %k1; xor %k2, %k2"
+               : "+a"(number), "+r"(r10), "+r"(r9)
+               : "D"(a), "S"(b), "d"(c), "r"(r8)
+               : "rcx", "r11", "memory", "cc");
+  return number;
+}
+
+inline long advise(Range range, int advice) {
+  return pass_filter(SYS_madvise, range.start, range.bytes(), advice);
+}
+
+/// The kernel reads a signal mask before it finds that nothing can be done with it.
+inline bool is_readable(const uint64_t* word) {
+  return word != nullptr && sys(SYS_rt_sigprocmask, -1, word, 0, sizeof *word) != -EFAULT;
+}
+
+/// The whole pages that a system call's address and length stand for.
+inline Range pages_at(uintptr_t start, size_t bytes) {
+  return {start, start + round_up(bytes, kOsPageBytes)};
+}
+
+/// The first process of a container ignores its own SIGKILL, and so exits with the usual status.
+[[noreturn]] inline void kill_self() {
+  sys(SYS_kill, sys(SYS_getpid), SIGKILL);
+  for (;;) sys(SYS_exit_group, 128 + SIGKILL);
+}
+
+/// All zeros is unlocked. An orphan takes one that a dead thread has left locked.
+class Lock {
+ public:
+  void lock() {
+    uint32_t unlocked = 0;
+    if (word_.compare_exchange_strong(unlocked, kLocked)) return;
+    while (word_.exchange(kAwaited) != 0 && await_change(word_, kAwaited)) {
+    }
+  }
+  bool try_lock() {
+    uint32_t unlocked = 0;
+    return word_.compare_exchange_strong(unlocked, kLocked);
+  }
+  bool is_locked() const { return word_ != 0; }
+  bool is_held() const { return word_ != 0; }
+  void unlock() {
+    if (word_.exchange(0) == kAwaited) sys(SYS_futex, &word_, FUTEX_WAKE_PRIVATE, 1);
+  }
+
+ private:
+  static constexpr uint32_t kLocked = 1;
+  static constexpr uint32_t kAwaited = 2;
+  std::atomic<uint32_t> word_;
+};
+
+}  // namespace pagelend::agent

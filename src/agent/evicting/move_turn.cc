@@ -1,0 +1,34 @@
+#include "agent/evicting/move_turn.h"
+
+#include <immintrin.h>
+
+#include "agent/process.h"
+
+namespace pagelend::agent {
+namespace {
+
+using job::Control;
+
+/// The node's turn is one system call long, which these outlast if the node has a core.
+constexpr int kSpins = 500;
+constexpr int kYields = 1000;
+
+}  // namespace
+
+MoveTurn::MoveTurn(const Link& link) : link_(link) {
+  std::atomic<uint8_t>& turn = process->control->turn;
+  for (int tries = 0; tries < kSpins + kYields; ++tries) {
+    uint8_t nobody = 0;
+    is_held_ = turn == nobody && turn.compare_exchange_strong(nobody, Control::kMoving);
+    if (is_held_) return;
+    tries < kSpins ? _mm_pause() : void(sys(SYS_sched_yield));
+  }
+}
+
+MoveTurn::~MoveTurn() {
+  if (!is_held_) return;
+  const uint8_t before = process->control->turn.fetch_and(Control::kReading);
+  if ((before & Control::kAwaited) != 0) link_.send({.kind = job::Kind::read_events});
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,339 @@
+#include "agent/evicting/staging.h"
+
+#include <cpuid.h>
+#include <fcntl.h>
+#include <linux/mempolicy.h>
+#include <sys/sysinfo.h>
+#include <sys/uio.h>
+
+#include <bitset>
+#include <cstring>
+#include <utility>
+
+#include "agent/base/userfaultfd.h"
+#include "agent/process.h"
+
+namespace pagelend::agent {
+namespace {
+
+using Fate = Victim::Fate;
+using Task = job::Order::Task;
+
+constexpr size_t kZoneBytes = sizeof(Process::staging) / 3;
+constexpr size_t kZoneHalves = kZoneBytes / kOsPageBytes;
+/// Each takes about a millisecond. What they have not cleared of suspicion is put back.
+constexpr int kMaxMigrations = 12;
+
+uintptr_t address_of(const std::byte* bytes) { return reinterpret_cast<uintptr_t>(bytes); }
+
+Range all_staging() { return pages_at(address_of(process->staging), sizeof process->staging); }
+
+// Undoes MADV_FREE and swapping by writing to a page without changing it. A futex operation fails
+// on a page that is missing or write-protected, where any other write would wait for the node.
+bool touch(uintptr_t half) {
+  uint32_t unawaited = 0;
+  return sys(SYS_futex, &unawaited, FUTEX_WAKE_OP_PRIVATE, 0, 0, half,
+             FUTEX_OP(FUTEX_OP_OR, 0, FUTEX_OP_CMP_EQ, 0)) != -EFAULT;
+}
+
+// A swapped page keeps its frame for as long as anything refers to it.
+bool has_frame(uintptr_t half) {
+  unsigned char resident = 1;
+  sys(SYS_mincore, half, kOsPageBytes, &resident);
+  return (resident & 1U) != 0;
+}
+
+bool machine_has_swap() {
+  struct sysinfo machine = {};
+  return failed(sys(SYS_sysinfo, &machine)) || machine.totalswap > 0;
+}
+
+// A move needs its target to be watched by the node, and advice on such memory waits for the node.
+bool watch(int userfaultfd) {
+  uffdio_register request{.range = {all_staging().start, all_staging().bytes()},
+                          .mode = UFFDIO_REGISTER_MODE_MISSING};
+  return !failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &request));
+}
+
+// It wakes whoever waits for an empty place.
+void unwatch(int userfaultfd) {
+  uffdio_range range{all_staging().start, all_staging().bytes()};
+  sys(SYS_ioctl, userfaultfd, UFFDIO_UNREGISTER, &range);
+}
+
+// Nothing watches the area in between.
+bool hand_over(int from, int to) {
+  unwatch(from);
+  return watch(to);
+}
+
+// A new page waits in a queue of the processor that filled it, which is a reference too. The kernel
+// empties those queues before it moves pages to another NUMA node, even if there are none to move.
+void empty_page_queues() {
+  const int nodes[1] = {};
+  sys(SYS_move_pages, 0, 0, nullptr, nodes, nullptr, 0);
+}
+
+// The kernel moves each page to a new frame, and fails if anything else refers to the old one.
+long migrate(Range range, unsigned flags) {
+  return sys(SYS_mbind, range.start, range.bytes(), MPOL_LOCAL, nullptr, 0, flags);
+}
+
+// A policy for only a part would split the mapping, and a move cannot cross mappings.
+bool allow_migration() { return !failed(migrate(all_staging(), 0)); }
+
+void allow_every_key() {
+  unsigned unused = 0;
+  unsigned features = 0;
+  if (__get_cpuid_count(7, 0, &unused, &unused, &features, &unused) != 0 &&
+      (features & bit_OSPKE) != 0) {
+    asm volatile("wrpkru" : : "a"(0), "c"(0), "d"(0) : "memory");
+  }
+}
+
+long move(int userfaultfd, Range from, uintptr_t to) {
+  MoveRequest request{
+      .to = to, .from = from.start, .bytes = from.bytes(), .mode = kMoveWithoutWaking};
+  const long result = sys(SYS_ioctl, userfaultfd, kMoveIoctl, &request);
+  return request.moved > 0 ? request.moved : result;
+}
+
+// MADV_FREE forgets earlier writes, so the copy must come after it. The pipe's references keep the
+// kernel from reclaiming a page in between.
+bool free_and_copy(std::span<Victim*> dirty, const int (&pipe)[2]) {
+  while (!dirty.empty()) {
+    size_t count = 1;
+    while (count < dirty.size() &&
+           dirty[count]->staged == dirty[count - 1]->staged + kOsPageBytes) {
+      ++count;
+    }
+    const iovec from{dirty.front()->staged, count * kOsPageBytes};
+    const long held = sys(SYS_vmsplice, pipe[1], &from, 1, SPLICE_F_NONBLOCK);
+    if (held <= 0) return false;
+    advise(pages_at(address_of(dirty.front()->staged), held), MADV_FREE);
+    iovec to[kZoneHalves];
+    count = held / kOsPageBytes;
+    for (size_t i = 0; i < count; ++i) to[i] = {dirty[i]->copy(), kOsPageBytes};
+    if (sys(SYS_readv, pipe[0], to, count) != held) return false;
+    dirty = dirty.subspan(count);
+  }
+  return true;
+}
+
+// A lasting pipe in each of many processes would use up their user's quota for pipes.
+bool free_and_copy(std::span<Victim*> dirty) {
+  int pipe[2] = {-1, -1};
+  sys(SYS_pipe2, pipe, O_CLOEXEC);
+  sys(SYS_fcntl, pipe[0], F_SETPIPE_SZ, dirty.size() * kOsPageBytes);
+  const bool copied = free_and_copy(dirty, pipe);
+  for (const int end : pipe) sys(SYS_close, end);
+  return copied;
+}
+
+}  // namespace
+
+std::byte* Victim::copy() const {
+  return &process->control->buffer[order->offset + (address - order->range.start)];
+}
+
+Staging::Staging(int userfaultfd, int guard) : userfaultfd_(userfaultfd), guard_(guard) {
+  allow_every_key();
+}
+
+Staging::Zone Staging::zone_of(const Victim& victim) {
+  if (victim.order->task == Task::take_dirty) return kDirty;
+  return victim.order->of_file != 0 ? kOfFiles : kClean;
+}
+
+Range Staging::used(Zone zone) const {
+  return pages_at(address_of(&process->staging[zone * kZoneBytes]), used_bytes_[zone]);
+}
+
+bool Staging::are_neighbours(const Victim& earlier, const Victim& later) {
+  return later.address == earlier.range().end && zone_of(later) == zone_of(earlier);
+}
+
+// The kernel unmaps a page for swapping even if it still refers to it. MADV_FREE and mbind take no
+// notice of such a page, and older kernels go wrong when they map one that has been moved.
+void Staging::swap_in(Range range, bool from_device) const {
+  if (!has_swap_) return;
+  uint64_t entries[kZoneHalves] = {};
+  const bool known = page_map_.read(range, entries);
+  for (size_t i = 0; i < range.bytes() / kOsPageBytes; ++i) {
+    const uintptr_t half = range.start + i * kOsPageBytes;
+    if (!known || (PageMap::is_swapped(entries[i]) && (from_device || has_frame(half))))
+      touch(half);
+  }
+}
+
+void Staging::begin() { has_swap_ = machine_has_swap(); }
+
+long Staging::take(std::span<Victim> run) {
+  const Zone zone = zone_of(run.front());
+  const Range from{run.front().address, run.back().range().end};
+  swap_in(from, std::ranges::any_of(
+                    run, [](const Victim& victim) { return victim.order->task != Task::drop; }));
+  long bytes = -EAGAIN;
+  // A place in which a reader has left a page is passed over.
+  for (; used_bytes_[zone] + from.bytes() <= kZoneBytes; used_bytes_[zone] += kOsPageBytes) {
+    bytes = move(userfaultfd_, from, used(zone).end);
+    if (bytes != -EEXIST) break;
+    littered_ = true;
+  }
+  const std::span taken = run.first(std::max(bytes, 0L) / kOsPageBytes);
+  if (bytes < 0) return bytes == -EEXIST ? -EAGAIN : bytes;
+  for (Victim& victim : taken) {
+    victim.staged = reinterpret_cast<std::byte*>(used(zone).end);
+    victim.fate = Fate::staged;
+    used_bytes_[zone] += kOsPageBytes;
+  }
+  return std::ssize(taken);
+}
+
+void Staging::release(std::span<Victim> victims) {
+  const auto any_in = [&](Zone zone) {
+    return std::ranges::any_of(victims, [&](const Victim& victim) {
+      return victim.fate == Fate::staged && zone_of(victim) == zone;
+    });
+  };
+  for (Victim& victim : victims) {
+    if (victim.fate != Fate::staged) continue;
+    if (victim.order->task == Task::copy_and_drop) {
+      std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
+    }
+    // Nobody can write to a page of a file, so its holder misses nothing.
+    if (zone_of(victim) == kOfFiles) victim.fate = Fate::gone;
+  }
+  // A clean page that may have lost its write protection is put back, and so becomes dirty.
+  const bool trusts_clean = any_in(kClean) && !kernel_users_.has_merged_pages();
+  if (!trusts_clean && any_in(kClean)) process->control->distrusts_clean_pages = 1;
+
+  // MADV_FREE drops a page that has just been unmapped for swapping, whoever refers to it.
+  const bool reclaims_dirty = !has_swap_ && any_in(kDirty) && !kernel_users_.may_write_unmarked();
+  for (const bool again : {false, true}) {
+    const bool dirty = reclaims_dirty && !lacks_pipe_ && any_in(kDirty);
+    const bool clean = !has_swap_ && trusts_clean && any_in(kClean);
+    if (!dirty && !clean) break;
+    if (again) empty_page_queues();
+    release_by_reclaim(victims, dirty, clean);
+  }
+  littered_ |= any_in(kDirty) || any_in(kClean);
+  const auto migrate_zone = [&](Zone zone) {
+    int calls_left = allow_migration() ? kMaxMigrations : 0;
+    release_by_migration(victims, zone, calls_left);
+  };
+  if (has_swap_ && trusts_clean) migrate_zone(kClean);
+  if ((!reclaims_dirty || lacks_pipe_) && any_in(kDirty)) migrate_zone(kDirty);
+}
+
+// MADV_FREE marks a page as clean, and MADV_PAGEOUT then frees it only if it still is and nothing
+// else refers to it. So a write that comes after the copy keeps the page, if its writer marks it.
+void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean) {
+  Victim* to_copy[kZoneHalves];
+  size_t count = 0;
+  for (Victim& victim : victims) {
+    if (victim.fate == Fate::staged && zone_of(victim) == kDirty) to_copy[count++] = &victim;
+  }
+  if (!hand_over(userfaultfd_, guard_)) return void(hand_over(guard_, userfaultfd_));
+  if (!used(kOfFiles).empty()) advise(used(kOfFiles), MADV_DONTNEED);
+  used_bytes_[kOfFiles] = 0;
+  const bool copied = dirty && free_and_copy({to_copy, count});
+  lacks_pipe_ |= dirty && !copied;
+  if (clean) advise(used(kClean), MADV_FREE);
+  const bool reclaims[kZones] = {copied, clean, false};
+  uint64_t entries[2 * kZoneHalves];
+  bool known[kZones] = {};
+  for (const Zone zone : {kDirty, kClean}) {
+    if (!reclaims[zone]) continue;
+    advise(used(zone), MADV_PAGEOUT);
+    known[zone] = page_map_.read(used(zone), &entries[zone * kZoneHalves]);
+  }
+  for (Victim& victim : victims) {
+    if (victim.fate != Fate::staged || !(zone_of(victim) == kDirty ? dirty : clean)) continue;
+    const size_t half = (victim.staged - process->staging) / kOsPageBytes;
+    const bool freed = known[zone_of(victim)] && !PageMap::has_content(entries[half]);
+    if (freed || !touch(address_of(victim.staged))) victim.fate = Fate::gone;
+  }
+  // Each victim has now been freed, or touched so that it cannot be.
+  hand_over(guard_, userfaultfd_);
+}
+
+// This is several times slower than reclaiming, but the copy comes after the last reference has
+// gone. The kernel does not say which page it could not migrate, so the search halves the victims.
+void Staging::release_by_migration(std::span<Victim> victims, Zone zone, int& calls_left) const {
+  const auto is_wanted = [zone](const Victim& victim) {
+    return victim.fate == Fate::staged && zone_of(victim) == zone;
+  };
+  Range range{UINTPTR_MAX, 0};
+  for (const Victim& victim : victims) {
+    if (!is_wanted(victim)) continue;
+    range = {std::min(range.start, address_of(victim.staged)),
+             std::max(range.end, address_of(victim.staged) + kOsPageBytes)};
+  }
+  if (range.empty()) return;
+  swap_in(range, false);
+  const bool alone = calls_left-- > 0 && !failed(migrate(range, MPOL_MF_MOVE | MPOL_MF_STRICT));
+  if (!alone && calls_left > 0 && range.bytes() > kOsPageBytes) {
+    release_by_migration(victims.first(victims.size() / 2), zone, calls_left);
+    release_by_migration(victims.subspan(victims.size() / 2), zone, calls_left);
+    return;
+  }
+  // Only this thread maps a staged page again, so one that is mapped now was not passed over.
+  uint64_t entries[kZoneHalves] = {};
+  if (has_swap_) page_map_.read(range, entries);
+  std::bitset<kZoneHalves> passed_over;
+  for (size_t i = 0; i < range.bytes() / kOsPageBytes; ++i) {
+    passed_over[i] = PageMap::is_swapped(entries[i]) && has_frame(range.start + i * kOsPageBytes);
+  }
+  for (Victim& victim : victims) {
+    if (!is_wanted(victim)) continue;
+    // A child that is forked before a page is back gets this copy.
+    if (zone == kDirty) std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
+    const size_t half = (address_of(victim.staged) - range.start) / kOsPageBytes;
+    if (alone && !passed_over[half]) victim.fate = Fate::gone;
+  }
+}
+
+// The kernel moves no page between memory that is locked and memory that is not.
+long Staging::put_back_to_locked(const Victim& victim) const {
+  sys(SYS_mlock2, victim.staged, kOsPageBytes, MLOCK_ONFAULT);
+  const long result = put_back(victim);
+  sys(SYS_munlock, victim.staged, kOsPageBytes);
+  return result;
+}
+
+// A page that was read while it was on its way to swap counts as shared, until it is written.
+long Staging::put_back(const Victim& victim) const {
+  constexpr int kMaxTries = 100;
+  const Range from = pages_at(address_of(victim.staged), kOsPageBytes);
+  for (int tries = 1;; ++tries) {
+    if (has_swap_) touch(from.start);
+    const long moved = move(userfaultfd_, from, victim.address);
+    if (moved != -EBUSY || !has_swap_ || tries == kMaxTries) return std::min(0L, moved);
+  }
+}
+
+void Staging::turn_readers_away() const {
+  constexpr timespec kPause{.tv_nsec = 100'000};
+  hand_over(userfaultfd_, guard_);
+  sys(SYS_nanosleep, &kPause, nullptr);
+  hand_over(guard_, userfaultfd_);
+}
+
+// Each change of registration holds up all of the process's faults and installs.
+void Staging::clear() {
+  if (std::exchange(littered_, false) || !used(kOfFiles).empty()) {
+    unwatch(userfaultfd_);
+    advise(all_staging(), MADV_DONTNEED);
+    watch(userfaultfd_);
+  }
+  std::ranges::fill(used_bytes_, 0);
+}
+
+bool Staging::protect(int protection, int key) const {
+  const Range all = all_staging();
+  return !failed(
+      sys(key < 0 ? SYS_mprotect : SYS_pkey_mprotect, all.start, all.bytes(), protection, key));
+}
+
+}  // namespace pagelend::agent

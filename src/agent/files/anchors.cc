@@ -1,0 +1,96 @@
+#include "agent/files/anchors.h"
+
+#include <sys/mman.h>
+
+#include <span>
+#include <utility>
+
+namespace pagelend::agent {
+namespace {
+
+constexpr size_t kMaxAnchors = 8192;
+constexpr int kReserved = MAP_PRIVATE | MAP_ANONYMOUS;
+
+/// What is left of a mapping.
+struct Part {
+  Range range;
+  size_t anchor = 0;
+};
+
+long reservation = 0;
+/// Of each anchor.
+uint16_t uses[kMaxAnchors];
+/// An empty one is unused.
+Part parts[2 * kMaxAnchors];
+size_t parts_ever_used = 0;
+
+uintptr_t address_of(size_t anchor) { return reservation + anchor * kOsPageBytes; }
+
+std::span<Part> all_parts() { return {parts, parts_ever_used}; }
+
+// With no room for the part, its anchor stays for good.
+void add(Range range, size_t anchor) {
+  if (range.empty()) return;
+  ++uses[anchor];
+  Part* free = std::find_if(parts, parts + parts_ever_used,
+                            [](const Part& part) { return part.range.empty(); });
+  if (free == std::end(parts)) return;
+  *free = {range, anchor};
+  parts_ever_used = std::max<size_t>(parts_ever_used, free - parts + 1);
+}
+
+void drop_use(size_t anchor) {
+  if (--uses[anchor] > 0) return;
+  sys(SYS_mmap, address_of(anchor), kOsPageBytes, PROT_NONE, kReserved | MAP_FIXED, -1, 0);
+}
+
+}  // namespace
+
+void reserve_anchors() {
+  reservation = sys(SYS_mmap, 0, kMaxAnchors * kOsPageBytes, PROT_NONE, kReserved, -1, 0);
+}
+
+// Each has the offset that suits its place, so the kernel makes one mapping of neighbours that keep
+// the same open file.
+bool anchor(Range mapping, int fd) {
+  const size_t free = std::ranges::find(uses, 0) - uses;
+  if (failed(reservation) || free == kMaxAnchors ||
+      failed(sys(SYS_mmap, address_of(free), kOsPageBytes, PROT_NONE, MAP_PRIVATE | MAP_FIXED, fd,
+                 free * kOsPageBytes))) {
+    return false;
+  }
+  add(mapping, free);
+  return true;
+}
+
+bool has_anchor_in(Range range) {
+  return std::ranges::any_of(all_parts(),
+                             [=](const Part& part) { return part.range.overlaps(range); });
+}
+
+bool release_anchors(Range range) {
+  bool any = false;
+  for (Part& part : all_parts()) {
+    if (!part.range.overlaps(range)) continue;
+    const Part before = std::exchange(part, {});
+    add({before.range.start, range.start}, before.anchor);
+    add({range.end, before.range.end}, before.anchor);
+    drop_use(before.anchor);
+    any = true;
+  }
+  return any;
+}
+
+void move_anchor(Range from, Range to, bool keeps_from) {
+  const auto moved = std::ranges::find_if(
+      all_parts(), [&](const Part& part) { return part.range.contains(from.start); });
+  const size_t anchor = moved != all_parts().end() ? moved->anchor : kMaxAnchors;
+  if (anchor != kMaxAnchors) ++uses[anchor];
+  if (!keeps_from) release_anchors(from);
+  release_anchors(to);
+  if (anchor == kMaxAnchors) return;
+  add(to, anchor);
+  drop_use(anchor);
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,25 @@
+#pragma once
+
+// A mapping keeps its open file, and with that any flock or OFD lock. So for each paged file the
+// process keeps one page of it mapped, out of the way, which fork, exec and exit treat as they
+// would the mapping itself. All but the first of these need a Session.
+
+#include "agent/base/system.h"
+
+namespace pagelend::agent {
+
+/// Call it at start-up, before the program can have plans for any addresses.
+void reserve_anchors();
+
+/// Keeps the open file as long as any of `mapping` is mapped. False if the process has too many.
+bool anchor(Range mapping, int fd);
+
+bool has_anchor_in(Range range);
+
+/// What was mapped in the range has gone. False if none of it had an anchor.
+bool release_anchors(Range range);
+
+/// mremap has made `to` of the mapping at `from`.
+void move_anchor(Range from, Range to, bool keeps_from);
+
+}  // namespace pagelend::agent

@@ -1,0 +1,159 @@
+#include "agent/files/files.h"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <optional>
+#include <span>
+
+#include "agent/files/anchors.h"
+#include "agent/files/offer.h"
+#include "agent/files/stand_in.h"
+#include "agent/hooks/core_limit.h"
+#include "agent/hooks/grant.h"
+#include "agent/hooks/split_remap.h"
+
+namespace pagelend::agent {
+namespace {
+
+/// Locales and the like stay with the kernel, up to this much a process: they count as its code.
+constexpr size_t kUnpagedBytes = size_t{1} << 20U;
+size_t unpaged_bytes = 0;
+/// Those that count no more once they are unmapped. An empty one is unused.
+Range unpaged[1024];
+/// None of them beyond these has been used.
+size_t unpaged_count = 0;
+
+// Telling the node of a file takes several round trips. The node keeps a 32nd of its memory free
+// of reservations, and charges small files as it finds them resident.
+bool may_stay_unpaged(const Session& session, size_t bytes) {
+  const job::Grant& grant = own_grant();
+  const uint64_t granted = grant.bytes;
+  const uint64_t reserved = granted - std::min<uint64_t>(grant.untouched_bytes, granted);
+  const size_t most = std::max(kUnpagedBytes, session.is_granted() ? reserved / 32 : 0);
+  return bytes <= kUnpagedBytes && unpaged_bytes + bytes <= most;
+}
+
+/// A bit for each stretch of addresses where a file has ever been paged. Stretches share bits.
+constexpr size_t kStretchBytes = size_t{16} << 20U;
+constexpr size_t kStretchBits = 8192;
+std::atomic<uint64_t> stretches[kStretchBits / 64];
+
+template <class Visit>
+bool any_stretch(Range range, Visit visit) {
+  const size_t first = range.start / kStretchBytes;
+  const size_t last = std::min((range.end - 1) / kStretchBytes, first + kStretchBits);
+  for (size_t stretch = first; stretch <= last; ++stretch) {
+    if (visit(stretches[stretch % kStretchBits / 64], uint64_t{1} << (stretch % 64))) return true;
+  }
+  return false;
+}
+
+/// `range` is the part of `mapping` that the file has. False if the daemon no longer knows the
+/// offer.
+bool try_to_page(const Session& session, Range mapping, Range range, int fd, off_t offset,
+                 bool shared) {
+  const bool has_tail = range != mapping;
+  std::optional<LocksKeptOut> no_locks;
+  if (has_tail) no_locks.emplace();
+  const bool maps_tail = has_tail && LocksKeptOut::may_close_twin_of(fd);
+  if (has_tail && !maps_tail) note_split();
+  const Link::Received answer =
+      offer(session, {.kind = job::Kind::offer_file, .number = range.bytes()}, fd, maps_tail);
+  if (answer.message.kind != job::Kind::accepted) {
+    release_anchors(mapping);
+    return true;
+  }
+  expect_paged_file(range);
+  if (answer.message.number != 0) {
+    no_locks.reset();
+    return session.call(job::Call::Kind::leave_file, range) != -EAGAIN;
+  }
+  if (maps_tail) {
+    sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
+        (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED, answer.fd, offset + range.bytes());
+    sys(SYS_close, answer.fd);
+  }
+  no_locks.reset();
+
+  // It is set up elsewhere and moved into place, so that no thread can see it empty.
+  const long spare = sys(SYS_mmap, 0, range.bytes(), PROT_NONE,
+                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (failed(spare)) return true;
+  const Range from = pages_at(spare, range.bytes());
+  // After a raw mlockall it is locked, and the kernel would fill it with zeros once it has access.
+  if (failed(advise(from, MADV_DONTNEED))) sys(SYS_munlock, spare, from.bytes());
+  const long opened = sys(SYS_mprotect, spare, from.bytes(), stand_in_protection());
+  const int64_t paged = failed(opened)
+                            ? opened
+                            : session.call(job::Call::Kind::map_file, from,
+                                           offset + (shared ? job::Call::kSharedMapping : 0));
+  if (paged == 0) withhold_core(session);
+  session.change_layout(from, range, [=] {
+    // A debugger that looked before the node had the range has left zeros there.
+    const bool moved = paged == 0 && !failed(advise(from, MADV_DONTNEED)) && !is_orphan() &&
+                       !failed(sys(SYS_mremap, spare, from.bytes(), from.bytes(),
+                                   MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
+    return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
+  });
+  if (paged == 0 && !has_paged_a_file.exchange(true)) session.call(job::Call::Kind::wake_agent, {});
+  return paged != -EAGAIN;
+}
+
+}  // namespace
+
+constinit std::atomic<bool> has_paged_a_file = false;
+
+void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared) {
+  struct stat file{};
+  if (failed(sys(SYS_fstat, fd, &file)) || !S_ISREG(file.st_mode) || file.st_size <= offset) return;
+  // What lies past the file's end stays the kernel's, and raises SIGBUS.
+  const Range range = mapping.within(pages_at(mapping.start, file.st_size - offset));
+  // Half a page is not worth the descriptors and the anchor that paging it would take.
+  if (range.bytes() == kOsPageBytes) return;
+  if (may_stay_unpaged(session, range.bytes())) {
+    unpaged_bytes += range.bytes();
+    Range* unused = std::ranges::find_if(unpaged, &Range::empty);
+    if (unused == std::end(unpaged)) return;
+    *unused = range;
+    unpaged_count = std::max<size_t>(unpaged_count, unused - unpaged + 1);
+    return;
+  }
+  // That tail is mapped by the descriptor that would give the range back, so that the kernel then
+  // makes one mapping of both again. Closing it ends the program's record locks on the file.
+  if (range != mapping && is_locked(fd)) {
+    return note("a locked file that is mapped past its end could not be paged");
+  }
+  if (!anchor(mapping, fd)) return note("a process has mapped too many files to page them all");
+  for (int attempt = 0; attempt < job::kMaxAttempts; ++attempt) {
+    if (try_to_page(session, mapping, range, fd, offset, shared)) return;
+  }
+}
+
+void forget_files(const Session& session, Range range) {
+  for (Range& file : std::span(unpaged, unpaged_count)) {
+    if (file.empty() || file.within(range) != file) continue;
+    unpaged_bytes -= file.bytes();
+    file = {};
+  }
+  if (release_anchors(range)) session.call(job::Call::Kind::forget_files, range);
+}
+
+void unpage_files(const Session& session, Range range) {
+  if (may_hold_paged_file(range)) session.call(job::Call::Kind::give_back, range);
+}
+
+void expect_paged_file(Range range) {
+  any_stretch(range, [](auto& word, uint64_t bit) { return (word |= bit) == 0; });
+}
+
+void unshare_heap(const Session& session, Range range) {
+  if (may_hold_paged_file(range)) session.call(job::Call::Kind::unshare, range);
+}
+
+bool may_hold_paged_file(Range range) {
+  return !range.empty() &&
+         any_stretch(range, [](const auto& word, uint64_t bit) { return (word & bit) != 0; });
+}
+
+}  // namespace pagelend::agent

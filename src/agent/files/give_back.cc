@@ -1,0 +1,52 @@
+#include "agent/files/give_back.h"
+
+#include <sys/mman.h>
+
+#include <bitset>
+
+#include "agent/base/userfaultfd.h"
+#include "agent/hooks/marks.h"
+#include "agent/process.h"
+
+namespace pagelend::agent {
+namespace {
+
+using job::Order;
+
+// UFFDIO_CONTINUE does nothing to anonymous memory, but first looks whether an event is on its way.
+// The node then keeps its turn until it has compared the event with the orders.
+void await_events(int userfaultfd) {
+  constexpr timespec kPause{.tv_nsec = 20'000};
+  uffdio_continue probe{.range = {reinterpret_cast<uintptr_t>(process->staging), kOsPageBytes}};
+  while (sys(SYS_ioctl, userfaultfd, UFFDIO_CONTINUE, &probe) == -EAGAIN)
+    sys(SYS_nanosleep, &kPause, nullptr);
+  while ((process->control->turn & job::Control::kReading) != 0)
+    sys(SYS_nanosleep, &kPause, nullptr);
+}
+
+}  // namespace
+
+// A raw call may have put other memory there just before. Its event can come later than ours, and
+// the node finds it out as long as the order is claimed.
+void give_back(std::span<Order> orders, int file, int userfaultfd) {
+  std::bitset<job::Control::kMaxOrders> is_mapped;
+  for (Order& order : orders) {
+    if (!order.leave_posted(Order::State::claimed)) continue;
+    const int sharing = order.task == Order::Task::map_shared ? MAP_SHARED : MAP_PRIVATE;
+    const Marks marks(order.range);
+    if (failed(sys(SYS_mmap, order.range.start, order.range.bytes(), PROT_READ, sharing | MAP_FIXED,
+                   file, order.offset))) {
+      continue;
+    }
+    marks.restore();
+    is_mapped[&order - orders.data()] = true;
+  }
+  sys(SYS_close, file);
+  await_events(userfaultfd);
+  for (Order& order : orders) {
+    if (order.state != Order::State::claimed) continue;
+    order.state = is_mapped[&order - orders.data()] ? Order::State::evicted : Order::State::kept;
+  }
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "agent/attaching/link.h"
+#include "agent/process.h"
+
+namespace pagelend::agent {
+
+/// Shows the node a file, and the seal beside it if there is one, and gives the node's answer. The
+/// job opens both, since a file server may admit the user and refuse the daemon.
+Link::Received offer(const Session& session, job::Message message, int fd, bool takes_nodes_fd);
+
+/// The path by which its file can be opened anew.
+std::array<char, 40> name_in_proc(int fd);
+
+/// Closing any descriptor of such a file could end the program's record locks on it.
+bool is_locked(int fd);
+/// Call it before the program takes one.
+void before_record_lock();
+
+/// While it lasts, the program's first record lock waits. It needs a Session.
+class LocksKeptOut {
+ public:
+  LocksKeptOut();
+  LocksKeptOut(const LocksKeptOut&) = delete;
+  LocksKeptOut& operator=(const LocksKeptOut&) = delete;
+  ~LocksKeptOut();
+
+  /// Whether closing another descriptor of this file would end no lock.
+  static bool may_close_twin_of(int fd);
+
+ private:
+  long before_;
+};
+
+}  // namespace pagelend::agent

@@ -1,0 +1,79 @@
+#include "agent/files/opened_files.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+
+#include "agent/files/offer.h"
+#include "agent/hooks/grant.h"
+
+namespace pagelend::agent {
+namespace {
+
+/// Descriptors share places, and one that has lost its place is not offered.
+constinit std::atomic<uint64_t> digests[1024];
+
+std::atomic<uint64_t>& digest_place(int fd) {
+  return digests[static_cast<unsigned>(fd) % std::size(digests)];
+}
+
+// Seccomp filters often forbid statx, and nothing tells of an inherited one. The older call takes
+// its flags too, but only together with a path.
+bool look_at(int fd, int freshness, struct stat& status) {
+  return may_open_files() &&
+         !failed(sys(SYS_newfstatat, AT_FDCWD, name_in_proc(fd).data(), &status, freshness));
+}
+
+/// False for a file on a block device, or no regular file.
+bool may_have_server(const struct stat& status) {
+  return S_ISREG(status.st_mode) && major(status.st_dev) == 0;
+}
+
+uint64_t digest_of(int fd, const struct stat& status) {
+  uint64_t digest = fd;
+  for (const uint64_t field : {static_cast<long>(status.st_dev), static_cast<long>(status.st_ino),
+                               status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec,
+                               status.st_mtim.tv_sec, status.st_mtim.tv_nsec}) {
+    digest = (digest ^ field) * 0x9e3779b97f4a7c15U;
+    digest ^= digest >> 32U;
+  }
+  return digest;
+}
+
+// Asking takes a round trip, so the last answer is kept.
+bool may_work_by_name(int fd, uint32_t device) {
+  constexpr uint32_t kTypes[] = {FUSE_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC, V9FS_MAGIC};
+  static uint32_t last_by_handle = 0;
+  if (device == last_by_handle) return false;
+  struct statfs system{};
+  if (failed(sys(SYS_fstatfs, fd, &system))) return true;
+  if (std::ranges::count(kTypes, static_cast<uint32_t>(system.f_type)) > 0) return true;
+  last_by_handle = device;
+  return false;
+}
+
+}  // namespace
+
+// What the kernel has cached is from before the open, or else costs only the paging of the file.
+void note_opened(int fd) {
+  struct stat status{};
+  if (look_at(fd, AT_STATX_DONT_SYNC, status) && may_have_server(status))
+    digest_place(fd) = digest_of(fd, status);
+}
+
+void forget_opened(int fd) {
+  if (digest_place(fd) != 0) digest_place(fd) = 0;
+}
+
+bool is_still_named(int fd) {
+  struct stat status{};
+  if (!look_at(fd, AT_STATX_DONT_SYNC, status) && failed(sys(SYS_fstat, fd, &status))) return false;
+  if (!may_have_server(status) || !may_work_by_name(fd, minor(status.st_dev))) return true;
+  return look_at(fd, AT_STATX_FORCE_SYNC, status) && digest_place(fd) == digest_of(fd, status);
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,186 @@
+// Hides the node's leases from the calls that do not simply wait for them, and notices the files of
+// /proc that paging would break. libc's headers may define these functions inline, so they have
+// other names here.
+
+#include "agent/files/opens.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <cstdio>
+#include <string_view>
+
+#include "agent/files/files.h"
+#include "agent/files/offer.h"
+#include "agent/files/opened_files.h"
+#include "agent/hooks/libc.h"
+#include "agent/hooks/memory_file.h"
+
+namespace pagelend::agent {
+namespace {
+
+/// The node gives a file back, or ends the job that has it, within 20 s.
+constexpr int kMaxPauses = 2500;
+constexpr timespec kPause{.tv_nsec = 10'000'000};
+
+bool is_regular(int folder, const char* path, int flags) {
+  struct stat file{};
+  return !failed(sys(SYS_newfstatat, folder, path, &file, flags)) && S_ISREG(file.st_mode);
+}
+
+// A signal ends a writer's wait for a lease.
+template <class Call>
+auto outlast_signals(int folder, const char* path, bool writes, Call call,
+                     decltype(call()) failure) {
+  auto result = call();
+  while (result == failure && writes && errno == EINTR && process != nullptr &&
+         is_regular(folder, path, 0))
+    result = call();
+  return result;
+}
+
+// `O_RDONLY | O_TRUNC` breaks no lease, so the jobs that have the file paged would be ended. The
+// call `truncate` waits until every mapping has gone back to the kernel. It comes last, since an
+// open that fails must empty nothing. The file is examined by `O_PATH`, since closing any other
+// descriptor would end the program's record locks.
+template <class Open>
+int open_and_empty_as_a_writer(int flags, Open open) {
+  const int error = errno;
+  const int path = open(O_PATH | O_CLOEXEC);
+  errno = error;
+  if (path < 0) return open(flags);
+  struct stat file{};
+  const bool may_be_paged = !failed(sys(SYS_fstat, path, &file)) && S_ISREG(file.st_mode) &&
+                            file.st_size > 0 &&
+                            !failed(sys(SYS_access, name_in_proc(path).data(), W_OK));
+  sys(SYS_close, path);
+  if (!may_be_paged) return open(flags);
+  const int fd = open(flags & ~O_TRUNC);
+  if (fd < 0 || !failed(on_truncate(name_in_proc(fd).data(), 0))) return fd;
+  sys(SYS_close, fd);
+  return open(flags);
+}
+
+bool is_in_proc(int fd) {
+  struct statfs system{};
+  return !failed(sys(SYS_fstatfs, fd, &system)) && system.f_type == PROC_SUPER_MAGIC;
+}
+
+// An evicted page loses its soft-dirty bit, and a collector would take it for unwritten. Until
+// those bits are first cleared, the kernel shows every page as written. So what would clear them
+// goes nowhere. False if that cannot be arranged.
+bool keep_soft_dirty_bits(int fd, std::string_view path) {
+  if (!path.ends_with("clear_refs") || !is_in_proc(fd)) return true;
+  const long nowhere = sys(SYS_open, "/dev/null", O_WRONLY | O_CLOEXEC);
+  if (failed(nowhere)) return false;
+  const long result = sys(SYS_dup3, nowhere, fd, sys(SYS_fcntl, fd, F_GETFD) != 0 ? O_CLOEXEC : 0);
+  sys(SYS_close, nowhere);
+  return !failed(result);
+}
+
+bool is_memory_file(std::string_view path) { return path == "mem" || path.ends_with("/mem"); }
+
+// It may run inside a library's wrapper, and so calls nothing by name.
+FILE* on_open_stream(const char* path, FILE* stream) {
+  if (process == nullptr || stream == nullptr) return stream;
+  if (is_memory_file(path)) has_opened_memory_file = true;
+  note_opened(stream->_fileno);
+  if (keep_soft_dirty_bits(stream->_fileno, path)) return stream;
+  static constinit Found<int(FILE*), find_in_libc> close_stream("fclose");
+  close_stream.get()(stream);
+  errno = EACCES;
+  return nullptr;
+}
+
+template <class Open>
+int on_open(int folder, const char* path, int flags, Open open) {
+  const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
+  int fd = process != nullptr && only_reads && (flags & (O_TRUNC | O_PATH)) == O_TRUNC
+               ? open_and_empty_as_a_writer(flags, open)
+               : outlast_signals(folder, path, !only_reads, [&] { return open(flags); }, -1);
+  if (process == nullptr || (flags & O_PATH) != 0) return fd;
+  if (fd >= 0 && failed(after_open(fd, path))) {
+    errno = EACCES;
+    return -1;
+  }
+  for (int left = kMaxPauses;
+       fd < 0 && errno == EWOULDBLOCK && !only_reads && left > 0 && is_regular(folder, path, 0);
+       --left) {
+    sys(SYS_nanosleep, &kPause, nullptr);
+    fd = open(flags);
+  }
+  if (fd >= 0 && only_reads) note_opened(fd);
+  return fd;
+}
+
+using Open = int(const char*, int, ...);
+using OpenAt = int(int, const char*, int, ...);
+
+using OpenStream = FILE*(const char*, const char*);
+
+// musl has only the plainest of these names.
+void* find_open(const char* name) {
+  void* found = find_next(name);
+  if (found == nullptr && name[0] == 'f') return find_next("fopen");
+  return found != nullptr ? found
+                          : find_next(std::strstr(name, "at") != nullptr ? "openat" : "open");
+}
+
+}  // namespace
+
+long after_open(long fd, const char* path) {
+  if (failed(fd)) return fd;
+  if (is_memory_file(path)) has_opened_memory_file = true;
+  if (keep_soft_dirty_bits(static_cast<int>(fd), path)) return fd;
+  sys(SYS_close, fd);
+  return -EACCES;
+}
+
+long on_truncate(const char* path, off_t bytes) {
+  long result = sys(SYS_truncate, path, bytes);
+  while (result == -EINTR && is_regular(AT_FDCWD, path, 0)) result = sys(SYS_truncate, path, bytes);
+  return result;
+}
+
+// NOLINTBEGIN(*-macro-parentheses)
+
+/// Each passes on a mode, whether its caller has given one or not.
+#define OPEN(name, symbol)                                                                       \
+  __attribute__((visibility("default"))) int name(const char*, int, mode_t) __asm__(symbol);     \
+  int name(const char* path, int flags, mode_t mode) {                                           \
+    static constinit Found<Open, find_open> next(symbol);                                        \
+    return on_open(AT_FDCWD, path, flags, [&](int how) { return next.get()(path, how, mode); }); \
+  }
+#define OPEN_AT(name, symbol)                                                                     \
+  __attribute__((visibility("default"))) int name(int, const char*, int, mode_t) __asm__(symbol); \
+  int name(int folder, const char* path, int flags, mode_t mode) {                                \
+    static constinit Found<OpenAt, find_open> next(symbol);                                       \
+    return on_open(folder, path, flags,                                                           \
+                   [&](int how) { return next.get()(folder, path, how, mode); });                 \
+  }
+#define OPEN_STREAM(name, symbol)                                                              \
+  __attribute__((visibility("default"))) FILE* name(const char*, const char*) __asm__(symbol); \
+  FILE* name(const char* path, const char* mode) {                                             \
+    static constinit Found<OpenStream, find_open> next(symbol);                                \
+    const auto open = [&] { return next.get()(path, mode); };                                  \
+    return on_open_stream(                                                                     \
+        path,                                                                                  \
+        outlast_signals(AT_FDCWD, path, std::strpbrk(mode, "wa+") != nullptr, open, nullptr)); \
+  }
+
+OPEN(wrap_open, "open")
+OPEN(wrap_open64, "open64")
+OPEN(wrap_checked_open, "__open_2")
+OPEN(wrap_checked_open64, "__open64_2")
+OPEN_AT(wrap_openat, "openat")
+OPEN_AT(wrap_openat64, "openat64")
+OPEN_AT(wrap_checked_openat, "__openat_2")
+OPEN_AT(wrap_checked_openat64, "__openat64_2")
+OPEN_STREAM(wrap_fopen, "fopen")
+OPEN_STREAM(wrap_fopen64, "fopen64")
+
+// NOLINTEND(*-macro-parentheses)
+
+}  // namespace pagelend::agent

@@ -1,0 +1,167 @@
+#include "agent/filter/filter_code.h"
+
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+
+#include "agent/base/system.h"
+#include "agent/filter/rings.h"
+
+namespace pagelend::agent {
+namespace {
+
+/// madvise, as `int $0x80` calls it. The other calls here have one number, but for mremap.
+constexpr uint32_t kMadviseOf32Bits = 219;
+/// The x32 interface adds it to the usual numbers.
+constexpr uint32_t kX32Bit = 0x40000000;
+constexpr uint32_t kAllow = SECCOMP_RET_ALLOW;
+
+constexpr uint32_t refuse(uint32_t error) { return SECCOMP_RET_ERRNO | error; }
+constexpr uint32_t low_of(uint32_t argument) {
+  return offsetof(seccomp_data, args) + argument * sizeof(uint64_t);
+}
+constexpr uint32_t high_of(uint32_t argument) { return low_of(argument) + sizeof(uint32_t); }
+
+/// A filter answers EALREADY to an madvise that has this in the place of the password.
+constexpr uint32_t name_of(Filter filter) { return kPassword + 1 + static_cast<uint32_t>(filter); }
+
+/// Classic BPF. The kernel remembers which calls pass on their number alone, and does not run it
+/// for those.
+class Code {
+ public:
+  void add(uint16_t operation, uint32_t value = 0) {
+    steps_[count_++] = BPF_STMT(operation, value);
+  }
+  void load(uint32_t offset) { add(BPF_LD | BPF_W | BPF_ABS, offset); }
+  void load_number() {
+    load(offsetof(seccomp_data, nr));
+    add(BPF_ALU | BPF_AND | BPF_K, ~kX32Bit);
+  }
+  void answer(uint32_t action) { add(BPF_RET | BPF_K, action); }
+
+  /// Runs what `then` adds only if the loaded word passes the test.
+  void when(uint16_t test, uint32_t value, const auto& then) {
+    sock_filter& jump = steps_[count_];
+    add(BPF_JMP | test, value);
+    const uint16_t start = count_;
+    then();
+    jump.jf = static_cast<uint8_t>(count_ - start);
+  }
+  void when_equal(uint32_t value, const auto& then) { when(BPF_JEQ | BPF_K, value, then); }
+  void answer_if(uint32_t value, uint32_t action) {
+    when_equal(value, [&] { answer(action); });
+  }
+  /// The same if the word at `offset` passes the test against that at `other`.
+  void compare(uint32_t offset, uint16_t test, uint32_t other, const auto& then) {
+    load(other);
+    add(BPF_MISC | BPF_TAX);
+    load(offset);
+    when(test | BPF_X, 0, then);
+  }
+
+  sock_fprog program() { return {count_, steps_.data()}; }
+
+ private:
+  std::array<sock_filter, 96> steps_{};
+  uint16_t count_ = 0;
+};
+
+void refuse_advice(Code& code, std::initializer_list<uint32_t> kinds) {
+  const auto check = [&](uint32_t argument) {
+    code.load(low_of(argument));
+    for (const uint32_t kind : kinds) code.answer_if(kind, refuse(EINVAL));
+    code.answer(kAllow);
+  };
+  code.load_number();
+  code.when_equal(SYS_process_madvise, [&] { check(3); });
+  code.load(offsetof(seccomp_data, arch));
+  code.when_equal(AUDIT_ARCH_I386, [&] {
+    code.load_number();
+    code.when_equal(kMadviseOf32Bits, [&] { check(2); });
+    code.answer(kAllow);
+  });
+  code.load_number();
+  code.when_equal(SYS_madvise, [&] {
+    code.load(low_of(3));
+    code.answer_if(kPassword, kAllow);
+    check(2);
+  });
+}
+
+void refuse_rings(Code& code) {
+  code.load_number();
+  code.when_equal(SYS_pidfd_getfd, [&] {
+    code.load(low_of(3));
+    code.answer_if(kPassword, kAllow);
+    code.answer(refuse(EPERM));
+  });
+  code.when_equal(SYS_io_uring_setup, [&] {
+    code.load(low_of(1));
+    code.add(BPF_ALU | BPF_AND | BPF_K, 7);
+    code.answer_if(RingRequest::kMisalignment, kAllow);
+    code.answer(refuse(ENOSYS));
+  });
+}
+
+// musl measures the main stack by trying to make one page after another into two, for as long as
+// that gives ENOMEM. It gets the kernel's answer where stacks are, and one that stops it elsewhere.
+void spare_probe_of_stack(Code& code) {
+  code.load(low_of(3));
+  code.when_equal(0, [&] {
+    code.load(low_of(2));
+    code.when_equal(2 * kOsPageBytes, [&] {
+      code.load(high_of(0));
+      code.when(BPF_JGE | BPF_K, job::kWithoutRawGrowth.end >> 32U, [&] { code.answer(kAllow); });
+      code.answer(refuse(EAGAIN));
+    });
+  });
+}
+
+void refuse_growth(Code& code) {
+  const auto allow = [&] { code.answer(kAllow); };
+  code.load(offsetof(seccomp_data, arch));
+  code.answer_if(AUDIT_ARCH_I386, kAllow);
+  code.load_number();
+  code.when_equal(SYS_mremap, [&] {
+    code.load(low_of(5));
+    code.answer_if(kPassword, kAllow);
+    code.compare(high_of(1), BPF_JGT, high_of(2), allow);
+    code.compare(high_of(1), BPF_JEQ, high_of(2),
+                 [&] { code.compare(low_of(1), BPF_JGE, low_of(2), allow); });
+    spare_probe_of_stack(code);
+    code.answer(refuse(ENOMEM));
+  });
+}
+
+}  // namespace
+
+bool install(Filter filter) {
+  Code code;
+  code.load_number();
+  code.when_equal(SYS_madvise, [&] {
+    code.load(low_of(3));
+    code.answer_if(name_of(filter), refuse(EALREADY));
+  });
+  switch (filter) {
+    case Filter::guards_and_rings:
+      refuse_rings(code);
+      refuse_advice(code, {kInstallGuard});
+      break;
+    case Filter::fork_advice:
+      refuse_advice(code, {MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK, MADV_KEEPONFORK});
+      break;
+    case Filter::growth:
+      refuse_growth(code);
+      break;
+  }
+  code.answer(kAllow);
+  const sock_fprog program = code.program();
+  return sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+             SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program) == 0;
+}
+
+bool is_in_force(Filter filter) {
+  return pass_filter(SYS_madvise, 0, 0, MADV_DONTNEED, name_of(filter)) == -EALREADY;
+}
+
+}  // namespace pagelend::agent

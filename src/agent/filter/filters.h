@@ -1,0 +1,35 @@
+#pragma once
+
+// When a process gets each filter of filter_code.h. No filter can be taken away, and every program
+// that the process starts inherits it, also one that has no agent to pass it. So each comes as late
+// as it can.
+
+#include "agent/base/system.h"
+
+namespace pagelend::agent {
+
+/// pidfd_getfd, in the form that the filter lets pass.
+long take_descriptor(long pidfd, int fd, unsigned flags = 0);
+
+/// Call it before the program starts, since nothing shows every ring that it could make without a
+/// filter. An ordinary user's process then gets no_new_privs, so a launcher goes without.
+void filter_at_start();
+
+/// Call it as the process is attached, which is before its second thread: a call that has begun
+/// passes a later filter. A launcher has only one, and can wait.
+void filter_at_attaching();
+
+/// Call it before a page of the process is anywhere but in its memory. False if it cannot have the
+/// filters that it needs.
+bool filter_before_paging();
+
+/// The process is about to make a child or to start a program, and so may well do that again.
+void note_offspring();
+
+/// How many of the agent's filters this thread has.
+int count_filters();
+
+/// Whether a filter may be why a program that this process starts gains no privileges.
+bool has_paid_for_filter();
+
+}  // namespace pagelend::agent

@@ -1,0 +1,113 @@
+#include "agent/filter/raw_calls.h"
+
+#include <elf.h>
+#include <emmintrin.h>
+#include <fcntl.h>
+#include <link.h>
+#include <sys/auxv.h>
+
+#include <bit>
+#include <cstring>
+
+#include "agent/hooks/libc.h"
+
+namespace pagelend::agent {
+namespace {
+
+using Code = std::span<const unsigned char>;
+
+/// How far before its `syscall` a call's number may be loaded.
+constexpr size_t kReach = 64;
+
+// mov $number, %eax, or the same with %rax.
+bool loads(Code code, unsigned char number) {
+  const unsigned char narrow[] = {0xb8, number, 0, 0, 0};
+  const unsigned char wide[] = {0x48, 0xc7, 0xc0, number, 0, 0, 0};
+  return memmem(code.data(), code.size(), narrow, sizeof narrow) != nullptr ||
+         memmem(code.data(), code.size(), wide, sizeof wide) != nullptr;
+}
+
+// The length of a push, or of a mov, lea or xor that does not use %rip. Otherwise 0.
+size_t move_bytes(Code code) {
+  const auto byte = [&](size_t at) -> unsigned { return at < code.size() ? code[at] : 0; };
+  size_t at = (byte(0) & 0xf0U) == 0x40 ? 1 : 0;
+  const bool wide = at == 1 && (byte(0) & 8U) != 0;
+  const unsigned operation = byte(at++);
+  if ((operation & 0xf8U) == 0xb8) return at + (wide ? 8 : 4);
+  if ((operation & 0xf8U) == 0x50) return at;
+  if (operation != 0x89 && operation != 0x8b && operation != 0x8d && operation != 0x31) return 0;
+  const unsigned mode = byte(at) >> 6U;
+  unsigned base = byte(at++) & 7U;
+  if (mode == 3) return at;
+  if (base == 4) base = byte(at++) & 7U;
+  if (mode == 0) return base == 5 ? 0 : at;
+  return at + (mode == 1 ? 1 : 4);
+}
+
+size_t ring_site_bytes(Code code) {
+  // mov $425, %eax
+  constexpr unsigned char kLoadNumber[] = {0xb8, 0xa9, 0x01, 0x00, 0x00};
+  const auto load = std::ranges::find_end(code, kLoadNumber);
+  for (Code rest{load.end(), code.end()}; !rest.empty();) {
+    const size_t bytes = move_bytes(rest);
+    if (bytes == 0 || bytes > rest.size()) return 0;
+    rest = rest.subspan(bytes);
+  }
+  return code.end() - load.begin();
+}
+
+unsigned matches(const unsigned char* sixteen, char byte) {
+  const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(sixteen));
+  return static_cast<unsigned>(_mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_set1_epi8(byte))));
+}
+
+void search_segment(RawCalls& calls, long file, const Elf64_Phdr& part) {
+  constexpr size_t kStepBytes = 32768;
+  unsigned char code[kStepBytes + 2 * kReach];
+  for (size_t done = 0; done < part.p_filesz; done += kStepBytes) {
+    const long bytes = sys(SYS_pread64, file, code,
+                           std::min(sizeof code, part.p_filesz - done + 16), part.p_offset + done);
+    if (bytes <= 0) return;
+    calls.search({code, static_cast<size_t>(bytes)}, _r_debug.r_map->l_addr + part.p_vaddr + done);
+  }
+}
+
+}  // namespace
+
+void RawCalls::search(Code code, uintptr_t address) {
+  for (size_t at = 0; at + 17 <= code.size(); at += 16) {
+    unsigned found = matches(&code[at], 0x0f) & matches(&code[at + 1], 0x05);
+    for (; found != 0; found &= found - 1) {
+      const size_t end = at + std::countr_zero(found);
+      const Code before = code.first(end).last(std::min(end, kReach));
+      changes_memory |= loads(before, SYS_mmap) || loads(before, SYS_madvise);
+      calls_mprotect |= loads(before, SYS_mprotect);
+      calls_mremap |= loads(before, SYS_mremap);
+      const Range site{address + end - ring_site_bytes(before), address + end};
+      if (site.empty()) continue;
+      auto* const place = std::ranges::find_if(
+          ring_sites, [&](Range known) { return known.empty() || known == site; });
+      if (place != ring_sites.end()) *place = site;
+    }
+  }
+}
+
+// Reading the file leaves the process no larger, as reading its mapping would.
+RawCalls raw_calls_of_program() {
+  RawCalls calls;
+  // The dynamic loader, run by name, is not the program.
+  if (getauxval(AT_BASE) == 0) return calls;
+  const long file = sys(SYS_open, "/proc/self/exe", O_RDONLY | O_CLOEXEC);
+  if (failed(file)) return calls;
+  Elf64_Ehdr header{};
+  sys(SYS_pread64, file, &header, sizeof header, 0);
+  for (size_t i = 0; i < header.e_phnum; ++i) {
+    Elf64_Phdr part{};
+    sys(SYS_pread64, file, &part, sizeof part, header.e_phoff + i * sizeof part);
+    if (part.p_type == PT_LOAD && (part.p_flags & PF_X) != 0) search_segment(calls, file, part);
+  }
+  sys(SYS_close, file);
+  return calls;
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+
+#include "agent/base/system.h"
+
+namespace pagelend::agent {
+
+/// What machine code seems to ask for by `syscall` instructions of its own.
+struct RawCalls {
+  /// Adds what it finds in `code`, which is loaded at `address`.
+  void search(std::span<const unsigned char> code, uintptr_t address);
+
+  /// mmap or madvise. Go's programs call them so, and some of Rust's.
+  bool changes_memory = false;
+  bool calls_mprotect = false;
+  bool calls_mremap = false;
+  /// Each loads io_uring_setup's number, goes on with instructions that would do the same at
+  /// another address, and ends just before the `syscall`. Unused ones are empty.
+  std::array<Range, 32> ring_sites{};
+};
+
+/// Those in the running program's own file.
+RawCalls raw_calls_of_program();
+
+}  // namespace pagelend::agent

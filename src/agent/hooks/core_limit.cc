@@ -1,0 +1,213 @@
+#include "agent/hooks/core_limit.h"
+
+#include <linux/kcmp.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+
+#include "agent/attaching/link.h"
+#include "agent/base/folder.h"
+#include "agent/process.h"
+
+namespace pagelend::agent {
+namespace {
+
+using job::Core;
+
+constexpr rlim_t kNoCore = 1;
+
+// A forked child inherits these together with the missing pages.
+constinit std::atomic<bool> is_withheld = false;
+constinit std::atomic<bool> must_be_undumpable = false;
+constinit std::atomic<bool> has_shared_memory = false;
+constinit std::atomic<Core::Sink> sink = Core::Sink::file;
+/// What the program has chosen. The limit counts only once its core is withheld.
+constinit std::atomic<rlim_t> own_soft_limit = kNoCore;
+constinit std::atomic<bool> wants_to_be_dumpable = true;
+/// The same for the last child that has chosen a limit while it shared this memory.
+constinit std::atomic<long> borrower = 0;
+constinit std::atomic<rlim_t> borrowers_soft_limit = kNoCore;
+
+long change_limit(const rlimit* limit, rlimit* before = nullptr) {
+  return sys(SYS_prlimit64, 0, RLIMIT_CORE, limit, before);
+}
+
+// The program's own filter may refuse the call.
+rlimit real_limit() {
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  change_limit(nullptr, &limit);
+  return limit;
+}
+
+rlimit as_program_sees(rlimit limit) {
+  if (is_withheld && limit.rlim_cur == kNoCore) {
+    const bool is_borrower = borrower != 0 && borrower == sys(SYS_getpid);
+    limit.rlim_cur =
+        std::min<rlim_t>(is_borrower ? borrowers_soft_limit : own_soft_limit, limit.rlim_max);
+  }
+  return limit.rlim_cur == 0 && limit.rlim_max == kNoCore ? rlimit{} : limit;
+}
+
+bool stops_core(rlim_t soft_limit) {
+  if (sink == Core::Sink::file) return soft_limit < kOsPageBytes;
+  return sink == Core::Sink::pipe && soft_limit == kNoCore;
+}
+
+void learn_sink() {
+  if (process->control != nullptr) sink = process->control->core.sink.load();
+}
+
+void tell_node() {
+  if (process->control == nullptr || !is_withheld) return;
+  const bool is_wanted = own_soft_limit >= kOsPageBytes && wants_to_be_dumpable;
+  process->control->core.state = is_wanted ? Core::State::withheld : Core::State::unwanted;
+}
+
+// A hard limit of 0 stops no pipe, and would forbid the one byte that does.
+long set_limit(rlimit own) {
+  if (own.rlim_cur > own.rlim_max) return -EINVAL;
+  const rlimit real{is_withheld ? kNoCore : own.rlim_cur, sink == Core::Sink::pipe || is_withheld
+                                                              ? std::max(own.rlim_max, kNoCore)
+                                                              : own.rlim_max};
+  long result = change_limit(&real);
+  if (failed(result) && own.rlim_max == 0) result = change_limit(&own);
+  if (failed(result) || !is_withheld) return result;
+  const bool borrows = borrows_memory();
+  if (borrows) borrower = sys(SYS_getpid);
+  (borrows ? borrowers_soft_limit : own_soft_limit) = own.rlim_cur;
+  return result;
+}
+
+// Each has the same holes, and a limit of its own. False if one may have been missed.
+bool limit_sharers() {
+  const long self = sys(SYS_getpid);
+  const long thread = sys(SYS_gettid);
+  bool sees_self = false;
+  bool has_failed = false;
+  for_each_number("/proc", [&](long /*folder*/, const char* /*name*/, int pid) {
+    if (sys(SYS_kcmp, thread, pid, KCMP_VM, 0, 0) != 0) return;
+    sees_self |= pid == self;
+    if (pid == self) return;
+    rlimit limit{};
+    sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, &limit);
+    limit.rlim_cur = std::min(kNoCore, limit.rlim_max);
+    const long result = sys(SYS_prlimit64, pid, RLIMIT_CORE, &limit, nullptr);
+    has_failed |= result != -ESRCH && (failed(result) || !stops_core(limit.rlim_cur));
+  });
+  return sees_self && !has_failed;
+}
+
+// Any other soft limit than ours is the program's latest choice.
+void enforce(rlimit real) {
+  if (real.rlim_cur != kNoCore) {
+    own_soft_limit = real.rlim_cur;
+    set_limit(real);
+    real = real_limit();
+  }
+  if (!stops_core(real.rlim_cur)) must_be_undumpable = true;
+  if (must_be_undumpable) sys(SYS_prctl, PR_SET_DUMPABLE, 0);
+  tell_node();
+}
+
+// Its own agent would take the limit back too late for the signal that usually comes next.
+long set_anothers_limit(int pid, rlimit wanted, rlimit* before) {
+  rlimit now{};
+  sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, &now);
+  const bool keeps = now.rlim_cur == kNoCore && wanted.rlim_cur >= kOsPageBytes &&
+                     wanted.rlim_cur <= wanted.rlim_max;
+  if (keeps) wanted.rlim_cur = kNoCore;
+  const long result = sys(SYS_prlimit64, pid, RLIMIT_CORE, &wanted, before);
+  if (keeps && !failed(result)) {
+    warn("the core limit of a process that lacks pages was not raised",
+         "; for a whole core, use pagelend run --swap");
+  }
+  return result;
+}
+
+bool is_own_thread(int pid) {
+  const long self = sys(SYS_getpid);
+  return pid == 0 || pid == self || sys(SYS_tgkill, self, pid, 0) == 0;
+}
+
+}  // namespace
+
+// A thread that is inside exec has put the program's limit back, for the next program.
+void withhold_core() {
+  learn_sink();
+  const bool was_withheld = is_withheld.exchange(true);
+  if (!was_withheld && (has_shared_memory || borrows_memory()) && !limit_sharers())
+    must_be_undumpable = true;
+  const rlimit real = real_limit();
+  if (!was_withheld || process->control == nullptr || process->control->execs == 0) enforce(real);
+}
+
+void withhold_core(const Session& /*session*/) {
+  if (is_withheld) return;
+  between_evictions([] {
+    withhold_core();
+    return 0;
+  });
+}
+
+void inherit_core_limit() {
+  if (is_withheld) enforce(real_limit());
+}
+
+void review_core_limit() {
+  if (!is_withheld) return;
+  tell_node();
+  const std::unique_lock lock(process->layout, std::try_to_lock);
+  if (lock) withhold_core();
+}
+
+void before_sharing_memory() { has_shared_memory = true; }
+
+// A signal that comes during a failed exec finds the old memory, and most fail in a search of PATH.
+void release_core_limit(int folder, const char* path, int flags) {
+  struct stat program{};
+  if (!is_withheld || sys(SYS_newfstatat, folder, path, &program, flags) == -ENOENT) return;
+  rlimit limit = real_limit();
+  if (limit.rlim_cur != kNoCore) return;
+  limit.rlim_cur = as_program_sees(limit).rlim_cur;
+  change_limit(&limit);
+}
+
+void reclaim_core_limit() {
+  if (!is_withheld) return;
+  const rlimit limit{kNoCore, real_limit().rlim_max};
+  change_limit(&limit);
+}
+
+long on_core_limit(int pid, const rlimit* limit, rlimit* before) {
+  if (limit != nullptr && !(is_readable(&limit->rlim_cur) && is_readable(&limit->rlim_max)))
+    return -EFAULT;
+  const rlimit wanted = limit != nullptr ? *limit : rlimit{};
+  if (!is_own_thread(pid)) {
+    return limit != nullptr ? set_anothers_limit(pid, wanted, before)
+                            : sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, before);
+  }
+  if (before != nullptr) {
+    if (const long result = change_limit(nullptr, before); failed(result)) return result;
+    *before = as_program_sees(*before);
+  }
+  if (limit == nullptr) return 0;
+  const SignalsBlocked signals;
+  return between_evictions([wanted] {
+    learn_sink();
+    const long result = set_limit(wanted);
+    tell_node();
+    return result;
+  });
+}
+
+long on_set_dumpable(long value) {
+  if (value != 0 && value != 1) return -EINVAL;
+  const SignalsBlocked signals;
+  return between_evictions([value] {
+    const long result = sys(SYS_prctl, PR_SET_DUMPABLE, must_be_undumpable ? 0 : value);
+    if (!failed(result)) wants_to_be_dumpable = value == 1;
+    tell_node();
+    return result;
+  });
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,231 @@
+#include <sys/mman.h>
+
+#include "agent/attaching/link.h"
+#include "agent/evicting/hiding.h"
+#include "agent/files/anchors.h"
+#include "agent/files/files.h"
+#include "agent/files/stand_in.h"
+#include "agent/hooks/grant.h"
+#include "agent/hooks/hooks.h"
+#include "agent/hooks/locked_memory.h"
+#include "agent/hooks/marks.h"
+#include "agent/hooks/refusals.h"
+#include "agent/hooks/slices.h"
+#include "agent/hooks/split_remap.h"
+#include "agent/lines/lines.h"
+
+namespace pagelend::agent {
+namespace {
+
+using Kind = job::Call::Kind;
+
+/// The top of a thread's stack holds its id, which the kernel clears when the thread can no longer
+/// wait for a page. So it is not paged.
+constexpr size_t kStackTopBytes = size_t{64} << 10U;
+
+bool is_pageable(int flags) {
+  return (flags & MAP_ANONYMOUS) != 0 && (flags & MAP_TYPE) == MAP_PRIVATE &&
+         (flags & (MAP_HUGETLB | MAP_GROWSDOWN)) == 0;
+}
+
+bool is_read_only_file(int protection, int flags) {
+  return (flags & MAP_ANONYMOUS) == 0 && protection == PROT_READ;
+}
+
+bool populates_in_slices(size_t bytes, int protection, int flags) {
+  return bytes > kSliceBytes && (protection & PROT_READ) != 0 &&
+         (flags & (MAP_POPULATE | MAP_NONBLOCK)) == MAP_POPULATE;
+}
+
+int flags_for_kernel(const Session& session, size_t bytes, int protection, int flags) {
+  const bool anonymous = is_pageable(flags);
+  const bool read_only_file = is_read_only_file(protection, flags);
+  if (anonymous || read_only_file) flags &= ~MAP_LOCKED;
+  if ((anonymous && !session.is_granted()) || read_only_file ||
+      populates_in_slices(bytes, protection, flags))
+    flags &= ~MAP_POPULATE;
+  if ((flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_HUGETLB) == 0 &&
+      ((protection & PROT_WRITE) == 0 || !is_absurd(bytes))) {
+    flags |= MAP_NORESERVE;
+  }
+  return flags;
+}
+
+long refuse(const Session& session, Range mapping, long error) {
+  session.change_layout(mapping, {},
+                        [=] { return sys(SYS_munmap, mapping.start, mapping.bytes()); });
+  return error;
+}
+
+// At a takeover the node knows the memory that it may page by its MAP_NORESERVE.
+bool page_anonymous(const Session& session, Range mapping, int protection, int flags,
+                    bool is_thread_stack) {
+  Range paged = mapping;
+  if (is_thread_stack) {
+    paged.end -= std::min(kStackTopBytes, mapping.bytes());
+    if (session.is_granted()) {
+      sys(SYS_mmap, paged.end, mapping.end - paged.end, protection,
+          (flags & ~(MAP_NORESERVE | MAP_FIXED_NOREPLACE)) | MAP_FIXED, -1, 0);
+    }
+    advise({paged.end, mapping.end}, job::kNeverPagedAdvice);
+    note_split();
+  }
+  return paged.empty() || session.is_granted() || session.call(Kind::map, paged) == 0;
+}
+
+// As for MAP_POPULATE, a failure leaves the rest to faults. So does the start of paging.
+void populate(Range mapping, int protection, int flags) {
+  if (is_read_only_file(protection, flags)) return;
+  const bool writes = (flags & MAP_TYPE) == MAP_PRIVATE && (protection & PROT_WRITE) != 0;
+  for (uintptr_t at = mapping.start; at < mapping.end;) {
+    const Range slice = mapping.within({at, round_down(at, kSliceBytes) + kSliceBytes});
+    if ((is_pageable(flags) && !may_be_granted()) ||
+        failed(advise(slice, writes ? MADV_POPULATE_WRITE : MADV_POPULATE_READ))) {
+      return;
+    }
+    at = slice.end;
+  }
+}
+
+long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
+                bool is_thread_stack) {
+  if ((protection & PROT_EXEC) != 0) end_lines();
+  const bool is_fixed = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0;
+  const WithoutLines cleared(pages_at(address, is_fixed ? bytes : 0));
+  const Session session;
+  const bool anonymous = is_pageable(flags);
+  if (!anonymous) count_shared(session, bytes);
+  // No fork may meet the attaching, so that comes before a second thread. A thread's stack starts
+  // without access or is large, unlike the one that posix_spawn maps.
+  if ((flags & MAP_STACK) != 0 && (protection == PROT_NONE || bytes > kStackTopBytes))
+    session.attach();
+  const bool adds_memory = (flags & MAP_TYPE) == MAP_PRIVATE && (protection & PROT_WRITE) != 0;
+  // No thread can touch such a mapping before this hook returns.
+  const bool asks_later = adds_memory && anonymous &&
+                          (flags & (MAP_FIXED | MAP_POPULATE | MAP_STACK)) == 0 &&
+                          may_ask_later(session, bytes);
+  if (adds_memory && !asks_later) ask_for(session, bytes);
+  const bool locks = anonymous && (flags & MAP_LOCKED) != 0;
+  flags = flags_for_kernel(session, bytes, protection, flags);
+  const auto map = [=] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
+  // A stand-in may lie for a moment at the address that is asked for.
+  const auto add = [=] { return address != 0 ? past_gate(map) : map(); };
+  const long start = (flags & MAP_FIXED) != 0
+                         ? session.change_layout(pages_at(address, bytes), {}, map, true)
+                         : add();
+  if (failed(start)) return explain_refusal(start);
+  forget_files(session, pages_at(start, bytes));
+  if (asks_later) ask_for_mapping(session, pages_at(start, bytes));
+  if (anonymous &&
+      !page_anonymous(session, pages_at(start, bytes), protection, flags, is_thread_stack))
+    return refuse(session, pages_at(start, bytes), -ENOMEM);
+  if (locks && failed(lock_on_fault(session, pages_at(start, bytes))))
+    return refuse(session, pages_at(start, bytes), -EAGAIN);
+  if (!locks && anonymous && adds_memory && locks_future())
+    lock_new_memory(session, pages_at(start, bytes));
+  if (is_read_only_file(protection, flags)) {
+    page_file(session, pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE);
+  }
+  return start;
+}
+
+long unmap_memory(uintptr_t address, size_t bytes) {
+  const WithoutLines cleared(pages_at(address, bytes));
+  const Session session;
+  const Range range = pages_at(address, bytes);
+  const long result =
+      session.change_layout(range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
+  if (!failed(result)) forget_files(session, range);
+  return result;
+}
+
+long protect_memory(uintptr_t address, size_t bytes, int protection, int key) {
+  const Range range = pages_at(address, bytes);
+  const WithoutLines cleared(range);
+  prepare_lines_for(range, protection, key);
+  if ((protection != PROT_READ || key != -1) && may_hold_paged_file(range)) {
+    unpage_files(Session(), range);
+  }
+  const bool writable = (protection & PROT_WRITE) != 0;
+  if (writable && locks_future()) lock_new_memory(Session(), range);
+  const auto protect = [&] {
+    // Eviction changes the protection of read-only pages, and then changes it back.
+    const long result = in_slices(address, bytes, [&](uintptr_t at, size_t part) {
+      return between_evictions([=] {
+        return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, at, part, protection, key);
+      });
+    });
+    return writable ? explain_refusal(result) : result;
+  };
+  const bool hides = (protection & (PROT_READ | PROT_WRITE)) == 0;
+  if (hides) evict_if_crowded(range);
+  if (may_be_granted()) {
+    const Session session;
+    writable ? ask_for(session, bytes) : count_protected(session, bytes);
+    if (session.is_granted()) return protect();
+  }
+  if (hides) tell_of_hiding(range);
+  const SignalsBlocked signals;
+  return protect();
+}
+
+}  // namespace
+
+long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
+             bool is_thread_stack) {
+  const long start = map_memory(address, bytes, protection, flags, fd, offset, is_thread_stack);
+  if (!failed(start) && populates_in_slices(bytes, protection, flags))
+    populate(pages_at(start, bytes), protection, flags);
+  if (!failed(start) && (protection & PROT_EXEC) != 0)
+    before_new_code((flags & MAP_ANONYMOUS) == 0);
+  return start;
+}
+
+// Once the process is paged, the kernel refuses the node's calls meanwhile, and none of them waits.
+long on_munmap(uintptr_t address, size_t bytes) {
+  const size_t done = take_slices(address, bytes, [=](uintptr_t at, size_t part) {
+    return may_be_granted() && !may_be_sealed(pages_at(address, bytes)) &&
+           !failed(unmap_memory(at, part));
+  });
+  return unmap_memory(address + done, bytes - done);
+}
+
+long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+  const bool stays = (flags & MREMAP_MAYMOVE) == 0;
+  const WithoutLines cleared(pages_at(address, stays ? std::max(bytes, new_bytes) : bytes));
+  const WithoutLines cleared_target(pages_at(target, (flags & MREMAP_FIXED) != 0 ? new_bytes : 0));
+  const Session session;
+  const Range from = pages_at(address, bytes);
+  if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) target = 0;
+  const size_t kept = (flags & MREMAP_DONTUNMAP) != 0 ? 0 : bytes;
+  reserve_for_move(session, from);
+  if (new_bytes > kept) ask_for(session, new_bytes - kept);
+  if (flags != 0 || new_bytes > bytes)
+    unpage_files(session, bytes == 0 ? pages_at(address, new_bytes) : from);
+  if (new_bytes > bytes) before_growth(session, from);
+  const Range to = pages_at(target, new_bytes);
+  const auto move = [=] { return remap(address, bytes, new_bytes, flags, target); };
+  const long start =
+      session.change_layout(from, to, move, (flags & MREMAP_FIXED) != 0 || new_bytes < bytes);
+  if (failed(start)) return (flags & MREMAP_MAYMOVE) != 0 ? explain_refusal(start) : start;
+  move_barred_lines(from, pages_at(start, new_bytes));
+  move_anchor(from, pages_at(start, new_bytes), (flags & MREMAP_DONTUNMAP) != 0);
+  const Range added{start + from.bytes(), pages_at(start, new_bytes).end};
+  // Even for nothing: a call shows the node that no event is late.
+  if (!session.is_granted()) session.call(Kind::grow, added);
+  forget_growth();
+  if (!added.empty()) review_lock(session, added);
+  return start;
+}
+
+long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) {
+  const long result = protect_memory(address, bytes, protection, key);
+  if ((protection & PROT_EXEC) != 0) before_new_code(false);
+  return result;
+}
+
+long on_mprotect(uintptr_t address, size_t bytes, int protection) {
+  return on_pkey_mprotect(address, bytes, protection, -1);
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,30 @@
+#pragma once
+
+// The kernel refuses a writable mapping that is larger than RAM and swap, and the fork of a process
+// that has one, unless it was made with MAP_NORESERVE. Any thread may call these.
+
+#include <fcntl.h>
+#include <sys/sysinfo.h>
+
+#include "agent/base/system.h"
+
+namespace pagelend::agent {
+
+/// The values of vm.overcommit_memory. A strict kernel ignores MAP_NORESERVE.
+enum class Overcommit : char { heuristic = '0', always = '1', strict = '2' };
+
+inline Overcommit overcommit_policy() {
+  Overcommit policy = Overcommit::heuristic;
+  const long file = sys(SYS_open, "/proc/sys/vm/overcommit_memory", O_RDONLY | O_CLOEXEC);
+  sys(SYS_read, file, &policy, sizeof policy);
+  sys(SYS_close, file);
+  return policy;
+}
+
+inline uint64_t ram_and_swap_bytes() {
+  struct sysinfo machine{};
+  sys(SYS_sysinfo, &machine);
+  return (machine.totalram + machine.totalswap) * machine.mem_unit;
+}
+
+}  // namespace pagelend::agent

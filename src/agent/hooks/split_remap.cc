@@ -1,0 +1,105 @@
+#include "agent/hooks/split_remap.h"
+
+#include <sys/mman.h>
+
+#include "agent/hooks/marks.h"
+#include "agent/process.h"
+
+namespace pagelend::agent {
+namespace {
+
+std::atomic<bool> is_split;
+
+// Nothing tells where the kernel's mappings end, but it refuses to grow a range that spans two. No
+// other range can grow this much where it is, so nothing changes.
+// It also refuses any part of a mapping that may never grow, such as a ring of perf's.
+bool spans_mappings(Range range) {
+  constexpr size_t kAllAddresses = (size_t{1} << 47U) - kOsPageBytes;
+  const auto is_refused = [&](size_t bytes) {
+    return pass_filter(SYS_mremap, range.start, bytes, kAllAddresses, 0) == -EFAULT;
+  };
+  return range.bytes() > kOsPageBytes && is_refused(range.bytes()) && !is_refused(kOsPageBytes);
+}
+
+bool has_no_hole(Range range) {
+  return !range.empty() && !failed(sys(SYS_msync, range.start, range.bytes(), MS_ASYNC));
+}
+
+// From Linux 6.17 a move of several mappings can fail halfway, and does not say how far it came.
+bool move_pieces(Range from, uintptr_t to, int flags) {
+  if (from.empty()) return true;
+  if (!spans_mappings(from))
+    return !failed(sys(SYS_mremap, from.start, from.bytes(), from.bytes(), flags, to));
+  const size_t low = round_down(from.bytes() / 2, kOsPageBytes);
+  return move_pieces({from.start, from.start + low}, to, flags) &&
+         move_pieces({from.start + low, from.end}, to + low, flags);
+}
+
+// The last page carries the growth. It goes first, since only that step may lack memory.
+long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) {
+  new_bytes = round_up(new_bytes, kOsPageBytes);
+  const Range kept = from.within(pages_at(from.start, new_bytes));
+  const uintptr_t last = kept.end - kOsPageBytes;
+  const size_t last_bytes = kOsPageBytes + (new_bytes - kept.bytes());
+  if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) {
+    const long grown = pass_filter(SYS_mremap, last, kOsPageBytes, last_bytes, 0);
+    if (!failed(grown)) return static_cast<long>(from.start);
+    if (flags == 0) return grown;
+  }
+  const bool is_fixed = (flags & MREMAP_FIXED) != 0;
+  const long to = is_fixed ? static_cast<long>(target)
+                           : sys(SYS_mmap, target, new_bytes, PROT_NONE,
+                                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (failed(to)) return to;
+  flags |= MREMAP_FIXED;
+  const long grown =
+      pass_filter(SYS_mremap, last, kOsPageBytes, last_bytes, flags, to + (last - from.start));
+  if (failed(grown)) {
+    if (!is_fixed) sys(SYS_munmap, to, new_bytes);
+    return grown;
+  }
+  if (!move_pieces({kept.start, last}, to, flags))
+    give_up("the kernel has moved only a part of its memory");
+  if (kept != from) sys(SYS_munmap, kept.end, from.end - kept.end);
+  return to;
+}
+
+// Only a plain move can fail halfway. The kernel checks any other request, and changes nothing.
+long remap_whole(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+  const auto ask_kernel = [=] {
+    return pass_filter(SYS_mremap, address, bytes, new_bytes, flags, target);
+  };
+  const Range from = pages_at(address, bytes);
+  const Range to = pages_at(target, new_bytes);
+  const bool is_plain_move =
+      (flags & MREMAP_FIXED) != 0 && to.bytes() == from.bytes() && !to.overlaps(from);
+  // The kernel moves several mappings at once only if no userfaultfd watches them.
+  const bool may_be_refused = is_split || (is_plain_move && process->control != nullptr);
+  if (!may_be_refused || may_be_sealed(from) || !has_no_hole(from)) return ask_kernel();
+  const long moved = is_plain_move && spans_mappings(from) ? -EFAULT : ask_kernel();
+  return moved == -EFAULT ? remap_in_pieces(from, new_bytes, flags, target) : moved;
+}
+
+}  // namespace
+
+void note_split() { is_split = true; }
+
+long remap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+  if (process->control == nullptr || new_bytes <= bytes)
+    return remap_whole(address, bytes, new_bytes, flags, target);
+  job::Growth& growth = process->control->growth;
+  growth.is_under_way = 1;
+  const long start = remap_whole(address, bytes, new_bytes, flags, target);
+  if (!failed(start)) {
+    growth.start = pages_at(start, bytes).end;
+    growth.end = pages_at(start, new_bytes).end;
+  }
+  growth.is_under_way = 0;
+  return start;
+}
+
+void forget_growth() {
+  if (process->control != nullptr) process->control->growth.end = 0;
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,18 @@
+#pragma once
+
+// These change code while the program's threads run. One thread at a time may call them.
+
+#include "agent/base/system.h"
+#include "ahead/stubs/window.h"
+
+namespace pagelend::agent {
+
+/// False if the code is not what the patch expects, if another patch depends on it, or if it cannot
+/// be changed.
+bool place_patch(const lines::Patch& patch);
+/// False if there was none.
+bool remove_patches();
+/// Any thread may call it.
+bool has_patch_in(Range range);
+
+}  // namespace pagelend::agent

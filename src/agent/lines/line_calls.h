@@ -1,0 +1,29 @@
+#pragma once
+
+#include "agent/base/system.h"
+
+namespace pagelend::agent {
+
+/// All zeros is empty.
+struct AtomicRange {
+  bool overlaps(Range other) const { return other.overlaps({start, end}); }
+
+  std::atomic<uintptr_t> start;
+  std::atomic<uintptr_t> end;
+};
+
+/// What a process's threads are doing that concerns lines. A forked child starts with zeros.
+struct LineCalls {
+  /// Held by one of the program's threads while it takes lines away.
+  Lock ending;
+  /// The agent's thread is carrying out a request.
+  std::atomic<bool> is_serving;
+  /// The window was mapped for this process, and not for its parent.
+  std::atomic<bool> owns_window;
+  /// What hooks are about to change. Those that found no place here are only counted, and keep
+  /// lines from starting. Under memory pressure most of a program's threads may wait in hooks.
+  std::array<AtomicRange, 512> changing;
+  std::atomic<uint32_t> unlisted;
+};
+
+}  // namespace pagelend::agent

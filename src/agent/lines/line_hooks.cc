@@ -1,0 +1,89 @@
+#include "agent/lines/line_hooks.h"
+
+#include <asm/prctl.h>
+#include <sys/shm.h>
+
+#include "agent/files/files.h"
+#include "agent/hooks/core_limit.h"
+#include "agent/lines/lines.h"
+#include "agent/process.h"
+
+namespace pagelend::agent {
+namespace {
+
+constinit Found<decltype(sigaction), find_in_libc> inner_sigaction("__libc_sigaction");
+
+// libc keeps the first two real-time signals for itself.
+int on_sigaction(int number, const struct sigaction* action, struct sigaction* before) {
+  if (number == __SIGRTMIN || number == __SIGRTMIN + 1) {
+    errno = EINVAL;
+    return -1;
+  }
+  if (action != nullptr) prepare_lines_for_signal(number, action->sa_handler);
+  const NewAction change(action != nullptr ? number : 0);
+  return inner_sigaction.get()(number, action, before);
+}
+
+// Leaving an image takes spare addresses. The node maps none during a session, or under a limit.
+template <class Call>
+long with_private_heap(Call call) {
+  const Session session;
+  unshare_heap(session, job::kEverywhere);
+  return call();
+}
+
+// A file goes back by a descriptor, which the agent's thread must be able to receive.
+void before_descriptor_limit(int pid, const rlimit* limit) {
+  constexpr rlim_t kEnoughForAgent = 16;
+  if ((pid == 0 || pid == sys(SYS_getpid)) && is_readable(&limit->rlim_cur) &&
+      limit->rlim_cur < kEnoughForAgent) {
+    unpage_files(Session(), job::kEverywhere);
+  }
+}
+
+}  // namespace
+
+// The kernel tells the node nothing of what a segment replaces. Its size is not known here.
+long on_shmat(int segment, uintptr_t address, int flags) {
+  if ((flags & (SHM_REMAP | SHM_EXEC)) != 0) end_lines();
+  const WithoutLines cleared(address != 0 ? Range{address, job::kEverywhere.end} : Range{});
+  const SignalsBlocked signals;
+  return past_gate([=] { return sys(SYS_shmat, segment, address, flags); });
+}
+
+long on_arch_prctl(int option, uintptr_t address) {
+  if (option == ARCH_SET_FS) end_lines();
+  return sys(SYS_arch_prctl, option, address);
+}
+
+long on_rt_sigaction(int number, const void* action, void* before, size_t mask_bytes) {
+  if (action != nullptr) end_lines();
+  const NewAction change(action != nullptr ? number : 0);
+  return sys(SYS_rt_sigaction, number, action, before, mask_bytes);
+}
+
+long on_getrlimit(int resource, rlimit* limit) {
+  return limit != nullptr ? on_prlimit(0, resource, nullptr, limit) : -EFAULT;
+}
+
+long on_setrlimit(int resource, const rlimit* limit) {
+  return on_prlimit(0, resource, limit, nullptr);
+}
+
+long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
+  if (resource == RLIMIT_CORE) return on_core_limit(pid, limit, before);
+  const auto set = [=] { return sys(SYS_prlimit64, pid, resource, limit, before); };
+  if (limit != nullptr && resource == RLIMIT_NOFILE) before_descriptor_limit(pid, limit);
+  const bool bounds_memory = limit != nullptr && (resource == RLIMIT_AS || resource == RLIMIT_DATA);
+  const long result = bounds_memory ? with_private_heap(set) : set();
+  if (limit != nullptr) fit_lines_to_limits();
+  return result;
+}
+
+Redirect sigaction_redirect() {
+  if (inner_sigaction.get() != nullptr) expect_every_new_action();
+  return {inner_sigaction.get() != nullptr ? "sigaction" : "",
+          reinterpret_cast<void*>(on_sigaction)};
+}
+
+}  // namespace pagelend::agent

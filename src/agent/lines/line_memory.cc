@@ -1,0 +1,180 @@
+#include "agent/lines/line_memory.h"
+
+#include <sys/mman.h>
+
+#include <span>
+#include <string_view>
+
+#include "agent/base/folder.h"
+#include "agent/process.h"
+#include "ahead/stubs/window.h"
+
+namespace pagelend::agent {
+namespace {
+
+constexpr uint64_t kMillisecond = 1'000'000;
+/// A pass through a stub takes microseconds of a processor.
+constexpr uint64_t kRunOfExit = kMillisecond;
+constexpr uint64_t kLongestWait = 10'000 * kMillisecond;
+/// Where /proc does not show a thread. It is twice the longest wait for a line.
+constexpr uint64_t kBlindWait = 200 * kMillisecond;
+
+constinit std::array<AtomicRange, 4 * lines::Window::kMaxPatches> mapped{};
+constinit std::atomic<size_t> mapped_count = 0;
+
+bool any_overlaps(std::span<const AtomicRange> ranges, Range range) {
+  return std::ranges::any_of(ranges, [&](const AtomicRange& each) { return each.overlaps(range); });
+}
+
+uint64_t now() {
+  timespec time{};
+  sys(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1000 * kMillisecond + time.tv_nsec;
+}
+
+void rest() {
+  constexpr timespec kPause{.tv_nsec = 200'000};
+  sys(SYS_nanosleep, &kPause, nullptr);
+}
+
+/// One of a thread's files in /proc.
+class ThreadFile {
+ public:
+  ThreadFile(int thread, std::string_view name) {
+    char path[64] = "/proc/self/task/";
+    char* const end = std::to_chars(path + std::strlen(path), std::end(path), thread).ptr;
+    std::ranges::copy(name, end);
+    const long file = sys(SYS_open, path, O_RDONLY | O_CLOEXEC);
+    result_ = failed(file) ? file : sys(SYS_read, file, text_, sizeof text_);
+    sys(SYS_close, file);
+  }
+
+  bool has_gone() const { return result_ == -ENOENT || result_ == -ESRCH; }
+  std::string_view text() const { return {text_, static_cast<size_t>(std::max(result_, 0L))}; }
+
+ private:
+  char text_[192] = {};
+  long result_;
+};
+
+uint64_t number_at(std::string_view text, size_t start, int base) {
+  uint64_t number = 0;
+  std::from_chars(text.data() + start, text.data() + text.size(), number, base);
+  return number;
+}
+
+// The line ends with the stack pointer and the address.
+bool sleeps_in_stub(std::string_view call) {
+  const size_t address = call.rfind('x');
+  return std::ranges::any_of(std::array{address, call.rfind('x', address - 1)}, [&](size_t at) {
+    return is_for_lines(pages_at(round_down(number_at(call, at + 1, 16), kOsPageBytes), 1));
+  });
+}
+
+/// A thread that may be inside a stub. The kernel does not show where a thread is that can run, but
+/// only for how long it has run.
+struct Watched {
+  bool has_left(uint64_t start) {
+    const ThreadFile call(thread, "/syscall");
+    if (call.has_gone()) return true;
+    if (call.text().empty()) return now() > start + kBlindWait;
+    if (call.text().front() != 'r') {
+      goal = 0;
+      return !sleeps_in_stub(call.text());
+    }
+    const uint64_t run = number_at(ThreadFile(thread, "/schedstat").text(), 0, 10);
+    if (run == 0) return now() > start + kBlindWait;
+    if (goal == 0) goal = run + kRunOfExit;
+    return run >= goal;
+  }
+
+  int thread;
+  uint64_t goal;
+};
+
+/// The caller's stack may be small.
+constinit std::array<Watched, 1024> watched{};
+
+// Each thread must get a turn on a core. One after another, each would wait for all the others'.
+bool wait_for_exits(std::span<Watched> threads, uint64_t start) {
+  for (const uint64_t end = now() + kLongestWait; now() < end; rest()) {
+    size_t staying = 0;
+    for (Watched& each : threads) {
+      if (!each.has_left(start)) threads[staying++] = each;
+    }
+    if (staying == 0) return true;
+    threads = threads.first(staying);
+  }
+  return false;
+}
+
+}  // namespace
+
+// A hook lists its range before it looks at these, so one of the two sees the other.
+bool map_for_lines(Range range, int protection) {
+  constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
+  if (mapped_count == mapped.size()) return false;
+  mapped[mapped_count].start = range.start;
+  mapped[mapped_count].end = range.end;
+  ++mapped_count;
+  if (process->lines.unlisted != 0 || any_overlaps(process->lines.changing, range) ||
+      failed(sys(SYS_mmap, range.start, range.bytes(), protection, kFlags, -1, 0))) {
+    --mapped_count;
+    return false;
+  }
+  advise(range, job::kNeverPagedAdvice);
+  return true;
+}
+
+bool is_for_lines(Range range) {
+  return any_overlaps(std::span(mapped).first(mapped_count), range);
+}
+
+// A hook that finds its range free goes on at once, so each is forgotten only when it has gone.
+void unmap_all_for_lines() {
+  for (; mapped_count > 0; --mapped_count) {
+    const AtomicRange& last = mapped[mapped_count - 1];
+    sys(SYS_munmap, last.start.load(), last.end - last.start);
+  }
+}
+
+KeptFree::KeptFree(Range range) {
+  for (AtomicRange& place : process->lines.changing) {
+    uintptr_t free = 0;
+    if (!place.end.compare_exchange_strong(free, std::max<uintptr_t>(range.end, 1))) continue;
+    place.start = range.start;
+    place_ = &place;
+    return;
+  }
+  ++process->lines.unlisted;
+}
+
+KeptFree::~KeptFree() {
+  if (place_ == nullptr) {
+    --process->lines.unlisted;
+  } else {
+    place_->start = 0;
+    place_->end = 0;
+  }
+}
+
+bool wait_until_stubs_are_left() {
+  const uint64_t start = now();
+  bool is_blind = true;
+  bool are_left = true;
+  size_t count = 0;
+  const auto wait = [&] {
+    are_left = are_left && wait_for_exits(std::span(watched).first(count), start);
+    count = 0;
+  };
+  for_each_number("/proc/self/task", [&](long /*folder*/, const char* /*name*/, int thread) {
+    is_blind = false;
+    watched[count++] = {.thread = thread};
+    if (count == watched.size()) wait();
+  });
+  wait();
+  while (is_blind && now() < start + kBlindWait) rest();
+  return are_left;
+}
+
+}  // namespace pagelend::agent

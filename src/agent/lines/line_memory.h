@@ -1,0 +1,33 @@
+#pragma once
+
+// The addresses that lines take in a process. They were free when the agent mapped them, but the
+// program may count on their staying so.
+
+#include "agent/lines/line_calls.h"
+
+namespace pagelend::agent {
+
+/// For the agent's thread. False if something is there, or if the program is about to use the
+/// range.
+bool map_for_lines(Range range, int protection);
+bool is_for_lines(Range range);
+/// Call it while the agent's thread maps nothing, and no thread can be inside a stub.
+void unmap_all_for_lines();
+
+/// While it exists, nothing is mapped for lines in the range.
+class KeptFree {
+ public:
+  explicit KeptFree(Range range);
+  KeptFree(const KeptFree&) = delete;
+  KeptFree& operator=(const KeptFree&) = delete;
+  ~KeptFree();
+
+ private:
+  AtomicRange* place_ = nullptr;
+};
+
+/// Waits until each thread has been outside the stubs. False if one has stayed for seconds, since
+/// its fault may be waiting for the caller. Only one thread at a time may call it.
+bool wait_until_stubs_are_left();
+
+}  // namespace pagelend::agent

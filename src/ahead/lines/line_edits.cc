@@ -1,0 +1,70 @@
+#include "ahead/lines/line_edits.h"
+
+#include "ahead/lines/absence_marks.h"
+#include "core/base/check.h"
+
+namespace pagelend::pager {
+namespace {
+
+static_assert(kBlockBytes == lines::SharedWindow::kPresetBytes);
+static_assert(lines::Edit::kOfLine <= Patches::kMaxAmendedInLine);
+
+bool is_in_scratch(PageRef page) {
+  return page->source == Page::Source::scratch && page->slot < Slots::kFirstImported;
+}
+
+// The page's entry is right at every instant, for the sake of a daemon that takes over.
+bool fold(AddressSpace& space, uint64_t address, Bytes before, Bytes after) {
+  const PageRef page = space.table().find(address);
+  if (!page || !is_stored_only(page) || !is_in_scratch(page) || page.is_read_only()) return false;
+  Patches& patches = space.slots().patches();
+  const Patches::Slot old = page->slot;
+  const auto amended = patches.amend(old, address - page.origin(), before, after);
+  if (!amended) return false;
+  kept::in_order();
+  page->slot = *amended;
+  kept::in_order();
+  page.chunk->is_forked = false;
+  patches.release(old);
+  return true;
+}
+
+}  // namespace
+
+LineEdits::LineEdits(AddressSpace& space, lines::SharedWindow& window)
+    : space_(space), patches_(space.slots().patches()), window_(window) {
+  // A page's lines are dropped before its entry changes, so it is still as `prepare` found it.
+  window.edited = [this](uint64_t address, Bytes before, Bytes after) {
+    const bool is_folded = fold(space_, address, before, after);
+    PL_CHECK(is_folded);
+    ++folded_;
+  };
+}
+
+void LineEdits::inherit(AddressSpace& space, const kept::Estate::Node& earlier_space) {
+  const auto edited = [&](uint64_t address, Bytes before, Bytes after) {
+    if (!fold(space, address, before, after)) throw std::runtime_error("its lines are damaged");
+  };
+  for (const auto& found : earlier_space.all<kept::LineEdits>()) {
+    const auto [window, seats] = found->descriptors;
+    lines::SharedWindow::collect_abandoned(found.estate().descriptor(window),
+                                           found.estate().descriptor(seats), edited);
+  }
+}
+
+void LineEdits::begin() {
+  record_ = {space_.record().id(), {{window_.window_fd(), window_.seats_fd()}}};
+  window_.take_edits();
+}
+
+// The patch is read now, since it may be written out, and so change its base, before the line
+// comes.
+Stored LineEdits::prepare(lines::SharedWindow::Ticket ticket, PageRef page, size_t line) {
+  if (!is_in_scratch(page)) return space_.stored(page);
+  const Patches::Line parts = patches_.line_of(page->slot, line);
+  window_.preset(ticket, parts.blocks, parts.bytes);
+  if (parts.may_amend && !page.is_read_only()) window_.open_edits(ticket);
+  return {patches_, parts.base};
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,132 @@
+#pragma once
+
+#include "ahead/job_pages.h"
+#include "ahead/lines.h"
+#include "ahead/lines/absence_marks.h"
+#include "ahead/lines/line_edits.h"
+#include "ahead/stubs/miss_history.h"
+#include "os/event_loop.h"
+
+namespace pagelend::pager {
+
+/// Fetches lines into one process's window: those that its scouts name, and those that its threads
+/// ask for in their seats. Where a line cannot be had, the thread takes the ordinary fault.
+class LineServer final : public ahead::JobLines {
+ public:
+  /// For pages to come in without others' leaving.
+  enum class Room : uint8_t { none, some, plenty };
+  struct Hooks {
+    /// A thread waits for a line.
+    std::function<void(pid_t thread, const ahead::Stall&)> stalled;
+    /// Its line has come after this long.
+    std::function<void(Duration wait)> waited;
+    std::function<Room()> room;
+    /// Starts bringing in the aligned run of this many pages that has the address. Gives how many
+    /// it has asked for, which is none while too many are on their way.
+    std::function<size_t(uint64_t address, size_t pages)> prefetch;
+  };
+  struct Counts {
+    uint64_t fetched = 0;
+    /// About how many lines were read for the first time, but for those whose page had just missed.
+    /// Without lines, each would have been a fault.
+    uint64_t used = 0;
+    /// Pages that were fetched whole because their lines are much in demand.
+    uint64_t promoted = 0;
+    uint64_t written = 0;
+  };
+
+  /// Throws std::system_error.
+  LineServer(EventLoop& loop, Slicer& slicer, const ProcessHandle& process, AddressSpace& space,
+             size_t lines, size_t resident_pages, Hooks hooks);
+  ~LineServer() override;
+
+  lines::SharedWindow& window() { return window_; }
+  LineEdits& edits() { return edits_; }
+  AbsenceMarks& marks() { return marks_; }
+  /// Those since the last call.
+  Counts take_counts();
+
+  /// Looks at the seats, for as long as they are used. Threads take ordinary faults otherwise.
+  void listen();
+  /// If the thread has just waited in vain for a line near this address, when that began.
+  std::optional<Time> take_lost_wait(pid_t thread, uint64_t address);
+  /// Frees the seats of threads that may have ended.
+  void free_seats();
+
+  size_t want(std::span<const uint64_t> probes) override;
+  bool lacks(uint64_t probe) override;
+  size_t capacity() const override { return window_.lines(); }
+
+ private:
+  using Ticket = lines::SharedWindow::Ticket;
+  class Receiver;
+
+  struct Asked {
+    enum class State : uint8_t { not_absent, refused, present, under_way, fetching };
+    State state;
+    Ticket ticket = 0;
+  };
+  struct Waiter {
+    Ticket ticket;
+    size_t seat;
+    pid_t thread;
+    uint64_t address;
+    Time since;
+  };
+  struct Arrival {
+    Ticket ticket;
+    std::array<std::byte, lines::kLineBytes> bytes;
+  };
+  /// A seat's latest request, and how many before it were close by.
+  struct Walk {
+    uint64_t address = 0;
+    uint32_t steps = 0;
+  };
+
+  Asked ask(uint64_t address, bool urgent);
+  void ask_beyond(uint64_t address, bool urgent);
+  /// These say whether they have asked for the page of a line that is being fetched. The second is
+  /// for a line that a thread needs at once.
+  bool promotes(uint64_t address);
+  bool promotes_missed(uint64_t address);
+  bool promote(uint64_t address, size_t pages);
+  void poll();
+  bool serve_seats();
+  void serve(size_t seat);
+  void prepare(std::span<const uint64_t> probes);
+  void arrived(Ticket ticket, Bytes line);
+  /// Until only this many are left.
+  void settle_arrivals(size_t left);
+  void settle(Ticket ticket, Bytes line);
+  void give_up(const Waiter& waiter);
+  void wake(size_t seat);
+
+  EventLoop& loop_;
+  AddressSpace& space_;
+  Hooks hooks_;
+  lines::SharedWindow window_;
+  AbsenceMarks marks_;
+  LineEdits edits_{space_, window_};
+  std::shared_ptr<LineReceiver> receiver_;
+  /// At most one for each seat, the oldest first. So are those who waited in vain.
+  std::vector<Waiter> waiters_;
+  std::vector<Waiter> disappointed_;
+  std::array<Walk, lines::Seats::kCount> walks_{};
+  /// A line waits here while the processor fetches its place in the cache. The two counts only
+  /// grow.
+  std::array<Arrival, 8> arrivals_{};
+  size_t arrived_ = 0;
+  size_t settled_ = 0;
+  Counts counts_;
+  lines::MissHistory history_;
+  /// Lines whose pages had only just missed.
+  uint64_t repeats_ = 0;
+  /// How much more may be fetched by lines before a page is promoted.
+  int64_t until_promotion_ = 0;
+  Time last_use_;
+  Time last_scouted_;
+  Timer poll_;
+  Timer settle_;
+};
+
+}  // namespace pagelend::pager

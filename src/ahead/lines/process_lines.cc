@@ -1,0 +1,350 @@
+#include "ahead/lines/process_lines.h"
+
+#include <asm/hwcap2.h>
+#include <sys/auxv.h>
+
+#include <bit>
+
+namespace pagelend::pager {
+namespace {
+
+using lines::Trial;
+
+/// The caches of a job's processes take about this part of its memory between them.
+constexpr size_t kCacheDivisor = 24;
+constexpr size_t kMinLines = 256;
+/// Single pages on their way, and pages of runs. The link carries the latter in 3 ms.
+constexpr size_t kMaxPrefetching = 64;
+constexpr size_t kMaxFilling = 512;
+/// Runs leave this part of the job's memory spare, for its heap to grow into.
+constexpr size_t kHeadroomDivisor = 32;
+constexpr uint64_t kReviewsOfSeat = 40;
+constexpr Duration kLongestRefusalPause = 300s;
+/// These take about a millisecond.
+constexpr size_t kLinesDroppedAtOnce = 1024;
+
+size_t lines_for(const Quota& quota, size_t processes) {
+  const size_t lines = quota.limit() * kPageBytes / kCacheDivisor / lines::kLineBytes;
+  return std::clamp(std::bit_floor(lines / std::max<size_t>(processes, 1)), kMinLines,
+                    lines::LineCache::kMaxLines);
+}
+
+// Each line has its tag twice, in the window and in the daemon.
+size_t pages_for(size_t lines) {
+  return round_up(lines * (lines::kLineBytes + 2 * sizeof(uint64_t)), kPageBytes) / kPageBytes;
+}
+
+// A line's edits may all go into patches at once, where the smallest takes as much as the line.
+size_t pages_for_edits(size_t lines) {
+  constexpr size_t kBytes = lines::Edit::kOfLine * sizeof(lines::Edit) + lines::kLineBytes;
+  return round_up(lines * kBytes, kPageBytes) / kPageBytes;
+}
+
+std::optional<OptionOutcome> refusal_from_the_start(bool makes_raw_calls) {
+  // A thread finds its seat by reading its fs base.
+  if ((getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) return OptionOutcome::old_processor;
+  return makes_raw_calls ? std::optional(OptionOutcome::raw_calls) : std::nullopt;
+}
+
+bool is_store(const HotLoad& hot) { return hot.load.is_store(); }
+
+}  // namespace
+
+ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocking,
+                           ResidentSet& resident, Quota& quota, JobStatus& status,
+                           AddressSpace& space, ahead::JobPages& pages, ahead::RunAhead& run_ahead,
+                           AgentLink& agent, ProcessOptions& options, size_t& missing_processes,
+                           bool makes_raw_calls)
+    : loop_(loop),
+      slicer_(slicer),
+      blocking_(blocking),
+      resident_(resident),
+      quota_(quota),
+      status_(status),
+      space_(space),
+      pages_(pages),
+      run_ahead_(run_ahead),
+      options_(options),
+      missing_processes_(missing_processes),
+      patcher_(loop.timers(), blocking, agent.channel()),
+      refusal_(refusal_from_the_start(makes_raw_calls)),
+      review_(loop.timers(), [this] { review(); }) {
+  space_.residency().observer = this;
+}
+
+ProcessLines::~ProcessLines() {
+  space_.residency().observer = nullptr;
+  if (server_) run_ahead_.use_lines(nullptr, {});
+  set_charge(charge_, {});
+  set_charge(edits_charge_, {});
+  set_missing(false);
+}
+
+void ProcessLines::set_missing(bool is_missing) {
+  if (std::exchange(is_missing_, is_missing) != is_missing)
+    is_missing ? ++missing_processes_ : --missing_processes_;
+}
+
+void ProcessLines::set_current(bool is_current) {
+  is_current_ = is_current;
+  if (server_) server_->marks().set_current(is_current);
+}
+
+void ProcessLines::changing(Range range) {
+  if (!server_) return;
+  server_->marks().withdraw(range);
+  server_->marks().review(range);
+}
+
+void ProcessLines::loading(Range page, bool fetches) {
+  if (fetches) ++activity_.pages;
+  if (server_) server_->marks().withdraw(page);
+}
+
+void ProcessLines::leaving(Range page) {
+  if (server_) server_->marks().review(page);
+}
+
+void ProcessLines::before_fetch(const Miss& /*miss*/) {
+  if (server_) server_->listen();
+  if (!review_.running() && !(refusal_ && options_.outcome(Option::lines) >= refusal_)) {
+    activity_ = {};
+    remote_before_ = status_.counters().remote;
+    borrowable_before_ = status_.counters().borrowable;
+    scouted_before_ = run_ahead_.counters().prefetched;
+    review_.start_in(Trial::kReviewInterval);
+    set_missing(true);
+  }
+  ++activity_.stalls;
+}
+
+Time ProcessLines::wait_began(pid_t thread, uint64_t address) {
+  return (server_ ? server_->take_lost_wait(thread, address) : std::nullopt)
+      .value_or(loop_.timers().now());
+}
+
+void ProcessLines::review() {
+  Trial::Activity activity = std::exchange(activity_, {});
+  const PagingCounters& counters = status_.counters();
+  activity.remote_pages = counters.remote - std::exchange(remote_before_, counters.remote);
+  activity.node_threads = run_ahead_.scouts_on_node();
+  activity.disk_pages = counters.disk - std::exchange(disk_before_, counters.disk);
+  activity.borrowable_pages =
+      counters.borrowable - std::exchange(borrowable_before_, counters.borrowable);
+  activity.written_pages =
+      counters.evicted_dirty - std::exchange(written_before_, counters.evicted_dirty);
+  const uint64_t scouted = run_ahead_.counters().prefetched;
+  activity.scouted_pages = scouted - std::exchange(scouted_before_, scouted);
+  if (server_) {
+    const LineServer::Counts counts = server_->take_counts();
+    activity.lines = counts.used;
+    activity.written_lines = counts.written;
+    activity.pages -= std::min(activity.pages, counts.promoted);
+    status_.count([&](PagingCounters& total) {
+      total.lines += counts.fetched;
+      total.remote += counts.fetched;
+      total.lines_written += counts.written;
+    });
+    remote_before_ = counters.remote;
+    if (++reviews_ % kReviewsOfSeat == 0) server_->free_seats();
+  }
+  set_missing(server_ || is_busy_ || activity.stalls > 0);
+  if (is_missing_) review_.start_in(Trial::kReviewInterval);
+  if (is_busy_) return;
+  // Each page that a pool's worker fetches is mapped into all the others, and evicts one from all.
+  // Its own pace does not show that cost.
+  const Residency& residency = space_.residency();
+  const bool is_in_pool = missing_processes_ > 1 && residency.shared() > 2 * residency.size();
+  trial_.insists =
+      options_.choices().options[Option::lines].setting == Setting::always || is_in_pool;
+  const Trial::Step step = trial_.review(loop_.timers().now(), activity, server_.has_value());
+  if (server_ && (step == Trial::Step::end || must_end())) return end();
+  if (step == Trial::Step::survey) survey();
+}
+
+// Where lines are off only for want of an entry, a survey tells whether they would help.
+void ProcessLines::survey() {
+  const Choices& choices = options_.choices();
+  const bool is_on = options_.is_on(Option::lines);
+  if (!is_on &&
+      (choices.program.empty() || choices.options[Option::lines].source != OptionSource::built_in ||
+       options_.outcome(Option::lines) == OptionOutcome::would_help)) {
+    return trial_.rest(loop_.timers().now());
+  }
+  if (refusal_) return rest(*refusal_);
+  if (loop_.timers().now() < ask_again_at_) return rest(OptionOutcome::agent_refused);
+  if (const Hazard hazard = hazard_of(patcher_.process()); hazard != Hazard::none)
+    return rest(hazard == Hazard::traced ? OptionOutcome::traced : OptionOutcome::handles_signals);
+  is_busy_ = true;
+  patcher_.survey(is_on ? choices.patchable : PatchableFiles(),
+                  [this](const Survey& survey) { use(survey); });
+}
+
+void ProcessLines::rest(OptionOutcome why) {
+  options_.tell(Option::lines, why);
+  is_busy_ = false;
+  trial_.rest(loop_.timers().now());
+}
+
+bool ProcessLines::must_end() {
+  return server_->window().seats().wants_end != 0 || hazard_of(patcher_.process()) != Hazard::none;
+}
+
+void ProcessLines::use(const Survey& survey) {
+  if (server_ && !survey.loads.empty()) return patch(survey.loads);
+  if (survey.share < Trial::kLeastShare) {
+    if (!survey.has_samples) return rest(OptionOutcome::not_needed);
+    if (survey.share + survey.forbidden_share < Trial::kLeastShare)
+      return rest(OptionOutcome::no_hot_loads);
+    if (survey.has_unusual_library) return rest(OptionOutcome::unusual_library);
+    return rest(options_.is_on(Option::lines) ? OptionOutcome::hot_loads_in_library
+                                              : OptionOutcome::would_help);
+  }
+  const size_t lines = lines_for(quota_, missing_processes_);
+  const auto charged = [this, lines, loads = survey.loads](Charge charge) {
+    set_charge(charge_, std::move(charge));
+    open(lines, loads);
+  };
+  quota_.charge(pages_for(lines), lifetime_.guard(charged));
+}
+
+void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
+  const auto waited = [this](Duration wait) {
+    ++activity_.line_waits;
+    status_.count([wait](PagingCounters& counters) {
+      ++counters.lines_awaited;
+      counters.waits.add(wait);
+    });
+  };
+  const auto room = [this] {
+    using enum LineServer::Room;
+    return quota_.spare() > quota_.limit() / kHeadroomDivisor ? plenty
+           : quota_.spare() > 0                               ? some
+                                                              : none;
+  };
+  server_.emplace(loop_, slicer_, patcher_.process(), space_, lines, quota_.limit(),
+                  LineServer::Hooks{.stalled = std::bind_front(&ProcessLines::on_stall, this),
+                                    .waited = waited,
+                                    .room = room,
+                                    .prefetch = std::bind_front(&ProcessLines::prefetch, this)});
+  server_->marks().set_current(is_current_);
+  patcher_.open(server_->window(), [this, loads](std::optional<OptionOutcome> refusal) {
+    if (!refusal) return patch(loads);
+    if (refusal == OptionOutcome::agent_refused) {
+      ask_again_at_ = loop_.timers().now() + refusal_pause_;
+      refusal_pause_ = std::min(2 * refusal_pause_, kLongestRefusalPause);
+    } else {
+      refusal_ = refusal;
+    }
+    options_.tell(Option::lines, *refusal);
+    end();
+  });
+} catch (const std::system_error&) {
+  end();
+}
+
+// A fork that the agent does not see would let later stores reach the child.
+void ProcessLines::take_edits(std::vector<HotLoad> loads) {
+  patcher_.search_code(lines::Calls::forking, [this, loads](bool lacks_them) mutable {
+    if (!lacks_them) {
+      std::erase_if(loads, is_store);
+      return patch(loads);
+    }
+    const auto charged = [this, loads](Charge charge) {
+      set_charge(edits_charge_, std::move(charge));
+      server_->edits().begin();
+      patch(loads);
+    };
+    quota_.charge(pages_for_edits(server_->window().lines()), lifetime_.guard(charged));
+  });
+}
+
+void ProcessLines::patch(const std::vector<HotLoad>& loads) {
+  if (!server_->window().takes_edits() && std::ranges::any_of(loads, is_store)) {
+    return take_edits(loads);
+  }
+  patcher_.on_jump = [this] {
+    status_.count([](PagingCounters& counters) { ++counters.patched_loads; });
+    options_.tell(Option::lines, OptionOutcome::used);
+  };
+  patcher_.patch(loads, [this] {
+    const std::vector<ahead::PatchedLoad> before = std::exchange(loads_, patcher_.loads());
+    for (ahead::PatchedLoad& load : loads_) {
+      const auto known = std::ranges::find(before, load.address, &ahead::PatchedLoad::address);
+      if (known != before.end()) load = *known;
+    }
+    if (loads_.empty()) {
+      options_.tell(Option::lines, OptionOutcome::no_hot_loads);
+      return end();
+    }
+    loads_.size() > before.size() ? trial_.patched(loop_.timers().now())
+                                  : trial_.rest(loop_.timers().now());
+    tell_scouts();
+    is_busy_ = false;
+  });
+}
+
+void ProcessLines::end() {
+  is_busy_ = true;
+  patcher_.close([this] {
+    loads_.clear();
+    run_ahead_.use_lines(nullptr, {});
+    finish();
+  });
+}
+
+void ProcessLines::finish() {
+  if (server_ && server_->window().drop_editable(kLinesDroppedAtOnce)) return finish_.ask();
+  server_.reset();
+  set_charge(charge_, {});
+  set_charge(edits_charge_, {});
+  trial_.ended(loop_.timers().now());
+  is_busy_ = false;
+}
+
+// A store seldom misses a line itself, since a load has just brought it. So it gets the memory of
+// the load that reads the most.
+void ProcessLines::tell_scouts() {
+  const auto bytes = [](const ahead::PatchedLoad& each) { return each.end - each.start; };
+  const ahead::PatchedLoad widest = std::ranges::max(loads_, {}, bytes);
+  for (ahead::PatchedLoad& load : loads_) {
+    if (load.is_store && load.end == 0)
+      std::tie(load.start, load.end) = std::tie(widest.start, widest.end);
+  }
+  run_ahead_.use_lines(&*server_, loads_);
+}
+
+// Scouts hear which memory a load reads only once it has missed there.
+void ProcessLines::on_stall(pid_t thread, const ahead::Stall& stall) {
+  const auto load = std::ranges::find(loads_, stall.registers->rip, &ahead::PatchedLoad::address);
+  if (load == loads_.end()) return;
+  const Area* area = load->covers(stall.address) ? nullptr : space_.areas().find(stall.address);
+  if (area != nullptr) {
+    load->start = load->end == 0 ? area->range.start : std::min(load->start, area->range.start);
+    load->end = std::max(load->end, area->range.end);
+    tell_scouts();
+  }
+  run_ahead_.stalled(thread, stall);
+}
+
+size_t ProcessLines::prefetch(uint64_t address, size_t pages) {
+  const size_t most = pages == 1 ? kMaxPrefetching : quota_.limit() / kHeadroomDivisor;
+  if (prefetching_ + pages > std::clamp(most, kMaxPrefetching, kMaxFilling)) return 0;
+  const uint64_t start = address - address / kPageBytes % pages * kPageBytes;
+  size_t asked = 0;
+  for (uint64_t page = start; page < start + pages * kPageBytes; page += kPageBytes) {
+    if (!pages_.evicted(page)) continue;
+    ++asked;
+    ++prefetching_;
+    pages_.prefetch(page, pages == 1 ? Urgency::ahead : Urgency::guess, false,
+                    lifetime_.guard([this](bool /*installed*/) { --prefetching_; }));
+  }
+  return asked;
+}
+
+void ProcessLines::set_charge(Charge& held, Charge charge) {
+  resident_.add_fixed(static_cast<ptrdiff_t>(charge.pages() - held.pages()));
+  held = std::move(charge);
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,103 @@
+#pragma once
+
+#include "ahead/lines/line_server.h"
+#include "ahead/lines/patcher.h"
+#include "ahead/run_ahead.h"
+#include "ahead/stubs/trial.h"
+#include "heap/jobs/agent_link.h"
+#include "heap/limits/quota.h"
+#include "heap/options/process_options.h"
+#include "heap/paging/job_status.h"
+#include "heap/prefetch/predictor.h"
+
+namespace pagelend::pager {
+
+/// Gives one process lines while they pay: it has the hot loads patched, serves them, and takes it
+/// all back. Until then, and whatever goes wrong, the process takes ordinary faults.
+class ProcessLines final : public Predictor, private PageObserver {
+ public:
+  /// A program that makes memory system calls of its own gets none: its agent would not see them.
+  ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocking, ResidentSet& resident,
+               Quota& quota, JobStatus& status, AddressSpace& space, ahead::JobPages& pages,
+               ahead::RunAhead& run_ahead, AgentLink& agent, ProcessOptions& options,
+               size_t& missing_processes, bool makes_raw_calls);
+  ~ProcessLines() override;
+
+  /// Call it with false before reading the userfaultfd, which lets a thread that has changed its
+  /// mappings go on, and with true once all changes have been applied.
+  void set_current(bool is_current);
+  void before_fetch(const Miss& miss) override;
+  /// When the thread that has faulted began to wait, which is earlier if it asked for a line first.
+  Time wait_began(pid_t thread, uint64_t address);
+  /// Makes the pages hold all that has been written in lines. Call it before destroying this,
+  /// unless nobody will use the pages again.
+  void flush() { changing(job::kEverywhere); }
+  /// What the job is charged for the window.
+  size_t bytes() const { return (charge_.pages() + edits_charge_.pages()) * kPageBytes; }
+  void answered(const job::Message& answer) { patcher_.answered(answer); }
+
+ private:
+  void changing(Range range) override;
+  void loading(Range page, bool fetches) override;
+  void leaving(Range page) override;
+
+  void set_missing(bool is_missing);
+  void review();
+  void survey();
+  void rest(OptionOutcome why);
+  bool must_end();
+  void use(const Survey& survey);
+  void open(size_t lines, const std::vector<HotLoad>& loads);
+  void take_edits(std::vector<HotLoad> loads);
+  void patch(const std::vector<HotLoad>& loads);
+  void end();
+  void finish();
+  void tell_scouts();
+  void on_stall(pid_t thread, const ahead::Stall& stall);
+  size_t prefetch(uint64_t address, size_t pages);
+  void set_charge(Charge& held, Charge charge);
+
+  EventLoop& loop_;
+  Slicer& slicer_;
+  BlockingPool& blocking_;
+  ResidentSet& resident_;
+  Quota& quota_;
+  JobStatus& status_;
+  AddressSpace& space_;
+  ahead::JobPages& pages_;
+  ahead::RunAhead& run_ahead_;
+  ProcessOptions& options_;
+  /// How many of the job's processes miss pages or lines at present, and whether this is one.
+  size_t& missing_processes_;
+  bool is_missing_ = false;
+  /// For the window.
+  Charge charge_;
+  Charge edits_charge_;
+  std::optional<LineServer> server_;
+  Patcher patcher_;
+  std::vector<ahead::PatchedLoad> loads_;
+  lines::Trial trial_;
+  lines::Trial::Activity activity_;
+  /// The job's counters at the last review.
+  uint64_t remote_before_ = 0;
+  uint64_t disk_before_ = 0;
+  uint64_t written_before_ = 0;
+  uint64_t borrowable_before_ = 0;
+  uint64_t scouted_before_ = 0;
+  uint64_t reviews_ = 0;
+  size_t prefetching_ = 0;
+  bool is_current_ = true;
+  /// The patcher is at work.
+  bool is_busy_ = false;
+  /// Why it never gets lines.
+  std::optional<OptionOutcome> refusal_;
+  /// The agent may have refused only for the moment. Each try evicts pages to make room for a
+  /// cache.
+  Time ask_again_at_{};
+  Duration refusal_pause_ = 1s;
+  Timer review_;
+  SlicedTask finish_{slicer_, [this] { finish(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

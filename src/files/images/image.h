@@ -1,0 +1,138 @@
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include "core/base/lifetime.h"
+#include "core/base/sparse_array.h"
+#include "files/images/image_files.h"
+#include "heap/paging/process_memory.h"
+#include "os/event_loop.h"
+#include "store/workers.h"
+
+namespace pagelend::pager {
+
+/// The one resident copy of a file's pages on a node, which several processes map.
+///
+/// Any reader can fill a hole in its files with zeros, so only this class knows which pages are
+/// resident, and a page is mapped into a process only under a Claim. Each resident page is charged
+/// to one process that maps it, its holder, whose job's policy decides when it goes from all.
+class Image {
+ public:
+  /// A process that maps it.
+  class Mapper {
+   public:
+    virtual ~Mapper() = default;
+    /// Adds where it wants a page that is being installed, and counts it as mapped there.
+    virtual void expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) = 0;
+    /// The kernel has taken the page from every process.
+    virtual void gone(PageIndex index) = 0;
+    /// Becomes the holder of the page, if it maps it and has room for it.
+    virtual bool hold(PageIndex index, bool is_demanded) = 0;
+    /// The Claim::Client of its process.
+    virtual const void* client() const = 0;
+
+   private:
+    friend class Image;
+    /// The pages that it has loaded and others hold, less those that it has taken from others.
+    int credit_ = 0;
+  };
+
+  /// One process's wish to map a page. The page is not punched while this exists.
+  class Claim {
+   public:
+    class Client {
+     public:
+      virtual ~Client() = default;
+      /// The claim that had to wait should ask again.
+      virtual void resume(uint64_t key) = 0;
+      /// Somebody now waits for the page that the claim is fetching.
+      virtual void hurry(uint64_t key) = 0;
+    };
+    enum class Step : uint8_t { map, fetch, wait };
+
+    Claim(std::shared_ptr<Image> image, PageIndex index, Client& client, uint64_t key);
+    Claim(const Claim&) = delete;
+    Claim& operator=(const Claim&) = delete;
+    ~Claim();
+
+    Step ask();
+    /// Hurries whoever fetches the page, which may be this claim's own client.
+    void hurry() const;
+    /// The page's bytes have been written to the files.
+    void publish();
+    /// Makes another process the holder of the page, if the page is better kept there.
+    bool pass_on(bool is_demanded);
+    Image& image() const { return *image_; }
+    PageIndex index() const { return index_; }
+
+   private:
+    friend class Image;
+    std::shared_ptr<Image> image_;
+    PageIndex index_;
+    Client& client_;
+    uint64_t key_;
+  };
+
+  /// `punchers` outlive it. `files` is dropped on the loop's thread.
+  Image(EventLoop& loop, Workers& punchers, std::shared_ptr<const ImageFiles> files,
+        std::string content, uid_t user);
+
+  /// The name of the Content that it holds.
+  const std::string& content() const { return content_; }
+  kept::Id record() const { return record_.id(); }
+  const std::shared_ptr<const ImageFiles>& files() const { return files_; }
+  void add(Mapper& mapper) { mappers_.push_back(&mapper); }
+  void remove(Mapper& mapper) { std::erase(mappers_, &mapper); }
+
+  /// Whether its bytes are there, and not about to go.
+  bool has(PageIndex index) const;
+  /// Where to map a page that has been fetched, before threads fault on it.
+  std::vector<ProcessMemory::AlsoMapped> expect(PageIndex index);
+  bool is_held(PageIndex index) const { return state_of(index).holders > 0; }
+  void add_holder(PageIndex index) { ++pages_[index].holders; }
+  /// Unless another mapper takes the page over, it goes.
+  void remove_holder(PageIndex index);
+
+  enum class Eviction : uint8_t { started, claimed, absent };
+  /// For the holder. Once it has started, Mapper::gone follows.
+  Eviction evict(PageIndex index);
+
+ private:
+  struct PageState {
+    uint16_t claims = 0;
+    uint16_t holders : 14 = 0;
+    bool resident : 1 = false;
+    bool leaving : 1 = false;
+  };
+  /// Of a page that is being fetched or punched.
+  struct Queue {
+    Claim* fetcher = nullptr;
+    Time since;
+    std::vector<Claim*> waiters;
+  };
+
+  PageState state_of(PageIndex index) const;
+  void look_at(PageIndex index);
+  void settle();
+  void resume_waiters(PageIndex index);
+  void punch(std::vector<PageIndex> pages);
+  void punched(const std::vector<PageIndex>& pages);
+  void end_long_waits();
+
+  EventLoop& loop_;
+  Workers& punchers_;
+  std::shared_ptr<const ImageFiles> files_;
+  std::string content_;
+  kept::Record<kept::Image> record_;
+  std::vector<Mapper*> mappers_;
+  SparseArray<PageState> pages_;
+  tsl::robin_map<PageIndex, Queue, Hash> queues_;
+  /// What `settle` has to do, at the end of the loop's turn.
+  std::vector<PageIndex> changed_;
+  std::vector<PageIndex> victims_;
+  Timer settle_;
+  Timer end_long_waits_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,120 @@
+#include "files/images/image_catalog.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr size_t kPunchers = 4;
+/// An empty image takes a 512th of its size, so this is a 32nd of the node's memory.
+constexpr uint64_t kMaxMemories = 16;
+
+struct Making {
+  std::unique_ptr<ImageFiles> files;
+  std::string why_not;
+};
+
+}  // namespace
+
+ImageCatalog::ImageCatalog(EventLoop& loop, BlockingPool& blocking, DescriptorBudget& descriptors,
+                           Memory& memory, ResidentSet& resident)
+    : loop_(loop),
+      blocking_(blocking),
+      descriptors_(descriptors),
+      memory_(memory),
+      resident_(resident),
+      punchers_(loop.timers(), kPunchers) {}
+
+void ImageCatalog::ask(const std::string& content, uint64_t bytes, uid_t user, Reader& reader) {
+  Entry& entry = entries_[content];
+  if (std::ranges::count(entry.readers, &reader) == 0) entry.readers.push_back(&reader);
+  if (const auto image = entry.image.lock()) return reader.share(image);
+  if (!entry.is_being_made && std::ranges::count_if(entry.readers, &Reader::is_reading) > 1) {
+    entry.is_being_made = true;
+    make_image(content, bytes, user);
+  }
+}
+
+void ImageCatalog::remove(const std::string& content, Reader& reader) {
+  const auto entry = entries_.find(content);
+  if (entry == entries_.end()) return;
+  std::erase(entry->second.readers, &reader);
+  if (entry->second.readers.empty() && !entry->second.is_being_made) entries_.erase(entry);
+}
+
+void ImageCatalog::make_image(const std::string& content, uint64_t bytes, uid_t user) {
+  const size_t overhead = ImageFiles::overhead_bytes(bytes) / kPageBytes;
+  if (overhead_ + overhead > memory_.limit() * kMaxMemories / 512) {
+    return made(content, nullptr,
+                "the files that are shared would be over 16 times the node's memory");
+  }
+  DescriptorBudget::Ticket ticket =
+      descriptors_.take_for_file(user, ImageFiles::kDescriptors, bytes);
+  if (!ticket) return made(content, nullptr, "the user has too many files mapped on this node");
+  const auto release = count_overhead(overhead, std::move(ticket));
+  charge_overhead(overhead, [this, content, bytes, user, release] {
+    make_files(content, bytes, user, {nullptr, release});
+  });
+}
+
+std::function<void(void*)> ImageCatalog::count_overhead(size_t pages,
+                                                        DescriptorBudget::Ticket ticket) {
+  overhead_ += pages;
+  return lifetime_.guard([this, pages, ticket = std::move(ticket)](void* /*none*/) {
+    overhead_ -= pages;
+    resident_.add_fixed(-static_cast<ptrdiff_t>(pages));
+    memory_.release(pages);
+  });
+}
+
+std::shared_ptr<Image> ImageCatalog::inherit(const kept::Found<kept::Image>& earlier) {
+  const auto making = blocking_.keep(earlier->user, Making{std::make_unique<ImageFiles>(earlier)});
+  const size_t overhead = ImageFiles::overhead_bytes(earlier->bytes) / kPageBytes;
+  memory_.force_charge(overhead);
+  resident_.add_fixed(static_cast<ptrdiff_t>(overhead));
+  const std::shared_ptr<void> charge(
+      nullptr,
+      count_overhead(overhead, descriptors_.overdraw(earlier->user, ImageFiles::kDescriptors)));
+  const std::shared_ptr<const ImageFiles> files(making->files.get(),
+                                                [making, charge](const ImageFiles* /*files*/) {});
+  auto image =
+      std::make_shared<Image>(loop_, punchers_, files, std::string(earlier.text()), earlier->user);
+  entries_[std::string(earlier.text())].image = image;
+  return image;
+}  // NOLINT(*NewDeleteLeaks): the analyzer loses track of a pointer in an aggregate.
+
+void ImageCatalog::charge_overhead(size_t pages, const std::function<void()>& charged) {
+  if (pages == 0) return charged();
+  const size_t run = std::min<size_t>(pages, kRunPages);
+  memory_.charge(run, lifetime_.guard([this, pages, run, charged] {
+    resident_.add_fixed(static_cast<ptrdiff_t>(run));
+    charge_overhead(pages - run, charged);
+  }));
+}
+
+void ImageCatalog::make_files(const std::string& content, uint64_t bytes, uid_t user,
+                              const std::shared_ptr<void>& charge) {
+  const std::shared_ptr<Making> making = blocking_.keep(user, Making{});
+  const auto work = [&making = *making, bytes] {
+    try {
+      making.files = std::make_unique<ImageFiles>(bytes);
+    } catch (const std::runtime_error& error) {
+      making.why_not = error.what();
+    }
+  };
+  blocking_.run(user, work, lifetime_.guard([this, content, making, charge, user] {
+    if (!making->files) return made(content, nullptr, making->why_not);
+    const std::shared_ptr<const ImageFiles> files(making->files.get(),
+                                                  [making, charge](const ImageFiles* /*files*/) {});
+    made(content, std::make_shared<Image>(loop_, punchers_, files, content, user), {});
+  }));
+}
+
+void ImageCatalog::made(const std::string& content, const std::shared_ptr<Image>& image,
+                        std::string_view why_not) {
+  Entry& entry = entries_.at(content);
+  entry.is_being_made = false;
+  entry.image = image;
+  for (Reader* reader : entry.readers) image ? reader->share(image) : reader->cannot_share(why_not);
+  if (entry.readers.empty()) entries_.erase(content);
+}
+
+}  // namespace pagelend::pager

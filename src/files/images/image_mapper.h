@@ -1,0 +1,53 @@
+#pragma once
+
+#include "files/images/image.h"
+#include "heap/paging/loader.h"
+
+namespace pagelend::pager {
+
+/// Keeps one process's page table in step with one image that it maps.
+class ImageMapper final : Image::Mapper {
+ public:
+  ImageMapper(std::shared_ptr<Image> image, AddressSpace& space, Loader& loader, Slicer& slicer,
+              JobStatus& status);
+  ImageMapper(const ImageMapper&) = delete;
+  ImageMapper& operator=(const ImageMapper&) = delete;
+  ~ImageMapper() override { image_->remove(*this); }
+
+  /// The areas that map the image. While they are out of date, a page only costs a fault more.
+  void set_areas(std::span<const Area> areas);
+  /// Goes on mapping what the image had before, unless the loader is paused.
+  void go_on();
+
+ private:
+  struct Span {
+    Range range;
+    uint64_t offset;
+    /// The furthest that this or any earlier span reaches in the image.
+    uint64_t reach;
+  };
+
+  void catch_up();
+  void expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) override;
+  void gone(PageIndex index) override;
+  bool hold(PageIndex index, bool is_demanded) override;
+  const void* client() const override { return loader_.as_client(); }
+  /// Visits the addresses at which the page is mapped, until a visit gives true.
+  template <class Visit>
+  bool any_address(PageIndex index, Visit visit) const;
+  /// The same for its resident entries.
+  template <class Visit>
+  bool any_entry(PageIndex index, Visit visit) const;
+
+  std::shared_ptr<Image> image_;
+  AddressSpace& space_;
+  Loader& loader_;
+  JobStatus& status_;
+  /// By offset.
+  std::vector<Span> spans_;
+  /// Where the image may have pages that the process has not been given yet.
+  std::vector<Area> behind_;
+  SlicedTask catch_up_;
+};
+
+}  // namespace pagelend::pager

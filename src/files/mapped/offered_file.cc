@@ -1,0 +1,124 @@
+#include "files/mapped/offered_file.h"
+
+#include <fcntl.h>
+
+#include "files/mapped/cut_files.h"
+#include "files/mapped/file_leases.h"
+#include "seal/file_system.h"
+#include "store/file_disk.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr uint64_t kMaxFileBytes = uint64_t{4} << 40U;
+constexpr const char* kJustChanged = "it has just changed";
+
+void require(bool condition, const char* otherwise) {
+  if (!condition) throw std::runtime_error(otherwise);
+}
+
+std::string path_of(const Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
+
+Fd open_anew(const Fd& file) {
+  return Fd(must(open(path_of(file).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK),
+                 "the node cannot open it"));
+}
+
+/// `owner` is the process that hears of a writer, or 0 for none.
+Fd with_lease(Fd file, pid_t owner) {
+  // The signal would otherwise be meant for this thread, and get lost.
+  must(fcntl(file.get(), F_SETOWN, getpid()), "the node cannot lease it");
+  const int result = fcntl(file.get(), F_SETLEASE, F_RDLCK);
+  require(result == 0 || errno != EAGAIN, OfferedFile::kHasWriter);
+  must(result, "its file system gives no read lease");
+  must(fcntl(file.get(), F_SETOWN, owner), "the node cannot lease it");
+  return file;
+}
+
+}  // namespace
+
+void OfferedFile::examine() {
+  name = std::filesystem::read_symlink(path_of(shown));
+  const int flags = fcntl(shown.get(), F_GETFL);
+  const int access = flags & (O_ACCMODE | O_PATH);
+  require(access != O_RDWR, kHasWriter);
+  require(access == O_RDONLY, "it is not open for reading");
+  status = settled_status(shown.get());
+  require(S_ISREG(status.st_mode), "it is not a regular file");
+  require(bytes() <= kMaxFileBytes, "it is over 4 TiB");
+  // A memfd has writers that no lease knows of.
+  require(status.st_nlink > 0 || fcntl(shown.get(), F_GET_SEALS) < 0, kHasWriter);
+  // The files in /proc have no size, and what they show depends on who opened them.
+  require(bytes() > 0, "it is empty");
+}
+
+void OfferedFile::find_seal(Seal::Trust trust) try {
+  seal.emplace(shown.get(), trust, std::move(shown_seal));
+} catch (const std::runtime_error& error) {
+  why_unsealed = error.what();
+}
+
+void OfferedFile::secure(const FileDisk& disk) {
+  require(!seal || seal->file() == FileIdentity::of(status), kJustChanged);
+  shown_seal = {};
+  const FileSystem system(shown.get());
+  if (!system.shows_every_writer()) {
+    if (!seal) {
+      throw std::runtime_error("its file system can hide a writer, so it needs a seal, and " +
+                               why_unsealed);
+    }
+    content = disk.reopen(shown.get());
+    for_job = std::move(shown);
+    return;
+  }
+  Fd ours = with_lease(disk.reopen(open_anew(shown).get()), getpid());
+  Fd jobs = open_anew(shown);
+  note_last_data(jobs.get(), bytes());
+  require(FileIdentity::of(fresh_status(ours.get())) == FileIdentity::of(status), kJustChanged);
+  has_true_ctime = system.has_true_ctime();
+  content = std::move(ours);
+  for_job = std::move(jobs);
+  is_leased = true;
+  shown = {};
+}
+
+void OfferedFile::open_for_import(const FileDisk& disk) {
+  require(seal && seal->file() == FileIdentity::of(status), kJustChanged);
+  // A write through a mapping may change the ctime only later.
+  if (!FileSystem(shown.get()).has_true_ctime()) with_lease(open_anew(shown), 0);
+  content = disk.reopen(open_anew(shown).get());
+}
+
+OfferedFile OfferedFile::description() const {
+  return {.name = name,
+          .status = status,
+          .seal = Seal({}, name, status, seal.value().maker(), seal.value().fingerprint())};
+}
+
+void OfferedFile::drop_leases() {
+  if (!std::exchange(is_leased, false)) return;
+  for (const Fd* each : {&content, &for_job}) fcntl(each->get(), F_SETLEASE, F_UNLCK);
+}
+
+bool OfferedFile::has_changed() const try {
+  return FileIdentity::of(fresh_status(content.get())) != FileIdentity::of(status);
+} catch (const std::system_error&) {
+  return true;
+}
+
+std::string OfferedFile::damage() const {
+  return fmt::format(
+      "a page of {} could not be read: the file has changed, or its disk failed or returned other "
+      "bytes",
+      name);
+}
+
+// No lease keeps the times from being set. They count only for a read that outlasts the lease.
+bool OfferedFile::is_unchanged() const {
+  struct stat now{};
+  return is_leased &&
+         (has_kept_writers_out(content.get(), bytes()) ||
+          (fstat(content.get(), &now) == 0 && FileIdentity::of(now) == FileIdentity::of(status)));
+}
+
+}  // namespace pagelend::pager

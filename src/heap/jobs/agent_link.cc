@@ -1,0 +1,355 @@
+#include "heap/jobs/agent_link.h"
+
+#include <immintrin.h>
+
+#include <random>
+
+#include "files/mapped/mapped_file.h"
+#include "heap/linux/proc_threads.h"
+#include "os/inherit_descriptor.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// A process that goes on evicting keeps its buffer, and its agent's tracer if it is stopped.
+constexpr Duration kTimeUntilRest = 500ms;
+/// An agent that is this slow with a batch may be stopped.
+constexpr Duration kFirstLook = 10ms;
+constexpr Duration kMaxLookInterval = 500ms;
+/// A move takes about 10 µs. An agent that needs much longer has lost its core.
+constexpr Duration kLongestWaitForMove = 30us;
+/// A thread may be waiting inside fork for evictions, which need the agent and perhaps a lock that
+/// a waiting hook has. So the gate gives way. The next try is longer, in case the machine is busy.
+constexpr Duration kFirstPatience = 100ms;
+constexpr Duration kMaxPatience = 3s;
+constexpr Duration kPauseBetweenTries = 50ms;
+/// Many times kRetryDelay, so that the pages which the kernel has refused get in.
+constexpr Duration kCalmTime = 1ms;
+
+Fd inherited(const kept::Found<kept::Agent>* earlier, size_t place) {
+  return earlier != nullptr ? inherit_descriptor(*earlier, (*earlier)->descriptors.at(place))
+                            : Fd();
+}
+
+// The kernel does not say whose unmap it reports. So the agent replaces a mapping in two parts, of
+// sizes that the program cannot know, and an event with any other range is a raw call's.
+uintptr_t secret_cut_of(Range range) {
+  static std::minstd_rand draw(std::random_device{}());
+  const size_t halves = range.bytes() / kOsPageBytes;
+  if (halves < 2) return range.end;
+  return range.start + kOsPageBytes * std::uniform_int_distribution<size_t>(1, halves - 1)(draw);
+}
+
+}  // namespace
+
+AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
+                     AddressSpace& space, Paging& paging, Userfault& userfault,
+                     std::unique_ptr<Channel> channel, uint64_t process, Listener& listener,
+                     const kept::Found<kept::Agent>* earlier)
+    : blocking_(blocking),
+      status_(status),
+      space_(space),
+      paging_(paging),
+      userfault_(userfault),
+      channel_(std::move(channel)),
+      process_(channel_->process()),
+      lifeline_(inherited(earlier, 2)),
+      control_(inherited(earlier, 1)),
+      listener_(listener),
+      code_({blocking, process_.user()}, process_, control_.get()),
+      gate_(control_.get().gate),
+      patience_(kFirstPatience),
+      give_way_(loop.timers(), [this] { give_way(); }),
+      try_again_(loop.timers(), [this] { wake(); }),
+      await_calm_(loop.timers(), [this] { await_calm(); }),
+      look_for_stop_(loop.timers(), [this] { look_for_stop(); }),
+      rest_(loop.timers(), [this] {
+        control_.free_buffer();
+        lone_agent_.reset();
+        lone_hook_.reset();
+      }) {
+  channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
+  space_.residency().charge_inherited(0, hold_program());
+  if (earlier != nullptr) {
+    thread_ = (*earlier)->thread;
+    process_.set_witness(thread_);
+  } else {
+    channel_->send({.kind = job::Kind::control, .process = process}, {}, control_.fd());
+    send_lifeline();
+  }
+  paging_.attach(control_.get(), *this);
+}
+
+// Daemons that died while taking over may have asked too, so the number is new each time.
+void AgentLink::resume(int parked_files) {
+  control_.get().resuming = resuming_ =
+      static_cast<uint64_t>(Time::clock::now().time_since_epoch().count());
+  paging_.evictor().resume();
+  channel_->send({.kind = job::Kind::resume, .number = resuming_});
+  look_for_stop_.start_in(next_look_ = kFirstLook);
+  driver().await_batch();
+  finish_attaching(parked_files);
+}
+
+// Until now the agent would start again if the daemon died, so it has been given no work.
+void AgentLink::finish_attaching(int parked_files) {
+  const auto [process, gate] = listener_.kept_parts();
+  record_ = {process,
+             {{channel_->fd(), control_.fd(), lifeline_.get(), gate, process_.fd()}, thread_}};
+  parked_files_ = parked_files;
+  wake();
+  let_program_start();
+}
+
+std::shared_ptr<void> AgentLink::hold_program() {
+  ++program_holds_;
+  return {nullptr, lifetime_.guard([this](void* /*none*/) {
+            --program_holds_;
+            let_program_start();
+          })};
+}
+
+// A forked child could copy every page that it has, so it waits until all of them are charged. Its
+// agent evicts meanwhile.
+void AgentLink::let_program_start() {
+  if (program_holds_ > 0 || !parked_files_) return;
+  channel_->send({.kind = job::Kind::accepted}, {}, *std::exchange(parked_files_, {}));
+}
+
+void AgentLink::send_lifeline() {
+  std::array<int, 2> ends{};
+  must(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  const Fd theirs(ends[0]);
+  lifeline_ = Fd(ends[1]);
+  // A job must not be able to queue descriptors that we would have to close.
+  shutdown(lifeline_.get(), SHUT_RD);
+  channel_->send({.kind = job::Kind::lifeline}, {}, theirs.get());
+}
+
+void AgentLink::give_back(Range range, std::function<void()> done) {
+  giving_back_ = true;
+  if (done) {
+    to_give_back_ = range;
+    given_back_ = std::move(done);
+  }
+  wake();
+}
+
+void AgentLink::give_back_written(uintptr_t address) {
+  written_ = address;
+  give_back({}, {});
+}
+
+void AgentLink::borrow(std::function<void()> lent) {
+  borrower_ = std::move(lent);
+  wake();
+}
+
+void AgentLink::resume_loan() {
+  gate_.close();
+  is_lent_ = true;
+}
+
+void AgentLink::end_loan() {
+  is_lent_ = false;
+  release_hooks();
+  wake();
+}
+
+void AgentLink::post_stand_in(int image) {
+  orders().post(job::Kind::stand_in, {}, {}, image);
+  driver().await_batch();
+}
+
+void AgentLink::on_message(Parcel* parcel) {
+  if (parcel == nullptr) return listener_.agent_gone(orders().finish());
+  if (parcel->message.kind == job::Kind::fork_gate) {
+    if (!is_userfaultfd(parcel->fd.get())) return status_.fail("no userfaultfd reached the node");
+    thread_ = static_cast<pid_t>(parcel->message.process);
+    process_.set_witness(thread_);
+    return finish_attaching(
+        listener_.open_fork_gate(std::move(parcel->fd), parcel->message.number));
+  }
+  if (resuming_ != 0 && parcel->message.kind != job::Kind::read_events) {
+    if (parcel->message.kind != job::Kind::resume || parcel->message.number != resuming_) return;
+    control_.get().resuming = resuming_ = 0;
+    if (!is_lent_) release_hooks();
+    return driver().batch_done();
+  }
+  if (parcel->message.kind == job::Kind::lines_mapped)
+    return listener_.lines_mapped(parcel->message);
+  if (parcel->message.kind == job::Kind::read_events) return paging_.changes().apply();
+  if (parcel->message.kind == job::Kind::done) driver().batch_done();
+}
+
+void AgentLink::start_batch(job::Kind kind, size_t orders, int file) {
+  last_batch_ = kind;
+  rest_.cancel();
+  look_for_stop_.start_in(next_look_ = kFirstLook);
+  channel_->send({.kind = kind, .number = orders}, {}, file);
+}
+
+void AgentLink::await_move() {
+  using job::Control;
+  const Time give_up = Time::clock::now() + kLongestWaitForMove;
+  while ((control_.get().turn & (Control::kMoving | Control::kAwaited)) == Control::kMoving &&
+         Time::clock::now() < give_up) {
+    _mm_pause();
+  }
+}
+
+void AgentLink::batch_settled() {
+  look_for_stop_.cancel();
+  rest_.start_in(kTimeUntilRest);
+}
+
+bool AgentLink::has_other_work() {
+  if (!record_ || is_lent_ || post_give_back()) return true;
+  if (!borrower_ || try_again_.running()) return false;
+  if (!code_.is_current()) {
+    if (!code_.is_running()) code_.run([this](bool /*has_raw_calls*/) { wake(); });
+    return gate_.is_closed();
+  }
+  if (!are_hooks_still(Need::must_wait)) return true;
+  is_lent_ = true;
+  std::exchange(borrower_, {})();
+  return true;
+}
+
+// A stop counts only if the node cannot make the agent run.
+bool AgentLink::is_stopped() const {
+  const bool is_refused = lone_agent_ && lone_agent_->state() == LoneThread::State::refused;
+  return process_.look([is_refused](pid_t agent) {
+    return pagelend::is_stopped(agent) && (is_refused || has_foreign_tracer(agent));
+  });
+}
+
+uint64_t AgentLink::waits() const {
+  return process_.look([](pid_t agent) {
+    return std::strtoull(status_line(agent, "voluntary_ctxt_switches:").c_str(), nullptr, 10);
+  });
+}
+
+// A stopped process would otherwise keep its pages, and its files, from everybody else.
+void AgentLink::look_for_stop() try {
+  look_for_stop_.start_in(next_look_ = std::min(2 * next_look_, kMaxLookInterval));
+  const BlockingCalls blocking(blocking_, process_.user());
+  const auto runs = [](const std::optional<LoneThread>& lone) {
+    return lone && lone->state() == LoneThread::State::running;
+  };
+  if (runs(lone_agent_)) {
+    if (!runs(lone_hook_)) lone_hook_.emplace(blocking, process_, control_.get().hook_stack);
+    return;
+  }
+  const auto needs_help = [](pid_t agent) {
+    return pagelend::is_stopped(agent) && tracer_of(agent) == 0;
+  };
+  if (process_.look(needs_help)) lone_agent_.emplace(blocking, process_);
+} catch (const std::system_error&) {
+  // No thread can be started at present, and the next look tries again.
+  lone_agent_.reset();
+}
+
+// The kernel's event for the agent's mmap removes the areas. True if nothing may be evicted now.
+bool AgentLink::post_give_back() {
+  if (!giving_back_) return false;
+  std::vector<Orders::Entry> batch;
+  std::shared_ptr<MappedFile> file;
+  for (const Area& area : space_.areas().within(job::kEverywhere)) {
+    if (!area.file || (file && area.file != file)) continue;
+    if (!area.file->is_wanted() && !area.range.overlaps(to_give_back_) &&
+        !area.range.contains(written_))
+      continue;
+    file = area.file;
+    const auto task = area.shared ? job::Order::Task::map_shared : job::Order::Task::map_private;
+    const uintptr_t cut = secret_cut_of(area.range);
+    for (const Range part : {Range{area.range.start, cut}, {cut, area.range.end}}) {
+      if (!part.empty()) batch.push_back({part, area.within(part).offset, task});
+    }
+    if (batch.size() + 2 > job::Control::kMaxOrders) break;
+  }
+  if (batch.empty()) {
+    giving_back_ = false;
+    release_hooks();
+    to_give_back_ = {};
+    written_ = 0;
+    if (given_back_) std::exchange(given_back_, {})();
+    return false;
+  }
+  if (try_again_.running()) return false;
+  if (!are_hooks_still(Need::may_pass)) return true;
+  if (!std::ranges::all_of(batch,
+                           [&](const auto& order) { return userfault_.watches(order.range); })) {
+    fail_unless_dying("a mapped file was replaced unseen, and could not go back to the kernel");
+    return true;
+  }
+  const auto settle = [this](const Orders::Entry& /*order*/, Orders::State state) {
+    if (state == Orders::State::kept)
+      fail_unless_dying("a mapped file could not go back to the kernel");
+  };
+  for (const Orders::Entry& order : batch) listener_.giving_back(order.range);
+  orders().post(job::Kind::give_back, std::move(batch), settle, file->fd());
+  driver().await_batch();
+  return true;
+}
+
+void AgentLink::make_calm() {
+  if (paging_.changes().is_restless()) lock_jam_.apply();
+  if (!await_calm_.running()) await_calm_.soon();
+}
+
+// A batch of evictions may be waiting for a lock of a hook's thread, so the gate stays closed only
+// while it is in use. Beside raw calls it would hardly ever open, and the jam slows hooks too.
+void AgentLink::await_calm() {
+  if (paging_.changes().needs_calm() && !lock_jam_.is_applied()) {
+    if (!try_again_.running()) are_hooks_still(Need::must_wait);
+    await_calm_.start_in(kCalmTime);
+  } else if (!is_replacing()) {
+    release_hooks();
+    wake();
+  }
+}
+
+// An earlier daemon may have given the agent such work.
+bool AgentLink::is_replacing() {
+  return is_lent_ || resuming_ != 0 || (orders().busy() && last_batch_ == job::Kind::give_back);
+}
+
+// True once our tables are the kernel's, and no hook can change that. A file need not wait for ever
+// for a stopped hook or for raw calls without a pause, since an unmap that meets it is found out.
+bool AgentLink::are_hooks_still(Need need) {
+  const Time now = Time::clock::now();
+  if (!gate_.is_closed()) {
+    gate_.close();
+    closed_at_ = now;
+  }
+  const bool is_busy = gate_.has_hook_inside() || userfault_.has_event();
+  if ((is_busy && (need == Need::must_wait || patience_ < kMaxPatience)) ||
+      !paging_.changes().empty()) {
+    if (!give_way_.running()) give_way_.start_in(patience_);
+    driver().wake_in(kRetryDelay + std::min(now - closed_at_, kFirstPatience) / 16);
+    return false;
+  }
+  give_way_.cancel();
+  if (!is_busy) patience_ = kFirstPatience;
+  return true;
+}
+
+void AgentLink::release_hooks() {
+  give_way_.cancel();
+  gate_.open();
+}
+
+void AgentLink::give_way() {
+  if (is_replacing()) return;
+  release_hooks();
+  patience_ = std::min(2 * patience_, kMaxPatience);
+  try_again_.start_in(kPauseBetweenTries);
+  wake();
+}
+
+void AgentLink::fail_unless_dying(const std::string& reason) {
+  if (process_.is_alive()) status_.fail(reason);
+}
+
+}  // namespace pagelend::pager

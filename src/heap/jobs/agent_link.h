@@ -1,0 +1,145 @@
+#pragma once
+
+#include "heap/jobs/channel.h"
+#include "heap/jobs/code_search.h"
+#include "heap/jobs/control_memory.h"
+#include "heap/jobs/hook_gate.h"
+#include "heap/jobs/lock_jam.h"
+#include "heap/linux/lone_thread.h"
+#include "heap/linux/userfault.h"
+#include "heap/paging/paging.h"
+
+namespace pagelend::pager {
+
+/// The connection to the agent's thread in one process. Between batches of evictions, which Paging
+/// posts, it has the thread give files back, or lends it to others.
+class AgentLink final : AgentDriver::Thread {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    /// The process has exited or run another program. `whole` is false if that lost pages.
+    virtual void agent_gone(bool whole) = 0;
+    /// Gives the descriptor that goes with the answer.
+    virtual int open_fork_gate(Fd userfault, uintptr_t page) = 0;
+    /// The kernel is to serve the file that is paged here.
+    virtual void giving_back(Range range) = 0;
+    /// Gives the record of the process, and the descriptor of its fork gate if it has one.
+    virtual std::pair<kept::Id, int> kept_parts() const = 0;
+    virtual void lines_mapped(const job::Message& answer) = 0;
+  };
+
+  /// `earlier` is null unless an earlier daemon has attached the agent. Throws std::runtime_error.
+  AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status, AddressSpace& space,
+            Paging& paging, Userfault& userfault, std::unique_ptr<Channel> channel,
+            uint64_t process, Listener& listener, const kept::Found<kept::Agent>* earlier);
+  AgentLink(const AgentLink&) = delete;
+  AgentLink& operator=(const AgentLink&) = delete;
+  ~AgentLink() override { paging_.detach(); }
+
+  /// Follows the construction from an `earlier` one, once the fork gate is back. The orders are
+  /// busy until the agent has finished all that it was told before. Throws std::runtime_error.
+  void resume(int parked_files);
+  /// Call it before the fork gate closes.
+  void forget_record() { record_ = {}; }
+
+  Orders& orders() { return driver().orders(); }
+  Channel& channel() { return *channel_; }
+  /// Its witness is the agent's thread.
+  const ProcessHandle& process() const { return process_; }
+  ControlMemory& control() { return control_; }
+  /// Only the process itself maps this memfd, and any that shares its memory.
+  uint64_t control_inode() const { return control_.inode(); }
+
+  /// Gives back the files that writers wait for, and those that overlap `range`. Calls `done`, if
+  /// there is one, when none is left.
+  void give_back(Range range, std::function<void()> done);
+  /// The same for the file that is mapped at this address.
+  void give_back_written(uintptr_t address);
+  /// Calls `lent` from the loop once the agent is idle, the code has been searched, hooks wait at
+  /// their gate and no event is on its way. That lasts, and the agent gets no other work, until
+  /// `end_loan`.
+  void borrow(std::function<void()> lent);
+  /// Goes on with a loan of an earlier daemon's.
+  void resume_loan();
+  void end_loan();
+  /// For the borrower. The orders are busy until the agent has carried out Orders::stand_in.
+  void post_stand_in(int image);
+  /// Keeps hooks at their gate, and slows raw calls, until Changes has had its calm moment.
+  void make_calm();
+  /// A program that has just got its agent does not go on until the result has gone.
+  std::shared_ptr<void> hold_program();
+  CodeSearch& code() { return code_; }
+  void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
+  /// Anything can fail in a process that is dying, and then does not matter.
+  void fail_unless_dying(const std::string& reason);
+
+ private:
+  void on_message(Parcel* parcel);
+  void send_lifeline();
+  void finish_attaching(int parked_files);
+  void let_program_start();
+  AgentDriver& driver() { return *paging_.agent(); }
+  void wake() { driver().wake(); }
+  void start_batch(job::Kind kind, size_t orders, int file) override;
+  void await_move() override;
+  void batch_settled() override;
+  bool has_other_work() override;
+  bool is_stopped() const override;
+  uint64_t waits() const override;
+  void look_for_stop();
+  bool post_give_back();
+  void await_calm();
+  bool is_replacing();
+  enum class Need : uint8_t { must_wait, may_pass };
+  bool are_hooks_still(Need need);
+  void release_hooks();
+  void give_way();
+
+  BlockingPool& blocking_;
+  JobStatus& status_;
+  AddressSpace& space_;
+  Paging& paging_;
+  Userfault& userfault_;
+  std::unique_ptr<Channel> channel_;
+  ProcessHandle process_;
+  /// Our end of the agent's Lifeline.
+  Fd lifeline_;
+  ControlMemory control_;
+  Listener& listener_;
+  kept::Record<kept::Agent> record_;
+  /// The number of the Kind::resume that the agent has yet to answer, or 0.
+  uint64_t resuming_ = 0;
+  size_t program_holds_ = 0;
+  /// The answer to the agent's fork gate, until that has been sent.
+  std::optional<int> parked_files_;
+  /// The agent's, as its process numbers it. It is zero until the agent has said.
+  pid_t thread_ = 0;
+  CodeSearch code_;
+  HookGate gate_;
+  LockJam lock_jam_{{blocking_, process_.user()}, process_};
+  Time closed_at_;
+  /// How long the gate may stay closed in vain, the next time.
+  Duration patience_;
+  /// One runs while the gate is closed in vain, and the other between two tries.
+  Timer give_way_;
+  Timer try_again_;
+  Timer await_calm_;
+  job::Kind last_batch_ = job::Kind::evict;
+  bool giving_back_ = false;
+  Range to_give_back_;
+  uintptr_t written_ = 0;
+  std::function<void()> given_back_;
+  std::function<void()> borrower_;
+  bool is_lent_ = false;
+  /// It exists while a stopped process has work for its agent, and a little longer.
+  std::optional<LoneThread> lone_agent_;
+  /// For a thread that has stopped inside a hook, with a lock for which the agent waits.
+  std::optional<LoneThread> lone_hook_;
+  Duration next_look_{};
+  Timer look_for_stop_;
+  Timer rest_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

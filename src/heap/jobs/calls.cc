@@ -1,0 +1,144 @@
+#include "heap/jobs/calls.h"
+
+#include "files/mapped/mapped_file.h"
+#include "heap/linux/proc_maps.h"
+
+namespace pagelend::pager {
+
+using Kind = job::Call::Kind;
+
+std::optional<int64_t> Calls::carry_out(const Call& call) {
+  const Range range = call.range;
+  if (call.kind == Kind::import && range.empty()) return end_reading(call);
+  if (!call.has_valid_range() && !(call.kind == Kind::hide && range.empty())) return -EINVAL;
+  switch (call.kind) {
+    case Kind::map:
+      return paging_.map({.range = range});
+    case Kind::map_file:
+      return map_file(call);
+    case Kind::import:
+      return import(call);
+    case Kind::room:
+      return static_cast<int64_t>(room_beside(quota_.held()) * kPageBytes);
+    case Kind::grow:
+      return paging_.grow(range);
+    case Kind::on_fork:
+      space_.set_fork_advice(range, static_cast<int>(call.value));
+      return 0;
+    case Kind::lock:
+      return lock(range);
+    case Kind::has_locks:
+      return locked_bytes(pid) > 0 ? 1 : 0;
+    case Kind::pin:
+      for (const uintptr_t address : {range.start, range.end - 1}) {
+        if (const PageRef page = space_.page_at(address)) page->pinned = true;
+      }
+      return 0;
+    case Kind::unpin:
+      unpin(range);
+      return 0;
+    case Kind::touch:
+      return touch(range.start, call.value != 0) ? 1 : 0;
+    case Kind::will_need:
+      advice_.will_need(range);
+      return 0;
+    case Kind::page_out:
+      advice_.page_out(range);
+      return 0;
+    case Kind::hide:
+      return static_cast<int64_t>(advice_.hide(range));
+    case Kind::search:
+      search_(range);
+      return 0;
+    case Kind::count_hidden:
+      return count_hidden(std::min(call.value, job::kEverywhere.end));
+    default:
+      return -EINVAL;
+  }
+}
+
+int64_t Calls::map_file(const Call& call) {
+  std::shared_ptr<MappedFile> file = std::move(offered);
+  if (!file || file->is_wanted()) return -EAGAIN;
+  const uint64_t offset = round_down(call.value, kOsPageBytes);
+  const uint64_t end = round_up(file->bytes(), kOsPageBytes);
+  if (offset > end || call.range.bytes() > end - offset) return -EINVAL;
+  return paging_.map({.range = call.range,
+                      .file = std::move(file),
+                      .offset = offset,
+                      .shared = (call.value & job::Call::kSharedMapping) != 0});
+}
+
+// The buffer may change while the copies are made, so it is looked at again afterwards.
+std::optional<int64_t> Calls::import(const Call& call) {
+  const std::unique_ptr<Importing> first_try = std::move(waiting_);
+  if (!reading || !userfault_.watches(call.range)) return 0;
+  auto importing = std::make_unique<Importing>(space_, reading->imported, call.range, call.value);
+  if (first_try || !importing->lacks_copies())
+    return std::bit_cast<int64_t>(importing->carry_out(room_beside(status_.touched_pages())));
+  waiting_ = std::move(importing);
+  waiting_->make_copies([this, call] { repeat(call); });
+  return std::nullopt;
+}
+
+// The program may go on to unmount the file system, or to take a lease.
+std::optional<int64_t> Calls::end_reading(const Call& call) {
+  if (!reading) return 0;
+  *reading->closed = lifetime_.guard([this, call] { repeat(call); });
+  reading.reset();
+  return std::nullopt;
+}
+
+void Calls::repeat(const Call& call) {
+  paging_.changes().add(call);
+  paging_.changes().apply();
+}
+
+void Calls::unpin(Range range) {
+  for (Chunk* chunk : space_.table().overlapping(range)) {
+    for (PageRef page{chunk}; page; page = page.next()) {
+      if (range.within(page.range()) == page.range()) page->pinned = false;
+    }
+  }
+}
+
+bool Calls::touch(uintptr_t address, bool writes) {
+  const PageRef page = space_.page_at(address);
+  if (!page || (writes && page.chunk->file)) return false;
+  const bool is_in_place = page->resident() && !page->use.ordered;
+  // Half of a resident page may never have been touched.
+  if (is_in_place && !page.is_read_only())
+    paging_.faults().serve({.address = address, .seen = timers_.now()});
+  if (is_in_place && !writes) return false;
+  // A dirty page can be write-protected too, by a fork or by an eviction that came to nothing.
+  const bool is_ready = is_in_place && page->state == Page::State::dirty;
+  const bool is_protected = writes && page->resident();
+  paging_.faults().serve(
+      {.address = address, .write = writes, .protection = is_protected, .seen = timers_.now()});
+  return !is_ready;
+}
+
+// A count is slow, so there is one for each 32nd of the job's memory that loses its access.
+int64_t Calls::count_hidden(size_t bytes) {
+  quota_.hidden_bytes += bytes - std::exchange(hidden_bytes_, bytes);
+  const size_t limit = quota_.limit() * kPageBytes;
+  const auto step = static_cast<int64_t>(limit / 32);
+  return quota_.hidden_bytes > limit / 4 ? -step : step;
+}
+
+// A sixteenth is left for the rest of the heap.
+size_t Calls::room_beside(size_t pages) const {
+  const size_t limit = quota_.limit() - quota_.limit() / 16;
+  return std::min(limit - std::min(limit, pages), memory_.room());
+}
+
+// Keys and the like are locked as asked. Whatever else gets locked, eviction leaves where it is.
+int64_t Calls::lock(Range range) {
+  size_t bytes = 0;
+  for (const Area& area : space_.areas().within(range)) bytes += area.range.bytes();
+  if (bytes == 0 || locked_bytes(pid) + bytes <= quota_.limit() * kPageBytes / 8) return 1;
+  status_.note("mlock asked for more than an eighth of the job's memory, which stayed paged");
+  return 0;
+}
+
+}  // namespace pagelend::pager

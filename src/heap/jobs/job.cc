@@ -1,0 +1,328 @@
+#include "heap/jobs/job.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/random.h>
+
+#include <climits>
+#include <nlohmann/json.hpp>
+
+#include "heap/jobs/report.h"
+#include "heap/linux/lease_mark.h"
+
+namespace pagelend::pager {
+namespace {
+
+using job::Kind;
+
+/// Its gate, a copy of its userfaultfd on the way to the keeper, its lifeline, its Control block
+/// and a handle to kill it by. HeldUserfaults counts the userfaultfd itself.
+constexpr size_t kDescriptorsAProcess = 5;
+constexpr size_t kMaxProcesses = 8192;
+
+uint64_t secret_number() {
+  uint64_t number = 0;
+  must(getrandom(&number, sizeof number, 0), "getrandom");
+  return number | 1U;
+}
+
+}  // namespace
+
+Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& start,
+         std::string_view description, std::string_view rules, Quota::Caps caps,
+         std::function<void()> over, const std::optional<kept::Estate::Node>& earlier)
+    : runner_(std::move(runner)),
+      record_(kept::kNobody, start, kept::tail_of(description)),
+      over_(std::move(over)),
+      node_(node),
+      parts_(node, runner_->peer().uid, std::move(caps), node.compressed,
+             std::bind_front(&Job::fail, this), {record_.id(), earlier}),
+      history_(node.loop.timers(), parts_, earlier),
+      recent_files_(node.loop.timers(), node.cache.memory, node.cache.owner, parts_.files,
+                    parts_.tables),
+      files_(node.loop.timers(), parts_.files, parts_.quota, parts_.tables, parts_.status,
+             node.kernel_files, recent_files_,
+             {.writer_appeared =
+                  [this] {
+                    for (const auto& [number, process] : processes_)
+                      process->give_back_wanted_files();
+                  },
+              .leased = [this] { mark_as_leasing(held_userfaults_.parked_files()); }}),
+      reaper_(node.slicer, [this] { reap_.soon(); }),
+      held_userfaults_(node.loop.timers(), parts_.blocking, node.descriptors, parts_.status,
+                       {start.token[0], start.token[1]}, [this] { reap_.soon(); },
+                       {record_.id(), earlier}),
+      gates_(node.loop, node.loop.timers(), held_userfaults_, record_.id()),
+      reap_(node.loop.timers(), [this] { reap(); }),
+      shed_patches_(node.loop.timers(), [this] {
+        if (!killed_ && parts_.patches.shed()) shed_patches_.start_in(1ms);
+      }) {
+  ++node.counters.jobs_started;
+  ++node.counters.jobs_running;
+  runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
+  facts_.describe(description);
+  if (!earlier) parts_.programs.set_rules(rules);
+  record_->descriptors = {runner_->fd()};
+  record_.set_owner(0);
+  if (earlier) {
+    untold_.emplace();
+    shed_patches_.soon();
+  } else {
+    runner_->send({.kind = Kind::accepted, .token = {start.token[0], start.token[1]}}, {},
+                  held_userfaults_.parked_files());
+  }
+}
+
+Job::~Job() {
+  --node_.counters.jobs_running;
+  facts().log_as_finished(failure_);
+}
+
+void Job::keep_cgroups(std::span<const MemoryCgroup> cgroups) {
+  // A user can nest cgroups more deeply than any path may be.
+  while (cgroups.back().path.native().size() > PATH_MAX)
+    cgroups = cgroups.first(cgroups.size() - 1);
+  cgroup_ = {record_.id(),
+             {static_cast<uint32_t>(cgroups.size() - 1), cgroups.back().v1},
+             kept::tail_of(cgroups.back().path.native())};
+}
+
+const JobFacts& Job::facts() {
+  const Time now = node_.loop.timers().now();
+  if (now >= next_cpu_look_) {
+    next_cpu_look_ = now + 1s;
+    std::vector<pid_t> pids;
+    for (const auto& [number, process] : processes_) {
+      if (process->pid() != 0) pids.push_back(process->pid());
+    }
+    facts_.cpu_us = cpu_.total(pids) / 1us;
+    files_.note_unsealed();
+    parts_.imports.note_unsealed();
+  }
+  const JobStatus& status = parts_.status;
+  facts_.wall_us = (now - history_.started()) / 1us;
+  facts_.wait_us = status.counters().waits.sum() / 1us;
+  facts_.resident_bytes = parts_.quota.held() * kPageBytes;
+  facts_.touched_bytes = std::max(status.touched_pages() * kPageBytes, facts_.resident_bytes);
+  facts_.lent_bytes = (parts_.scratch.pages().lent_pages() + files_.lent_pages()) * kPageBytes;
+  facts_.remote_faults = status.counters().remote;
+  facts_.disk_faults = status.counters().disk;
+  facts_.first_reads = status.counters().first_reads;
+  facts_.wants_seal = std::ranges::any_of(status.notes(), is_sealing_advice);
+  facts_.advice = parts_.programs.advice();
+  return facts_;
+}
+
+void Job::join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program) {
+  Userfault fresh = held_userfaults_.hold(std::move(userfault));
+  if (!fresh.enable()) {
+    held_userfaults_.let_go(fresh.fd());
+    return channel->refuse("the node cannot set up its userfaultfd; see 'pagelend doctor'");
+  }
+  Process* process = add_process(std::move(fresh), program, secret_number());
+  if (process == nullptr) return channel->refuse("its job has been ended");
+  process->start();
+  process->keep();
+  attach(*process, std::move(channel));
+}
+
+void Job::claim(std::unique_ptr<Channel>& channel, uint64_t process) {
+  const auto found = processes_.find(process);
+  if (killed_ || found == processes_.end() || !found->second->awaits_agent()) {
+    return channel->refuse("its job has been ended");
+  }
+  channel->send({.kind = Kind::userfaultfd}, {}, found->second->userfault_fd());
+  attach(*found->second, std::move(channel));
+}
+
+void Job::offer_seal(uint64_t process, Fd& seal) {
+  if (processes_.contains(process)) {
+    seals_[process] = parts_.blocking.keep(std::move(seal));
+  }
+}
+
+Offer Job::with_seal(uint64_t process, Fd file) {
+  const auto seal = seals_.extract(process);
+  return {std::move(file), seal ? std::move(*seal.mapped()) : Fd()};
+}
+
+void Job::tell_keeper(const job::Message& message, int fd) {
+  if (!runner_) return;
+  if (untold_) return void(untold_->emplace_back(message, fd));
+  runner_->send(message, {}, fd);
+}
+
+void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t bytes) {
+  channel->set_handler([](const Parcel*) {});
+  auto answer = [this, channel = std::move(channel), process, bytes,
+                 shows_seal = seals_.contains(process)](MappedFiles::Answer decided) {
+    const auto found = processes_.find(process);
+    if (found == processes_.end() || (!decided.paged && !decided.left)) {
+      return channel->refuse("the file cannot be paged");
+    }
+    found->second->offer(channel, std::move(decided), bytes, shows_seal);
+  };
+  files_.offer(with_seal(process, std::move(file)), bytes, std::move(answer));
+}
+
+void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift) {
+  channel->set_handler([](const Parcel*) {});
+  // Closing a job's file can wait for its server.
+  const auto offer = parts_.blocking.keep(with_seal(process, std::move(file)));
+  const auto found = processes_.find(process);
+  if (found == processes_.end()) return channel->refuse("the file is not imported");
+  ProcessOptions& options = found->second->options();
+  options.when_known([this, &options, channel = std::move(channel), process, offer, shift] {
+    if (!options.is_on(Option::imports)) return channel->refuse("the program has no imports");
+    import(channel, process, std::move(*offer), shift);
+  });
+}
+
+void Job::import(std::shared_ptr<Channel> channel, uint64_t process, Offer offer, size_t shift) {
+  auto answer = [this, channel = std::move(channel), process, shift](const auto& prepared) {
+    const auto found = processes_.find(process);
+    const size_t pages = prepared->bytes() / kPageBytes;
+    // Unless the buffer can be paid for and as much again is spare, an index's other files or other
+    // jobs may well overflow the node, and a private copy would then have to be written out.
+    const bool fits =
+        found != processes_.end() && !found->second->is_paged() &&
+        pages + std::min(pages, found->second->untouched_pages()) <= parts_.quota.spare();
+    auto reading = found != processes_.end() && !fits
+                       ? parts_.imports.begin_reading(prepared, shift)
+                       : nullptr;
+    if (!reading) {
+      parts_.files.close_after_use(
+          prepared, lifetime_.guard([channel] { channel->refuse("the file is not imported"); }));
+      return;
+    }
+    channel->send({.kind = Kind::accepted});
+    found->second->options().tell(Option::imports, OptionOutcome::used);
+    found->second->offer(std::move(reading));
+  };
+  parts_.files.prepare_for_import(std::move(offer), lifetime_.guard(std::move(answer)));
+}
+
+// The keeper holds each userfaultfd too, so that none closes before its process is dead.
+Process* Job::add_process(Userfault userfault, Process::Program program, uint64_t number) {
+  if (runner_) runner_->send({.kind = Kind::hold, .process = number}, {}, userfault.fd());
+  DescriptorBudget::Ticket ticket =
+      node_.descriptors.take(parts_.blocking.user(), kDescriptorsAProcess);
+  if (!ticket || processes_.size() == kMaxProcesses) fail("it has too many processes for its node");
+  if (killed_) return nullptr;
+  ++record_->processes_started;
+  auto process =
+      std::make_unique<Process>(node_, parts_, number, std::move(userfault), program,
+                                reaper_.share(parts_.make_space(node_), std::move(ticket)),
+                                held_userfaults_, gates_, static_cast<Family&>(*this));
+  return processes_.emplace(number, std::move(process)).first->second.get();
+}
+
+Process* Job::add_child(const Process& parent, Userfault userfault) {
+  return add_process(std::move(userfault), parent.program(), secret_number());
+}
+
+void Job::ended(const Process& process) {
+  ended_.push_back(process.number());
+  reap_.soon();
+}
+
+void Job::attach(Process& process, std::unique_ptr<Channel> channel) {
+  try {
+    process.attach(node_, parts_, std::move(channel));
+    if (left_others_) process.tell_unsupervised();
+  } catch (const std::runtime_error& error) {
+    fail(fmt::format("the node cannot take another of its processes: {}", error.what()));
+  }
+}
+
+void Job::on_runner(const Parcel* parcel) {
+  if (parcel == nullptr) {
+    record_.set_owner(kept::kNobody);
+    runner_.reset();
+    if (!reported_ || left_others_) {
+      keep_leases();
+      held_userfaults_.kill_unattached();
+    }
+    held_userfaults_.hunt();
+    kill_all();
+  } else if (parcel->message.kind == Kind::finish && !reported_) {
+    left_others_ = parcel->message.number != 0;
+    for (const auto& [number, process] : processes_) {
+      if (left_others_) process->tell_unsupervised();
+    }
+    is_finishing_ = true;
+    finish_if_due();
+  }
+}
+
+// The keeper may hear of a process's end before we do.
+void Job::finish_if_due() {
+  if (!is_finishing_ || reported_ || killed_) return;
+  for (const auto& [number, process] : processes_) process->note_core();
+  files_.end_job_if_changed();
+  if (killed_) return;
+  if (std::ranges::all_of(processes_, [](const auto& each) { return each.second->is_dead(); }) &&
+      !left_others_) {
+    files_.drop_leases();
+  }
+  send_report();
+}
+
+void Job::send_report() {
+  if (std::exchange(reported_, true)) return;
+  files_.note_unsealed();
+  parts_.imports.note_unsealed();
+  nlohmann::json report = report_of(parts_, history_.peaks());
+  report["processes"] = record_->processes_started;
+  report["takeovers"] = record_->takeovers;
+  runner_->send({.kind = Kind::report},
+                report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+void Job::fail(const std::string& reason) {
+  if (killed_) return;
+  record_.set_owner(kept::kNobody);
+  spdlog::warn("ended a job of user {}: {:?}", parts_.blocking.user(), reason);
+  ++node_.counters.jobs_failed;
+  failure_ = reason;
+  if (runner_) {
+    runner_->refuse(reason);
+    send_report();
+  }
+  keep_leases();
+  kill_all();
+}
+
+void Job::keep_leases() {
+  for (const auto& [number, process] : processes_) {
+    for (const Area& area : process->space().areas().within(job::kEverywhere)) {
+      if (area.file) kept_leases_.insert(area.file);
+    }
+  }
+}
+
+// The oldest go first, so that no parent sees its child die and acts on that.
+void Job::kill_all() {
+  killed_ = true;
+  std::multimap<Time, Process*> by_age;
+  for (const auto& [number, process] : processes_)
+    by_age.emplace(process->known_since(), process.get());
+  for (const auto& [since, process] : by_age) process->kill();
+  reap_.soon();
+}
+
+void Job::reap() {
+  for (const uint64_t number : std::exchange(ended_, {})) {
+    if (const auto ended = processes_.extract(number)) {
+      ended.mapped()->note_core();
+      held_userfaults_.let_go(ended.mapped()->userfault_fd());
+    }
+    seals_.erase(number);
+    if (!runner_ || killed_ || runner_->withdraw(Kind::hold, number)) continue;
+    runner_->send({.kind = Kind::let_go, .process = number});
+  }
+  finish_if_due();
+  if (killed_) processes_.clear();
+  if (!runner_ && reaper_.empty() && held_userfaults_.empty()) over_();
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,118 @@
+#pragma once
+
+#include "admin/job_facts.h"
+#include "config/machine_memory.h"
+#include "core/base/lifetime.h"
+#include "files/mapped/file_access.h"
+#include "files/mapped/mapped_file.h"
+#include "heap/jobs/held_userfaults.h"
+#include "heap/jobs/job_history.h"
+#include "heap/jobs/job_parts.h"
+#include "heap/jobs/node_parts.h"
+#include "heap/jobs/process.h"
+#include "os/cpu_meter.h"
+
+namespace pagelend::pager {
+
+/// One `pagelend run`: a command and all its descendants. It lasts until its keeper and the last of
+/// its processes have gone.
+class Job final : Process::Family {
+ public:
+  /// `runner` leads to its keeper. `start`, `description` and `rules` are what that has asked for,
+  /// and go into the job's record. `over` is called from the loop, and destroys the job later. With
+  /// an `earlier` job it throws std::runtime_error, and `inherit` must follow.
+  Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& start,
+      std::string_view description, std::string_view rules, Quota::Caps caps,
+      std::function<void()> over, const std::optional<kept::Estate::Node>& earlier);
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+  ~Job() override;
+
+  /// What taking a job over needs of the node.
+  struct Heir {
+    std::function<std::unique_ptr<Channel>(Fd connection)> adopt;
+    std::function<std::shared_ptr<Image>(kept::Id earlier)> image;
+  };
+  /// Takes over the files and processes of an earlier daemon's job. Throws std::runtime_error,
+  /// after which the job must be ended. It is in job_inheritance.cc.
+  void inherit(const kept::Estate::Node& earlier, const Heir& heir);
+  /// Follows once all jobs have their pages again, since only then is it known what else fits.
+  void reserve_inherited();
+
+  /// These answer an agent's message. The first two take the channel if they accept, and offers are
+  /// answered later.
+  void join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program);
+  void claim(std::unique_ptr<Channel>& channel, uint64_t process);
+  /// Takes the descriptor, for the process's next offer.
+  void offer_seal(uint64_t process, Fd& seal);
+  void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t bytes);
+  void offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift);
+  void note(std::string_view text) { parts_.status.note(text); }
+  void fail(const std::string& reason);
+
+  /// Records them for the next daemon, since `pagelend run` may be gone by then. Outermost first.
+  void keep_cgroups(std::span<const MemoryCgroup> cgroups);
+  void save_history() { history_.save(); }
+
+  /// Any user can ask, so it looks at each process at most once a second.
+  const JobFacts& facts();
+
+ private:
+  using Inherited = std::vector<std::pair<Process*, Process::Earlier>>;
+  using Untold = std::vector<std::pair<job::Message, int>>;
+  /// The second half of `inherit`: with all tables whole, it goes on with what was under way.
+  void resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir,
+              const AddressSpace::FindContent& find_content);
+  void resume_keeper();
+  Process* add_process(Userfault userfault, Process::Program program, uint64_t number);
+  Process* add_child(const Process& parent, Userfault userfault) override;
+  void ended(const Process& process) override;
+  void attach(Process& process, std::unique_ptr<Channel> channel);
+  Offer with_seal(uint64_t process, Fd file);
+  void import(std::shared_ptr<Channel> channel, uint64_t process, Offer offer, size_t shift);
+  void tell_keeper(const job::Message& message, int fd);
+  void on_runner(const Parcel* parcel);
+  void finish_if_due();
+  void send_report();
+  void keep_leases();
+  void kill_all();
+  void reap();
+
+  std::unique_ptr<Channel> runner_;
+  /// It counts until the job is ended.
+  kept::Record<kept::Job> record_;
+  std::function<void()> over_;
+  NodeParts& node_;
+  JobParts parts_;
+  JobHistory history_;
+  kept::Record<kept::Cgroup> cgroup_;
+  RecentFiles recent_files_;
+  MappedFiles files_;
+  /// No writer may get at these while a process could still read them: during a take-over, and
+  /// once the job has been ended.
+  std::set<std::shared_ptr<MappedFile>> kept_leases_;
+  /// What the keeper is told once the job has been taken over.
+  std::optional<Untold> untold_;
+  SpaceReaper reaper_;
+  HeldUserfaults held_userfaults_;
+  InheritedGates gates_;
+  std::map<uint64_t, std::unique_ptr<Process>> processes_;
+  /// By process, until the offer of its file.
+  std::map<uint64_t, std::shared_ptr<Fd>> seals_;
+  std::vector<uint64_t> ended_;
+  JobFacts facts_{.pid = runner_->peer().pid, .uid = parts_.blocking.user(), .way = "agent"};
+  CpuMeter cpu_;
+  Time next_cpu_look_{};
+  std::string failure_;
+  /// The keeper waits for the report.
+  bool is_finishing_ = false;
+  bool reported_ = false;
+  /// The command has exited, and what it has left running goes on.
+  bool left_others_ = false;
+  bool killed_ = false;
+  Timer reap_;
+  Timer shed_patches_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

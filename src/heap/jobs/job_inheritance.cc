@@ -1,0 +1,137 @@
+// How a job and its processes are made from the records of a daemon that has gone. No page is
+// served meanwhile, and all that the job can notice may be repeated by yet another daemon.
+
+#include "heap/jobs/job.h"
+#include "os/inherit_descriptor.h"
+
+namespace pagelend::pager {
+
+void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
+  if (const auto doubt = earlier.doubt()) throw std::runtime_error(std::string(*doubt));
+  const uint32_t processes_started = record_->processes_started;
+  parts_.imports.inherit(earlier);
+  std::map<kept::Id, std::shared_ptr<MappedFile>> files;
+  const auto find_content = [&](const kept::Area& found, Area& area) {
+    if (found.image != 0) area.image = heir.image(found.image);
+    if (found.file == 0) return;
+    std::shared_ptr<MappedFile>& file = files[found.file];
+    if (!file) file = files_.inherit(earlier.estate().find<kept::File>(found.file));
+    kept_leases_.insert(file);
+    area.file = file;
+  };
+
+  Inherited all;
+  for (const auto& found : earlier.all<kept::Process>()) {
+    Process* process =
+        add_process(held_userfaults_.inherit(inherit_descriptor(found, found->descriptors[0])),
+                    {found->doorbell, found->makes_raw_calls}, found->number);
+    if (process == nullptr) return;
+    process->inherit_tables(found, find_content);
+    all.emplace_back(process, found);
+  }
+  record_->processes_started = processes_started;
+  std::map<kept::Id, std::shared_ptr<KernelFile>> left;
+  for (const auto& file : earlier.all<kept::File>()) {
+    if (file->descriptors[0] < 0) left[file.id()] = files_.add_left(*file, file.text());
+  }
+  for (const auto& [process, found] : all)
+    process->kernel_mappings().inherit(found.the<kept::Space>(), left);
+  parts_.patches.finish_inheriting(earlier);
+  parts_.scratch.finish_inheriting();
+  for (const auto& [process, found] : all)
+    LineEdits::inherit(process->space(), found.the<kept::Space>());
+
+  resume(earlier, all, heir, find_content);
+  if (killed_) return;
+  resume_keeper();
+  parts_.status.note("the node's daemon was replaced while it ran");
+}
+
+void Job::reserve_inherited() {
+  for (const auto& [number, process] : processes_) process->reserve_inherited();
+}
+
+void Job::resume_keeper() {
+  runner_->send({.kind = job::Kind::resume, .token = {record_->token[0], record_->token[1]}});
+  const auto untold = std::exchange(untold_, std::nullopt).value_or(Untold());
+  for (const auto& [message, fd] : untold) tell_keeper(message, fd);
+  kept_leases_.clear();
+}
+
+void Job::resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir,
+                 const AddressSpace::FindContent& find_content) {
+  for (const auto& gate : earlier.all<kept::InheritedGate>())
+    gates_.add(inherit_descriptor(gate, gate->descriptors[0]));
+  for (const auto& [process, found] : all) {
+    if (const auto agent = found.newest<kept::Agent>()) {
+      process->attach(node_, parts_,
+                      heir.adopt(inherit_descriptor(*agent, (*agent)->descriptors[0])), &*agent);
+      process->resume_agent(earlier, *agent);
+      const auto replacement = found.the<kept::Space>().newest<kept::Replacement>();
+      if (replacement) process->resume_replacement(**replacement, find_content);
+    }
+  }
+  for (const auto& [process, found] : all) {
+    const auto parent = processes_.find(found->forking_parent);
+    if (found->forking_parent != 0)
+      process->resume_fork(parent != processes_.end() ? parent->second.get() : nullptr);
+  }
+  std::set<int32_t> userfaultfds;
+  for (const auto& [process, found] : all) userfaultfds.insert(found->descriptors[0]);
+  for (const auto& [process, found] : all) {
+    process->resume_events(found, [&](int32_t child) {
+      return userfaultfds.contains(child) ? -1 : inherit_descriptor(earlier, child).release();
+    });
+  }
+}
+
+void Process::inherit_tables(const Earlier& earlier,
+                             const AddressSpace::FindContent& find_content) {
+  record_->is_anchored = earlier->is_anchored;
+  record_->lacks_raw_growth = earlier->lacks_raw_growth;
+  record_->forking_parent = earlier->forking_parent;
+  record_->announced = earlier->announced;
+  if (!earlier.newest<kept::Agent>()) space_.residency().park();
+  space_.inherit(earlier.the<kept::Space>(), find_content);
+  grant_.inherit(earlier.the<kept::Grant>(), space_.residency().size());
+  fork_room_.inherit(earlier);
+  images_.follow_areas();
+  page_check_.set_due(true);
+  loader().pause();
+  start();
+  keep();
+}
+
+void Process::resume_agent(const kept::Estate::Node& job, const kept::Found<kept::Agent>& earlier) {
+  fork_gate_.emplace(loop_, blocking_, status_, agent_->process(),
+                     inherit_descriptor(earlier, earlier->descriptors[3]), 0, userfault_, gates_);
+  fork_gate_->inherit_doubts(job, earlier->descriptors[3]);
+  fork_gate_->order().announce({record_->announced[0], record_->announced[1]});
+  agent_->resume(held_userfaults_.parked_files());
+}
+
+// The gate has stayed closed, and the kernel has kept the events of raw calls.
+void Process::resume_replacement(const kept::Replacement& earlier,
+                                 const AddressSpace::FindContent& find_content) {
+  Area area = area_of(earlier.area);
+  find_content(earlier.area, area);
+  remapper_->resume({.area = area, .finish = enter_image(space_, area, [] {})});
+}
+
+void Process::resume_fork(Process* parent) {
+  if (parent != nullptr && parent->fork_gate_) parent->fork_gate_->hold();
+  inspect_fork(parent);
+}
+
+// The faults that the earlier daemon had read come again once their threads are woken.
+void Process::resume_events(const Earlier& earlier, const std::function<int(int32_t)>& child) {
+  const auto recorded = earlier.the<kept::Space>().all<kept::Event>();
+  paging_.inherit_events(recorded,
+                         UserfaultMemory::unheard(*earlier.the<kept::Messages>(),
+                                                  recorded.empty() ? nullptr : &*recorded.back()),
+                         child);
+  if (agent_) page_check_.start(agent_->process());
+  userfault_.wake_all();
+}
+
+}  // namespace pagelend::pager

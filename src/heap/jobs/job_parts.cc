@@ -1,0 +1,36 @@
+#include "heap/jobs/job_parts.h"
+
+#include "heap/jobs/node_parts.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr const char* kTooManyTables =
+    "jobs have touched more memory, or in more places, than a node of this size can track, and it "
+    "was the largest of the user who had most";
+
+}  // namespace
+
+JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& sets,
+                   const std::function<void(const std::string&)>& fail, const kept::Place& place)
+    : blocking(node.blocking, user),
+      files(blocking, node.descriptors, node.leases, node.disk, node.seals),
+      status(node.counters.paging, fail, place.owner),
+      quota(node.cache.memory, node.cache.resident, std::move(caps)),
+      scratch(node.loop.timers(), node.cache.memory, node.disk, sets, fail, place),
+      rival(node.rivals, user, status, scratch),
+      tables(node.tables, user, [this] { status.fail(kTooManyTables); }),
+      patches(node.cache.memory, scratch, node.patches, place),
+      imports(node.loop.timers(), node.cache.memory, files, scratch, tables, status),
+      twins(node.loop.timers(), patches, tables, quota.limit()),
+      slots(node.loop.timers(), quota.limit(), scratch, patches, twins, &imports),
+      forked_heap(node.slicer, slots, tables, quota.limit()),
+      programs(place),
+      unpaged(quota, node.unpaged_pages, node.cache.memory.limit()) {}
+
+std::unique_ptr<AddressSpace> JobParts::make_space(NodeParts& node) {
+  return std::make_unique<AddressSpace>(node.slicer, quota, node.parked_pages, tables, slots,
+                                        status);
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,67 @@
+#include "heap/jobs/kept_job.h"
+
+#include <sys/socket.h>
+
+#include "files/mapped/cut_files.h"
+#include "files/mapped/file_leases.h"
+#include "heap/linux/datagrams.h"
+#include "os/process_handle.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// A keeper sends only a few, but its user could send any number.
+constexpr int kMaxMessages = 1024;
+
+void kill_peer(int socket) try {
+  ProcessHandle::peer_of(socket).kill();
+} catch (const std::system_error&) {
+  return;  // It has gone.
+}
+
+}  // namespace
+
+KeptJob::KeptJob(const kept::Found<kept::Job>& job, const std::function<int(int32_t)>& descriptor)
+    : keeper(descriptor(job->descriptors[0])), token{job->token[0], job->token[1]} {
+  for (const auto& process : job.all<kept::Process>()) {
+    const auto agent = process.newest<kept::Agent>();
+    if (agent) agents.push_back(descriptor((*agent)->descriptors[0]));
+    has_process_without_agent |= !agent;
+  }
+  for (const auto& file : job.all<kept::File>()) {
+    if (!file->is_leased || file->descriptors[0] < 0) continue;
+    leased_files.push_back({descriptor(file->descriptors[0]), descriptor(file->descriptors[1]),
+                            file->bytes, file->ctime_ns, std::string(file.text())});
+  }
+}
+
+std::string KeptJob::unseen_change() const {
+  for (const LeasedFile& file : leased_files) {
+    if (has_been_cut(file.for_job, file.ctime_ns) || !has_kept_writers_out(file.fd, file.bytes))
+      return unseen_change_of(file.name);
+  }
+  return {};
+}
+
+void KeptJob::release_if_finished() const {
+  bool has_finished = false;
+  job::Message message;
+  // One that is left unread would reset the connection, and hide the report.
+  for (int left = kMaxMessages;
+       left > 0 && recv(keeper, &message, sizeof message, MSG_DONTWAIT) == sizeof message; --left) {
+    has_finished |= message.kind == job::Kind::finish;
+  }
+  if (!has_finished) return;
+  const std::string change = unseen_change();
+  change.empty() ? void(send_parcel(keeper, {.kind = job::Kind::report})) : refuse(change);
+}
+
+void KeptJob::refuse(std::string_view reason) const {
+  send_parcel(keeper, {.kind = job::Kind::refused}, reason);
+}
+
+void KeptJob::kill_readers() const {
+  if (!leased_files.empty()) std::ranges::for_each(agents, kill_peer);
+}
+
+}  // namespace pagelend::pager

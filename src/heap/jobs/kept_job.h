@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "agent/protocol.h"
+#include "restart/kept/estate.h"
+
+namespace pagelend::pager {
+
+/// What a job's records tell a holder, or a daemon that has not taken it over. It owns none of the
+/// descriptors, and asks no file server.
+struct KeptJob {
+  struct LeasedFile {
+    int fd;
+    int for_job;
+    uint64_t bytes;
+    int64_t ctime_ns;
+    std::string name;
+  };
+
+  /// `descriptor` gives this process's number for one that a record names.
+  explicit KeptJob(const kept::Found<kept::Job>& job,
+                   const std::function<int(int32_t)>& descriptor = std::identity());
+
+  /// Why the job must be ended, if a file of it may have changed while it was paged. Or empty.
+  std::string unseen_change() const;
+  /// Call it before giving the job up. If its keeper has said by now that the command has exited,
+  /// that was none of our doing. It gets an empty report, and but for an unseen change the
+  /// command's own status stands.
+  void release_if_finished() const;
+  void refuse(std::string_view reason) const;
+  /// Kills its processes if it has leases, for when nobody will see to those any more. A keeper
+  /// that has been stopped would do so only after they had run on for a moment.
+  void kill_readers() const;
+
+  int keeper;
+  job::Token token;
+  bool has_process_without_agent = false;
+  /// Their connections.
+  std::vector<int> agents;
+  std::vector<LeasedFile> leased_files;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "ahead/run_ahead.h"
+#include "core/base/slicer.h"
+#include "core/cache.h"
+#include "files/images/image_catalog.h"
+#include "files/mapped/file_leases.h"
+#include "heap/limits/fixed_pages.h"
+#include "heap/limits/rivals.h"
+#include "heap/limits/table_budget.h"
+#include "heap/linux/blocking_pool.h"
+#include "heap/linux/installer.h"
+#include "heap/options/process_options.h"
+#include "heap/paging/counters.h"
+#include "heap/unpaged/kernel_files.h"
+#include "seal/opener.h"
+#include "store/compressed/tier.h"
+#include "store/file_disk.h"
+#include "store/patches.h"
+
+namespace pagelend::pager {
+
+/// Owns what all jobs on a node share. Only the code that puts a job or a process together sees it,
+/// and that hands each class the parts that it needs.
+struct NodeParts {
+  EventLoop& loop;
+  Cache& cache;
+  FileDisk& disk;
+  SealOpener& seals;
+  FileLeases leases = FileLeases(loop);
+  KernelFileUsers kernel_files;
+  DescriptorBudget descriptors;
+  BlockingPool blocking{loop, descriptors};
+  ImageCatalog images{loop, blocking, descriptors, cache.memory, cache.resident};
+  Slicer slicer{loop.timers()};
+  Installer installer{loop.workers(), cache.memory.limit()};
+  TableBudget tables{cache.memory, cache.resident};
+  Rivals rivals{loop.timers(), cache.memory.limit()};
+  ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
+  PrivateLoaders private_loaders;
+  PagerCounters counters;
+  CompressedTier compressed{
+      loop.timers(),
+      cache.memory,
+      cache.owner,
+      {.fetched = [this] { return counters.paging.remote + counters.paging.disk; },
+       .grew = [this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }}};
+  Patches::Pool patches{[this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }};
+  /// Charged pages of processes that cannot evict at present.
+  FixedPages parked_pages{cache.resident};
+  /// Charged for children that are about to be forked.
+  FixedPages fork_pages{cache.resident};
+  /// Charged for memory that jobs have outside the pager.
+  FixedPages unpaged_pages{cache.resident};
+};
+
+}  // namespace pagelend::pager

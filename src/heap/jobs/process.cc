@@ -1,0 +1,352 @@
+#include "heap/jobs/process.h"
+
+#include <fcntl.h>
+
+#include "heap/linux/proc_threads.h"
+
+namespace pagelend::pager {
+
+using Stage = ProcessLife::Stage;
+
+/// Between two reads of its events, so that few more come before the calm.
+constexpr Duration kPauseOfRestless = 250us;
+constexpr const char* kUnseenFork =
+    "it forked with pages evicted, and the node could not see the parent's mappings";
+
+Process::~Process() {
+  record_.set_owner(kept::kNobody);
+  loader().pause();
+  if (agent_) agent_->orders().finish();
+}
+
+std::optional<Changes::Child> Process::make_child(Userfault userfault) {
+  Process* child = family_.add_child(*this, std::move(userfault));
+  if (child == nullptr) return std::nullopt;
+  return Changes::Child{&child->space_, [this, child] { child->inherit(*this); }};
+}
+
+void Process::inherit(Process& parent) {
+  start();
+  faults().inherit(parent.faults());
+  kernel_mappings_.copy_from(parent.kernel_mappings_);
+  images_.follow_areas();
+  record_->is_anchored =
+      parent.agent_ ? parent.agent_->orders().is_anchored() : parent.record_->is_anchored;
+  record_->lacks_raw_growth = parent.rules_out_raw_growth();
+  const auto pause = parent.fork_gate_ ? parent.fork_gate_->keep_closed() : nullptr;
+  if (const size_t freed = grant_.inherit(parent.grant_); freed > 0) {
+    space_.residency().charge_inherited(freed, pause);
+  } else if (!parent.fork_room_.pass_to(space_.residency(), pause)) {
+    end_job_if_exposed();
+  }
+  page_check_.set_due(parent.page_check_.is_due());
+  record_->forking_parent = parent.number_;
+  keep();
+  inspect_fork(&parent);
+}
+
+void Process::inspect_fork(Process* parent) {
+  fork_advice_.await();
+  if (parent == nullptr || !parent->fork_gate_) return follow_fork({}, {});
+  parent->fork_gate_->inspect(!grant_.is_kernels(),
+                              lifetime_.guard(std::bind_front(&Process::follow_fork, this)));
+}
+
+void Process::end_job_if_exposed() {
+  if (record_->is_anchored) return;
+  const bool maps_files = std::ranges::any_of(space_.areas().within(job::kEverywhere),
+                                              [](const Area& area) { return bool(area.file); });
+  if (!maps_files && !space_.has_scratch_pages()) return;
+  fail_if_in_use(
+      "a child that was made behind the C library's back needs evicted pages, which is safe only "
+      "where the job may use io_uring");
+}
+
+// Without the parent's mappings, all that is safe is to leave what the child has with the kernel.
+void Process::follow_fork(const std::vector<KernelMapping>& parents, const ForkDoubts& doubts) {
+  doubts.settle(paging_, space_.areas());
+  if (parents.empty()) {
+    if (userfault_.is_dead()) return;
+    // The parent has mostly been killed inside the fork, and then the child never runs.
+    if (space_.has_scratch_pages()) return fork_advice_.give_up();
+    changes().add(Changes::Discarded{job::kEverywhere});
+  }
+  fork_advice_.follow(parents, doubts.replaced);
+  record_->forking_parent = 0;
+  changes().apply();
+}
+
+int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
+  if (!fork_gate_)
+    fork_gate_.emplace(loop_, blocking_, status_, agent_->process(), std::move(userfault), page,
+                       userfault_, gates_);
+  if (fork_advice_.is_unknown()) status_.fail(kUnseenFork);
+  return held_userfaults_.parked_files();
+} catch (const std::system_error& error) {
+  status_.fail(error.what());
+  return -1;
+}
+
+// An unsealed file must go back at a writer's wish, and nothing could keep a raw call from meeting
+// that. A node that shares nothing has not looked at the seal.
+void Process::offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file, size_t bytes,
+                    bool shows_seal) {
+  if (!agent_) return channel->refuse("the file cannot be paged");
+  if (!file.paged || file.paged->is_sealed() ||
+      (shows_seal && file.paged->offered().why_unsealed.empty())) {
+    return accept_offer(*channel, std::move(file));
+  }
+  agent_->code().run([this, channel, file, bytes](bool has_raw_calls) {
+    if (!has_raw_calls) return accept_offer(*channel, file);
+    status_.note(fmt::format(
+        "{} could not be paged: it has no seal, and the program has code that may make raw memory "
+        "calls; see 'pagelend seal'",
+        file.paged->name()));
+    accept_offer(*channel, {.left = std::make_shared<KernelMappings::Mapping>(nullptr, bytes)});
+  });
+}
+
+void Process::accept_offer(Channel& channel, MappedFiles::Answer file) {
+  if (file.left) {
+    channel.send({.kind = job::Kind::accepted, .number = 1});
+    return kernel_mappings_.offer(std::move(file.left));
+  }
+  channel.send({.kind = job::Kind::accepted}, {}, file.paged->fd());
+  calls_.offered = std::move(file.paged);
+  faults().suspect_files();
+}
+
+void Process::give_back_wanted_files() {
+  if (calls_.offered && calls_.offered->is_wanted()) calls_.offered.reset();
+  if (agent_) agent_->give_back({}, {});
+}
+
+void Process::tell_unsupervised() {
+  if (agent_) agent_->tell_unsupervised();
+}
+
+// Closing the userfaultfd of a process that is still dying walks its page tables, or frees them.
+void Process::kill() {
+  const bool has_gate = fork_gate_ && !userfault_.is_dead();
+  if (agent_) agent_->process().kill();
+  life_.kill();
+  held_userfaults_.abandon(userfault_.fd());
+  watch_.reset();
+  if (!has_gate) return;
+  Fd copy(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0));
+  last_to_close_ = blocking_.keep(std::move(copy));
+}
+
+void Process::set_reading(bool wanted) {
+  if (watch_) watch_->set_events(wanted && !read_again_.running() ? uint32_t{EPOLLIN} : 0);
+}
+
+void Process::set_current(bool current) {
+  if (lines_) lines_->set_current(current);
+}
+
+bool Process::admit_event(const KernelMessage& event) {
+  using Kind = KernelMessage::Kind;
+  if (fork_advice_.is_unknown()) status_.fail(kUnseenFork);
+  if (event.kind == Kind::discard) grant_.discarding(event.range);
+  if (event.kind != Kind::fork && grant_.is_kernels()) {
+    if (event.kind != Kind::discard) grant_.unmapped(event.range);
+    grant_.forget(event.range);
+    return false;
+  }
+  if (!fork_gate_) return true;
+  event.kind == Kind::fork ? fork_gate_->hold() : fork_gate_->order().changed(event);
+  return true;
+}
+
+void Process::events_read() {
+  if (fork_gate_) fork_gate_->settle();
+  if (agent_ && changes().needs_calm()) agent_->make_calm();
+  if (!changes().is_restless()) return;
+  read_again_.start_in(kPauseOfRestless);
+  set_reading(false);
+}
+
+bool Process::admit_fault(Fault& fault) {
+  loop_.polling().faulted(loop_.timers().now());
+  if (fork_advice_.is_unknown()) {
+    status_.fail(kUnseenFork);
+    return false;
+  }
+  if (fault.protection && grant_.intercept_write(fault.address)) return false;
+  if (!fault.protection && grant_.is_open() && space_.areas().find(fault.address) == nullptr &&
+      grant_.intercept_touch(fault.address))
+    return false;
+  if (lines_) fault.seen = lines_->wait_began(fault.thread, fault.address);
+  return true;
+}
+
+bool Process::admit_call(const Call& call) {
+  if (fork_gate_) fork_gate_->order().calm();
+  return !grant_.intercept(call);
+}
+
+Changes::MakeChild Process::forked(int userfaultfd) {
+  return [this, child = held_userfaults_.hold(Fd(userfaultfd))] { return make_child(child); };
+}
+
+// The filter comes late, so another thread may have been past it already, and a process that shares
+// the memory does not get it. One look that finds neither settles that for good. Hooks pass the
+// filter even where there is no agent, and then nobody hears of their growth.
+bool Process::rules_out_raw_growth() {
+  if (!agent_) return false;
+  if (!agent_->orders().refuses_raw_growth()) {
+    record_->lacks_raw_growth = false;
+  } else if (fork_gate_ && !record_->lacks_raw_growth &&
+             !std::exchange(has_counted_threads_, true)) {
+    record_->lacks_raw_growth = has_one_thread();
+  }
+  return record_->lacks_raw_growth;
+}
+
+void Process::changes_applied() {
+  rules_out_raw_growth();
+  if (changes().empty()) images_.follow_areas();
+}
+
+void Process::held_faults_served() {
+  if (life_.stage() == Stage::ending) review();
+}
+
+void Process::wrote_to_file(uintptr_t address) {
+  agent_ ? agent_->give_back_written(address)
+         : status_.fail("it wrote to a read-only mapping of a file");
+}
+
+// A debugger's write to an image would cause no fault.
+// A raw call could meet the change, or find a file's mapping for its heap, and a device would go on
+// reading old pages. A private copy is made beside the image, for which a limit may leave no room.
+bool Process::may_share(const Content& content, const std::vector<KernelMapping>& mappings) {
+  if (has_foreign_tracer(agent_->process().pid()) || program_.makes_raw_calls ||
+      !agent_->code().lacks_raw_calls(mappings)) {
+    return false;
+  }
+  faults().suspect_files();
+  return content.mapped != nullptr ||
+         (!agent_->orders().distrusts_clean_pages() && agent_->process().look([](pid_t thread) {
+           return std::strtoull(status_line(thread, "VmPin:").c_str(), nullptr, 10) == 0 &&
+                  limits_of(thread, "Max address space").soft == Limits::kNone &&
+                  limits_of(thread, "Max data size").soft == Limits::kNone;
+         }));
+}
+
+// The C library writes to a child's heap before the child has an agent that could unshare it.
+void Process::prepare_fork() {
+  const auto make_room = [this] { fork_room_.make([this] { answer(0); }); };
+  images_.unshare(
+      job::kEverywhere, [this, make_room] { fork_flush_.run(make_room); },
+      ProcessImages::Kinds::forked_heap);
+}
+
+void Process::carry_out(const Call& call) {
+  if (!kernel_mappings_.follow(call)) return answer(-EAGAIN);
+  if (call.kind == job::Call::Kind::fork) return prepare_fork();
+  if (call.adopts_range()) {
+    adopter_.adopt(call.range);
+    return answer(0);
+  }
+  if (call.kind == job::Call::Kind::wake_agent) {
+    agent_->channel().send({.kind = job::Kind::idle});
+    return answer(0);
+  }
+  if (call.kind == job::Call::Kind::announce) {
+    if (fork_gate_) fork_gate_->order().announce(call.range);
+    record_->announced = {call.range.start, call.range.end};
+    return answer(0);
+  }
+  if (call.kind == job::Call::Kind::on_fork && fork_gate_) {
+    calls_.carry_out(call);
+    return fork_gate_->when_open([this] { answer(0); });
+  }
+  if (call.kind == job::Call::Kind::give_back) {
+    return images_.unshare(call.range,
+                           [this, call] { agent_->give_back(call.range, [this] { answer(0); }); });
+  }
+  if (call.kind == job::Call::Kind::unshare)
+    return images_.unshare(call.range, [this] { answer(0); });
+  if (const std::optional<int64_t> result = calls_.carry_out(call)) answer(*result);
+}
+
+void Process::agent_gone(bool whole) {
+  is_shared_ = std::bind_front(does_another_map, agent_->process(), program_.doorbell,
+                               agent_->control_inode());
+  follow(life_.lose_agent(whole, facts()));
+}
+
+void Process::fail_if_in_use(const char* reason) {
+  if (!is_shared_) return status_.fail(reason);
+  if (std::exchange(is_asking_if_shared_, true)) return;
+  blocking_.fetch(is_shared_, lifetime_.guard([this, reason](bool is_shared) {
+    is_asking_if_shared_ = false;
+    if (is_shared) status_.fail(reason);
+    if (life_.stage() == Stage::agent_gone) held_userfaults_.abandon(userfault_.fd());
+  }));
+}
+
+void Process::review() {
+  const Stage before = life_.stage();
+  follow(life_.review(facts()));
+  if (before != Stage::unattached || !life_.is_served()) return;
+  if (images_.is_stuck()) {
+    fail_if_in_use("a child that it forked behind the C library's back wrote to shared pages");
+  }
+  if (!space_.residency().may_grow() || space_.residency().starves_node()) {
+    fail_if_in_use(
+        "a child needs memory, and cannot evict: it was forked behind the C library's back, in a "
+        "root without /proc or at a ulimit");
+  }
+}
+
+void Process::follow(ProcessLife::Step step) {
+  using Kind = ProcessLife::Step::Kind;
+  if (!life_.is_served()) {
+    watch_.reset();
+  } else if (!watch_) {
+    watch_.emplace(loop_, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
+      // The kernel reports an error on a userfaultfd that the job has made blocking.
+      (events & EPOLLERR) != 0 ? status_.fail(kTampered) : paging_.read_messages();
+    });
+  }
+  if (step.failure != nullptr) status_.fail(step.failure);
+  if (step.failure_if_shared != nullptr) fail_if_in_use(step.failure_if_shared);
+  if (step.kind == Kind::review_later) review_.start_in(step.wait);
+  if (step.kind == Kind::go_on_without_agent) go_on_without_agent();
+  if (step.kind == Kind::copy_children) changes().apply_later();
+  if (step.kind == Kind::remove) family_.ended(*this);
+}
+
+void Process::go_on_without_agent() {
+  note_core();
+  record_->is_anchored = agent_->orders().is_anchored();
+  agent_->orders().finish();
+  faults().predictors().remove(*lines_);
+  faults().predictors().remove(*run_ahead_);
+  lines_->flush();
+  lines_.reset();
+  run_ahead_.reset();
+  unpaged_watch_.reset();
+  freeze_watch_.reset();
+  grant_.detach();
+  adopter_.attach({});
+  if (fork_gate_) gates_.add(Fd(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0)));
+  agent_->forget_record();
+  fork_gate_.reset();
+  end_job_if_exposed();
+  images_.use(nullptr);
+  remapper_.reset();
+  agent_.reset();
+  changes().drop_calls();
+  evictor().keep_all();
+  space_.residency().park();
+  start();
+  changes().apply();
+  // A child that shares the memory may be waiting in one of those calls.
+  answer(0);
+}
+
+}  // namespace pagelend::pager

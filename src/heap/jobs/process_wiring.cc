@@ -1,0 +1,87 @@
+// Gives each part of a process what it needs of its node and its job. Nothing here decides
+// anything.
+
+#include "heap/jobs/job_parts.h"
+#include "heap/jobs/node_parts.h"
+#include "heap/jobs/process.h"
+
+namespace pagelend::pager {
+
+Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault userfault,
+                 Program program, SpaceReaper::Space space, HeldUserfaults& held_userfaults,
+                 InheritedGates& gates, Family& family)
+    : loop_(node.loop),
+      blocking_(job.blocking),
+      status_(job.status),
+      number_(number),
+      userfault_(std::move(userfault)),
+      program_(program),
+      record_(kept::kNobody, {.descriptors = {userfault_.fd()},
+                              .makes_raw_calls = program.makes_raw_calls,
+                              .number = number,
+                              .doorbell = program.doorbell}),
+      held_userfaults_(held_userfaults),
+      gates_(gates),
+      family_(family),
+      own_space_(std::move(space)),
+      memory_(userfault_, node.installer, node.loop),
+      paging_(node.slicer, job.quota, job.status, space_, memory_,
+              {program.doorbell, number, job::kStagingBytes}, *this),
+      page_check_(node.loop.timers(), job.blocking, job.status, space_, memory_, paging_),
+      calls_(node.slicer, node.cache.memory, job.quota, job.status, space_, userfault_, paging_,
+             [this](Range range) { adopter_.queue_search(range); }),
+      fork_flush_(node.loop.timers(), job.quota, space_.residency(), evictor()),
+      fork_room_(node.loop.timers(), job.quota, node.fork_pages, space_.residency()),
+      adopter_(node.loop.timers(), job.blocking, job.quota, space_, userfault_, loader(),
+               [this](uintptr_t at) { return grant_.prepay(at); }),
+      grant_(node.loop.timers(), job.blocking, node.cache.memory, job.quota, job.status, adopter_,
+             userfault_, program.makes_raw_calls, paging_),
+      options_(job.blocking, job.programs, node.private_loaders),
+      ahead_pages_(space_, memory_, loader(), node.cache.epochs.placement()),
+      images_(node.images, node.slicer, space_, loader(), job.blocking.user(), job.status,
+              job.slots, job.forked_heap, options_),
+      review_(node.loop.timers(), [this] { review(); }),
+      read_again_(node.loop.timers(), [this] { set_reading(true); }) {
+  memory_.record().set_owner(record_.id());
+  space_.record().set_owner(record_.id());
+  grant_.record().set_owner(record_.id());
+  fork_room_.record().set_owner(record_.id());
+}
+
+void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel,
+                     const kept::Found<kept::Agent>* earlier) {
+  calls_.pid = channel->peer().pid;
+  channel->process().pass_to(job.blocking.user());
+  agent_.emplace(node.loop, node.blocking, job.status, space_, paging_, userfault_,
+                 std::move(channel), number_, static_cast<AgentLink::Listener&>(*this), earlier);
+  prepare_core_limit();
+  const ProcessHandle& process = agent_->process();
+  adopter_.attach(process);
+  options_.attach(process);
+  grant_.attach(agent_->orders().grant(), process);
+  unpaged_watch_.emplace(
+      node.loop.timers(), node.slicer, job.blocking, job.unpaged, job.status, space_, loader(),
+      adopter_, grant_, process, program_.makes_raw_calls, [this](size_t resident) {
+        kernel_mappings_.saw_resident(resident);
+        return UnpagedWatch::Files{kernel_mappings_.paid_bytes() + agent_->code().searched_bytes() +
+                                       (lines_ ? lines_->bytes() : 0),
+                                   kernel_mappings_.has_unpaid()};
+      });
+  freeze_watch_.emplace(node.loop.timers(), job.blocking, node.disk, faults(), process);
+  run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead, options_);
+  lines_.emplace(node.loop, node.slicer, node.blocking, node.cache.resident, job.quota, job.status,
+                 space_, ahead_pages_, *run_ahead_, *agent_, options_, job.missing_processes,
+                 program_.makes_raw_calls);
+  faults().predictors().add(*run_ahead_);
+  faults().predictors().add(*lines_);
+  remapper_.emplace(node.loop, node.blocking, *agent_, userfault_, changes(), space_.record().id());
+  images_.use(&*remapper_, std::bind_front(&Process::may_share, this),
+              std::bind_front(&PageCheck::check_now, &page_check_),
+              [&process] { return room_for_mappings(process); });
+  life_.attach();
+  review_.cancel();
+  give_back_wanted_files();
+  if (earlier == nullptr) page_check_.start(process);
+}
+
+}  // namespace pagelend::pager

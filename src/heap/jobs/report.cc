@@ -1,0 +1,66 @@
+#include "heap/jobs/report.h"
+
+#include <nlohmann/json.hpp>
+
+namespace pagelend::pager {
+namespace {
+
+nlohmann::json summary_of(const WaitHistogram& waits) {
+  return {{"count", waits.count()},
+          {"total", waits.sum() / 1us},
+          {"p50", waits.quantile(0.5) / 1us},
+          {"p99", waits.quantile(0.99) / 1us},
+          {"p999", waits.quantile(0.999) / 1us},
+          {"max", waits.max() / 1us}};
+}
+
+nlohmann::json buckets_of(const WaitHistogram& waits) {
+  nlohmann::json buckets = nlohmann::json::array();
+  for (size_t bucket = 0; bucket < WaitHistogram::kBuckets; ++bucket) {
+    const uint64_t count = waits.buckets()[bucket];
+    if (count > 0) buckets.push_back({WaitHistogram::end_of(bucket) / 1us, count});
+  }
+  return buckets;
+}
+
+}  // namespace
+
+nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks) {
+  const PagingCounters& counters = job.status.counters();
+  return {
+      {"faults", {{"local", counters.local}, {"remote", counters.remote}, {"disk", counters.disk}}},
+      {"prefetched", counters.prefetched},
+      {"first_reads", counters.first_reads},
+      {"run_ahead",
+       {{"runs", job.run_ahead.runs},
+        {"prefetched", job.run_ahead.prefetched},
+        {"audits", job.run_ahead.audits},
+        {"audits_right", job.run_ahead.audits_right},
+        {"scout_us", job.run_ahead.scout_time / 1us}}},
+      {"lines",
+       {{"fetched", counters.lines},
+        {"foreseen", job.run_ahead.lines},
+        {"written", counters.lines_written},
+        {"awaited", counters.lines_awaited},
+        {"looked_ahead", 0},
+        {"patched_loads", counters.patched_loads}}},
+      {"write_faults", counters.write_faults},
+      {"evictions",
+       {{"clean", counters.evicted_clean},
+        {"dirty", counters.evicted_dirty},
+        {"zero", counters.evicted_zero}}},
+      {"wait_us", summary_of(counters.waits)},
+      {"wait_histogram_us", buckets_of(counters.waits)},
+      {"wait_before_disk_us", summary_of(counters.waits_before_disk)},
+      {"limit_bytes", peaks.limit_pages * kPageBytes},
+      {"peak_resident_bytes", peaks.resident_pages * kPageBytes},
+      {"peak_touched_bytes", peaks.touched_pages * kPageBytes},
+      {"peak_excess_bytes", peaks.excess_pages * kPageBytes},
+      {"peak_unpaged_bytes", peaks.unpaged_bytes},
+      {"programs", job.programs.report()},
+      {"advice", job.programs.advice()},
+      {"notes", job.status.notes()},
+  };
+}
+
+}  // namespace pagelend::pager

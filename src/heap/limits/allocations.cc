@@ -1,0 +1,157 @@
+#include "heap/limits/allocations.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "core/base/types.h"
+#include "os/descendants.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr Duration kUpdateInterval = 50ms;
+/// While no cgroup has a limit.
+constexpr Duration kIdleInterval = 250ms;
+/// Slurm looks once a second at most.
+constexpr Duration kStepInterval = 100ms;
+constexpr size_t kMinCapPages = 256;
+/// The kernel's figures lag by some megabytes, and others may grow between two looks.
+constexpr uint64_t kMarginBytes = uint64_t{16} << 20U;
+
+size_t cap_pages(uint64_t limit_bytes, uint64_t others_bytes = 0) {
+  return std::max(usable_bytes(limit_bytes, others_bytes) / kPageBytes, kMinCapPages);
+}
+
+// A user can make cgroups too, below one that has been delegated to them.
+bool is_administrators(const MemoryCgroup& cgroup) {
+  struct stat limit = {};
+  return stat(cgroup.limit_file().c_str(), &limit) == 0 && limit.st_uid == 0;
+}
+
+// As Slurm counts it, with a shared page in each process that maps it. One runner may have started
+// another. Those that have gone are forgotten.
+uint64_t resident_bytes_from(std::set<pid_t>& runners) {
+  std::set<pid_t> all = runners;
+  for (const pid_t runner : runners)
+    std::ranges::copy(descendants_of(runner), std::inserter(all, all.end()));
+  uint64_t pages = 0;
+  for (const pid_t each : all) {
+    uint64_t size = 0;
+    uint64_t resident = 0;
+    std::ifstream(fmt::format("/proc/{}/statm", each)) >> size >> resident;
+    if (resident == 0) runners.erase(each);
+    pages += resident;
+  }
+  return pages * getpagesize();
+}
+
+void follow(Allocation& allocation, uint64_t limit, uint64_t used, uint64_t& others_bytes) {
+  const uint64_t occupied = allocation.occupied() * kPageBytes;
+  others_bytes = std::max(used - std::min(used, occupied), others_bytes / 16 * 15);
+  allocation.set_cap(cap_pages(limit, others_bytes));
+  allocation.discount_unpaged((occupied - std::min(occupied, used + kMarginBytes)) / kPageBytes,
+                              cap_pages(limit, limit));
+}
+
+}  // namespace
+
+uint64_t usable_bytes(uint64_t limit_bytes, uint64_t others_bytes) {
+  constexpr uint64_t kUsualOthersBytes = uint64_t{8} << 20U;
+  const uint64_t usual =
+      std::min(kUsualOthersBytes + kMarginBytes + limit_bytes / 32, limit_bytes / 2);
+  const uint64_t unusual = others_bytes - std::min(others_bytes, kUsualOthersBytes);
+  return limit_bytes - std::min(usual + unusual, limit_bytes / 16 * 15);
+}
+
+Allocations::Allocations(Timers& timers, size_t node_pages, std::filesystem::path root)
+    : timers_(timers),
+      node_pages_(node_pages),
+      root_(std::move(root)),
+      update_(timers, [this] { update_all(); }),
+      update_steps_(timers, [this] { update_steps(); }) {}
+
+Allocations::Origin Allocations::origin_of(const ucred& process) const {
+  return {process.uid, process.pid, MachineMemory(root_, std::to_string(process.pid)).cgroups()};
+}
+
+std::vector<std::shared_ptr<Allocation>> Allocations::around(const Origin& origin,
+                                                             const std::string& step,
+                                                             uint64_t step_bytes) {
+  std::vector<std::shared_ptr<Allocation>> found;
+  for (const MemoryCgroup& cgroup : origin.cgroups) {
+    auto allocation = cgroups_[cgroup.path].allocation.lock();
+    if (!allocation) cgroups_.erase(cgroup.path);
+    Watched& watched = cgroups_[cgroup.path];
+    if (!allocation) {
+      const uint64_t limit = cgroup.limit() < installed_ ? cgroup.limit() : UINT64_MAX;
+      const bool entitles = limit / kPageBytes < node_pages_ && is_administrators(cgroup);
+      watched.allocation = allocation =
+          std::make_shared<Allocation>(timers_, cap_pages(limit), entitles);
+      watched.cgroup = cgroup;
+    }
+    if (!origin.is_inherited) update(watched);
+    found.push_back(std::move(allocation));
+    update_.soon();
+  }
+  // Slurm does not add up the processes of a step that it keeps in a cgroup.
+  const auto enforces = [&](const MemoryCgroup& cgroup) { return cgroup.limit() <= step_bytes; };
+  if (step_bytes == 0 || step_bytes >= installed_ || std::ranges::any_of(origin.cgroups, enforces))
+    return found;
+  Step& known = steps_[{origin.user, step}];
+  found.push_back(known.allocation.lock());
+  if (!found.back()) {
+    found.back() = std::make_shared<Allocation>(timers_, cap_pages(step_bytes));
+    found.back()->counts_mappings = true;
+    known = {.allocation = found.back(), .bytes = step_bytes};
+  }
+  known.runners.insert(origin.process);
+  update_steps_.no_later_than(timers_.now() + kStepInterval);
+  return found;
+}
+
+// A node must not be slowed down while it makes room.
+bool Allocations::can_brake(const MemoryCgroup& cgroup) const {
+  return !cgroup.v1 && geteuid() == 0 && !read_word(cgroup.path / "memory.high").empty() &&
+         std::ranges::count(MachineMemory(root_).cgroups(), cgroup.path, &MemoryCgroup::path) == 0;
+}
+
+void Allocations::update(Watched& watched) {
+  const auto allocation = watched.allocation.lock();
+  const MemoryCgroup& cgroup = watched.cgroup;
+  const bool had_limit = watched.limit < installed_;
+  uint64_t limit = watched.limit = cgroup.limit();
+  if (limit >= installed_) {
+    watched.brake.reset();
+    return allocation->set_cap(cap_pages(UINT64_MAX));
+  }
+  if (!had_limit && can_brake(cgroup)) watched.brake.emplace(cgroup, writer_);
+  const uint64_t used = cgroup.unreclaimable() + (cgroup.v1 ? watched.tables.bytes(cgroup) : 0);
+  if (watched.brake) limit = watched.brake->update(timers_.now(), limit, used, allocation->held());
+  follow(*allocation, limit, used, watched.others_bytes);
+}
+
+// An inner cgroup's path comes later, so its division among the members is the one that stays.
+void Allocations::update_all() {
+  std::erase_if(cgroups_, [](const auto& known) { return known.second.allocation.expired(); });
+  for (auto& [path, watched] : cgroups_) {
+    update(watched);
+    update_.no_later_than(timers_.now() +
+                          (watched.limit < installed_ ? kUpdateInterval : kIdleInterval));
+  }
+}
+
+void Allocations::update_steps() {
+  const Time began = Time::clock::now();
+  std::erase_if(steps_, [](const auto& known) { return known.second.allocation.expired(); });
+  for (auto& [name, step] : steps_) {
+    follow(*step.allocation.lock(), step.bytes, resident_bytes_from(step.runners),
+           step.others_bytes);
+  }
+  // Looking takes at most a twentieth of the time.
+  const Duration took = Time::clock::now() - began;
+  if (!steps_.empty()) update_steps_.start_in(std::max(kStepInterval, 20 * took));
+}
+
+}  // namespace pagelend::pager

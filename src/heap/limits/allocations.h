@@ -1,0 +1,79 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "config/machine_memory.h"
+#include "heap/limits/allocation.h"
+#include "heap/limits/brake.h"
+#include "heap/limits/kernel_tables.h"
+
+namespace pagelend::pager {
+
+/// Finds the allocations that a new job shares with others, and keeps their caps up to date with
+/// what else runs in them.
+class Allocations {
+ public:
+  /// `root` holds proc and sys.
+  Allocations(Timers& timers, size_t node_pages, std::filesystem::path root = "/");
+
+  /// Where a job has started.
+  struct Origin {
+    uid_t user = 0;
+    pid_t process = 0;
+    /// Outermost first.
+    std::vector<MemoryCgroup> cgroups;
+    /// The job is being taken over, and has memory there that is not charged until the loop runs.
+    bool is_inherited = false;
+  };
+  Origin origin_of(const ucred& process) const;
+
+  /// Gives one for each cgroup above the job, outermost first, since any may yet get a limit.
+  /// `step` is the Slurm step that it says it is in, if `step_bytes` is not zero. The caller joins
+  /// them all at once.
+  std::vector<std::shared_ptr<Allocation>> around(const Origin& origin, const std::string& step,
+                                                  uint64_t step_bytes);
+
+ private:
+  struct Watched {
+    std::weak_ptr<Allocation> allocation;
+    MemoryCgroup cgroup;
+    /// What the cgroup holds besides its jobs' charges. It follows a fall slowly.
+    uint64_t others_bytes = 0;
+    /// At the last look.
+    uint64_t limit = UINT64_MAX;
+    KernelTables tables;
+    std::optional<Brake> brake;
+  };
+  struct Step {
+    std::weak_ptr<Allocation> allocation;
+    uint64_t bytes = 0;
+    /// Each job's `pagelend run`.
+    std::set<pid_t> runners;
+    uint64_t others_bytes = 0;
+  };
+
+  bool can_brake(const MemoryCgroup& cgroup) const;
+  void update(Watched& watched);
+  void update_all();
+  void update_steps();
+
+  Timers& timers_;
+  size_t node_pages_;
+  std::filesystem::path root_;
+  uint64_t installed_ = MachineMemory(root_).installed();
+  Workers writer_{timers_, 1};
+  std::map<std::filesystem::path, Watched> cgroups_;
+  std::map<std::pair<uid_t, std::string>, Step> steps_;
+  Timer update_;
+  Timer update_steps_;
+};
+
+/// What may be resident in an allocation of this size, which also has to hold code, stacks and
+/// `others_bytes` of programs that are no jobs.
+uint64_t usable_bytes(uint64_t limit_bytes, uint64_t others_bytes = 0);
+
+}  // namespace pagelend::pager

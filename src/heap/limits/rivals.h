@@ -1,0 +1,54 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <list>
+
+#include "heap/paging/job_status.h"
+#include "store/scratch.h"
+
+namespace pagelend::pager {
+
+/// The jobs of a node, as rivals for what has no limit for each of them: the disk, and room for
+/// pages that cannot leave. When that runs out, the largest job of the user who has most is ended,
+/// and not whichever job has noticed.
+class Rivals {
+ public:
+  /// One job's place. It sets the hooks of `status` and `scratch`.
+  class Entry {
+   public:
+    Entry(Rivals& rivals, uid_t user, JobStatus& status, Scratch& scratch);
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry() { rivals_.entries_.erase(place_); }
+
+   private:
+    friend class Rivals;
+
+    size_t disk_pages() const { return has_lost_ ? 0 : scratch_.counters().live_pages; }
+    size_t stuck_pages() const { return status_.stuck_pages(); }
+    bool make_room_on_disk();
+    bool crowds_node() const;
+
+    Rivals& rivals_;
+    uid_t user_;
+    JobStatus& status_;
+    Scratch& scratch_;
+    std::list<Entry*>::iterator place_;
+    /// It has been ended for its use of the disk.
+    bool has_lost_ = false;
+  };
+
+  Rivals(Timers& timers, size_t memory_pages) : timers_(timers), memory_pages_(memory_pages) {}
+
+ private:
+  Entry& with_most(size_t (Entry::*amount)() const) const;
+
+  Timers& timers_;
+  size_t memory_pages_;
+  std::list<Entry*> entries_;
+  /// Until then the space of a job that has been ended may still be coming back.
+  Time freed_by_{};
+};
+
+}  // namespace pagelend::pager

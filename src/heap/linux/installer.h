@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+
+#include "files/images/image_files.h"
+#include "heap/linux/userfault.h"
+#include "os/work_ring.h"
+#include "os/worker_pool.h"
+
+namespace pagelend::pager {
+
+/// Has workers copy pages into a node's processes and wake their threads.
+///
+/// The kernel refuses an install while an event is unread, and no longer. So no install may be
+/// under way when a userfaultfd is read, and those that wait must be withdrawn if that gave an
+/// event. Workers pass a gate for this, which the loop closes to read.
+class Installer final : WorkerPool::Queue {
+ public:
+  using Client = ProcessMemory::Client;
+  using Install = ProcessMemory::Install;
+
+  /// No more installs than this are ever unreported.
+  static constexpr size_t kMostWaiting = 32;
+
+  /// The node has `memory_pages`, in proportion to which pages may wait for a worker.
+  Installer(WorkerPool& workers, size_t memory_pages);
+  Installer(const Installer&) = delete;
+  Installer& operator=(const Installer&) = delete;
+  ~Installer() override;
+
+  /// The client hears of the result once, perhaps before this returns.
+  void install(Client& client, Userfault& userfault, const Install& install, Bytes page);
+  /// As Userfault::read, but gives nothing if that would hold the workers up for long or often.
+  /// Every page that was installed before the messages were read has been reported, and after an
+  /// event no install of the client's is left.
+  std::span<uffd_msg> read(Client& client, Userfault& userfault, std::span<uffd_msg> room);
+  /// Ends the client's installs, one way or the other, before it returns.
+  void withdraw(Client& client);
+
+ private:
+  struct Task {
+    Client* client = nullptr;
+    std::optional<Userfault> userfault;
+    Install install;
+    std::vector<std::byte> page;
+    Userfault::Filled filled;
+  };
+  /// The gate's other bits count the threads that are past it.
+  static constexpr uint32_t kClosed = 1U << 31U;
+
+  bool has_work() const override;
+  bool run_one() override;
+  bool collect() override;
+  /// False if a worker is still past the gate by then, which stays closed all the same.
+  bool close_gate(Time give_up);
+  void open_gate() { gate_.fetch_and(~kClosed, std::memory_order_release); }
+  /// Reports the results of one client, or with null of all.
+  void report(const Client* client);
+  void refuse_waiting(const Client& client);
+
+  WorkerPool& workers_;
+  Time next_read_{};
+  /// Room for the pages that wait. Each gets its memory when first used, and the last is used
+  /// first.
+  std::vector<std::vector<std::byte>> buffers_;
+  WorkRing<Task, kMostWaiting> ring_;
+  alignas(64) std::atomic<uint32_t> gate_ = 0;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,49 @@
+#include "heap/linux/proc_threads.h"
+
+#include <fmt/format.h>
+#include <linux/kcmp.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+
+namespace pagelend::pager {
+
+std::vector<pid_t> memory_sharers(pid_t process, pid_t thread) {
+  std::vector<pid_t> others = all_processes();
+  std::erase_if(others, [&](pid_t other) {
+    return other == process || syscall(SYS_kcmp, thread, other, KCMP_VM, 0, 0) != 0;
+  });
+  return others;
+}
+
+pid_t tracer_of(pid_t thread) {
+  return static_cast<pid_t>(std::strtol(status_line(thread, "TracerPid:").c_str(), nullptr, 10));
+}
+
+bool has_foreign_tracer(pid_t thread) {
+  const pid_t tracer = tracer_of(thread);
+  const bool is_ours = access(fmt::format("/proc/self/task/{}", tracer).c_str(), F_OK) == 0;
+  return tracer != 0 && !is_ours && !has_exited(tracer);
+}
+
+bool has_exited(pid_t thread) {
+  const std::string state = status_line(thread, "State:\t");
+  return state.empty() || state.starts_with('Z') || state.starts_with('X');
+}
+
+std::optional<long> sleeping_call(pid_t thread) {
+  long call = 0;
+  if (std::ifstream(fmt::format("/proc/{}/syscall", thread)) >> call) return call;
+  return std::nullopt;
+}
+
+// The last two words are the stack pointer and the program counter.
+uintptr_t stack_pointer_of(pid_t thread) {
+  std::ifstream text(fmt::format("/proc/{}/syscall", thread));
+  const std::vector<std::string> words(std::istream_iterator<std::string>(text), {});
+  return words.size() < 3 ? 0 : std::strtoull(words.end()[-2].c_str(), nullptr, 16);
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,272 @@
+#include "heap/pager.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/random.h>
+
+#include "admin/listener.h"
+#include "admin/unix_socket.h"
+#include "heap/jobs/job.h"
+#include "heap/jobs/kept_job.h"
+#include "heap/jobs/node_parts.h"
+#include "heap/limits/allocations.h"
+#include "os/inherit_descriptor.h"
+
+namespace pagelend {
+namespace {
+
+using job::Kind;
+using pager::Channel;
+using pager::DescriptorBudget;
+using pager::Job;
+using pager::NodeParts;
+using pager::Parcel;
+using pager::send_parcel;
+
+constexpr size_t kMinCapPages = 256;
+/// It fits a record, and is more than a status shows.
+constexpr size_t kMaxDescriptionBytes = 4096;
+
+constexpr job::Message kNodeIsFull{.kind = Kind::refused, .number = job::kNodeIsFull};
+constexpr const char* kTooManyProcesses = "the user has too many processes on the node";
+
+/// Whether another message follows it on its connection.
+bool has_sequel(Kind kind) { return kind == Kind::want_device || kind == Kind::offer_seal; }
+
+Fd inherit_listener(const kept::Estate* earlier) {
+  if (earlier == nullptr) return {};
+  const auto listener = earlier->root().the<kept::Listener>();
+  return inherit_descriptor(listener, listener->descriptors[0]);
+}
+
+std::vector<MemoryCgroup> cgroups_of(const kept::Found<kept::Cgroup>& innermost) {
+  std::vector<MemoryCgroup> all{{innermost.text(), innermost->is_v1}};
+  while (all.size() <= innermost->depth)
+    all.insert(all.begin(), {all.front().path.parent_path(), innermost->is_v1});
+  return all;
+}
+
+}  // namespace
+
+/// Takes connections, and passes each to the job that it names.
+class Pager::Lobby {
+ public:
+  Lobby(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
+        const std::filesystem::path& run_dir, const kept::Estate* earlier)
+      : node_{.loop = loop, .cache = cache, .disk = disk, .seals = seals},
+        device_(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
+        listener_(loop, run_dir / job::kSocketName, SOCK_SEQPACKET,
+                  {.accepted = [this](ClientSocket socket,
+                                      const ucred& peer) { admit(std::move(socket), peer); },
+                   .has_clients = [this] { return !jobs_.empty() || !visitors_.empty(); }},
+                  inherit_listener(earlier)),
+        reap_(loop.timers(), [this] { reap(); }) {}
+
+  const PagerCounters& counters() const { return node_.counters; }
+  pager::OpenGate& open_gate() { return node_.leases.gate(); }
+  const auto& jobs() const { return jobs_; }
+  void inherit(const kept::Estate& earlier, const TakenOver& taken_over);
+
+ private:
+  void admit(ClientSocket socket, const ucred& peer);
+  void reap();
+  void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
+  void start_job(std::unique_ptr<Channel> runner, const Parcel& request);
+  Job& add_job(std::unique_ptr<Channel> runner, const kept::Job& start,
+               std::string_view description, std::string_view rules,
+               const std::optional<kept::Estate::Node>& earlier);
+  bool inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir);
+
+  NodeParts node_;
+  pager::Allocations allocations_{node_.loop.timers(), node_.cache.memory.limit()};
+  Fd device_;
+  Listener listener_;
+  kept::Record<kept::Listener> record_{0, {{listener_.fd()}}};
+  std::map<const Channel*, std::unique_ptr<Channel>> visitors_;
+  std::map<job::Token, std::unique_ptr<Job>> jobs_;
+  std::vector<job::Token> over_;
+  Timer reap_;
+};
+
+void Pager::Lobby::admit(ClientSocket socket, const ucred& peer) {
+  DescriptorBudget::Ticket ticket = node_.descriptors.take_for_connection(peer.uid);
+  if (!ticket) {
+    send_parcel(socket.get(), kNodeIsFull, kTooManyProcesses);
+    return;
+  }
+  auto channel = std::make_unique<Channel>(node_.loop, node_.blocking, std::move(socket), peer,
+                                           std::move(ticket));
+  channel->set_handler([this, key = channel.get()](Parcel* parcel) {
+    std::unique_ptr<Channel>& visitor = visitors_.at(key);
+    if (parcel != nullptr) on_message(visitor, *parcel);
+    if (parcel == nullptr || !visitor || !has_sequel(parcel->message.kind) ||
+        visitor->has_unsent()) {
+      visitors_.erase(key);
+    }
+  });
+  visitors_.emplace(channel.get(), std::move(channel));
+}
+
+void Pager::Lobby::reap() {
+  for (const job::Token& token : std::exchange(over_, {})) jobs_.erase(token);
+}
+
+void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel) {
+  const job::Message& message = parcel.message;
+  const bool is_full = !node_.descriptors.has_room(channel->peer().uid, 0);
+  if (message.kind == Kind::start) {
+    return is_full ? channel->send(kNodeIsFull, kTooManyProcesses)
+                   : start_job(std::move(channel), parcel);
+  }
+  const auto found = jobs_.find(message.token);
+  if (found == jobs_.end()) return channel->refuse("its job is over");
+  Job& job = *found->second;
+  switch (message.kind) {
+    case Kind::want_device:
+      if (!parcel.text.empty() && !(job.facts().slurm_id + '.').starts_with(parcel.text + '.'))
+        return channel->refuse("its job is another Slurm job's");
+      return channel->send({.kind = Kind::accepted}, {}, device_.get());
+    case Kind::join:
+    case Kind::join_raw:
+      if (!pager::is_userfaultfd(parcel.fd.get()))
+        return channel->refuse("no userfaultfd reached the node");
+      return job.join(channel, std::move(parcel.fd),
+                      {message.number, message.kind == Kind::join_raw});
+    case Kind::claim:
+      if (is_full) job.fail("it has too many processes for its node");
+      return job.claim(channel, message.process);
+    case Kind::offer_seal:
+      return job.offer_seal(message.process, parcel.fd);
+    case Kind::offer_file:
+      return job.offer_file(std::move(channel), message.process, std::move(parcel.fd),
+                            message.number);
+    case Kind::offer_import:
+      return job.offer_import(std::move(channel), message.process, std::move(parcel.fd),
+                              message.number);
+    case Kind::note:
+      return job.note(parcel.text);
+    case Kind::unrestricted_ring:
+      return job.fail(
+          "it has an io_uring ring that was made behind the agent's back, and could empty an "
+          "evicted page unseen; make rings through liburing or the C library");
+    default:
+      return channel->refuse("the node does not know this request");
+  }
+}
+
+void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& request) {
+  kept::Job start{.descriptors = {-1},
+                  .protocol = job::kProtocolVersion,
+                  .cap_bytes = request.message.number,
+                  .step_bytes = request.message.process};
+  must(getrandom(&start.token, sizeof start.token, 0), "getrandom");
+  const std::string_view text = request.text;
+  const size_t end = std::min(text.find('\0'), text.size());
+  add_job(std::move(runner), start, text.substr(0, std::min(end, kMaxDescriptionBytes)),
+          text.substr(std::min(end + 1, text.size())), {});
+}
+
+Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& start,
+                           std::string_view description, std::string_view rules,
+                           const std::optional<kept::Estate::Node>& earlier) {
+  const job::Token token{start.token[0], start.token[1]};
+  const std::string step(description.substr(0, description.find('\n')));
+  pager::Allocations::Origin origin = allocations_.origin_of(runner->peer());
+  origin.is_inherited = earlier.has_value();
+  if (const auto cgroup = earlier ? earlier->newest<kept::Cgroup>() : std::nullopt)
+    origin.cgroups = cgroups_of(*cgroup);
+  auto caps = allocations_.around(origin, step, start.step_bytes);
+  if (start.cap_bytes != 0) {
+    caps.push_back(std::make_shared<pager::Allocation>(
+        node_.loop.timers(), std::max(start.cap_bytes / kPageBytes, kMinCapPages)));
+  }
+  const auto over = [this, token] {
+    over_.push_back(token);
+    reap_.soon();
+  };
+  auto job = std::make_unique<Job>(node_, std::move(runner), start, description, rules,
+                                   std::move(caps), over, earlier);
+  job->keep_cgroups(origin.cgroups);
+  return *jobs_.emplace(token, std::move(job)).first->second;
+}
+
+// An image that one job lets go of would be emptied, so all are kept until the last job is back.
+void Pager::Lobby::inherit(const kept::Estate& earlier, const TakenOver& taken_over) {
+  std::map<kept::Id, std::shared_ptr<pager::Image>> images;
+  const Job::Heir heir{.adopt =
+                           [this](Fd connection) {
+                             const ucred peer = peer_of(connection.get());
+                             return std::make_unique<Channel>(
+                                 node_.loop, node_.blocking, listener_.adopt(std::move(connection)),
+                                 peer, node_.descriptors.overdraw(peer.uid, 1));
+                           },
+                       .image =
+                           [&](kept::Id id) {
+                             std::shared_ptr<pager::Image>& image = images[id];
+                             if (!image)
+                               image = node_.images.inherit(earlier.find<kept::Image>(id));
+                             return image;
+                           }};
+  for (const auto& job : earlier.root().all<kept::Job>()) {
+    if (inherit_job(job, heir)) taken_over(job.id());
+  }
+  for (const auto& [token, job] : jobs_) job->reserve_inherited();
+}
+
+bool Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir) {
+  Job* job = nullptr;
+  std::optional<pager::KeptJob> left;
+  try {
+    left.emplace(earlier, std::bind_front(&kept::Estate::descriptor, &earlier.estate()));
+    // This covers the files that no process has any more, which are not taken over.
+    if (const std::string change = left->unseen_change(); !change.empty())
+      throw std::runtime_error(change);
+    if (earlier->protocol != job::kProtocolVersion)
+      throw std::runtime_error("its agent is of a release that this one cannot serve");
+    kept::Job start = *earlier;
+    start.descriptors = {-1};
+    ++start.takeovers;
+    job = &add_job(heir.adopt(inherit_descriptor(earlier, earlier->descriptors[0])), start,
+                   earlier.text(), {}, earlier);
+    job->inherit(earlier, heir);
+    return true;
+  } catch (const std::runtime_error& error) {
+    const std::string reason = fmt::format(
+        "its node's daemon has stopped, and the next one cannot take it over: {}", error.what());
+    if (left) left->release_if_finished();
+    if (job != nullptr) {
+      job->fail(reason);
+    } else {
+      spdlog::warn("ended a job: {:?}", reason);
+      if (left) left->refuse(reason);
+    }
+    if (left) left->kill_readers();
+    return false;
+  }
+}
+
+Pager::Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
+             const std::filesystem::path& run_dir, const kept::Estate* earlier)
+    : lobby_(std::make_unique<Lobby>(loop, cache, disk, seals, run_dir, earlier)) {}
+
+void Pager::inherit(const kept::Estate& earlier, const TakenOver& taken_over) {
+  lobby_->inherit(earlier, taken_over);
+}
+
+void Pager::start_open_gate(int presence) { lobby_->open_gate().start(presence); }
+
+Pager::~Pager() = default;
+
+void Pager::save_histories() {
+  for (const auto& [token, job] : lobby_->jobs()) job->save_history();
+}
+
+const PagerCounters& Pager::counters() const { return lobby_->counters(); }
+
+std::vector<JobFacts> Pager::jobs() {
+  std::vector<JobFacts> facts;
+  for (const auto& [token, job] : lobby_->jobs()) facts.push_back(job->facts());
+  return facts;
+}
+
+}  // namespace pagelend

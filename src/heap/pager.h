@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "admin/job_facts.h"
+#include "core/cache.h"
+#include "heap/paging/counters.h"
+#include "os/event_loop.h"
+#include "restart/kept/estate.h"
+
+namespace pagelend {
+
+class FileDisk;
+class SealOpener;
+
+/// The front door for jobs: it listens on the job socket in `run_dir`, and pages the processes that
+/// `pagelend run` starts. Destroying it ends them. The loop's thread only, and one a process, since
+/// it handles SIGIO and SIGURG.
+class Pager {
+ public:
+  /// Throws std::system_error if the socket cannot be made.
+  Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
+        const std::filesystem::path& run_dir, const kept::Estate* earlier = nullptr);
+  ~Pager();
+
+  /// As pager::OpenGate::start. Call it before `inherit`.
+  void start_open_gate(int presence);
+
+  /// The job needs none of the estate's descriptors any more.
+  using TakenOver = std::function<void(kept::Id job)>;
+  /// Takes over the jobs of the daemon that has left `earlier`, which the constructor was given
+  /// too, and ends those that it cannot take. Call it before the loop runs.
+  void inherit(const kept::Estate& earlier, const TakenOver& taken_over);
+  /// Brings up to date what the next daemon will put in the jobs' reports.
+  void save_histories();
+
+  const PagerCounters& counters() const;
+  std::vector<JobFacts> jobs();
+
+ private:
+  class Lobby;
+  std::unique_ptr<Lobby> lobby_;
+};
+
+}  // namespace pagelend

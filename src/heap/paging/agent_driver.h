@@ -1,0 +1,80 @@
+#pragma once
+
+#include "heap/paging/changes.h"
+#include "heap/paging/evictor.h"
+
+namespace pagelend::pager {
+
+/// Keeps the agent's thread in one process at work, a batch of orders at a time. A process whose
+/// agent does not answer, or achieves nothing, is parked.
+class AgentDriver {
+ public:
+  /// The way to the agent's thread.
+  class Thread : public Orders::Agent {
+   public:
+    /// Asked before each batch of evictions. True if the thread is wanted for something else.
+    virtual bool has_other_work() = 0;
+    virtual bool is_stopped() const = 0;
+    /// How often it has slept or stopped.
+    virtual uint64_t waits() const = 0;
+  };
+
+  AgentDriver(Timers& timers, Quota& quota, JobStatus& status, Residency& residency,
+              Evictor& evictor, Changes& changes, job::Control& control, Thread& thread);
+  AgentDriver(const AgentDriver&) = delete;
+  AgentDriver& operator=(const AgentDriver&) = delete;
+  ~AgentDriver();
+
+  Orders& orders() { return orders_; }
+  /// Looks for work at the end of this batch of events.
+  void wake() { work_.soon(); }
+  void wake_in(Duration delay) { work_.start_in(delay); }
+  /// While held, our tables lag behind the kernel's, so no order is posted.
+  void hold(bool held);
+
+  /// Call it after posting orders other than evictions.
+  void await_batch();
+  /// The agent says that it has finished its batch.
+  void batch_done();
+  /// The agent's answer is overdue, as when its process is frozen.
+  bool is_silent() const { return is_silent_; }
+
+ private:
+  void work();
+  bool is_spared() const;
+  void on_silence();
+  void follow_tracer();
+  void set_frozen(bool is_frozen);
+  void count_overlooked(size_t pages);
+  void rest();
+  void count_stuck(size_t pages);
+  void park();
+  void unpark();
+
+  Timers& timers_;
+  Quota& quota_;
+  JobStatus& status_;
+  Residency& residency_;
+  Evictor& evictor_;
+  Changes& changes_;
+  Thread& thread_;
+  Orders orders_;
+  bool held_ = false;
+  /// The process is parked until the agent has finished its batch.
+  bool is_silent_ = false;
+  /// As in Quota.
+  bool is_frozen_ = false;
+  /// Its part of the job's stuck pages.
+  size_t stuck_pages_ = 0;
+  /// Its part of those that the node does not count.
+  size_t overlooked_pages_ = 0;
+  /// The silent thread's, when its process was last let grow.
+  uint64_t waits_ = 0;
+  Time posted_;
+  Timer work_;
+  Timer silence_;
+  Timer follow_tracer_;
+  Timer unpark_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <set>
+
+#include "heap/paging/process_memory.h"
+
+namespace pagelend::pager {
+
+/// Tells which anonymous memory a process can read or write. The kernel installs pages in memory
+/// without access too, from which none can be evicted, and no event reports mprotect. But a fault
+/// shows that its address has access, and with it all of the kernel's mapping there.
+class KnownAccess {
+ public:
+  /// A raw call can take the access away unseen. So a fault is recent only until `most_guesses`
+  /// have been admitted after it, and no more than those can go astray.
+  KnownAccess(ProcessMemory& memory, size_t most_guesses)
+      : memory_(memory), most_guesses_(most_guesses) {}
+
+  void faulted(uintptr_t address);
+  /// The range may lose its access.
+  void forget(Range range);
+  /// Whether the guess lies in one mapping with a recent fault. It must not be in an image.
+  bool admit_guess(Range range);
+
+ private:
+  struct Fault {
+    uintptr_t half = 0;
+    size_t guesses_before = 0;
+  };
+
+  bool covers(Range range) const;
+  void forget_oldest() { halves_.erase(recent_[oldest_++ % recent_.size()].half); }
+
+  ProcessMemory& memory_;
+  size_t most_guesses_;
+  size_t guesses_ = 0;
+  /// The halves of the last faults, in the order of time and in that of their addresses.
+  std::array<Fault, 512> recent_{};
+  size_t oldest_ = 0;
+  size_t next_ = 0;
+  std::set<uintptr_t> halves_;
+};
+
+}  // namespace pagelend::pager

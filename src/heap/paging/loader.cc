@@ -1,0 +1,331 @@
+#include "heap/paging/loader.h"
+
+#include "files/mapped/mapped_file.h"
+
+namespace pagelend::pager {
+
+using State = Page::State;
+
+Loader::Loader(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& space,
+               ProcessMemory& memory)
+    : timers_(timers),
+      quota_(quota),
+      status_(status),
+      space_(space),
+      memory_(memory),
+      retry_(timers, [this] { install_delayed(); }),
+      wake_early_(timers, [this] { wake_early(); }) {}
+
+void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
+                  std::optional<Time> fault, std::shared_ptr<Receipt> receipt) {
+  auto load = std::make_shared<Load>(
+      Load{page.key(), page.range(), std::move(charge), urgency, writable, std::move(receipt)});
+  if (fault) load->faults.push_back(*fault);
+  if (PageObserver* observer = space_.residency().observer) {
+    observer->loading(page.range(),
+                      !page.chunk->image || !page.chunk->image->has(page.file_page()));
+  }
+  page->state = State::loading;
+  const std::weak_ptr<Load> weak = load;
+  loads_.insert_or_assign(page.key(), load);
+  if (page.chunk->image) {
+    load->claim = std::make_unique<Image::Claim>(
+        page.chunk->image, page.file_page(), static_cast<Image::Claim::Client&>(*this), page.key());
+    resume(page.key());
+  } else {
+    fetch(load, page);
+  }
+  load.reset();
+  if (fault) plan_early_wake(weak, *fault);
+}
+
+// Only whole pages are charged and evicted, so a half would be beyond the limit until its page is
+// next missed, which may be never. The page comes back around that half, in its turn among faults.
+void Loader::complete_marked() {
+  if (only_faults_ || space_.residency().parked()) return;
+  for (const uint64_t key : space_.take_incomplete()) {
+    const auto charged = [this, key](Charge charge) {
+      const PageRef page = space_.table().at_key(key);
+      if (page && page->incomplete && is_worth_prefetching(page.range().start))
+        load(page, std::move(charge), Urgency::ahead, false);
+    };
+    quota_.charge(1, lifetime_.guard(charged), true);
+  }
+}
+
+void Loader::fetch(const std::shared_ptr<Load>& load, PageRef page) {
+  const auto [set, index] = space_.stored(page);
+  set.fetch(index, load->faults.empty() ? load->urgency : Urgency::fault,
+            [this, weak = std::weak_ptr(load)](const Fetched& fetched) {
+              if (const auto current = weak.lock()) arrived(*current, fetched);
+            });
+}
+
+void Loader::resume(uint64_t key) {
+  const std::shared_ptr<Load> load = loads_.at(key);
+  const PageRef page = space_.table().at_key(key);
+  if (!page || page->state != State::loading) return abandon(*load, page);
+  const Image::Claim::Step step = load->claim->ask();
+  if (step == Image::Claim::Step::fetch) return fetch(load, page);
+  if (step == Image::Claim::Step::map) return arrived(*load, {.outcome = Outcome::local});
+  if (!load->faults.empty()) load->claim->hurry();
+}
+
+void Loader::hurry(uint64_t key) {
+  const PageRef page = space_.table().at_key(key);
+  if (!page || page->state != State::loading) return;
+  const auto [set, index] = space_.stored(page);
+  set.hurry(index);
+}
+
+bool Loader::map_if_resident(uintptr_t address) {
+  if (paused_ || !is_worth_prefetching(address)) return false;
+  const PageRef page = space_.page_at(address);
+  if (!page || !page.chunk->image || !page.chunk->image->has(page.file_page())) return false;
+  load(page, {}, Urgency::guess, false);
+  return true;
+}
+
+ProcessMemory::AlsoMapped Loader::expect_mapping(PageRef page) {
+  if (PageObserver* observer = space_.residency().observer) observer->loading(page.range(), false);
+  space_.residency().share(page);
+  return {this, &memory_, page.range()};
+}
+
+void Loader::join(PageRef page, bool writable, Time fault) {
+  constexpr size_t kMaxWaiters = 256;
+  Load& load = *loads_.at(page.key());
+  if (writable) expect_write(page);
+  if (std::exchange(load.woken, false)) return;
+  if (load.faults.size() < kMaxWaiters) load.faults.push_back(fault);
+  if (load.faults.size() > 1 || load.outcome) return;
+  load.claim ? load.claim->hurry() : hurry(load.key);
+}
+
+// It takes a loop that is awake, and has no other page to attend to meanwhile.
+void Loader::plan_early_wake(const std::weak_ptr<Load>& load, Time fault) {
+  if (load.expired() || loads_.size() > 1 || memory_.polled_until() < fault) return;
+  to_wake_ = load;
+  woken_ = {};
+  wake_early_.start_at(fault + early_.delay());
+  early_.planned();
+}
+
+void Loader::wake_early() {
+  const auto load = to_wake_.lock();
+  if (!load || load->faults.size() > 1 || load->outcome) return;
+  load->woken = true;
+  woken_ = load->range;
+  memory_.wake(woken_);
+}
+
+void Loader::heard_fault(uintptr_t address) {
+  if (!woken_.contains(address)) return;
+  woken_ = {};
+  early_.too_soon();
+}
+
+void Loader::expect_write(PageRef page) { loads_.at(page.key())->writable |= !page.is_read_only(); }
+
+void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable,
+                      const std::shared_ptr<Receipt>& receipt) {
+  if (paused_ || space_.residency().parked()) return;
+  const size_t most = quota_.longest_run();
+  while (!addresses.empty() && awaiting_memory_ < quota_.tuning().queued_prefetch) {
+    std::vector<uintptr_t> wanted;
+    for (; !addresses.empty() && wanted.size() < most; addresses = addresses.subspan(1)) {
+      if (is_worth_prefetching(addresses.front())) wanted.push_back(addresses.front());
+    }
+    if (wanted.empty()) return;
+    awaiting_memory_ += wanted.size();
+    const auto charged = [this, wanted, urgency, writable, receipt](Charge charge) {
+      awaiting_memory_ -= wanted.size();
+      prefetch_charged(wanted, std::move(charge), urgency, writable, receipt);
+    };
+    quota_.charge(wanted.size(), lifetime_.guard(charged));
+  }
+}
+
+void Loader::guess(std::vector<uintptr_t> addresses, Urgency urgency, bool writable,
+                   const std::shared_ptr<Receipt>& receipt) {
+  if (paused_) return;
+  std::erase_if(addresses, [this](uintptr_t address) {
+    const PageRef page = space_.table().find(address);
+    return page && page->state == State::absent && !page.is_read_only() &&
+           page->source != Page::Source::zeros && !known_access_.admit_guess(page.range());
+  });
+  prefetch(addresses, urgency, writable, receipt);
+}
+
+bool Loader::is_worth_prefetching(uintptr_t address) {
+  if (only_faults_) return false;
+  if (const PageRef page = space_.table().find(address)) {
+    return page->state == State::absent && page->source != Page::Source::zeros;
+  }
+  const Area* area = space_.areas().find(address);
+  return area != nullptr && area->file;
+}
+
+void Loader::prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
+                              bool writable, const std::shared_ptr<Receipt>& receipt) {
+  for (const uintptr_t address : addresses) {
+    if (charge.pages() == 0 || !is_worth_prefetching(address)) continue;
+    const PageRef page = space_.page_at(address);
+    if (page)
+      load(page, charge.split_off_one(), urgency, writable && !page.is_read_only(), {}, receipt);
+  }
+}
+
+void Loader::pause() {
+  paused_ = true;
+  withdraw();
+}
+
+void Loader::resume() {
+  if (std::exchange(paused_, false)) install_delayed();
+  complete_marked();
+}
+
+void Loader::forget_stale() {
+  bool awaited = false;
+  for (auto at = loads_.begin(); at != loads_.end();) {
+    const PageRef page = space_.table().at_key(at->first);
+    const Load& load = *at->second;
+    const bool stale = !page || page->state != State::loading;
+    awaited |= !load.faults.empty() && (stale || page.range() != load.range);
+    at = stale ? loads_.erase(at) : std::next(at);
+  }
+  if (awaited) memory_.wake_all();
+}
+
+void Loader::arrived(Load& load, const Fetched& fetched) {
+  if (fetched.outcome == Outcome::damaged) {
+    const PageRef page = space_.table().at_key(load.key);
+    // Whoever waits is woken when the mapping has gone, and gets the kernel's answer.
+    if (!page || (page.chunk->file && page.chunk->file->is_going_back())) return;
+    if (page.chunk->file) status_.fail(page.chunk->file->damage());
+    status_.fail("a page could not be read back: the disk failed, or returned other bytes");
+    return;
+  }
+  load.outcome = fetched.outcome;
+  if (fetched.could_borrow) status_.count([](PagingCounters& counters) { ++counters.borrowable; });
+  if (fetched.outcome == Outcome::disk && !load.faults.empty()) {
+    status_.count(
+        [&](PagingCounters& counters) { counters.waits_before_disk.add(fetched.before_disk); });
+  }
+  install(load, fetched.bytes);
+}
+
+void Loader::install(Load& load, Bytes bytes) {
+  const PageRef page = space_.table().at_key(load.key);
+  if (!page || page->state != State::loading) return abandon(load, page);
+  Image* image = load.claim ? &load.claim->image() : nullptr;
+  if (image != nullptr && image->has(page.file_page())) {
+    if (bytes.empty() && load.outcome != Outcome::remote && load.outcome != Outcome::disk)
+      load.outcome = Outcome::local;
+    bytes = {};
+  } else if (bytes.empty()) {
+    return abandon(load, page);
+  } else if (image != nullptr && !may_fill_image(page, space_.slots())) {
+    unvouched(page.range());
+    return abandon(load, page);
+  }
+  if (paused_) return delay(loads_.at(load.key), bytes);
+  // A thread that has caught up with its read-ahead would be woken for each page. Unless we know
+  // that it waits, its fault is still unread, and is served when this batch of pages is in.
+  // The same holds for one that was woken too soon.
+  memory_.install(
+      *this,
+      {.key = load.key,
+       .range = page.range(),
+       .offset = page.range().start - page.origin(),
+       .writable = load.writable,
+       .waiters = load.woken ? 0 : load.faults.size(),
+       .image = image != nullptr ? image->files().get() : nullptr,
+       .image_page = page.file_page(),
+       .also = image != nullptr && !bytes.empty() ? image->expect(page.file_page())
+                                                  : std::vector<ProcessMemory::AlsoMapped>{}},
+      bytes);
+}
+
+void Loader::delay(const std::shared_ptr<Load>& load, Bytes bytes) {
+  // Other processes must not wait for this one.
+  if (load->claim && !bytes.empty()) {
+    if (!load->claim->image().files()->write(load->claim->index(), bytes))
+      return status_.fail(kNoMemoryForPage);
+    load->claim->publish();
+  }
+  if (!load->held && !load->claim) load->held = std::make_unique<HeldPage>(quota_.memory(), bytes);
+  delayed_.push_back(load);
+  if (!paused_) retry_.no_later_than(timers_.now() + kRetryDelay);
+}
+
+void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Filled filled,
+                       Bytes bytes) {
+  const auto entry = loads_.find(install.key);
+  if (entry == loads_.end()) return;
+  Load& load = *entry->second;
+  const PageRef page = space_.table().at_key(load.key);
+  // A thread may write to the half that has come.
+  if (filled.progress && filled.status != ProcessMemory::Status::done) space_.mark_incomplete(page);
+  if (filled.status == ProcessMemory::Status::busy) return delay(entry->second, bytes);
+  if (load.claim && filled.status != ProcessMemory::Status::failed) load.claim->publish();
+  if (filled.status != ProcessMemory::Status::done) {
+    if (filled.status == ProcessMemory::Status::failed) status_.fail(kNoMemoryForPage);
+    if (filled.status == ProcessMemory::Status::unmapped) note_unmapped(install.range);
+    return abandon(load, page);
+  }
+  if (install.waiters == 0 && !load.faults.empty() && !load.woken) memory_.wake(install.range);
+  const bool is_charged = load.charge.pages() > 0;
+  if (is_charged || !load.faults.empty()) count(load, page);
+  if (load.receipt) load.receipt->installed = true;
+  const auto arrival =
+      load.faults.empty() ? Residency::Arrival::prefetched : Residency::Arrival::demanded;
+  const bool dirty = install.writable || (filled.overlap && !page.is_read_only());
+  if (load.claim && (!is_charged || load.claim->image().is_held(page.file_page()) ||
+                     load.claim->pass_on(!load.faults.empty()))) {
+    space_.residency().share(page);
+  } else {
+    space_.residency().arrive(page, dirty ? State::dirty : State::clean, arrival, load.charge);
+  }
+  if (!load.claim) loaded_privately(page);
+  loads_.erase(loads_.find(load.key));
+  if (dirty) space_.make_dirty(page);
+}
+
+void Loader::count(const Load& load, PageRef page) {
+  const Time now = load.faults.empty() ? Time() : memory_.clock();
+  // A page that the node has read ahead may be on a lender before the job first wants it.
+  const bool was_read = load.outcome == Outcome::disk || !page->touched;
+  if (was_read && page->source == Page::Source::file) ++page.chunk->file->disk_reads;
+  status_.count([&](PagingCounters& counters) {
+    if (load.urgency != Urgency::fault) ++counters.prefetched;
+    if (load.outcome == Outcome::local) {
+      ++counters.local;
+      return;
+    }
+    ++(load.outcome == Outcome::remote ? counters.remote : counters.disk);
+    if (!page->touched) ++counters.first_reads;
+    for (const Time fault : load.faults) counters.waits.add(now - fault);
+  });
+}
+
+// Whoever waits faults again, and finds the page as it is now.
+void Loader::abandon(const Load& load, PageRef page) {
+  if (page && page->state == State::loading) page->state = State::absent;
+  if (page && page->incomplete) space_.mark_incomplete(page);
+  if (!load.faults.empty()) memory_.wake_all();
+  loads_.erase(loads_.find(load.key));
+}
+
+void Loader::install_delayed() {
+  for (const std::weak_ptr<Load>& weak : std::exchange(delayed_, {})) {
+    const auto load = weak.lock();
+    if (!load) continue;
+    // Once the kernel has refused one, it would refuse the rest.
+    delayed_.empty() ? install(*load, load->held ? load->held->bytes() : Bytes())
+                     : delayed_.push_back(weak);
+  }
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,139 @@
+#pragma once
+
+#include "core/base/lifetime.h"
+#include "files/images/image.h"
+#include "heap/paging/address_space.h"
+#include "heap/paging/held_page.h"
+#include "heap/paging/known_access.h"
+#include "heap/prefetch/early_wake.h"
+
+namespace pagelend::pager {
+
+/// Calls `done` when its last owner lets go, which is when a prefetch is over.
+struct Receipt {
+  explicit Receipt(std::function<void(bool installed)> done) : done(std::move(done)) {}
+  Receipt(const Receipt&) = delete;
+  Receipt& operator=(const Receipt&) = delete;
+  ~Receipt() { done(installed); }
+
+  std::function<void(bool installed)> done;
+  bool installed = false;
+};
+
+/// Fetches a process's stored pages and installs them.
+class Loader final : ProcessMemory::Client, Image::Claim::Client {
+ public:
+  Loader(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& space,
+         ProcessMemory& memory);
+  Loader(const Loader&) = delete;
+  Loader& operator=(const Loader&) = delete;
+  ~Loader() override { pause(); }
+
+  /// Starts on an absent page whose source is not zeros. With `writable` it arrives dirty.
+  /// `fault` is when a thread began to wait for it, if one does.
+  void load(PageRef page, Charge charge, Urgency urgency, bool writable,
+            std::optional<Time> fault = {}, std::shared_ptr<Receipt> receipt = {});
+  /// A thread has been waiting, since `fault`, for a page that is loading.
+  void join(PageRef page, bool writable, Time fault);
+  /// Call it for each fault on a missing page, before that is served.
+  void heard_fault(uintptr_t address);
+  /// The loading page is to arrive dirty.
+  void expect_write(PageRef page);
+
+  /// Loads those of the pages at these addresses that are stored and absent, once there is
+  /// memory for them.
+  void prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable = false,
+                const std::shared_ptr<Receipt>& receipt = {});
+  /// The same for pages that the program has not asked for, and may have no access to.
+  void guess(std::vector<uintptr_t> addresses, Urgency urgency, bool writable,
+             const std::shared_ptr<Receipt>& receipt = {});
+  KnownAccess& known_access() { return known_access_; }
+  bool is_worth_prefetching(uintptr_t address);
+  /// Maps the page if it is absent here and its image has it, which takes no charge.
+  bool map_if_resident(uintptr_t address);
+  /// Another process's install is about to map this absent page of an image.
+  ProcessMemory::AlsoMapped expect_mapping(PageRef page);
+  const Image::Claim::Client* as_client() const { return this; }
+  size_t under_way() const { return loads_.size() + awaiting_memory_; }
+
+  /// As ProcessMemory::read, for which it is the client.
+  std::span<const KernelMessage> read() { return memory_.read(*this); }
+  /// Takes back the pages that wait for a worker. Call it before a change to the address space.
+  void withdraw() { memory_.withdraw(*this); }
+  /// While paused, the kernel's mappings have changed and ours have not, so nothing is installed.
+  void pause();
+  /// It also starts on the pages that are incomplete.
+  void resume();
+  bool paused() const { return paused_; }
+  /// While the tables may have pages that the process should not, only faults get any.
+  void set_only_faults(bool only_faults) { only_faults_ = only_faults; }
+  /// Gives up the loads of pages that are gone. Call it after a change to the address space.
+  void forget_stale();
+
+  /// The kernel has refused to fill this page, since some of it is not watched. `take_unmapped`
+  /// gives the last such page once, and else an empty range.
+  void note_unmapped(Range page) { unmapped_ = page; }
+  Range take_unmapped() { return std::exchange(unmapped_, {}); }
+
+  /// Called for each page that has been loaded as the process's own.
+  std::function<void(PageRef)> loaded_privately = [](PageRef) {};
+  /// The file behind this range has a damaged seal, so its pages must reach no image.
+  std::function<void(Range)> unvouched;
+
+ private:
+  struct Load {
+    uint64_t key;
+    Range range;
+    Charge charge;
+    Urgency urgency;
+    bool writable;
+    std::shared_ptr<Receipt> receipt;
+    std::vector<Time> faults;
+    /// These are set once it has arrived. It is held only if it could not be installed.
+    std::optional<Outcome> outcome;
+    std::unique_ptr<HeldPage> held;
+    /// Its one waiter has been woken early, and has not been seen to fault again.
+    bool woken = false;
+    /// For a page of an image.
+    std::unique_ptr<Image::Claim> claim;
+  };
+
+  void prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
+                        bool writable, const std::shared_ptr<Receipt>& receipt);
+  void fetch(const std::shared_ptr<Load>& load, PageRef page);
+  void resume(uint64_t key) override;
+  void hurry(uint64_t key) override;
+  void arrived(Load& load, const Fetched& fetched);
+  void install(Load& load, Bytes bytes);
+  void installed(const ProcessMemory::Install& install, ProcessMemory::Filled filled,
+                 Bytes bytes) override;
+  void delay(const std::shared_ptr<Load>& load, Bytes bytes);
+  void count(const Load& load, PageRef page);
+  void abandon(const Load& load, PageRef page);
+  void install_delayed();
+  void complete_marked();
+  void plan_early_wake(const std::weak_ptr<Load>& load, Time fault);
+  void wake_early();
+
+  Timers& timers_;
+  Quota& quota_;
+  JobStatus& status_;
+  AddressSpace& space_;
+  ProcessMemory& memory_;
+  KnownAccess known_access_{memory_, quota_.tuning().queued_prefetch};
+  /// By the page's key. Each holds a page's charge, so the node's memory bounds them.
+  tsl::robin_map<uint64_t, std::shared_ptr<Load>> loads_;
+  std::vector<std::weak_ptr<Load>> delayed_;
+  size_t awaiting_memory_ = 0;
+  bool paused_ = false;
+  bool only_faults_ = false;
+  Range unmapped_;
+  Timer retry_;
+  EarlyWake early_;
+  std::weak_ptr<Load> to_wake_;
+  Range woken_;
+  Timer wake_early_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,158 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "agent/control.h"
+#include "core/base/types.h"
+#include "restart/kept/format.h"
+
+namespace pagelend::pager {
+
+using job::kOsPageBytes;
+using job::Range;
+using job::round_down;
+using job::round_up;
+
+class ImageFiles;
+
+/// How soon to try again when the kernel is busy with an event.
+inline constexpr Duration kRetryDelay = 50us;
+inline constexpr const char* kNoMemoryForPage =
+    "the kernel has no memory for one of its pages: its cgroup's limit is too low";
+
+struct Fault {
+  uintptr_t address = 0;
+  bool write = false;
+  /// The page was present, and write-protected.
+  bool protection = false;
+  /// In the process's own pid namespace.
+  pid_t thread = 0;
+  Time seen;
+
+  bool operator==(const Fault& other) const {
+    return address == other.address && thread == other.thread && write == other.write &&
+           protection == other.protection;
+  }
+};
+
+/// Of an unmap that the kernel has told of. See FailedUnmaps.
+enum class UnmapOutcome : uint8_t { undecided, done, failed, unknown };
+
+/// A fault, or an event that tells of a change to the mappings. Its thread waits until an event has
+/// been read. A discard takes effect after that, and the other changes have done so before.
+struct KernelMessage {
+  enum class Kind : uint8_t { fault, unmap, discard, move, fork };
+
+  Kind kind = Kind::fault;
+  Fault fault;
+  /// What an unmap, a discard or a move empties, and where the move's pages go.
+  Range range;
+  uintptr_t to = 0;
+  /// The userfaultfd of a fork's child, which the reader must take over.
+  int child = -1;
+  /// Paging gives an unmap one, and Changes decides it.
+  std::shared_ptr<UnmapOutcome> outcome;
+};
+
+inline KernelMessage message_of(const kept::Event& event) {
+  using enum KernelMessage::Kind;
+  constexpr std::array kKinds{unmap, discard, move, fork};
+  return {.kind = kKinds.at(static_cast<size_t>(event.type)),
+          .range = {event.start, event.end},
+          .to = event.to,
+          .child = event.descriptors[0]};
+}
+
+/// All that paging asks of the kernel about one process. The daemon gives it a userfaultfd, and the
+/// simulator a fake. Only a process's own threads can take its pages away, so eviction is not here:
+/// see Orders. No call throws, since the process can change or die at any time.
+class ProcessMemory {
+ public:
+  enum class Status : uint8_t {
+    done,
+    busy,      ///< The kernel has an event for us, or the process has yet to act on one. Try again.
+    unmapped,  ///< An event will say so.
+    dead,
+    failed,
+  };
+  struct Filled {
+    Status status = Status::done;
+    /// Some of the range is now present that was not.
+    bool progress = false;
+    /// Some of it was present already, and has been left as it was.
+    bool overlap = false;
+    /// A bit for each of the range's first 64 halves that this call has filled.
+    uint64_t halves = 0;
+  };
+
+  class Client;
+  /// Where another process maps the same page of an image. It hears nothing of the result.
+  struct AlsoMapped {
+    const Client* client;
+    ProcessMemory* memory;
+    Range range;
+  };
+  struct Install {
+    /// For the client.
+    uint64_t key = 0;
+    Range range;
+    /// Where in the page the range's bytes start.
+    size_t offset = 0;
+    bool writable = false;
+    /// How many threads are known to wait. With none, nobody is woken.
+    size_t waiters = 0;
+    /// If set, the range maps this page of an image. Any bytes are written there first.
+    const ImageFiles* image = nullptr;
+    PageIndex image_page = 0;
+    std::vector<AlsoMapped> also;
+  };
+  class Client {
+   public:
+    virtual ~Client() = default;
+    /// A withdrawn install ends as `busy`. The page lasts for the call.
+    virtual void installed(const Install& install, Filled filled, Bytes page) = 0;
+  };
+
+  virtual ~ProcessMemory() = default;
+
+  /// Gives some of the waiting messages, or none for now; they last until the next read. Every page
+  /// that was installed before has been reported, and after an event no install is left.
+  virtual std::span<const KernelMessage> read(Client& client) = 0;
+  /// The next daemon finds the events of the last read, until it has been told that each in turn
+  /// is being heard, and then null.
+  virtual void hearing(const KernelMessage* /*event*/) {}
+  /// A thread has changed the mappings, and its event is unread or has only just been read.
+  virtual bool has_event() = 0;
+
+  /// Fills what is missing of a page, perhaps on another thread. The client hears of the result
+  /// once, perhaps before this returns.
+  virtual void install(Client& client, const Install& install, Bytes page) = 0;
+  /// Ends the client's installs, one way or the other, before it returns.
+  virtual void withdraw(Client& client) = 0;
+  /// These two fill what is missing at once, writable, and wake the threads that wait for it.
+  /// `zero` takes at most 64 halves.
+  virtual Filled fill(Range range, Bytes bytes) = 0;
+  virtual Filled zero(Range range) = 0;
+  /// Maps pages that an image has, write-protected, and wakes nobody. Any thread may call it.
+  virtual Filled map_image(Range range) = 0;
+  /// Also wakes the threads that wait to write.
+  virtual Status unprotect(Range range) = 0;
+  virtual void wake(Range range) = 0;
+  virtual void wake_all() = 0;
+
+  /// From now on, missing and write-protected pages in the range fault.
+  virtual bool watch(Range range) = 0;
+  /// Does nothing, and gives `failed` or `done` if one watched mapping has the whole range.
+  virtual Status status_at(Range range) = 0;
+  /// One of the kernel's mappings has all of it, and is watched. Also true while `has_event`.
+  virtual bool watches_as_one(Range range) = 0;
+
+  /// The time now, which is later than the turn's by what the calls above have taken.
+  virtual Time clock() const = 0;
+  /// Until then messages are read without sleeping.
+  virtual Time polled_until() const = 0;
+};
+
+}  // namespace pagelend::pager

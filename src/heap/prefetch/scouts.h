@@ -1,0 +1,28 @@
+#pragma once
+
+#include "ahead/run_ahead.h"
+#include "heap/options/process_options.h"
+#include "heap/prefetch/predictor.h"
+
+namespace pagelend::pager {
+
+/// Run-ahead as a predictor: scouts run a waiting thread's code to find the pages that come next.
+class Scouts final : public ahead::RunAhead, public Predictor {
+ public:
+  Scouts(ahead::ScoutPool& pool, ProcessHandle process, ahead::JobPages& pages,
+         ahead::Counters& counters, ProcessOptions& options)
+      : RunAhead(pool, std::move(process), pages, counters,
+                 {.is_wanted = [&options] { return options.is_on(Option::scouts); },
+                  .tell = std::bind_front(&ProcessOptions::tell, &options, Option::scouts)}),
+        options_(options) {}
+
+  void before_fetch(const Miss& miss) override {
+    options_.stalled();
+    stalled(miss.thread, {miss.address, miss.start, miss.under_way});
+  }
+
+ private:
+  ProcessOptions& options_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,144 @@
+#include "heap/unpaged/unpaged_watch.h"
+
+#include "ahead/stubs/window.h"
+#include "heap/linux/installer.h"
+#include "heap/linux/proc_maps.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr Duration kInterval = 100ms;
+constexpr Duration kCloseInterval = 10ms;
+constexpr size_t kMaxAdoptedAtOnce = 256;
+/// Of one mapping, to see whether it is worth a note.
+constexpr size_t kMaxSampledBytes = size_t{256} << 20U;
+/// What code, tables and small stacks usually take.
+constexpr size_t kUsualBytes = size_t{8} << 20U;
+constexpr size_t kWorthNotingBytes = size_t{4} << 20U;
+
+std::string describe(const KernelMapping& mapping) {
+  if (mapping.name == "[stack]") return "the main thread's stack";
+  if (mapping.anonymous) return "memory that was not mapped through the C library";
+  if (mapping.shared && mapping.writable) return fmt::format("the shared memory {}", mapping.name);
+  return fmt::format("the kernel's mapping of {}", mapping.name);
+}
+
+bool is_worth_noting(const ProcessHandle& process, const KernelMapping& mapping) {
+  if (mapping.range.bytes() > kMaxSampledBytes && !mapping.anonymous) return true;
+  const size_t enough = kWorthNotingBytes / kOsPageBytes;
+  const Range sample = mapping.range.within({0, mapping.range.start + kMaxSampledBytes});
+  return populated_halves(open_pagemap(process), sample, enough).size() == enough;
+}
+
+}  // namespace
+
+UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blocking,
+                           UnpagedCharges& charges, JobStatus& status, AddressSpace& space,
+                           const Loader& loader, Adopter& adopter, Grant& grant,
+                           ProcessHandle process, bool makes_raw_calls,
+                           std::function<Files(size_t)> files)
+    : blocking_(blocking),
+      charges_(charges),
+      status_(status),
+      space_(space),
+      loader_(loader),
+      adopter_(adopter),
+      grant_(grant),
+      process_(std::move(process)),
+      makes_raw_calls_(makes_raw_calls),
+      files_(std::move(files)),
+      explained_(kUsualBytes),
+      check_(slicer, [this] { check(); }),
+      next_check_(timers, [this] { check_.ask(); }) {
+  next_check_.start_in(kCloseInterval);
+}
+
+template <class Look, class Use>
+void UnpagedWatch::look(Look look, Use use) {
+  ++looking_;
+  blocking_.fetch(std::move(look), lifetime_.guard([this, use = std::move(use)](const auto& seen) {
+    --looking_;
+    use(seen);
+  }));
+}
+
+// The kernel may show these while the tables do not: pages that a worker has only just installed,
+// which are charged already, and those that are being discarded.
+size_t UnpagedWatch::bytes_in_transit() const {
+  const Range discarded = grant_.discarded().within(job::kEverywhere);
+  return std::min(loader_.under_way(), Installer::kMostWaiting) * kPageBytes +
+         (discarded.empty() ? 0 : discarded.bytes());
+}
+
+size_t UnpagedWatch::bytes_outside(const ProcessSize& size, size_t paid_bytes) const {
+  const size_t charged = (space_.residency().size() + space_.residency().shared()) * kPageBytes +
+                         std::min(size.anonymous, grant_.covered_pages() * kPageBytes) +
+                         std::min(size.resident - size.anonymous, paid_bytes);
+  return size.page_tables + size.resident - std::min(size.resident, charged);
+}
+
+void UnpagedWatch::check() {
+  // A discard may end while the size is read.
+  const size_t in_transit = bytes_in_transit();
+  const ProcessSize size = size_of(process_);
+  grant_.review(size);
+  const Files files = files_(size.resident - size.anonymous);
+  const size_t seen = bytes_outside(size, files.paid_bytes);
+  const size_t outside = outside_ = std::clamp(outside_, seen - std::min(seen, in_transit), seen);
+  // What a small program leaves of the usual bytes is no room for a file's pages.
+  if (!files.has_unpaid || !outside_without_files_) outside_without_files_ = outside;
+  const size_t usual = std::min(kUsualBytes, *outside_without_files_);
+  const size_t before = part_.charged;
+  charges_.set(part_, (outside - std::min(outside, usual)) / kPageBytes);
+  if (files.has_unpaid || charges_.has_uncharged()) charges_.share_nodes_excess();
+  const bool may_grow = makes_raw_calls_ || files.has_unpaid || part_.charged > before + kRunPages;
+  next_check_.start_in(may_grow ? kCloseInterval : kInterval);
+  charges_.saw(outside - std::min(outside, size.page_tables));
+  if (looking_ > 0 || loader_.paused() || adopter_.is_busy()) return;
+  if (const auto unexplained = std::exchange(unexplained_, {})) {
+    const size_t left = std::min(outside, *unexplained);
+    explained_ = left + std::max(left / 2, kWorthNotingBytes);
+  }
+  if (outside <= explained_) return;
+  // smaps walks all page tables, which takes long in a large process, so only adoption reads it.
+  look([process = process_,
+        file = adopts() ? "smaps" : "maps"] { return read_mappings(process, file); },
+       [this, outside](const std::vector<KernelMapping>& mappings) {
+         if (loader_.paused()) return;
+         unexplained_ = outside;
+         inspect(mappings);
+       });
+}
+
+void UnpagedWatch::inspect(const std::vector<KernelMapping>& mappings) {
+  std::vector<KernelMapping> large;
+  size_t tried = 0;
+  for (const KernelMapping& mapping : mappings) {
+    if (mapping.executable || !space_.areas().within(mapping.range).empty()) continue;
+    if (mapping.name.find(lines::kFileName) != std::string::npos) continue;
+    if (adopts() && Adopter::suits_raw_programs(mapping)) {
+      if (++tried > kMaxAdoptedAtOnce) {
+        unexplained_.reset();
+        break;
+      }
+      if (adopter_.adopt(mapping.range)) continue;
+    }
+    const bool is_granted = grant_.is_open() && mapping.anonymous;
+    if (!is_granted && mapping.range.bytes() >= kWorthNotingBytes) large.push_back(mapping);
+  }
+  if (large.empty()) return;
+  look(
+      [process = process_, large = std::move(large)] {
+        std::vector<std::string> names;
+        for (const KernelMapping& mapping : large) {
+          if (is_worth_noting(process, mapping)) names.push_back(describe(mapping));
+        }
+        return names;
+      },
+      [this](const std::vector<std::string>& names) {
+        for (const std::string& name : names)
+          status_.note(fmt::format("{} could not be paged", name));
+      });
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "heap/linux/userfault.h"
+#include "heap/paging/area_map.h"
+#include "heap/unpaged/reservation.h"
+
+namespace pagelend::pager {
+
+/// The parts of a process's large mappings that it has not touched yet, while the kernel holds its
+/// memory. They need no reservation, since they are watched. The first touch of a block reserves
+/// it, and leaves it to the kernel from then on. No content depends on this, only the ledger.
+class UntouchedBlocks {
+ public:
+  UntouchedBlocks(Userfault userfault, size_t block_pages)
+      : userfault_(std::move(userfault)), block_bytes_(block_pages * kPageBytes) {}
+
+  size_t bytes() const { return bytes_; }
+  bool holds(uintptr_t address) const { return ranges_.find(address) != nullptr; }
+  bool overlaps(Range range) const { return !ranges_.within(range).empty(); }
+
+  void inherit(const UntouchedBlocks& parent);
+  /// The mapping is new, and no thread knows of it. False if it must be reserved as a whole.
+  bool add(Range mapping);
+  /// A block that is `doubled` is about as large as what is open right below it.
+  enum class Size : uint8_t { small, doubled, large };
+  /// Opens a block around the address. False if `own` cannot grow by it.
+  bool touch(uintptr_t address, Size size, Reservation& own);
+  /// The same for just this range.
+  bool open(Range range, Reservation& own);
+  /// The range has been unmapped or moved.
+  void forget(Range range);
+  /// Opens all without a reservation, but for what has come to be `paged`.
+  void open_all(const AreaMap& paged);
+
+ private:
+  size_t block_at(uintptr_t address, Size size) const;
+
+  Userfault userfault_;
+  /// Of a large block. It is zero if the job is too small for blocks.
+  size_t block_bytes_;
+  AreaMap ranges_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace pagelend::pager

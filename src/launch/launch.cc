@@ -1,0 +1,143 @@
+#include "launch/launch.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+
+#include <ranges>
+
+#include "agent/attaching/loadable.h"
+#include "agent/attaching/passage.h"
+#include "agent/base/say.h"
+#include "config/config.h"
+#include "config/machine_memory.h"
+#include "heap/limits/allocations.h"
+#include "heap/linux/datagrams.h"
+
+namespace pagelend {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kCannotRun = 126;
+constexpr int kNotFound = 127;
+constexpr std::array kTimers{ITIMER_REAL, ITIMER_VIRTUAL, ITIMER_PROF};
+
+std::string variable(const char* name, const char* otherwise = "") {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : otherwise;
+}
+
+std::string find_program(const std::string& name) {
+  if (name.find('/') != std::string::npos) return name;
+  const std::string path = variable("PATH", "/usr/local/bin:/usr/bin:/bin");
+  for (const auto folder : std::views::split(path, ':')) {
+    const fs::path file =
+        fs::path(folder.empty() ? "." : std::string(folder.begin(), folder.end())) / name;
+    std::error_code unknown;
+    if (access(file.c_str(), X_OK) == 0 && fs::is_regular_file(file, unknown)) return file;
+  }
+  throw RunFailure(kNotFound, fmt::format("{}: command not found", name));
+}
+
+std::string find_agent() {
+  const fs::path folder = fs::read_symlink("/proc/self/exe").parent_path();
+  const fs::path installed =
+      (folder / PAGELEND_AGENT_FOLDER / PAGELEND_AGENT_FILE).lexically_normal();
+  for (const fs::path& file : {folder / PAGELEND_AGENT_FILE, installed}) {
+    if (access(file.c_str(), R_OK) != 0) continue;
+    if (file.native().find_first_of(" :") == std::string::npos) return file;
+    throw RunFailure(
+        job::kFailureStatus,
+        fmt::format("{} cannot be preloaded: move it to a path without spaces or colons",
+                    file.native()));
+  }
+  throw RunFailure(job::kFailureStatus, fmt::format("cannot read {}", installed.native()));
+}
+
+// Slurm gives a step's allocation as RLIMIT_RSS, which the kernel ignores.
+uint64_t resident_limit() {
+  rlimit resident{};
+  getrlimit(RLIMIT_RSS, &resident);
+  return resident.rlim_cur;
+}
+
+}  // namespace
+
+Launch::Launch(std::vector<std::string> command, const SwapFloor& swap, bool prefers_swap)
+    : command_(std::move(command)), swap_(swap), program_(find_program(command_.at(0))) {
+  const char* reason =
+      prefers_swap ? "--swap was given" : agent::why_not_loadable(AT_FDCWD, program_.c_str(), 0);
+  if (reason != nullptr && !swap.is_on()) {
+    throw RunFailure(
+        kCannotRun, fmt::format("{} cannot be paged: {}, and kernel swap is off (pagelend swap on)",
+                                program_, reason));
+  }
+  if (reason == nullptr && !swap.is_the_only_way()) agent_ = find_agent();
+  sigprocmask(SIG_SETMASK, nullptr, &blocked_);
+  sigaction(SIGCHLD, nullptr, &on_child_);
+  getrlimit(RLIMIT_NOFILE, &descriptors_);
+}
+
+void Launch::take_timers() {
+  constexpr itimerval kStopped{};
+  for (const int kind : kTimers) setitimer(kind, &kStopped, &timers_.at(kind));
+}
+
+pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
+  const pid_t parent = getpid();
+  const pid_t child = must(fork(), "cannot start {}", program_);
+  if (child != 0) return child;
+
+  // The node cannot find the command before that has started, and nobody else may be left to.
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(job::kFailureStatus);
+  // Slurm started `pagelend run` in the command's place, and scripts count on leading their group.
+  if (variable("SLURM_TASK_PID") == std::to_string(run_)) {
+    setenv("SLURM_TASK_PID", std::to_string(getpid()).c_str(), 1);
+    // Under `srun --pty` the kernel ignores Ctrl-Z for the old group, and would not for a new one.
+    if (getpgrp() == run_ && !Fd(open("/dev/tty", O_RDONLY | O_CLOEXEC | O_NONBLOCK)))
+      setpgid(0, 0);
+  }
+  if (!has_agent()) swap_.enter();
+  setenv(kRunDirVariable, run_dir.c_str(), 1);
+  if (has_agent()) {
+    std::string preload = variable("LD_PRELOAD");
+    // In another job's container, that job's agent comes first.
+    if (preload.starts_with(agent::kPassagePrefix) && !variable(job::kTokenVariable).empty()) {
+      preload.erase(0, std::min(preload.find(':'), preload.size() - 1) + 1);
+    }
+    if (preload.find(agent_) == std::string::npos) {
+      preload = agent_ + (preload.empty() ? "" : ":") + preload;
+    }
+    setenv("LD_PRELOAD", preload.c_str(), 1);
+    setenv(agent::kErrorsVariable, agent::identity_of(STDERR_FILENO).data(), 1);
+    setenv(job::kTokenVariable, pager::to_text(token).c_str(), 1);
+  }
+  std::vector<char*> arguments;
+  arguments.reserve(command_.size() + 1);
+  for (const std::string& word : command_) arguments.push_back(const_cast<char*>(word.c_str()));
+  arguments.push_back(nullptr);
+
+  setrlimit(RLIMIT_NOFILE, &descriptors_);
+  sigaction(SIGCHLD, &on_child_, nullptr);
+  for (const int kind : kTimers) setitimer(kind, &timers_.at(kind), nullptr);
+  sigprocmask(SIG_SETMASK, &blocked_, nullptr);
+  execvp(program_.c_str(), arguments.data());
+  const int error = errno;
+  agent::say({"cannot run ", program_.c_str(), ": ", std::strerror(error)});
+  _exit(error == ENOENT ? kNotFound : kCannotRun);
+}
+
+uint64_t allocated_bytes() {
+  const MachineMemory machine;
+  const uint64_t bytes = std::min(machine.read().total, resident_limit());
+  return bytes >= machine.installed() ? 0 : pager::usable_bytes(bytes);
+}
+
+SlurmStep slurm_step() {
+  const std::string job = variable("SLURM_JOB_ID");
+  if (job.empty()) return {};
+  return {fmt::format("{:.20}.{:.20}", job, variable("SLURM_STEP_ID")), resident_limit()};
+}
+
+}  // namespace pagelend

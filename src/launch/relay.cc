@@ -1,0 +1,199 @@
+#include "launch/relay.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <fstream>
+
+#include "launch/descendants.h"
+#include "launch/inheritance.h"
+#include "launch/terminal.h"
+#include "os/processes.h"
+
+namespace pagelend {
+namespace {
+
+constexpr const char* kName = "page-relay";
+/// Slurm and systemd signal a job's processes one by one, so the relay's copy may come this late.
+constexpr timespec kSweepTime{.tv_nsec = 20'000'000};
+/// How often a command that may want the terminal is looked for.
+constexpr int kLookMilliseconds = 50;
+
+// Whoever picks `pagelend run` by its name or its arguments must miss the relay.
+void take_own_name() {
+  prctl(PR_SET_NAME, kName);
+  std::ifstream file("/proc/self/cmdline");
+  const auto bytes = std::distance(std::istreambuf_iterator<char>(file), {});
+  if (bytes > 0) std::strncpy(program_invocation_name, kName, bytes - 1);
+}
+
+// Slurm may know a task only by its group, and kill that when the job ends. So while the command's
+// group has members, one process stands in for them there, and another kills them if it dies.
+void stand_in_for_group(pid_t command) {
+  const auto is_left = [command](pid_t other) {
+    return other != command && getpgid(other) == command;
+  };
+  std::array<int, 2> ends{};
+  if (std::ranges::none_of(all_processes(), is_left) ||
+      socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) != 0 || fork() != 0) {
+    return;
+  }
+  const pid_t watcher = fork();
+  if (watcher >= 0) setpgid(watcher == 0 ? getpid() : watcher, 0);
+  pollfd gone{ends.at(watcher == 0 ? 0 : 1), POLLIN};
+  close_all_but({gone.fd});
+  while (killpg(command, 0) == 0) {
+    if (poll(&gone, 1, kLookMilliseconds) == 0) continue;
+    if (watcher == 0) killpg(command, SIGKILL);
+    return;
+  }
+}
+
+bool is_slurms_task(pid_t run) {
+  const char* task = std::getenv("SLURM_TASK_PID");
+  return task != nullptr && task == std::to_string(run) && getpgrp() == run;
+}
+
+}  // namespace
+
+/// `pagelend run` has had a signal. The answer is whether the relay has had it too.
+struct Relay::Question {
+  int number;
+  pid_t sender;
+  /// It must reach the command even if it was not sent to the whole group.
+  bool is_owed;
+};
+
+/// The relay's own side.
+class Relay::Process {
+ public:
+  Process(int socket, const Witness& witness, pid_t run, pid_t command)
+      : socket_(socket), witness_(witness), command_(command), run_leads_(run == getpgrp()) {}
+
+  void follow_command(const Fd& keeper) {
+    TerminalLoan terminal(command_, run_leads_);
+    const Fd command = open_process(command_);
+    close_all_but({socket_, witness_.answers(), terminal.fd(), command.get(), keeper.get()});
+    for (;;) {
+      std::array<pollfd, 3> ready{
+          {{command.get(), POLLIN}, {socket_, POLLIN}, {keeper.get(), POLLIN}}};
+      poll(ready.data(), ready.size(), terminal.fd() >= 0 ? kLookMilliseconds : -1);
+      // A small program has no agent that would end it, and nobody else may be left to.
+      if (ready[2].revents != 0) {
+        prctl(PR_SET_CHILD_SUBREAPER, 1);
+        return kill_descendants();
+      }
+      if (ready[0].revents != 0) return;
+      if (ready[1].revents != 0) answer(terminal);
+      terminal.follow_command();
+    }
+  }
+
+ private:
+  void answer(TerminalLoan& terminal) {
+    Question question{};
+    if (recv(socket_, &question, sizeof question, 0) != sizeof question) {
+      socket_ = -1;
+      return;
+    }
+    const timespec patience = question.is_owed ? kSweepTime : timespec{};
+    const bool to_group = take_signal_of(question.number, question.sender, patience);
+    // A command in our group has had the signal either way.
+    const bool matters = to_group && getpgid(command_) != getpgrp();
+    const bool to_all = witness_.has_had(keeper_, question.number, question.sender,
+                                         matters ? patience : timespec{}) &&
+                        to_group;
+    if (question.number == SIGCONT) terminal.before_continuing();
+    if (!to_all && question.sender != command_ && question.sender != getpid()) {
+      deliver(question, to_group);
+    }
+    send(socket_, &to_group, sizeof to_group, MSG_NOSIGNAL);
+  }
+
+  void deliver(const Question& question, bool to_group) const {
+    const pid_t group = getpgid(command_);
+    if (to_group && group == getpgrp()) return;
+    // Without `pagelend run`, the command would have led the group that the sender meant.
+    if (to_group && run_leads_) {
+      killpg(group, question.number);
+    } else if (question.is_owed) {
+      kill(command_, question.number);
+    }
+  }
+
+  int socket_;
+  const Witness& witness_;
+  pid_t keeper_ = getppid();
+  pid_t command_;
+  bool run_leads_;
+};
+
+Relay::Relay() : run_(getpid()) {
+  std::array<int, 2> ends{};
+  must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  ours_ = Fd(ends[0]);
+  theirs_ = Fd(ends[1]);
+}
+
+Relay::Started Relay::start(const std::function<pid_t()>& start_command) const {
+  std::array<int, 2> ends{};
+  must(pipe2(ends.data(), O_CLOEXEC), "pipe");
+  const Fd reader(ends[0]);
+  Fd writer(ends[1]);
+  const Fd keeper = open_process(getpid());
+  const pid_t relay = must(fork(), "cannot start a process");
+  // A negative errno, if it could not be started.
+  pid_t command = -ESRCH;
+  if (relay != 0) {
+    writer = Fd();
+    std::ignore = read(reader.get(), &command, sizeof command);
+    if (command > 0) return {relay, command};
+    throw std::system_error(-command, std::generic_category(), "cannot start the command");
+  }
+  const pid_t self = getpid();
+  send(theirs_.get(), &self, sizeof self, MSG_NOSIGNAL);
+  try {
+    command = start_command();
+  } catch (const std::system_error& error) {
+    command = -error.code().value();
+  }
+  // The command has missed what came before its start.
+  drop_pending_signals();
+  std::ignore = write(writer.get(), &command, sizeof command);
+  if (command < 0) _exit(0);
+  take_own_name();
+  Process(theirs_.get(), witness_, run_, command).follow_command(keeper);
+  if (is_slurms_task(run_)) stand_in_for_group(command);
+  _exit(0);
+}
+
+void Relay::hear_greeting() {
+  recv(ours_.get(), &relay_, sizeof relay_, 0);
+  theirs_ = Fd();
+}
+
+// The terminal signals the whole group, but for the hangup that it sends to a session's leader.
+void Relay::pass_on(const signalfd_siginfo& signal) const {
+  const auto number = static_cast<int>(signal.ssi_signo);
+  const bool is_owed = signal.ssi_code <= 0 || (number == SIGHUP && getsid(0) == getpid());
+  bool to_group = ask({number, static_cast<pid_t>(signal.ssi_pid), is_owed});
+  // An ordinary signal is pending only once, so the relay's copy may have stood for a later one
+  // too.
+  while (to_group && number < SIGRTMIN) {
+    const siginfo_t next = take_signal(number);
+    if (next.si_signo == 0) return;
+    ask({number, next.si_pid, std::cmp_not_equal(next.si_pid, signal.ssi_pid)});
+  }
+}
+
+bool Relay::ask(const Question& question) const {
+  return send(ours_.get(), &question, sizeof question, MSG_NOSIGNAL) > 0 &&
+         await_answer(ours_.get(), relay_);
+}
+
+}  // namespace pagelend

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "config/job_options.h"
+#include "launch/target.h"
+
+namespace pagelend {
+
+/// Gathers all that has a say in a job's options, from the command line to the defaults.
+class RunRules {
+ public:
+  /// Adds --lines and the like. This must outlive the parsing.
+  void add_options(CLI::App& command);
+
+  /// Reads the environment, the user's file and the site's. Throws if one of them is wrong.
+  OptionRules gather(const Target& target) const;
+
+ private:
+  ByOption<std::string> words_;
+};
+
+/// Tells agents, through the environment, which programs may import. They must leave the reads of
+/// any other alone before they have met the node.
+void name_importers(const OptionRules& rules);
+
+}  // namespace pagelend

@@ -1,0 +1,167 @@
+#include "launch/supervisor.h"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include "admin/unix_socket.h"
+#include "heap/linux/lease_mark.h"
+#include "launch/advice.h"
+#include "launch/descendants.h"
+#include "launch/inheritance.h"
+#include "launch/keeper.h"
+#include "launch/last_signals.h"
+#include "os/descriptor_limit.h"
+#include "os/processes.h"
+
+namespace pagelend {
+namespace {
+
+using job::Kind;
+
+std::optional<pager::Parcel> await_parcel(int socket) {
+  for (;;) {
+    std::optional<pager::Parcel> parcel = pager::receive_parcel(socket);
+    if (parcel || errno != EAGAIN) return parcel;
+    pollfd readable{.fd = socket, .events = POLLIN};
+    poll(&readable, 1, -1);
+  }
+}
+
+}  // namespace
+
+Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool has_agent,
+                       const std::string& description)
+    : run_dir_(std::move(run_dir)) {
+  if (!has_agent) return;
+  std::optional<pager::Parcel> answer;
+  for (int attempt = 0; !answer && attempt < job::kMaxAttempts; ++attempt) {
+    try {
+      node_ = connect_unix(run_dir_ / job::kSocketName, SOCK_SEQPACKET);
+    } catch (const std::system_error& error) {
+      throw RunFailure(job::kFailureStatus,
+                       fmt::format("the node is not running: {}", error.what()));
+    }
+    pager::send_parcel(node_.get(),
+                       {.kind = Kind::start, .process = slurm_step().bytes, .number = cap_bytes},
+                       description);
+    answer = await_parcel(node_.get());
+  }
+  // A daemon may die after it has recorded the job, and the next one then answers.
+  if (!answer || (answer->message.kind != Kind::accepted && answer->message.kind != Kind::resume)) {
+    throw RunFailure(job::kFailureStatus, fmt::format("the node did not take the job: {}",
+                                                      answer ? answer->text : "its daemon died"));
+  }
+  token_ = answer->message.token;
+  parked_files_ = std::move(answer->fd);
+}
+
+Supervisor::Ending Supervisor::run(const Launch& launch) {
+  raise_descriptor_limit();
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  (void)std::signal(SIGCHLD, SIG_DFL);
+  const sigset_t all = all_signals();
+  sigprocmask(SIG_BLOCK, &all, nullptr);
+  const Fd signals(must(signalfd(-1, &all, SFD_CLOEXEC | SFD_NONBLOCK), "signalfd"));
+  sigset_t child_ends;
+  sigemptyset(&child_ends);
+  sigaddset(&child_ends, SIGCHLD);
+  const Fd children(must(signalfd(-1, &child_ends, SFD_CLOEXEC | SFD_NONBLOCK), "signalfd"));
+  const Fd self = open_process(getpid());
+  must(self.get(), "pidfd_open");
+  std::array<int, 2> ends{};
+  must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  to_keeper_ = Fd(ends[0]);
+  const Fd to_run(ends[1]);
+
+  started_ = std::chrono::steady_clock::now();
+  keeper_ = static_cast<pid_t>(
+      must(syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0), "cannot start a process"));
+  if (keeper_ == 0) {
+    Keeper({node_.get(), to_run.get(), self.get(), children.get(), relay_.witness().questions(),
+            parked_files_.get()})
+        .live([&] { return relay_.start([&] { return launch.start(run_dir_, token_); }); });
+  }
+  Census census(launch.has_agent());
+  follow_keeper(signals.get(), census);
+  // The keeper goes on, and must not lose what we close.
+  if (is_wait_cut_short()) close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE);
+  if (is_in_doubt())
+    ending_.failure = "a signal came before its node had confirmed that its files were unchanged";
+  ending_.notes = census.notes();
+  keep_status_through_signals(ending_.final_status());
+  return ending_;
+}
+
+void Supervisor::follow_keeper(int signals, Census& census) {
+  const Fd keeper = open_process(keeper_);
+  WaitAdvice advice(run_dir_);
+  while (!done_ && !is_wait_cut_short()) {
+    std::array<pollfd, 4> ready{{{keeper.get(), POLLIN},
+                                 {to_keeper_.get(), POLLIN},
+                                 {relay_.is_ready() ? signals : -1, POLLIN},
+                                 {relay_.greeting(), POLLIN}}};
+    // As an unsigned number, the -1 of no time limit is the longest.
+    poll(ready.data(), ready.size(),
+         static_cast<int>(
+             std::min<unsigned>(advice.milliseconds_to_next_look(), census.take(keeper_))));
+    advice.look_if_due();
+    if (ready[2].revents != 0) on_signal(signals);
+    if (ready[3].revents != 0) relay_.hear_greeting();
+    if (const auto parcel = pager::receive_parcel(to_keeper_.get())) {
+      on_keeper(*parcel);
+    } else if (ready[0].revents != 0) {
+      on_keeper({.message = {.kind = Kind::refused}, .text = "its keeper was killed"});
+      return kill_descendants();
+    }
+  }
+}
+
+void Supervisor::on_keeper(const pager::Parcel& parcel) {
+  const Kind kind = parcel.message.kind;
+  if ((kind == Kind::exited || kind == Kind::refused) && ending_.wall == Duration()) {
+    ending_.wall = std::chrono::steady_clock::now() - started_;
+  }
+  if (kind == Kind::exited) {
+    ending_.wait_status = static_cast<int>(parcel.message.number);
+    shutdown(to_keeper_.get(), SHUT_WR);
+    // A paused node may never send the report.
+    keep_status_through_signals(is_in_doubt() ? W_EXITCODE(job::kFailureStatus, 0)
+                                              : ending_.final_status());
+  }
+  if (kind == Kind::refused && ending_.failure.empty()) ending_.failure = parcel.text;
+  if (kind == Kind::report) ending_.report = parcel.text;
+  has_report_ |= kind == Kind::report;
+  done_ = kind == Kind::done;
+  // Waiting makes the command's use of resources ours.
+  if (done_ && parcel.message.number == 0) waitpid(keeper_, nullptr, 0);
+}
+
+bool Supervisor::is_in_doubt() const {
+  return node_ && !has_report_ && ending_.final_status() == 0 &&
+         pager::is_marked_as_leasing(parked_files_.get());
+}
+
+void Supervisor::on_signal(int signals) {
+  signalfd_siginfo signal{};
+  if (read(signals, &signal, sizeof signal) != sizeof signal) return;
+  const auto number = static_cast<int>(signal.ssi_signo);
+  relay_.pass_on(signal);
+  // It may have been stopped with our process group, just as it left that.
+  if (number == SIGCONT) kill(keeper_, SIGCONT);
+  sigset_t pending;
+  sigpending(&pending);
+  const bool continued = sigismember(&pending, SIGCONT) != 0;
+  if (!continued && (number == SIGTSTP || number == SIGTTIN || number == SIGTTOU)) {
+    sigset_t stop;
+    sigemptyset(&stop);
+    sigaddset(&stop, number);
+    (void)raise(number);
+    sigprocmask(SIG_UNBLOCK, &stop, nullptr);
+    sigprocmask(SIG_BLOCK, &stop, nullptr);
+  }
+}
+
+}  // namespace pagelend

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <sys/wait.h>
+
+#include "core/base/types.h"
+#include "heap/linux/datagrams.h"
+#include "launch/census.h"
+#include "launch/launch.h"
+#include "launch/relay.h"
+
+namespace pagelend {
+
+/// Stands for the command: it starts the job's Keeper, passes on signals and learns how the command
+/// ended. If the keeper is killed, it kills the job.
+class Supervisor {
+ public:
+  struct Ending {
+    /// As from waitpid.
+    int wait_status = 0;
+    Duration wall{};
+    /// The node's part of the report, in JSON. Empty if the node has died.
+    std::string report;
+    /// Why the job had to be ended, or empty.
+    std::string failure;
+    /// What the Census has found.
+    std::set<std::string> notes;
+
+    /// How `pagelend run` is to end, as from waitpid.
+    int final_status() const {
+      return failure.empty() ? wait_status : W_EXITCODE(job::kFailureStatus, 0);
+    }
+  };
+
+  /// Starts a job on the node. `cap_bytes` is zero for none. Throws RunFailure.
+  /// A job without the agent needs nothing of the daemon. `description` is the text of Kind::start.
+  Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool has_agent,
+             const std::string& description);
+
+  /// Returns once the command has exited. Afterwards no signal is blocked.
+  Ending run(const Launch& launch);
+
+ private:
+  void follow_keeper(int signals, Census& census);
+  void on_keeper(const pager::Parcel& parcel);
+  void on_signal(int signals);
+  /// A success that the node has yet to confirm, since a paged file may have changed.
+  bool is_in_doubt() const;
+
+  std::filesystem::path run_dir_;
+  Fd node_;
+  Fd parked_files_;
+  job::Token token_;
+  Fd to_keeper_;
+  Relay relay_;
+  pid_t keeper_ = 0;
+  Time started_;
+  bool has_report_ = false;
+  bool done_ = false;
+  Ending ending_;
+};
+
+}  // namespace pagelend

@@ -1,1 +1,0 @@
-pagelend_library(pagelend_nbd pagelend_store pagelend_admin pagelend_config)

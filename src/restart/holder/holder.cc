@@ -1,0 +1,288 @@
+#include "restart/holder/holder.h"
+
+#include <fcntl.h>
+#include <malloc.h>
+#include <poll.h>
+#include <pthread.h>
+#include <sched.h>
+#include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+#include <functional>
+#include <set>
+
+#include "admin/unix_socket.h"
+#include "os/processes.h"
+#include "os/thread_names.h"
+#include "restart/holder/closing.h"
+#include "restart/holder/daemon_end.h"
+#include "restart/holder/handover.h"
+#include "restart/holder/mapped_memory.h"
+#include "restart/holder/orphans.h"
+#include "restart/holder/waiting_writers.h"
+#include "restart/kept/estate.h"
+
+namespace pagelend::holder {
+namespace {
+
+/// A daemon reads the descriptors as fast as they come.
+constexpr long kSendSeconds = 10;
+constexpr unsigned kStartSeconds = 5;
+/// A daemon that has missed so many pulses is taken to have stalled.
+constexpr int kPulsesMissed = 3;
+
+Fd make_file(const char* name) { return Fd(must(memfd_create(name, MFD_CLOEXEC), "memfd_create")); }
+
+Fd make_event() { return Fd(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")); }
+
+std::array<Fd, 2> make_pipe() {
+  std::array<int, 2> ends{};
+  must(pipe2(ends.data(), O_CLOEXEC), "pipe");
+  return {Fd(ends[0]), Fd(ends[1])};
+}
+
+ino_t inode_of(const std::filesystem::path& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+/// Calls `look` first, and waits for no longer than that says.
+int poll_after(const Look& look, std::span<pollfd> ready, Duration most = 1h) {
+  const Duration time = std::max<Duration>(std::min(look(), most), 1ms);
+  return poll(ready.data(), ready.size(), static_cast<int>(time / 1ms));
+}
+
+// It would keep the memory of jobs that have gone.
+void unmap_shared_memory() {
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string range, access, rest; std::getline(mappings >> range >> access, rest);) {
+    if (!access.ends_with('s')) continue;
+    const uintptr_t start = std::stoull(range, nullptr, 16);
+    munmap(reinterpret_cast<void*>(start),
+           std::stoull(range.substr(range.find('-') + 1), nullptr, 16) - start);
+  }
+}
+
+// Another of the daemon's threads may have had one of the C library's locks when this process was
+// cloned. So it takes now those that it will need. If it hangs, the daemon replaces it, and
+// the alarm is for when that has died.
+void leave_daemon_behind() {
+  sigset_t blocked;
+  sigfillset(&blocked);
+  sigdelset(&blocked, SIGALRM);
+  sigprocmask(SIG_SETMASK, &blocked, nullptr);
+  (void)std::signal(SIGALRM, SIG_DFL);
+  alarm(kStartSeconds);
+  unmap_shared_memory();
+  mallinfo2();
+  // A failed attempt takes the locks too, and a holder can do without threads.
+  pthread_t thread{};
+  if (pthread_create(&thread, nullptr, [](void* none) { return none; }, nullptr) == 0)
+    pthread_join(thread, nullptr);
+  alarm(0);
+}
+
+// A forked child's may have been read a moment ago, and have no record yet.
+std::set<int> all_userfaultfds() {
+  std::set<int> found;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
+    if (read_symlink(entry.path(), ignored) != "anon_inode:[userfaultfd]") continue;
+    found.insert(std::stoi(entry.path().filename()));
+  }
+  return found;
+}
+
+/// All are empty if there are no jobs.
+struct Held {
+  std::set<int> descriptors;
+  std::vector<pager::KeptJob> all;
+  WaitingWriters writers;
+  Orphans orphans;
+};
+
+Held find_jobs(int records_file) {
+  const MappedMemory records(records_file);
+  const kept::Estate estate(records.bytes(), {}, {});
+  Held held;
+  for (const auto& job : estate.root().all<kept::Job>()) held.all.emplace_back(job);
+  if (held.all.empty()) return {};
+  held.writers = WaitingWriters(estate);
+  held.orphans = Orphans(estate);
+  for (const auto& [descriptor, owners] : estate.named_descriptors())
+    held.descriptors.insert(descriptor);
+  held.descriptors.merge(all_userfaultfds());
+  std::erase_if(held.descriptors, [](int fd) { return fcntl(fd, F_GETFD) < 0; });
+  return held;
+}
+
+void give_up(const Held& jobs) {
+  for (const pager::KeptJob& job : jobs.all) {
+    job.release_if_finished();
+    shutdown(job.keeper, SHUT_RDWR);
+    job.kill_readers();
+  }
+}
+
+/// False if the time is up, or all jobs have ended, as they do when the machine shuts down.
+bool await_daemon(int listener, const Held& jobs, Time deadline, const Look& look) {
+  std::vector<pollfd> ready;
+  ready.reserve(jobs.all.size() + 1);
+  for (const pager::KeptJob& job : jobs.all) ready.push_back({job.keeper, POLLRDHUP});
+  ready.push_back({listener, POLLIN});
+  while (ready.size() > 1 && Time::clock::now() < deadline) {
+    if (poll_after(look, ready, deadline - Time::clock::now()) <= 0) continue;
+    if (ready.back().revents != 0) return true;
+    std::erase_if(ready, [](const pollfd& keeper) { return keeper.revents != 0; });
+  }
+  return false;
+}
+
+}  // namespace
+
+Holder::Holder(const std::filesystem::path& run_dir, int run_lock, Duration wait)
+    : path_(run_dir / kSocketName),
+      first_path_(path_.native() + ".new"),
+      records_(make_file("pagelend-records")),
+      frames_(make_file("pagelend-frames")),
+      listener_(listen_unix(first_path_, 0600, SOCK_SEQPACKET)),
+      inode_(inode_of(first_path_)),
+      run_lock_(run_lock),
+      wait_(wait),
+      daemon_(open_process(getpid())),
+      ready_(make_event()),
+      pulse_(make_event()),
+      pulse_interval_(WaitingWriters::interval()),
+      presence_(make_pipe()) {
+  must(daemon_.get(), "pidfd_open");
+  start();
+}
+
+Holder::~Holder() {
+  if (is_in_office()) unlink(path_.c_str());
+  unlink(first_path_.c_str());
+  reap();
+}
+
+void Holder::reap() {
+  if (!process_) return;
+  syscall(SYS_pidfd_send_signal, process_.get(), SIGKILL, nullptr, 0);
+  siginfo_t ignored{};
+  waitid(P_PIDFD, static_cast<id_t>(process_.get()), &ignored, WEXITED);
+  process_ = {};
+}
+
+void Holder::start() {
+  reap();
+  eventfd_t earlier = 0;
+  eventfd_read(ready_.get(), &earlier);
+  const pid_t daemon = getpid();
+  int process = -1;
+  const long pid = syscall(SYS_clone, CLONE_FILES | CLONE_PIDFD | SIGCHLD, 0, &process, 0, 0);
+  if (must(pid, "cannot start a process") == 0) live(daemon);
+  process_ = Fd(process);
+  pid_ = static_cast<pid_t>(pid);
+}
+
+bool Holder::is_ready() const {
+  pollfd ready{.fd = ready_.get(), .events = POLLIN};
+  return process_ && !has_exited(process_.get()) && poll(&ready, 1, 0) == 1;
+}
+
+// Until it is ready, it has nothing else to sleep for but its second thread.
+bool Holder::is_stuck() const {
+  const ProcessStat stat = stat_of(pid_);
+  return stat.state == 'S' && stat.threads == 1 && !is_ready();
+}
+
+void Holder::take_office() const { rename(first_path_, path_); }
+
+Duration Holder::pulse() const {
+  eventfd_write(pulse_.get(), 1);
+  return pulse_interval_;
+}
+
+bool Holder::is_in_office() const { return inode_of(path_) == inode_; }
+
+// Whoever ends the daemon by its name or its process group must miss this process.
+void Holder::live(pid_t daemon) const try {
+  setsid();
+  prctl(PR_SET_NAME, kHolderName);
+  leave_daemon_behind();
+  eventfd_write(ready_.get(), 1);
+  hold(daemon);
+  _exit(0);
+} catch (const std::exception&) {
+  _exit(1);
+}
+
+// The records of a stalled daemon are as good as those of a dead one, but only until it goes on.
+void Holder::look_at_leases(Time& last_look) const try {
+  if (!is_in_office()) return;
+  const MappedMemory records(records_.get());
+  WaitingWriters(kept::Estate(records.bytes(), {}, {})).look(last_look);
+} catch (const std::exception&) {
+  return;  // It is tried again, and the jobs still need their holder.
+}
+
+void Holder::hold(pid_t daemon) const {
+  Time last_look = Time::clock::now();
+  Time last_pulse = last_look;
+  const Look stand_in = [&] {
+    const Time now = Time::clock::now();
+    if (eventfd_t count = 0; eventfd_read(pulse_.get(), &count) == 0) last_look = last_pulse = now;
+    if (now - last_pulse > kPulsesMissed * pulse_interval_) look_at_leases(last_look);
+    return pulse_interval_;
+  };
+  await_main_threads_end(daemon, daemon_.get(), stand_in);
+  const Time deadline = Time::clock::now() + wait_;
+  const bool has_stopped = await_last_write(daemon, daemon_.get(), deadline, stand_in);
+  // The table may be full.
+  close(daemon_.get());
+
+  Held jobs = is_in_office() ? find_jobs(records_.get()) : Held();
+  auto& [held, all, writers, orphans] = jobs;
+  // The locks stay with the daemon's threads, so no other daemon can have the jobs.
+  if (!has_stopped) return give_up(jobs);
+  writers.look(last_look);
+  const std::vector<int> descriptors(held.begin(), held.end());
+  // The lock goes last, so that the next daemon finds the node's port free.
+  held.insert({records_.get(), frames_.get(), listener_.get(), presence_[1].get(), run_lock_});
+  close_all_but(held);
+  close(run_lock_);
+
+  // Once a daemon has taken over, the leases are its business.
+  const Look look = [&] { return is_in_office() ? jobs.writers.look(last_look) : Duration(1h); };
+  while (is_in_office() && await_daemon(listener_.get(), jobs, deadline, look)) {
+    const Fd next(accept(listener_.get(), nullptr, nullptr));
+    if (!next || peer_of(next.get()).uid != geteuid() || !hand_over(next.get(), descriptors))
+      continue;
+    // The daemon closes the connection when it has taken over, or dies.
+    for (std::array closed{pollfd{next.get(), POLLIN}}; poll_after(look, closed) != 1;) {
+    }
+  }
+  const bool is_last = is_in_office();
+  if (is_last) give_up(jobs);
+  const std::set<int> userfaultfds = is_last ? all_userfaultfds() : std::set<int>();
+  // A thread that hangs would keep the table open.
+  close_all_but(userfaultfds);
+  orphans.end(userfaultfds);
+}
+
+bool Holder::hand_over(int socket, std::span<const int> descriptors) const {
+  wait_up_to(socket, kSendSeconds);
+  if (!send_descriptors(socket, std::array{records_.get(), frames_.get()})) return false;
+  for (size_t count = 1; count > 0; descriptors = descriptors.subspan(count)) {
+    count = std::min(descriptors.size(), Handover::kMaxDescriptors);
+    if (!send_descriptors(socket, descriptors.first(count))) return false;
+  }
+  return true;
+}
+
+}  // namespace pagelend::holder

@@ -1,0 +1,88 @@
+#include "restart/holder/inheritance.h"
+
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <thread>
+
+#include "admin/unix_socket.h"
+#include "restart/holder/closing.h"
+#include "restart/holder/handover.h"
+
+namespace pagelend::holder {
+namespace {
+
+/// A holder answers within milliseconds, unless it has been stopped.
+constexpr long kReceiveSeconds = 10;
+/// Only a file whose server hangs takes longer to close.
+constexpr Duration kClosingPatience = 1s;
+
+}  // namespace
+
+Inheritance::Inheritance(const std::filesystem::path& run_dir) {
+  try {
+    socket_ = connect_unix(run_dir / kSocketName, SOCK_SEQPACKET);
+  } catch (const std::system_error&) {
+    return;
+  }
+  try {
+    receive();
+  } catch (const std::runtime_error& error) {
+    spdlog::error("the last daemon's jobs cannot be taken over: {}", error.what());
+  }
+}
+
+Inheritance::~Inheritance() {
+  std::vector<int> all;
+  all.reserve(descriptors_.size());
+  for (auto& [number, descriptor] : descriptors_) all.push_back(descriptor.release());
+  if (!all.empty()) close_all(std::move(all));
+}
+
+void Inheritance::let_go_of(kept::Id job) {
+  std::promise<std::vector<int>> given;
+  std::packaged_task closing([all = given.get_future()]() mutable { close_all(all.get()); });
+  const std::future<void> closed = closing.get_future();
+  try {
+    std::thread(std::move(closing)).detach();
+  } catch (const std::system_error&) {
+    return;
+  }
+  std::vector<int> all;
+  for (const int earlier : of_job_[job]) {
+    auto found = descriptors_.extract(estate_.value().take_descriptor(earlier));
+    if (!found.empty()) all.push_back(found.mapped().release());
+  }
+  given.set_value(std::move(all));
+  closing_hangs_ = closing_hangs_ || closed.wait_for(kClosingPatience) != std::future_status::ready;
+}
+
+// A holder that has no jobs exits without a word.
+void Inheritance::receive() {
+  if (peer_of(socket_.get()).uid != geteuid()) throw std::runtime_error("it was another user's");
+  wait_up_to(socket_.get(), kReceiveSeconds);
+  Handover message;
+  std::vector<Fd> files;
+  if (!receive_descriptors(socket_.get(), message, files)) return;
+  if (message.format != kept::kFormat) {
+    throw std::runtime_error(fmt::format("their records have format {}", message.format));
+  }
+  records_.emplace(files.at(0).get());
+  frames_.emplace(files.at(1).get());
+  std::map<int, int> numbers;
+  while (!files.empty()) {
+    if (!receive_descriptors(socket_.get(), message, files)) {
+      throw std::runtime_error("not all of their descriptors have arrived");
+    }
+    for (size_t i = 0; i < files.size(); ++i) {
+      numbers[message.numbers[i]] = files[i].get();
+      descriptors_.emplace(numbers[message.numbers[i]], std::move(files[i]));
+    }
+  }
+  estate_.emplace(records_->bytes(), frames_->bytes(), std::move(numbers));
+  for (const auto& [earlier, owners] : estate_->named_descriptors()) {
+    if (owners.size() == 1) of_job_[*owners.begin()].push_back(earlier);
+  }
+}
+
+}  // namespace pagelend::holder

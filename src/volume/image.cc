@@ -1,0 +1,186 @@
+#include "volume/image.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace pagelend::volume {
+namespace {
+
+constexpr size_t kMaxNodeReads = 16;
+
+class LogReader : public std::enable_shared_from_this<LogReader> {
+ public:
+  LogReader(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file, Slot file_slots,
+            ImageLoaded done)
+      : memory_(memory),
+        file_(disk, file),
+        file_slots_(file_slots),
+        image_(std::make_unique<Image>(Image{.file = file, .segments = Segments(file_slots)})),
+        done_(std::move(done)) {}
+
+  void read_roots() {
+    file_.read({{kSpareRootSlot, memory_.take_frame()}, {kMainRootSlot, memory_.take_frame()}},
+               nullptr, [self = shared_from_this()](std::vector<PageRead> roots) {
+                 self->take_roots(std::move(roots));
+               });
+  }
+
+ private:
+  void take_roots(std::vector<PageRead> roots) {
+    roots_ = std::move(roots);
+    try {
+      if (std::ranges::none_of(roots_, &PageRead::intact)) {
+        throw std::runtime_error("its root cannot be read from the disk");
+      }
+      for (const PageRead& root : roots_) {
+        if (!root.intact) std::ranges::fill(root.frame.bytes(), std::byte{});
+      }
+      image_->root = choose_root(roots_[1].frame.bytes(), roots_[0].frame.bytes());
+    } catch (const std::runtime_error& error) {
+      done_(nullptr, error.what());
+      return;
+    }
+    for (uint32_t i = 0; i < kRootPointers; ++i) {
+      if (image_->root.top.at(i)) add(Name::of(kTopLevel, i), image_->root.top.at(i));
+    }
+    read_nodes();
+  }
+
+  // A pointer that passed its checksum is wrong only if the file was cut short or is not ours.
+  void add(Name name, Pointer pointer) {
+    uint64_t first_page = name.index;
+    for (uint32_t level = 0; level < name.level; ++level) first_page *= kFanout;
+    if (pointer.slot < kFirstSlot || pointer.slot >= file_slots_ ||
+        first_page >= image_->root.pages() || image_->segments.name_of(pointer.slot)) {
+      image_->map.lose(name.level == 0 ? name.parent() : name);
+      return;
+    }
+    image_->map.load(name, pointer);
+    image_->segments.load(pointer.slot, name);
+    if (name.level > 0) unread_.push_back(name);
+  }
+
+  void read_nodes() {
+    for (; reading_ < kMaxNodeReads && !unread_.empty(); unread_.pop_back()) {
+      ++reading_;
+      file_.read({{image_->map.get(unread_.back()).slot, memory_.take_frame()}}, nullptr,
+                 [self = shared_from_this(), name = unread_.back()](std::vector<PageRead> read) {
+                   self->take_node(name, read.front());
+                 });
+    }
+    if (reading_ > 0) return;
+    if (!unreadable_.empty()) return read_again();
+    image_->segments.finish_loading();
+    if (image_->map.complete()) return settle_roots();
+    image_->read_only = "part of its map is damaged or cannot be read";
+    if (differs(roots_[1])) image_->stale_root = kMainRootSlot;
+    finish();
+  }
+
+  // A node is lost to a read error only if the rest of the disk works.
+  void read_again() {
+    file_.read({{roots_[1].intact ? kMainRootSlot : kSpareRootSlot, memory_.take_frame()}}, nullptr,
+               [self = shared_from_this()](const std::vector<PageRead>& root) {
+                 if (!root.front().intact) return self->done_(nullptr, "the disk cannot be read");
+                 self->second_try_ = true;
+                 self->unread_ = std::exchange(self->unreadable_, {});
+                 self->read_nodes();
+               });
+  }
+
+  void take_node(Name name, const PageRead& read) {
+    if (!read.intact && !second_try_) {
+      unreadable_.push_back(name);
+    } else if (read.intact &&
+               checksum_of(name, read.frame.bytes()) == image_->map.get(name).checksum) {
+      std::array<Pointer, kFanout> pointers;
+      std::memcpy(pointers.data(), read.frame.bytes().data(), kPageBytes);
+      for (uint32_t i = 0; i < kFanout; ++i) {
+        if (pointers.at(i)) add(name.child(i), pointers.at(i));
+      }
+    } else {
+      image_->map.lose(name);
+    }
+    --reading_;
+    read_nodes();
+  }
+
+  bool differs(const PageRead& copy) const {
+    const Frame root = memory_.take_frame();
+    encode_root(image_->root, root.bytes());
+    return !std::ranges::equal(copy.frame.bytes(), root.bytes());
+  }
+
+  // The root that counts may itself be unsynced, if the last daemon was killed. It must be safe
+  // before the other one, or any slot that only an older root points to, is written over.
+  void settle_roots() {
+    const auto stale = std::ranges::find_if(roots_, std::bind_front(&LogReader::differs, this));
+    if (stale != roots_.end()) image_->stale_root = stale->index;
+    file_.sync([self = shared_from_this()](std::error_code error) {
+      Image& image = *self->image_;
+      image.synced = !error;
+      if (error) image.note_failed_sync(error);
+      if (error || !image.stale_root) return self->finish();
+      mend_root(self->memory_, self->file_, image, [self](std::error_code) { self->finish(); });
+    });
+  }
+
+  void finish() { done_(std::move(image_), ""); }
+
+  Memory& memory_;
+  LogFile file_;
+  Slot file_slots_;
+  std::unique_ptr<Image> image_;
+  ImageLoaded done_;
+  std::vector<PageRead> roots_;
+  std::vector<Name> unread_;
+  std::vector<Name> unreadable_;
+  bool second_try_ = false;
+  size_t reading_ = 0;
+};
+
+}  // namespace
+
+void Image::note_failed_sync(std::error_code error) {
+  sync_failed = true;
+  read_only = error == std::error_code(ESTALE, std::generic_category())
+                  ? "its file has been moved, removed or replaced under the node"
+                  : fmt::format("a sync failed: {}", error.message());
+}
+
+void create_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,
+                  const Root& root, DiskDone done) {
+  const Frame frame = memory.take_frame();
+  encode_root(root, frame.bytes());
+  Transfer roots{Transfer::Kind::write, kSpareRootSlot * kPageBytes};
+  roots.add(frame.bytes());
+  roots.add_gap((kMainRootSlot - kSpareRootSlot - 1) * kPageBytes);
+  roots.add(frame.bytes());
+  disk.submit(file, std::move(roots), nullptr,
+              [&disk, file, frame, done = std::move(done)](std::error_code error) {
+                error ? done(error) : disk.submit(file, {Transfer::Kind::sync}, nullptr, done);
+              });
+}
+
+void mend_root(Memory& memory, LogFile& file, Image& image, DiskDone done) {
+  const Frame root = memory.take_frame();
+  encode_root(image.root, root.bytes());
+  const auto synced = [&image, done](std::error_code error) {
+    if (error) image.note_failed_sync(error);
+    image.stale_root.reset();
+    done(error);
+  };
+  file.write(image.stale_root.value(), {root},
+             [&file, synced, done = std::move(done)](std::error_code error) {
+               error ? done(error) : file.sync(synced);
+             });
+}
+
+void load_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,
+                uint64_t file_bytes, ImageLoaded done) {
+  const auto slots = static_cast<Slot>(std::min<uint64_t>(file_bytes / kPageBytes, INT32_MAX));
+  std::make_shared<LogReader>(memory, disk, file, slots, std::move(done))->read_roots();
+}
+
+}  // namespace pagelend::volume

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+
+#include "volume/log_file.h"
+#include "volume/page_map.h"
+#include "volume/segments.h"
+
+namespace pagelend::volume {
+
+/// What a volume's file was found to hold.
+struct Image {
+  std::shared_ptr<DiskFile> file;
+  Root root;
+  PageMap map;
+  Segments segments;
+  /// Why it must not be written, or empty.
+  std::string read_only;
+  /// The root that differs from the one that counts. Nothing else is written until it is mended.
+  std::optional<Slot> stale_root;
+  /// Whether the root is sure to survive a power loss.
+  bool synced = false;
+  /// What that sync covered may be lost, and a second one would not say so.
+  bool sync_failed = false;
+
+  void note_failed_sync(std::error_code error);
+};
+
+/// Writes an empty volume into an empty file, and syncs it. Calls `done` once, later.
+void create_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,
+                  const Root& root, DiskDone done);
+
+/// Writes over the stale root. After a failed write it is still stale, and after a failed sync the
+/// image is read-only. `file` and `image` last until `done` is called, or end together.
+void mend_root(Memory& memory, LogFile& file, Image& image, DiskDone done);
+
+/// Null, with the reason, if the volume cannot be used at all.
+using ImageLoaded = std::function<void(std::unique_ptr<Image>, const std::string& error)>;
+
+/// Reads a volume's root and map, in whatever state a crash left the file, and tries to make its
+/// roots equal again. Data pages are not read. Calls `done` once, later.
+void load_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,
+                uint64_t file_bytes, ImageLoaded done);
+
+}  // namespace pagelend::volume

@@ -1,0 +1,1 @@
+pagelend_library(pagelend_nbd pagelend_volume pagelend_admin pagelend_config)

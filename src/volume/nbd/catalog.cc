@@ -1,0 +1,655 @@
+#include "volume/nbd/catalog.h"
+
+#include <spdlog/spdlog.h>
+
+#include "admin/server.h"
+#include "config/units.h"
+
+namespace pagelend::nbd {
+namespace {
+
+using volume::Standing;
+
+/// Jobs' heaps take up to twice their size on disk, so this is room for twice the node's memory.
+constexpr uint64_t kJobsSharePerMemory = 4;
+
+constexpr Duration kLongestInspectionPause = 30s;
+
+constexpr const char* kLastCommitsFile = "last-commits";
+
+bool is_valid_name(std::string_view name) {
+  const auto is_plain = [](char c) {
+    return (c >= '0' && c <= '9') || (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
+  };
+  return !name.empty() && name.size() <= Catalog::kMaxNameBytes && is_plain(name.front()) &&
+         std::ranges::all_of(
+             name, [&](char c) { return is_plain(c) || c == '.' || c == '_' || c == '-'; });
+}
+
+bool may_use(const Catalog::Entry& entry, uid_t user) {
+  return !entry.hidden && (entry.owner == user || Caller{.uid = user}.is_admin());
+}
+
+bool is_unused(const Catalog::Entry& entry) {
+  return entry.volume.use_count() == 1 && !entry.hidden && !entry.renewing;
+}
+
+bool is_busy(const Catalog::Entry& entry) {
+  return !entry.loading.empty() || !entry.asking.empty() || entry.renewing ||
+         (entry.quorum && entry.quorum->is_awaited());
+}
+
+bool lacks_quorum(const Catalog::Entry& entry) {
+  return entry.quorum && (entry.quorum->is_outdated() || entry.quorum->is_waiting());
+}
+
+// The most that reading its map can take, in leaves. The reads under way count as 16.
+size_t map_weight(const Catalog::Entry& entry) {
+  return 16 + std::min(entry.size_bytes / volume::kFanout, entry.stored_bytes()) / kPageBytes;
+}
+
+std::string cannot_open(const std::string& name, const Catalog::Entry& entry) {
+  return fmt::format("volume {} cannot be opened: {}", name, entry.error);
+}
+
+Duration date() {
+  return std::max<Duration>(std::chrono::system_clock::now().time_since_epoch(), 0s);
+}
+
+// The clock only spares a new volume the second commit with which it would pass an older one.
+uint64_t generation_after(uint64_t known) {
+  return std::max(known + 1, static_cast<uint64_t>(date() / 1us));
+}
+
+}  // namespace
+
+uint64_t Catalog::Entry::stored_bytes() const {
+  const std::shared_ptr<DiskFile> open = file.lock();
+  return open ? open->stored_bytes() : found_bytes;
+}
+
+Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated outdated)
+    : context_(cache.context),
+      resident_(cache.resident),
+      disk_(disk),
+      folder_(cache.memory, disk),
+      last_commits_(
+          cache.context.timers, disk,
+          (config.state_dir.empty() ? config.run_dir : config.state_dir) / kLastCommitsFile),
+      promises_(cache.context.timers, disk, config.run_dir / kPromisesFile),
+      resources_{cache.context.timers,
+                 cache.memory,
+                 disk,
+                 cache.owner,
+                 [this] { return free_disk_bytes(); },
+                 std::bind_front(&FileDisk::measure, &disk),
+                 std::bind_front(&Catalog::committed, this),
+                 std::bind_front(&Catalog::number_commit, this),
+                 std::bind_front(&Promises::make, &promises_),
+                 std::bind_front(&Catalog::free_tables, this),
+                 std::bind_front(&Catalog::witness, this)},
+      outdated_(std::move(outdated)),
+      witnesses_(cache.context, cache.epochs.members(), {config.addresses(), config.epoch, date},
+                 std::bind_front(&Catalog::standing_changed, this)),
+      dismantle_(cache.context.timers, [this] { dismantle(); }),
+      destroy_abandoned_(cache.context.timers, [this] { abandoned_.clear(); }),
+      inspect_again_(cache.context.timers, [this] { inspect_again(); }),
+      offer_again_(cache.context.timers, [this] { offer_again(); }) {
+  for (const VolumeFolder::Found& file : folder_.survey()) {
+    if (!is_valid_name(file.name)) continue;
+    if (!file.root) spdlog::error("volume {} cannot be used: {}", file.name, file.error);
+    adopt(file);
+  }
+  context_.router.on<volume::StrictAnswer>(
+      [this](const Peer& from, const volume::StrictAnswer& answer, Bytes) {
+        std::vector<std::shared_ptr<volume::Quorum>> quorums;
+        for (const auto& [name, entry] : entries_) {
+          if (entry.quorum) quorums.push_back(entry.quorum);
+        }
+        for (const auto& quorum : quorums) quorum->hear(from, answer);
+      });
+}
+
+Catalog::~Catalog() {
+  context_.router.on<volume::StrictAnswer>([](const Peer&, const volume::StrictAnswer&, Bytes) {});
+}
+
+// A volume that no client opens is witnessed too, or its witnesses would forget it on a restart.
+void Catalog::adopt(const VolumeFolder::Found& file) {
+  const auto& [name, stored_bytes, file_id, root, error, sync_error, roots_differ] = file;
+  Entry& entry = entries_[name] = {.error = error, .found_bytes = stored_bytes, .file_id = file_id};
+  if (!root) return inspect_again_.start_in(inspection_pause_);
+  entry.owner = root->owner_uid;
+  entry.size_bytes = root->size_bytes;
+  entry.sync_error = sync_error;
+  // A spare root may be of a commit that was never finished.
+  found(name, *root, !sync_error && !roots_differ);
+  if (stands(name, Standing::outdated)) standing_changed(name);
+  if (roots_differ) open(name, entry.owner, [](const auto&, const auto&) {});
+}
+
+// Until its root is read, nobody knows whose a volume is, so its user cannot ask for it.
+void Catalog::inspect_again() {
+  inspection_pause_ = std::min(2 * inspection_pause_, kLongestInspectionPause);
+  std::vector<std::string> names;
+  for (const auto& [name, entry] : entries_) {
+    if (!entry.witnessed) names.push_back(name);
+  }
+  folder_.inspect(std::move(names), [this](const VolumeFolder::Found& file) {
+    const auto entry = entries_.find(file.name);
+    if (entry == entries_.end() || entry->second.witnessed) return;
+    entry->second.hidden ? inspect_again_.start_in(inspection_pause_) : adopt(file);
+  });
+}
+
+void Catalog::found(const std::string& name, const volume::Root& root, bool synced) {
+  Entry& entry = entries_.at(name);
+  entry.witnessed = true;
+  entry.found = root.id;
+  volume::WitnessClient::Clues clues = last_commits_.clues(name, root, entry.file_id);
+  if (root.strict) {
+    clues.is_copy = false;  // Its quorum decides whether a copy is the newest.
+    entry.quorum ? entry.quorum->found(root.strict) : start_quorum(name, root.strict);
+  }
+  witnesses_.found(name, root.id, clues);
+  if (synced) saved(name, root.id);
+}
+
+void Catalog::start_quorum(const std::string& name, const volume::Strict& root) {
+  entries_.at(name).quorum =
+      std::make_shared<volume::Quorum>(context_, name, root, [this, name] { shut_out(name); });
+}
+
+void Catalog::with_quorum(const std::string& name, void (volume::Quorum::*step)(const Done&),
+                          const Done& failed, const std::function<void()>& action) {
+  volume::Quorum* quorum = entries_.at(name).quorum.get();
+  if (quorum == nullptr) return action();
+  (quorum->*step)([=](const std::string& trouble) {
+    trouble.empty() ? action() : failed(fmt::format("volume {} is {}", name, trouble));
+  });
+}
+
+// A deleted volume goes on committing until it is dismantled, and its name may be another's by
+// then.
+Catalog::Entry* Catalog::entry_of(const std::string& name, const volume::Root& root) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return nullptr;
+  Entry& entry = found->second;
+  return entry.volume && &entry.volume->log().root() == &root ? &entry : nullptr;
+}
+
+void Catalog::number_commit(const std::string& name, volume::Root& root) {
+  if (const Entry* entry = entry_of(name, root)) {
+    root.file_id = entry->file_id;
+    witnesses_.number_commit(name, root);
+    if (entry->quorum) entry->quorum->stamp(root.strict);
+  } else {
+    root.id = root.id.next();
+  }
+}
+
+void Catalog::witness(const std::string& name, const volume::Root& root,
+                      std::function<void()> noted) {
+  const Entry* entry = entry_of(name, root);
+  entry != nullptr && entry->quorum ? entry->quorum->saved(root.strict, std::move(noted)) : noted();
+}
+
+void Catalog::committed(const std::string& name, volume::CommitId id) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  if (!entry.volume || entry.volume->log().last_commit() != id) return;
+  promises_.keep(name, id);
+  if (entry.awaits_generation) {
+    if (id.generation != entry.volume->log().root().id.generation) return;
+    entry.awaits_generation = false;
+    witnesses_.began(name, id);
+  }
+  saved(name, id);
+}
+
+void Catalog::saved(const std::string& name, volume::CommitId id) {
+  witnesses_.saved(name, id);
+  note_commit(name);
+}
+
+void Catalog::note_commit(const std::string& name) {
+  if (const auto id = witnesses_.to_remember(name)) {
+    last_commits_.note(name, *id, entries_.at(name).file_id, witnesses_.standing(name));
+  }
+}
+
+std::vector<std::string> Catalog::names(uid_t user) const {
+  std::vector<std::string> names;
+  for (const auto& [name, entry] : entries_) {
+    if (may_use(entry, user)) names.push_back(name);
+  }
+  return names;
+}
+
+const Catalog::Entry& Catalog::at(const std::string& name, uid_t user) const {
+  const auto found = entries_.find(name);
+  if (found != entries_.end() && may_use(found->second, user)) return found->second;
+  throw std::runtime_error(is_valid_name(name)
+                               ? fmt::format("you have no volume named {} on this node", name)
+                               : "that is not the name of a volume");
+}
+
+bool Catalog::stands(const std::string& name, Standing standing) const {
+  return entries_.at(name).witnessed && witnesses_.standing(name) == standing;
+}
+
+bool Catalog::is_refused(const std::string& name) const {
+  const auto& quorum = entries_.at(name).quorum;
+  return stands(name, Standing::outdated) || stands(name, Standing::unconfirmed) ||
+         (quorum && quorum->is_outdated());
+}
+
+std::string Catalog::state_of(const std::string& name) const {
+  const Entry& entry = entries_.at(name);
+  if (!entry.error.empty()) return "unusable: " + entry.error;
+  if (stands(name, Standing::outdated)) {
+    const volume::CommitId newest = witnesses_.newest_known(name);
+    return fmt::format(
+        "outdated: it was {} after this copy of the disk was made{}. Put the newest disk back, or "
+        "run 'pagelend volume accept-loss {}'",
+        newest.deleted() ? "deleted" : "changed",
+        newest.generation == entry.found.generation
+            ? ""
+            : ", unless another machine has had a volume of this name at the same address",
+        name);
+  }
+  if (stands(name, Standing::unconfirmed)) {
+    return fmt::format(
+        "unconfirmed: its file is a copy, which other nodes have not confirmed to be the newest. "
+        "Wait for them, or run 'pagelend volume accept-loss {}'",
+        name);
+  }
+  if (lacks_quorum(entry)) return entry.quorum->state();
+  if (entry.volume && !entry.volume->log().read_only().empty()) {
+    return "read-only: " + entry.volume->log().read_only();
+  }
+  if (entry.quorum) return entry.quorum->state();
+  if (stands(name, Standing::asking) || stands(name, Standing::unverified)) {
+    return "unverified: no other node has confirmed that this is its newest copy";
+  }
+  return "ok";
+}
+
+// The reserve that volumes leave anyway is part of the jobs' share.
+uint64_t Catalog::free_disk_bytes() {
+  const uint64_t free = disk_.free_bytes();
+  const uint64_t heaps = disk_.temporary_bytes();
+  if (resources_.timers.now() >= share_known_until_) {
+    share_known_until_ = resources_.timers.now() + 10ms;
+    uint64_t all = free + heaps;
+    for (const auto& [name, entry] : entries_) all += entry.stored_bytes();
+    jobs_share_bytes_ =
+        std::min(kJobsSharePerMemory * resources_.memory.limit() * kPageBytes, all / 2);
+  }
+  const uint64_t counted = heaps + volume::Resources::kReserveBytes;
+  return free - std::min(free, jobs_share_bytes_ - std::min(jobs_share_bytes_, counted));
+}
+
+void Catalog::open(const std::string& name, uid_t user, Opened done) {
+  try {
+    at(name, user);
+  } catch (const std::runtime_error& error) {
+    done(nullptr, error.what());
+    return;
+  }
+  // A refused file is not loaded, which could change it. Loading may find another than the survey
+  // did.
+  unless_refused(name, done, [this, name, done] {
+    load(name, [this, name, done](const std::shared_ptr<volume::Volume>& volume,
+                                  const std::string& error) {
+      volume ? unless_refused(name, done, [=] { done(volume, ""); }) : done(nullptr, error);
+    });
+  });
+}
+
+void Catalog::unless_refused(const std::string& name, const Opened& done,
+                             std::function<void()> action) {
+  const Done refuse = [done](const std::string& why) { done(nullptr, why); };
+  const auto decide = [this, name, refuse, action = std::move(action)] {
+    is_refused(name) ? refuse(fmt::format("volume {} is {}", name, state_of(name))) : action();
+  };
+  when_settled(name, [=, this] {
+    is_refused(name) ? decide() : with_quorum(name, &volume::Quorum::confirm, refuse, decide);
+  });
+}
+
+std::function<void()> Catalog::untold_loss(const std::string& name) {
+  if (!promises_.is_broken(name)) return {};
+  return [this, name] { promises_.told(name); };
+}
+
+void Catalog::load(const std::string& name, Opened done) {
+  Entry& entry = entries_.at(name);
+  // What made it read-only as it was loaded may have passed.
+  if (entry.volume.use_count() == 1 && entry.volume->log().loaded_read_only() && !entry.renewing &&
+      !entry.awaits_generation)
+    entry.volume.reset();
+  if (entry.volume) return done(entry.volume, "");
+  if (!entry.witnessed) return done(nullptr, cannot_open(name, entry));
+  entry.loading.push_back(std::move(done));
+  if (entry.loading.size() > 1) return;
+  to_load_.push_back(name);
+  load_more();
+}
+
+// A map is not charged until its volume is known to fit. So only one of any size is read at a time,
+// and beside it those that cannot take more than a sixteenth of the node's memory together.
+void Catalog::load_more() {
+  size_t room = resources_.most_leaves() / 2;
+  for (const auto& [name, weight] : small_maps_) room -= std::min(room, weight);
+  for (const std::string& name : std::exchange(to_load_, {})) {
+    if (const size_t weight = map_weight(entries_.at(name)); weight <= room) {
+      room -= small_maps_[name] = weight;
+    } else if (large_map_.empty()) {
+      large_map_ = name;
+    } else {
+      to_load_.push_back(name);
+      continue;
+    }
+    read_map(name);
+  }
+}
+
+void Catalog::read_map(const std::string& name) {
+  const Entry& entry = entries_.at(name);
+  promises_.check(name, entry.found, [this, name](std::error_code) {
+    folder_.load(name, entries_.at(name).file_id, std::bind_front(&Catalog::loaded, this, name));
+  });
+}
+
+void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> image,
+                     const std::string& error) {
+  Entry& entry = entries_.at(name);
+  entry.error = error;
+  // The file may have been written over, or a store mounted, since its identity was checked.
+  if (image && (image->root.owner_uid != entry.owner ||
+                image->root.strict.id != (entry.quorum ? entry.quorum->root().id : 0))) {
+    entry.error = VolumeFolder::explain(make_error_code(std::errc::file_exists));
+  } else if (image && !make_room_for(image->map.leaves())) {
+    if (can_close_a_volume()) {
+      entry.image = std::move(image);
+      return offer_again_.no_later_than(resources_.timers.now() + 100ms);
+    }
+    if (image->sync_failed && !entry.sync_error)
+      entry.sync_error = make_error_code(std::errc::io_error);
+    entry.error =
+        "the node's memory was too small for it beside the volumes in use: disconnect "
+        "their clients first, and let the disk save their writes";
+  } else if (image) {
+    if (entry.sync_error) image->note_failed_sync(entry.sync_error);
+    if (!image->read_only.empty()) {
+      spdlog::error("volume {} is read-only: {}", name, image->read_only);
+    }
+    found(name, image->root, image->synced && !entry.sync_error);
+    entry.file = image->file;
+    entry.volume = std::make_shared<volume::Volume>(resources_, resident_, name, std::move(image));
+  }
+  small_maps_.erase(name);
+  if (large_map_ == name) large_map_.clear();
+  load_more();
+  for (const Opened& done : std::exchange(entry.loading, {})) {
+    done(entry.volume, cannot_open(name, entry));
+  }
+}
+
+// Volumes that were written in different runs can pass the limit together. Those that were open
+// together must fit again, and each connection may have passed the limit by a leaf. One that was
+// written on a larger node must open too, if only alone.
+bool Catalog::make_room_for(size_t leaves) {
+  if (leaves == 0) return true;
+  const size_t most = resources_.most_leaves();
+  size_t others = 0;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.volume) others += entry.volume->log().leaves();
+  }
+  for (auto& [name, entry] : entries_) {
+    if (others + leaves <= most) break;
+    if (!is_unused(entry) || !entry.volume->log().is_at_rest()) continue;
+    others -= entry.volume->log().leaves();
+    entry.found = entry.volume->log().last_commit();
+    entry.found_bytes = entry.stored_bytes();
+    entry.volume.reset();
+  }
+  return others == 0 || others + leaves <= most + most / 8;
+}
+
+bool Catalog::can_close_a_volume() const {
+  return std::ranges::any_of(entries_, [](const auto& each) {
+    return is_unused(each.second) && !each.second.volume->log().is_failing() &&
+           !lacks_quorum(each.second);
+  });
+}
+
+bool Catalog::free_tables(std::function<void()> try_again) {
+  bool is_saving = false;
+  for (const auto& [name, entry] : entries_) {
+    if (!entry.volume || entry.volume->log().is_failing() || lacks_quorum(entry) ||
+        !entry.volume->log().has_empty_leaf())
+      continue;
+    entry.volume->flush([](std::error_code) {});
+    is_saving = true;
+  }
+  if (!is_saving && deleted_.empty() && !can_close_a_volume()) return false;
+  awaiting_tables_.push_back(std::move(try_again));
+  offer_again_.no_later_than(resources_.timers.now() + 10ms);
+  return true;
+}
+
+void Catalog::offer_again() {
+  if (!awaiting_tables_.empty()) make_room_for(1);
+  for (const auto& try_again : std::exchange(awaiting_tables_, {})) try_again();
+  for (auto& [name, entry] : entries_) {
+    if (entry.image) loaded(name, std::move(entry.image), "");
+  }
+}
+
+void Catalog::when_settled(const std::string& name, std::function<void()> action) {
+  stands(name, Standing::asking) ? entries_.at(name).asking.push_back(std::move(action)) : action();
+}
+
+void Catalog::standing_changed(const std::string& name) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end() || found->second.hidden) return;
+  Entry& entry = found->second;
+  if (witnesses_.needs_generation(name)) renew(name, [](const std::string&) {});
+  note_commit(name);
+  if (is_refused(name)) shut_out(name);
+  for (const auto& action : std::exchange(entry.asking, {})) action();
+}
+
+void Catalog::shut_out(const std::string& name) {
+  const Entry& entry = entries_.at(name);
+  if (entry.hidden) return;
+  spdlog::error("volume {} is {}", name, state_of(name));
+  if (entry.volume) outdated_(*entry.volume);
+}
+
+void Catalog::accept_loss(const std::string& name, uid_t user, const Done& done) {
+  at(name, user);
+  when_settled(name, [=, this] {
+    with_quorum(name, &volume::Quorum::overrule, done, [=, this] { renew(name, done); });
+  });
+}
+
+// A new generation is the commit that any volume can make, even one with a damaged map.
+void Catalog::replace_witnesses(const std::string& name, uid_t user, bool force, const Done& done) {
+  const Entry& entry = at(name, user);
+  if (!entry.quorum) throw std::runtime_error(fmt::format("volume {} is not strict", name));
+  if (entry.quorum->is_recruiting()) {
+    throw std::runtime_error(fmt::format("the witnesses of {} are being replaced already", name));
+  }
+  const Done drop_former = [=, this](const std::string& error) {
+    error.empty() ? renew(name, done) : done(error);
+  };
+  const Opened add_new = [=, this](const auto& volume, const std::string& error) {
+    volume ? renew(name, drop_former) : done(error);
+  };
+  entry.quorum->recruit(witnesses_.addresses(), force, [=, this](const std::string& trouble) {
+    trouble.empty() ? open(name, user, add_new)
+                    : done(fmt::format("volume {} is {}", name, trouble));
+  });
+}
+
+// A volume that cannot record a generation can still be copied, until the node restarts.
+void Catalog::renew(const std::string& name, Done done) {
+  if (std::exchange(entries_.at(name).renewing, true))
+    return done(fmt::format("another command is changing volume {}", name));
+  const auto finish = [this, name, done = std::move(done)](const std::string& error) {
+    entries_.at(name).renewing = false;
+    done(error);
+  };
+  load(name, [this, name, finish](const std::shared_ptr<volume::Volume>& volume,
+                                  const std::string& error) {
+    if (!volume) return finish(error);
+    if (volume->log().doubts_its_root()) {
+      if (is_refused(name)) witnesses_.began(name, volume->log().last_commit());
+      return finish("");
+    }
+    const volume::CommitId newest =
+        std::max(witnesses_.newest_known(name), volume->log().last_commit());
+    const uint64_t generation = generation_after(newest.generation);
+    volume->begin_generation(
+        generation, [this, name] { entries_.at(name).awaits_generation = true; },
+        [this, name, finish](std::error_code failure) {
+          finish(failure ? abandon_generation(name, failure) : "");
+        });
+  });
+}
+
+// A log tries a commit again until it succeeds, so only its end takes a generation back.
+std::string Catalog::abandon_generation(const std::string& name, std::error_code failure) {
+  Entry& entry = entries_.at(name);
+  std::string message = fmt::format("cannot write {}: {}", name, failure.message());
+  if (!entry.awaits_generation) return message;
+  if (entry.volume->log().sync_failed())
+    return message + ". The loss may have been accepted, which a restart of the node will show";
+  if (!is_refused(name) || entry.volume.use_count() > 1)
+    return message + ". The loss will be accepted once the disk works, unless the node stops first";
+  entry.awaits_generation = false;
+  abandoned_.push_back(std::move(entry.volume));
+  destroy_abandoned_.soon();
+  return message;
+}
+
+void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, bool strict,
+                     const Done& done) {
+  if (!is_valid_name(name)) {
+    throw std::invalid_argument(
+        fmt::format("a volume's name is 1 to {} letters, digits, '.', '_' and '-', and starts with "
+                    "a letter or digit",
+                    kMaxNameBytes));
+  }
+  if (size_bytes == 0 || size_bytes > volume::kMaxBytes) {
+    throw std::invalid_argument(
+        fmt::format("a volume's size is from 1 byte to {}", format_size(volume::kMaxBytes)));
+  }
+  if (entries_.contains(name)) {
+    throw std::invalid_argument(fmt::format("this node already has a volume named {}", name));
+  }
+  if (std::ranges::count_if(entries_, [owner](const auto& each) {
+        return each.second.owner == owner;
+      }) >= static_cast<ptrdiff_t>(kMaxVolumesOfUser)) {
+    throw std::invalid_argument(
+        fmt::format("a user may have {} volumes on a node: delete one first", kMaxVolumesOfUser));
+  }
+  entries_[name] = {.owner = owner, .size_bytes = size_bytes, .witnessed = true, .hidden = true};
+  if (!strict) return create_file(name, done);
+  start_quorum(name, volume::Quorum::blank(context_.random));
+  entries_.at(name).quorum->recruit(
+      witnesses_.addresses(), false, [=, this](const std::string& trouble) {
+        trouble.empty() ? create_file(name, done)
+                        : give_up_creating(name, "it is " + trouble, done);
+      });
+}
+
+void Catalog::create_file(const std::string& name, const Done& done) {
+  Entry& entry = entries_.at(name);
+  volume::Root root{.owner_uid = entry.owner,
+                    .size_bytes = entry.size_bytes,
+                    .id = {generation_after(last_commits_.commit_of(name).generation), 0}};
+  if (entry.quorum) entry.quorum->stamp(root.strict = entry.quorum->root());
+  promises_.forget(name);
+  folder_.create(name, root, [=, this, &entry](std::error_code error, uint64_t file_id) {
+    if (error) return give_up_creating(name, VolumeFolder::explain(error), done);
+    entry.hidden = false;
+    entry.file_id = file_id;
+    witnesses_.began(name, root.id);
+    saved(name, root.id);
+    if (entry.quorum) entry.quorum->saved(root.strict, [] {});
+    done("");
+  });
+}
+
+void Catalog::give_up_creating(const std::string& name, const std::string& why, const Done& done) {
+  const std::string message = fmt::format("cannot create {}: {}", name, why);
+  abandoned_.push_back(std::move(entries_.extract(name).mapped().quorum));
+  destroy_abandoned_.soon();
+  done(message);
+}
+
+// The name stays taken until the witnesses have been told, so a new volume's news come later.
+void Catalog::remove(const std::string& name, uid_t user, const Done& done) {
+  const Entry& entry = at(name, user);
+  if (is_busy(entry)) throw std::runtime_error(fmt::format("a client is opening volume {}", name));
+  entries_.at(name).hidden = true;
+  const auto failed = [=, this](const std::string& error) {
+    entries_.at(name).hidden = false;
+    done(error);
+  };
+  with_quorum(name, &volume::Quorum::end, failed, [=, this] { remove_file(name, done); });
+}
+
+void Catalog::remove_file(const std::string& name, const Done& done) {
+  folder_.remove(name, entries_.at(name).file_id, [=, this](std::error_code error, bool gone) {
+    if (!gone) {
+      entries_.at(name).hidden = false;
+      return done(fmt::format("cannot delete {}: {}", name, VolumeFolder::explain(error)));
+    }
+    if (!error && entries_.at(name).witnessed) {
+      witnesses_.deleted(name);
+      note_commit(name);
+    }
+    promises_.forget(name);
+    if (auto volume = std::move(entries_.extract(name).mapped().volume)) {
+      deleted_.push_back(std::move(volume));
+      dismantle_.soon();
+    }
+    done(error ? fmt::format("{} is deleted, but may return after a power loss: {}", name,
+                             error.message())
+               : "");
+  });
+}
+
+void Catalog::dismantle() {
+  if (!deleted_.front()->dismantle_some()) deleted_.pop_front();
+  if (!deleted_.empty()) dismantle_.start_in(50us);
+}
+
+void Catalog::flush_all(std::function<void()> done) {
+  const auto left = std::make_shared<size_t>(entries_.size() + 1);
+  const auto finish = [this, left, done = std::move(done)] {
+    if (--*left > 0) return;
+    last_commits_.when_written([this, done](std::error_code) {
+      promises_.when_written([done](std::error_code) { done(); });
+    });
+  };
+  for (const auto& [name, entry] : entries_) {
+    if (!entry.volume) {
+      finish();
+      continue;
+    }
+    entry.volume->flush([finish, volume = name](std::error_code error) {
+      if (error) spdlog::error("volume {} has unsaved writes: {}", volume, error.message());
+      finish();
+    });
+  }
+  finish();
+}
+
+}  // namespace pagelend::nbd

@@ -1,0 +1,43 @@
+#include "volume/nbd/last_commits.h"
+
+namespace pagelend::nbd {
+namespace {
+
+constexpr size_t kMaxDeletions = 1024;
+
+}  // namespace
+
+using volume::Standing;
+
+LastCommits::LastCommits(Timers& timers, FileDisk& disk, std::filesystem::path path)
+    : file_(timers, disk, std::move(path), RecordFile::Saving::at_once) {
+  for (const std::string& name : file_.keys()) {
+    if (commit_of(name).deleted()) deleted_.push_back(name);
+  }
+}
+
+// A root learns that its file was confirmed, or its past verified, only with its next commit.
+volume::WitnessClient::Clues LastCommits::clues(const std::string& name, const volume::Root& root,
+                                                uint64_t file_id) const {
+  const Note note = of(name);
+  const bool is_known = root.file_id != 0 || note.file_id != 0;
+  volume::WitnessClient::Clues clues{
+      .past = root.past,
+      .is_copy = is_known && file_id != root.file_id && file_id != note.file_id,
+      .noted = note.id};
+  if (note.verified && note.id == root.id) clues.past.unverified = false;
+  return clues;
+}
+
+void LastCommits::note(const std::string& name, volume::CommitId id, uint64_t file_id,
+                       Standing standing) {
+  const Note last = of(name);
+  file_.put(name, Note{id, standing == Standing::outdated ? last.file_id : file_id,
+                       standing == Standing::current});
+  if (id.deleted() && !last.id.deleted()) deleted_.push_back(name);
+  if (deleted_.size() <= kMaxDeletions) return;
+  if (commit_of(deleted_.front()).deleted()) file_.erase(deleted_.front());
+  deleted_.pop_front();
+}
+
+}  // namespace pagelend::nbd

@@ -1,0 +1,159 @@
+#include "volume/nbd/server.h"
+
+#include <poll.h>
+
+namespace pagelend::nbd {
+namespace {
+
+/// After this many pages or requests of one client, the loop serves the others.
+constexpr size_t kMaxStepsInTurn = 96;
+constexpr size_t kLongStep = 32;
+constexpr Duration kDeliveryPoll = 10ms;
+constexpr uint64_t kStillThere = UINT64_MAX;
+
+}  // namespace
+
+class Server::Connection {
+ public:
+  Connection(Server& server, ClientSocket socket, uid_t user)
+      : server_(server),
+        user_(user),
+        work_(server.loop_.timers(), [this] { work(); }),
+        stream_(server.loop_, std::move(socket),
+                [this] {
+                  server_.loop_.polling().faulted(server_.loop_.timers().now());
+                  work_.soon();
+                }),
+        handshake_(stream_, server.exports_, user, waker()) {
+    work_.soon();
+  }
+
+  uid_t user() const { return user_; }
+  bool uses(const volume::Volume& volume) const {
+    return handshake_.agreed() != nullptr && handshake_.agreed()->volume.get() == &volume;
+  }
+  void notice_reading() { stream_.notice_reading(); }
+  bool abandoned() const { return stream_.abandoned(); }
+
+ private:
+  std::function<void()> waker() {
+    return [this] { work_.soon(); };
+  }
+
+  bool step() {
+    if (!session_ && handshake_.agreed() != nullptr) {
+      session_.emplace(stream_, *handshake_.agreed(), server_.window_, waker(),
+                       [this] { return is_turn(); });
+    }
+    return session_ ? session_->step() : handshake_.step();
+  }
+
+  // What a client has sent before it closed its socket must not land on what others send later.
+  // Those may know of its death before the loop does.
+  bool is_turn() {
+    if (std::exchange(looked_at_, stream_.receipts()) != stream_.receipts()) {
+      notice_departures();
+    } else if (!is_behind_) {
+      return true;
+    }
+    is_behind_ = std::ranges::any_of(server_.connections_, [this](const Connection& each) {
+      return each.departure_ < departure_ && each.uses(session_->volume()) &&
+             each.session_->may_write();
+    });
+    return !is_behind_;
+  }
+
+  void notice_departures() {
+    std::vector<Connection*> present;
+    std::vector<pollfd> sockets;
+    for (Connection& each : server_.connections_) {
+      if (each.departure_ != kStillThere || !each.session_ || !each.uses(session_->volume()))
+        continue;
+      present.push_back(&each);
+      sockets.push_back({.fd = each.stream_.fd()});
+    }
+    if (present.size() < 2 || poll(sockets.data(), sockets.size(), 0) <= 0) return;
+    for (size_t i = 0; i < present.size(); ++i) {
+      if (sockets[i].revents == 0) continue;
+      present[i]->departure_ = ++server_.departures_;
+      present[i]->session_->skip_reads();
+    }
+  }
+
+  // Sending frees the window, so it may allow further steps.
+  void work() {
+    size_t steps = 0;
+    for (bool sent = true; sent && steps < kMaxStepsInTurn;) {
+      while (steps < kMaxStepsInTurn && step())
+        steps += session_ && session_->took_long() ? kLongStep : 1;
+      const size_t queued = stream_.queued_pieces();
+      stream_.transmit();
+      sent = stream_.queued_pieces() < queued;
+    }
+    steps >= kMaxStepsInTurn ? work_.next_turn() : work_.cancel();
+    if (stream_.holds_output()) work_.no_later_than(server_.loop_.timers().now() + kDeliveryPoll);
+    if (departure_ != kStillThere && !session_->may_write()) {
+      for (Connection& each : server_.connections_) {
+        if (each.is_behind_) each.work_.soon();
+      }
+    }
+    const bool ended = session_ ? session_->ended() : handshake_.ended() || stream_.exhausted();
+    if (ended && stream_.queued_pieces() == 0 && !stream_.holds_output()) {
+      server_.connections_.remove_if([this](const Connection& each) { return &each == this; });
+    }
+  }
+
+  Server& server_;
+  uid_t user_;
+  Timer work_;
+  Stream stream_;
+  Handshake handshake_;
+  std::optional<Session> session_;
+  /// Its place among those whose clients were seen to have gone.
+  uint64_t departure_ = kStillThere;
+  uint64_t looked_at_ = 0;
+  /// It waits for one of those.
+  bool is_behind_ = false;
+};
+
+// A connection can always hold one chunk, so their number is bounded by memory too.
+Server::Server(EventLoop& loop, const Memory& memory, Exports& exports,
+               std::filesystem::path socket)
+    : loop_(loop),
+      exports_(exports),
+      max_connections_(std::min<size_t>(memory.limit() / 4 / Session::kChunkPages, 1024)),
+      window_{.limit = memory.limit() / 16},
+      listener_(
+          loop, std::move(socket), SOCK_STREAM,
+          {.accepted = [this](ClientSocket client,
+                              const ucred& peer) { accept_client(std::move(client), peer.uid); },
+           .has_clients = [this] { return !connections_.empty(); }}) {}
+
+Server::~Server() = default;
+
+void Server::accept_client(ClientSocket socket, uid_t user) {
+  // The client may have come because it has just read of lost writes, and must not do so again.
+  for (Connection& each : connections_) each.notice_reading();
+  const auto of_user =
+      static_cast<size_t>(std::ranges::count(connections_, user, &Connection::user));
+  if (of_user < kMaxConnectionsOfUser && connections_.size() < max_connections_) {
+    connections_.emplace_back(*this, std::move(socket), user);
+  }
+}
+
+size_t Server::clients_of(const volume::Volume& volume) const {
+  return static_cast<size_t>(std::ranges::count_if(connections_, [&](const Connection& each) {
+    return each.uses(volume) && !each.abandoned();
+  }));
+}
+
+void Server::close() {
+  max_connections_ = 0;
+  connections_.clear();
+}
+
+void Server::disconnect_from(const volume::Volume& volume) {
+  connections_.remove_if([&](const Connection& each) { return each.uses(volume); });
+}
+
+}  // namespace pagelend::nbd

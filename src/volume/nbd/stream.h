@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "admin/client_socket.h"
+#include "core/memory/memory.h"
+#include "os/event_loop.h"
+#include "volume/nbd/protocol.h"
+
+namespace pagelend::nbd {
+
+/// A client's socket, buffered both ways. It reads once for each time that the loop finds it
+/// readable, so one client cannot keep the loop to itself.
+class Stream {
+ public:
+  static constexpr size_t kInputBytes = size_t{40} << 10U;
+
+  /// Calls `ready` when there is something new to take, or room to send.
+  Stream(EventLoop& loop, ClientSocket socket, std::function<void()> ready);
+
+  /// The next `bytes` of input, at most kInputBytes, or nothing until they have all come.
+  std::optional<Bytes> peek(size_t bytes);
+  void consume(size_t bytes) { first_ += bytes; }
+  /// The input ended before what was last peeked for.
+  bool exhausted() const { return exhausted_; }
+  /// The client has closed its end, though some of its input may be unread.
+  bool abandoned() const;
+  int fd() const { return socket_.get(); }
+  /// How often it has read from the socket.
+  uint64_t receipts() const { return receipts_; }
+
+  void send(Message message);
+  /// An empty frame is a page of zeros.
+  void send(Frame page, size_t from, size_t to);
+  /// Writes what the socket takes. Output for a client that has gone is dropped.
+  void transmit();
+  /// Holds later output back until the client has read what was sent so far, or has gone. Only in
+  /// the first case it calls `read`.
+  void hold_until_read(std::function<void()> read);
+  bool holds_output() const { return static_cast<bool>(when_read_); }
+  /// No event tells that the client has read. Only this call and `transmit` find it out.
+  void notice_reading();
+  size_t queued_pieces() const { return output_.size(); }
+  size_t queued_pages() const { return queued_pages_; }
+
+ private:
+  struct Piece {
+    Message message;
+    Frame page;
+    Bytes left;
+  };
+
+  void receive();
+  size_t pieces_to_send() const { return holds_output() ? pieces_to_read_ : output_.size(); }
+  bool has_delivered() const;
+  void drop_output(size_t bytes);
+
+  ClientSocket socket_;
+  std::unique_ptr<std::array<std::byte, kInputBytes>> input_;
+  size_t first_ = 0;
+  size_t end_ = 0;
+  uint64_t receipts_ = 0;
+  bool readable_ = false;
+  bool ended_ = false;
+  bool exhausted_ = false;
+  bool lost_output_ = false;
+  std::deque<Piece> output_;
+  size_t queued_pages_ = 0;
+  /// The part of `output_` that is not held back.
+  size_t pieces_to_read_ = 0;
+  std::function<void()> when_read_;
+  /// Empty once the client has hung up, which the loop would report for ever.
+  std::optional<Watch> watch_;
+};
+
+}  // namespace pagelend::nbd

@@ -1,0 +1,233 @@
+#include "volume/volume.h"
+
+#include <algorithm>
+
+#include "store/await_frame.h"
+
+namespace pagelend::volume {
+
+using Arrival = ResidentSet::Arrival;
+
+/// A leaf's pointers, and the frames and uses of its pages.
+constexpr size_t kTablePagesOfLeaf =
+    kFanout * (sizeof(Pointer) + sizeof(Frame) + sizeof(PageUse)) / kPageBytes;
+/// Dropping this many hosted pages to make room takes about a millisecond.
+constexpr size_t kMostChargedAtOnce = 2048;
+
+Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
+               std::unique_ptr<Image> image)
+    : resources_(resources),
+      memory_(resources.memory),
+      resident_(resident),
+      id_(resident.attach(*this)),
+      log_(resources, std::move(name), std::move(image),
+           {.resident = [this](PageIndex page) { return resident_frame(page); },
+            .emptied =
+                [this](uint32_t leaf) {
+                  drop_tables(leaf);
+                  charge_tables(log_.leaves());
+                }}),
+      charge_more_(resources.timers, [this] { charge_tables(log_.leaves()); }) {
+  charge_tables(log_.leaves());
+}
+
+Volume::~Volume() {
+  frames_.for_each([this](PageIndex page, const Frame& frame) {
+    if (frame) resident_.remove(uses_[page]);
+  });
+  resident_.detach(id_);
+  charge_tables(0);
+}
+
+bool Volume::dismantle_some() {
+  const uint64_t leaves = log_.size_bytes() / kPageBytes / kFanout + 1;
+  for (size_t left = 4096; left > 0 && dismantled_leaves_ < leaves; --left) {
+    const bool used = frames_.chunk(dismantled_leaves_) != nullptr;
+    drop_tables(dismantled_leaves_++);
+    if (used) break;
+  }
+  return dismantled_leaves_ < leaves;
+}
+
+void Volume::drop_tables(uint32_t leaf) {
+  if (frames_.chunk(leaf) == nullptr) return;
+  for (PageIndex page = leaf * kFanout; page / kFanout == leaf; ++page) {
+    if (resident_frame(page)) take_out(page);
+  }
+  frames_.drop_chunk(leaf);
+  uses_.drop_chunk(leaf);
+}
+
+// Tables beyond half of the node's memory are an excess, so that the rest stays of use.
+void Volume::charge_tables(size_t leaves) {
+  const size_t others = resources_.table_pages - table_pages_;
+  const size_t due = std::min(leaves * kTablePagesOfLeaf, memory_.limit() / 2 - others);
+  const size_t beyond = leaves * kTablePagesOfLeaf - due;
+  memory_.overlook(static_cast<ptrdiff_t>(beyond - std::exchange(overlooked_pages_, beyond)));
+  const size_t pages = std::min(due, table_pages_ + kMostChargedAtOnce);
+  if (pages < due) charge_more_.next_turn();
+  const size_t before = std::exchange(table_pages_, pages);
+  if (pages == before) return;
+  resources_.table_pages = others + pages;
+  pages > before ? memory_.force_charge(pages - before) : memory_.release(before - pages);
+  resident_.add_fixed(static_cast<ptrdiff_t>(pages - before));
+}
+
+Frame Volume::resident_frame(PageIndex page) const {
+  const Frame* frame = frames_.find(page);
+  return frame == nullptr ? Frame() : *frame;
+}
+
+void Volume::read(PageIndex page, ReadDone done) {
+  if (at_hand(page)) {
+    const Frame frame = resident_frame(page);
+    if (frame) resident_.touch(uses_[page]);
+    done({}, frame);
+    return;
+  }
+  const auto [place, is_new] = loads_.try_emplace(page);
+  place->second.urgency = Urgency::fault;
+  place->second.waiters.push_back(std::move(done));
+  is_new ? load(page) : log_.hurry(page);
+}
+
+void Volume::read_ahead(PageIndex first, PageIndex end) {
+  const size_t max_loads = size_t{4} * memory_.tuning().write_batch;
+  for (PageIndex page = first; page < end && loads_.size() < max_loads; ++page) {
+    if (!at_hand(page) && loads_.try_emplace(page).second) load(page);
+  }
+}
+
+void Volume::load(PageIndex page) {
+  await_frame(memory_, lifetime_.guard([this, page](const Frame& frame) { fetch(page, frame); }));
+}
+
+// A write, an erasure or the cleaner may overtake a load at any point.
+void Volume::fetch(PageIndex page, const Frame& frame) {
+  if (at_hand(page)) {
+    finish_load(page, {});
+    return;
+  }
+  log_.fetch(page, loads_.at(page).urgency, [this, page, frame](const Fetched& fetched) {
+    if (fetched.outcome == Outcome::superseded) {
+      fetch(page, frame);
+    } else if (fetched.bytes.empty()) {
+      finish_load(page, make_error_code(std::errc::io_error));
+    } else {
+      if (fetched.frame == nullptr)
+        std::copy(fetched.bytes.begin(), fetched.bytes.end(), frame.bytes().begin());
+      install(page, fetched.frame == nullptr ? frame : *fetched.frame,
+              loads_.at(page).waiters.empty() ? Arrival::prefetched : Arrival::demanded);
+      finish_load(page, {});
+    }
+  });
+}
+
+// A waiter may change the page, and the next must see that. Evictions never come within a call.
+void Volume::finish_load(PageIndex page, std::error_code error) {
+  const auto load = loads_.extract(page);
+  for (const ReadDone& done : load.mapped().waiters) {
+    done(at_hand(page) ? std::error_code() : error, resident_frame(page));
+  }
+}
+
+void Volume::install(PageIndex page, Frame frame, Arrival arrival) {
+  if (!std::exchange(frames_[page], std::move(frame))) {
+    resident_.add(id_, page, uses_[page], arrival);
+  }
+}
+
+// The disk's free space is as it was last measured, so it is measured again before a refusal.
+void Volume::begin_write(PageIndex page, ReadDone done) {
+  log_.admit([this, page, done = std::move(done)](std::error_code error) {
+    if (error) return done(error, {});
+    const auto proceed = [this, page, done] {
+      if (log_.has_room_for(page)) return give_frame(done);
+      // The disk may have become tight just after the write was admitted.
+      if (log_.awaits_room()) return begin_write(page, done);
+      const auto again = lifetime_.guard([this, page, done](std::error_code failure = {}) {
+        failure ? done(failure, {}) : begin_write(page, done);
+      });
+      if (!log_.has_tables_for(page)) {
+        if (log_.has_empty_leaf()) return log_.flush(again);
+        if (resources_.free_tables(again)) return;
+      }
+      done(make_error_code(std::errc::no_space_on_device), {});
+    };
+    log_.has_room_for(page) ? proceed() : resources_.measure_disk(lifetime_.guard(proceed));
+  });
+}
+
+void Volume::begin_erasing_part(bool frees_space, ReadDone done) {
+  log_.admit([this, frees_space, done = std::move(done)](std::error_code error) {
+    if (error) return done(error, {});
+    if (log_.holds_dead_slots()) {
+      return log_.flush([this, frees_space, done](std::error_code failure) {
+        failure ? done(failure, {}) : begin_erasing_part(frees_space, done);
+      });
+    }
+    const auto has_room = [this, frees_space] {
+      return frees_space || resources_.free_disk_bytes() >= Resources::kReserveBytes / 16;
+    };
+    const auto proceed = [this, has_room, done] {
+      has_room() ? give_frame(done) : done(make_error_code(std::errc::no_space_on_device), {});
+    };
+    has_room() ? proceed() : resources_.measure_disk(lifetime_.guard(proceed));
+  });
+}
+
+void Volume::give_frame(const ReadDone& done) {
+  await_frame(memory_, lifetime_.guard([done](const Frame& frame) { done({}, frame); }));
+}
+
+void Volume::write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone done) {
+  if (to - from == kPageBytes) {
+    if (resident_frame(page)) resident_.touch(uses_[page]);
+    put(page, std::move(frame));
+    done({});
+    return;
+  }
+  read(page, [=, this, done = std::move(done)](std::error_code error, const Frame& old) {
+    if (!error) {
+      for (const auto& [first, end] : {std::pair{size_t{0}, from}, std::pair{to, kPageBytes}}) {
+        const MutableBytes rest = frame.bytes().subspan(first, end - first);
+        old ? (void)std::copy_n(old.bytes().data() + first, rest.size(), rest.begin())
+            : (void)std::ranges::fill(rest, std::byte{});
+      }
+      put(page, frame);
+    }
+    done(error);
+  });
+}
+
+void Volume::put(PageIndex page, Frame frame) {
+  install(page, frame, Arrival::demanded);
+  log_.put(page, std::move(frame));
+  charge_tables(log_.leaves());
+}
+
+void Volume::erase(PageIndex first, PageIndex end, DiskDone done) {
+  log_.admit_erasure([this, first, end, done = std::move(done)](std::error_code error) {
+    const PageIndex data = log_.is_hole(first) ? log_.end_of_extent(first, end) : first;
+    for (PageIndex page = data; page < end && !error; ++page) {
+      if (resident_frame(page)) take_out(page);
+      log_.erase(page);
+    }
+    done(error);
+  });
+}
+
+Frame Volume::take_out(PageIndex page) {
+  resident_.remove(uses_[page]);
+  return std::exchange(frames_[page], {});
+}
+
+void Volume::evict(std::span<const uint64_t> keys) {
+  for (const uint64_t key : keys) {
+    const auto page = static_cast<PageIndex>(key);
+    const Age age = resident_.age(uses_[page]);
+    log_.evicted(page, take_out(page), age);
+  }
+}
+
+}  // namespace pagelend::volume
