@@ -19,6 +19,7 @@
 #include "agent/attaching/tracing.h"
 #include "agent/base/libraries.h"
 #include "agent/files/files.h"
+#include "agent/files/named_indexes.h"
 #include "agent/files/opens.h"
 #include "agent/files/reads.h"
 #include "agent/filter/filter_code.h"
@@ -268,6 +269,7 @@ void enter_job(int count, char** arguments, char** environment) {
 void start_agent(int count, char** arguments, char** environment) {
   static bool has_started = false;
   if (std::exchange(has_started, true) || !membership.read(environment)) return;
+  read_named_indexes(environment);
   enter_job(count, arguments, environment);
   // A program that is left unpaged need not suffer from its parent's filters.
   if (process != nullptr) return;

@@ -64,6 +64,7 @@ class Pager::Lobby {
 
   const PagerCounters& counters() const { return node_.counters; }
   pager::OpenGate& open_gate() { return node_.leases.gate(); }
+  pager::Indexes& indexes() { return node_.indexes; }
   const auto& jobs() const { return jobs_; }
   void inherit(const kept::Estate& earlier, const TakenOver& taken_over);
 
@@ -260,6 +261,8 @@ Pager::~Pager() = default;
 void Pager::save_histories() {
   for (const auto& [token, job] : lobby_->jobs()) job->save_history();
 }
+
+pager::Indexes& Pager::indexes() { return lobby_->indexes(); }
 
 const PagerCounters& Pager::counters() const { return lobby_->counters(); }
 

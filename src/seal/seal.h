@@ -27,6 +27,8 @@ class Seal {
     /// The account that the administrator has named. Its seals count as root's do.
     uid_t sealer = 0;
     uint64_t max_file_bytes = SealLayout::kMaxFileBytes;
+    /// The user has named the file as an index, so it needs no seal.
+    bool is_named = false;
   };
 
   /// Looks beside the file, and takes `shown`, which the user has opened, if this process finds no

@@ -9,16 +9,17 @@
 
 #include "agent/attaching/link.h"
 #include "agent/base/system.h"
+#include "agent/files/named_indexes.h"
 #include "agent/hooks/libc.h"
 #include "config/config.h"
 
 namespace pagelend::agent {
 namespace {
 
-/// The job's six, and the table's end.
-constexpr size_t kAddedEntries = 7;
+/// The job's seven, and the table's end.
+constexpr size_t kAddedEntries = 8;
 /// It covers names, prefixes, a passage's path, the run directory and the job's other values.
-constexpr size_t kAddedBytes = 704;
+constexpr size_t kAddedBytes = 736;
 
 /// It holds the identity of the program that is not to see the agent in LD_PRELOAD.
 constexpr const char* kUnseenVariable = "PAGELEND_UNSEEN_BY";
@@ -102,7 +103,7 @@ size_t JobEnvironment::bytes_for(char* const* environment) {
   for (const char* entry : std::span(environment, count)) {
     if (std::strstr(entry, kPreload) != nullptr) bytes += 2 * std::strlen(entry);
   }
-  return bytes;
+  return bytes + std::strlen(named_indexes());
 }
 
 JobEnvironment::JobEnvironment(char* const* environment, void* memory)
@@ -123,6 +124,8 @@ void JobEnvironment::join(const char* agent, const char* others, const char* pre
   set(prefix, kRunDirVariable, {value_of(membership.run_dir_entry)});
   set(prefix, job::kTokenVariable, {value_of(membership.token_entry)});
   set(prefix, kErrorsVariable, {membership.errors.data()});
+  if (*named_indexes() != '\0' && find_entry(table_, kIndexesVariable, prefix) == nullptr)
+    set(prefix, kIndexesVariable, {named_indexes()});
 }
 
 void JobEnvironment::join_unseen(const char* agent, const char* others) {

@@ -4,6 +4,7 @@
 #include "core/base/slicer.h"
 #include "core/cache.h"
 #include "files/images/image_catalog.h"
+#include "files/indexes/indexes.h"
 #include "files/mapped/file_leases.h"
 #include "heap/limits/fixed_pages.h"
 #include "heap/limits/rivals.h"
@@ -31,6 +32,7 @@ struct NodeParts {
   KernelFileUsers kernel_files;
   DescriptorBudget descriptors;
   BlockingPool blocking{loop, descriptors};
+  Indexes indexes{blocking, descriptors, disk, seals};
   ImageCatalog images{loop, blocking, descriptors, cache.memory, cache.resident};
   Slicer slicer{loop.timers()};
   Installer installer{loop.workers(), cache.memory.limit()};

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string_view>
+
+namespace pagelend::agent {
+
+/// The files and folders that have been named as the job's indexes, without links, between colons.
+inline constexpr const char* kIndexesVariable = "PAGELEND_INDEXES";
+inline constexpr size_t kMaxIndexesBytes = 16384;
+
+/// Call it once, as the program starts.
+void read_named_indexes(char** environment);
+/// The variable's value as it was then, or empty.
+const char* named_indexes();
+
+/// Whether the file is one of those, or lies in one. It needs no Session, and makes no system call
+/// in a job that has none.
+bool is_named_index(int fd);
+
+}  // namespace pagelend::agent
