@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 
 #include "ahead/registers.h"
 #include "core/owner/page_set.h"
@@ -38,6 +39,14 @@ class JobPages {
   /// The page is about to be used, so if it is resident it should stay. If it is about to be
   /// written, it should be writable by then. False if it is too late to stop its eviction.
   virtual bool expect_use(uint64_t address, bool write) = 0;
+
+  /// Addresses that the program is about to use, in order, with bit 0 set for a write. Pages that
+  /// are absent are fetched, and those that are resident stay.
+  virtual void foresee(std::span<const uint64_t> hints) {
+    for (const uint64_t hint : hints) settled(hint, false);
+  }
+  /// Called once for each hint, perhaps within `foresee`. It may give further ones.
+  std::function<void(uint64_t hint, bool is_present)> settled = [](uint64_t, bool) {};
 };
 
 }  // namespace pagelend::ahead

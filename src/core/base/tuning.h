@@ -56,6 +56,8 @@ struct Tuning {
   size_t cold_read = part(32, 0, size_t{2} * kLongestTransfer);
   /// What one process's guesses may wait to be charged for. Further ones are dropped.
   size_t queued_prefetch = part(8);
+  /// One process's foreseen pages that are on their way, or wait for memory.
+  size_t foreseen_fetches = part(128, 1, 512);
   /// The pages of all scouts that await their use. More would be evicted first.
   size_t scout_lead = part(32);
   /// All scouts' fetches in flight. The most is a millisecond of a 10 Gb/s link, which a fault may

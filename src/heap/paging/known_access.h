@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <set>
 
 #include "heap/paging/process_memory.h"
@@ -29,7 +30,8 @@ class KnownAccess {
     size_t guesses_before = 0;
   };
 
-  bool covers(Range range) const;
+  bool covers(Range range);
+  bool prove(Range range);
   void forget_oldest() { halves_.erase(recent_[oldest_++ % recent_.size()].half); }
 
   ProcessMemory& memory_;
@@ -40,6 +42,9 @@ class KnownAccess {
   size_t oldest_ = 0;
   size_t next_ = 0;
   std::set<uintptr_t> halves_;
+  /// The starts, by their ends, of ranges that the kernel has just shown to lie in one mapping with
+  /// such a fault. They spare the next few guesses three system calls each.
+  std::map<uintptr_t, uintptr_t> proven_;
 };
 
 }  // namespace pagelend::pager

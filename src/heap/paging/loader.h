@@ -55,6 +55,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   ProcessMemory::AlsoMapped expect_mapping(PageRef page);
   const Image::Claim::Client* as_client() const { return this; }
   size_t under_way() const { return loads_.size() + awaiting_memory_; }
+  bool awaits_memory() const { return awaiting_memory_ > 0; }
 
   /// As ProcessMemory::read, for which it is the client.
   std::span<const KernelMessage> read() { return memory_.read(*this); }

@@ -38,18 +38,26 @@ std::vector<Page> pages_of(Bytes entries, size_t entry_bytes) {
   return pages;
 }
 
-PageRef PageTable::find(uintptr_t address) {
+Chunk* PageTable::chunk_at(uintptr_t address) {
   for (const uintptr_t start : {address, address - Chunk::kMaxBytes}) {
     Chunk* chunk = shortcut_at(start);
-    if (chunk == nullptr || !chunk->range.contains(address)) continue;
-    return {&unfold(*chunk), (address - chunk->origin) / kPageBytes};
+    if (chunk != nullptr && chunk->range.contains(address)) return chunk;
   }
   const auto after = chunks_.upper_bound(address);
-  if (after == chunks_.begin()) return {};
+  if (after == chunks_.begin()) return nullptr;
   Chunk& chunk = std::prev(after)->second;
-  if (!chunk.range.contains(address)) return {};
-  shortcut_at(chunk.range.start) = &chunk;
-  return {&unfold(chunk), (address - chunk.origin) / kPageBytes};
+  if (!chunk.range.contains(address)) return nullptr;
+  return shortcut_at(chunk.range.start) = &chunk;
+}
+
+PageRef PageTable::find(uintptr_t address) {
+  Chunk* chunk = chunk_at(address);
+  if (chunk == nullptr) return {};
+  return {&unfold(*chunk), (address - chunk->origin) / kPageBytes};
+}
+
+PageRef PageTable::find_unfolded(uintptr_t address) {
+  return is_folded_at(address) ? PageRef{} : find(address);
 }
 
 PageRef PageTable::at_key(uint64_t key) {
@@ -161,11 +169,9 @@ void PageTable::fold(Chunk& chunk) {
   bytes_ += bytes_of(chunk);
 }
 
-bool PageTable::is_folded_at(uintptr_t address) const {
-  const auto after = chunks_.upper_bound(address);
-  if (after == chunks_.begin()) return false;
-  const Chunk& chunk = std::prev(after)->second;
-  return chunk.is_folded() && chunk.range.contains(address);
+bool PageTable::is_folded_at(uintptr_t address) {
+  const Chunk* chunk = chunk_at(address);
+  return chunk != nullptr && chunk->is_folded();
 }
 
 Chunk& PageTable::unfold(Chunk& chunk) {

@@ -116,6 +116,8 @@ class PageTable {
   /// These give an empty reference if there is no such page.
   PageRef find(uintptr_t address);
   PageRef at_key(uint64_t key);
+  /// Also empty if its chunk is folded.
+  PageRef find_unfolded(uintptr_t address);
 
   /// The chunks that overlap the range, in order.
   std::vector<Chunk*> overlapping(Range range);
@@ -143,13 +145,15 @@ class PageTable {
   /// all of the pages are wholly absent.
   void fold(Chunk& chunk);
   Chunk& unfold(Chunk& chunk);
-  bool is_folded_at(uintptr_t address) const;
+  bool is_folded_at(uintptr_t address);
 
  private:
   kept::Record<kept::Chunk> record_of(const Chunk& chunk, bool is_backup, Bytes entries) const;
   /// Copies its pages into a new record.
   void store(Chunk& chunk) const;
   Chunk& insert(Chunk chunk);
+  /// It may be folded, or null.
+  Chunk* chunk_at(uintptr_t address);
   Chunk*& shortcut_at(uintptr_t address) {
     return shortcuts_[address / Chunk::kMaxBytes & (shortcuts_.size() - 1)];
   }

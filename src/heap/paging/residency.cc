@@ -42,6 +42,7 @@ void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge&
   page->touched = true;
   ++size_;
   parked_ ? count_parked() : list(page, arrival);
+  if (on_arrival) on_arrival(page);
 }
 
 // The policy goes by each page's history, and is slow to follow a program that turns from one array
@@ -97,6 +98,7 @@ void Residency::share(PageRef page) {
   if (!page->touched) status_.add_touched(1);
   page->touched = true;
   ++shared_;
+  if (on_arrival) on_arrival(page);
 }
 
 bool Residency::take_charge(PageRef page, Arrival arrival) {

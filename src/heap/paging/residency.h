@@ -73,6 +73,8 @@ class Residency : private Residence {
   /// It may be null.
   PageObserver* observer = nullptr;
   std::function<void(PageRef)> on_victim;
+  /// It may be empty, and must change nothing.
+  std::function<void(PageRef)> on_arrival;
   /// Whether a clean page would be pushed.
   std::function<bool(PageRef)> needs_push;
 

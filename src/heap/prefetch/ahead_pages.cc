@@ -10,10 +10,18 @@ std::optional<uint64_t> AheadPages::evicted(uint64_t address) {
   return page ? std::optional(page.range().start) : std::nullopt;
 }
 
+// While there is idle memory, long reads move pages there, and scattered ones would hold them up.
+Urgency AheadPages::at_most(Urgency urgency) {
+  return placement_.would_place(kAgeBuckets - 1) ? Urgency::guess : urgency;
+}
+
+void AheadPages::foresee(std::span<const uint64_t> hints) {
+  foresight_.foresee(hints, at_most(Urgency::ahead));
+}
+
 void AheadPages::prefetch(uint64_t address, Urgency urgency, bool writable, Arrived arrived) {
-  // While there is idle memory, long reads move pages there, and scattered ones would hold them up.
-  if (placement_.would_place(kAgeBuckets - 1)) urgency = Urgency::guess;
-  loader_.guess({address}, urgency, writable, std::make_shared<Receipt>(std::move(arrived)));
+  loader_.guess({address}, at_most(urgency), writable,
+                std::make_shared<Receipt>(std::move(arrived)));
 }
 
 bool AheadPages::expect_use(uint64_t address, bool write) {
@@ -22,13 +30,7 @@ bool AheadPages::expect_use(uint64_t address, bool write) {
   if (!page) return true;
   if (write && page->state == Page::State::loading) loader_.expect_write(page);
   if (!page->resident() || page->use.ordered) return !page->use.ordered;
-  space_.residency().keep(page);
-  space_.residency().touch(page);
-  if (write && page->state == Page::State::clean && !page.is_read_only() && !loader_.paused()) {
-    // If that fails, the write faults after all.
-    space_.make_dirty(page);
-    memory_.unprotect(page.range());
-  }
+  foresight_.expect_use(page, write);
   return true;
 }
 

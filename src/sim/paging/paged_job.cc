@@ -184,16 +184,14 @@ void PagedJob::guess() {
   const Guest& guest = draw_guest();
   if (!guest.paged || guest.process.is_dead()) return;
   const Range all = guest.process.addresses();
-  pager::AheadPages pages = guest.paged->ahead_pages(node_.cache.epochs.placement());
+  std::vector<pager::Foresight::Hint> hints;
   for (uint64_t left = between(world_.random, 1, 20); left > 0; --left) {
     const uintptr_t address = all.start + below(world_.random, all.bytes());
     const bool write = chance(world_.random, 0.5);
-    if (!pages.evicted(address)) {
-      pages.expect_use(address, write);
-    } else if (chance(world_.random, 0.1)) {
-      pages.prefetch(address, Urgency::ahead, write, [](bool /*installed*/) {});
-    }
+    if (!guest.paged->is_evicted(address) || chance(world_.random, 0.1))
+      hints.push_back(job::round_down(address, 2) + (write ? pager::Foresight::kWritten : 0));
   }
+  guest.paged->foresight().foresee(hints, Urgency::ahead);
 }
 
 void PagedJob::stop_for(Duration time) {

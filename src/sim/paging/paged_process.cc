@@ -21,6 +21,8 @@ PagedProcess::PagedProcess(Host& host, Slicer& slicer, Pace pace, Job job,
       paging_(slicer, job_.quota, job_.status, *space_, memory, {FakeProcess::kDoorbell.start, 1},
               *this),
       advice_(slicer, job_.quota, *space_, paging_.loader(), paging_.evictor()),
+      foresight_(slicer.timers(), job_.quota, *space_, memory, paging_.loader(),
+                 [](uint64_t /*hint*/, bool /*is_present*/) {}),
       fork_room_(slicer.timers(), job_.quota, job_.fork_pages, space_->residency()) {
   process_.readable = lifetime_.guard([this] { poll(); });
 }

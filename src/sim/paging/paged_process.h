@@ -5,7 +5,7 @@
 #include "heap/paging/fork_order.h"
 #include "heap/paging/paging.h"
 #include "heap/prefetch/advice.h"
-#include "heap/prefetch/ahead_pages.h"
+#include "heap/prefetch/foresight.h"
 #include "sim/paging/fake_agent.h"
 #include "sim/paging/fake_memory.h"
 
@@ -33,14 +33,16 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   /// Begins to read the kernel's messages.
   void start();
   void hear(FakeAgent::Says message);
-  pager::AheadPages ahead_pages(Placement& placement) {
-    return {*space_, memory_, paging_.loader(), placement};
-  }
+  pager::Foresight& foresight() { return foresight_; }
   pager::Residency& residency() { return space_->residency(); }
   /// Whether the tables have caught up with the kernel and with the agent.
   bool is_current();
   /// Gives an empty entry where there is none.
   pager::Page entry_at(uintptr_t address);
+  /// It unfolds no table.
+  bool is_evicted(uintptr_t address) {
+    return !space_->table().is_folded_at(address) && paging_.loader().is_worth_prefetching(address);
+  }
 
  private:
   void set_reading(bool wanted) override;
@@ -83,6 +85,7 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   FakeMemory& memory_;
   pager::Paging paging_;
   pager::Advice advice_;
+  pager::Foresight foresight_;
   pager::ForkRoom fork_room_;
   pager::ForkOrder fork_order_;
   bool is_started_ = false;

@@ -27,7 +27,7 @@ struct GuessTest : testing::Test, LiveJob {
   Userfault userfault{Fd()};
   UserfaultMemory memory{userfault, node.installer, live.loop};
   Loader loader{timers, job.quota, job.status, *child, memory};
-  AheadPages pages{*child, memory, loader, cache.epochs.placement()};
+  AheadPages pages{timers, job.quota, *child, memory, loader, cache.epochs.placement()};
 };
 
 TEST_F(GuessTest, AMissingPageIsNotWorthUnfoldingATable) {
