@@ -22,6 +22,13 @@ def names(case: ElementTree.Element) -> list[str]:
     return [f"{name} {each}" for each in inner if each not in name] or [name]
 
 
+def reason(case: ElementTree.Element) -> str:
+    """The start of the failure's message, since the end of the log may be all that is kept."""
+    messages = [child.get("message", "") for child in case if child.tag in ("failure", "error")]
+    text = " ".join(" ".join(messages).split())[:300]
+    return f": {text}" if text else ""
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--failed-step", action="append", default=[], metavar="COMMAND")
@@ -38,7 +45,7 @@ def main() -> int:
         for case in cases:
             counts[outcome(case)] += 1
             if outcome(case) == "failed":
-                failures += [f"{name} (in {path})" for name in names(case)]
+                failures += [f"{name} (in {path}){reason(case)}" for name in names(case)]
     print(", ".join(f"{counts[name]} {name}" for name in ("passed", "failed", "skipped")))
     for failure in failures:
         print(f"FAILED: {failure}")

@@ -314,6 +314,18 @@ SCENARIO(pool_writes_all) {
   });
 }
 
+// After the fork the node hears of each discard. What is written there again must still be paged.
+SCENARIO(refills_what_it_has_emptied) {
+  constexpr size_t kBytes = 48 * kMiB;
+  constexpr size_t kStep = 64 << 10;
+  char* heap = filled(kBytes, 1);
+  in_child([] {});
+  for (size_t at = 0; at < kBytes; at += kStep)
+    EXPECT(madvise(heap + at, kStep, MADV_DONTNEED) == 0);
+  fill(heap, kBytes, 2);
+  EXPECT(holds(filled(160 * kMiB, 3), 160 * kMiB, 3) && holds(heap, kBytes, 2));
+}
+
 }  // namespace
 
 int main(int count, char** arguments) { return run_scenario(count, arguments); }

@@ -37,3 +37,9 @@ def test_a_bad_run_ends_with_all_that_failed(work):
             "FAILED: absent.xml has no results",
         ],
     )
+
+
+def test_it_gives_the_start_of_a_failures_message(work):
+    failure = f'<failure message="assert 3 == 0&#10;  where {"x" * 1000}"/>'
+    last = summary(work, f'<testcase classname="a" name="b">{failure}</testcase>')[1][-1]
+    assert last.startswith("FAILED: a::b (in a.xml): assert 3 == 0 where xxx") and len(last) < 400

@@ -152,6 +152,26 @@ def test_a_pool_that_writes_what_it_shares_stays_within_the_node(start_cluster, 
     assert 128 * MIB < peak <= (256 + 9) * MIB
 
 
+def test_memory_that_was_emptied_after_a_fork_is_paged_later(start_cluster, work, sizes):
+    """The daemon shares a core with the job, and loses it as soon as it has read an event."""
+    cluster = start_cluster(1, memory="128M", disk="none", net_delay=0)
+    daemon, core = cluster.status()["nodes"][0]["pid"], max(os.sched_getaffinity(0))
+    os.sched_setaffinity(daemon, {core})
+    command = [
+        "taskset",
+        "-c",
+        str(core),
+        "nice",
+        "-n",
+        "-10",
+        sizes,
+        "refills_what_it_has_emptied",
+    ]
+    done, report = run_job(cluster, work, command)
+    assert (done.returncode, done.stdout) == (0, "passed\n") and was_paged(report)
+    assert report["peak_unpaged_bytes"] < 8 * MIB
+
+
 def test_a_child_without_an_agent_writes_what_it_shares(start_cluster, built_program, work, sizes):
     cluster = start_cluster(2, memory="256M", disk="none", net_delay=0)
     copy_job_program(built_program, work, "raw_library")

@@ -31,4 +31,10 @@ MoveTurn::~MoveTurn() {
   if ((before & Control::kAwaited) != 0) link_.send({.kind = job::Kind::read_events});
 }
 
+void await_reading() {
+  constexpr timespec kPause{.tv_nsec = 20'000};
+  while (process->control != nullptr && (process->control->turn & Control::kReading) != 0)
+    sys(SYS_nanosleep, &kPause, nullptr);
+}
+
 }  // namespace pagelend::agent

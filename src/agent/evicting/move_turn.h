@@ -22,4 +22,7 @@ class MoveTurn {
   bool is_held_ = false;
 };
 
+/// Returns once the node has dealt with every event that it has read.
+void await_reading();
+
 }  // namespace pagelend::agent

@@ -5,6 +5,7 @@
 #include <bitset>
 
 #include "agent/base/userfaultfd.h"
+#include "agent/evicting/move_turn.h"
 #include "agent/hooks/marks.h"
 #include "agent/process.h"
 
@@ -20,8 +21,7 @@ void await_events(int userfaultfd) {
   uffdio_continue probe{.range = {reinterpret_cast<uintptr_t>(process->staging), kOsPageBytes}};
   while (sys(SYS_ioctl, userfaultfd, UFFDIO_CONTINUE, &probe) == -EAGAIN)
     sys(SYS_nanosleep, &kPause, nullptr);
-  while ((process->control->turn & job::Control::kReading) != 0)
-    sys(SYS_nanosleep, &kPause, nullptr);
+  await_reading();
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include "agent/evicting/move_turn.h"
 #include "agent/files/anchors.h"
 #include "agent/files/files.h"
 #include "agent/hooks/core_limit.h"
@@ -92,6 +93,8 @@ long discard(const Session& session, Range range, int advice) {
     if (advice == MADV_FREE && result == 0) advise(range, MADV_PAGEOUT);
     return result;
   });
+  // The call returns as soon as its event is read, and the node must still find that it was ours.
+  if (session.is_granted()) await_reading();
   grant.discard_end = 0;
   if (advice == MADV_FREE && !session.is_granted()) session.call(Kind::search, range);
   if (discarded == 0) unpin_discarded(session, range);
