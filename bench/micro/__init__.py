@@ -4,7 +4,7 @@ import argparse
 import json
 from pathlib import Path
 
-from . import commands, ethernet, kernel, page_path, patterns, programs, unmap, volumes
+from . import commands, ethernet, index_reads, kernel, page_path, patterns, programs, unmap, volumes
 
 QUICK = {
     "faults": patterns.faults,
@@ -30,6 +30,7 @@ ON_REQUEST = {
     "ethernet": ethernet.losses,
     "kernel": kernel.paging,
     "sharing": programs.sharing,
+    "index-reads": index_reads.cold_and_warm,
     "commands": commands.every_command,
     "volume-loads": volumes.loads,
     "volume-extremes": volumes.cold_and_wide,

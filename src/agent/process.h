@@ -59,6 +59,8 @@ struct Process {
   /// No less than the process needs of its grant, or zero if that has not been counted yet.
   uint64_t promised;
   std::atomic<bool> has_small_pages;
+  /// Until then, any ReadLane is its parent's.
+  std::atomic<bool> has_own_read_lanes;
   LineCalls lines;
 
   /// The doorbell's page is moved here if it cannot be discarded.

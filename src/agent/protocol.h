@@ -97,6 +97,9 @@ enum class Kind : uint32_t {
   // with
   // `done`, whose `number` is 1 if it stays.
   exited,  ///< `number` is the command's status, as from waitpid.
+
+  /// From any user, with or without a job. Answered by `accepted`, with a stream to reads::Server.
+  want_reads,
 };
 
 /// One datagram starts with this. Text may follow it, and one descriptor may come with it.

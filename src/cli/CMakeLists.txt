@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "/main[.]cc$")
 add_library(pagelend_cli OBJECT ${sources})
-target_link_libraries(pagelend_cli PUBLIC CLI11::CLI11)
+target_link_libraries(pagelend_cli PUBLIC CLI11::CLI11 pagelend_mount)
 
 # It links the library of every folder in src, but those that are no part of the program.
 file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*)

@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "cluster/mounts.h"
 #include "os/hung_processes.h"
 #include "os/processes.h"
 #include "os/thread_names.h"
@@ -98,6 +99,7 @@ void continue_processes(const ClusterLayout& layout, const std::vector<size_t>& 
 void kill_processes(const ClusterLayout& layout, const std::vector<size_t>& nodes) {
   const std::set<pid_t> victims = freeze(layout, nodes, [](pid_t) { return false; });
   for (const pid_t pid : victims) send_signal(pid, SIGKILL);
+  remove_mounts(layout, nodes);
   const auto left = await(victims, kExitTimeout, std::mem_fn(&ProcessStat::has_ended));
   if (!left.empty())
     throw std::runtime_error(fmt::format("process {} does not end", *left.begin()));

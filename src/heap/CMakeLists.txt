@@ -4,7 +4,7 @@ add_dependencies(pagelend_pager pagelend_agent)
 
 # A process owns its mapped files and its lines, and they use its page tables.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS ../files/images/*.cc ../files/imports/*.cc
-     ../files/mapped/*.cc ../files/indexes/*.cc ../ahead/lines/*.cc)
+     ../files/mapped/*.cc ../files/indexes/*.cc ../files/reads/*.cc ../ahead/lines/*.cc)
 target_sources(pagelend_pager PRIVATE ${sources})
 
 # `pagelend run` judges its command as the agent judges the command's children.

@@ -82,6 +82,7 @@ Json node_status(const Node& node) {
           {"jobs_started", jobs.jobs_started},
           {"jobs_failed", jobs.jobs_failed},
           {"faults", {{"local", paging.local}, {"remote", paging.remote}, {"disk", paging.disk}}},
+          {"index_read_bytes", jobs.index_read_bytes},
           {"disk_faults_by_choice", paging.borrowable},
           {"waits", waits_status(paging.waits)},
           {"owner", cache.owner.counters()},

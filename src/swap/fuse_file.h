@@ -3,8 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "core/base/types.h"
-#include "os/fd.h"
+#include "os/fuse_connection.h"
 
 namespace pagelend::swap {
 
@@ -37,19 +36,18 @@ class FuseFile {
   FuseFile(Fd connection, uint64_t file_bytes);
 
   /// It reports EPOLLERR once the file has been closed for good.
-  int fd() const { return connection_.get(); }
+  int fd() const { return connection_.fd(); }
 
   /// Answers what is about the file itself, and gives the next request for its content, if any.
   std::optional<Request> take();
   /// Each request gets one of these. `data` is for a read.
   void succeed(const Request& request, Bytes data = {}) const;
-  void fail(uint64_t id, int error) const { reply(id, error, {}); }
+  void fail(uint64_t id, int error) const { connection_.reply(id, error); }
 
  private:
-  void reply(uint64_t id, int error, Bytes body) const;
   void describe(uint32_t opcode, uint64_t id) const;
 
-  Fd connection_;
+  FuseConnection connection_;
   uint64_t file_bytes_;
   std::vector<std::byte> buffer_;
 };

@@ -236,7 +236,7 @@ def test_a_job_that_has_read_a_file_does_not_wait_for_its_server(cluster, mirror
     )
     enter = ["nsenter", "--mount", f"--target={server.pid}"]
     job, _ = start_job(cluster, [*enter, sys.executable, "-c", script, work / "mount" / "big"])
-    assert cluster.nodes()[0]["shared"] == []
+    assert cluster.nodes()[0]["index_read_bytes"] >= 4 * len(CONTENT)
     server.send_signal(signal.SIGSTOP)
     cluster.kill(1)
     assert job.communicate("\n", TIMEOUT) == (f"{zlib.crc32(4 * CONTENT)}\n", "")

@@ -125,7 +125,7 @@ def test_a_change_on_the_server_ends_a_mapper_and_no_reader(start_cluster, serve
     output, errors = job.communicate("\n", 120)
     if way == "read":
         assert (job.returncode, output) == (0, f"{zlib.crc32(content(1))}\n"), errors
-        assert cluster.nodes()[0]["shared"] == []
+        assert cluster.nodes()[0]["index_read_bytes"] >= SIZE
     else:
         assert (job.returncode, output) == (125, "") and "file" in errors
 

@@ -1,7 +1,6 @@
 #include "agent/files/offer.h"
 
 #include <fcntl.h>
-#include <linux/limits.h>
 
 #include <charconv>
 #include <optional>
@@ -16,22 +15,12 @@ namespace {
 constexpr int kForReading = O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY;
 
 /// The session guards it. A thread's stack may be small.
-char path[PATH_MAX + 32];
+SealPath seal_path;
 
 // Closing any descriptor of a file ends the process's record locks on it. So the agent opens no
 // file anew once the program has asked for such a lock, and the first one waits for that close.
 std::atomic<bool> takes_record_locks;
 std::atomic<long> process_that_opens_anew;
-
-long open_seal(const char* file_in_proc) {
-  const long length = sys(SYS_readlink, file_in_proc, path, PATH_MAX);
-  if (failed(length) || path[0] != '/') return -ENOENT;
-  char* name = static_cast<char*>(memrchr(path, '/', length)) + 1;
-  std::memmove(name + 1, name, path + length - name);
-  *name = '.';
-  stpcpy(path + length + 1, kSealSuffix);
-  return sys(SYS_open, path, kForReading | O_NOFOLLOW);
-}
 
 bool may_offer(int fd) {
   static bool has_noted = false;
@@ -47,6 +36,17 @@ std::array<char, 40> name_in_proc(int fd) {
   std::array<char, 40> name{"/proc/thread-self/fd/"};
   std::to_chars(name.data() + std::strlen(name.data()), name.data() + name.size(), fd);
   return name;
+}
+
+long open_seal(int fd, SealPath& room) {
+  char* path = room.data();
+  const long length = sys(SYS_readlink, name_in_proc(fd).data(), path, PATH_MAX);
+  if (failed(length) || path[0] != '/') return -ENOENT;
+  char* name = static_cast<char*>(memrchr(path, '/', length)) + 1;
+  std::memmove(name + 1, name, path + length - name);
+  *name = '.';
+  stpcpy(path + length + 1, kSealSuffix);
+  return sys(SYS_open, path, kForReading | O_NOFOLLOW);
 }
 
 bool is_locked(int fd) {
@@ -73,7 +73,7 @@ Link::Received offer(const Session& session, job::Message message, int fd, bool 
   const Link::Received answer = ask_node([&](const Link& link) {
     long own = -1;
     std::optional<LocksKeptOut> no_locks;
-    if (const long seal = open_seal(in_proc.data()); !failed(seal)) {
+    if (const long seal = open_seal(fd, seal_path); !failed(seal)) {
       link.send({.kind = job::Kind::offer_seal, .process = message.process},
                 static_cast<int>(seal));
       sys(SYS_close, seal);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <linux/limits.h>
+
 #include "agent/attaching/link.h"
 #include "agent/process.h"
 
@@ -11,6 +13,10 @@ Link::Received offer(const Session& session, job::Message message, int fd, bool 
 
 /// The path by which its file can be opened anew.
 std::array<char, 40> name_in_proc(int fd);
+
+using SealPath = std::array<char, PATH_MAX + 32>;
+/// Opens the seal beside the file, or gives a negative errno.
+long open_seal(int fd, SealPath& room);
 
 /// Closing any descriptor of such a file could end the program's record locks on it.
 bool is_locked(int fd);

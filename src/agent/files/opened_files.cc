@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "agent/files/index_reads.h"
 #include "agent/files/offer.h"
 #include "agent/hooks/grant.h"
 
@@ -19,13 +20,6 @@ constinit std::atomic<uint64_t> digests[1024];
 
 std::atomic<uint64_t>& digest_place(int fd) {
   return digests[static_cast<unsigned>(fd) % std::size(digests)];
-}
-
-// Seccomp filters often forbid statx, and nothing tells of an inherited one. The older call takes
-// its flags too, but only together with a path.
-bool look_at(int fd, int freshness, struct stat& status) {
-  return may_open_files() &&
-         !failed(sys(SYS_newfstatat, AT_FDCWD, name_in_proc(fd).data(), &status, freshness));
 }
 
 /// False for a file on a block device, or no regular file.
@@ -47,7 +41,7 @@ uint64_t digest_of(int fd, const struct stat& status) {
 // Asking takes a round trip, so the last answer is kept.
 bool may_work_by_name(int fd, uint32_t device) {
   constexpr uint32_t kTypes[] = {FUSE_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC, V9FS_MAGIC};
-  static uint32_t last_by_handle = 0;
+  static constinit std::atomic<uint32_t> last_by_handle = 0;
   if (device == last_by_handle) return false;
   struct statfs system{};
   if (failed(sys(SYS_fstatfs, fd, &system))) return true;
@@ -58,15 +52,24 @@ bool may_work_by_name(int fd, uint32_t device) {
 
 }  // namespace
 
+// Seccomp filters often forbid statx, and nothing tells of an inherited one. The older call takes
+// its flags too, but only together with a path.
+bool look_at(int fd, int freshness, struct stat& status) {
+  return may_open_files() &&
+         !failed(sys(SYS_newfstatat, AT_FDCWD, name_in_proc(fd).data(), &status, freshness));
+}
+
 // What the kernel has cached is from before the open, or else costs only the paging of the file.
 void note_opened(int fd) {
   struct stat status{};
-  if (look_at(fd, AT_STATX_DONT_SYNC, status) && may_have_server(status))
-    digest_place(fd) = digest_of(fd, status);
+  if (!look_at(fd, AT_STATX_DONT_SYNC, status)) return;
+  if (may_have_server(status)) digest_place(fd) = digest_of(fd, status);
+  look_for_index(fd, status);
 }
 
 void forget_opened(int fd) {
   if (digest_place(fd) != 0) digest_place(fd) = 0;
+  forget_index(fd);
 }
 
 bool is_still_named(int fd) {

@@ -4,13 +4,17 @@
 // still reaches the old one. Its status, its seal and any new descriptor of it are the new file's.
 // So the agent notes each file's status as the program opens it.
 
+#include <sys/stat.h>
+
 namespace pagelend::agent {
+
+/// `freshness` is AT_STATX_DONT_SYNC or AT_STATX_FORCE_SYNC.
+bool look_at(int fd, int freshness, struct stat& status);
 
 void note_opened(int fd);
 void forget_opened(int fd);
 
-/// Whether the node would find the file that the descriptor reads. It asks the server, and needs a
-/// Session.
+/// Whether the node would find the file that the descriptor reads. It asks the server.
 bool is_still_named(int fd);
 
 }  // namespace pagelend::agent

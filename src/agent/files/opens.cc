@@ -13,6 +13,7 @@
 #include <string_view>
 
 #include "agent/files/files.h"
+#include "agent/files/index_reads.h"
 #include "agent/files/offer.h"
 #include "agent/files/opened_files.h"
 #include "agent/hooks/libc.h"
@@ -87,6 +88,8 @@ FILE* on_open_stream(const char* path, FILE* stream) {
   if (process == nullptr || stream == nullptr) return stream;
   if (is_memory_file(path)) has_opened_memory_file = true;
   note_opened(stream->_fileno);
+  constexpr int kNoWrites = 8;
+  if ((stream->_flags & kNoWrites) == 0) note_writer(stream->_fileno);
   if (keep_soft_dirty_bits(stream->_fileno, path)) return stream;
   static constinit Found<int(FILE*), find_in_libc> close_stream("fclose");
   close_stream.get()(stream);
@@ -111,7 +114,7 @@ int on_open(int folder, const char* path, int flags, Open open) {
     sys(SYS_nanosleep, &kPause, nullptr);
     fd = open(flags);
   }
-  if (fd >= 0 && only_reads) note_opened(fd);
+  if (fd >= 0) only_reads ? note_opened(fd) : note_writer(fd);
   return fd;
 }
 
@@ -119,11 +122,12 @@ using Open = int(const char*, int, ...);
 using OpenAt = int(int, const char*, int, ...);
 
 using OpenStream = FILE*(const char*, const char*);
+using ReopenStream = FILE*(const char*, const char*, FILE*);
 
 // musl has only the plainest of these names.
 void* find_open(const char* name) {
   void* found = find_next(name);
-  if (found == nullptr && name[0] == 'f') return find_next("fopen");
+  if (found == nullptr && name[0] == 'f') return find_next(name[1] == 'r' ? "freopen" : "fopen");
   return found != nullptr ? found
                           : find_next(std::strstr(name, "at") != nullptr ? "openat" : "open");
 }
@@ -169,6 +173,14 @@ long on_truncate(const char* path, off_t bytes) {
         path,                                                                                  \
         outlast_signals(AT_FDCWD, path, std::strpbrk(mode, "wa+") != nullptr, open, nullptr)); \
   }
+#define REOPEN_STREAM(name, symbol)                                                     \
+  __attribute__((visibility("default"))) FILE* name(const char*, const char*,           \
+                                                    FILE*) __asm__(symbol);             \
+  FILE* name(const char* path, const char* mode, FILE* stream) {                        \
+    static constinit Found<ReopenStream, find_open> next(symbol);                       \
+    if (process != nullptr && stream->_fileno >= 0) forget_opened(stream->_fileno);     \
+    return on_open_stream(path != nullptr ? path : "", next.get()(path, mode, stream)); \
+  }
 
 OPEN(wrap_open, "open")
 OPEN(wrap_open64, "open64")
@@ -180,6 +192,15 @@ OPEN_AT(wrap_checked_openat, "__openat_2")
 OPEN_AT(wrap_checked_openat64, "__openat64_2")
 OPEN_STREAM(wrap_fopen, "fopen")
 OPEN_STREAM(wrap_fopen64, "fopen64")
+REOPEN_STREAM(wrap_freopen, "freopen")
+REOPEN_STREAM(wrap_freopen64, "freopen64")
+
+__attribute__((visibility("default"))) int wrap_fclose(FILE* stream) __asm__("fclose");
+int wrap_fclose(FILE* stream) {
+  static constinit Found<int(FILE*)> next("fclose");
+  if (process != nullptr && stream->_fileno >= 0) forget_opened(stream->_fileno);
+  return next.get()(stream);
+}
 
 // NOLINTEND(*-macro-parentheses)
 

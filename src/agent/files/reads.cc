@@ -16,6 +16,7 @@
 #include "agent/attaching/environment.h"
 #include "agent/evicting/page_map.h"
 #include "agent/files/files.h"
+#include "agent/files/index_reads.h"
 #include "agent/files/offer.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/buffer_check.h"
@@ -239,6 +240,7 @@ std::optional<ssize_t> read_shared(int fd, void* data, size_t bytes, std::option
 
 ssize_t read_from_kernel(int fd, void* data, size_t bytes) {
   if (const auto count = read_shared(fd, data, bytes, {})) return *count;
+  if (const auto count = read_index(fd, data, bytes, {})) return *count;
   return transfer_whole(fd, bytes, -1, false, [=](size_t done) {
     return libc_read.get()(fd, static_cast<char*>(data) + done, bytes - done);
   });
@@ -253,6 +255,7 @@ ssize_t on_read(int fd, void* data, size_t bytes) {
 ssize_t on_pread(Pread* next, int fd, void* data, size_t bytes, off_t offset) {
   if (next == libc_pread.get()) {
     if (const auto count = read_shared(fd, data, bytes, offset)) return *count;
+    if (const auto count = read_index(fd, data, bytes, offset)) return *count;
   }
   return transfer_whole(fd, bytes, offset, false, [=](size_t done) {
     return next(fd, static_cast<char*>(data) + done, bytes - done,

@@ -9,6 +9,7 @@
 #include <span>
 
 #include "agent/files/files.h"
+#include "agent/files/index_reads.h"
 #include "agent/hooks/libc.h"
 
 namespace pagelend::agent {
@@ -61,6 +62,15 @@ ssize_t finish_vectors(int fd, const iovec* vectors, int count, off_t offset, bo
     done += std::max(0L, transfer_whole(fd, bytes, start, writes, transfer));
   }
   return done > 0 ? static_cast<ssize_t>(done) : result;
+}
+
+std::optional<ssize_t> read_vectors_of_index(std::string_view call, int fd,
+                                             std::span<const iovec> vectors, off_t offset,
+                                             int flags) {
+  const bool has_flags = call.ends_with('2');
+  if (has_flags && flags != 0) return std::nullopt;
+  const bool is_at_position = call == "readv" || (has_flags && offset == -1);
+  return read_index(fd, vectors, is_at_position ? std::nullopt : std::optional(offset));
 }
 
 // glibc 2.43's fwrite relies on it after a failed flush. An older stream has padding there.
@@ -142,6 +152,13 @@ ssize_t on_stdio_write(FILE* stream, const char* data, ssize_t bytes) {
       return libc_syscall(writes ? SYS_pwritev2 : SYS_preadv2, static_cast<int>(fd),           \
                           reinterpret_cast<long>(vectors), static_cast<int>(count), offset, 0, \
                           flags);                                                              \
+    static constinit Found<decltype(wrap_##name), find_in_libc> libcs(#name);                  \
+    if (!writes && next.get() == libcs.get()) {                                                \
+      if (const auto served = read_vectors_of_index(#name, static_cast<int>(fd),               \
+                                                    {vectors, static_cast<unsigned>(count)},   \
+                                                    offset, static_cast<int>(flags)))          \
+        return *served;                                                                        \
+    }                                                                                          \
     if (writes) before_vectors(static_cast<int>(fd), position);                                \
     const ssize_t result = next.get()(fd, vectors, count, offset, flags, last);                \
     return finish_vectors(static_cast<int>(fd), vectors, static_cast<int>(count), position,    \

@@ -7,6 +7,7 @@
 #include "agent/attaching/last_thread.h"
 #include "agent/attaching/namespaces.h"
 #include "agent/attaching/passage.h"
+#include "agent/files/index_reads.h"
 #include "agent/files/offer.h"
 #include "agent/files/opened_files.h"
 #include "agent/hooks/hooks.h"
@@ -90,6 +91,15 @@ WRAPPER(close, (int fd)) {
   forget_opened(fd);
   return is_in_passage(fd) ? 0 : NEXT(close, fd);
 }
+
+#define REPLACES(symbol)                               \
+  WRAPPER(symbol, (int fd, int replaced, int flags)) { \
+    if (replaced != fd) forget_index(replaced);        \
+    return NEXT(symbol, fd, replaced, flags);          \
+  }
+
+REPLACES(dup2)
+REPLACES(dup3)
 
 WRAPPER(close_range, (unsigned first, unsigned last, int flags)) {
   return has_passage() ? static_cast<int>(libc_syscall(SYS_close_range, first, last, flags))

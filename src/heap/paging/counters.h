@@ -71,6 +71,8 @@ struct PagerCounters {
   uint64_t jobs_started = 0;
   /// Jobs that the node had to end.
   uint64_t jobs_failed = 0;
+  /// What jobs' reads of indexes, and mounts, have got from the node.
+  uint64_t index_read_bytes = 0;
 };
 
 }  // namespace pagelend

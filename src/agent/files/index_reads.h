@@ -1,0 +1,31 @@
+#pragma once
+
+// The program keeps its own descriptor of an index, so its status, locks, mappings and heirs are
+// the file's. Only the bytes of its reads come from the node, and the kernel copies them into the
+// program's buffer. Whatever the node cannot give is read from the descriptor after all.
+
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <optional>
+#include <span>
+
+namespace pagelend::agent {
+
+/// Call it when the program has opened a file for reading.
+void look_for_index(int fd, const struct stat& file);
+/// The same for writing. A process reads its own changes, so that file is no index to it any more.
+void note_writer(int fd);
+/// Call it before the program closes or replaces a descriptor.
+void forget_index(int fd);
+
+/// Gives what libc's `readv` or `preadv` would, or nothing if the read is the kernel's to do.
+std::optional<ssize_t> read_index(int fd, std::span<const iovec> parts,
+                                  std::optional<off_t> offset);
+inline std::optional<ssize_t> read_index(int fd, void* data, size_t bytes,
+                                         std::optional<off_t> offset) {
+  const iovec whole{data, bytes};
+  return read_index(fd, {&whole, 1}, offset);
+}
+
+}  // namespace pagelend::agent

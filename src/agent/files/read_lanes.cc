@@ -1,0 +1,131 @@
+#include "agent/files/read_lanes.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "agent/attaching/link.h"
+#include "agent/base/system.h"
+
+namespace pagelend::agent {
+
+struct ReadLane::State {
+  Lock lock;
+  /// Zero for none.
+  std::atomic<int> socket;
+  /// The program may close the socket, and give its number to something else.
+  ino_t inode;
+  /// These two only guide the choice of a lane.
+  std::atomic<uint64_t> place;
+  std::atomic<uint64_t> last_use;
+  reads::Client client;
+};
+
+namespace {
+
+using State = ReadLane::State;
+
+constexpr size_t kLanes = 32;
+
+constinit std::array<State, kLanes> lanes{};
+constinit std::array<SealPath, kLanes> paths{};
+constinit std::atomic<uint64_t> uses = 0;
+constinit std::atomic<long> away_until = 0;
+
+long nanoseconds_now() {
+  timespec now{};
+  sys(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+}
+
+ino_t inode_of_socket(int socket) {
+  struct stat status{};
+  return !failed(sys(SYS_fstat, socket, &status)) && S_ISSOCK(status.st_mode) ? status.st_ino : 0;
+}
+
+void check_socket(State& lane) {
+  if (lane.socket != 0 && inode_of_socket(lane.socket) != lane.inode) lane.socket = 0;
+}
+
+void close_socket(State& lane) {
+  check_socket(lane);
+  if (const int socket = lane.socket.exchange(0); socket != 0) sys(SYS_close, socket);
+}
+
+State& take_lane(uint64_t place, reads::Client::Waiter& waiter) {
+  for (size_t tries = 0; tries < kLanes; ++tries) {
+    State& best = *std::ranges::min_element(lanes, {}, [place](const State& lane) {
+      if (lane.lock.is_locked()) return UINT64_MAX;
+      if (lane.socket == 0) return UINT64_MAX - 1;
+      return lane.place == place ? 0 : lane.last_use.load();
+    });
+    if (best.lock.try_lock()) return best;
+  }
+  waiter.waits();
+  State& any = lanes[++uses % kLanes];
+  any.lock.lock();
+  return any;
+}
+
+// It stays below 1024, since a larger table of descriptors slows every fork.
+int move_out_of_the_way(int fd) {
+  rlimit limit{};
+  sys(SYS_getrlimit, RLIMIT_NOFILE, &limit);
+  const long moved =
+      sys(SYS_fcntl, fd, F_DUPFD_CLOEXEC, std::min<rlim_t>(limit.rlim_cur, 1024) * 7 / 8);
+  sys(SYS_close, fd);
+  return failed(moved) ? 0 : static_cast<int>(moved);
+}
+
+}  // namespace
+
+ReadLane::ReadLane(reads::Handle handle, uint64_t offset, reads::Client::Waiter& waiter)
+    : state_(take_lane(handle + offset, waiter)), waiter_(waiter) {
+  check_socket(state_);
+  state_.last_use = ++uses;
+}
+
+ReadLane::~ReadLane() { state_.lock.unlock(); }
+
+reads::Client* ReadLane::client() {
+  if (is_connected()) return &state_.client;
+  const long began = nanoseconds_now();
+  if (began < away_until) return nullptr;
+  waiter_.waits();
+  const Link::Received answer = ask_node([](const Link& link) {
+    link.limit_waits(reads::kSilenceSeconds);
+    link.send({.kind = job::Kind::want_reads});
+    return link.receive();
+  });
+  if (answer.fd >= 0) state_.socket = move_out_of_the_way(answer.fd);
+  if (!is_connected()) {
+    away_until = began + reads::kAwayFactor * (nanoseconds_now() - began);
+    return nullptr;
+  }
+  state_.inode = inode_of_socket(state_.socket);
+  state_.client = reads::Client(state_.socket);
+  return &state_.client;
+}
+
+bool ReadLane::is_connected() const { return state_.socket != 0; }
+void ReadLane::disconnect() { close_socket(state_); }
+void ReadLane::ended_at(reads::Handle handle, uint64_t offset) { state_.place = handle + offset; }
+
+SealPath& ReadLane::room_for_path() { return paths[&state_ - lanes.data()]; }
+
+void ReadLane::disconnect_idle() {
+  for (State& lane : lanes) {
+    if (lane.socket == 0 || !lane.lock.try_lock()) continue;
+    close_socket(lane);
+    lane.lock.unlock();
+  }
+}
+
+void ReadLane::forget_parents() {
+  for (State& lane : lanes) lane.lock.unlock();
+  disconnect_idle();
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "agent/files/offer.h"
+#include "files/reads/client.h"
+
+namespace pagelend::agent {
+
+/// One of the process's streams to the node's reads::Server, which this thread has while the object
+/// lasts. Streams stay open, under high numbers, so that a read takes no number that another thread
+/// may want. Block signals first.
+class ReadLane {
+ public:
+  /// It prefers the stream whose last read has ended there.
+  ReadLane(reads::Handle handle, uint64_t offset, reads::Client::Waiter& waiter);
+  ReadLane(const ReadLane&) = delete;
+  ReadLane& operator=(const ReadLane&) = delete;
+  ~ReadLane();
+
+  /// Null while the node is away.
+  reads::Client* client();
+  bool is_connected() const;
+  void disconnect();
+  void ended_at(reads::Handle handle, uint64_t offset);
+  /// The thread's stack may be small.
+  SealPath& room_for_path();
+
+  /// The node then closes the files that they have opened.
+  static void disconnect_idle();
+  /// For a forked child, before any of its threads has a lane.
+  static void forget_parents();
+
+  struct State;
+
+ private:
+  State& state_;
+  reads::Client::Waiter& waiter_;
+};
+
+}  // namespace pagelend::agent

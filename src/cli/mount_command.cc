@@ -1,0 +1,43 @@
+#include <CLI/CLI.hpp>
+
+#include "admin/client.h"
+#include "files/mount/mount.h"
+#include "files/mount/server.h"
+#include "launch/target.h"
+
+namespace pagelend {
+namespace {
+
+constexpr Duration kAnswerTimeout = 10s;
+
+struct Arguments {
+  Target node;
+  std::string source;
+  std::string target;
+  std::string run_dir;
+};
+
+}  // namespace
+
+void add_mount_command(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand(
+      "mount", "Show a folder of indexes, read-only, through the cluster's cache, until umount");
+  arguments->node.add_options(command);
+  command.add_option("SOURCE", arguments->source, "The folder. Its files need no seals")
+      ->required();
+  command.add_option("TARGET", arguments->target, "The folder to show it in")->required();
+  command.callback([arguments] {
+    const std::filesystem::path run_dir = arguments->node.run_dir();
+    admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
+    mount::mount_folder(arguments->source, arguments->target, run_dir);
+  });
+
+  CLI::App& serve = *app.add_subcommand(mount::kServeCommand)->group("");
+  serve.add_option("SOURCE", arguments->source)->required();
+  serve.add_option("RUN_DIR", arguments->run_dir)->envname(kRunDirVariable)->required();
+  serve.callback(
+      [arguments] { mount::serve(Fd(STDIN_FILENO), arguments->source, arguments->run_dir); });
+}
+
+}  // namespace pagelend

@@ -1,0 +1,1 @@
+pagelend_library(pagelend_mount pagelend_pager)

@@ -1,0 +1,81 @@
+#include "files/mount/mount.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "config/config.h"
+#include "os/fd.h"
+
+namespace pagelend::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path real_folder(const fs::path& path) {
+  std::error_code error;
+  const fs::path real = fs::canonical(path, error);
+  if (error) throw std::system_error(error, path.native());
+  if (!fs::is_directory(real)) throw std::runtime_error(path.native() + " is not a folder");
+  return real;
+}
+
+/// In a session of its own, with nothing of the caller's. Its environment names its node.
+void spawn_server(const Fd& connection, const fs::path& source, const fs::path& run_dir) {
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_adddup2(&files, connection.get(), STDIN_FILENO);
+  for (const int output : {STDOUT_FILENO, STDERR_FILENO})
+    posix_spawn_file_actions_addopen(&files, output, "/dev/null", O_WRONLY, 0);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  posix_spawn_file_actions_addchdir_np(&files, "/");
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t all;
+  sigfillset(&all);
+  posix_spawnattr_setsigdefault(&attributes, &all);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGDEF);
+
+  std::array<std::string, 3> words{fs::read_symlink("/proc/self/exe"), kServeCommand, source};
+  std::string node = fmt::format("{}={}", kRunDirVariable, run_dir.native());
+  const std::array<char*, 4> arguments{words[0].data(), words[1].data(), words[2].data()};
+  const std::array<char*, 2> environment{node.data()};
+  const int error =
+      posix_spawn(nullptr, arguments[0], &files, &attributes, arguments.data(), environment.data());
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&files);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start a server");
+}
+
+}  // namespace
+
+void mount_folder(const fs::path& source, const fs::path& target, const fs::path& run_dir) {
+  if (geteuid() != 0) throw std::runtime_error("only root can mount");
+  const fs::path from = real_folder(source);
+  const fs::path at = real_folder(target);
+  if (const auto ends = std::ranges::mismatch(from, at);
+      ends.in1 == from.end() || ends.in2 == at.end()) {
+    throw std::runtime_error("neither of SOURCE and TARGET may lie within the other");
+  }
+  Fd connection(must(open("/dev/fuse", O_RDWR | O_CLOEXEC), "cannot open /dev/fuse"));
+  const std::string options = fmt::format("fd={},rootmode={:o},user_id=0,group_id=0,allow_other",
+                                          connection.get(), S_IFDIR);
+  must(::mount(run_dir.c_str(), at.c_str(), kType, MS_RDONLY | MS_NOSUID | MS_NODEV,
+               options.c_str()),
+       "cannot mount on {}", target.native());
+  try {
+    spawn_server(std::exchange(connection, {}), from, run_dir);
+    struct statfs answer{};
+    must(statfs(at.c_str(), &answer), "the mount's server has failed");
+  } catch (const std::system_error&) {
+    umount2(at.c_str(), MNT_DETACH);
+    throw;
+  }
+}
+
+}  // namespace pagelend::mount

@@ -1,0 +1,126 @@
+#include "files/mount/server.h"
+
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "files/mount/folder_view.h"
+#include "os/descriptor_limit.h"
+#include "os/processes.h"
+
+namespace pagelend::mount {
+namespace {
+
+constexpr timespec kLookInterval{.tv_nsec = 250'000'000};
+/// After a fork that has failed.
+constexpr Duration kPause = 100ms;
+
+/// A thread for each request in hand, and one more, so that one which hangs holds up no other.
+class Threads {
+ public:
+  Threads(const FuseConnection& kernel, Ledger& ledger, FolderView& view)
+      : kernel_(kernel), ledger_(ledger), view_(view) {
+    for (uint32_t left = ledger_.used_desks + 1; left > 0; --left) add();
+  }
+
+ private:
+  void add() try {
+    const std::scoped_lock lock(adding_);
+    if (count_ == ledger_.desks.size()) return;
+    ledger_.used_desks = std::max(ledger_.used_desks.load(), count_ + 1);
+    std::thread(&Threads::work, this, std::ref(ledger_.desks.at(count_))).detach();
+    ++count_;
+    ++idle_;
+  } catch (const std::system_error&) {
+    return;  // The next request tries again.
+  }
+
+  [[noreturn]] void work(Ledger::Desk& desk) {
+    // If a killed thread had to fault, the kernel would fail the request that it is taking.
+    mlock(&desk, sizeof desk);
+    for (;; desk.header.len = 0) {
+      if (desk.header.len == 0 && read(kernel_.fd(), &desk, sizeof desk) < 0) {
+        if (errno == EINTR || errno == ENOENT) continue;
+        _exit(0);
+      }
+      if (--idle_ <= 0) add();
+      view_.answer(FuseRequest(std::as_bytes(std::span(&desk, 1))));
+      ++idle_;
+    }
+  }
+
+  const FuseConnection& kernel_;
+  Ledger& ledger_;
+  FolderView& view_;
+  std::mutex adding_;
+  uint32_t count_ = 0;
+  std::atomic<int> idle_ = 0;
+};
+
+// Any fatal signal shows as this one in each of the process's threads.
+bool is_killed(uint32_t thread) {
+  const std::string pending = "0" + status_line(static_cast<pid_t>(thread), "SigPnd:\t");
+  return (std::stoull(pending, nullptr, 16) & 1U << (SIGKILL - 1U)) != 0;
+}
+
+// The signal comes when the server's first thread ends. The source may keep its others.
+void stand_by(pid_t server, const FuseConnection& kernel, const Ledger& ledger) {
+  sigset_t died;
+  sigemptyset(&died);
+  sigaddset(&died, SIGUSR1);
+  sigprocmask(SIG_BLOCK, &died, nullptr);
+  prctl(PR_SET_PDEATHSIG, SIGUSR1);
+  closefrom(STDERR_FILENO + 1);
+  while (getppid() == server && !stat_of_thread(server).is_exiting()) {
+    for (const Ledger::Desk& desk : std::span(ledger.desks).first(ledger.used_desks)) {
+      const fuse_in_header request = desk.header;
+      if (request.len != 0 && is_killed(request.pid) && desk.header.unique == request.unique &&
+          desk.header.pid == request.pid) {
+        kernel.reply(request.unique, EINTR);
+      }
+    }
+    sigtimedwait(&died, nullptr, &kLookInterval);
+  }
+  // Until they have stopped, its threads may still take a request, or clear a desk.
+  const auto runs = [](pid_t thread) {
+    return std::string_view("RS").find(stat_of_thread(thread).state) != std::string_view::npos;
+  };
+  while (getppid() == server && std::ranges::any_of(threads_of(server), runs))
+    std::this_thread::sleep_for(1ms);
+}
+
+bool is_unmounted(const FuseConnection& kernel) {
+  pollfd ended{.fd = kernel.fd()};
+  return poll(&ended, 1, 0) == 1;
+}
+
+}  // namespace
+
+void serve(Fd fuse_connection, const std::filesystem::path& source,
+           const std::filesystem::path& run_dir) {
+  prctl(PR_SET_NAME, "page-mount");
+  raise_descriptor_limit();
+  const FuseConnection kernel(std::move(fuse_connection));
+  Ledger& ledger = Ledger::create();
+  for (bool serves = false; !is_unmounted(kernel);) {
+    const pid_t server = getpid();
+    const pid_t standby = fork();
+    if (standby == 0) {
+      stand_by(server, kernel, ledger);
+      serves = false;
+      continue;
+    }
+    // They are never destroyed: a child has copies, without their threads.
+    if (!std::exchange(serves, true))
+      new Threads(kernel, ledger, *new FolderView(kernel, ledger, source, run_dir));
+    standby < 0 ? std::this_thread::sleep_for(kPause) : void(waitpid(standby, nullptr, 0));
+  }
+  _exit(0);
+}
+
+}  // namespace pagelend::mount

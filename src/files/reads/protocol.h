@@ -1,0 +1,56 @@
+#pragma once
+
+// What a reader of indexes and its node say on the stream that answers job::Kind::want_reads. The
+// node answers one request after another.
+
+#include <cstdint>
+
+namespace pagelend::reads {
+
+/// Smaller files are not worth asking the node about.
+inline constexpr int64_t kMinIndexBytes = 256 << 10;
+
+/// An open index. It serves all of its user's streams, until the one that opened it ends.
+using Handle = uint64_t;
+
+/// It is the text of a job::Message.
+struct Request {
+  enum class Verb : uint64_t {  // NOLINT(performance-enum-size): it leaves no padding.
+    /// It brings the seal for the next `open`, and has no answer.
+    seal,
+    /// It brings the file. Answered by `opened`, whose `offset` is the size, or by `refused`.
+    open,
+    /// The same for a file that the user has named as an index.
+    open_named,
+    /// Answered by `data` until all is sent, or by `refused` or `damaged`.
+    read,
+    /// It has no answer.
+    close,
+  };
+
+  Verb verb = Verb::close;
+  Handle handle = 0;
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+};
+
+struct Answer {
+  enum class Kind : uint32_t {  // NOLINT(performance-enum-size): it leaves no padding.
+    /// The node is alive, and the request is not forgotten.
+    waiting,
+    opened,
+    /// `bytes` follow.
+    data,
+    /// The file is no index, or the handle is not known.
+    refused,
+    /// The file no longer has what it had when it was opened.
+    damaged,
+  };
+
+  Kind kind = Kind::waiting;
+  uint32_t bytes = 0;
+  Handle handle = 0;
+  uint64_t offset = 0;
+};
+
+}  // namespace pagelend::reads

@@ -1,0 +1,23 @@
+"""What the tests of reading indexes share."""
+
+import os
+import random
+
+CONTENT = random.Random(7).randbytes(6 * 2**20 + 1234)
+
+
+def uncache(path):
+    """A job reads a local file itself if the machine has all of it in memory."""
+    with open(path, "rb") as file:
+        os.fsync(file)
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def served(cluster, node=0):
+    return cluster.nodes()[node]["index_read_bytes"]
+
+
+def overwrite(path, offset=0):
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        file.write(b"new bytes")

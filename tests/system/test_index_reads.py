@@ -1,0 +1,192 @@
+"""A job's reads of an index come from the cluster, and the program notices nothing."""
+
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+from pager_kit import TIMEOUT, copy_job_program, is_gone, open_files, run_job, start_job
+from reads_kit import CONTENT, overwrite, served, uncache
+
+from pagelend.cluster import wait_for
+
+WAYS = "whole pieces inherited direct threads out_of_order vectors fortified stdio ifstream forked"
+START = f"""
+import ctypes, errno, fcntl, mmap, os, random, signal, subprocess, sys, threading
+content = random.Random(7).randbytes({len(CONTENT)})
+path = sys.argv[1]
+fd = os.open(path, os.O_RDONLY)
+assert os.read(fd, 5000) == content[:5000]
+def rest():
+    try:
+        return os.read(fd, len(content)) == content[5000:]
+    except OSError as error:
+        return errno.errorcode[error.errno]
+"""
+PAUSE = "print('ready', os.getpid(), flush=True); input()\n"
+UNNOTICED = {
+    "status": """
+assert os.fstat(fd)[:7] == os.stat(path)[:7] and os.readlink(f"/proc/self/fd/{fd}") == path
+assert [os.dup(0) for _ in range(3)] == [fd + 1, fd + 2, fd + 3]
+assert mmap.mmap(fd, 0, prot=mmap.PROT_READ)[:] == content
+""",
+    "record_lock": """
+fcntl.lockf(fd, fcntl.LOCK_SH)
+assert os.pread(os.open(path, os.O_RDONLY), 9, 0) == content[:9]
+locks = "import fcntl, sys; fcntl.lockf(open(sys.argv[1], 'r+'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+assert b"Blocking" in subprocess.run([sys.executable, "-c", locks, path], stderr=-1).stderr
+""",
+    "flock": """
+locked = os.open(path, os.O_RDONLY)
+fcntl.flock(locked, fcntl.LOCK_EX)
+assert os.read(locked, 9) == content[:9]
+os.close(locked)
+fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+""",
+    "bad_buffer": """
+libc = ctypes.CDLL(None, use_errno=True)
+assert (libc.read(fd, 8, 100), ctypes.get_errno()) == (-1, errno.EFAULT)
+assert (libc.readv(fd, 8, 1), ctypes.get_errno()) == (-1, errno.EFAULT)
+""",
+    "its_numbers_reused": """
+inlet, outlet = os.pipe()
+os.write(outlet, b"the program's")
+for number in range(outlet + 1, 1000):
+    os.dup2(inlet, number)
+assert os.pread(fd, 1 << 20, 77) == content[77 : 77 + (1 << 20)]
+assert os.read(999, 99) == b"the program's"
+""",
+    "another_file_under_its_number": """
+kept = os.dup(fd)
+os.dup2(os.open(sys.executable, os.O_RDONLY), fd)
+assert os.read(fd, 4) == b"\\x7fELF"
+os.dup2(kept, fd)
+""",
+    "threads_share_the_position": """
+got = []
+def take():
+    while piece := os.read(fd, 5000):
+        got.append(piece)
+threads = [threading.Thread(target=take) for _ in range(8)]
+[thread.start() for thread in threads], [thread.join() for thread in threads]
+assert sorted(got) == sorted(content[at : at + 5000] for at in range(5000, len(content), 5000))
+assert os.lseek(fd, 0, os.SEEK_CUR) == len(content)
+os.lseek(fd, 5000, os.SEEK_SET)
+""",
+    "signals": """
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+buffer = ctypes.create_string_buffer(len(content))
+assert ctypes.CDLL(None).pread(fd, buffer, len(content), ctypes.c_long(0)) == len(content)
+signal.setitimer(signal.ITIMER_REAL, 0)
+assert buffer.raw == content
+""",
+}
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, memory="96M", disk="none", net_delay=0, restart_wait="5m")
+
+
+@pytest.fixture
+def index(cluster, work):
+    path = work / "index"
+    path.write_bytes(CONTENT)
+    cluster.call("seal", path)
+    uncache(path)
+    return path
+
+
+def paused_reader(cluster, index, then="print(rest())"):
+    job, pid = start_job(cluster, [sys.executable, "-c", START + PAUSE + then, index])
+    assert served(cluster) >= 5000
+    return job, pid
+
+
+def finish(job):
+    out, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, errors) == (0, "")
+    return out.strip()
+
+
+def test_every_way_of_reading_comes_from_the_node(
+    cluster, index, built_program, work, ordinary_user
+):
+    reader = copy_job_program(built_program, work, "index_reader")
+    for way in WAYS.split():
+        uncache(index)
+        before = served(cluster)
+        with index.open("rb") as file:
+            command = cluster.job(0, [reader, way, index])
+            got = subprocess.check_output(command, stdin=file, timeout=TIMEOUT, **ordinary_user)
+        assert (way, got == CONTENT, served(cluster) - before >= len(CONTENT)) == (way, True, True)
+
+
+@pytest.mark.parametrize("case", UNNOTICED)
+def test_the_program_notices_nothing(cluster, index, work, case):
+    script = START + UNNOTICED[case] + "print(rest())"
+    done, _ = run_job(cluster, work, [sys.executable, "-c", script, index])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "True\n", "")
+    assert served(cluster) >= 5000
+
+
+@pytest.mark.parametrize("case", ["unsealed", "in_the_page_cache"])
+def test_other_files_are_the_kernels_to_read(cluster, index, work, case):
+    (work / ".index.pagelend-seal").unlink() if case == "unsealed" else index.read_bytes()
+    done, _ = run_job(cluster, work, [sys.executable, "-c", START + "print(rest())", index])
+    assert (done.stdout, served(cluster)) == ("True\n", 0)
+
+
+def test_an_open_index_that_has_changed_gives_eio_and_a_new_open_its_new_bytes(cluster, index):
+    job, _ = paused_reader(cluster, index, "print(open(path, 'rb').read(9), rest())")
+    overwrite(index)
+    assert finish(job) == "b'new bytes' EIO"
+
+
+def test_a_process_reads_what_it_has_written_itself(cluster, index):
+    writes = "os.write(os.open(path, os.O_WRONLY), b'new'); print(os.pread(fd, 3, 0))"
+    assert finish(paused_reader(cluster, index, writes)[0]) == "b'new'"
+
+
+@pytest.mark.parametrize("change", ["replaced", "chmod"])
+def test_a_reader_goes_on_if_the_content_stays(cluster, index, work, change):
+    job, _ = paused_reader(cluster, index)
+    (work / "new").write_bytes(CONTENT[::-1])
+    (work / "new").rename(index) if change == "replaced" else index.chmod(0o600)
+    assert finish(job) == "True"
+
+
+def test_a_reader_goes_on_with_the_next_daemon(cluster, index):
+    job, _ = paused_reader(cluster, index)
+    cluster.kill_daemon(0)
+    cluster.restart(0)
+    assert finish(job) == "True"
+    assert served(cluster) == len(CONTENT) - 5000
+
+
+def test_a_signal_ends_a_read_that_waits_for_the_node(cluster, index):
+    job, pid = paused_reader(cluster, index, "print('reads', flush=True); os.read(fd, 9); print(1)")
+    daemon = cluster.daemon(0)
+    os.kill(daemon, signal.SIGSTOP)
+    job.stdin.write("\n")
+    job.stdin.flush()
+    assert job.stdout.readline() == "reads\n"
+    wait_for(lambda: open(f"/proc/{pid}/syscall").read().startswith("45 "), "its recvfrom")
+    os.kill(pid, signal.SIGTERM)
+    wait_for(lambda: is_gone(pid), "the reader's end", 4)
+    os.kill(daemon, signal.SIGCONT)
+    assert job.wait(TIMEOUT) == -signal.SIGTERM
+
+
+def test_the_node_closes_the_index_when_the_program_does(cluster, index):
+    def is_open():
+        return any(name == str(index) for _, name, _ in open_files(f"/proc/{cluster.daemon(0)}"))
+
+    job, _ = paused_reader(cluster, index, "os.close(fd); input()")
+    assert is_open()
+    job.stdin.write("\n")
+    job.stdin.flush()
+    wait_for(lambda: not is_open(), "the node to close it")
+    assert finish(job) == ""
