@@ -5,6 +5,7 @@
 #include "cluster/faults.h"
 #include "cluster/processes.h"
 #include "cluster/verbs.h"
+#include "config/config_file.h"
 #include "doctor/checks.h"
 #include "node/daemon.h"
 #include "swap/client.h"
@@ -77,6 +78,17 @@ void add_up(CLI::App& cluster, const Shared& arguments) {
   add_parsed_option(up, "--restart-wait", options.restart_wait, parse_duration,
                     "How long jobs wait for the next daemon when theirs has died (default 10s)")
       ->type_name("TIME");
+  add_parsed_option(up, "--sealer", options.sealer, parse_sealer,
+                    "An account whose seals all users share, as they do root's")
+      ->type_name("USER");
+  const auto name_folders = [&options](const std::vector<std::string>& folders) {
+    for (const std::string& each : folders)
+      options.indexes.push_back(as_index_name(std::filesystem::canonical(each)));
+  };
+  up.add_option_function<std::vector<std::string>>(
+        "--indexes", name_folders, "A folder whose files are indexes for all users, without seals")
+      ->check(CLI::ExistingPath.description(""))
+      ->type_name("DIR");
   up.callback([arguments] {
     cluster_up(arguments->dir, arguments->up);
     if (check_permissions().level == Finding::Level::fine) return;

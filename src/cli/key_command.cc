@@ -17,8 +17,12 @@ void add_keygen(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   keygen.add_option("FILE", arguments->file, "The key file")->capture_default_str();
   add_choice_option(keygen, "--step", arguments->step,
-                    {{"add", KeyStep::add}, {"use", KeyStep::use}, {"drop", KeyStep::drop}},
-                    "Change the key of a running cluster: add, then use, then drop");
+                    {{"add", KeyStep::add},
+                     {"use", KeyStep::use},
+                     {"drop", KeyStep::drop},
+                     {"forget", KeyStep::forget}},
+                    "Change the key of a running cluster: add, then use, then drop. After a leak, "
+                    "forget then gives up the indexes in memory");
   keygen.callback([arguments] {
     const auto& [file, step] = *arguments;
     if (step) {
@@ -42,7 +46,9 @@ void add_reload(CLI::App& app) {
   add_config_option(reload, *config_file);
   reload.callback([config_file] {
     const Config config = read_config_as_client(*config_file);
-    admin_call(config.run_dir, "set_keys", {{"keys", load_key_file(config.key_file)}});
+    admin_call(config.run_dir, "set_keys",
+               {{"keys", load_key_file(config.key_file)},
+                {"indexes_key", load_indexes_key(config.key_file)}});
   });
 }
 

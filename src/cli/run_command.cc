@@ -13,6 +13,7 @@
 #include "config/units.h"
 #include "heap/jobs/core_notes.h"
 #include "launch/last_signals.h"
+#include "launch/named_indexes.h"
 #include "launch/rules.h"
 #include "launch/summary.h"
 #include "launch/supervisor.h"
@@ -38,6 +39,7 @@ struct RunOptions {
   /// jobs pass through here and most fit, as Slurm's plugin does. See
   /// journal/bug-or-unpaged-and-swap.md.
   bool or_unpaged = false;
+  std::vector<std::string> indexes;
   RunRules rules;
   std::vector<std::string> command;
 };
@@ -144,6 +146,7 @@ int run(const RunOptions& options, bool& has_started) {
   const OptionRules rules = options.rules.gather(options.target);
   const std::string rules_text = text_of(rules);
   const std::filesystem::path run_dir = options.target.run_dir();
+  name_indexes(options.indexes, options.target.indexes());
   // A daemon that hangs would otherwise keep the job waiting.
   if (options.or_unpaged) admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
   const uint64_t cap_bytes = cap_of(options);
@@ -193,6 +196,11 @@ void add_run_command(CLI::App& app) {
                    "Keeps at most this much of the job resident (default: what Slurm or the "
                    "cgroup allows, or else the node's memory)")
       ->type_name("SIZE");
+  command
+      ->add_option("--index", options->indexes,
+                   "A file or folder that will not change during the job, and so needs no seal")
+      ->allow_extra_args(false)
+      ->type_name("PATH");
   command->add_flag("--swap", options->swap, "Pages it by kernel swap alone, without the agent");
   command->add_flag("--or-unpaged", options->or_unpaged,
                     "If the node is down or cannot page it, runs it unpaged and says so");

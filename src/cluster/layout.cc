@@ -83,6 +83,8 @@ ClusterLayout ClusterLayout::create(const fs::path& dir, const ClusterOptions& o
                          {"memory_bytes", options.memory_bytes},
                          {"lend", options.lend},
                          {"always_borrow", options.always_borrow},
+                         {"sealer", options.sealer},
+                         {"indexes", options.indexes},
                          {"epoch_ns", options.epoch.count()},
                          {"restart_wait_ns", options.restart_wait.count()},
                          {"net_delay_ns", options.injected.net_delay.count()},
@@ -115,6 +117,8 @@ ClusterLayout ClusterLayout::open(const fs::path& dir) {
              .always_borrow = description.value("always_borrow", false),
              .epoch = time("epoch_ns"),
              .restart_wait = Duration(description.value("restart_wait_ns", int64_t{0})),
+             .sealer = description.value("sealer", 0U),
+             .indexes = description.value("indexes", IndexFolders()),
              .injected = {.net_delay = time("net_delay_ns"),
                           .disk = description.at("disk"),
                           .link_gbps = description.value("link_gbps", Injected().link_gbps)}},
@@ -149,6 +153,8 @@ Config ClusterLayout::config(size_t node) const {
       .lend = options_.lend,
       // This model is for taking the disk out of a test of lending.
       .always_borrow = options_.always_borrow || options_.injected.disk == Injected::Disk::none,
+      .sealer = options_.sealer,
+      .indexes = options_.indexes,
       .epoch = options_.epoch > 0s ? options_.epoch : default_epoch(options_.memory_bytes),
       .restart_wait = options_.restart_wait,
       .run_dir = run_dir(node),
@@ -185,7 +191,7 @@ std::optional<pid_t> ClusterLayout::pid(size_t node) const {
 
 void ClusterLayout::link() const {
   if (short_dir_ == dir_ || symlink(dir_.c_str(), short_dir_.c_str()) == 0) return;
-  struct stat status{};
+  struct stat status {};
   must(lstat(short_dir_.c_str(), &status), "cannot create {}", short_dir_.native());
   if (!S_ISLNK(status.st_mode) || status.st_uid != geteuid() || read_symlink(short_dir_) != dir_) {
     throw std::runtime_error(

@@ -17,6 +17,8 @@ struct ClusterOptions {
   /// Zero stands for the default for that much memory.
   Duration epoch{};
   Duration restart_wait = 10s;
+  uint32_t sealer = 0;
+  IndexFolders indexes;
   Injected injected;
 };
 
@@ -34,6 +36,7 @@ class ClusterLayout {
 
   const std::filesystem::path& dir() const { return dir_; }
   size_t size() const { return options_.nodes; }
+  const IndexFolders& indexes() const { return options_.indexes; }
   std::vector<size_t> all_nodes() const;
   /// Expands arguments like "3" and "0-9,12". Throws if one is not a node of this cluster.
   std::vector<size_t> parse_nodes(const std::vector<std::string>& lists) const;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "config/index_folders.h"
 #include "config/job_options.h"
 #include "core/base/types.h"
 
@@ -65,6 +66,8 @@ struct Config {
   bool always_borrow = false;
   /// The account whose seals all users share, as they do root's.
   uint32_t sealer = 0;
+  /// The files in these are indexes for all users, and need no seal.
+  IndexFolders indexes;
   /// The longest that an epoch lasts. The same on all nodes.
   Duration epoch{};
   /// How long jobs wait for the next daemon when theirs has gone. With zero they end at once.

@@ -90,17 +90,18 @@ bool switch_of(const toml::node& value) {
   return value.as_boolean()->get();
 }
 
-// A file server may give the files of every machine's root, and of unknown users, to nobody.
 uid_t sealer_of(const toml::node& value) {
-  constexpr uid_t kNobody = 65534;
-  const std::string name = value.is_integer() ? "" : text_of(value, "refdata");
-  const passwd* account = getpwnam(name.c_str());  // NOLINT(concurrency-mt-unsafe)
-  const int64_t number =
-      value.value_exact<int64_t>().value_or(account != nullptr ? account->pw_uid : int64_t{-1});
-  if (number < 0 || number >= UINT32_MAX - 1)
-    reject("write the name or number of an account on this machine");
-  if (number == kNobody) reject("choose an account of its own: too many can act as nobody");
-  return static_cast<uid_t>(number);
+  const auto number = value.value_exact<int64_t>();
+  return parse_sealer(number ? std::to_string(*number) : text_of(value, "refdata"));
+}
+
+IndexFolders indexes_of(const toml::node& value) {
+  constexpr std::string_view kExample = "/data/indexes";
+  const toml::array* list = value.as_array();
+  if (list == nullptr) return {as_index_name(path_of(value, kExample))};
+  IndexFolders folders;
+  for (const toml::node& item : *list) folders.push_back(as_index_name(path_of(item, kExample)));
+  return folders;
 }
 
 std::filesystem::path run_dir_of(const toml::node& value) {
@@ -126,6 +127,7 @@ Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, 
       {"lend", [&](Value value) { config.lend = switch_of(value); }},
       {"always_borrow", [&](Value value) { config.always_borrow = switch_of(value); }},
       {"sealer", [&](Value value) { config.sealer = is_node ? sealer_of(value) : 0; }},
+      {"indexes", [&](Value value) { config.indexes = indexes_of(value); }},
       {"epoch", [&](Value value) { config.epoch = parse_epoch(text_of(value, "5s")); }},
       {"restart_wait",
        [&](Value value) { config.restart_wait = parse_duration(text_of(value, "2m")); }},
@@ -161,6 +163,20 @@ Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, 
 }
 
 }  // namespace
+
+// A file server may give the files of every machine's root, and of unknown users, to nobody.
+uint32_t parse_sealer(std::string_view text) {
+  constexpr uid_t kNobody = 65534;
+  int64_t number = -1;
+  if (std::from_chars(text.begin(), text.end(), number).ptr != text.end()) {
+    const passwd* account = getpwnam(std::string(text).c_str());  // NOLINT(concurrency-mt-unsafe)
+    number = account != nullptr ? account->pw_uid : int64_t{-1};
+  }
+  if (number < 0 || number >= UINT32_MAX - 1)
+    reject("write the name or number of an account on this machine");
+  if (number == kNobody) reject("choose an account of its own: too many can act as nobody");
+  return static_cast<uid_t>(number);
+}
 
 Config read_config_file(const std::filesystem::path& file, uint64_t machine_bytes) {
   return read_settings(file, machine_bytes, true);

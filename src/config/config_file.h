@@ -12,4 +12,7 @@ Config read_config_file(const std::filesystem::path& file, uint64_t machine_byte
 /// theirs and lack their accounts, so the sizes and the sealer in the result mean nothing.
 Config read_config_as_client(const std::filesystem::path& file);
 
+/// The account with that name or number. Throws std::invalid_argument if it cannot be the sealer.
+uint32_t parse_sealer(std::string_view text);
+
 }  // namespace pagelend

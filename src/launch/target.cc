@@ -28,6 +28,10 @@ std::filesystem::path Target::run_dir() const {
   return site_of(config_file).run_dir;
 }
 
+IndexFolders Target::indexes() const {
+  return dir.empty() ? site_of(config_file).indexes : ClusterLayout::open(dir).indexes();
+}
+
 OptionRules Target::programs() const {
   return dir.empty() ? site_of(config_file).programs : OptionRules();
 }

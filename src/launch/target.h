@@ -21,6 +21,7 @@ struct Target {
 
   /// The entries of the site's configuration. A local cluster has none.
   OptionRules programs() const;
+  IndexFolders indexes() const;
 
   std::string dir;
   size_t node = 0;

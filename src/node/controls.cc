@@ -46,6 +46,7 @@ Controls::Controls(Node& node, const swap::NodeShare& swap)
     const KeyRing keys = request.at("keys");
     if (keys.empty() || keys.size() > kMaxKeys) throw std::runtime_error("wrong number of keys");
     node_.transport.set_keys(keys);
+    if (request.contains("indexes_key")) node_.seals.set_key(request["indexes_key"]);
     spdlog::info("reloaded the key file; keys in it: {}", keys.size());
   });
 }

@@ -34,9 +34,7 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
              .epochs = {.seeds = config.addresses(), .epoch = config.epoch, .lend = config.lend},
              .always_borrow = config.always_borrow}),
       disk(loop, config.store_dir, disk_model(config)),
-      seals(
-          loop, disk, cache.memory, cache.directory, cache.owner,
-          [this] { return transport.key(); }, config.lend, config.sealer),
+      seals(loop, disk, cache.memory, cache.directory, cache.owner, config),
       admin(loop, config.run_dir),
       volumes(loop, cache, disk, admin, config),
       pager(loop, cache, disk, seals, config.run_dir, earlier) {

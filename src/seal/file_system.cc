@@ -2,14 +2,14 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <linux/openat2.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
 #include <tuple>
-
-#include "os/fd.h"
 
 namespace pagelend {
 namespace {
@@ -28,7 +28,7 @@ timespec time_of(const statx_timestamp& time) { return {time.tv_sec, time.tv_nse
 }  // namespace
 
 FileSystem::FileSystem(int file) {
-  struct statfs system{};
+  struct statfs system {};
   must(fstatfs(file, &system), "cannot examine its file system");
   type_ = static_cast<uint32_t>(system.f_type);
   is_nosuid_ = (system.f_flags & ST_NOSUID) != 0;
@@ -43,6 +43,10 @@ bool FileSystem::has_true_ctime() const {
   return is_among(type_, {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC});
 }
 
+bool FileSystem::keeps_ctime() const {
+  return has_true_ctime() || is_file_server() || is_among(type_, {F2FS_SUPER_MAGIC, kZfs});
+}
+
 bool FileSystem::is_in_memory() const {
   return is_among(type_, {TMPFS_MAGIC, RAMFS_MAGIC, HUGETLBFS_MAGIC});
 }
@@ -53,8 +57,16 @@ bool FileSystem::is_file_server() const {
 
 bool FileSystem::is_overlay() const { return type_ == OVERLAYFS_SUPER_MAGIC; }
 
+std::string name_in_proc(int file) { return fmt::format("/proc/self/fd/{}", file); }
+
+Fd find_regular_file(const std::filesystem::path& path, struct stat& status) {
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  Fd named(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+  return fstat(named.get(), &status) == 0 && S_ISREG(status.st_mode) ? std::move(named) : Fd();
+}
+
 struct stat fresh_status(int file) {
-  struct statx fresh{};
+  struct statx fresh {};
   must(statx(file, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &fresh),
        "cannot examine it");
   return {.st_dev = makedev(fresh.stx_dev_major, fresh.stx_dev_minor),

@@ -3,6 +3,10 @@
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "os/fd.h"
 
 namespace pagelend {
 
@@ -18,6 +22,8 @@ class FileSystem {
   bool shows_every_writer() const;
   /// Whether it is known to give a file a new ctime, by this machine's clock, before any change.
   bool has_true_ctime() const;
+  /// Whether it is known to keep a ctime that no user can set. An image has what its maker chose.
+  bool keeps_ctime() const;
   /// Writing to such a file through a mapping can leave its ctime as it was, so it is never sealed.
   bool is_in_memory() const;
   bool is_file_server() const;
@@ -35,6 +41,13 @@ class FileSystem {
   uint32_t type_;
   bool is_nosuid_;
 };
+
+/// The path by which an open file can be opened anew.
+std::string name_in_proc(int file);
+
+/// A descriptor that only names the regular file at that path, or none. A link on the way could
+/// lead through /proc to file systems that a user has mounted for themselves, so none is followed.
+Fd find_regular_file(const std::filesystem::path& path, struct stat& status);
 
 /// Like fstat, but it asks the file's server, whatever this machine has cached. Throws
 /// std::system_error.

@@ -23,10 +23,11 @@ Duration FileIdentity::tick() const {
   return ctime_ns % std::nano::den == 0 ? Duration(2s) : Duration(20ms);
 }
 
-Duration FileIdentity::rest_of_tick() const {
-  const Duration age = std::chrono::system_clock::now().time_since_epoch() - Duration(ctime_ns);
-  return std::min(tick() - age, tick());
+Duration FileIdentity::age() const {
+  return std::chrono::system_clock::now().time_since_epoch() - Duration(ctime_ns);
 }
+
+Duration FileIdentity::rest_of_tick() const { return std::min(tick() - age(), tick()); }
 
 Sha256 fingerprint_of(uint64_t file_bytes, std::span<const Sha256> groups) {
   std::vector<std::byte> input;

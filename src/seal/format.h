@@ -23,6 +23,8 @@ struct FileIdentity {
   static FileIdentity of(const struct stat& status);
   /// Two changes that are this far apart get different ctimes.
   Duration tick() const;
+  /// The time since its last change, by this machine's clock.
+  Duration age() const;
   /// By this machine's clock: for this much longer, a change could get the same ctime. Negative
   /// once it cannot.
   Duration rest_of_tick() const;

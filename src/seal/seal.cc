@@ -1,19 +1,17 @@
 #include "seal/seal.h"
 
 #include <fcntl.h>
-#include <linux/openat2.h>
-#include <sys/syscall.h>
+#include <sys/sysmacros.h>
 
 #include "seal/file_system.h"
+#include "seal/same_file.h"
 
 namespace pagelend {
 namespace {
 
 constexpr const char* kDamaged = "its seal is damaged";
-
+constexpr const char* kTooBig = "it is too big for a node of this size to share";
 constexpr const char* kNone = "it has no seal";
-
-std::string name_in_proc(int file) { return fmt::format("/proc/self/fd/{}", file); }
 
 template <class T>
 bool read_all(int file, uint64_t offset, std::span<T> out) {
@@ -25,21 +23,17 @@ void require(bool condition, const char* otherwise) {
 }
 
 // Anybody may have put anything under the seal's name, so it is examined before it is opened.
-// A link on the way could lead through /proc to file systems that a user has mounted for
-// themselves.
 Fd open_beside(const std::filesystem::path& file, dev_t device, bool may_fail) {
-  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
-  const Fd named(
-      static_cast<int>(syscall(SYS_openat2, AT_FDCWD, seal_path(file).c_str(), &how, sizeof how)));
-  struct stat seal{};
-  if (fstat(named.get(), &seal) != 0 || !S_ISREG(seal.st_mode) || seal.st_dev != device) return {};
+  struct stat seal {};
+  const Fd named = find_regular_file(seal_path(file), seal);
+  if (!named || seal.st_dev != device) return {};
   const int opened = open(name_in_proc(named.get()).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   return Fd(may_fail ? opened : must(opened, "its seal cannot be read"));
 }
 
 // Root owns other files whose content a user may have chosen, and a mount can give one any name.
 bool is_named_as_seal_of(int seal, const std::filesystem::path& file) {
-  struct statx status{};
+  struct statx status {};
   return statx(seal, "", AT_EMPTY_PATH, 0, &status) == 0 &&
          (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
          std::filesystem::read_symlink(name_in_proc(seal)) == seal_path(file);
@@ -50,18 +44,63 @@ uid_t alone(const Seal::Trust& trust) {
   return trust.user == trust.sealer ? Seal::kSealerAlone : trust.user;
 }
 
+// A job may have a view of its own, in which every mount is nosuid.
+bool has_true_owners(const std::filesystem::path& path, const struct stat& file) {
+  struct stat found {};
+  const Fd named = find_regular_file(path, found);
+  return named && found.st_dev == file.st_dev && FileSystem(named.get()).has_true_owners();
+}
+
+bool anybody_may_read(std::filesystem::path path, struct stat status) {
+  for (mode_t needed = S_IROTH; (status.st_mode & needed) == needed; needed |= S_IXOTH) {
+    if (!path.has_relative_path()) return true;
+    path = path.parent_path();
+    if (stat(path.c_str(), &status) != 0) break;
+  }
+  return false;
+}
+
 }  // namespace
 
-Seal::Seal(int file, Trust trust, Fd shown)
+Seal::Seal(int file, const Trust& trust, Fd shown)
     : file_path_(std::filesystem::read_symlink(name_in_proc(file))) {
   const struct stat status = fresh_status(file);
+  const FileSystem system(file);
+  device_ = status.st_dev;
+  is_on_server_ = !system.shows_every_writer();
+  try {
+    find(system, status, trust, std::move(shown));
+  } catch (const std::runtime_error&) {
+    if (!trust.is_named && !lies_in(trust.folders, file_path_)) throw;
+    seal_ = {};
+    take_word(file, system, status, trust);
+  }
+  if (!anybody_may_read(file_path_, status)) named_only_to_ = trust.user;
+}
+
+void Seal::take_word(int file, const FileSystem& system, const struct stat& status,
+                     const Trust& trust) {
+  header_ = {.file = FileIdentity::of(status)};
+  require(file_bytes() > 0, "it is empty");
+  require(file_bytes() <= std::min(trust.max_file_bytes, SealLayout::kMaxFileBytes), kTooBig);
+  require(!system.is_in_memory(),
+          "it is on a file system in memory, where a change can go unnoticed");
+  require(!system.is_overlay(), "it is on an overlay, where a change can go unnoticed");
+  watch_ = std::make_unique<ChangeWatch>(file, header_.file);
+  const std::optional<Sha256> fingerprint = fingerprint_of_identity(file, status, file_path_);
+  is_shared_ = fingerprint.has_value();
+  header_.fingerprint = fingerprint.value_or(random_key());
+  maker_ = lies_in(trust.folders, file_path_) ? 0 : trust.user;
+  if (!system.has_true_owners() && !has_true_owners(file_path_, status)) maker_ = alone(trust);
+}
+
+void Seal::find(const FileSystem& system, const struct stat& status, const Trust& trust, Fd shown) {
   seal_ = open_beside(file_path_, status.st_dev, static_cast<bool>(shown));
   const bool is_shown = !seal_;
   if (is_shown) seal_ = std::move(shown);
   require(seal_ && (!is_shown || is_named_as_seal_of(seal_.get(), file_path_)), kNone);
   const struct stat seal = fresh_status(seal_.get());
   require(S_ISREG(seal.st_mode) && seal.st_dev == status.st_dev, kNone);
-  device_ = seal.st_dev;
   maker_ = seal.st_uid;
   const bool is_for_all = maker_ == 0 || maker_ == trust.sealer;
   require(is_for_all || maker_ == trust.user,
@@ -69,7 +108,6 @@ Seal::Seal(int file, Trust trust, Fd shown)
   require((seal.st_mode & (S_IWGRP | S_IWOTH)) == 0, "others can write its seal");
 
   // The daemon or the job may have a view of its own, in which every mount is nosuid.
-  const FileSystem system(file);
   const bool has_true_owner = system.has_true_owners() || FileSystem(seal_.get()).has_true_owners();
   if (is_for_all && !has_true_owner) maker_ = alone(trust);
   require(!system.is_in_memory(), "it is on a file system in memory, where no seal counts");
@@ -85,7 +123,10 @@ Seal::Seal(Fd seal, std::filesystem::path file_path, const struct stat& file, ui
       seal_(std::move(seal)),
       maker_(maker),
       device_(file.st_dev),
-      header_{.file = FileIdentity::of(file), .fingerprint = fingerprint} {}
+      is_on_server_(major(device_) == 0),
+      named_only_to_(maker),
+      header_{.file = FileIdentity::of(file), .fingerprint = fingerprint},
+      watch_(seal_ ? nullptr : std::make_unique<ChangeWatch>(header_.file)) {}
 
 void Seal::read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes) {
   require(read_all(seal_.get(), 0, std::span(&header_, 1)) && header_.magic == SealHeader::kMagic,
@@ -93,7 +134,7 @@ void Seal::read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_
   require(header_.version == SealHeader::kVersion && header_.page_bytes == kPageBytes,
           "it was sealed by another version of pagelend");
   require(header_.file == FileIdentity::of(file), "it has changed since it was sealed");
-  require(file_bytes() <= max_file_bytes, "it is too big for a node of this size to share");
+  require(file_bytes() <= max_file_bytes, kTooBig);
   const SealLayout layout{file_bytes()};
   require(file_bytes() > 0 && file_bytes() <= SealLayout::kMaxFileBytes &&
               layout.seal_bytes() == seal_bytes,
@@ -139,6 +180,11 @@ std::vector<Sha256> Seal::digests_from_content(uint64_t group) const try {
 
 std::vector<Seal::Verdict> Seal::check(std::span<const PageRead> pages) const {
   std::vector<Verdict> verdicts;
+  if (watch_) {
+    verdicts.assign(pages.size(),
+                    watch_->is_unchanged(content_) ? Verdict::matches : Verdict::differs);
+    return verdicts;
+  }
   std::optional<uint64_t> group;
   std::vector<Sha256> digests;
   for (const PageRead& page : pages) {

@@ -4,14 +4,19 @@
 #include <mutex>
 #include <optional>
 
+#include "config/index_folders.h"
 #include "core/owner/backing.h"
 #include "os/fd.h"
-#include "seal/format.h"
+#include "seal/change_watch.h"
+#include "seal/file_system.h"
 
 namespace pagelend {
 
 /// A seal that was found to belong to an open file, as that file is now. It keeps 32 bytes for each
 /// megabyte of the file in memory, and reads the pages' digests when it needs them.
+///
+/// A file that has only been named as an index has no digests. Its fingerprint is that of its
+/// identity, and a page matches if the file is seen to be unchanged after the page was read.
 class Seal {
  public:
   enum class Verdict : uint8_t {
@@ -29,18 +34,23 @@ class Seal {
     uint64_t max_file_bytes = SealLayout::kMaxFileBytes;
     /// The user has named the file as an index, so it needs no seal.
     bool is_named = false;
+    /// The administrator has named the files in these, for all users.
+    IndexFolders folders;
   };
 
   /// Looks beside the file, and takes `shown`, which the user has opened, if this process finds no
-  /// seal there that it can read. Unless the seal counts, it throws an exception whose message is a
-  /// clause about the file, such as "it has no seal".
-  Seal(int file, Trust trust, Fd shown = {});
+  /// seal there that it can read. Unless a seal or a name counts, it throws an exception whose
+  /// message is a clause about the file, such as "it has no seal".
+  Seal(int file, const Trust& trust, Fd shown = {});
 
   /// One that an earlier daemon had found for the file as it was then. It is not read until a page
   /// is checked, and counts as damaged unless it still has this fingerprint.
   Seal(Fd seal, std::filesystem::path file_path, const struct stat& file, uid_t maker,
        const Sha256& fingerprint);
   int fd() const { return seal_.get(); }
+  bool has_digests() const { return !watch_; }
+  /// If not, nothing shows that another opening is of the same content, so each has a copy.
+  bool is_shared() const { return is_shared_; }
 
   /// The seals of root and of the named sealer are shared by all users, and anybody else's by that
   /// user alone. One that only claims to be theirs counts as the user's own, or as one of these if
@@ -53,9 +63,13 @@ class Seal {
   dev_t device() const { return device_; }
   uint64_t file_bytes() const { return header_.file.size; }
   const std::filesystem::path& file_path() const { return file_path_; }
+  bool is_on_server() const { return is_on_server_; }
+  /// Who may be told the file's name, beside root, unless all users may.
+  std::optional<uid_t> named_only_to() const { return named_only_to_; }
 
   /// Digests that the seal no longer gives, as when its server has removed it, are from now on
-  /// made again from the file. That takes reading a group each time. `file` stays open.
+  /// made again from the file. That takes reading a group each time. `file` stays open. Without
+  /// digests, no page matches before this call.
   void fall_back_on(int file) { content_ = file; }
 
   /// Judges each page's bytes. It blocks on the seal's file, and any thread may call it.
@@ -69,6 +83,8 @@ class Seal {
     std::optional<std::vector<Sha256>> digests;
   };
 
+  void find(const FileSystem& system, const struct stat& status, const Trust& trust, Fd shown);
+  void take_word(int file, const FileSystem& system, const struct stat& status, const Trust& trust);
   void read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes);
   /// Reads them once. Throws std::system_error.
   const std::vector<Sha256>& groups() const;
@@ -82,7 +98,11 @@ class Seal {
   int content_ = -1;
   uid_t maker_ = 0;
   dev_t device_ = 0;
+  bool is_on_server_ = false;
+  bool is_shared_ = true;
+  std::optional<uid_t> named_only_to_;
   SealHeader header_;
+  std::unique_ptr<ChangeWatch> watch_;
   std::unique_ptr<Groups> groups_ = std::make_unique<Groups>();
 };
 

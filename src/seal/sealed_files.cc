@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "seal/shifted_content.h"
+#include "wire/key_file.h"
 
 namespace pagelend {
 namespace {
@@ -10,19 +11,28 @@ namespace {
 /// A file may be this many times the node's memory. Its seal then takes under 1% of that memory.
 constexpr uint64_t kMaxMemories = 256;
 
+// Without digests, a page's first read is its seal.
+std::unique_ptr<Backing> pages_of(Disk& disk, const SealOpener::File& file) {
+  if (file.seal->has_digests()) return std::make_unique<FileBacking>(disk, file.content);
+  using enum UnsealedFile::FirstRead;
+  return std::make_unique<UnsealedFile>(
+      disk, file.content, [] { return true; }, file.seal->is_on_server() ? once : twice);
+}
+
 /// A file whose pages are checked against its seal as they are read.
 class SealedContent final : public SharedContent {
  public:
   SealedContent(Disk& disk, const SealOpener::File& file, const std::shared_ptr<Checker>& checker)
-      : file_(disk, file.content),
+      : file_(pages_of(disk, file)),
         state_(std::make_shared<State>(
             State{file.seal, checker, {disk, file.content, file.is_unchanged}})) {}
 
   bool vouched() const override { return state_->vouched; }
+  bool is_on_server() const override { return state_->seal->is_on_server(); }
 
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override {
-    file_.read(std::move(pages), precedence, [state = state_, precedence, done](auto read) {
+    file_->read(std::move(pages), precedence, [state = state_, precedence, done](auto read) {
       const std::shared_ptr<Checker> checker = state->checker.lock();
       if (!checker) return;
       checker->check(state->seal, std::move(read), [=](auto checked, const auto& verdicts) {
@@ -49,9 +59,10 @@ class SealedContent final : public SharedContent {
         pages[i].intact = false;
         if (verdicts[i] == Seal::Verdict::unknown) unknown.push_back(pages[i]);
         if (!std::exchange(vouched, false)) continue;
-        spdlog::warn(
-            "{:?} {}", seal->file_path().string(),
-            unknown.empty() ? "does not match its seal" : "has a damaged seal: seal it again");
+        spdlog::warn("{:?} {}", seal->file_path().string(),
+                     !seal->has_digests() ? "has changed while it was an index"
+                     : unknown.empty()    ? "does not match its seal"
+                                          : "has a damaged seal: seal it again");
       }
       if (unknown.empty()) return done(std::move(pages));
       auto merge = [pages = std::move(pages), done](std::vector<PageRead> read) mutable {
@@ -64,7 +75,7 @@ class SealedContent final : public SharedContent {
     }
   };
 
-  FileBacking file_;
+  std::unique_ptr<Backing> file_;
   std::shared_ptr<State> state_;
 };
 
@@ -91,19 +102,22 @@ class UnsharedPages final : public PageSet {
 }  // namespace
 
 SealedFiles::SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Directory& directory,
-                         SetOpener& private_sets, std::function<Key()> cluster_key, bool lend,
-                         uid_t sealer)
+                         SetOpener& private_sets, const Config& config)
     : disk_(disk),
       memory_(memory),
       directory_(directory),
       private_sets_(private_sets),
-      cluster_key_(std::move(cluster_key)),
-      lend_(lend),
-      sealer_(sealer),
+      key_(load_indexes_key(config.key_file)),
+      lend_(config.lend),
+      sealer_(config.sealer),
+      folders_(config.indexes),
       checker_(std::make_shared<Checker>(loop, memory.limit())) {}
 
 Seal::Trust SealedFiles::trust_of(uid_t user) const {
-  return {user, sealer_, kMaxMemories * memory_.limit() * kPageBytes};
+  return {.user = user,
+          .sealer = sealer_,
+          .max_file_bytes = kMaxMemories * memory_.limit() * kPageBytes,
+          .folders = folders_};
 }
 
 std::unique_ptr<SharedContent> SealedFiles::read(const File& file, size_t shift) {
@@ -121,7 +135,7 @@ std::unique_ptr<PageSet> SealedFiles::open(const Seal& seal, size_t shift,
   encode(seal.fingerprint(), subject);
   encode(seal.maker(), subject);
   encode(static_cast<uint32_t>(shift), subject);
-  const Key key = derive_key(cluster_key_(), "shared pages", subject);
+  const Key key = derive_key(key_, "shared pages", subject);
   const SetId name = std::bit_cast<std::array<SetId, 2>>(derive_key(key, "set id")).front();
   return directory_.open(Layout::id_of(name, pages), std::make_unique<AesPageCipher>(key),
                          std::move(content), seal.file_path().filename());

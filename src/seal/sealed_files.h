@@ -1,5 +1,6 @@
 #pragma once
 
+#include "config/config.h"
 #include "core/directory/directory.h"
 #include "seal/checker.h"
 #include "seal/opener.h"
@@ -10,11 +11,12 @@ namespace pagelend {
 /// The daemon's SealOpener. It outlives the pages that it opens.
 class SealedFiles final : public SealOpener {
  public:
-  /// `cluster_key` gives the key that the node sends with. Sets keep the keys that they were opened
-  /// with, so a change of key disturbs no job, and costs one more cold start. Without `lend`, no
-  /// file is shared.
+  /// Throws if the key file cannot be read.
   SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Directory& directory,
-              SetOpener& private_sets, std::function<Key()> cluster_key, bool lend, uid_t sealer);
+              SetOpener& private_sets, const Config& config);
+
+  /// As from `load_indexes_key`. Sets keep the keys that they were opened with.
+  void set_key(const Key& key) { key_ = key; }
 
   Seal::Trust trust_of(uid_t user) const override;
   bool shares() const override { return lend_; }
@@ -27,9 +29,10 @@ class SealedFiles final : public SealOpener {
   Memory& memory_;
   Directory& directory_;
   SetOpener& private_sets_;
-  std::function<Key()> cluster_key_;
+  Key key_;
   bool lend_;
   uid_t sealer_;
+  IndexFolders folders_;
   std::shared_ptr<Checker> checker_;
 };
 

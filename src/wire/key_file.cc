@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <charconv>
+#include <optional>
 #include <sstream>
 
 #include "os/fd.h"
@@ -17,12 +18,16 @@ namespace fs = std::filesystem;
 constexpr size_t kMaxFileBytes = 4096;
 constexpr std::string_view kNewMark = "new";
 constexpr std::string_view kOldMark = "old";
+constexpr std::string_view kIndexesMark = "indexes";
 
 /// The second key is marked as the one that comes or the one that goes.
 struct KeyFile {
   KeyRing keys;
   std::string mark;
-  struct stat status{};
+  std::optional<Key> for_indexes;
+  struct stat status {};
+
+  Key indexes_key() const { return for_indexes.value_or(derive_key(keys.front(), kIndexesMark)); }
 };
 
 bool parse_key(std::string_view digits, Key& key) {
@@ -40,9 +45,19 @@ bool parse(const std::string& text, KeyFile& file) {
   std::istringstream words(text);
   std::string word;
   if (!(words >> word) || !parse_key(word, file.keys.emplace_back())) return false;
-  if (!(words >> word)) return true;
-  return parse_key(word, file.keys.emplace_back()) && words >> file.mark &&
-         (file.mark == kNewMark || file.mark == kOldMark) && !(words >> word);
+  for (Key key{}; words >> word;) {
+    std::string mark;
+    if (!parse_key(word, key) || !(words >> mark)) return false;
+    if (mark == kIndexesMark && !file.for_indexes) {
+      file.for_indexes = key;
+    } else if ((mark == kNewMark || mark == kOldMark) && file.mark.empty()) {
+      file.keys.push_back(key);
+      file.mark = mark;
+    } else {
+      return false;
+    }
+  }
+  return true;
 }
 
 KeyFile read_file(const fs::path& path) {
@@ -70,6 +85,9 @@ void write_file(const fs::path& path, const KeyFile& file, bool replace) {
   if (file.keys.size() > 1) {
     text += fmt::format("{:02x} {}\n", fmt::join(file.keys.back(), ""), file.mark);
   }
+  if (file.for_indexes) {
+    text += fmt::format("{:02x} {}\n", fmt::join(*file.for_indexes, ""), kIndexesMark);
+  }
   std::string draft = path.string() + ".XXXXXX";
   const Fd fd(must(mkostemp(draft.data(), O_CLOEXEC), "cannot create {}", path.string()));
   errno = ENOSPC;  // The cause of a short write.
@@ -91,6 +109,8 @@ void write_file(const fs::path& path, const KeyFile& file, bool replace) {
 
 KeyRing load_key_file(const fs::path& path) { return read_file(path).keys; }
 
+Key load_indexes_key(const fs::path& path) { return read_file(path).indexes_key(); }
+
 void generate_key_file(const fs::path& path) { write_file(path, {.keys = {random_key()}}, false); }
 
 void change_key_file(const fs::path& path, KeyStep step) {
@@ -99,10 +119,13 @@ void change_key_file(const fs::path& path, KeyStep step) {
     file.keys.push_back(random_key());
     file.mark = kNewMark;
   } else if (step == KeyStep::use && file.mark == kNewMark) {
+    file.for_indexes = file.indexes_key();
     std::swap(file.keys.front(), file.keys.back());
     file.mark = kOldMark;
   } else if (step == KeyStep::drop && file.mark == kOldMark) {
     file.keys.pop_back();
+  } else if (step == KeyStep::forget && file.mark.empty()) {
+    file.for_indexes.reset();
   } else {
     const char* after_add = file.mark == kNewMark ? "use" : "drop";
     throw std::runtime_error(fmt::format("the next step for {} is `{}`", path.string(),

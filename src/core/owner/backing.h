@@ -41,6 +41,8 @@ class Backing {
 
   /// Whether the pages are a job's. A job ends, so in a shortage it can wait for its turn.
   virtual bool belongs_to_job() const { return false; }
+  /// Whether other nodes read from it too. It is then spared, however quick it is for one.
+  virtual bool is_on_server() const { return false; }
   /// Where the set records its lent copies, and finds those that it takes over.
   virtual kept::Place place() const { return {}; }
 

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+
+#include "seal/format.h"
+
+namespace pagelend {
+
+/// Stands for the fingerprint of a file that has no seal. Two nodes, or two openings, get the same
+/// only for one file that has not changed. There is none if its file system cannot show that. It
+/// waits for the file's server, and throws std::system_error.
+std::optional<Sha256> fingerprint_of_identity(int file, const struct stat& status,
+                                              const std::filesystem::path& path);
+
+/// What the file system on that device was mounted from, by the text of /proc/self/mountinfo. Of
+/// NFS it is only the server, whose handles tell its exports apart. Empty if it is not listed.
+std::string source_of_mount(const std::string& mountinfo, dev_t device);
+
+}  // namespace pagelend
