@@ -58,8 +58,9 @@ struct Tuning {
   size_t queued_prefetch = part(8);
   /// One process's foreseen pages that are on their way, or wait for memory.
   size_t foreseen_fetches = part(128, 1, 512);
-  /// The pages of all scouts that await their use. More would be evicted first.
-  size_t scout_lead = part(32);
+  /// The pages of all scouts that await their use. More would be evicted first, and would cut
+  /// the runs of victims short.
+  size_t scout_lead = part(32, 0, 2048);
   /// All scouts' fetches in flight. The most is a millisecond of a 10 Gb/s link, which a fault may
   /// have to wait behind.
   size_t scout_fetches = part(256, 0, 192);

@@ -25,6 +25,10 @@ constexpr double kPriorReturns = 0.5;
 constexpr double kNewestWeight = 0.5;
 /// Cheap victims may return this much sooner than others, which is about the rates' noise.
 constexpr double kCheapVictimsRate = 1.25;
+/// The same while all misses are foreseen. Nobody waits for those, but each run of victims still
+/// interrupts every thread that runs.
+constexpr double kForeseenNeighboursRate = 2.5;
+constexpr double kReturnsRecalled = 256;
 constexpr double kLeastWeight = 1.0 / 4096;
 constexpr size_t kReviewsInMemory = 256;
 
@@ -84,7 +88,9 @@ size_t PageClasses::next_turn(const Each<size_t>& pages) {
 }
 
 bool PageClasses::may_go(const PageUse& use, Way way) const {
-  return records_[source_of(use, way)].rate <= kCheapVictimsRate * usual_rates_.at(way - neighbour);
+  const double most =
+      std::lerp(kCheapVictimsRate, kForeseenNeighboursRate, way == neighbour ? foreseen_ : 0);
+  return records_[source_of(use, way)].rate <= most * usual_rates_.at(way - neighbour);
 }
 
 void PageClasses::evicted(PageUse& use, Time now) {
@@ -99,7 +105,8 @@ double PageClasses::absence(const PageUse& use) const {
   return static_cast<double>((marks << mark_shift_) + 1) / memory_;
 }
 
-void PageClasses::returned(PageUse& use) {
+void PageClasses::returned(PageUse& use, bool was_foreseen) {
+  foreseen_ += ((was_foreseen ? 1 : 0) - foreseen_) / kReturnsRecalled;
   const double away = absence(use);
   const double counts_for = std::exp(-away / kHorizon);
   Record& record = records_[source_of(use, use.way)];

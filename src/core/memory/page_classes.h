@@ -43,7 +43,7 @@ class PageClasses {
   /// How long an evicted page has been away, in memories.
   double absence(const PageUse& use) const;
   /// An evicted page is resident again.
-  void returned(PageUse& use);
+  void returned(PageUse& use, bool was_foreseen);
   /// The page was seen in use before its turn came, which raises it a class.
   static void promote(PageUse& use);
 
@@ -85,6 +85,8 @@ class PageClasses {
   uint64_t evictions_ = 0;
   Time reviewed_ = kNever;
   double seconds_an_eviction_ = 0;
+  /// The share of recent returns that were.
+  double foreseen_ = 0;
   /// For the oldest and the newest end of each class, in turn, and then for each further way.
   std::array<Record, kChosen + 2 * kCount> records_;
   /// What neighbours and lent pages are compared with: the rate of all earlier ways together.

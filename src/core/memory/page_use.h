@@ -12,6 +12,7 @@ struct [[gnu::packed]] PageUse {
   uint32_t stamp : 24 = 0;
   uint32_t resident : 1 = 0;
   uint32_t leaving : 1 = 0;
+  /// It has been seen in use or, if it is not resident, foreseen.
   uint32_t touched : 1 = 0;
   /// It left as a victim, and has not been back since.
   uint32_t evicted : 1 = 0;
@@ -21,7 +22,7 @@ struct [[gnu::packed]] PageUse {
   uint32_t is_shared : 1 = 0;
   /// For the front door too: its process's agent has an order for it.
   uint32_t ordered : 1 = 0;
-  /// While it is queued, the ticket of its entry. From its eviction on, when that was.
+  /// While it is queued, what Replacement knows of its entry. From its eviction on, when that was.
   uint32_t mark : 24 = 0;
   /// How soon it has come back after its evictions. Zero if it never has.
   uint32_t heat : 8 = 0;

@@ -1,10 +1,12 @@
 #include "core/memory/replacement.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "core/base/age_counter.h"
 #include "core/base/check.h"
+#include "core/base/tuning.h"
 
 namespace pagelend {
 namespace {
@@ -19,14 +21,33 @@ constexpr double kPushesRecalled = 32;
 /// This part of each batch is chosen as usual even then, or nothing would tell which is better.
 constexpr size_t kUsualPart = 16;
 
-uint8_t check_of(const PageUse& use) { return static_cast<uint8_t>(mix(use.mark)); }
+/// PageUse::mark, while the page is queued.
+struct Mark {
+  /// That of its entry.
+  uint32_t check : 8;
+  /// It is about to be used until Replacement::clock has come to this.
+  uint32_t until : 15;
+  /// And not only because it has just come.
+  uint32_t is_foreseen : 1;
+  uint32_t unused : 8;
+};
+constexpr uint32_t kClockMask = (1U << 15U) - 1;
+/// The clock ticks at most two to this power times while as many pages come as memory holds.
+constexpr unsigned kTickBits = 9;
+
+Mark mark_of(const PageUse& use) { return std::bit_cast<Mark>(uint32_t{use.mark}); }
+void set_mark(PageUse& use, Mark mark) {
+  use.mark = std::bit_cast<uint32_t>(mark) & PageUse::kMarkMask;
+}
 
 }  // namespace
 
 Replacement::Replacement(Timers& timers, size_t memory_pages)
     : timers_(timers),
       classes_(memory_pages),
-      stale_allowance_(std::clamp<size_t>(memory_pages / 256, 1, 64)) {}
+      stale_allowance_(std::clamp<size_t>(memory_pages / 256, 1, 64)),
+      tick_shift_(static_cast<unsigned>(std::bit_width(memory_pages >> kTickBits))),
+      foresight_(Tuning{memory_pages}.scout_lead * 3 / 2) {}
 
 void Replacement::set_residence(ResidenceId id, Residence* residence) {
   if (id >= residences_.size()) residences_.resize(id + 1);
@@ -35,10 +56,13 @@ void Replacement::set_residence(ResidenceId id, Residence* residence) {
 
 void Replacement::add(ResidenceId residence, uint64_t key, PageUse& use) {
   PL_CHECK(use.resident == 0);
-  if (use.evicted == 1) classes_.returned(use);
+  const bool was_foreseen = use.touched == 1;
+  if (use.evicted == 1) classes_.returned(use, was_foreseen);
   use.resident = 1;
+  use.touched = 0;
   ++size_;
   enqueue(residence, key, use);
+  if (was_foreseen) foresee(use);
 }
 
 void Replacement::remove(PageUse& use) {
@@ -54,6 +78,21 @@ void Replacement::keep(ResidenceId residence, uint64_t key, PageUse& use) {
   use.leaving = 0;
   --leaving_;
   enqueue(residence, key, use);
+}
+
+void Replacement::foresee(PageUse& use) const {
+  if (use.resident == 0) return void(use.touched = 1);
+  set_mark(use, {.check = mark_of(use).check,
+                 .until = (clock(foresight_) + 1) & kClockMask,
+                 .is_foreseen = 1});
+}
+
+uint32_t Replacement::clock(size_t later) const {
+  return static_cast<uint32_t>((last_ticket_ + later) >> tick_shift_);
+}
+
+bool Replacement::is_about_to_be_used(const PageUse& use) const {
+  return ((mark_of(use).until - clock(0) - 1) & kClockMask) < (1U << kTickBits) / 8;
 }
 
 size_t Replacement::take(size_t most, Victims& victims) {
@@ -82,8 +121,9 @@ bool Replacement::is_interrupted() const {
 }
 
 void Replacement::enqueue(ResidenceId residence, uint64_t key, PageUse& use) {
-  use.mark = ++last_ticket_ & PageUse::kMarkMask;
-  newcomers_.push({key, residence, check_of(use)});
+  const auto check = static_cast<uint8_t>(mix(++last_ticket_));
+  set_mark(use, {.check = check, .until = clock(size_ / kNewcomersPart + 1) & kClockMask});
+  newcomers_.push({key, residence, check});
   ++entries_;
   for (int moved = 0; moved < 2 && newcomers_.size() > size_ / kNewcomersPart + 1; ++moved) {
     const Entry entry = newcomers_.pop_oldest();
@@ -100,7 +140,7 @@ PageUse* Replacement::use_of(Entry entry) const {
   Residence* residence = residences_[entry.residence];
   PageUse* use = residence != nullptr ? residence->use_of(entry.key) : nullptr;
   const bool queued = use != nullptr && use->resident == 1 && use->leaving == 0;
-  return queued && check_of(*use) == entry.check ? use : nullptr;
+  return queued && mark_of(*use).check == entry.check ? use : nullptr;
 }
 
 // At least one entry in five is stale, so eight steps clear more than a new page adds.
@@ -128,9 +168,10 @@ std::optional<Replacement::Entry> Replacement::next_victim(bool oldest) {
       const Entry entry =
           source.way == PageClasses::newest ? queue.pop_newest() : queue.pop_oldest();
       PageUse* use = use_of(entry);
-      if (use != nullptr && use->touched == 1) {
+      if (use != nullptr &&
+          (use->touched == 1 || (mark_of(*use).is_foreseen == 1 && is_about_to_be_used(*use)))) {
+        if (use->touched == 1) PageClasses::promote(*use);
         use->touched = 0;
-        PageClasses::promote(*use);
         --entries_;
         enqueue(static_cast<ResidenceId>(entry.residence), entry.key, *use);
         continue;
@@ -188,21 +229,28 @@ size_t Replacement::take_lent(size_t most, Victims& victims) {
   return taken;
 }
 
-// A page that has just come, or has just been seen in use, is about to be used.
-bool Replacement::take_as(PageClasses::Way way, Residence& residence, uint64_t key) {
-  PageUse* use = residence.use_of(key);
-  if (use == nullptr || use->resident == 0 || use->leaving == 1) return false;
-  if (((last_ticket_ - use->mark) & PageUse::kMarkMask) <= size_ / kNewcomersPart) return false;
+// A page that has just been seen in use is about to be used again.
+std::optional<PageUse> Replacement::as_victim(PageClasses::Way way, const PageUse* use) const {
+  if (use == nullptr || use->resident == 0 || use->leaving == 1 || is_about_to_be_used(*use))
+    return std::nullopt;
   PageUse going = *use;
   if (going.touched == 1) {
-    if (since(going.stamp, timers_.now()) <= classes_.time_for(1.0 / kNewcomersPart)) return false;
+    if (since(going.stamp, timers_.now()) <= classes_.time_for(1.0 / kNewcomersPart))
+      return std::nullopt;
     PageClasses::promote(going);
   }
-  if (!classes_.may_go(going, way)) return false;
-  if (way == PageClasses::lent && residence.cost_of(key) != Residence::Cost::nothing) return false;
+  if (!classes_.may_go(going, way)) return std::nullopt;
   going.leaving = 1;
   going.way = way;
-  *use = going;
+  return going;
+}
+
+bool Replacement::take_as(PageClasses::Way way, Residence& residence, uint64_t key) {
+  PageUse* use = residence.use_of(key);
+  const std::optional<PageUse> going = as_victim(way, use);
+  if (!going) return false;
+  if (way == PageClasses::lent && residence.cost_of(key) != Residence::Cost::nothing) return false;
+  *use = *going;
   ++leaving_;
   return true;
 }

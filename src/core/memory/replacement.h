@@ -32,6 +32,9 @@ class Replacement {
   void add(ResidenceId residence, uint64_t key, PageUse& use);
   void remove(PageUse& use);
   void keep(ResidenceId residence, uint64_t key, PageUse& use);
+  /// The page stays until over Tuning::scout_lead more have come, unless no other can go. For one
+  /// that is not resident, that starts with its arrival.
+  void foresee(PageUse& use) const;
 
   /// These add up to `most` victims and give their number. The second goes by age alone.
   size_t take(size_t most, Victims& victims);
@@ -51,6 +54,11 @@ class Replacement {
   size_t take_lent(size_t most, Victims& victims);
   bool take_as(PageClasses::Way way, Residence& residence, uint64_t key);
   bool may_look();
+  /// Empty unless the page may go in that way.
+  std::optional<PageUse> as_victim(PageClasses::Way way, const PageUse* use) const;
+  /// Counts arrivals, coarsely. This is what it will show after `later` more.
+  uint32_t clock(size_t later) const;
+  bool is_about_to_be_used(const PageUse& use) const;
 
   Timers& timers_;
   /// By id. Null for those of other tenants.
@@ -62,7 +70,9 @@ class Replacement {
   size_t entries_ = 0;
   /// Stale entries that are not worth a sweep.
   size_t stale_allowance_;
-  uint32_t last_ticket_ = 0;
+  unsigned tick_shift_;
+  size_t foresight_;
+  uint64_t last_ticket_ = 0;
   size_t size_ = 0;
   size_t leaving_ = 0;
   /// The entries that the search for victims has looked at, at that instant.

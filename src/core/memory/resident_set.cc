@@ -71,10 +71,19 @@ void Tenant::add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arri
 }
 
 void Tenant::touch(PageUse& use) {
+  stamp_again(use);
+  use.touched = 1;
+}
+
+void Tenant::foresee(PageUse& use) {
+  if (use.resident == 1) stamp_again(use);
+  policy_.foresee(use);
+}
+
+void Tenant::stamp_again(PageUse& use) {
   set_.count_reuse(use);
   set_.ages_.remove(use.stamp, set_.context_.now());
   stamp(use);
-  use.touched = 1;
 }
 
 void Tenant::remove(PageUse& use) {

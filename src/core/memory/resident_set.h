@@ -30,6 +30,8 @@ class Tenant {
   void add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival);
   /// The resident page was seen in use.
   void touch(PageUse& use);
+  /// The page, which is no victim and may be absent, is about to be used.
+  void foresee(PageUse& use);
   /// The page is no longer resident, whether it was evicted or unmapped.
   void remove(PageUse& use);
   /// The victim could not be evicted, and stays.
@@ -61,6 +63,7 @@ class Tenant {
   friend class ResidentSet;
   size_t load() const { return std::max(charged, policy_.size()) - leaving(); }
   void stamp(PageUse& use);
+  void stamp_again(PageUse& use);
 
   ResidentSet& set_;
   Replacement policy_;

@@ -115,6 +115,11 @@ void Residency::touch(PageRef page) {
   if (page->use.resident != 0) set_.touch(page->use);
 }
 
+void Residency::foresee(PageRef page) {
+  keep(page);
+  set_.foresee(page->use);
+}
+
 Age Residency::leave(PageRef page) {
   PL_CHECK(page->resident() && !page->use.ordered);
   const Age age = set_.age(page->use);

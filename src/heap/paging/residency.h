@@ -55,6 +55,8 @@ class Residency : private Residence {
   /// It becomes the holder of such a page after all, if it can evict and its job has room.
   bool take_charge(PageRef page, Arrival arrival);
   void touch(PageRef page);
+  /// The page is about to be used, so it stays, once it is here. The agent has no order for it.
+  void foresee(PageRef page);
   /// Makes it absent, and gives the time since its last use.
   Age leave(PageRef page);
   /// Chooses it for eviction, and passes it to `on_victim`.

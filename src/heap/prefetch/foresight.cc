@@ -42,6 +42,9 @@ Foresight::Foresight(Timers& timers, const Quota& quota, AddressSpace& space, Pr
 void Foresight::foresee(std::span<const Hint> hints, Urgency urgency) {
   urgency_ = urgency;
   for (const Hint hint : hints) {
+    if (const PageRef page = space_.table().find_unfolded(hint)) __builtin_prefetch(&*page);
+  }
+  for (const Hint hint : hints) {
     if (!examine(hint)) continue;
     queue_.size() < tuning_.queued_prefetch ? queue_.push_back(hint) : settled_(hint, false);
   }
@@ -49,8 +52,7 @@ void Foresight::foresee(std::span<const Hint> hints, Urgency urgency) {
 }
 
 void Foresight::expect_use(PageRef page, bool write) {
-  space_.residency().keep(page);
-  space_.residency().touch(page);
+  space_.residency().foresee(page);
   if (write && page->state == Page::State::clean && !page.is_read_only() && !loader_.paused()) {
     // If that fails, the write faults after all.
     space_.make_dirty(page);
@@ -107,6 +109,7 @@ void Foresight::advance() {
       queue_.pop_front();
       const PageRef page = examine(hint);
       if (!page) continue;
+      space_.residency().foresee(page);
       awaited_.emplace(page.key(), hint);
       addresses.at(hint & kWritten).push_back(hint);
       keys.at(hint & kWritten).push_back(page.key());
