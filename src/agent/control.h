@@ -51,11 +51,9 @@ struct Call {
     map,           ///< Page this anonymous memory, which is fresh unless `value` says no.
     map_file,      ///< Fill this fresh anonymous memory from the offered file, at offset `value`.
     grow,          ///< mremap added this to the mapping before it.
-    import,        ///< Read the offered file into this, from byte `value`. Gives an ImportResult.
     give_back,     ///< Return the files mapped here to the kernel.
     leave_file,    ///< The kernel's mapping of the offered file stays here.
     forget_files,  ///< Such mappings have gone from here.
-    unshare,       ///< The heap here must be anonymous memory, and no image.
     on_fork,       ///< `value` is MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK or MADV_KEEPONFORK.
     lock,          ///< The result is 1 if the range may be locked in memory.
     pin,           ///< Never evict these pages: they hold a thread's id.
@@ -65,7 +63,6 @@ struct Call {
     will_need,
     page_out,
     hide,  ///< The range is about to lose all access. Gives how many pages must leave first.
-    room,  ///< Gives how many more bytes can become resident before anything is evicted.
     grant_mapping,  ///< Like `grant`, for a large mapping that has been made and is still unknown.
     /// Reserve the memory here that is untouched or shared by fork, which is about to be moved.
     /// With a `value` of 1 it is about to be emptied, and what is untouched stays so.
@@ -96,18 +93,6 @@ struct Call {
   uint64_t value;
   /// A negative errno for a failure.
   int64_t result;
-};
-
-/// What part of its range an `import` has filled, in half pages.
-struct ImportResult {
-  /// Shorter reads are left to the kernel, and longer ones are cut short as it cuts them.
-  static constexpr size_t kMinBytes = size_t{1} << 20U;
-  static constexpr size_t kMaxBytes = 0x7ffff000;
-
-  uint64_t skipped : 20;
-  uint64_t imported : 20;
-  /// How much of that can be resident without an eviction.
-  uint64_t fitting : 24;
 };
 
 /// One page to evict, or one mapping to give back.
@@ -186,21 +171,6 @@ struct Grant {
   std::atomic<uintptr_t> discard_end;
 };
 
-/// A request to the agent's thread, to put watched memory in the place of a mapping.
-struct StandIn {
-  /// The protection that the agent gives a paged file.
-  static constexpr int kForFile = -1;
-
-  Range range;
-  /// In the descriptor that comes with the request, if one does.
-  uint64_t offset;
-  int protection;
-  bool omitted_on_fork;
-  /// Set by the agent: where it has made the memory, and whether that has reached its place.
-  Range spare;
-  uint8_t is_placed;
-};
-
 /// Every hook that changes or copies mappings passes it. So once the node has closed it and finds
 /// no change under way, only the agent's thread or a raw system call can make one.
 struct Gate {
@@ -275,7 +245,6 @@ struct Control {
   std::atomic<uint32_t> unsettled_evictions;
   Grant grant;
   Call call;
-  StandIn stand_in;
   std::array<Order, kMaxOrders> orders;
   Gate gate;
   /// Set by the node: what the agent would rather keep must leave, since nothing else does.

@@ -204,7 +204,7 @@ class Session {
     const Session* session_;
   };
 
-  /// A hook that waits inside its session keeps an image from being placed.
+  /// A hook that waits inside its session would hold up those that need no gate.
   static Lock& calls_behind_gate() {
     await_open_gate();
     return process->calls;

@@ -17,7 +17,7 @@ inline constexpr const char* kSocketName = "jobs.sock";
 inline constexpr const char* kTokenVariable = "PAGELEND_JOB";
 /// Has the names of the programs that may import, as in `name_fits`. A slash follows each.
 inline constexpr const char* kImportersVariable = "PAGELEND_IMPORTERS";
-inline constexpr uint32_t kProtocolVersion = 5;
+inline constexpr uint32_t kProtocolVersion = 6;
 /// A daemon that dies leaves a request unanswered, which is then made again for the next one.
 inline constexpr int kMaxAttempts = 16;
 inline constexpr size_t kMaxTextBytes = 32768;
@@ -55,8 +55,7 @@ enum class Kind : uint32_t {
   /// A descriptor for the process's next Call::Kind::map_file. If a mapping of `number` bytes can
   /// stay the kernel's, the answer's `number` is 1, and Call::Kind::leave_file follows instead.
   offer_file,
-  offer_import,  ///< The same for Call::Kind::import, whose offset is `number` past a half page.
-  note,          ///< The text goes into the job's report.
+  note,  ///< The text goes into the job's report.
 
   // On the connection of `join` or `claim`, which the agent's thread keeps.
   userfaultfd,  ///< The first answer to `claim`.
@@ -85,8 +84,6 @@ enum class Kind : uint32_t {
   unmap_window,  ///< It takes the patches out first.
   /// `number` is where lines::Layout starts, or 0 for a refusal. Stubs call the code at `process`.
   lines_mapped,
-  /// Carry out Control::stand_in. Answered by `done`.
-  stand_in,
   /// From a daemon that has taken the job over, and may have missed any message. The keeper says
   /// `finish` again if it has. An agent gives up its lines, and answers with the same `number`.
   resume,

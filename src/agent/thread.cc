@@ -23,7 +23,6 @@
 #include "agent/evicting/eviction.h"
 #include "agent/files/files.h"
 #include "agent/files/give_back.h"
-#include "agent/files/stand_in.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/grant.h"
@@ -256,12 +255,6 @@ bool serve(const Link& link, const Userfaultfds& fds) {
         continue;
       case Kind::unsupervised:
         supervised = false;
-        continue;
-      case Kind::stand_in:
-        if (lifeline && !lifeline->arm()) return true;
-        place_stand_in(process->control->stand_in, request.fd, userfaultfd);
-        if (lifeline) lifeline->disarm();
-        link.send({.kind = Kind::done});
         continue;
       case Kind::idle:
         follow_identity();

@@ -89,7 +89,7 @@ void Handover::leave() {
   const Time now = node_.loop.timers().now();
   give_up_ = std::min(give_up_, now + kMaxWaitForDoubts);
   const kept::Heap& heap = *kept::Heap::current();
-  const bool is_in_doubt = heap.count(kept::Kind::doubt) + heap.count(kept::Kind::replacement) > 0;
+  const bool is_in_doubt = heap.count(kept::Kind::doubt) > 0;
   const bool must_wait = (is_in_doubt || !holder_.is_ready()) && now < give_up_;
   // A read that waits for a lock of a job, which waits for a page, would keep us from exiting.
   const bool is_reading = node_.disk.hold_users_reads(!must_wait);

@@ -116,19 +116,14 @@ class HostileJob {
   }
 
   bool use_file() {
-    const bool imports = input_.one_in(2);
     const uint64_t shift = input_.usually(input_.below(3) * 40);
     const Fd socket = connect();
     send_parcel(socket.get(),
-                {.kind = imports ? Kind::offer_import : Kind::offer_file,
-                 .token = token_,
-                 .process = process_,
-                 .number = shift},
+                {.kind = Kind::offer_file, .token = token_, .process = process_, .number = shift},
                 {}, files().any(input_).get());
     await(socket);
     const uint64_t offset = input_.usually(input_.below(1600) * kOsPageBytes + shift);
-    return call(imports ? job::Call::Kind::import : job::Call::Kind::map_file, heap_part(input_),
-                offset);
+    return call(job::Call::Kind::map_file, heap_part(input_), offset);
   }
 
   bool call(job::Call::Kind kind, job::Range range, uint64_t value) {

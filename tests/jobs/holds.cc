@@ -168,47 +168,10 @@ void expect_on_time(std::initializer_list<std::function<long()>> calls) {
   EXPECT(Clock::now() < before_hold + 2s);
 }
 
-bool maps_an_image() {
-  std::ifstream maps("/proc/self/maps");
-  for (std::string line; std::getline(maps, line);) {
-    if (line.find("pagelend-image") != std::string::npos) return true;
-  }
-  return false;
-}
-
-/// Forks two workers. Each calls `go_on` once both share the table.
-std::array<pid_t, 2> start_sharers(char* table, const std::function<void()>& go_on) {
-  auto* sharing = new (map(kHalf, kReadWrite, MAP_SHARED | MAP_ANONYMOUS)) std::atomic<int>;
-  const auto work = [&] {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    bool shares = false;
-    await([&] {
-      EXPECT(holds(table, kOverflow / 4, 1));
-      if (!shares && (!is_job() || maps_an_image())) {
-        shares = true;
-        ++*sharing;
-      }
-      return *sharing == 2;
-    });
-    go_on();
-  };
-  const std::array<pid_t, 2> workers{start_child(work), start_child(work)};
-  await([&] { return *sharing == 2; });
-  return workers;
-}
-
 char* evicted_table() {
   char* table = filled(kOverflow, 1);
   churn();
   return table;
-}
-
-/// Each of these writes takes a part of the table out of its image. Loading raw code takes all.
-void write_here_and_there(char* table) {
-  if (has_raw_code()) from_library();
-  for (size_t at = 0; at < kOverflow; at += kMiB) {
-    *static_cast<volatile char*>(&table[at]) = +table[at];
-  }
 }
 
 void pause_for_ever() {
@@ -298,7 +261,7 @@ SCENARIO(socket_that_is_held_late) {
 }
 
 SCENARIO(signals_still_end_calls) {
-  struct sigaction action{};
+  struct sigaction action {};
   action.sa_handler = [](int /*signal*/) {};
   EXPECT(sigaction(SIGUSR1, &action, nullptr) == 0);
   const auto interrupt = [](const std::function<long()>& call) {
@@ -543,48 +506,6 @@ SCENARIO(stops_during_holds) {
     EXPECT(WIFSTOPPED(status) && kill(worker, SIGCONT) == 0);
   }
   EXPECT(kill(worker, SIGKILL) == 0 && status_of(worker) == SIGKILL);
-}
-
-SCENARIO(traced_sharer) {
-  char* table = evicted_table();
-  const Ends go = make_pipe();
-  const auto workers = start_sharers(table, [&] {
-    char byte = 0;
-    EXPECT(read(go[0], &byte, 1) == 1);
-    write_here_and_there(table);
-    EXPECT(holds(table, kOverflow, 1));
-  });
-  await([&] { return ptrace(PTRACE_SEIZE, workers[0], nullptr, nullptr) == 0; });
-  EXPECT(write(go[1], "go", 2) == 2);
-  for (const pid_t worker : workers) EXPECT(status_of(worker) == 0);
-}
-
-SCENARIO(undumpable_sharer) {
-  char* table = evicted_table();
-  const auto write_in_secret = [&] {
-    EXPECT(prctl(PR_SET_DUMPABLE, 0) == 0);
-    write_here_and_there(table);
-    EXPECT(holds(table, kOverflow, 1));
-  };
-  for (const pid_t worker : start_sharers(table, write_in_secret)) EXPECT(status_of(worker) == 0);
-}
-
-// So many mappings take the node long to read, and the workers die meanwhile.
-SCENARIO(sharers_die_during_holds) {
-  char* table = evicted_table();
-  for (int i = 0; i < 12000; ++i) map(kHalf, i % 2 == 0 ? PROT_READ : PROT_NONE);
-  const Ends go = make_pipe();
-  const auto workers = start_sharers(table, [&] {
-    char byte = 0;
-    EXPECT(read(go[0], &byte, 1) == 1);
-    write_here_and_there(table);
-    _exit(7);
-  });
-  EXPECT(write(go[1], "go", 2) == 2);
-  usleep(10'000);
-  for (const pid_t worker : workers) EXPECT(kill(worker, SIGKILL) == 0);
-  for (const pid_t worker : workers) status_of(worker);
-  EXPECT(holds(table, kOverflow, 1));
 }
 
 // The stop at its exit stands for any wait that no signal ends, such as fsync's.

@@ -160,14 +160,6 @@ void read_the_agent_while_evicting(const std::function<ssize_t(const iovec&, cha
   }
 }
 
-bool shares_its_heap() {
-  std::ifstream text("/proc/self/maps");
-  std::string line;
-  while (std::getline(text, line) && line.find("pagelend-image") == std::string::npos) continue;
-  return !text.eof();
-}
-
-// Sharing replaces the workers' memory by the stored copies of its pages.
 void share_after_halves_stayed(const std::function<int(char*)>& keep,
                                const std::function<int(char*)>& let_go) {
   constexpr size_t kBytes = 2 * kOverflow;
@@ -179,21 +171,7 @@ void share_after_halves_stayed(const std::function<int(char*)>& keep,
   }
   evict(table, kBytes);
   for (size_t at = 0; at < kBytes; at += kStride) EXPECT(let_go(table + at) == 0);
-  auto& sharing = *new (map(kHalf, kReadWrite, MAP_SHARED | MAP_ANONYMOUS)) std::atomic<int>(0);
-  const auto work = [&] {
-    bool shares = false;
-    // Until both share, it keeps away from those halves, and from what is read ahead.
-    do {
-      for (size_t at = kStride / 3 / 8; at < kBytes / 8; at += kStride / 8) {
-        for (size_t word = at; word < std::min(at + kStride / 3 / 8, kBytes / 8);
-             word += 5 * kHalf / 8) {
-          EXPECT(reinterpret_cast<volatile uint64_t*>(table)[word] == word_of(1, word));
-        }
-      }
-      if (shares_its_heap() && !std::exchange(shares, true)) ++sharing;
-    } while (is_job() && sharing < 2);
-    EXPECT(holds(table, kBytes, 1));
-  };
+  const auto work = [&] { EXPECT(holds(table, kBytes, 1)); };
   const pid_t workers[] = {start_child(work), start_child(work)};
   for (const pid_t worker : workers) EXPECT(status_of(worker) == 0);
 }

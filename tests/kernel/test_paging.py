@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 from guest import AS_NOBODY, BUILD, KERNEL, attempt, needs_the_agent, shell
 from test_core_files import NO_CORE, assert_is_whole
-from test_one_copy import AT, CONTENT, SUM, WRITE, Reader, ask_all
 
 from pagelend.cluster import wait_for
 
@@ -109,38 +108,6 @@ def soft_rdma():
     )
     yield
     shell("rdma link delete soft; ip link delete nowhere")
-
-
-# The commands of <rdma/ib_user_verbs.h> that get a context, a domain and a region to be read.
-REGISTER = """
-def register(address, size):
-    import struct
-    device, reply = os.open("/dev/infiniband/uverbs0", os.O_RDWR), (ctypes.c_uint32 * 3)()
-    def command(number, reply_words, body=b""):
-        header = struct.pack("IHH", number, 4 + len(body) // 4, reply_words)
-        os.write(device, header + struct.pack("Q", ctypes.addressof(reply)) + body)
-    command(0, 2)
-    command(3, 1)
-    command(9, 3, struct.pack("QQQII", address, size, address, reply[0], 0))
-"""
-
-
-@needs_the_agent
-@pytest.mark.xfail(strict=True, reason="the device has pages that a private copy would lose")
-def test_a_sharer_writes_to_a_heap_that_a_device_reads(soft_rdma, start_cluster, work):
-    def all_share():
-        assert ask_all(readers, "zlib.crc32(data)") == {SUM}
-        return all(reader.shared_bytes() > len(CONTENT) - (1 << 20) for reader in readers)
-
-    cluster = start_cluster(1, "96M")
-    (work / "index").write_bytes(CONTENT)
-    cluster.call("seal", work / "index")
-    readers = [Reader(cluster, work / "index", "read", ["--images=on"]) for _ in range(2)]
-    writer = readers[0]
-    assert writer.ask(f"exec({REGISTER!r})") == "None"
-    wait_for(all_share, "both to share the index", 120)
-    assert writer.ask(f"register(base + {AT}, 8192)") == "None"
-    assert writer.ask(WRITE) == "7", writer.job.stderr.read()
 
 
 @pytest.fixture

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import re
 import pwd
 import shutil
 import subprocess
@@ -20,30 +21,17 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 os.environ["PAGELEND_ADVICE"] = "off"
 # The options of whoever runs the tests must not count.
 os.environ["XDG_CONFIG_HOME"] = "/nonexistent"
-# The jobs of these ask for images, which are off by default.
-WITH_IMAGES = {
-    f"test_{name}"
-    for name in (
-        "forked_heap held_threads lines line_waits line_writes one_copy pager_references "
-        "restart_moments restarts sharing sharing_heap"
-    ).split()
-}
-# The same for imports.
-WITH_IMPORTS = {
-    f"test_{name}"
-    for name in (
-        "earlier_releases emptied_files file_servers files_that_fit lines one_copy pager_overlay "
-        "pager_tools replaced_files restarts sealed_tables sharing sharing_heap unleased_files"
-    ).split()
-}
+# These need images or imports, which are being written anew.
+AWAITED = re.compile(
+    r"test_(one_copy|sharing_heap|long_reads)\.py|go_on_sharing_a_sealed|that_share_a_copy"
+    "|a_heap_that_was_read_from_it"
+)
 
 
 @pytest.fixture(autouse=True)
-def shortcuts(request, monkeypatch):
-    if request.module.__name__ in WITH_IMPORTS:
-        monkeypatch.setenv("PAGELEND_IMPORTS", "on")
-    if request.module.__name__ in WITH_IMAGES or "workers_share_a_heap" in request.node.name:
-        monkeypatch.setenv("PAGELEND_IMAGES", "on")
+def skip_if_awaited(request):
+    if AWAITED.search(request.node.nodeid):
+        pytest.skip("needs images or imports")
 
 
 @pytest.fixture(scope="session")

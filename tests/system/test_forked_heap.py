@@ -1,4 +1,4 @@
-"""Forked processes have one resident copy of a paged heap, and a change is its maker's alone."""
+"""Forked processes inherit a paged heap, and a change is its maker's alone."""
 
 import shutil
 from pathlib import Path

@@ -35,9 +35,6 @@ def cluster(start_cluster):
 RAW_CODE = ["env", "RAW_CODE=1"]
 ANY_HOLD = [
     "forks_during_holds",
-    "traced_sharer",
-    "undumpable_sharer",
-    "sharers_die_during_holds",
     "sleepers_are_left_alone",
     "socket_that_is_held_late",
 ]

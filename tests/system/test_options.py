@@ -24,16 +24,6 @@ for _ in range(50):
     thread.start()
     thread.join()
 """
-FORKED_READERS = """
-import os, random, socket
-ends = socket.socketpair()
-heap = os.urandom(48 << 20)
-child = os.fork()
-sum(random.choice(heap) for _ in range(10_000))
-# Neither leaves before the other is through.
-os.read(ends[child > 0].fileno(), os.write(ends[child > 0].fileno(), b"x"))
-os.waitpid(child, 0) if child else os._exit(0)
-"""
 
 
 @pytest.fixture
@@ -191,14 +181,6 @@ def test_a_job_is_told_that_its_node_can_start_no_scout(lending, prober, built_p
         run_job(lending, work, ["/usr/bin/python3", "-c", THREAD_AFTER_THREAD])[0].returncode == 0
     )
     assert 0 < lending.log(0).count("pagelend-scout:") - before < 10, "one try for each thread"
-
-
-def test_processes_that_load_the_same_pages_are_told_of_images(lending, work):
-    done, report = run_job(lending, work, ["/usr/bin/python3", "-c", FORKED_READERS])
-    assert (done.returncode, done.stderr) == (0, "")
-    assert any(
-        sentence.startswith("'--images on' may make python3") for sentence in report["advice"]
-    )
 
 
 def test_an_entry_fits_a_program_that_only_its_container_can_open(

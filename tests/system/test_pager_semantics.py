@@ -37,9 +37,7 @@ def node_state(request, monkeypatch):
 
 @pytest.mark.usefixtures("node_state")
 @pytest.mark.parametrize("program_name, name", SCENARIOS, ids=[name for _, name in SCENARIOS])
-def test_scenario(cluster, built_program, work, ordinary_user, program_name, name, monkeypatch):
-    if name.startswith("workers_share"):
-        monkeypatch.setenv("PAGELEND_IMAGES", "on")
+def test_scenario(cluster, built_program, work, ordinary_user, program_name, name):
     command = [copy_job_program(built_program, work, program_name), name]
     copy_job_program(built_program, work, "raw_library")
     user = {"cwd": work} if name == "changes_its_user" else ordinary_user

@@ -2,7 +2,6 @@
 
 #include "agent/attaching/namespaces.h"
 #include "agent/evicting/held_pages.h"
-#include "agent/files/reads.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/futexes.h"
@@ -74,8 +73,6 @@ bool before_clone(uint64_t flags, uintptr_t child_id) {
   // A stub needs the thread's own storage. Such a child may share its parent's, or have none.
   if (!forks) end_lines();
   if ((flags & (CLONE_VM | CLONE_THREAD | CLONE_VFORK)) == CLONE_VM) before_sharing_memory();
-  if ((flags & (CLONE_FILES | CLONE_VM)) != 0 && (flags & (CLONE_THREAD | CLONE_VFORK)) == 0)
-    imports_files = false;
   forks ? before_fork() : attach_now();
   return forks;
 }

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "agent/evicting/page_map.h"
-#include "agent/files/stand_in.h"
+#include "agent/files/files.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
 #include "agent/lines/lines.h"

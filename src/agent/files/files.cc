@@ -1,6 +1,7 @@
 #include "agent/files/files.h"
 
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <optional>
@@ -8,7 +9,6 @@
 
 #include "agent/files/anchors.h"
 #include "agent/files/offer.h"
-#include "agent/files/stand_in.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/split_remap.h"
@@ -47,6 +47,18 @@ bool any_stretch(Range range, Visit visit) {
     if (visit(stretches[stretch % kStretchBits / 64], uint64_t{1} << (stretch % 64))) return true;
   }
   return false;
+}
+
+void expect_paged_file(Range range) {
+  any_stretch(range, [](auto& word, uint64_t bit) { return (word |= bit) == 0; });
+}
+
+// Only writable memory can be moved out. Its pages are write-protected all the same, but it would
+// count against a limit on the program's data.
+int stand_in_protection() {
+  rlimit data{};
+  sys(SYS_getrlimit, RLIMIT_DATA, &data);
+  return data.rlim_cur == RLIM_INFINITY ? PROT_READ | PROT_WRITE : PROT_READ;
 }
 
 /// `range` is the part of `mapping` that the file has. False if the daemon no longer knows the
@@ -105,7 +117,7 @@ bool try_to_page(const Session& session, Range mapping, Range range, int fd, off
 constinit std::atomic<bool> has_paged_a_file = false;
 
 void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared) {
-  struct stat file{};
+  struct stat file {};
   if (failed(sys(SYS_fstat, fd, &file)) || !S_ISREG(file.st_mode) || file.st_size <= offset) return;
   // What lies past the file's end stays the kernel's, and raises SIGBUS.
   const Range range = mapping.within(pages_at(mapping.start, file.st_size - offset));
@@ -143,12 +155,9 @@ void unpage_files(const Session& session, Range range) {
   if (may_hold_paged_file(range)) session.call(job::Call::Kind::give_back, range);
 }
 
-void expect_paged_file(Range range) {
-  any_stretch(range, [](auto& word, uint64_t bit) { return (word |= bit) == 0; });
-}
-
-void unshare_heap(const Session& session, Range range) {
-  if (may_hold_paged_file(range)) session.call(job::Call::Kind::unshare, range);
+void before_new_code(bool is_from_file) {
+  if (is_from_file && process->control != nullptr) ++process->control->loads_of_code;
+  await_open_gate();
 }
 
 bool may_hold_paged_file(Range range) {

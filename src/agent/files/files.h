@@ -19,10 +19,9 @@ void forget_files(const Session& session, Range range);
 /// Puts the kernel's own mappings back in place of any paged files in the range.
 void unpage_files(const Session& session, Range range);
 
-/// The node may put a file's pages here, in a mapping of another kind than the heap.
-void expect_paged_file(Range range);
-/// Makes anonymous memory again of heap in the range that maps an image.
-void unshare_heap(const Session& session, Range range);
+/// New code may make raw calls, so it must not run while a file goes back. Call it outside a
+/// session, once that code is mapped.
+void before_new_code(bool is_from_file);
 
 /// False only if no paged file lies in the range. Needs no session.
 bool may_hold_paged_file(Range range);

@@ -48,11 +48,9 @@ bool forks_end_soon(const Session& /*session*/) {
   return process->forks == 0 || is_orphan();
 }
 
-// The kernel takes some advice only for anonymous memory. It would take a paged file for that, and
-// a shared heap for a file.
+// The kernel takes some advice only for anonymous memory, and would take a paged file for that.
 void show_true_kind(const Session& session, Range range) {
-  may_hold_paged_file(range) && has_anchor_in(range) ? unpage_files(session, range)
-                                                     : unshare_heap(session, range);
+  if (may_hold_paged_file(range) && has_anchor_in(range)) unpage_files(session, range);
 }
 
 long advise_and_tell(const Session& session, Range range, int advice, Kind kind) {
@@ -82,7 +80,6 @@ long advise_between_forks(Range range, int advice) {
 // That leaves a page that is pinned or shared, which the node must find again.
 long discard(const Session& session, Range range, int advice) {
   if (advice == MADV_FREE) show_true_kind(session, range);
-  if (advice == kInstallGuard) unshare_heap(session, range);
   reserve_for_discard(session, range);
   job::Grant& grant = own_grant();
   grant.discard_start = range.start;

@@ -37,7 +37,6 @@ bool may_lock(const Session& session, Range range) {
 long lock_current() {
   const Session session;
   session.attach();
-  unshare_heap(session, job::kEverywhere);
   const Range own = pages_at(reinterpret_cast<uintptr_t>(process), sizeof *process);
   long result = -ENOMEM;
   for_each_mapping([&](const OwnMapping& mapping) {

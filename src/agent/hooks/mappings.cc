@@ -4,7 +4,6 @@
 #include "agent/evicting/hiding.h"
 #include "agent/files/anchors.h"
 #include "agent/files/files.h"
-#include "agent/files/stand_in.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/hooks.h"
 #include "agent/hooks/locked_memory.h"
@@ -133,8 +132,8 @@ long unmap_memory(uintptr_t address, size_t bytes) {
   const WithoutLines cleared(pages_at(address, bytes));
   const Session session;
   const Range range = pages_at(address, bytes);
-  const long result =
-      session.change_layout(range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
+  const long result = session.change_layout(
+      range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
   if (!failed(result)) forget_files(session, range);
   return result;
 }

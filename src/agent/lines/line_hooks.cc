@@ -24,14 +24,6 @@ int on_sigaction(int number, const struct sigaction* action, struct sigaction* b
   return inner_sigaction.get()(number, action, before);
 }
 
-// Leaving an image takes spare addresses. The node maps none during a session, or under a limit.
-template <class Call>
-long with_private_heap(Call call) {
-  const Session session;
-  unshare_heap(session, job::kEverywhere);
-  return call();
-}
-
 // A file goes back by a descriptor, which the agent's thread must be able to receive.
 void before_descriptor_limit(int pid, const rlimit* limit) {
   constexpr rlim_t kEnoughForAgent = 16;
@@ -74,8 +66,7 @@ long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
   if (resource == RLIMIT_CORE) return on_core_limit(pid, limit, before);
   const auto set = [=] { return sys(SYS_prlimit64, pid, resource, limit, before); };
   if (limit != nullptr && resource == RLIMIT_NOFILE) before_descriptor_limit(pid, limit);
-  const bool bounds_memory = limit != nullptr && (resource == RLIMIT_AS || resource == RLIMIT_DATA);
-  const long result = bounds_memory ? with_private_heap(set) : set();
+  const long result = set();
   if (limit != nullptr) fit_lines_to_limits();
   return result;
 }

@@ -9,9 +9,7 @@ namespace {
 static_assert(kBlockBytes == lines::SharedWindow::kPresetBytes);
 static_assert(lines::Edit::kOfLine <= Patches::kMaxAmendedInLine);
 
-bool is_in_scratch(PageRef page) {
-  return page->source == Page::Source::scratch && page->slot < Slots::kFirstImported;
-}
+bool is_in_scratch(PageRef page) { return page->source == Page::Source::scratch; }
 
 // The page's entry is right at every instant, for the sake of a daemon that takes over.
 bool fold(AddressSpace& space, uint64_t address, Bytes before, Bytes after) {

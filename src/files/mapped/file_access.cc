@@ -21,7 +21,8 @@ void FileAccess::prepare(Offer offer, std::function<void(OfferedFile&)> steps, P
 }
 
 void FileAccess::examine(Offer& offer, Prepared done) {
-  prepare(std::move(offer), [](OfferedFile& /*offered*/) {}, std::move(done));
+  prepare(
+      std::move(offer), [](OfferedFile& /*offered*/) {}, std::move(done));
 }
 
 // A node that shares nothing needs a seal only in place of a lease.
@@ -30,17 +31,6 @@ void FileAccess::prepare_for_mapping(Offer& offer, Prepared done) {
                       shares = seals_.shares()](OfferedFile& offered) {
     if (shares || !FileSystem(offered.shown.get()).shows_every_writer()) offered.find_seal(trust);
     offered.secure(disk);
-  };
-  prepare(std::move(offer), steps, std::move(done));
-}
-
-// The node would otherwise wait for a server in the job's place, with its own memory and threads.
-void FileAccess::prepare_for_import(Offer offer, Prepared done) {
-  const auto steps = [&disk = disk_, trust = seals_.trust_of(blocking_.user()),
-                      shares = seals_.shares()](OfferedFile& offered) {
-    if (shares && FileSystem(offered.shown.get()).shows_every_writer()) offered.find_seal(trust);
-    if (offered.seal) offered.open_for_import(disk);
-    offered.shown = {};
   };
   prepare(std::move(offer), steps, std::move(done));
 }
@@ -62,13 +52,6 @@ void FileAccess::look_for_change(const std::shared_ptr<OfferedFile>& file,
 std::shared_ptr<OfferedFile> FileAccess::inherit(const kept::Found<kept::File>& earlier) {
   auto file = blocking_.keep(OfferedFile{});
   inherit_file(earlier, *file);
-  return file;
-}
-
-std::shared_ptr<OfferedFile> FileAccess::inherit_import(const kept::Found<kept::File>& earlier) {
-  if (earlier->descriptors[0] >= 0) return inherit(earlier);
-  auto file = std::make_shared<OfferedFile>();
-  inherit_description(earlier, *file);
   return file;
 }
 

@@ -39,8 +39,6 @@ class FileAccess {
   /// These take the offer's descriptors. The first is all that a file needs which may fit.
   void examine(Offer& offer, Prepared done);
   void prepare_for_mapping(Offer& offer, Prepared done);
-  /// It is opened only if it has a seal, and its file system is local.
-  void prepare_for_import(Offer offer, Prepared done);
   /// When the last copy of the pointer that this gives has gone, the file is closed and emptied.
   /// Then `closed` is called.
   std::shared_ptr<OfferedFile> close_after_use(const std::shared_ptr<OfferedFile>& file,
@@ -51,8 +49,6 @@ class FileAccess {
 
   /// As `inherit_file`.
   std::shared_ptr<OfferedFile> inherit(const kept::Found<kept::File>& earlier);
-  /// As `inherit_description`, or `inherit_file` if an earlier release has kept it open.
-  std::shared_ptr<OfferedFile> inherit_import(const kept::Found<kept::File>& earlier);
 
   /// The pages of a prepared file that has a seal, from byte `shift` on.
   std::unique_ptr<PageSet> open_shared(const std::shared_ptr<OfferedFile>& file, size_t shift);

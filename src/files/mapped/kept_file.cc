@@ -55,9 +55,4 @@ void inherit_file(const kept::Found<kept::File>& earlier, OfferedFile& file) try
       fmt::format("{} could not be opened again: {}", file.name, error.what()));
 }
 
-void inherit_description(const kept::Found<kept::File>& earlier, OfferedFile& file) {
-  inherit_status(earlier, file);
-  file.seal.emplace(Fd(), file.name, file.status, earlier->sealer, earlier->fingerprint);
-}
-
 }  // namespace pagelend::pager

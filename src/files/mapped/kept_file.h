@@ -11,7 +11,5 @@ kept::Record<kept::File> keep_file(kept::Id owner, const OfferedFile& file);
 /// Makes `file` what an earlier daemon had, with the same leases and seal. The caller checks the
 /// leases. It does not wait for the file's server. Throws std::runtime_error.
 void inherit_file(const kept::Found<kept::File>& earlier, OfferedFile& file);
-/// For what OfferedFile::description gave.
-void inherit_description(const kept::Found<kept::File>& earlier, OfferedFile& file);
 
 }  // namespace pagelend::pager

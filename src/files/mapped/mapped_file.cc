@@ -19,7 +19,6 @@ MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account&
       status_(status),
       ticket_(std::move(ticket)),
       file_(std::move(file)),
-      content_(file_, 0),
       writer_appeared_(
           timers,
           [this, &hooks] {
@@ -36,7 +35,6 @@ MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account&
                }),
       record_(keep_file(status.record(), *file_)),
       recent_(recent) {
-  content_.mapped = this;
   if (file_->is_leased) {
     lease_.emplace(access.leases(), *file_, [this] { on_writer(); });
     if (const std::string& why = access.leases().gate().failure(); !why.empty()) status_.note(why);

@@ -7,7 +7,6 @@
 #include "files/mapped/unsealed_pages.h"
 #include "heap/limits/quota.h"
 #include "heap/limits/table_budget.h"
-#include "heap/paging/content.h"
 #include "heap/paging/job_status.h"
 #include "heap/unpaged/kernel_mappings.h"
 
@@ -39,7 +38,6 @@ class MappedFile {
 
   PageSet& pages() { return is_sealed() ? *sealed_ : *unsealed_; }
   kept::Id record() const { return record_.id(); }
-  const Content& content() const { return content_; }
   uint64_t bytes() const { return file_->bytes(); }
   const std::string& name() const { return file_->name; }
   std::string damage() const { return file_->damage(); }
@@ -77,7 +75,6 @@ class MappedFile {
   JobStatus& status_;
   DescriptorBudget::Ticket ticket_;
   std::shared_ptr<OfferedFile> file_;
-  FileContent content_;
   /// Its action may destroy this file, which a lease's own callback must not.
   Timer writer_appeared_;
   Timer overdue_;

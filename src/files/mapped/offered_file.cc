@@ -82,19 +82,6 @@ void OfferedFile::secure(const FileDisk& disk) {
   shown = {};
 }
 
-void OfferedFile::open_for_import(const FileDisk& disk) {
-  require(seal && seal->file() == FileIdentity::of(status), kJustChanged);
-  // A write through a mapping may change the ctime only later.
-  if (!FileSystem(shown.get()).has_true_ctime()) with_lease(open_anew(shown), 0);
-  content = disk.reopen(open_anew(shown).get());
-}
-
-OfferedFile OfferedFile::description() const {
-  return {.name = name,
-          .status = status,
-          .seal = Seal({}, name, status, seal.value().maker(), seal.value().fingerprint())};
-}
-
 void OfferedFile::drop_leases() {
   if (!std::exchange(is_leased, false)) return;
   for (const Fd* each : {&content, &for_job}) fcntl(each->get(), F_SETLEASE, F_UNLCK);
@@ -115,7 +102,7 @@ std::string OfferedFile::damage() const {
 
 // No lease keeps the times from being set. They count only for a read that outlasts the lease.
 bool OfferedFile::is_unchanged() const {
-  struct stat now{};
+  struct stat now {};
   return is_leased &&
          (has_kept_writers_out(content.get(), bytes()) ||
           (fstat(content.get(), &now) == 0 && FileIdentity::of(now) == FileIdentity::of(status)));

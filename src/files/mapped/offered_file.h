@@ -25,10 +25,6 @@ struct OfferedFile {
   void find_seal(Seal::Trust trust);
   /// Leases it where a lease can be trusted. Elsewhere it needs a seal.
   void secure(const FileDisk& disk);
-  /// For a sealed file on a local file system. An import goes by the seal, and keeps no lease.
-  void open_for_import(const FileDisk& disk);
-  /// A sealed file's name, status and fingerprint, without descriptors. It waits for no server.
-  OfferedFile description() const;
 
   /// It waits for no server.
   void drop_leases();
@@ -50,7 +46,7 @@ struct OfferedFile {
   Fd shown_seal;
   /// Set by `examine`.
   std::string name;
-  struct stat status{};
+  struct stat status {};
   /// Set by `secure`: the file opened for the disk, and for the job, which could otherwise choose
   /// the signal that a lease sends to the daemon. Only the first has one.
   bool is_leased = false;

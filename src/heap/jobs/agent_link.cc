@@ -140,27 +140,6 @@ void AgentLink::give_back_written(uintptr_t address) {
   give_back({}, {});
 }
 
-void AgentLink::borrow(std::function<void()> lent) {
-  borrower_ = std::move(lent);
-  wake();
-}
-
-void AgentLink::resume_loan() {
-  gate_.close();
-  is_lent_ = true;
-}
-
-void AgentLink::end_loan() {
-  is_lent_ = false;
-  release_hooks();
-  wake();
-}
-
-void AgentLink::post_stand_in(int image) {
-  orders().post(job::Kind::stand_in, {}, {}, image);
-  driver().await_batch();
-}
-
 void AgentLink::on_message(Parcel* parcel) {
   if (parcel == nullptr) return listener_.agent_gone(orders().finish());
   if (parcel->message.kind == job::Kind::fork_gate) {
@@ -173,7 +152,7 @@ void AgentLink::on_message(Parcel* parcel) {
   if (resuming_ != 0 && parcel->message.kind != job::Kind::read_events) {
     if (parcel->message.kind != job::Kind::resume || parcel->message.number != resuming_) return;
     control_.get().resuming = resuming_ = 0;
-    if (!is_lent_) release_hooks();
+    release_hooks();
     return driver().batch_done();
   }
   if (parcel->message.kind == job::Kind::lines_mapped)
@@ -203,18 +182,7 @@ void AgentLink::batch_settled() {
   rest_.start_in(kTimeUntilRest);
 }
 
-bool AgentLink::has_other_work() {
-  if (!record_ || is_lent_ || post_give_back()) return true;
-  if (!borrower_ || try_again_.running()) return false;
-  if (!code_.is_current()) {
-    if (!code_.is_running()) code_.run([this](bool /*has_raw_calls*/) { wake(); });
-    return gate_.is_closed();
-  }
-  if (!are_hooks_still(Need::must_wait)) return true;
-  is_lent_ = true;
-  std::exchange(borrower_, {})();
-  return true;
-}
+bool AgentLink::has_other_work() { return !record_ || post_give_back(); }
 
 // A stop counts only if the node cannot make the agent run.
 bool AgentLink::is_stopped() const {
@@ -312,7 +280,7 @@ void AgentLink::await_calm() {
 
 // An earlier daemon may have given the agent such work.
 bool AgentLink::is_replacing() {
-  return is_lent_ || resuming_ != 0 || (orders().busy() && last_batch_ == job::Kind::give_back);
+  return resuming_ != 0 || (orders().busy() && last_batch_ == job::Kind::give_back);
 }
 
 // True once our tables are the kernel's, and no hook can change that. A file need not wait for ever

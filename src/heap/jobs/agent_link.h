@@ -12,7 +12,7 @@
 namespace pagelend::pager {
 
 /// The connection to the agent's thread in one process. Between batches of evictions, which Paging
-/// posts, it has the thread give files back, or lends it to others.
+/// posts, it has the thread give files back.
 class AgentLink final : AgentDriver::Thread {
  public:
   class Listener {
@@ -56,15 +56,6 @@ class AgentLink final : AgentDriver::Thread {
   void give_back(Range range, std::function<void()> done);
   /// The same for the file that is mapped at this address.
   void give_back_written(uintptr_t address);
-  /// Calls `lent` from the loop once the agent is idle, the code has been searched, hooks wait at
-  /// their gate and no event is on its way. That lasts, and the agent gets no other work, until
-  /// `end_loan`.
-  void borrow(std::function<void()> lent);
-  /// Goes on with a loan of an earlier daemon's.
-  void resume_loan();
-  void end_loan();
-  /// For the borrower. The orders are busy until the agent has carried out Orders::stand_in.
-  void post_stand_in(int image);
   /// Keeps hooks at their gate, and slows raw calls, until Changes has had its calm moment.
   void make_calm();
   /// A program that has just got its agent does not go on until the result has gone.
@@ -130,8 +121,6 @@ class AgentLink final : AgentDriver::Thread {
   Range to_give_back_;
   uintptr_t written_ = 0;
   std::function<void()> given_back_;
-  std::function<void()> borrower_;
-  bool is_lent_ = false;
   /// It exists while a stopped process has work for its agent, and a little longer.
   std::optional<LoneThread> lone_agent_;
   /// For a thread that has stopped inside a hook, with a lock for which the agent waits.

@@ -7,19 +7,14 @@ namespace pagelend::pager {
 
 using Kind = job::Call::Kind;
 
-std::optional<int64_t> Calls::carry_out(const Call& call) {
+int64_t Calls::carry_out(const Call& call) {
   const Range range = call.range;
-  if (call.kind == Kind::import && range.empty()) return end_reading(call);
   if (!call.has_valid_range() && !(call.kind == Kind::hide && range.empty())) return -EINVAL;
   switch (call.kind) {
     case Kind::map:
       return paging_.map({.range = range});
     case Kind::map_file:
       return map_file(call);
-    case Kind::import:
-      return import(call);
-    case Kind::room:
-      return static_cast<int64_t>(room_beside(quota_.held()) * kPageBytes);
     case Kind::grow:
       return paging_.grow(range);
     case Kind::on_fork:
@@ -69,31 +64,6 @@ int64_t Calls::map_file(const Call& call) {
                       .shared = (call.value & job::Call::kSharedMapping) != 0});
 }
 
-// The buffer may change while the copies are made, so it is looked at again afterwards.
-std::optional<int64_t> Calls::import(const Call& call) {
-  const std::unique_ptr<Importing> first_try = std::move(waiting_);
-  if (!reading || !userfault_.watches(call.range)) return 0;
-  auto importing = std::make_unique<Importing>(space_, reading->imported, call.range, call.value);
-  if (first_try || !importing->lacks_copies())
-    return std::bit_cast<int64_t>(importing->carry_out(room_beside(status_.touched_pages())));
-  waiting_ = std::move(importing);
-  waiting_->make_copies([this, call] { repeat(call); });
-  return std::nullopt;
-}
-
-// The program may go on to unmount the file system, or to take a lease.
-std::optional<int64_t> Calls::end_reading(const Call& call) {
-  if (!reading) return 0;
-  *reading->closed = lifetime_.guard([this, call] { repeat(call); });
-  reading.reset();
-  return std::nullopt;
-}
-
-void Calls::repeat(const Call& call) {
-  paging_.changes().add(call);
-  paging_.changes().apply();
-}
-
 void Calls::unpin(Range range) {
   for (Chunk* chunk : space_.table().overlapping(range)) {
     for (PageRef page{chunk}; page; page = page.next()) {
@@ -124,12 +94,6 @@ int64_t Calls::count_hidden(size_t bytes) {
   const size_t limit = quota_.limit() * kPageBytes;
   const auto step = static_cast<int64_t>(limit / 32);
   return quota_.hidden_bytes > limit / 4 ? -step : step;
-}
-
-// A sixteenth is left for the rest of the heap.
-size_t Calls::room_beside(size_t pages) const {
-  const size_t limit = quota_.limit() - quota_.limit() / 16;
-  return std::min(limit - std::min(limit, pages), memory_.room());
 }
 
 // Keys and the like are locked as asked. Whatever else gets locked, eviction leaves where it is.

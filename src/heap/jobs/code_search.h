@@ -19,12 +19,8 @@ class CodeSearch {
   void run(std::function<void(bool)> done);
   /// No code has been loaded since the last search began, and that has ended.
   bool is_current() const { return found_.loads == control_.loads_of_code; }
-  bool is_running() const { return running_ > 0; }
   /// The code that the search has made resident, for which the job must not be charged.
   size_t searched_bytes() const;
-  /// Whether the search has seen all the code among these, and found no raw memory call. It sees
-  /// none that the program generates.
-  bool lacks_raw_calls(const std::vector<KernelMapping>& mappings) const;
 
  private:
   struct Found {
@@ -32,15 +28,12 @@ class CodeSearch {
     /// Control::loads_of_code as it began. Other code may since have come to the same addresses.
     std::optional<uint32_t> loads;
     bool has_raw_calls = true;
-    /// Only its files lack them. The program may have written one into its code.
-    bool is_doubtful = false;
   };
 
   BlockingCalls blocking_;
   const ProcessHandle& process_;
   const job::Control& control_;
   Found found_;
-  size_t running_ = 0;
   Lifetime lifetime_;
 };
 

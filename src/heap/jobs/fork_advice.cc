@@ -34,7 +34,7 @@ void ForkAdvice::compare_with_child(const Area& before, const KernelMapping& par
     space_.set_fork_advice(before.range, is_omitted ? MADV_DONTFORK : MADV_DOFORK);
     if (is_omitted) return;
   }
-  if (before.file || before.image || before.wiped_on_fork == parents.has_flag("wf")) return;
+  if (before.file || before.wiped_on_fork == parents.has_flag("wf")) return;
   if (const std::optional<bool> is_wiped = is_wiped_in_child(before.range))
     space_.set_fork_advice(before.range, *is_wiped ? MADV_WIPEONFORK : MADV_KEEPONFORK);
 }

@@ -96,7 +96,6 @@ const JobFacts& Job::facts() {
     }
     facts_.cpu_us = cpu_.total(pids) / 1us;
     files_.note_unsealed();
-    parts_.imports.note_unsealed();
   }
   const JobStatus& status = parts_.status;
   facts_.wall_us = (now - history_.started()) / 1us;
@@ -162,43 +161,6 @@ void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file
     found->second->offer(channel, std::move(decided), bytes, shows_seal);
   };
   files_.offer(with_seal(process, std::move(file)), bytes, std::move(answer));
-}
-
-void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift) {
-  channel->set_handler([](const Parcel*) {});
-  // Closing a job's file can wait for its server.
-  const auto offer = parts_.blocking.keep(with_seal(process, std::move(file)));
-  const auto found = processes_.find(process);
-  if (found == processes_.end()) return channel->refuse("the file is not imported");
-  ProcessOptions& options = found->second->options();
-  options.when_known([this, &options, channel = std::move(channel), process, offer, shift] {
-    if (!options.is_on(Option::imports)) return channel->refuse("the program has no imports");
-    import(channel, process, std::move(*offer), shift);
-  });
-}
-
-void Job::import(std::shared_ptr<Channel> channel, uint64_t process, Offer offer, size_t shift) {
-  auto answer = [this, channel = std::move(channel), process, shift](const auto& prepared) {
-    const auto found = processes_.find(process);
-    const size_t pages = prepared->bytes() / kPageBytes;
-    // Unless the buffer can be paid for and as much again is spare, an index's other files or other
-    // jobs may well overflow the node, and a private copy would then have to be written out.
-    const bool fits =
-        found != processes_.end() && !found->second->is_paged() &&
-        pages + std::min(pages, found->second->untouched_pages()) <= parts_.quota.spare();
-    auto reading = found != processes_.end() && !fits
-                       ? parts_.imports.begin_reading(prepared, shift)
-                       : nullptr;
-    if (!reading) {
-      parts_.files.close_after_use(
-          prepared, lifetime_.guard([channel] { channel->refuse("the file is not imported"); }));
-      return;
-    }
-    channel->send({.kind = Kind::accepted});
-    found->second->options().tell(Option::imports, OptionOutcome::used);
-    found->second->offer(std::move(reading));
-  };
-  parts_.files.prepare_for_import(std::move(offer), lifetime_.guard(std::move(answer)));
 }
 
 // The keeper holds each userfaultfd too, so that none closes before its process is dead.
@@ -270,7 +232,6 @@ void Job::finish_if_due() {
 void Job::send_report() {
   if (std::exchange(reported_, true)) return;
   files_.note_unsealed();
-  parts_.imports.note_unsealed();
   nlohmann::json report = report_of(parts_, history_.peaks());
   report["processes"] = record_->processes_started;
   report["takeovers"] = record_->takeovers;

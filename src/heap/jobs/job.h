@@ -46,7 +46,6 @@ class Job final : Process::Family {
   /// Takes the descriptor, for the process's next offer.
   void offer_seal(uint64_t process, Fd& seal);
   void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t bytes);
-  void offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift);
   void note(std::string_view text) { parts_.status.note(text); }
   void fail(const std::string& reason);
 
@@ -61,15 +60,13 @@ class Job final : Process::Family {
   using Inherited = std::vector<std::pair<Process*, Process::Earlier>>;
   using Untold = std::vector<std::pair<job::Message, int>>;
   /// The second half of `inherit`: with all tables whole, it goes on with what was under way.
-  void resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir,
-              const AddressSpace::FindContent& find_content);
+  void resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir);
   void resume_keeper();
   Process* add_process(Userfault userfault, Process::Program program, uint64_t number);
   Process* add_child(const Process& parent, Userfault userfault) override;
   void ended(const Process& process) override;
   void attach(Process& process, std::unique_ptr<Channel> channel);
   Offer with_seal(uint64_t process, Fd file);
-  void import(std::shared_ptr<Channel> channel, uint64_t process, Offer offer, size_t shift);
   void tell_keeper(const job::Message& message, int fd);
   void on_runner(const Parcel* parcel);
   void finish_if_due();

@@ -9,7 +9,6 @@ namespace pagelend::pager {
 void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   if (const auto doubt = earlier.doubt()) throw std::runtime_error(std::string(*doubt));
   const uint32_t processes_started = record_->processes_started;
-  parts_.imports.inherit(earlier);
   std::map<kept::Id, std::shared_ptr<MappedFile>> files;
   const auto find_content = [&](const kept::Area& found, Area& area) {
     if (found.image != 0) area.image = heir.image(found.image);
@@ -41,7 +40,7 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   for (const auto& [process, found] : all)
     LineEdits::inherit(process->space(), found.the<kept::Space>());
 
-  resume(earlier, all, heir, find_content);
+  resume(earlier, all, heir);
   if (killed_) return;
   resume_keeper();
   parts_.status.note("the node's daemon was replaced while it ran");
@@ -58,8 +57,7 @@ void Job::resume_keeper() {
   kept_leases_.clear();
 }
 
-void Job::resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir,
-                 const AddressSpace::FindContent& find_content) {
+void Job::resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir) {
   for (const auto& gate : earlier.all<kept::InheritedGate>())
     gates_.add(inherit_descriptor(gate, gate->descriptors[0]));
   for (const auto& [process, found] : all) {
@@ -67,8 +65,6 @@ void Job::resume(const kept::Estate::Node& earlier, const Inherited& all, const 
       process->attach(node_, parts_,
                       heir.adopt(inherit_descriptor(*agent, (*agent)->descriptors[0])), &*agent);
       process->resume_agent(earlier, *agent);
-      const auto replacement = found.the<kept::Space>().newest<kept::Replacement>();
-      if (replacement) process->resume_replacement(**replacement, find_content);
     }
   }
   for (const auto& [process, found] : all) {
@@ -108,14 +104,6 @@ void Process::resume_agent(const kept::Estate::Node& job, const kept::Found<kept
   fork_gate_->inherit_doubts(job, earlier->descriptors[3]);
   fork_gate_->order().announce({record_->announced[0], record_->announced[1]});
   agent_->resume(held_userfaults_.parked_files());
-}
-
-// The gate has stayed closed, and the kernel has kept the events of raw calls.
-void Process::resume_replacement(const kept::Replacement& earlier,
-                                 const AddressSpace::FindContent& find_content) {
-  Area area = area_of(earlier.area);
-  find_content(earlier.area, area);
-  remapper_->resume({.area = area, .finish = enter_image(space_, area, [] {})});
 }
 
 void Process::resume_fork(Process* parent) {

@@ -21,10 +21,8 @@ JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& set
       rival(node.rivals, user, status, scratch),
       tables(node.tables, user, [this] { status.fail(kTooManyTables); }),
       patches(node.cache.memory, scratch, node.patches, place),
-      imports(node.loop.timers(), node.cache.memory, files, scratch, tables, status),
       twins(node.loop.timers(), patches, tables, quota.limit()),
-      slots(node.loop.timers(), quota.limit(), scratch, patches, twins, &imports),
-      forked_heap(node.slicer, slots, tables, quota.limit()),
+      slots(node.loop.timers(), quota.limit(), scratch, patches, twins),
       programs(place),
       unpaged(quota, node.unpaged_pages, node.cache.memory.limit()) {}
 

@@ -2,8 +2,7 @@
 
 #include "agent/protocol.h"
 #include "ahead/counters.h"
-#include "files/images/forked_heap.h"
-#include "files/imports/imports.h"
+#include "files/mapped/file_access.h"
 #include "heap/limits/quota.h"
 #include "heap/limits/rivals.h"
 #include "heap/options/program_uses.h"
@@ -35,10 +34,8 @@ struct JobParts {
   /// What the tables of its processes and files take.
   TableBudget::Account tables;
   Patches patches;
-  Imports imports;
   Twins twins;
   Slots slots;
-  ForkedHeap forked_heap;
   ahead::Counters run_ahead;
   ProgramUses programs;
   /// Those of its processes that divide its memory for lines.

@@ -11,7 +11,6 @@
 #include "heap/limits/table_budget.h"
 #include "heap/linux/blocking_pool.h"
 #include "heap/linux/installer.h"
-#include "heap/options/process_options.h"
 #include "heap/paging/counters.h"
 #include "heap/unpaged/kernel_files.h"
 #include "seal/opener.h"
@@ -39,7 +38,6 @@ struct NodeParts {
   TableBudget tables{cache.memory, cache.resident};
   Rivals rivals{loop.timers(), cache.memory.limit()};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
-  PrivateLoaders private_loaders;
   PagerCounters counters;
   CompressedTier compressed{
       loop.timers(),

@@ -82,12 +82,6 @@ void PageCheck::assume_worst_of_moved(Seen& seen) const {
   }
 }
 
-bool PageCheck::check_now(Range range) {
-  const Seen seen = look(process_, chunks_in(range));
-  if (seen.is_whole) correct(seen);
-  return seen.is_whole;
-}
-
 std::vector<Range> PageCheck::chunks_in(Range range) const {
   std::vector<Range> ranges;
   for (const Chunk* chunk : space_.table().overlapping_as_they_are(range)) {

@@ -22,9 +22,6 @@ class PageCheck {
   void set_due(bool is_due) { is_due_ = is_due; }
   /// Call it when the process has got an agent. Its faults wait until the check is over.
   void start(const ProcessHandle& process);
-  /// The same check of a range that is about to be replaced, while hooks wait at their gate.
-  /// False if the kernel does not tell.
-  bool check_now(Range range);
 
  private:
   /// For each of the kernel's pages in the ranges, in their order.

@@ -218,29 +218,8 @@ void Process::wrote_to_file(uintptr_t address) {
          : status_.fail("it wrote to a read-only mapping of a file");
 }
 
-// A debugger's write to an image would cause no fault.
-// A raw call could meet the change, or find a file's mapping for its heap, and a device would go on
-// reading old pages. A private copy is made beside the image, for which a limit may leave no room.
-bool Process::may_share(const Content& content, const std::vector<KernelMapping>& mappings) {
-  if (has_foreign_tracer(agent_->process().pid()) || program_.makes_raw_calls ||
-      !agent_->code().lacks_raw_calls(mappings)) {
-    return false;
-  }
-  faults().suspect_files();
-  return content.mapped != nullptr ||
-         (!agent_->orders().distrusts_clean_pages() && agent_->process().look([](pid_t thread) {
-           return std::strtoull(status_line(thread, "VmPin:").c_str(), nullptr, 10) == 0 &&
-                  limits_of(thread, "Max address space").soft == Limits::kNone &&
-                  limits_of(thread, "Max data size").soft == Limits::kNone;
-         }));
-}
-
-// The C library writes to a child's heap before the child has an agent that could unshare it.
 void Process::prepare_fork() {
-  const auto make_room = [this] { fork_room_.make([this] { answer(0); }); };
-  images_.unshare(
-      job::kEverywhere, [this, make_room] { fork_flush_.run(make_room); },
-      ProcessImages::Kinds::forked_heap);
+  fork_flush_.run([this] { fork_room_.make([this] { answer(0); }); });
 }
 
 void Process::carry_out(const Call& call) {
@@ -263,13 +242,9 @@ void Process::carry_out(const Call& call) {
     calls_.carry_out(call);
     return fork_gate_->when_open([this] { answer(0); });
   }
-  if (call.kind == job::Call::Kind::give_back) {
-    return images_.unshare(call.range,
-                           [this, call] { agent_->give_back(call.range, [this] { answer(0); }); });
-  }
-  if (call.kind == job::Call::Kind::unshare)
-    return images_.unshare(call.range, [this] { answer(0); });
-  if (const std::optional<int64_t> result = calls_.carry_out(call)) answer(*result);
+  if (call.kind == job::Call::Kind::give_back)
+    return agent_->give_back(call.range, [this] { answer(0); });
+  answer(calls_.carry_out(call));
 }
 
 void Process::agent_gone(bool whole) {
@@ -292,9 +267,6 @@ void Process::review() {
   const Stage before = life_.stage();
   follow(life_.review(facts()));
   if (before != Stage::unattached || !life_.is_served()) return;
-  if (images_.is_stuck()) {
-    fail_if_in_use("a child that it forked behind the C library's back wrote to shared pages");
-  }
   if (!space_.residency().may_grow() || space_.residency().starves_node()) {
     fail_if_in_use(
         "a child needs memory, and cannot evict: it was forked behind the C library's back, in a "
@@ -337,8 +309,6 @@ void Process::go_on_without_agent() {
   agent_->forget_record();
   fork_gate_.reset();
   end_job_if_exposed();
-  images_.use(nullptr);
-  remapper_.reset();
   agent_.reset();
   changes().drop_calls();
   evictor().keep_all();

@@ -14,10 +14,10 @@
 #include "heap/limits/fork_room.h"
 #include "heap/limits/freeze_watch.h"
 #include "heap/linux/userfault_memory.h"
+#include "heap/options/process_options.h"
 #include "heap/paging/paging.h"
 #include "heap/prefetch/ahead_pages.h"
 #include "heap/prefetch/scouts.h"
-#include "heap/unpaged/remapper.h"
 #include "heap/unpaged/unpaged_watch.h"
 
 namespace pagelend::pager {
@@ -63,9 +63,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   AddressSpace& space() { return space_; }
   Evictor& evictor() { return paging_.evictor(); }
   Loader& loader() { return paging_.loader(); }
-  size_t untouched_pages() const { return grant_.untouched_pages(); }
   bool is_dead() const { return userfault_.is_dead(); }
-  bool is_paged() const { return !grant_.is_kernels(); }
   ProcessOptions& options() { return options_; }
   KernelMappings& kernel_mappings() { return kernel_mappings_; }
 
@@ -81,7 +79,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
   /// kernel.
   void offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file, size_t bytes,
              bool shows_seal);
-  void offer(std::unique_ptr<Imports::Reading> file) { calls_.reading = std::move(file); }
   /// A writer waits for one of the job's files.
   void give_back_wanted_files();
   /// `pagelend run` has exited, and the process goes on.
@@ -97,8 +94,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
   using Earlier = kept::Found<kept::Process>;
   void inherit_tables(const Earlier& earlier, const AddressSpace::FindContent& find_content);
   void resume_agent(const kept::Estate::Node& job, const kept::Found<kept::Agent>& earlier);
-  void resume_replacement(const kept::Replacement& earlier,
-                          const AddressSpace::FindContent& find_content);
   /// Its fork had not been followed to the end. `parent` is null if that has gone.
   void reserve_inherited() { grant_.reserve_inherited(); }
   void resume_fork(Process* parent);
@@ -130,7 +125,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void held_faults_served() override;
   void unknown_memory(uintptr_t address) override { adopter_.adopt_growth_at(address); }
   void wrote_to_file(uintptr_t address) override;
-  void changed_image(Range range) override { images_.unshare(range, {}); }
 
   // These are what AgentLink tells.
   void agent_gone(bool whole) override;
@@ -147,10 +141,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void accept_offer(Channel& channel, MappedFiles::Answer file);
   void prepare_fork();
   void prepare_core_limit();
-  bool may_share(const Content& content, const std::vector<KernelMapping>& mappings);
-  ProcessLife::Facts facts() {
-    return {userfault_.is_dead(), changes().has_forks(), remapper_ && remapper_->is_midway()};
-  }
+  ProcessLife::Facts facts() { return {userfault_.is_dead(), changes().has_forks()}; }
   /// Ends the job, unless the agent has gone and no other process shares the memory.
   void fail_if_in_use(const char* reason);
   void review();
@@ -190,7 +181,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
   AheadPages ahead_pages_;
   std::optional<Scouts> run_ahead_;
   std::optional<ProcessLines> lines_;
-  std::optional<Remapper> remapper_;
   ProcessImages images_;
   ProcessLife life_;
   /// It is set once the agent has gone, and belongs in the blocking pool.

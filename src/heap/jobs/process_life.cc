@@ -34,7 +34,7 @@ ProcessLife::Step ProcessLife::review(Facts facts) {
     case Stage::agent_gone: {
       if (facts.memory_is_dead) return end(facts);
       if (waited_ > kMaxDeathWait) {
-        if (whole_ && !facts.is_midway) return {Kind::go_on_without_agent};
+        if (whole_) return {Kind::go_on_without_agent};
         return {.kind = Kind::review_later,
                 .wait = kUnattachedInterval,
                 .failure_if_shared = kKilledWhileShared};

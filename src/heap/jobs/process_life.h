@@ -19,8 +19,6 @@ class ProcessLife {
     bool memory_is_dead = false;
     /// Some of its children have yet to be copied.
     bool has_forks = false;
-    /// Its mappings may differ from its tables.
-    bool is_midway = false;
   };
   struct Step {
     enum class Kind : uint8_t { none, review_later, go_on_without_agent, copy_children, remove };

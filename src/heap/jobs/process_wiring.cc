@@ -28,7 +28,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
       paging_(node.slicer, job.quota, job.status, space_, memory_,
               {program.doorbell, number, job::kStagingBytes}, *this),
       page_check_(node.loop.timers(), job.blocking, job.status, space_, memory_, paging_),
-      calls_(node.slicer, node.cache.memory, job.quota, job.status, space_, userfault_, paging_,
+      calls_(node.slicer, job.quota, job.status, space_, userfault_, paging_,
              [this](Range range) { adopter_.queue_search(range); }),
       fork_flush_(node.loop.timers(), job.quota, space_.residency(), evictor()),
       fork_room_(node.loop.timers(), job.quota, node.fork_pages, space_.residency()),
@@ -36,11 +36,10 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
                [this](uintptr_t at) { return grant_.prepay(at); }),
       grant_(node.loop.timers(), job.blocking, node.cache.memory, job.quota, job.status, adopter_,
              userfault_, program.makes_raw_calls, paging_),
-      options_(job.blocking, job.programs, node.private_loaders),
+      options_(job.blocking, job.programs),
       ahead_pages_(node.loop.timers(), job.quota, space_, memory_, loader(),
                    node.cache.epochs.placement()),
-      images_(node.images, node.slicer, space_, loader(), job.blocking.user(), job.status,
-              job.slots, job.forked_heap, options_),
+      images_(node.slicer, space_, loader(), job.status),
       review_(node.loop.timers(), [this] { review(); }),
       read_again_(node.loop.timers(), [this] { set_reading(true); }) {
   memory_.record().set_owner(record_.id());
@@ -75,10 +74,6 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
                  program_.makes_raw_calls);
   faults().predictors().add(*run_ahead_);
   faults().predictors().add(*lines_);
-  remapper_.emplace(node.loop, node.blocking, *agent_, userfault_, changes(), space_.record().id());
-  images_.use(&*remapper_, std::bind_front(&Process::may_share, this),
-              std::bind_front(&PageCheck::check_now, &page_check_),
-              [&process] { return room_for_mappings(process); });
   life_.attach();
   review_.cancel();
   give_back_wanted_files();

@@ -28,11 +28,6 @@ std::vector<KernelMapping> parse_mappings(std::istream& text) {
       mapping.anonymous = mapping.file.second == 0 && !mapping.shared;
     } else if (!mappings.empty() && line.starts_with("Rss:")) {
       mappings.back().resident_bytes = std::strtoull(&line[4], nullptr, 10) * 1024;
-    } else if (!mappings.empty() &&
-               (line.starts_with("Anonymous:") || line.starts_with("SwapPss:"))) {
-      mappings.back().copied_bytes += std::strtoull(&line[line.find(':') + 1], nullptr, 10) * 1024;
-    } else if (!mappings.empty() && line.starts_with("ProtectionKey:")) {
-      mappings.back().protection_key = std::strtoul(&line[line.find(':') + 1], nullptr, 10);
     } else if (!mappings.empty() && line.starts_with("VmFlags:")) {
       mappings.back().flags = line.substr(8);
     }
@@ -90,17 +85,6 @@ Limits limits_of(pid_t pid, std::string_view name) {
     return {.soft = next(), .hard = next()};
   }
   return {};
-}
-
-size_t room_for_mappings(const ProcessHandle& process) {
-  return process.look([](pid_t thread) {
-    const auto room = [thread](std::string_view limit, const char* size) -> size_t {
-      const uint64_t most = limits_of(thread, limit).soft;
-      const uint64_t used = std::strtoull(status_line(thread, size).c_str(), nullptr, 10) * 1024;
-      return most - std::min(most, used);
-    };
-    return std::min(room("Max address space", "VmSize:"), room("Max data size", "VmData:"));
-  });
 }
 
 Fd open_pagemap(const ProcessHandle& process) { return process.open("pagemap", O_RDONLY); }

@@ -27,10 +27,6 @@ struct KernelMapping {
   std::string name;
   /// These are in smaps only.
   size_t resident_bytes = 0;
-  /// Anonymous or swapped out, but for shared memory. A swapped page that many processes have
-  /// inherited may be missed.
-  size_t copied_bytes = 0;
-  unsigned long protection_key = 0;
   std::string flags;
 
   /// A two-letter code of the line VmFlags.
@@ -68,8 +64,6 @@ struct Limits {
 };
 /// `name` is that of a line in /proc/PID/limits, which anybody may read. Zero if it has gone.
 Limits limits_of(pid_t pid, std::string_view name);
-/// How much more private writable memory its limits let it map.
-size_t room_for_mappings(const ProcessHandle& process);
 
 Fd open_pagemap(const ProcessHandle& process);
 /// The addresses of the first half pages in the range that are in memory or swapped out.

@@ -5,19 +5,8 @@ namespace {
 
 /// With fewer, no option could save a process a tenth of a second, and nothing is said of it.
 constexpr uint64_t kStallsWorthTelling = 512;
-/// They stand for about a thousand loads.
-constexpr size_t kSamplesWorthSharing = 32;
-constexpr size_t kMaxContents = 16;
 
 }  // namespace
-
-ProcessOptions::~ProcessOptions() {
-  for (const auto& [content, samples] : samples_) {
-    if (samples < kSamplesWorthSharing) continue;
-    loaders_[content].erase(this);
-    if (loaders_[content].empty()) loaders_.erase(content);
-  }
-}
 
 const Choices& ProcessOptions::choices() {
   look();
@@ -55,15 +44,6 @@ void ProcessOptions::tell(Option option, OptionOutcome outcome) {
   if (outcome != OptionOutcome::used && !(process_ && process_->is_alive())) return;
   outcomes_[option] = outcome;
   publish();
-}
-
-void ProcessOptions::loads_privately(const std::string& content) {
-  if (samples_.size() == kMaxContents && !samples_.contains(content)) return;
-  if (++samples_[content] != kSamplesWorthSharing) return;
-  std::set<ProcessOptions*>& loaders = loaders_[content];
-  if (loaders.size() == 1) (*loaders.begin())->tell(Option::images, OptionOutcome::would_help);
-  if (!loaders.empty()) tell(Option::images, OptionOutcome::would_help);
-  loaders.insert(this);
 }
 
 void ProcessOptions::publish() {

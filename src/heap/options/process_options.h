@@ -1,26 +1,17 @@
 #pragma once
 
-#include <set>
-
 #include "heap/linux/blocking_calls.h"
 #include "heap/options/program_uses.h"
 
 namespace pagelend::pager {
 
-class ProcessOptions;
-
-/// Those of a node's processes that load much of a content without an image, by its name.
-using PrivateLoaders = std::map<std::string, std::set<ProcessOptions*>>;
-
 /// Which options one process has, and what comes of them. Its program is looked at only once an
 /// option is asked for, so a process that fits pays nothing.
 class ProcessOptions {
  public:
-  ProcessOptions(BlockingCalls blocking, ProgramUses& uses, PrivateLoaders& loaders)
-      : blocking_(blocking), uses_(uses), loaders_(loaders) {}
+  ProcessOptions(BlockingCalls blocking, ProgramUses& uses) : blocking_(blocking), uses_(uses) {}
   ProcessOptions(const ProcessOptions&) = delete;
   ProcessOptions& operator=(const ProcessOptions&) = delete;
-  ~ProcessOptions();
 
   void attach(const ProcessHandle& process) { process_ = process; }
 
@@ -34,8 +25,6 @@ class ProcessOptions {
   void stalled();
   void tell(Option option, OptionOutcome outcome);
   OptionOutcome outcome(Option option) const { return outcomes_[option]; }
-  /// A sample of its loads is of a content that an image could hold.
-  void loads_privately(const std::string& content);
 
  private:
   void look();
@@ -43,7 +32,6 @@ class ProcessOptions {
 
   BlockingCalls blocking_;
   ProgramUses& uses_;
-  PrivateLoaders& loaders_;
   std::optional<ProcessHandle> process_;
   Choices choices_ = choose_for_any(*uses_.rules());
   bool has_looked_ = false;
@@ -51,7 +39,6 @@ class ProcessOptions {
   std::vector<std::function<void()>> waiting_;
   uint64_t stalls_ = 0;
   ByOption<OptionOutcome> outcomes_;
-  std::map<std::string, size_t> samples_;
   Lifetime lifetime_;
 };
 

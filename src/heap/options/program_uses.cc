@@ -84,8 +84,7 @@ std::string advice_of(const std::string& program, Option option, Use use) {
                      name_of(option, Setting::on), program,
                      option == Option::lines ? ", if no program of the job reads its own code. An "
                                                "entry in programs.toml gives lines to it alone"
-                     : option == Option::images ? ": another process loads the same pages"
-                                                : "",
+                                             : "",
                      why_unused(option, use));
 }
 

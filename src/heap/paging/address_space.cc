@@ -120,43 +120,6 @@ void AddressSpace::discard(Range range) {
   count_tables();
 }
 
-void AddressSpace::refer_to_slots(Range range, uintptr_t origin, Scratch::Slot first) {
-  clear_and_erase(range);
-  std::vector<Page> pages(Chunk::kMaxPages, Page{.source = Source::scratch, .touched = true});
-  for (Chunk model{.origin = origin, .pages = pages}; model.origin < range.end && has_room();
-       model.origin += Chunk::kMaxBytes) {
-    for (Page& page : model.pages) page.slot = first++;
-    Chunk& chunk =
-        table_.copy(model, range.within({model.origin, model.origin + Chunk::kMaxBytes}));
-    for (PageRef page{&chunk}; page; page = page.next()) take_over(page);
-  }
-}
-
-void AddressSpace::set_image_of_pages(const Area& slice) {
-  if (residency_.observer != nullptr) residency_.observer->changing(slice.range);
-  split_at(slice.range.start);
-  split_at(slice.range.end);
-  for (Chunk* chunk : table_.overlapping(slice.range)) {
-    for (PageRef page{chunk}; page; page = page.next()) {
-      if (page->resident()) residency_.leave(page);
-      page->state = State::absent;
-      page->incomplete = false;
-    }
-    chunk->image = slice.image;
-    if (chunk->file) continue;
-    chunk->file_page = static_cast<PageIndex>(slice.within(chunk->range).offset / kPageBytes);
-  }
-}
-
-void AddressSpace::set_image_of_areas(const Area& area) {
-  for (Area part : areas_.within(area.range)) {
-    part.image = area.image;
-    part.offset = area.within(part.range).offset;
-    put(std::move(part));
-  }
-  has_room();
-}
-
 void AddressSpace::set_fork_advice(Range range, int advice) {
   for (Area area : areas_.within(range)) {
     const bool omits = advice == MADV_DONTFORK || advice == MADV_DOFORK;

@@ -53,18 +53,12 @@ class AddressSpace {
   void unmap(Range range);
   /// The pages go to `to`, clear of `from`, which stays mapped and is untouched again. It can
   /// be repeated up to the call of `begin`, after which only the chunks' addresses change.
-  void move(Range from, uintptr_t to, const std::function<void()>& begin = [] {});
+  void move(
+      Range from, uintptr_t to, const std::function<void()>& begin = [] {});
   /// No chunk, and so no page, reaches across this address afterwards.
   void split_at(uintptr_t address);
   /// The pages are untouched again.
   void discard(Range range);
-  /// Makes anonymous memory absent pages that refer to consecutive slots. The first starts at
-  /// `origin`.
-  void refer_to_slots(Range range, uintptr_t origin, Scratch::Slot first);
-  /// These two follow a stand-in that has replaced `area`, and maps `area.image` or else none. The
-  /// first is for each slice in turn, whose pages are then absent.
-  void set_image_of_pages(const Area& slice);
-  void set_image_of_areas(const Area& area);
   /// `advice` is one of madvise's that concern fork.
   void set_fork_advice(Range range, int advice);
   /// Makes an empty address space a copy of `parent`, and parks it. Call it for each of the

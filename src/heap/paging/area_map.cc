@@ -4,9 +4,8 @@ namespace pagelend::pager {
 namespace {
 
 bool can_join(const Area& low, const Area& high) {
-  return low.range.end == high.range.start && !low.file && !high.file && !low.image &&
-         !high.image && low.wiped_on_fork == high.wiped_on_fork &&
-         low.omitted_on_fork == high.omitted_on_fork;
+  return low.range.end == high.range.start && !low.file && !high.file &&
+         low.wiped_on_fork == high.wiped_on_fork && low.omitted_on_fork == high.omitted_on_fork;
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ struct Area {
   Range range;
   /// Null for anonymous memory.
   std::shared_ptr<MappedFile> file;
-  /// Null while its pages are the process's own.
+  /// Only a file can have one. Without it, the pages are the process's own.
   std::shared_ptr<Image> image;
   /// Of `range.start` in the file, and in the image.
   uint64_t offset = 0;

@@ -22,9 +22,7 @@ struct Call {
            (kind == Kind::map || kind == Kind::map_file || kind == Kind::grow);
   }
   /// Whether it changes the address space, so that orders near its range must be recalled first.
-  bool changes_pages() const {
-    return empties_range() || adopts_range() || kind == Kind::pin || kind == Kind::import;
-  }
+  bool changes_pages() const { return empties_range() || adopts_range() || kind == Kind::pin; }
 
   Kind kind{};
   Range range;

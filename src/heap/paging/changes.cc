@@ -151,27 +151,6 @@ void Changes::drop_calls() {
   });
 }
 
-// They become steps that do nothing, since erasing them could move the step that is running.
-// After a take-over, the program's own unmap of the range may follow the agent's move.
-void Changes::forget_replacement(Range range, Range spare) {
-  const auto is_agents_move = [spare](const Change& change) {
-    const auto* moved = std::get_if<Moved>(&change);
-    return moved != nullptr && moved->from == spare;
-  };
-  bool move_follows = std::ranges::any_of(queue_, is_agents_move);
-  for (Change& change : queue_) {
-    move_follows &= !is_agents_move(change);
-    const auto* unmapped = std::get_if<Unmapped>(&change);
-    const auto* discarded = std::get_if<Discarded>(&change);
-    if ((unmapped != nullptr &&
-         ((move_follows && unmapped->range == range) || unmapped->range == spare)) ||
-        (discarded != nullptr && discarded->range == spare) || is_agents_move(change)) {
-      if (unmapped != nullptr && unmapped->outcome) *unmapped->outcome = UnmapOutcome::done;
-      change = Step{[] { return true; }};
-    }
-  }
-}
-
 bool Changes::has_forks() const {
   return std::ranges::any_of(
       queue_, [](const Change& change) { return std::holds_alternative<Forked>(change); });
@@ -194,15 +173,6 @@ bool Changes::has_moves_to(Range range) const {
   return std::ranges::any_of(queue_, [range](const Change& change) {
     const auto* move = std::get_if<Moved>(&change);
     return move != nullptr && range.overlaps({move->to, move->to + move->from.bytes()});
-  });
-}
-
-bool Changes::vacates(Range range) const {
-  return std::ranges::any_of(queue_, [range](const Change& change) {
-    const auto* unmapped = std::get_if<Unmapped>(&change);
-    const auto* moved = std::get_if<Moved>(&change);
-    return (unmapped != nullptr && unmapped->range.overlaps(range)) ||
-           (moved != nullptr && moved->from.overlaps(range));
   });
 }
 

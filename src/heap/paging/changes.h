@@ -81,8 +81,6 @@ class Changes {
   void add(Change change);
   /// Goes on with an unmap or a move that an earlier daemon had begun or finished.
   void inherit(const kept::Found<kept::Event>& earlier);
-  /// For a Step: drops the events of the agent's making memory at `spare` and moving it to `range`.
-  void forget_replacement(Range range, Range spare);
   /// For when nobody is left to answer.
   void drop_calls();
   /// Applies as many as it can now. Call it again when the agent has finished a batch.
@@ -103,8 +101,6 @@ class Changes {
   bool has_moves() const;
   AreaMap left_by_moves() const;
   bool has_moves_to(Range range) const;
-  /// Whether one that waits unmaps or moves some of the range.
-  bool vacates(Range range) const;
 
  private:
   bool apply(Unmapped& change);

@@ -89,7 +89,7 @@ bool FailedUnmaps::has_bytes_elsewhere(Range part) const {
   };
   return std::ranges::any_of(space_.table().overlapping_as_they_are(part), stores) ||
          std::ranges::any_of(space_.areas().within(part),
-                             [](const Area& area) { return area.file || area.image; });
+                             [](const Area& area) { return area.file != nullptr; });
 }
 
 // Nothing is read meanwhile, so the last look shows that none has met an event that is not known.

@@ -62,11 +62,6 @@ void Faults::serve(const Fault& fault, Charge charge) {
     listener_.wrote_to_file(fault.address);
     return hold(fault);
   }
-  if (page.chunk->image && !page.chunk->file &&
-      (fault.write || fault.protection || page->source == Page::Source::zeros)) {
-    listener_.changed_image(page.range());
-    return hold(fault);
-  }
   if (fault.protection && is_untouched(page)) {
     if (memory_.unprotect(page.range()) == Status::busy) hold_briefly(fault);
     return;
@@ -141,7 +136,7 @@ void Faults::serve_unknown(const Fault& fault) {
 
 bool Faults::is_anonymous_growth(Range half) {
   const Area* below = space_.areas().below(half.start);
-  return suspicion() == Suspicion::file && below != nullptr && !below->file && !below->image &&
+  return suspicion() == Suspicion::file && below != nullptr && !below->file &&
          memory_.watches_as_one({below->range.end - kOsPageBytes, half.end});
 }
 

@@ -23,8 +23,6 @@ class Faults {
     virtual void unknown_memory(uintptr_t address) = 0;
     /// The mapping must go back to the kernel, which then refuses the write in its usual way.
     virtual void wrote_to_file(uintptr_t address) = 0;
-    /// The heap here maps an image, and must be made private before the fault can be served.
-    virtual void changed_image(Range range) = 0;
   };
 
   /// `staging` is the agent's staging area.

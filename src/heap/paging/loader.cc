@@ -226,9 +226,6 @@ void Loader::install(Load& load, Bytes bytes) {
     bytes = {};
   } else if (bytes.empty()) {
     return abandon(load, page);
-  } else if (image != nullptr && !may_fill_image(page, space_.slots())) {
-    unvouched(page.range());
-    return abandon(load, page);
   }
   if (paused_) return delay(loads_.at(load.key), bytes);
   // A thread that has caught up with its read-ahead would be woken for each page. Unless we know
@@ -288,7 +285,6 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
   } else {
     space_.residency().arrive(page, dirty ? State::dirty : State::clean, arrival, load.charge);
   }
-  if (!load.claim) loaded_privately(page);
   loads_.erase(loads_.find(load.key));
   if (dirty) space_.make_dirty(page);
 }

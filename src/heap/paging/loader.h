@@ -76,11 +76,6 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   void note_unmapped(Range page) { unmapped_ = page; }
   Range take_unmapped() { return std::exchange(unmapped_, {}); }
 
-  /// Called for each page that has been loaded as the process's own.
-  std::function<void(PageRef)> loaded_privately = [](PageRef) {};
-  /// The file behind this range has a damaged seal, so its pages must reach no image.
-  std::function<void(Range)> unvouched;
-
  private:
   struct Load {
     uint64_t key;

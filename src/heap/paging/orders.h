@@ -48,7 +48,6 @@ class Orders {
   job::Grant& grant() { return control_->grant; }
   job::Call& call() { return control_->call; }
   job::LayoutCall& layout_call() { return control_->layout_call; }
-  job::StandIn& stand_in() { return control_->stand_in; }
   const std::byte* buffer() const { return control_->buffer.data(); }
 
   bool is_anchored() const { return control_->is_anchored != 0; }

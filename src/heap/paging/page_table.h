@@ -93,7 +93,7 @@ struct PageRef {
   Range range() const { return chunk->range.within({origin(), origin() + kPageBytes}); }
   PageIndex file_page() const { return static_cast<PageIndex>(chunk->file_page + index); }
   /// Whether it never becomes dirty where it is.
-  bool is_read_only() const { return chunk->file || chunk->image; }
+  bool is_read_only() const { return chunk->file != nullptr; }
   /// Empty at the end of the chunk.
   PageRef next() const {
     return index + 1 < chunk->pages.size() ? PageRef{chunk, index + 1} : PageRef{};

@@ -208,7 +208,7 @@ int64_t Paging::map(const Area& area) {
 
 int64_t Paging::grow(Range range) {
   const Area* below = space_.areas().find(range.start - 1);
-  if (below == nullptr || below->file || below->image) return 0;
+  if (below == nullptr || below->file) return 0;
   Area added = *below;
   added.range = range;
   return map(added);

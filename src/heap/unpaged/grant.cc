@@ -187,8 +187,7 @@ void Grant::unmapped(Range range) {
 }
 
 bool Grant::intercept(const Call& call) {
-  constexpr std::array kNeedThePager{Kind::map_file, Kind::import, Kind::pin, Kind::page_out,
-                                     Kind::touch};
+  constexpr std::array kNeedThePager{Kind::map_file, Kind::pin, Kind::page_out, Kind::touch};
   if (!is_open()) return false;
   call_ = call;
   if (!is_kernels() || std::ranges::count(kNeedThePager, call.kind) > 0 ||

@@ -29,8 +29,6 @@ class Grant {
   bool is_open() const { return holder_ != Holder::node; }
   /// What is reserved for it, alone or with its relatives.
   size_t covered_pages() const { return pages() + shared_blocks_.pages(); }
-  /// What it has mapped, and will have to reserve when it touches it.
-  size_t untouched_pages() const { return untouched_.bytes() / kPageBytes; }
   /// Gives up the reservation for one page that is being adopted, in the order of addresses. False
   /// if room must be made first: the process shares the page, or its reservation has lapsed.
   bool prepay(uintptr_t address);

@@ -34,14 +34,12 @@ enum class Kind : uint8_t {
   chunk,
   event,
   fork_doubt,
-  replacement,
-  grant,
+  grant = 16,
   array,
   agent,
   file,
   unsealed_pages,
-  import,
-  image,
+  image = 22,
   left_mapping,
   scratch,
   staged_pages,
@@ -49,8 +47,7 @@ enum class Kind : uint8_t {
   patches,
   patch_bases,
   shelf,
-  rescued_slots,
-  set,
+  set = 31,
   lender,
   lent_block,
   line_edits,
@@ -312,15 +309,6 @@ struct ForkDoubt {
   uint64_t end;
 };
 
-/// The agent has been asked to put a stand-in in the place of a mapping, and the tables do not show
-/// the result yet. It belongs to the Space.
-struct Replacement {
-  static constexpr Kind kKind = Kind::replacement;
-  /// What is there if it succeeds.
-  Area area;
-  uint64_t unused;
-};
-
 struct Grant {
   static constexpr Kind kKind = Kind::grant;
   /// A job::Grant::Holder.
@@ -342,7 +330,7 @@ struct Agent {
   int32_t thread;
 };
 
-/// A file that is paged, imported or left with the kernel. Its tail is its name.
+/// A file that is paged or left with the kernel. Its tail is its name.
 struct File {
   static constexpr Kind kKind = Kind::file;
   /// For the disk, for the job, and its seal. A file that is left has none.
@@ -362,16 +350,6 @@ struct File {
 struct UnsealedPages {
   static constexpr Kind kKind = Kind::unsealed_pages;
   uint64_t unused;
-};
-
-/// It owns a File.
-struct Import {
-  static constexpr Kind kKind = Kind::import;
-  uint32_t first_slot;
-  uint32_t shift;
-  /// How far its pages have moved to the scratch.
-  enum class Rescue : uint8_t { none, begun, finished };
-  Rescue rescue;
 };
 
 /// Its tail is the name of its content.

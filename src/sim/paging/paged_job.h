@@ -95,7 +95,7 @@ class PagedJob final : Program::Job {
   pager::TableBudget::Account tables_;
   Patches patches_;
   pager::Twins twins_;
-  pager::Slots slots_{node_.slicer.timers(), quota_.limit(), scratch_, patches_, twins_, nullptr};
+  pager::Slots slots_{node_.slicer.timers(), quota_.limit(), scratch_, patches_, twins_};
   pager::SpaceReaper reaper_;
   size_t frames_in_use_ = 0;
   size_t forks_ = 0;

@@ -60,7 +60,6 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   void held_faults_served() override {}
   void unknown_memory(uintptr_t address) override;
   void wrote_to_file(uintptr_t /*address*/) override { PL_CHECK(false); }
-  void changed_image(Range /*range*/) override { PL_CHECK(false); }
 
   void start_batch(job::Kind kind, size_t orders, int file) override;
   void await_move() override { process_.threads.overlap(); }

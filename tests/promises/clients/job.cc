@@ -644,12 +644,11 @@ class Job {
     for (int step = 0; step < 3; ++step) note(write(random_() % changing_cells(), random_()));
   }
 
-  // It only reads until it shares its heap, and then changes it now and then.
+  // It mostly reads the heap that it has inherited, and changes it now and then.
   [[noreturn]] void work_in_pool() {
     const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
     while (now_us() < end) {
       start_threads(changing_cells(), 0);
-      if (!is_in_image(heap())) continue;
       note({.stamp = 1, .act = Act::share});
       const uint64_t change = random_() % 16;
       if (change < 3) write_few();

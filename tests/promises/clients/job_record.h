@@ -105,8 +105,8 @@ enum class Act : uint8_t {
 struct alignas(32) Entry {
   uint64_t began_us = 0;
   // For discard and free, the number of cells. For fork and kill, the child's number. For inherit,
-  // the lock's result. For grow, whether the heap was paged only afterwards. For share, whether it
-  // lay in an image. For call, the result of the call that `cell` names. For ask and map, whether
+  // the lock's result. For grow, whether the heap was paged only afterwards.
+  // For call, the result of the call that `cell` names. For ask and map, whether
   // the region's file is paged. For wake, how often the sleeping thread has run.
   // For code, how many of its bytes are changed. For crash, whether there is a core file.
   uint64_t stamp = 0;

@@ -49,19 +49,6 @@ inline uint64_t read_by_kernel(const Cell& cell, uint32_t number) {
   return exists ? stamp_of(seen, number) : kMissing;
 }
 
-// Whether any of the cells lie in a copy that the node shares among processes.
-inline bool is_in_image(std::span<const Cell> cells) {
-  const auto first = reinterpret_cast<uintptr_t>(cells.data());
-  std::ifstream mappings("/proc/self/maps");
-  for (std::string line; std::getline(mappings, line);) {
-    const uintptr_t start = std::strtoull(line.c_str(), nullptr, 16);
-    if (start - first < cells.size_bytes() && line.find("pagelend-image") != std::string::npos) {
-      return true;
-    }
-  }
-  return false;
-}
-
 // Whether a userfaultfd serves the cell's missing pages.
 inline bool is_paged(const Cell& cell) {
   const auto address = reinterpret_cast<uintptr_t>(&cell);

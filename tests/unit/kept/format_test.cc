@@ -29,13 +29,11 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<Chunk>(12, 24);
   expect<Event>(13, 48);
   expect<ForkDoubt>(14, 24);
-  expect<Replacement>(15, 56);
   expect<Grant>(16, 8);
   expect<Array>(17, 16);
   expect<Agent>(18, 24);
   expect<File>(19, 96);
   expect<UnsealedPages>(20, 8);
-  expect<Import>(21, 12);
   expect<Image>(22, 112);
   expect<LeftMapping>(23, 24);
   expect<Scratch>(24, 4);
@@ -44,7 +42,6 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<Patches>(27, 8);
   expect<Numbers<Kind::patch_bases>>(28, 4100);
   expect<Shelf>(29, 8);
-  expect<Numbers<Kind::rescued_slots>>(30, 4100);
   expect<Set>(31, 16);
   expect<Lender>(32, 32);
   expect<LentBlock>(33, 4112);

@@ -1,1 +1,0 @@
-pagelend_test(import_test pagelend_node)
