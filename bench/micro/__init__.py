@@ -21,6 +21,7 @@ ON_REQUEST = {
     "crowded": patterns.crowded,
     "owner": page_path.owner,
     "lender": page_path.lender,
+    "ahead": page_path.ahead,
     "link": page_path.link,
     "unmap": unmap.fault_after,
     "kraken2-mapped": programs.kraken2_mapped,

@@ -1,6 +1,6 @@
 // Walks a heap of incompressible data in one pattern, checks what it reads and times itself.
 //
-//   pagelend-access random|skewed|sequential|rewrite MIB THREADS SECONDS
+//   pagelend-access random|skewed|probes|sequential|rewrite MIB THREADS SECONDS
 //
 // It fills the heap, warms up, prints "measuring", and ends with one line of JSON.
 
@@ -56,6 +56,9 @@ class Walker {
     const size_t page = rank * kScatter % pages;
     state_ = mix(state_ ^ read(page * kPageWords + state_ % kPageWords));
   }
+
+  /// No address depends on what was read, as with look-ups of a batch of keys in a table.
+  void probes() { read(mix(state_++) % heap_.size()); }
 
   /// Reads both 4 KB halves of the next page.
   void sequential() {
@@ -150,15 +153,19 @@ void measure(Pattern pattern, size_t bytes, size_t threads, Seconds length) {
 int main(int argc, char** argv) try {
   const std::map<std::string, Pattern> patterns{{"random", &Walker::random},
                                                 {"skewed", &Walker::skewed},
+                                                {"probes", &Walker::probes},
                                                 {"sequential", &Walker::sequential},
                                                 {"rewrite", &Walker::rewrite}};
   if (argc != 5 || !patterns.contains(argv[1])) {
-    throw std::invalid_argument("expected: random|skewed|sequential|rewrite MIB THREADS SECONDS");
+    throw std::invalid_argument(
+        "expected: random|skewed|probes|sequential|rewrite MIB THREADS SECONDS");
   }
   const Pattern pattern = patterns.at(argv[1]);
   const size_t threads = std::stoul(argv[3]);
-  if (threads == 0 || (threads > 1 && pattern != &Walker::random && pattern != &Walker::skewed)) {
-    throw std::invalid_argument("random and skewed take one thread or more, and the others one");
+  if (threads == 0 ||
+      (threads > 1 && (pattern == &Walker::sequential || pattern == &Walker::rewrite))) {
+    throw std::invalid_argument(
+        "sequential and rewrite take one thread, and the others one or more");
   }
   measure(pattern, std::stoul(argv[2]) << 20, threads, Seconds(std::stod(argv[4])));
 } catch (const std::exception& error) {

@@ -39,6 +39,8 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
       volumes(loop, cache, disk, admin, config),
       pager(loop, cache, disk, seals, config.run_dir, earlier) {
   if (earlier != nullptr) cache.owner.succeed(*earlier, cipher.generation());
+  loop.buffers().limit_to(cache.memory.tuning().page_buffers);
+  cache.owner.borrowing().fetches.land_at(transport.landing());
   transport.deliver_to(router);
 }
 

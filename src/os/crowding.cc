@@ -21,10 +21,15 @@ constexpr double kSometimesIdle = 0.25;
 
 }  // namespace
 
-double Crowding::spare_cores(Time now) {
+bool Crowding::is_crowded(Time now) {
   if (now - last_look_ >= kLookInterval) look(now);
+  return now < crowded_until_;
+}
+
+double Crowding::spare_cores(Time now) {
+  if (is_crowded(now)) return -1;
   const double spare = idle_cores_ - kAlwaysIdle * static_cast<double>(online_cores_);
-  return now < crowded_until_ ? -1 : std::min(spare, static_cast<double>(usable_cores_ - 1));
+  return std::min(spare, static_cast<double>(usable_cores_ - 1));
 }
 
 bool Crowding::is_quiet(Time now) {

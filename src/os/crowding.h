@@ -13,6 +13,8 @@ class Crowding {
   /// The cores that have lately had nothing to run. It is negative on a machine that is full.
   /// Cheap enough for every turn of a loop.
   double spare_cores(Time now);
+  /// Whether the thread has lately spent much of its time waiting for a core.
+  bool is_crowded(Time now);
   /// Whether the machine has much to spare, and the thread has hardly had to wait for its own core.
   bool is_quiet(Time now);
 

@@ -27,17 +27,16 @@ void EventLoop::run() {
 
 void EventLoop::turn() {
   const Time now = refresh_time();
-  const bool polls = workers_.collect() || now < polling_.until();
-  const Time deadline = polls ? now : std::max(now, timers_.next_deadline());
+  const Duration longest = now < polling_.until() ? 0ns : workers_.longest_sleep();
+  const Time deadline =
+      std::clamp(timers_.next_deadline(), now, longest == Duration::max() ? kNever : now + longest);
   const Duration wait = deadline - now;
   const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
   const int count = epoll_pwait2(epoll_.get(), events_.data(), events_.size(),
                                  deadline == kNever ? nullptr : &timeout, nullptr);
   // A process that was stopped reads what arrived meanwhile before it lets any deadline pass.
   if (count < 0 && errno == EINTR) return;
-  const Time woke = refresh_time();
-  const bool has_work = count > 0 || timers_.next_deadline() <= woke;
-  if (!has_work) workers_.help();
+  refresh_time();
   ready_ = std::span(events_).first(static_cast<size_t>(must(count, "epoll_pwait2")));
   for (; !ready_.empty(); ready_ = ready_.subspan(1)) {
     const epoll_event event = ready_.front();
@@ -46,9 +45,8 @@ void EventLoop::turn() {
     (*handler)(event.events);
     refresh_time();
   }
+  workers_.tend(timers_.now());
   timers_.fire_due();
-  const Time done = refresh_time();
-  workers_.review(done, has_work ? done - (deadline > now ? woke : now) : 0ns);
 }
 
 void EventLoop::post(std::function<void()> task) {

@@ -12,6 +12,7 @@
 #include "core/base/timers.h"
 #include "os/fd.h"
 #include "os/futex_waker.h"
+#include "os/page_buffers.h"
 #include "os/polling.h"
 #include "os/worker_pool.h"
 
@@ -35,6 +36,7 @@ class EventLoop {
 
   Polling& polling() { return polling_; }
   WorkerPool& workers() { return workers_; }
+  PageBuffers& buffers() { return buffers_; }
   FutexWaker& futexes() { return futexes_; }
 
  private:
@@ -51,6 +53,7 @@ class EventLoop {
   std::span<epoll_event> ready_;
   Crowding crowding_;
   Polling polling_{crowding_};
+  PageBuffers buffers_{timers_};
   WorkerPool workers_{crowding_};
   FutexWaker futexes_{workers_};
   bool stopped_ = false;

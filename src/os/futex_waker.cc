@@ -7,13 +7,15 @@
 namespace pagelend {
 namespace {
 
+constexpr Duration kCost = 7us;
+
 void wake_all(const void* word) { syscall(SYS_futex, word, FUTEX_WAKE, INT32_MAX); }
 
 }  // namespace
 
 void FutexWaker::wake(const std::atomic<uint32_t>* word) {
-  Task* task = workers_.on_duty() ? ring_.vacancy() : nullptr;
-  if (task == nullptr) return workers_.carry([word] { wake_all(word); });
+  Task* task = workers_.takes(kCost, true) ? ring_.vacancy() : nullptr;
+  if (task == nullptr) return wake_all(word);
   task->word = word;
   ring_.post();
 }

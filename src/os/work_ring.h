@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 namespace pagelend {
 
@@ -22,13 +24,21 @@ class WorkRing {
   }
   /// The oldest task that nobody has taken, or null.
   Task* take() {
+    Task* task = nullptr;
+    take({&task, 1});
+    return task;
+  }
+  /// The same for as many as fit.
+  std::span<Task*> take(std::span<Task*> room) {
     uint64_t next = taken_.load(std::memory_order_relaxed);
-    while (next < published_.load(std::memory_order_acquire)) {
-      if (taken_.compare_exchange_weak(next, next + 1, std::memory_order_relaxed)) {
-        return &slot(next);
-      }
-    }
-    return nullptr;
+    uint64_t end = 0;
+    do {
+      end = std::min(published_.load(std::memory_order_acquire), next + room.size());
+      if (end <= next) return {};
+    } while (!taken_.compare_exchange_weak(next, end, std::memory_order_relaxed));
+    room = room.first(end - next);
+    for (Task*& task : room) task = &slot(next++);
+    return room;
   }
   /// Gives a taken task back to the loop.
   void finish(Task& task) {

@@ -1,18 +1,32 @@
 #include "os/worker_pool.h"
 
+#include <sys/prctl.h>
+
 #include <algorithm>
 #include <csignal>
-#include <utility>
+
+#include "os/time_slice.h"
 
 namespace pagelend {
 namespace {
 
-/// A burst of work that is shorter than this is not worth a worker.
-constexpr Duration kReviewInterval = 8ms;
+/// A worker is of no use without cores for the loop and a job beside it.
+constexpr size_t kCoresForEachWorker = 3;
+/// Workers that have looked for no task for this long have lost their cores.
+constexpr Duration kStalled = 4 * WorkerPool::kNap;
+/// The loop then works in their place, for at most this long in a turn.
+constexpr Duration kLongestHelp = 500us;
+/// A worker that has had no break for this long calls another.
+constexpr Duration kFull = 250us;
+/// That one leaves once it has been idle for this much longer than it has worked.
+constexpr Duration kNeedless = 50us;
 
-Time now() { return std::chrono::steady_clock::now(); }
+Time clock_now() { return Time::clock::now(); }
 
 }  // namespace
+
+WorkerPool::WorkerPool(Crowding& crowding)
+    : crowding_(crowding), most_(std::min(usable_cores() / kCoresForEachWorker, kMost)) {}
 
 void WorkerPool::add(Queue& queue) {
   stop();
@@ -24,70 +38,99 @@ void WorkerPool::remove(Queue& queue) {
   std::erase(queues_, &queue);
 }
 
-bool WorkerPool::collect() {
-  bool unfinished = false;
-  for (Queue* queue : queues_) unfinished |= queue->collect();
-  return unfinished || on_duty();
+bool WorkerPool::takes(Duration cost, bool awaited) {
+  (awaited ? awaited_ : unawaited_).add(cost);
+  const bool taken =
+      duty_.load(std::memory_order_relaxed) >= (awaited ? Duty::polling : Duty::napping);
+  is_unfinished_ |= taken;
+  return taken;
 }
 
-void WorkerPool::help() {
-  if (on_duty() && !is_stalled_) return;
-  const Duration spent = run_any(0);
-  carried_by_loop_ += spent;
-  busy_ += spent;
+bool WorkerPool::tend(Time now) {
+  if (!is_attended(now)) {
+    for (size_t turn = 0; run_any(turn); ++turn) {
+      const Time later = clock_now();
+      if (later > now + kLongestHelp || is_attended(later)) break;
+    }
+  }
+  if (!is_fixed_) review(now);
+  is_unfinished_ = false;
+  for (Queue* queue : queues_) {
+    if (queue->collect()) is_unfinished_ = true;
+  }
+  return is_unfinished_;
 }
 
-void WorkerPool::review(Time now, Duration busy) {
-  busy_ += busy;
-  if (now - reviewed_ < kReviewInterval || is_fixed_) return;
-  const std::chrono::duration<double> length = now - std::exchange(reviewed_, now);
-  NodeLoad load{.deciding = (std::exchange(busy_, {}) - carried_by_loop_) / length};
-  Duration carried = std::exchange(carried_by_loop_, {});
-  for (Worker& worker : workers_) carried += Duration(worker.carried_ns.exchange(0));
-  load.carrying = carried / length;
-  load.progress = static_cast<double>(std::exchange(progress_, 0)) / length.count();
-  // A node that has carried nothing need not look for a core.
-  if (carried > 0ns) load.spare_cores = crowding_.spare_cores(now);
-  resize(count_.review(load));
+Duration WorkerPool::longest_sleep() const {
+  if (duty_.load(std::memory_order_relaxed) == Duty::polling) return 0ns;
+  return on_duty() || is_unfinished_ ? kNap : Duration::max();
+}
+
+void WorkerPool::review(Time now) {
+  const bool many_wait = awaited_.is_high(now);
+  const bool much_flows = unawaited_.is_high(now);
+  Duty duty = Duty::off;
+  if (many_wait && crowding_.spare_cores(now) >= 1) {
+    duty = Duty::polling;
+  } else if (much_flows && !crowding_.is_crowded(now)) {
+    duty = Duty::napping;
+  }
+  const size_t hired = hired_.load(std::memory_order_relaxed);
+  if (duty != Duty::off && (hired == 0 || workers_.at(hired - 1).called != 0)) hire();
+  if (most_ == 0) duty = Duty::off;
+  if (duty_.load(std::memory_order_relaxed) != duty) duty_ = duty;
+  if (duty != Duty::off) call(0);
+}
+
+bool WorkerPool::is_attended(Time now) const {
+  return on_duty() && std::ranges::any_of(workers_, [now](const Worker& worker) {
+           return worker.called != 0 && worker.seen.load() + kStalled > now;
+         });
 }
 
 void WorkerPool::fix_size(size_t workers, bool stalled) {
   stop();
   is_fixed_ = true;
-  is_stalled_ = stalled;
-  resize(workers);
+  regulars_ = most_ = stalled ? 0 : workers;
+  duty_ = workers > 0 ? Duty::polling : Duty::off;
+  for (size_t number = 0; number < most_; ++number) {
+    hire();
+    call(number);
+  }
 }
 
-void WorkerPool::resize(size_t workers) {
-  if (workers == on_duty_ || on_duty_.exchange(static_cast<uint32_t>(workers)) > workers) return;
-  on_duty_.notify_all();
-  for (size_t number = 0; number < workers && !is_stalled_; ++number) {
-    std::jthread& thread = workers_.at(number).thread;
-    if (thread.joinable()) continue;
-    try {
-      thread = std::jthread([this, number](const std::stop_token& stop) { work(number, stop); });
-    } catch (const std::system_error&) {
-      on_duty_ = static_cast<uint32_t>(number);  // The node may have no more threads.
-      return;
-    }
+void WorkerPool::hire() {
+  const size_t number = hired_;
+  if (number == most_) return;
+  try {
+    workers_.at(number).thread =
+        std::jthread([this, number](const std::stop_token& stop) { work(number, stop); });
+    ++hired_;
+  } catch (const std::system_error&) {
+    most_ = number;  // The node may have no more threads.
   }
+}
+
+void WorkerPool::call(size_t number) {
+  std::atomic<uint32_t>& called = workers_.at(number).called;
+  if (called == 0 && called.exchange(1) == 0) called.notify_one();
 }
 
 void WorkerPool::stop() {
+  duty_ = Duty::off;
+  hired_ = 0;
   for (Worker& worker : workers_) worker.thread.request_stop();
-  on_duty_ = WorkerCount::kMost + 1;
-  on_duty_.notify_all();
+  for (size_t number = 0; number < kMost; ++number) call(number);
   for (Worker& worker : workers_) worker.thread = {};
-  on_duty_ = 0;
+  for (Worker& worker : workers_) worker.called = 0;
 }
 
-Duration WorkerPool::run_any(size_t first) {
+bool WorkerPool::run_any(size_t first) {
   for (size_t i = 0; i < queues_.size(); ++i) {
     Queue& queue = *queues_[(first + i) % queues_.size()];
-    if (!queue.has_work()) continue;
-    if (const Time began = now(); queue.run_one()) return now() - began;
+    if (queue.has_work() && queue.run_one()) return true;
   }
-  return 0ns;
+  return false;
 }
 
 void WorkerPool::work(size_t number, const std::stop_token& stop) {
@@ -95,14 +138,33 @@ void WorkerPool::work(size_t number, const std::stop_token& stop) {
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
-  for (size_t turn = number; !stop.stop_requested(); ++turn) {
-    if (const uint32_t on_duty = on_duty_; number >= on_duty) {
-      on_duty_.wait(on_duty);
-    } else if (const Duration spent = run_any(turn); spent > 0ns) {
-      workers_.at(number).carried_ns += spent.count();
-    } else {
-      std::this_thread::yield();
+  prctl(PR_SET_TIMERSLACK, 1UL);
+  ask_for_short_time_slices();
+  std::atomic<uint32_t>& called = workers_.at(number).called;
+  while (!stop.stop_requested()) {
+    called.wait(0);
+    serve(number, stop);
+    called = 0;
+  }
+}
+
+void WorkerPool::serve(size_t number, const std::stop_token& stop) {
+  Time last = clock_now();
+  Time last_break = last;
+  Duration credit = kNeedless;
+  for (size_t turn = number; on_duty() && !stop.stop_requested(); ++turn) {
+    workers_.at(number).seen.store(last, std::memory_order_relaxed);
+    const bool worked = run_any(turn);
+    if (!worked) {
+      number < regulars_&& duty_ == Duty::napping ? std::this_thread::sleep_for(kNap)
+                                                  : std::this_thread::yield();
     }
+    const Time before = std::exchange(last, clock_now());
+    credit = std::min(worked ? credit + (last - before) : credit - (last - before), kNeedless);
+    if (credit < 0ns && number >= regulars_) return;
+    if (worked && last - last_break < kFull) continue;
+    last_break = last;
+    if (worked && number + 1 < hired_) call(number + 1);
   }
 }
 

@@ -6,13 +6,14 @@
 
 #include "core/base/types.h"
 #include "os/crowding.h"
-#include "os/worker_count.h"
+#include "os/strain.h"
 
 namespace pagelend {
 
-/// Threads that take system calls off a full loop: sending, installing pages and waking threads.
-/// Waking a worker would cost as much as such a call, so those on duty poll, and so does the loop.
-/// An idle node has none. All methods are for the loop's thread.
+/// Threads that do all that touches a page's bytes for a busy loop: receiving, decrypting,
+/// installing and sending. They also wake jobs' threads. The loop calls the first when it is
+/// strained, and each that is full calls another. An idle node has none. All methods are for the
+/// loop's thread.
 class WorkerPool {
  public:
   /// One kind of task, usually around a WorkRing.
@@ -27,7 +28,11 @@ class WorkerPool {
     virtual bool collect() = 0;
   };
 
-  explicit WorkerPool(Crowding& crowding) : crowding_(crowding) {}
+  /// Waking another thread costs as much as two pages do. So while tasks flow that nobody waits
+  /// for, the loop and the first worker look for each other's work at this interval.
+  static constexpr Duration kNap = 60us;
+
+  explicit WorkerPool(Crowding& crowding);
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
   ~WorkerPool() { stop(); }
@@ -36,54 +41,55 @@ class WorkerPool {
   void add(Queue& queue);
   void remove(Queue& queue);
 
-  /// Tasks are worth queueing only while this is true.
-  bool on_duty() const { return on_duty_.load(std::memory_order_relaxed) > 0; }
-  /// Does at once what a worker could have done, and counts it as a reason for one.
-  template <class Work>
-  void carry(Work work) {
-    const Time began = std::chrono::steady_clock::now();
-    work();
-    carried_by_loop_ += std::chrono::steady_clock::now() - began;
-  }
+  /// Whether to queue a task that takes about `cost`. If not, the caller does it at once. One that
+  /// is `awaited` by some thread goes only to workers that have spare cores to poll on.
+  bool takes(Duration cost, bool awaited);
+  /// Whether the loop is coming round at least once a nap.
+  bool on_duty() const { return duty_.load(std::memory_order_relaxed) != Duty::off; }
 
-  /// Counts work done, whoever does it. This tells whether workers pay.
-  void progressed(size_t bytes) { progress_ += bytes; }
-
-  /// Collects all queues' results. While that is true, the loop must not sleep.
-  bool collect();
-  /// Runs a task that no worker has taken, for a loop that has nothing else to do.
-  void help();
-  /// Ends a turn of the loop, which was at work for `busy` of it.
-  void review(Time now, Duration busy);
+  /// Collects all queues' results, after running the tasks itself if no worker looks after them.
+  /// False once no task is left.
+  bool tend(Time now);
+  /// Until the next `tend`.
+  Duration longest_sleep() const;
 
   /// For tests: keeps this many on duty whatever the load. With `stalled`, they take no task.
   void fix_size(size_t workers, bool stalled = false);
 
  private:
-  struct alignas(64) Worker {
-    std::atomic<int64_t> carried_ns = 0;
+  static constexpr size_t kMost = 6;
+  static constexpr size_t kCacheLine = 64;
+
+  enum class Duty : uint8_t { off, napping, polling };
+  struct alignas(kCacheLine) Worker {
+    std::atomic<uint32_t> called = 0;
+    /// When it last looked for a task.
+    std::atomic<Time> seen{};
     std::jthread thread;
   };
 
-  void resize(size_t workers);
+  void review(Time now);
+  bool is_attended(Time now) const;
+  void hire();
+  void call(size_t number);
   void stop();
-  /// The time that the task took, if there was one.
-  Duration run_any(size_t first);
+  bool run_any(size_t first);
   void work(size_t number, const std::stop_token& stop);
+  void serve(size_t number, const std::stop_token& stop);
 
   Crowding& crowding_;
-  WorkerCount count_;
-  Time reviewed_{};
-  Duration busy_{};
-  Duration carried_by_loop_{};
-  size_t progress_ = 0;
+  size_t most_;
+  Strain unawaited_;
+  Strain awaited_;
+  bool is_unfinished_ = false;
   bool is_fixed_ = false;
-  bool is_stalled_ = false;
-  std::array<Worker, WorkerCount::kMost> workers_;
+  std::array<Worker, kMost> workers_;
   /// It changes only while no worker exists.
-  std::vector<Queue*> queues_;
-  /// Workers with a lower number poll, and the others sleep.
-  std::atomic<uint32_t> on_duty_ = 0;
+  alignas(kCacheLine) std::vector<Queue*> queues_;
+  std::atomic<Duty> duty_ = Duty::off;
+  std::atomic<size_t> hired_ = 0;
+  /// Workers with a lower number stay for as long as the duty lasts.
+  size_t regulars_ = 1;
 };
 
 }  // namespace pagelend

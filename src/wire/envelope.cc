@@ -20,8 +20,11 @@ struct Prefix {
   uint64_t nonce = 0;
   /// Counts the sender's datagrams to this boot alone, so that a small window is enough.
   uint64_t sequence = 0;
+  Labels labels{};
+
+  size_t bytes_before_payload() const { return sizeof(Prefix) + header_bytes + kTagBytes; }
 };
-static_assert(sizeof(Prefix) == 64 && std::has_unique_object_representations_v<Prefix>);
+static_assert(sizeof(Prefix) == 80 && std::has_unique_object_representations_v<Prefix>);
 
 Key header_key(const Key& cluster_key, const BootId& sender) {
   return derive_key(cluster_key, "header", std::as_bytes(std::span(&sender, 1)));
@@ -67,12 +70,24 @@ void Envelope::wrap(Kind kind, const BootId& to, const Outgoing& message, Mutabl
                       .from = self_.boot,
                       .to = to,
                       .nonce = ++sent_,
-                      .sequence = sequence};
+                      .sequence = sequence,
+                      .labels = message.labels};
   std::memcpy(datagram.data(), &prefix, sizeof prefix);
   const MutableBytes header = datagram.subspan(sizeof prefix, message.header.size() + kTagBytes);
   sending_.encrypt({.low = prefix.nonce}, datagram.first(sizeof prefix), message.header, header);
   auto next = header.end();
   for (const Bytes part : message.payload) next = std::copy(part.begin(), part.end(), next);
+}
+
+Envelope::Labelled Envelope::labelled(MutableBytes datagram) {
+  Prefix prefix;
+  if (datagram.size() < sizeof prefix) return {};
+  std::memcpy(static_cast<void*>(&prefix), datagram.data(), sizeof prefix);
+  if (prefix.version != kProtocolVersion || prefix.labels == Labels{} ||
+      datagram.size() != prefix.bytes_before_payload() + prefix.payload_bytes) {
+    return {};
+  }
+  return {prefix.labels, datagram.last(prefix.payload_bytes)};
 }
 
 std::optional<Envelope::Opened> Envelope::open(MutableBytes datagram) {
@@ -86,7 +101,10 @@ std::optional<Envelope::Opened> Envelope::open(MutableBytes datagram) {
   Prefix prefix;
   if (datagram.size() < sizeof prefix) return reject(counters_.damaged);
   std::memcpy(static_cast<void*>(&prefix), datagram.data(), sizeof prefix);
-  if (datagram.size() != sizeof prefix + prefix.header_bytes + kTagBytes + prefix.payload_bytes) {
+  if (prefix.labels != Labels{} && datagram.size() == prefix.bytes_before_payload()) {
+    prefix.payload_bytes = 0;
+  }
+  if (datagram.size() != prefix.bytes_before_payload() + prefix.payload_bytes) {
     return reject(counters_.damaged);
   }
   const auto cluster_key = std::ranges::find(keys_, prefix.key_id, &ClusterKey::id);

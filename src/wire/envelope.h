@@ -11,7 +11,7 @@
 namespace pagelend {
 
 /// The first byte of every datagram. Nodes of different versions ignore each other.
-inline constexpr uint8_t kProtocolVersion = 4;
+inline constexpr uint8_t kProtocolVersion = 5;
 
 /// Puts messages into datagrams and takes them out again: encrypted, authenticated, bound to both
 /// boots and accepted once. docs/security.md has the format. It does no I/O.
@@ -32,18 +32,26 @@ class Envelope {
     Bytes payload;
   };
 
+  struct Labelled {
+    Labels labels{};
+    MutableBytes payload;
+  };
+
   /// A boot's replay window is forgotten once it has been silent while this many others spoke.
   static constexpr size_t kRememberedBoots = 16384;
 
   Envelope(const Peer& self, const KeyRing& keys, WireCounters& counters);
   void set_keys(const KeyRing& keys);
-  const Key& key() const { return keys_.front().key; }
 
   static size_t size_of(const Outgoing& message);
   /// `datagram` is `size_of(message)` long.
   void wrap(Kind kind, const BootId& to, const Outgoing& message, MutableBytes datagram);
 
-  /// Decrypts in place. Whatever it rejects, it counts.
+  /// Finds the payload, if it has labels. Nothing vouches for either.
+  static Labelled labelled(MutableBytes datagram);
+
+  /// Decrypts in place. Whatever it rejects, it counts. A payload with labels may have been cut
+  /// off.
   std::optional<Opened> open(MutableBytes datagram);
 
  private:

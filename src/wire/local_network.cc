@@ -14,8 +14,7 @@ constexpr Duration kServing = 10ms;
 
 }  // namespace
 
-LocalNetwork::LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shape,
-                           Receiver receiver)
+LocalNetwork::LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shape, Deliver receiver)
     : loop_(loop),
       socket_(socket),
       self_(socket.address()),
@@ -23,7 +22,7 @@ LocalNetwork::LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shap
       receiver_(std::move(receiver)),
       due_(loop.timers(), [this] { deliver_due(); }),
       early_(loop.timers(), [this] { woke_early(); }),
-      listen_(loop.timers(), [this] { socket_.listen(); }) {
+      listen_(loop.timers(), [this] { socket_.receiver().listen(); }) {
   socket_.on_leaving(restamp);
 }
 
@@ -64,8 +63,8 @@ Duration LocalNetwork::up_to(Duration most) {
   return most > 0ns ? Duration(random_() % most.count()) : 0ns;
 }
 
-MutableBytes LocalNetwork::prepare(size_t bytes) {
-  prepared_ = socket_.prepare(bytes + sizeof(Stamps));
+MutableBytes LocalNetwork::prepare(size_t bytes, const Outgoing& message) {
+  prepared_ = socket_.prepare(bytes + sizeof(Stamps), message);
   return prepared_.first(bytes);
 }
 
@@ -98,18 +97,18 @@ void LocalNetwork::sleep_through_round_trip(Time left) {
   const bool expects_more = left < std::exchange(last_request_, left) + shape_.round_trip ||
                             left < last_reply_ + kServing || !held_.empty();
   if (expects_more || listen_.running() || loop_.polling().until() > left) return;
-  socket_.stop_listening();
+  socket_.receiver().stop_listening();
   listen_.start_at(left + shape_.round_trip - lead());
 }
 
 Duration LocalNetwork::lead() const { return lateness_ < kMaxPolling ? lateness_ : 0ns; }
 
-void LocalNetwork::arrived(const Address& from, MutableBytes datagram) {
+void LocalNetwork::arrived(const Address& from, MutableBytes datagram, size_t unloaded) {
   if (datagram.size() <= sizeof(Stamps)) return;
   const Stamps stamps = stamps_of(datagram);
-  const Duration on_link = time_on_link(datagram.size());
+  const Duration on_link = time_on_link(datagram.size() + unloaded);
   datagram = datagram.first(datagram.size() - sizeof stamps);
-  const Origin origin{from, stamps.left};
+  const Origin origin{from, stamps.left, datagram.size() + unloaded};
   const Time now = loop_.refresh_time();
   // Stamps are not authenticated: a stray datagram must not reserve the link or stay for long.
   if (from == self_ ||
@@ -118,7 +117,7 @@ void LocalNetwork::arrived(const Address& from, MutableBytes datagram) {
     return;
   }
   if (faults_.cut_from.contains(from) || happens(faults_.loss)) return;
-  if (held_bytes_ + datagram.size() > kMaxHeldBytes) return;
+  if (held_bytes_ + origin.bytes > kMaxHeldBytes) return;
 
   receiving_until_ = std::max(receiving_until_ + on_link, stamps.through);
   Time due = std::max(stamps.due, receiving_until_);
@@ -139,7 +138,7 @@ void LocalNetwork::arrived(const Address& from, MutableBytes datagram) {
 }
 
 void LocalNetwork::hold(Time due, const Origin& origin, Bytes datagram) {
-  held_bytes_ += datagram.size();
+  held_bytes_ += origin.bytes;
   const auto place = held_.emplace(due, Held{origin, {datagram.begin(), datagram.end()}});
   if (place == held_.begin()) set_alarms();
 }
@@ -153,7 +152,7 @@ void LocalNetwork::deliver(const Origin& origin, MutableBytes datagram) {
 void LocalNetwork::deliver_due() {
   while (!held_.empty() && held_.begin()->first <= loop_.timers().now()) {
     Held held = std::move(held_.extract(held_.begin()).mapped());
-    held_bytes_ -= held.datagram.size();
+    held_bytes_ -= held.origin.bytes;
     deliver(held.origin, held.datagram);
   }
   if (!held_.empty()) set_alarms();
@@ -161,6 +160,12 @@ void LocalNetwork::deliver_due() {
 
 void LocalNetwork::set_alarms() {
   const Time due = held_.begin()->first;
+  if (socket_.receiver().is_left_to_workers()) {
+    // Pages that flow in bulk are worth no turn of their own.
+    const Time now = loop_.timers().now();
+    const Duration nap = std::min(loop_.workers().longest_sleep(), WorkerPool::kNap);
+    return due_.no_later_than(std::max(due, now + nap));
+  }
   due_.start_at(due);
   early_at_ = due - lead();
   if (early_at_ > loop_.timers().now()) {

@@ -41,16 +41,20 @@ struct NetworkFaults {
 /// a round trip after it is sent. So real work overlaps the delay, and never shortens it.
 class LocalNetwork final : public Link {
  public:
+  using Deliver = std::function<void(const Address& from, MutableBytes datagram)>;
+
+  /// What it adds to the end of each datagram.
+  static constexpr size_t kStampBytes = 3 * sizeof(Time);
   /// Past this, arrivals are lost, as they are at a switch with a full buffer.
   static constexpr size_t kMaxHeldBytes = 4 << 20;
 
   /// All that `socket` receives is to be handed to `arrived`.
-  LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shape, Receiver receiver);
+  LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shape, Deliver receiver);
 
   void set_faults(NetworkFaults faults);
-  void arrived(const Address& from, MutableBytes datagram);
+  void arrived(const Address& from, MutableBytes datagram, size_t unloaded);
 
-  MutableBytes prepare(size_t bytes) override;
+  MutableBytes prepare(size_t bytes, const Outgoing& message) override;
   void send(const Address& to, const Outgoing& message) override;
 
  private:
@@ -61,9 +65,12 @@ class LocalNetwork final : public Link {
     Time through;
     Time due;
   };
+  static_assert(sizeof(Stamps) == kStampBytes);
   struct Origin {
     Address from;
     Time left;
+    /// As it was sent.
+    size_t bytes = 0;
   };
   struct Held {
     Origin origin;
@@ -90,7 +97,7 @@ class LocalNetwork final : public Link {
   UdpSocket& socket_;
   Address self_;
   NetworkShape shape_;
-  Receiver receiver_;
+  Deliver receiver_;
   NetworkFaults faults_;
   Random random_;
   MutableBytes prepared_;

@@ -36,6 +36,24 @@ bool is_piece(Bytes packet) {
   return packet.size() > sizeof(PieceHeader) && packet.front() == std::byte{PieceHeader::kMarker};
 }
 
+MutableBytes join_in_place(MutableBytes packets, size_t each) {
+  if (!is_piece(packets)) return {};
+  PieceHeader due;
+  std::memcpy(static_cast<void*>(&due), packets.data(), sizeof due);
+  const size_t bytes = due.datagram_bytes;
+  if (due.step == 0 || each != sizeof due + due.step) return {};
+  const size_t count = divide_up(bytes, due.step);
+  if (count > PieceHeader::kMaxPieces || packets.size() != bytes + count * sizeof due) return {};
+  for (due.index = 0; due.index < count; ++due.index) {
+    if (std::memcmp(&packets[due.index * each], &due, sizeof due) != 0) return {};
+  }
+  for (size_t index = 0, at = 0; index < count; ++index, at += due.step) {
+    std::memmove(&packets[at], &packets[index * each + sizeof due],
+                 std::min<size_t>(due.step, bytes - at));
+  }
+  return packets.first(bytes);
+}
+
 std::optional<std::vector<std::byte>> Joiner::add(const Address& from, Bytes packet, Time now) {
   PieceHeader header;
   std::memcpy(static_cast<void*>(&header), packet.data(), sizeof header);

@@ -35,6 +35,10 @@ std::vector<Piece> cut(Bytes datagram, size_t room, uint32_t number);
 
 bool is_piece(Bytes packet);
 
+/// If these packets, all but the last `each` bytes long, are one datagram's pieces in order, it
+/// makes that datagram of them. Otherwise it changes nothing, and gives nothing.
+MutableBytes join_in_place(MutableBytes packets, size_t each);
+
 /// Puts datagrams together again, whatever the order of their pieces. It does no I/O.
 class Joiner {
  public:

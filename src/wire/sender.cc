@@ -8,6 +8,9 @@
 namespace pagelend {
 namespace {
 
+constexpr Duration kCostOfCall = 6us;
+constexpr Duration kCostOfPage = 1us;
+
 // The kernel or the network card makes packets of one call, unless the route is through IPsec or,
 // before Linux 6.11, through a card that makes no checksums.
 bool send_pieces(int socket, sockaddr_in address, std::vector<Piece> pieces) {
@@ -45,11 +48,17 @@ void Sender::send(const Address& to, MutableBytes datagram, size_t room) {
   if (!transmit(to, datagram, room)) ++unsent_;
 }
 
-void Sender::send_soon(const Address& to, MutableBytes datagram, size_t room) {
-  Task* task = workers_.on_duty() ? ring_.vacancy() : nullptr;
-  if (task == nullptr) return workers_.carry([&] { send(to, datagram, room); });
+MutableBytes Sender::prepare(size_t bytes, bool awaited) {
+  const Duration cost = kCostOfCall + kCostOfPage * static_cast<int>(bytes / kPageBytes);
+  Task* task = workers_.takes(cost, awaited) ? ring_.vacancy() : nullptr;
+  if (task == nullptr) return {};
+  if (task->space.size() < bytes) task->space = std::vector<std::byte>(bytes);
+  return task->datagram = MutableBytes(task->space).first(bytes);
+}
+
+void Sender::send_prepared(const Address& to, size_t room) {
+  Task* task = ring_.vacancy();
   task->to = to;
-  task->datagram.assign(datagram.begin(), datagram.end());
   task->room = room;
   ring_.post();
 }

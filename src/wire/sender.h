@@ -19,8 +19,10 @@ class Sender final : WorkerPool::Queue {
 
   /// `room` is the most that one packet may carry.
   void send(const Address& to, MutableBytes datagram, size_t room);
-  /// The same, but later datagrams may overtake it.
-  void send_soon(const Address& to, MutableBytes datagram, size_t room);
+  /// Space for a datagram that later ones may overtake, or nothing if no worker would send it.
+  /// Fill it, and call `send_prepared`.
+  MutableBytes prepare(size_t bytes, bool awaited);
+  void send_prepared(const Address& to, size_t room);
 
   /// If set, it may change a datagram just before that leaves, on any thread.
   Edit on_leaving = nullptr;
@@ -28,7 +30,8 @@ class Sender final : WorkerPool::Queue {
  private:
   struct Task {
     Address to;
-    std::vector<std::byte> datagram;
+    std::vector<std::byte> space;
+    MutableBytes datagram;
     size_t room = 0;
     bool sent = false;
   };

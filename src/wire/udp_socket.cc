@@ -41,20 +41,11 @@ Fd bind_socket(const Address& address) {
   return fd;
 }
 
-/// The kernel may hand over several packets of one sender at once. All but the last are this long.
-size_t packet_bytes(const mmsghdr& message) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
-  int bytes = static_cast<int>(message.msg_len);
-  if (control != nullptr) std::memcpy(&bytes, CMSG_DATA(control), sizeof bytes);
-  return static_cast<size_t>(bytes);
-}
-
 }  // namespace
 
-template <size_t kCount, size_t kBytes>
-UdpSocket::Batch<kCount, kBytes>::Batch()
-    : buffer(std::make_unique_for_overwrite<std::array<std::byte, kBytes>>()) {
-  for (size_t i = 0; i < kCount; ++i) {
+UdpSocket::Batch::Batch()
+    : buffer(std::make_unique_for_overwrite<std::array<std::byte, kSendBytes>>()) {
+  for (size_t i = 0; i < kSendBatch; ++i) {
     messages.at(i).msg_hdr = {.msg_name = &addresses.at(i),
                               .msg_namelen = sizeof(sockaddr_in),
                               .msg_iov = &parts.at(i),
@@ -62,19 +53,14 @@ UdpSocket::Batch<kCount, kBytes>::Batch()
   }
 }
 
-UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, Receiver receiver)
+UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, PageLanding& landing,
+                     Arrived arrived)
     : timers_(loop.timers()),
-      workers_(loop.workers()),
       counters_(counters),
-      receiver_(std::move(receiver)),
       fd_(bind_socket(address)),
       sender_(loop.workers(), fd(), counters.unsent),
       flush_(loop.timers(), [this] { flush(); }),
-      readable_(loop, fd(), EPOLLIN, [this](uint32_t) { receive(); }) {
-  for (size_t i = 0; i < kReceiveBatch; ++i) {
-    in_.parts.at(i) = {&in_.buffer->at(i * kReceiveBytes), kReceiveBytes};
-  }
-}
+      receiver_(loop, fd(), counters, landing, std::move(arrived)) {}
 
 Address UdpSocket::address() const {
   sockaddr_in local{};
@@ -83,8 +69,15 @@ Address UdpSocket::address() const {
   return to_address(local);
 }
 
-MutableBytes UdpSocket::prepare(size_t bytes) {
+MutableBytes UdpSocket::prepare(size_t bytes, const Outgoing& message) {
   PL_CHECK(bytes <= kMaxDatagramBytes);
+  if (message.any_order) {
+    // Pages that threads wait for come singly.
+    const bool in_bulk = bytes > 2 * kPageBytes || receiver_.is_left_to_workers();
+    const MutableBytes space = sender_.prepare(bytes, !in_bulk);
+    for_worker_ = space.size();
+    if (for_worker_ > 0) return space;
+  }
   if (queued_ == kSendBatch || queued_bytes_ + bytes > kSendBytes) flush();
   const MutableBytes space = MutableBytes(*out_.buffer).subspan(queued_bytes_, bytes);
   out_.parts.at(queued_) = {space.data(), bytes};
@@ -92,16 +85,18 @@ MutableBytes UdpSocket::prepare(size_t bytes) {
 }
 
 void UdpSocket::send(const Address& to, const Outgoing& message) {
-  const auto [start, bytes] = out_.parts.at(queued_);
-  const MutableBytes datagram(static_cast<std::byte*>(start), bytes);
   ++counters_.sent;
+  if (const size_t bytes = std::exchange(for_worker_, 0); bytes > 0) {
+    counters_.sent_bytes += bytes;
+    flush();
+    return sender_.send_prepared(to, paths_.room_for(bytes, to, timers_.now()));
+  }
+  const auto [start, bytes] = out_.parts.at(queued_);
   counters_.sent_bytes += bytes;
-  workers_.progressed(bytes);
   if (const size_t room = paths_.room_for(bytes, to, timers_.now());
       bytes > room || message.any_order) {
     flush();
-    return message.any_order ? sender_.send_soon(to, datagram, room)
-                             : sender_.send(to, datagram, room);
+    return sender_.send(to, {static_cast<std::byte*>(start), bytes}, room);
   }
   out_.addresses.at(queued_++) = to_socket_address(to);
   queued_bytes_ += bytes;
@@ -117,48 +112,6 @@ void UdpSocket::flush() {
   queued_ = 0;
   queued_bytes_ = 0;
   flush_.cancel();
-}
-
-void UdpSocket::listen() {
-  receive();
-  readable_.set_events(EPOLLIN);
-}
-
-void UdpSocket::receive() {
-  for (int round = 0; round < kReceiveRounds; ++round) {
-    std::array<Control, kReceiveBatch> controls{};
-    for (size_t i = 0; i < kReceiveBatch; ++i) {
-      in_.messages.at(i).msg_hdr.msg_control = &controls.at(i);
-      in_.messages.at(i).msg_hdr.msg_controllen = sizeof controls.at(i);
-    }
-    const int count = recvmmsg(fd(), in_.messages.data(), kReceiveBatch, 0, nullptr);
-    for (int i = 0; i < count; ++i) {
-      const mmsghdr& message = in_.messages.at(i);
-      const size_t each = packet_bytes(message);
-      MutableBytes rest(static_cast<std::byte*>(in_.parts.at(i).iov_base), message.msg_len);
-      while (!rest.empty()) {
-        const MutableBytes packet = rest.first(std::min(each, rest.size()));
-        rest = rest.subspan(packet.size());
-        take(to_address(in_.addresses.at(i)), packet);
-      }
-    }
-    if (count < static_cast<int>(kReceiveBatch)) break;
-  }
-  joiner_.expire(timers_.now());
-  counters_.incomplete = joiner_.lost();
-}
-
-void UdpSocket::take(const Address& from, MutableBytes packet) {
-  std::optional<std::vector<std::byte>> joined;
-  if (is_piece(packet)) {
-    joined = joiner_.add(from, packet, timers_.now());
-    if (!joined) return;
-    packet = *joined;
-  }
-  ++counters_.received;
-  counters_.received_bytes += packet.size();
-  workers_.progressed(packet.size());
-  receiver_(from, packet);
 }
 
 }  // namespace pagelend

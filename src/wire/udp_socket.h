@@ -7,12 +7,12 @@
 #include "wire/counters.h"
 #include "wire/link.h"
 #include "wire/paths.h"
-#include "wire/pieces.h"
+#include "wire/receiver.h"
 #include "wire/sender.h"
 
 namespace pagelend {
 
-/// A UDP socket that sends and receives in batches. It is never connected, so it hears nothing of a
+/// A UDP socket that sends in batches. It is never connected, so it hears nothing of a
 /// peer's death. What exceeds the MTU goes in pieces.
 class UdpSocket final : public Link {
  public:
@@ -20,21 +20,20 @@ class UdpSocket final : public Link {
   static constexpr int kBufferBytes = 16 << 20;
 
   /// Throws if the address cannot be bound. Port 0 stands for any free port.
-  UdpSocket(EventLoop& loop, Address address, WireCounters& counters, Receiver receiver);
+  UdpSocket(EventLoop& loop, Address address, WireCounters& counters, PageLanding& landing,
+            Arrived arrived);
   UdpSocket(const UdpSocket&) = delete;
   UdpSocket& operator=(const UdpSocket&) = delete;
   ~UdpSocket() override { flush(); }
 
   Address address() const;
 
-  MutableBytes prepare(size_t bytes) override;
+  MutableBytes prepare(size_t bytes, const Outgoing& message) override;
   /// A message that may be overtaken leaves at once, or goes to a worker. Anything else leaves at
   /// the end of the present batch of events, ahead of other deferred work.
   void send(const Address& to, const Outgoing& message) override;
   void flush();
-  /// Until `listen`, arrivals wait in the kernel and wake nobody.
-  void stop_listening() { readable_.set_events(0); }
-  void listen();
+  Receiver& receiver() { return receiver_; }
 
   /// As Sender::on_leaving.
   void on_leaving(Sender::Edit edit) { sender_.on_leaving = edit; }
@@ -42,39 +41,30 @@ class UdpSocket final : public Link {
  private:
   static constexpr size_t kSendBatch = 32;
   static constexpr size_t kSendBytes = 2 * kMaxDatagramBytes;
-  static constexpr size_t kReceiveBatch = 8;
-  static constexpr size_t kReceiveBytes = 65536;
-  /// Batches read in one turn, so that a flood does not starve faults.
-  static constexpr int kReceiveRounds = 8;
 
-  /// The arguments of sendmmsg or recvmmsg. Its buffer is resident only as far as it has been used.
-  template <size_t kCount, size_t kBytes>
+  /// The arguments of sendmmsg. Its buffer is resident only as far as it has been used.
   struct Batch {
     Batch();
-    std::array<mmsghdr, kCount> messages{};
-    std::array<iovec, kCount> parts{};
-    std::array<sockaddr_in, kCount> addresses{};
-    std::unique_ptr<std::array<std::byte, kBytes>> buffer;
+    std::array<mmsghdr, kSendBatch> messages{};
+    std::array<iovec, kSendBatch> parts{};
+    std::array<sockaddr_in, kSendBatch> addresses{};
+    std::unique_ptr<std::array<std::byte, kSendBytes>> buffer;
   };
 
   int fd() const { return fd_.get(); }
-  void receive();
-  void take(const Address& from, MutableBytes packet);
 
   Timers& timers_;
-  WorkerPool& workers_;
   WireCounters& counters_;
-  Receiver receiver_;
   Fd fd_;
   Sender sender_;
-  Batch<kSendBatch, kSendBytes> out_;
+  /// The length of the datagram that is being prepared, if a worker is to send it.
+  size_t for_worker_ = 0;
+  Batch out_;
   size_t queued_ = 0;
   size_t queued_bytes_ = 0;
-  Batch<kReceiveBatch, kReceiveBatch * kReceiveBytes> in_;
   Paths paths_;
-  Joiner joiner_{kMaxDatagramBytes};
   Timer flush_;
-  Watch readable_;
+  Receiver receiver_;
 };
 
 }  // namespace pagelend

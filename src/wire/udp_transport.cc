@@ -5,9 +5,10 @@ namespace pagelend {
 UdpTransport::UdpTransport(EventLoop& loop, const Peer& self, const KeyRing& keys,
                            std::optional<NetworkShape> shape)
     : timers_(loop.timers()),
-      socket_(loop, self.address, counters_,
-              [this](const Address& from, MutableBytes datagram) {
-                local_ ? local_->arrived(from, datagram) : receive(from, datagram);
+      landing_(loop.workers(), loop.buffers(), shape ? LocalNetwork::kStampBytes : 0),
+      socket_(loop, self.address, counters_, landing_,
+              [this](const Address& from, MutableBytes datagram, size_t unloaded) {
+                local_ ? local_->arrived(from, datagram, unloaded) : receive(from, datagram);
               }),
       self_{socket_.address(), self.boot},
       envelope_(self_, keys, counters_) {
@@ -19,6 +20,7 @@ UdpTransport::UdpTransport(EventLoop& loop, const Peer& self, const KeyRing& key
 
 void UdpTransport::set_faults(NetworkFaults faults) {
   if (!local_) throw std::runtime_error("network faults can be injected in a local cluster only");
+  landing_.set_closed(faults.damage > 0);  // Or pages would escape it.
   local_->set_faults(std::move(faults));
 }
 
@@ -32,7 +34,7 @@ void UdpTransport::send(const Peer& to, const Outgoing& message) {
 
 void UdpTransport::transmit(Envelope::Kind kind, const Peer& to, const Outgoing& message) {
   Link& link = local_ ? static_cast<Link&>(*local_) : socket_;
-  envelope_.wrap(kind, to.boot, message, link.prepare(Envelope::size_of(message)));
+  envelope_.wrap(kind, to.boot, message, link.prepare(Envelope::size_of(message), message));
   link.send(to.address, message);
 }
 

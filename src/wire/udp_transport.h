@@ -4,10 +4,12 @@
 
 #include "wire/envelope.h"
 #include "wire/local_network.h"
+#include "wire/page_landing.h"
 
 namespace pagelend {
 
-/// The daemon's Transport. Everything runs on the loop's thread.
+/// The daemon's Transport. Every message is wrapped and opened on the loop's thread, so nonces
+/// and replay windows are its alone.
 ///
 /// A message for a zero boot id first asks the address for its boot, and follows one round trip
 /// later. So every message is bound to one boot, and none can be replayed to a later one.
@@ -26,12 +28,10 @@ class UdpTransport final : public Transport {
   /// Takes effect at once. No message in flight is lost if the key that it used stays in the ring.
   void set_keys(const KeyRing& keys) { envelope_.set_keys(keys); }
 
-  /// The cluster key that it sends with.
-  const Key& key() const { return envelope_.key(); }
-
   /// Replaces the faults. Throws unless this is a node of a local cluster.
   void set_faults(NetworkFaults faults);
 
+  Landing& landing() { return landing_; }
   const Peer& self() const { return self_; }
   const WireCounters& counters() const { return counters_; }
 
@@ -56,6 +56,7 @@ class UdpTransport final : public Transport {
 
   Timers& timers_;
   WireCounters counters_;
+  PageLanding landing_;
   UdpSocket socket_;
   std::optional<LocalNetwork> local_;
   Peer self_;

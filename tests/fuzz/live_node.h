@@ -20,10 +20,12 @@ struct LiveNode {
 
   Config configure(size_t nodes) {
     WireCounters counters;
+    PageLanding landing(loop.workers(), loop.buffers(), 0);
     std::list<UdpSocket> unused;
     std::vector<Host> hosts(nodes, {"fuzz"});
     for (Host& host : hosts) {
-      host.address = unused.emplace_back(loop, kAnyLoopbackPort, counters, nullptr).address();
+      host.address =
+          unused.emplace_back(loop, kAnyLoopbackPort, counters, landing, nullptr).address();
     }
     generate_key_file(run_dir.path() / "key");
     return {.hosts = hosts,

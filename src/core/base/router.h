@@ -14,6 +14,9 @@ inline constexpr size_t kMaxPagesInMessage = 4;
 /// The longest encoded message, not counting its pages.
 inline constexpr size_t kMaxHeaderBytes = 16384;
 
+/// Zero, or a number for each page of a payload.
+using Labels = std::array<uint32_t, kMaxPagesInMessage>;
+
 /// A message is `header`, which the transport encrypts and authenticates, and `payload`: pages that
 /// their owner has encrypted, which the transport carries as they are.
 struct Outgoing {
@@ -23,6 +26,8 @@ struct Outgoing {
   bool is_reply = false;
   /// Later messages lose nothing by overtaking it, so another thread may send it.
   bool any_order = false;
+  /// They travel in the clear, so that the pages can be dealt with before the header is opened.
+  Labels labels{};
 };
 
 /// Best-effort datagrams: they may be lost, late or reordered, and nothing reports that.
@@ -40,7 +45,7 @@ concept GoesInAnyOrder = Message::kAnyOrder;
 
 /// Turns typed messages into bytes and back. A message type has `fields`, a `bool kIsReply` and a
 /// `uint8_t kType`: 1-31 for pages, 32-63 for epochs and 64-95 for the directory. It may have a
-/// `kAnyOrder`, for Outgoing::any_order.
+/// `kAnyOrder`, for Outgoing::any_order, and `labels()`.
 class Router {
  public:
   explicit Router(Transport& transport) : transport_(transport) {}
@@ -62,10 +67,13 @@ class Router {
     encode(Message::kType, header_);
     encode(message, header_);
     PL_CHECK(header_.size() <= kMaxHeaderBytes);
+    Labels labels{};
+    if constexpr (requires { message.labels(); }) labels = message.labels();
     transport_.send(to, {.header = header_,
                          .payload = payload,
                          .is_reply = Message::kIsReply,
-                         .any_order = GoesInAnyOrder<Message>});
+                         .any_order = GoesInAnyOrder<Message>,
+                         .labels = labels});
   }
 
   /// Hands in an authenticated message. False if it is malformed or of an unknown type.

@@ -52,6 +52,8 @@ struct Tuning {
   size_t longest_run = part(256, 1, kRunPages);
   /// How far one stream may be fetched ahead of its reader.
   size_t stream_window = part(24, 1, 512);
+  /// Fetched pages that can be with workers. A window of requests and its installs should fit.
+  size_t page_buffers = 128 + part(256);
   /// What is read along with the first touch of a file that no other node has.
   size_t cold_read = part(32, 0, size_t{2} * kLongestTransfer);
   /// What one process's guesses may wait to be charged for. Further ones are dropped.

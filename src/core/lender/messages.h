@@ -2,6 +2,7 @@
 
 // What owners and lenders say to each other. No answer depends on any of it arriving.
 
+#include <algorithm>
 #include <vector>
 
 #include "core/base/ages.h"
@@ -43,6 +44,11 @@ struct FetchedPages {
   std::vector<Ticket> missing;
   static auto fields(auto& self) {
     return std::tie(self.room, self.pages, self.found, self.missing);
+  }
+  Labels labels() const {
+    Labels labels{};
+    std::copy_n(found.begin(), std::min(found.size(), labels.size()), labels.begin());
+    return labels;
   }
 };
 

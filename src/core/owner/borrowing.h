@@ -15,7 +15,7 @@ struct Borrowing {
         memory(node_memory),
         placement(node_placement),
         links(context, placement, counters),
-        fetches(context, links, memory.encrypted_page_bytes(), counters),
+        fetches(context, links, memory.page_bytes(), counters),
         pushes(context, links) {}
 
   Context& context;

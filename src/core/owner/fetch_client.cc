@@ -7,11 +7,10 @@ constexpr uint8_t kMaxTries = 5;
 
 }  // namespace
 
-FetchClient::FetchClient(Context& context, Links& links, size_t encrypted_page_bytes,
-                         OwnerCounters& counters)
+FetchClient::FetchClient(Context& context, Links& links, size_t page_bytes, OwnerCounters& counters)
     : context_(context),
       links_(links),
-      encrypted_bytes_(encrypted_page_bytes),
+      plain_(page_bytes),
       counters_(counters),
       send_(context.timers, [this] { send_ready(); }),
       ask_again_(context.timers, [this] { ask_again(); }) {
@@ -22,13 +21,14 @@ FetchClient::FetchClient(Context& context, Links& links, size_t encrypted_page_b
 }
 
 Ticket FetchClient::ask(Asker& asker, const Peer& lender, const SetId& set, PageIndex index,
-                        bool urgent) {
+                        uint64_t version, bool urgent) {
   if (++last_ticket_ == 0) ++last_ticket_;
-  Request& request = requests_[last_ticket_] = {&asker, lender, set, index, kNever, 0};
+  Request& request = requests_[last_ticket_] = {&asker, lender, set, index, version, kNever, 0};
   if (urgent) {
     make_ready(last_ticket_, request);
   } else {
     held_back_.push_back(last_ticket_);
+    held_for_[lender].push_back(last_ticket_);
     send_.soon();
   }
   return last_ticket_;
@@ -39,31 +39,42 @@ void FetchClient::hurry(Ticket ticket) {
   if (found != requests_.end() && found->second.tries == 0) make_ready(ticket, found.value());
 }
 
+void FetchClient::settle() {
+  if (landing_ != nullptr) landing_->settle();
+}
+
 void FetchClient::make_ready(Ticket ticket, Request& request) {
-  if (request.tries++ == 0) window_.sent(1);
+  if (request.tries++ == 0) {
+    window_.sent(1);
+    if (landing_ != nullptr) landing_->expect(ticket, request.asker->cipher(), request.name());
+  }
   request.sent = kNever;
   ready_.push_back(ticket);
   send_.soon();
 }
 
-// Each message wakes a lender, which costs the owner as much as two pages do. So a run that the
-// window's edge would cut goes whole.
-bool FetchClient::has_room_for(Ticket ticket) const {
-  if (window_.open()) return true;
-  if (!window_.ajar() || ready_.empty()) return false;
-  const auto last = requests_.find(ready_.back());
-  const auto next = requests_.find(ticket);
-  return last != requests_.end() && next != requests_.end() &&
-         last->second.lender == next->second.lender &&
-         last->second.index / kRunPages == next->second.index / kRunPages;
+const FetchClient::Request* FetchClient::unsent(Ticket ticket) const {
+  const auto found = requests_.find(ticket);
+  return found != requests_.end() && found->second.tries == 0 ? &found->second : nullptr;
+}
+
+// Each message wakes a lender, which costs both sides as much as several pages do. So the oldest
+// request takes later ones for its lender along, even somewhat past the window's edge.
+void FetchClient::release_held() {
+  for (; !held_back_.empty() && window_.open(); held_back_.pop_front()) {
+    const Request* oldest = unsent(held_back_.front());
+    if (oldest == nullptr) continue;
+    std::deque<Ticket>& held = held_for_[oldest->lender];
+    const size_t full = ready_.size() + kRunPages;
+    for (; !held.empty() && ready_.size() < full && window_.ajar(); held.pop_front()) {
+      hurry(held.front());
+    }
+  }
+  if (held_back_.empty()) held_for_.clear();
 }
 
 void FetchClient::send_ready() {
-  if (window_.wide_open(held_back_.size())) {
-    for (; !held_back_.empty() && has_room_for(held_back_.front()); held_back_.pop_front()) {
-      hurry(held_back_.front());
-    }
-  }
+  if (!held_back_.empty() && window_.wide_open(held_back_.size())) release_held();
   send_.cancel();
   while (!ready_.empty()) {
     // Each pass takes the first request and those that can share its message.
@@ -102,6 +113,7 @@ void FetchClient::ask_again() {
       exhausted.push_back(each->first);
     } else {
       ++counters_.asked_again;
+      window_.late();
       if (request.tries == 1) links_.late(request.lender);
       make_ready(each->first, request);
     }
@@ -111,25 +123,38 @@ void FetchClient::ask_again() {
   }
 }
 
+std::optional<FetchClient::Request> FetchClient::answered(const Peer& from, Ticket ticket) {
+  const auto found = requests_.find(ticket);
+  if (found == requests_.end() || found->second.lender != from) return std::nullopt;
+  if (const Request& request = found->second; request.tries == 1 && request.sent != kNever) {
+    window_.answered(1, links_.timed(from, context_.now() - request.sent));
+  }
+  return remove(ticket);
+}
+
 void FetchClient::receive(const Peer& from, const FetchedPages& reply, Bytes payload) {
-  if (payload.size() != reply.found.size() * encrypted_bytes_) return;
+  const size_t each = payload.empty() ? 0 : plain_.size() + kTagBytes;
+  if (payload.size() != reply.found.size() * each) return;
   links_.heard(from, reply.room, 0);
-  const auto answered = [&](Ticket ticket) -> std::optional<Request> {
-    const auto found = requests_.find(ticket);
-    if (found == requests_.end() || found->second.lender != from) return std::nullopt;
-    if (const Request& request = found->second; request.tries == 1 && request.sent != kNever) {
-      window_.answered(1, links_.timed(from, context_.now() - request.sent));
+  for (size_t place = 0; const Ticket ticket : reply.found) {
+    const Bytes encrypted = payload.subspan(each * place++, each);
+    const Bytes landed = landing_ != nullptr ? landing_->landed(ticket) : Bytes();
+    if (landed.empty() && encrypted.empty()) continue;
+    const auto request = answered(from, ticket);
+    if (!request) continue;
+    Asker& asker = *request->asker;
+    if (!landed.empty() || asker.cipher().decrypt(request->name(), encrypted, plain_)) {
+      asker.found(request->index, landed.empty() ? plain_ : landed, reply.pages);
+    } else {
+      asker.rejected(request->index);
     }
-    return finish(ticket);
-  };
-  for (const Ticket ticket : reply.found) {
-    if (const auto request = answered(ticket)) {
-      request->asker->found(request->index, payload.first(encrypted_bytes_), reply.pages);
-    }
-    payload = payload.subspan(encrypted_bytes_);
+    if (landing_ != nullptr) landing_->forget(ticket);
   }
   for (const Ticket ticket : reply.missing) {
-    if (const auto request = answered(ticket)) request->asker->missing(request->index);
+    const auto request = answered(from, ticket);
+    if (!request) continue;
+    if (landing_ != nullptr) landing_->forget(ticket);
+    request->asker->missing(request->index);
   }
 }
 
@@ -148,6 +173,12 @@ void FetchClient::health_fell(const Peer& lender, Health health) {
 }
 
 std::optional<FetchClient::Request> FetchClient::finish(Ticket ticket) {
+  if (ticket == 0) return std::nullopt;
+  if (landing_ != nullptr) landing_->forget(ticket);
+  return remove(ticket);
+}
+
+std::optional<FetchClient::Request> FetchClient::remove(Ticket ticket) {
   const auto found = requests_.find(ticket);
   if (found == requests_.end()) return std::nullopt;
   const Request request = found->second;

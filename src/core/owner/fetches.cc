@@ -20,6 +20,7 @@ Fetches::Fetches(Borrowing& borrowing, const SetId& set, PageCipher& cipher, Bac
 
 Fetches::~Fetches() {
   for (const auto& [index, pending] : pending_) borrowing_.fetches.cancel(pending.ticket);
+  borrowing_.fetches.settle();
 }
 
 void Fetches::fetch(PageIndex index, Urgency urgency, FetchDone done) {
@@ -85,8 +86,9 @@ void Fetches::look(PageIndex index, Pending& pending) {
       return;
     }
     pending.copy = *where.copy;
-    pending.ticket = borrowing_.fetches.ask(*this, pending.copy.lender, set_, index,
-                                            pending.urgency == Urgency::fault);
+    pending.ticket =
+        borrowing_.fetches.ask(*this, pending.copy.lender, set_, index, pending.copy.version,
+                               pending.urgency == Urgency::fault);
     if (borrowing_.links.health(pending.copy.lender) != Health::answering) overdue(index);
     if (choice_.start_sample()) disk_.sample(index);
   } else if (const auto lost = locator_.lost_copy(index);
@@ -101,15 +103,6 @@ void Fetches::look(PageIndex index, Pending& pending) {
   }
 }
 
-void Fetches::found(PageIndex index, Bytes encrypted, size_t hosted) {
-  const PageName name{set_, index, pending_.at(index).copy.version};
-  if (cipher_.decrypt(name, encrypted, borrowing_.plain)) {
-    deliver(index, {.outcome = Outcome::remote, .bytes = borrowing_.plain, .hosted = hosted});
-  } else {
-    fail(index, Failure::rejected);
-  }
-}
-
 bool Fetches::ask_mirror(PageIndex index, Pending& pending, Copy copy) {
   if (pending.replica != Replica::untried) return false;
   const Mirror* mirror = borrowing_.mirrors.find(copy.lender, set_, index);
@@ -118,7 +111,7 @@ bool Fetches::ask_mirror(PageIndex index, Pending& pending, Copy copy) {
   pending.replica = Replica::asked;
   pending.copy = {mirror->peer, copy.version};
   pending.ticket = borrowing_.fetches.ask(*this, mirror->peer, mirror->name_of(set_), index,
-                                          pending.urgency == Urgency::fault);
+                                          copy.version, pending.urgency == Urgency::fault);
   return true;
 }
 

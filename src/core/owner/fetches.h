@@ -85,7 +85,12 @@ class Fetches : FetchClient::Asker {
     uint64_t serial;
   };
 
-  void found(PageIndex index, Bytes encrypted, size_t hosted) override;
+  PageCipher& cipher() override { return cipher_; }
+  const SetId& set() const override { return set_; }
+  void found(PageIndex index, Bytes page, size_t hosted) override {
+    deliver(index, {.outcome = Outcome::remote, .bytes = page, .hosted = hosted});
+  }
+  void rejected(PageIndex index) override { fail(index, Failure::rejected); }
   void missing(PageIndex index) override { fail(index, Failure::missing); }
   void unanswered(PageIndex index) override { fail(index, Failure::unanswered); }
   void overdue(PageIndex index) override;

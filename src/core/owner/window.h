@@ -10,6 +10,9 @@ namespace pagelend {
 /// link with them, and must not mistake a queue for a death.
 class Window {
  public:
+  /// It grows past kUsual only while pages hardly queue, which is on a link that is fast or long.
+  explicit Window(size_t largest = kUsual) : largest_(largest) {}
+
   bool open() const { return in_flight_ < size_; }
   /// Whether it has room for these pages, or for enough of them to be worth a message.
   bool wide_open(size_t pages) const { return in_flight_ + std::min(pages, size_ / 4) <= size_; }
@@ -21,14 +24,19 @@ class Window {
   /// Pages were answered after `delay` more than the path's shortest round trip.
   void answered(size_t pages, Duration delay) {
     const size_t step = (pages + 1) / 2;
-    size_ = std::clamp(delay < kQueueing ? size_ + step : size_ - step, kSmallest, kLargest);
+    const bool grows = delay < (size_ < kUsual ? kQueueing : kHardlyQueueing);
+    size_ = std::clamp(grows ? size_ + step : size_ - step, kSmallest, largest_);
   }
+  /// A page is asked for again, so its answer will not be timed.
+  void late() { size_ -= size_ > kUsual ? 1 : 0; }
 
  private:
   static constexpr Duration kQueueing = 2ms;
+  static constexpr Duration kHardlyQueueing = 700us;
   static constexpr size_t kSmallest = 16;
-  static constexpr size_t kLargest = 128;
+  static constexpr size_t kUsual = 128;
 
+  size_t largest_;
   size_t size_ = 2 * kSmallest;
   size_t in_flight_ = 0;
 };

@@ -10,12 +10,17 @@ namespace {
 using Install = Installer::Install;
 using Status = Userfault::Status;
 
-/// A copy takes 3 µs. A worker that needs longer has lost its core, and the loop has other work.
-constexpr Duration kLongestWaitToRead = 10us;
+/// To copy a page, and to wake its thread.
+constexpr Duration kCostOfCopy = 3us;
+constexpr Duration kCostOfWaking = 9us;
+/// A worker takes this many installs through the gate at once.
+constexpr size_t kMostAtOnce = 4;
+/// A worker that needs longer for those has lost its core, and the loop has other work.
+constexpr Duration kLongestWaitToRead = 20us;
 /// Each read holds the workers up, so faults are left to gather for this long while they work.
 constexpr Duration kBetweenReads = 20us;
-/// The buffers count among a node's tables, which get 0.5% of its memory.
-constexpr size_t kPagesForEachBuffer = 512;
+/// The kernel wakes a process's threads under one lock, on which more workers would only spin.
+constexpr uint32_t kMostWaking = 2;
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -35,30 +40,28 @@ bool wakes(const Install& install, Userfault::Filled filled) {
 
 }  // namespace
 
-Installer::Installer(WorkerPool& workers, size_t memory_pages)
-    : workers_(workers),
-      buffers_(std::clamp<size_t>(memory_pages / kPagesForEachBuffer, 1, kMostWaiting)) {
+Installer::Installer(WorkerPool& workers, PageBuffers& buffers)
+    : workers_(workers), buffers_(buffers) {
   workers_.add(*this);
 }
 
 Installer::~Installer() { workers_.remove(*this); }
 
 void Installer::install(Client& client, Userfault& userfault, const Install& install, Bytes page) {
-  workers_.progressed(page.size());
-  if (Task* task = workers_.on_duty() && !buffers_.empty() ? ring_.vacancy() : nullptr) {
-    task->client = &client;
-    task->userfault = userfault;
-    task->install = install;
-    task->page = std::move(buffers_.back());
-    buffers_.pop_back();
-    task->page.assign(page.begin(), page.end());
-    return ring_.post();
+  const bool awaited = install.waiters > 0;
+  const Duration cost = kCostOfCopy + (awaited ? kCostOfWaking : 0us);
+  if (Task* task = workers_.takes(cost, awaited) ? ring_.vacancy() : nullptr) {
+    if (!page.empty()) task->buffer = buffers_.hold(page);
+    if (page.empty() || task->buffer) {
+      task->client = &client;
+      task->userfault = &userfault;
+      task->install = install;
+      task->page = {task->buffer.get(), page.size()};
+      return ring_.post();
+    }
   }
-  Userfault::Filled filled;
-  workers_.carry([&] {
-    filled = copy(userfault, install, page);
-    if (wakes(install, filled)) userfault.wake(install.range);
-  });
+  const Userfault::Filled filled = copy(userfault, install, page);
+  if (wakes(install, filled)) userfault.wake(install.range);
   client.installed(install, filled, page);
 }
 
@@ -84,23 +87,60 @@ void Installer::withdraw(Client& client) {
 }
 
 bool Installer::has_work() const {
-  return ring_.has_waiting() && (gate_.load(std::memory_order_relaxed) & kClosed) == 0;
+  return ring_.has_waiting() && (gate_.load(std::memory_order_relaxed) & kClosed) == 0 &&
+         waking_ < kMostWaking;
+}
+
+// Neighbours in neighbouring buffers take one call. What that leaves out goes by itself.
+void Installer::copy_all(std::span<Task* const> tasks) {
+  const auto is_plain = [](const Task* task) {
+    return task->install.image == nullptr && task->install.range.bytes() == kPageBytes;
+  };
+  const auto are_apart = [&](const Task* one, const Task* next) {
+    return !is_plain(one) || !is_plain(next) || one->client != next->client ||
+           one->install.range.end != next->install.range.start ||
+           one->install.writable != next->install.writable ||
+           std::to_address(one->page.end()) != next->page.data();
+  };
+  while (!tasks.empty()) {
+    const auto last = std::ranges::adjacent_find(tasks, are_apart);
+    const std::span run(tasks.begin(), last == tasks.end() ? last : last + 1);
+    tasks = tasks.subspan(run.size());
+    Userfault::Filled whole{.status = Status::failed};
+    if (const Task& first = *run.front(); run.size() > 1) {
+      whole = first.userfault->fill({first.install.range.start, run.back()->install.range.end},
+                                    first.page.data(), first.install.writable, false);
+    }
+    constexpr uint64_t kBoth = 3;
+    for (Task* task : run) {
+      const uint64_t halves = std::exchange(whole.halves, whole.halves >> 2U) & kBoth;
+      task->filled =
+          halves == kBoth ? Userfault::Filled{} : copy(*task->userfault, task->install, task->page);
+      task->filled.halves |= halves;
+      task->filled.progress |= halves != 0;
+    }
+  }
 }
 
 bool Installer::run_one() {
+  std::array<Task*, kMostAtOnce> room{};
   const bool passed = (gate_.fetch_add(1, std::memory_order_acquire) & kClosed) == 0;
-  Task* task = passed ? ring_.take() : nullptr;
-  std::optional<Userfault> to_wake;
-  Range range;
-  if (task != nullptr) {
-    task->filled = copy(*task->userfault, task->install, task->page);
-    if (wakes(task->install, task->filled)) to_wake = task->userfault;
-    range = task->install.range;
+  const std::span<Task*> tasks = passed ? ring_.take(room) : std::span<Task*>();
+  copy_all(tasks);
+  std::array<std::optional<std::pair<Userfault, Range>>, kMostAtOnce> to_wake;
+  for (size_t next = 0; Task * task : tasks) {
+    if (wakes(task->install, task->filled))
+      to_wake.at(next++).emplace(*task->userfault, task->install.range);
     ring_.finish(*task);
   }
   gate_.fetch_sub(1, std::memory_order_release);
-  if (to_wake) to_wake->wake(range);
-  return task != nullptr;
+  for (auto& sleeper : to_wake) {
+    if (!sleeper) break;
+    ++waking_;
+    sleeper->first.wake(sleeper->second);
+    --waking_;
+  }
+  return !tasks.empty();
 }
 
 // A gate that a read had to leave closed is opened here if that read is never repeated.
@@ -124,8 +164,7 @@ void Installer::report(const Client* client) {
   ring_.collect([this, client](Task& task) {
     if (client != nullptr && task.client != client) return false;
     task.client->installed(task.install, task.filled, task.page);
-    task.userfault.reset();
-    buffers_.push_back(std::move(task.page));
+    task.buffer.reset();
     return true;
   });
 }

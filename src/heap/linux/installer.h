@@ -1,9 +1,8 @@
 #pragma once
 
-#include <optional>
-
 #include "files/images/image_files.h"
 #include "heap/linux/userfault.h"
+#include "os/page_buffers.h"
 #include "os/work_ring.h"
 #include "os/worker_pool.h"
 
@@ -20,15 +19,14 @@ class Installer final : WorkerPool::Queue {
   using Install = ProcessMemory::Install;
 
   /// No more installs than this are ever unreported.
-  static constexpr size_t kMostWaiting = 32;
+  static constexpr size_t kMostWaiting = 256;
 
-  /// The node has `memory_pages`, in proportion to which pages may wait for a worker.
-  Installer(WorkerPool& workers, size_t memory_pages);
+  Installer(WorkerPool& workers, PageBuffers& buffers);
   Installer(const Installer&) = delete;
   Installer& operator=(const Installer&) = delete;
   ~Installer() override;
 
-  /// The client hears of the result once, perhaps before this returns.
+  /// The client hears of the result once, perhaps before this returns. `userfault` lasts till then.
   void install(Client& client, Userfault& userfault, const Install& install, Bytes page);
   /// As Userfault::read, but gives nothing if that would hold the workers up for long or often.
   /// Every page that was installed before the messages were read has been reported, and after an
@@ -40,13 +38,16 @@ class Installer final : WorkerPool::Queue {
  private:
   struct Task {
     Client* client = nullptr;
-    std::optional<Userfault> userfault;
+    Userfault* userfault = nullptr;
     Install install;
-    std::vector<std::byte> page;
+    PageBuffers::Buffer buffer;
+    Bytes page;
     Userfault::Filled filled;
   };
   /// The gate's other bits count the threads that are past it.
   static constexpr uint32_t kClosed = 1U << 31U;
+
+  static void copy_all(std::span<Task* const> tasks);
 
   bool has_work() const override;
   bool run_one() override;
@@ -59,12 +60,12 @@ class Installer final : WorkerPool::Queue {
   void refuse_waiting(const Client& client);
 
   WorkerPool& workers_;
+  PageBuffers& buffers_;
   Time next_read_{};
-  /// Room for the pages that wait. Each gets its memory when first used, and the last is used
-  /// first.
-  std::vector<std::vector<std::byte>> buffers_;
   WorkRing<Task, kMostWaiting> ring_;
   alignas(64) std::atomic<uint32_t> gate_ = 0;
+  /// Threads that are waking others.
+  std::atomic<uint32_t> waking_ = 0;
 };
 
 }  // namespace pagelend::pager

@@ -77,52 +77,24 @@ TEST(WorkerPool, TheLoopDoesWhatNoWorkerHasTaken) {
   EXPECT_FALSE(loop.workers().on_duty());
 }
 
-TEST(WorkerCount, OnlyAFullLoopWithMuchToHandOverAndASpareCoreGetsAWorker) {
-  EXPECT_EQ(WorkerCount().review({.deciding = 0.4, .carrying = 0.6, .spare_cores = 3}), 1);
-  EXPECT_EQ(WorkerCount().review({.deciding = 0.4, .carrying = 0.5, .spare_cores = 3}), 0);
-  EXPECT_EQ(WorkerCount().review({.deciding = 0.9, .carrying = 0.1, .spare_cores = 3}), 0);
-  EXPECT_EQ(WorkerCount().review({.deciding = 0.4, .carrying = 0.6, .spare_cores = 0}), 0);
-}
-
-/// The mean count over a thousand reviews, after as many to settle.
-double mean_count(WorkerCount& count, NodeLoad alone, NodeLoad helped, double gain = 1.5) {
-  alone.progress = 5e8;
-  helped.progress = gain * alone.progress;
-  constexpr int kReviews = 1000;
-  double sum = 0;
-  size_t workers = 0;
-  for (int review = -kReviews; review < kReviews; ++review) {
-    workers = count.review(workers == 0 ? alone : helped);
-    if (review >= 0) sum += static_cast<double>(workers);
+/// Whether it is high after `work` in every 100 µs for `time`.
+bool is_high_after(Strain& strain, Time& now, Duration work, Duration time) {
+  bool is_high = false;
+  for (const Time end = now + time; now < end;) {
+    strain.add(work);
+    is_high = strain.is_high(now += 100us);
   }
-  return sum / kReviews;
+  return is_high;
 }
 
-TEST(WorkerCount, FollowsTheLoadUpAndDown) {
-  const NodeLoad full{.deciding = 0.4, .carrying = 0.6, .spare_cores = 9};
-  WorkerCount count;
-  EXPECT_NEAR(mean_count(count, full, {.deciding = 1, .carrying = 2.2, .spare_cores = 9}), 3, 0.1);
-  EXPECT_NEAR(mean_count(count, full, {.deciding = 1, .carrying = 50, .spare_cores = 9}), 6, 0.2);
-  EXPECT_NEAR(mean_count(count, full, {.deciding = 1, .carrying = 0.5, .spare_cores = 9}), 1, 0.1);
-  EXPECT_EQ(mean_count(count, {.spare_cores = 9}, {.spare_cores = 9}), 0);
-}
-
-TEST(WorkerCount, WorkersThatGainLittleMostlyRestAndReturnOnceTheyPay) {
-  const NodeLoad full{.deciding = 0.4, .carrying = 0.6, .spare_cores = 9};
-  WorkerCount count;
-  EXPECT_LT(mean_count(count, full, full, 1.05), 0.15);
-  EXPECT_GT(mean_count(count, full, full, 1.3), 0.9);
-}
-
-TEST(WorkerCount, WorkersLeaveAFullMachineAndALoopThatManagesAlone) {
-  const NodeLoad full{.deciding = 0.4, .carrying = 0.6, .spare_cores = 9};
-  const NodeLoad helped{.deciding = 1, .carrying = 1.5, .spare_cores = 9};
-  const NodeLoad crowded{.deciding = 1, .carrying = 1.5, .spare_cores = -1};
-  WorkerCount count;
-  ASSERT_GT(mean_count(count, full, helped), 1);
-  EXPECT_EQ(mean_count(count, crowded, crowded), 0);
-  ASSERT_GT(mean_count(count, full, helped), 1);
-  EXPECT_EQ(mean_count(count, {.deciding = 0.4, .carrying = 0.4, .spare_cores = 9}, helped), 0);
+TEST(Strain, FollowsLastingWorkButNeitherABurstNorAGap) {
+  Strain strain;
+  Time now{};
+  EXPECT_FALSE(is_high_after(strain, now, 20us, 1s));
+  EXPECT_FALSE(is_high_after(strain, now, 100us, 200us));
+  EXPECT_TRUE(is_high_after(strain, now, 60us, 1s));
+  EXPECT_TRUE(is_high_after(strain, now, 0us, 1ms));
+  EXPECT_FALSE(is_high_after(strain, now, 0us, 5ms));
 }
 
 }  // namespace

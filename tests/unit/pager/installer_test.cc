@@ -41,6 +41,7 @@ struct InstallerTest : testing::Test, Installer::Client {
   void installed(const Installer::Install& install, Userfault::Filled filled,
                  Bytes /*page*/) override {
     EXPECT_TRUE(results.emplace(install.key, filled.status).second);
+    if (filled.overlap) overlapped.push_back(install.key);
   }
   size_t present_pages() const {
     std::array<unsigned char, 2 * kPages> halves{};
@@ -57,7 +58,7 @@ struct InstallerTest : testing::Test, Installer::Client {
   void drain() {
     WorkerPool& workers = loop.workers();
     workers.fix_size(0);
-    while (workers.collect()) workers.help();
+    while (workers.tend(loop.refresh_time())) continue;
   }
 
   void* memory =
@@ -65,8 +66,9 @@ struct InstallerTest : testing::Test, Installer::Client {
   const std::vector<std::byte> page = std::vector(kPageBytes, std::byte{7});
   Userfault userfault{Fd()};
   EventLoop loop;
-  Installer installer{loop.workers(), 1U << 20U};
+  Installer installer{loop.workers(), loop.buffers()};
   std::map<uint64_t, Status> results;
+  std::vector<uint64_t> overlapped;
 };
 
 TEST_F(InstallerTest, AWorkerInstallsThePageAndWakesItsThread) {
@@ -89,6 +91,20 @@ TEST_F(InstallerTest, AnInstallThatWaitsWhenAnEventIsReadNeverHappens) {
   EXPECT_EQ(results.at(3), Status::busy);
   drain();
   EXPECT_EQ(present_pages(), 0);
+}
+
+TEST_F(InstallerTest, EachPageOfARunHasItsOwnResult) {
+  const std::vector<std::byte> half(kOsPageBytes, std::byte{9});
+  userfault.fill({range_of(2).start, range_of(2).start + kOsPageBytes}, half.data(), true);
+  loop.workers().fix_size(1, true);
+  for (size_t number = 0; number < 4; ++number) install(number);
+  EXPECT_TRUE(results.empty());
+  drain();
+  EXPECT_EQ(overlapped, std::vector<uint64_t>{2});
+  for (size_t number = 0; number < 4; ++number) ASSERT_EQ(results.at(number), Status::done);
+  for (size_t number = 0; number < 8; ++number) {
+    EXPECT_EQ(static_cast<uint8_t*>(memory)[number * kOsPageBytes], number == 4 ? 9 : 7);
+  }
 }
 
 TEST_F(InstallerTest, NoPageOutlivesADiscardThatRacesWithWorkers) {

@@ -100,5 +100,26 @@ TEST_F(Pieces, AHeaderThatMakesNoSenseIsCounted) {
   EXPECT_EQ(joiner.lost(), 6);
 }
 
+TEST(JoinInPlace, TakesOnlyAllPiecesOfOneDatagramInOrder) {
+  constexpr size_t kRoom = 1472;
+  std::vector<std::byte> datagram(5000);
+  for (size_t at = 0; at < datagram.size(); ++at) datagram[at] = static_cast<std::byte>(at % 251);
+  const std::vector<Piece> own = cut(datagram, kRoom, 1);
+  const std::vector<Piece> other = cut(datagram, kRoom, 2);
+  const auto join = [](const std::vector<Piece>& pieces) {
+    std::vector<std::byte> packets;
+    for (const auto& [header, part] : pieces)
+      std::ranges::copy(packet_of(header, part), back_inserter(packets));
+    const std::vector<std::byte> before = packets;
+    const Bytes joined = join_in_place(packets, kRoom);
+    EXPECT_TRUE(!joined.empty() || packets == before);
+    return std::vector(joined.begin(), joined.end());
+  };
+  EXPECT_EQ(join(own), datagram);
+  EXPECT_TRUE(join({own[0], own[1], own[2]}).empty());
+  EXPECT_TRUE(join({own[0], own[2], own[1], own[3]}).empty());
+  EXPECT_TRUE(join({own[0], other[1], own[2], own[3]}).empty());
+}
+
 }  // namespace
 }  // namespace pagelend

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/types.h"
+
+namespace pagelend {
+
+/// Tells whether some kind of work has lately taken enough of a core to be worth a thread. A burst
+/// that is over before a thread could wake is not.
+class Strain {
+ public:
+  void add(Duration work) { level_ = std::min(level_ + work, kHighest); }
+
+  bool is_high(Time now) {
+    const Duration passed = std::min<Duration>(now - std::exchange(looked_, now), 1s);
+    level_ = std::max(level_ - passed * kBearablePercent / 100, 0ns);
+    return is_high_ = level_ > (is_high_ ? 0ns : kBurst);
+  }
+
+ private:
+  static constexpr int kBearablePercent = 30;
+  static constexpr Duration kBurst = 200us;
+  /// So it stays high across a gap of some milliseconds.
+  static constexpr Duration kHighest = 1ms;
+
+  Duration level_{};
+  Time looked_{};
+  bool is_high_ = false;
+};
+
+}  // namespace pagelend

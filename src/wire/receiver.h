@@ -1,0 +1,70 @@
+#pragma once
+
+#include <mutex>
+
+#include "os/event_loop.h"
+#include "wire/counters.h"
+#include "wire/link.h"
+#include "wire/page_landing.h"
+#include "wire/pieces.h"
+
+namespace pagelend {
+
+/// Takes datagrams from a socket, joins their pieces and hands them to the loop. While many pages
+/// are expected, workers take them instead, and the loop gets only what is left without the pages.
+class Receiver final : WorkerPool::Queue {
+ public:
+  Receiver(EventLoop& loop, int socket, WireCounters& counters, PageLanding& landing,
+           Link::Arrived arrived);
+  Receiver(const Receiver&) = delete;
+  Receiver& operator=(const Receiver&) = delete;
+  ~Receiver() override { workers_.remove(*this); }
+
+  /// Until `listen`, arrivals wait in the kernel and wake nobody.
+  void stop_listening() { readable_.set_events(0); }
+  void listen();
+  bool is_left_to_workers() const { return has_work(); }
+
+ private:
+  /// What one call has taken: packets of one sender, all but the last `each` bytes long.
+  struct Packets {
+    Address from;
+    MutableBytes bytes;
+    size_t each = 0;
+    size_t unloaded = 0;
+  };
+  struct Parcel {
+    Packets packets;
+    std::vector<std::byte> bytes;
+  };
+  using Room = std::array<std::byte, 65536>;
+
+  bool has_work() const override { return is_left_to_workers_; }
+  bool run_one() override;
+  bool collect() override;
+
+  std::optional<Packets> read(Room& room) const;
+  void receive();
+  void empty_inbox();
+  void hand_over(const Packets& packets);
+
+  Timers& timers_;
+  WorkerPool& workers_;
+  int socket_;
+  WireCounters& counters_;
+  PageLanding& landing_;
+  Link::Arrived arrived_;
+  std::atomic<bool> is_left_to_workers_ = false;
+  /// It is resident only as far as it has been used.
+  std::unique_ptr<Room> room_ = std::make_unique_for_overwrite<Room>();
+  Joiner joiner_{Link::kMaxDatagramBytes};
+  Watch readable_;
+  std::vector<Parcel> opened_;
+  /// Threads that may be about to add to the inbox.
+  alignas(64) std::atomic<size_t> reading_ = 0;
+  std::atomic<size_t> inbox_bytes_ = 0;
+  std::mutex inbox_mutex_;
+  std::vector<Parcel> inbox_;
+};
+
+}  // namespace pagelend
