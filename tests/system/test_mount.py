@@ -86,7 +86,7 @@ def test_it_shows_the_folder_read_only(cluster, source, target):
     assert error_of((target / "missing").stat) == "ENOENT"
 
 
-@pytest.mark.parametrize("is_sealed", [True])
+@pytest.mark.parametrize("is_sealed", [True, False])
 def test_a_second_node_maps_the_clusters_copy(cluster, source, work, is_sealed):
     def maps_it_from_another_node():
         with open(second / "index", "rb") as file:

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 
 #include "config/config.h"
 #include "os/fd.h"
@@ -52,6 +53,13 @@ void spawn_server(const Fd& connection, const fs::path& source, const fs::path& 
   if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start a server");
 }
 
+// The kernel's 128 KiB keep only one request under way. No server can ask for more.
+void widen_read_ahead(const fs::path& mounted) {
+  struct statx root{};
+  if (statx(AT_FDCWD, mounted.c_str(), AT_STATX_DONT_SYNC, 0, &root) != 0) return;
+  std::ofstream(fmt::format("/sys/class/bdi/0:{}/read_ahead_kb", root.stx_dev_minor)) << 2048;
+}
+
 }  // namespace
 
 void mount_folder(const fs::path& source, const fs::path& target, const fs::path& run_dir) {
@@ -72,6 +80,7 @@ void mount_folder(const fs::path& source, const fs::path& target, const fs::path
     spawn_server(std::exchange(connection, {}), from, run_dir);
     struct statfs answer{};
     must(statfs(at.c_str(), &answer), "the mount's server has failed");
+    widen_read_ahead(at);
   } catch (const std::system_error&) {
     umount2(at.c_str(), MNT_DETACH);
     throw;

@@ -26,13 +26,15 @@ uint64_t Passes::note(const Request& request, Time now) {
     pass = std::ranges::min_element(passes_, {}, &Pass::used);
     *pass = {request.handle};
   }
-  pass->end = request.offset + request.bytes;
+  pass->end = std::max(pass->end, request.offset + request.bytes);
   pass->used = now;
   return std::exchange(pass->bytes, pass->bytes + request.bytes);
 }
 
-void Passes::goes_on(const Request& request, Time now) {
-  if (Pass* pass = find(request.handle, request.offset + request.bytes, 0)) pass->used = now;
+bool Passes::leads(const Request& request, Time now) {
+  Pass* pass = find(request.handle, request.offset + request.bytes, 0);
+  if (pass != nullptr) pass->used = now;
+  return pass != nullptr;
 }
 
 size_t Passes::count(Time now) const {

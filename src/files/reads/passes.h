@@ -13,8 +13,8 @@ class Passes {
  public:
   /// Gives how many bytes of the request's pass came before it.
   uint64_t note(const Request& request, Time now);
-  /// Says that a request is still being answered.
-  void goes_on(const Request& request, Time now);
+  /// Call it while a request is being answered. False if a later one of its pass has come.
+  bool leads(const Request& request, Time now);
   /// The long passes that are under way, and at least 1.
   size_t count(Time now) const;
 

@@ -16,8 +16,8 @@ using Verb = Request::Verb;
 constexpr Duration kTick = 100ms;
 /// Pages that nobody comes for stay once or twice this long.
 constexpr uint64_t kTicksUnwanted = 10;
-/// Enough for a hard disk's queue, and far more than a link needs.
-constexpr size_t kMostAheadPages = (size_t{16} << 20U) / kPageBytes;
+/// Enough for a hard disk's queue. Fetches that wait for longer would not wait for their load.
+constexpr size_t kMostAheadPages = (size_t{6} << 20U) / kPageBytes;
 /// What a reader gets at a time while others hold all that may be staged, as when they hang.
 constexpr PageIndex kFewPages = 4;
 /// Reads of the disk are aligned to this.
@@ -91,14 +91,15 @@ bool Server::Stream::send_pages(uint64_t& sent_bytes) {
   std::array<iovec, kRunPages + 1> parts{{{&head, head_bytes}}};
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = 1};
   for (uint64_t at = next; at < answered; at += parts.at(message.msg_iovlen++).iov_len) {
-    const Frame* frame = reading->pages->find(page_of(at));
-    if (frame == nullptr || !*frame) {
-      if (frame != nullptr) reading->pages->drop(page_of(at));
-      frame == nullptr ? wait() : finish(Answer{Kind::damaged});
+    const StagedPages::Page* staged = reading->pages->find(page_of(at));
+    if (staged == nullptr || staged->empty()) {
+      if (staged != nullptr) reading->pages->drop(page_of(at));
+      staged == nullptr ? wait() : finish(Answer{Kind::damaged});
       return false;
     }
-    const MutableBytes rest = frame->bytes().subspan(at % kPageBytes);
-    parts.at(message.msg_iovlen) = {rest.data(), std::min(rest.size(), answered - at)};
+    const Bytes rest = Bytes(*staged).subspan(at % kPageBytes);
+    parts.at(message.msg_iovlen) = {const_cast<std::byte*>(rest.data()),
+                                    std::min(rest.size(), answered - at)};
   }
   const ssize_t sent = sendmsg(socket.get(), &message, MSG_NOSIGNAL);
   is_waiting = false;
@@ -237,7 +238,10 @@ void Server::ask_for_pages(const Stream& stream) {
                 pages_before(stream.reading->bytes)});
   StagedPages& pages = *stream.reading->pages;
   pages.ask(first, stream.end_of_pages(), is_long ? Urgency::ahead : Urgency::fault);
-  pages.ask(stream.end_of_pages(), end, Urgency::ahead);
+  // A later request may have taken its pages already.
+  const bool leads = passes_.leads(stream.request, loop_.timers().now());
+  pages.ask(stream.end_of_pages(), leads ? end : std::min(end, pages_before(stream.end())),
+            Urgency::ahead);
 }
 
 void Server::go_on(Stream& stream) {
@@ -251,7 +255,6 @@ void Server::go_on(Stream& stream) {
     }
     const PageIndex unit = staged_ < memory_.limit() / 4 ? kRunPages : kFewPages;
     stream.answered = std::min(stream.end(), uint64_t{first / unit + 1} * unit * kPageBytes);
-    passes_.goes_on(stream.request, loop_.timers().now());
     ask_for_pages(stream);
   } while (stream.send_pages(sent_bytes_));
 }

@@ -52,10 +52,7 @@ void StagedPages::fetch(PageIndex run, Mask pages, Urgency urgency) {
 void StagedPages::arrive(PageIndex page, const Fetched& fetched) {
   Run& run = runs_.at(page / kRunPages);
   run.arrived |= bit_of(page);
-  if (!fetched.bytes.empty()) {
-    const Frame& frame = run.frames.at(page % kRunPages) = memory_.take_prepaid_frame();
-    std::memcpy(frame.bytes().data(), fetched.bytes.data(), fetched.bytes.size());
-  }
+  run.pages.at(page % kRunPages).assign(fetched.bytes.begin(), fetched.bytes.end());
   arrived_();
 }
 
@@ -65,16 +62,16 @@ void StagedPages::hurry(PageIndex first, PageIndex end) {
   }
 }
 
-const Frame* StagedPages::find(PageIndex page) const {
+const StagedPages::Page* StagedPages::find(PageIndex page) const {
   const auto run = runs_.find(page / kRunPages);
   const bool has_arrived = run != runs_.end() && (run->second.arrived & bit_of(page)) != 0;
-  return has_arrived ? &run->second.frames.at(page % kRunPages) : nullptr;
+  return has_arrived ? &run->second.pages.at(page % kRunPages) : nullptr;
 }
 
 void StagedPages::drop(PageIndex page) {
   const auto found = runs_.find(page / kRunPages);
   Run& run = found->second;
-  run.frames.at(page % kRunPages) = {};
+  run.pages.at(page % kRunPages) = Page();
   run.arrived &= ~bit_of(page);
   run.asked &= ~bit_of(page);
   if (run.asked == 0) runs_.erase(found);

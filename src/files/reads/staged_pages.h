@@ -11,6 +11,9 @@ namespace pagelend::reads {
 /// from when it is asked for until it is dropped.
 class StagedPages {
  public:
+  /// It is no Frame, since the arena would give the memory of each back to the kernel.
+  using Page = std::vector<std::byte>;
+
   /// `total` counts the pages of all indexes. `arrived` is called for each page.
   StagedPages(Memory& memory, std::shared_ptr<PageSet> pages, size_t& total,
               std::function<void()> arrived)
@@ -22,8 +25,8 @@ class StagedPages {
   /// Fetches those of the pages that have not been asked for.
   void ask(PageIndex first, PageIndex end, Urgency urgency);
   void hurry(PageIndex first, PageIndex end);
-  /// Null until the page has arrived. The frame is empty if it is damaged.
-  const Frame* find(PageIndex page) const;
+  /// Null until the page has arrived. It is empty if it is damaged.
+  const Page* find(PageIndex page) const;
   void drop(PageIndex page);
   /// Drops the pages that nobody has asked for since the last call.
   void drop_unwanted();
@@ -32,7 +35,7 @@ class StagedPages {
   using Mask = uint32_t;
   static_assert(sizeof(Mask) * 8 == kRunPages);
   struct Run {
-    std::array<Frame, kRunPages> frames;
+    std::array<Page, kRunPages> pages;
     Mask asked = 0;
     Mask arrived = 0;
     bool is_wanted = true;
