@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <csignal>
 #include <thread>
 
 #include "core/base/types.h"
@@ -32,8 +33,7 @@ constexpr Duration kMaxWaitForHolder = 10s;
 // A process in another PID namespace has the number 0. Other threads may hang when the first has
 // gone, and the holder decides whether the lock must wait for those.
 bool is_dead(pid_t pid) {
-  const Fd process = open_process(pid);
-  return process ? stat_of_thread(pid).state == 'Z' : errno == ESRCH;
+  return pid > 0 && ((kill(pid, 0) != 0 && errno == ESRCH) || stat_of_thread(pid).state == 'Z');
 }
 
 std::optional<pid_t> living_claimant_of(const Fd& file) {

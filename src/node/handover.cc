@@ -35,6 +35,7 @@ Handover::Handover(Node& node, holder::Holder& holder)
       await_holder_(node.loop.timers(), [this] { await_holder(); }),
       pulse_(node.loop.timers(), [this] { pulse_.start_in(holder_.pulse()); }),
       leave_(node.loop.timers(), [this] { leave(); }) {
+  if (holder_.process() < 0) return;
   watch_holder();
   pulse_.soon();
 }

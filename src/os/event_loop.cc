@@ -1,9 +1,22 @@
 #include "os/event_loop.h"
 
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
 namespace pagelend {
+namespace {
+
+// Before Linux 5.11, epoll counts only milliseconds.
+int await_events(int epoll, std::span<epoll_event> events, const timespec* timeout) {
+  const auto room = static_cast<int>(events.size());
+  const int count = epoll_pwait2(epoll, events.data(), room, timeout, nullptr);
+  if (count >= 0 || errno != ENOSYS) return count;
+  pollfd ready{epoll, POLLIN};
+  return ppoll(&ready, 1, timeout, nullptr) < 0 ? -1 : epoll_wait(epoll, events.data(), room, 0);
+}
+
+}  // namespace
 
 EventLoop::EventLoop()
     : epoll_(must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
@@ -32,8 +45,7 @@ void EventLoop::turn() {
       std::clamp(timers_.next_deadline(), now, longest == Duration::max() ? kNever : now + longest);
   const Duration wait = deadline - now;
   const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
-  const int count = epoll_pwait2(epoll_.get(), events_.data(), events_.size(),
-                                 deadline == kNever ? nullptr : &timeout, nullptr);
+  const int count = await_events(epoll_.get(), events_, deadline == kNever ? nullptr : &timeout);
   // A process that was stopped reads what arrived meanwhile before it lets any deadline pass.
   if (count < 0 && errno == EINTR) return;
   refresh_time();

@@ -24,7 +24,7 @@ void require(bool condition, const char* otherwise) {
 
 // Anybody may have put anything under the seal's name, so it is examined before it is opened.
 Fd open_beside(const std::filesystem::path& file, dev_t device, bool may_fail) {
-  struct stat seal {};
+  struct stat seal{};
   const Fd named = find_regular_file(seal_path(file), seal);
   if (!named || seal.st_dev != device) return {};
   const int opened = open(name_in_proc(named.get()).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
@@ -32,9 +32,11 @@ Fd open_beside(const std::filesystem::path& file, dev_t device, bool may_fail) {
 }
 
 // Root owns other files whose content a user may have chosen, and a mount can give one any name.
-bool is_named_as_seal_of(int seal, const std::filesystem::path& file) {
-  struct statx status {};
+// Only Linux 5.8 and later show that.
+bool is_named_as_seal_of(int seal, const std::filesystem::path& file, uid_t shown_by) {
+  struct statx status{};
   return statx(seal, "", AT_EMPTY_PATH, 0, &status) == 0 &&
+         (shown_by == 0 || (status.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) != 0) &&
          (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
          std::filesystem::read_symlink(name_in_proc(seal)) == seal_path(file);
 }
@@ -46,7 +48,7 @@ uid_t alone(const Seal::Trust& trust) {
 
 // A job may have a view of its own, in which every mount is nosuid.
 bool has_true_owners(const std::filesystem::path& path, const struct stat& file) {
-  struct stat found {};
+  struct stat found{};
   const Fd named = find_regular_file(path, found);
   return named && found.st_dev == file.st_dev && FileSystem(named.get()).has_true_owners();
 }
@@ -98,7 +100,7 @@ void Seal::find(const FileSystem& system, const struct stat& status, const Trust
   seal_ = open_beside(file_path_, status.st_dev, static_cast<bool>(shown));
   const bool is_shown = !seal_;
   if (is_shown) seal_ = std::move(shown);
-  require(seal_ && (!is_shown || is_named_as_seal_of(seal_.get(), file_path_)), kNone);
+  require(seal_ && (!is_shown || is_named_as_seal_of(seal_.get(), file_path_, trust.user)), kNone);
   const struct stat seal = fresh_status(seal_.get());
   require(S_ISREG(seal.st_mode) && seal.st_dev == status.st_dev, kNone);
   maker_ = seal.st_uid;

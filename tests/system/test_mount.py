@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from pager_kit import TIMEOUT, is_gone, parent_of, run
+from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run
 from reads_kit import CONTENT, overwrite, served
 
 from pagelend.cluster import wait_for
@@ -86,8 +86,7 @@ def test_it_shows_the_folder_read_only(cluster, source, target):
     assert error_of((target / "missing").stat) == "ENOENT"
 
 
-@pytest.mark.parametrize("is_sealed", [True, False])
-def test_a_second_node_maps_the_clusters_copy(cluster, source, work, is_sealed):
+def await_the_clusters_copy(cluster, first, second):
     def maps_it_from_another_node():
         with open(second / "index", "rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
@@ -95,11 +94,30 @@ def test_a_second_node_maps_the_clusters_copy(cluster, source, work, is_sealed):
                 assert mapped[:] == CONTENT
         return cluster.nodes()[1]["directory"]["arrived"] > 0
 
-    if is_sealed:
-        cluster.call("seal", source)
-    first, second = (mount(cluster, source, work / f"target{node}", node) for node in (0, 1))
     assert (first / "index").read_bytes() == CONTENT
     wait_for(maps_it_from_another_node, "pages from another node")
+
+
+@pytest.mark.parametrize("is_sealed", [True, False])
+@pytest.mark.parametrize("kernel", ["own", "4.18"])
+def test_a_second_node_maps_the_clusters_copy(
+    cluster, source, work, built_program, kernel, is_sealed
+):
+    def call(*words):
+        done = run([*prefix, cluster.program, *words])
+        assert (done.returncode, done.stderr) == (0, "")
+
+    prefix = [copy_job_program(built_program, work, "linux_4_18")] if kernel == "4.18" else []
+    cluster.kill(0, 1, 2)
+    call("cluster", "restart", "--dir", cluster.dir, 0, 1, 2)
+    if is_sealed:
+        call("seal", source)
+    targets = [work / "first", work / "second"]
+    for node, target in enumerate(targets):
+        target.mkdir()
+        call("mount", *cluster.target(node), source, target)
+    await_the_clusters_copy(cluster, *targets)
+    assert len({index["id"] for node in cluster.nodes() for index in node["shared"]}) == 1
 
 
 def test_each_caller_has_its_own_rights_to_the_source(source, target):

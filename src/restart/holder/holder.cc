@@ -160,6 +160,8 @@ Holder::Holder(const std::filesystem::path& run_dir, int run_lock, Duration wait
       pulse_(make_event()),
       pulse_interval_(WaitingWriters::interval()),
       presence_(make_pipe()) {
+  // Before Linux 5.3 the node only lends and serves mounts, and so has nothing to hold.
+  if (!daemon_ && errno == ENOSYS) return;
   must(daemon_.get(), "pidfd_open");
   start();
 }
