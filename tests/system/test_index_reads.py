@@ -44,6 +44,7 @@ assert os.read(locked, 9) == content[:9]
 os.close(locked)
 fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
 """,
+    "write_lease": "fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_WRLCK)\n",
     "bad_buffer": """
 libc = ctypes.CDLL(None, use_errno=True)
 assert (libc.read(fd, 8, 100), ctypes.get_errno()) == (-1, errno.EFAULT)
@@ -59,7 +60,7 @@ assert os.read(999, 99) == b"the program's"
 """,
     "another_file_under_its_number": """
 kept = os.dup(fd)
-os.dup2(os.open(sys.executable, os.O_RDONLY), fd)
+ctypes.CDLL(None).syscall(33, os.open(sys.executable, os.O_RDONLY), fd)  # dup2, unseen
 assert os.read(fd, 4) == b"\\x7fELF"
 os.dup2(kept, fd)
 """,
@@ -143,6 +144,14 @@ def test_an_open_index_that_has_changed_gives_eio_and_a_new_open_its_new_bytes(c
     job, _ = paused_reader(cluster, index, "print(open(path, 'rb').read(9), rest())")
     overwrite(index)
     assert finish(job) == "b'new bytes' EIO"
+
+
+def test_a_change_behind_the_old_mtime_gives_eio_too(cluster, index):
+    job, _ = paused_reader(cluster, index)
+    before = index.stat()
+    overwrite(index, 6000)
+    os.utime(index, ns=(before.st_atime_ns, before.st_mtime_ns))
+    assert finish(job) == "EIO"
 
 
 def test_a_process_reads_what_it_has_written_itself(cluster, index):

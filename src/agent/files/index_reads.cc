@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <bit>
 #include <climits>
 #include <utility>
 
@@ -33,6 +34,8 @@ struct OpenIndex {
   /// The node may have forgotten it. Zero once the node has refused the file.
   Handle handle;
   bool is_direct;
+  /// Its ctime has changed, and a writer may have put its mtime back.
+  bool is_in_doubt;
 };
 
 constinit Lock table;
@@ -240,18 +243,31 @@ Status read_from_node(OpenIndex& index, std::span<const iovec> parts, uint64_t o
   return Status::lost;
 }
 
-/// Gives a count or a negative errno.
+uint64_t digest_of(std::span<const iovec> parts, size_t bytes) {
+  uint64_t digest = bytes;
+  for (const iovec& part : parts) {
+    const std::span filled(static_cast<const uint8_t*>(part.iov_base),
+                           std::min(part.iov_len, bytes));
+    for (const uint8_t byte : filled) digest = std::rotl(digest ^ byte, 29) * 0x9e3779b97f4a7c15U;
+    bytes -= filled.size();
+  }
+  return digest;
+}
+
+/// Gives a count or a negative errno. In doubt, the node and the file must agree.
 long read_at(OpenIndex& index, std::span<const iovec> parts, size_t bytes, off_t offset,
              HandlersWait& waiter) {
   if (offset >= index.file.st_size) return 0;
   const off_t end = std::min(offset + static_cast<off_t>(bytes), index.file.st_size);
   const Status status = read_from_node(index, parts, offset, end, waiter);
-  if (status == Status::ok) return end - offset;
+  if (status == Status::ok && !index.is_in_doubt) return end - offset;
   if (status == Status::damaged) return -EIO;
+  const uint64_t nodes = status == Status::ok ? digest_of(parts, end - offset) : 0;
   const long count = sys(SYS_preadv, index.fd, parts.data(), parts.size(), offset, 0);
   struct stat now{};
   const long looked = sys(SYS_fstat, index.fd, &now);
   if (failed(count) || failed(looked)) return failed(count) ? count : looked;
+  if (status == Status::ok && digest_of(parts, count) != nodes) return -EIO;
   return reads::change_between(index.file, now) <= Change::status ? count : -EIO;
 }
 
@@ -299,7 +315,7 @@ std::optional<long> serve(int fd, std::span<const iovec> parts, std::optional<of
   const size_t bytes = bytes_of(parts, start, index.is_direct);
   if (change == Change::file || bytes == 0) return std::nullopt;
   if (change == Change::content) return -EIO;
-  if (change == Change::status) index.handle = 0;
+  index.is_in_doubt = change == Change::status;
   return offset ? read_at(index, parts, bytes, *offset, waiter)
                 : read_on(index, parts, bytes, waiter);
 }
@@ -325,6 +341,17 @@ void note_writer(int fd) {
   };
   HandlersWait waiter;
   if (has_own_streams()) forget(is_of_file, waiter, Known::plain);
+}
+
+// The node closes the file on another thread, and does not say when.
+void before_write_lease(int fd) {
+  constexpr timespec kPause{.tv_nsec = 1'000'000};
+  if (!may_serve(fd) || known[fd] != Known::index) return;
+  note_writer(fd);
+  for (int left = reads::kSilenceSeconds * 1000;
+       left > 0 && sys(SYS_fcntl, fd, F_SETLEASE, F_WRLCK) == -EAGAIN; --left) {
+    sys(SYS_nanosleep, &kPause, nullptr);
+  }
 }
 
 void forget_index(int fd) {

@@ -16,6 +16,8 @@ namespace pagelend::agent {
 void look_for_index(int fd, const struct stat& file);
 /// The same for writing. A process reads its own changes, so that file is no index to it any more.
 void note_writer(int fd);
+/// The kernel gives one only if nobody else has the file open.
+void before_write_lease(int fd);
 /// Call it before the program closes or replaces a descriptor.
 void forget_index(int fd);
 

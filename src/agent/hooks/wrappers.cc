@@ -34,6 +34,12 @@ bool sets_record_lock(int command) {
   return command == kSetLock || command == kAwaitLock;
 }
 
+bool sets_write_lease(int command, long type) {
+  constexpr int kSetLease = 1024;
+  constexpr int kForWriting = 1;
+  return command == kSetLease && static_cast<int>(type) == kForWriting;
+}
+
 struct CloneStart {
   int (*function)(void*);
   void* argument;
@@ -112,10 +118,11 @@ WRAPPER(closefrom, (int first)) {
   return is_done ? 0 : NEXT(closefrom, first);
 }
 
-#define MAY_LOCK(symbol, condition)                       \
-  WRAPPER(symbol, (int fd, int command, long argument)) { \
-    if (condition) before_record_lock();                  \
-    return NEXT(symbol, fd, command, argument);           \
+#define MAY_LOCK(symbol, condition)                                  \
+  WRAPPER(symbol, (int fd, int command, long argument)) {            \
+    if (condition) before_record_lock();                             \
+    if (sets_write_lease(command, argument)) before_write_lease(fd); \
+    return NEXT(symbol, fd, command, argument);                      \
   }
 
 MAY_LOCK(fcntl, sets_record_lock(command))
