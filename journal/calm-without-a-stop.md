@@ -48,4 +48,4 @@ A mapping of 4 KiB is never paged, but a partial unmap can leave such a rest, an
 | Move the old mapping away, and map with `MAP_FIXED_NOREPLACE` | That is exact, but a thread that reads in between gets SIGSEGV. |
 | End the job whenever a small mapping goes back in a process with new code | That would end correct Java programs far more often than the race occurs. |
 
-What would close it is to read events only once the agent is seen to sleep in its own, by `wchan`. That was not built.
+What would close it is to read events only once the agent is seen to sleep in its own, by `wchan`. That was [built later](bug-raw-unmap-passes-for-the-agents.md).

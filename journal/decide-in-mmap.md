@@ -93,7 +93,7 @@ The tracer, the finishing of stopped calls, the agent's own timed waits and thei
 
 ## What is left
 
-- A raw call of generated or later code whose range is exactly one of the agent's two parts passes for the agent's. Unless the mapping is of one 4 KiB page, the program cannot know that range.
+- A raw call of generated or later code whose range is exactly one of the agent's two parts passes for the agent's. Unless the mapping is of one 4 KiB page, the program cannot know that range. [Since closed](bug-raw-unmap-passes-for-the-agents.md).
 - A raw `mprotect` of such code at that moment is undone. The next write then gets SIGSEGV.
 - With `--images on`, an image that must leave a process which has since got such code is replaced in one part.
 - A raw `fork` that meets a sealed file's going back ends the job if the child reads that file. A loop of raw forks was ended in 20 rounds of 91, and in 1 of 76 when threads were stopped.

@@ -117,11 +117,16 @@ struct Order {
   static constexpr uint8_t kForked = 16;
   /// Set by the agent: a half that the kernel is using has not been put back, because of an unmap.
   static constexpr uint8_t kAbandoned = 32;
+  /// The agent's own `mmap` has been seen to unmap watched memory.
+  static constexpr uint8_t kReplaced = 64;
 
   /// Both sides cancel: the agent under the lock that eviction takes, the node when it hears of it.
   bool leave_posted(State next) {
     State expected = State::posted;
     return state.compare_exchange_strong(expected, next);
+  }
+  bool is_giving_back() const {
+    return (task == Task::map_private || task == Task::map_shared) && state == State::claimed;
   }
 
   Range range;

@@ -184,10 +184,11 @@ void kill_children() {
 }
 
 /// False if the process must end.
-bool carry_out_batch(const Link::Received& request, Eviction& eviction, int userfaultfd) {
+bool carry_out_batch(const Link::Received& request, Eviction& eviction, int userfaultfd,
+                     const Link& link) {
   const std::span orders = std::span(process->control->orders).first(request.message.number);
   if (request.message.kind == Kind::give_back) {
-    give_back(orders, request.fd, userfaultfd);
+    give_back(orders, request.fd, userfaultfd, link);
     return true;
   }
   if (!filter_before_paging()) {
@@ -212,7 +213,7 @@ bool finish_batch(const Link::Received& request, Eviction& eviction, int userfau
                   const Link& link, const std::optional<Lifeline>& lifeline) {
   bool goes_on = false;
   run_untraced([&] {
-    goes_on = carry_out_batch(request, eviction, userfaultfd);
+    goes_on = carry_out_batch(request, eviction, userfaultfd, link);
     if (!goes_on) return;
     if (lifeline) lifeline->disarm();
     link.send({.kind = Kind::done});

@@ -261,7 +261,7 @@ SCENARIO(socket_that_is_held_late) {
 }
 
 SCENARIO(signals_still_end_calls) {
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_handler = [](int /*signal*/) {};
   EXPECT(sigaction(SIGUSR1, &action, nullptr) == 0);
   const auto interrupt = [](const std::function<long()>& call) {
@@ -391,7 +391,8 @@ SystemCall generate_raw_call() {
 
 // No search could see this code before the file was paged. The first byte of the input chooses the
 // call, which needs no page from the node.
-void call_beside_paged_file(SystemCall (*make_code)(), size_t kept = kOverflow) {
+void call_beside_paged_file(SystemCall (*make_code)(), size_t kept = kOverflow,
+                            bool is_divided = false) {
   char* file = map(kOverflow, PROT_READ, MAP_SHARED, open("index", O_RDONLY));
   char* other = filled(kMiB, 1);
   const SystemCall call = make_code();
@@ -400,6 +401,7 @@ void call_beside_paged_file(SystemCall (*make_code)(), size_t kept = kOverflow) 
   };
   EXPECT(is_paged(file) && call(SYS_getpid, nullptr, 0, 0, 0, 0) == getpid());
   if (kept < kOverflow) EXPECT(munmap(file + kept, kOverflow - kept) == 0);
+  if (is_divided) EXPECT(madvise(file, kept / 2, MADV_DONTFORK) == 0);
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
   char choice = 0;
   EXPECT(read(STDIN_FILENO, &choice, 1) == 1);
@@ -413,6 +415,7 @@ void call_beside_paged_file(SystemCall (*make_code)(), size_t kept = kOverflow) 
 }  // namespace
 
 SCENARIO(generated_call) { call_beside_paged_file(generate_raw_call); }
+SCENARIO(divided_call) { call_beside_paged_file(generate_raw_call, kOverflow, true); }
 SCENARIO(loaded_call) { call_beside_paged_file(from_library); }
 SCENARIO(remnant_call) { call_beside_paged_file(generate_raw_call, kHalf); }
 

@@ -217,7 +217,7 @@ def test_a_worker_that_is_forked_as_another_user_is_still_the_jobs(cluster, work
     assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
 
 
-MMAP, FUTEX = 9, 202
+MMAP, MUNMAP, FUTEX = 9, 11, 202
 TRACED_PYTHON = [*WITH_TRACEABLE_AGENT, "/usr/bin/python3", "-c"]
 traces = pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
 
@@ -296,7 +296,8 @@ def call_during_a_replacement(cluster, work, holds):
 
         def waits_in_call():
             number = Path(f"/proc/{pid}/syscall").read_text().split()[0]
-            return number == str(MMAP) and "(disk sleep)" in Path(f"/proc/{pid}/status").read_text()
+            sleeps = "(disk sleep)" in Path(f"/proc/{pid}/status").read_text()
+            return number in (str(MMAP), str(MUNMAP)) and sleeps
 
         def has_called():
             return (work / "called").exists() or is_gone(pid)
@@ -307,7 +308,7 @@ def call_during_a_replacement(cluster, work, holds):
             if kills_daemon:
                 cluster.kill_daemon(0)
             print(call[0], end="", file=job.stdin, flush=True)
-            wait_for(waits_in_call if kills_daemon else has_called, "the raw call", TIMEOUT)
+            wait_for(lambda: has_called() or waits_in_call(), "the raw call", TIMEOUT)
             try:
                 agent.let_go()
             except ProcessLookupError:
@@ -325,16 +326,12 @@ def call_during_a_replacement(cluster, work, holds):
     ("code", "call", "options"),
     [
         ("generated", "fresh zeros", {}),
-        ("generated", "fresh zeros", {"has_begun": True}),
+        ("divided", "fresh zeros", {"has_begun": True}),
         ("generated", "fresh zeros", {"kills_daemon": True}),
         ("loaded", "fresh zeros", {}),
         ("loaded", "unmap", {}),
-        pytest.param(
-            "remnant",
-            "fresh zeros",
-            {},
-            marks=pytest.mark.xfail(strict=True, reason="a rest of 4 KiB cannot be cut in two"),
-        ),
+        ("remnant", "fresh zeros", {}),
+        ("remnant", "fresh zeros", {"kills_daemon": True}),
     ],
 )
 def test_a_raw_unmap_that_meets_a_replacement_ends_the_job(

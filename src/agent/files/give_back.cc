@@ -2,8 +2,6 @@
 
 #include <sys/mman.h>
 
-#include <bitset>
-
 #include "agent/base/userfaultfd.h"
 #include "agent/evicting/move_turn.h"
 #include "agent/hooks/marks.h"
@@ -24,28 +22,39 @@ void await_events(int userfaultfd) {
   await_reading();
 }
 
+// The node ends the turn when it sees us wait for our event. Without one, the mapping had gone.
+bool replace(const Order& order, int file, const Link& link) {
+  const int sharing = order.task == Order::Task::map_shared ? MAP_SHARED : MAP_PRIVATE;
+  const Marks marks(order.range);
+  for (;; await_reading()) {
+    const MoveTurn turn(link);
+    if (!turn.is_held()) continue;
+    if (failed(sys(SYS_mmap, order.range.start, order.range.bytes(), PROT_READ, sharing | MAP_FIXED,
+                   file, order.offset))) {
+      return false;
+    }
+    if ((order.events & Order::kReplaced) == 0) return false;
+    marks.restore();
+    return true;
+  }
+}
+
 }  // namespace
 
 // A raw call may have put other memory there just before. Its event can come later than ours, and
 // the node finds it out as long as the order is claimed.
-void give_back(std::span<Order> orders, int file, int userfaultfd) {
-  std::bitset<job::Control::kMaxOrders> is_mapped;
+void give_back(std::span<Order> orders, int file, int userfaultfd, const Link& link) {
+  const Order* undone = nullptr;
   for (Order& order : orders) {
-    if (!order.leave_posted(Order::State::claimed)) continue;
-    const int sharing = order.task == Order::Task::map_shared ? MAP_SHARED : MAP_PRIVATE;
-    const Marks marks(order.range);
-    if (failed(sys(SYS_mmap, order.range.start, order.range.bytes(), PROT_READ, sharing | MAP_FIXED,
-                   file, order.offset))) {
-      continue;
-    }
-    marks.restore();
-    is_mapped[&order - orders.data()] = true;
+    if (!order.leave_posted(Order::State::claimed) || replace(order, file, link)) continue;
+    undone = &order;
+    break;
   }
   sys(SYS_close, file);
   await_events(userfaultfd);
   for (Order& order : orders) {
     if (order.state != Order::State::claimed) continue;
-    order.state = is_mapped[&order - orders.data()] ? Order::State::evicted : Order::State::kept;
+    order.state = &order != undone ? Order::State::evicted : Order::State::kept;
   }
 }
 

@@ -2,12 +2,13 @@
 
 #include <span>
 
+#include "agent/attaching/link.h"
 #include "agent/control.h"
 
 namespace pagelend::agent {
 
 /// Puts the kernel's own mappings of `file` in the place of paged ones, and closes it. It runs on
 /// the agent's thread, while hooks wait at their gate.
-void give_back(std::span<job::Order> orders, int file, int userfaultfd);
+void give_back(std::span<job::Order> orders, int file, int userfaultfd, const Link& link);
 
 }  // namespace pagelend::agent

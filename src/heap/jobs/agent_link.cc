@@ -2,8 +2,6 @@
 
 #include <immintrin.h>
 
-#include <random>
-
 #include "files/mapped/mapped_file.h"
 #include "heap/linux/proc_threads.h"
 #include "os/inherit_descriptor.h"
@@ -31,15 +29,6 @@ Fd inherited(const kept::Found<kept::Agent>* earlier, size_t place) {
                             : Fd();
 }
 
-// The kernel does not say whose unmap it reports. So the agent replaces a mapping in two parts, of
-// sizes that the program cannot know, and an event with any other range is a raw call's.
-uintptr_t secret_cut_of(Range range) {
-  static std::minstd_rand draw(std::random_device{}());
-  const size_t halves = range.bytes() / kOsPageBytes;
-  if (halves < 2) return range.end;
-  return range.start + kOsPageBytes * std::uniform_int_distribution<size_t>(1, halves - 1)(draw);
-}
-
 }  // namespace
 
 AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
@@ -63,11 +52,13 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
       try_again_(loop.timers(), [this] { wake(); }),
       await_calm_(loop.timers(), [this] { await_calm(); }),
       look_for_stop_(loop.timers(), [this] { look_for_stop(); }),
-      rest_(loop.timers(), [this] {
-        control_.free_buffer();
-        lone_agent_.reset();
-        lone_hook_.reset();
-      }) {
+      rest_(loop.timers(),
+            [this] {
+              control_.free_buffer();
+              lone_agent_.reset();
+              lone_hook_.reset();
+            }),
+      await_replacement_(loop.timers(), [this] { await_replacement(); }) {
   channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
   space_.residency().charge_inherited(0, hold_program());
   if (earlier != nullptr) {
@@ -175,6 +166,26 @@ void AgentLink::await_move() {
          Time::clock::now() < give_up) {
     _mm_pause();
   }
+  if (orders().is_giving_back() && !await_replacement_.running())
+    await_replacement_.start_in(next_glance_ = kRetryDelay);
+}
+
+// The kernel does not say whose unmap it reports, and after a raw call's the agent's causes none.
+// So the agent keeps its turn in `mmap`, and we end that only when it waits for an event of its
+// own. A kernel that hides where it sleeps leaves us to go by how long.
+void AgentLink::await_replacement() {
+  if (!orders().is_giving_back()) return;
+  const auto waits_for_event = [is_long = next_glance_ >= kFirstPatience](pid_t agent) {
+    const std::string place = sleeping_place(agent);
+    return place.empty() ? is_long && status_line(agent, "State:").find('D') != std::string::npos
+                         : place.starts_with("userfaultfd_");
+  };
+  if (!process_.look(waits_for_event)) {
+    next_glance_ = std::min(2 * next_glance_, kFirstPatience);
+    return await_replacement_.start_in(next_glance_);
+  }
+  orders().accept_replacement();
+  paging_.changes().apply();
 }
 
 void AgentLink::batch_settled() {
@@ -230,11 +241,8 @@ bool AgentLink::post_give_back() {
       continue;
     file = area.file;
     const auto task = area.shared ? job::Order::Task::map_shared : job::Order::Task::map_private;
-    const uintptr_t cut = secret_cut_of(area.range);
-    for (const Range part : {Range{area.range.start, cut}, {cut, area.range.end}}) {
-      if (!part.empty()) batch.push_back({part, area.within(part).offset, task});
-    }
-    if (batch.size() + 2 > job::Control::kMaxOrders) break;
+    batch.push_back({area.range, area.offset, task});
+    if (batch.size() == job::Control::kMaxOrders) break;
   }
   if (batch.empty()) {
     giving_back_ = false;

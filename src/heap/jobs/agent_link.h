@@ -74,6 +74,7 @@ class AgentLink final : AgentDriver::Thread {
   void wake() { driver().wake(); }
   void start_batch(job::Kind kind, size_t orders, int file) override;
   void await_move() override;
+  void await_replacement();
   void batch_settled() override;
   bool has_other_work() override;
   bool is_stopped() const override;
@@ -128,6 +129,8 @@ class AgentLink final : AgentDriver::Thread {
   Duration next_look_{};
   Timer look_for_stop_;
   Timer rest_;
+  Duration next_glance_{};
+  Timer await_replacement_;
   Lifetime lifetime_;
 };
 

@@ -39,6 +39,12 @@ std::optional<long> sleeping_call(pid_t thread) {
   return std::nullopt;
 }
 
+std::string sleeping_place(pid_t thread) {
+  std::string place;
+  std::ifstream(fmt::format("/proc/{}/wchan", thread)) >> place;
+  return place == "0" ? "" : place;
+}
+
 // The last two words are the stack pointer and the program counter.
 uintptr_t stack_pointer_of(pid_t thread) {
   std::ifstream text(fmt::format("/proc/{}/syscall", thread));

@@ -21,6 +21,8 @@ bool has_foreign_tracer(pid_t thread);
 bool has_exited(pid_t thread);
 /// The system call in which the thread sleeps, -1 if it sleeps elsewhere, or nothing if it runs.
 std::optional<long> sleeping_call(pid_t thread);
+/// The kernel's function in which it sleeps. It is empty if it runs, or if the kernel hides that.
+std::string sleeping_place(pid_t thread);
 /// It is zero for a thread that runs.
 uintptr_t stack_pointer_of(pid_t thread);
 

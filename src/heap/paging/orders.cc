@@ -77,13 +77,24 @@ void Orders::mark(Range range, uint8_t event) {
   }
 }
 
-// The orders may be an earlier daemon's. They stay claimed until all such events have been heard.
+// The orders may be an earlier daemon's.
+bool Orders::is_giving_back() const {
+  return busy_ && (control_->turn & job::Control::kMoving) != 0 &&
+         std::ranges::any_of(control_->orders, &job::Order::is_giving_back);
+}
+
+void Orders::accept_replacement() {
+  for (job::Order& order : control_->orders) {
+    if (order.is_giving_back()) order.events |= job::Order::kReplaced;
+  }
+  control_->turn = 0;
+}
+
+// They stay claimed until all such events have been heard.
 bool Orders::meets_give_back(Range range, bool is_move) const {
-  using Task = job::Order::Task;
   return busy_ && std::ranges::any_of(control_->orders, [&](const job::Order& order) {
-           return order.range.overlaps(range) && order.state == State::claimed &&
-                  (order.task == Task::map_private || order.task == Task::map_shared) &&
-                  (is_move || order.range != range);
+           return order.range.overlaps(range) && order.is_giving_back() &&
+                  (is_move || order.range != range || (order.events & job::Order::kReplaced) == 0);
          });
 }
 

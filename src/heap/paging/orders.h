@@ -68,6 +68,10 @@ class Orders {
   /// While reading: whether this unmap or move of the program's has met a mapping that is going
   /// back to the kernel. The agent may then have replaced what the program had put there.
   bool meets_give_back(Range range, bool is_move) const;
+  /// Whether the agent has taken its turn in order to replace a mapping.
+  bool is_giving_back() const;
+  /// Ends that turn. The unmap of the order's range is then the agent's.
+  void accept_replacement();
   /// At most Control::kMaxOrders, and only when not busy. They are sorted by address. `file` goes
   /// with Kind::give_back.
   void post(job::Kind kind, std::vector<Entry> orders, Settle settle, int file = -1);

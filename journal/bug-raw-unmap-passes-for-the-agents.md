@@ -1,0 +1,21 @@
+# A raw unmap passed for the agent's own
+
+**The bug.** The agent gives a file back by `mmap` over the paged mapping. If a raw call replaced that mapping just before, the agent's call caused no event, and the node heard the one unmap that it expected.
+The program then read the file's bytes in its own fresh memory. [Cutting each mapping at a secret page](decide-in-mmap.md) made that unlikely for large mappings, and did nothing for one of 4 KiB.
+
+| Option | Verdict |
+|---|---|
+| Give a mapping back before a hook leaves a small rest | Not built. It moves the threshold, and a rest of n pages is still guessed once in n. |
+| End the job when a small rest must go back | Not built. It ends correct programs. |
+| The node reads once `maps` shows the file and the agent sleeps in `mmap` | Not built. It reads all mappings for each one, and a process may have 8,192. |
+| **The agent keeps its turn during `mmap`, and the node ends that turn when `wchan` shows the wait for an event** | Built. The secret cut is gone. |
+
+**Why it is exact.** The node reads nothing during the agent's turn. So the agent's call either waits for its own event until the node has seen that, or returns with no mark on its order, and then the mapping had gone.
+An unmap that touches a claimed order without the mark is a raw call's. Its thread waits in the kernel until the node has read that event, and the node then ends the job.
+The mark is in the control memory, so it also serves the next daemon.
+
+**Cost.** One look at `/proc` and about 100 µs for each mapping, by estimate. A tracer that stops the agent inside that call now holds up the process's faults, as it does during a move.
+
+**Limit.** A daemon that may not inspect the agent, or a kernel without symbols, shows no `wchan`. The node then takes an uninterruptible sleep after 100 ms for that wait, so as not to hang.
+
+**Test.** `test_a_raw_unmap_that_meets_a_replacement_ends_the_job` has lost its expected failure. Its case in which the agent has begun now needs a mapping that advice has divided, since one call replaces all of any other.
