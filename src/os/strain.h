@@ -11,11 +11,11 @@ namespace pagelend {
 /// that is over before a thread could wake is not.
 class Strain {
  public:
-  void add(Duration work) { level_ = std::min(level_ + work, kHighest); }
+  void add(Duration work) { level_ += work; }
 
   bool is_high(Time now) {
     const Duration passed = std::min<Duration>(now - std::exchange(looked_, now), 1s);
-    level_ = std::max(level_ - passed * kBearablePercent / 100, 0ns);
+    level_ = std::clamp(level_ - passed * kBearablePercent / 100, 0ns, kHighest);
     return is_high_ = level_ > (is_high_ ? 0ns : kBurst);
   }
 

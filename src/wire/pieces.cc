@@ -44,8 +44,9 @@ MutableBytes join_in_place(MutableBytes packets, size_t each) {
   if (due.step == 0 || each != sizeof due + due.step) return {};
   const size_t count = divide_up(bytes, due.step);
   if (count > PieceHeader::kMaxPieces || packets.size() != bytes + count * sizeof due) return {};
-  for (due.index = 0; due.index < count; ++due.index) {
-    if (std::memcmp(&packets[due.index * each], &due, sizeof due) != 0) return {};
+  for (size_t index = 0; index < count; ++index) {
+    due.index = static_cast<uint8_t>(index);
+    if (std::memcmp(&packets[index * each], &due, sizeof due) != 0) return {};
   }
   for (size_t index = 0, at = 0; index < count; ++index, at += due.step) {
     std::memmove(&packets[at], &packets[index * each + sizeof due],

@@ -50,7 +50,9 @@ void Sender::send(const Address& to, MutableBytes datagram, size_t room) {
 
 MutableBytes Sender::prepare(size_t bytes, bool awaited) {
   const Duration cost = kCostOfCall + kCostOfPage * static_cast<int>(bytes / kPageBytes);
-  Task* task = workers_.takes(cost, awaited) ? ring_.vacancy() : nullptr;
+  if (!workers_.takes(cost, awaited)) return {};
+  if (ring_.vacancy() == nullptr) collect();
+  Task* task = ring_.vacancy();
   if (task == nullptr) return {};
   if (task->space.size() < bytes) task->space = std::vector<std::byte>(bytes);
   return task->datagram = MutableBytes(task->space).first(bytes);

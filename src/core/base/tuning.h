@@ -50,10 +50,11 @@ struct Tuning {
 
   /// The most that is charged at once, and so the most that one fault is given.
   size_t longest_run = part(256, 1, kRunPages);
-  /// How far one stream may be fetched ahead of its reader.
-  size_t stream_window = part(24, 1, 512);
+  /// How far one stream may be fetched ahead of its reader. Several extents keep several lenders
+  /// busy.
+  size_t stream_window = std::max(part(24, 1, 512), part(64, 0, 2048));
   /// Fetched pages that can be with workers. A window of requests and its installs should fit.
-  size_t page_buffers = 128 + part(256);
+  size_t page_buffers = 160 + part(192);
   /// What is read along with the first touch of a file that no other node has.
   size_t cold_read = part(32, 0, size_t{2} * kLongestTransfer);
   /// What one process's guesses may wait to be charged for. Further ones are dropped.

@@ -27,8 +27,10 @@ Ticket FetchClient::ask(Asker& asker, const Peer& lender, const SetId& set, Page
   if (urgent) {
     make_ready(last_ticket_, request);
   } else {
-    held_back_.push_back(last_ticket_);
-    held_for_[lender].push_back(last_ticket_);
+    std::deque<Ticket>& held = held_for_[lender];
+    if (held.empty()) turns_.push_back(lender);
+    held.push_back(last_ticket_);
+    ++held_;
     send_.soon();
   }
   return last_ticket_;
@@ -53,28 +55,23 @@ void FetchClient::make_ready(Ticket ticket, Request& request) {
   send_.soon();
 }
 
-const FetchClient::Request* FetchClient::unsent(Ticket ticket) const {
-  const auto found = requests_.find(ticket);
-  return found != requests_.end() && found->second.tries == 0 ? &found->second : nullptr;
-}
-
-// Each message wakes a lender, which costs both sides as much as several pages do. So the oldest
-// request takes later ones for its lender along, even somewhat past the window's edge.
+// Each message wakes a lender, which costs both sides as much as several pages do. So a lender gets
+// a whole run's worth in its turn, even somewhat past the window's edge. Taking turns also makes
+// several lenders work for one stream.
 void FetchClient::release_held() {
-  for (; !held_back_.empty() && window_.open(); held_back_.pop_front()) {
-    const Request* oldest = unsent(held_back_.front());
-    if (oldest == nullptr) continue;
-    std::deque<Ticket>& held = held_for_[oldest->lender];
+  for (; !turns_.empty() && window_.open(); turns_.pop_front()) {
+    const auto lender = held_for_.find(turns_.front());
+    std::deque<Ticket>& held = lender->second;
     const size_t full = ready_.size() + kRunPages;
-    for (; !held.empty() && ready_.size() < full && window_.ajar(); held.pop_front()) {
+    for (; !held.empty() && ready_.size() < full && window_.ajar(); held.pop_front(), --held_) {
       hurry(held.front());
     }
+    held.empty() ? void(held_for_.erase(lender)) : turns_.push_back(lender->first);
   }
-  if (held_back_.empty()) held_for_.clear();
 }
 
 void FetchClient::send_ready() {
-  if (!held_back_.empty() && window_.wide_open(held_back_.size())) release_held();
+  if (window_.wide_open(held_)) release_held();
   send_.cancel();
   while (!ready_.empty()) {
     // Each pass takes the first request and those that can share its message.
@@ -184,7 +181,7 @@ std::optional<FetchClient::Request> FetchClient::remove(Ticket ticket) {
   const Request request = found->second;
   requests_.erase(found);
   if (request.tries > 0) window_.finished(1);
-  if (!held_back_.empty()) send_.soon();
+  if (held_ > 0) send_.soon();
   if (requests_.empty()) ask_again_.cancel();
   return request;
 }

@@ -59,7 +59,6 @@ class FetchClient {
   };
 
   void make_ready(Ticket ticket, Request& request);
-  const Request* unsent(Ticket ticket) const;
   void release_held();
   void send_ready();
   void ask_again();
@@ -79,10 +78,11 @@ class FetchClient {
   Ticket last_ticket_ = 0;
   /// 25 Gb/s for a millisecond, and less than a switch holds for one port.
   Window window_{384};
-  /// What waits for the window, oldest first, and the same for each lender. Both also have requests
-  /// that have been sent or have ended since.
-  std::deque<Ticket> held_back_;
+  /// What waits for the window, and some requests that have been sent or have ended since.
   std::unordered_map<Peer, std::deque<Ticket>, Hash> held_for_;
+  size_t held_ = 0;
+  /// Those lenders, in the order of their turns.
+  std::deque<Peer> turns_;
   std::vector<Ticket> ready_;
   FetchPages message_;
   Timer send_;

@@ -24,8 +24,9 @@ Fetches::~Fetches() {
 }
 
 void Fetches::fetch(PageIndex index, Urgency urgency, FetchDone done) {
-  const auto [place, is_new] = pending_.try_emplace(index);
-  Pending& pending = place->second;
+  const auto found = pending_.find(index);
+  const bool is_new = found == pending_.end();
+  Pending& pending = is_new ? add_pending(index) : found->second;
   pending.waiters.push_back(std::move(done));
   if (is_new) {
     pending.serial = ++last_serial_;
@@ -33,6 +34,16 @@ void Fetches::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   }
   raise(index, pending, urgency);
   if (is_new) look(index, pending);
+}
+
+Fetches::Pending& Fetches::add_pending(PageIndex index) {
+  if (spare_.empty()) return pending_[index];
+  auto entry = std::move(spare_.back());
+  spare_.pop_back();
+  entry.key() = index;
+  entry.mapped().waiters.clear();
+  entry.mapped() = {.waiters = std::move(entry.mapped().waiters)};
+  return pending_.insert(std::move(entry)).position->second;
 }
 
 void Fetches::hurry(PageIndex index) {
@@ -193,7 +204,9 @@ void Fetches::deliver(PageIndex index, const Fetched& fetched) {
     const auto found = pending_.find(index);
     if (found == pending_.end() || found->second.serial != serial) return;
     if (next == found->second.waiters.size()) {
-      pending_.erase(found);
+      auto entry = pending_.extract(found);
+      if (spare_.size() <= pending_.size()) spare_.push_back(std::move(entry));
+      if (pending_.empty()) spare_.resize(1);
       if (pending_.empty()) drop_deadlines();
       return;
     }

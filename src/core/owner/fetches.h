@@ -95,6 +95,7 @@ class Fetches : FetchClient::Asker {
   void unanswered(PageIndex index) override { fail(index, Failure::unanswered); }
   void overdue(PageIndex index) override;
 
+  Pending& add_pending(PageIndex index);
   void raise(PageIndex index, Pending& pending, Urgency urgency);
   void look(PageIndex index, Pending& pending);
   bool ask_mirror(PageIndex index, Pending& pending, Copy copy);
@@ -110,6 +111,8 @@ class Fetches : FetchClient::Asker {
   PageCipher& cipher_;
   Locator& locator_;
   std::unordered_map<PageIndex, Pending> pending_;
+  /// Entries to reuse while fetches flow, each of which saves two allocations.
+  std::vector<decltype(pending_)::node_type> spare_;
   uint64_t last_serial_ = 0;
   std::deque<Deadline> deadlines_;
   Timer deadline_;

@@ -6,6 +6,15 @@ namespace pagelend::pager {
 
 using State = Page::State;
 
+namespace {
+
+/// A thread that has caught up with a long stream would fault on every few pages. So it sleeps this
+/// much longer, in which time no more than that many pages come at 25 Gb/s.
+constexpr Duration kLieIn = 300us;
+constexpr size_t kLongStreamBytes = 128 * kPageBytes;
+
+}  // namespace
+
 Loader::Loader(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& space,
                ProcessMemory& memory)
     : timers_(timers),
@@ -14,7 +23,10 @@ Loader::Loader(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& sp
       space_(space),
       memory_(memory),
       retry_(timers, [this] { install_delayed(); }),
-      wake_early_(timers, [this] { wake_early(); }) {}
+      wake_early_(timers, [this] { wake_early(); }),
+      wake_late_(timers, [this] {
+        for (const Range range : std::exchange(lying_in_, {})) memory_.wake(range);
+      }) {}
 
 void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
                   std::optional<Time> fault, std::shared_ptr<Receipt> receipt) {
@@ -99,7 +111,15 @@ void Loader::join(PageRef page, bool writable, Time fault) {
   if (std::exchange(load.woken, false)) return;
   if (load.faults.size() < kMaxWaiters) load.faults.push_back(fault);
   if (load.faults.size() > 1 || load.outcome) return;
+  load.lies_in = load.urgency == Urgency::ahead && is_in_long_stream(page.origin());
   load.claim ? load.claim->hurry() : hurry(load.key);
+}
+
+bool Loader::is_in_long_stream(uintptr_t origin) {
+  return std::ranges::all_of(std::array{kLongStreamBytes / 2, kLongStreamBytes}, [&](size_t bytes) {
+    const PageRef later = space_.table().find_unfolded(origin + bytes);
+    return later && later->state == State::loading;
+  });
 }
 
 // It takes a loop that is awake, and has no other page to attend to meanwhile.
@@ -149,11 +169,14 @@ void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, boo
 void Loader::guess(std::vector<uintptr_t> addresses, Urgency urgency, bool writable,
                    const std::shared_ptr<Receipt>& receipt) {
   if (paused_) return;
-  std::erase_if(addresses, [this](uintptr_t address) {
+  const auto is_refused = [this](uintptr_t address) {
     const PageRef page = space_.table().find(address);
     return page && page->state == State::absent && !page.is_read_only() &&
            page->source != Page::Source::zeros && !known_access_.admit_guess(page.range());
-  });
+  };
+  // The proof for a stream's farthest page covers the others.
+  if (addresses.size() > kRunPages && is_refused(addresses.back())) addresses.pop_back();
+  std::erase_if(addresses, is_refused);
   prefetch(addresses, urgency, writable, receipt);
 }
 
@@ -237,7 +260,7 @@ void Loader::install(Load& load, Bytes bytes) {
        .range = page.range(),
        .offset = page.range().start - page.origin(),
        .writable = load.writable,
-       .waiters = load.woken ? 0 : load.faults.size(),
+       .waiters = load.woken || load.lies_in ? 0 : load.faults.size(),
        .image = image != nullptr ? image->files().get() : nullptr,
        .image_page = page.file_page(),
        .also = image != nullptr && !bytes.empty() ? image->expect(page.file_page())
@@ -272,7 +295,12 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
     if (filled.status == ProcessMemory::Status::unmapped) note_unmapped(install.range);
     return abandon(load, page);
   }
-  if (install.waiters == 0 && !load.faults.empty() && !load.woken) memory_.wake(install.range);
+  if (load.lies_in) {
+    lying_in_.push_back(install.range);
+    wake_late_.no_later_than(timers_.now() + kLieIn);
+  } else if (install.waiters == 0 && !load.faults.empty() && !load.woken) {
+    memory_.wake(install.range);
+  }
   const bool is_charged = load.charge.pages() > 0;
   if (is_charged || !load.faults.empty()) count(load, page);
   if (load.receipt) load.receipt->installed = true;
@@ -290,7 +318,7 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
 }
 
 void Loader::count(const Load& load, PageRef page) {
-  const Time now = load.faults.empty() ? Time() : memory_.clock();
+  const Time now = load.faults.empty() ? Time() : memory_.clock() + (load.lies_in ? kLieIn : 0us);
   // A page that the node has read ahead may be on a lender before the job first wants it.
   const bool was_read = load.outcome == Outcome::disk || !page->touched;
   if (was_read && page->source == Page::Source::file) ++page.chunk->file->disk_reads;

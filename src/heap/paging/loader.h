@@ -90,6 +90,8 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
     std::unique_ptr<HeldPage> held;
     /// Its one waiter has been woken early, and has not been seen to fault again.
     bool woken = false;
+    /// Its waiters are woken only a little after it has come.
+    bool lies_in = false;
     /// For a page of an image.
     std::unique_ptr<Image::Claim> claim;
   };
@@ -108,6 +110,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   void abandon(const Load& load, PageRef page);
   void install_delayed();
   void complete_marked();
+  bool is_in_long_stream(uintptr_t origin);
   void plan_early_wake(const std::weak_ptr<Load>& load, Time fault);
   void wake_early();
 
@@ -129,6 +132,8 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   std::weak_ptr<Load> to_wake_;
   Range woken_;
   Timer wake_early_;
+  std::vector<Range> lying_in_;
+  Timer wake_late_;
   Lifetime lifetime_;
 };
 
