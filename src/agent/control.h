@@ -9,6 +9,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 
 namespace pagelend::job {
 
@@ -220,9 +221,14 @@ struct Growth {
 };
 
 struct Control {
-  /// A small node uses only a part of each.
-  static constexpr size_t kMaxOrders = 256;
-  static constexpr size_t kBufferBytes = 2 * kMaxOrders * kOsPageBytes;
+  /// A small node uses only a part of each. A page that is dropped needs no place in the buffer.
+  static constexpr size_t kMaxOrders = 768;
+  static constexpr size_t kBufferBytes = size_t{2} << 20U;
+
+  /// No other order is posted or claimed.
+  std::span<Order> batch() {
+    return std::span(orders).first(std::min<size_t>(orders_in_batch, kMaxOrders));
+  }
 
   /// A thread that unmaps memory waits until the node has read the event, and the kernel moves no
   /// page meanwhile. So as long as reading events and moving take turns, and the node cancels
@@ -248,6 +254,8 @@ struct Control {
   std::atomic<uint64_t> resuming;
   /// For the next daemon: the first this many orders are evictions that have not been settled.
   std::atomic<uint32_t> unsettled_evictions;
+  /// Set by the node, before it posts them.
+  std::atomic<uint32_t> orders_in_batch;
   Grant grant;
   Call call;
   std::array<Order, kMaxOrders> orders;
@@ -268,10 +276,9 @@ struct Control {
   Core core;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
 };
-static_assert(offsetof(Control, buffer) == 3 * kOsPageBytes, "a running agent has it there");
+static_assert(offsetof(Control, buffer) == 7 * kOsPageBytes, "a running agent has it there");
 
-/// The agent's staging area follows its doorbell. Each of three kinds of victims has room for a
-/// whole batch.
-inline constexpr size_t kStagingBytes = 3 * Control::kBufferBytes;
+/// The agent's staging area follows its doorbell. It has room for a whole batch.
+inline constexpr size_t kStagingBytes = 2 * Control::kMaxOrders * kOsPageBytes;
 
 }  // namespace pagelend::job

@@ -174,7 +174,7 @@ class Session {
       if (!from.empty()) told.state = may_give_up ? State::under_way : State::trusted;
       const long result = change();
       if (may_give_up) told.state = failed(result) ? State::failed : State::trusted;
-      for (job::Order& order : process->control->orders) {
+      for (job::Order& order : process->control->batch()) {
         if (order.range.overlaps(from) || order.range.overlaps(to)) {
           order.leave_posted(job::Order::State::cancelled);
         }

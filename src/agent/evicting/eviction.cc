@@ -135,7 +135,9 @@ void Eviction::carry_out(std::span<Order> orders) {
       pages_at(reinterpret_cast<uintptr_t>(process->staging), sizeof process->staging);
   if (is_any_locked(staging)) sys(SYS_munlock, staging.start, staging.bytes());
   node_is_stopped_ = false;
-  Victim room[2 * Control::kMaxOrders];
+  // It is not initialised, so that short batches touch little of the stack.
+  alignas(Victim) std::byte bytes[2 * Control::kMaxOrders * sizeof(Victim)];
+  auto* const room = reinterpret_cast<Victim*>(bytes);
   size_t count = 0;
   for (Order& order : orders) {
     if (order.events != 0) order.leave_posted(State::cancelled);
@@ -200,7 +202,7 @@ void Eviction::unprotect_what_stays(Victims victims) const {
 
 void Eviction::take(Victims victims) {
   const auto is_untried = [](const Victim& victim) { return victim.fate == Fate::untried; };
-  staging_.begin();
+  staging_.begin(victims);
   for_each_run(victims, is_untried, [&](Victims run) {
     if (run.size() > 1) stage(run);
     // A page's halves may lie in different mappings, and one may be missing, shared or pinned.

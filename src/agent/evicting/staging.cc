@@ -19,8 +19,8 @@ namespace {
 using Fate = Victim::Fate;
 using Task = job::Order::Task;
 
-constexpr size_t kZoneBytes = sizeof(Process::staging) / 3;
-constexpr size_t kZoneHalves = kZoneBytes / kOsPageBytes;
+constexpr size_t kAllHalves = sizeof(Process::staging) / kOsPageBytes;
+constexpr size_t kMostDirty = job::Control::kBufferBytes / kOsPageBytes;
 /// Each takes about a millisecond. What they have not cleared of suspicion is put back.
 constexpr int kMaxMigrations = 12;
 
@@ -41,6 +41,18 @@ bool has_frame(uintptr_t half) {
   unsigned char resident = 1;
   sys(SYS_mincore, half, kOsPageBytes, &resident);
   return (resident & 1U) != 0;
+}
+
+using Halves = std::bitset<kAllHalves>;
+
+// Its caller is recursive, and the stack has no room for the entries at each depth.
+[[gnu::noinline]] Halves swapped_with_frame(const PageMap& page_map, Range range) {
+  uint64_t entries[kAllHalves] = {};
+  page_map.read(range, entries);
+  Halves found;
+  for (size_t i = 0; i < range.bytes() / kOsPageBytes; ++i)
+    found[i] = PageMap::is_swapped(entries[i]) && has_frame(range.start + i * kOsPageBytes);
+  return found;
 }
 
 bool machine_has_swap() {
@@ -111,7 +123,7 @@ bool free_and_copy(std::span<Victim*> dirty, const int (&pipe)[2]) {
     const long held = sys(SYS_vmsplice, pipe[1], &from, 1, SPLICE_F_NONBLOCK);
     if (held <= 0) return false;
     advise(pages_at(address_of(dirty.front()->staged), held), MADV_FREE);
-    iovec to[kZoneHalves];
+    iovec to[kMostDirty];
     count = held / kOsPageBytes;
     for (size_t i = 0; i < count; ++i) to[i] = {dirty[i]->copy(), kOsPageBytes};
     if (sys(SYS_readv, pipe[0], to, count) != held) return false;
@@ -146,7 +158,7 @@ Staging::Zone Staging::zone_of(const Victim& victim) {
 }
 
 Range Staging::used(Zone zone) const {
-  return pages_at(address_of(&process->staging[zone * kZoneBytes]), used_bytes_[zone]);
+  return pages_at(all_staging().start + starts_[zone], used_bytes_[zone]);
 }
 
 bool Staging::are_neighbours(const Victim& earlier, const Victim& later) {
@@ -157,7 +169,7 @@ bool Staging::are_neighbours(const Victim& earlier, const Victim& later) {
 // notice of such a page, and older kernels go wrong when they map one that has been moved.
 void Staging::swap_in(Range range, bool from_device) const {
   if (!has_swap_) return;
-  uint64_t entries[kZoneHalves] = {};
+  uint64_t entries[kAllHalves];
   const bool known = page_map_.read(range, entries);
   for (size_t i = 0; i < range.bytes() / kOsPageBytes; ++i) {
     const uintptr_t half = range.start + i * kOsPageBytes;
@@ -166,16 +178,24 @@ void Staging::swap_in(Range range, bool from_device) const {
   }
 }
 
-void Staging::begin() { has_swap_ = machine_has_swap(); }
+void Staging::begin(std::span<const Victim> victims) {
+  has_swap_ = machine_has_swap();
+  size_t halves[kZones] = {};
+  for (const Victim& victim : victims) ++halves[zone_of(victim)];
+  const size_t spare = (kAllHalves - victims.size()) / kZones;
+  for (size_t zone = 0; zone < kZones; ++zone)
+    starts_[zone + 1] = starts_[zone] + (halves[zone] + spare) * kOsPageBytes;
+}
 
 long Staging::take(std::span<Victim> run) {
   const Zone zone = zone_of(run.front());
   const Range from{run.front().address, run.back().range().end};
   swap_in(from, std::ranges::any_of(
                     run, [](const Victim& victim) { return victim.order->task != Task::drop; }));
+  const size_t room = starts_[zone + 1] - starts_[zone];
   long bytes = -EAGAIN;
   // A place in which a reader has left a page is passed over.
-  for (; used_bytes_[zone] + from.bytes() <= kZoneBytes; used_bytes_[zone] += kOsPageBytes) {
+  for (; used_bytes_[zone] + from.bytes() <= room; used_bytes_[zone] += kOsPageBytes) {
     bytes = move(userfaultfd_, from, used(zone).end);
     if (bytes != -EEXIST) break;
     littered_ = true;
@@ -229,7 +249,7 @@ void Staging::release(std::span<Victim> victims) {
 // MADV_FREE marks a page as clean, and MADV_PAGEOUT then frees it only if it still is and nothing
 // else refers to it. So a write that comes after the copy keeps the page, if its writer marks it.
 void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean) {
-  Victim* to_copy[kZoneHalves];
+  Victim* to_copy[kMostDirty];
   size_t count = 0;
   for (Victim& victim : victims) {
     if (victim.fate == Fate::staged && zone_of(victim) == kDirty) to_copy[count++] = &victim;
@@ -241,12 +261,12 @@ void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool cle
   lacks_pipe_ |= dirty && !copied;
   if (clean) advise(used(kClean), MADV_FREE);
   const bool reclaims[kZones] = {copied, clean, false};
-  uint64_t entries[2 * kZoneHalves];
+  uint64_t entries[kAllHalves];
   bool known[kZones] = {};
   for (const Zone zone : {kDirty, kClean}) {
     if (!reclaims[zone]) continue;
     advise(used(zone), MADV_PAGEOUT);
-    known[zone] = page_map_.read(used(zone), &entries[zone * kZoneHalves]);
+    known[zone] = page_map_.read(used(zone), &entries[starts_[zone] / kOsPageBytes]);
   }
   for (Victim& victim : victims) {
     if (victim.fate != Fate::staged || !(zone_of(victim) == kDirty ? dirty : clean)) continue;
@@ -279,12 +299,7 @@ void Staging::release_by_migration(std::span<Victim> victims, Zone zone, int& ca
     return;
   }
   // Only this thread maps a staged page again, so one that is mapped now was not passed over.
-  uint64_t entries[kZoneHalves] = {};
-  if (has_swap_) page_map_.read(range, entries);
-  std::bitset<kZoneHalves> passed_over;
-  for (size_t i = 0; i < range.bytes() / kOsPageBytes; ++i) {
-    passed_over[i] = PageMap::is_swapped(entries[i]) && has_frame(range.start + i * kOsPageBytes);
-  }
+  const Halves passed_over = has_swap_ ? swapped_with_frame(page_map_, range) : Halves();
   for (Victim& victim : victims) {
     if (!is_wanted(victim)) continue;
     // A child that is forked before a page is back gets this copy.

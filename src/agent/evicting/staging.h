@@ -47,8 +47,8 @@ class Staging {
  public:
   Staging(int userfaultfd, int guard);
 
-  /// Comes before the first `take` of a batch.
-  void begin();
+  /// Comes before the first `take` of a batch, and divides the area among its kinds of victims.
+  void begin(std::span<const Victim> victims);
   /// Whether one move can take `later` with `earlier`.
   static bool are_neighbours(const Victim& earlier, const Victim& later);
   /// Gives how many of the neighbours are now `staged`, or a negative errno if none is. It waits
@@ -83,6 +83,8 @@ class Staging {
 
   int userfaultfd_;
   int guard_;
+  /// In bytes from the start of the area. Each zone ends where the next one starts.
+  size_t starts_[kZones + 1] = {};
   size_t used_bytes_[kZones] = {};
   /// It may hold pages that are neither of files nor freed by the check.
   bool littered_ = false;

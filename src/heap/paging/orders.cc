@@ -13,6 +13,7 @@ void Orders::post(job::Kind kind, std::vector<Entry> orders, Settle settle, int 
   orders_ = std::move(orders);
   abandoned_.clear();
   settle_ = std::move(settle);
+  control_->orders_in_batch = static_cast<uint32_t>(orders_.size());
   for (size_t i = 0; i < orders_.size(); ++i) {
     job::Order& shared = control_->orders[i];
     shared.range = orders_[i].range;
@@ -28,7 +29,7 @@ void Orders::post(job::Kind kind, std::vector<Entry> orders, Settle settle, int 
 }
 
 std::vector<Orders::Entry> Orders::unsettled() {
-  for (job::Order& order : control_->orders) order.leave_posted(State::cancelled);
+  for (job::Order& order : control_->batch()) order.leave_posted(State::cancelled);
   std::vector<Entry> entries(
       std::min<size_t>(control_->unsettled_evictions, job::Control::kMaxOrders));
   for (size_t i = 0; i < entries.size(); ++i) {
@@ -131,6 +132,7 @@ bool Orders::finish() {
     settle(i, state);
   }
   control_->unsettled_evictions = 0;
+  control_->orders_in_batch = 0;
   orders_.clear();
   busy_ = false;
   agent_.batch_settled();

@@ -57,14 +57,19 @@ PageRef PageTable::find(uintptr_t address) {
 }
 
 PageRef PageTable::find_unfolded(uintptr_t address) {
-  return is_folded_at(address) ? PageRef{} : find(address);
+  Chunk* chunk = chunk_at(address);
+  if (chunk == nullptr || chunk->is_folded()) return {};
+  return {chunk, (address - chunk->origin) / kPageBytes};
 }
 
 PageRef PageTable::at_key(uint64_t key) {
-  const auto found = by_id_.find(key / Chunk::kMaxPages);
+  if (last_by_id_ == nullptr || last_by_id_->id != key / Chunk::kMaxPages) {
+    const auto found = by_id_.find(key / Chunk::kMaxPages);
+    if (found == by_id_.end()) return {};
+    last_by_id_ = found->second;
+  }
   const size_t index = key % Chunk::kMaxPages;
-  if (found == by_id_.end() || index >= found->second->pages.size()) return {};
-  return {found->second, index};
+  return index < last_by_id_->pages.size() ? PageRef{last_by_id_, index} : PageRef{};
 }
 
 std::vector<Chunk*> PageTable::overlapping(Range range) {
@@ -150,6 +155,7 @@ void PageTable::move(Chunk& chunk, uintptr_t start) {
 void PageTable::erase(Chunk& chunk) {
   bytes_ -= bytes_of(chunk);
   by_id_.erase(chunk.id);
+  last_by_id_ = nullptr;
   shortcut_at(chunk.range.start) = nullptr;
   chunks_.erase(chunks_.find(chunk.range.start));
 }

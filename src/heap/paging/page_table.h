@@ -163,6 +163,8 @@ class PageTable {
   /// By the start of their range.
   std::map<uintptr_t, Chunk> chunks_;
   tsl::robin_map<uint64_t, Chunk*> by_id_;
+  /// Victims come in runs.
+  Chunk* last_by_id_ = nullptr;
   /// A cache of `chunks_`, whose search misses the processor's caches a dozen times. A chunk can
   /// be only at the place of its start. Its size is a power of two.
   std::vector<Chunk*> shortcuts_ = std::vector<Chunk*>(1);

@@ -41,7 +41,7 @@ Task FakeAgent::change_layout(Range from, Range to, pid_t thread, Task change) {
   co_await layout_.lock();
   co_await change;
   co_await process_.threads.yield();
-  for (Order& order : control_->orders) {
+  for (Order& order : control_->batch()) {
     if (order.range.overlaps(from) || order.range.overlaps(to))
       order.leave_posted(State::cancelled);
   }
