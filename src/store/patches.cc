@@ -7,11 +7,10 @@ namespace pagelend {
 namespace {
 
 /// A patch costs its size in memory for as long as its page is away. A third of a page is the most.
-constexpr size_t kMaxBlocks = 84;
-constexpr size_t kBlocksInLine = kLineBytes / kBlockBytes;
-/// All lines of a page may be amended after its patch has reached that size.
-constexpr size_t kMaxAmendedBlocks =
-    kMaxBlocks + kPageBytes / kLineBytes * Patches::kMaxAmendedInLine;
+constexpr size_t kMaxWords = 270;
+constexpr size_t kWordsInLine = kLineBytes / kWordBytes;
+// All lines of a page may be amended after its patch has reached that size.
+static_assert(kMaxWords + kPageBytes / kLineBytes * Patches::kMaxAmendedInLine <= Words::kMost);
 /// A sketch takes a 28th of a page, so pages are watched only while this share of them pay.
 constexpr double kLeastPaid = 0.25;
 constexpr double kOutcomesRecalled = 128;
@@ -25,36 +24,10 @@ constexpr uint32_t kEvictionsForEachLook = 4;
 constexpr size_t kSheddingPages = 128;
 constexpr size_t kLooksToShed = 4096;
 
-template <class Record>
-Record read_record(Bytes bytes) {
-  Record record;  // NOLINT(*-member-init)
-  std::memcpy(&record, bytes.data(), sizeof record);
-  return record;
-}
+using PageBytes = std::array<std::byte, kPageBytes>;
 
-/// Visits the offset of each block in its page.
-template <class Visit>
-void for_each_block(const Blocks& blocks, Visit visit) {
-  for (size_t at = blocks._Find_first(); at < blocks.size(); at = blocks._Find_next(at)) {
-    visit(at * kBlockBytes);
-  }
-}
-
-/// How many of the blocks lie before this offset in the page.
-size_t count_before(const Blocks& blocks, size_t offset) {
-  return (blocks << (blocks.size() - offset / kBlockBytes)).count();
-}
-
-/// Gives up once there are more than `most`.
-std::optional<Blocks> blocks_not_zero(Bytes page, size_t most) {
-  constexpr std::array<std::byte, kBlockBytes> kZeroBlock{};
-  Blocks blocks;
-  for (size_t at = 0, count = 0; at < blocks.size(); ++at) {
-    if (std::memcmp(&page[at * kBlockBytes], kZeroBlock.data(), kBlockBytes) == 0) continue;
-    if (++count > most) return std::nullopt;
-    blocks.set(at);
-  }
-  return blocks;
+void bring_into_cache(Bytes bytes) {
+  for (size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at], 0, 2);
 }
 
 }  // namespace
@@ -95,11 +68,15 @@ void Patches::finish_inheriting(const kept::Estate::Node& earlier) {
   for (auto index = static_cast<Slot>(entries_.size()); index-- > 0;) {
     if (entries_[index].references == 0) free_slots_.push_back(kFirstSlot + index);
   }
-  Shelves::for_each(earlier, [this](Slot slot, Bytes patch) {
+  const auto key = earlier.newest<kept::Patches>();
+  Shelves::for_each(earlier, [&](Slot slot, Bytes patch) {
+    if (!key || (*key)->are_of_words == 0)
+      throw std::runtime_error("its pages have patches of an earlier release");
     if (!has(slot) || entry_of(slot).references == 0 || !patches_.find(slot).empty()) return;
     // The daemon may have died in `rebase`. The new base then has the patch's bytes already.
-    const Slot base = entry_of(slot).base;
-    if (header_of(slot, patch).relative_to.value_or(base) == base) patches_.put(slot, patch);
+    const uint64_t relative_to = Patch::unpack(patch).check.relative_to;
+    if (relative_to == Patch::Check::kWhole || relative_to == entry_of(slot).base)
+      patches_.put(slot, patch);
   });
   settle();
 }
@@ -120,89 +97,73 @@ bool Patches::follow_changes(Slot slot) {
 
 std::optional<Patches::Slot> Patches::store(std::optional<Slot> before, Bytes page, Age age) {
   if (const auto slot = before ? store_changes(*before, page, age) : std::nullopt) return slot;
-  const std::optional<Blocks> blocks = blocks_not_zero(page, most_blocks());
-  return blocks ? std::optional(add(kZeros, {*blocks, sketch(page).mac}, page)) : std::nullopt;
+  const std::optional<Words> words = Words::not_zero(page, most_words());
+  return words ? std::optional(add(kZeros, {sketch(page).mac}, *words, page)) : std::nullopt;
 }
 
 std::optional<Patches::Slot> Patches::store_changes(Slot before, Bytes page, Age age) {
-  const Bytes found = watches_.find(before);
-  if (found.empty()) return std::nullopt;
-  const auto watch = read_record<Watch>(found);
-  watches_.erase(before);
+  expect(before);
+  const Bytes watched = watches_.find(before);
+  if (watched.empty()) return std::nullopt;
+  bring_into_cache(watched);
   const Sketcher::Result now = sketch(page);
-  const Blocks blocks = watch.patched | now.sketch.changes_since(watch.sketch);
+  Sketch fetched;  // NOLINT(*-member-init)
+  std::memcpy(&fetched, watched.data(), sizeof fetched);
+  const Words patched(watched.subspan(sizeof fetched));
+  const std::optional<Words> words = patched.with(now.sketch.changes_since(fetched), most_words());
+  watches_.erase(before);
   const Slot base = base_of(before);
   // A base that no lender has would have to be pushed, and its bytes are gone.
-  const bool pays = blocks.count() <= most_blocks() && !scratch_.pages().wants_bytes(base);
+  const bool pays = words && !scratch_.pages().wants_bytes(base);
   learn(pays);
   settle();
   if (!pays) return std::nullopt;
   scratch_.retain(base);
   scratch_.pages().evicted(base, {}, age);
-  return blocks.none() ? base : add(base, {blocks, now.mac}, page);
+  return words->size() == 0 ? base : add(base, {now.mac}, *words, page);
 }
 
-Patches::PatchHeader Patches::header_of(Slot slot, Bytes patch) {
-  return patch.empty() ? PatchHeader{.relative_to = base_of(slot)}
-                       : read_record<PatchHeader>(patch);
+Patch Patches::patch_of(Slot slot) {
+  const Bytes packed = patches_.find(slot);
+  return packed.empty() ? Patch{.check = {.relative_to = base_of(slot)}} : Patch::unpack(packed);
 }
 
 Patches::Line Patches::line_of(Slot slot, size_t line) {
-  const Bytes patch = patches_.find(slot);
-  const Blocks blocks = header_of(slot, patch).blocks;
-  Line parts{.base = base_of(slot), .may_amend = blocks.count() < most_blocks()};
-  for (size_t block = 0; block < kBlocksInLine; ++block) {
-    if (blocks[line * kBlocksInLine + block]) parts.blocks |= 1U << block;
-  }
-  if (parts.blocks == 0) return parts;
-  parts.bytes =
-      patch.subspan(sizeof(PatchHeader) + count_before(blocks, line * kLineBytes) * kBlockBytes,
-                    std::popcount(parts.blocks) * kBlockBytes);
+  const Patch patch = patch_of(slot);
+  Line parts{.base = base_of(slot), .may_amend = patch.words.size() < most_words()};
+  const uint16_t* first = std::ranges::lower_bound(patch.words, line * kWordsInLine);
+  for (const uint16_t* word = first; word != patch.words.end() && *word / kWordsInLine == line;
+       ++word)
+    parts.words |= 1U << *word % kWordsInLine;
+  parts.bytes = patch.values.subspan(static_cast<size_t>(first - patch.words.begin()) * kWordBytes,
+                                     std::popcount(parts.words) * kWordBytes);
   return parts;
 }
 
+// Only the line and the patch's words are known of the page.
 std::optional<Patches::Slot> Patches::amend(Slot slot, size_t offset, Bytes before, Bytes after) {
-  const Bytes old = patches_.find(slot);
-  PatchHeader header = header_of(slot, old);
-  const Bytes kept =
-      old.empty() ? old : old.subspan(sizeof header, header.blocks.count() * kBlockBytes);
-  const size_t head = count_before(header.blocks, offset) * kBlockBytes;
-  const size_t tail = count_before(header.blocks, offset + kLineBytes) * kBlockBytes;
-  for (size_t at = 0, next = head; at < kLineBytes; at += kBlockBytes) {
-    const bool is_patched = header.blocks[(offset + at) / kBlockBytes];
-    const std::byte* was =
-        is_patched ? &kept[std::exchange(next, next + kBlockBytes)] : &before[at];
-    if (std::memcmp(was, &after[at], kBlockBytes) == 0) continue;
-    header.blocks.set((offset + at) / kBlockBytes);
-    header.mac ^= sketcher().mac_of_block(offset + at, was) ^
-                  sketcher().mac_of_block(offset + at, &after[at]);
-  }
-  if (header.blocks.count() > kMaxAmendedBlocks) return std::nullopt;
-
-  std::array<std::byte, sizeof header + kMaxAmendedBlocks * kBlockBytes>
-      patch;  // NOLINT(*-member-init)
-  std::memcpy(patch.data(), &header, sizeof header);
-  std::byte* end = std::copy_n(kept.data(), head, &patch[sizeof header]);
+  Patch patch = patch_of(slot);
+  PageBytes page;  // NOLINT(*-member-init)
+  std::memcpy(&page[offset], before.data(), kLineBytes);
+  patch.write_to(page);
+  Words words = patch.words;
   for (size_t at = 0; at < kLineBytes; at += kBlockBytes) {
-    if (header.blocks[(offset + at) / kBlockBytes]) end = std::copy_n(&after[at], kBlockBytes, end);
+    const std::byte* was = &page[offset + at];
+    if (std::memcmp(was, &after[at], kBlockBytes) == 0) continue;
+    patch.check.mac ^= sketcher().mac_of_block(offset + at, was) ^
+                       sketcher().mac_of_block(offset + at, &after[at]);
+    for (size_t in = 0; in < kBlockBytes; in += kWordBytes) {
+      if (std::memcmp(was + in, &after[at + in], kWordBytes) == 0) continue;
+      if (!words.insert((offset + at + in) / kWordBytes)) return std::nullopt;
+    }
   }
-  end = std::copy_n(kept.data() + tail, kept.size() - tail, end);
+  std::memcpy(&page[offset], after.data(), kLineBytes);
   const Slot base = base_of(slot);
   if (base != kZeros) scratch_.retain(base);
-  return add(base, {patch.data(), end});
+  return add(base, patch.check, words, page);
 }
 
-Patches::Slot Patches::add(Slot base, const PatchHeader& header, Bytes page) {
-  std::array<std::byte, sizeof header + kMaxBlocks * kBlockBytes> patch;  // NOLINT(*-member-init)
-  std::memcpy(patch.data(), &header, sizeof header);
-  size_t bytes = sizeof header;
-  for_each_block(header.blocks, [&](size_t offset) {
-    std::memcpy(&patch[std::exchange(bytes, bytes + kBlockBytes)], &page[offset], kBlockBytes);
-  });
-  return add(base, std::span(patch).first(bytes));
-}
-
-Patches::Slot Patches::add(Slot base, Bytes patch) {
+Patches::Slot Patches::add(Slot base, const Patch::Check& check, const Words& words, Bytes page) {
   if (free_slots_.empty()) {
     free_slots_.push_back(kFirstSlot + static_cast<Slot>(entries_.size()));
     entries_.emplace_back();
@@ -211,7 +172,8 @@ Patches::Slot Patches::add(Slot base, Bytes patch) {
   free_slots_.pop_back();
   entry_of(slot) = {base, 1, pool_.evictions_};
   bases_.set(slot - kFirstSlot, base);
-  patches_.put(slot, patch);
+  Patch::Room room;  // NOLINT(*-member-init)
+  patches_.put(slot, Patch::pack(check, words, page, room));
   settle();
   return slot;
 }
@@ -242,20 +204,19 @@ void Patches::release_base(Slot base) {
 void Patches::fetch(Slot slot, Urgency urgency, FetchDone done) {
   const Slot base = base_of(slot);
   if (base == kZeros) {
-    static constexpr std::array<std::byte, kPageBytes> kZeroPage{};
+    static constexpr PageBytes kZeroPage{};
     return rebuild(slot, base, {.outcome = Outcome::local, .bytes = kZeroPage}, done);
   }
   if (slot == base && !would_watch(slot)) {
     return scratch_.pages().fetch(slot, urgency, std::move(done));
   }
   // The patch has long left the processor's caches, and can come back while the page does.
-  const Bytes patch = patches_.find(slot);
-  for (size_t at = 0; at < patch.size(); at += 64) __builtin_prefetch(&patch[at], 0, 2);
+  bring_into_cache(patches_.find(slot));
   scratch_.pages().fetch(base, urgency,
                          [this, slot, base, done = std::move(done)](const Fetched& fetched) {
                            if (fetched.bytes.empty()) return done(fetched);
                            if (slot != base) return rebuild(slot, base, fetched, done);
-                           watch(slot, {sketch(fetched.bytes).sketch, {}});
+                           watch(slot, sketch(fetched.bytes).sketch, {});
                            done(fetched);
                          });
 }
@@ -272,22 +233,21 @@ void Patches::rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& do
   Entry& entry = entry_of(slot);
   if (entry.references == 0 || entry.base != base) return done({.outcome = Outcome::superseded});
   entry.used = pool_.evictions_;
-  const Bytes patch = patches_.find(slot);
-  if (patch.empty()) {
-    if (would_watch(slot)) watch(slot, {sketch(fetched.bytes).sketch, {}});
+  const Bytes packed = patches_.find(slot);
+  if (packed.empty()) {
+    if (would_watch(slot)) watch(slot, sketch(fetched.bytes).sketch, {});
     return done(fetched);
   }
-  const auto header = read_record<PatchHeader>(patch);
-  std::array<std::byte, kPageBytes> page;  // NOLINT(*-member-init)
+  const Patch patch = Patch::unpack(packed);
+  const bool is_whole = patch.check.relative_to == Patch::Check::kWhole;
+  const uint64_t mac = patch.check.mac ^ (is_whole ? 0 : sketch(fetched.bytes).mac);
+  alignas(64) PageBytes page;  // NOLINT(*-member-init)
   std::memcpy(page.data(), fetched.bytes.data(), kPageBytes);
-  const std::byte* next = patch.data() + sizeof header;
-  for_each_block(header.blocks, [&](size_t offset) {
-    std::memcpy(&page[offset], std::exchange(next, next + kBlockBytes), kBlockBytes);
-  });
+  const Words patched = patch.differing_from(page);
+  patch.write_to(page);
   const Sketcher::Result rebuilt = sketch(page);
-  const uint64_t mac = header.mac ^ (header.relative_to ? sketch(fetched.bytes).mac : 0);
   if (rebuilt.mac != mac) return done({.outcome = Outcome::damaged});
-  if (would_watch(slot)) watch(slot, {rebuilt.sketch, header.blocks});
+  if (would_watch(slot)) watch(slot, rebuilt.sketch, patched);
   fetched.bytes = page;
   fetched.frame = nullptr;
   done(fetched);
@@ -364,10 +324,13 @@ bool Patches::would_watch(Slot slot) {
 }
 
 // Nothing has been charged for its frame.
-void Patches::watch(Slot slot, const Watch& watch) {
-  if (most_blocks() == 0 || !memory_.can_spare_frame()) return;
+void Patches::watch(Slot slot, const Sketch& sketch, const Words& patched) {
+  if (most_words() == 0 || !memory_.can_spare_frame()) return;
   watches_.erase(slot);
-  watches_.put(slot, std::as_bytes(std::span(&watch, 1)));
+  std::array<std::byte, sizeof sketch + sizeof patched> both;  // NOLINT(*-member-init)
+  std::memcpy(both.data(), &sketch, sizeof sketch);
+  std::memcpy(&both[sizeof sketch], patched.bytes().data(), patched.bytes().size());
+  watches_.put(slot, Bytes(both).first(sizeof sketch + patched.bytes().size()));
   settle();
 }
 
@@ -376,9 +339,9 @@ size_t Patches::budget() const {
 }
 
 // As the pool fills, only ever smaller patches are made, which save the most for their memory.
-size_t Patches::most_blocks() const {
+size_t Patches::most_words() const {
   if (pool_.pages_ >= budget()) return 0;
-  return std::min(kMaxBlocks, 2 * kMaxBlocks * (budget() - pool_.pages_) / budget());
+  return std::min(kMaxWords, 2 * kMaxWords * (budget() - pool_.pages_) / budget());
 }
 
 void Patches::learn(bool paid) { paid_ += ((paid ? 1 : 0) - paid_) / kOutcomesRecalled; }

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "store/compressed/shelves.h"
+#include "store/patch.h"
 #include "store/scratch.h"
-#include "store/sketch.h"
 
 namespace pagelend {
 
@@ -44,6 +44,8 @@ class Patches : public PageSet {
   /// A resident page of this slot is about to be written. If true, keep its reference for `store`,
   /// and never fetch by that reference again. Otherwise release it.
   bool follow_changes(Slot slot);
+  /// Whether most pages whose changes were followed have lately left as patches.
+  bool pay() const { return paid_ > 0.5; }
   /// Takes an evicted dirty page, and gives a slot with one reference, or nothing if it must be
   /// stored whole. `before` is its slot if its changes were followed, and is still to be released.
   std::optional<Slot> store(std::optional<Slot> before, Bytes page, Age age);
@@ -52,15 +54,15 @@ class Patches : public PageSet {
   struct Line {
     /// The slot whose line `fetch_line` may be able to give.
     Slot base = 0;
-    /// A bit for each of the line's blocks that the patch replaces, and those blocks in a row.
-    uint8_t blocks = 0;
+    /// A bit for each of the line's words that the patch replaces, and those words in a row.
+    uint32_t words = 0;
     Bytes bytes;
     /// Whether there is room to `amend` this line once.
     bool may_amend = false;
   };
   Line line_of(Slot slot, size_t line);
   /// Gives a slot with one reference, for a page that differs from that of `slot` in one line: at
-  /// `offset` it has `after` for `before`, which changes at most kMaxAmendedInLine blocks. A page
+  /// `offset` it has `after` for `before`, which changes at most kMaxAmendedInLine words. A page
   /// that has the change already stays as it is. It gives nothing only if `may_amend` was ignored.
   std::optional<Slot> amend(Slot slot, size_t offset, Bytes before, Bytes after);
   static constexpr size_t kMaxAmendedInLine = 4;
@@ -99,26 +101,13 @@ class Patches : public PageSet {
     /// By the pool's clock.
     uint32_t used = 0;
   };
-  /// Of a resident page, as it was fetched.
-  struct Watch {
-    Sketch sketch;
-    /// Where it already differed from its base.
-    Blocks patched;
-  };
-  /// The blocks follow it.
-  struct PatchHeader {
-    Blocks blocks;
-    uint64_t mac;
-    /// Unless the whole page has been seen, `mac` is only by how much it differs from this base's.
-    std::optional<Slot> relative_to;
-  };
 
   Entry& entry_of(Slot slot) { return entries_[slot - kFirstSlot]; }
   Slot base_of(Slot slot) { return slot < kFirstSlot ? slot : entry_of(slot).base; }
   std::optional<Slot> store_changes(Slot before, Bytes page, Age age);
-  PatchHeader header_of(Slot slot, Bytes patch);
-  Slot add(Slot base, const PatchHeader& header, Bytes page);
-  Slot add(Slot base, Bytes patch);
+  /// One without words if the slot has none. It lasts until the next change.
+  Patch patch_of(Slot slot);
+  Slot add(Slot base, const Patch::Check& check, const Words& words, Bytes page);
   void rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& done);
   void rebase(Slot slot, Frame frame, Age age);
   void release_base(Slot base);
@@ -129,8 +118,8 @@ class Patches : public PageSet {
   const Sketcher& sketcher();
   Sketcher::Result sketch(Bytes page) { return sketcher()(page); }
   bool would_watch(Slot slot);
-  void watch(Slot slot, const Watch& watch);
-  size_t most_blocks() const;
+  void watch(Slot slot, const Sketch& sketch, const Words& patched);
+  size_t most_words() const;
   void learn(bool paid);
   void settle();
 
@@ -145,6 +134,7 @@ class Patches : public PageSet {
   kept::NumberArray<kept::Kind::patch_bases> bases_{owner_};
   std::deque<Entry> entries_;
   std::vector<Slot> free_slots_;
+  /// For a resident page, its Sketch as it was fetched, and the Words that were not its base's.
   Shelves watches_{memory_};
   Shelves patches_{memory_, owner_};
   size_t pages_ = 0;

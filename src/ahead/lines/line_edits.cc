@@ -6,7 +6,7 @@
 namespace pagelend::pager {
 namespace {
 
-static_assert(kBlockBytes == lines::SharedWindow::kPresetBytes);
+static_assert(kWordBytes == lines::SharedWindow::kPresetBytes);
 static_assert(lines::Edit::kOfLine <= Patches::kMaxAmendedInLine);
 
 bool is_in_scratch(PageRef page) { return page->source == Page::Source::scratch; }
@@ -60,7 +60,7 @@ void LineEdits::begin() {
 Stored LineEdits::prepare(lines::SharedWindow::Ticket ticket, PageRef page, size_t line) {
   if (!is_in_scratch(page)) return space_.stored(page);
   const Patches::Line parts = patches_.line_of(page->slot, line);
-  window_.preset(ticket, parts.blocks, parts.bytes);
+  window_.preset(ticket, parts.words, parts.bytes);
   if (parts.may_amend && !page.is_read_only()) window_.open_edits(ticket);
   return {patches_, parts.base};
 }

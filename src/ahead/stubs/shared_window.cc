@@ -187,8 +187,10 @@ void SharedWindow::fill(Ticket ticket, Bytes bytes) {
   if (!way || cache.tags[*way].load(std::memory_order_relaxed) != 0) return;
   PL_CHECK(bytes.size() == kLineBytes);
   std::atomic_thread_fence(std::memory_order_release);
-  for (size_t at = 0; at < kLineBytes; at += kPresetBytes) {
-    if ((extras_[*way].preset >> at / kPresetBytes & 1U) != 0) continue;
+  const uint32_t preset = extras_[*way].preset;
+  if (preset == 0) std::memcpy(&cache.bytes[*way], bytes.data(), kLineBytes);
+  for (size_t at = 0; preset != 0 && at < kLineBytes; at += kPresetBytes) {
+    if ((preset >> at / kPresetBytes & 1U) != 0) continue;
     std::memcpy(&cache.bytes[*way][at], &bytes[at], kPresetBytes);
   }
   cache.tags[*way].store(ways_[*way], std::memory_order_release);
@@ -199,7 +201,7 @@ void SharedWindow::cancel(Ticket ticket) {
   if (way && window().cache.tags[*way] == 0) empty(*way);
 }
 
-void SharedWindow::preset(Ticket ticket, uint8_t parts, Bytes bytes) {
+void SharedWindow::preset(Ticket ticket, uint32_t parts, Bytes bytes) {
   const size_t way = way_for(ticket).value();
   extras_[way].preset |= parts;
   std::atomic_thread_fence(std::memory_order_release);

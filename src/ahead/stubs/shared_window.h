@@ -63,8 +63,8 @@ class SharedWindow {
   /// These two are for a ticket that is not yet filled. The first gives parts of the line that
   /// `fill` must leave alone: a bit for each kPresetBytes, and those parts in a row. Parts that
   /// were preset before stay so, since the answer to an earlier request may still come.
-  void preset(Ticket ticket, uint8_t parts, Bytes bytes);
-  static constexpr size_t kPresetBytes = kLineBytes / 8;
+  void preset(Ticket ticket, uint32_t parts, Bytes bytes);
+  static constexpr size_t kPresetBytes = kLineBytes / 32;
   /// Lets the process write in the line, if the window takes edits.
   void open_edits(Ticket ticket);
   /// From now on it does.
@@ -107,7 +107,7 @@ class SharedWindow {
   std::vector<uint32_t> orders_;
   /// For each way, the parts that are preset, whether its edits are open, and `is_hurried`.
   struct Extras {
-    uint8_t preset = 0;
+    uint32_t preset = 0;
     bool is_editable = false;
     bool is_hurried = false;
   };

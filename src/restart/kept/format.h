@@ -386,7 +386,8 @@ struct StagedPages {
 /// Its tail is the key of the patches' hashes.
 struct Patches {
   static constexpr Kind kKind = Kind::patches;
-  uint64_t unused;
+  /// 0 in the records of 0.3.0, whose patches are of blocks, and cannot be read.
+  uint64_t are_of_words = 1;
 };
 
 /// A frame of patches. Each cell starts with its slot, or with all bits set if it is unused.

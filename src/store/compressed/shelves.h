@@ -14,7 +14,7 @@ class Shelves {
  public:
   /// Two to a frame, each after its index. A longer string takes a whole frame, and saves nothing.
   static constexpr size_t kMaxBytes = kPageBytes / 2 - sizeof(PageIndex);
-  /// A Place can number the cells of twice as many.
+  /// A Place can number the cells of this many.
   static constexpr size_t kMaxFrames = size_t{1} << 22U;
 
   /// With an `owner`, the next daemon finds each string whole, whenever this one dies.
@@ -40,7 +40,7 @@ class Shelves {
   void abandon(std::deque<std::deque<Frame>>& frames);
 
  private:
-  static constexpr std::array<uint32_t, 13> kCellsInFrame{32, 28, 20, 16, 12, 10, 8,
+  static constexpr std::array<uint32_t, 15> kCellsInFrame{64, 32, 28, 24, 20, 16, 12, 10, 8,
                                                           6,  5,  4,  3,  2,  1};
 
   struct Place {

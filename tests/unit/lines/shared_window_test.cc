@@ -46,7 +46,7 @@ TEST_F(SharedWindowTest, KeepsPresetPartsWhicheverAnswerFillsTheLine) {
   const auto& bytes =
       cache.bytes[std::ranges::find_if(cache.tags, std::identity()) - cache.tags.begin()];
   for (size_t at = 0; at < kLineBytes; ++at) {
-    EXPECT_EQ(bytes[at], std::byte{at / 32 == 1 || at / 32 == 5}) << at;
+    EXPECT_EQ(bytes[at], std::byte{at / 8 == 1 || at / 8 == 5}) << at;
   }
 }
 

@@ -92,10 +92,10 @@ struct PatchesTest : testing::Test, Rig {
   void amend(Page& page, size_t line, size_t words) {
     const Content before = page.content;
     const Patches::Line parts = patches.line_of(*page.slot, line);
-    for (size_t block = 0, at = 0; block < kLineBytes / kBlockBytes; ++block) {
-      if ((parts.blocks >> block & 1U) == 0) continue;
-      EXPECT_EQ(std::memcmp(&parts.bytes[kBlockBytes * at++],
-                            &before[line * kLineBytes + block * kBlockBytes], kBlockBytes),
+    for (size_t word = 0, at = 0; word < kLineBytes / kWordBytes; ++word) {
+      if ((parts.words >> word & 1U) == 0) continue;
+      EXPECT_EQ(std::memcmp(&parts.bytes[kWordBytes * at++],
+                            &before[line * kLineBytes + word * kWordBytes], kWordBytes),
                 0);
     }
     for (; words > 0; --words)
@@ -133,6 +133,25 @@ TEST_F(PatchesTest, SmallChangesAreNeverWritten) {
   }
   for (Page& page : pages) read(page);
   EXPECT_EQ(scratch.counters().stored_pages, 100);
+}
+
+TEST_F(PatchesTest, APatchKeepsOnlyTheWordsThatDifferFromItsBase) {
+  Page page = evicted_pages(1).front();
+  for (int round = 0; round < 200; ++round) {
+    write(page, 1);
+    evict(page);
+  }
+  EXPECT_EQ(scratch.counters().stored_pages, 1);
+  for (size_t at = 0; at <= kPageBytes; at += kLineBytes) {
+    write(page, 0);
+    std::copy_n(content_of(1).begin(), at, page.content.begin());
+    evict(page);
+  }
+  write(page, 0);
+  evict(page);
+  EXPECT_EQ(scratch.counters().stored_pages, 1);
+  EXPECT_EQ(pool.pages(), 0);
+  read(page);
 }
 
 TEST_F(PatchesTest, ASparsePageIsAPatchAloneUntilItStaysUnused) {

@@ -1,0 +1,99 @@
+#include "store/patch.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "core/base/check.h"
+
+namespace pagelend {
+namespace {
+
+uint64_t word_at(const std::byte* bytes) {
+  uint64_t word = 0;
+  std::memcpy(&word, bytes, sizeof word);
+  return word;
+}
+
+}  // namespace
+
+Words::Words(Bytes bytes) {  // NOLINT(*-member-init)
+  std::memcpy(&size_, bytes.data(), sizeof size_);
+  PL_CHECK(size_ <= kMost && this->bytes().size() <= bytes.size());
+  std::memcpy(numbers_.data(), bytes.data() + sizeof size_, size_ * sizeof numbers_[0]);
+}
+
+Bytes Words::bytes() const {
+  return std::as_bytes(std::span(this, 1)).first(sizeof size_ + size_ * sizeof numbers_[0]);
+}
+
+bool Words::insert(size_t word) {
+  const ptrdiff_t place = std::ranges::lower_bound(*this, word) - begin();
+  if (place < size_ && begin()[place] == word) return true;
+  if (size_ == kMost) return false;
+  add(word);
+  std::rotate(numbers_.begin() + place, numbers_.begin() + size_ - 1, numbers_.begin() + size_);
+  return true;
+}
+
+std::optional<Words> Words::not_zero(Bytes page, size_t most) {
+  Words words;
+  for (size_t word = 0; word < kPageBytes / kWordBytes; ++word) {
+    if (word_at(&page[word * kWordBytes]) == 0) continue;
+    if (words.size() == most) return std::nullopt;
+    words.add(word);
+  }
+  return words;
+}
+
+std::optional<Words> Words::with(const Blocks& blocks, size_t most) const {
+  size_t count = blocks.count() * kWordsInBlock;
+  for (const size_t word : *this) count += blocks[word / kWordsInBlock] ? 0 : 1;
+  if (count > most) return std::nullopt;
+  Words all;
+  const uint16_t* own = begin();
+  for (size_t block = blocks._Find_first(); block < blocks.size();
+       block = blocks._Find_next(block)) {
+    for (; own != end() && *own / kWordsInBlock <= block; ++own) {
+      if (*own / kWordsInBlock < block) all.add(*own);
+    }
+    for (size_t word = 0; word < kWordsInBlock; ++word) all.add(block * kWordsInBlock + word);
+  }
+  for (; own != end(); ++own) all.add(*own);
+  return all;
+}
+
+Patch Patch::unpack(Bytes packed) {
+  Patch patch{.words = Words(packed.subspan(sizeof(Check)))};
+  std::memcpy(&patch.check, packed.data(), sizeof(Check));
+  patch.values =
+      packed.subspan(sizeof(Check) + patch.words.bytes().size(), patch.words.size() * kWordBytes);
+  return patch;
+}
+
+Bytes Patch::pack(const Check& check, const Words& words, Bytes page, Room& room) {
+  size_t bytes = 0;
+  const auto append = [&](Bytes more) {
+    std::memcpy(room.data() + bytes, more.data(), more.size());
+    bytes += more.size();
+  };
+  append(std::as_bytes(std::span(&check, 1)));
+  append(words.bytes());
+  for (const size_t word : words) append(page.subspan(word * kWordBytes, kWordBytes));
+  return Bytes(room).first(bytes);
+}
+
+void Patch::write_to(MutableBytes page) const {
+  for (size_t next = 0; const size_t word : words)
+    std::memcpy(&page[word * kWordBytes], &values[next++ * kWordBytes], kWordBytes);
+}
+
+Words Patch::differing_from(Bytes base) const {
+  Words differing;
+  for (size_t next = 0; const size_t word : words) {
+    if (word_at(&base[word * kWordBytes]) != word_at(&values[next++ * kWordBytes]))
+      differing.add(word);
+  }
+  return differing;
+}
+
+}  // namespace pagelend
