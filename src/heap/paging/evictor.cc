@@ -48,6 +48,7 @@ void Evictor::evict_from_image(PageRef page) {
 }
 
 bool Evictor::needs_push(PageRef page) {
+  if (page->state != Page::State::clean && !slots_.patches().pay()) return true;
   const auto [set, index] = space_.stored(page);
   return page.range().bytes() == kPageBytes && set.wants_bytes(index);
 }

@@ -245,8 +245,8 @@ void Residency::evict(std::span<const uint64_t> keys) {
 
 Residence::Cost Residency::cost_of(uint64_t key) {
   const PageRef page = table_.at_key(key);
-  if (page->state != Page::State::clean) return Cost::write;
-  return needs_push(page) ? Cost::push : Cost::nothing;
+  if (page->source != Page::Source::zeros && !needs_push(page)) return Cost::nothing;
+  return page->state == Page::State::clean ? Cost::push : Cost::write;
 }
 
 void Residency::list(PageRef page, Arrival arrival) {

@@ -77,7 +77,7 @@ class Residency : private Residence {
   std::function<void(PageRef)> on_victim;
   /// It may be empty, and must change nothing.
   std::function<void(PageRef)> on_arrival;
-  /// Whether a clean page would be pushed.
+  /// Whether a page would be pushed. For a dirty one, that is a guess.
   std::function<bool(PageRef)> needs_push;
 
  private:
