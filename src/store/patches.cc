@@ -241,8 +241,13 @@ void Patches::rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& do
   const Patch patch = Patch::unpack(packed);
   const bool is_whole = patch.check.relative_to == Patch::Check::kWhole;
   const uint64_t mac = patch.check.mac ^ (is_whole ? 0 : sketch(fetched.bytes).mac);
-  alignas(64) PageBytes page;  // NOLINT(*-member-init)
-  std::memcpy(page.data(), fetched.bytes.data(), kPageBytes);
+  alignas(64) PageBytes copy;  // NOLINT(*-member-init)
+  if (fetched.own_bytes.empty()) {
+    std::memcpy(copy.data(), fetched.bytes.data(), kPageBytes);
+    fetched.own_bytes = copy;
+  }
+  const MutableBytes page = fetched.own_bytes;
+  for (const size_t word : patch.words) __builtin_prefetch(&page[word * kWordBytes]);
   const Words patched = patch.differing_from(page);
   patch.write_to(page);
   const Sketcher::Result rebuilt = sketch(page);

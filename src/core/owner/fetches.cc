@@ -203,6 +203,15 @@ void Fetches::deliver(PageIndex index, const Fetched& fetched) {
   for (size_t next = 0;; ++next) {
     const auto found = pending_.find(index);
     if (found == pending_.end() || found->second.serial != serial) return;
+    // Such bytes have just been decrypted. Another waiter might hold on to their buffer.
+    if (fetched.outcome == Outcome::remote && fetched.frame == nullptr &&
+        found->second.waiters.size() == 1) {
+      const FetchDone only = std::move(found->second.waiters[next]);
+      pending_.erase(found);
+      Fetched own = fetched;
+      own.own_bytes = {const_cast<std::byte*>(own.bytes.data()), own.bytes.size()};
+      return only(own);
+    }
     if (next == found->second.waiters.size()) {
       auto entry = pending_.extract(found);
       if (spare_.size() <= pending_.size()) spare_.push_back(std::move(entry));

@@ -39,6 +39,8 @@ struct Fetched {
   size_t hosted = 0;
   /// For `disk`: lenders have room for the set, and the disk was preferred as the quicker.
   bool could_borrow = false;
+  /// The same as `bytes`, if nobody else will read them. The callback may then change them.
+  MutableBytes own_bytes;
 };
 
 using FetchDone = std::function<void(const Fetched&)>;
