@@ -132,8 +132,8 @@ long unmap_memory(uintptr_t address, size_t bytes) {
   const WithoutLines cleared(pages_at(address, bytes));
   const Session session;
   const Range range = pages_at(address, bytes);
-  const long result = session.change_layout(
-      range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
+  const long result =
+      session.change_layout(range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
   if (!failed(result)) forget_files(session, range);
   return result;
 }
@@ -180,11 +180,10 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   return start;
 }
 
-// Once the process is paged, the kernel refuses the node's calls meanwhile, and none of them waits.
+// A paged process can get no page until the node has followed its unmap, so it needs slices too.
 long on_munmap(uintptr_t address, size_t bytes) {
   const size_t done = take_slices(address, bytes, [=](uintptr_t at, size_t part) {
-    return may_be_granted() && !may_be_sealed(pages_at(address, bytes)) &&
-           !failed(unmap_memory(at, part));
+    return !may_be_sealed(pages_at(address, bytes)) && !failed(unmap_memory(at, part));
   });
   return unmap_memory(address + done, bytes - done);
 }
