@@ -97,6 +97,8 @@ enum class Kind : uint32_t {
 
   /// From any user, with or without a job. Answered by `accepted`, with a stream to reads::Server.
   want_reads,
+  /// To the keeper, which passes it on: a sentence for the job's standard error.
+  warning,
 };
 
 /// One datagram starts with this. Text may follow it, and one descriptor may come with it.

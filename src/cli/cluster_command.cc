@@ -78,6 +78,9 @@ void add_up(CLI::App& cluster, const Shared& arguments) {
   add_parsed_option(up, "--restart-wait", options.restart_wait, parse_duration,
                     "How long jobs wait for the next daemon when theirs has died (default 10s)")
       ->type_name("TIME");
+  add_parsed_option(up, "--full-disk-wait", options.full_disk_wait, parse_duration,
+                    "How long jobs wait for room in a full backing store (default 10s)")
+      ->type_name("TIME");
   add_parsed_option(up, "--sealer", options.sealer, parse_sealer,
                     "An account whose seals all users share, as they do root's")
       ->type_name("USER");

@@ -87,6 +87,7 @@ ClusterLayout ClusterLayout::create(const fs::path& dir, const ClusterOptions& o
                          {"indexes", options.indexes},
                          {"epoch_ns", options.epoch.count()},
                          {"restart_wait_ns", options.restart_wait.count()},
+                         {"full_disk_wait_ns", options.full_disk_wait.count()},
                          {"net_delay_ns", options.injected.net_delay.count()},
                          {"disk", options.injected.disk},
                          {"link_gbps", options.injected.link_gbps},
@@ -117,6 +118,7 @@ ClusterLayout ClusterLayout::open(const fs::path& dir) {
              .always_borrow = description.value("always_borrow", false),
              .epoch = time("epoch_ns"),
              .restart_wait = Duration(description.value("restart_wait_ns", int64_t{0})),
+             .full_disk_wait = Duration(description.value("full_disk_wait_ns", int64_t{0})),
              .sealer = description.value("sealer", 0U),
              .indexes = description.value("indexes", IndexFolders()),
              .injected = {.net_delay = time("net_delay_ns"),
@@ -157,6 +159,7 @@ Config ClusterLayout::config(size_t node) const {
       .indexes = options_.indexes,
       .epoch = options_.epoch > 0s ? options_.epoch : default_epoch(options_.memory_bytes),
       .restart_wait = options_.restart_wait,
+      .full_disk_wait = options_.full_disk_wait,
       .run_dir = run_dir(node),
       .store_dir = store_dir(node),
       .state_dir = node_dir(node) / "state",
@@ -191,7 +194,7 @@ std::optional<pid_t> ClusterLayout::pid(size_t node) const {
 
 void ClusterLayout::link() const {
   if (short_dir_ == dir_ || symlink(dir_.c_str(), short_dir_.c_str()) == 0) return;
-  struct stat status {};
+  struct stat status{};
   must(lstat(short_dir_.c_str(), &status), "cannot create {}", short_dir_.native());
   if (!S_ISLNK(status.st_mode) || status.st_uid != geteuid() || read_symlink(short_dir_) != dir_) {
     throw std::runtime_error(

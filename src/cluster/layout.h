@@ -17,6 +17,7 @@ struct ClusterOptions {
   /// Zero stands for the default for that much memory.
   Duration epoch{};
   Duration restart_wait = 10s;
+  Duration full_disk_wait = 10s;
   uint32_t sealer = 0;
   IndexFolders indexes;
   Injected injected;

@@ -72,6 +72,8 @@ struct Config {
   Duration epoch{};
   /// How long jobs wait for the next daemon when theirs has gone. With zero they end at once.
   Duration restart_wait{};
+  /// How long jobs wait for room in a full backing store, before one of them is ended.
+  Duration full_disk_wait{};
 
   /// For sockets. It exists when the node is built, and every user can enter it.
   std::filesystem::path run_dir = kDefaultRunDir;

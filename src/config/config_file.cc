@@ -20,6 +20,7 @@ constexpr uint64_t kDefaultMemoryPercent = 85;
 constexpr uint64_t kDefaultKeepFreePercent = 5;
 /// It outlasts systemd's pause and a few failed starts.
 constexpr Duration kDefaultRestartWait = 2min;
+constexpr Duration kDefaultFullDiskWait = 5min;
 /// The default epoch does not depend on the machine, since all nodes must have the same.
 constexpr uint64_t kUsualMachineBytes = uint64_t{64} << 30U;
 
@@ -116,7 +117,8 @@ Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, 
   Config config{.memory_bytes = machine_bytes / 100 * kDefaultMemoryPercent,
                 .keep_free_bytes = machine_bytes / 100 * kDefaultKeepFreePercent,
                 .epoch = default_epoch(kUsualMachineBytes),
-                .restart_wait = kDefaultRestartWait};
+                .restart_wait = kDefaultRestartWait,
+                .full_disk_wait = kDefaultFullDiskWait};
   uint16_t port = kDefaultPort;
   using Value = const toml::node&;
   const std::map<std::string_view, std::function<void(Value)>> settings{
@@ -131,6 +133,8 @@ Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, 
       {"epoch", [&](Value value) { config.epoch = parse_epoch(text_of(value, "5s")); }},
       {"restart_wait",
        [&](Value value) { config.restart_wait = parse_duration(text_of(value, "2m")); }},
+      {"full_disk_wait",
+       [&](Value value) { config.full_disk_wait = parse_duration(text_of(value, "5m")); }},
       {"run_dir", [&](Value value) { config.run_dir = run_dir_of(value); }},
       {"store_dir", [&](Value value) { config.store_dir = path_of(value, kDefaultStoreDir); }},
       {"key_file", [&](Value value) { config.key_file = path_of(value, kDefaultKeyFile); }},

@@ -67,6 +67,7 @@ class Pager::Lobby {
 
   const PagerCounters& counters() const { return node_.counters; }
   pager::OpenGate& open_gate() { return node_.leases.gate(); }
+  pager::Rivals& rivals() { return node_.rivals; }
   pager::Indexes& indexes() { return node_.indexes; }
   const auto& jobs() const { return jobs_; }
   void inherit(const kept::Estate& earlier, const TakenOver& taken_over);
@@ -262,6 +263,8 @@ void Pager::inherit(const kept::Estate& earlier, const TakenOver& taken_over) {
 }
 
 void Pager::start_open_gate(int presence) { lobby_->open_gate().start(presence); }
+
+void Pager::set_full_disk_wait(Duration wait) { lobby_->rivals().full_disk_wait = wait; }
 
 Pager::~Pager() = default;
 

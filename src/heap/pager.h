@@ -29,6 +29,8 @@ class Pager {
 
   /// As pager::OpenGate::start. Call it before `inherit`.
   void start_open_gate(int presence);
+  /// As Config::full_disk_wait.
+  void set_full_disk_wait(Duration wait);
 
   /// The job needs none of the estate's descriptors any more.
   using TakenOver = std::function<void(kept::Id job)>;

@@ -67,11 +67,15 @@ void WaitAdvice::look_if_due() {
   for (const std::string sentence : answer.value("advice", Json::array()))
     help += ". " + printable(sentence);
   is_over_ = true;
-  // A pipe that nobody reads would raise SIGPIPE, which would be passed on to the job.
+  tell_user(fmt::format("This job spends {:.0f}% of its time waiting for pages. {}",
+                        100 * lately.waiting_share(), help));
+}
+
+// A pipe that nobody reads would raise SIGPIPE, which would be passed on to the job.
+void tell_user(const std::string& sentence) {
   pollfd errors{.fd = STDERR_FILENO, .events = POLLOUT};
   if (poll(&errors, 1, 0) != 1 || errors.revents != POLLOUT) return;
-  dprintf(STDERR_FILENO, "pagelend: This job spends %.0f%% of its time waiting for pages. %s.\n",
-          100 * lately.waiting_share(), help.c_str());
+  dprintf(STDERR_FILENO, "pagelend: %s.\n", sentence.c_str());
 }
 
 }  // namespace pagelend

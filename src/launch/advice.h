@@ -25,4 +25,7 @@ class WaitAdvice {
   bool is_over_;
 };
 
+/// Writes to the standard error of a job that is running, if that needs no wait.
+void tell_user(const std::string& sentence);
+
 }  // namespace pagelend

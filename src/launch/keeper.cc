@@ -112,6 +112,7 @@ void Keeper::on_node() {
   if (message.kind == Kind::hold) hold(message.process, std::move(parcel->fd));
   if (message.kind == Kind::let_go) userfaults_.erase(message.process);
   if (message.kind == Kind::refused) fail(parcel->text);
+  if (message.kind == Kind::warning) send_parcel(links_.run, message, parcel->text);
   if (message.kind == Kind::resume && finish_) tell_finish();
   if (message.kind == Kind::report && awaits_report_) {
     awaits_report_ = false;

@@ -132,6 +132,7 @@ void Supervisor::on_keeper(const pager::Parcel& parcel) {
                                               : ending_.final_status());
   }
   if (kind == Kind::refused && ending_.failure.empty()) ending_.failure = parcel.text;
+  if (kind == Kind::warning) tell_user(printable(parcel.text));
   if (kind == Kind::report) ending_.report = parcel.text;
   has_report_ |= kind == Kind::report;
   done_ = kind == Kind::done;

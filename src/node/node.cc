@@ -41,6 +41,7 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
   if (earlier != nullptr) cache.owner.succeed(*earlier, cipher.generation());
   loop.buffers().limit_to(cache.memory.tuning().page_buffers);
   cache.owner.borrowing().fetches.land_at(transport.landing());
+  pager.set_full_disk_wait(config.full_disk_wait);
   transport.deliver_to(router);
 }
 

@@ -65,8 +65,7 @@ class Scratch::Store {
     start_later_.soon();
   }
 
-  /// A spare page has no age.
-  Slot store(Frame frame, std::optional<Age> age) {
+  Slot store(Frame frame, Age age) {
     if (open_ == nullptr) open_batch();
     Batch& batch = *open_;
     const Slot slot = batch.next_free;
@@ -91,28 +90,7 @@ class Scratch::Store {
     slots_.release(slot);
   }
 
-  bool is_staged(Slot slot) const { return staging_.holds(slot); }
-  void on_full(std::function<bool()> make_room) { make_room_ = std::move(make_room); }
-  void on_refusal(std::function<bool()> release) { release_spares_ = std::move(release); }
-  void hurry() { hurried_until_ = timers_.now() + kLongStall; }
-  void flush() {
-    if (open_ != nullptr) close_batch();
-  }
-
-  // No slot gets another content meanwhile.
-  void read(std::vector<PageRead> slots, std::shared_ptr<const Precedence> precedence,
-            Backing::ReadDone done) {
-    for (const PageRead& page : slots) retain(page.index);
-    auto let_go = lifetime_.guard([this](const std::vector<PageRead>& read) {
-      for (const PageRead& page : read) release(page.index);
-    });
-    file_.read(std::move(slots), std::move(precedence),
-               [let_go, done = std::move(done)](std::vector<PageRead> read) mutable {
-                 let_go(read);
-                 done(std::move(read));
-               });
-  }
-
+  void on_full(std::function<bool(Duration)> make_room) { make_room_ = std::move(make_room); }
   PageSet& pages() { return staging_; }
   const ScratchCounters& counters() const { return counters_; }
 
@@ -126,6 +104,7 @@ class Scratch::Store {
     /// Those under way, and how one has failed.
     size_t writes = 0;
     std::error_code error;
+    Time failing_since = kNever;
 
     uint32_t& frame_of(Slot slot) const { return staged->frames[slot - staged->first_slot]; }
   };
@@ -137,12 +116,11 @@ class Scratch::Store {
                .staged = {file_.place().owner, {.first_slot = slots_.first_of(segment)}}};
   }
 
-  void stage(Batch& batch, Slot slot, Frame frame, std::optional<Age> age) {
+  void stage(Batch& batch, Slot slot, Frame frame, Age age) {
     kept::in_order();
     batch.frame_of(slot) = frame.number() + 1;
-    if (!age) return staging_.hold_spare(slot, std::move(frame));
     staging_.hold(slot, std::move(frame));
-    staging_.evicted(slot, {}, *age);
+    staging_.evicted(slot, {}, age);
   }
 
   void stage_again(Slot slot, Bytes page) {
@@ -183,8 +161,7 @@ class Scratch::Store {
   void check_batches_under_way() {
     Precedence& precedence = *file_.precedence();
     if (!precedence.urgent) precedence.promoted = timers_.now();
-    precedence.urgent = under_way_ > 0 && (memory_.awaited_since() <= timers_.now() - kLongStall ||
-                                           timers_.now() < hurried_until_);
+    precedence.urgent = under_way_ > 0 && memory_.awaited_since() <= timers_.now() - kLongStall;
     if (under_way_ > 0) check_under_way_.start_in(kStallCheck);
   }
 
@@ -264,9 +241,10 @@ class Scratch::Store {
 
   void write_failed(Batch& batch, std::error_code error) {
     const bool is_full = error == std::errc::no_space_on_device || error.value() == EDQUOT;
-    const bool has_shrunk = release_spares_();
     if (const auto [first, end] = span_of(batch); first == end) return finish(batch);
-    if (!has_shrunk && (!is_full || !make_room_ || !make_room_())) return fail(error.message());
+    batch.failing_since = std::min(batch.failing_since, timers_.now());
+    const Duration waited = timers_.now() - batch.failing_since;
+    if (!is_full || !make_room_ || !make_room_(waited)) return fail(error.message());
     --under_way_;
     closed_.push_front(&batch);
     start_later_.no_later_than(timers_.now() + kPauseWhenFull);
@@ -319,10 +297,8 @@ class Scratch::Store {
   std::deque<Batch*> closed_;
   size_t under_way_ = 0;
   size_t discarding_ = 0;
-  Time hurried_until_{};
   std::string failure_;
-  std::function<bool()> make_room_;
-  std::function<bool()> release_spares_ = [] { return false; };
+  std::function<bool(Duration)> make_room_;
   ScratchCounters counters_;
   Timer check_open_;
   Timer check_under_way_;
@@ -339,17 +315,8 @@ Scratch::Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, 
 Scratch::~Scratch() = default;
 
 Scratch::Slot Scratch::store(Frame frame, Age age) { return store_->store(std::move(frame), age); }
-Scratch::Slot Scratch::store_spare(Frame frame) { return store_->store(std::move(frame), {}); }
-bool Scratch::is_staged(Slot slot) const { return store_->is_staged(slot); }
-void Scratch::on_full(std::function<bool()> make_room) { store_->on_full(std::move(make_room)); }
-void Scratch::on_refusal(std::function<bool()> release_spares) {
-  store_->on_refusal(std::move(release_spares));
-}
-void Scratch::hurry() { store_->hurry(); }
-void Scratch::flush() { store_->flush(); }
-void Scratch::read(std::vector<PageRead> slots, std::shared_ptr<const Precedence> precedence,
-                   Backing::ReadDone done) {
-  store_->read(std::move(slots), std::move(precedence), std::move(done));
+void Scratch::on_full(std::function<bool(Duration)> make_room) {
+  store_->on_full(std::move(make_room));
 }
 void Scratch::retain(Slot slot) { store_->retain(slot); }
 void Scratch::release(Slot slot) { store_->release(slot); }

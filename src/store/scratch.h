@@ -38,27 +38,13 @@ class Scratch {
   /// Slots need not be released first. Do not destroy it from within a fetch's callback.
   ~Scratch();
 
-  /// `make_room` is asked from the loop whenever the disk is full. If it gives true, the write is
-  /// tried again a little later, and otherwise it has failed.
-  void on_full(std::function<bool()> make_room);
-  /// Before that, and whenever else a write fails, `release_spares` is asked to release the staged
-  /// slots that are not needed. If it gives true, the write is tried again without them.
-  void on_refusal(std::function<bool()> release_spares);
+  /// `make_room` is asked from the loop whenever the disk is full, with how long that write has
+  /// been failing. If it gives true, the write is tried again a little later.
+  void on_full(std::function<bool(Duration waited)> make_room);
 
   /// Takes an evicted dirty page, and gives a slot with one reference. Never waits: the frame stays
   /// charged until it is written, which is what slows a job down to the disk's speed.
   Slot store(Frame frame, Age age);
-  /// The same for a copy that may never be needed. It is not lent until it has been evicted.
-  Slot store_spare(Frame frame);
-  /// Whether the slot's frame still waits to be written.
-  bool is_staged(Slot slot) const;
-  /// Begins to write those without waiting for more.
-  void flush();
-  /// For a moment, its writes take their turn with faults. Otherwise they wait for a quiet disk.
-  void hurry();
-  /// As in Backing, for live slots that are not staged. No other node is asked.
-  void read(std::vector<PageRead> slots, std::shared_ptr<const Precedence> precedence,
-            Backing::ReadDone done);
 
   /// For fork.
   void retain(Slot slot);

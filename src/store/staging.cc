@@ -14,11 +14,7 @@ void Staging::written(PageIndex slot, bool is_shared) {
   if (found == held_.end()) return;
   Held page = std::move(found.value());
   held_.erase(found);
-  if (page.evicted || is_shared) {
-    set_->evicted(slot, std::move(page.frame), page.age);
-  } else if (page.is_spare) {
-    on_disk(slot);
-  }
+  if (page.evicted || is_shared) set_->evicted(slot, std::move(page.frame), page.age);
 }
 
 void Staging::forget(PageIndex slot) {
@@ -26,11 +22,8 @@ void Staging::forget(PageIndex slot) {
 }
 
 void Staging::fetch(PageIndex slot, Urgency urgency, FetchDone done) {
+  if (!holds(slot)) return set_->fetch(slot, urgency, std::move(done));
   const auto found = held_.find(slot);
-  if (found == held_.end()) {
-    set_->fetch(slot, urgency, std::move(done));
-    return;
-  }
   found.value().evicted = false;
   const Frame frame = found->second.frame;
   done({.outcome = Outcome::local, .bytes = frame.bytes(), .frame = &frame});
@@ -49,11 +42,8 @@ bool Staging::fetch_line(const LineRequest& request,
 }
 
 void Staging::evicted(PageIndex slot, Frame frame, Age age) {
+  if (!holds(slot)) return set_->evicted(slot, std::move(frame), age);
   const auto found = held_.find(slot);
-  if (found == held_.end()) {
-    set_->evicted(slot, std::move(frame), age);
-    return;
-  }
   found.value().evicted = true;
   found.value().age = age;
 }

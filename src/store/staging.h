@@ -17,11 +17,10 @@ class Staging : public PageSet {
   /// The slot's content, which is about to be written. The front door has the page too, until it
   /// calls `evicted`.
   void hold(PageIndex slot, Frame frame) { held_[slot] = {std::move(frame)}; }
-  /// The same for a page that the front door does not have, and that is not to be lent.
-  void hold_spare(PageIndex slot, Frame frame) { held_[slot] = {std::move(frame), true}; }
   /// Empty unless the slot is held.
   Frame held(PageIndex slot) const;
-  bool holds(PageIndex slot) const { return held_.contains(slot); }
+  /// The table never shrinks, so even a look into an empty one misses the processor's cache.
+  bool holds(PageIndex slot) const { return !held_.empty() && held_.contains(slot); }
   /// The slot is on disk now. Does nothing unless it is held.
   /// One that `is_shared` by a fork is lent even if it has been fetched, since others lack it.
   void written(PageIndex slot, bool is_shared = false);
@@ -41,7 +40,6 @@ class Staging : public PageSet {
  private:
   struct Held {
     Frame frame;
-    bool is_spare = false;
     bool evicted = false;
     Age age = 0;
   };

@@ -228,7 +228,8 @@ sys.stdin.read()
 
 
 def test_a_full_disk_ends_the_job_that_has_most_of_it(own_disk, start_cluster):
-    cluster = start_cluster(1, folder=own_disk / "cluster", memory="16M", disk="none")
+    options = {"memory": "16M", "disk": "none", "full_disk_wait": "1s"}
+    cluster = start_cluster(1, folder=own_disk / "cluster", **options)
     large, _ = start_job(cluster, [sys.executable, "-c", FILLER, own_disk])
     try:
         subprocess.run(heap_job(cluster, 80), check=True, timeout=TIMEOUT)

@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import subprocess
 import socket
 import struct
 from pathlib import Path
@@ -104,13 +105,37 @@ def test_lenders_die_and_pause(cluster, scenarios):
     "fault, cause", [("disk_full", "No space"), ("corrupt_reads", "read back")]
 )
 def test_a_bad_disk_ends_the_job(start_cluster, work, scenarios, fault, cause):
-    cluster = start_cluster(1, memory="16M", disk="none")
+    cluster = start_cluster(1, memory="16M", disk="none", full_disk_wait="0")
     cluster.fault(0, **{fault: True})
     done, report = run_job(cluster, work, [scenarios, "overflow"])
     assert done.returncode == 125 and cause in report["error"], done.stderr
     assert done.stderr == f"pagelend: the job was ended: {report['error']}\n"
     cluster.fault(0)
     assert_node_works(cluster, work, scenarios)
+
+
+WAITS_FOR_ROOM = "pagelend: This node's backing store is full. The job waits up to {} s for room.\n"
+
+
+def test_a_job_waits_for_room_on_a_full_disk_and_goes_on(start_cluster, scenarios):
+    cluster = start_cluster(1, memory="16M", disk="none", full_disk_wait="100s")
+    cluster.fault(0, disk_full=True)
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    with subprocess.Popen(cluster.job(0, [scenarios, "overflow"]), **pipes) as job:
+        assert job.stderr.readline() == WAITS_FOR_ROOM.format(100)
+        cluster.fault(0)
+        assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
+    assert job.returncode == 0
+
+
+def test_a_job_is_ended_if_no_room_is_made_in_time(start_cluster, work, scenarios):
+    cluster = start_cluster(1, memory="16M", disk="none", full_disk_wait="2s")
+    cluster.fault(0, disk_full=True)
+    done, report = run_job(cluster, work, [scenarios, "overflow"])
+    assert done.returncode == 125 and "No space" in report["error"] and report["wall_s"] >= 2
+    ended = f"pagelend: the job was ended: {report['error']}\n"
+    assert done.stderr == WAITS_FOR_ROOM.format(2) + ended
+    assert report["peak_resident_bytes"] <= 16 << 20
 
 
 def test_a_stopped_job_holds_up_no_other(cluster, work, scenarios):

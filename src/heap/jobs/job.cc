@@ -59,6 +59,9 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
   ++node.counters.jobs_started;
   ++node.counters.jobs_running;
   runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
+  parts_.status.warn = [this](const std::string& sentence) {
+    if (runner_) runner_->send({.kind = Kind::warning}, sentence);
+  };
   facts_.describe(description);
   if (!earlier) parts_.programs.set_rules(rules);
   record_->descriptors = {runner_->fd()};

@@ -1,5 +1,7 @@
 #include "heap/limits/rivals.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <map>
 
@@ -8,6 +10,7 @@ namespace {
 
 /// A job's processes must die, and the file system must commit, before its space can be used.
 constexpr Duration kTimeToFree = 15s;
+constexpr Duration kBetweenWarnings = 1h;
 
 }  // namespace
 
@@ -17,13 +20,22 @@ Rivals::Entry::Entry(Rivals& rivals, uid_t user, JobStatus& status, Scratch& scr
       status_(status),
       scratch_(scratch),
       place_(rivals.entries_.insert(rivals.entries_.end(), this)) {
-  scratch.on_full([this] { return make_room_on_disk(); });
+  scratch.on_full([this](Duration waited) { return make_room_on_disk(waited); });
   status.crowds_node = [this] { return crowds_node(); };
 }
 
-bool Rivals::Entry::make_room_on_disk() {
+bool Rivals::Entry::make_room_on_disk(Duration waited) {
   const Time now = rivals_.timers_.now();
   if (has_lost_ || now < rivals_.freed_by_) return !has_lost_;
+  if (waited < rivals_.full_disk_wait) {
+    if (warned_ != kNever && now < warned_ + kBetweenWarnings) return true;
+    warned_ = now;
+    status_.note("it waited for room in its node's backing store");
+    status_.warn(
+        fmt::format("This node's backing store is full. The job waits up to {} s for room",
+                    std::chrono::ceil<std::chrono::seconds>(rivals_.full_disk_wait).count()));
+    return true;
+  }
   Entry& largest = rivals_.with_most(&Entry::disk_pages);
   Entry& loser = largest.disk_pages() > 0 ? largest : *this;
   loser.has_lost_ = true;

@@ -27,7 +27,7 @@ class Rivals {
 
     size_t disk_pages() const { return has_lost_ ? 0 : scratch_.counters().live_pages; }
     size_t stuck_pages() const { return status_.stuck_pages(); }
-    bool make_room_on_disk();
+    bool make_room_on_disk(Duration waited);
     bool crowds_node() const;
 
     Rivals& rivals_;
@@ -37,9 +37,13 @@ class Rivals {
     std::list<Entry*>::iterator place_;
     /// It has been ended for its use of the disk.
     bool has_lost_ = false;
+    Time warned_ = kNever;
   };
 
   Rivals(Timers& timers, size_t memory_pages) : timers_(timers), memory_pages_(memory_pages) {}
+
+  /// No job is ended for the disk until one has waited this long for room.
+  Duration full_disk_wait{};
 
  private:
   Entry& with_most(size_t (Entry::*amount)() const) const;

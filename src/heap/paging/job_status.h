@@ -45,6 +45,8 @@ class JobStatus {
     if (notes_.size() < kMaxNotes) notes_.emplace(text.substr(0, kMaxNoteBytes));
   }
   const std::set<std::string>& notes() const { return notes_; }
+  /// Says a sentence on the job's standard error, at once.
+  std::function<void(const std::string&)> warn = [](const std::string&) {};
 
   /// Touched pages are those that would be resident with unlimited memory.
   void add_touched(ptrdiff_t pages) {

@@ -40,8 +40,8 @@ class Shelves {
   void abandon(std::deque<std::deque<Frame>>& frames);
 
  private:
-  static constexpr std::array<uint32_t, 15> kCellsInFrame{64, 32, 28, 24, 20, 16, 12, 10, 8,
-                                                          6,  5,  4,  3,  2,  1};
+  static constexpr std::array<uint32_t, 15> kCellsInFrame{64, 32, 28, 24, 20, 16, 12, 10,
+                                                          8,  6,  5,  4,  3,  2,  1};
 
   struct Place {
     /// One more than its number, so that zero is no place.

@@ -75,7 +75,7 @@ TEST(ConfigFile, AMistakeGetsItsLineAndItsFix) {
       {"memory = '101%'", "more than this machine's"},
       {"memory = '99999999999999999999999%'", "more than this machine's"},
       {"memory = '1M'", "at least 4.0 MiB"},
-      {"memroy = '1G'", "no such setting. The settings are: always_borrow epoch hosts"},
+      {"memroy = '1G'", "no such setting. The settings are: always_borrow epoch full_disk_wait"},
       {"net_delay = '1ms'", "no such setting"},
       {"[node]", "the file has no sections"},
       {"port = 70000", "from 1 to 65535"},
