@@ -1,6 +1,9 @@
 #include "store/patch.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
+#include <bit>
 #include <cstring>
 
 #include "core/base/check.h"
@@ -12,6 +15,18 @@ uint64_t word_at(const std::byte* bytes) {
   uint64_t word = 0;
   std::memcpy(&word, bytes, sizeof word);
   return word;
+}
+
+/// Bit 2i is set if word i of these eight is not zero. A branch for each would often be missed.
+unsigned not_zero_among_eight(const std::byte* words) {
+  const auto zero_halves = [words](size_t pair) {
+    return _mm_cmpeq_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(words) + pair),
+                           __m128i{});
+  };
+  const auto halves = ~static_cast<unsigned>(
+      _mm_movemask_epi8(_mm_packs_epi16(_mm_packs_epi32(zero_halves(0), zero_halves(1)),
+                                        _mm_packs_epi32(zero_halves(2), zero_halves(3)))));
+  return (halves | halves >> 1U) & 0x5555U;
 }
 
 }  // namespace
@@ -37,10 +52,14 @@ bool Words::insert(size_t word) {
 
 std::optional<Words> Words::not_zero(Bytes page, size_t most) {
   Words words;
-  for (size_t word = 0; word < kPageBytes / kWordBytes; ++word) {
-    if (word_at(&page[word * kWordBytes]) == 0) continue;
-    if (words.size() == most) return std::nullopt;
-    words.add(word);
+  for (size_t first = 0; first < kPageBytes / kWordBytes; first += 32) {
+    uint64_t found = 0;
+    for (size_t word = 0; word < 32; word += 8)
+      found |= uint64_t{not_zero_among_eight(&page[(first + word) * kWordBytes])} << 2 * word;
+    for (; found != 0; found &= found - 1) {
+      if (words.size() == most) return std::nullopt;
+      words.add(first + static_cast<size_t>(std::countr_zero(found)) / 2);
+    }
   }
   return words;
 }
