@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kMaxLookedAt = 16384;
 /// Newcomers have this part of the resident pages, which is more than a stream reads ahead.
 constexpr size_t kNewcomersPart = 20;
-/// Lent pages go first while more than this share of other victims must be pushed.
+/// Lent pages go first while more than this share of other victims are clean and must be pushed.
 constexpr double kOftenPushed = 0.3;
 constexpr double kPushesRecalled = 32;
 /// This part of each batch is chosen as usual even then, or nothing would tell which is better.
@@ -198,7 +198,7 @@ size_t Replacement::take_run(Entry victim, PageClasses::Way way, size_t most, Vi
   keys.push_back(uint64_t{victim.key});
   most = std::min(most, residence.longest_run());
   if (way != PageClasses::lent) {
-    const bool pushed = residence.cost_of(victim.key) != Residence::Cost::nothing;
+    const bool pushed = residence.cost_of(victim.key) == Residence::Cost::push;
     pushed_ += ((pushed ? 1 : 0) - pushed_) / kPushesRecalled;
   }
   size_t taken = 1;

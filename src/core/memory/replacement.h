@@ -78,7 +78,7 @@ class Replacement {
   /// The entries that the search for victims has looked at, at that instant.
   Time looked_at_{};
   size_t looked_ = 0;
-  /// The share of the chosen victims that had to be pushed, and perhaps written first.
+  /// The share of the chosen victims that were clean and had to be pushed.
   double pushed_ = 0;
 };
 
