@@ -208,6 +208,7 @@ void Fetches::deliver(PageIndex index, const Fetched& fetched) {
         found->second.waiters.size() == 1) {
       const FetchDone only = std::move(found->second.waiters[next]);
       pending_.erase(found);
+      if (pending_.empty()) drop_deadlines();
       Fetched own = fetched;
       own.own_bytes = {const_cast<std::byte*>(own.bytes.data()), own.bytes.size()};
       return only(own);
