@@ -63,7 +63,7 @@ struct Tuning {
   size_t foreseen_fetches = part(128, 1, 512);
   /// The pages of all scouts that await their use. More would be evicted first, and would cut
   /// the runs of victims short.
-  size_t scout_lead = part(32, 0, 2048);
+  size_t scout_lead = std::max(part(32, 0, 2048), part(64));
   /// All scouts' fetches in flight. The most is a millisecond of a 10 Gb/s link, which a fault may
   /// have to wait behind.
   size_t scout_fetches = part(256, 0, 192);

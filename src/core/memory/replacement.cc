@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kMaxLookedAt = 16384;
 /// Newcomers have this part of the resident pages, which is more than a stream reads ahead.
 constexpr size_t kNewcomersPart = 20;
-/// Lent pages go first while more than this share of other victims are clean and must be pushed.
+/// Lent pages go first while more than this share of other victims must be pushed.
 constexpr double kOftenPushed = 0.3;
 constexpr double kPushesRecalled = 32;
 /// This part of each batch is chosen as usual even then, or nothing would tell which is better.
@@ -95,9 +95,10 @@ bool Replacement::is_about_to_be_used(const PageUse& use) const {
   return ((mark_of(use).until - clock(0) - 1) & kClockMask) < (1U << kTickBits) / 8;
 }
 
-size_t Replacement::take(size_t most, Victims& victims) {
+size_t Replacement::take(size_t most, Victims& victims, bool disk_lags) {
+  const double costly = pushed_ + (disk_lags ? written_ : 0);
   size_t taken =
-      pushed_ > kOftenPushed ? take_lent(most * (kUsualPart - 1) / kUsualPart, victims) : 0;
+      costly > kOftenPushed ? take_lent(most * (kUsualPart - 1) / kUsualPart, victims) : 0;
   while (taken < most) {
     const std::optional<Entry> victim = next_victim(false);
     if (!victim) break;
@@ -198,8 +199,9 @@ size_t Replacement::take_run(Entry victim, PageClasses::Way way, size_t most, Vi
   keys.push_back(uint64_t{victim.key});
   most = std::min(most, residence.longest_run());
   if (way != PageClasses::lent) {
-    const bool pushed = residence.cost_of(victim.key) == Residence::Cost::push;
-    pushed_ += ((pushed ? 1 : 0) - pushed_) / kPushesRecalled;
+    const Residence::Cost cost = residence.cost_of(victim.key);
+    pushed_ += ((cost == Residence::Cost::push ? 1 : 0) - pushed_) / kPushesRecalled;
+    written_ += ((cost == Residence::Cost::write ? 1 : 0) - written_) / kPushesRecalled;
   }
   size_t taken = 1;
   for (const uint64_t step : {uint64_t{1}, ~uint64_t{0}}) {

@@ -37,7 +37,8 @@ class Replacement {
   void foresee(PageUse& use) const;
 
   /// These add up to `most` victims and give their number. The second goes by age alone.
-  size_t take(size_t most, Victims& victims);
+  /// While `disk_lags`, pages that need no write may go first.
+  size_t take(size_t most, Victims& victims, bool disk_lags = false);
   size_t take_oldest(size_t most, Victims& victims);
   /// The search has had its part of this turn of the loop, and finds nothing until the next.
   bool is_interrupted() const;
@@ -80,6 +81,8 @@ class Replacement {
   size_t looked_ = 0;
   /// The share of the chosen victims that were clean and had to be pushed.
   double pushed_ = 0;
+  /// And that of those that had to be written.
+  double written_ = 0;
 };
 
 }  // namespace pagelend

@@ -103,7 +103,7 @@ void Tenant::keep(ResidenceId residence, uint64_t key, PageUse& use) {
 size_t Tenant::evict(size_t pages) {
   if (reserved > 0) asked_to_give();
   Replacement::Victims victims;
-  const size_t taken = policy_.take(pages, victims);
+  const size_t taken = policy_.take(pages, victims, set_.disk_lags());
   set_.leaving_ += taken;
   set_.evict(victims);
   return taken;
@@ -184,6 +184,11 @@ size_t ResidentSet::shortfall() const {
   return std::min(wanted, kept) - room;
 }
 
+// Victims are in transit for long only if they wait for the disk.
+bool ResidentSet::disk_lags() const {
+  return memory_.own() > size_ + fixed_ + memory_.tuning().in_transit / 2;
+}
+
 // Otherwise the last victims are given time to reach their lender, or each batch would call for
 // another until the most pages are in transit, and that much memory would then lie unused.
 bool ResidentSet::pressed() const {
@@ -247,8 +252,8 @@ size_t ResidentSet::take(size_t wanted, Need need, Replacement::Victims& victims
     if (tenant == nullptr) return 0;
     Replacement& policy = tenant->policy_;
     const size_t most = std::min(wanted, std::max(policy.staying() / 16, batch_));
-    const size_t taken =
-        need == Need::own ? policy.take(most, victims) : policy.take_oldest(most, victims);
+    const size_t taken = need == Need::own ? policy.take(most, victims, disk_lags())
+                                           : policy.take_oldest(most, victims);
     leaving_ += taken;
     wanted -= taken;
     if (taken == most) continue;

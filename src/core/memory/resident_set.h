@@ -129,6 +129,7 @@ class ResidentSet final : private Memory::Watcher {
 
   void count_reuse(const PageUse& use);
   size_t shortfall() const;
+  bool disk_lags() const;
   bool pressed() const;
   bool outsiders_must_give() const;
   Duration longest_block() const;

@@ -36,9 +36,7 @@ TEST_F(ScoutPoolTest, AScoutWaitsForRoomOnAFullNode) {
 }
 
 TEST_F(ScoutPoolTest, ASeatThatIsGivenUpWhileItWaitsLeavesNoCharge) {
-  {
-    const ScoutPool::Seat seat(pool_);
-  }
+  { const ScoutPool::Seat seat(pool_); }
   make_room();
   EXPECT_EQ(memory_.room(), 100);
 }
@@ -55,7 +53,7 @@ TEST_F(ScoutPoolTest, ScoutsOfALargeNodeMayAskForMore) {
   EXPECT_EQ(pool_.allowance().window, 8);
   EXPECT_EQ(pool_.allowance().depth, 32);
   EXPECT_EQ(large_pool.allowance().window, 24);
-  EXPECT_EQ(large_pool.allowance().depth, 512);
+  EXPECT_EQ(large_pool.allowance().depth, 256);
 }
 
 }  // namespace

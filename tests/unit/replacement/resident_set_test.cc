@@ -25,9 +25,11 @@ class ResidentSetTest : public testing::Test, public Residence {
     return key < uses.size() ? &uses[key] : nullptr;
   }
   size_t longest_run() const override { return run; }
+  Cost cost_of(uint64_t key) override { return is_stored[key] ? Cost::nothing : Cost::write; }
   void evict(std::span<const uint64_t> keys) override {
     for (const uint64_t key : keys) {
       remove(key);
+      is_stored[key] = only_reads;
       if (!lends) continue;
       in_transit.push_back(memory.take_frame());
       lends();
@@ -68,6 +70,8 @@ class ResidentSetTest : public testing::Test, public Residence {
   std::vector<uint64_t> victims;
   size_t lookups = 0;
   size_t run = 1;
+  bool only_reads = false;
+  std::vector<bool> is_stored = std::vector<bool>(uses.size());
   /// If set, a victim keeps a frame, and this is called.
   std::function<void()> lends;
   std::vector<Frame> in_transit;
@@ -144,6 +148,43 @@ TEST_F(ResidentSetTest, APageStaysUntilOthersHaveArrivedAfterIt) {
     add(key);
     for (const uint64_t victim : victims) ASSERT_GE(arrivals - arrived[victim], kLimit / 40);
   }
+}
+
+/// A heap that has been filled, and is then read evenly.
+class FilledHeapTest : public ResidentSetTest {
+ protected:
+  ptrdiff_t writes_while_reading() {
+    constexpr size_t kPages = kLimit * 3 / 2;
+    only_reads = true;
+    for (uint64_t key = 0; key < kPages; ++key) add(key);
+    const auto stored_by_filling = std::ranges::count(is_stored, true);
+    victims.clear();
+    for (Random random(1); victims.size() < 2 * kLimit;) {
+      if (const uint64_t key = random() % kPages; uses[key].resident == 0) add(key);
+    }
+    return std::ranges::count(is_stored, true) - stored_by_filling;
+  }
+};
+
+TEST_F(FilledHeapTest, PagesThatNeedNoWriteGoFirstWhileVictimsWaitForTheDisk) {
+  while (in_transit.size() < memory.tuning().in_transit * 5 / 8)
+    in_transit.push_back(memory.take_frame());
+  EXPECT_LT(writes_while_reading(), kLimit * 3 / 4);
+}
+
+TEST_F(FilledHeapTest, AnIdleDiskGetsTheOldestPages) {
+  EXPECT_GT(writes_while_reading(), kLimit * 3 / 4);
+}
+
+TEST_F(ResidentSetTest, DirtyPagesThatAreNotUsedStillMakeRoomForCleanOnesThatAre) {
+  only_reads = true;
+  for (uint64_t key = 0; key < 2 * kLimit; ++key) add(key);
+  victims.clear();
+  Random random(1);
+  for (int i = 0; i < 200'000; ++i) {
+    if (const uint64_t key = random() % (kLimit * 3 / 4); uses[key].resident == 0) add(key);
+  }
+  EXPECT_LT(victims.size(), 2 * kLimit);
 }
 
 TEST_F(ResidentSetTest, VictimsGoInRunsWhereAnyPageIsAsGoodAsAnother) {
