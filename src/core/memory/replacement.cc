@@ -96,15 +96,7 @@ bool Replacement::is_about_to_be_used(const PageUse& use) const {
 }
 
 size_t Replacement::take(size_t most, Victims& victims, bool disk_lags) {
-  const double costly = pushed_ + (disk_lags +
-                                               [] {
-                                                 static const double x =
-                                                     getenv("X_LAG") ? atof(getenv("X_LAG")) : 0;
-                                                 return x;
-                                               }() >
-                                           0
-                                       ? written_
-                                       : 0);
+  const double costly = pushed_ + (disk_lags ? written_ : 0);
   size_t taken =
       costly > kOftenPushed ? take_lent(most * (kUsualPart - 1) / kUsualPart, victims) : 0;
   while (taken < most) {

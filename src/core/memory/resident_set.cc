@@ -24,10 +24,7 @@ ResidentSet::ResidentSet(Context& context, Memory& memory)
       context_(context),
       memory_(memory),
       batch_(memory.tuning().eviction_batch),
-      headroom_([] {
-        static const double x = getenv("X_ROOM") ? atof(getenv("X_ROOM")) : 2;
-        return x;
-      }() * batch_),
+      headroom_(2 * batch_),
       evict_(context.timers, [this] { evict_ahead(); }),
       unblock_(context.timers, [this] { unblock(); }) {}
 

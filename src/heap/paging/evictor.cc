@@ -59,12 +59,7 @@ void Evictor::post() {
   const size_t room =
       std::min(quota_.tuning().agent_buffer * kPageBytes, job::Control::kBufferBytes);
   size_t copied_bytes = 0;
-  for (; !victims_.empty() &&
-         batch.size() <
-             [] {
-               static const double x = getenv("X_BATCH") ? atof(getenv("X_BATCH")) : 768;
-               return x;
-             }() &&
+  for (; !victims_.empty() && batch.size() < job::Control::kMaxOrders &&
          copied_bytes + kPageBytes <= room;
        victims_.pop_front()) {
     const PageRef page = space_.table().at_key(victims_.front());

@@ -38,12 +38,7 @@ void KnownAccess::forget(Range range) {
 // it is enough to look before and afterwards.
 bool KnownAccess::covers(Range range) {
   const auto near = proven_.lower_bound(range.end);
-  if ([] {
-        static const double x = getenv("X_PROOF") ? atof(getenv("X_PROOF")) : 1;
-        return x;
-      }() &&
-      near != proven_.end() && near->second <= range.start)
-    return true;
+  if (near != proven_.end() && near->second <= range.start) return true;
   if (memory_.has_event()) return false;
   const auto is_joined_to = [&](uintptr_t half) {
     return prove({std::min(range.start, half), std::max(range.end, half + kOsPageBytes)});

@@ -12,25 +12,6 @@ void Orders::post(job::Kind kind, std::vector<Entry> orders, Settle settle, int 
   kind_ = kind;
   orders_ = std::move(orders);
   abandoned_.clear();
-  {  // THROWAWAY
-    static size_t pages, runs, batches, dirty;
-    static Time last = Time::clock::now();
-    ++batches;
-    for (size_t i = 0; i < orders_.size(); ++i) {
-      const bool d = orders_[i].task == job::Order::Task::take_dirty;
-      ++pages, dirty += d;
-      runs += i == 0 || orders_[i].range.start != orders_[i - 1].range.end ||
-              d != (orders_[i - 1].task == job::Order::Task::take_dirty);
-    }
-    if (Time::clock::now() > last + 1s) {
-      last = Time::clock::now();
-      FILE* f = fopen(getenv("X_STAT") ? getenv("X_STAT") : "/dev/null", "a");
-      fprintf(f, "%zu pages/s (%zu dirty), run %.1f, batch %zu\n", pages, dirty, 1.0 * pages / runs,
-              pages / batches);
-      fclose(f);
-      pages = runs = batches = dirty = 0;
-    }
-  }
   settle_ = std::move(settle);
   control_->orders_in_batch = static_cast<uint32_t>(orders_.size());
   for (size_t i = 0; i < orders_.size(); ++i) {

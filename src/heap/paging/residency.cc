@@ -117,12 +117,7 @@ void Residency::touch(PageRef page) {
 
 void Residency::foresee(PageRef page) {
   keep(page);
-  [] {
-    static const double x = getenv("X_TOUCH") ? atof(getenv("X_TOUCH")) : 0;
-    return x;
-  }()
-      ? touch(page)
-      : set_.foresee(page->use);
+  set_.foresee(page->use);
 }
 
 Age Residency::leave(PageRef page) {

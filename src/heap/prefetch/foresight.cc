@@ -1,6 +1,5 @@
 #include "heap/prefetch/foresight.h"
 
-#include <fcntl.h>
 namespace pagelend::pager {
 namespace {
 
@@ -33,27 +32,6 @@ Foresight::Foresight(Timers& timers, const Quota& quota, AddressSpace& space, Pr
         }
         advance();
       }) {
-  if (const char* path = getenv("PAGELEND_HINTS")) {  // THROWAWAY
-    struct Ring {
-      alignas(64) std::atomic<uint64_t> head;
-      alignas(64) std::atomic<uint64_t> tail;
-      uint64_t h[65536];
-    };
-    auto* r = (Ring*)mmap(0, 16 * sizeof(Ring), 3, MAP_SHARED, open(path, O_RDWR), 0);
-    auto** t = new Timer*;
-    *t = new Timer(timers, lifetime_.guard([this, r, t] {
-      (*t)->start_in(100us);
-      if (space_.residency().size() < 1000) return;
-      std::vector<Hint> hints;
-      for (int i = 0; i < 16; ++i) {
-        const uint64_t head = r[i].head;
-        for (uint64_t k = r[i].tail; k < head; ++k) hints.push_back(r[i].h[k % 65536]);
-        r[i].tail = head;
-      }
-      foresee(hints, Urgency::guess);
-    }));
-    (*t)->start_in(1ms);
-  }
   space_.residency().on_arrival = [this](PageRef page) {
     if (awaited_.empty()) return;
     ended_.push_back(page.key());
@@ -122,10 +100,7 @@ void Foresight::advance() {
     awaited_.erase(found);
     settled_(hint, page && page->resident());
   }
-  const size_t window = tuning_.foreseen_fetches * [] {
-    static const double x = getenv("X_WINDOW") ? atof(getenv("X_WINDOW")) : 1;
-    return x;
-  }();
+  const size_t window = tuning_.foreseen_fetches;
   if (awaited_.size() + std::min(queue_.size(), window / 8) <= window) {
     std::array<std::vector<uintptr_t>, 2> addresses;
     std::array<std::vector<uint64_t>, 2> keys;
