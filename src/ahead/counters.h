@@ -14,6 +14,8 @@ struct Counters {
   /// Guesses that were held back, and how many of them the thread then faulted on.
   uint64_t audits = 0;
   uint64_t audits_right = 0;
+  /// Pages that runs which split at a call have named, and that the thread has since passed.
+  uint64_t followed = 0;
   /// Lines fetched on a scout's word.
   uint64_t lines = 0;
   Duration scout_time{};

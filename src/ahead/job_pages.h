@@ -40,6 +40,9 @@ class JobPages {
   /// written, it should be writable by then. False if it is too late to stop its eviction.
   virtual bool expect_use(uint64_t address, bool write) = 0;
 
+  /// Has the threads that wait for this address fault again.
+  virtual void wake(uint64_t /*address*/) {}
+
   /// Addresses that the program is about to use, in order, with bit 0 set for a write. Pages that
   /// are absent are fetched, and those that are resident stay.
   virtual void foresee(std::span<const uint64_t> hints) {

@@ -15,7 +15,7 @@
 /// scout's standard input.
 namespace pagelend::ahead {
 
-/// All the memory that a scout uses for copies of a job's data.
+/// The least memory that a scout has for copies of a job's data.
 inline constexpr size_t kScoutDataBytes = size_t{256} << 10U;
 
 /// The kernel's page. A scout cannot tell which two of them make one of ours.
@@ -29,6 +29,15 @@ inline uint32_t as_nanoseconds(Duration time) { return std::clamp<Duration>(time
 /// Ends the scout's present run and starts another, from the fault at which its thread stands.
 /// With the present run's number, it lets that run go deeper.
 struct Command {
+  enum class Kind : uint8_t {
+    guess,    ///< A run that reads zeros in place of missing pages.
+    split,    ///< A run that splits at a call. The thread is held until the survey is over.
+    stalled,  ///< During such a run, the thread has stalled at `fault_address`.
+    give_up,  ///< During such a run, the page at `fault_address` will not come.
+    rest,     ///< Only ends the present run.
+  };
+
+  Kind kind = Kind::guess;
   uint32_t run = 0;
   /// The run pauses once it has found this many missing pages.
   uint32_t depth = 0;
@@ -67,8 +76,12 @@ struct Sighting {
 /// its last sighting.
 struct Report {
   static constexpr size_t kMaxSightings = 1024;
+  /// In `ended`: the survey has found no call to split at.
+  static constexpr uint32_t kNoCall = 2;
 
   uint32_t run = 0;
+  /// Not 0 while a run that splits needs its thread to stand.
+  uint32_t surveys = 0;
   /// Not 0 if the run cannot go deeper.
   uint32_t ended = 0;
   /// The missing pages that it has found so far, which is what a command's depth counts.
@@ -76,7 +89,7 @@ struct Report {
   /// How long the scout has worked since its last report, and how long it has waited for a core.
   uint32_t busy_ns = 0;
   uint32_t delayed_ns = 0;
-  /// How many more probes the thread is known to have passed.
+  /// How many more probes, or pages of a run that splits, the thread is known to have passed.
   uint32_t followed = 0;
   /// How many of the sightings, at the end, are probes.
   uint32_t probes = 0;

@@ -18,11 +18,12 @@ constexpr uint32_t kMaxPause = 1024;
 /// A scout and its policy.
 class RunAhead::Escort {
  public:
-  Escort(RunAhead& parent, const ScoutPool& pool, pid_t thread, ScoutProcess::OnLost lost)
+  Escort(RunAhead& parent, const ScoutPool& pool, pid_t thread, size_t data_bytes,
+         ScoutProcess::OnLost lost)
       : lines_(parent.lines_),
         policy_(pool.loop().timers(), parent.pages_, pool.allowance(), parent.counters_, thread,
                 lines_),
-        scout_(pool.loop(), pool.program(), parent.process_, thread,
+        scout_(pool.loop(), pool.program(), parent.process_, thread, data_bytes,
                std::bind_front(&ScoutPolicy::reported, &policy_), std::move(lost)) {
     ++lines_.scouts;
   }
@@ -32,12 +33,17 @@ class RunAhead::Escort {
 
   OptionOutcome outcome() const { return policy_.outcome(); }
 
-  void stalled(const Stall& stall) {
-    if (told_ != lines_.version && scout_.send(lines_.loads)) told_ = lines_.version;
-    if (const std::optional<Command> command = policy_.stalled(stall)) scout_.send(*command);
-  }
+  void stalled(const Stall& stall) { send(policy_.stalled(stall)); }
+  bool splits_at(uint64_t address) { return send(policy_.splits_at(address)); }
+  void gave_up(uint64_t hint) { send(policy_.gave_up(hint)); }
 
  private:
+  bool send(const std::optional<Command>& command) {
+    if (told_ != lines_.version && scout_.send(lines_.loads)) told_ = lines_.version;
+    if (command) scout_.send(*command);
+    return command.has_value();
+  }
+
   Lines& lines_;
   /// The version of the patched loads that the scout knows.
   uint32_t told_ = 0;
@@ -52,9 +58,25 @@ RunAhead::RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Coun
       pages_(pages),
       counters_(counters),
       hooks_(std::move(hooks)),
-      review_(pool.loop().timers(), [this] { review(); }) {}
+      review_(pool.loop().timers(), [this] { review(); }) {
+  pages_.settled = [this](uint64_t hint, bool is_present) {
+    if (is_present || !SplitPolicy::is_awaited(hint)) return;
+    for (const auto& [id, thread] : threads_) {
+      if (thread.escort) thread.escort->gave_up(hint);
+    }
+  };
+}
 
-RunAhead::~RunAhead() = default;
+RunAhead::~RunAhead() {
+  pages_.settled = [](uint64_t, bool) {};
+}
+
+bool RunAhead::splits_at(pid_t thread, uint64_t address) {
+  const auto found = threads_.find(thread);
+  if (found == threads_.end() || !found->second.escort || !hooks_.is_wanted()) return false;
+  ++found->second.stalls;
+  return found->second.escort->splits_at(address);
+}
 
 void RunAhead::stalled(pid_t thread, const Stall& stall) {
   if (!hooks_.is_wanted()) return;
@@ -79,7 +101,7 @@ void RunAhead::start_scout(pid_t id, Thread& thread) {
   if (pool_.loop().timers().now() < refused_until_) return thread.seat.reset();
   if (!thread.seat && thread.pause == 0) {
     if (pool_.full()) return hooks_.tell(OptionOutcome::no_seat);
-    thread.seat.emplace(pool_);
+    thread.seat.emplace(pool_, threads_.size());
   }
   if (!thread.seat || !thread.seat->ready()) return;
   const auto lost = [this, &thread](std::optional<Refusal> refusal) {
@@ -87,7 +109,7 @@ void RunAhead::start_scout(pid_t id, Thread& thread) {
     thread.lose_scout();
   };
   try {
-    thread.escort = std::make_unique<Escort>(*this, pool_, id, lost);
+    thread.escort = std::make_unique<Escort>(*this, pool_, id, thread.seat->bytes(), lost);
   } catch (const std::system_error& error) {
     lost(Refusal::cannot_watch);
     spdlog::warn("no run-ahead for process {}: {}", process_.pid(), error.what());

@@ -25,6 +25,10 @@ class RunAhead {
   /// `thread` is its id in the process's own namespace. Calls nothing of `pages`.
   void stalled(pid_t thread, const Stall& stall);
 
+  /// Call it before a fault is served. If it is true, the fault must stay unanswered: a scout
+  /// surveys the thread, and wakes it within a second.
+  bool splits_at(pid_t thread, uint64_t address);
+
   /// Call it whenever the process's patched loads change. `sink` must last until the next call,
   /// and is null if there are none.
   void use_lines(JobLines* sink, std::vector<PatchedLoad> loads);

@@ -1,5 +1,5 @@
-// pagelend-scout PROCESS THREAD USER: started by a node, which talks to it on its standard input.
-// Its standard output is a pidfd of the process.
+// pagelend-scout PROCESS THREAD USER BYTES: started by a node, which talks to it on its standard
+// input. Its standard output is a pidfd of the process.
 
 #include <linux/capability.h>
 #include <sys/socket.h>
@@ -45,7 +45,7 @@ Fd open_pagemap(pid_t process, pid_t thread) {
   return pagemap;
 }
 
-[[noreturn]] void serve(pid_t process, pid_t own_id, uid_t user) {
+[[noreturn]] void serve(pid_t process, pid_t own_id, uid_t user, size_t data_bytes) {
   closefrom(STDERR_FILENO + 1);
   const pid_t thread = find_thread(process, own_id);
   Fd memory = open_thread_file(process, thread, "mem");
@@ -58,7 +58,7 @@ Fd open_pagemap(pid_t process, pid_t thread) {
   const Fd maps = open_thread_file(process, thread, "maps");
   const ProcessHandle handle(Fd(STDOUT_FILENO), process, user);
   if (!handle.look_inside([](pid_t /*thread*/) { return true; })) _exit(1);
-  Scout scout(STDIN_FILENO, job, maps, sampler);
+  Scout scout(STDIN_FILENO, job, maps, sampler, data_bytes);
   charge_to_job(process);
   enter_sandbox(STDIN_FILENO, {memory_fd, pagemap_fd, maps.get()});
   scout.serve();
@@ -70,8 +70,9 @@ Fd open_pagemap(pid_t process, pid_t thread) {
 
 int main(int argc, char** argv) {
   try {
-    if (argc != 4) throw std::runtime_error("only a pagelend node starts this program");
-    pagelend::ahead::serve(std::stoi(argv[1]), std::stoi(argv[2]), std::stoul(argv[3]));
+    if (argc != 5) throw std::runtime_error("only a pagelend node starts this program");
+    pagelend::ahead::serve(std::stoi(argv[1]), std::stoi(argv[2]), std::stoul(argv[3]),
+                           std::stoul(argv[4]));
   } catch (const std::exception& error) {
     const auto* failure = dynamic_cast<const std::system_error*>(&error);
     const bool thread_has_ended =

@@ -22,12 +22,45 @@ ScoutPolicy::ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allow
       lines_(lines),
       payoff_(seed),
       line_policy_(lines),
+      split_policy_(timers, pages, counters, seed),
       fetch_more_(timers, [this] { fetch_guesses(); }) {}
+
+std::optional<Command> ScoutPolicy::splits_at(uint64_t address) {
+  if (lines_.sink != nullptr || !split_policy_.starts(address)) {
+    return std::nullopt;
+  }
+  ++counters_.runs;
+  running_ = false;
+  guesses_.clear();
+  spot_checks_.clear();
+  command_ = {.kind = Command::Kind::split,
+              .run = command_.run + 1,
+              .depth = 2 * allowance_.depth,
+              .fault_address = address};
+  return command_;
+}
+
+std::optional<Command> ScoutPolicy::gave_up(uint64_t hint) const {
+  if (!split_policy_.awaits(hint)) return std::nullopt;
+  return Command{.kind = Command::Kind::give_up, .run = command_.run, .fault_address = hint};
+}
 
 // A stall that the scout has not foreseen means that it is behind, lost or finished. One that it
 // has shows how far the thread has come.
 std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
   ++stalls_;
+  if (lines_.sink != nullptr) split_policy_.end();
+  if (split_policy_.is_running()) {
+    if (!split_policy_.tells(stall)) return std::nullopt;
+    return Command{.kind = Command::Kind::stalled,
+                   .run = command_.run,
+                   .depth = 2 * allowance_.depth,
+                   .fault_address = stall.address};
+  }
+  if (command_.kind == Command::Kind::split) {
+    command_ = {.run = command_.run + 1};
+    return Command{.kind = Command::Kind::rest};
+  }
   if (line_policy_.stalled_at_probe(stall)) return command_at_probe(stall);
   // A scout cannot see lines.
   if (lines_.sink != nullptr && (stall.registers || line_policy_.lead() == 0)) return std::nullopt;
@@ -106,9 +139,15 @@ std::optional<Command> ScoutPolicy::go_deeper() {
 
 void ScoutPolicy::reported(const Report& report, std::span<const Sighting> sightings) {
   const Duration busy(report.busy_ns);
+  counters_.scout_time += busy;
+  if (command_.kind == Command::Kind::split) {
+    if (report.run == command_.run && split_policy_.is_running()) {
+      foreseen_ += split_policy_.reported(report, sightings);
+    }
+    return;
+  }
   command_.probe_lead > 0 ? line_policy_.worked(busy)
                           : payoff_.worked(busy, Duration(report.delayed_ns));
-  counters_.scout_time += busy;
   line_policy_.followed(report.followed);
   const size_t probes = std::min<size_t>(report.probes, sightings.size());
   const size_t lines = line_policy_.named(sightings.last(probes));

@@ -9,6 +9,7 @@
 #include "ahead/line_scout_policy.h"
 #include "ahead/messages.h"
 #include "ahead/payoff.h"
+#include "ahead/split_policy.h"
 #include "config/job_options.h"
 #include "core/base/lifetime.h"
 #include "core/base/timers.h"
@@ -37,6 +38,11 @@ class ScoutPolicy {
  public:
   ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allowance, Counters& counters,
               uint64_t seed, const Lines& lines = kNoLines);
+
+  /// The command for a run that splits, if one starts at this fault. The thread is then held.
+  std::optional<Command> splits_at(uint64_t address);
+  /// The command for the scout if it waits for the page of this hint, which will not come.
+  std::optional<Command> gave_up(uint64_t hint) const;
 
   /// Returns the command for the scout, if any.
   std::optional<Command> stalled(const Stall& stall);
@@ -76,6 +82,7 @@ class ScoutPolicy {
   const Lines& lines_;
   Payoff payoff_;
   LineScoutPolicy line_policy_;
+  SplitPolicy split_policy_;
   /// The latest.
   Command command_;
   /// The run can go deeper.

@@ -7,9 +7,10 @@
 namespace pagelend::ahead {
 namespace {
 
-constexpr ptrdiff_t kScoutPages = kScoutDataBytes / kPageBytes;
-/// A node has at most one scout for this many of its pages.
-constexpr size_t kPagesPerScout = 40 * kScoutPages;
+constexpr size_t kLeastPages = kScoutDataBytes / kPageBytes;
+constexpr size_t kMostPages = 16 * kLeastPages;
+/// All scouts together have at most this part of their node's memory.
+constexpr size_t kShareDivisor = 40;
 /// A thread that waits for pages needs no core, so a job may have more threads than there are
 /// cores.
 constexpr size_t kScoutsPerCore = 2;
@@ -23,8 +24,7 @@ ScoutPool::ScoutPool(EventLoop& loop, Memory& memory, ResidentSet& resident)
       memory_(memory),
       resident_(resident),
       program_(std::filesystem::read_symlink("/proc/self/exe").replace_filename("pagelend-scout")),
-      max_scouts_(
-          std::min<size_t>(memory.limit() / kPagesPerScout, kScoutsPerCore * usable_cores())),
+      max_scouts_(kScoutsPerCore * usable_cores()),
       cores_(static_cast<int64_t>(online_cores())) {}
 
 void ScoutPool::sample_load() {
@@ -36,21 +36,33 @@ void ScoutPool::sample_load() {
   allowance_.load += (load - allowance_.load) / 2;
 }
 
-ScoutPool::Seat::Seat(ScoutPool& pool) : pool_(pool) {
+bool ScoutPool::full() const {
+  return scouts_ >= max_scouts_ || pages_ + kLeastPages > memory_.limit() / kShareDivisor;
+}
+
+// A process leaves some of what is free to the next.
+ScoutPool::Seat::Seat(ScoutPool& pool, size_t threads) : pool_(pool) {
+  const size_t all = pool.memory_.limit() / kShareDivisor;
+  const size_t free = all - std::min(all, pool.pages_);
+  pages_ = static_cast<ptrdiff_t>(
+      std::clamp(std::min(all / (threads + 2), free / 3), kLeastPages, kMostPages));
   ++pool_.scouts_;
+  pool_.pages_ += pages_;
   pool_.share_out();
-  pool_.resident_.add_fixed(kScoutPages);
-  pool_.memory_.charge(kScoutPages, [&memory = pool_.memory_, weak = std::weak_ptr(charged_)] {
-    const auto charged = weak.lock();
-    charged ? void(*charged = true) : memory.release(kScoutPages);
-  });
+  pool_.resident_.add_fixed(pages_);
+  pool_.memory_.charge(pages_,
+                       [&memory = pool_.memory_, pages = pages_, weak = std::weak_ptr(charged_)] {
+                         const auto charged = weak.lock();
+                         charged ? void(*charged = true) : memory.release(pages);
+                       });
 }
 
 ScoutPool::Seat::~Seat() {
   --pool_.scouts_;
+  pool_.pages_ -= pages_;
   pool_.share_out();
-  pool_.resident_.add_fixed(-kScoutPages);
-  if (ready()) pool_.memory_.release(kScoutPages);
+  pool_.resident_.add_fixed(-pages_);
+  if (ready()) pool_.memory_.release(pages_);
 }
 
 void ScoutPool::share_out() {

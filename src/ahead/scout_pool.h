@@ -22,21 +22,24 @@ class ScoutPool {
   void sample_load();
 
   size_t scouts() const { return scouts_; }
-  bool full() const { return scouts_ >= max_scouts_; }
+  bool full() const;
 
   /// One scout's share, for as long as this exists.
   class Seat {
    public:
-    explicit Seat(ScoutPool& pool);
+    /// `threads` is how many of its process are likely to want one.
+    explicit Seat(ScoutPool& pool, size_t threads = 1);
     Seat(const Seat&) = delete;
     Seat& operator=(const Seat&) = delete;
     ~Seat();
 
     /// The node has made room for the scout's memory.
     bool ready() const { return *charged_; }
+    size_t bytes() const { return pages_ * kPageBytes; }
 
    private:
     ScoutPool& pool_;
+    ptrdiff_t pages_;
     std::shared_ptr<bool> charged_ = std::make_shared<bool>(false);
   };
 
@@ -49,6 +52,7 @@ class ScoutPool {
   std::filesystem::path program_;
   size_t max_scouts_;
   size_t scouts_ = 0;
+  size_t pages_ = 0;
   Allowance allowance_;
   int64_t cores_;
   Time sampled_at_{};

@@ -14,8 +14,8 @@ constexpr int kMaxReportsAtOnce = 16;
 }  // namespace
 
 ScoutProcess::ScoutProcess(EventLoop& loop, const std::filesystem::path& program,
-                           const ProcessHandle& process, pid_t thread, OnReport on_report,
-                           OnLost on_lost)
+                           const ProcessHandle& process, pid_t thread, size_t data_bytes,
+                           OnReport on_report, OnLost on_lost)
     : on_report_(std::move(on_report)), on_lost_(std::move(on_lost)) {
   std::array<int, 2> ends{};
   must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
@@ -24,7 +24,7 @@ ScoutProcess::ScoutProcess(EventLoop& loop, const std::filesystem::path& program
   const Fd far_end(ends[1]);
   watch_.emplace(loop, socket_.get(), EPOLLIN, [this](uint32_t) { receive(); });
   pid_ = launch({program, std::to_string(process.pid()), std::to_string(thread),
-                 std::to_string(process.user())},
+                 std::to_string(process.user()), std::to_string(data_bytes)},
                 far_end.get(), process.fd());
 }
 

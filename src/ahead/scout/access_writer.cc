@@ -78,13 +78,6 @@ Xbyak::Reg64 AccessWriter::reach(const ZydisDecodedOperand& operand) {
   return pointer;
 }
 
-Xbyak::Reg64 AccessWriter::reach_stack(int offset, ExitKind use) {
-  const Xbyak::Reg64 pointer = borrow(pointer_);
-  code_.lea(pointer, ptr[rsp + offset]);
-  look_up(use, sizeof(uint64_t));
-  return pointer;
-}
-
 void AccessWriter::look_up(ExitKind use, uint16_t size) {
   constexpr int kSlotBits = std::countr_zero(sizeof(LineSlot));
   MachineState& state = code_.state();

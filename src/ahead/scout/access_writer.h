@@ -16,10 +16,8 @@ class AccessWriter {
   /// Call before each instruction, which is the first of `rest`.
   void begin(std::span<const Instruction> rest);
 
-  /// Emit code that leaves, in the returned register, a pointer to the operand's bytes or to a
-  /// place relative to the stack pointer.
+  /// Emits code that leaves, in the returned register, a pointer to the operand's bytes.
   Xbyak::Reg64 reach(const ZydisDecodedOperand& operand);
-  Xbyak::Reg64 reach_stack(int offset, ExitKind use);
 
   /// Emits code that computes the operand's address, leaving its segment aside.
   void compute_address(const Xbyak::Reg64& into, const ZydisDecodedOperand& operand);

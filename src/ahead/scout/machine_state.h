@@ -19,6 +19,8 @@ struct VectorRegisters {
 inline constexpr unsigned kLineBits = 10;
 inline constexpr uint64_t kLineBytes = uint64_t{1} << kLineBits;
 
+inline uint64_t line_of(uint64_t address) { return address & ~(kLineBytes - 1); }
+
 /// Says where translated code finds the copy of the line at `address`.
 struct alignas(32) LineSlot {
   static constexpr uint64_t kNoLine = uint64_t{1} << 63U;
@@ -28,7 +30,9 @@ struct alignas(32) LineSlot {
   uint64_t written_address = kNoLine;
   std::byte* copy = nullptr;
 };
-using LineTable = std::array<LineSlot, 2048>;
+using LineTable = std::array<LineSlot, 4096>;
+
+inline constexpr size_t kMaxStrands = 65;
 
 /// Says where translated code finds the target of a return or an indirect jump. Two share a place
 /// in the table, or a loop with two such targets would leave translated code each time round.
@@ -54,8 +58,10 @@ enum class ExitKind : uint8_t {
   jump,    ///< An indirect branch that is not in the jump table, or no fuel is left.
   copy,    ///< `rep movs` of `size` bytes an element, or one `movs` if `operand` is 0.
   fill,    ///< The same for `stos`.
-  allocate,  ///< The start of a function that `Allocator` replaces, which `operand` names.
-  refused,   ///< A system call, or another instruction that a scout does not run.
+  stand_in,     ///< The start of a function that `StandIns` replaces, which `operand` names.
+  call,         ///< A watched call of `value`, which has pushed its return address.
+  system_call,  ///< `rip` is the address after it.
+  refused,      ///< An instruction that a scout does not run.
 };
 
 struct Exit {
@@ -64,19 +70,25 @@ struct Exit {
   uint16_t size = 0;
 };
 
-/// Everything that translated code reads and writes, apart from lines. It lives in the lowest 2 GB,
-/// where an instruction can name it without a register.
-struct MachineState {
+/// All that one strand has of its own, apart from memory.
+struct Processor {
   alignas(64) VectorRegisters vectors;
   Registers registers;
   Exit exit;
   uint64_t resume = 0;
   /// A value on its way from memory to memory, or a detail of an exit.
   uint64_t value = 0;
-  /// Counts down at backward and indirect branches, so that translated code always comes back.
-  int64_t fuel = 0;
+  /// A call exits if it leaves the stack pointer at this address or above.
+  uint64_t watch = UINT64_MAX;
   /// The program's values of the registers that translated code has borrowed.
   std::array<uint64_t, kRegisterCount> borrowed{};
+};
+
+/// Everything that translated code reads and writes, apart from lines. It lives in the lowest 2 GB,
+/// where an instruction can name it without a register.
+struct MachineState : Processor {
+  /// Counts down at backward and indirect branches, so that translated code always comes back.
+  int64_t fuel = 0;
   uint64_t host_stack = 0;
   LineTable lines;
   JumpTable jumps;

@@ -1,5 +1,6 @@
 #include "ahead/scout/sandbox.h"
 
+#include <asm/prctl.h>
 #include <grp.h>
 #include <seccomp.h>
 #include <sys/mman.h>
@@ -15,11 +16,11 @@ namespace pagelend::ahead {
 namespace {
 
 constexpr uid_t kNobody = 65534;
-constexpr rlim_t kMaxAddressSpace = rlim_t{64} << 20U;
+constexpr rlim_t kMaxWritable = rlim_t{160} << 20U;
 
 void drop_privileges() {
-  const rlimit address_space{kMaxAddressSpace, kMaxAddressSpace};
-  must(setrlimit(RLIMIT_AS, &address_space), "cannot limit memory");
+  const rlimit writable{kMaxWritable, kMaxWritable};
+  must(setrlimit(RLIMIT_DATA, &writable), "cannot limit memory");
   if (geteuid() == 0) {
     must(setgroups(0, nullptr), "cannot leave root's groups");
     must(setresgid(kNobody, kNobody, kNobody), "cannot leave root's group");
@@ -52,7 +53,8 @@ void enter_sandbox(int socket, std::initializer_list<int> files) {
   allow_if(SCMP_SYS(mmap), 3, MAP_PRIVATE | MAP_ANONYMOUS);
   allow_if(SCMP_SYS(clock_gettime), 0, CLOCK_MONOTONIC);
   allow_if(SCMP_SYS(clock_gettime), 0, CLOCK_THREAD_CPUTIME_ID);
-  for (const int call : {SCMP_SYS(brk), SCMP_SYS(munmap), SCMP_SYS(exit_group)}) {
+  allow_if(SCMP_SYS(arch_prctl), 0, ARCH_SET_GS);
+  for (const int call : {SCMP_SYS(ppoll), SCMP_SYS(brk), SCMP_SYS(munmap), SCMP_SYS(exit_group)}) {
     must_filter(seccomp_rule_add_array(filter.get(), SCMP_ACT_ALLOW, call, 0, nullptr));
   }
   must_filter(seccomp_load(filter.get()));

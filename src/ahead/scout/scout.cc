@@ -1,5 +1,6 @@
 #include "ahead/scout/scout.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -14,6 +15,9 @@ constexpr int64_t kSliceFuel = 2000;
 /// A run ends after this many slices in a row that find no missing page.
 constexpr int kMaxBarrenSlices = 20;
 constexpr Duration kReportInterval = 40us;
+/// Phantoms have other work meanwhile, and each report costs the daemon as much as some pages.
+constexpr Duration kSplitReportInterval = 120us;
+constexpr Duration kLongestSilence = 2ms;
 /// A resident page must be reported before it is evicted, so a report has few.
 constexpr size_t kMaxPagesInReport = 128;
 /// A run's first probes are reported at once, since its thread waits. Batches then double.
@@ -30,34 +34,93 @@ Duration work_so_far() {
 
 }  // namespace
 
-Scout::Scout(int socket, JobMemory& job, const Fd& maps, const FaultSampler& sampler)
+Scout::Scout(int socket, JobMemory& job, const Fd& maps, const FaultSampler& sampler,
+             size_t data_bytes)
     : socket_(socket),
       job_(job),
       maps_(maps),
       sampler_(sampler),
-      machine_(job, [this](Sighting seen) { sight(seen); }) {}
+      machine_(
+          job, [this](Sighting seen) { sight(seen); }, data_bytes) {}
 
 void Scout::serve() {
   if (!job_has_device()) {
-    for (const uint64_t image : images_in(maps_)) machine_.replace_allocator(image);
+    for (const uint64_t image : images_in(maps_)) machine_.stand_in_for(image);
   }
-  Patches patches;
+  while (take_orders()) run_split();
+}
+
+// Returns when a run that splits has work to do.
+bool Scout::take_orders() {
+  // It is too large to clear for each call.
+  static thread_local Patches patches;
   Command command;
   while (true) {
-    const ssize_t size = recv(socket_, &patches, sizeof patches, 0);
+    const ssize_t size = recv(socket_, &patches, sizeof patches, splits_ ? MSG_DONTWAIT : 0);
     if (size == sizeof patches) {
       machine_.set_patched({patches.loads.data(), patches.count});
       barren_ = kMaxBarrenSlices;
     } else if (size == sizeof command) {
       std::memcpy(static_cast<void*>(&command), &patches, sizeof command);
-      if (!order_waits()) obey(command);
+      obey(command);
     } else {
-      return;
+      return size < 0 && errno == EAGAIN;
     }
   }
 }
 
 void Scout::obey(const Command& command) {
+  using enum Command::Kind;
+  if (command.kind == give_up) return split_.give_up(command.fault_address);
+  split_.set_depth(command.depth);
+  if (command.kind == stalled) return split_.stalled(command.fault_address);
+  split_.end();
+  splits_ = command.kind == split;
+  if (splits_) start_split(command);
+  if (command.kind == Command::Kind::guess && !order_waits()) this->guess(command);
+}
+
+std::optional<Registers> Scout::standing_thread(const Command& command) {
+  // The latest fault is another if the thread has gone on, or stands inside a system call.
+  const auto fault = stall_of(command);
+  const bool stands =
+      fault && fault->address / kSmallPageBytes == command.fault_address / kSmallPageBytes;
+  return stands && !job_has_device() ? std::optional(fault->registers) : std::nullopt;
+}
+
+void Scout::start_split(const Command& command) {
+  last_report_ = now();
+  report_.run = command.run;
+  site_ = 0;
+  barren_ = kMaxBarrenSlices;
+  seen_.fill({});
+  machine_.set_blind(false);
+  if (const auto registers = standing_thread(command))
+    split_.start(*registers, command.fault_address);
+}
+
+// Works until a report is due, or waits for a page or a command.
+void Scout::run_split() {
+  std::optional<Time> idle_until;
+  const SplitRun::Phase phase = split_.phase();
+  for (Time time = now(), due = time + kSplitReportInterval;
+       !idle_until && time < due && split_.phase() == phase && split_.is_running(); time = now()) {
+    idle_until = split_.step(time);
+  }
+  if (has_news_ || split_.phase() != phase || !split_.is_running() || idle_until == Time::max() ||
+      now() - last_report_ > kLongestSilence) {
+    send_report();
+  }
+  splits_ = split_.is_running();
+  if (!idle_until) return;
+  const Time before = now();
+  const timespec pause{.tv_nsec = std::clamp<Duration>(*idle_until - before, 0s, 100ms).count()};
+  pollfd orders{.fd = socket_, .events = POLLIN};
+  ppoll(&orders, 1, idle_until == Time::max() ? nullptr : &pause, nullptr);
+  last_report_ += now() - before;
+}
+
+void Scout::guess(const Command& command) {
   last_report_ = now();
   trail_.set_limit(command.probe_lead);
   machine_.set_blind(command.probe_lead > 0);
@@ -87,16 +150,14 @@ void Scout::start(const Command& command) {
   report_.found = found_ = 0;
   trail_.restart();
   probe_batch_ = kMinProbeBatch;
-  // The latest fault is another if the thread has gone on, or stands inside a system call.
-  const auto fault = stall_of(command);
+  const std::optional<Registers> registers = standing_thread(command);
   const uint64_t page = command.fault_address - command.fault_address % kSmallPageBytes;
-  const bool stands = fault && fault->address - page < kSmallPageBytes;
-  site_ = stands && command.probe_lead == 0 ? fault->registers.rip : 0;
+  site_ = registers && command.probe_lead == 0 ? registers->rip : 0;
   price_ = Duration(command.price_ns);
-  const bool may_run = stands && (site_ == 0 || sites_.may_run(site_, price_)) && !job_has_device();
+  const bool may_run = registers && (site_ == 0 || sites_.may_run(site_, price_));
   barren_ = may_run ? 0 : kMaxBarrenSlices;
-  if (has_ended()) return;
-  machine_.start(fault->registers);
+  if (!may_run) return;
+  machine_.start(*registers);
   seen_.fill({});
   seen(page) = {.address = page, .missing = 1};
 }
@@ -141,15 +202,19 @@ bool Scout::order_waits() const {
 Sighting& Scout::seen(uint64_t page) { return seen_[page / kSmallPageBytes % seen_.size()]; }
 
 void Scout::sight(Sighting sighting) {
+  if (!split_.sighted(sighting)) return;
   sighting.address -= sighting.address % kSmallPageBytes;
   Sighting& earlier = seen(sighting.address);
-  if (earlier.address != sighting.address) {
+  if (earlier.address != sighting.address || (splits_ && sighting.missing != 0)) {
     earlier = sighting;
     found_ += sighting.missing;
   } else if (earlier.written < sighting.written) {
     earlier.written = 1;
-    if (sightings_ > 0 && report_.sightings[sightings_ - 1].address == earlier.address)
+    if (sightings_ > 0 && report_.sightings[sightings_ - 1].address == earlier.address) {
       --sightings_;
+    } else if (splits_) {
+      earlier.missing = 0;
+    }
   } else {
     return;
   }
@@ -165,6 +230,12 @@ void Scout::add_to_report(Sighting sighting) {
 void Scout::send_report(bool paused) {
   const Time time = now();
   report_.ended = has_ended() ? 1 : 0;
+  report_.surveys = split_.phase() == SplitRun::Phase::surveys ? 1 : 0;
+  if (splits_) {
+    const uint32_t why = split_.phase() == SplitRun::Phase::found_no_call ? Report::kNoCall : 1;
+    report_.ended = split_.is_running() ? 0 : why;
+    report_.followed = split_.take_followed();
+  }
   const uint32_t finds = found_ - std::exchange(report_.found, found_);
   const Duration work = work_so_far();
   const Duration busy = work - std::exchange(work_at_last_report_, work);

@@ -5,19 +5,27 @@
 #include "ahead/scout/machine.h"
 #include "ahead/scout/probe_trail.h"
 #include "ahead/scout/sites.h"
+#include "ahead/scout/split_run.h"
 
 namespace pagelend::ahead {
 
 /// Takes the daemon's orders, runs ahead of one thread and reports the pages that it comes to.
 class Scout {
  public:
-  Scout(int socket, JobMemory& job, const Fd& maps, const FaultSampler& sampler);
+  Scout(int socket, JobMemory& job, const Fd& maps, const FaultSampler& sampler,
+        size_t data_bytes = kScoutDataBytes);
 
   /// Returns when the daemon closes the socket.
   void serve();
 
  private:
+  /// False if the socket has closed.
+  bool take_orders();
   void obey(const Command& command);
+  void start_split(const Command& command);
+  void run_split();
+  void guess(const Command& command);
+  std::optional<Registers> standing_thread(const Command& command);
   std::optional<FaultSampler::Fault> stall_of(const Command& command) const;
   bool follow(const Command& command);
   void start(const Command& command);
@@ -35,6 +43,9 @@ class Scout {
   const Fd& maps_;
   const FaultSampler& sampler_;
   Machine machine_;
+  SplitRun split_{machine_};
+  /// The daemon has not heard that the run that splits has ended.
+  bool splits_ = false;
   ProbeTrail trail_{machine_.probes()};
   /// How many probes make the next report worth sending.
   size_t probe_batch_ = 0;

@@ -1,5 +1,7 @@
 #include "ahead/scout/translator.h"
 
+#include <optional>
+
 #include "ahead/scout/access_writer.h"
 
 namespace pagelend::ahead {
@@ -8,6 +10,7 @@ namespace {
 using Xbyak::util::rbp, Xbyak::util::rcx, Xbyak::util::rsp, Xbyak::util::ptr, Xbyak::util::qword;
 
 constexpr int kWord = sizeof(uint64_t);
+constexpr uint8_t kGsPrefix = 0x65;
 
 bool is_whole_register(const ZydisDecodedOperand& operand) {
   return operand.type == ZYDIS_OPERAND_TYPE_REGISTER &&
@@ -26,12 +29,19 @@ class BlockWriter {
     for (size_t i = 0; i < block.size(); ++i) {
       access_.begin(block.subspan(i));
       const Instruction& next = block[i];
-      if (next.escapes() || !(next.branches() ? branch(next) : step(next))) {
+      if (next.info.mnemonic == ZYDIS_MNEMONIC_SYSCALL) {
+        exit_at(next.next(), {ExitKind::system_call});
+      } else if (next.escapes() || !(next.branches() ? branch(next) : step(next))) {
         exit_at(next.address, {ExitKind::refused});
       }
     }
     if (!block.back().branches()) go_to(block.back().next());
     access_.finish();
+    if (watched_) {
+      code_.L(*watched_);
+      if (watched_target_) code_.store(state_.value, *watched_target_);
+      code_.exit({ExitKind::call});
+    }
     for (Link& link : links_) {
       code_.L(link.start);
       code_.mov(qword[code_.at(&state_.resume)], reinterpret_cast<size_t>(link.end_of_jump));
@@ -95,11 +105,18 @@ class BlockWriter {
             &request))) {
       return false;
     }
-    const int pointer = access_.reach(memory).getIdx();
     auto& operand = request.operands[&memory - instruction.operands.data()].mem;
-    operand = {.base = static_cast<ZydisRegister>(ZYDIS_REGISTER_RAX + pointer),
-               .size = operand.size};
     request.prefixes &= ~(ZYDIS_ATTRIB_HAS_SEGMENT | ZYDIS_ATTRIB_HAS_LOCK);
+    if (memory.mem.base == ZYDIS_REGISTER_RSP && memory.mem.type == ZYDIS_MEMOP_TYPE_MEM) {
+      const int index = general_register(operand.index);
+      operand.base = ZYDIS_REGISTER_ESP;
+      if (index >= 0) operand.index = static_cast<ZydisRegister>(ZYDIS_REGISTER_EAX + index);
+      request.prefixes |= ZYDIS_ATTRIB_HAS_SEGMENT_GS;
+    } else {
+      const int pointer = access_.reach(memory).getIdx();
+      operand = {.base = static_cast<ZydisRegister>(ZYDIS_REGISTER_RAX + pointer),
+                 .size = operand.size};
+    }
     request.address_size_hint = ZYDIS_ADDRESS_SIZE_HINT_NONE;
     std::array<uint8_t, ZYDIS_MAX_INSTRUCTION_LENGTH> bytes{};
     ZyanUSize length = bytes.size();
@@ -134,32 +151,48 @@ class BlockWriter {
     return is_whole_register(operand);
   }
 
-  // Pushes whatever `load` puts into the register that it is given.
-  void push_value(const auto& load) {
-    const Xbyak::Reg64 pointer = access_.reach_stack(-kWord, ExitKind::write);
-    const Xbyak::Reg64 value = access_.spare();
-    load(value);
-    code_.mov(qword[pointer], value);
+  // Emits the prefix of the instruction that takes this operand.
+  Xbyak::RegExp on_stack(int offset) {
+    code_.db(kGsPrefix);
+    return Xbyak::util::esp + offset;
+  }
+
+  void push_register(const Xbyak::Reg64& value) {
+    code_.mov(qword[on_stack(-kWord)], value);
     code_.lea(rsp, ptr[rsp - kWord]);
+  }
+
+  void push_number(uint64_t number) {
+    const Xbyak::Reg64 value = access_.spare();
+    code_.mov(value, number);
+    push_register(value);
   }
 
   bool push(const ZydisDecodedOperand& operand) {
     if (operand.type == ZYDIS_OPERAND_TYPE_IMMEDIATE) {
-      push_value([&](const Xbyak::Reg64& into) { code_.mov(into, operand.imm.value.u); });
+      push_number(operand.imm.value.u);
     } else if (is_whole_register(operand)) {
-      push_value([&](const Xbyak::Reg64& into) { code_.mov(into, register_of(operand)); });
+      push_register(register_of(operand));
     } else {
       if (!fetch(operand, state_.value)) return false;
-      push_value(
-          [&](const Xbyak::Reg64& into) { code_.mov(into, qword[code_.at(&state_.value)]); });
+      const Xbyak::Reg64 value = access_.spare();
+      code_.mov(value, qword[code_.at(&state_.value)]);
+      push_register(value);
     }
     return true;
   }
 
   void pop(const Xbyak::Reg64& into) {
-    const Xbyak::Reg64 pointer = access_.reach_stack(0, ExitKind::read);
     code_.lea(rsp, ptr[rsp + kWord]);
-    code_.mov(into, qword[pointer]);
+    code_.mov(into, qword[on_stack(-kWord)]);
+  }
+
+  // The target is in `value` unless it is given.
+  void watch_call(std::optional<uint64_t> target) {
+    access_.give_back();
+    code_.cmp(rsp, qword[code_.at(&state_.watch)]);
+    code_.jae(watched_.emplace(), CodeBuffer::T_NEAR);
+    watched_target_ = target;
   }
 
   bool branch(const Instruction& instruction) {
@@ -178,7 +211,8 @@ class BlockWriter {
     const bool direct = target.type == ZYDIS_OPERAND_TYPE_IMMEDIATE;
     if (!direct && !fetch(target, state_.value)) return false;
     if (category == ZYDIS_CATEGORY_CALL) {
-      push_value([&](const Xbyak::Reg64& into) { code_.mov(into, instruction.next()); });
+      push_number(instruction.next());
+      watch_call(direct ? std::optional(instruction.absolute(target)) : std::nullopt);
     }
     if (!direct) {
       go_to_value();
@@ -258,6 +292,8 @@ class BlockWriter {
   MachineState& state_;
   AccessWriter access_;
   std::deque<Link> links_;
+  std::optional<Xbyak::Label> watched_;
+  std::optional<uint64_t> watched_target_;
 };
 
 }  // namespace

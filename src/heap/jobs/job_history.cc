@@ -10,12 +10,12 @@ constexpr Duration kSaveInterval = 250ms;
 /// Their places are part of the records' format, so add only at the end.
 template <class Paging, class RunAhead>
 auto counts_of(Paging& paging, RunAhead& run_ahead) {
-  return std::array{&paging.local,         &paging.remote,          &paging.disk,
-                    &paging.prefetched,    &paging.first_reads,     &paging.write_faults,
-                    &paging.lines,         &paging.lines_awaited,   &paging.lines_written,
-                    &paging.patched_loads, &paging.evicted_clean,   &paging.evicted_dirty,
-                    &paging.evicted_zero,  &run_ahead.runs,         &run_ahead.prefetched,
-                    &run_ahead.audits,     &run_ahead.audits_right, &run_ahead.lines};
+  return std::array{
+      &paging.local,           &paging.remote,        &paging.disk,          &paging.prefetched,
+      &paging.first_reads,     &paging.write_faults,  &paging.lines,         &paging.lines_awaited,
+      &paging.lines_written,   &paging.patched_loads, &paging.evicted_clean, &paging.evicted_dirty,
+      &paging.evicted_zero,    &run_ahead.runs,       &run_ahead.prefetched, &run_ahead.audits,
+      &run_ahead.audits_right, &run_ahead.lines,      &run_ahead.followed};
 }
 
 }  // namespace
@@ -36,7 +36,7 @@ void JobHistory::inherit(const kept::Estate::Node& earlier) {
   PagingCounters paging{
       .waits = std::bit_cast<WaitHistogram>(record_->waits),
       .waits_before_disk = std::bit_cast<WaitHistogram>(record_->waits_before_disk)};
-  for (size_t i = 0; uint64_t* count : counts_of(paging, job_.run_ahead))
+  for (size_t i = 0; uint64_t * count : counts_of(paging, job_.run_ahead))
     *count = record_->counts.at(i++);
   job_.status.inherit(paging);
   job_.run_ahead.scout_time = Duration(record_->scout_ns);

@@ -34,6 +34,7 @@ nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks)
       {"run_ahead",
        {{"runs", job.run_ahead.runs},
         {"prefetched", job.run_ahead.prefetched},
+        {"followed", job.run_ahead.followed},
         {"audits", job.run_ahead.audits},
         {"audits_right", job.run_ahead.audits_right},
         {"scout_us", job.run_ahead.scout_time / 1us}}},

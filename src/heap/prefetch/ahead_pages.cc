@@ -34,4 +34,9 @@ bool AheadPages::expect_use(uint64_t address, bool write) {
   return true;
 }
 
+void AheadPages::wake(uint64_t address) {
+  const uint64_t start = round_down(address, kOsPageBytes);
+  memory_.wake({start, start + kOsPageBytes});
+}
+
 }  // namespace pagelend::pager

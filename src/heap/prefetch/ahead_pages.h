@@ -12,6 +12,7 @@ class AheadPages : public ahead::JobPages {
   AheadPages(Timers& timers, const Quota& quota, AddressSpace& space, ProcessMemory& memory,
              Loader& loader, Placement& placement)
       : space_(space),
+        memory_(memory),
         loader_(loader),
         placement_(placement),
         foresight_(timers, quota, space, memory, loader, std::ref(settled)) {}
@@ -19,12 +20,14 @@ class AheadPages : public ahead::JobPages {
   std::optional<uint64_t> evicted(uint64_t address) override;
   void prefetch(uint64_t address, Urgency urgency, bool writable, Arrived arrived) override;
   bool expect_use(uint64_t address, bool write) override;
+  void wake(uint64_t address) override;
   void foresee(std::span<const uint64_t> hints) override;
 
  private:
   Urgency at_most(Urgency urgency);
 
   AddressSpace& space_;
+  ProcessMemory& memory_;
   Loader& loader_;
   Placement& placement_;
   Foresight foresight_;

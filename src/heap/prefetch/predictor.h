@@ -26,6 +26,8 @@ struct Miss {
 class Predictor {
  public:
   virtual ~Predictor() = default;
+  /// True if the fault is to stay unanswered. The predictor then wakes the thread soon.
+  virtual bool holds(const Miss& /*miss*/) { return false; }
   /// A predictor that takes time to answer starts here, before the missing page is asked for.
   virtual void before_fetch(const Miss& /*miss*/) {}
   /// One that answers at once does so here, so that its pages queue behind the missing one.
@@ -40,6 +42,14 @@ class Predictors {
  public:
   void add(Predictor& predictor) { all_.push_back(&predictor); }
   void remove(Predictor& predictor) { std::erase(all_, &predictor); }
+
+  bool hold(const Miss& miss) {
+    for (Predictor* predictor : all_) {
+      if (predictor->holds(miss)) return true;
+      if (predictor->explains_misses()) break;
+    }
+    return false;
+  }
 
   /// `fetch` asks for the missing page itself.
   template <class Fetch>

@@ -16,6 +16,7 @@ class Scouts final : public ahead::RunAhead, public Predictor {
                   .tell = std::bind_front(&ProcessOptions::tell, &options, Option::scouts)}),
         options_(options) {}
 
+  bool holds(const Miss& miss) override { return splits_at(miss.thread, miss.address); }
   void before_fetch(const Miss& miss) override {
     options_.stalled();
     stalled(miss.thread, {miss.address, miss.start, miss.under_way});

@@ -47,7 +47,7 @@ class MachineTest : public testing::Test {
   void replace_allocator() {
     Dl_info library{};
     dladdr(dlsym(RTLD_DEFAULT, "malloc"), &library);
-    machine_.replace_allocator(reinterpret_cast<uint64_t>(library.dli_fbase));
+    machine_.stand_in_for(reinterpret_cast<uint64_t>(library.dli_fbase));
   }
 
   std::vector<uint64_t> missing_;
@@ -174,7 +174,7 @@ TEST_F(MachineTest, ReportsAStoreThatFollowsALoad) {
     return base;
   };
   EXPECT_EQ(scout(copy, kUnmapped), kUnmapped);
-  EXPECT_THAT(written_, testing::Contains(kUnmapped));
+  EXPECT_THAT(written_, testing::Contains(kUnmapped + sizeof(uint64_t)));
   EXPECT_THAT(written_, testing::Not(testing::Contains(missing_.at(1))));
 }
 
@@ -191,12 +191,14 @@ TEST_F(MachineTest, LearnsToPassACheckOfMissingData) {
   EXPECT_EQ(missing_.size(), 100);
 }
 
-TEST_F(MachineTest, StopsBeforeASystemCall) {
+TEST_F(MachineTest, MakesNoSystemCall) {
   std::array<int, 2> ends{};
   ASSERT_EQ(pipe2(ends.data(), O_NONBLOCK), 0);
   const Fd in(ends[0]);
   const Fd out(ends[1]);
   EXPECT_EQ(scout([](uint64_t fd) -> uint64_t { return syscall(SYS_write, fd, "x", 1); }, ends[1]),
+            1);
+  EXPECT_EQ(scout([](uint64_t fd) -> uint64_t { return syscall(SYS_close, fd); }, ends[1]),
             std::nullopt);
   char byte = 0;
   EXPECT_EQ(read(in.get(), &byte, 1), -1);

@@ -32,7 +32,7 @@ TEST_F(ScoutPoolTest, AScoutWaitsForRoomOnAFullNode) {
   EXPECT_EQ(memory_.own(), memory_.usable());
   make_room();
   EXPECT_TRUE(seat.ready());
-  EXPECT_EQ(memory_.room(), 100 - kScoutDataBytes / kPageBytes);
+  EXPECT_EQ(memory_.room(), 100 - seat.bytes() / kPageBytes);
 }
 
 TEST_F(ScoutPoolTest, ASeatThatIsGivenUpWhileItWaitsLeavesNoCharge) {

@@ -1,0 +1,91 @@
+#include "ahead/scout/item_trail.h"
+
+#include <algorithm>
+
+#include "core/base/types.h"
+
+namespace pagelend::ahead {
+namespace {
+
+/// A thread is lost after this many stalls off the trail, and those of some items.
+constexpr uint32_t kMostStrays = 96;
+constexpr uint32_t kMostStrayItems = 4;
+/// A thread that finds all its pages would never show where it is.
+constexpr uint32_t kPagesForMark = 192;
+
+uint64_t hash_of(uint64_t address) { return mix(address / 64); }
+uint32_t tag_of(uint64_t hash) { return hash >> 32U | 1U; }
+
+}  // namespace
+
+uint32_t ItemTrail::next_item() {
+  pages_[++items_ % kMaxLead] = 0;
+  return items_;
+}
+
+// The thread must wait for the rest of an item that is cut short, so that is done late in one.
+bool ItemTrail::used(uint32_t item, uint64_t address, bool is_missing) {
+  const uint64_t hash = hash_of(address);
+  if (is_missing) {
+    Mark& use = uses_[hash % uses_.size()];
+    if (use.tag == tag_of(hash) && use.number >= reached_) {
+      use.number = std::min(use.number, item);
+      return true;
+    }
+    use = {tag_of(hash), item};
+    const bool is_late = (pages_[item % kMaxLead] + 1) * uint64_t{items_} >= named_;
+    if (++unmarked_ > (is_late ? 1 : 2) * kPagesForMark && item > reached_) {
+      unmarked_ = 0;
+      return false;
+    }
+    ++named_;
+    ++(item > reached_ ? pages_[item % kMaxLead] : passed_);
+  }
+  Mark& stray = strays_[hash % strays_.size()];
+  if (stray.tag != tag_of(hash) || stray.number <= known_stall_) return true;
+  // The thread was here first. Its stalls since then say how far it has gone on.
+  known_stall_ = std::exchange(stray, {}).number;
+  reach(item);
+  first_worth_running_ = item + 2 * items_gone();
+  return true;
+}
+
+void ItemTrail::stalled(uint64_t address) {
+  const uint64_t hash = hash_of(address);
+  ++stalls_;
+  if (const Mark use = uses_[hash % uses_.size()]; use.tag == tag_of(hash)) {
+    known_stall_ = stalls_;
+    return reach(use.number);
+  }
+  strays_[hash % strays_.size()] = {tag_of(hash), stalls_};
+  // Skipped items cause such stalls too, so this must fall short of the thread.
+  first_worth_running_ = std::max(first_worth_running_, reached_ + items_gone() * 3 / 4);
+}
+
+uint32_t ItemTrail::items_gone() const {
+  const uint64_t items = uint64_t{stalls_ - known_stall_} * items_ / std::max(named_, stalls_);
+  return std::min<uint64_t>(items, kMaxLead / 4);
+}
+
+void ItemTrail::reach(uint32_t item) {
+  while (reached_ < item) passed_ += pages_[++reached_ % kMaxLead];
+  if (item > 1) followed_ = passed_;
+  has_presumed_ = false;
+  unmarked_ /= 2;
+}
+
+// A thread that finds all its pages never stalls until it has used them up.
+void ItemTrail::presume_caught_up() {
+  if (std::exchange(has_presumed_, true)) return;
+  while (reached_ < items_) passed_ += pages_[++reached_ % kMaxLead];
+}
+
+bool ItemTrail::leads_by_less_than(uint32_t pages) const {
+  return named_ - passed_ < pages && items_ - reached_ < kMaxLead - 1;
+}
+
+bool ItemTrail::is_lost() const {
+  return stalls_ - known_stall_ > kMostStrays + kMostStrayItems * (named_ / (items_ + 1));
+}
+
+}  // namespace pagelend::ahead

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <utility>
+
+namespace pagelend::ahead {
+
+/// Tells how far a thread has come through the items that its scout has split off. Only its stalls
+/// show that: one at an address that a phantom has used means that it works on that item.
+class ItemTrail {
+ public:
+  /// Numbers the next item, from 1.
+  uint32_t next_item();
+  /// The item's phantom is the first to use this address. False if the page is to be held back
+  /// and the phantom ended, so that the thread stalls there.
+  bool used(uint32_t item, uint64_t address, bool is_missing);
+  void stalled(uint64_t address);
+  /// Call it before `stalled` if all phantoms are done.
+  void presume_caught_up();
+
+  /// The thread is at this item or beyond.
+  uint32_t reached() const { return reached_; }
+  /// A phantom would not be done with an earlier item before the thread is.
+  uint32_t first_worth_running() const { return first_worth_running_; }
+  /// Whether the scout leads by fewer missing pages than this.
+  bool leads_by_less_than(uint32_t pages) const;
+  /// The thread keeps stalling where no phantom has been.
+  bool is_lost() const;
+  bool was_followed() const { return followed_ > 0; }
+
+  /// How many missing pages have been named, and how many of those the thread has passed.
+  uint32_t named() const { return named_; }
+  uint32_t followed() const { return followed_; }
+
+ private:
+  static constexpr uint32_t kMaxLead = 4096;
+  /// An address, and an item or the number of a stall.
+  struct Mark {
+    uint32_t tag = 0;
+    uint32_t number = 0;
+  };
+
+  /// An estimate of how many the thread has done since it was last on the trail.
+  uint32_t items_gone() const;
+  void reach(uint32_t item);
+
+  std::array<Mark, 8192> uses_{};
+  std::array<Mark, 256> strays_{};
+  /// The missing pages of each item that the thread has not reached.
+  std::array<uint32_t, kMaxLead> pages_{};
+  uint32_t items_ = 0;
+  uint32_t reached_ = 0;
+  uint32_t first_worth_running_ = 0;
+  uint32_t named_ = 0;
+  uint32_t passed_ = 0;
+  uint32_t followed_ = 0;
+  uint32_t stalls_ = 0;
+  /// The latest that was on the trail.
+  uint32_t known_stall_ = 0;
+  /// Pages that have been named since then, or since one was held back.
+  uint32_t unmarked_ = 0;
+  bool has_presumed_ = false;
+};
+
+}  // namespace pagelend::ahead

@@ -1,0 +1,185 @@
+#include "ahead/scout/split_run.h"
+
+namespace pagelend::ahead {
+namespace {
+
+using Status = Machine::Status;
+
+/// A step takes up to about 30 µs.
+constexpr int64_t kStepFuel = 4000;
+constexpr int64_t kMaxBarrenFuel = 2000 * kStepFuel;
+constexpr int64_t kAstrayFactor = 8;
+constexpr uint32_t kMaxGivenUp = 64;
+constexpr size_t kBytesForPhantom = 24 << 10;
+/// A leader that misses so often without coming to the call has left the loop.
+constexpr uint32_t kMaxLeadersMisses = 64;
+/// Until the thread has been seen to follow, the lead is at most this many pages.
+constexpr uint32_t kFirstDepth = 512;
+constexpr Duration kLeastWait = 50us;
+/// A page may have left again before it was seen. The strand then names it once more.
+constexpr Duration kLongestWait = 50ms;
+
+}  // namespace
+
+SplitRun::SplitRun(Machine& machine)
+    : machine_(machine),
+      strands_(std::min(1 + machine.memory().bytes() / kBytesForPhantom, kMaxStrands)) {}
+
+// The page of the fault must not come yet. It reads as zeros for the rest of the first item, which
+// is inexact anyway, since the vector registers are unknown.
+void SplitRun::start(const Registers& registers, uint64_t address) {
+  machine_.start(registers, true);
+  machine_.memory().pass_over(address);
+  machine_.watch(0);
+  survey_.start();
+  trail_.reset();
+  std::ranges::fill(strands_, Strand{});
+  strands_[0].is_live = true;
+  running_ = phantoms_ = leaders_misses_ = taken_ = 0;
+  phase_ = Phase::surveys;
+}
+
+void SplitRun::end() {
+  if (std::exchange(phase_, Phase::ended) == Phase::leads) survey_.judge(trail_->was_followed());
+}
+
+uint32_t SplitRun::take_followed() {
+  return trail_ ? trail_->followed() - std::exchange(taken_, trail_->followed()) : 0;
+}
+
+bool SplitRun::may_lead() const {
+  if (phase_ == Phase::surveys) return true;
+  const uint32_t depth = std::min(depth_, kFirstDepth + trail_->followed());
+  return phantoms_ + 1 < strands_.size() && machine_.memory().has_room() &&
+         trail_->leads_by_less_than(depth);
+}
+
+// The earliest item goes first, and the leader last.
+std::optional<Time> SplitRun::step(Time now) {
+  Time next = Time::max();
+  Strand* chosen = nullptr;
+  for (Strand& strand : std::span(strands_).subspan(may_lead() ? 0 : 1)) {
+    if (!strand.is_live) continue;
+    next = std::min(next, strand.due);
+    if (strand.due <= now && (chosen == nullptr || strand.item <= chosen->item)) chosen = &strand;
+  }
+  if (chosen == nullptr) return next;
+  running_ = chosen - strands_.data();
+  if (chosen->lacking == 0 || has_come(*chosen, now)) run(now);
+  return std::nullopt;
+}
+
+// The first look is timed so that about one in five is in vain.
+bool SplitRun::has_come(Strand& strand, Time now) {
+  const bool has_come = machine_.memory().has_come(strand.lacking);
+  if (strand.looks++ == 0) {
+    usual_wait_ += has_come ? -usual_wait_ / 128 : usual_wait_ / 32;
+    usual_wait_ = std::clamp(usual_wait_, kLeastWait, kLongestWait / 4);
+  }
+  const Duration waited = now - strand.parked_at;
+  if (has_come || waited > kLongestWait) return true;
+  strand.due = now + std::max(kLeastWait, waited / 3);
+  return false;
+}
+
+void SplitRun::run(Time now) {
+  Strand& strand = strands_[running_];
+  strand.lacking = 0;
+  machine_.switch_to(running_);
+  const Status status = machine_.run(kStepFuel);
+  strand.barren += kStepFuel - machine_.fuel();
+  if (status == Status::parked || status == Status::returned) {
+    usual_barren_ += (strand.barren - usual_barren_) / (strand.barren > usual_barren_ ? 8 : 256);
+  }
+  if (status == Status::parked) {
+    strand.lacking = machine_.memory().lacking();
+    strand.parked_at = now;
+    strand.due = now + usual_wait_;
+    strand.barren = strand.looks = 0;
+  }
+  if (std::exchange(is_cut_short_, false)) return end_strand(running_);
+  // A phantom may have read what the thread was changing, and then must not hold up the others.
+  const bool is_astray =
+      running_ != 0 && (strand.given_up > kMaxGivenUp ||
+                        strand.barren > kAstrayFactor * (usual_barren_ + kStepFuel));
+  if (status == Status::stuck || strand.barren > kMaxBarrenFuel || is_astray) {
+    return end_strand(running_);
+  }
+  if (phase_ == Phase::surveys) return survey(status);
+  if (status == Status::calls) return lead();
+  const bool has_left =
+      running_ == 0 && strand.lacking != 0 && ++leaders_misses_ > kMaxLeadersMisses;
+  if (status == Status::returned || has_left) end_strand(running_);
+}
+
+void SplitRun::survey(Status status) {
+  const Registers& registers = machine_.registers();
+  if (status == Status::returned) {
+    machine_.go_on_at(survey_.returned(registers.general[kRax]));
+    machine_.watch(0);
+  } else if (status == Status::parked) {
+    survey_.missed();
+    if (survey_.descends()) machine_.watch(0);
+    if (survey_.is_hopeless()) phase_ = Phase::found_no_call;
+  } else if (status == Status::calls) {
+    const uint64_t site = machine_.return_address();
+    if (survey_.has_failed(site)) return;
+    const std::optional<ItemCall> call = survey_.calls(site, registers.general[kRsp]);
+    if (!call) return machine_.catch_call();
+    call_ = *call;
+    trail_ = std::make_unique<ItemTrail>();
+    phase_ = Phase::leads;
+    machine_.memory().pass_over(0);
+    machine_.watch(call_.frame);
+    lead();
+  }
+}
+
+void SplitRun::lead() {
+  if (machine_.return_address() != call_.site) return;
+  const uint32_t item = trail_->next_item();
+  strands_[0].item = item;
+  strands_[0].barren = leaders_misses_ = 0;
+  if (item >= trail_->first_worth_running()) {
+    const auto phantom = std::ranges::find(strands_, false, &Strand::is_live);
+    *phantom = {.is_live = true, .item = item};
+    ++phantoms_;
+    machine_.split(phantom - strands_.begin());
+  }
+  machine_.skip_call(call_.result);
+}
+
+void SplitRun::end_strand(size_t number) {
+  strands_[number].is_live = false;
+  if (number != 0) {
+    --phantoms_;
+    machine_.memory().end(number);
+  }
+  if (phantoms_ == 0 && !strands_[0].is_live) end();
+}
+
+bool SplitRun::sighted(Sighting sighting) {
+  if (phase_ != Phase::leads || (sighting.written != 0 && sighting.missing == 0)) return true;
+  const bool is_named =
+      trail_->used(strands_[running_].item, sighting.address, sighting.missing != 0);
+  is_cut_short_ = !is_named && running_ != 0;
+  return !is_cut_short_;
+}
+
+void SplitRun::stalled(uint64_t address) {
+  if (phase_ != Phase::leads) return;
+  if (phantoms_ == 0 && !may_lead()) trail_->presume_caught_up();
+  trail_->stalled(address);
+  if (trail_->is_lost()) end();
+}
+
+void SplitRun::give_up(uint64_t address) {
+  for (Strand& strand : strands_) {
+    if (!strand.is_live || strand.lacking / kSmallPageBytes != address / kSmallPageBytes) continue;
+    machine_.memory().give_up(address);
+    if (std::exchange(strand.due, {}) != Time{}) ++strand.given_up;
+    ++strand.looks;
+  }
+}
+
+}  // namespace pagelend::ahead

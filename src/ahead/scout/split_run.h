@@ -1,0 +1,83 @@
+#pragma once
+
+#include <memory>
+
+#include "ahead/scout/item_trail.h"
+#include "ahead/scout/machine.h"
+#include "ahead/scout/survey.h"
+
+namespace pagelend::ahead {
+
+/// A run that splits at a call, and so names the pages of many items of work at once, exactly.
+///
+/// The first strand starts as the *surveyor*, which runs on from the thread's stall while the
+/// thread stands, and finds the call that does one item. It then becomes the *leader*, which runs
+/// the loop around that call but skips it. A *phantom* makes each skipped call, parks at each
+/// missing page, and ends when the call returns.
+class SplitRun {
+ public:
+  enum class Phase : uint8_t { ended, found_no_call, surveys, leads };
+
+  explicit SplitRun(Machine& machine);
+
+  /// The thread stands at a fault on this address, and goes on if that page comes.
+  void start(const Registers& registers, uint64_t address);
+  void end();
+  /// By how many missing pages it may lead the thread.
+  void set_depth(uint32_t pages) { depth_ = pages; }
+
+  /// Runs one strand for a moment. If none can run, gives the time until which that will be so.
+  std::optional<Time> step(Time now);
+
+  /// Call these for the machine's sightings, the thread's stalls, and pages that will not come.
+  /// `sighted` is false for one that the daemon is not to hear of.
+  bool sighted(Sighting sighting);
+  void stalled(uint64_t address);
+  void give_up(uint64_t address);
+
+  Phase phase() const { return phase_; }
+  bool is_running() const { return phase_ >= Phase::surveys; }
+  /// How many of its pages the thread has passed since the last call.
+  uint32_t take_followed();
+
+ private:
+  struct Strand {
+    bool is_live = false;
+    uint32_t item = 0;
+    /// Fuel burned since it last missed a page or split.
+    int64_t barren = 0;
+    /// Pages that it has waited for in vain.
+    uint32_t given_up = 0;
+    /// If it is parked: on what, since when, and when and how often it looks for that.
+    uint64_t lacking = 0;
+    Time parked_at{};
+    Time due{};
+    uint32_t looks = 0;
+  };
+
+  bool may_lead() const;
+  bool has_come(Strand& strand, Time now);
+  void run(Time now);
+  void survey(Machine::Status status);
+  void lead();
+  void end_strand(size_t number);
+
+  Machine& machine_;
+  Survey survey_;
+  std::unique_ptr<ItemTrail> trail_;
+  Phase phase_ = Phase::ended;
+  ItemCall call_;
+  std::vector<Strand> strands_;
+  size_t running_ = 0;
+  size_t phantoms_ = 0;
+  uint32_t depth_ = 0;
+  /// About the most fuel that a phantom has lately burned between two misses.
+  int64_t usual_barren_ = 0;
+  bool is_cut_short_ = false;
+  uint32_t taken_ = 0;
+  uint32_t leaders_misses_ = 0;
+  /// Most pages have come after this long.
+  Duration usual_wait_ = 200us;
+};
+
+}  // namespace pagelend::ahead

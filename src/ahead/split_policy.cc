@@ -1,0 +1,110 @@
+#include "ahead/split_policy.h"
+
+#include <algorithm>
+
+namespace pagelend::ahead {
+namespace {
+
+/// What a page that was named in time saves the thread, and what one in vain costs the node.
+constexpr Duration kWorthOfPage = 200us;
+constexpr Duration kCostOfPage = 50us;
+constexpr Duration kCostOfStart = 1ms;
+/// So much of the scout's work counts as one of the thread's time.
+constexpr int kWorkForWait = 6;
+constexpr Duration kTrialCredit = 250ms;
+constexpr Duration kMaxCredit = 2s;
+constexpr uint64_t kMinPause = 8192;
+constexpr uint64_t kMaxPause = 64 * kMinPause;
+/// A thread is held for no longer than this, nor for longer than that after the scout's last word.
+constexpr Duration kLongestHold = 1s;
+constexpr Duration kLongestSilence = 100ms;
+constexpr Duration kTellingInterval = 300us;
+
+}  // namespace
+
+SplitPolicy::SplitPolicy(Timers& timers, JobPages& pages, Counters& counters, uint64_t thread)
+    : timers_(timers),
+      pages_(pages),
+      counters_(counters),
+      mark_((thread << 2U | 2U) & kMarkBits),
+      deadline_(timers,
+                [this] {
+                  earn(-kLongestSilence);
+                  end();
+                }),
+      credit_(kTrialCredit),
+      next_pause_(kMinPause) {}
+
+bool SplitPolicy::starts(uint64_t address) {
+  // A thread that has been woken has spoiled the survey.
+  if (held_) end();
+  if (is_running_) return false;
+  if (credit_ <= Duration::zero()) {
+    credit_ = kTrialCredit;
+    pause_ = std::exchange(next_pause_, std::min(4 * next_pause_, kMaxPause));
+  }
+  if (pause_ > 0 && --pause_ > 0) return false;
+  // The thread repeats the fault at which it was held.
+  if (std::exchange(last_start_, address) == address) return false;
+  held_ = address;
+  earn(-kCostOfStart);
+  is_running_ = true;
+  named_ = 0;
+  started_ = timers_.now();
+  deadline_.start_in(kLongestSilence);
+  return true;
+}
+
+bool SplitPolicy::tells(const Stall& stall) {
+  if (stall.under_way && timers_.now() - last_told_ < kTellingInterval) return false;
+  last_told_ = timers_.now();
+  return true;
+}
+
+uint32_t SplitPolicy::reported(const Report& report, std::span<const Sighting> sightings) {
+  hints_.clear();
+  uint32_t missing = 0;
+  for (const Sighting sighting : sightings) {
+    hints_.push_back(sighting.address / kSmallPageBytes * kSmallPageBytes +
+                     sighting.missing * mark_ + sighting.written);
+    missing += sighting.missing;
+  }
+  pages_.foresee(hints_);
+  named_ += missing;
+  counters_.prefetched += missing;
+  const uint32_t followed = std::min(report.followed, named_);
+  named_ -= followed;
+  counters_.followed += followed;
+  // The thread would have waited for a survey's pages too.
+  const Duration work = Duration(report.busy_ns) + Duration(report.delayed_ns);
+  earn(held_
+           ? -work
+           : followed * (kWorthOfPage + kCostOfPage) - missing * kCostOfPage - work / kWorkForWait);
+  if (report.surveys == 0) release();
+  if (held_) deadline_.start_in(kLongestSilence);
+  if (report.ended == Report::kNoCall) credit_ -= kTrialCredit;
+  if (report.ended != 0 || credit_ < -kMaxCredit ||
+      (held_ && timers_.now() - started_ > kLongestHold)) {
+    end();
+  }
+  return followed;
+}
+
+void SplitPolicy::end() {
+  is_running_ = false;
+  release();
+}
+
+void SplitPolicy::release() {
+  if (!held_) return;
+  deadline_.cancel();
+  earn((started_ - timers_.now()) / kWorkForWait);
+  pages_.wake(*std::exchange(held_, std::nullopt));
+}
+
+void SplitPolicy::earn(Duration amount) {
+  credit_ = std::min(credit_ + amount, kMaxCredit);
+  if (credit_ == kMaxCredit) next_pause_ = kMinPause;
+}
+
+}  // namespace pagelend::ahead
