@@ -12,6 +12,8 @@ namespace {
 constexpr uint32_t kStallsForScout = 32;
 constexpr Duration kReviewPeriod = 1s;
 constexpr uint32_t kMaxPause = 1024;
+constexpr size_t kMaxRefusedHints = 256;
+constexpr Duration kOfferInterval = 1ms;
 
 }  // namespace
 
@@ -35,7 +37,13 @@ class RunAhead::Escort {
 
   void stalled(const Stall& stall) { send(policy_.stalled(stall)); }
   bool splits_at(uint64_t address) { return send(policy_.splits_at(address)); }
-  void gave_up(uint64_t hint) { send(policy_.gave_up(hint)); }
+  /// Returns whether the scout goes on waiting for the page.
+  bool has_not_come(uint64_t hint, bool may_come) {
+    if (!policy_.split().awaits(hint)) return false;
+    if (may_come && !policy_.split().holds()) return true;
+    send(Command{.kind = Command::Kind::give_up, .fault_address = hint});
+    return false;
+  }
 
  private:
   bool send(const std::optional<Command>& command) {
@@ -58,17 +66,29 @@ RunAhead::RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Coun
       pages_(pages),
       counters_(counters),
       hooks_(std::move(hooks)),
-      review_(pool.loop().timers(), [this] { review(); }) {
+      review_(pool.loop().timers(), [this] { review(); }),
+      offer_again_(pool.loop().timers(), [this] { offer_again(); }) {
   pages_.settled = [this](uint64_t hint, bool is_present) {
-    if (is_present || !SplitPolicy::is_awaited(hint)) return;
-    for (const auto& [id, thread] : threads_) {
-      if (thread.escort) thread.escort->gave_up(hint);
-    }
+    if (!is_present && SplitPolicy::is_awaited(hint)) has_not_come(hint);
   };
 }
 
 RunAhead::~RunAhead() {
   pages_.settled = [](uint64_t, bool) {};
+}
+
+// The node refuses a page whose mapping has had no recent fault. The next fault may change that.
+void RunAhead::has_not_come(uint64_t hint) {
+  const bool may_come = pages_.evicted(hint).has_value();
+  for (const auto& [id, thread] : threads_) {
+    const bool waits = thread.escort && thread.escort->has_not_come(hint, may_come);
+    if (waits && refused_hints_.size() < kMaxRefusedHints) refused_hints_.insert(hint);
+  }
+}
+
+void RunAhead::offer_again() {
+  const std::set<uint64_t> hints = std::exchange(refused_hints_, {});
+  pages_.foresee(std::vector(hints.begin(), hints.end()));
 }
 
 bool RunAhead::splits_at(pid_t thread, uint64_t address) {
@@ -81,6 +101,8 @@ bool RunAhead::splits_at(pid_t thread, uint64_t address) {
 void RunAhead::stalled(pid_t thread, const Stall& stall) {
   if (!hooks_.is_wanted()) return;
   if (!review_.running()) review_.start_in(kReviewPeriod);
+  if (!refused_hints_.empty())
+    offer_again_.no_later_than(pool_.loop().timers().now() + kOfferInterval);
   pool_.sample_load();
   Thread& stalling = threads_[thread];
   if (++stalling.stalls >= kStallsForScout && !stalling.escort) start_scout(thread, stalling);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "ahead/scout_pool.h"
 #include "os/process_handle.h"
@@ -53,6 +54,8 @@ class RunAhead {
   void start_scout(pid_t id, Thread& thread);
   void refused(Refusal why);
   void review();
+  void has_not_come(uint64_t hint);
+  void offer_again();
 
   ScoutPool& pool_;
   ProcessHandle process_;
@@ -65,6 +68,8 @@ class RunAhead {
   Lines lines_;
   std::map<pid_t, Thread> threads_;
   Timer review_;
+  std::set<uint64_t> refused_hints_;
+  Timer offer_again_;
 };
 
 }  // namespace pagelend::ahead

@@ -40,11 +40,6 @@ std::optional<Command> ScoutPolicy::splits_at(uint64_t address) {
   return command_;
 }
 
-std::optional<Command> ScoutPolicy::gave_up(uint64_t hint) const {
-  if (!split_policy_.awaits(hint)) return std::nullopt;
-  return Command{.kind = Command::Kind::give_up, .run = command_.run, .fault_address = hint};
-}
-
 // A stall that the scout has not foreseen means that it is behind, lost or finished. One that it
 // has shows how far the thread has come.
 std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {

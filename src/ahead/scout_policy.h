@@ -41,8 +41,7 @@ class ScoutPolicy {
 
   /// The command for a run that splits, if one starts at this fault. The thread is then held.
   std::optional<Command> splits_at(uint64_t address);
-  /// The command for the scout if it waits for the page of this hint, which will not come.
-  std::optional<Command> gave_up(uint64_t hint) const;
+  const SplitPolicy& split() const { return split_policy_; }
 
   /// Returns the command for the scout, if any.
   std::optional<Command> stalled(const Stall& stall);

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kWorthOfPage = 200us;
 constexpr Duration kCostOfPage = 50us;
 constexpr Duration kCostOfStart = 1ms;
+constexpr Duration kCostOfFailure = 15ms;
 /// So much of the scout's work counts as one of the thread's time.
 constexpr int kWorkForWait = 6;
 constexpr Duration kTrialCredit = 250ms;
@@ -80,6 +81,7 @@ uint32_t SplitPolicy::reported(const Report& report, std::span<const Sighting> s
   earn(held_
            ? -work
            : followed * (kWorthOfPage + kCostOfPage) - missing * kCostOfPage - work / kWorkForWait);
+  if (held_ && report.ended != 0) earn(-kCostOfFailure);
   if (report.surveys == 0) release();
   if (held_) deadline_.start_in(kLongestSilence);
   if (report.ended == Report::kNoCall) credit_ -= kTrialCredit;

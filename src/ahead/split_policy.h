@@ -22,6 +22,7 @@ class SplitPolicy {
   /// Call it for a fault at which a run could start. True if one does. The thread is then held.
   bool starts(uint64_t address);
   bool is_running() const { return is_running_; }
+  bool holds() const { return held_.has_value(); }
   /// Whether the scout should hear of this stall during the run.
   bool tells(const Stall& stall);
 

@@ -72,6 +72,8 @@ void Machine::forget_code() {
 }
 
 void Machine::start(const Registers& registers, bool waits) {
+  // Branches that a survey has linked could no longer be avoided.
+  if (memory_.waits() && !waits) forget_code();
   memory_.start(registers, waits);
   stand_ins_.clear();
   strand_ = 0;

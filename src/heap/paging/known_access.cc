@@ -6,11 +6,15 @@ namespace pagelend::pager {
 namespace {
 
 constexpr size_t kProofsInMostGuesses = 32;
+constexpr size_t kRepeatsForOne = 16;
 
 }  // namespace
 
 void KnownAccess::faulted(uintptr_t address) {
   const uintptr_t half = round_down(address, kOsPageBytes);
+  // The faults of a busy mapping must not displace those of all others.
+  const auto proof = proven_.upper_bound(half);
+  if (proof != proven_.end() && proof->second <= half && ++repeats_ % kRepeatsForOne != 0) return;
   if (next_ - oldest_ == recent_.size()) forget_oldest();
   recent_[next_++ % recent_.size()] = {half, guesses_};
   halves_.insert(half);

@@ -37,6 +37,7 @@ class KnownAccess {
   ProcessMemory& memory_;
   size_t most_guesses_;
   size_t guesses_ = 0;
+  size_t repeats_ = 0;
   /// The halves of the last faults, in the order of time and in that of their addresses.
   std::array<Fault, 512> recent_{};
   size_t oldest_ = 0;
