@@ -200,6 +200,12 @@ void Fetches::deliver(PageIndex index, const Fetched& fetched) {
      : fetched.outcome == Outcome::disk ? counters.fetched_disk
                                         : counters.fetched_local);
   locator_.arrived(index, fetched, pending.urgency);
+  const auto finish = [this](auto found) {
+    auto entry = pending_.extract(found);
+    if (spare_.size() <= pending_.size()) spare_.push_back(std::move(entry));
+    if (pending_.empty()) spare_.resize(1);
+    if (pending_.empty()) drop_deadlines();
+  };
   for (size_t next = 0;; ++next) {
     const auto found = pending_.find(index);
     if (found == pending_.end() || found->second.serial != serial) return;
@@ -207,19 +213,12 @@ void Fetches::deliver(PageIndex index, const Fetched& fetched) {
     if (fetched.outcome == Outcome::remote && fetched.frame == nullptr &&
         found->second.waiters.size() == 1) {
       const FetchDone only = std::move(found->second.waiters[next]);
-      pending_.erase(found);
-      if (pending_.empty()) drop_deadlines();
+      finish(found);
       Fetched own = fetched;
       own.own_bytes = {const_cast<std::byte*>(own.bytes.data()), own.bytes.size()};
       return only(own);
     }
-    if (next == found->second.waiters.size()) {
-      auto entry = pending_.extract(found);
-      if (spare_.size() <= pending_.size()) spare_.push_back(std::move(entry));
-      if (pending_.empty()) spare_.resize(1);
-      if (pending_.empty()) drop_deadlines();
-      return;
-    }
+    if (next == found->second.waiters.size()) return finish(found);
     std::exchange(found->second.waiters[next], nullptr)(fetched);
   }
 }
