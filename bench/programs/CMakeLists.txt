@@ -14,3 +14,6 @@ target_link_options(pagelend-sort-suffixes PRIVATE -fopenmp)
 
 add_executable(pagelend-memory-calls memory_calls.cc)
 target_link_libraries(pagelend-memory-calls PRIVATE Threads::Threads)
+
+add_executable(pagelend-read-index read_index.cc)
+target_link_libraries(pagelend-read-index PRIVATE Threads::Threads)

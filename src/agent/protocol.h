@@ -99,6 +99,8 @@ enum class Kind : uint32_t {
   want_reads,
   /// To the keeper, which passes it on: a sentence for the job's standard error.
   warning,
+
+  preload,  ///< From `pagelend preload`, without a token: see PreloadStep.
 };
 
 /// One datagram starts with this. Text may follow it, and one descriptor may come with it.

@@ -62,7 +62,7 @@ class ClusterLayout {
   void remove_sockets() const;
 
  private:
-  ClusterLayout(const std::filesystem::path& dir, const ClusterOptions& options, Address first);
+  ClusterLayout(const std::filesystem::path& dir, ClusterOptions options, Address first);
 
   void check(size_t node) const;
   std::filesystem::path node_dir(size_t node) const;

@@ -6,6 +6,7 @@
 
 #include "admin/listener.h"
 #include "admin/unix_socket.h"
+#include "files/indexes/preloads.h"
 #include "files/reads/server.h"
 #include "heap/jobs/job.h"
 #include "heap/jobs/kept_job.h"
@@ -56,13 +57,15 @@ class Pager::Lobby {
         const std::filesystem::path& run_dir, const kept::Estate* earlier)
       : node_{.loop = loop, .cache = cache, .disk = disk, .seals = seals},
         device_(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
-        listener_(
-            loop, run_dir / job::kSocketName, SOCK_SEQPACKET,
-            {.accepted = [this](ClientSocket socket,
-                                const ucred& peer) { admit(std::move(socket), peer); },
-             .has_clients =
-                 [this] { return !jobs_.empty() || !visitors_.empty() || reads_.has_streams(); }},
-            inherit_listener(earlier)),
+        listener_(loop, run_dir / job::kSocketName, SOCK_SEQPACKET,
+                  {.accepted = [this](ClientSocket socket,
+                                      const ucred& peer) { admit(std::move(socket), peer); },
+                   .has_clients =
+                       [this] {
+                         return !jobs_.empty() || !visitors_.empty() || reads_.has_streams() ||
+                                preloads_.has_clients();
+                       }},
+                  inherit_listener(earlier)),
         reap_(loop.timers(), [this] { reap(); }) {}
 
   const PagerCounters& counters() const { return node_.counters; }
@@ -89,6 +92,7 @@ class Pager::Lobby {
   kept::Record<kept::Listener> record_{0, {{listener_.fd()}}};
   reads::Server reads_{node_.loop,     node_.cache.memory, node_.indexes,
                        node_.blocking, node_.descriptors,  node_.counters.index_read_bytes};
+  pager::Preloads preloads_{node_.cache, node_.disk, node_.blocking, node_.indexes, node_.seals};
   std::map<const Channel*, std::unique_ptr<Channel>> visitors_;
   std::map<job::Token, std::unique_ptr<Job>> jobs_;
   std::vector<job::Token> over_;
@@ -125,6 +129,7 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
     return is_full ? channel->send(kNodeIsFull, kTooManyProcesses)
                    : start_job(std::move(channel), parcel);
   }
+  if (message.kind == Kind::preload) return preloads_.add(std::move(channel), parcel);
   if (message.kind == Kind::want_reads) {
     const Fd stream =
         reads_.add_stream(channel->peer().uid, std::bind_front(&Listener::adopt, &listener_));

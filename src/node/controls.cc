@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/node_status.h"
+#include "node/sharing_status.h"
 
 namespace pagelend {
 
@@ -15,15 +16,17 @@ Controls::Controls(Node& node, const swap::NodeShare& swap)
     const StatusReply reply{request, status_for_survey()};
     if (reply.status.size() <= StatusReply::kMaxStatusBytes) node_.router.send(from, reply);
   });
-  node.admin.on("status", [this](const Json&, const Caller&) { return status(); });
+  node.admin.on("status", [this](const Json&, const Caller& caller) {
+    return caller.is_admin() ? status()
+                             : Json::parse(without_others_labels(to_text(status()), caller.uid));
+  });
   node.admin.on(kOwnJobVerb, [this](const Json&, const Caller& caller) {
     const std::vector<JobFacts> all = jobs();
     const auto own = std::ranges::find(all, caller.pid, &JobFacts::pid);
     return own != all.end() ? own->with_advice() : Json();
   });
-  node.admin.on_slow("survey", [this](const Json&, const Caller&, const AdminServer::Reply& reply) {
-    survey(reply);
-  });
+  node.admin.on_slow("survey", [this](const Json&, const Caller& caller,
+                                      const AdminServer::Reply& reply) { survey(caller, reply); });
 
   const auto on_order = [&node](const char* verb, std::function<void(const Json&)> obey) {
     node.admin.on(verb, [obey = std::move(obey)](const Json& request, const Caller& caller) {
@@ -82,8 +85,11 @@ std::string Controls::status_for_survey() const {
   return text;
 }
 
-void Controls::survey(const AdminServer::Reply& reply) {
-  survey_.start([this, reply](const Survey::Statuses& statuses) {
+void Controls::survey(const Caller& caller, const AdminServer::Reply& reply) {
+  survey_.start([this, caller, reply](Survey::Statuses statuses) {
+    for (std::string& each : statuses) {
+      if (!caller.is_admin()) each = without_others_labels(std::move(each), caller.uid);
+    }
     reply.ok({{"names", node_.config.names()}, {"statuses", statuses}});
   });
 }

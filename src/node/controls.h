@@ -18,7 +18,7 @@ class Controls {
   std::vector<JobFacts> jobs() const;
   Json status() const;
   std::string status_for_survey() const;
-  void survey(const AdminServer::Reply& reply);
+  void survey(const Caller& caller, const AdminServer::Reply& reply);
 
   Node& node_;
   const swap::NodeShare& swap_;

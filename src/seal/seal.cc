@@ -126,7 +126,7 @@ Seal::Seal(Fd seal, std::filesystem::path file_path, const struct stat& file, ui
       maker_(maker),
       device_(file.st_dev),
       is_on_server_(major(device_) == 0),
-      named_only_to_(maker),
+      named_only_to_(maker == kRootAlone ? 0 : maker),
       header_{.file = FileIdentity::of(file), .fingerprint = fingerprint},
       watch_(seal_ ? nullptr : std::make_unique<ChangeWatch>(header_.file)) {}
 

@@ -99,6 +99,12 @@ class UnsharedPages final : public PageSet {
   std::unique_ptr<PrivateSet> pages_;
 };
 
+Label label_of(const Seal& seal) {
+  const std::string& path = seal.file_path().native();
+  return {path.substr(path.size() - std::min(path.size(), Label::kMaxPathBytes)),
+          seal.named_only_to().value_or(Label::kAllUsers)};
+}
+
 }  // namespace
 
 SealedFiles::SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Directory& directory,
@@ -138,7 +144,7 @@ std::unique_ptr<PageSet> SealedFiles::open(const Seal& seal, size_t shift,
   const Key key = derive_key(key_, "shared pages", subject);
   const SetId name = std::bit_cast<std::array<SetId, 2>>(derive_key(key, "set id")).front();
   return directory_.open(Layout::id_of(name, pages), std::make_unique<AesPageCipher>(key),
-                         std::move(content), seal.file_path().filename());
+                         std::move(content), label_of(seal));
 }
 
 }  // namespace pagelend

@@ -26,10 +26,18 @@ bool is_plain_text(const Json& value) {
 bool is_shared_part(const Json& part) {
   if (!part.is_object() || !part.contains("id")) return false;
   for (const auto& [key, value] : part.items()) {
-    if (!(key == "id" || key == "name" ? is_plain_text(value) : value.is_number_unsigned()))
+    if (!(key == "id" || key == "label" ? is_plain_text(value) : value.is_number_unsigned()))
       return false;
   }
   return true;
+}
+
+/// A label is the number of whoever may see it, a colon, and the end of a path.
+void name_part(Json& part) {
+  const std::string label = part.value("label", "");
+  const std::filesystem::path path = label.substr(label.find(':') + 1);
+  part.erase("label");
+  part.update({{"name", path.filename()}, {"folder", path.parent_path()}});
 }
 
 /// Leaves out what the readers of a status would stumble over. They take any figure as it comes.
@@ -40,6 +48,7 @@ Json conform(Json answer) {
   if (!answer["job_list"].is_array()) answer.erase("job_list");
   Json parts = Json::array();
   std::ranges::copy_if(answer["shared"], std::back_inserter(parts), is_shared_part);
+  std::ranges::for_each(parts, name_part);
   answer["shared"] = std::move(parts);
   return answer;
 }
@@ -72,7 +81,8 @@ Json shared_indexes(const Json& nodes) {
           index[key] = index.value(key, uint64_t{0}) + value.get<uint64_t>();
         }
       }
-      if (index.value("name", "").empty()) index["name"] = part.value("name", "");
+      if (index.value("name", "").empty())
+        index.update({{"name", part["name"]}, {"folder", part["folder"]}});
     }
   }
   Json list = Json::array();

@@ -91,18 +91,20 @@ std::string troubles(const Json& status, const StatusView& view) {
 std::string shared_table(const Json& status) {
   if (status["shared"].empty()) return "";
   const auto line = [](const auto&... cells) {
-    return fmt::format("{:>10} {:>9} {:>7} {:>10} {:>10}  {}\n", cells...);
+    return fmt::format("{:>10} {:>9} {:>7} {:>10} {:>10} {:>10}  {}\n", cells...);
   };
   std::string text =
-      "\n" + line("SIZE", "IN MEMORY", "READERS", "HOSTED", "SURPLUS", "SHARED INDEX");
+      "\n" + line("SIZE", "IN MEMORY", "READERS", "HOSTED", "PINNED", "SURPLUS", "SHARED INDEX");
   for (const Json& index : status["shared"]) {
     const double bytes = figure(index, "/bytes");
     const double part = std::min(1.0, figure(index, "/in_memory_bytes") / std::max(bytes, 1.0));
-    const std::string name = index.value("name", "");
-    text += line(size_text(bytes), fmt::format("{:.0f}%", 100 * part), figure(index, "/readers"),
-                 size_text(figure(index, "/hosted_bytes")),
-                 size_text(figure(index, "/surplus_copy_bytes")),
-                 name.empty() ? index.value("id", "") : name);
+    const std::string name =
+        std::filesystem::path(index.value("folder", "")) / index.value("name", "");
+    text +=
+        line(size_text(bytes), fmt::format("{:.0f}%", 100 * part), figure(index, "/readers"),
+             size_text(figure(index, "/hosted_bytes")), size_text(figure(index, "/pinned_bytes")),
+             size_text(figure(index, "/surplus_copy_bytes")),
+             name.empty() ? index.value("id", "") : name);
   }
   return text + fmt::format("Of {:.0f} fetches of shared pages, {:.0f} were wasted.\n",
                             total(status, "/directory/fetches"),

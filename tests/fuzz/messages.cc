@@ -18,8 +18,9 @@ using AllMessages =
     std::tuple<FetchPages, FetchedPages, PushPages, PushedPages, ReleasePages, DroppedPages,
                RenewLease, LeaseRenewed, ReturnedPages, Probe, Probed, AskRoom, RoomGranted, Poll,
                Working, Report, Plan, AskPlan, AskRoster, RosterPart, Hello, Join, Announce,
-               AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun, Vacancy, FetchLines,
-               FetchedLines, Mirrors, PushReplicas, MirrorState, ReleaseReplicas, EndMirror>;
+               AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun, StillLoading, Noted,
+               PinnedSets, PinnedSetShrank, Vacancy, FetchLines, FetchedLines, Mirrors,
+               PushReplicas, MirrorState, ReleaseReplicas, EndMirror>;
 
 constexpr size_t kBytes = 32;
 constexpr size_t kNodes = 4;
@@ -89,7 +90,7 @@ struct Node {
       host.node() >= kReaders ? nullptr
                               : cache.directory.open(Layout::id_of({7, 7}, kSetPages),
                                                      std::make_unique<sim::CheapCipher>(9),
-                                                     std::make_unique<SharedFile>(disk), "index");
+                                                     std::make_unique<SharedFile>(disk), {"index"});
   size_t faults = 0;
   size_t demanded = 0;
   std::optional<PageIndex> to_evict;

@@ -15,7 +15,7 @@ Json true_status() {
   Json status = node_status(live.node);
   status.update({{"pid", 1}, {"boot", "1"}, {"follows", "good"}, {"epoch", 7U}});
   status["shared"].push_back({{"id", "1"},
-                              {"name", "index"},
+                              {"label", "0:/data/index"},
                               {"bytes", 8192U},
                               {"readers", 1U},
                               {"in_memory_bytes", 8192U}});

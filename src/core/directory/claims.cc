@@ -8,22 +8,25 @@ constexpr Duration kClaimPatience = 20ms;
 constexpr int kMaxTries = 8;
 /// A reader takes on no extra copies while it has this many runs in hand.
 constexpr size_t kMaxRunsWhileCopying = 12;
+/// A claim outlasts three of these.
+constexpr Duration kBetweenRenewals = 300ms;
 
 }  // namespace
 
 Claims::Claims(Timers& timers, Memory& memory, Needs* needs, Refill& refill,
                DirectoryCounters& counters, const SetId& set, Hints& hints, Share& share,
-               Fetches& fetches, std::function<bool()> vouched)
+               Fetches& fetches, const SharedContent& content)
     : timers_(timers),
       memory_(memory),
       counters_(counters),
       layout_(set),
       hints_(hints),
       share_(share),
-      vouched_(std::move(vouched)),
+      content_(content),
       need_(needs, [this] { return Need::Pages{.holes = layout_.pages()}; }),
       loader_(refill, fetches, *this),
-      ask_again_(timers, [this] { ask_again(); }) {}
+      ask_again_(timers, [this] { ask_again(); }),
+      renew_(timers, [this] { renew(); }) {}
 
 Claims::~Claims() {
   for (const Run run : granted_) share_.give_up(run);
@@ -47,6 +50,11 @@ void Claims::missed(Run run, bool fault) {
   if (loader_.want(first) && missed_.insert(run).second)
     loader_.earn(Backing::kMaxReadPages, first);
   if (fault) loader_.missed(first);
+}
+
+void Claims::lacked(Run run, bool presses) {
+  if (presses) need_.missed();
+  if (roomy()) missed(run, false);
 }
 
 std::map<PageIndex, Claims::Claim>::iterator Claims::claim_of(Run run) {
@@ -92,7 +100,7 @@ void Claims::ask_again() {
   for (auto next = claims_.begin(); next != claims_.end();) {
     auto& [first, claim] = *next++;
     if (timers_.now() >= claim.ask_again) {
-      if (claim.tries++ == kMaxTries || !can_load()) {
+      if (claim.tries++ == kMaxTries || !content_.vouched() || !share_.has_place(0, 0)) {
         loader_.read(claims_.extract(first).key(), {});
         continue;
       }
@@ -126,10 +134,18 @@ void Claims::read(PageIndex first, const std::vector<Run>& runs) {
   std::vector<PageIndex> indexes;
   for (const Run run : runs) {
     const PageIndex count = layout_.pages_in(run);
-    reads_[run] = {.frames = std::vector<Frame>(count), .awaited = count};
+    reads_[run] = {.frames = std::vector<Frame>(count), .awaited = count, .began = timers_.now()};
     for (PageIndex step = 0; step < count; ++step) indexes.push_back(run * kRunPages + step);
   }
+  if (busy() && content_.is_on_server()) renew_.no_later_than(timers_.now() + kBetweenRenewals);
   loader_.read(first, indexes);
+}
+
+void Claims::renew() {
+  for (const auto& [run, read] : reads_) {
+    if (timers_.now() < read.began + kLongestServerRead) hints_.renew_claim(run);
+  }
+  if (busy()) renew_.start_in(kBetweenRenewals);
 }
 
 void Claims::loaded(PageIndex index, const Fetched& fetched) {
@@ -141,9 +157,8 @@ void Claims::loaded(PageIndex index, const Fetched& fetched) {
   }
   if (--read.awaited > 0) return;
   std::vector<Frame> frames = std::move(reads_.extract(run).mapped().frames);
-  if (!vouched_() || !std::ranges::all_of(frames, &Frame::operator bool)) {
-    return share_.give_up(run);
-  }
+  has_failed_ = !std::ranges::all_of(frames, &Frame::operator bool);
+  if (has_failed()) return share_.give_up(run);
   (fetched.outcome == Outcome::disk ? counters_.loaded : counters_.copied) += frames.size();
   share_.place(run, std::move(frames), hints_.holders(run));
 }

@@ -9,20 +9,21 @@ Directory::Directory(Borrowing& borrowing, Refill& refill, Lender& lender,
       homes_(members, borrowing.links),
       epoch_(epoch),
       home_(borrowing.context, homes_, counters_, epoch),
-      holdings_(borrowing.context, homes_, borrowing.placement, counters_, epoch, lender) {
+      holdings_(borrowing.context, homes_, borrowing.placement, counters_, epoch, lender),
+      pins_(borrowing.context, homes_, holdings_, epoch) {
   borrowing.context.router.on<Entries>([this](const Peer& from, Entries& entries, Bytes) {
     const auto found = readers_.find(entries.reader);
     if (found != readers_.end()) found->second->receive(from, entries);
   });
 }
 
-std::unique_ptr<PageSet> Directory::open(const SetId& set, std::unique_ptr<PageCipher> cipher,
-                                         std::unique_ptr<SharedContent> content, std::string name) {
+std::unique_ptr<SharedSet> Directory::open(const SetId& set, std::unique_ptr<PageCipher> cipher,
+                                           std::unique_ptr<SharedContent> content, Label label) {
   const auto finished = [this, set] { shares_.erase(set); };
   std::unique_ptr<Share>& share = shares_[set];
   if (!share) {
     share = std::make_unique<Share>(borrowing_, homes_, kept_runs_, epoch_, holdings_, set,
-                                    std::move(cipher), std::move(name), finished);
+                                    std::move(cipher), std::move(label), finished);
   }
   return std::make_unique<SharedSet>(borrowing_, refill_, homes_, counters_, epoch_, readers_,
                                      ++last_reader_, set, share->open(), std::move(content));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/directory/home.h"
+#include "core/directory/pins.h"
 #include "core/directory/shared_set.h"
 
 namespace pagelend {
@@ -13,12 +14,16 @@ class Directory {
   Directory(Borrowing& borrowing, Refill& refill, Lender& lender, const std::vector<Peer>& members,
             Duration epoch);
 
-  void members_changed() { holdings_.members_changed(); }
+  void members_changed() {
+    holdings_.members_changed();
+    pins_.members_changed();
+  }
+  Pins& pins() { return pins_; }
 
   /// `set` comes from Layout::id_of. Wherever it is opened, it has the same content and its cipher
-  /// the same key. `name` is for people.
-  std::unique_ptr<PageSet> open(const SetId& set, std::unique_ptr<PageCipher> cipher,
-                                std::unique_ptr<SharedContent> content, std::string name);
+  /// the same key.
+  std::unique_ptr<SharedSet> open(const SetId& set, std::unique_ptr<PageCipher> cipher,
+                                  std::unique_ptr<SharedContent> content, Label label);
 
   const DirectoryCounters& counters() const { return counters_; }
   SharedSetReports report() const;
@@ -33,6 +38,7 @@ class Directory {
   size_t kept_runs_ = 0;
   Home home_;
   Holdings holdings_;
+  Pins pins_;
   std::map<SetId, std::unique_ptr<Share>> shares_;
   SharedSet::Readers readers_;
   uint32_t last_reader_ = 0;

@@ -6,6 +6,8 @@ namespace {
 /// How long the lack of a holder is believed, while a shard is being loaded and otherwise.
 constexpr Duration kTrustChanging = 2ms;
 constexpr Duration kTrustSteady = 100ms;
+/// So that readers which wait for one load ask its home 10,000 times a second at most.
+constexpr Duration kTrustForEachReader = 100us;
 /// Longer than a home takes to check a doubt.
 constexpr Duration kRefutedFor = 250ms;
 constexpr Duration kBetweenDoubts = 10ms;
@@ -13,13 +15,15 @@ constexpr Duration kBetweenDoubts = 10ms;
 }  // namespace
 
 Hints::Hints(Context& context, Links& links, const Homes& homes, DirectoryCounters& counters,
-             Duration epoch, const SetId& set, uint32_t reader, std::function<bool()> can_copy)
+             Duration epoch, const SetId& set, const Label& label, uint32_t reader,
+             std::function<bool()> can_copy)
     : context_(context),
       links_(links),
       homes_(homes),
       counters_(counters),
       epoch_(epoch),
       layout_(set),
+      label_(label),
       reader_(reader),
       can_copy_(std::move(can_copy)),
       shards_(layout_.shards()) {}
@@ -89,9 +93,13 @@ void Hints::refute(Run run, const Peer& holder) {
   }
 }
 
+Duration Hints::trust_while_changing() const {
+  return std::clamp(readers_ * kTrustForEachReader, kTrustChanging, kTrustSteady / 2);
+}
+
 bool Hints::inquire(Run run) {
   const Known& shard = known(run);
-  if (context_.now() < shard.answered + (shard.changing ? kTrustChanging : kTrustSteady))
+  if (context_.now() < shard.answered + (shard.changing ? trust_while_changing() : kTrustSteady))
     return false;
   if (context_.now() >= shard.awaited_until) ask(run, {});
   return links_.health(homes_.for_reading(layout_.shard_of(run))) == Health::answering;
@@ -102,11 +110,16 @@ void Hints::claim(std::vector<Run> runs) {
   ask(first, {.claims = std::move(runs)});
 }
 
+void Hints::renew_claim(Run run) {
+  context_.router.send(homes_.for_reading(layout_.shard_of(run)), StillLoading{layout_.set(), run});
+}
+
 void Hints::ask(Run run, LookUp request) {
   for (const Entries::Copy& copy : copies(run)) {
     if (links_.health(copy.holder) == Health::lost) request.doubted = copy.holder;
   }
   request.shard = layout_.shard_of(run);
+  request.label = label_;
   request.reader = reader_;
   request.can_copy = can_copy_();
   request.fetches = std::max(fetches_, fetches_before_);
@@ -120,6 +133,7 @@ void Hints::ask(Run run, LookUp request) {
 
 void Hints::receive(const Peer& from, Entries& entries) {
   links_.heard(from);
+  readers_ = entries.readers;
   const Time now = context_.now();
   std::erase_if(refuted_, [&](const auto& each) { return each.second <= now; });
   bool disputed = false;
@@ -145,6 +159,7 @@ void Hints::receive(const Peer& from, Entries& entries) {
   for (const Entries::Copy& copy : entries.copies) former_.erase(copy.run);
   replace_copies(shard, std::move(entries.copies));
   shard.loading = std::move(entries.loading);
+  if (!shard.loading.empty()) saw_loading_ = now;
   shard.answered = now;
   shard.awaited_until = {};
   shard.changing = disputed || !shard.loading.empty();

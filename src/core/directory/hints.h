@@ -13,9 +13,10 @@ namespace pagelend {
 /// shard at a time, behind the fetches that use it.
 class Hints {
  public:
-  /// `can_copy` is asked for each lookup.
+  /// `can_copy` is asked for each lookup. `label` outlives it.
   Hints(Context& context, Links& links, const Homes& homes, DirectoryCounters& counters,
-        Duration epoch, const SetId& set, uint32_t reader, std::function<bool()> can_copy);
+        Duration epoch, const SetId& set, const Label& label, uint32_t reader,
+        std::function<bool()> can_copy);
 
   /// One of the run's holders, and never a lost one.
   std::optional<Peer> holder(Run run) const;
@@ -25,6 +26,12 @@ class Hints {
   void forget_former_holder(Run run) { former_.erase(run); }
   /// Whether some reader was loading the run.
   bool loading(Run run) const;
+  /// When it last heard that some run was being loaded.
+  Time saw_loading() const { return saw_loading_; }
+  /// When the run's home last answered.
+  Time answered(Run run) const { return shards_[layout_.shard_of(run).number].answered; }
+  /// How long the lack of a holder is believed while a shard is being loaded.
+  Duration trust_while_changing() const;
 
   /// A fetch is going to that holder.
   void used(Run run, const Peer& holder);
@@ -36,6 +43,7 @@ class Hints {
   bool inquire(Run run);
   /// Offers to load these runs of one shard.
   void claim(std::vector<Run> runs);
+  void renew_claim(Run run);
   void receive(const Peer& from, Entries& entries);
 
  private:
@@ -65,7 +73,10 @@ class Hints {
   DirectoryCounters& counters_;
   Duration epoch_;
   Layout layout_;
+  const Label& label_;
   uint32_t reader_;
+  /// The nodes that read the set, by the last answer.
+  uint32_t readers_ = 0;
   std::function<bool()> can_copy_;
   std::vector<Known> shards_;
   std::map<Entries::Copy, Time> refuted_;
@@ -75,6 +86,7 @@ class Hints {
   uint32_t fetches_ = 0;
   uint32_t fetches_before_ = 0;
   Time epoch_ends_{};
+  Time saw_loading_ = Time::min();
 };
 
 }  // namespace pagelend

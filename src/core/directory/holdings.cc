@@ -10,6 +10,7 @@ constexpr Duration kToAnnounce = 20us;
 constexpr Duration kRepeatAfter = 50ms;
 constexpr Duration kToTouchRun = 2us;
 constexpr Duration kToDropRun = 50us;
+constexpr Duration kToPinRun = 4us;
 
 }  // namespace
 
@@ -40,6 +41,7 @@ Holdings::Holdings(Context& context, const Homes& homes, Placement& placement,
     if (HeldShard* shard = find(ask.shard)) shard->told.back() = from;
     changed(ask.shard);
   });
+  router.on<Noted>([this](const Peer& from, const Noted& note, Bytes) { noted(from, note); });
   router.on<DropRun>([this](const Peer&, const DropRun& order, Bytes) {
     if (holds(order.set, order.run)) drop(order.set, order.run);
   });
@@ -77,6 +79,7 @@ void Holdings::stored(const HostedPages::Key& key) {
     return;
   }
   add(key.set, run);
+  if (pinned_.contains(key.set)) pages_.pin(key.set, run, true);
   if (Store* found = store(key.set)) found->hosted(run);
 }
 
@@ -130,7 +133,27 @@ void Holdings::drop(const SetId& set, Run run) {
   const ShardId id = Layout(set).shard_of(run);
   erase_hosted(set, run);
   if (Store* found = store(set)) found->drop(run);
-  if (HeldShard* shard = find(id); shard != nullptr && shard->runs.erase(run) != 0) changed(id);
+  if (HeldShard* shard = find(id); shard != nullptr && shard->runs.erase(run) != 0) {
+    changed(id);
+    if (pinned_.contains(set)) shrunk_.insert(set);
+  }
+}
+
+void Holdings::set_pinned(std::set<SetId> sets) {
+  const std::set<SetId> before = std::exchange(pinned_, std::move(sets));
+  for (const auto& [set, held] : sets_) {
+    if (before.contains(set) == pinned_.contains(set)) continue;
+    for (const auto& [number, shard] : held.shards) {
+      drops_.add(std::ssize(shard.runs) * kToPinRun,
+                 [this, id = ShardId{set, number}] { apply_pin(id); });
+    }
+  }
+}
+
+void Holdings::apply_pin(const ShardId& id) {
+  const HeldShard* shard = find(id);
+  if (shard == nullptr) return;
+  for (const auto& [run, served] : shard->runs) pages_.pin(id.set, run, pinned_.contains(id.set));
 }
 
 void Holdings::erase_hosted(const SetId& set, Run run) {
@@ -153,7 +176,7 @@ void Holdings::members_changed() {
 }
 
 // Former homes hear of it once more, so that they do not go on naming a run that has just left.
-void Holdings::announce(const ShardId& id) {
+void Holdings::announce(const ShardId& id, bool is_reminder) {
   const std::array<Peer, 2> homes = homes_.of(id);
   std::set<Peer> listeners(homes.begin(), homes.end());
   Announce message{.shard = id, .reads = store(id.set) != nullptr};
@@ -164,10 +187,30 @@ void Holdings::announce(const ShardId& id) {
     HeldSet& held = sets_.at(id.set);
     message.load = held.load.before;
     for (const auto& [run, served] : shard->runs) message.runs.push_back({run, served.before});
-    if (shard->runs.empty()) held.shards.erase(id.number);
-    if (held.shards.empty()) sets_.erase(id.set);
+    message.serial = shard->serial = ++last_serial_;
+    shard->noted = {};
+    shard->is_reminder = is_reminder;
+    if (held.idle_epochs > 0 || shard->runs.empty()) {
+      message.rest = static_cast<uint32_t>(held.shards.size());
+      message.label = held.label;
+    }
   }
   for (const Peer& home : listeners) context_.router.send(home, message);
+}
+
+// A home that has forgotten this node took it for dead, and so have the others.
+void Holdings::noted(const Peer& from, const Noted& noted) {
+  HeldShard* shard = find(noted.shard);
+  if (shard == nullptr || shard->serial != noted.serial) return;
+  HeldSet& held = sets_.at(noted.shard.set);
+  held.label.learn(noted.label);
+  for (size_t i = 0; i < shard->told.size(); ++i) shard->noted.at(i) |= shard->told.at(i) == from;
+  if (!noted.was_known && shard->is_reminder) {
+    for (auto& [number, each] : held.shards) each.noted = {};
+  }
+  if (shard->rests() && shard->runs.empty() && !changed_.contains(noted.shard))
+    held.shards.erase(noted.shard.number);
+  if (held.shards.empty()) sets_.erase(noted.shard.set);
 }
 
 void Holdings::end_epoch() {
@@ -182,7 +225,13 @@ void Holdings::end_epoch() {
     if (held.idle_epochs >= kEpochsToUnused && !dropping && placement_.scarce())
       make_way(set, held);
     if (behind) continue;
+    const auto next = held.shards.upper_bound(held.last_reminded);
+    held.last_reminded = (next != held.shards.end() ? next : held.shards.begin())->first;
     for (auto& [number, shard] : held.shards) {
+      if (held.idle_epochs > 0 && shard.rests()) {
+        if (number == held.last_reminded) announce({set, number}, true);
+        continue;
+      }
       tending_.add(kToAnnounce + std::ssize(shard.runs) * kToTouchRun,
                    [this, id = ShardId{set, number}] { end_epoch(id); });
     }
@@ -193,7 +242,7 @@ void Holdings::end_epoch() {
 // No lease ends a shared set, and owners load nothing in bulk while memory is scarce. So a set that
 // nobody uses gives up a quarter of its runs each epoch until that is over.
 void Holdings::make_way(const SetId& set, const HeldSet& held) {
-  if (store(set) != nullptr) return;
+  if (store(set) != nullptr || pinned_.contains(set)) return;
   std::vector<Run> runs;
   for (const auto& [number, shard] : held.shards) {
     for (const auto& [run, served] : shard.runs) runs.push_back(run);
@@ -217,7 +266,12 @@ void Holdings::end_epoch(const ShardId& id) {
 }
 
 void Holdings::report(SharedSetReports& reports) const {
-  for (const auto& [set, held] : sets_) reports[set].hosted = pages_.size(set);
+  for (const auto& [set, held] : sets_) {
+    SharedSetReport& report = reports[set];
+    report.label.learn(held.label);
+    report.hosted = pages_.size(set);
+    report.pinned = pinned_.contains(set) ? report.hosted : 0;
+  }
 }
 
 }  // namespace pagelend

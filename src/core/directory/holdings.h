@@ -11,6 +11,9 @@ namespace pagelend {
 /// The runs that this node holds for others, and their announcement to their homes. A run is hosted
 /// by the lender or kept by a local reader. It counts only while it is whole: when the lender gives
 /// up one page, the rest go too.
+///
+/// A set that is not in use rests: each shard is announced until its homes have noted that, and
+/// then only one in each epoch, whatever the set's size.
 class Holdings final : Lender::Sharing {
  public:
   /// A local reader's store of runs.
@@ -41,6 +44,11 @@ class Holdings final : Lender::Sharing {
   void erase_hosted(const SetId& set, Run run);
   HostedPages& hosted_pages() { return pages_; }
 
+  /// The hosted pages of these sets give way only to this node's own demand.
+  void set_pinned(std::set<SetId> sets);
+  /// Those of them that have lost runs since the last call.
+  std::set<SetId> take_shrunk() { return std::exchange(shrunk_, {}); }
+
   /// Announces to the homes that are new.
   void members_changed();
   void report(SharedSetReports& reports) const;
@@ -54,11 +62,20 @@ class Holdings final : Lender::Sharing {
   struct HeldShard {
     std::map<Run, Served> runs;
     std::array<Peer, 2> told;
+    /// Of the last announcement, and which of the homes have noted it.
+    uint32_t serial = 0;
+    std::array<bool, 2> noted{};
+    /// It has only repeated what they had noted.
+    bool is_reminder = false;
+
+    bool rests() const { return noted[0] && noted[1]; }
   };
   struct HeldSet {
     std::map<uint32_t, HeldShard> shards;
     Served load;
     uint32_t idle_epochs = 0;
+    uint32_t last_reminded = 0;
+    Label label;
   };
   using RunName = std::pair<SetId, Run>;
 
@@ -69,7 +86,9 @@ class Holdings final : Lender::Sharing {
   void dropped(const HostedPages::Key& key) override { drop(key.set, key.index / kRunPages); }
   Bytes find_elsewhere(const HostedPages::Key& key) override;
   void changed(const ShardId& id);
-  void announce(const ShardId& id);
+  void announce(const ShardId& id, bool is_reminder = false);
+  void noted(const Peer& from, const Noted& noted);
+  void apply_pin(const ShardId& id);
   void drop_retired();
   void make_way(const SetId& set, const HeldSet& held);
   void end_epoch();
@@ -87,6 +106,9 @@ class Holdings final : Lender::Sharing {
   std::set<RunName> arriving_;
   std::set<RunName> overdue_;
   std::deque<std::pair<Time, RunName>> retired_;
+  std::set<SetId> pinned_;
+  std::set<SetId> shrunk_;
+  uint32_t last_serial_ = 0;
   std::set<ShardId> changed_;
   Backlog tending_;
   Backlog drops_;

@@ -17,9 +17,11 @@ Home::Home(Context& context, const Homes& homes, DirectoryCounters& counters, Du
   Router& router = context.router;
   router.on<Announce>([this](const Peer& from, Announce& announce, Bytes) {
     if (announce.runs.size() > Layout::kMaxShardRuns) return;
-    if (Shard* found = shard(announce.shard)) {
-      found->announced(from, std::move(announce), context_.now());
-    }
+    Shard* found = shard(announce.shard);
+    if (found == nullptr) return;
+    const bool rests = announce.rest != 0;
+    const Noted noted = found->announced(from, std::move(announce), context_.now());
+    if (rests) context_.router.send(from, noted);
   });
   router.on<LookUp>([this, &router](const Peer& from, const LookUp& request, Bytes) {
     if (request.claims.size() > Layout::kSpanRuns) return;
@@ -29,6 +31,10 @@ Home::Home(Context& context, const Homes& homes, DirectoryCounters& counters, Du
     if (found->doubt(request.doubted, context_.now())) {
       router.send(request.doubted, AskHolder{request.shard});
     }
+  });
+  router.on<StillLoading>([this](const Peer& from, const StillLoading& message, Bytes) {
+    const auto found = shards_.find(Layout(message.set).shard_of(message.run));
+    if (found != shards_.end()) found->second.renew(from, message.run, context_.now());
   });
   router.on<GiveUpRun>([this](const Peer&, const GiveUpRun& message, Bytes) {
     const auto found = shards_.find(Layout(message.set).shard_of(message.run));
@@ -48,7 +54,7 @@ void Home::sweep() {
   balancing_ = !balancing_ && balances_.empty();
   for (auto each = shards_.begin(); each != shards_.end();) {
     auto& [id, entries] = *each;
-    if (!entries.expire(context_.now())) {
+    if (!entries.expire(homes_, context_.now())) {
       each = shards_.erase(each);
       continue;
     }

@@ -17,6 +17,12 @@ class Homes {
     const auto [first, second] = of(shard);
     return links_.health(first) == Health::lost ? second : first;
   }
+  const std::vector<Peer>& members() const { return members_; }
+  bool is_member(const Peer& peer) const {
+    const auto place = [](const Peer& each) { return Hash{}(each.address); };
+    return std::ranges::count(std::ranges::equal_range(members_, place(peer), {}, place), peer) !=
+           0;
+  }
 
  private:
   const std::vector<Peer>& members_;

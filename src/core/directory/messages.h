@@ -3,11 +3,12 @@
 // What readers, holders and homes say to each other. All of it is hints.
 
 #include "core/directory/layout.h"
+#include "core/directory/report.h"
 
 namespace pagelend {
 
-/// From a holder to a shard's homes, each epoch and after each change: all that it has of the
-/// shard.
+/// From a holder to a shard's homes, after each change and in each epoch of the set's use: all that
+/// it has of the shard.
 struct Announce {
   static constexpr uint8_t kType = 64;
   static constexpr bool kIsReply = false;
@@ -24,7 +25,31 @@ struct Announce {
   /// It reads the set itself, and so has better uses for the memory than a lender has.
   bool reads = false;
   std::vector<Held> runs;
-  static auto fields(auto& self) { return std::tie(self.shard, self.load, self.reads, self.runs); }
+  /// Unless this is zero, the set is unused. The holder wants a Noted, and may then be silent about
+  /// the shard for this many epochs.
+  uint32_t rest = 0;
+  uint32_t serial = 0;
+  /// Readers tell it to homes. Homes and holders of an unused set pass it to each other.
+  Label label;
+  static auto fields(auto& self) {
+    return std::tie(self.shard, self.load, self.reads, self.runs, self.rest, self.serial,
+                    self.label);
+  }
+};
+
+/// Answers an Announce that has a `rest`.
+struct Noted {
+  static constexpr uint8_t kType = 72;
+  static constexpr bool kIsReply = true;
+
+  ShardId shard;
+  uint32_t serial = 0;
+  /// The home had an entry for this holder.
+  bool was_known = false;
+  Label label;
+  static auto fields(auto& self) {
+    return std::tie(self.shard, self.serial, self.was_known, self.label);
+  }
 };
 
 /// From a home to a holder that a reader doubts. It announces the shard again at once.
@@ -53,9 +78,10 @@ struct LookUp {
   /// Of the whole set: the pages that it fetches in an epoch, and the holders that it knows.
   uint32_t fetches = 0;
   uint32_t holders = 0;
+  Label label;
   static auto fields(auto& self) {
     return std::tie(self.shard, self.reader, self.claims, self.can_copy, self.doubted, self.fetches,
-                    self.holders);
+                    self.holders, self.label);
   }
 };
 
@@ -105,5 +131,25 @@ using GiveUpRun = AboutRun<68>;
 using DropRun = AboutRun<69>;
 /// From a home to a holder: its copy is surplus.
 using RetireRun = AboutRun<70>;
+/// From a reader to a home: it still waits for the server to give a run that it was granted.
+using StillLoading = AboutRun<71>;
+
+/// To every member: all the sets that this node has pinned.
+struct PinnedSets {
+  static constexpr uint8_t kType = 73;
+  static constexpr bool kIsReply = false;
+
+  std::vector<SetId> sets;
+  static auto fields(auto& self) { return std::tie(self.sets); }
+};
+
+/// From a holder to that node: it has had to drop some runs.
+struct PinnedSetShrank {
+  static constexpr uint8_t kType = 74;
+  static constexpr bool kIsReply = false;
+
+  SetId set;
+  static auto fields(auto& self) { return std::tie(self.set); }
+};
 
 }  // namespace pagelend

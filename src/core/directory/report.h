@@ -28,15 +28,32 @@ struct DirectoryCounters {
   uint64_t surplus_dropped = 0;
 };
 
+/// A set's name, for people.
+struct Label {
+  static constexpr uint32_t kAllUsers = UINT32_MAX;
+  static constexpr size_t kMaxPathBytes = 128;
+
+  /// The end of its file's path. Empty if that is not known.
+  std::string path;
+  /// Who may see it, beside root.
+  uint32_t user = kAllUsers;
+
+  void learn(const Label& other) {
+    if (!other.path.empty() && other.path.size() <= kMaxPathBytes) *this = other;
+  }
+  static auto fields(auto& self) { return std::tie(self.path, self.user); }
+};
+
 /// One node's part in one shared set, in pages. The parts of all nodes add up to the whole.
 struct SharedSetReport {
-  /// The file's name, known only where it is open.
-  std::string name;
+  Label label;
   /// 1 if it is open on this node.
   uint32_t readers = 0;
   /// What this node holds for others: as a lender, and in its own memory as a reader.
   uint64_t hosted = 0;
   uint64_t kept = 0;
+  /// What it hosts of a set that is pinned.
+  uint64_t pinned = 0;
   /// Of the shards for which this node is the first home: pages with at least one copy, further
   /// copies that their popularity calls for, and copies beyond those.
   uint64_t in_memory = 0;

@@ -16,16 +16,20 @@ bool has_run(const Announce& announce, Run run) {
 
 }  // namespace
 
-void Shard::announced(const Peer& holder, Announce announce, Time now) {
+Noted Shard::announced(const Peer& holder, Announce announce, Time now) {
   std::erase_if(announce.runs, [&](auto held) { return !Layout(id_.set).has(id_, held.run); });
   std::ranges::sort(announce.runs, {}, &Announce::Held::run);
+  label_.learn(std::exchange(announce.label, {}));
+  Noted noted{id_, announce.serial, holders_.contains(holder), label_};
   Holder& entry = holders_[holder];
   std::erase_if(claims_, [&](const auto& claim) {
     return has_run(announce, claim.first) && !has_run(entry.announce, claim.first);
   });
   // One announcement may be lost, and with the wait for a sweep this is under three epochs.
-  entry = {.announce = std::move(announce), .heard = now, .expires = now + epoch_ * 9 / 4};
+  const Duration term = epoch_ * 9 / 4 * (1 + std::min(announce.rest, Layout(id_.set).shards()));
+  entry = {.announce = std::move(announce), .heard = now, .expires = now + term};
   if (entry.announce.runs.empty()) holders_.erase(holder);
+  return noted;
 }
 
 Entries Shard::look_up(const Peer& reader, const LookUp& request, Time now) {
@@ -34,6 +38,7 @@ Entries Shard::look_up(const Peer& reader, const LookUp& request, Time now) {
   if (readers_.size() < kMaxReaders || readers_.contains(reader)) {
     readers_[reader] = {now, request.fetches, request.holders};
   }
+  label_.learn(request.label);
   Entries reply{.shard = id_,
                 .reader = request.reader,
                 .claimed = request.claims,
@@ -71,6 +76,12 @@ Entries Shard::look_up(const Peer& reader, const LookUp& request, Time now) {
   return reply;
 }
 
+void Shard::renew(const Peer& reader, Run run, Time now) {
+  const auto found = claims_.find(run);
+  if (found != claims_.end() && found->second.reader == reader)
+    found->second.expires = now + kClaimTerm;
+}
+
 bool Shard::doubt(const Peer& holder, Time now) {
   const auto found = holders_.find(holder);
   if (found == holders_.end() || now < found->second.asked + kBetweenAsks) return false;
@@ -79,8 +90,11 @@ bool Shard::doubt(const Peer& holder, Time now) {
   return true;
 }
 
-bool Shard::expire(Time now) {
-  std::erase_if(holders_, [&](const auto& holder) { return holder.second.expires <= now; });
+bool Shard::expire(const Homes& homes, Time now) {
+  std::erase_if(holders_, [&](const auto& each) {
+    const auto& [peer, holder] = each;
+    return holder.expires <= now || (now - holder.heard > 2 * epoch_ && !homes.is_member(peer));
+  });
   std::erase_if(claims_, [&](const auto& claim) { return claim.second.expires <= now; });
   std::erase_if(readers_, [&](const auto& each) { return now - each.second.heard > 2 * epoch_; });
   return !holders_.empty() || !claims_.empty() || !readers_.empty();
@@ -174,7 +188,8 @@ std::vector<Entries::Copy> Shard::balance(Time now) {
   for (auto& [run, copies] : runs) {
     // A copy is never given up in favour of one whose holder may be dead.
     std::erase_if(copies.holders, [&](const auto* holder) {
-      return now - holder->second.heard > epoch_ * 5 / 4 || holder->second.asked != Time{};
+      const Holder& each = holder->second;
+      return (each.announce.rest == 0 && now - each.heard > epoch_ * 5 / 4) || each.asked != Time{};
     });
     std::ranges::sort(copies.holders, {}, [](const auto* holder) {
       return std::tie(holder->second.announce.reads, holder->second.announce.load, holder->first);
@@ -188,6 +203,7 @@ std::vector<Entries::Copy> Shard::balance(Time now) {
 
 void Shard::report(SharedSetReport& report, bool first_home) const {
   for (const auto& [peer, holder] : holders_) report.named.insert(peer);
+  report.label.learn(label_);
   if (!first_home) return;
   std::vector<Run> runs;
   for (const auto& [peer, holder] : holders_) {

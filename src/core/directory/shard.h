@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "core/directory/homes.h"
 #include "core/directory/messages.h"
-#include "core/directory/report.h"
 
 namespace pagelend {
 
@@ -18,14 +18,15 @@ class Shard {
 
   Shard(const ShardId& id, Duration epoch, Time now) : id_(id), epoch_(epoch), since_(now) {}
 
-  void announced(const Peer& holder, Announce announce, Time now);
+  Noted announced(const Peer& holder, Announce announce, Time now);
   Entries look_up(const Peer& reader, const LookUp& request, Time now);
   /// True if the holder is to be asked for a sign of life.
   bool doubt(const Peer& holder, Time now);
   void give_up(Run run) { claims_.erase(run); }
+  void renew(const Peer& reader, Run run, Time now);
 
   /// Forgets what has lapsed. False if nothing is left.
-  bool expire(Time now);
+  bool expire(const Homes& homes, Time now);
   /// Once an epoch: sets how many copies each run should have, and returns those that should go.
   std::vector<Entries::Copy> balance(Time now);
 
@@ -61,6 +62,7 @@ class Shard {
   ShardId id_;
   Duration epoch_;
   Time since_;
+  Label label_;
   Holders holders_;
   std::map<Peer, Reader> readers_;
   struct Claim {

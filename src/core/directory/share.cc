@@ -17,8 +17,8 @@ constexpr Duration kBetweenTurns = 200us;
 }  // namespace
 
 Share::Share(Borrowing& borrowing, const Homes& homes, size_t& kept_runs, Duration epoch,
-             Holdings& holdings, const SetId& set, std::unique_ptr<PageCipher> cipher,
-             std::string name, std::function<void()> finished)
+             Holdings& holdings, const SetId& set, std::unique_ptr<PageCipher> cipher, Label label,
+             std::function<void()> finished)
     : borrowing_(borrowing),
       homes_(homes),
       kept_runs_(kept_runs),
@@ -26,7 +26,7 @@ Share::Share(Borrowing& borrowing, const Homes& homes, size_t& kept_runs, Durati
       holdings_(holdings),
       layout_(set),
       cipher_(std::move(cipher)),
-      name_(std::move(name)),
+      label_(std::move(label)),
       pushes_(
           borrowing, set, *cipher_,
           [this](Run run, auto frames, bool placed) { pushed(run, std::move(frames), placed); }),
@@ -120,9 +120,9 @@ bool Share::may_keep(size_t runs) const {
   return readers_ >= kReadersToKeep && kept_.size() + runs <= twice_fair && memory_allows(runs);
 }
 
-bool Share::has_place(Age age) const {
+bool Share::has_place(Age age, size_t coming) const {
   return (borrowing_.context.now() >= no_place_until_ && borrowing_.placement.would_place(age)) ||
-         may_keep(pushes_.runs() + 1);
+         may_keep(pushes_.runs() + coming + 1);
 }
 
 void Share::place(Run run, std::vector<Frame> frames, std::vector<Peer> holders) {
@@ -140,7 +140,7 @@ void Share::pushed(Run run, std::vector<Frame> frames, bool placed) {
     moving_.reset();
     if (placed) holdings_.retire(layout_.set(), run);
     move_to_lenders();
-  } else if (!placed && !kept_.contains(run) && may_keep(1)) {
+  } else if (!placed && !kept_.contains(run) && readers_ >= kReadersToKeep && memory_allows(1)) {
     keep(run, std::move(frames));
   } else if (!placed) {
     give_up(run);
@@ -209,7 +209,7 @@ void Share::move_to_lenders() {
 }
 
 void Share::report(SharedSetReport& report) const {
-  report.name = name_;
+  report.label = label_;
   report.readers = openings_ > 0 ? 1 : 0;
   for (const auto& [run, frames] : kept_) report.kept += frames.size();
 }

@@ -13,7 +13,7 @@ namespace pagelend {
 class Share : Holdings::Store {
  public:
   Share(Borrowing& borrowing, const Homes& homes, size_t& kept_runs, Duration epoch,
-        Holdings& holdings, const SetId& set, std::unique_ptr<PageCipher> cipher, std::string name,
+        Holdings& holdings, const SetId& set, std::unique_ptr<PageCipher> cipher, Label label,
         std::function<void()> finished);
   Share(const Share&) = delete;
   Share& operator=(const Share&) = delete;
@@ -24,11 +24,13 @@ class Share : Holdings::Store {
   std::shared_ptr<Share> open();
 
   PageCipher& cipher() { return *cipher_; }
+  const Label& label() const { return label_; }
   /// The page, if it is kept here or on its way to a lender.
   Frame held(PageIndex index) const;
 
-  /// Whether a run would find a place. The age is as for Placement::would_place.
-  bool has_place(Age age = 0) const;
+  /// Whether a run would find a place, after `coming` others. The age is as for
+  /// Placement::would_place.
+  bool has_place(Age age, size_t coming) const;
   void place(Run run, std::vector<Frame> frames, std::vector<Peer> holders);
   /// Tells the run's home that this node will not load it after all.
   void give_up(Run run);
@@ -62,7 +64,7 @@ class Share : Holdings::Store {
   Holdings& holdings_;
   Layout layout_;
   std::unique_ptr<PageCipher> cipher_;
-  std::string name_;
+  Label label_;
   std::map<Run, std::vector<Frame>> kept_;
   std::map<Run, std::vector<Frame>> retired_;
   RunPushes pushes_;

@@ -8,7 +8,8 @@ constexpr Duration kLoadPatience = 100ms;
 /// The same once the job has caught up with it. A load that its node's faults do not hold up takes
 /// less, even behind three others.
 constexpr Duration kStalledPatience = 32ms;
-constexpr Duration kBetweenLooks = 2ms;
+/// For a file on a server: how long it waits after the last sign that a load is under way.
+constexpr Duration kServerPatience = 500ms;
 
 }  // namespace
 
@@ -19,16 +20,17 @@ SharedSet::SharedSet(Borrowing& borrowing, Refill& refill, const Homes& homes,
     : borrowing_(borrowing),
       homes_(homes),
       counters_(counters),
+      epoch_(epoch),
       readers_(readers),
       reader_(reader),
       layout_(set),
       share_(std::move(share)),
       content_(std::move(content)),
-      hints_(borrowing.context, borrowing.links, homes, counters, epoch, set, reader,
-             [this] { return claims_.can_copy(); }),
+      hints_(borrowing.context, borrowing.links, homes, counters, epoch, set, share_->label(),
+             reader, [this] { return claims_.can_copy(); }),
       fetches_(borrowing, set, share_->cipher(), *content_, *this),
       claims_(borrowing.context.timers, borrowing.memory, borrowing.placement.needs(), refill,
-              counters, set, hints_, *share_, fetches_, [this] { return content_->vouched(); }),
+              counters, set, hints_, *share_, fetches_, *content_),
       look_again_(borrowing.context.timers, [this] { look_again(); }) {
   readers_.emplace(reader, this);
 }
@@ -84,7 +86,29 @@ Fetches::Whereabouts SharedSet::locate(PageIndex index, Urgency urgency) {
     ++counters_.fetches;
     return {.copy = Fetches::Copy{*holder}};
   }
-  return {.looking = !claims_.reading(run) && worth_waiting(index, urgency)};
+  const bool looking = !claims_.reading(run) && (content_->is_on_server() ? worth_sparing_server(index, urgency) : worth_waiting(index, urgency));
+  if (looking) detour(index).waits_ahead = urgency == Urgency::ahead;
+  return {.looking = looking};
+}
+
+// A read of its own would only join the queue in which the load waits. A fault has its deadline.
+bool SharedSet::worth_sparing_server(PageIndex index, Urgency urgency) {
+  const Run run = index / kRunPages;
+  hints_.inquire(run);
+  if (urgency == Urgency::guess) return false;
+  const Time now = borrowing_.context.now();
+  Detour& way = detour(index);
+  const bool is_known = hints_.answered(run) + kLoadPatience > way.began;
+  if (is_known && !hints_.loading(run)) {
+    claims_.missed(run, urgency == Urgency::fault && !std::exchange(way.counted, true));
+  }
+  if (hints_.loading(run) || claims_.busy()) {
+    way.until = std::min(now + kServerPatience, way.began + Claims::kLongestServerRead);
+  } else if (is_known && !claims_.can_load()) {
+    // Other readers that still have room will come to it.
+    if (urgency == Urgency::fault || now > hints_.saw_loading() + kLoadPatience) return false;
+  }
+  return now < way.until;
 }
 
 // A fault waits for a lookup, but not for another node's disk, which is no faster than its own.
@@ -98,7 +122,11 @@ bool SharedSet::worth_waiting(PageIndex index, Urgency urgency) {
   }
   const bool asking = hints_.inquire(run);
   if (urgency == Urgency::guess) return false;
-  const bool patient = borrowing_.context.now() < detour(index).until;
+  const Time now = borrowing_.context.now();
+  Detour& way = detour(index);
+  // The loads that keep this node's disk busy will come to the run.
+  if (claims_.busy() && !hints_.loading(run)) way.until = now + kLoadPatience;
+  const bool patient = now < way.until;
   if (asking) return patient;
   if (urgency == Urgency::fault) hasten_span(run);
   claims_.missed(run, urgency == Urgency::fault);
@@ -115,9 +143,10 @@ void SharedSet::hasten_span(Run run) {
 }
 
 SharedSet::Detour& SharedSet::detour(PageIndex index) {
-  look_again_.no_later_than(borrowing_.context.now() + kBetweenLooks);
-  return detours_.try_emplace(index, Detour{borrowing_.context.now() + kLoadPatience})
-      .first->second;
+  look_again_.no_later_than(borrowing_.context.now() + hints_.trust_while_changing());
+  const Time now = borrowing_.context.now();
+  const Duration patience = content_->is_on_server() ? kServerPatience : kLoadPatience;
+  return detours_.try_emplace(index, Detour{now + patience, now}).first->second;
 }
 
 // A page that fails its check once was damaged on its way. If it fails twice, the holder's kernel
@@ -147,17 +176,37 @@ void SharedSet::receive(const Peer& from, Entries& entries) {
   share_->set_readers(entries.readers);
   hints_.receive(from, entries);
   claims_.receive(entries);
-  look_again();
+  look_again(entries.shard);
 }
 
-void SharedSet::look_again() {
+std::unique_ptr<Preload> SharedSet::preload() {
+  return std::make_unique<Preload>(borrowing_.context.timers, homes_, hints_, claims_, layout_,
+                                   epoch_);
+}
+
+void SharedSet::look_again(std::optional<ShardId> only) {
   std::erase_if(detours_, [this](const auto& each) { return !fetches_.pending(each.first); });
   if (detours_.empty()) return;
-  look_again_.no_later_than(borrowing_.context.now() + kBetweenLooks);
+  look_again_.no_later_than(borrowing_.context.now() + hints_.trust_while_changing());
   std::vector<PageIndex> indexes;
   indexes.reserve(detours_.size());
-  for (const auto& [index, way] : detours_) indexes.push_back(index);
-  for (const PageIndex index : indexes) fetches_.look_again(index);
+  for (const auto& [index, way] : detours_) {
+    if (!only || layout_.shard_of(index / kRunPages) == *only) indexes.push_back(index);
+  }
+  // Thousands of pages may be awaited, and all read-ahead in one run gets the same answer.
+  std::pair<Run, Time> still_waits{layout_.runs(), {}};
+  for (const PageIndex index : indexes) {
+    auto way = detours_.find(index);
+    if (way == detours_.end()) continue;
+    if (way->second.waits_ahead && index / kRunPages == still_waits.first) {
+      way->second.until = std::max(way->second.until, still_waits.second);
+      continue;
+    }
+    way->second.waits_ahead = false;
+    fetches_.look_again(index);
+    way = detours_.find(index);
+    if (way != detours_.end() && way->second.waits_ahead) still_waits = {index / kRunPages, way->second.until};
+  }
 }
 
 }  // namespace pagelend

@@ -1,17 +1,9 @@
 #pragma once
 
-#include "core/directory/claims.h"
+#include "core/directory/preload.h"
 #include "core/directory/report.h"
 
 namespace pagelend {
-
-/// A file whose pages are named by their content.
-class SharedContent : public Backing {
- public:
-  /// Whether every page that has been read as intact is known to be the content that the set's id
-  /// names. Once it is false, what is read serves this node's job alone.
-  virtual bool vouched() const = 0;
-};
 
 /// One opening of a shared set. Its pages come from their holders, or else from this node's disk.
 /// What holders get is read from disk and checked, never taken from a job, so an eviction is free.
@@ -33,13 +25,21 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
 
   void receive(const Peer& from, Entries& entries);
+  /// It goes before the set does.
+  std::unique_ptr<Preload> preload();
+  const Layout& layout() const { return layout_; }
+  bool has_failed_to_load() const { return claims_.has_failed(); }
 
  private:
   /// A fetch that did not go straight to a holder that had the page.
   struct Detour {
     /// It waits for other nodes until then at most.
     Time until;
+    Time began;
     bool rejected = false;
+    bool waits_ahead = false;
+    /// As a fault that has missed.
+    bool counted = false;
   };
 
   const SetId& set_id() const override { return layout_.set(); }
@@ -54,12 +54,14 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
 
   Detour& detour(PageIndex index);
   bool worth_waiting(PageIndex index, Urgency urgency);
+  bool worth_sparing_server(PageIndex index, Urgency urgency);
   void hasten_span(Run run);
-  void look_again();
+  void look_again(std::optional<ShardId> only = {});
 
   Borrowing& borrowing_;
   const Homes& homes_;
   DirectoryCounters& counters_;
+  Duration epoch_;
   Readers& readers_;
   uint32_t reader_;
   Layout layout_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "core/base/age_counter.h"
 #include "core/memory/arena.h"
@@ -16,12 +17,15 @@ class AgeQueues {
 
   void add(Arena::Cell cell, Age age, Time now);
   void remove(Arena::Cell cell, Time now);
+  /// It has no age until it is removed, and is the oldest only where all cells are pinned.
+  void add_pinned(Arena::Cell cell);
+  bool is_pinned(Arena::Cell cell) const { return pinned_[cell]; }
   /// `to` has been removed, and takes the place of `from`.
   void move(Arena::Cell from, Arena::Cell to);
 
   std::optional<Arena::Cell> oldest(Time now) const;
   Age age(Arena::Cell cell, Time now) const {
-    return age_of(since(links_[kAgeBuckets + cell].stamp, now));
+    return is_pinned(cell) ? 0 : age_of(since(links_[kHeads + cell].stamp, now));
   }
   AgeHistogram histogram(Time now) const { return counter_.histogram(now); }
 
@@ -32,8 +36,14 @@ class AgeQueues {
     Stamp stamp;
   };
 
-  /// Rings. The first kAgeBuckets links are their heads, and the cells' links follow.
+  static constexpr uint32_t kPinnedHead = kAgeBuckets;
+  static constexpr uint32_t kHeads = kPinnedHead + 1;
+
+  void append(uint32_t head, Arena::Cell cell, Stamp stamp);
+
+  /// Rings. The first kHeads links are their heads, and the cells' links follow.
   std::deque<Link> links_;
+  std::vector<bool> pinned_;
   AgeCounter counter_;
 };
 

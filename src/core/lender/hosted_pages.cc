@@ -18,9 +18,8 @@ void HostedPages::put(const Key& key, Bytes encrypted, Age age) {
   PL_CHECK(encrypted.size() == memory_.encrypted_page_bytes() ||
            encrypted.size() == memory_.hosted_page_bytes());
   const std::optional<Arena::Cell> old = find(key);
-  if (old) queues_.remove(*old, timers_.now());
   const Arena::Cell cell = old ? *old : add(key);
-  queues_.add(cell, age, timers_.now());
+  old ? requeue(cell, age) : queues_.add(cell, age, timers_.now());
   arena_.write(cell, encrypted, encrypted.subspan(memory_.encrypted_page_bytes()));
   std::memcpy(pages_[cell].tag.data(), &encrypted[memory_.page_bytes()], kTagBytes);
   if (changed) changed(key, true);
@@ -30,8 +29,7 @@ std::optional<HostedPages::Encrypted> HostedPages::get(const Key& key, size_t fe
   const std::optional<Arena::Cell> cell = find(key);
   if (!cell) return std::nullopt;
   fetches_.pages.at(queues_.age(*cell, timers_.now())) += fetches;
-  queues_.remove(*cell, timers_.now());
-  queues_.add(*cell, 0, timers_.now());
+  requeue(*cell, 0);
   return Encrypted{arena_.bytes(*cell), pages_[*cell].tag};
 }
 
@@ -51,9 +49,22 @@ void HostedPages::redate(const SetId& set, uint32_t run, Age age) {
   const std::optional<RunId> id = find_run(set, run);
   if (!id) return;
   for (uint32_t left = runs_[*id].mask.pages; left != 0; left &= left - 1) {
-    const Arena::Cell cell = runs_[*id].cells.at(static_cast<size_t>(std::countr_zero(left)));
-    queues_.remove(cell, timers_.now());
-    queues_.add(cell, age, timers_.now());
+    requeue(runs_[*id].cells.at(static_cast<size_t>(std::countr_zero(left))), age);
+  }
+}
+
+void HostedPages::requeue(Arena::Cell cell, Age age) {
+  if (queues_.is_pinned(cell)) return;
+  queues_.remove(cell, timers_.now());
+  queues_.add(cell, age, timers_.now());
+}
+
+void HostedPages::pin(const SetId& set, uint32_t run, bool pinned) {
+  for (PageIndex index = run * kRunPages; index < (run + 1) * kRunPages; ++index) {
+    const std::optional<Arena::Cell> cell = find({set, index});
+    if (!cell) continue;
+    queues_.remove(*cell, timers_.now());
+    pinned ? queues_.add_pinned(*cell) : queues_.add(*cell, 0, timers_.now());
   }
 }
 

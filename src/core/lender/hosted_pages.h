@@ -43,6 +43,9 @@ class HostedPages {
   std::array<Bytes, 3> as_stored(const Key& key) const;
   /// The run's pages count as having been unused for that long.
   void redate(const SetId& set, uint32_t run, Age age);
+  /// Pinned pages count in no age, and are the oldest only where there are no others.
+  void pin(const SetId& set, uint32_t run, bool pinned);
+  bool is_pinned(const Key& key) const { return queues_.is_pinned(find(key).value()); }
   bool contains(const Key& key) const { return find(key).has_value(); }
   bool erase(const Key& key);
   /// Erases whole runs of the set until `pages` are gone. True if none is left.
@@ -87,6 +90,7 @@ class HostedPages {
   std::optional<Arena::Cell> find(const Key& key) const;
   Arena::Cell add(const Key& key);
   void erase(Arena::Cell cell);
+  void requeue(Arena::Cell cell, Age age);
   void moved(Arena::Cell from, Arena::Cell to);
   void count();
   Key key_of(Arena::Cell cell) const;

@@ -190,7 +190,7 @@ bool Lender::make_room(Age newcomer) {
   if (terms_.intake == 0 || memory_.awaited() > 0) return false;
   if (spare() == 0) {
     const auto oldest = pages_.oldest();
-    if (!oldest || oldest->second < terms_.displace_from) {
+    if (!oldest || oldest->second < terms_.displace_from || pages_.is_pinned(oldest->first)) {
       displaceable_ = 0;
       return false;
     }

@@ -9,6 +9,7 @@ Fetches::Fetches(Borrowing& borrowing, const SetId& set, PageCipher& cipher, Bac
       cipher_(cipher),
       locator_(locator),
       deadline_(borrowing.context.timers, [this] { meet_deadlines(); }),
+      choice_(borrowing, backing.is_on_server()),
       disk_(borrowing.context.timers, borrowing.memory, backing, choice_,
             [this](PageIndex index, const Frame& frame) {
               deliver(index, {.outcome = frame ? Outcome::disk : Outcome::damaged,
@@ -72,7 +73,8 @@ void Fetches::raise(PageIndex index, Pending& pending, Urgency urgency) {
   if (urgency != Urgency::fault) return;
   pending.since = borrowing_.context.now();
   pending.before_disk = {};
-  deadlines_.push_back({pending.since + kDeadline, index, pending.serial});
+  deadlines_.push_back({pending.since + (choice_.spares_disk() ? kServerDeadline : kDeadline),
+                        index, pending.serial});
   deadline_.no_later_than(deadlines_.front().time);
   borrowing_.fetches.hurry(pending.ticket);
   if (pending.on_disk) {
@@ -128,7 +130,7 @@ bool Fetches::ask_mirror(PageIndex index, Pending& pending, Copy copy) {
 
 void Fetches::overdue(PageIndex index) {
   Pending& pending = pending_.at(index);
-  if (!ask_mirror(index, pending, pending.copy)) hedge(index, pending);
+  if (!ask_mirror(index, pending, pending.copy) && !choice_.spares_disk()) hedge(index, pending);
 }
 
 // Read-ahead keeps waiting: a lender that is merely slow must not flood the disk.

@@ -15,6 +15,8 @@ class Fetches : FetchClient::Asker {
  public:
   /// A read that turns out needless is withdrawn, so the disk gets no more than it has room for.
   static constexpr Duration kDeadline = 13ms;
+  /// A file server has room for less: all nodes' faults meet there.
+  static constexpr Duration kServerDeadline = 45ms;
 
   /// An encrypted copy on a lender.
   struct Copy {
@@ -116,7 +118,7 @@ class Fetches : FetchClient::Asker {
   uint64_t last_serial_ = 0;
   std::deque<Deadline> deadlines_;
   Timer deadline_;
-  SourceChoice choice_{borrowing_};
+  SourceChoice choice_;
   DiskReads disk_;
 };
 

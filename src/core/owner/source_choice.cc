@@ -35,7 +35,7 @@ void SourceChoice::wants_line() {
 }
 
 bool SourceChoice::must_borrow() const {
-  return borrowing_.always || borrowing_.context.now() < borrows_until_;
+  return spares_disk_ || borrowing_.always || borrowing_.context.now() < borrows_until_;
 }
 
 bool SourceChoice::choose_disk(size_t reading) {

@@ -10,7 +10,11 @@ namespace pagelend {
 /// and lenders get everything. A quick one that is saturated shares its load with them.
 class SourceChoice {
  public:
-  explicit SourceChoice(Borrowing& borrowing) : borrowing_(borrowing) {}
+  /// `spares_disk` is as Backing::is_on_server.
+  explicit SourceChoice(Borrowing& borrowing, bool spares_disk = false)
+      : borrowing_(borrowing), spares_disk_(spares_disk) {}
+
+  bool spares_disk() const { return spares_disk_; }
 
   /// While this holds, holes are no loss, and even a guess may read them.
   bool disk_is_quick() const { return window_ > 0; }
@@ -42,6 +46,7 @@ class SourceChoice {
   Duration allowance(size_t backlog) const;
 
   Borrowing& borrowing_;
+  bool spares_disk_;
   int64_t window_ = kNarrowest;
   size_t pushes_earned_ = 0;
   Time timed_until_{};

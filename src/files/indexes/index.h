@@ -32,6 +32,8 @@ class Index {
 
   /// The cluster's one copy. The last page ends in zeros. An eviction need not be told.
   PageSet& pages();
+  /// The same, or null on a node that does not lend.
+  SharedSet* shared() { return dynamic_cast<SharedSet*>(&pages()); }
   /// Reads the file itself, checked, as SealOpener::read does. It may outlive the index.
   std::unique_ptr<SharedContent> read(size_t shift = 0) const;
 

@@ -37,7 +37,7 @@ std::unique_ptr<Region> map_sealed_file(Node& node, DeadlineChecker& checker, ui
   return std::make_unique<MappedFile>(node, id, pages, MappedFile::Start::cold, [&](Backing& file) {
     return checker.watch(file, [&](Backing& watched) {
       return node.cache.directory.open(set, std::make_unique<CheapCipher>(id),
-                                       std::make_unique<SealedFile>(watched), "index");
+                                       std::make_unique<SealedFile>(watched), {"index"});
     });
   });
 }

@@ -17,18 +17,38 @@ inline constexpr PageIndex kSetPages = 10'986;
 inline constexpr Duration kEpoch = 500ms;
 inline const SetId kSet = Layout::id_of({7, 7}, kSetPages);
 
+/// One queue for all nodes' reads, of 100 µs a request and 100 MB/s.
+struct FakeServer {
+  Duration queue(size_t pages) {
+    free_at =
+        std::max(free_at, world.now()) + 100us + static_cast<int64_t>(pages * kPageBytes) * 10ns;
+    return free_at - world.now();
+  }
+
+  sim::World& world;
+  Duration free_at{};
+};
+
 class FakeContent final : public SharedContent {
  public:
-  FakeContent(sim::FakeDisk& disk, const bool& vouched) : file_(disk, 1), vouched_(vouched) {}
+  FakeContent(sim::FakeDisk& disk, const bool& vouched, FakeServer* server)
+      : disk_(disk), file_(disk, 1), vouched_(vouched), server_(server) {}
+  bool is_on_server() const override { return server_ != nullptr; }
   bool vouched() const override { return vouched_; }
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override {
+    if (server_ != nullptr) {
+      disk_.model = {
+          .latency = server_->queue(pages.size()), .at_once = 9999, .bytes_a_second = 1e12};
+    }
     file_.read(std::move(pages), std::move(precedence), std::move(done));
   }
 
  private:
+  sim::FakeDisk& disk_;
   sim::FakeBacking file_;
   const bool& vouched_;
+  FakeServer* server_;
 };
 
 /// What all readers together have seen.
@@ -52,9 +72,9 @@ struct Node {
                           .epoch = kEpoch}}),
         tally(all) {}
 
-  void open() {
+  void open(FakeServer* server = nullptr) {
     set = cache.directory.open(kSet, std::make_unique<sim::CheapCipher>(9),
-                               std::make_unique<FakeContent>(disk, vouched), "index");
+                               std::make_unique<FakeContent>(disk, vouched, server), {"index"});
   }
   /// Faults on one page after another, with a pause between them.
   void read(Keys pick = uniform) {
@@ -89,7 +109,7 @@ struct Node {
   Timer next{host.context().timers, [this] {
                fetch(keys(host.context().random), Urgency::fault, [this] { next.start_in(1ms); });
              }};
-  std::unique_ptr<PageSet> set;
+  std::unique_ptr<SharedSet> set;
 };
 
 class ReadingCluster : public testing::Test {
@@ -116,10 +136,10 @@ class ReadingCluster : public testing::Test {
     for (const auto& node : nodes) total += node ? of(*node) : 0;
     return total;
   }
-  uint64_t counted(uint64_t DirectoryCounters::* field) const {
+  uint64_t counted(uint64_t DirectoryCounters::*field) const {
     return sum([&](const Node& node) { return node.cache.directory.counters().*field; });
   }
-  uint64_t reported(uint64_t SharedSetReport::* field) const {
+  uint64_t reported(uint64_t SharedSetReport::*field) const {
     return sum([&](const Node& node) { return node.cache.directory.report()[kSet].*field; });
   }
   uint64_t held() const {

@@ -1,0 +1,183 @@
+#include "files/indexes/pinned_indexes.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "config/text_file.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// In the store's folder. Each pin is its user's number, its path and a zero byte.
+constexpr const char* kFile = "pins";
+constexpr Duration kBetweenReviews = 2s;
+constexpr Duration kLongestPause = 30min;
+constexpr Duration kBetweenAsks = 200ms;
+constexpr int kAsks = 3;
+
+template <uint8_t Type>
+struct AboutPath {
+  static constexpr uint8_t kType = Type;
+  static constexpr bool kIsReply = false;
+
+  std::string path;
+  static auto fields(auto& self) { return std::tie(self.path); }
+};
+/// To every member, and back for each pin that it has removed.
+using Unpin = AboutPath<75>;
+using Unpinned = AboutPath<76>;
+
+FileIdentity identity_at(const std::filesystem::path& path) {
+  struct stat status {};
+  return find_regular_file(path, status) ? FileIdentity::of(status) : FileIdentity{};
+}
+
+Fd open_regular_file(const std::filesystem::path& path) {
+  struct stat status {};
+  const Fd named = find_regular_file(path, status);
+  return Fd(open(name_in_proc(named.get()).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+}
+
+}  // namespace
+
+PinnedIndexes::PinnedIndexes(Cache& cache, FileDisk& disk, BlockingPool& blocking, Indexes& indexes)
+    : cache_(cache),
+      disk_(disk),
+      blocking_(blocking),
+      indexes_(indexes),
+      review_(cache.context.timers, [this] { review(); }),
+      ask_(cache.context.timers, [this] { ask_for_removals(); }) {
+  Router& router = cache.context.router;
+  router.on<Unpin>([this, &router](const Peer& from, const Unpin& order, Bytes) {
+    const size_t removed = std::erase_if(pins_, [&](const auto& pin) {
+      if (!lies_in({order.path}, pin.first)) return false;
+      router.send(from, Unpinned{pin.first});
+      return true;
+    });
+    if (removed == 0) return;
+    tell_holders();
+    save();
+  });
+  router.on<Unpinned>([this](const Peer&, const Unpinned& pin, Bytes) {
+    for (Removal& removal : removals_) {
+      if (lies_in({removal.path}, pin.path)) removal.removed.insert(pin.path);
+    }
+  });
+  std::ifstream saved(disk.folder() / kFile);
+  std::string path;
+  for (uid_t user = 0; pins_.size() < Pins::kMaxSets && std::getline(saved >> user, path, '\0');)
+    pins_[path].user = user;
+  if (!pins_.empty()) review_.start_in(kBetweenReviews);
+}
+
+bool PinnedIndexes::add(std::shared_ptr<Index> index, uid_t user) {
+  const std::string path = index->name();
+  if (pins_.size() >= Pins::kMaxSets && !pins_.contains(path)) return false;
+  pins_[path].user = user;
+  looked(path, Look{}, std::move(index));
+  tell_holders();
+  save();
+  review_.no_later_than(cache_.context.now() + kBetweenReviews);
+  return true;
+}
+
+void PinnedIndexes::review() {
+  tell_holders();
+  for (auto& [path, pin] : pins_) {
+    if (pin.index) keep_whole(pin);
+    if (!std::exchange(pin.is_looking, true)) look_at(path, pin);
+  }
+  if (!pins_.empty()) review_.start_in(kBetweenReviews);
+}
+
+// NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
+// Where the daemon may not open the file, it keeps the descriptor that it was shown.
+void PinnedIndexes::look_at(const std::string& path, Pin& pin) {
+  const auto find = [path, before = pin.opened_as] {
+    const Look look{identity_at(path), identity_at(seal_path(path))};
+    return std::pair(look, look != before ? open_regular_file(path) : Fd());
+  };
+  const auto found = [this, path, user = pin.user, before = pin.opened_as](auto& result) {
+    const Look look = result.first;
+    if (look[0] == FileIdentity{} && before[0] != look[0]) return looked(path, look, nullptr);
+    if (!result.second) return looked(path, {}, nullptr);
+    indexes_.open({.file = std::move(result.second), .user = user, .is_named = true},
+                  lifetime_.guard([this, path, look](const auto& index, const std::string&) {
+                    const bool serves = index && index->seal().is_shared() && index->shared();
+                    looked(path, serves ? std::optional(look) : std::nullopt, index);
+                  }));
+  };
+  blocking_.fetch(pin.user, find, lifetime_.guard(found));
+}
+// NOLINTEND(*NewDeleteLeaks)
+
+void PinnedIndexes::looked(const std::string& path, std::optional<Look> look,
+                           std::shared_ptr<Index> index) {
+  const auto found = pins_.find(path);
+  if (found == pins_.end()) return;
+  Pin& pin = found->second;
+  pin.is_looking = false;
+  if (!look) return;
+  pin.opened_as = *look;
+  if (pin.index == index) return;
+  pin.preload.reset();
+  pin.index = std::move(index);
+  pin.is_whole = false;
+}
+
+void PinnedIndexes::keep_whole(Pin& pin) {
+  SharedSet& set = *pin.index->shared();
+  if (pin.preload) {
+    if (!pin.preload->is_over()) return;
+    pin.is_whole = std::exchange(pin.preload, nullptr)->pages() == set.layout().pages();
+    pin.pause = pin.is_whole ? 0s : std::clamp(2 * pin.pause, kBetweenReviews, kLongestPause);
+    pin.next_try = cache_.context.now() + pin.pause;
+  } else if (cache_.context.now() >= pin.next_try &&
+             (cache_.directory.pins().take_doubt(set.layout().set()) || !pin.is_whole)) {
+    pin.preload = set.preload();
+  }
+}
+
+void PinnedIndexes::tell_holders() {
+  std::vector<SetId> sets;
+  for (const auto& [path, pin] : pins_) {
+    if (pin.index) sets.push_back(pin.index->shared()->layout().set());
+  }
+  cache_.directory.pins().set_own(std::move(sets));
+}
+
+void PinnedIndexes::remove(const std::string& path, Removed done) {
+  if (removals_.empty()) ask_.soon();
+  removals_.push_back({path, std::move(done)});
+}
+
+void PinnedIndexes::ask_for_removals() {
+  for (auto removal = removals_.begin(); removal != removals_.end();) {
+    if (removal->rounds++ == kAsks) {
+      removal->done(removal->removed);
+      removal = removals_.erase(removal);
+      continue;
+    }
+    for (const Peer& member : cache_.epochs.members())
+      cache_.context.router.send(member, Unpin{removal->path});
+    ++removal;
+  }
+  if (!removals_.empty()) ask_.start_in(kBetweenAsks);
+}
+
+void PinnedIndexes::save() {
+  is_unsaved_ = std::exchange(is_saving_, true);
+  if (is_unsaved_) return;
+  std::string text;
+  for (const auto& [path, pin] : pins_) text += std::to_string(pin.user) + path + '\0';
+  disk_.offload([file = disk_.folder() / kFile, text] { replace_text_file(file, text, 0600); },
+                lifetime_.guard([this](std::error_code error) {
+                  if (error) spdlog::warn("the pins could not be saved: {}", error.message());
+                  is_saving_ = false;
+                  if (is_unsaved_) save();
+                }));
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <list>
+
+#include "core/cache.h"
+#include "files/indexes/indexes.h"
+
+namespace pagelend::pager {
+
+/// The indexes that have been pinned on this node. It loads again what lenders lose of them. A pin
+/// belongs to a path, so it passes to a new file there, and to the node's next daemon.
+class PinnedIndexes {
+ public:
+  PinnedIndexes(Cache& cache, FileDisk& disk, BlockingPool& blocking, Indexes& indexes);
+
+  /// False if the node has too many pins.
+  bool add(std::shared_ptr<Index> index, uid_t user);
+  /// Removes every node's pins of that file, or in that folder. `done` later gets their paths.
+  using Removed = std::function<void(const std::set<std::string>&)>;
+  void remove(const std::string& path, Removed done);
+
+ private:
+  /// Of a file and its seal. Zeros where the daemon sees none.
+  using Look = std::array<FileIdentity, 2>;
+  struct Pin {
+    uid_t user = 0;
+    Look opened_as{};
+    bool is_looking = false;
+    std::shared_ptr<Index> index;
+    bool is_whole = false;
+    /// While it does not fit, each try waits for longer.
+    Duration pause{};
+    Time next_try{};
+    std::unique_ptr<Preload> preload;
+  };
+  struct Removal {
+    std::string path;
+    Removed done;
+    std::set<std::string> removed;
+    int rounds = 0;
+  };
+
+  void review();
+  void look_at(const std::string& path, Pin& pin);
+  /// Without `look`, the pin stays as it is.
+  void looked(const std::string& path, std::optional<Look> look, std::shared_ptr<Index> index);
+  void keep_whole(Pin& pin);
+  void tell_holders();
+  void ask_for_removals();
+  void save();
+
+  Cache& cache_;
+  FileDisk& disk_;
+  BlockingPool& blocking_;
+  Indexes& indexes_;
+  std::map<std::string, Pin> pins_;
+  std::list<Removal> removals_;
+  bool is_saving_ = false;
+  bool is_unsaved_ = false;
+  Timer review_;
+  Timer ask_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

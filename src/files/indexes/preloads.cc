@@ -1,0 +1,117 @@
+#include "files/indexes/preloads.h"
+
+#include "admin/server.h"
+#include "config/units.h"
+#include "files/indexes/preload_protocol.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr Duration kBetweenReports = 50ms;
+
+}  // namespace
+
+Preloads::Preloads(Cache& cache, FileDisk& disk, BlockingPool& blocking, Indexes& indexes,
+                   const SealOpener& seals)
+    : timers_(cache.context.timers),
+      blocking_(blocking),
+      indexes_(indexes),
+      seals_(seals),
+      pinned_(cache, disk, blocking, indexes),
+      report_(timers_, [this] { report(); }) {}
+
+void Preloads::add(std::unique_ptr<Channel> channel, Parcel& first) {
+  const uint64_t id = ++last_id_;
+  channel->set_handler([this, id](Parcel* parcel) { on_message(id, parcel); });
+  clients_[id].channel = std::move(channel);
+  on_message(id, &first);
+}
+
+void Preloads::on_message(uint64_t id, Parcel* parcel) {
+  Client& client = clients_.at(id);
+  if (parcel == nullptr || client.has_asked) return (void)clients_.erase(id);
+  const uid_t user = client.channel->peer().uid;
+  const auto step = static_cast<PreloadStep>(parcel->message.number);
+  if (step == PreloadStep::show_seal) {
+    client.seal = blocking_.keep(user, std::move(parcel->fd));
+    return;
+  }
+  client.has_asked = true;
+  client.pins = step != PreloadStep::load;
+  if (client.pins && !Caller{.uid = user}.is_admin() && user != seals_.trust_of(user).sealer)
+    return refuse(id, "only root or the node's sealer may do that");
+  if (step == PreloadStep::unpin) return unpin(id, parcel->text);
+  indexes_.open({std::move(parcel->fd), client.seal ? std::move(*client.seal) : Fd(), user, true},
+                lifetime_.guard(std::bind_front(&Preloads::opened, this, id)));
+}
+
+void Preloads::refuse(uint64_t id, std::string_view reason) {
+  clients_.extract(id).mapped().channel->refuse(reason);
+}
+
+void Preloads::opened(uint64_t id, std::shared_ptr<Index> index, const std::string& why_not) {
+  if (!clients_.contains(id)) return;
+  if (!index) return refuse(id, why_not);
+  if (index->shared() == nullptr) return refuse(id, "lending is off on this node");
+  if (!index->seal().is_shared()) {
+    return refuse(id,
+                  "nothing shows that its file system keeps a ctime, so no job could tell that "
+                  "it is the same file: seal it");
+  }
+  Client& client = clients_.at(id);
+  client.preload = index->shared()->preload();
+  client.index = std::move(index);
+  report_.no_later_than(timers_.now() + kBetweenReports);
+}
+
+void Preloads::unpin(uint64_t id, const std::string& path) {
+  if (path.size() > PATH_MAX) return refuse(id, "its path is too long");
+  pinned_.remove(path, [this, id](const std::set<std::string>& removed) {
+    if (!clients_.contains(id)) return;
+    if (removed.empty()) return refuse(id, "no node that is up has a pin there");
+    const Client client = std::move(clients_.extract(id).mapped());
+    client.channel->send({.kind = job::Kind::accepted, .number = removed.size()});
+  });
+}
+
+void Preloads::report() {
+  for (auto next = clients_.begin(); next != clients_.end();) {
+    Client& client = next->second;
+    if (client.preload) report_.start_in(kBetweenReports);
+    if (!client.preload || client.channel->has_unsent()) {
+      ++next;
+    } else if (client.preload->is_over()) {
+      finish(client);
+      next = clients_.erase(next);
+    } else {
+      client.channel->send(
+          {.kind = job::Kind::done, .number = client.preload->pages() * kPageBytes});
+      ++next;
+    }
+  }
+}
+
+void Preloads::finish(Client& client) {
+  Channel& channel = *client.channel;
+  const uid_t user = channel.peer().uid;
+  const uint64_t bytes = client.preload->pages() * kPageBytes;
+  if (bytes < client.index->bytes()) {
+    return channel.refuse(client.index->shared()->has_failed_to_load()
+                              ? "it has changed, or its disk failed or returned other bytes"
+                              : fmt::format("the other nodes have room for only {} of its {}",
+                                            format_size(bytes),
+                                            format_size(client.index->bytes())));
+  }
+  if (client.pins && !pinned_.add(client.index, user))
+    return channel.refuse(fmt::format("a node keeps at most {} pins", Pins::kMaxSets));
+  const Seal& seal = client.index->seal();
+  const Seal::Trust trust = seals_.trust_of(user);
+  const bool is_for_all = (seal.maker() == 0 || seal.maker() == trust.sealer) &&
+                          (seal.has_digests() || lies_in(trust.folders, seal.file_path()));
+  channel.send({.kind = job::Kind::accepted}, is_for_all ? ""
+                                              : seal.has_digests()
+                                                  ? "for your jobs"
+                                                  : "for your jobs that name it with --index");
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,117 @@
+#include "unit/directory/reading_cluster.h"
+
+namespace pagelend::test {
+namespace {
+
+class Unused : public ReadingCluster {
+ protected:
+  PageIndex preload() {
+    nodes[0]->open();
+    auto load = nodes[0]->set->preload();
+    EXPECT_TRUE(world.run_until([&] { return load->is_over(); }, 1min));
+    const PageIndex pages = std::exchange(load, nullptr)->pages();
+    nodes[0]->stop();
+    return pages;
+  }
+  void rest(size_t lenders) {
+    start(1, lenders);
+    ASSERT_EQ(preload(), kSetPages);
+    world.run_for(4 * kEpoch);
+  }
+  uint64_t listed() const { return reported(&SharedSetReport::in_memory); }
+  void pin(std::vector<SetId> sets) { nodes[0]->cache.directory.pins().set_own(std::move(sets)); }
+};
+
+TEST_F(Unused, APreloadReadsOnceAndASecondNeitherReadsNorFetches) {
+  rest(4);
+  EXPECT_EQ(preload(), kSetPages);
+  EXPECT_EQ(pages_read(), kSetPages);
+  EXPECT_EQ(held(), kSetPages);
+  EXPECT_EQ(counted(&DirectoryCounters::fetches), 0);
+}
+
+TEST_F(Unused, APreloadThatDoesNotFitEndsAndSaysHowMuchIsThere) {
+  start(1, 1);
+  const PageIndex pages = preload();
+  EXPECT_GT(pages, kMemoryPages * 7 / 8);
+  EXPECT_LE(pages, kMemoryPages);
+  EXPECT_LT(pages_read(), 2 * kSetPages);
+}
+
+TEST_F(Unused, AHolderAnnouncesOneShardAnEpoch) {
+  rest(4);
+  size_t announced = 0;
+  world.network.filter = [&](const sim::Packet& packet) {
+    announced += packet.type() == Announce::kType ? 1 : 0;
+    return true;
+  };
+  world.run_for(100 * kEpoch);
+  world.network.filter = nullptr;
+  EXPECT_LE(announced, 100 * 4 * 2);
+  EXPECT_EQ(listed(), kSetPages);
+}
+
+TEST_F(Unused, EntriesStayTrueThroughLostPackets) {
+  rest(4);
+  world.network.filter = [this](const sim::Packet& packet) {
+    return (packet.type() != Announce::kType && packet.type() != Noted::kType) ||
+           world.random() % 3 != 0;
+  };
+  nodes[1]->cache.memory.cap_hosted(0);
+  world.run_for(12 * kEpoch);
+  ASSERT_LT(held(), kSetPages);
+  for (int epoch = 0; epoch < 100; ++epoch, world.run_for(kEpoch)) ASSERT_EQ(listed(), held());
+}
+
+TEST_F(Unused, AHolderThatWasCutOffIsListedAgain) {
+  rest(8);
+  world.network.isolate({5});
+  world.run_for(12 * kEpoch);
+  world.network.heal();
+  world.run_for(8 * kEpoch);
+  EXPECT_EQ(listed(), kSetPages);
+}
+
+TEST_F(Unused, ItsNameOutlivesItsReader) {
+  rest(4);
+  nodes[0].reset();
+  restart(1);
+  world.run_for(12 * kEpoch);
+  for (size_t node = 2; node < nodes.size(); ++node)
+    EXPECT_EQ(nodes[node]->cache.directory.report()[kSet].label.path, "index");
+}
+
+TEST_F(Unused, APinnedSetStaysInAShortageUntilItIsUnpinned) {
+  rest(2);
+  pin({kSet});
+  sim::FakeBacking backing(nodes[0]->disk, 2);
+  const auto other = nodes[0]->cache.owner.open(backing);
+  PageIndex next = 0;
+  const auto flood = [&] {
+    for (size_t count = 0; count < 3 * kMemoryPages; ++count, ++next, world.run_for(500us)) {
+      const auto page = sim::make_page(backing.file().at(next), kBytes);
+      other->evicted(next, nodes[0]->cache.memory.copy_to_frame(page), 0);
+    }
+  };
+  flood();
+  EXPECT_EQ(reported(&SharedSetReport::pinned), kSetPages);
+  EXPECT_GT(other->lent_pages(), kMemoryPages / 2);
+  pin({});
+  flood();
+  EXPECT_LT(held(), kSetPages / 2);
+}
+
+TEST_F(Unused, ALenderTakesItsMemoryFromAPinnedSetAndSaysSo) {
+  rest(4);
+  pin({kSet});
+  world.run_for(2 * kEpoch);
+  Pins& pins = nodes[0]->cache.directory.pins();
+  EXPECT_FALSE(pins.take_doubt(kSet));
+  nodes[1]->cache.memory.cap_hosted(0);
+  world.run_for(2 * kEpoch);
+  EXPECT_EQ(nodes[1]->cache.memory.hosted(), 0);
+  EXPECT_TRUE(pins.take_doubt(kSet));
+}
+
+}  // namespace
+}  // namespace pagelend::test
