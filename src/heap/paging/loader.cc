@@ -175,8 +175,8 @@ void Loader::guess(std::vector<uintptr_t> addresses, Urgency urgency, bool writa
            page->source != Page::Source::zeros && !known_access_.admit_guess(page.range());
   };
   // The proof for a stream's farthest page covers the others.
-  if (addresses.size() > kRunPages && is_refused(addresses.back())) addresses.pop_back();
-  std::erase_if(addresses, is_refused);
+  addresses.erase(addresses.begin(),
+                  std::remove_if(addresses.rbegin(), addresses.rend(), is_refused).base());
   prefetch(addresses, urgency, writable, receipt);
 }
 
