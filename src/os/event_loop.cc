@@ -40,7 +40,8 @@ void EventLoop::run() {
 
 void EventLoop::turn() {
   const Time now = refresh_time();
-  const Duration longest = now < polling_.until() ? 0ns : workers_.longest_sleep();
+  const Duration longest =
+      now < polling_.until() && !workers_.on_duty() ? 0ns : workers_.longest_sleep();
   const Time deadline =
       std::clamp(timers_.next_deadline(), now, longest == Duration::max() ? kNever : now + longest);
   const Duration wait = deadline - now;

@@ -95,6 +95,8 @@ TEST(Strain, FollowsLastingWorkButNeitherABurstNorAGap) {
   EXPECT_TRUE(is_high_after(strain, now, 60us, 1s));
   EXPECT_TRUE(is_high_after(strain, now, 0us, 1ms));
   EXPECT_FALSE(is_high_after(strain, now, 0us, 5ms));
+  strain.add(9ms);
+  EXPECT_TRUE(strain.is_high(now + 10ms)) << "after one long turn";
 }
 
 }  // namespace
