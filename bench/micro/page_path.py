@@ -107,7 +107,7 @@ def link(options: Namespace) -> Figures:
     with local_cluster(options.pagelend, 9, memory=f"{OWNER_MIB}M") as cluster:
         done = flow(cluster, [0], ["random", 2 * OWNER_MIB, 64, options.seconds], 0)
     (walk,) = done.walks
-#Half of the reads must miss, and missing more earns nothing.
+    # Half of the reads must miss, and missing more earns nothing.
     misses_a_second = sum(walk["accesses_by_us"]) / 2 / walk["seconds"]
     yield "% of the link", 100 * misses_a_second * PAGE_BYTES / 1e6 / LINK_MB_S
     waits = {us + 1: count for us, count in enumerate(walk["accesses_by_us"]) if us >= REMOTE_US}
