@@ -79,8 +79,13 @@ struct Call {
   };
   /// The value of `map` for static data, which may have been written already.
   static constexpr uint64_t kHasContent = 1;
-  /// Added to the offset of `map_file`.
+  /// These are added to the offset of `map_file`.
   static constexpr uint64_t kSharedMapping = 1;
+  static constexpr uint64_t kWritableMapping = 2;
+  /// The memory is not anonymous, but maps the file's image.
+  static constexpr uint64_t kInImage = 4;
+  /// The offer also serves the next call.
+  static constexpr uint64_t kMoreFollows = 8;
   /// The value of `fork` if the process has never had a page that must stay writable.
   static constexpr uint64_t kMayProtect = 1;
 
@@ -109,7 +114,14 @@ struct Order {
     put_back,  ///< The kernel is using it. It is in its place again, and writable.
     damaged,   ///< A raw system call or a store has met the eviction: the job must be ended.
   };
-  enum class Task : uint8_t { drop, copy_and_drop, take_dirty, map_private, map_shared };
+  enum class Task : uint8_t {
+    drop,
+    copy_and_drop,
+    take_dirty,
+    map_private,
+    map_shared,
+    map_writable
+  };
 
   /// The bits of `events`. A half is emptied by a discard or by unmapping.
   static constexpr uint8_t emptied_at(uintptr_t half) { return 1U << (half / kOsPageBytes % 2); }
@@ -126,9 +138,7 @@ struct Order {
     State expected = State::posted;
     return state.compare_exchange_strong(expected, next);
   }
-  bool is_giving_back() const {
-    return (task == Task::map_private || task == Task::map_shared) && state == State::claimed;
-  }
+  bool is_giving_back() const { return task >= Task::map_private && state == State::claimed; }
 
   Range range;
   /// Where its bytes go in Control::buffer, or where they are in the file.

@@ -27,6 +27,16 @@ inline constexpr int kFailureStatus = 125;
 /// The `number` of a refusal that says nothing about the job, since the node has not looked at it.
 inline constexpr uint64_t kNodeIsFull = 1;
 
+/// Added to the `number` of an offer if the user has named the file as an index.
+inline constexpr uint64_t kNamedIndex = 1;
+
+/// What becomes of an offered file.
+enum class Mapping : uint8_t {
+  own_pages,
+  kernels,  ///< Call::Kind::leave_file follows.
+  image,
+};
+
 /// Whoever knows it belongs to the job.
 struct Token {
   uint64_t high = 0;
@@ -52,9 +62,12 @@ enum class Kind : uint32_t {
   join_raw,    ///< The same, for a program that makes memory system calls of its own.
   claim,       ///< A forked child, by the `process` that its doorbell showed.
   offer_seal,  ///< The seal of the file that follows on this connection. It has no answer.
-  /// A descriptor for the process's next Call::Kind::map_file. If a mapping of `number` bytes can
-  /// stay the kernel's, the answer's `number` is 1, and Call::Kind::leave_file follows instead.
+  /// A descriptor for the process's next Call::Kind::map_file, of `number` bytes, plus kNamedIndex.
+  /// The answer's `number` is a Mapping.
   offer_file,
+  /// Answered with the part of the offered file's image that has byte `number`: its descriptor, the
+  /// offset there in `process`, and in `number` how much follows.
+  want_image,
   note,  ///< The text goes into the job's report.
 
   // On the connection of `join` or `claim`, which the agent's thread keeps.

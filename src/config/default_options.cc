@@ -25,12 +25,7 @@ OptionRule for_every_other() {
   // program that reads its own code finds the jumps in it. Turn them on for one that probes a large
   // table and never reads or copies its code. See journal/lines-off-by-default.md.
   rule.settings[Option::lines] = Setting::off;
-  // With images, processes that page the same index or forked heap have one resident copy of it.
-  // Four kraken2 jobs then took 11 s against 15, and four bwa jobs 35 s against over 120. They are
-  // off because shared memory is not quite a heap: an outside limit or a raw call can then end a
-  // job. Turn them on for jobs or forked workers on one node that only compute and use files. See
-  // journal/images-off-by-default.md.
-  rule.settings[Option::images] = Setting::off;
+  rule.settings[Option::images] = Setting::on;
   // With imports, a long read of a sealed file shares the cluster's one copy of it. Forty bwa jobs
   // then held 1.4 times their index in shared pages, and not a copy each. They are off because they
   // add 3 s to a job on a node of 512 MB, and because such a read is many system calls, between

@@ -157,6 +157,8 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
     case Kind::offer_file:
       return job.offer_file(std::move(channel), message.process, std::move(parcel.fd),
                             message.number);
+    case Kind::want_image:
+      return job.send_image(*channel, message.process, message.number);
     case Kind::note:
       return job.note(parcel.text);
     case Kind::unrestricted_ring:

@@ -19,7 +19,7 @@ constexpr ByOption<const char*> kHelp{{
     "Patches its hot loads to fetch parts of pages: never (off), while that is quicker (auto), or "
     "always (default: auto for listed programs, such as kraken2, and else off)",
     "Runs ahead of its waiting threads, to fetch their next pages (default: on)",
-    "Shares one resident copy of an index or a forked heap with other processes (default: off)",
+    "Shares one resident copy of a mapped index with other processes (default: on)",
     "Shares a sealed file that it reads into its heap with the cluster (default: off)",
 }};
 

@@ -22,10 +22,7 @@ os.environ["PAGELEND_ADVICE"] = "off"
 # The options of whoever runs the tests must not count.
 os.environ["XDG_CONFIG_HOME"] = "/nonexistent"
 # These need images or imports, which are being written anew.
-AWAITED = re.compile(
-    r"test_(one_copy|sharing_heap|long_reads)\.py|go_on_sharing_a_sealed|that_share_a_copy"
-    "|a_heap_that_was_read_from_it"
-)
+AWAITED = re.compile(r"test_(sharing_heap|long_reads)\.py|a_heap_that_was_read_from_it")
 
 
 @pytest.fixture(autouse=True)

@@ -1,4 +1,4 @@
-"""Processes that load the same file have one resident copy of each page on their node."""
+"""Processes that map the same index have one resident copy of each page on their node."""
 
 import json
 import os
@@ -19,7 +19,7 @@ from pagelend.cluster import wait_for
 SIZE = 48 * MIB
 CONTENT = random.Random(1).randbytes(SIZE)
 SUM = str(zlib.crc32(CONTENT))
-# It maps the file or reads it into its heap, and then evaluates each line of its input.
+# It maps the file, and then evaluates each line of its input.
 # "page" maps it so that it is paged even if it fits.
 READER = """
 import ctypes, mmap, os, random, sys, threading, zlib
@@ -27,15 +27,9 @@ from ctypes import c_long, c_void_p
 libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype = libc.mremap.restype = c_void_p
 fd, size = os.open(sys.argv[1], os.O_RDONLY), os.path.getsize(sys.argv[1])
-if sys.argv[2] != "read":
-    with no_room() if sys.argv[2] == "page" else contextlib.nullcontext():
-        base = start = libc.mmap(None, size + 4096, mmap.PROT_READ, mmap.MAP_SHARED, fd, c_long(0))
-else:
-    heap = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
-    base = libc.mmap(None, size + 4096, mmap.PROT_READ | mmap.PROT_WRITE, heap, -1, c_long(0))
-    start = base + 16
-    libc.madvise(c_void_p(base), 4096, 21)  # MADV_PAGEOUT has the process paged although it fits.
-    assert libc.read(fd, c_void_p(start), size) == size
+kind = (3, mmap.MAP_PRIVATE) if sys.argv[2] == "writable" else (mmap.PROT_READ, mmap.MAP_SHARED)
+with no_room() if sys.argv[2] == "page" else contextlib.nullcontext():
+    base = start = libc.mmap(None, size + 4096, *kind, fd, c_long(0))
 view = lambda at=start: memoryview((ctypes.c_char * size).from_address(at)).cast("B")
 data = view()
 
@@ -59,7 +53,7 @@ print(os.getpid(), flush=True)
 for line in sys.stdin:
     print(eval(line), flush=True)
 """
-both_ways = pytest.mark.parametrize("way", ["map", "read"])
+both_ways = pytest.mark.parametrize("way", ["map", "writable"])
 
 
 class Reader:
@@ -107,12 +101,8 @@ def start(start_cluster, index, ordinary_user):
             Reader(cluster, index, way, options, **(ordinary_user if i % 2 else {}))
             for i in range(count)
         ]
-
-        def all_share():
-            assert ask_all(readers, "zlib.crc32(data)") == {SUM}
-            return all(reader.shared_bytes() > SIZE - MIB for reader in readers)
-
-        wait_for(all_share, "all to share the index")
+        assert {reader.shared_bytes() for reader in readers} == {SIZE if sealed else 0}
+        assert ask_all(readers, "zlib.crc32(data)") == {SUM}
         return cluster, readers
 
     return start_readers
@@ -141,25 +131,25 @@ def fetched(cluster):
     return faults["remote"] + faults["disk"]
 
 
-@both_ways
-def test_a_job_that_does_not_ask_shares_no_image(start, way, index, monkeypatch):
-    cluster, sharers = start(way, count=2)
-    monkeypatch.delenv("PAGELEND_IMAGES")
-    others = [Reader(cluster, index, way), Reader(cluster, index, way)]
-    late = Reader(cluster, index, way, ["--images=on"])
-    before = fetched(cluster)
-    for _ in range(3):
-        assert ask_all(others, "zlib.crc32(data)") == {SUM}
-    assert fetched(cluster) - before > SIZE / 8192
-    wait_for(lambda: late.ask("zlib.crc32(data)") == SUM and late.shared_bytes(), "an image")
-    assert [reader.shared_bytes() for reader in others] == [0, 0]
-    for reader in (*sharers, *others, late):
+def test_a_job_can_turn_images_off(start, index):
+    cluster, (sharer,) = start("map", count=1)
+    other = Reader(cluster, index, "map", ["--images=off"])
+    assert other.ask("zlib.crc32(data)") == SUM and other.shared_bytes() == 0
+    for reader in (sharer, other):
         reader.finish()
 
 
-@pytest.mark.parametrize("way", ["page", "read"])
-def test_copies_that_would_not_fit_are_one_that_does(start, way):
-    cluster, readers = start(way, memory="96M", count=4, options=["--lines=off"])
+def test_a_named_index_needs_no_seal(start, index):
+    cluster, _ = start("map", count=1, sealed=False)
+    readers = [Reader(cluster, index, "map", ["--index", index]) for _ in range(2)]
+    files = image_files(cluster)
+    assert {reader.shared_bytes() for reader in readers} == {SIZE}
+    assert sum(status.st_size for status in files.values()) == SIZE
+    assert ask_all(readers, "zlib.crc32(data)") == {SUM}
+
+
+def test_copies_that_would_not_fit_are_one_that_does(start):
+    cluster, readers = start("page", memory="96M", count=4, options=["--lines=off"])
     assert ask_all(readers, "zlib.crc32(data)") == {SUM}
     assert SIZE - MIB < image_bytes(cluster) < cluster.nodes()[0]["own_bytes"] < 96 * MIB
     before = fetched(cluster)
@@ -170,9 +160,9 @@ def test_copies_that_would_not_fit_are_one_that_does(start, way):
     wait_for(lambda: not image_files(cluster) and cluster.nodes()[0]["own_bytes"] < MIB, "its end")
 
 
-@pytest.mark.parametrize("way, sealed", [("map", True), ("map", False), ("read", True)])
-def test_an_index_that_overflows_is_fetched_once_for_all(start, way, sealed):
-    cluster, readers = start(way, memory="48M", sealed=sealed, options=["--lines=off"])
+@both_ways
+def test_an_index_that_overflows_is_fetched_once_for_all(start, way):
+    cluster, readers = start(way, memory="48M", options=["--lines=off"])
     for _ in range(2):
         assert ask_all(readers, "probe(4000)") == {"True"}
         assert ask_all(readers, "in_threads(3)") == {f"{{{SUM}}}"}
@@ -185,167 +175,34 @@ def test_an_index_that_overflows_is_fetched_once_for_all(start, way, sealed):
 
 
 AT = 20 * MIB
-CHANGES = {
-    "write": (f"data.__setitem__({AT}, 7)", b"\7"),
-    "system call": (f"os.preadv(fd, [data[{AT}:{AT}+9]], 0)", CONTENT[:9]),
-    "discard": (f"libc.madvise(c_void_p(base + {AT}), 8192, 4)", None),
-    "free": (f"libc.madvise(c_void_p(base + {AT}), 8192, 8)", None),
-    "protect, then write": (
-        f"libc.mprotect(c_void_p(base), size, 1), libc.mprotect(c_void_p(base + {AT}), 4096, 3),"
-        f"data.__setitem__({AT}, 7)",
-        b"\7",
-    ),
-}
 
 
-@pytest.mark.parametrize("change", CHANGES)
-def test_a_change_to_the_heap_is_that_processs_alone(start, change):
-    _, (changer, *others) = start("read")
-    expression, new = CHANGES[change]
-    expected = bytearray(CONTENT)
-    first, new = (AT, new) if new else (AT - 16, bytes(8192))
-    expected[first : first + len(new)] = new
-    others[0].tell("in_threads(2)")
-    assert "-1" not in changer.ask(expression)
-    for _ in range(3):
-        assert changer.ask("zlib.crc32(data)") == str(zlib.crc32(expected))
-    assert (others[0].answer(), others[1].ask("zlib.crc32(data)")) == (f"{{{SUM}}}", SUM)
-    assert changer.shared_bytes() > SIZE / 2
-
-
-@pytest.mark.parametrize("limit, size", [("RLIMIT_AS", "VmSize"), ("RLIMIT_DATA", "VmData")])
-def test_a_sharer_that_is_close_to_its_limit_can_write(start, limit, size):
-    _, (changer, other) = start("read", count=2)
-    status = Path(f"/proc/{changer.pid}/status").read_text()
-    most = int(status.partition(f"{size}:")[2].split()[0]) * 1024 + 3 * MIB
-    set_limit = f"(r := __import__('resource')).setrlimit(r.{limit}, ({most}, {most}))"
-    assert changer.ask(set_limit) == "None"
-    for _ in range(3):
-        assert ask_all([changer, other], "zlib.crc32(data)") == {SUM}
-    assert changer.ask(f"data.__setitem__({AT}, 7) or data[{AT}]") == "7"
-    assert other.ask("zlib.crc32(data)") == SUM
-    changer.finish()
-
-
-def flags_at(reader, offset):
-    address = int(reader.ask("start")) + offset
-    smaps = Path(f"/proc/{reader.pid}/smaps").read_text()
-    for low, high, flags in re.findall(r"^(\w+)-(\w+) .*?^VmFlags:(.*?)$", smaps, re.M | re.S):
-        if int(low, 16) <= address < int(high, 16):
-            return set(flags.split())
-
-
-MARKED = f"c_void_p(base + {AT // 8192 * 8192}), 16384"
 WRITE = f"data.__setitem__({AT}, 7) or data[{AT}]"
 
 
-@pytest.mark.parametrize(
-    "call, flag",
-    [
-        (f"libc.mlock2({MARKED}, 1)", "lo"),
-        (f"libc.madvise({MARKED}, mmap.MADV_DONTDUMP)", "dd"),
-    ],
-    ids=["mlock", "dontdump"],
-)
-def test_a_sharers_marks_outlast_its_image(start, call, flag):
-    _, (changer, _) = start("read", count=2)
-    assert changer.ask(call) == "0" and changer.ask(WRITE) == "7"
-    assert flag in flags_at(changer, AT) and flag not in flags_at(changer, 0)
-    changer.finish()
+CHANGES = {
+    "write": (WRITE, b"\7"),
+    "system call": (f"os.preadv(fd, [data[{AT}:{AT}+9]], 0)", CONTENT[:9]),
+    "write and discard": (f"{WRITE}, libc.madvise(c_void_p(base + {AT}), 8192, 4)", b""),
+    "write and protect": (f"{WRITE}, libc.mprotect(c_void_p(base), size, 1)", b"\7"),
+    "write and move": (
+        f"{WRITE}, len(data := view(libc.mremap(c_void_p(base), size + 4096, 9 * size, 1)))",
+        b"\7",
+    ),
+    "write much": (f"bool(ctypes.memset(base + {AT}, 0, {20 * MIB}))", bytes(20 * MIB)),
+}
 
 
-def test_mlockall_leaves_no_heap_in_an_image(start):
-    _, (changer, _) = start("read", count=2)
-    assert changer.ask("libc.mlockall(1)") == "0" and changer.shared_bytes() == 0
-    changer.finish()
-
-
-def test_a_sharer_that_seals_its_heap_can_write(start):
-    _, (changer, other) = start("read", count=2)
-    if changer.ask("libc.syscall(462, c_void_p(base), c_long(size), c_long(0))") != "0":
-        pytest.skip("this kernel has no mseal")
-    for _ in range(3):
-        assert ask_all([changer, other], "zlib.crc32(data)") == {SUM}
-    assert changer.ask(WRITE) == "7"
-    changer.finish()
-
-
-def test_a_process_without_room_for_a_descriptor_keeps_private_pages(start, index):
-    cluster, readers = start("read", count=2)
-    late = Reader(cluster, index, "read", ["--memory", "16M"])
-    assert late.ask("(r := __import__('resource')).setrlimit(r.RLIMIT_NOFILE, (0, 0))") == "None"
-    for _ in range(3):
-        assert ask_all([late, *readers], "zlib.crc32(data)") == {SUM}
-    assert late.shared_bytes() == 0
-    late.finish()
-
-
-NO_ROOM = pytest.mark.xfail(strict=True, reason="the kernel makes no mapping for a private copy")
-
-
-@pytest.mark.parametrize(
-    "limit, size, room",
-    [
-        (resource.RLIMIT_AS, "VmSize:", MIB // 2),
-        (resource.RLIMIT_DATA, "VmData:", MIB // 16),
-        pytest.param(resource.RLIMIT_AS, "VmSize:", -MIB, marks=NO_ROOM),
-    ],
-)
-def test_a_sharer_can_write_under_a_limit_from_outside(start, limit, size, room):
-    _, (changer, _) = start("read", count=2)
-    status = Path(f"/proc/{changer.pid}/status").read_text()
-    most = int(status.partition(size)[2].split()[0]) * 1024 + room
-    resource.prlimit(changer.pid, limit, (most, most))
-    assert changer.ask(WRITE) == "7" and changer.shared_bytes() < SIZE - 4 * MIB
-    written = zlib.crc32(CONTENT[:AT] + bytes([7]) + CONTENT[AT + 1 :])
-    assert changer.ask("zlib.crc32(data)") == str(written)
-
-
-@pytest.mark.parametrize(
-    "call",
-    [
-        f"raw(28, {MARKED}, 8) == 0",
-        f"os.waitpid(child, 0)[1] == 0 if (child := raw(57)) else os._exit(({WRITE}) != 7)",
-    ],
-    ids=["frees", "forks"],
-)
-def test_a_sharer_can_load_a_library_that_makes_raw_calls(start, built_program, work, call):
-    _, readers = start("read", count=3)
-    changer = readers[0]
-    library = copy_job_program(built_program, work, "raw_library")
-    assert changer.ask(f"bool(raw := ctypes.PyDLL('{library}').raw_call)") == "True"
-    for _ in range(3):
-        assert ask_all(readers, "zlib.crc32(data)") == {SUM}
-    assert changer.ask(call) == "True" and changer.shared_bytes() == 0
-
-
-def test_a_sharer_can_generate_code_that_makes_a_raw_call(start):
-    _, readers = start("read", count=3)
-    changer = readers[0]
-    madvise = bytes.fromhex("b81c000000 0f05 c3")
-    assert (
-        changer.ask(f"(code := mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, 7)).write({madvise})") == "8"
-    )
-    for _ in range(3):
-        assert ask_all(readers, "zlib.crc32(data)") == {SUM}
-    raw = "ctypes.CFUNCTYPE(c_long)(ctypes.addressof(ctypes.c_char.from_buffer(code)))"
-    assert changer.ask(f"{raw}({MARKED}, 8)") == "0"
-
-
-def test_a_sharer_shares_again_after_it_has_loaded_a_harmless_library(start):
-    _, readers = start("read", count=2)
-    assert (
-        readers[0].ask("__import__('_bz2') and 'libbz2' in open('/proc/self/maps').read()")
-        == "True"
-    )
-
-    assert readers[0].shared_bytes() == 0
-
-    def shares_again():
-        assert ask_all(readers, "zlib.crc32(data)") == {SUM}
-        return readers[0].shared_bytes() > SIZE / 2  # Short stretches stay private.
-
-    wait_for(shares_again, "it to share again")
+@pytest.mark.parametrize("sealed", [True, False])
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_write_to_a_private_mapping_is_that_processs_alone(start, change, sealed):
+    cluster, (changer, other) = start("writable", count=2, sealed=sealed)
+    expression, new = CHANGES[change]
+    expected = str(zlib.crc32(CONTENT[:AT] + new + CONTENT[AT + len(new) :]))
+    other.tell("in_threads(2)")
+    assert "-1" not in changer.ask(expression) and changer.ask("zlib.crc32(data)") == expected
+    assert other.answer() == f"{{{SUM}}}" and fetched(cluster) * 8192 > SIZE
+    assert change != "write" or changer.shared_bytes() >= sealed * (SIZE - MIB)
 
 
 def test_a_job_takes_over_no_more_than_its_cap_allows(start_cluster, index, work):
@@ -363,24 +220,11 @@ def test_a_job_takes_over_no_more_than_its_cap_allows(start_cluster, index, work
     assert json.loads((work / "report").read_text())["peak_resident_bytes"] <= 24 * MIB
 
 
-def test_the_heap_can_be_moved_and_grown(start):
-    _, (mover, _) = start("read", count=2)
-    assert (
-        mover.ask("(to := libc.mremap(c_void_p(base), size + 4096, 3 * size, 1)) < 2**47") == "True"
-    )
-    assert mover.ask("(to := libc.mremap(c_void_p(to), 3 * size, 9 * size, 1)) < 2**47") == "True"
-    for _ in range(3):
-        assert (
-            mover.ask("zlib.crc32(view(to + 16)), any(view(to + 2 * size)[:99999])")
-            == f"({SUM}, False)"
-        )
-
-
 @both_ways
 def test_a_forked_child_shares_it_too(start, way):
     _, readers = start(way, count=2)
     assert ask_all(readers, f"in_child('probe(3000) and zlib.crc32(data) == {SUM}')") == {"True"}
-    if way == "read":
+    if way == "writable":
         write = f"data.__setitem__({AT}, 7) or data[{AT}] == 7 and zlib.crc32(data) != {SUM}"
         assert readers[0].ask(f"in_child('{write}')") == "True"
     assert ask_all(readers, "zlib.crc32(data)") == {SUM}
@@ -396,13 +240,18 @@ def test_others_go_on_when_one_is_stopped_and_then_killed(start, way):
     victim.job.communicate()
 
 
-@both_ways
-def test_a_writer_changes_mappings_and_no_heap(start, index, way):
-    _, readers = start(way)
-    with open(index, "r+b") as file:
-        file.write(bytes(SIZE // 2))
-    right = str(zlib.crc32(index.read_bytes())) if way == "map" else SUM
-    assert ask_all(readers, "zlib.crc32(data)") == {right}
+def test_a_writer_neither_waits_nor_reaches_an_image(start_cluster, index):
+    cluster = start_cluster(1, memory="32M", disk="none")
+    cluster.call("seal", index)
+    reader = Reader(cluster, index, "map")
+    assert reader.ask("bytes(data[:9])") == str(CONTENT[:9])
+    with open(os.open(index, os.O_WRONLY | os.O_NONBLOCK), "wb") as file:
+        file.write(bytes(9))
+        file.seek(AT)
+        file.write(bytes(9))
+    assert reader.ask("bytes(data[:9])") == str(CONTENT[:9]) and reader.shared_bytes() == SIZE
+    assert reader.ask(f"data[{AT}]") == ""
+    assert "the file has changed" in reader.job.communicate()[1] and reader.job.returncode == 125
 
 
 # It lets go of the index while reads of that are in the disk's queue, and loads its own file. That
@@ -410,53 +259,40 @@ def test_a_writer_changes_mappings_and_no_heap(start, index, way):
 SUCCESSOR = """
 def load(name):
     file = os.open(name, os.O_RDONLY)
-    if sys.argv[2] == "map":
-        return libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_SHARED, file, c_long(0))
-    at = libc.mmap(None, size + 4096, mmap.PROT_READ | mmap.PROT_WRITE, heap, -1, c_long(0)) + 16
-    assert libc.read(file, c_void_p(at), size) == size
-    return at
+    return libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_SHARED, file, c_long(0))
 
 for i in range(800):
     libc.madvise(c_void_p(base + (24 + i % 23 << 20) + i // 23 * 3 * 8192), 8192, 3)
 libc.munmap(c_void_p(base), size + 4096)
-if sys.argv[2] == "map":
-    libc.munmap(c_void_p(load(sys.argv[1])), size)
-else:
-    threading.Event().wait(1.05)  # An import that nothing refers to lingers for a second.
+libc.munmap(c_void_p(load(sys.argv[1])), size)
 data = view(load("own"))
 """
 
 
-@both_ways
-def test_the_next_file_does_not_get_the_image_of_one_that_has_gone(start_cluster, index, work, way):
+def test_the_next_file_does_not_get_the_image_of_one_that_has_gone(start_cluster, index, work):
     cluster = start_cluster(1, memory="64M", disk="hdd")
     own = CONTENT[::-1]
     (work / "own").write_bytes(own)
     cluster.call("seal", index, work / "own")
-    first = Reader(cluster, index, way, ["--memory", "20M"], cwd=work)
+    first = Reader(cluster, index, "map", ["--memory", "20M"], cwd=work)
     assert first.ask("zlib.crc32(data[: 4 << 20])") == str(zlib.crc32(CONTENT[: 4 * MIB]))
     assert first.ask(f"exec({SUCCESSOR!r}, globals())") == "None"
-    second = Reader(cluster, index, way, ["--memory", "20M"])
+    second = Reader(cluster, index, "map", ["--memory", "20M"])
     assert second.ask("zlib.crc32(data[: 4 << 20])") == str(zlib.crc32(CONTENT[: 4 * MIB]))
     assert first.ask("zlib.crc32(data)") == str(zlib.crc32(own))
     assert second.ask("zlib.crc32(data)") == SUM
-    assert first.shared_bytes() == 0
+    assert first.shared_bytes() == second.shared_bytes() == SIZE
 
 
-def test_nothing_that_a_damaged_seal_lets_by_is_shared(start_cluster, index):
+def test_a_damaged_seal_is_made_good_from_the_file(start_cluster, index):
     cluster = start_cluster(1, memory="48M", disk="none")
     cluster.call("seal", index)
     with open(index.with_name(".index.pagelend-seal"), "r+b") as seal:
         seal.seek(-64, os.SEEK_END)
         seal.write(bytes(64))
     readers = [Reader(cluster, index, "map") for _ in range(2)]
-
-    def shares():
-        return ask_all(readers, "zlib.crc32(data[:40 << 20])") and readers[0].shared_bytes()
-
-    wait_for(shares, "the good part to be shared")
     assert ask_all(readers, "zlib.crc32(data)") == {SUM}
-    assert readers[0].shared_bytes() < SIZE
+    assert readers[0].shared_bytes() == SIZE
 
 
 # Given an image's files as a job gets them, it tries each way to change them.

@@ -173,10 +173,9 @@ def test_a_job_keeps_its_lent_pages(start_cluster, index, number, how):
     finish(job)
 
 
-@pytest.mark.parametrize("how", ["read", "map"])
-def test_jobs_go_on_sharing_a_sealed_index(cluster, index, how):
+def test_jobs_go_on_sharing_a_sealed_index(cluster, index):
     cluster.call("seal", index)
-    jobs = [start_checker(cluster, how, index) for _ in range(2)]
+    jobs = [start_checker(cluster, "map", index) for _ in range(2)]
 
     def both_map_an_image():
         assert [check(job) for job in jobs] == ["same\n"] * 2

@@ -1,7 +1,6 @@
 #include "agent/files/files.h"
 
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <optional>
@@ -9,7 +8,7 @@
 
 #include "agent/files/anchors.h"
 #include "agent/files/offer.h"
-#include "agent/hooks/core_limit.h"
+#include "agent/files/stand_in.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/split_remap.h"
 
@@ -53,74 +52,58 @@ void expect_paged_file(Range range) {
   any_stretch(range, [](auto& word, uint64_t bit) { return (word |= bit) == 0; });
 }
 
-// Only writable memory can be moved out. Its pages are write-protected all the same, but it would
-// count against a limit on the program's data.
-int stand_in_protection() {
-  rlimit data{};
-  sys(SYS_getrlimit, RLIMIT_DATA, &data);
-  return data.rlim_cur == RLIM_INFINITY ? PROT_READ | PROT_WRITE : PROT_READ;
-}
-
-/// `range` is the part of `mapping` that the file has. False if the daemon no longer knows the
+/// `range` is the part of the mapping that the file has. False if the daemon no longer knows the
 /// offer.
-bool try_to_page(const Session& session, Range mapping, Range range, int fd, off_t offset,
-                 bool shared) {
+bool try_to_page(const Session& session, FileMapping file, Range range) {
+  const auto [mapping, fd, offset, shared, writable] = file;
+  // The grant covers a writable mapping already.
+  const Range unpaid = writable && session.is_granted() ? pages_at(range.start, 1) : range;
   const bool has_tail = range != mapping;
   std::optional<LocksKeptOut> no_locks;
   if (has_tail) no_locks.emplace();
   const bool maps_tail = has_tail && LocksKeptOut::may_close_twin_of(fd);
   if (has_tail && !maps_tail) note_split();
   const Link::Received answer =
-      offer(session, {.kind = job::Kind::offer_file, .number = range.bytes()}, fd, maps_tail);
+      offer(session, {.kind = job::Kind::offer_file, .number = unpaid.bytes()}, fd, maps_tail);
   if (answer.message.kind != job::Kind::accepted) {
     release_anchors(mapping);
     return true;
   }
   expect_paged_file(range);
-  if (answer.message.number != 0) {
+  const auto decided = static_cast<job::Mapping>(answer.message.number);
+  if (decided == job::Mapping::kernels) {
     no_locks.reset();
-    return session.call(job::Call::Kind::leave_file, range) != -EAGAIN;
+    return session.call(job::Call::Kind::leave_file, unpaid) != -EAGAIN;
   }
   if (maps_tail) {
-    sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
+    sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ | (writable ? PROT_WRITE : 0),
         (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED, answer.fd, offset + range.bytes());
     sys(SYS_close, answer.fd);
   }
   no_locks.reset();
 
-  // It is set up elsewhere and moved into place, so that no thread can see it empty.
-  const long spare = sys(SYS_mmap, 0, range.bytes(), PROT_NONE,
-                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (failed(spare)) return true;
-  const Range from = pages_at(spare, range.bytes());
-  // After a raw mlockall it is locked, and the kernel would fill it with zeros once it has access.
-  if (failed(advise(from, MADV_DONTNEED))) sys(SYS_munlock, spare, from.bytes());
-  const long opened = sys(SYS_mprotect, spare, from.bytes(), stand_in_protection());
-  const int64_t paged = failed(opened)
-                            ? opened
-                            : session.call(job::Call::Kind::map_file, from,
-                                           offset + (shared ? job::Call::kSharedMapping : 0));
-  if (paged == 0) withhold_core(session);
-  session.change_layout(from, range, [=] {
-    // A debugger that looked before the node had the range has left zeros there.
-    const bool moved = paged == 0 && !failed(advise(from, MADV_DONTNEED)) && !is_orphan() &&
-                       !failed(sys(SYS_mremap, spare, from.bytes(), from.bytes(),
-                                   MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
-    return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
-  });
-  if (paged == 0 && !has_paged_a_file.exchange(true)) session.call(job::Call::Kind::wake_agent, {});
-  return paged != -EAGAIN;
+  if (writable) {
+    has_paged_a_writable_file = true;
+    note_split();
+  }
+  file.range = range;
+  return place_stand_in(session, file, decided == job::Mapping::image) != -EAGAIN;
 }
 
 }  // namespace
 
 constinit std::atomic<bool> has_paged_a_file = false;
+constinit std::atomic<bool> has_paged_a_writable_file = false;
 
-void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared) {
-  struct stat file {};
-  if (failed(sys(SYS_fstat, fd, &file)) || !S_ISREG(file.st_mode) || file.st_size <= offset) return;
+void page_file(const Session& session, const FileMapping& file) {
+  const auto [mapping, fd, offset, shared, writable] = file;
+  struct stat status{};
+  if (failed(sys(SYS_fstat, fd, &status)) || !S_ISREG(status.st_mode) || status.st_size <= offset ||
+      (writable && (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) != O_RDONLY)) {
+    return;
+  }
   // What lies past the file's end stays the kernel's, and raises SIGBUS.
-  const Range range = mapping.within(pages_at(mapping.start, file.st_size - offset));
+  const Range range = mapping.within(pages_at(mapping.start, status.st_size - offset));
   // Half a page is not worth the descriptors and the anchor that paging it would take.
   if (range.bytes() == kOsPageBytes) return;
   if (may_stay_unpaged(session, range.bytes())) {
@@ -138,7 +121,7 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
   }
   if (!anchor(mapping, fd)) return note("a process has mapped too many files to page them all");
   for (int attempt = 0; attempt < job::kMaxAttempts; ++attempt) {
-    if (try_to_page(session, mapping, range, fd, offset, shared)) return;
+    if (try_to_page(session, file, range)) return;
   }
 }
 

@@ -8,10 +8,22 @@ namespace pagelend::agent {
 
 /// This process, or the one that it was forked from.
 extern constinit std::atomic<bool> has_paged_a_file;  // NOLINT(*-dynamic-static-initializers)
+// NOLINTNEXTLINE(*-dynamic-static-initializers)
+extern constinit std::atomic<bool> has_paged_a_writable_file;
 
-/// Replaces the kernel's fresh read-only mapping of a file by paged memory with the same content.
-/// If it fits the node, or the node declines, the kernel's mapping stays for good.
-void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared);
+/// The arguments of an mmap of a file.
+struct FileMapping {
+  Range range;
+  int fd;
+  off_t offset;
+  bool shared;
+  /// Only a private one may be.
+  bool writable;
+};
+
+/// Replaces the kernel's fresh mapping of a file by paged memory with the same content. If the node
+/// declines, as it mostly does for one that fits, the kernel's mapping stays for good.
+void page_file(const Session& session, const FileMapping& file);
 
 /// What was mapped in the range has gone.
 void forget_files(const Session& session, Range range);

@@ -70,13 +70,18 @@ Link::Received offer(const Session& session, job::Message message, int fd, bool 
   if (!session.attach() || !may_offer(fd)) return {};
   const std::array in_proc = name_in_proc(fd);
   message.process = process->number;
+  const bool is_named = is_named_index(fd);
+  if (is_named) message.number |= job::kNamedIndex;
   const Link::Received answer = ask_node([&](const Link& link) {
     long own = -1;
     std::optional<LocksKeptOut> no_locks;
-    if (const long seal = open_seal(fd, seal_path); !failed(seal)) {
+    const long seal = open_seal(fd, seal_path);
+    if (!failed(seal)) {
       link.send({.kind = job::Kind::offer_seal, .process = message.process},
                 static_cast<int>(seal));
       sys(SYS_close, seal);
+    }
+    if (!failed(seal) || is_named) {
       // The node may keep what it gets, and the program's own descriptor would keep its flock.
       const bool only_reads = (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDONLY;
       no_locks.emplace();

@@ -27,8 +27,14 @@ bool is_pageable(int flags) {
          (flags & (MAP_HUGETLB | MAP_GROWSDOWN)) == 0;
 }
 
-bool is_read_only_file(int protection, int flags) {
-  return (flags & MAP_ANONYMOUS) == 0 && protection == PROT_READ;
+// Many programs that only read ask for PROT_WRITE too. Loaders, which do write, name an address.
+bool is_file_to_read(size_t bytes, int protection, int flags) {
+  constexpr size_t kMinWritableBytes = size_t{4} << 20U;
+  if ((flags & MAP_ANONYMOUS) != 0) return false;
+  return protection == PROT_READ ||
+         (protection == (PROT_READ | PROT_WRITE) && bytes >= kMinWritableBytes &&
+          (flags & (MAP_TYPE | MAP_FIXED | MAP_LOCKED | MAP_DENYWRITE)) == MAP_PRIVATE &&
+          !makes_raw_calls && !makes_raw_protections);
 }
 
 bool populates_in_slices(size_t bytes, int protection, int flags) {
@@ -38,7 +44,7 @@ bool populates_in_slices(size_t bytes, int protection, int flags) {
 
 int flags_for_kernel(const Session& session, size_t bytes, int protection, int flags) {
   const bool anonymous = is_pageable(flags);
-  const bool read_only_file = is_read_only_file(protection, flags);
+  const bool read_only_file = is_file_to_read(bytes, protection, flags);
   if (anonymous || read_only_file) flags &= ~MAP_LOCKED;
   if ((anonymous && !session.is_granted()) || read_only_file ||
       populates_in_slices(bytes, protection, flags))
@@ -74,7 +80,7 @@ bool page_anonymous(const Session& session, Range mapping, int protection, int f
 
 // As for MAP_POPULATE, a failure leaves the rest to faults. So does the start of paging.
 void populate(Range mapping, int protection, int flags) {
-  if (is_read_only_file(protection, flags)) return;
+  if (is_file_to_read(mapping.bytes(), protection, flags)) return;
   const bool writes = (flags & MAP_TYPE) == MAP_PRIVATE && (protection & PROT_WRITE) != 0;
   for (uintptr_t at = mapping.start; at < mapping.end;) {
     const Range slice = mapping.within({at, round_down(at, kSliceBytes) + kSliceBytes});
@@ -122,8 +128,9 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
     return refuse(session, pages_at(start, bytes), -EAGAIN);
   if (!locks && anonymous && adds_memory && locks_future())
     lock_new_memory(session, pages_at(start, bytes));
-  if (is_read_only_file(protection, flags)) {
-    page_file(session, pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE);
+  if (is_file_to_read(bytes, protection, flags)) {
+    page_file(session,
+              {pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE, adds_memory});
   }
   return start;
 }
@@ -142,7 +149,8 @@ long protect_memory(uintptr_t address, size_t bytes, int protection, int key) {
   const Range range = pages_at(address, bytes);
   const WithoutLines cleared(range);
   prepare_lines_for(range, protection, key);
-  if ((protection != PROT_READ || key != -1) && may_hold_paged_file(range)) {
+  if ((protection != PROT_READ || key != -1 || has_paged_a_writable_file) &&
+      may_hold_paged_file(range)) {
     unpage_files(Session(), range);
   }
   const bool writable = (protection & PROT_WRITE) != 0;

@@ -81,12 +81,11 @@ bool Image::Claim::pass_on(bool is_demanded) {
 }
 
 Image::Image(EventLoop& loop, Workers& punchers, std::shared_ptr<const ImageFiles> files,
-             std::string content, uid_t user)
+             std::string_view content, uid_t user)
     : loop_(loop),
       punchers_(punchers),
       files_(std::move(files)),
-      content_(std::move(content)),
-      record_(files_->keep(content_, user)),
+      record_(files_->keep(content, user)),
       settle_(loop.timers(), [this] { settle(); }),
       end_long_waits_(loop.timers(), [this] { end_long_waits(); }) {}
 

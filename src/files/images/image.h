@@ -11,7 +11,7 @@
 
 namespace pagelend::pager {
 
-/// The one resident copy of a file's pages on a node, which several processes map.
+/// The one resident copy of an index on a node, which all of its readers map.
 ///
 /// Any reader can fill a hole in its files with zeros, so only this class knows which pages are
 /// resident, and a page is mapped into a process only under a Claim. Each resident page is charged
@@ -75,10 +75,8 @@ class Image {
 
   /// `punchers` outlive it. `files` is dropped on the loop's thread.
   Image(EventLoop& loop, Workers& punchers, std::shared_ptr<const ImageFiles> files,
-        std::string content, uid_t user);
+        std::string_view content, uid_t user);
 
-  /// The name of the Content that it holds.
-  const std::string& content() const { return content_; }
   kept::Id record() const { return record_.id(); }
   const std::shared_ptr<const ImageFiles>& files() const { return files_; }
   void add(Mapper& mapper) { mappers_.push_back(&mapper); }
@@ -122,7 +120,6 @@ class Image {
   EventLoop& loop_;
   Workers& punchers_;
   std::shared_ptr<const ImageFiles> files_;
-  std::string content_;
   kept::Record<kept::Image> record_;
   std::vector<Mapper*> mappers_;
   SparseArray<PageState> pages_;

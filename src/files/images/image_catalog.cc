@@ -1,5 +1,7 @@
 #include "files/images/image_catalog.h"
 
+#include <fmt/ranges.h>
+
 namespace pagelend::pager {
 namespace {
 
@@ -23,21 +25,16 @@ ImageCatalog::ImageCatalog(EventLoop& loop, BlockingPool& blocking, DescriptorBu
       resident_(resident),
       punchers_(loop.timers(), kPunchers) {}
 
-void ImageCatalog::ask(const std::string& content, uint64_t bytes, uid_t user, Reader& reader) {
+void ImageCatalog::open(const Index& index, uid_t user, Opened done) {
+  std::erase_if(entries_, [](const auto& each) {
+    return each.second.waiting.empty() && each.second.image.expired();
+  });
+  const auto [fingerprint, sealer] = index.content();
+  const std::string content = fmt::format("{:02x} {}", fmt::join(fingerprint, ""), sealer);
   Entry& entry = entries_[content];
-  if (std::ranges::count(entry.readers, &reader) == 0) entry.readers.push_back(&reader);
-  if (const auto image = entry.image.lock()) return reader.share(image);
-  if (!entry.is_being_made && std::ranges::count_if(entry.readers, &Reader::is_reading) > 1) {
-    entry.is_being_made = true;
-    make_image(content, bytes, user);
-  }
-}
-
-void ImageCatalog::remove(const std::string& content, Reader& reader) {
-  const auto entry = entries_.find(content);
-  if (entry == entries_.end()) return;
-  std::erase(entry->second.readers, &reader);
-  if (entry->second.readers.empty() && !entry->second.is_being_made) entries_.erase(entry);
+  if (const auto image = entry.image.lock()) return done(image, {});
+  entry.waiting.push_back(std::move(done));
+  if (entry.waiting.size() == 1) make_image(content, round_up(index.bytes(), kPageBytes), user);
 }
 
 void ImageCatalog::make_image(const std::string& content, uint64_t bytes, uid_t user) {
@@ -111,10 +108,8 @@ void ImageCatalog::make_files(const std::string& content, uint64_t bytes, uid_t 
 void ImageCatalog::made(const std::string& content, const std::shared_ptr<Image>& image,
                         std::string_view why_not) {
   Entry& entry = entries_.at(content);
-  entry.is_being_made = false;
   entry.image = image;
-  for (Reader* reader : entry.readers) image ? reader->share(image) : reader->cannot_share(why_not);
-  if (entry.readers.empty()) entries_.erase(content);
+  for (const Opened& done : std::exchange(entry.waiting, {})) done(image, why_not);
 }
 
 }  // namespace pagelend::pager

@@ -4,38 +4,30 @@
 
 #include "core/memory/resident_set.h"
 #include "files/images/image.h"
+#include "files/indexes/index.h"
 #include "heap/linux/blocking_pool.h"
 
 namespace pagelend::pager {
 
-/// Knows which of a node's processes load the same content, and makes an image once two do. One
-/// alone keeps private pages, which cost less.
+/// A node's images, one for each content.
 class ImageCatalog {
  public:
-  /// Each has shown a descriptor of a file with this content, and keeps it leased or sealed.
-  class Reader {
-   public:
-    virtual ~Reader() = default;
-    virtual bool is_reading() const = 0;
-    /// One of these is called from the loop, each time that the reader has asked.
-    virtual void share(const std::shared_ptr<Image>& image) = 0;
-    virtual void cannot_share(std::string_view reason) = 0;
-  };
+  /// Without an image, `why_not` is a clause.
+  using Opened = std::function<void(const std::shared_ptr<Image>&, std::string_view why_not)>;
 
   ImageCatalog(EventLoop& loop, BlockingPool& blocking, DescriptorBudget& descriptors,
                Memory& memory, ResidentSet& resident);
 
-  /// Adds the reader, unless it is known. If it is the second, the first is told too.
-  void ask(const std::string& content, uint64_t bytes, uid_t user, Reader& reader);
-  void remove(const std::string& content, Reader& reader);
+  /// For a user who has opened the index. `done` may be called before this returns.
+  void open(const Index& index, uid_t user, Opened done);
   /// Takes over an earlier daemon's image, without its pages. Throws std::runtime_error.
   std::shared_ptr<Image> inherit(const kept::Found<kept::Image>& earlier);
 
  private:
   struct Entry {
-    std::vector<Reader*> readers;
+    /// While it is being made.
+    std::vector<Opened> waiting;
     std::weak_ptr<Image> image;
-    bool is_being_made = false;
   };
 
   void make_image(const std::string& content, uint64_t bytes, uid_t user);

@@ -40,6 +40,7 @@ class ImageFiles {
   /// `content` is the name of what they hold. Call it on the loop's thread.
   kept::Record<kept::Image> keep(std::string_view content, uid_t user) const;
 
+  uint64_t bytes() const { return bytes_; }
   Place place_of(uint64_t position) const;
   /// These are false if the kernel refuses.
   bool write(PageIndex index, Bytes page) const;

@@ -1,16 +1,16 @@
 #include "files/mapped/file_access.h"
 
+#include <fcntl.h>
+
 #include "seal/file_system.h"
 
 namespace pagelend::pager {
 
-void FileAccess::prepare(Offer offer, std::function<void(OfferedFile&)> steps, Prepared done) {
-  const auto file = blocking_.keep(
-      OfferedFile{.shown = std::move(offer.file), .shown_seal = std::move(offer.seal)});
-  const auto work = [&offered = *file, steps = std::move(steps)] {
+void FileAccess::prepare(const std::shared_ptr<OfferedFile>& file,
+                         std::function<void(OfferedFile&)> step, Prepared done) {
+  const auto work = [&offered = *file, step = std::move(step)] {
     try {
-      offered.examine();
-      steps(offered);
+      step(offered);
     } catch (const std::runtime_error& error) {
       offered.why_not = error.what();
     }
@@ -20,19 +20,30 @@ void FileAccess::prepare(Offer offer, std::function<void(OfferedFile&)> steps, P
   blocking_.run(work, [file, done = std::move(done)] { done(file); });
 }
 
-void FileAccess::examine(Offer& offer, Prepared done) {
-  prepare(
-      std::move(offer), [](OfferedFile& /*offered*/) {}, std::move(done));
+void FileAccess::examine(Offer offer, Prepared done) {
+  const auto step = [may_be_index = offer.seal || offer.is_named](OfferedFile& offered) {
+    offered.examine();
+    offered.is_on_server = may_be_index && !FileSystem(offered.shown.get()).shows_every_writer();
+  };
+  prepare(blocking_.keep(
+              OfferedFile{.shown = std::move(offer.file), .shown_seal = std::move(offer.seal)}),
+          step, std::move(done));
 }
 
-// A node that shares nothing needs a seal only in place of a lease.
-void FileAccess::prepare_for_mapping(Offer& offer, Prepared done) {
-  const auto steps = [&disk = disk_, trust = seals_.trust_of(blocking_.user()),
-                      shares = seals_.shares()](OfferedFile& offered) {
-    if (shares || !FileSystem(offered.shown.get()).shows_every_writer()) offered.find_seal(trust);
-    offered.secure(disk);
-  };
-  prepare(std::move(offer), steps, std::move(done));
+void FileAccess::open_index(const std::shared_ptr<OfferedFile>& file, bool is_named,
+                            std::function<void(std::shared_ptr<Index>)> done) {
+  indexes_.open({Fd(fcntl(file->shown.get(), F_DUPFD_CLOEXEC, 0)), std::move(file->shown_seal),
+                 user(), is_named},
+                [file, done = std::move(done)](std::shared_ptr<Index> index, const auto& why_not) {
+                  file->why_unsealed = index ? "it has just changed" : why_not;
+                  if (index && index->bytes() != file->bytes()) index.reset();
+                  if (index) file->for_job = std::move(file->shown);
+                  done(std::move(index));
+                });
+}
+
+void FileAccess::lease(const std::shared_ptr<OfferedFile>& file, Prepared done) {
+  prepare(file, [&disk = disk_](OfferedFile& offered) { offered.secure(disk); }, std::move(done));
 }
 
 std::shared_ptr<OfferedFile> FileAccess::close_after_use(const std::shared_ptr<OfferedFile>& file,
@@ -53,23 +64,6 @@ std::shared_ptr<OfferedFile> FileAccess::inherit(const kept::Found<kept::File>& 
   auto file = blocking_.keep(OfferedFile{});
   inherit_file(earlier, *file);
   return file;
-}
-
-std::unique_ptr<PageSet> FileAccess::open_shared(const std::shared_ptr<OfferedFile>& file,
-                                                 size_t shift) {
-  return share(*file, shift, read_sealed(file, shift));
-}
-
-std::unique_ptr<SharedContent> FileAccess::read_sealed(const std::shared_ptr<OfferedFile>& file,
-                                                       size_t shift) {
-  return seals_.read({.seal = {file, &file->seal.value()},
-                      .content = open_content(file),
-                      .is_unchanged =
-                          [file] {
-                            file->has_damaged_seal = true;
-                            return file->is_unchanged();
-                          }},
-                     shift);
 }
 
 std::shared_ptr<DiskFile> FileAccess::open_content(const std::shared_ptr<OfferedFile>& file) {

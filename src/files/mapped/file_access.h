@@ -1,11 +1,11 @@
 #pragma once
 
 #include "core/base/lifetime.h"
+#include "files/indexes/indexes.h"
 #include "files/mapped/file_leases.h"
 #include "files/mapped/kept_file.h"
 #include "files/mapped/offered_file.h"
 #include "heap/linux/blocking_calls.h"
-#include "seal/opener.h"
 #include "store/file_disk.h"
 
 namespace pagelend::pager {
@@ -17,6 +17,8 @@ using Prepared = std::function<void(const std::shared_ptr<OfferedFile>&)>;
 struct Offer {
   Fd file;
   Fd seal;
+  /// As an index.
+  bool is_named = false;
 };
 
 /// What the seal and the hints of a shared file take, at most.
@@ -29,16 +31,21 @@ inline size_t shared_table_bytes(uint64_t file_bytes) {
 class FileAccess {
  public:
   FileAccess(BlockingCalls blocking, DescriptorBudget& descriptors, FileLeases& leases,
-             FileDisk& disk, SealOpener& seals)
+             FileDisk& disk, Indexes& indexes)
       : blocking_(blocking),
         descriptors_(descriptors),
         leases_(leases),
         disk_(disk),
-        seals_(seals) {}
+        indexes_(indexes) {}
 
-  /// These take the offer's descriptors. The first is all that a file needs which may fit.
-  void examine(Offer& offer, Prepared done);
-  void prepare_for_mapping(Offer& offer, Prepared done);
+  uid_t user() const { return blocking_.user(); }
+  /// This comes first, and is all that a file needs which stays the kernel's.
+  void examine(Offer offer, Prepared done);
+  /// Gives null and sets `why_unsealed` unless it is an index. `done` is called as Prepared is.
+  void open_index(const std::shared_ptr<OfferedFile>& file, bool is_named,
+                  std::function<void(std::shared_ptr<Index>)> done);
+  /// For any other file that is to be paged.
+  void lease(const std::shared_ptr<OfferedFile>& file, Prepared done);
   /// When the last copy of the pointer that this gives has gone, the file is closed and emptied.
   /// Then `closed` is called.
   std::shared_ptr<OfferedFile> close_after_use(const std::shared_ptr<OfferedFile>& file,
@@ -49,16 +56,10 @@ class FileAccess {
 
   /// As `inherit_file`.
   std::shared_ptr<OfferedFile> inherit(const kept::Found<kept::File>& earlier);
-
-  /// The pages of a prepared file that has a seal, from byte `shift` on.
-  std::unique_ptr<PageSet> open_shared(const std::shared_ptr<OfferedFile>& file, size_t shift);
-  /// The two steps of that, as in SealOpener.
-  std::unique_ptr<SharedContent> read_sealed(const std::shared_ptr<OfferedFile>& file,
-                                             size_t shift);
-  std::unique_ptr<PageSet> share(const OfferedFile& file, size_t shift,
-                                 std::unique_ptr<SharedContent> content) {
-    return seals_.open(file.seal.value(), shift, std::move(content));
+  std::shared_ptr<Index> inherit_index(const kept::Found<kept::File>& earlier) {
+    return indexes_.inherit(earlier, user());
   }
+
   std::shared_ptr<DiskFile> open_content(const std::shared_ptr<OfferedFile>& file);
   /// Null if the user may not keep the file's descriptors.
   DescriptorBudget::Ticket ticket_for(const OfferedFile& file) {
@@ -68,13 +69,14 @@ class FileAccess {
   FileDisk& disk() { return disk_; }
 
  private:
-  void prepare(Offer offer, std::function<void(OfferedFile&)> steps, Prepared done);
+  void prepare(const std::shared_ptr<OfferedFile>& file, std::function<void(OfferedFile&)> step,
+               Prepared done);
 
   BlockingCalls blocking_;
   DescriptorBudget& descriptors_;
   FileLeases& leases_;
   FileDisk& disk_;
-  SealOpener& seals_;
+  Indexes& indexes_;
   Lifetime lifetime_;
 };
 

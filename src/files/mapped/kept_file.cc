@@ -8,7 +8,7 @@ namespace {
 constexpr int64_t kSecond = 1s / 1ns;
 
 kept::Descriptors<3> descriptors_of(const OfferedFile& file) {
-  return {file.content.get(), file.for_job.get(), file.seal ? file.seal->fd() : -1};
+  return {file.content.get(), file.for_job.get(), -1};
 }
 
 // A file that has since been renamed has another ctime, and is still the same.
@@ -29,13 +29,11 @@ kept::Record<kept::File> keep_file(kept::Id owner, const OfferedFile& file) {
           {.descriptors = descriptors_of(file),
            .is_leased = file.is_leased,
            .has_true_ctime = file.has_true_ctime,
-           .sealer = file.seal ? file.seal->maker() : 0,
            .device = file.status.st_dev,
            .inode = identity.inode,
            .bytes = identity.size,
            .ctime_ns = identity.ctime_ns,
-           .mtime_ns = identity.mtime_ns,
-           .fingerprint = file.seal ? file.seal->fingerprint() : Sha256{}},
+           .mtime_ns = identity.mtime_ns},
           kept::tail_of(file.name)};
 }
 
@@ -43,13 +41,10 @@ void inherit_file(const kept::Found<kept::File>& earlier, OfferedFile& file) try
   inherit_status(earlier, file);
   file.is_leased = earlier->is_leased;
   file.has_true_ctime = earlier->has_true_ctime;
-  file.content = inherit_descriptor(earlier, earlier->descriptors[0]);
   file.for_job = inherit_descriptor(earlier, earlier->descriptors[1]);
-  if (file.is_leased)
-    must(fcntl(file.content.get(), F_SETOWN, getpid()), "the node cannot lease it");
-  if (earlier->descriptors[2] < 0) return;
-  file.seal.emplace(inherit_descriptor(earlier, earlier->descriptors[2]), file.name, file.status,
-                    earlier->sealer, earlier->fingerprint);
+  if (!file.is_leased) return;
+  file.content = inherit_descriptor(earlier, earlier->descriptors[0]);
+  must(fcntl(file.content.get(), F_SETOWN, getpid()), "the node cannot lease it");
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(
       fmt::format("{} could not be opened again: {}", file.name, error.what()));

@@ -3,6 +3,12 @@
 #include "config/units.h"
 
 namespace pagelend::pager {
+namespace {
+
+/// A smaller index is not worth the descriptors of an image.
+constexpr uint64_t kMinImageBytes = uint64_t{1} << 20U;
+
+}  // namespace
 
 std::string sealing_advice(const OfferedFile& file) {
   return fmt::format("'pagelend seal' would let nodes share {} ({}): {}", file.name,
@@ -13,12 +19,14 @@ bool is_sealing_advice(std::string_view note) { return note.starts_with("'pagele
 
 MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account& tables,
                        JobStatus& status, std::shared_ptr<OfferedFile> file,
-                       DescriptorBudget::Ticket ticket, RecentFiles& recent, const FileHooks& hooks,
+                       std::shared_ptr<Index> index, DescriptorBudget::Ticket ticket,
+                       RecentFiles& recent, const FileHooks& hooks,
                        const std::optional<kept::Estate::Node>& earlier)
     : tables_(tables),
       status_(status),
       ticket_(std::move(ticket)),
       file_(std::move(file)),
+      index_(std::move(index)),
       writer_appeared_(
           timers,
           [this, &hooks] {
@@ -33,25 +41,22 @@ MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account&
                      "stopped or has no agent",
                      file_->name));
                }),
-      record_(keep_file(status.record(), *file_)),
+      record_(index_ ? index_->keep(status.record()) : keep_file(status.record(), *file_)),
       recent_(recent) {
-  if (file_->is_leased) {
-    lease_.emplace(access.leases(), *file_, [this] { on_writer(); });
-    if (const std::string& why = access.leases().gate().failure(); !why.empty()) status_.note(why);
-    hooks.leased();
-  }
-  if (file_->seal) {
-    if (!lease_) file_->seal->fall_back_on(file_->content.get());
-    sealed_ = access.open_shared(file_, 0);
+  if (index_) {
+    record_->descriptors[1] = fd();
     tables.add(shared_table_bytes(bytes()));
-  } else {
-    unsealed_ = recent.open(file_, {record_.id(), earlier});
+    return;
   }
+  lease_.emplace(access.leases(), *file_, [this] { on_writer(); });
+  if (const std::string& why = access.leases().gate().failure(); !why.empty()) status_.note(why);
+  hooks.leased();
+  unsealed_ = recent.open(file_, {record_.id(), earlier});
 }
 
 MappedFile::~MappedFile() {
   note_if_unsealed();
-  if (sealed_) tables_.remove(shared_table_bytes(bytes()));
+  if (index_) tables_.remove(shared_table_bytes(bytes()));
   if (unsealed_ && !is_wanted()) recent_.close(std::move(unsealed_), *file_);
 }
 
@@ -64,7 +69,7 @@ void MappedFile::drop_lease() {
 }
 
 void MappedFile::note_if_unsealed() const {
-  // A node that shares nothing has not looked for a seal.
+  // Only an earlier daemon may have looked for a seal.
   if (is_sealed() || file_->why_unsealed.empty()) return;
   if (bytes() < kWorthSealingBytes || disk_reads * kPageBytes < bytes() / 8) return;
   status_.note(sealing_advice(*file_));
@@ -82,35 +87,57 @@ void MappedFile::on_writer() {
 
 MappedFiles::MappedFiles(Timers& timers, FileAccess& access, Quota& quota,
                          TableBudget::Account& tables, JobStatus& status, KernelFileUsers& users,
-                         RecentFiles& recent, FileHooks hooks)
+                         ImageCatalog& images, RecentFiles& recent, FileHooks hooks)
     : timers_(timers),
       access_(access),
       quota_(quota),
       tables_(tables),
       status_(status),
       users_(users),
+      images_(images),
       hooks_(std::move(hooks)),
       recent_(recent) {}
 
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
-void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> done) {
-  const Prepared paged = lifetime_.guard(
-      [this, done](const std::shared_ptr<OfferedFile>& file) { done({.paged = open(file)}); });
-  if (bytes == 0 ||
-      (bytes / kPageBytes > quota_.limit() && !is_free_to_map(offer.file.get(), quota_))) {
-    return access_.prepare_for_mapping(offer, paged);
-  }
-  auto examined = [this, bytes, paged, done = std::move(done)](const auto& file) {
-    if (!file->why_not.empty()) return paged(file);
-    if (const auto left = leave(*file, bytes)) {
-      // The program's descriptor has its locks, which must go as soon as the program closes it.
-      access_.close_after_use(file, lifetime_.guard([done, left] { done({.left = left}); }));
-      return;
-    }
-    Offer again{std::move(file->shown), std::move(file->shown_seal)};
-    access_.prepare_for_mapping(again, paged);
+// A local index that fits has one copy already, in the page cache, and spares no server.
+void MappedFiles::offer(Offer offer, size_t bytes, bool wants_image, Decided done) {
+  auto examined = [=, this, is_named = offer.is_named, done = std::move(done)](const auto& file) {
+    const Wish wish{file, bytes, wants_image && file->bytes() >= kMinImageBytes, done};
+    if (!file->why_not.empty()) return done({.paged = open(file, nullptr)});
+    if (!(wish.wants_image && file->is_on_server) && try_to_leave(wish)) return;
+    access_.open_index(file, is_named, lifetime_.guard([this, wish](const auto& index) {
+      index ? page_index(wish, index) : page_other(wish);
+    }));
   };
-  access_.examine(offer, lifetime_.guard(std::move(examined)));
+  access_.examine(std::move(offer), lifetime_.guard(std::move(examined)));
+}
+
+void MappedFiles::page_index(const Wish& wish, const std::shared_ptr<Index>& index) {
+  if (!wish.wants_image) return wish.done({.paged = open(wish.file, index)});
+  const auto opened = [this, wish, index](const auto& image, std::string_view why_not) {
+    if (!image && try_to_leave(wish)) return;
+    if (!image)
+      status_.note(
+          fmt::format("each process has its own copy of {}: {}", wish.file->name, why_not));
+    wish.done({.paged = open(wish.file, index), .image = image});
+  };
+  images_.open(*index, access_.user(), lifetime_.guard(opened));
+}
+
+void MappedFiles::page_other(const Wish& wish) {
+  if (try_to_leave(wish)) return;
+  access_.lease(wish.file, lifetime_.guard([this, done = wish.done](const auto& file) {
+    done({.paged = open(file, nullptr)});
+  }));
+}
+
+bool MappedFiles::try_to_leave(const Wish& wish) {
+  const auto left = wish.bytes > 0 ? leave(*wish.file, wish.bytes) : nullptr;
+  if (!left) return false;
+  // The program's descriptor has its locks, which must go as soon as the program closes it.
+  access_.close_after_use(wish.file,
+                          lifetime_.guard([done = wish.done, left] { done({.left = left}); }));
+  return true;
 }
 // NOLINTEND(*NewDeleteLeaks)
 
@@ -133,7 +160,8 @@ std::shared_ptr<KernelFile> MappedFiles::add_left(const kept::File& file, std::s
   return left;
 }
 
-std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>& file) {
+std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>& file,
+                                              const std::shared_ptr<Index>& index) {
   const auto decline = [&](std::string_view reason) {
     status_.note(fmt::format("{} could not be paged: {}", file->name, reason));
     return nullptr;
@@ -144,12 +172,12 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
     std::erase_if(files_, [](const auto& entry) { return entry.second.expired(); });
     sweep_at_ = 2 * files_.size() + 64;
   }
-  std::weak_ptr<MappedFile>& known = files_[file->id()];
+  std::weak_ptr<MappedFile>& known = files_[{file->id(), index.get()}];
   if (auto mapped = known.lock())
     return mapped->is_wanted() ? decline(file->why_not = OfferedFile::kHasWriter) : mapped;
 
-  const size_t table_bytes = file->seal ? shared_table_bytes(file->bytes())
-                                        : UnsealedPages::table_bytes_for(file->bytes());
+  const size_t table_bytes =
+      index ? shared_table_bytes(file->bytes()) : UnsealedPages::table_bytes_for(file->bytes());
   if (!tables_.has_plenty_for(table_bytes)) recent_.clear();
   if (!tables_.has_plenty_for(table_bytes)) {
     return decline("the user's jobs have mapped more than a node of this size can track");
@@ -158,7 +186,7 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
   if (!ticket) return decline("the user has too many files mapped on this node");
   try {
     auto mapped = share(std::make_unique<MappedFile>(timers_, access_, tables_, status_, file,
-                                                     std::move(ticket), recent_, hooks_));
+                                                     index, std::move(ticket), recent_, hooks_));
     known = mapped;
     return mapped;
   } catch (const std::system_error&) {
@@ -168,10 +196,11 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
 
 std::shared_ptr<MappedFile> MappedFiles::inherit(const kept::Found<kept::File>& earlier) try {
   std::shared_ptr<OfferedFile> file = access_.inherit(earlier);
+  const auto index = file->is_leased ? nullptr : access_.inherit_index(earlier);
   auto mapped =
-      share(std::make_unique<MappedFile>(timers_, access_, tables_, status_, file,
+      share(std::make_unique<MappedFile>(timers_, access_, tables_, status_, file, index,
                                          access_.ticket_for(*file), recent_, hooks_, earlier));
-  files_[file->id()] = mapped;
+  files_[{file->id(), index.get()}] = mapped;
   return mapped;
 } catch (const std::system_error&) {
   throw std::runtime_error(unseen_change_of(earlier.text()));

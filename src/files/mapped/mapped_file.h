@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "files/images/image_catalog.h"
 #include "files/mapped/cut_files.h"
 #include "files/mapped/file_access.h"
 #include "files/mapped/unsealed_pages.h"
@@ -25,18 +26,18 @@ struct FileHooks {
   std::function<void()> leased;
 };
 
-/// A file that a job has mapped read-only. While this exists, a lease keeps writers waiting, or
-/// else the job gets only what matches the seal.
+/// A file that a job has mapped to read it. It is an index, whose content never changes, or else a
+/// lease keeps writers waiting while this exists.
 class MappedFile {
  public:
   /// Throws std::system_error if a writer has appeared. `hooks` outlive it.
   MappedFile(Timers& timers, FileAccess& access, TableBudget::Account& tables, JobStatus& status,
-             std::shared_ptr<OfferedFile> file, DescriptorBudget::Ticket ticket,
-             RecentFiles& recent, const FileHooks& hooks,
+             std::shared_ptr<OfferedFile> file, std::shared_ptr<Index> index,
+             DescriptorBudget::Ticket ticket, RecentFiles& recent, const FileHooks& hooks,
              const std::optional<kept::Estate::Node>& earlier = {});
   ~MappedFile();
 
-  PageSet& pages() { return is_sealed() ? *sealed_ : *unsealed_; }
+  PageSet& pages() { return is_sealed() ? index_->pages() : *unsealed_; }
   kept::Id record() const { return record_.id(); }
   uint64_t bytes() const { return file_->bytes(); }
   const std::string& name() const { return file_->name; }
@@ -66,8 +67,6 @@ class MappedFile {
   void note_if_unsealed() const;
   uint64_t disk_reads = 0;
 
-  const OfferedFile& offered() const { return *file_; }
-
  private:
   void on_writer();
 
@@ -75,6 +74,7 @@ class MappedFile {
   JobStatus& status_;
   DescriptorBudget::Ticket ticket_;
   std::shared_ptr<OfferedFile> file_;
+  std::shared_ptr<Index> index_;
   /// Its action may destroy this file, which a lease's own callback must not.
   Timer writer_appeared_;
   Timer overdue_;
@@ -82,26 +82,31 @@ class MappedFile {
   /// It goes before the lease does.
   kept::Record<kept::File> record_;
   RecentFiles& recent_;
-  /// One of these is set.
-  std::unique_ptr<PageSet> sealed_;
+  /// Null for an index.
   std::unique_ptr<UnsealedPages> unsealed_;
 };
 
 /// The files that one job has mapped, each once however often it is mapped.
 class MappedFiles {
  public:
-  /// One of these is set, or else a note in the job's report says why the file cannot be paged.
+  /// One of the first two is set, or else a note in the job's report says why the file cannot be
+  /// paged.
   struct Answer {
     std::shared_ptr<MappedFile> paged;
     std::shared_ptr<KernelMappings::Mapping> left;
+    /// A paged index may have one.
+    std::shared_ptr<Image> image;
   };
 
+  using Decided = std::function<void(Answer)>;
+
   MappedFiles(Timers& timers, FileAccess& access, Quota& quota, TableBudget::Account& tables,
-              JobStatus& status, KernelFileUsers& users, RecentFiles& recent, FileHooks hooks);
+              JobStatus& status, KernelFileUsers& users, ImageCatalog& images, RecentFiles& recent,
+              FileHooks hooks);
 
   /// Decides about a mapping of `bytes`, where 0 means that it cannot stay the kernel's. `done` is
   /// called later, unless this has been destroyed.
-  void offer(Offer offer, size_t bytes, std::function<void(Answer)> done);
+  void offer(Offer offer, size_t bytes, bool wants_image, Decided done);
   /// Ends the job if a file that it has, or has had, may have changed while it was paged. Call it
   /// after the command has exited, and before its status is confirmed.
   void end_job_if_changed();
@@ -115,7 +120,19 @@ class MappedFiles {
   std::shared_ptr<KernelFile> add_left(const kept::File& file, std::string_view name);
 
  private:
-  std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file);
+  struct Wish {
+    std::shared_ptr<OfferedFile> file;
+    size_t bytes;
+    bool wants_image;
+    Decided done;
+  };
+
+  void page_index(const Wish& wish, const std::shared_ptr<Index>& index);
+  void page_other(const Wish& wish);
+  /// False unless it fits.
+  bool try_to_leave(const Wish& wish);
+  std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file,
+                                   const std::shared_ptr<Index>& index);
   std::shared_ptr<KernelMappings::Mapping> leave(const OfferedFile& file, size_t bytes);
   /// Lets no file go, and with it the evidence, that may have changed.
   std::shared_ptr<MappedFile> share(std::unique_ptr<MappedFile> file);
@@ -126,9 +143,10 @@ class MappedFiles {
   TableBudget::Account& tables_;
   JobStatus& status_;
   KernelFileUsers& users_;
+  ImageCatalog& images_;
   FileHooks hooks_;
   RecentFiles& recent_;
-  std::map<OfferedFile::Id, std::weak_ptr<MappedFile>> files_;
+  std::map<std::pair<OfferedFile::Id, const Index*>, std::weak_ptr<MappedFile>> files_;
   size_t sweep_at_ = 64;
   /// No process has these any more. Their records tell a holder or a next daemon of the change.
   std::vector<std::unique_ptr<MappedFile>> changed_;

@@ -52,24 +52,15 @@ void OfferedFile::examine() {
   require(bytes() > 0, "it is empty");
 }
 
-void OfferedFile::find_seal(Seal::Trust trust) try {
-  seal.emplace(shown.get(), trust, std::move(shown_seal));
-} catch (const std::runtime_error& error) {
-  why_unsealed = error.what();
+why_unsealed = error.what();
 }
 
 void OfferedFile::secure(const FileDisk& disk) {
-  require(!seal || seal->file() == FileIdentity::of(status), kJustChanged);
   shown_seal = {};
   const FileSystem system(shown.get());
   if (!system.shows_every_writer()) {
-    if (!seal) {
-      throw std::runtime_error("its file system can hide a writer, so it needs a seal, and " +
-                               why_unsealed);
-    }
-    content = disk.reopen(shown.get());
-    for_job = std::move(shown);
-    return;
+    throw std::runtime_error("its file system can hide a writer, so it needs a seal, and " +
+                             why_unsealed);
   }
   Fd ours = with_lease(disk.reopen(open_anew(shown).get()), getpid());
   Fd jobs = open_anew(shown);
@@ -80,11 +71,6 @@ void OfferedFile::secure(const FileDisk& disk) {
   for_job = std::move(jobs);
   is_leased = true;
   shown = {};
-}
-
-void OfferedFile::drop_leases() {
-  if (!std::exchange(is_leased, false)) return;
-  for (const Fd* each : {&content, &for_job}) fcntl(each->get(), F_SETLEASE, F_UNLCK);
 }
 
 bool OfferedFile::has_changed() const try {
@@ -102,7 +88,7 @@ std::string OfferedFile::damage() const {
 
 // No lease keeps the times from being set. They count only for a read that outlasts the lease.
 bool OfferedFile::is_unchanged() const {
-  struct stat now {};
+  struct stat now{};
   return is_leased &&
          (has_kept_writers_out(content.get(), bytes()) ||
           (fstat(content.get(), &now) == 0 && FileIdentity::of(now) == FileIdentity::of(status)));

@@ -2,7 +2,6 @@
 
 #include <sys/stat.h>
 
-#include <optional>
 #include <string>
 
 #include "seal/seal.h"
@@ -22,12 +21,8 @@ struct OfferedFile {
 
   /// Each of these throws an exception whose message is a clause about the file.
   void examine();
-  void find_seal(Seal::Trust trust);
-  /// Leases it where a lease can be trusted. Elsewhere it needs a seal.
+  /// Leases it where a lease can be trusted. Elsewhere it must be an index.
   void secure(const FileDisk& disk);
-
-  /// It waits for no server.
-  void drop_leases();
 
   /// Whether it has changed since it was examined, or its server no longer knows it.
   bool has_changed() const;
@@ -35,7 +30,7 @@ struct OfferedFile {
   /// Whether its lease shows that it is as it was. It waits for no server.
   bool is_unchanged() const;
   /// How many it has open, once it has been prepared.
-  size_t descriptors() const { return seal ? 3 : 2; }
+  size_t descriptors() const { return is_leased ? 2 : 1; }
   /// Why a job is ended that needs a page which has failed its check.
   std::string damage() const;
   Id id() const { return {status.st_dev, FileIdentity::of(status)}; }
@@ -46,16 +41,16 @@ struct OfferedFile {
   Fd shown_seal;
   /// Set by `examine`.
   std::string name;
-  struct stat status {};
+  struct stat status{};
+  /// Set only for a file that may be an index.
+  bool is_on_server = false;
   /// Set by `secure`: the file opened for the disk, and for the job, which could otherwise choose
-  /// the signal that a lease sends to the daemon. Only the first has one.
+  /// the signal that a lease sends to the daemon. Only the first has one. An index has only the
+  /// second.
   bool is_leased = false;
   Fd content;
   Fd for_job;
-  /// Some of its pages have been read without the seal's check.
-  bool has_damaged_seal = false;
   bool has_true_ctime = false;
-  std::optional<Seal> seal;
   /// The first such message, if any, and why it has no seal that counts.
   std::string why_not;
   std::string why_unsealed;

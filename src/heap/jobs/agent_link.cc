@@ -29,6 +29,12 @@ Fd inherited(const kept::Found<kept::Agent>* earlier, size_t place) {
                             : Fd();
 }
 
+// Each costs the writer about a millisecond, and the process two mappings, so they grow.
+Range block_around(uintptr_t written, size_t earlier_blocks) {
+  const size_t bytes = size_t{256} << (10U + std::min<size_t>(earlier_blocks / 32, 16));
+  return {round_down(written, bytes), round_down(written, bytes) + bytes};
+}
+
 }  // namespace
 
 AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
@@ -234,13 +240,16 @@ bool AgentLink::post_give_back() {
   if (!giving_back_) return false;
   std::vector<Orders::Entry> batch;
   std::shared_ptr<MappedFile> file;
-  for (const Area& area : space_.areas().within(job::kEverywhere)) {
+  for (Area area : space_.areas().within(job::kEverywhere)) {
     if (!area.file || (file && area.file != file)) continue;
-    if (!area.file->is_wanted() && !area.range.overlaps(to_give_back_) &&
-        !area.range.contains(written_))
-      continue;
+    if (!area.file->is_wanted() && !area.range.overlaps(to_give_back_)) {
+      if (!area.range.contains(written_)) continue;
+      if (area.writable) area = area.within(block_around(written_, written_blocks_));
+    }
     file = area.file;
-    const auto task = area.shared ? job::Order::Task::map_shared : job::Order::Task::map_private;
+    using Task = job::Order::Task;
+    const Task own = area.writable ? Task::map_writable : Task::map_private;
+    const Task task = area.shared ? Task::map_shared : own;
     batch.push_back({area.range, area.offset, task});
     if (batch.size() == job::Control::kMaxOrders) break;
   }
@@ -263,6 +272,7 @@ bool AgentLink::post_give_back() {
     if (state == Orders::State::kept)
       fail_unless_dying("a mapped file could not go back to the kernel");
   };
+  if (written_ != 0) ++written_blocks_;
   for (const Orders::Entry& order : batch) listener_.giving_back(order.range);
   orders().post(job::Kind::give_back, std::move(batch), settle, file->fd());
   driver().await_batch();

@@ -54,7 +54,7 @@ class AgentLink final : AgentDriver::Thread {
   /// Gives back the files that writers wait for, and those that overlap `range`. Calls `done`, if
   /// there is one, when none is left.
   void give_back(Range range, std::function<void()> done);
-  /// The same for the file that is mapped at this address.
+  /// The same for the file that is mapped at this address, or a block of it if it may be written.
   void give_back_written(uintptr_t address);
   /// Keeps hooks at their gate, and slows raw calls, until Changes has had its calm moment.
   void make_calm();
@@ -121,6 +121,7 @@ class AgentLink final : AgentDriver::Thread {
   bool giving_back_ = false;
   Range to_give_back_;
   uintptr_t written_ = 0;
+  size_t written_blocks_ = 0;
   std::function<void()> given_back_;
   /// It exists while a stopped process has work for its agent, and a little longer.
   std::optional<LoneThread> lone_agent_;

@@ -53,15 +53,23 @@ int64_t Calls::carry_out(const Call& call) {
 }
 
 int64_t Calls::map_file(const Call& call) {
-  std::shared_ptr<MappedFile> file = std::move(offered);
-  if (!file || file->is_wanted()) return -EAGAIN;
+  const auto has = [&](uint64_t flag) { return (call.value & flag) != 0; };
+  std::shared_ptr<MappedFile> file = offered;
+  std::shared_ptr<Image> image = has(job::Call::kInImage) ? offered_image : nullptr;
+  if (!has(job::Call::kMoreFollows)) {
+    offered.reset();
+    offered_image.reset();
+  }
+  if (!file || file->is_wanted() || (has(job::Call::kInImage) && !image)) return -EAGAIN;
   const uint64_t offset = round_down(call.value, kOsPageBytes);
   const uint64_t end = round_up(file->bytes(), kOsPageBytes);
   if (offset > end || call.range.bytes() > end - offset) return -EINVAL;
   return paging_.map({.range = call.range,
                       .file = std::move(file),
+                      .image = std::move(image),
                       .offset = offset,
-                      .shared = (call.value & job::Call::kSharedMapping) != 0});
+                      .shared = has(job::Call::kSharedMapping),
+                      .writable = has(job::Call::kWritableMapping)});
 }
 
 void Calls::unpin(Range range) {

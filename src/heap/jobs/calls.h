@@ -29,6 +29,7 @@ class Calls {
 
   /// The file for the next `map_file`.
   std::shared_ptr<MappedFile> offered;
+  std::shared_ptr<Image> offered_image;
   pid_t pid = 0;
 
  private:

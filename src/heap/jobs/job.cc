@@ -40,7 +40,7 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
       recent_files_(node.loop.timers(), node.cache.memory, node.cache.owner, parts_.files,
                     parts_.tables),
       files_(node.loop.timers(), parts_.files, parts_.quota, parts_.tables, parts_.status,
-             node.kernel_files, recent_files_,
+             node.kernel_files, node.images, recent_files_,
              {.writer_appeared =
                   [this] {
                     for (const auto& [number, process] : processes_)
@@ -153,17 +153,37 @@ void Job::tell_keeper(const job::Message& message, int fd) {
   runner_->send(message, {}, fd);
 }
 
-void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t bytes) {
+void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, uint64_t number) {
   channel->set_handler([](const Parcel*) {});
-  auto answer = [this, channel = std::move(channel), process, bytes,
-                 shows_seal = seals_.contains(process)](MappedFiles::Answer decided) {
+  const size_t bytes = number & ~job::kNamedIndex;
+  auto answer = [this, channel = std::move(channel), process, bytes](MappedFiles::Answer decided) {
     const auto found = processes_.find(process);
     if (found == processes_.end() || (!decided.paged && !decided.left)) {
       return channel->refuse("the file cannot be paged");
     }
-    found->second->offer(channel, std::move(decided), bytes, shows_seal);
+    found->second->offer(channel, std::move(decided), bytes);
   };
-  files_.offer(with_seal(process, std::move(file)), bytes, std::move(answer));
+  Offer offer = with_seal(process, std::move(file));
+  offer.is_named = (number & job::kNamedIndex) != 0;
+  const auto found = processes_.find(process);
+  if (found == processes_.end() || (!offer.seal && !offer.is_named))
+    return files_.offer(std::move(offer), bytes, false, std::move(answer));
+  // Closing a job's file can wait for its server.
+  ProcessOptions& options = found->second->options();
+  options.when_known(
+      [this, &options, kept = parts_.blocking.keep(std::move(offer)), bytes, answer] {
+        files_.offer(std::move(*kept), bytes, options.is_on(Option::images), answer);
+      });
+}
+
+void Job::send_image(Channel& channel, uint64_t process, uint64_t position) {
+  const auto found = processes_.find(process);
+  const Image* image = found != processes_.end() ? found->second->offered_image() : nullptr;
+  if (image == nullptr || position >= image->files()->bytes())
+    return channel.refuse("the file has no image");
+  const ImageFiles::Place place = image->files()->place_of(position);
+  channel.send({.kind = Kind::accepted, .process = place.offset, .number = place.bytes_left}, {},
+               place.for_jobs);
 }
 
 // The keeper holds each userfaultfd too, so that none closes before its process is dead.

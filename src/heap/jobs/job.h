@@ -45,7 +45,8 @@ class Job final : Process::Family {
   void claim(std::unique_ptr<Channel>& channel, uint64_t process);
   /// Takes the descriptor, for the process's next offer.
   void offer_seal(uint64_t process, Fd& seal);
-  void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t bytes);
+  void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, uint64_t number);
+  void send_image(Channel& channel, uint64_t process, uint64_t position);
   void note(std::string_view text) { parts_.status.note(text); }
   void fail(const std::string& reason);
 

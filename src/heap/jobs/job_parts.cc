@@ -14,7 +14,7 @@ constexpr const char* kTooManyTables =
 JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& sets,
                    const std::function<void(const std::string&)>& fail, const kept::Place& place)
     : blocking(node.blocking, user),
-      files(blocking, node.descriptors, node.leases, node.disk, node.seals),
+      files(blocking, node.descriptors, node.leases, node.disk, node.indexes),
       status(node.counters.paging, fail, place.owner),
       quota(node.cache.memory, node.cache.resident, std::move(caps)),
       scratch(node.loop.timers(), node.cache.memory, node.disk, sets, fail, place),

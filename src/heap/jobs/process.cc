@@ -88,14 +88,11 @@ int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
 }
 
 // An unsealed file must go back at a writer's wish, and nothing could keep a raw call from meeting
-// that. A node that shares nothing has not looked at the seal.
-void Process::offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file, size_t bytes,
-                    bool shows_seal) {
+// that.
+void Process::offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file,
+                    size_t bytes) {
   if (!agent_) return channel->refuse("the file cannot be paged");
-  if (!file.paged || file.paged->is_sealed() ||
-      (shows_seal && file.paged->offered().why_unsealed.empty())) {
-    return accept_offer(*channel, std::move(file));
-  }
+  if (!file.paged || file.paged->is_sealed()) return accept_offer(*channel, std::move(file));
   agent_->code().run([this, channel, file, bytes](bool has_raw_calls) {
     if (!has_raw_calls) return accept_offer(*channel, file);
     status_.note(fmt::format(
@@ -107,11 +104,16 @@ void Process::offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer
 }
 
 void Process::accept_offer(Channel& channel, MappedFiles::Answer file) {
+  const auto accept = [&](job::Mapping mapping, int fd) {
+    channel.send({.kind = job::Kind::accepted, .number = static_cast<uint64_t>(mapping)}, {}, fd);
+  };
   if (file.left) {
-    channel.send({.kind = job::Kind::accepted, .number = 1});
+    accept(job::Mapping::kernels, -1);
     return kernel_mappings_.offer(std::move(file.left));
   }
-  channel.send({.kind = job::Kind::accepted}, {}, file.paged->fd());
+  accept(file.image ? job::Mapping::image : job::Mapping::own_pages, file.paged->fd());
+  if (file.image) options_.tell(Option::images, OptionOutcome::used);
+  calls_.offered_image = std::move(file.image);
   calls_.offered = std::move(file.paged);
   faults().suspect_files();
 }
@@ -214,8 +216,9 @@ void Process::held_faults_served() {
 }
 
 void Process::wrote_to_file(uintptr_t address) {
-  agent_ ? agent_->give_back_written(address)
-         : status_.fail("it wrote to a read-only mapping of a file");
+  agent_
+      ? agent_->give_back_written(address)
+      : status_.fail("a child that it forked behind the C library's back wrote to a mapped file");
 }
 
 void Process::prepare_fork() {

@@ -77,8 +77,8 @@ class Process final : Paging::Listener, AgentLink::Listener {
               const kept::Found<kept::Agent>* earlier = nullptr);
   /// Tells the agent on `channel` whether its new mapping of `bytes` is paged or left to the
   /// kernel.
-  void offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file, size_t bytes,
-             bool shows_seal);
+  void offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file, size_t bytes);
+  const Image* offered_image() const { return calls_.offered_image.get(); }
   /// A writer waits for one of the job's files.
   void give_back_wanted_files();
   /// `pagelend run` has exited, and the process goes on.

@@ -81,9 +81,10 @@ bool Userfault::write_protect(Range range) {
   return ioctl(fd(), UFFDIO_WRITEPROTECT, &request) == 0;
 }
 
-bool Userfault::watch(Range range) {
-  uffdio_register request{.range = kernel_range(range),
-                          .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
+bool Userfault::watch(Range range, uint64_t more_modes) {
+  uffdio_register request{
+      .range = kernel_range(range),
+      .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP | more_modes};
   return ioctl(fd(), UFFDIO_REGISTER, &request) == 0;
 }
 

@@ -28,7 +28,7 @@ class Userfault {
   /// The messages that are waiting, as many as fit.
   std::span<uffd_msg> read(std::span<uffd_msg> room);
 
-  bool watch(Range range);
+  bool watch(Range range, uint64_t more_modes = 0);
   /// The same for writes to what `write_protect` covers, and for no missing page.
   bool watch_writes(Range range);
   bool write_protect(Range range);

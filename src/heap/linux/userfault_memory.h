@@ -30,6 +30,9 @@ class UserfaultMemory final : public ProcessMemory {
     return userfault_.fill(range, bytes.data(), true);
   }
   Filled zero(Range range) override { return userfault_.fill_with_zeros(range); }
+  bool watch_image(Range range) override {
+    return userfault_.watch(range, UFFDIO_REGISTER_MODE_MINOR);
+  }
   Filled map_image(Range range) override { return userfault_.map_image(range); }
   Status unprotect(Range range) override { return userfault_.make_writable(range); }
   void wake(Range range) override { userfault_.wake(range); }

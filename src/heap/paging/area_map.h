@@ -24,6 +24,8 @@ struct Area {
   /// Of `range.start` in the file, and in the image.
   uint64_t offset = 0;
   bool shared = false;
+  /// The program may write to this file, which sends that part back to the kernel.
+  bool writable = false;
   bool wiped_on_fork = false;
   bool omitted_on_fork = false;
 };

@@ -58,7 +58,9 @@ void Faults::serve(const Fault& fault, Charge charge) {
   if (!page) return serve_unknown(fault);
   if (page->use.ordered && !evictor_.recall(page.range())) return hold(fault);
   if (fault.protection && page->source == Page::Source::file) {
-    status_.note("it wrote to a file that it had mapped read-only, which the kernel then refused");
+    if (!space_.areas().find(fault.address)->writable)
+      status_.note(
+          "it wrote to a file that it had mapped read-only, which the kernel then refused");
     listener_.wrote_to_file(fault.address);
     return hold(fault);
   }

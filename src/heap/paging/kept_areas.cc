@@ -12,6 +12,7 @@ kept::Area fields_of(const Area& area) {
           .file = area.file ? area.file->record() : 0,
           .image = area.image ? area.image->record() : 0,
           .shared = area.shared,
+          .writable = area.writable,
           .wiped_on_fork = area.wiped_on_fork,
           .omitted_on_fork = area.omitted_on_fork};
 }
@@ -20,6 +21,7 @@ Area area_of(const kept::Area& fields) {
   return {.range = {fields.start, fields.end},
           .offset = fields.offset,
           .shared = fields.shared,
+          .writable = fields.writable,
           .wiped_on_fork = fields.wiped_on_fork,
           .omitted_on_fork = fields.omitted_on_fork};
 }

@@ -200,7 +200,7 @@ void Paging::ring_back() {
 }
 
 int64_t Paging::map(const Area& area) {
-  if (!memory_.watch(area.range)) return -ENOMEM;
+  if (!(area.image ? memory_.watch_image(area.range) : memory_.watch(area.range))) return -ENOMEM;
   space_.map(area);
   faults_.fresh_mappings().add(area.range);
   return 0;

@@ -137,6 +137,8 @@ class ProcessMemory {
   virtual Filled zero(Range range) = 0;
   /// Maps pages that an image has, write-protected, and wakes nobody. Any thread may call it.
   virtual Filled map_image(Range range) = 0;
+  /// As `watch`, and also for the pages that the image has and the process does not map.
+  virtual bool watch_image(Range range) = 0;
   /// Also wakes the threads that wait to write.
   virtual Status unprotect(Range range) = 0;
   virtual void wake(Range range) = 0;

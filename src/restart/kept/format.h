@@ -246,6 +246,7 @@ struct Area {
   Id file;
   Id image;
   bool shared;
+  bool writable;
   bool wiped_on_fork;
   bool omitted_on_fork;
 };

@@ -18,6 +18,7 @@ class FakeMemory final : public pager::ProcessMemory {
   void withdraw(Client& client) override;
   Filled fill(Range range, Bytes bytes) override { return copy(range, bytes.data(), true, true); }
   Filled zero(Range range) override { return copy(range, nullptr, true, true); }
+  bool watch_image(Range /*range*/) override { return false; }
   Filled map_image(Range /*range*/) override { return {.status = Status::failed}; }
   Status unprotect(Range range) override;
   void wake(Range range) override { process_.wake(range); }

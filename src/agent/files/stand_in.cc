@@ -1,0 +1,84 @@
+#include "agent/files/stand_in.h"
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#include "agent/attaching/link.h"
+#include "agent/hooks/core_limit.h"
+
+namespace pagelend::agent {
+namespace {
+
+using job::Call;
+
+/// What one stand-in maps. An image consists of several files.
+struct Source {
+  /// Negative for anonymous memory.
+  int image = -1;
+  uint64_t offset = 0;
+  size_t bytes = 0;
+};
+
+// A process without room for the descriptor gets pages of its own.
+Source source_for(uint64_t offset, size_t bytes) {
+  const Link::Received answer = ask_node([&](const Link& link) {
+    link.send({.kind = job::Kind::want_image, .process = process->number, .number = offset});
+    return link.receive();
+  });
+  if (answer.fd < 0) return {.bytes = bytes};
+  return {answer.fd, answer.message.process, std::min(answer.message.number, bytes)};
+}
+
+// Only writable memory can be moved out. Its pages are write-protected all the same, but it would
+// count against a limit on the program's data.
+bool may_add_data() {
+  rlimit data{};
+  sys(SYS_getrlimit, RLIMIT_DATA, &data);
+  return data.rlim_cur == RLIM_INFINITY;
+}
+
+// It is set up elsewhere and moved into place, so that no thread can see it empty.
+long place(const Session& session, Range range, const Source& source, uint64_t value) {
+  const bool is_image = source.image >= 0;
+  const long spare = sys(SYS_mmap, 0, range.bytes(), PROT_NONE,
+                         MAP_PRIVATE | MAP_NORESERVE | (is_image ? 0 : MAP_ANONYMOUS), source.image,
+                         source.offset);
+  if (is_image) sys(SYS_close, source.image);
+  if (failed(spare)) return -ENOMEM;
+  const Range from = pages_at(spare, range.bytes());
+  // After a raw mlockall it is locked, and the kernel would fill it with zeros once it has access.
+  if (failed(advise(from, MADV_DONTNEED))) sys(SYS_munlock, spare, from.bytes());
+  const bool writable = (value & Call::kWritableMapping) != 0 || (!is_image && may_add_data());
+  long paged = sys(SYS_mprotect, spare, from.bytes(), PROT_READ | (writable ? PROT_WRITE : 0));
+  if (paged == 0)
+    paged = session.call(Call::Kind::map_file, from, value | (is_image ? Call::kInImage : 0));
+  if (paged == 0) withhold_core(session);
+  session.change_layout(from, range, [=] {
+    // A debugger that looked before the node had the range has left zeros there.
+    const bool moved = paged == 0 && !failed(advise(from, MADV_DONTNEED)) && !is_orphan() &&
+                       !failed(sys(SYS_mremap, spare, from.bytes(), from.bytes(),
+                                   MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
+    return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
+  });
+  if (paged == 0 && !has_paged_a_file.exchange(true)) session.call(Call::Kind::wake_agent, {});
+  return paged;
+}
+
+}  // namespace
+
+long place_stand_in(const Session& session, const FileMapping& file, bool has_image) {
+  const uint64_t kind =
+      (file.shared ? Call::kSharedMapping : 0) | (file.writable ? Call::kWritableMapping : 0);
+  long result = 0;
+  for (Range rest = file.range; !rest.empty() && result == 0;) {
+    const uint64_t offset = file.offset + (rest.start - file.range.start);
+    const Source source =
+        has_image ? source_for(offset, rest.bytes()) : Source{.bytes = rest.bytes()};
+    const Range part = pages_at(rest.start, source.bytes);
+    rest.start = part.end;
+    result = place(session, part, source, offset | kind | (rest.empty() ? 0 : Call::kMoreFollows));
+  }
+  return result;
+}
+
+}  // namespace pagelend::agent
