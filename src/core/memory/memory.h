@@ -50,7 +50,7 @@ class Memory {
   class Guest {
    public:
     /// Each may use only what those before it leave.
-    enum class Rank : uint8_t { hosted, replicas, victims };
+    enum class Rank : uint8_t { hosted, replicas, victims, images };
 
     Guest(const Guest&) = delete;
     Guest& operator=(const Guest&) = delete;
@@ -212,7 +212,7 @@ class Memory {
   std::deque<Waiter> waiters_;
   /// This many of the first came by `charge_ahead`.
   ptrdiff_t waiters_ahead_ = 0;
-  std::array<Guest*, 3> guests_{};
+  std::array<Guest*, 4> guests_{};
   std::vector<Watcher*> watchers_;
   Timer wake_waiters_;
   Arena frames_;

@@ -19,7 +19,9 @@ constexpr Duration kMaxWait = 1s;
 
 Image::Claim::Claim(std::shared_ptr<Image> image, PageIndex index, Client& client, uint64_t key)
     : image_(std::move(image)), index_(index), client_(client), key_(key) {
-  ++image_->pages_[index_].claims;
+  PageState& state = image_->pages_[index_];
+  ++state.claims;
+  image_->set_spare(state, false);
 }
 
 Image::Claim::~Claim() {
@@ -57,6 +59,7 @@ void Image::Claim::publish() {
   PageState& state = image_->pages_[index_];
   if (state.resident) return;
   state.resident = true;
+  ++image_->arrivals_;
   if (const auto queue = image_->queues_.find(index_); queue != image_->queues_.end()) {
     queue.value().fetcher = nullptr;
     if (queue->second.waiters.empty())
@@ -118,6 +121,7 @@ Image::Eviction Image::evict(PageIndex index) {
   if (state.leaving) return Eviction::started;
   if (state.claims > 0) return Eviction::claimed;
   state.leaving = true;
+  set_spare(state, false);
   victims_.push_back(index);
   settle_.soon();
   return Eviction::started;
@@ -128,15 +132,38 @@ void Image::look_at(PageIndex index) {
   settle_.soon();
 }
 
+void Image::set_spare(PageState& state, bool spare) {
+  if (state.spare != spare) spare ? ++spares_ : --spares_;
+  state.spare = spare;
+}
+
+size_t Image::drop_spares(size_t pages) {
+  const size_t left = spares_ - (pages = std::min(pages, spares_));
+  for (; spares_ > left; hand_ = (hand_ + 1) % (files_->bytes() / kPageBytes)) {
+    if (state_of(hand_).spare) evict(hand_);
+  }
+  return pages;
+}
+
+void Image::mapped(PageIndex index) {
+  PageState& state = pages_[index];
+  set_spare(state, false);
+  if (state.holders == 0) look_at(index);
+}
+
 void Image::settle() {
+  const size_t spares_before = spares_;
   for (const PageIndex index : std::exchange(changed_, {})) {
     resume_waiters(index);
     const PageState state = state_of(index);
     if (!has(index) || state.holders > 0 || state.claims > 0) continue;
     if (std::ranges::any_of(mappers_, [&](Mapper* each) { return each->hold(index, false); }))
       continue;
-    evict(index);
+    const auto maps = [index](const Mapper* each) { return each->maps(index); };
+    spares_grew_&& std::ranges::none_of(mappers_, maps) ? set_spare(pages_[index], true)
+                                                        : void(evict(index));
   }
+  if (spares_ > spares_before) spares_grew_();
   punch(std::exchange(victims_, {}));
 }
 

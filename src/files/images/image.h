@@ -28,6 +28,7 @@ class Image {
     virtual void gone(PageIndex index) = 0;
     /// Becomes the holder of the page, if it maps it and has room for it.
     virtual bool hold(PageIndex index, bool is_demanded) = 0;
+    virtual bool maps(PageIndex index) const = 0;
     /// The Claim::Client of its process.
     virtual const void* client() const = 0;
 
@@ -91,6 +92,17 @@ class Image {
   /// Unless another mapper takes the page over, it goes.
   void remove_holder(PageIndex index);
 
+  /// From now on, a page that no process maps stays as a spare: it is charged to nobody, and has a
+  /// new holder once it is mapped again. `grew` is called when there are more.
+  void keep_spares(std::function<void()> grew) { spares_grew_ = std::move(grew); }
+  size_t spares() const { return spares_; }
+  /// Drops up to this many, and gives how many.
+  size_t drop_spares(size_t pages);
+  /// For a page that it has, which a process has just mapped on the loop's thread.
+  void mapped(PageIndex index);
+  /// How many pages have been fetched into it.
+  size_t arrivals() const { return arrivals_; }
+
   enum class Eviction : uint8_t { started, claimed, absent };
   /// For the holder. Once it has started, Mapper::gone follows.
   Eviction evict(PageIndex index);
@@ -98,7 +110,8 @@ class Image {
  private:
   struct PageState {
     uint16_t claims = 0;
-    uint16_t holders : 14 = 0;
+    uint16_t holders : 13 = 0;
+    bool spare : 1 = false;
     bool resident : 1 = false;
     bool leaving : 1 = false;
   };
@@ -111,6 +124,7 @@ class Image {
 
   PageState state_of(PageIndex index) const;
   void look_at(PageIndex index);
+  void set_spare(PageState& state, bool spare);
   void settle();
   void resume_waiters(PageIndex index);
   void punch(std::vector<PageIndex> pages);
@@ -127,6 +141,11 @@ class Image {
   /// What `settle` has to do, at the end of the loop's turn.
   std::vector<PageIndex> changed_;
   std::vector<PageIndex> victims_;
+  std::function<void()> spares_grew_;
+  size_t spares_ = 0;
+  /// Where the search for spares stands.
+  PageIndex hand_ = 0;
+  size_t arrivals_ = 0;
   Timer settle_;
   Timer end_long_waits_;
   Lifetime lifetime_;

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kPunchers = 4;
 /// An empty image takes a 512th of its size, so this is a 32nd of the node's memory.
 constexpr uint64_t kMaxMemories = 16;
+/// Each takes some of its first user's descriptors.
+constexpr size_t kMaxWarm = 8;
 
 struct Making {
   std::unique_ptr<ImageFiles> files;
@@ -18,7 +20,8 @@ struct Making {
 
 ImageCatalog::ImageCatalog(EventLoop& loop, BlockingPool& blocking, DescriptorBudget& descriptors,
                            Memory& memory, ResidentSet& resident)
-    : loop_(loop),
+    : Guest(memory, Rank::images),
+      loop_(loop),
       blocking_(blocking),
       descriptors_(descriptors),
       memory_(memory),
@@ -37,8 +40,29 @@ void ImageCatalog::open(const Index& index, uid_t user, Opened done) {
   if (entry.waiting.size() == 1) make_image(content, round_up(index.bytes(), kPageBytes), user);
 }
 
+void ImageCatalog::keep_warm(const std::shared_ptr<Image>& image) {
+  image->keep_spares([this] { give_way(); });
+  std::erase(warm_, image);
+  warm_.push_back(image);
+  if (warm_.size() <= kMaxWarm) return;
+  warm_.front()->keep_spares({});
+  warm_.front()->drop_spares(SIZE_MAX);
+  warm_.erase(warm_.begin());
+}
+
+// Punching takes a moment, so an eighth of the node stays free of spares.
+void ImageCatalog::give_way() {
+  size_t spares = 0;
+  for (const auto& image : warm_) spares += image->spares();
+  if (spares == 0 || spares + memory_.limit() / 8 <= memory_.unused()) return;
+  size_t surplus = spares + memory_.limit() / 8 - memory_.unused() + kRunPages;
+  for (const auto& image : warm_) surplus -= image->drop_spares(surplus);
+}
+
 void ImageCatalog::make_image(const std::string& content, uint64_t bytes, uid_t user) {
   const size_t overhead = ImageFiles::overhead_bytes(bytes) / kPageBytes;
+  if (overhead_ + overhead > memory_.limit() * kMaxMemories / 1024)
+    std::erase_if(warm_, [](const auto& image) { return image.use_count() == 1; });
   if (overhead_ + overhead > memory_.limit() * kMaxMemories / 512) {
     return made(content, nullptr,
                 "the files that are shared would be over 16 times the node's memory");

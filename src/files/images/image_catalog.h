@@ -10,7 +10,7 @@
 namespace pagelend::pager {
 
 /// A node's images, one for each content.
-class ImageCatalog {
+class ImageCatalog final : Memory::Guest {
  public:
   /// Without an image, `why_not` is a clause.
   using Opened = std::function<void(const std::shared_ptr<Image>&, std::string_view why_not)>;
@@ -20,6 +20,8 @@ class ImageCatalog {
 
   /// For a user who has opened the index. `done` may be called before this returns.
   void open(const Index& index, uid_t user, Opened done);
+  /// Its pages outlast their readers while the node has memory to spare, as in a page cache.
+  void keep_warm(const std::shared_ptr<Image>& image);
   /// Takes over an earlier daemon's image, without its pages. Throws std::runtime_error.
   std::shared_ptr<Image> inherit(const kept::Found<kept::Image>& earlier);
 
@@ -30,6 +32,7 @@ class ImageCatalog {
     std::weak_ptr<Image> image;
   };
 
+  void give_way() override;
   void make_image(const std::string& content, uint64_t bytes, uid_t user);
   /// Counts the overhead, and gives what releases it once it has been charged.
   std::function<void(void*)> count_overhead(size_t pages, DescriptorBudget::Ticket ticket);
@@ -48,6 +51,8 @@ class ImageCatalog {
   /// The pages that all images take while they are empty.
   size_t overhead_ = 0;
   Workers punchers_;
+  /// The least recently opened comes first.
+  std::vector<std::shared_ptr<Image>> warm_;
   Lifetime lifetime_;
 };
 

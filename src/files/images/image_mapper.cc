@@ -2,13 +2,15 @@
 
 namespace pagelend::pager {
 
-ImageMapper::ImageMapper(std::shared_ptr<Image> image, AddressSpace& space, Loader& loader,
-                         Slicer& slicer, JobStatus& status)
+ImageMapper::ImageMapper(std::shared_ptr<Image> image, const Parts& parts)
     : image_(std::move(image)),
-      space_(space),
-      loader_(loader),
-      status_(status),
-      catch_up_(slicer, [this] { catch_up(); }) {
+      quota_(parts.quota),
+      memory_(parts.memory),
+      space_(parts.space),
+      loader_(parts.loader),
+      status_(parts.status),
+      catch_up_(parts.slicer, [this] { catch_up(); }),
+      fill_(parts.slicer.timers(), [this] { fill(); }) {
   image_->add(*this);
 }
 
@@ -47,20 +49,54 @@ void ImageMapper::set_areas(std::span<const Area> areas) {
   for (Span& span : spans_) span.reach = reach = std::max(reach, span.offset + span.range.bytes());
 }
 
-// It may be a while behind, so the loader looks at each page's entry again.
 void ImageMapper::catch_up() {
-  constexpr size_t kMostMapped = 64;
-  size_t mapped = 0;
-  for (size_t left = kSlicePages;
-       left > 0 && mapped < kMostMapped && !behind_.empty() && !loader_.paused(); --left) {
+  for (size_t done = 0; done < kSlicePages / 4 && !behind_.empty() && !loader_.paused();) {
     Area& rest = behind_.back();
-    if (image_->has(static_cast<PageIndex>(rest.offset / kPageBytes))) {
-      mapped += loader_.map_if_resident(rest.range.start) ? 1 : 0;
-    }
-    rest = rest.within({rest.range.start + kPageBytes - rest.offset % kPageBytes, rest.range.end});
+    uintptr_t next = rest.range.start + kPageBytes - rest.offset % kPageBytes;
+    if (image_->has(static_cast<PageIndex>(rest.offset / kPageBytes)))
+      next = std::max(next, map_run(rest.range));
+    done += (next - rest.range.start) / kPageBytes;
+    rest = rest.within({next, rest.range.end});
     if (rest.range.empty()) behind_.pop_back();
   }
   if (!behind_.empty() && !loader_.paused()) catch_up_.ask();
+}
+
+// No punch can begin before this returns. If the kernel refuses, faults show that.
+uintptr_t ImageMapper::map_run(Range range) {
+  Range run{range.start, range.start};
+  if (!loader_.is_worth_prefetching(range.start)) return run.end;
+  for (PageRef page = space_.page_at(range.start);
+       page && page.chunk->image == image_ && page->state == Page::State::absent &&
+       image_->has(page.file_page());
+       page = page.next()) {
+    run.end = loader_.expect_mapping(page).range.end;
+    image_->mapped(page.file_page());
+  }
+  if (!run.empty()) memory_.map_image(run);
+  return run.end;
+}
+
+// A program that reads its index begins with its memory full of it. One that maps it would wait for
+// each of those pages in turn, or with lines never get them. This takes no disk and evicts nothing.
+void ImageMapper::fill() {
+  constexpr size_t kMostUnderWay = 256;
+  const auto pages = static_cast<PageIndex>(image_->files()->bytes() / kPageBytes);
+  if (filled_ == pages || quota_.spare() < quota_.limit() / 16 + kMostUnderWay) return;
+  fill_.start_in(200us);
+  if (loader_.paused() || loader_.under_way() > kMostUnderWay / 2) return;
+  std::vector<uintptr_t> addresses;
+  for (size_t left = kMostUnderWay / 2; left > 0 && filled_ < pages; --left) {
+    any_address(filled_++, [&](uintptr_t address) {
+      addresses.push_back(address);
+      return true;
+    });
+  }
+  loader_.prefetch(addresses, Urgency::guess);
+}
+
+bool ImageMapper::maps(PageIndex index) const {
+  return any_entry(index, [](PageRef /*page*/) { return true; });
 }
 
 void ImageMapper::go_on() {
@@ -69,6 +105,11 @@ void ImageMapper::go_on() {
 
 // If the page never gets there, a fault shows that.
 void ImageMapper::expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) {
+  // An index that is barely used is barely read.
+  if (image_->arrivals() >= std::max<size_t>(512, image_->files()->bytes() / kPageBytes / 256) &&
+      !std::exchange(has_begun_filling_, true)) {
+    fill_.soon();
+  }
   if (loader_.paused()) return;
   any_address(index, [&](uintptr_t address) {
     const PageRef page = space_.page_at(address);

@@ -8,8 +8,17 @@ namespace pagelend::pager {
 /// Keeps one process's page table in step with one image that it maps.
 class ImageMapper final : Image::Mapper {
  public:
-  ImageMapper(std::shared_ptr<Image> image, AddressSpace& space, Loader& loader, Slicer& slicer,
-              JobStatus& status);
+  /// Those of the process and its job.
+  struct Parts {
+    Slicer& slicer;
+    const Quota& quota;
+    JobStatus& status;
+    AddressSpace& space;
+    ProcessMemory& memory;
+    Loader& loader;
+  };
+
+  ImageMapper(std::shared_ptr<Image> image, const Parts& parts);
   ImageMapper(const ImageMapper&) = delete;
   ImageMapper& operator=(const ImageMapper&) = delete;
   ~ImageMapper() override { image_->remove(*this); }
@@ -28,6 +37,10 @@ class ImageMapper final : Image::Mapper {
   };
 
   void catch_up();
+  /// Gives where the run of pages ends that it has mapped at the start of `range`.
+  uintptr_t map_run(Range range);
+  void fill();
+  bool maps(PageIndex index) const override;
   void expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) override;
   void gone(PageIndex index) override;
   bool hold(PageIndex index, bool is_demanded) override;
@@ -40,6 +53,8 @@ class ImageMapper final : Image::Mapper {
   bool any_entry(PageIndex index, Visit visit) const;
 
   std::shared_ptr<Image> image_;
+  const Quota& quota_;
+  ProcessMemory& memory_;
   AddressSpace& space_;
   Loader& loader_;
   JobStatus& status_;
@@ -48,6 +63,9 @@ class ImageMapper final : Image::Mapper {
   /// Where the image may have pages that the process has not been given yet.
   std::vector<Area> behind_;
   SlicedTask catch_up_;
+  bool has_begun_filling_ = false;
+  PageIndex filled_ = 0;
+  Timer fill_;
 };
 
 }  // namespace pagelend::pager

@@ -15,8 +15,7 @@ void ProcessImages::update_mappers() {
   }
   std::erase_if(mappers_, [&](const auto& entry) { return !by_image.contains(entry.first); });
   for (const auto& [image, areas] : by_image) {
-    mappers_.try_emplace(image, areas.front().image, space_, loader_, slicer_, status_)
-        .first->second.set_areas(areas);
+    mappers_.try_emplace(image, areas.front().image, parts_).first->second.set_areas(areas);
   }
 }
 

@@ -7,8 +7,7 @@ namespace pagelend::pager {
 /// The images that one process maps.
 class ProcessImages {
  public:
-  ProcessImages(Slicer& slicer, AddressSpace& space, Loader& loader, JobStatus& status)
-      : slicer_(slicer), space_(space), loader_(loader), status_(status) {}
+  explicit ProcessImages(const ImageMapper::Parts& parts) : parts_(parts) {}
 
   /// Call it after the process's areas have changed.
   void follow_areas();
@@ -16,10 +15,7 @@ class ProcessImages {
  private:
   void update_mappers();
 
-  Slicer& slicer_;
-  AddressSpace& space_;
-  Loader& loader_;
-  JobStatus& status_;
+  ImageMapper::Parts parts_;
   uint64_t followed_version_ = 0;
   std::map<const Image*, ImageMapper> mappers_;
 };

@@ -119,6 +119,7 @@ void MappedFiles::page_index(const Wish& wish, const std::shared_ptr<Index>& ind
     if (!image)
       status_.note(
           fmt::format("each process has its own copy of {}: {}", wish.file->name, why_not));
+    if (image && wish.file->is_on_server) images_.keep_warm(image);
     wish.done({.paged = open(wish.file, index), .image = image});
   };
   images_.open(*index, access_.user(), lifetime_.guard(opened));

@@ -52,9 +52,6 @@ void OfferedFile::examine() {
   require(bytes() > 0, "it is empty");
 }
 
-why_unsealed = error.what();
-}
-
 void OfferedFile::secure(const FileDisk& disk) {
   shown_seal = {};
   const FileSystem system(shown.get());

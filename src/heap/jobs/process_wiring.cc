@@ -39,7 +39,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
       options_(job.blocking, job.programs),
       ahead_pages_(node.loop.timers(), job.quota, space_, memory_, loader(),
                    node.cache.epochs.placement()),
-      images_(node.slicer, space_, loader(), job.status),
+      images_({node.slicer, job.quota, job.status, space_, memory_, loader()}),
       review_(node.loop.timers(), [this] { review(); }),
       read_again_(node.loop.timers(), [this] { set_reading(true); }) {
   memory_.record().set_owner(record_.id());
