@@ -76,6 +76,9 @@ struct Call {
     search,     ///< The range has been discarded, but the kernel may have kept some of its pages.
     has_locks,  ///< Gives 1 if any of the process's memory is locked.
     unpin,      ///< Ends the pins of the pages that lie wholly in the range.
+    /// A file is about to be read into the range, and `value` is a ReadSource. With an empty range,
+    /// the node opens no such file any more. Gives -ENOTSUP if it wants no further notes.
+    note_read,
   };
   /// The value of `map` for static data, which may have been written already.
   static constexpr uint64_t kHasContent = 1;
@@ -99,6 +102,13 @@ struct Call {
   uint64_t value;
   /// A negative errno for a failure.
   int64_t result;
+};
+
+struct ReadSource {
+  uint64_t position : 47;
+  uint64_t fd : 16;
+  /// As an index.
+  uint64_t is_named : 1;
 };
 
 /// One page to evict, or one mapping to give back.

@@ -207,7 +207,6 @@ void enter_job(int count, char** arguments, char** environment) {
   sys(SYS_close, device);
   step_aside_for_apptainer(arguments, environment);
   note_self_sizing(arguments, environment);
-  imports_files = is_named_importer(environment);
   const Redirect execs[] = {redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
                             redirect<on_execveat>("execveat")};
   const Redirect others[] = {

@@ -15,8 +15,6 @@ namespace pagelend::job {
 inline constexpr const char* kSocketName = "jobs.sock";
 /// Holds the job's token, in hexadecimal, in the environment of each of its processes.
 inline constexpr const char* kTokenVariable = "PAGELEND_JOB";
-/// Has the names of the programs that may import, as in `name_fits`. A slash follows each.
-inline constexpr const char* kImportersVariable = "PAGELEND_IMPORTERS";
 inline constexpr uint32_t kProtocolVersion = 6;
 /// A daemon that dies leaves a request unanswered, which is then made again for the next one.
 inline constexpr int kMaxAttempts = 16;

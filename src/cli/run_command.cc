@@ -158,7 +158,6 @@ int run(const RunOptions& options, bool& has_started) {
   Supervisor supervisor(run_dir, cap_bytes, launch.has_agent(), description + '\0' + rules_text);
   const Fd file = open_report(options);
   has_started = true;
-  name_importers(rules);
   launch.take_timers();
   Supervisor::Ending ending = supervisor.run(launch);
   nlohmann::json report = nlohmann::json::parse(ending.report.empty() ? "{}" : ending.report);

@@ -26,12 +26,7 @@ OptionRule for_every_other() {
   // table and never reads or copies its code. See journal/lines-off-by-default.md.
   rule.settings[Option::lines] = Setting::off;
   rule.settings[Option::images] = Setting::on;
-  // With imports, a long read of a sealed file shares the cluster's one copy of it. Forty bwa jobs
-  // then held 1.4 times their index in shared pages, and not a copy each. They are off because they
-  // add 3 s to a job on a node of 512 MB, and because such a read is many system calls, between
-  // which an unusual program goes wrong. Turn them on for many jobs that simply load one index from
-  // a local disk. See journal/imports-off-by-default.md.
-  rule.settings[Option::imports] = Setting::off;
+  rule.settings[Option::imports] = Setting::on;
   return rule;
 }
 

@@ -3,7 +3,7 @@ pagelend_library(pagelend_pager pagelend_admin pagelend_ahead pagelend_config pa
 add_dependencies(pagelend_pager pagelend_agent)
 
 # A process owns its mapped files and its lines, and they use its page tables.
-file(GLOB_RECURSE sources CONFIGURE_DEPENDS ../files/images/*.cc
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS ../files/images/*.cc ../files/imports/*.cc
      ../files/mapped/*.cc ../files/indexes/*.cc ../files/reads/*.cc ../ahead/lines/*.cc)
 target_sources(pagelend_pager PRIVATE ${sources})
 

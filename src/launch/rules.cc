@@ -6,7 +6,6 @@
 
 #include <CLI/CLI.hpp>
 
-#include "agent/protocol.h"
 #include "config/default_options.h"
 #include "config/programs_file.h"
 
@@ -20,7 +19,7 @@ constexpr ByOption<const char*> kHelp{{
     "always (default: auto for listed programs, such as kraken2, and else off)",
     "Runs ahead of its waiting threads, to fetch their next pages (default: on)",
     "Shares one resident copy of a mapped index with other processes (default: on)",
-    "Shares a sealed file that it reads into its heap with the cluster (default: off)",
+    "Lends an index that it reads into its heap once for all jobs (default: on)",
 }};
 
 std::string variable(const char* name) {
@@ -75,18 +74,6 @@ OptionRules RunRules::gather(const Target& target) const {
   for (const OptionRules& more : {users_rules(), target.programs(), default_rules()})
     rules.insert(rules.end(), more.begin(), more.end());
   return rules;
-}
-
-void name_importers(const OptionRules& rules) {
-  std::string names;
-  for (const OptionRule& rule : rules) {
-    const Setting setting = rule.settings[Option::imports];
-    if (setting == Setting::on)
-      names += rule.is_for_all() ? "*/" : fmt::format("{}/", fmt::join(rule.names, "/"));
-    if (setting != Setting::unset && rule.is_for_all()) break;
-  }
-  names.empty() ? unsetenv(job::kImportersVariable)
-                : setenv(job::kImportersVariable, names.c_str(), 1);
 }
 
 }  // namespace pagelend

@@ -18,8 +18,4 @@ class RunRules {
   ByOption<std::string> words_;
 };
 
-/// Tells agents, through the environment, which programs may import. They must leave the reads of
-/// any other alone before they have met the node.
-void name_importers(const OptionRules& rules);
-
 }  // namespace pagelend

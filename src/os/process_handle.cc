@@ -143,4 +143,8 @@ bool ProcessHandle::is_users(pid_t thread) const {
          is_in_namespace_of(thread, user_);
 }
 
+Fd ProcessHandle::descriptor(int number) const {
+  return Fd(static_cast<int>(syscall(SYS_pidfd_getfd, fd(), number, 0)));
+}
+
 }  // namespace pagelend

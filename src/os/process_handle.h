@@ -33,6 +33,8 @@ class ProcessHandle {
   /// Whatever is learnt by it counts only if the process has not gone afterwards.
   pid_t pid() const { return pid_; }
   uid_t user() const { return user_; }
+  /// A copy of one of its descriptors, or none.
+  Fd descriptor(int number) const;
   int fd() const { return shared_ ? shared_->pidfd.get() : -1; }
 
   /// Names a thread that ends only with the process or its program, by the id that it knows itself

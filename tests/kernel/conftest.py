@@ -20,7 +20,6 @@ if os.environ.get("THROW_AWAY_MACHINE"):
     # Every job here mostly waits, and would say so on standard error.
     os.environ["PAGELEND_ADVICE"] = "off"
     # Only test_nfs.py has sealed files, and it is about their imports too.
-    os.environ["PAGELEND_IMPORTS"] = "on"
 else:
     collect_ignore_glob = ["*"]
 

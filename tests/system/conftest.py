@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import re
 import pwd
 import shutil
 import subprocess
@@ -21,14 +20,6 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 os.environ["PAGELEND_ADVICE"] = "off"
 # The options of whoever runs the tests must not count.
 os.environ["XDG_CONFIG_HOME"] = "/nonexistent"
-# These need images or imports, which are being written anew.
-AWAITED = re.compile(r"test_(sharing_heap|long_reads)\.py|a_heap_that_was_read_from_it")
-
-
-@pytest.fixture(autouse=True)
-def skip_if_awaited(request):
-    if AWAITED.search(request.node.nodeid):
-        pytest.skip("needs images or imports")
 
 
 @pytest.fixture(scope="session")

@@ -50,7 +50,7 @@ def test_a_heap_that_was_read_from_it_stays(cluster, index, regrown):
         os.truncate(index, SIZE)
     output, errors = job.communicate(f"{SIZE}\n", TIMEOUT)
     assert (job.returncode, output, errors) == (0, "97\n", "")
-    assert cluster.nodes()[0]["directory"]["from_disk"] > 0
+    assert cluster.nodes()[0]["disk"]["written_bytes"] > 0
 
 
 def test_it_cannot_be_grown_by_name_before_the_job_is_dead(cluster, index):

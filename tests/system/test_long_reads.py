@@ -1,4 +1,4 @@
-"""An imported read is like the one system call that it stands for, or is left to the kernel."""
+"""A long read is the one system call that it is without a job, although the node notes it."""
 
 import os
 import select
@@ -16,11 +16,6 @@ from test_file_servers import OPEN, SUM, WAYS
 mirror, needs_fuse = servers.mirror, servers.pytestmark
 
 READY = "print('ready', flush=True); input()\n"
-
-
-@pytest.fixture(autouse=True)
-def imports(monkeypatch):
-    monkeypatch.setenv("PAGELEND_IMPORTS", "on")
 
 
 @pytest.fixture
@@ -55,25 +50,17 @@ def started(command, server):
 
 
 @pytest.mark.parametrize(
-    "scenario, is_imported",
-    [
-        ("undisturbed", True),
-        ("closed_meanwhile", False),
-        ("closed_by_a_process", False),
-        ("handler_jumps_out", True),
-        ("beside_dup2", True),
-        ("under_a_write_lease", False),
-        ("before_a_write_lease", True),
-        ("without_sockets", False),
-    ],
+    "scenario",
+    "undisturbed closed_meanwhile closed_by_a_process handler_jumps_out beside_dup2 "
+    "under_a_write_lease before_a_write_lease without_sockets".split(),
 )
-def test_a_long_read_is_one_call(cluster, built_program, work, scenario, is_imported):
+def test_a_long_read_is_one_call(cluster, built_program, work, scenario):
     make_sealed(cluster, work / "index", b"i" * 64 * MIB)
     (work / "other").write_bytes(b"o" * 64 * MIB)
     command = [copy_job_program(built_program, work, "long_reads"), scenario]
     assert run_briefly(command, cwd=work) == (0, "0 wrong\n")
     assert run_briefly(cluster.job(0, command), 120, cwd=work) == (0, "0 wrong\n")
-    assert (cluster.nodes()[0]["directory"]["from_disk"] > 0) == is_imported
+    assert cluster.nodes()[0]["disk"]["written_bytes"] > 0
 
 
 SMALL_STACK = """
@@ -101,7 +88,6 @@ int main() {
 """
 
 
-@pytest.mark.xfail(strict=True, reason="the hook runs on the caller's stack")
 def test_a_long_read_works_on_a_tiny_stack(cluster, work):
     make_sealed(cluster, work / "index", b"i" * 64 * MIB)
     build = ["gcc", "-Wl,-z,now", "-xc", "-", "-o", work / "reader"]
@@ -120,7 +106,6 @@ def test_a_reader_that_fits_needs_no_backing_store(cluster, work, fault):
         command = ["dd", f"if={work / name}", f"of={work / 'out'}", "bs=18M", "status=none"]
         assert run_briefly(cluster.job(0, command), 60) == (0, ""), name
         assert (work / "out").read_bytes() == b"i" * 18 * MIB
-    assert cluster.nodes()[0]["directory"]["from_disk"] > 0
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -134,7 +119,7 @@ def test_a_disk_can_be_unmounted_while_a_heap_has_its_file(cluster, work):
     script += "print(ctypes.CDLL(None).umount(b'mount'), data.count(b'i') >> 20)"
     command = [*bound, sys.executable, "-c", script, "mount/index"]
     assert run_briefly(cluster.job(0, command), 120, cwd=work) == (0, "0 40\n")
-    assert cluster.nodes()[0]["directory"]["from_disk"] > 0
+    assert cluster.nodes()[0]["disk"]["written_bytes"] > 0
 
 
 @needs_fuse

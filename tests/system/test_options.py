@@ -94,7 +94,8 @@ def test_an_unlisted_program_gets_scouts_and_advice_whatever_its_name(lending, p
     assert job.report["programs"][name]["lines"]["why_not"] == "it is not a listed program"
     assert settings_in(job.report, name) == {
         "scouts": ("on", "default"),
-        **dict.fromkeys(("lines", "images", "imports"), ("off", "default")),
+        "lines": ("off", "default"),
+        **dict.fromkeys(("images", "imports"), ("on", "default")),
     }
 
 

@@ -1,9 +1,10 @@
-"""A sealed file that a job reads into its heap is shared, and behaves as a copy."""
+"""An index that jobs read into their heaps is lent once, and behaves as a copy."""
 
 import json
 import random
 import subprocess
 import sys
+from contextlib import contextmanager
 
 import pytest
 from pager_kit import kernel_has_guards, run_job, start_job
@@ -27,10 +28,19 @@ def check(at, offset, count):
         assert heap[at + step : at + step + length] == os.pread(model, length, offset + step), step
 """
 
+READ_ALL = 'assert os.fdopen(fd, "rb", 0, closefd=False).readinto(view[16:]) == size\n'
+# What follows it runs once the job fetches its heap from the cluster's one copy.
+UNTIL_SHARED = """
+print("ready", 0, flush=True)
+while input():
+    heap.find(b"it reads all of its heap")
+    print(flush=True)
+"""
+
 
 @pytest.fixture
 def run(start_cluster, work):
-    return runner(start_cluster(5, memory="24M", disk="nvme", always_borrow=True), work)
+    return runner(start_cluster(8, memory="24M", disk="nvme", always_borrow=True), work)
 
 
 def runner(cluster, work):
@@ -39,34 +49,71 @@ def runner(cluster, work):
         (work / name).write_bytes(random.Random(1).randbytes(SIZE))
     cluster.call("seal", work / "index")
 
+    def command(script):
+        return [sys.executable, "-c", PRELUDE + script, work / "index", work / "copy"]
+
     def run_script(script, node=0, **user):
-        command = [sys.executable, "-c", PRELUDE + script, work / "index", work / "copy"]
         report = work / f"report{node}"
-        subprocess.run(cluster.job(node, command, report), check=True, timeout=120, **user)
+        subprocess.run(cluster.job(node, command(script), report), check=True, timeout=120, **user)
         return json.loads(report.read_text())
 
-    run_script.cluster = cluster
+    run_script.cluster, run_script.command = cluster, command
     return run_script
 
 
-def is_shared(report):
-    """Had the file been copied into the heap, most of it would have been written to the scratch."""
-    return report["evictions"]["dirty"] * 8192 < SIZE / 4 < report["evictions"]["clean"] * 8192
+def scan(*jobs):
+    for job in jobs:
+        print("scan", file=job.stdin, flush=True)
+    assert all(job.stdout.readline() == "\n" for job in jobs)
 
 
-@pytest.mark.parametrize("at, offset", [(0, 0), (16, 40), (4096 + 16, 40), (7, 2**20 + 4099)])
+def await_sharing(cluster, jobs):
+    def are_shared():
+        before = cluster.nodes()[: len(jobs)]
+        scan(*jobs)
+        return all(
+            (now["directory"]["arrived"] - then["directory"]["arrived"]) * 8192 > SIZE / 4
+            and now["lent_bytes"] < SIZE / 4
+            for then, now in zip(before, cluster.nodes())
+        )
+
+    wait_for(are_shared, "the heaps to be shared", 120)
+
+
+@contextmanager
+def sharing(run, first, then="", second=None, **second_user):
+    """Runs two jobs, on nodes 0 and 1. Only the first goes on with `then`."""
+    scripts = (first + UNTIL_SHARED + then, (second or first) + UNTIL_SHARED)
+    jobs = [
+        start_job(run.cluster, run.command(script), node=node, **(second_user if node else {}))[0]
+        for node, script in enumerate(scripts)
+    ]
+    await_sharing(run.cluster, jobs)
+    yield jobs
+    for job in jobs:
+        assert job.communicate("\n", 120) == ("", "") and job.returncode == 0
+
+
+def run_shared(run, first, then):
+    with sharing(run, first, then):
+        pass
+
+
+@pytest.mark.parametrize("at, offset", [(0, 0), (4096 + 16, 40), (7, 2**20 + 4099)])
 def test_read_at_any_alignment_fills_exactly_its_buffer(run, at, offset):
-    report = run(
+    run_shared(
+        run,
         f"""
 heap[:{at}] = b"x" * {at}
 os.lseek(fd, {offset}, os.SEEK_SET)
 count = os.fdopen(fd, "rb", 0, closefd=False).readinto(view[{at}:])
 assert count == size - {offset} and os.lseek(fd, 0, os.SEEK_CUR) == size
+""",
+        f"""
 check({at}, {offset}, count)
 assert heap[:{at}] == b"x" * {at} and not any(heap[{at} + count :][:20000])
-"""
+""",
     )
-    assert is_shared(report)
 
 
 def test_fread_and_pread_share_one_copy_between_nodes_and_users(run, ordinary_user):
@@ -86,20 +133,37 @@ assert libc.pread(fd, ctypes.c_void_p(base + 4112), size, ctypes.c_long(40)) == 
 assert os.lseek(fd, 0, os.SEEK_CUR) == 0
 check(4112, 40, size - 40)
 """
-    assert is_shared(run(script + fread))
-    assert is_shared(run(script + pread, node=1, **ordinary_user))
-    nodes = run.cluster.nodes()
-    assert len({index["id"] for node in nodes for index in node["shared"]}) == 1
-    assert nodes[1]["directory"]["arrived"] * 8192 > SIZE / 2
+    with sharing(run, script + fread, "check(16, 40, size - 40)", script + pread, **ordinary_user):
+        assert len({index["id"] for node in run.cluster.nodes() for index in node["shared"]}) == 1
 
 
-READ_ALL = 'assert os.fdopen(fd, "rb", 0, closefd=False).readinto(view[16:]) == size\n'
+def test_short_reads_in_a_row_are_shared_too(run):
+    script = """
+import threading
+file = os.fdopen(fd, "rb", 0)
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+for at in range(0, size, 2**16):
+    file.readinto(view[at : at + 2**16])
+"""
+    run_shared(run, script, "check(0, 0, size)")
+
+
+def test_a_page_that_has_changed_since_its_read_is_the_jobs_own(run):
+    script = """
+file = os.fdopen(fd, "rb", 0)
+for at in range(0, size, 2**20):
+    file.readinto(view[at : at + 2**20])
+    heap[at + 999] ^= 1
+"""
+    undo = "for at in range(0, size, 2**20): heap[at + 999] ^= 1\n"
+    run_shared(run, script, undo + "check(0, 0, size)")
 
 
 def test_writes_forks_and_discards_change_this_heap_alone(run):
-    run(
-        READ_ALL
-        + """
+    run_shared(
+        run,
+        READ_ALL,
+        """
 marks = range(2**20, size, 3 * 8192 + 4096)
 if os.fork() == 0:
     for at in marks:
@@ -116,96 +180,45 @@ heap.resize(3 * size)
 assert not any(heap[hole : hole + 8192])
 check(16, 0, hole - 16)
 check(hole + 8192, hole + 8192 - 16, 2**20)
-"""
+""",
     )
-    assert is_shared(run(READ_ALL + "check(16, 0, size)", node=1))
 
 
 @pytest.mark.parametrize("change", ["os.truncate(path, 0)", "open(path, 'r+b').write(bytes(size))"])
 def test_the_heap_keeps_what_it_read_when_the_file_changes(run, change):
-    run(READ_ALL + f"{change}\ncheck(16, 0, size)\ncheck(16, 0, size)")
-    assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
+    run_shared(run, READ_ALL, f"{change}\ncheck(16, 0, size)\ncheck(16, 0, size)")
 
 
-def test_what_lenders_lose_is_loaded_again_without_the_file(run, work):
-    script = READ_ALL + 'os.truncate(path, 0); print("ready", 0, flush=True)\n'
-    script += "for _ in sys.stdin: check(16, 0, size); print(flush=True)"
-    command = [sys.executable, "-c", PRELUDE + script, work / "index", work / "copy"]
-    cluster = run.cluster
-    job, _ = start_job(cluster, command)
-    before = cluster.nodes()[0]["directory"]["loaded"]
-    for lender in range(1, 5):
-        cluster.kill(lender)
-        cluster.restart(lender)
+@pytest.mark.parametrize("has_file", [True, False])
+def test_the_heap_outlasts_all_lenders(run, work, has_file):
+    with sharing(run, READ_ALL, "check(16, 0, size)") as jobs:
+        if not has_file:
+            (work / "index").write_bytes(bytes(SIZE))
+        for lender in range(2, 8):
+            run.cluster.kill(lender)
+            run.cluster.restart(lender)
 
-    def is_loaded_again():
-        print(file=job.stdin, flush=True)
-        assert job.stdout.readline() == "\n"
-        return (cluster.nodes()[0]["directory"]["loaded"] - before) * 8192 > SIZE / 4
+        def is_lent():
+            scan(*jobs)
+            return sum(node["hosted_bytes"] for node in run.cluster.nodes()[2:]) > SIZE / 3
 
-    wait_for(is_loaded_again, "the index to be loaded again", 120)
-    assert job.communicate("\n", 120) == ("\n", "")
+        wait_for(is_lent, "the index to be lent", 120)
+        if has_file:
+            await_sharing(run.cluster, jobs)
 
 
-def test_an_index_that_the_job_has_changed_in_places_is_lent_anew(run, work):
-    script = READ_ALL + "import random\n"
-    script += (
-        "for at in random.Random(1).sample(range(16, size, 2**17), size >> 17): heap[at] ^= 0\n"
+def test_the_heap_outlasts_its_daemon_and_its_file(start_cluster, work):
+    run = runner(
+        start_cluster(8, memory="24M", disk="none", always_borrow=True, restart_wait="5m"), work
     )
-    script += 'print("ready", 0, flush=True)\n'
-    script += "for _ in sys.stdin: check(16, 0, size); print(flush=True)"
-    command = [sys.executable, "-c", PRELUDE + script, work / "index", work / "copy"]
-    cluster = run.cluster
-    job, _ = start_job(cluster, command)
-    for lender in range(1, 5):
-        cluster.kill(lender)
-        cluster.restart(lender)
-
-    def is_lent():
-        print(file=job.stdin, flush=True)
-        assert job.stdout.readline() == "\n"
-        return sum(node["hosted_bytes"] for node in cluster.nodes()[1:]) > SIZE / 3
-
-    wait_for(is_lent, "the index to be lent", 60)
-    assert job.communicate("\n", 120) == ("\n", "")
-
-
-PROBER = """
-import ctypes, mmap, random, sys, threading
-file = open(sys.argv[1], "rb")
-libc = ctypes.CDLL(None)
-libc.mmap.restype = ctypes.c_void_p
-start = libc.mmap(None, 2**30, mmap.PROT_READ, mmap.MAP_PRIVATE, file.fileno(), ctypes.c_long(0))
-def probe():
-    while True:
-        libc.strlen(ctypes.c_void_p(start + random.randrange(2**30 - 64)))
-for _ in range(48):
-    threading.Thread(target=probe, daemon=True).start()
-print("ready", 0, flush=True)
-input()
-"""
-
-
-def test_a_read_gets_its_turn_on_a_disk_that_faults_keep_busy(start_cluster, work):
-    cluster = start_cluster(2, memory="64M", disk="hdd")
-    (work / "index").write_bytes(b"i" * 36 * 2**20)
-    cluster.call("seal", work / "index")
-    with open(work / "big", "wb") as file:
-        file.truncate(2**30)
-    prober = cluster.job(0, [sys.executable, "-c", PROBER, work / "big"])
-    prober[2:2] = ["--memory", "16M"]
-    with subprocess.Popen(prober, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as neighbour:
-        assert neighbour.stdout.readline().startswith(b"ready")
-        wait_for(lambda: cluster.nodes()[0]["disk"]["reads"] > 200, "a busy disk", 60)
-        command = ["dd", "if=index", "of=out", "bs=36M", "status=none"]
-        subprocess.run(cluster.job(0, command), check=True, timeout=150, cwd=work)
-        assert neighbour.poll() is None and cluster.nodes()[0]["directory"]["from_disk"] > 0
-        neighbour.terminate()
-    assert (work / "out").read_bytes() == (work / "index").read_bytes()
+    with sharing(run, READ_ALL, "check(16, 0, size)"):
+        run.cluster.kill_daemon(0)
+        (work / "index").unlink()
+        run.cluster.restart(0)
 
 
 @pytest.mark.parametrize("damaged", ["file", "seal"])
-def test_a_read_gives_no_byte_that_differs_from_a_good_seal(run, work, damaged):
+def test_the_heap_keeps_what_it_read_whatever_the_seal_says(run, work, damaged):
     """One file's header on another's digests is what silent damage looks like."""
     (work / "other").write_bytes(random.Random(1).randbytes(SIZE - 9999) + bytes(9999))
     run.cluster.call("seal", work / "other")
@@ -213,26 +226,18 @@ def test_a_read_gives_no_byte_that_differs_from_a_good_seal(run, work, damaged):
     digests = (work / ".other.pagelend-seal").read_bytes()[48:]
     sound = seal.read_bytes()
     seal.write_bytes(sound[:48] + digests if damaged == "file" else sound[:-999] + bytes(999))
-    script = PRELUDE + READ_ALL + "check(16, 0, size)"
-    done, _ = run_job(run.cluster, work, [sys.executable, "-c", script, "index", "copy"])
-    assert done.returncode == (125 if damaged == "file" else 0), done.stderr
-    assert ("other bytes" in done.stderr) == (damaged == "file")
-    assert run.cluster.nodes()[0]["directory"]["from_disk"] * 8192 > SIZE / 2
+    run_shared(run, READ_ALL, "check(16, 0, size)")
 
 
-def test_a_job_that_does_not_ask_imports_nothing(run, monkeypatch):
-    monkeypatch.delenv("PAGELEND_IMPORTS")
-    report = run(READ_ALL + "check(16, 0, size)")
-    assert report["evictions"]["dirty"] * 8192 > SIZE / 4 and not run.cluster.nodes()[0]["shared"]
-
-
-@pytest.mark.parametrize("name, imports", [("python3*", True), ("python", False)])
-def test_an_entry_turns_imports_on_for_its_program(run, monkeypatch, work, name, imports):
-    monkeypatch.delenv("PAGELEND_IMPORTS")
-    monkeypatch.setenv("XDG_CONFIG_HOME", str(work))
-    (work / "pagelend").mkdir()
-    (work / "pagelend/programs.toml").write_text(f'[[program]]\nname = "{name}"\nimports = "on"')
-    assert is_shared(run(READ_ALL + "check(16, 0, size)")) == imports
+def test_a_job_can_turn_imports_off(run, monkeypatch):
+    with sharing(run, READ_ALL):
+        monkeypatch.setenv("PAGELEND_IMPORTS", "off")
+        job, _ = start_job(run.cluster, run.command(READ_ALL + UNTIL_SHARED), node=2)
+        before = run.cluster.nodes()[2]
+        scan(job, job)
+        after = run.cluster.nodes()[2]
+        assert after["directory"]["arrived"] == before["directory"]["arrived"]
+        assert after["faults"] != before["faults"] and job.communicate("\n", 120) == ("", "")
 
 
 def test_long_reads_drop_no_record_lock_of_another_thread(run):
@@ -247,7 +252,7 @@ def read():
 pread = ctypes.CDLL(None).pread
 start = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(heap)))
 heap.madvise(21, 0, 4096)  # MADV_PAGEOUT has the process paged although it fits.
-assert pread(fd, start, 2**21, 0) == 2**21  # This one is imported.
+assert pread(fd, start, 2**21, 0) == 2**21
 reader = threading.Thread(target=read)
 reader.start()
 while reader.is_alive():
@@ -256,7 +261,6 @@ while reader.is_alive():
     fcntl.lockf(fd, fcntl.LOCK_UN)
 """
     )
-    assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
 
 
 def test_mapping_past_the_end_drops_no_record_lock_of_another_thread(run):
@@ -286,7 +290,6 @@ while mapper.is_alive():
 def test_the_node_keeps_no_lock_of_the_jobs(run):
     relock = "os.close(fd); fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)"
     run("import fcntl; fcntl.flock(fd, fcntl.LOCK_SH)\n" + READ_ALL + relock)
-    assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
 
 
 def test_processes_that_share_a_position_leave_it_at_the_end(run):
@@ -309,7 +312,6 @@ for _ in range(10):
     assert os.lseek(fd, 0, os.SEEK_CUR) == size
 """
     )
-    assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
 
 
 def test_a_direct_read_may_ask_for_more_than_the_file_has(run):
@@ -327,14 +329,6 @@ assert size % 512 != 0 and count == size - start and view[count - 2**19 : count]
     )
 
 
-def test_the_copy_in_the_backing_store_is_not_lent(run, work):
-    script = PRELUDE + READ_ALL + 'check(16, 0, size); print("ready", 0, flush=True); input()'
-    job, _ = start_job(run.cluster, [sys.executable, "-c", script, work / "index", work / "copy"])
-    first = run.cluster.nodes()[0]
-    assert first["lent_bytes"] < SIZE / 4 and first["disk"]["written_bytes"] > SIZE * 0.75
-    assert job.communicate("\n", 60) == ("", "")
-
-
 def test_no_writer_of_a_file_that_has_been_read_waits_or_is_refused(run):
     change = "os.write(os.open(path, os.O_WRONLY | os.O_NONBLOCK), bytes(2**20))"
     outside = f"import os; path = {{path!r}}; {change}"
@@ -343,7 +337,7 @@ import subprocess
 subprocess.run([sys.executable, "-c", f"{outside}"], env={{}}, check=True)
 check(16, 0, size)
 """
-    assert is_shared(run(READ_ALL + script))
+    run_shared(run, READ_ALL, script)
 
 
 @pytest.mark.parametrize(
@@ -353,7 +347,6 @@ check(16, 0, size)
 def test_a_long_read_is_like_the_c_librarys(run, scenarios, work, scenario):
     done, _ = run_job(run.cluster, work, [scenarios, scenario])
     assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
-    assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
 
 
 def test_a_buffer_that_is_used_again_gets_each_part_of_the_file(run):
@@ -381,7 +374,6 @@ assert os.lseek(fd, 0, os.SEEK_CUR) == 0 and not any(heap[2**20 : 2**21])
 
 def test_the_report_says_when_sealing_a_file_that_was_read_would_have_helped(run):
     report = run("fd = os.open(copy, os.O_RDONLY)\n" + READ_ALL + "check(16, 0, size)")
-    assert not is_shared(report)
     assert any("seal" in note and "/copy" in note for note in report["notes"])
 
 
@@ -396,7 +388,7 @@ assert os.fdopen(fd, "rb", 0, closefd=False).readinto(view) == size
 check(0, 0, size)
 """
     )
-    assert is_shared(report)
+    assert report["evictions"]["dirty"] > 0
 
 
 def test_a_read_reaches_shared_memory_that_has_replaced_the_heap(run):

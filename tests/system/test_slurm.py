@@ -8,9 +8,11 @@ import shutil
 import shlex
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 from heap_job import heap_command, heap_job
+from pager_kit import open_files
 from test_leased_files import PEEKER, peek
 from test_unseen_changes import change_unseen
 
@@ -167,10 +169,17 @@ def test_the_sites_and_the_users_entries_hold_for_a_task(as_user, site, work):
     with site.config(0).open("a") as config:
         config.write('[[program]]\nname = "of-the-site"\nimports = "on"\n')
     (work / "pagelend").mkdir()
-    (work / "pagelend/programs.toml").write_text('[[program]]\nname = "own"\nimports = "on"\n')
+    (work / "pagelend/programs.toml").write_text(
+        '[[program]]\nname = "of-the-user"\nimports = "on"\n'
+    )
     step = ["env", f"XDG_CONFIG_HOME={work}", "srun", "-p", "paged"]
-    done = slurm(as_user, *step, "/usr/bin/printenv", "PAGELEND_IMPORTERS")
-    assert (done.stdout, done.stderr) == ("own/of-the-site/\n", "")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with running(*as_user, *step, "/bin/sh", "-c", "echo; read line", **pipes) as task:
+        assert task.stdout.readline() == b"\n"
+        files = (file for node in site.nodes() for file in open_files(f"/proc/{node['pid']}"))
+        records = b"".join(Path(link).read_bytes() for link, name, _ in files if "-records" in name)
+        task.communicate(b"\n", 60)
+    assert 0 < records.find(b"of-the-user") < records.find(b"of-the-site")
 
 
 @needs_slurm

@@ -1,5 +1,6 @@
 #include "agent/files/files.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "agent/files/named_indexes.h"
 #include "agent/files/opened_files.h"
 #include "seal/suffix.h"
 

@@ -2,15 +2,11 @@
 
 #include <unistd.h>
 
-#include <climits>
-
-#include "agent/attaching/environment.h"
+#include "agent/base/system.h"
 #include "agent/files/index_reads.h"
+#include "agent/files/read_notes.h"
 #include "agent/hooks/libc.h"
 #include "agent/hooks/memory_file.h"
-#include "agent/process.h"
-#include "agent/protocol.h"
-#include "config/name_pattern.h"
 
 namespace pagelend::agent {
 namespace {
@@ -22,6 +18,7 @@ constinit Found<Read, find_in_libc> libc_read("read");
 constinit Found<Pread, find_in_libc> libc_pread("pread64");
 
 ssize_t read_from_kernel(int fd, void* data, size_t bytes) {
+  note_read(fd, data, bytes, -1);
   if (const auto count = read_index(fd, data, bytes, {})) return *count;
   return transfer_whole(fd, bytes, -1, false, [=](size_t done) {
     return libc_read.get()(fd, static_cast<char*>(data) + done, bytes - done);
@@ -36,6 +33,7 @@ ssize_t on_read(int fd, void* data, size_t bytes) {
 
 ssize_t on_pread(Pread* next, int fd, void* data, size_t bytes, off_t offset) {
   if (next == libc_pread.get()) {
+    if (offset >= 0) note_read(fd, data, bytes, offset);
     if (const auto count = read_index(fd, data, bytes, offset)) return *count;
   }
   return transfer_whole(fd, bytes, offset, false, [=](size_t done) {
@@ -45,20 +43,6 @@ ssize_t on_pread(Pread* next, int fd, void* data, size_t bytes, off_t offset) {
 }
 
 }  // namespace
-
-constinit bool imports_files = false;
-
-bool is_named_importer(char** environment) {
-  std::string_view names = value_of(find_entry(environment, job::kImportersVariable));
-  if (names.empty()) return false;
-  std::array<char, PATH_MAX> path{};
-  sys(SYS_readlink, "/proc/self/exe", path.data(), path.size() - 1);
-  for (size_t end = 0; (end = names.find('/')) != std::string_view::npos;) {
-    if (name_fits(path.data(), {names.begin(), names.begin() + end})) return true;
-    names.remove_prefix(end + 1);
-  }
-  return false;
-}
 
 // No other library sees stdio's reads without the agent, so none does here.
 ssize_t on_stdio_read(FILE* stream, void* buffer, ssize_t bytes) {

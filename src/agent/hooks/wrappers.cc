@@ -10,6 +10,7 @@
 #include "agent/files/index_reads.h"
 #include "agent/files/offer.h"
 #include "agent/files/opened_files.h"
+#include "agent/files/read_notes.h"
 #include "agent/hooks/hooks.h"
 #include "agent/hooks/libc.h"
 #include "agent/hooks/own_stacks.h"
@@ -122,6 +123,7 @@ WRAPPER(closefrom, (int first)) {
   WRAPPER(symbol, (int fd, int command, long argument)) {            \
     if (condition) before_record_lock();                             \
     if (sets_write_lease(command, argument)) before_write_lease(fd); \
+    if (sets_write_lease(command, argument)) before_lease();         \
     return NEXT(symbol, fd, command, argument);                      \
   }
 

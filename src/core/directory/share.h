@@ -37,6 +37,8 @@ class Share : Holdings::Store {
   size_t runs_in_transit() const { return pushes_.runs(); }
 
   void set_readers(uint32_t readers) { readers_ = std::max(readers, 1U); }
+  /// Each opening on this node counts.
+  size_t readers() const { return readers_ - 1 + openings_; }
   void report(SharedSetReport& report) const;
 
  private:

@@ -21,6 +21,7 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   void hurry(PageIndex index) override;
   bool fetch_line(const LineRequest& request,
                   const std::shared_ptr<LineReceiver>& receiver) override;
+  size_t readers() const override { return share_->readers(); }
   bool wants_bytes(PageIndex /*index*/) override { return false; }
   void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
 

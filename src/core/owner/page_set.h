@@ -94,6 +94,8 @@ class PageSet {
   virtual void evicted(PageIndex index, Frame frame, Age age) = 0;
   /// Its private pages that lenders hold.
   virtual size_t lent_pages() const { return 0; }
+  /// About how many have it open, here and on other nodes, as far as its fetches have shown.
+  virtual size_t readers() const { return 1; }
 };
 
 /// Pages that only this node reads. An index holds one content after another.

@@ -30,6 +30,19 @@ void FileAccess::examine(Offer offer, Prepared done) {
           step, std::move(done));
 }
 
+// The name is the user's to choose, so nothing is opened before it is known to be that file.
+void FileAccess::find_again(const OfferedFile& closed, Prepared done) {
+  const auto step = [name = closed.name, id = closed.id()](OfferedFile& offered) {
+    const Fd place(must(open(name.c_str(), O_PATH | O_CLOEXEC), "open"));
+    offered.status = fresh_status(place.get());
+    if (offered.id() != id) throw std::runtime_error("it has been replaced");
+    offered.shown = Fd(must(open(fmt::format("/proc/self/fd/{}", place.get()).c_str(),
+                                 O_RDONLY | O_CLOEXEC | O_NONBLOCK),
+                            "open"));
+  };
+  prepare(blocking_.keep(OfferedFile{}), step, std::move(done));
+}
+
 void FileAccess::open_index(const std::shared_ptr<OfferedFile>& file, bool is_named,
                             std::function<void(std::shared_ptr<Index>)> done) {
   indexes_.open({Fd(fcntl(file->shown.get(), F_DUPFD_CLOEXEC, 0)), std::move(file->shown_seal),

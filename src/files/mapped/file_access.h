@@ -41,6 +41,8 @@ class FileAccess {
   uid_t user() const { return blocking_.user(); }
   /// This comes first, and is all that a file needs which stays the kernel's.
   void examine(Offer offer, Prepared done);
+  /// The same for one that has been examined and closed, unless its name now leads elsewhere.
+  void find_again(const OfferedFile& closed, Prepared done);
   /// Gives null and sets `why_unsealed` unless it is an index. `done` is called as Prepared is.
   void open_index(const std::shared_ptr<OfferedFile>& file, bool is_named,
                   std::function<void(std::shared_ptr<Index>)> done);

@@ -99,6 +99,7 @@ const JobFacts& Job::facts() {
     }
     facts_.cpu_us = cpu_.total(pids) / 1us;
     files_.note_unsealed();
+    parts_.imports.note_unsealed();
   }
   const JobStatus& status = parts_.status;
   facts_.wall_us = (now - history_.started()) / 1us;
@@ -255,6 +256,7 @@ void Job::finish_if_due() {
 void Job::send_report() {
   if (std::exchange(reported_, true)) return;
   files_.note_unsealed();
+  parts_.imports.note_unsealed();
   nlohmann::json report = report_of(parts_, history_.peaks());
   report["processes"] = record_->processes_started;
   report["takeovers"] = record_->takeovers;

@@ -17,14 +17,17 @@ JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& set
       files(blocking, node.descriptors, node.leases, node.disk, node.indexes),
       status(node.counters.paging, fail, place.owner),
       quota(node.cache.memory, node.cache.resident, std::move(caps)),
-      scratch(node.loop.timers(), node.cache.memory, node.disk, sets, fail, place),
-      rival(node.rivals, user, status, scratch),
       tables(node.tables, user, [this] { status.fail(kTooManyTables); }),
+      imports(node.loop.timers(), node.cache.memory, sets, files, node.seals, tables, status),
+      scratch(node.loop.timers(), node.cache.memory, node.disk, imports, fail, place),
+      rival(node.rivals, user, status, scratch),
       patches(node.cache.memory, scratch, node.patches, place),
       twins(node.loop.timers(), patches, tables, quota.limit()),
       slots(node.loop.timers(), quota.limit(), scratch, patches, twins),
       programs(place),
-      unpaged(quota, node.unpaged_pages, node.cache.memory.limit()) {}
+      unpaged(quota, node.unpaged_pages, node.cache.memory.limit()) {
+  slots.reads = &imports;
+}
 
 std::unique_ptr<AddressSpace> JobParts::make_space(NodeParts& node) {
   return std::make_unique<AddressSpace>(node.slicer, quota, node.parked_pages, tables, slots,

@@ -2,7 +2,7 @@
 
 #include "agent/protocol.h"
 #include "ahead/counters.h"
-#include "files/mapped/file_access.h"
+#include "files/imports/imports.h"
 #include "heap/limits/quota.h"
 #include "heap/limits/rivals.h"
 #include "heap/options/program_uses.h"
@@ -29,10 +29,11 @@ struct JobParts {
   FileAccess files;
   JobStatus status;
   Quota quota;
-  Scratch scratch;
-  Rivals::Entry rival;
   /// What the tables of its processes and files take.
   TableBudget::Account tables;
+  Imports imports;
+  Scratch scratch;
+  Rivals::Entry rival;
   Patches patches;
   Twins twins;
   Slots slots;

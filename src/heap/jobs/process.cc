@@ -225,9 +225,24 @@ void Process::prepare_fork() {
   fork_flush_.run([this] { fork_room_.make([this] { answer(0); }); });
 }
 
+void Process::note_read(const Call& call) {
+  const auto done = lifetime_.guard([this] { answer(0); });
+  if (!options_.is_on(Option::imports)) return answer(-ENOTSUP);
+  if (!call.has_valid_range()) return imports_.close(done);
+  if (!agent_ || !imports_.takes_notes()) return answer(-ENOTSUP);
+  const auto from = std::bit_cast<job::ReadSource>(call.value);
+  const auto used = [this] { options_.tell(Option::imports, OptionOutcome::used); };
+  imports_.note(agent_->process(),
+                {static_cast<int>(from.fd), from.is_named != 0, call.range, from.position,
+                 lifetime_.guard(used)},
+                done);
+}
+
 void Process::carry_out(const Call& call) {
   if (!kernel_mappings_.follow(call)) return answer(-EAGAIN);
   if (call.kind == job::Call::Kind::fork) return prepare_fork();
+  if (call.kind == job::Call::Kind::note_read)
+    return options_.when_known([this, call] { note_read(call); });
   if (call.adopts_range()) {
     adopter_.adopt(call.range);
     return answer(0);

@@ -2,6 +2,7 @@
 
 #include "ahead/lines/process_lines.h"
 #include "files/images/process_images.h"
+#include "files/imports/imports.h"
 #include "files/mapped/mapped_file.h"
 #include "heap/jobs/agent_link.h"
 #include "heap/jobs/calls.h"
@@ -139,6 +140,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Faults& faults() { return paging_.faults(); }
   void answer(int64_t result) { paging_.answer(result); }
   void accept_offer(Channel& channel, MappedFiles::Answer file);
+  void note_read(const Call& call);
   void prepare_fork();
   void prepare_core_limit();
   ProcessLife::Facts facts() { return {userfault_.is_dead(), changes().has_forks()}; }
@@ -151,6 +153,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   EventLoop& loop_;
   BlockingCalls blocking_;
   JobStatus& status_;
+  Imports& imports_;
   uint64_t number_;
   Time known_since_ = Time::clock::now();
   /// A copy of its gate's userfaultfd once it has been killed, for the blocking pool to close last.

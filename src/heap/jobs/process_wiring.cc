@@ -13,6 +13,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
     : loop_(node.loop),
       blocking_(job.blocking),
       status_(job.status),
+      imports_(job.imports),
       number_(number),
       userfault_(std::move(userfault)),
       program_(program),

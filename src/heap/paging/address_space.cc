@@ -33,7 +33,9 @@ PageRef AddressSpace::page_at(uintptr_t address) {
     return page;
   }
   const Area* area = areas_.find(address);
-  return area != nullptr && has_room() ? table_.create(*area, address) : PageRef{};
+  if (area == nullptr || !has_room()) return {};
+  const bool halfway = slots_.reads != nullptr && slots_.reads->starts_pages_halfway(address);
+  return table_.create(*area, address, halfway ? kOsPageBytes : 0);
 }
 
 Stored AddressSpace::stored(PageRef page) {

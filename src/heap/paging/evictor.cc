@@ -234,6 +234,8 @@ void Evictor::store_dirty(PageRef page, const std::byte* bytes, bool has_rest) {
                              : std::nullopt;
     page->slot = patched ? *patched : store_whole(page, bytes, age);
     page->source = Page::Source::scratch;
+    if (!patched && slots_.reads != nullptr && page.range().bytes() == kPageBytes)
+      slots_.reads->stored(page.origin(), page->slot, {bytes, kPageBytes});
     status_.count([](PagingCounters& counters) { ++counters.evicted_dirty; });
   }
   if (followed) slots_.release(before.slot);

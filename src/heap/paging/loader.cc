@@ -90,14 +90,6 @@ void Loader::hurry(uint64_t key) {
   set.hurry(index);
 }
 
-bool Loader::map_if_resident(uintptr_t address) {
-  if (paused_ || !is_worth_prefetching(address)) return false;
-  const PageRef page = space_.page_at(address);
-  if (!page || !page.chunk->image || !page.chunk->image->has(page.file_page())) return false;
-  load(page, {}, Urgency::guess, false);
-  return true;
-}
-
 ProcessMemory::AlsoMapped Loader::expect_mapping(PageRef page) {
   if (PageObserver* observer = space_.residency().observer) observer->loading(page.range(), false);
   space_.residency().share(page);

@@ -49,8 +49,6 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
              const std::shared_ptr<Receipt>& receipt = {});
   KnownAccess& known_access() { return known_access_; }
   bool is_worth_prefetching(uintptr_t address);
-  /// Maps the page if it is absent here and its image has it, which takes no charge.
-  bool map_if_resident(uintptr_t address);
   /// Another process's install is about to map this absent page of an image.
   ProcessMemory::AlsoMapped expect_mapping(PageRef page);
   const Image::Claim::Client* as_client() const { return this; }

@@ -104,8 +104,9 @@ Chunk* PageTable::following(uintptr_t address) {
 }
 
 // A file's pages are aligned in the file, and anonymous ones in the address space.
-PageRef PageTable::create(const Area& area, uintptr_t address) {
-  const uint64_t position = area.file ? area.offset + (address - area.range.start) : address;
+PageRef PageTable::create(const Area& area, uintptr_t address, size_t shift) {
+  const uint64_t position =
+      area.file ? area.offset + (address - area.range.start) : address + shift;
   const uintptr_t before = position % Chunk::kMaxBytes;
   const Chunk whole{.origin = address - before,
                     .file = area.file,

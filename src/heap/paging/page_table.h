@@ -129,8 +129,9 @@ class PageTable {
   /// It may be folded.
   Chunk* following(uintptr_t address);
 
-  /// Adds a chunk of absent pages around an address of `area` that has none.
-  PageRef create(const Area& area, uintptr_t address);
+  /// Adds a chunk of absent pages around an address of `area` that has none. Anonymous pages
+  /// start `shift` before a multiple of their size.
+  PageRef create(const Area& area, uintptr_t address, size_t shift = 0);
   /// Adds a copy of the part of `model` in `range`, pages included.
   Chunk& copy(const Chunk& model, Range range);
   /// While the result exists, the next daemon finds the chunk as it is now.

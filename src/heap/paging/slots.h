@@ -18,6 +18,16 @@ class Slots {
  public:
   using Slot = Scratch::Slot;
 
+  /// Knows where the job has read files into its heap.
+  class Reads {
+   public:
+    virtual ~Reads() = default;
+    /// Whether the pages here had better start in the middle of 8 KB.
+    virtual bool starts_pages_halfway(uintptr_t address) const = 0;
+    /// The whole page at this address has just got the slot.
+    virtual void stored(uintptr_t address, Slot slot, Bytes page) = 0;
+  };
+
   /// The job may have `limit` pages resident.
   Slots(Timers& timers, size_t limit, Scratch& scratch, Patches& patches, Twins& twins)
       : scratch_(scratch),
@@ -40,6 +50,8 @@ class Slots {
   Scratch& scratch() { return scratch_; }
   Patches& patches() { return patches_; }
   Twins& twins() { return twins_; }
+  /// It may be null.
+  Reads* reads = nullptr;
 
  private:
   /// So the slots that wait take at most a thousandth of the job's memory.
