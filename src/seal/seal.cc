@@ -1,6 +1,7 @@
 #include "seal/seal.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/sysmacros.h>
 
 #include "seal/file_system.h"
@@ -198,6 +199,8 @@ std::vector<Seal::Verdict> Seal::check(std::span<const PageRead> pages) const {
     if (group != page.index / SealLayout::kGroupPages) {
       group = page.index / SealLayout::kGroupPages;
       digests = page_digests(*group);
+      if (digests.empty() && !groups_->has_warned.exchange(true))
+        spdlog::warn("{:?} has a damaged seal: seal it again", file_path_.native());
       if (digests.empty()) digests = digests_from_content(*group);
     }
     if (digests.empty()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -81,6 +82,7 @@ class Seal {
     std::mutex reading;
     /// It is empty if they are damaged.
     std::optional<std::vector<Sha256>> digests;
+    std::atomic<bool> has_warned = false;
   };
 
   void find(const FileSystem& system, const struct stat& status, const Trust& trust, Fd shown);

@@ -54,7 +54,8 @@ bool is_paged(const char* file) {
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
     const uintptr_t end = std::stoul(line.substr(line.find('-') + 1), nullptr, 16);
-    if (end > reinterpret_cast<uintptr_t>(file)) return line.find('/') == std::string::npos;
+    if (end > reinterpret_cast<uintptr_t>(file))
+      return line.find('/') == line.find("/memfd:pagelend-image");
   }
   return false;
 }

@@ -83,8 +83,18 @@ SCENARIO(moves_without_a_pause) {
 
 constexpr size_t kIndexBytes = 48 * kMiB;
 
+/// Once the file "now" exists, a store that changes nothing sends the start back to the kernel.
+char* map_until_told() {
+  char* file = map(kIndexBytes, kReadWrite, MAP_PRIVATE, open("index", O_RDONLY));
+  std::thread([file] {
+    while (access("now", F_OK) != 0) usleep(1000);
+    asm volatile("lock orb $0, %0" : "+m"(*file));
+  }).detach();
+  return file;
+}
+
 SCENARIO(file_goes_back_beside_memory_calls) {
-  char* file = map(kIndexBytes, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
+  char* file = map_until_told();
   EXPECT(file[0] == 'x');
   char* hole = map(3 * kHalf) + kHalf;
   for (int i = 0; i < 2; ++i) {
@@ -101,7 +111,7 @@ SCENARIO(file_goes_back_beside_memory_calls) {
 }
 
 SCENARIO(file_goes_back_beside_a_fork) {
-  const char* file = map(kIndexBytes, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
+  const char* file = map_until_told();
   EXPECT(file[0] == 'x');
   say_ready();
   await_line();

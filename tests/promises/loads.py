@@ -272,7 +272,13 @@ class StampedJobs:
             maps = [own]
         if style.loads_own:
             load, maps = load and draw.choice((load, own)), []
-        options += ["--rewrite", self.path, *(o for o in style.options if draw.random() < 0.8)]
+        # A mapped index must not change. So its job leaves it alone, or else its seal is outdated.
+        if "--truncate" in (*style.always, *style.options) or style.outsider:
+            os.utime(self.path, (1_000_000_000, 1_000_000_000))
+            own.pop("sealed", None)
+        if own not in maps or "sealed" not in own:
+            options += ["--rewrite", self.path]
+        options += [option for option in style.options if draw.random() < 0.8]
         options += style.always
         lines = draw.choice(style.lines) if style.lines else None
         container = draw.choice(style.containers) if style.containers else ""

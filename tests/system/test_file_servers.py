@@ -111,7 +111,7 @@ data = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
 for page in random.Random(1).choices(range(len(data) // 8192 - 4), k=60):
     data[page * 8192 : (page + 4) * 8192]
 pages = ctypes.create_string_buffer(len(data) // 4096)
-plain = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+plain = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_WRITE)  # It stays the kernel's.
 for _ in range(200):
     ctypes.CDLL(None).mincore(ctypes.byref(ctypes.c_char.from_buffer(plain)), len(data), pages)
     if (cached := sum(page & 1 for page in pages.raw)) == 0:

@@ -115,7 +115,7 @@ def test_the_replacement_of_a_mapping(cluster, built_program, work, binary, name
     command = [copy_job_program(built_program, work, binary), name]
     job, pid = start_job(cluster, WITH_TRACEABLE_AGENT + command, cwd=work)
     tracer = trace_agent(pid)
-    with subprocess.Popen(["touch", work / "index"]):
+    with subprocess.Popen(["touch", work / "now"]):
         for _ in range(1 + has_mapped):
             assert tracer.run_to(lambda number, _: number == MMAP)
         cluster.kill_daemon(0)

@@ -82,15 +82,20 @@ def prepare_finish(job, pid):
     return finish
 
 
-@pytest.mark.parametrize("sealed", [False, True])
 @pytest.mark.parametrize("status", [0, 1])
-def test_it_is_found_as_the_job_exits(cluster, index, sealed, status):
-    if sealed:
-        cluster.call("seal", index)
+def test_it_is_found_as_the_job_exits(cluster, index, status):
     job, _ = start_peeker(cluster, index)
     change_unseen(cluster.daemon(0), index)
     assert peek(job, "None") == "97\n"
     assert is_ended_for_a_change(job, index, f"os._exit({status})\n")
+
+
+def test_an_index_keeps_its_content_instead(cluster, index):
+    cluster.call("seal", index)
+    job, _ = start_peeker(cluster, index)
+    os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
+    assert peek(job, "None") == "97\n"
+    assert job.communicate("os._exit(0)\n", TIMEOUT) == ("", "") and job.returncode == 0
 
 
 def test_it_is_found_in_a_process_that_outlives_the_command(cluster, index):
