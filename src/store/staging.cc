@@ -17,8 +17,10 @@ void Staging::written(PageIndex slot, bool is_shared) {
   if (page.evicted || is_shared) set_->evicted(slot, std::move(page.frame), page.age);
 }
 
+// The set may know what a slot holds before it has been given the page.
 void Staging::forget(PageIndex slot) {
-  if (held_.erase(slot) == 0) set_->forget(slot);
+  held_.erase(slot);
+  set_->forget(slot);
 }
 
 void Staging::fetch(PageIndex slot, Urgency urgency, FetchDone done) {

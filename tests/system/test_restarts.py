@@ -429,7 +429,7 @@ def test_a_smaller_node_writes_out_the_patches_that_it_cannot_keep(start_cluster
 def test_a_restart_does_not_need_a_seal_that_has_been_replaced(cluster, index):
     cluster.call("seal", index)
     job = start_checker(cluster, "read", index)
-    assert cluster.nodes()[0]["shared"]
+    wait_for(lambda: cluster.nodes()[0]["shared"], "the node to find the seal", TIMEOUT)
     for path in (index, index.with_name(".index.pagelend-seal")):
         path.chmod(0o644)
         path.write_bytes(b"new")

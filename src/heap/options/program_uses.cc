@@ -29,8 +29,8 @@ const char* name_of(OptionSource source) {
 constexpr ByOption<const char*> kWhyNotNeeded{{
     "too few of its misses were scattered reads of pages that lenders had",
     "none of its threads waited for long enough",
-    "it loaded too little that another process loaded too, unless a note says otherwise",
-    "it made no long read of a sealed file that did not fit",
+    "it mapped no index that had to be paged, unless a note says otherwise",
+    "it evicted nothing of an index that another job had read too",
 }};
 
 const char* clause_of(Option option, OptionOutcome outcome) {
