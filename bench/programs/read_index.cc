@@ -41,7 +41,7 @@ uint64_t* map(size_t pages, int protection, int flags, int file) {
 }
 
 void touch(int file, size_t pages, bool at_random) {
-  const uint64_t* words = map(pages, PROT_READ, MAP_SHARED, file);
+  const uint64_t* words = map(pages, PROT_READ, MAP_PRIVATE, file);
   std::vector<size_t> order(pages);
   std::iota(order.begin(), order.end(), 0);
   if (at_random) std::ranges::shuffle(order, std::mt19937(getpid()));
