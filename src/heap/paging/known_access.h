@@ -1,8 +1,9 @@
 #pragma once
 
-#include <array>
+#include <algorithm>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "heap/paging/process_memory.h"
 
@@ -39,7 +40,7 @@ class KnownAccess {
   size_t guesses_ = 0;
   size_t repeats_ = 0;
   /// The halves of the last faults, in the order of time and in that of their addresses.
-  std::array<Fault, 512> recent_{};
+  std::vector<Fault> recent_ = std::vector<Fault>(std::clamp<size_t>(most_guesses_ / 4, 512, 4096));
   size_t oldest_ = 0;
   size_t next_ = 0;
   std::set<uintptr_t> halves_;
