@@ -15,6 +15,11 @@ class Ending:
     at: float  # On the monotonic clock.
     wall_s: float
     cpu_s: float
+    peak_bytes: int  # Of its largest process.
+
+
+class OutOfTime(RuntimeError):
+    """`timeout` has ended the program."""
 
 
 class Program:
@@ -43,5 +48,7 @@ class Program:
         code = self._process.returncode = os.waitstatus_to_exitcode(status)
         if code != 0:
             log = self._log.read_text(errors="replace")
-            raise RuntimeError(f"{who} exited with {code}:\n{log[-2000:]}")
-        return Ending(ended, ended - self._began, usage.ru_utime + usage.ru_stime)
+            failure = OutOfTime if code == 124 else RuntimeError
+            raise failure(f"{who} exited with {code}:\n{log[-2000:]}")
+        cpu_s = usage.ru_utime + usage.ru_stime
+        return Ending(ended, ended - self._began, cpu_s, usage.ru_maxrss << 10)
