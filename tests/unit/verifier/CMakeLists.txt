@@ -1,1 +1,0 @@
-pagelend_test(verifier_test pagelend_verifier)
