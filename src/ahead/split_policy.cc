@@ -85,7 +85,7 @@ uint32_t SplitPolicy::reported(const Report& report, std::span<const Sighting> s
   if (report.surveys == 0) release();
   if (held_) deadline_.start_in(kLongestSilence);
   if (report.ended == Report::kNoCall) credit_ -= kTrialCredit;
-  if (report.ended != 0 || credit_ < -kMaxCredit ||
+  if (report.ended != 0 || credit_ < -2 * kTrialCredit ||
       (held_ && timers_.now() - started_ > kLongestHold)) {
     end();
   }

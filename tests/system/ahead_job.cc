@@ -1,6 +1,6 @@
-// A job for test_ahead.py: `ahead_job independent|chained|checked MEGABYTES PROBES THREADS` prints
-// checksums, as does `ahead_job mapped FILE PROBES`. `remap`, `holes`, `punches` and `hidden` each
-// try one effect.
+// A job for test_ahead.py: `ahead_job independent|chained|checked|searches MEGABYTES PROBES
+// THREADS` prints checksums, as does `ahead_job mapped FILE PROBES`. `remap`, `holes`, `punches`
+// and `hidden` each try one effect.
 //
 // It probes a table that holds no zero, so only a scout, which reads zeros from missing pages, ever
 // takes the paths that are meant to be seen from outside.
@@ -52,12 +52,22 @@ void misbehave(uint64_t choice) {
 
 uint64_t content(size_t index) { return mix(index) * 0x9e3779b97f4a7c15ULL | 1U; }
 
+/// One item of work, in which each address depends on the last value read.
+[[gnu::noinline]] uint64_t search(uint64_t key) {
+  for (int step = 0; step < 6; ++step) key = mix(key + table[mix(key) % table.size()]);
+  return key;
+}
+
 /// `chained` makes each address depend on the last value read, so that no guess can be right.
 /// `checked` aborts on a wrong value.
 uint64_t probe(uint64_t first, uint64_t count, const std::string& mode) {
   const bool chained = mode == "chained";
   const bool checked = mode == "checked";
   uint64_t sum = 0;
+  if (mode == "searches") {
+    for (uint64_t i = first; i < first + count; ++i) sum += search(i);
+    return sum;
+  }
   for (uint64_t i = first; i < first + count; ++i) {
     const size_t index = mix(i + (chained ? sum : 0)) % table.size();
     const uint64_t value = table[index];

@@ -137,6 +137,12 @@ def test_overlaps_misses_with_no_other_effect(start, threads):
     wait_for(lambda: not other_children(run.node), "the scouts to be gone")
 
 
+@pytest.mark.parametrize("threads", [1, 2])
+def test_names_the_pages_of_searches_that_depend_on_the_table(start, threads):
+    report = start(mode="searches", probes=16_000 // threads, threads=threads).finish()
+    assert report["run_ahead"]["followed"] > 0
+
+
 def test_gets_past_a_program_that_checks_what_it_reads(start):
     report = start(mode="checked").finish()
     assert report["run_ahead"]["prefetched"] > misses(report) / 4

@@ -1,0 +1,58 @@
+# Scouts that split at a call
+
+## The problem
+
+minimap2 took 154 s in the large night, and 6 s in RAM. Each of its addresses depends on the last one's data, so a run that reads zeros found 1 to 5 pages before it went astray.
+But a batch holds thousands of independent reads. A prototype ran each in a *phantom* that waits for real data, and named 87% to 99% of the misses in time.
+
+## Where the phantoms run
+
+The prototype read the job's memory in place. These scouts stay processes of their own.
+
+| | In place, by `CLONE_VM` | A process of its own |
+|---|---|---|
+| Keeps stores from the job | [A verifier](verifier.md) | The hardware |
+| Signal handlers, `exec`, `wait(__WALL)`, Slurm's count of memory | Each needs a mechanism | Nothing to do |
+| Evictions | Each also interrupts the scouts' cores (reasoned, not measured) | Do not |
+| A cold kilobyte | A cache miss | Two system calls |
+
+On a machine with load 70, one reader and eight paid 1.6 and 2.0 µs for `pread` of 1 KB, no less for 256 bytes, and 1.3 and 1.9 µs for the pagemap. `process_vm_readv` in batches of 32 took 1.5 µs a piece, and would wait at a missing page.
+
+**The price is about twice the CPU.** On minimap2, 56% of the scouts' time is the kernel's, 27% translated code and 17% the scout's own. In place was not built, for lack of time, so this is no measured win.
+Leaving out the pagemap would save about a fifth, but a read of an absent page in a mapping that is not watched yet fills it with zeros.
+
+## How phantoms share memory
+
+One translator serves both kinds of run. All strands use one table of lines, and a switch hides and shows only the lines that they have written. A line that the leader writes gets a new version while older phantoms live, so a split copies only 12 KB of stack.
+Accesses by the stack pointer need no look-up: they take the gs prefix and 32 bits, as the verifier's stores did.
+
+The thread must stand during the survey, or its scratch memory changes under the copy. Its fault is left unanswered. That page would wake it, so it reads as zeros until the split.
+
+## What went wrong on the way
+
+| Seen | My guess | Cause and fix |
+|---|---|---|
+| Runs were lost with a full lead | | A thread that finds every page never shows where it is. One page in about 200 is now held back. |
+| Surveys died within 0.3 ms | An endless loop on zeros | Each watched call counted as a whole slice. Fuel is counted now. |
+| Many pages that would not come | Phantoms running wild | They were writing results to untouched memory. Ending them for it made things worse. |
+| The thread stalled where no phantom had been, at 5,653 of 6,453 stalls | Pages left before their use | The node guesses only into a mapping with a fault among the last 512, and the input's had none. Phantoms took the refusal for zeros. They now wait, the hint is offered again, and more faults are remembered. |
+| A program that checks its data lost all guesses | | A survey had linked the branch to `abort`, so no detour could be learned. |
+
+## Figures
+
+All are single runs of minimap2 with 8 threads on a node of 1 GB, without lines, on a machine with load 45 to 110. They show the mechanism, and not its speed.
+
+| | Pages fetched | Waits of threads | Scouts' CPU for a page that they named |
+|---|---|---|---|
+| Mostly guessing | 726,000 | 385,000 | 180 µs |
+| Splitting | 501,000 | 66,000 | 135 µs |
+| Splitting, with refusals offered again (cut off at 20 s) | 252,000 | 37,000 | 100 µs |
+
+In the last, a fifth of the named pages took over 15 ms to come, so the crowded node set the pace.
+
+## Not built
+
+- A leader that reads input. It ends at `read`, and a survey of two items follows.
+- Dividing the items of one shared counter among a process's scouts, and several scouts for one thread.
+- Phantoms that wait for lines.
+- Splitting at an iteration whose misses lie in several calls.
