@@ -22,6 +22,8 @@ constexpr double kLeastShareOfFaults = 0.6;
 constexpr int kMaxFailures = 64;
 constexpr int kWorthOfSuccess = 3;
 constexpr int kRetries = 4;
+/// Meanwhile it asks for the bytes of one page in this many, since each could have been a patch.
+constexpr uint64_t kPagesForEachRetry = 32;
 constexpr int kDropsAtOnce = 128;
 /// A frame, and a page of tables.
 constexpr size_t kMostPagesForACopy = 2;
@@ -72,7 +74,9 @@ class CompressedTier::Set : public PrivateSet {
   }
 
   bool wants_bytes(PageIndex index) override {
-    return would_keep(index) || behind_->wants_bytes(index);
+    const bool is_worth_asking = failures_ < kMaxFailures - kRetries ||
+                                 mix(index ^ reviews_ << 32U) % kPagesForEachRetry == 0;
+    return (is_worth_asking && would_keep(index)) || behind_->wants_bytes(index);
   }
 
   void evicted(PageIndex index, Frame frame, Age age) override {
@@ -93,7 +97,10 @@ class CompressedTier::Set : public PrivateSet {
   }
 
   size_t pages() const { return pages_; }
-  void try_again() { failures_ = std::min(failures_, kMaxFailures - kRetries); }
+  void try_again() {
+    failures_ = std::min(failures_, kMaxFailures - kRetries);
+    ++reviews_;
+  }
 
   /// It has pages.
   void drop_some() {
@@ -156,6 +163,7 @@ class CompressedTier::Set : public PrivateSet {
   size_t pages_ = 0;
   size_t table_pages_ = 0;
   int failures_ = 0;
+  uint64_t reviews_ = 0;
 };
 
 CompressedTier::CompressedTier(Timers& timers, Memory& memory, SetOpener& behind, Hooks hooks)

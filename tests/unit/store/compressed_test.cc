@@ -140,6 +140,18 @@ TEST_F(CompressedTierTest, KeepsNoCopyBeyondTheNodesLimit) {
   }
 }
 
+// A dirty page whose bytes are wanted cannot leave as a patch.
+TEST_F(CompressedTierTest, SeldomWantsTheBytesOfPagesThatDoNotCompress) {
+  for (PageIndex index = 0; index < 1400; ++index) write(index, kPageBytes);
+  read_at_random(1400);
+  for (PageIndex index = 0; index < 256; ++index) set_->fetch(index, Urgency::fault, [](auto) {});
+  pass(1ms);
+  size_t wanted = 0;
+  for (PageIndex index = 0; index < 1400; ++index) wanted += set_->wants_bytes(index) ? 1 : 0;
+  EXPECT_GT(wanted, 0);
+  EXPECT_LT(wanted, 100);
+}
+
 TEST_F(CompressedTierTest, StaysShutWhileMissesOverlap) {
   for (PageIndex index = 0; index < 1400; ++index) write(index, 500);
   for (int i = 0; i < 20'000; ++i) {
