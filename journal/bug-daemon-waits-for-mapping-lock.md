@@ -18,7 +18,7 @@ The agent makes these calls in slices of 32 MiB (`agent/slices.h`). The node get
 |---|---|
 | `mmap` with `MAP_POPULATE` | The mapping is filled after the hook, by `MADV_POPULATE_WRITE`, until paging starts |
 | `mprotect`, and `madvise` that populates | Always. Evictions go on in between. |
-| `munmap`, and `madvise` that discards | While the process is not paged. Each is a hook of its own, so the node never takes a slow hook for a stopped process. |
+| `munmap`, and `madvise` that discards | While the process is not paged, and `munmap` [later always](written-heaps.md). Each is a hook of its own, so the node never takes a slow hook for a stopped process. |
 
 `test_large_calls_are_made_in_slices` fails on 0.2.0. A call of 32 GiB is now a thousand calls.
 

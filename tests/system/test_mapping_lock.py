@@ -45,6 +45,24 @@ def test_large_calls_are_made_in_slices(start_cluster, work):
         assert sum(sizes) >= 160 * MIB and max(sizes) <= 32 * MIB, word
 
 
+PAGED_UNMAP = """
+import mmap
+memory = mmap.mmap(-1, 160 << 20, flags=mmap.MAP_PRIVATE)
+for at in range(0, 48 << 20, 4096):
+    memory[at] = 1
+memory.close()
+"""
+
+
+def test_a_paged_process_unmaps_in_slices_too(start_cluster, work):
+    cluster = start_cluster(1, memory="32M", disk="none")
+    trace = ["strace", "-z", "-o", work / "calls", "-e", "trace=munmap"]
+    done, report = run_job(cluster, work, [*trace, sys.executable, "-c", PAGED_UNMAP])
+    assert done.returncode == 0 and report["evictions"]["dirty"] > 0, done.stderr
+    sizes = list(map(int, re.findall(r", (\d+)\)", (work / "calls").read_text())))
+    assert sum(sizes) >= 160 * MIB and max(sizes) <= 32 * MIB
+
+
 @pytest.mark.xfail(strict=False, reason="no hook sees a raw call, to make it in slices")
 def test_the_daemon_never_sleeps_on_a_jobs_mapping_lock(start_cluster, built_program, work):
     cluster = start_cluster(1, memory="24M", disk="none")
