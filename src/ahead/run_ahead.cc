@@ -35,6 +35,7 @@ class RunAhead::Escort {
 
   OptionOutcome outcome() const { return policy_.outcome(); }
 
+  bool may_split() const { return !policy_.split().is_resting(); }
   void stalled(const Stall& stall) { send(policy_.stalled(stall)); }
   bool splits_at(uint64_t address) { return send(policy_.splits_at(address)); }
   /// Returns whether the scout goes on waiting for the page.
@@ -89,6 +90,14 @@ void RunAhead::has_not_come(uint64_t hint) {
 void RunAhead::offer_again() {
   const std::set<uint64_t> hints = std::exchange(refused_hints_, {});
   pages_.foresee(std::vector(hints.begin(), hints.end()));
+}
+
+bool RunAhead::may_split() const {
+  int votes = 0;
+  for (const auto& [id, thread] : threads_) {
+    if (thread.escort) votes += thread.escort->may_split() ? 1 : -1;
+  }
+  return votes > 0;
 }
 
 bool RunAhead::splits_at(pid_t thread, uint64_t address) {

@@ -34,6 +34,8 @@ class RunAhead {
   /// and is null if there are none.
   void use_lines(JobLines* sink, std::vector<PatchedLoad> loads);
 
+  /// Whether most of the process's scouts split at a call, or have yet to try.
+  bool may_split() const;
   size_t scouts_on_node() const { return pool_.scouts(); }
   const Counters& counters() const { return counters_; }
 

@@ -52,6 +52,7 @@ std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
                    .depth = 2 * allowance_.depth,
                    .fault_address = stall.address};
   }
+  split_policy_.rest();
   if (command_.kind == Command::Kind::split) {
     command_ = {.run = command_.run + 1};
     return Command{.kind = Command::Kind::rest};

@@ -39,12 +39,7 @@ SplitPolicy::SplitPolicy(Timers& timers, JobPages& pages, Counters& counters, ui
 bool SplitPolicy::starts(uint64_t address) {
   // A thread that has been woken has spoiled the survey.
   if (held_) end();
-  if (is_running_) return false;
-  if (credit_ <= Duration::zero()) {
-    credit_ = kTrialCredit;
-    pause_ = std::exchange(next_pause_, std::min(4 * next_pause_, kMaxPause));
-  }
-  if (pause_ > 0 && --pause_ > 0) return false;
+  if (is_running_ || is_resting()) return false;
   // The thread repeats the fault at which it was held.
   if (std::exchange(last_start_, address) == address) return false;
   held_ = address;
@@ -54,6 +49,14 @@ bool SplitPolicy::starts(uint64_t address) {
   started_ = timers_.now();
   deadline_.start_in(kLongestSilence);
   return true;
+}
+
+void SplitPolicy::rest() {
+  if (credit_ <= Duration::zero()) {
+    credit_ = kTrialCredit;
+    pause_ = std::exchange(next_pause_, std::min(4 * next_pause_, kMaxPause));
+  }
+  if (pause_ > 0) --pause_;
 }
 
 bool SplitPolicy::tells(const Stall& stall) {

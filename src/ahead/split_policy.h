@@ -21,7 +21,10 @@ class SplitPolicy {
 
   /// Call it for a fault at which a run could start. True if one does. The thread is then held.
   bool starts(uint64_t address);
+  /// Call it for each stall while there is no run.
+  void rest();
   bool is_running() const { return is_running_; }
+  bool is_resting() const { return pause_ > 0 || credit_ <= Duration::zero(); }
   bool holds() const { return held_.has_value(); }
   /// Whether the scout should hear of this stall during the run.
   bool tells(const Stall& stall);

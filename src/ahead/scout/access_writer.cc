@@ -6,7 +6,7 @@
 namespace pagelend::ahead {
 namespace {
 
-using Xbyak::util::al, Xbyak::util::rax, Xbyak::util::rsp, Xbyak::util::ptr, Xbyak::util::qword;
+using Xbyak::util::al, Xbyak::util::rax, Xbyak::util::ptr, Xbyak::util::qword;
 
 constexpr RegisterSet kHighRegisters = 0xff00;
 
