@@ -42,5 +42,39 @@ TEST_F(GuessTest, NorIsOneThatTheScoutCallsPresent) {
   EXPECT_TRUE(child->table().is_folded_at(kAddress));
 }
 
+using Answers = std::multimap<uint64_t, bool>;
+
+TEST_F(GuessTest, AHintThatCannotBeFollowedIsSettledAtOnce) {
+  Answers answers;
+  pages.settled = [&](uint64_t hint, bool is_present) { answers.emplace(hint, is_present); };
+  pages.foresee(std::array<uint64_t, 3>{0, kAddress, UINT64_MAX});
+  EXPECT_EQ(answers, (Answers{{0, false}, {kAddress, false}, {UINT64_MAX, false}}));
+  EXPECT_TRUE(child->table().is_folded_at(kAddress));
+}
+
+TEST_F(GuessTest, EachHintOfAPageIsSettledWhenThatComes) {
+  Answers answers;
+  pages.settled = [&](uint64_t hint, bool is_present) { answers.emplace(hint, is_present); };
+  const PageRef page = child->page_at(kAddress);
+  page->state = Page::State::loading;
+  pages.foresee(std::array<uint64_t, 2>{kAddress, kAddress + kOsPageBytes});
+  timers.fire_due();
+  EXPECT_TRUE(answers.empty());
+  child->residency().adopt(page, Page::State::clean);
+  timers.set_time(timers.now() + 1ms);
+  timers.fire_due();
+  EXPECT_EQ(answers, (Answers{{kAddress, true}, {kAddress + kOsPageBytes, true}}));
+}
+
+TEST_F(GuessTest, AHintOfMemoryThatMayHaveNoAccessIsSettledToo) {
+  Answers answers;
+  pages.settled = [&](uint64_t hint, bool is_present) { answers.emplace(hint, is_present); };
+  const PageRef page = child->page_at(kAddress);
+  pages.foresee(std::array<uint64_t, 1>{kAddress});
+  timers.fire_due();
+  EXPECT_EQ(answers, (Answers{{kAddress, false}}));
+  EXPECT_EQ(page->state, Page::State::absent);
+}
+
 }  // namespace
 }  // namespace pagelend::pager
