@@ -89,6 +89,7 @@ def wave(commands: list[list[str]], work: Path) -> tuple[int, float]:
 
 
 def main(options: Namespace) -> None:
+    os.environ["PAGELEND_ADVICE"] = "off"
     size = options.size << 20
     least = size / min(SERVER_BYTES_A_SECOND, LINK_BYTES_A_SECOND)
     print(f"{options.readers} readers, {options.idle} idle nodes. One read takes {least:.1f} s.")

@@ -55,10 +55,13 @@ void touch(int file, size_t pages, bool at_random) {
 }
 
 void read_through(int file, size_t pages, size_t buffer_pages) {
-  uint64_t* words = map(buffer_pages, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1);
+  // A large block of malloc's starts two words into a page.
+  uint64_t* words =
+      map(buffer_pages + 1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1) + 2;
   for (size_t first = 0; first < pages; first += kPagesInRead) {
     uint64_t* part = words + first % buffer_pages * kPageWords;
-    require(read(file, part, kPagesInRead * kPageBytes) == kPagesInRead * kPageBytes, "cannot read");
+    require(read(file, part, kPagesInRead * kPageBytes) == kPagesInRead * kPageBytes,
+            "cannot read");
     for (size_t i = 0; i < kPagesInRead; ++i) check(part + i * kPageWords, first + i);
   }
 }
