@@ -21,7 +21,7 @@ std::atomic<int> ending = 0;
 void defer_signals() {
   (void)std::signal(SIGIO, SIG_IGN);
   for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
-    struct sigaction action {};
+    struct sigaction action{};
     sigaction(signal, nullptr, &action);
     if (action.sa_handler == SIG_IGN) continue;
     action.sa_handler = [](int number) { ending = number; };

@@ -73,7 +73,10 @@ void check_vacant(const fs::path& dir) {
 }  // namespace
 
 ClusterLayout::ClusterLayout(const fs::path& dir, ClusterOptions options, Address first)
-    : dir_(canonical(dir)), short_dir_(short_path_to(dir_)), options_(std::move(options)), first_(first) {}
+    : dir_(canonical(dir)),
+      short_dir_(short_path_to(dir_)),
+      options_(std::move(options)),
+      first_(first) {}
 
 ClusterLayout ClusterLayout::create(const fs::path& dir, const ClusterOptions& options) {
   check_vacant(dir);

@@ -28,7 +28,7 @@ timespec time_of(const statx_timestamp& time) { return {time.tv_sec, time.tv_nse
 }  // namespace
 
 FileSystem::FileSystem(int file) {
-  struct statfs system {};
+  struct statfs system{};
   must(fstatfs(file, &system), "cannot examine its file system");
   type_ = static_cast<uint32_t>(system.f_type);
   is_nosuid_ = (system.f_flags & ST_NOSUID) != 0;
@@ -66,7 +66,7 @@ Fd find_regular_file(const std::filesystem::path& path, struct stat& status) {
 }
 
 struct stat fresh_status(int file) {
-  struct statx fresh {};
+  struct statx fresh{};
   must(statx(file, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &fresh),
        "cannot examine it");
   return {.st_dev = makedev(fresh.stx_dev_major, fresh.stx_dev_minor),

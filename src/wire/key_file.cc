@@ -25,7 +25,7 @@ struct KeyFile {
   KeyRing keys;
   std::string mark;
   std::optional<Key> for_indexes;
-  struct stat status {};
+  struct stat status{};
 
   Key indexes_key() const { return for_indexes.value_or(derive_key(keys.front(), kIndexesMark)); }
 };

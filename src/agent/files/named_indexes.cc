@@ -15,7 +15,7 @@ size_t longest_name = 0;
 
 /// Takes the first. Each begins with a slash, so any other colon is part of a name.
 std::string_view take_name(std::string_view& rest) {
-  const std::string_view name(rest.data(), std::min(rest.find(":/"), rest.size()));
+  const std::string_view name(rest.begin(), rest.begin() + std::min(rest.find(":/"), rest.size()));
   rest.remove_prefix(std::min(name.size() + 1, rest.size()));
   return name;
 }

@@ -86,7 +86,9 @@ Fetches::Whereabouts SharedSet::locate(PageIndex index, Urgency urgency) {
     ++counters_.fetches;
     return {.copy = Fetches::Copy{*holder}};
   }
-  const bool looking = !claims_.reading(run) && (content_->is_on_server() ? worth_sparing_server(index, urgency) : worth_waiting(index, urgency));
+  const bool looking =
+      !claims_.reading(run) && (content_->is_on_server() ? worth_sparing_server(index, urgency)
+                                                         : worth_waiting(index, urgency));
   if (looking) detour(index).waits_ahead = urgency == Urgency::ahead;
   return {.looking = looking};
 }
@@ -205,7 +207,8 @@ void SharedSet::look_again(std::optional<ShardId> only) {
     way->second.waits_ahead = false;
     fetches_.look_again(index);
     way = detours_.find(index);
-    if (way != detours_.end() && way->second.waits_ahead) still_waits = {index / kRunPages, way->second.until};
+    if (way != detours_.end() && way->second.waits_ahead)
+      still_waits = {index / kRunPages, way->second.until};
   }
 }
 

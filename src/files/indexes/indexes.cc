@@ -47,11 +47,11 @@ void Indexes::open(Request request, Opened done) {
 }
 
 std::shared_ptr<Index> Indexes::inherit(const kept::Found<kept::File>& earlier, uid_t user) {
-  const struct stat status {
-    .st_dev = earlier->device, .st_ino = earlier->inode,
-    .st_size = static_cast<off_t>(earlier->bytes), .st_mtim = time_of(earlier->mtime_ns),
-    .st_ctim = time_of(earlier->ctime_ns)
-  };
+  const struct stat status{.st_dev = earlier->device,
+                           .st_ino = earlier->inode,
+                           .st_size = static_cast<off_t>(earlier->bytes),
+                           .st_mtim = time_of(earlier->mtime_ns),
+                           .st_ctim = time_of(earlier->ctime_ns)};
   const auto files = blocking_.keep(user, Index::Files{});
   files->content = inherit_descriptor(earlier, earlier->descriptors[0]);
   const int seal = earlier->descriptors[2];

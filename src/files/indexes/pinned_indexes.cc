@@ -30,12 +30,12 @@ using Unpin = AboutPath<75>;
 using Unpinned = AboutPath<76>;
 
 FileIdentity identity_at(const std::filesystem::path& path) {
-  struct stat status {};
+  struct stat status{};
   return find_regular_file(path, status) ? FileIdentity::of(status) : FileIdentity{};
 }
 
 Fd open_regular_file(const std::filesystem::path& path) {
-  struct stat status {};
+  struct stat status{};
   const Fd named = find_regular_file(path, status);
   return Fd(open(name_in_proc(named.get()).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }

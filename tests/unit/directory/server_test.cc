@@ -46,7 +46,8 @@ TEST_P(Crowd, StreamsThatStartTogetherReadTheFileOnce) {
 INSTANTIATE_TEST_SUITE_P(ReadersAndLenders, Crowd,
                          testing::Values(std::pair(1, 4), std::pair(30, 10), std::pair(16, 0)));
 INSTANTIATE_TEST_SUITE_P(DISABLED_Long, Crowd,
-                         testing::Values(std::pair(50, 20), std::pair(50, 0), std::pair(400, 20), std::pair(400, 0)));
+                         testing::Values(std::pair(50, 20), std::pair(50, 0), std::pair(400, 20),
+                                         std::pair(400, 0)));
 
 TEST_F(Server, RandomFaultsAddLittleToOneRead) {
   start(50, 20);
