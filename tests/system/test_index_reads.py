@@ -6,10 +6,13 @@ import subprocess
 import sys
 
 import pytest
-from pager_kit import TIMEOUT, copy_job_program, is_gone, open_files, run_job, start_job
+import test_file_servers as servers
+from pager_kit import TIMEOUT, copy_job_program, open_files, run_job, start_job
 from reads_kit import CONTENT, overwrite, served, uncache
 
 from pagelend.cluster import wait_for
+
+mirror = servers.mirror
 
 WAYS = "whole pieces inherited direct threads out_of_order vectors fortified stdio ifstream forked"
 START = f"""
@@ -175,17 +178,24 @@ def test_a_reader_goes_on_with_the_next_daemon(cluster, index):
     assert served(cluster) == len(CONTENT) - 5000
 
 
-def test_a_signal_ends_a_read_that_waits_for_the_node(cluster, index):
-    job, pid = paused_reader(cluster, index, "print('reads', flush=True); os.read(fd, 9); print(1)")
-    daemon = cluster.daemon(0)
-    os.kill(daemon, signal.SIGSTOP)
+@servers.pytestmark
+def test_a_read_from_a_hung_server_holds_up_no_other_and_a_signal_ends_it(
+    cluster, index, mirror, work
+):
+    server, _ = mirror("read-index")
+    reads = "import os, sys; fd = os.open(sys.argv[1], 0); " + PAUSE + "os.read(fd, 9)"
+    enter = ["nsenter", "--mount", f"--target={server.pid}"]
+    job, pid = start_job(cluster, [*enter, sys.executable, "-c", reads, work / "mount/index"])
     job.stdin.write("\n")
     job.stdin.flush()
-    assert job.stdout.readline() == "reads\n"
-    wait_for(lambda: open(f"/proc/{pid}/syscall").read().startswith("45 "), "its recvfrom")
+    assert server.stdout.readline() == "hung\n"
+    other = work / "other"
+    other.write_bytes(CONTENT[1:])
+    cluster.call("seal", other)
+    uncache(other)
+    assert subprocess.check_output(cluster.job(0, ["cat", other]), timeout=TIMEOUT) == CONTENT[1:]
+    assert served(cluster) == len(CONTENT) - 1
     os.kill(pid, signal.SIGTERM)
-    wait_for(lambda: is_gone(pid), "the reader's end", 4)
-    os.kill(daemon, signal.SIGCONT)
     assert job.wait(TIMEOUT) == -signal.SIGTERM
 
 

@@ -108,7 +108,7 @@ void FolderView::dispatch(FuseRequest& request) {
                                                     FUSE_PARALLEL_DIROPS | FUSE_MAX_PAGES,
                                            .max_background = kMaxBackground,
                                            .congestion_threshold = kMaxBackground,
-                                           .max_pages = 256});
+                                           .max_pages = 64});
       return;
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:
