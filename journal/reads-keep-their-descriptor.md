@@ -45,3 +45,8 @@ for 80 ms at a hard disk, so many gave up waiting for their load, and were read 
 | A process wrote through a mapping on FUSE, which moves no time, and then read old bytes. An older test found it. | Opening the file for writing makes the process's reads ordinary. |
 | After a write whose mtime was put back, a reader got old bytes and then new ones. EIO for every new ctime would have failed readers of a file that was only renamed. | Once the ctime has moved, the node and the file must agree. |
 | A write lease was refused, since the node had the file open. | `F_SETLEASE` first makes the node close it. |
+
+## A hung server stopped other files
+
+The test of a hung server found that a second job could not read a local index. On a simulated disk, all devices shared four threads, and one reader's read-ahead took them all. A real node had
+threads for each device already. Now both have, and the simulated queue and delay are as before.

@@ -264,7 +264,7 @@ FileDisk::FileDisk(EventLoop& loop)
       users_workers_(std::make_shared<Workers>(loop.timers(), kMaxThreads, kUsersFilesThread)) {}
 
 FileDisk& FileDisk::disk_of(dev_t device) {
-  if (serves(device)) return *this;
+  if (device == device_) return *this;
   auto& other = others_[others_.contains(device) || others_.size() < kMaxOtherDevices ? device : 0];
   if (!other) other.reset(new FileDisk(loop_));
   return *other;
@@ -362,8 +362,9 @@ std::shared_ptr<DiskFile> FileDisk::open_for_reading(std::shared_ptr<const Fd> f
   FileDisk& disk = disk_of(device.value_or(device_));
   auto opened = std::make_shared<File>(loop_, device ? disk.users_workers_ : workers_,
                                        std::move(file), cached);
-  opened->elsewhere = &disk;
-  opened->may_wait_for_job = device && &disk == this;
+  // Even where it pays for a simulated disk, a server that hangs takes only threads of its own.
+  opened->elsewhere = serves(device.value_or(device_)) ? this : &disk;
+  opened->may_wait_for_job = device && opened->elsewhere == this;
   if (device == device_ && !cached) opened->use(short_reads_);
   return opened;
 }
