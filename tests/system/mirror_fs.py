@@ -27,7 +27,7 @@ class Mirror(fusepy.Operations):
         if operation in HANGS or f"{operation}-{path[1:]}" in HANGS:
             thread = fusepy.fuse_get_context()[2]
             if Path(f"/proc/{thread}/comm").read_text().startswith("pagelend"):
-                print("hung", flush=True)
+                os.write(sys.stdout.fileno(), b"hung\n")  # Threads would mix their prints.
                 threading.Event().wait()
         if operation == "open" and SQUASH_ROOT and fusepy.fuse_get_context()[0] == 0:
             raise fusepy.FuseOSError(errno.EACCES)

@@ -5,8 +5,11 @@ import mmap
 import os
 import random
 import signal
+import socket
+import struct
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -173,6 +176,44 @@ def test_a_reader_goes_on_without_the_daemon_and_with_the_next(cluster, target):
         assert start + file.read() == CONTENT
         cluster.restart(0)
         wait_for(is_served_again, "the next daemon to serve it")
+
+
+def test_a_read_that_a_daemon_has_left_half_answered_gives_the_right_bytes(cluster, target):
+    def answer(stream):
+        while request := stream.recv(72, socket.MSG_WAITALL):
+            verb, _, offset, count = struct.unpack("40x4Q", request)
+            if verb == 2:
+                stream.sendall(struct.pack("IIQQ", 1, 0, 9, len(CONTENT)))
+            if verb == 3:
+                reads.append(offset)
+                stream.sendall(struct.pack("IIQQ", 2, count, 9, offset))
+                if len(reads) == 1:
+                    stream.sendall(CONTENT[offset : offset + count // 2])
+                    return stream.close()
+                stream.sendall(CONTENT[offset : offset + count])
+
+    def play_the_daemon():
+        while True:
+            link, (ours, theirs) = listener.accept()[0], socket.socketpair()
+            socket.send_fds(link, [link.recv(40)], [theirs.fileno()])
+            threading.Thread(target=answer, args=[ours], daemon=True).start()
+
+    reads, address = [], cluster.dir / "node0/run/jobs.sock"
+    address.unlink()
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
+        listener.bind(str(address))
+        listener.listen()
+        if not (daemon := os.fork()):
+            try:
+                play_the_daemon()
+            finally:
+                os._exit(1)
+    try:
+        assert (target / "index").read_bytes() == CONTENT
+        assert len(os.listdir(f"/proc/{daemon}/task")) > 1, "it has no second stream"
+    finally:
+        os.kill(daemon, signal.SIGKILL)
+        os.waitpid(daemon, 0)
 
 
 def test_readers_go_on_whichever_of_its_processes_is_killed(source, target):

@@ -221,7 +221,8 @@ Status fill(ReadLane& lane, const OpenIndex& index, std::span<const iovec> parts
   const uint64_t in_order = client->is_at(index.handle, offset) ? client->in_order() : 0;
   const uint64_t asked_end = end + std::min({in_order / 2, kMostUnread, index.file.st_size - end});
   for (const iovec& part : parts) {
-    std::span buffer(static_cast<std::byte*>(part.iov_base), std::min(part.iov_len, end - offset));
+    const std::span buffer(static_cast<std::byte*>(part.iov_base),
+                           std::min(part.iov_len, end - offset));
     const uint64_t start = std::exchange(offset, offset + buffer.size());
     const Status status = client->read(index.handle, start, buffer, asked_end - offset, &waiter);
     if (status != Status::ok) return status;

@@ -102,7 +102,7 @@ Status Client::opened(Handle& handle, uint64_t file_bytes, Waiter* waiter) {
   return Status::ok;
 }
 
-Status Client::read(Handle handle, uint64_t offset, std::span<std::byte>& buffer, uint64_t more,
+Status Client::read(Handle handle, uint64_t offset, std::span<std::byte> buffer, uint64_t more,
                     Waiter* waiter) {
   Status status = Status::ok;
   if (!is_at(handle, offset)) {

@@ -44,9 +44,9 @@ class Client {
   Status opened(Handle& handle, uint64_t file_bytes, Waiter* waiter = nullptr);
   void close(Handle handle) { send({Request::Verb::close, handle}); }
 
-  /// Fills `buffer`, which ends within the file, and leaves there what it could not fill. If it has
+  /// Fills `buffer`, which ends within the file. If it has
   /// to ask, it asks for `more` bytes too, which wait in the stream for the next read.
-  Status read(Handle handle, uint64_t offset, std::span<std::byte>& buffer, uint64_t more = 0,
+  Status read(Handle handle, uint64_t offset, std::span<std::byte> buffer, uint64_t more = 0,
               Waiter* waiter = nullptr);
   /// Whether its last read has ended there.
   bool is_at(Handle handle, uint64_t offset) const { return handle == handle_ && offset == next_; }
