@@ -19,7 +19,8 @@ With no idle node, readers loaded more than their shares could keep, and a full 
 |---|---|
 | None, 50 readers | 1.29 |
 | Keep what was read, and wait while others load; 16 readers | 1.25 |
-| Also count loads under way against the share; 16 readers | 1.14 |
+| Also count loads under way against the fair share; 16 and 50 readers | 1.14, 1.93 |
+| **Count them only against the eighth of the node**; 16 and 50 readers | 1.14, 1.30 |
 
 Copies on the nodes' own hard disks keep their short patience, and were read 2.5 times in one run. Since then, read-ahead there also waits for its own node's loader.
 

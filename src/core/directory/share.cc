@@ -122,7 +122,7 @@ bool Share::may_keep(size_t runs) const {
 
 bool Share::has_place(Age age, size_t coming) const {
   return (borrowing_.context.now() >= no_place_until_ && borrowing_.placement.would_place(age)) ||
-         may_keep(pushes_.runs() + coming + 1);
+         (may_keep(pushes_.runs() + 1) && memory_allows(pushes_.runs() + coming + 1));
 }
 
 void Share::place(Run run, std::vector<Frame> frames, std::vector<Peer> holders) {
