@@ -42,3 +42,14 @@ The middle row is from another VM than the other two. One thread's fault took 18
 - **That the rest was our own code.** Proving access to each guessed page took three system calls, 30% of the loop. Proving the farthest page once did not help, since proofs expire every 256 guesses. Going backwards does.
 - **Grouping by the oldest request** made long messages, but served a stream from one lender. Plain turns do both, with less code.
 - Measuring beside other work was useless: a loop that waits for its core calls no workers.
+
+## What is left
+
+No target is met. Three later changes have not been timed: the backward proof (6d8d274f), a window that grows past the loop's own delays, and a loop that naps although jobs fault (both 47f47533).
+
+- **An owner** is probably bound by eviction now. In a scan on a busy machine, 240 to 1,570 pages waited for memory on average, and 50 to 100 were in flight. Its workers took only 1.3 cores on the quiet one.
+  The loop comes next: 25 Gb/s leaves it 2.6 µs a page.
+- **The daemon's CPU** for a page of a scan is 17 µs, against 12 to 17 before, and for the strided scan 21 against 16. The loop polled throughout those runs.
+- **A lender** spends 60% of its loop on the one copy from a frame into a datagram.
+- **Dependent reads** are as before. The loop spends 28% of its time at a kernel lock, by all signs the userfaultfd's, so they still need several descriptors.
+- Hints that come a few at a time make messages of two to five pages. Holding them back for company was not tried.
