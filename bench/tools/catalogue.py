@@ -197,7 +197,7 @@ class Wtdbg2(Tool):
 
     program = "wtdbg2"
     node_mib = 144
-    read_count = 900
+    read_count = 1_100
     read_options = "-1 9000 -2 9000 -d 20000 -s 100 -e 0.03 -r 0"
     write_reads = jobs.Job.write_reads
     reading = "zcat answer.ctg.lay.gz"
@@ -208,7 +208,7 @@ class Wtdbg2(Tool):
     def command(self, index: Path | None) -> list[Word]:
         """With more threads, two plain runs differ."""
         first, second = self.reads()
-        options: list[Word] = ["-x", "ont", "-g", "2m", "-t", 1]
+        options: list[Word] = ["-t", 1]
         return ["wtdbg2", *options, "-i", first, "-i", second, "-o", self.output]
 
 

@@ -12,7 +12,7 @@ import time
 from pathlib import Path
 
 from harness import proc
-from pagelend.cluster import gate_of, holder_of, wait_for
+from pagelend.cluster import as_options, gate_of, holder_of, wait_for
 
 from . import memory
 from .loads import HANG_S, SCRIPTS, in_thread, signal_all
@@ -33,12 +33,13 @@ IGNORED = (signal.SIGWINCH, signal.SIGURG, signal.SIGCHLD, signal.SIGCONT)
 
 
 class Injector:
-    def __init__(self, cluster, record, jobs, volumes, shared):
+    def __init__(self, cluster, record, jobs, volumes, shared, index):
         self.cluster = cluster
         self.record = record
         self.jobs = jobs
         self.volumes = volumes
         self.shared = shared
+        self.index = index
         self.reader_hung = False
         self.index_lock = threading.Lock()
 
@@ -323,6 +324,32 @@ class Injector:
             os.rename(shutil.copy(path, f"{path}.new"), path)
             with contextlib.suppress(subprocess.CalledProcessError):
                 self.jobs.seal(self.shared)
+
+    def rename_index(self, _):
+        self.index.replace()
+
+    def overwrite_index(self, fault):
+        self.index.overwrite(**fault.options)
+
+    def kill_mount(self, fault):
+        self.index.kill_server(fault.nodes[0], **fault.options)
+
+    def preload(self, fault):
+        self.index.preload(fault.nodes[0], *as_options(fault.options))
+        time.sleep(fault.for_s)
+        if fault.options["pin"]:
+            self.index.preload(fault.nodes[0], "--unpin")
+
+    def signal_scouts(self, fault):
+        """Those that are stopped are never continued."""
+        family = proc.family(self.cluster.daemon(fault.nodes[0]))
+        scouts = [pid for pid in family if "scout" in proc.read(Path(f"/proc/{pid}/comm"))]
+        signal_all(scouts, signal.Signals[fault.options["signal"]])
+        self.record.note("scouts", processes=len(scouts))
+
+    def stop_daemon(self, fault):
+        with self.noted("pause", fault.nodes):
+            self.stop([self.cluster.daemon(fault.nodes[0])], fault.for_s)
 
     def drain(self, fault):
         self.cluster.call("drain", *self.cluster.target(fault.nodes[0]))

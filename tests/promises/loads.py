@@ -30,8 +30,8 @@ HANG_S = 120  # A client that is this late, once its node is well, hangs.
 FILE_MIB = 24
 VOLUME_MIB = 28
 SCRIPTS = Path(__file__).parent / "clients"
-# Jobs take these in turn. Only those that may read a file into their heap ask for imports.
-VARIANTS = ({}, {"imports": "on"}, {}, {"imports": "on", "scouts": "off"})
+# Jobs take these in turn.
+VARIANTS = ({}, {"images": "off", "imports": "off"}, {}, {"scouts": "off"})
 DEFAULTS = ({},)
 STALL_S = 0.3
 IDLE_S = 2
@@ -82,10 +82,9 @@ def is_client(pid):
 class Jobs:
     """Runs one job at a time for each caller. Any thread may call."""
 
-    def __init__(self, cluster, record, images=False, variants=DEFAULTS):
+    def __init__(self, cluster, record, variants=DEFAULTS):
         self.cluster = cluster
         self.variants = itertools.cycle(variants)
-        self.images = images
         self.user = pwd.getpwuid(os.geteuid())
         self.as_user = {}
         self.prefix = []
@@ -121,15 +120,11 @@ class Jobs:
     def call(self, *words):
         subprocess.run(list(map(str, words)), check=True, capture_output=True, timeout=HANG_S)
 
-    def options(self, lines, may_load):
+    def options(self, lines):
         chosen = {"lines": lines} | next(self.variants)
-        if self.images:
-            chosen |= {"images": "on", "imports": "on"}
-        if not may_load:
-            chosen["imports"] = None
         return {name: value for name, value in chosen.items() if value}
 
-    def run(self, node, command, answer=None, lines=None, **facts):
+    def run(self, node, command, answer=None, lines=None, index=None, **facts):
         """`answer` gives the digest of the output, from the job's folder."""
         with tempfile.TemporaryDirectory(dir=self.record.folder) as name:
             folder = Path(name)
@@ -137,10 +132,10 @@ class Jobs:
             report = folder / "report.json"
             began = time.monotonic()
             with open(folder / "log", "w") as log:
-                options = self.options(lines, "--load" in command or facts.get("meddles"))
+                options = self.options(lines)
                 paged = self.cluster.job(node, command, report)
                 at = paged.index("run") + 1  # A real node's job starts with its namespace.
-                paged[at:at] = as_options(options)
+                paged[at:at] = as_options(options | ({"index": index} if index else {}))
                 paged[:0] = self.prefix
                 job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log, **self.as_user)
             ended = threading.Event()
@@ -166,6 +161,7 @@ class Jobs:
                 began=began,
                 command=list(map(str, command)),
                 options=options,
+                index=index,
                 lines=options.get("lines"),
                 status=status,
                 said=(folder / "log").read_text(errors="replace")[-2000:],
@@ -187,10 +183,8 @@ class Jobs:
         name=None,
     ):
         number = next(self.numbers)
-        # A program with a raw fork gets no lines, and shares no heap.
-        has_pool = any(str(option).startswith("--pool") for option in options)
-        shares_heap = self.images and (load or has_pool) and "--orphan" not in options
-        is_plain = plain or "--probe" in options or shares_heap
+        # A program with a raw fork gets no lines.
+        is_plain = plain or "--probe" in options
         client = self.client.with_name("promise_poker") if is_plain else self.client
         if name:
             (folder := self.record.folder / f"program{number}").mkdir()

@@ -19,12 +19,13 @@ from . import memory, schedule
 from .checker.jobs import CALLS
 from .ethernet import Ethernet
 from .faults import Injector
+from .indexes import WAYS, Index, Reading
 from .loads import DEFAULTS, FILE_MIB, VARIANTS, Jobs, StampedJobs, Style, Volume, in_thread, repeat
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("PAGELEND", REPOSITORY / "build" / "pagelend")).resolve()
 SETTLE_S = 30
-CLIENTS = ("promise_job", "promise_poker", "promise_meddler", "promise_table")
+CLIENTS = ("promise_job", "promise_poker", "promise_meddler", "promise_reader", "promise_table")
 PARTS = ("pagelend", "libpagelend-agent.so", "pagelend-scout", *CLIENTS)
 
 
@@ -37,6 +38,7 @@ class Round:
     table_nodes: tuple[int, ...] = ()  # Where ordinary jobs run.
     meddler_nodes: tuple[int, ...] = ()  # Where the user `games` tries to spoil what jobs share.
     genomics: tuple = ()  # One job a node, from node 0 on.
+    reading: Reading = Reading()
     memory: str = "16M"
     disk: str = "nvme"
     always_borrow: bool = True  # Or so quick a disk would leave the lenders idle.
@@ -45,7 +47,6 @@ class Round:
     leaving: int = 0  # How often volumes' clients close a connection with writes unanswered.
     strict: bool = False  # Of the volumes.
     style: Style = Style()
-    images: bool = False  # Jobs share resident copies of indexes and forked heaps.
     variants: tuple[dict, ...] = VARIANTS  # Options of `pagelend run`, for each job in turn.
     users: tuple[str | None, ...] = ()  # Who run the jobs, in turn. None is root.
     cgroup_mib: int = 0  # One limit for all the jobs.
@@ -63,6 +64,8 @@ class Round:
             self.volume_nodes,
             self.page_out_nodes,
             self.table_nodes,
+            self.reading.job_nodes,
+            self.reading.mount_nodes,
             range(len(self.genomics)),
         )
         return sorted(set().union(*clients))
@@ -123,6 +126,7 @@ POOL = Style(
     options=("--remap",),
     always=("--pool=3", "--hurry"),
     seconds=(2, 5),
+    plain=True,
 )
 
 ROUNDS = {
@@ -203,7 +207,7 @@ ROUNDS = {
             loading=1,
             loads_own=True,
         ),
-        variants=({"imports": "on"}, {"imports": "on", "scouts": "off"}),
+        variants=({}, {"scouts": "off"}),
         watch_s=0.01,  # A copy takes a fraction of a second, and all spare memory.
         always_borrow=False,
         spare_owners=True,
@@ -487,7 +491,7 @@ ROUNDS = {
         memory="32M",
         users=(None, "nobody", "daemon"),
         style=replace(READERS, options=("--hurry", "--remap", "--thorough"), loading=0.8),
-        images=True,
+        variants=DEFAULTS,
         kinds=without(*schedule.DISKS),
         watch_s=0.01,  # An eviction from the copy takes its frames only for a moment.
         spare_owners=True,
@@ -538,7 +542,7 @@ ROUNDS = {
         memory="24M",
         users=(None, "nobody"),
         style=replace(PROBERS, loading=0.8),
-        images=True,
+        variants=DEFAULTS,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=("readings with one copy of an index", "lines fetched"),
@@ -556,7 +560,7 @@ ROUNDS = {
         job_nodes=(0, 1),
         memory="32M",
         style=POOL,
-        images=True,
+        variants=DEFAULTS,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=("rounds of reads in a shared forked heap",),
@@ -566,7 +570,7 @@ ROUNDS = {
         job_nodes=(0, 1),
         memory="32M",
         style=replace(POOL, always=(*POOL.always, "--hide")),
-        images=True,
+        variants=DEFAULTS,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=("rounds of reads in a shared forked heap",),
@@ -576,7 +580,7 @@ ROUNDS = {
         job_nodes=(0, 1),
         memory="32M",
         style=replace(POOL, always=(*POOL.always, "--probe"), lines=PROBERS.lines),
-        images=True,
+        variants=DEFAULTS,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=("rounds of reads in a shared forked heap", "lines fetched"),
@@ -609,7 +613,7 @@ ROUNDS = {
         memory="32M",
         users=(None, "nobody"),
         style=replace(PROBERS, loading=0.8, threads=(4, 8), lines=("always", "off")),
-        images=True,
+        variants=DEFAULTS,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=tuple(
@@ -654,15 +658,77 @@ ROUNDS["listed"] = replace(
         f"loads of {name} redirected by default" for name in ("kraken2", "bwa", "minimap2")
     ),
 )
+ROUNDS["scouts"] = replace(
+    ROUNDS["listed"],
+    variants=({"lines": "off"},),
+    kinds=(*[schedule.SCOUTS] * 4, "kill", "partition", "bad-network"),
+    reaches=("scouts signalled", "pages that scouts fetched"),
+)
+# So many pages move that the daemons need workers.
+ROUNDS["workers"] = Round(
+    6,
+    job_nodes=(0,),
+    memory="128M",
+    style=replace(READERS, threads=(32, 64), heap_mib=256, always=("--hurry",), seconds=(4, 8)),
+    variants=DEFAULTS,
+    kinds=(*schedule.PACKETS, "damage", "kill", "stutter", "one-way"),
+    spare_owners=True,
+)
+
+SERVED = ("bytes of indexes that nodes served", "shared pages from holders")
+EVERY_WAY = tuple(f"reads of an index by {way}" for way in WAYS)
+OF_LENDERS = ("kill", "pause", "partition", "bad-network")
+CHANGES = (schedule.RENAME, schedule.RENAME, schedule.OVERWRITE, schedule.PRELOAD)
+ROUNDS["readers"] = Round(
+    6,
+    reading=Reading(job_nodes=(0, 0, 1, 2)),
+    kinds=(*schedule.KINDS, *[schedule.PRELOAD] * 3),
+    variants=DEFAULTS,
+    reaches=(*SERVED, *EVERY_WAY, "preloads"),
+)
+ROUNDS["named"] = replace(ROUNDS["readers"], reading=Reading(job_nodes=(0, 0, 1, 2), sealed=False))
+ROUNDS["loaders"] = replace(
+    ROUNDS["readers"],
+    reading=Reading(job_nodes=(0, 0, 1, 2), ways=("load",), threads=(1, 2)),
+    spare_owners=True,
+    reaches=SERVED,
+)
+ROUNDS["written-maps"] = replace(
+    ROUNDS["loaders"], reading=Reading(job_nodes=(0, 0, 1), ways=("map", "written-map"))
+)
+ROUNDS["mounts"] = Round(
+    6,
+    reading=Reading(mount_nodes=(0, 1), sealed=False),
+    kinds=(*[schedule.MOUNT] * 4, *KILL_OR_STOP, schedule.SILENCE, *OF_LENDERS, "damage"),
+    spare_owners=True,
+    restart_wait="2m",
+    gap_s=0.5,
+    reaches=(
+        *SERVED,
+        "reads through a mount",
+        "openings refused to a stranger",
+        "servers of a mount killed",
+    ),
+)
+ROUNDS |= {
+    f"changing-{name}": replace(
+        ROUNDS[name],
+        kinds=(*CHANGES, *KILL_OR_STOP, *OF_LENDERS, *[schedule.MOUNT] * 2 * (name == "mounts")),
+        spare_owners=True,
+        restart_wait="2m",
+        gap_s=0.5,
+        reaches=(*ROUNDS[name].reaches, "reads of an index that had been replaced"),
+    )
+    for name in ("readers", "named", "loaders", "mounts")
+}
 
 
 def with_restarts(plan):
     """The same load, while its own daemons are replaced and its lenders fail."""
     kept = [count for count in plan.reaches if "never written" not in count]  # Counts start anew.
-    lenders_faults = ("kill", "pause", "partition", "bad-network")
     return replace(
         plan,
-        kinds=(*KILL_OR_STOP, "replace-killed", "replace-killed", *lenders_faults),
+        kinds=(*KILL_OR_STOP, "replace-killed", "replace-killed", *OF_LENDERS),
         spare_owners=True,
         restart_wait="2m",
         gap_s=0.5,
@@ -673,7 +739,8 @@ def with_restarts(plan):
 RESTARTED = (
     "compressed users large pinned orphans imports truncated robust cgroup late patches one-copy "
     "untouched lines written-lines one-copy-lines pool pool-lines containers meddlers genomics "
-    "ordinary reshaped calls raw-calls emptied-outside freed cores listed"
+    "ordinary reshaped calls raw-calls emptied-outside freed cores listed readers named loaders "
+    "workers"
 )
 ROUNDS |= {f"restarts-{name}": with_restarts(ROUNDS[name]) for name in RESTARTED.split()}
 ROUNDS |= {
@@ -826,7 +893,7 @@ def play(plan, record, seed, faults):
         job.plain()
     size = len(owners) + len(lenders)
     options = {"memory": plan.memory, "disk": plan.disk, "always_borrow": plan.always_borrow}
-    program = installed(record) if plan.users else PROGRAM
+    program = installed(record) if plan.users or plan.reading.mount_nodes else PROGRAM
     folder = record.folder / "cluster"
     limit = memory.cgroup(record.folder.name, plan.cgroup_mib)
     with (
@@ -837,7 +904,7 @@ def play(plan, record, seed, faults):
         local = plan.cluster is not Ethernet
         facts = {"lenders": plan.lenders, "local": local, "reaches": plan.reaches}
         record.note("round", seed=seed, **facts, **options)
-        jobs = Jobs(cluster, record, plan.images, plan.variants)
+        jobs = Jobs(cluster, record, plan.variants)
         volumes = {
             node: Volume(cluster, record, node, seed, plan.leaving, plan.strict)
             for node in plan.volume_nodes
@@ -851,12 +918,14 @@ def play(plan, record, seed, faults):
             volume.connect()
         stop = threading.Event()
         loads = job_loads(plan, jobs, shared, seed, prefix)
+        index = Index(jobs, plan.reading, seed)
+        loads += index.loads() if plan.reading != Reading() else []
         threads = [in_thread(record, repeat, load, stop) for load in loads]
         threads.append(in_thread(record, watch, cluster, record, stop, plan.watch_s))
         if local:
             threads.append(in_thread(record, watch_memory, jobs, owners, stop))
             threads.append(in_thread(record, watch_jobs, cluster, record, stop))
-        injector = Injector(cluster, record, jobs, volumes, shared)
+        injector = Injector(cluster, record, jobs, volumes, shared, index)
         injector.run(drawn)
         jobs.end_stalls()
         settle(cluster, record)

@@ -30,7 +30,13 @@ VOLUME_FILE = "replace-volume-file"  # Under its running node. Only rounds that 
 # dead, or neither. Only rounds that name these have them.
 SNAPSHOTS = ("snapshot", "snapshot-cut-off", "snapshot-among-dead")
 FORGOTTEN = "snapshot-forgotten"  # The same. One lender was dead, and another then loses its disk.
+# The readers' index gets other content, by renaming or in place. One of a mount's two processes is
+# killed. The daemon alone stands still. Only rounds that name these have them.
+RENAME, OVERWRITE, MOUNT, SILENCE = "rename-index", "overwrite-index", "kill-mount", "stop-daemon"
+PRELOAD = "preload"  # Of that index, which may be pinned meanwhile. Likewise.
+SCOUTS = "signal-scouts"  # They crash, are killed or stand still. Likewise.
 LENGTHS_S = {
+    SILENCE: (1, 12),
     "stop-job": (1, 3),
     "replace-at-once": (0, 0.02),
     SLOW: (1, 3),
@@ -54,7 +60,9 @@ class Fault:
         if self.kind in (*SNAPSHOTS, FORGOTTEN):
             parts = {(part, node) for part in ("process", "conditions") for node in self.nodes}
             return parts | {"network"} if self.kind == "snapshot-cut-off" else parts
-        if self.kind in NEIGHBOURS:
+        if self.kind in (RENAME, OVERWRITE):
+            return {"index"}
+        if self.kind in (*NEIGHBOURS, MOUNT, SCOUTS):
             return {("jobs", node) for node in self.nodes}
         parts = ["conditions"] if self.kind in (*PACKETS, SLOW) else ["process"]
         parts += ["conditions"] if self.kind in (*DISKS, *DEATHS, *REPLACEMENTS, RACK) else []
@@ -68,6 +76,14 @@ def options_of(kind, draw):
         return {"seed": draw.choice((0, draw.randrange(1, 1 << 30)))}
     if kind in (*SNAPSHOTS, FORGOTTEN):
         return {name: draw.random() < 0.5 for name in ("idle", "mended_first", "undone")}
+    if kind == OVERWRITE:
+        return {"keep_time": draw.random() < 0.5}
+    if kind == PRELOAD:
+        return {"pin": draw.random() < 0.5}
+    if kind == SCOUTS:
+        return {"signal": draw.choice(("SIGKILL", "SIGSEGV", "SIGSTOP"))}
+    if kind == MOUNT:
+        return {"older": draw.random() < 0.5}
     if kind in DISKS:
         return {kind: True}
     if kind == SLOW:
@@ -91,6 +107,8 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
     if kind == "snapshot-among-dead":
         return [draw.choice(owners), *draw.sample(lenders, draw.randint(1, len(lenders)))]
     if kind in ("replace-at-once", HOLDER, GATE, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
+        return [draw.choice(owners)]
+    if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS):
         return [draw.choice(owners)]
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))

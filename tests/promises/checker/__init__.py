@@ -2,6 +2,7 @@
 
 from ..record import lines
 from .cluster import check_cluster
+from .indexes import check_indexes
 from .jobs import check_job
 from .listings import check_listings
 from .verdict import CLEAR_END, EVIDENCE, Excuses, Verdict
@@ -24,6 +25,7 @@ def check(record):
             model.take(line)
         was_read = verdict.counts["volume reads"] > reads_before
         verdict.require(was_read, EVIDENCE, f"volume {path.name} was never read")
+    check_indexes(record, excuses, verdict)
     check_listings(record.events("listing"), jobs, excuses, verdict)
     check_cluster(record, excuses, verdict)
     for event in record.events("hang"):

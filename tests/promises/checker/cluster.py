@@ -103,6 +103,7 @@ def check_cluster(record, excuses, verdict):
     verdict.counts["processes traced"] = sum(e["processes"] for e in record.events("trace"))
     verdict.counts["processes frozen"] = sum(e["processes"] for e in record.events("freeze"))
     verdict.counts["ignored signals sent"] = sum(e["sent"] for e in record.events("signals"))
+    verdict.counts["scouts signalled"] = sum(e["processes"] for e in record.events("scouts"))
     verdict.counts["gates killed"] = len(record.events("gate"))
     verdict.counts["files changed from outside"] = len(record.events("change"))
     for node in boots:
@@ -110,6 +111,7 @@ def check_cluster(record, excuses, verdict):
         verdict.counts["pages from their own node"] += node["faults"]["local"]
         verdict.counts["pages from disk"] += node["owner"]["fetched_disk"]
         verdict.counts["shared pages from holders"] += node["directory"]["arrived"]
+        verdict.counts["bytes of indexes that nodes served"] += node.get("index_read_bytes", 0)
         verdict.counts["pages rejected by their owner"] += node["owner"]["rejected"]
     for event in record.events("united"):
         took = event["t"] - event["began"]

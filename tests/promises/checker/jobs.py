@@ -45,6 +45,7 @@ KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
 # What a job that is ended must be told, by the fault of its own node.
 NO_DAEMON = "daemon has stopped(?!.*cannot take it over)|node is not running|was killed"
 CHANGED = "may have changed unseen|is about to be written"
+OUTDATED = "index.* (changed|seal)"
 UNREADABLE = "could not be (read|copied)"
 REASONS = {
     **dict.fromkeys(DEATHS, NO_DAEMON),
@@ -60,7 +61,7 @@ class Freed(int):
 
 
 def name_of(job):
-    return f"job {job.get('number', job['command'][0])} on node {job['node']}"
+    return f"job {job.get('number', job.get('reader', job['command'][0]))} on node {job['node']}"
 
 
 def entries(path):
@@ -177,6 +178,8 @@ def check_failure(job, excuses, verdict):
     with_machine = job["status"] in KILLED and kinds & (set(DEATHS) - {"kill-daemon"})
     if told and job.get("changed_unseen") and re.search(CHANGED, job["said"]):
         verdict.counts["jobs ended for a change of their file"] += 1
+    elif told and excuses.index_changed(job) and re.search(OUTDATED, job["said"]):
+        verdict.counts["jobs ended for a change of their index"] += 1
     elif with_machine or (told and (caused or refused)):
         verdict.counts["jobs ended by their own node's fault"] += 1
     elif kinds & REASONS.keys() and not told:

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from ..schedule import DEATHS, DISKS, REPLACEMENTS, RETRY_S, VOLUME_FILE
+from ..schedule import DEATHS, DISKS, OVERWRITE, RENAME, REPLACEMENTS, RETRY_S, VOLUME_FILE
 
 SHOWN = 5
 
@@ -10,6 +10,8 @@ SHOWN = 5
 SAVED = "saved"
 OLD_DISK = "old-disk"
 NEWEST = "newest"
+INDEX = "index"
+RIGHTS = "rights"
 ONLY_SPEED = "only-speed"
 OWN_DEMAND = "own-demand"
 CLEAR_END = "clear-end"
@@ -70,6 +72,14 @@ class Excuses:
             if node in fault["nodes"] and fault["began"] <= ended and began <= fault["t"]
             for kind in (fault["kind"], *fault.get("options", {}).keys() & DISKS)
         }
+
+    def index_changed(self, job):
+        """All nodes' readers have the one file. Without a seal, a new daemon cannot tell its
+        replacement from a write."""
+        time = job["began"], job["t"]
+        kinds = {f["kind"] for f in self.faults if f["began"] <= time[1] and time[0] <= f["t"]}
+        forgotten = job.get("index") and self.kinds(job["node"], *time) & set(REPLACEMENTS)
+        return "reader" in job and (OVERWRITE in kinds or (forgotten and RENAME in kinds))
 
     def volume_error(self, node, op, began, ended):
         if self.kinds(node, began, ended) & {*DEATHS, *DISKS, *REPLACEMENTS}:
