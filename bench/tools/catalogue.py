@@ -196,7 +196,7 @@ class Wtdbg2(Tool):
     """Assembles a bacterium from long reads. They cover it evenly, and its repeats are busier."""
 
     program = "wtdbg2"
-    node_mib = 144
+    node_mib = 52
     read_count = 1_100
     read_options = "-1 9000 -2 9000 -d 20000 -s 100 -e 0.03 -r 0"
     write_reads = jobs.Job.write_reads
