@@ -347,6 +347,10 @@ class Injector:
         signal_all(scouts, signal.Signals[fault.options["signal"]])
         self.record.note("scouts", processes=len(scouts))
 
+    def stop_server(self, fault):
+        own = {pid: proc.read(Path(f"/proc/{pid}/cmdline")) for pid in proc.family(os.getpid())}
+        self.stop([pid for pid, words in own.items() if "/file_server.py" in words], fault.for_s)
+
     def stop_daemon(self, fault):
         with self.noted("pause", fault.nodes):
             self.stop([self.cluster.daemon(fault.nodes[0])], fault.for_s)

@@ -12,6 +12,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from cold_start import file_server
 from harness import proc
 from pagelend.cluster import wait_for
 
@@ -30,6 +31,7 @@ class Reading:
     ways: tuple[str, ...] = WAYS
     threads: tuple[int, ...] = (1, 2, 6)
     sealed: bool = True  # Otherwise jobs name it, by `--index`.
+    on_server: bool = False  # Jobs see it through FUSE.
 
 
 class Index:
@@ -40,13 +42,17 @@ class Index:
         self.reading = reading
         self.seed = seed
         self.path = self.record.folder / "indexes" / "index"
+        self.served = self.record.folder / "server"
         self.stamps = itertools.count(seed * 1_000_003 + 1)
         self.changing = threading.Lock()
 
-    def loads(self):
-        """Makes the index and its mounts, which go with the cluster."""
+    def loads(self, cleanup):
+        """Makes the index, its server, and its mounts, which go with the cluster."""
         self.path.parent.mkdir()
         self.replace()
+        if self.reading.on_server:
+            self.served.mkdir()
+            cleanup.enter_context(file_server(self.path.parent, self.served))
         loads = [functools.partial(self.read_in_job, node) for node in self.reading.job_nodes]
         for node in self.reading.mount_nodes:
             (target := self.target(node)).mkdir()
@@ -120,8 +126,9 @@ class Index:
         return name, [*words, "--ways", *self.reading.ways]
 
     def read_in_job(self, node, draw):
-        name, command = self.command(self.path, draw)
-        named = None if self.reading.sealed else str(draw.choice((self.path, self.path.parent)))
+        path = self.served / str(node) / self.path.name if self.reading.on_server else self.path
+        name, command = self.command(path, draw)
+        named = None if self.reading.sealed else str(draw.choice((path, path.parent)))
         return self.jobs.run(node, command, index=named, reader=name)
 
     def read_mounted(self, node, user, draw):

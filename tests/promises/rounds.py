@@ -694,7 +694,18 @@ ROUNDS["loaders"] = replace(
     reaches=SERVED,
 )
 ROUNDS["written-maps"] = replace(
-    ROUNDS["loaders"], reading=Reading(job_nodes=(0, 0, 1), ways=("map", "written-map"))
+    ROUNDS["loaders"],
+    reading=Reading(job_nodes=(0, 0, 1), ways=("map", "written-map")),
+    reaches=("readings with one copy of an index", "reads of an index by written-map"),
+)
+ROUNDS["server"] = replace(
+    ROUNDS["readers"],
+    lenders=3,
+    memory="48M",
+    # That server allows no shared mapping.
+    reading=Reading((0, 0, 1, 2), ways=tuple(way for way in WAYS if way != "map"), on_server=True),
+    kinds=(*ROUNDS["readers"].kinds, *[schedule.SERVER, schedule.RACK] * 3),
+    reaches=(*SERVED, "readings with one copy of an index", "processes stopped"),
 )
 ROUNDS["mounts"] = Round(
     6,
@@ -725,7 +736,8 @@ ROUNDS |= {
 
 def with_restarts(plan):
     """The same load, while its own daemons are replaced and its lenders fail."""
-    kept = [count for count in plan.reaches if "never written" not in count]  # Counts start anew.
+    # Counts start anew, and nobody preloads.
+    kept = [count for count in plan.reaches if not count.endswith(("never written", "preloads"))]
     return replace(
         plan,
         kinds=(*KILL_OR_STOP, "replace-killed", "replace-killed", *OF_LENDERS),
@@ -740,7 +752,7 @@ RESTARTED = (
     "compressed users large pinned orphans imports truncated robust cgroup late patches one-copy "
     "untouched lines written-lines one-copy-lines pool pool-lines containers meddlers genomics "
     "ordinary reshaped calls raw-calls emptied-outside freed cores listed readers named loaders "
-    "workers"
+    "workers server"
 )
 ROUNDS |= {f"restarts-{name}": with_restarts(ROUNDS[name]) for name in RESTARTED.split()}
 ROUNDS |= {
@@ -898,6 +910,7 @@ def play(plan, record, seed, faults):
     limit = memory.cgroup(record.folder.name, plan.cgroup_mib)
     with (
         cores_of(plan),
+        contextlib.ExitStack() as cleanup,
         limit if plan.cgroup_mib else contextlib.nullcontext(()) as prefix,
         plan.cluster(program, folder, size, restart_wait=plan.restart_wait, **options) as cluster,
     ):
@@ -919,7 +932,7 @@ def play(plan, record, seed, faults):
         stop = threading.Event()
         loads = job_loads(plan, jobs, shared, seed, prefix)
         index = Index(jobs, plan.reading, seed)
-        loads += index.loads() if plan.reading != Reading() else []
+        loads += index.loads(cleanup) if plan.reading != Reading() else []
         threads = [in_thread(record, repeat, load, stop) for load in loads]
         threads.append(in_thread(record, watch, cluster, record, stop, plan.watch_s))
         if local:

@@ -35,7 +35,9 @@ FORGOTTEN = "snapshot-forgotten"  # The same. One lender was dead, and another t
 RENAME, OVERWRITE, MOUNT, SILENCE = "rename-index", "overwrite-index", "kill-mount", "stop-daemon"
 PRELOAD = "preload"  # Of that index, which may be pinned meanwhile. Likewise.
 SCOUTS = "signal-scouts"  # They crash, are killed or stand still. Likewise.
+SERVER = "stop-server"  # The index's file server stands still. Likewise.
 LENGTHS_S = {
+    SERVER: (0.5, 4),
     SILENCE: (1, 12),
     "stop-job": (1, 3),
     "replace-at-once": (0, 0.02),
@@ -60,7 +62,7 @@ class Fault:
         if self.kind in (*SNAPSHOTS, FORGOTTEN):
             parts = {(part, node) for part in ("process", "conditions") for node in self.nodes}
             return parts | {"network"} if self.kind == "snapshot-cut-off" else parts
-        if self.kind in (RENAME, OVERWRITE):
+        if self.kind in (RENAME, OVERWRITE, SERVER):
             return {"index"}
         if self.kind in (*NEIGHBOURS, MOUNT, SCOUTS):
             return {("jobs", node) for node in self.nodes}
@@ -108,7 +110,7 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
         return [draw.choice(owners), *draw.sample(lenders, draw.randint(1, len(lenders)))]
     if kind in ("replace-at-once", HOLDER, GATE, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
         return [draw.choice(owners)]
-    if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS):
+    if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS, SERVER):
         return [draw.choice(owners)]
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))

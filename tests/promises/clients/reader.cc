@@ -64,7 +64,7 @@ class Opening {
  private:
   bool open_file() {
     const char* path = options_.path.c_str();
-    struct stat status {};
+    struct stat status{};
     if (stat(path, &status) != 0) return false;
     bytes_ = status.st_size;
     if (way_ == "stream") {
