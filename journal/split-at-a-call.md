@@ -37,6 +37,7 @@ The thread must stand during the survey, or its scratch memory changes under the
 | Many pages that would not come | Phantoms running wild | They were writing results to untouched memory. Ending them for it made things worse. |
 | The thread stalled where no phantom had been, at 5,653 of 6,453 stalls | Pages left before their use | The node guesses only into a mapping with a fault among the last 512, and the input's had none. Phantoms took the refusal for zeros. They now wait, the hint is offered again, and more faults are remembered. |
 | By default, minimap2 never split | | It got lines first, and waited for 467,000 of 562,000. Such lines now yield. |
+| Five of bwa's eight scouts rested after one survey | | Probably the page of zeros, from which a search finds thousands of false hits. A scout now has three tries. Installing that page without waking the thread would be the real fix. |
 | A program that checks its data lost all guesses | | A survey had linked the branch to `abort`, so no detour could be learned. |
 
 ## Figures

@@ -18,6 +18,8 @@ struct Counters {
   uint64_t followed = 0;
   /// Lines fetched on a scout's word.
   uint64_t lines = 0;
+  /// How long faults were left unanswered for surveys, in all.
+  uint64_t held_us = 0;
   Duration scout_time{};
 };
 

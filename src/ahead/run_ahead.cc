@@ -25,8 +25,14 @@ class RunAhead::Escort {
       : lines_(parent.lines_),
         policy_(pool.loop().timers(), parent.pages_, pool.allowance(), parent.counters_, thread,
                 lines_),
-        scout_(pool.loop(), pool.program(), parent.process_, thread, data_bytes,
-               std::bind_front(&ScoutPolicy::reported, &policy_), std::move(lost)) {
+        scout_(
+            pool.loop(), pool.program(), parent.process_, thread, data_bytes,
+            [this, &parent](const Report& report, std::span<const Sighting> sightings) {
+              parent.reporting_ = this;
+              policy_.reported(report, sightings);
+              parent.reporting_ = nullptr;
+            },
+            std::move(lost)) {
     ++lines_.scouts;
   }
   Escort(const Escort&) = delete;
@@ -70,7 +76,10 @@ RunAhead::RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Coun
       review_(pool.loop().timers(), [this] { review(); }),
       offer_again_(pool.loop().timers(), [this] { offer_again(); }) {
   pages_.settled = [this](uint64_t hint, bool is_present) {
-    if (!is_present && SplitPolicy::is_awaited(hint)) has_not_come(hint);
+    if (!SplitPolicy::is_awaited(hint)) return;
+    if (!is_present) return has_not_come(hint);
+    // It was resident already, so what the scout lacks may never have been touched.
+    if (reporting_ != nullptr) reporting_->has_not_come(hint, false);
   };
 }
 

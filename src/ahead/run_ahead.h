@@ -70,6 +70,8 @@ class RunAhead {
   Lines lines_;
   std::map<pid_t, Thread> threads_;
   Timer review_;
+  /// The one whose report is being passed on.
+  Escort* reporting_ = nullptr;
   std::set<uint64_t> refused_hints_;
   Timer offer_again_;
 };

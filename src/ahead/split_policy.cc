@@ -87,8 +87,8 @@ uint32_t SplitPolicy::reported(const Report& report, std::span<const Sighting> s
   if (held_ && report.ended != 0) earn(-kCostOfFailure);
   if (report.surveys == 0) release();
   if (held_) deadline_.start_in(kLongestSilence);
-  if (report.ended == Report::kNoCall) credit_ -= kTrialCredit;
-  if (report.ended != 0 || credit_ < -2 * kTrialCredit ||
+  if (report.ended == Report::kNoCall) credit_ -= kTrialCredit / 2;
+  if (report.ended != 0 || credit_ < -2 * kTrialCredit || survey_cost_ > 2 * kTrialCredit ||
       (held_ && timers_.now() - started_ > kLongestHold)) {
     end();
   }
@@ -103,7 +103,10 @@ void SplitPolicy::end() {
 void SplitPolicy::release() {
   if (!held_) return;
   deadline_.cancel();
-  earn((started_ - timers_.now()) / kWorkForWait);
+  counters_.held_us += (timers_.now() - started_) / 1us;
+  // A survey starts on a page of zeros, so one that fails proves little.
+  survey_cost_ += (timers_.now() - started_) / kWorkForWait;
+  earn(-std::min(std::exchange(survey_cost_, {}), kTrialCredit / 3));
   pages_.wake(*std::exchange(held_, std::nullopt));
 }
 

@@ -57,6 +57,7 @@ class SplitPolicy {
   uint64_t last_start_ = 0;
   Timer deadline_;
   uint32_t named_ = 0;
+  Duration survey_cost_{};
   Duration credit_;
   /// Stalls to pass before the next trial, and how many the next failure will cost.
   uint64_t pause_ = 0;

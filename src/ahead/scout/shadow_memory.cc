@@ -100,6 +100,8 @@ ShadowMemory::Line* ShadowMemory::load(uint64_t address) {
       return nullptr;
     }
   }
+  if (!missing && given_up_[page % given_up_.size()] == page)
+    given_up_[page % given_up_.size()] = 0;
   if (missing) bytes.fill(std::byte{0});
   if (!missing || !waits_ || is_passed_over) report({.address = address, .missing = missing});
   Line& line = add(line_of(address), kJob, bytes.data());

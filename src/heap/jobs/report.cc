@@ -37,6 +37,7 @@ nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks)
         {"followed", job.run_ahead.followed},
         {"audits", job.run_ahead.audits},
         {"audits_right", job.run_ahead.audits_right},
+        {"held_us", job.run_ahead.held_us},
         {"scout_us", job.run_ahead.scout_time / 1us}}},
       {"lines",
        {{"fetched", counters.lines},
