@@ -26,7 +26,7 @@ Leaving out the pagemap would save about a fifth, but a read of an absent page i
 One translator serves both kinds of run. All strands use one table of lines, and a switch hides and shows only the lines that they have written. A line that the leader writes gets a new version while older phantoms live, so a split copies only 12 KB of stack.
 Accesses by the stack pointer need no look-up: they take the gs prefix and 32 bits, as the verifier's stores did.
 
-The thread must stand during the survey, or its scratch memory changes under the copy. Its fault is left unanswered. That page would wake it, so it reads as zeros until the split.
+The thread must stand during the survey, or its scratch memory changes under the copy. Its fault is left unanswered. A page that comes on a hint wakes nobody, so the survey gets that one too.
 
 ## What went wrong on the way
 
@@ -37,7 +37,7 @@ The thread must stand during the survey, or its scratch memory changes under the
 | Many pages that would not come | Phantoms running wild | They were writing results to untouched memory. Ending them for it made things worse. |
 | The thread stalled where no phantom had been, at 5,653 of 6,453 stalls | Pages left before their use | The node guesses only into a mapping with a fault among the last 512, and the input's had none. Phantoms took the refusal for zeros. They now wait, the hint is offered again, and more faults are remembered. |
 | By default, minimap2 never split | | It got lines first, and waited for 467,000 of 562,000. Such lines now yield. |
-| Five of bwa's eight scouts rested after one survey | | Probably the page of zeros, from which a search finds thousands of false hits. A scout now has three tries. Installing that page without waking the thread would be the real fix. |
+| Five of bwa's eight scouts rested after one survey | | I had believed that the fault's own page would wake the thread, and let it read as zeros, from which a search can find thousands of false hits. It is fetched now, and a scout has three tries. |
 | A program that checks its data lost all guesses | | A survey had linked the branch to `abort`, so no detour could be learned. |
 
 ## Figures

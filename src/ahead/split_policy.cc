@@ -81,10 +81,11 @@ uint32_t SplitPolicy::reported(const Report& report, std::span<const Sighting> s
   counters_.followed += followed;
   // The thread would have waited for a survey's pages too.
   const Duration work = Duration(report.busy_ns) + Duration(report.delayed_ns);
-  earn(held_
-           ? -work
-           : followed * (kWorthOfPage + kCostOfPage) - missing * kCostOfPage - work / kWorkForWait);
-  if (held_ && report.ended != 0) earn(-kCostOfFailure);
+  if (held_) {
+    survey_cost_ += work + (report.ended != 0 ? kCostOfFailure : Duration::zero());
+  } else {
+    earn(followed * (kWorthOfPage + kCostOfPage) - missing * kCostOfPage - work / kWorkForWait);
+  }
   if (report.surveys == 0) release();
   if (held_) deadline_.start_in(kLongestSilence);
   if (report.ended == Report::kNoCall) credit_ -= kTrialCredit / 2;
@@ -104,7 +105,7 @@ void SplitPolicy::release() {
   if (!held_) return;
   deadline_.cancel();
   counters_.held_us += (timers_.now() - started_) / 1us;
-  // A survey starts on a page of zeros, so one that fails proves little.
+  // A survey starts without the vector registers, so one that fails proves little.
   survey_cost_ += (timers_.now() - started_) / kWorkForWait;
   earn(-std::min(std::exchange(survey_cost_, {}), kTrialCredit / 3));
   pages_.wake(*std::exchange(held_, std::nullopt));

@@ -47,7 +47,7 @@ Machine::Machine(const JobMemory& job, std::function<void(Sighting)> sighted, si
                 if (sighting.written == 0) state_.fuel -= kFuelForCopy;
                 const bool is_made_up = sighting.missing != 0 && memory_.lacking() == 0;
                 if (is_made_up) detours_.read_zeros();
-                if (!is_made_up || !memory_.waits()) sighted(sighting);
+                sighted(sighting);
               }) {
   catch_traps();
 }

@@ -95,8 +95,7 @@ void Scout::start_split(const Command& command) {
   barren_ = kMaxBarrenSlices;
   seen_.fill({});
   machine_.set_blind(false);
-  if (const auto registers = standing_thread(command))
-    split_.start(*registers, command.fault_address);
+  if (const auto registers = standing_thread(command)) split_.start(*registers);
 }
 
 // Works until a report is due, or waits for a page or a command.

@@ -20,7 +20,7 @@ void ShadowMemory::start(const Registers& registers, bool waits) {
   hide_shown();
   free_.clear();
   for (View& view : views_) view = {};
-  taken_ = strand_ = oldest_epoch_ = passed_over_ = 0;
+  taken_ = strand_ = oldest_epoch_ = 0;
   waits_ = waits;
   if (waits) given_up_.fill(0);
   stacks_.load(job_, registers, waits);
@@ -91,8 +91,7 @@ ShadowMemory::Line* ShadowMemory::load(uint64_t address) {
   Copy bytes;  // NOLINT(*-member-init): it is filled at once.
   const uint64_t page = address / kSmallPageBytes;
   const bool missing = job_.read_present(line_of(address), bytes) != kLineBytes;
-  const bool is_passed_over = passed_over_ != 0 && page - passed_over_ / kSmallPageBytes + 1 <= 2;
-  if (missing && waits_ && !is_passed_over) {
+  if (missing && waits_) {
     // Nothing that a phantom reads is made up, so a null pointer shows that it is lost.
     if (strand_ != 0 && address < kSmallPageBytes) return nullptr;
     if (JobMemory::can_be_mapped(address) && given_up_[page % given_up_.size()] != page) {
@@ -103,10 +102,8 @@ ShadowMemory::Line* ShadowMemory::load(uint64_t address) {
   if (!missing && given_up_[page % given_up_.size()] == page)
     given_up_[page % given_up_.size()] = 0;
   if (missing) bytes.fill(std::byte{0});
-  if (!missing || !waits_ || is_passed_over) report({.address = address, .missing = missing});
-  Line& line = add(line_of(address), kJob, bytes.data());
-  line.is_passed_over = missing && is_passed_over;
-  return &line;
+  if (!missing || !waits_) report({.address = address, .missing = missing});
+  return &add(line_of(address), kJob, bytes.data());
 }
 
 bool ShadowMemory::has_come(uint64_t address) {
@@ -116,13 +113,6 @@ bool ShadowMemory::has_come(uint64_t address) {
 void ShadowMemory::give_up(uint64_t address) {
   const uint64_t page = address / kSmallPageBytes;
   given_up_[page % given_up_.size()] = page;
-}
-
-void ShadowMemory::pass_over(uint64_t address) {
-  const uint64_t before = line_of(std::exchange(passed_over_, address));
-  for (uint64_t at = before - kPageBytes; at != before + kPageBytes; at += kLineBytes) {
-    if (Line* line = find(at, kJob); line != nullptr && line->is_passed_over) drop(*line);
-  }
 }
 
 bool ShadowMemory::copy(uint64_t to, uint64_t from, size_t size) {

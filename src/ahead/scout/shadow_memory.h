@@ -38,8 +38,6 @@ class ShadowMemory {
   bool has_come(uint64_t address);
   /// The page will not come, so it reads as zeros.
   void give_up(uint64_t address);
-  /// So do the pages around this address, which are not sighted, until another or 0 is passed.
-  void pass_over(uint64_t address);
 
   /// Gives a strand the view that the first, which must be running, has now, but for the word at
   /// the top of the stack.
@@ -65,7 +63,6 @@ class ShadowMemory {
     uint32_t until = UINT32_MAX;
     uint16_t owner = kJob;
     bool is_used = false;
-    bool is_passed_over = false;
   };
   struct View {
     /// How many strands were split off before it.
@@ -116,7 +113,6 @@ class ShadowMemory {
 
   bool waits_ = false;
   uint64_t lacking_ = 0;
-  uint64_t passed_over_ = 0;
   /// Numbers of pages, as far as a small table remembers.
   std::array<uint64_t, 256> given_up_{};
 

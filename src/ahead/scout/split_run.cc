@@ -25,11 +25,9 @@ SplitRun::SplitRun(Machine& machine)
     : machine_(machine),
       strands_(std::min(1 + machine.memory().bytes() / kBytesForPhantom, kMaxStrands)) {}
 
-// The page of the fault must not come yet. It reads as zeros for the rest of the first item, which
-// is inexact anyway, since the vector registers are unknown.
-void SplitRun::start(const Registers& registers, uint64_t address) {
+// The first item may be inexact, since the vector registers are unknown.
+void SplitRun::start(const Registers& registers) {
   machine_.start(registers, true);
-  machine_.memory().pass_over(address);
   machine_.watch(0);
   survey_.start();
   trail_.reset();
@@ -129,7 +127,6 @@ void SplitRun::survey(Status status) {
     call_ = *call;
     trail_ = std::make_unique<ItemTrail>();
     phase_ = Phase::leads;
-    machine_.memory().pass_over(0);
     machine_.watch(call_.frame);
     lead();
   }

@@ -20,8 +20,8 @@ class SplitRun {
 
   explicit SplitRun(Machine& machine);
 
-  /// The thread stands at a fault on this address, and goes on if that page comes.
-  void start(const Registers& registers, uint64_t address);
+  /// The thread must stand until the survey is over.
+  void start(const Registers& registers);
   void end();
   /// By how many missing pages it may lead the thread.
   void set_depth(uint32_t pages) { depth_ = pages; }

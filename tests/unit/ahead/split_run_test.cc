@@ -56,7 +56,7 @@ class SplitRunTest : public testing::Test {
     madvise(work_.table, kBytes, MADV_DONTNEED);
     job_.allow_files({{0, UINT64_MAX}});
   }
-  ~SplitRunTest() override { munmap(work_.table, kBytes); }
+  void TearDown() override { munmap(work_.table, kBytes); }
 
   void start(void (*loop)(Work&), uint32_t depth) {
     Registers registers{.rip = reinterpret_cast<uint64_t>(loop),
@@ -64,7 +64,7 @@ class SplitRunTest : public testing::Test {
     registers.general[kRsp] = reinterpret_cast<uint64_t>(&stack_[stack_.size() / 2 + 1]);
     registers.general[kRdi] = reinterpret_cast<uint64_t>(&work_);
     run_.set_depth(depth);
-    run_.start(registers, 0);
+    run_.start(registers);
   }
 
   void run_until_idle() {
