@@ -72,7 +72,7 @@ bool SplitRun::has_come(Strand& strand, Time now) {
   const bool has_come = machine_.memory().has_come(strand.lacking);
   if (strand.looks++ == 0) {
     usual_wait_ += has_come ? -usual_wait_ / 128 : usual_wait_ / 32;
-    usual_wait_ = std::clamp(usual_wait_, kLeastWait, kLongestWait / 4);
+    usual_wait_ = std::clamp(usual_wait_, kLeastWait, kLongestWait / 20);
   }
   const Duration waited = now - strand.parked_at;
   if (has_come || waited > kLongestWait) return true;
@@ -92,7 +92,8 @@ void SplitRun::run(Time now) {
   if (status == Status::parked) {
     strand.lacking = machine_.memory().lacking();
     strand.parked_at = now;
-    strand.due = now + usual_wait_;
+    // All else waits for the first strand.
+    strand.due = now + (running_ == 0 ? std::min(usual_wait_, 3 * kLeastWait) : usual_wait_);
     strand.barren = strand.looks = 0;
   }
   if (std::exchange(is_cut_short_, false)) return end_strand(running_);
