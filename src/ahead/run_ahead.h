@@ -27,7 +27,7 @@ class RunAhead {
   void stalled(pid_t thread, const Stall& stall);
 
   /// Call it before a fault is served. If it is true, the fault must stay unanswered: a scout
-  /// surveys the thread, and wakes it within a second.
+  /// surveys the thread, and wakes it afterwards.
   bool splits_at(pid_t thread, uint64_t address);
 
   /// Call it whenever the process's patched loads change. `sink` must last until the next call,

@@ -17,7 +17,7 @@ constexpr Duration kMaxCredit = 2s;
 constexpr uint64_t kMinPause = 8192;
 constexpr uint64_t kMaxPause = 64 * kMinPause;
 /// A thread is held for no longer than this, nor for longer than that after the scout's last word.
-constexpr Duration kLongestHold = 1s;
+constexpr Duration kLongestHold = 3s;
 constexpr Duration kLongestSilence = 100ms;
 constexpr Duration kTellingInterval = 300us;
 

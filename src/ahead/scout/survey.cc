@@ -7,7 +7,7 @@ namespace pagelend::ahead {
 namespace {
 
 /// A frame that has lasted for this many misses has a loop that is long enough.
-constexpr uint32_t kMissesOfLoop = 300;
+constexpr uint32_t kMissesOfLoop = 200;
 constexpr uint32_t kMostMissesOfItem = 400;
 constexpr uint32_t kMostMisses = 2000;
 /// Whole items that run before the split. They copy the thread's scratch memory while it stands.
