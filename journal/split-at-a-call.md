@@ -57,4 +57,4 @@ In the last, a fifth of the named pages took over 15 ms to come, so the crowded 
 - A leader that reads input. It ends at `read`, and a survey of two items follows.
 - Dividing the items of one shared counter among a process's scouts, and several scouts for one thread.
 - Phantoms that wait for lines.
-- Splitting at an iteration whose misses lie in several calls.
+- Splitting at an iteration whose calls depend on each other. Each is split off alone, so a later one runs on stale input.

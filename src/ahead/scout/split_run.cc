@@ -123,18 +123,17 @@ void SplitRun::survey(Status status) {
   } else if (status == Status::calls) {
     const uint64_t site = machine_.return_address();
     if (survey_.has_failed(site)) return;
-    const std::optional<ItemCall> call = survey_.calls(site, registers.general[kRsp]);
-    if (!call) return machine_.catch_call();
-    call_ = *call;
+    if (!survey_.calls(site, registers.general[kRsp])) return machine_.catch_call();
     trail_ = std::make_unique<ItemTrail>();
     phase_ = Phase::leads;
-    machine_.watch(call_.frame);
+    machine_.watch(std::ranges::min(survey_.chosen(), {}, &ItemCall::frame).frame);
     lead();
   }
 }
 
 void SplitRun::lead() {
-  if (machine_.return_address() != call_.site) return;
+  const auto call = std::ranges::find(survey_.chosen(), machine_.return_address(), &ItemCall::site);
+  if (call == survey_.chosen().end()) return;
   const uint32_t item = trail_->next_item();
   strands_[0].item = item;
   strands_[0].barren = leaders_misses_ = 0;
@@ -144,7 +143,7 @@ void SplitRun::lead() {
     ++phantoms_;
     machine_.split(phantom - strands_.begin());
   }
-  machine_.skip_call(call_.result);
+  machine_.skip_call(call->result);
 }
 
 void SplitRun::end_strand(size_t number) {

@@ -66,7 +66,6 @@ class SplitRun {
   Survey survey_;
   std::unique_ptr<ItemTrail> trail_;
   Phase phase_ = Phase::ended;
-  ItemCall call_;
   std::vector<Strand> strands_;
   size_t running_ = 0;
   size_t phantoms_ = 0;

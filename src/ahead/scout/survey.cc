@@ -9,7 +9,9 @@ namespace {
 /// A frame that has lasted for this many misses has a loop that is long enough.
 constexpr uint32_t kMissesOfLoop = 200;
 constexpr uint32_t kMostMissesOfItem = 400;
-constexpr uint32_t kMostMisses = 2000;
+constexpr uint32_t kMostMisses = 1200;
+/// The leader skips each call that holds this part of them.
+constexpr uint32_t kHeavyDivisor = 12;
 /// Whole items that run before the split. They copy the thread's scratch memory while it stands.
 constexpr uint32_t kLeastItems = 2;
 /// Calls of one frame differ by the arguments that they push.
@@ -30,7 +32,7 @@ void Survey::start() {
   misses_ = misses_at_frame_ = 0;
 }
 
-std::optional<ItemCall> Survey::calls(uint64_t site, uint64_t frame) {
+bool Survey::calls(uint64_t site, uint64_t frame) {
   auto count = std::ranges::find_if(counts_, [&](const Count& each) {
     return each.call.site == site && each.call.frame == frame;
   });
@@ -43,16 +45,32 @@ std::optional<ItemCall> Survey::calls(uint64_t site, uint64_t frame) {
     if (counts_.empty()) misses_at_frame_ = misses_;
     count = counts_.insert(counts_.end(), {{site, frame}});
   }
-  const uint32_t all = misses_ - misses_at_frame_;
-  const bool holds_most = all >= kMissesOfLoop && 2 * count->misses > all;
-  if (count->times >= kLeastItems && (holds_most || site == chosen_)) {
-    if (std::exchange(chosen_, site) != site) failures_ = 0;
-    return count->call;
-  }
+  if (chooses(*count)) return true;
   open_ = count - counts_.begin();
   caught_.push_back(site);
   misses_at_call_ = misses_;
-  return std::nullopt;
+  return false;
+}
+
+bool Survey::chooses(const Count& present) {
+  if (present.times < kLeastItems) return false;
+  if (std::ranges::count(chosen_, present.call.site, &ItemCall::site) > 0) return true;
+  const uint32_t all = misses_ - misses_at_frame_;
+  const auto is_heavy = [all](const Count& count) {
+    return count.times >= kLeastItems && count.misses * kHeavyDivisor >= all;
+  };
+  if (all < kMissesOfLoop || !is_heavy(present)) return false;
+  std::vector<ItemCall> heavy;
+  uint32_t held = 0;
+  for (const Count& count : counts_) {
+    if (!is_heavy(count)) continue;
+    heavy.push_back(count.call);
+    held += count.misses;
+  }
+  if (2 * held <= all) return false;
+  chosen_ = std::move(heavy);
+  failures_ = 0;
+  return true;
 }
 
 uint64_t Survey::returned(uint64_t result) {
@@ -60,6 +78,9 @@ uint64_t Survey::returned(uint64_t result) {
   if (open_) {
     Count& count = counts_[*std::exchange(open_, std::nullopt)];
     count.call.result = result;
+    for (ItemCall& call : chosen_) {
+      if (call.site == count.call.site) call = count.call;
+    }
     count.misses += misses_ - misses_at_call_;
     ++count.times;
   }
@@ -86,7 +107,8 @@ bool Survey::is_hopeless() const {
 
 void Survey::judge(bool was_followed) {
   failures_ = was_followed ? 0 : failures_ + 1;
-  if (failures_ == kMostFailures) failed_.push_back(std::exchange(chosen_, 0));
+  if (failures_ < kMostFailures) return;
+  for (const ItemCall& call : std::exchange(chosen_, {})) failed_.push_back(call.site);
 }
 
 }  // namespace pagelend::ahead

@@ -16,15 +16,16 @@ struct ItemCall {
   uint64_t result = 0;
 };
 
-/// Finds the outermost call that repeats and holds most of a thread's misses. It hears of the calls
+/// Finds the outermost calls that repeat and hold most of a thread's misses. It hears of the calls
 /// that an exact run makes, but not of those within them, so it moves outwards as the run returns.
 class Survey {
  public:
-  /// A call that was chosen before, and has not failed, is taken again on less evidence.
+  /// Calls that were chosen before, and have not failed, are taken again on less evidence.
   void start();
 
-  /// Gives the call back if it is the one.
-  std::optional<ItemCall> calls(uint64_t site, uint64_t frame);
+  /// True if the survey is over. This call is then among the chosen, which share a loop.
+  bool calls(uint64_t site, uint64_t frame);
+  const std::vector<ItemCall>& chosen() const { return chosen_; }
   /// Gives the site of the open call.
   uint64_t returned(uint64_t result);
   void missed() { ++misses_; }
@@ -46,6 +47,8 @@ class Survey {
     uint32_t misses = 0;
   };
 
+  bool chooses(const Count& present);
+
   /// The calls of the outermost frame so far.
   std::vector<Count> counts_;
   /// The sites of the calls that have not returned. All but the last have been given up.
@@ -56,7 +59,7 @@ class Survey {
   uint32_t misses_at_frame_ = 0;
   uint32_t misses_at_call_ = 0;
 
-  uint64_t chosen_ = 0;
+  std::vector<ItemCall> chosen_;
   uint32_t failures_ = 0;
   std::vector<uint64_t> failed_;
 };

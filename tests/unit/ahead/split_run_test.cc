@@ -39,6 +39,14 @@ uint64_t content_at(uint64_t address) { return mix(address / kSmallPageBytes) | 
   for (work.next = 0; work.next < kItems; work.next = work.next + 1) do_item(work);
 }
 
+[[gnu::noipa]] void call_for_pairs(Work& work) {
+  for (work.next = 0; work.next < kItems; work.next = work.next + 1) {
+    do_item(work);
+    work.next = work.next + 1;
+    do_item(work);
+  }
+}
+
 [[gnu::noipa, gnu::flatten]] void loop_without_calls(Work& work) {
   for (uint64_t i = 0; i < kItems * kSteps; ++i) work.scratch = *work.cell(i * 7919);
 }
@@ -52,6 +60,7 @@ class SplitRunTest : public testing::Test {
     madvise(work_.table, kBytes, MADV_NOHUGEPAGE);
     // This brings the code in.
     call_for_each(work_);
+    call_for_pairs(work_);
     loop_without_calls(work_);
     madvise(work_.table, kBytes, MADV_DONTNEED);
     job_.allow_files({{0, UINT64_MAX}});
@@ -129,6 +138,12 @@ TEST_F(SplitRunTest, NamesTheChainsOfManyItemsAtOnceAndNothingElse) {
   EXPECT_GE(most_at_once_, 32);
   EXPECT_GT(run_.take_followed(), kItems * kSteps / 2);
   EXPECT_FALSE(run_.is_running());
+}
+
+TEST_F(SplitRunTest, SplitsAtEachHeavyCallOfALoop) {
+  start(call_for_pairs, 400);
+  run_until_idle();
+  EXPECT_GE(most_at_once_, 32);
 }
 
 TEST_F(SplitRunTest, WaitsForItsThreadAndEndsIfThatGoesElsewhere) {
