@@ -31,6 +31,7 @@ ON_REQUEST = {
     "ethernet": ethernet.losses,
     "kernel": kernel.paging,
     "sharing": programs.sharing,
+    "warm-index": programs.warm_index,
     "index-reads": index_reads.cold_and_warm,
     "commands": commands.every_command,
     "volume-loads": volumes.loads,

@@ -85,6 +85,17 @@ def fitting(options: Namespace) -> Figures:
         yield "start-up ms", 1000 * (paged_s - plain_s)
 
 
+def warm_index(options: Namespace) -> Figures:
+    """kraken2 maps a sealed index that fits its node, and that has just been used."""
+    job = Kraken2Mapped()
+    with tempfile.TemporaryDirectory() as work:
+        command = job.command(sealed_copy(options.pagelend, job.index(), Path(work)))
+        with local_cluster(options.pagelend, 2, memory="512M") as cluster:
+            plain_s, paged_s = alternately([command, cluster.job(0, command)], repeats=9)
+    yield "plain s", plain_s
+    yield "times a plain run", paged_s / plain_s
+
+
 def sharing(options: Namespace) -> Figures:
     """40 bwa jobs read one sealed index into their heaps, with 80 idle nodes beside them."""
     jobs = [Bwa(seed) for seed in range(1, 41)]

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 from pager_kit import TIMEOUT, is_gone, run, run_job, start_job
+from test_one_copy import image_bytes
 
 from pagelend.cluster import wait_for
 
@@ -61,6 +62,24 @@ def mirror(cluster, work):
     for server in servers:
         server.kill()
         server.wait()
+
+
+def test_an_index_that_fits_stays_warm_until_its_memory_is_needed(cluster, mirror, work):
+    def fetched_bytes():
+        done, report = run_job(
+            cluster, work, [sys.executable, "-c", WAYS["map"], "mount/index"], prefix=beside
+        )
+        assert (done.returncode, done.stdout) == (0, SUM), done.stderr
+        return (report["faults"]["remote"] + report["faults"]["disk"]) * 8192
+
+    server, _ = mirror()
+    beside = ["nsenter", "--mount", f"--target={server.pid}", "env", "-C", work]
+    assert fetched_bytes() > 0 and fetched_bytes() == 0
+    wait_for(lambda: cluster.nodes()[0]["own_bytes"] < 2**20, "its charge to end", TIMEOUT)
+    assert image_bytes(cluster) == len(CONTENT)
+    assert run(cluster.job(0, [sys.executable, "-c", "b'x' * (40 << 20)"])).returncode == 0
+    wait_for(lambda: image_bytes(cluster) < 2**16, "its pages to go", TIMEOUT)
+    assert fetched_bytes() > 0
 
 
 def stop_daemon(cluster):

@@ -45,16 +45,16 @@ bool Import::keep_open() {
   has_been_opened_ = true;
   access_.find_again(file_, lifetime_.guard([this](const std::shared_ptr<OfferedFile>& file) {
     if (!file->why_not.empty()) return opened(nullptr);
-    access_.open_index(file, is_named_, lifetime_.guard([this, file](std::shared_ptr<Index> index) {
+    access_.open_index(file, is_named_, lifetime_.guard([this, file](const auto& index) {
       if (!index) file_.why_unsealed = file->why_unsealed;
-      opened(std::move(index));
+      opened(index);
     }));
   }));
   return false;
 }
 
 // At first only the index's name is needed.
-void Import::opened(std::shared_ptr<Index> index) {
+void Import::opened(const std::shared_ptr<Index>& index) {
   is_opening_ = false;
   is_lost_ |= !index || (pages_ && index->content() != content_);
   if (is_lost_) return;

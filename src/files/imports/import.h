@@ -37,7 +37,7 @@ class Import {
  private:
   class Content;
 
-  void opened(std::shared_ptr<Index> index);
+  void opened(const std::shared_ptr<Index>& index);
 
   Timers& timers_;
   FileAccess& access_;

@@ -21,7 +21,7 @@ std::unique_ptr<PrivateSet> Imports::open(Backing& backing) {
 }
 
 std::function<void()> Imports::at_the_latest(std::function<void()> done) {
-  const auto once = [shared = std::make_shared<std::function<void()>>(std::move(done))] {
+  auto once = [shared = std::make_shared<std::function<void()>>(std::move(done))] {
     if (*shared) std::exchange(*shared, {})();
   };
   deadlines_.emplace(timers_.now() + kMaxWaitForFile, once);

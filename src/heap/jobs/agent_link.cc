@@ -29,6 +29,12 @@ Fd inherited(const kept::Found<kept::Agent>* earlier, size_t place) {
                             : Fd();
 }
 
+job::Order::Task task_for(const Area& file) {
+  using Task = job::Order::Task;
+  if (file.shared) return Task::map_shared;
+  return file.writable ? Task::map_writable : Task::map_private;
+}
+
 // Each costs the writer about a millisecond, and the process two mappings, so they grow.
 Range block_around(uintptr_t written, size_t earlier_blocks) {
   const size_t bytes = size_t{256} << (10U + std::min<size_t>(earlier_blocks / 32, 16));
@@ -247,10 +253,7 @@ bool AgentLink::post_give_back() {
       if (area.writable) area = area.within(block_around(written_, written_blocks_));
     }
     file = area.file;
-    using Task = job::Order::Task;
-    const Task own = area.writable ? Task::map_writable : Task::map_private;
-    const Task task = area.shared ? Task::map_shared : own;
-    batch.push_back({area.range, area.offset, task});
+    batch.push_back({area.range, area.offset, task_for(area)});
     if (batch.size() == job::Control::kMaxOrders) break;
   }
   if (batch.empty()) {
