@@ -18,7 +18,7 @@ The prototype read the job's memory in place. These scouts stay processes of the
 
 On a machine with load 70, one reader and eight paid 1.6 and 2.0 µs for `pread` of 1 KB, no less for 256 bytes, and 1.3 and 1.9 µs for the pagemap. `process_vm_readv` in batches of 32 took 1.5 µs a piece, and would wait at a missing page.
 
-**The price is about twice the CPU.** On minimap2, 56% of the scouts' time is the kernel's, 27% translated code and 17% the scout's own. In place was not built, for lack of time, so this is no measured win.
+**The price is two to three times the CPU.** On bwa, 70% of the scouts' time is the kernel's and 14% translated code. On minimap2, 56% of the scouts' time is the kernel's, 27% translated code and 17% the scout's own. In place was not built, for lack of time, so this is no measured win.
 Leaving out the pagemap would save about a fifth, but a read of an absent page in a mapping that is not watched yet fills it with zeros.
 
 ## How phantoms share memory
@@ -52,7 +52,13 @@ All are single runs of minimap2 with 8 threads on a node of 1 GB, without lines,
 
 In the last, a fifth of the named pages took over 15 ms to come, so the crowded node set the pace.
 
+Splitting at all heavy calls of a loop, and not only at one, took kallisto from 209,000 pages in 30 s to 411,000 in 28 s.
+Moving exits out of line, dropping jumps to the next block and a cheaper count of fuel gained nothing on a sort (0.31 and 0.30 s, then 0.31 and 0.29), and were not kept.
+
 ## Not built
+
+- Admitting hints into a mapping whose faults scouts have all spared it. Its phantoms now wait until the thread faults there, once for each eighth of the job's memory that is guessed.
+- bowtie2, whose threads wait for another every 16 reads. No survey gets to its end, and the failed ones held its threads for 17 s of their first 96.
 
 - A leader that reads input. It ends at `read`, and a survey of two items follows.
 - Dividing the items of one shared counter among a process's scouts, and several scouts for one thread.
