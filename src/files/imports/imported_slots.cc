@@ -10,7 +10,7 @@ constexpr size_t kManyReaders = 8;
 constexpr Duration kWriteTime = 80us;
 constexpr Duration kMaxWriteLead = 100ms;
 constexpr Duration kBetweenLooks = 50ms;
-constexpr uint8_t kMaxFailures = 4;
+constexpr Duration kMaxPause = 15s;
 /// After these, the job's own disk is asked.
 constexpr Duration kMaxFaultWait = 35ms;
 constexpr Duration kMaxWait = 500ms;
@@ -83,8 +83,8 @@ void ImportedSlots::check_some() {
     } else {
       check(source.fresh, Urgency::guess);
       const bool is_writing = writes_until_ > timers_.now() + kMaxWriteLead / 2;
-      if (!source.missed.empty() && (!is_writing || pages->readers() >= kManyReaders) &&
-          import.keep_open()) {
+      if (!source.missed.empty() && timers_.now() >= source.paused_until &&
+          (!is_writing || pages->readers() >= kManyReaders) && import.keep_open()) {
         check(source.missed, Urgency::ahead);
       }
     }
@@ -115,7 +115,7 @@ void ImportedSlots::ask_for(PageIndex slot, Urgency urgency) {
   const Entry* entry = find(slot, State::suggested);
   if (entry == nullptr || import(entry->import).pages() == nullptr) return end_check();
   pages_of(*entry).fetch(entry->page, urgency,
-                         std::bind_front(&ImportedSlots::checked, this, slot, *entry));
+                         std::bind_front(&ImportedSlots::checked, this, slot, *entry, urgency));
 }
 
 void ImportedSlots::end_check() {
@@ -126,24 +126,26 @@ void ImportedSlots::end_check() {
 }
 
 // The slot may have other content by now.
-void ImportedSlots::checked(PageIndex slot, const Entry& asked, const Fetched& fetched) {
+void ImportedSlots::checked(PageIndex slot, const Entry& asked, Urgency urgency,
+                            const Fetched& fetched) {
   end_check();
   Entry* entry = find(slot, State::suggested);
   if (entry == nullptr || entry->import != asked.import || entry->page != asked.page) return;
   Source& source = sources_[entry->import];
-  if (fetched.bytes.empty() && ++entry->failures < kMaxFailures)
-    return source.missed.push_back(slot);
-  if (fetched.bytes.empty() || (*sketcher_)(fetched.bytes).mac != entry->mac) {
+  if (!fetched.bytes.empty() && (*sketcher_)(fetched.bytes).mac != entry->mac) {
     *entry = {};
     return;
   }
   // No node holds it, and so the job's own copy is still needed.
-  if (fetched.outcome == Outcome::disk) {
-    if (++entry->failures < kMaxFailures) source.missed.push_back(slot);
-    return;
+  if (fetched.bytes.empty() || fetched.outcome == Outcome::disk) {
+    if (urgency != Urgency::guess && timers_.now() >= source.paused_until) {
+      source.pause = std::clamp(2 * source.pause, kBetweenLooks, kMaxPause);
+      source.paused_until = timers_.now() + source.pause;
+    }
+    return source.missed.push_back(slot);
   }
   entry->state = State::shared;
-  entry->failures = 0;
+  source.pause = {};
   if (!std::exchange(source.is_used, true)) on_first_use(entry->import);
   behind_->forget(slot);
 }

@@ -45,7 +45,6 @@ class ImportedSlots final : public PrivateSet {
     PageIndex page = 0;
     uint8_t import = 0;
     State state = State::own;
-    uint8_t failures = 0;
     /// Until then the Scratch answers its fetches.
     bool is_written = false;
   };
@@ -54,6 +53,9 @@ class ImportedSlots final : public PrivateSet {
     /// Suggested slots: those not asked for yet, and those whose page no node had.
     std::deque<PageIndex> fresh;
     std::deque<PageIndex> missed;
+    /// Those wait while loads come to nothing, as they do in a full cluster.
+    Time paused_until;
+    Duration pause{};
     bool is_used = false;
   };
   /// A fetch of a shared slot.
@@ -71,7 +73,7 @@ class ImportedSlots final : public PrivateSet {
   void check(std::deque<PageIndex>& slots, Urgency urgency);
   void ask_for(PageIndex slot, Urgency urgency);
   void end_check();
-  void checked(PageIndex slot, const Entry& asked, const Fetched& fetched);
+  void checked(PageIndex slot, const Entry& asked, Urgency urgency, const Fetched& fetched);
   void arrived(uint64_t ticket, const Fetched& fetched);
   void take_back(PageIndex slot);
   void end_long_waits();

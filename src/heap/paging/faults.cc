@@ -61,6 +61,9 @@ void Faults::serve(const Fault& fault, Charge charge) {
     if (!space_.areas().find(fault.address)->writable)
       status_.note(
           "it wrote to a file that it had mapped read-only, which the kernel then refused");
+    else
+      status_.note("the parts that it wrote of " + page.chunk->file->name() +
+                   " went back to the kernel");
     listener_.wrote_to_file(fault.address);
     return hold(fault);
   }
