@@ -23,7 +23,7 @@ enum { kMiB = 1 << 20, kFlags = MAP_PRIVATE | MAP_ANONYMOUS };
 static char* heap;
 static long bytes;
 static void check(long from, long to) {
-  for (long at = from; at < to; at += 512) assert(heap[at] == (char)(at / 4096 % 251 + 1));
+  for (long at = from; at < to; at += 8) assert(heap[at] == (char)(at / 4096 % 251 + 1));
 }
 static void limit(int resource, long most) {
   assert(setrlimit(resource, &(struct rlimit){most, most}) == 0);
@@ -34,7 +34,8 @@ int main(int count, char** arguments) {
   const int children = atoi(arguments[4]);
   int gate[2], status;
   heap = mmap(0, bytes = atol(arguments[2]) * kMiB, PROT_READ | PROT_WRITE, kFlags, -1, 0);
-  for (long at = 0; at < bytes; at += 512) heap[at] = at / 4096 % 251 + 1;
+  // Every word is written, since a sparse page would stay on its node as a patch.
+  for (long at = 0; at < bytes; at += 8) heap[at] = at / 4096 % 251 + 1;
   assert(pipe(gate) == 0);
   if (strcmp(obstacle, "root") == 0) assert(chroot(".") == 0);
   if (strcmp(obstacle, "addresses") == 0) limit(RLIMIT_AS, bytes);
