@@ -29,7 +29,7 @@ void catch_traps() {
   static std::array<std::byte, size_t{64} << 10U> stack;
   const stack_t alternate{.ss_sp = stack.data(), .ss_size = stack.size()};
   must(sigaltstack(&alternate, nullptr), "cannot set a signal stack");
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_handler = on_trap;
   action.sa_flags = SA_ONSTACK | SA_NODEFER;
   for (const int number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP}) {

@@ -40,8 +40,7 @@ Scout::Scout(int socket, JobMemory& job, const Fd& maps, const FaultSampler& sam
       job_(job),
       maps_(maps),
       sampler_(sampler),
-      machine_(
-          job, [this](Sighting seen) { sight(seen); }, data_bytes) {}
+      machine_(job, [this](Sighting seen) { sight(seen); }, data_bytes) {}
 
 void Scout::serve() {
   if (!job_has_device()) {

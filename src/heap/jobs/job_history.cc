@@ -36,7 +36,7 @@ void JobHistory::inherit(const kept::Estate::Node& earlier) {
   PagingCounters paging{
       .waits = std::bit_cast<WaitHistogram>(record_->waits),
       .waits_before_disk = std::bit_cast<WaitHistogram>(record_->waits_before_disk)};
-  for (size_t i = 0; uint64_t * count : counts_of(paging, job_.run_ahead))
+  for (size_t i = 0; uint64_t* count : counts_of(paging, job_.run_ahead))
     *count = record_->counts.at(i++);
   job_.status.inherit(paging);
   job_.run_ahead.scout_time = Duration(record_->scout_ns);
