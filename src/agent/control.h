@@ -79,6 +79,7 @@ struct Call {
     /// A file is about to be read into the range, and `value` is a ReadSource. With an empty range,
     /// the node opens no such file any more. Gives -ENOTSUP if it wants no further notes.
     note_read,
+    skip_untouched,  ///< Gives a count of bytes at the range's start that have no paged content.
   };
   /// The value of `map` for static data, which may have been written already.
   static constexpr uint64_t kHasContent = 1;

@@ -46,21 +46,34 @@ def test_large_calls_are_made_in_slices(start_cluster, work):
 
 
 PAGED_UNMAP = """
-import mmap
-memory = mmap.mmap(-1, 160 << 20, flags=mmap.MAP_PRIVATE)
-for at in range(0, 48 << 20, 4096):
-    memory[at] = 1
-memory.close()
+import ctypes, mmap
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_size_t
+libc.mmap.argtypes = [ctypes.c_size_t] * 6
+libc.mprotect.argtypes = [ctypes.c_size_t] * 3
+libc.munmap.argtypes = [ctypes.c_size_t] * 2
+reserve = libc.mmap(0, 64 << 30, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, -1, 0)
+table = reserve + (32 << 30)
+assert libc.mprotect(table, 160 << 20, mmap.PROT_READ | mmap.PROT_WRITE) == 0
+ctypes.memset(table, 1, 160 << 20)
+assert libc.munmap(reserve, 64 << 30) == 0
+print(reserve, table)
 """
 
 
-def test_a_paged_process_unmaps_in_slices_too(start_cluster, work):
+def test_a_paged_process_unmaps_in_slices_only_what_it_has_touched(start_cluster, work):
     cluster = start_cluster(1, memory="32M", disk="none")
     trace = ["strace", "-z", "-o", work / "calls", "-e", "trace=munmap"]
     done, report = run_job(cluster, work, [*trace, sys.executable, "-c", PAGED_UNMAP])
     assert done.returncode == 0 and report["evictions"]["dirty"] > 0, done.stderr
-    sizes = list(map(int, re.findall(r", (\d+)\)", (work / "calls").read_text())))
-    assert sum(sizes) >= 160 * MIB and max(sizes) <= 32 * MIB
+    reserve, table = map(int, done.stdout.split())
+    calls = re.findall(r"(0x\w+), (\d+)\)", (work / "calls").read_text())
+    ends = {int(start, 16): int(start, 16) + int(size) for start, size in calls}
+    at, slices = reserve, 0
+    while at != reserve + (64 << 30):
+        assert min(ends[at], table + 160 * MIB) - max(at, table) <= 32 * MIB
+        at, slices = ends[at], slices + 1
+    assert slices <= 8
 
 
 @pytest.mark.xfail(strict=False, reason="no hook sees a raw call, to make it in slices")

@@ -145,6 +145,11 @@ long unmap_memory(uintptr_t address, size_t bytes) {
   return result;
 }
 
+uintptr_t skip_untouched(Range range) {
+  if (may_be_granted()) return range.start;
+  return range.start + std::max<int64_t>(Session().call(Kind::skip_untouched, range), 0);
+}
+
 long protect_memory(uintptr_t address, size_t bytes, int protection, int key) {
   const Range range = pages_at(address, bytes);
   const WithoutLines cleared(range);
@@ -189,11 +194,20 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
 }
 
 // A paged process can get no page until the node has followed its unmap, so it needs slices too.
+// Each takes round trips, so those in which it has nothing go with the next.
 long on_munmap(uintptr_t address, size_t bytes) {
-  const size_t done = take_slices(address, bytes, [=](uintptr_t at, size_t part) {
-    return !may_be_sealed(pages_at(address, bytes)) && !failed(unmap_memory(at, part));
+  const Range range = pages_at(address, bytes);
+  uintptr_t rest = address;
+  uintptr_t touched = address;
+  take_slices(address, bytes, [&](uintptr_t at, size_t part) {
+    if (may_be_sealed(range)) return false;
+    if (at == rest) touched = skip_untouched({at, range.end});
+    if (at + part <= touched) return true;
+    if (failed(unmap_memory(rest, at + part - rest))) return false;
+    rest = at + part;
+    return true;
   });
-  return unmap_memory(address + done, bytes - done);
+  return unmap_memory(rest, bytes - (rest - address));
 }
 
 long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {

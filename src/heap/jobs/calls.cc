@@ -47,6 +47,11 @@ int64_t Calls::carry_out(const Call& call) {
       return 0;
     case Kind::count_hidden:
       return count_hidden(std::min(call.value, job::kEverywhere.end));
+    case Kind::skip_untouched: {
+      const Chunk* next = space_.table().following(range.start);
+      const Range touched = next != nullptr ? range.within(next->range) : Range{};
+      return static_cast<int64_t>((touched.empty() ? range.end : touched.start) - range.start);
+    }
     default:
       return -EINVAL;
   }
