@@ -6,6 +6,8 @@
 #include <bit>
 #include <utility>
 
+#include "core/base/check.h"
+
 namespace pagelend {
 namespace {
 
@@ -37,6 +39,7 @@ PageBuffers::Buffer PageBuffers::take() {
 PageBuffers::Buffer PageBuffers::hold(Bytes page) {
   if (const size_t number = number_of(page.data());
       number < kMost && page.data() == &memory_[number * kPageBytes]) {
+    PL_CHECK(holders_.at(number) > 0);
     ++holders_.at(number);
     return {&memory_[number * kPageBytes], {this}};
   }

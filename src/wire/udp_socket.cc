@@ -71,6 +71,7 @@ Address UdpSocket::address() const {
 
 MutableBytes UdpSocket::prepare(size_t bytes, const Outgoing& message) {
   PL_CHECK(bytes <= kMaxDatagramBytes);
+  for_worker_ = 0;  // The last one may never have been sent.
   if (message.any_order) {
     // Pages that threads wait for come singly.
     const bool in_bulk = bytes > 2 * kPageBytes || receiver_.is_left_to_workers();

@@ -169,10 +169,12 @@ void FetchClient::health_fell(const Peer& lender, Health health) {
   }
 }
 
+// A request that has ended may be amid its delivery, which still needs the landed page.
 std::optional<FetchClient::Request> FetchClient::finish(Ticket ticket) {
   if (ticket == 0) return std::nullopt;
-  if (landing_ != nullptr) landing_->forget(ticket);
-  return remove(ticket);
+  const std::optional<Request> request = remove(ticket);
+  if (request && landing_ != nullptr) landing_->forget(ticket);
+  return request;
 }
 
 std::optional<FetchClient::Request> FetchClient::remove(Ticket ticket) {

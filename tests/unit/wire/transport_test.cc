@@ -161,6 +161,16 @@ TEST_F(TransportTest, APartitionMayCutOneWayAndHeals) {
   EXPECT_EQ(a.pongs.size(), 1);
 }
 
+TEST_F(TransportTest, AMessageThatWasCutOffDoesNotLeaveInPlaceOfTheNext) {
+  loop.workers().fix_size(1, true);
+  a.transport.set_faults({.cut_to = {b.transport.self().address}});
+  a.router.send(b.transport.self(), LoosePing{{1}});
+  a.transport.set_faults({});
+  a.router.send(b.transport.self(), Ping{2});
+  run_until([&] { return !a.pongs.empty(); });
+  EXPECT_EQ(b.pings, std::vector<uint32_t>{2});
+}
+
 TEST_F(TransportTest, FaultsLoseDamageRepeatAndReorderButNothingArrivesTwice) {
   b.transport.set_faults({.loss = 0.1, .repeat = 0.2, .reorder = 0.2, .damage = 0.1});
   for (uint32_t i = 0; i < 200; ++i) a.router.send(b.transport.self(), Ping{i});
