@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/sysmacros.h>
+#include <sys/xattr.h>
 
 #include "seal/file_system.h"
 #include "seal/same_file.h"
@@ -54,8 +55,17 @@ bool has_true_owners(const std::filesystem::path& path, const struct stat& file)
   return named && found.st_dev == file.st_dev && FileSystem(named.get()).has_true_owners();
 }
 
-bool anybody_may_read(std::filesystem::path path, struct stat status) {
-  for (mode_t needed = S_IROTH; (status.st_mode & needed) == needed; needed |= S_IXOTH) {
+// A group or an access list may have fewer rights than others. A container's path may lead
+// elsewhere here.
+bool anybody_may_read(std::filesystem::path path, const struct stat& file) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || status.st_dev != file.st_dev ||
+      status.st_ino != file.st_ino) {
+    return false;
+  }
+  for (mode_t needed = S_IRGRP | S_IROTH; (status.st_mode & needed) == needed;
+       needed |= S_IXGRP | S_IXOTH) {
+    if (getxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0) break;
     if (!path.has_relative_path()) return true;
     path = path.parent_path();
     if (stat(path.c_str(), &status) != 0) break;

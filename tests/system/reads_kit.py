@@ -21,3 +21,9 @@ def overwrite(path, offset=0):
     with open(path, "r+b") as file:
         file.seek(offset)
         file.write(b"new bytes")
+
+
+def overwrite_behind_old_mtime(path, offset=0):
+    before = path.stat()
+    overwrite(path, offset)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))

@@ -8,7 +8,7 @@ import sys
 import pytest
 import test_file_servers as servers
 from pager_kit import TIMEOUT, copy_job_program, open_files, run_job, start_job
-from reads_kit import CONTENT, overwrite, served, uncache
+from reads_kit import CONTENT, overwrite, overwrite_behind_old_mtime, served, uncache
 
 from pagelend.cluster import wait_for
 
@@ -103,6 +103,14 @@ def index(cluster, work):
     return path
 
 
+def another_index(cluster, work):
+    other = work / "other"
+    other.write_bytes(CONTENT[1:])
+    cluster.call("seal", other)
+    uncache(other)
+    return other
+
+
 def paused_reader(cluster, index, then="print(rest())"):
     job, pid = start_job(cluster, [sys.executable, "-c", START + PAUSE + then, index])
     assert served(cluster) >= 5000
@@ -146,14 +154,27 @@ def test_other_files_are_the_kernels_to_read(cluster, index, work, case):
 def test_an_open_index_that_has_changed_gives_eio_and_a_new_open_its_new_bytes(cluster, index):
     job, _ = paused_reader(cluster, index, "print(open(path, 'rb').read(9), rest())")
     overwrite(index)
+    overwrite(index, len(CONTENT) - 100)
     assert finish(job) == "b'new bytes' EIO"
+
+
+def test_so_does_one_that_has_grown(cluster, index):
+    job, _ = paused_reader(cluster, index)
+    overwrite(index, len(CONTENT))
+    assert finish(job) == "EIO"
+
+
+def test_so_does_one_that_no_daemon_can_vouch_for_any_more(cluster, index):
+    job, _ = paused_reader(cluster, index)
+    overwrite(index, 6000)
+    cluster.kill_daemon(0)
+    cluster.restart(0)
+    assert finish(job) == "EIO"
 
 
 def test_a_change_behind_the_old_mtime_gives_eio_too(cluster, index):
     job, _ = paused_reader(cluster, index)
-    before = index.stat()
-    overwrite(index, 6000)
-    os.utime(index, ns=(before.st_atime_ns, before.st_mtime_ns))
+    overwrite_behind_old_mtime(index, 6000)
     assert finish(job) == "EIO"
 
 
@@ -162,12 +183,35 @@ def test_a_process_reads_what_it_has_written_itself(cluster, index):
     assert finish(paused_reader(cluster, index, writes)[0]) == "b'new'"
 
 
-@pytest.mark.parametrize("change", ["replaced", "chmod"])
+def test_that_holds_if_it_has_opened_the_file_for_writing_first(cluster, index, work):
+    script = (
+        "import os, sys; writer, fd = (os.open(sys.argv[1], how) for how in (os.O_WRONLY, 0));"
+        "os.write(writer, b'new'); print(os.read(fd, 3))"
+    )
+    done, _ = run_job(cluster, work, [sys.executable, "-c", script, index])
+    assert (done.stdout, done.stderr) == ("b'new'\n", "")
+
+
+@pytest.mark.parametrize("change", ["mv new index", "chmod 600 index", "touch index"])
 def test_a_reader_goes_on_if_the_content_stays(cluster, index, work, change):
     job, _ = paused_reader(cluster, index)
     (work / "new").write_bytes(CONTENT[::-1])
-    (work / "new").rename(index) if change == "replaced" else index.chmod(0o600)
+    subprocess.run(change.split(), cwd=work, check=True)
     assert finish(job) == "True"
+
+
+def test_a_forked_child_does_not_close_its_parents_index(cluster, index, work):
+    forks = """
+if not os.fork():
+    kept = os.open(sys.argv[2], os.O_RDONLY)
+    os.close(fd)
+    os._exit(os.read(kept, 9) != content[1:10])
+assert os.wait()[1] == 0
+"""
+    script = START + forks + PAUSE + "print(rest())"
+    job, _ = start_job(cluster, [sys.executable, "-c", script, index, another_index(cluster, work)])
+    overwrite_behind_old_mtime(index, 6000)
+    assert finish(job) == "EIO"
 
 
 def test_a_reader_goes_on_with_the_next_daemon(cluster, index):
@@ -176,6 +220,34 @@ def test_a_reader_goes_on_with_the_next_daemon(cluster, index):
     cluster.restart(0)
     assert finish(job) == "True"
     assert served(cluster) == len(CONTENT) - 5000
+
+
+def test_no_stream_takes_the_number_of_one_that_the_program_has_closed_in_a_read(cluster, index):
+    # The first thread stays in the middle of an answer until its buffer's userfaultfd is closed.
+    script = """
+import struct
+def streams():
+    return {int(name) for name in os.listdir("/proc/self/fd") if int(name) >= 896}
+buffer = mmap.mmap(-1, len(content))
+start = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+gate = ctypes.CDLL(None).syscall(323, 0)
+fcntl.ioctl(gate, 0xC018AA3F, struct.pack("3Q", 0xAA, 0, 0))
+fcntl.ioctl(gate, 0xC020AA00, struct.pack("4Q", start, 4096, 1, 0))
+first = threading.Thread(target=os.preadv, args=(fd, [buffer], 0))
+first.start()
+os.read(gate, 32)
+closed = streams()
+os.closerange(896, 1024)
+for at in range(0, 2**20, 5000):
+    assert os.pread(fd, 5000, at) == content[at : at + 5000]
+others = streams()
+os.close(gate)
+first.join()
+print(buffer[:] == content, len(closed), len(others - closed))
+"""
+    if os.geteuid() != 0:
+        pytest.skip("needs a userfaultfd that holds the kernel")
+    assert finish(paused_reader(cluster, index, script)[0]) == "True 1 1"
 
 
 @servers.pytestmark
@@ -189,10 +261,7 @@ def test_a_read_from_a_hung_server_holds_up_no_other_and_a_signal_ends_it(
     job.stdin.write("\n")
     job.stdin.flush()
     assert server.stdout.readline() == "hung\n"
-    other = work / "other"
-    other.write_bytes(CONTENT[1:])
-    cluster.call("seal", other)
-    uncache(other)
+    other = another_index(cluster, work)
     assert subprocess.check_output(cluster.job(0, ["cat", other]), timeout=TIMEOUT) == CONTENT[1:]
     assert served(cluster) == len(CONTENT) - 1
     os.kill(pid, signal.SIGTERM)

@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run
-from reads_kit import CONTENT, overwrite, served
+from reads_kit import CONTENT, overwrite, overwrite_behind_old_mtime, served
 
 from pagelend.cluster import wait_for
 
@@ -153,6 +153,22 @@ def test_an_open_file_that_has_changed_gives_eio(source, target, change):
             os.utime(index, ns=(before.st_atime_ns, before.st_mtime_ns))
         assert error_of(lambda: os.pread(file.fileno(), 9, 0)) == "EIO"
         assert (target / "index").read_bytes() == index.read_bytes()
+
+
+@pytest.mark.parametrize("is_sealed", [True, False])
+def test_a_new_mode_does_not_excuse_new_bytes(cluster, source, work, is_sealed):
+    index, far = source / "index", 3 * len(CONTENT)
+    index.write_bytes(4 * CONTENT)
+    if is_sealed:
+        cluster.call("seal", source)
+    with open(mount(cluster, source, work / "target") / "index", "rb", 0) as file:
+        assert file.read(9) == CONTENT[:9]
+        overwrite_behind_old_mtime(index, far)
+        index.chmod(0o400)
+        try:
+            assert os.pread(file.fileno(), 9, far) == CONTENT[:9]
+        except OSError as error:
+            assert error.errno == errno.EIO
 
 
 def test_a_replaced_file_stays_for_those_who_have_it_open(source, target):

@@ -3,14 +3,16 @@
 import os
 import pty
 import random
+import struct
 import subprocess
 import sys
+import time
 import zlib
 from pathlib import Path
 
 import pytest
 from pager_kit import TIMEOUT, run
-from reads_kit import overwrite, uncache
+from reads_kit import overwrite_behind_old_mtime, uncache
 
 from pagelend.cluster import wait_for
 
@@ -76,9 +78,7 @@ def fetches(cluster, node):
 
 
 def change_and_set_time_back(path):
-    before = path.stat()
-    overwrite(path, len(CONTENT) - 100)
-    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+    overwrite_behind_old_mtime(path, len(CONTENT) - 100)
 
 
 def replace(path):
@@ -193,8 +193,53 @@ def test_a_pin_outlasts_lenders_its_daemon_and_its_file_until_any_node_removes_i
     await_pinned(len(CONTENT))
     replace(index)
     await_pinned(2**20)
+    wait_for(lambda: all(node.get("members") == 4 for node in cluster.nodes()), "all to join")
     assert "removed 1 pin" in preload(cluster, "--unpin", index.parent, node=3)
-    wait_for(lambda: not any(pinned().values()), "the pin to go")
+    wait_for(lambda: not any(pinned().values()), "the pin to go", TIMEOUT)
+
+
+def test_unpinning_waits_for_a_slow_node(start, index):
+    cluster = start()
+    preload(cluster, "--pin", index, node=1)
+    cluster.pause(0, 1, 2, 3)
+    unpin = subprocess.Popen(command(cluster, "preload", "--unpin", index), stdout=subprocess.PIPE)
+    call = Path(f"/proc/{unpin.pid}/syscall")
+    wait_for(lambda: call.read_text().startswith("7 "), "it to poll for the answer")
+    cluster.resume(0)
+    time.sleep(1)
+    cluster.resume(1, 2, 3)
+    assert b"removed 1 pin" in unpin.communicate(timeout=TIMEOUT)[0]
+
+
+@pytest.mark.parametrize("barrier", ["group", "access_list", "container"])
+def test_a_name_is_hidden_from_whoever_cannot_list_it(make_site, index, work, barrier):
+    def names(**user):
+        return {each["name"] for node in site.nodes(**user) for each in node.get("shared", ())}
+
+    site, prefix, seen = make_site(2), [], index
+    if barrier == "group":
+        os.chown(index.parent, 0, BOB["group"])
+        index.parent.chmod(0o705)
+    elif barrier == "access_list":
+        entries = [(1, 7, -1), (2, 0, BOB["user"]), (4, 5, -1), (16, 5, -1), (32, 5, -1)]
+        rules = b"\2\0\0\0" + b"".join(struct.pack("HHi", *entry) for entry in entries)
+        try:
+            os.setxattr(index.parent, "system.posix_acl_access", rules)
+        except OSError:
+            pytest.skip("needs access lists")
+    else:
+        if run(["unshare", "--mount", "true"]).returncode != 0:
+            pytest.skip("this machine lets nobody mount")
+        seen = work / "data/index"
+        seen.parent.mkdir(0o755)
+        index.parent.chmod(0o700)
+        binds = f'mount --bind {index.parent} {seen.parent} && exec "$@"'
+        prefix = ["unshare", "--mount", "sh", "-c", binds, "sh"]
+    assert run(["ls", index.parent], **BOB).returncode != 0
+    done = run([*prefix, *site.command(0, "preload", seen)])
+    assert (done.returncode, done.stderr) == (0, "")
+    wait_for(lambda: "index" in names(), "its name")
+    assert wait_for(lambda: names(**BOB), "the index") == {""}
 
 
 def test_names_are_shown_to_those_who_may_see_them_and_a_new_key_loses_nothing(make_site, index):

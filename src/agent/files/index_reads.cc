@@ -25,6 +25,8 @@ using Status = reads::Client::Status;
 
 /// The kernel's limit for one read.
 constexpr size_t kMaxReadBytes = 0x7ffff000;
+constexpr unsigned kWrittenBits = 14;
+constexpr uint64_t kMixer = 0x9e3779b97f4a7c15U;
 
 /// A descriptor of an index. It is unused while its file's size is zero.
 struct OpenIndex {
@@ -34,8 +36,10 @@ struct OpenIndex {
   /// The node may have forgotten it. Zero once the node has refused the file.
   Handle handle;
   bool is_direct;
-  /// Its ctime has changed, and a writer may have put its mtime back.
+  /// Its times have changed. They do not tell a write from `touch`, or from `chmod`.
   bool is_in_doubt;
+  /// A forked child reads by it too, but leaves it open.
+  Handle parents_handle;
 };
 
 constinit Lock table;
@@ -46,6 +50,14 @@ constinit std::atomic<size_t> index_count = 0;
 /// and an `index` is checked at each read.
 enum class Known : uint8_t { nothing, plain, index };
 constinit std::array<std::atomic<Known>, 65536> known{};
+
+/// The files that the process has opened for writing. One that is taken for another loses only the
+/// sharing.
+constinit std::array<std::atomic<bool>, 1U << kWrittenBits> written{};
+
+std::atomic<bool>& is_written(const struct stat& file) {
+  return written[(file.st_ino + (file.st_dev << 32U)) * kMixer >> (64 - kWrittenBits)];
+}
 
 bool may_serve(int fd) {
   return process != nullptr && static_cast<size_t>(fd) < known.size() && may_open_files();
@@ -86,6 +98,7 @@ bool has_own_streams() {
   const Session one_at_a_time;
   if (process->has_own_read_lanes) return true;
   table.unlock();
+  for (OpenIndex& index : indexes) index.parents_handle = index.handle;
   ReadLane::forget_parents();
   return process->has_own_read_lanes = true;
 }
@@ -111,7 +124,8 @@ void forget(Fits fits, HandlersWait& waiter, Known then = Known::nothing) {
     if (index.file.st_size == 0 || !fits(index)) continue;
     known[index.fd] = then;
     --index_count;
-    const Handle handle = std::exchange(index, {}).handle;
+    const Handle handle = index.handle == index.parents_handle ? 0 : index.handle;
+    index = {};
     lock.release()->unlock();
     close_at_node(handle, waiter);
   }
@@ -173,7 +187,7 @@ void examine(int fd, const struct stat& file) {
   constexpr Handle kNotYet = 1;
   OpenIndex index{fd, file};
   known[fd] = Known::plain;
-  if (!S_ISREG(file.st_mode) || file.st_size < reads::kMinIndexBytes) return;
+  if (!S_ISREG(file.st_mode) || file.st_size < reads::kMinIndexBytes || is_written(file)) return;
   const long flags = sys(SYS_fcntl, fd, F_GETFL);
   HandlersWait waiter;
   if ((flags & (O_ACCMODE | O_PATH)) != O_RDONLY || !has_own_streams()) return;
@@ -228,7 +242,7 @@ Status fill(ReadLane& lane, const OpenIndex& index, std::span<const iovec> parts
     if (status != Status::ok) return status;
   }
   lane.ended_at(index.handle, end);
-  return Status::ok;
+  return lane.has_kept_its_socket() ? Status::ok : Status::lost;
 }
 
 Status read_from_node(OpenIndex& index, std::span<const iovec> parts, uint64_t offset, uint64_t end,
@@ -249,7 +263,7 @@ uint64_t digest_of(std::span<const iovec> parts, size_t bytes) {
   for (const iovec& part : parts) {
     const std::span filled(static_cast<const uint8_t*>(part.iov_base),
                            std::min(part.iov_len, bytes));
-    for (const uint8_t byte : filled) digest = std::rotl(digest ^ byte, 29) * 0x9e3779b97f4a7c15U;
+    for (const uint8_t byte : filled) digest = std::rotl(digest ^ byte, 29) * kMixer;
     bytes -= filled.size();
   }
   return digest;
@@ -268,7 +282,7 @@ long read_at(OpenIndex& index, std::span<const iovec> parts, size_t bytes, off_t
   struct stat now{};
   const long looked = sys(SYS_fstat, index.fd, &now);
   if (failed(count) || failed(looked)) return failed(count) ? count : looked;
-  if (status == Status::ok && digest_of(parts, count) != nodes) return -EIO;
+  if (status == Status::ok) return digest_of(parts, count) == nodes ? count : -EIO;
   return reads::change_between(index.file, now) <= Change::status ? count : -EIO;
 }
 
@@ -315,8 +329,8 @@ std::optional<long> serve(int fd, std::span<const iovec> parts, std::optional<of
   const off_t start = offset.value_or(index.is_direct ? sys(SYS_lseek, fd, 0, SEEK_CUR) : 0);
   const size_t bytes = bytes_of(parts, start, index.is_direct);
   if (change == Change::file || bytes == 0) return std::nullopt;
-  if (change == Change::content) return -EIO;
-  index.is_in_doubt = change == Change::status;
+  if (change == Change::size) return -EIO;
+  index.is_in_doubt = change != Change::none;
   return offset ? read_at(index, parts, bytes, *offset, waiter)
                 : read_on(index, parts, bytes, waiter);
 }
@@ -336,7 +350,10 @@ void look_for_index(int fd, const struct stat& file) {
 
 void note_writer(int fd) {
   struct stat file{};
-  if (index_count == 0 || !look_at(fd, AT_STATX_DONT_SYNC, file)) return;
+  if (!look_at(fd, AT_STATX_DONT_SYNC, file)) return;
+  // A file that grows has no good seal.
+  if (file.st_size >= reads::kMinIndexBytes || is_named_index(fd)) is_written(file) = true;
+  if (index_count == 0) return;
   const auto is_of_file = [&](const OpenIndex& index) {
     return reads::change_between(index.file, file) != Change::file;
   };

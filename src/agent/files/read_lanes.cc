@@ -69,14 +69,21 @@ State& take_lane(uint64_t place, reads::Client::Waiter& waiter) {
   return any;
 }
 
-// It stays below 1024, since a larger table of descriptors slows every fork.
-int move_out_of_the_way(int fd) {
+// It stays below 1024 if it can, since a larger table of descriptors slows every fork. The program
+// may close a socket in the middle of a read, which then goes on with whatever has its number. So
+// no two lanes ever use the same one, and a socket that has had another's is not used.
+int move_out_of_the_way(int fd, size_t lane) {
   rlimit limit{};
   sys(SYS_getrlimit, RLIMIT_NOFILE, &limit);
-  const long moved =
-      sys(SYS_fcntl, fd, F_DUPFD_CLOEXEC, std::min<rlim_t>(limit.rlim_cur, 1024) * 7 / 8);
+  auto number = static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 1024) * 7 / 8);
+  while (kLanes - 1 - number % kLanes != lane || !failed(sys(SYS_fcntl, number, F_GETFD))) ++number;
+  const bool is_anothers =
+      fd != 0 && std::ranges::any_of(lanes, [fd](const State& each) { return each.socket == fd; });
+  const long moved = sys(SYS_fcntl, fd, F_DUPFD_CLOEXEC, number);
   sys(SYS_close, fd);
-  return failed(moved) ? 0 : static_cast<int>(moved);
+  if (moved == number && !is_anothers) return number;
+  if (!failed(moved)) sys(SYS_close, moved);
+  return 0;
 }
 
 }  // namespace
@@ -99,14 +106,19 @@ reads::Client* ReadLane::client() {
     link.send({.kind = job::Kind::want_reads});
     return link.receive();
   });
-  if (answer.fd >= 0) state_.socket = move_out_of_the_way(answer.fd);
+  state_.inode = inode_of_socket(answer.fd);
+  if (answer.fd >= 0) state_.socket = move_out_of_the_way(answer.fd, &state_ - lanes.data());
   if (!is_connected()) {
     away_until = began + reads::kAwayFactor * (nanoseconds_now() - began);
     return nullptr;
   }
-  state_.inode = inode_of_socket(state_.socket);
   state_.client = reads::Client(state_.socket);
   return &state_.client;
+}
+
+bool ReadLane::has_kept_its_socket() {
+  check_socket(state_);
+  return is_connected();
 }
 
 bool ReadLane::is_connected() const { return state_.socket != 0; }

@@ -19,6 +19,8 @@ class ReadLane {
   /// Null while the node is away.
   reads::Client* client();
   bool is_connected() const;
+  /// False if the program has closed or replaced it, so that the last bytes may be anybody's.
+  bool has_kept_its_socket();
   void disconnect();
   void ended_at(reads::Handle handle, uint64_t offset);
   /// The thread's stack may be small.

@@ -15,19 +15,27 @@ constexpr const char* kFile = "pins";
 constexpr Duration kBetweenReviews = 2s;
 constexpr Duration kLongestPause = 30min;
 constexpr Duration kBetweenAsks = 200ms;
-constexpr int kAsks = 3;
+/// A member that is silent for so many is taken to be down.
+constexpr int kMostAsks = 50;
+constexpr size_t kRememberedRemovals = 1024;
 
-template <uint8_t Type>
-struct AboutPath {
-  static constexpr uint8_t kType = Type;
+/// To every member, until it answers.
+struct Unpin {
+  static constexpr uint8_t kType = 75;
   static constexpr bool kIsReply = false;
 
+  uint64_t id = 0;
   std::string path;
-  static auto fields(auto& self) { return std::tie(self.path); }
+  static auto fields(auto& self) { return std::tie(self.id, self.path); }
 };
-/// To every member, and back for each pin that it has removed.
-using Unpin = AboutPath<75>;
-using Unpinned = AboutPath<76>;
+struct Unpinned {
+  static constexpr uint8_t kType = 76;
+  static constexpr bool kIsReply = true;
+
+  uint64_t id = 0;
+  uint64_t pins = 0;
+  static auto fields(auto& self) { return std::tie(self.id, self.pins); }
+};
 
 FileIdentity identity_at(const std::filesystem::path& path) {
   struct stat status{};
@@ -51,19 +59,11 @@ PinnedIndexes::PinnedIndexes(Cache& cache, FileDisk& disk, BlockingPool& blockin
       ask_(cache.context.timers, [this] { ask_for_removals(); }) {
   Router& router = cache.context.router;
   router.on<Unpin>([this, &router](const Peer& from, const Unpin& order, Bytes) {
-    const size_t removed = std::erase_if(pins_, [&](const auto& pin) {
-      if (!lies_in({order.path}, pin.first)) return false;
-      router.send(from, Unpinned{pin.first});
-      return true;
-    });
-    if (removed == 0) return;
-    tell_holders();
-    save();
+    router.send(from, Unpinned{order.id, remove_own(order.id, order.path)});
   });
-  router.on<Unpinned>([this](const Peer&, const Unpinned& pin, Bytes) {
-    for (Removal& removal : removals_) {
-      if (lies_in({removal.path}, pin.path)) removal.removed.insert(pin.path);
-    }
+  router.on<Unpinned>([this](const Peer& from, const Unpinned& answer, Bytes) {
+    const auto removal = std::ranges::find(removals_, answer.id, &Removal::id);
+    if (removal != removals_.end() && removal->silent.erase(from) > 0) removal->pins += answer.pins;
   });
   std::ifstream saved(disk.folder() / kFile);
   std::string path;
@@ -148,20 +148,34 @@ void PinnedIndexes::tell_holders() {
   cache_.directory.pins().set_own(std::move(sets));
 }
 
+uint64_t PinnedIndexes::remove_own(uint64_t id, const std::string& path) {
+  const auto earlier = std::ranges::find(removed_, id, [](const auto& each) { return each.first; });
+  if (earlier != removed_.end()) return earlier->second;
+  const size_t pins = std::erase_if(pins_, [&](auto& pin) { return lies_in({path}, pin.first); });
+  if (removed_.size() == kRememberedRemovals) removed_.pop_front();
+  removed_.emplace_back(id, pins);
+  if (pins == 0) return 0;
+  tell_holders();
+  save();
+  return pins;
+}
+
 void PinnedIndexes::remove(const std::string& path, Removed done) {
   if (removals_.empty()) ask_.soon();
-  removals_.push_back({path, std::move(done)});
+  const auto& members = cache_.epochs.members();
+  removals_.push_back(
+      {cache_.context.random(), path, std::move(done), {members.begin(), members.end()}});
 }
 
 void PinnedIndexes::ask_for_removals() {
   for (auto removal = removals_.begin(); removal != removals_.end();) {
-    if (removal->rounds++ == kAsks) {
-      removal->done(removal->removed);
+    if (removal->silent.empty() || removal->rounds++ == kMostAsks) {
+      removal->done(removal->pins);
       removal = removals_.erase(removal);
       continue;
     }
-    for (const Peer& member : cache_.epochs.members())
-      cache_.context.router.send(member, Unpin{removal->path});
+    for (const Peer& member : removal->silent)
+      cache_.context.router.send(member, Unpin{removal->id, removal->path});
     ++removal;
   }
   if (!removals_.empty()) ask_.start_in(kBetweenAsks);

@@ -15,8 +15,8 @@ class PinnedIndexes {
 
   /// False if the node has too many pins.
   bool add(std::shared_ptr<Index> index, uid_t user);
-  /// Removes every node's pins of that file, or in that folder. `done` later gets their paths.
-  using Removed = std::function<void(const std::set<std::string>&)>;
+  /// Removes every node's pins of that file, or in that folder. `done` later gets their number.
+  using Removed = std::function<void(uint64_t)>;
   void remove(const std::string& path, Removed done);
 
  private:
@@ -34,9 +34,11 @@ class PinnedIndexes {
     std::unique_ptr<Preload> preload;
   };
   struct Removal {
+    uint64_t id = 0;
     std::string path;
     Removed done;
-    std::set<std::string> removed;
+    std::set<Peer> silent;
+    uint64_t pins = 0;
     int rounds = 0;
   };
 
@@ -46,6 +48,7 @@ class PinnedIndexes {
   void looked(const std::string& path, std::optional<Look> look, std::shared_ptr<Index> index);
   void keep_whole(Pin& pin);
   void tell_holders();
+  uint64_t remove_own(uint64_t id, const std::string& path);
   void ask_for_removals();
   void save();
 
@@ -55,6 +58,8 @@ class PinnedIndexes {
   Indexes& indexes_;
   std::map<std::string, Pin> pins_;
   std::list<Removal> removals_;
+  /// The latest removals, with the pins that each took here. An answer may be lost.
+  std::list<std::pair<uint64_t, uint64_t>> removed_;
   bool is_saving_ = false;
   bool is_unsaved_ = false;
   Timer review_;

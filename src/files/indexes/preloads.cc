@@ -66,11 +66,11 @@ void Preloads::opened(uint64_t id, std::shared_ptr<Index> index, const std::stri
 
 void Preloads::unpin(uint64_t id, const std::string& path) {
   if (path.size() > PATH_MAX) return refuse(id, "its path is too long");
-  pinned_.remove(path, [this, id](const std::set<std::string>& removed) {
+  pinned_.remove(path, [this, id](uint64_t removed) {
     if (!clients_.contains(id)) return;
-    if (removed.empty()) return refuse(id, "no node that is up has a pin there");
+    if (removed == 0) return refuse(id, "no node that is up has a pin there");
     const Client client = std::move(clients_.extract(id).mapped());
-    client.channel->send({.kind = job::Kind::accepted, .number = removed.size()});
+    client.channel->send({.kind = job::Kind::accepted, .number = removed});
   });
 }
 

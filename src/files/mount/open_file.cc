@@ -72,7 +72,11 @@ bool OpenFile::read_from_node(uint64_t offset, MutableBytes buffer) {
     if (status == Status::ok) return true;
     if (status == Status::refused) forgotten = handle;
     if (status != Status::damaged) continue;
-    if (reads::change_between(status_, fresh_status(file_.get())) == reads::Change::status) break;
+    // Only there does the node take a new ctime for a write.
+    if (!seal_ && !FileSystem(file_.get()).shows_every_writer() &&
+        reads::change_between(status_, fresh_status(file_.get())) == reads::Change::status) {
+      break;
+    }
     throw std::system_error(EIO, std::generic_category());
   }
   return false;

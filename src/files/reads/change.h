@@ -11,7 +11,9 @@ enum class Change : uint8_t {
   none,
   /// As by `chmod`, or by another file taking its name. Nothing vouches for shared pages any more.
   status,
-  content,
+  /// As by a write, or by `touch`.
+  mtime,
+  size,
   /// It is another file.
   file,
 };
@@ -21,7 +23,8 @@ inline Change change_between(const struct stat& then, const struct stat& now) {
     return a.tv_sec != b.tv_sec || a.tv_nsec != b.tv_nsec;
   };
   if (then.st_dev != now.st_dev || then.st_ino != now.st_ino) return Change::file;
-  if (then.st_size != now.st_size || differ(then.st_mtim, now.st_mtim)) return Change::content;
+  if (then.st_size != now.st_size) return Change::size;
+  if (differ(then.st_mtim, now.st_mtim)) return Change::mtime;
   return differ(then.st_ctim, now.st_ctim) ? Change::status : Change::none;
 }
 

@@ -1,0 +1,27 @@
+# Two streams had one number, and a read got another's bytes
+
+## How it showed
+
+Forty threads read an index whose every word is its own number, while one called `close_range(896, 1023)` five times a second. In 22 s, some 70 reads gave wrong bytes with no error.
+Without that call, the same job was right through four deaths of its daemon.
+
+## The cause
+
+A read checks its socket once, and then calls `recv` by number until it has all. If the program closed the number in between, another thread's new stream got it, as the lowest free one.
+Both then took from one stream, and data has no header after its first byte.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Hide the sockets from `close`, `close_range` and `dup2` | Raw calls pass, and `dup2` has to get its number. |
+| Only check the socket after the read | That saves the thread that stole, and not the one that was robbed. |
+| **Give each lane numbers of its own, and check afterwards too** | Chosen. The check is one `fstat` a read, and covers a number that the program has taken. |
+
+`F_DUPFD` gives the next free number if the wanted one is taken, so a socket that has been on any other number is dropped unused.
+
+## What is left
+
+If a program puts a socket of its own on a stream's number while another thread reads from that stream, the read is right, but it may have consumed bytes of that socket.
+
+The test holds one thread in the middle of an answer with a userfaultfd on its buffer.
