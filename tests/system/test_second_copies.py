@@ -61,12 +61,19 @@ def test_second_copies_take_no_room_from_hosted_pages(start_cluster):
         hosted_within_limits()
 
 
-def test_pages_that_were_lost_in_a_cut_are_lent_anew_when_it_heals(start_cluster):
+def test_lent_pages_outlast_a_cut_and_are_used_again_when_it_heals(start_cluster):
     cluster = start_cluster(6, memory="32M", disk="hdd")
+
+    def leased():
+        return sum(node["hosted_bytes"] - node["lapsed_bytes"] for node in cluster.nodes())
+
     with heap_job(cluster.job(0, heap_command(64))) as job:
         await_second_copies(cluster)
+        wait_for(lambda: leased() > 24 << 20, "the loans")
         cluster.partition([0])
-        wait_for(lambda: total(cluster, "hosted_bytes") == 0, "the leases to end")
+        wait_for(lambda: leased() == 0, "the leases to lapse")
+        assert total(cluster, "lapsed_bytes") > 24 << 20
         cluster.heal()
-        wait_for(lambda: total(cluster, "hosted_bytes") > 24 << 20, "the refill", timeout=60)
+        wait_for(lambda: leased() > 24 << 20, "the leases to be renewed", timeout=60)
+        assert not any(node["lender"]["abandoned"] for node in cluster.nodes())
         job.check()

@@ -21,7 +21,9 @@ Epochs::Epochs(Context& context, Memory& memory, ResidentSet& resident, Lender& 
                    if (lend_) budget_.offered(peer, room);
                  }),
       rounds_(context, link_, pace_, roster_, std::move(options.seeds), *this),
-      renew_(context.timers, [this] { renew(); }) {}
+      renew_(context.timers, [this] { renew(); }) {
+  lender.find_members_by([this](const Address& address) { return roster_.find(address); });
+}
 
 Peer Epochs::coordinator() const {
   const Peer* member = roster_.find(plan_.round.coordinator);

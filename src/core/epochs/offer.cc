@@ -50,7 +50,7 @@ Summary Offer::review(Age cutoff) {
     summary.passing = std::min({forecast_.more(), memory_.room(), memory_.hosted_cap()});
   if (!open()) return summary;
   // Nobody can get the slack, so counting it would keep a full cluster from displacing.
-  const size_t free = less(memory_.room_to_host(), slack_for(memory_.hosted()));
+  const size_t free = less(memory_.room_to_host() + lender_.lapsed(), slack_for(memory_.hosted()));
   summary.free = less(free, held_back());
   summary.lasting = less(free, forecast_.more());
   AgeHistogram held = lender_.ages();
@@ -141,7 +141,8 @@ size_t Offer::held_back() const {
 // A node that expects to drop most of its guests does not even exchange them.
 bool Offer::open() const {
   const size_t spare = less(memory_.room(), held_back());
-  return lends() && spare >= std::max(memory_.hosted() / 2, memory_.limit() / kLeastSpare);
+  return lends() && spare >= std::max((memory_.hosted() - lender_.lapsed()) / 2,
+                                      memory_.limit() / kLeastSpare);
 }
 
 // The intake outlasts a late plan, and leaves room for pages that replace those that were freed.

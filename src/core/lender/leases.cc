@@ -7,15 +7,18 @@ constexpr size_t kPagesErasedAtOnce = 512;
 constexpr Duration kBetweenSlices = 200us;
 /// On top of the usual term. The new owner's first renewal takes them back.
 constexpr int kTermsToTakeOver = 3;
+/// A machine that has been away for so long is taken for dead.
+constexpr Duration kLongestSilence = 1h;
 /// The end of a lease that its owner gave up.
 constexpr Time kGivenUp = Time::min();
 
 }  // namespace
 
-Leases::Leases(Context& context, HostedPages& pages, Duration epoch)
+Leases::Leases(Context& context, HostedPages& pages, Duration epoch, LapsedSets::Tell tell_dropped)
     : context_(context),
       pages_(pages),
-      term_(epoch * 5 / 2),
+      epoch_(epoch),
+      lapsed_(context.timers, pages, std::move(tell_dropped)),
       expire_(context.timers, [this] { expire(); }) {
   context.router.on<RenewLease>(
       [this](const Peer& from, const RenewLease& renewal, Bytes) { renew(from, renewal); });
@@ -26,7 +29,9 @@ bool Leases::extend(const SetId& set, const Peer& owner) {
   // The next daemon at that address may have taken the set over.
   if (lease.owner.address != owner.address) return false;
   lease.owner = owner;
-  lease.end = context_.now() + term_;
+  lease.heard = context_.now();
+  lease.end = lease.heard + term_;
+  if (lapsed_.revive(set) && !lease.asleep) redating_.start(set, 0);
   expire_.no_later_than(lease.end);
   return true;
 }
@@ -34,6 +39,17 @@ bool Leases::extend(const SetId& set, const Peer& owner) {
 const Peer* Leases::owner_of(const SetId& set) const {
   const auto found = leases_.find(set);
   return found == leases_.end() ? nullptr : &found->second.owner;
+}
+
+size_t Leases::abandon(size_t pages) {
+  size_t dropped = 0;
+  for (; dropped < pages; ++dropped) {
+    const auto key = lapsed_.next_to_go();
+    if (!key) break;
+    pages_.erase(*key);
+  }
+  abandoned_ += dropped;
+  return dropped;
 }
 
 void Leases::renew(const Peer& owner, const RenewLease& renewal) {
@@ -61,8 +77,21 @@ void Leases::renew(const Peer& owner, const RenewLease& renewal) {
   context_.router.send(owner, reply);
 }
 
+// The roster is only a hint, so a new boot in it is asked and not believed.
+void Leases::lapse(const SetId& set, Lease& lease) {
+  if (lapsed_.add(set)) redating_.start(set, kAgeBuckets - 1);
+  lease.end = context_.now() + epoch_;
+  context_.router.send(lease.owner, LeaseLapsed{set});
+  const Peer* member = find_member ? find_member(lease.owner.address) : nullptr;
+  if (member != nullptr && *member != lease.owner) context_.router.send(*member, LeaseLapsed{set});
+}
+
 void Leases::expire() {
   for (auto lease = leases_.begin(); lease != leases_.end();) {
+    if (lease->second.end != kGivenUp && lease->second.end <= context_.now() &&
+        context_.now() < lease->second.heard + kLongestSilence) {
+      lapse(lease->first, lease.value());
+    }
     if (lease->second.end > context_.now()) {
       expire_.no_later_than(lease->second.end);
       ++lease;
@@ -75,6 +104,7 @@ void Leases::expire() {
       expire_.no_later_than(context_.now() + kBetweenSlices);
       return;
     }
+    lapsed_.forget(lease->first);
     lease = leases_.erase(lease);
   }
 }

@@ -7,7 +7,7 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
       context_(context),
       memory_(memory),
       pages_(context.timers, memory),
-      leases_(context, pages_, epoch),
+      leases_(context, pages_, epoch, [this](const HostedPages::Key& key) { tell_dropped(key); }),
       notices_(context, 1ms) {
   Router& router = context.router;
   router.on<FetchPages>([this](const Peer& from, auto& fetch, Bytes) { serve(from, fetch); });
@@ -22,8 +22,9 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
 }
 
 void Lender::give_way() {
+  if (memory_.surplus_hosted() == 0) return;
+  leases_.abandon(memory_.surplus_hosted());
   const size_t pages = memory_.surplus_hosted();
-  if (pages == 0) return;
   const size_t before = pages_.size();
   for (auto oldest = pages_.oldest(); oldest && before - pages_.size() < pages;
        oldest = pages_.oldest()) {
@@ -48,6 +49,7 @@ void Lender::set_terms(Terms terms) {
 
 // The notices follow all the same, in case the pages are lost on their way or not wanted.
 void Lender::give_back() {
+  if (leases_.abandon(kRunPages) > 0) return;
   ReturnedPages message;
   std::vector<Bytes> payload;
   while (message.pages.size() < std::min(kMaxPagesInMessage, pages_.size())) {
@@ -76,9 +78,21 @@ size_t Lender::room() const {
 
 // A full lender says one, because it still takes a page in place of each that is freed.
 uint32_t Lender::room_to_tell() const {
-  const bool exchanges =
-      terms_.intake > 0 && pages_.size() > 0 && terms_.keep_free <= memory_.room_to_host();
+  const bool exchanges = terms_.intake > 0 && pages_.size() > 0 &&
+                         terms_.keep_free <= memory_.room_to_host() + lapsed();
   return static_cast<uint32_t>(std::max<size_t>(room(), exchanges ? 1 : 0));
+}
+
+// Lapsed pages are given the highest age.
+AgeHistogram Lender::ages() const {
+  AgeHistogram ages = pages_.ages();
+  uint64_t left = lapsed();
+  for (auto pages = ages.pages.rbegin(); left > 0 && pages != ages.pages.rend(); ++pages) {
+    const uint64_t taken = std::min(*pages, left);
+    *pages -= taken;
+    left -= taken;
+  }
+  return ages;
 }
 
 LenderCounters Lender::counters() const {
@@ -181,7 +195,8 @@ HostedPages& Lender::store_for(const Peer& user, const SetId& set) {
 }
 
 size_t Lender::spare() const {
-  return memory_.room_to_host() - std::min(terms_.keep_free, memory_.room_to_host());
+  const size_t free = memory_.room_to_host() + lapsed();
+  return free - std::min(terms_.keep_free, free);
 }
 
 bool Lender::make_room(Age newcomer) {
@@ -198,6 +213,8 @@ bool Lender::make_room(Age newcomer) {
     drop(oldest->first);
     displaceable_ -= std::min<size_t>(displaceable_, 1);
     ++counters_.displaced;
+  } else if (memory_.room_to_host() <= terms_.keep_free) {
+    leases_.abandon(1);
   }
   --terms_.intake;
   return true;
@@ -205,6 +222,10 @@ bool Lender::make_room(Age newcomer) {
 
 void Lender::drop(const HostedPages::Key& key) {
   pages_.erase(key);
+  tell_dropped(key);
+}
+
+void Lender::tell_dropped(const HostedPages::Key& key) {
   if (const Peer* owner = leases_.owner_of(key.set)) {
     notices_.add(*owner, key.set, key.index);
   } else if (sharing_ != nullptr) {

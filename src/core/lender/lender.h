@@ -69,8 +69,14 @@ class Lender final : private Memory::Guest {
   void shed(size_t pages, size_t doomed);
   /// How many more pages it takes now.
   size_t room() const;
-  /// Hosted pages by the time since their last use. Costs no scan.
-  AgeHistogram ages() const { return pages_.ages(); }
+  /// Hosted pages whose owner has fallen silent. They give way to anything.
+  size_t lapsed() const { return leases_.lapsed(); }
+  /// As Leases::find_member.
+  void find_members_by(std::function<const Peer*(const Address&)> find) {
+    leases_.find_member = std::move(find);
+  }
+  /// The other hosted pages, by the time since their last use. Costs no scan.
+  AgeHistogram ages() const;
   /// The fetches since the last call, by the age that their page had reached.
   AgeHistogram take_fetches() { return pages_.take_fetches(); }
   LenderCounters counters() const;
@@ -93,6 +99,7 @@ class Lender final : private Memory::Guest {
   size_t spare() const;
   bool make_room(Age newcomer);
   void drop(const HostedPages::Key& key);
+  void tell_dropped(const HostedPages::Key& key);
   uint32_t room_to_tell() const;
 
   Context& context_;

@@ -163,6 +163,15 @@ struct RenewLease {
   static auto fields(auto& self) { return std::tie(self.set, self.pages, self.asleep); }
 };
 
+/// Asks whether the set is still wanted. It is answered by a RenewLease.
+struct LeaseLapsed {
+  static constexpr uint8_t kType = 21;
+  static constexpr bool kIsReply = false;
+
+  SetId set;
+  static auto fields(auto& self) { return std::tie(self.set); }
+};
+
 /// Some of a run's pages: bit i of `pages` stands for page `run * kRunPages + i`.
 struct RunMask {
   uint32_t run = 0;

@@ -151,6 +151,11 @@ void OwnedSet::renewed(const Peer& lender, const LeaseRenewed& reply) {
 
 void OwnedSet::lender_lost(const Peer& lender) { lost(copies_.count_at(lender)); }
 
+RenewLease OwnedSet::claim_at(const Peer& lender) const {
+  return {id_, static_cast<uint32_t>(copies_.count_at(lender) + pushes_.in_flight()),
+          activity_.asleep()};
+}
+
 void OwnedSet::maintain() {
   const Time now = borrowing_.context.now();
   activity_.review(now, copies_.size());

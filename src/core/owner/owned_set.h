@@ -39,6 +39,8 @@ class OwnedSet : public PrivateSet,
   void dropped(const Peer& lender, std::span<const PageIndex> pages);
   void renewed(const Peer& lender, const LeaseRenewed& reply);
   void lender_lost(const Peer& lender);
+  /// The answer to a lender whose lease has lapsed.
+  RenewLease claim_at(const Peer& lender) const;
 
   /// Once an epoch: renews leases and, if idle memory is short, frees copies of resident pages.
   /// If some is free, it begins the refills that had to wait for that.

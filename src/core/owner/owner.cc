@@ -37,6 +37,11 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
     const auto set = sets_.find(reply.set);
     if (set != sets_.end()) set->second->renewed(from, reply);
   });
+  context.router.on<LeaseLapsed>([this](const Peer& from, const LeaseLapsed& lapse, Bytes) {
+    const auto set = sets_.find(lapse.set);
+    borrowing_.context.router.send(
+        from, set != sets_.end() ? set->second->claim_at(from) : RenewLease{lapse.set, 0});
+  });
   borrowing_.links.listeners.emplace_back([this](const Peer& lender, Health health) {
     if (health != Health::lost) return;
     for (const auto& [id, set] : sets_) set->lender_lost(lender);

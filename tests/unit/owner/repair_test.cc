@@ -184,13 +184,13 @@ TEST_F(Repair, AClosedSetLeavesLendersAtOnce) {
 TEST_F(Repair, ALeaseLastsWhileItsOwnerIsHeardAndNoLonger) {
   lend(100);
   world.run_for(10 * kEpoch);
-  EXPECT_EQ(hosted(), 100);
+  EXPECT_EQ(leased(), 100);
   host.pause();
   world.run_for(3 * kEpoch);
-  EXPECT_EQ(hosted(), 0);
+  EXPECT_EQ(leased(), 0);
   host.resume();
   world.run_for(kEpoch);
-  EXPECT_EQ(hosted(), 100);
+  EXPECT_EQ(leased(), 100);
 }
 
 TEST_F(Repair, ALeaseLastsThroughATakeOverAndNoLonger) {
@@ -206,9 +206,9 @@ TEST_F(Repair, ALeaseLastsThroughATakeOverAndNoLonger) {
     host.context().router.send(lender, RenewLease{id, RenewLease::kTakingOver});
   host.pause();
   world.run_for(9 * kEpoch);
-  EXPECT_EQ(hosted(), 100);
+  EXPECT_EQ(leased(), 100);
   world.run_for(2 * kEpoch);
-  EXPECT_EQ(hosted(), 0);
+  EXPECT_EQ(leased(), 0);
 }
 
 TEST_F(Repair, SupersededPagesLeaveThoughTheirReleaseIsLost) {
@@ -268,7 +268,7 @@ TEST_F(BusyOwner, KeepsItsLeaseThoughTheFirstRenewalAfterItsLastFetchIsLost) {
     fetch_for(kEpoch * tenths / 10);
     renewals = 0;
     lose_renewals(1);
-    world.run_for(4 * kEpoch);
+    EXPECT_FALSE(world.run_until([&] { return leased() < 100; }, 4 * kEpoch)) << tenths;
     EXPECT_EQ(owner.counters().refilled, 0) << tenths;
     EXPECT_EQ(hosted(), 100) << tenths;
   }

@@ -103,6 +103,12 @@ class SmallCluster : public testing::Test {
     for (const auto& node : lenders) pages += node ? node->memory.hosted() : 0;
     return pages;
   }
+  /// Those of them whose lease has not lapsed.
+  size_t leased() const {
+    size_t pages = hosted();
+    for (const auto& node : lenders) pages -= node ? node->lender.lapsed() : 0;
+    return pages;
+  }
   /// The lender that has pages, where only one has.
   std::unique_ptr<LenderNode>& holder() {
     return *std::ranges::find_if(lenders, [](auto& node) { return node->memory.hosted() > 0; });

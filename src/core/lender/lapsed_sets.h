@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "core/base/timers.h"
+#include "core/lender/hosted_pages.h"
+
+namespace pagelend {
+
+/// The sets whose lease has run out. Their pages stay until their memory is needed. An owner that
+/// comes back has heard of none that went meanwhile, so it is told then.
+class LapsedSets {
+ public:
+  using Tell = std::function<void(const HostedPages::Key&)>;
+
+  LapsedSets(Timers& timers, HostedPages& pages, Tell tell_dropped)
+      : pages_(pages),
+        tell_dropped_(std::move(tell_dropped)),
+        timer_(timers, [this] { tell_some(); }) {}
+
+  /// No page is added to the set while it is here. Both say whether they changed anything.
+  bool add(const SetId& set);
+  bool revive(const SetId& set);
+  void forget(const SetId& set);
+
+  size_t pages() const;
+  /// One of those pages. Whole runs go in turn, from the set's end, which suits its owner's disk.
+  std::optional<HostedPages::Key> next_to_go();
+
+ private:
+  struct Lapsed {
+    /// What it had when it lapsed.
+    std::vector<RunMask> runs;
+    /// Nothing is left of the runs from here on.
+    size_t end = 0;
+  };
+
+  void tell_some();
+
+  HostedPages& pages_;
+  Tell tell_dropped_;
+  std::map<SetId, Lapsed> lapsed_;
+  std::multimap<SetId, std::vector<RunMask>> untold_;
+  Timer timer_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,106 @@
+#include "small_cluster.h"
+
+namespace pagelend::test {
+namespace {
+
+constexpr PageIndex kLent = 1024;
+
+/// The owner has been cut off from its one lender for longer than its lease. Another has not.
+class Outage : public SmallCluster {
+ protected:
+  Outage() {
+    placement.lenders.resize(1);
+    other_placement.lenders = placement.lenders;
+    lend_others(0, 100);
+    world.run_for(10s);
+    lend(kLent);
+    world.run_for(100ms);
+    world.network.isolate({0});
+    world.run_for(6s);
+  }
+  void lend_others(PageIndex first, PageIndex end) {
+    for (PageIndex index = first; index < end; ++index) {
+      const auto page = sim::make_page(other_backing.file().at(index), kBytes);
+      other_set->evicted(index, other_memory.copy_to_frame(page), 0);
+    }
+    world.run_for(100ms);
+  }
+  void heal() {
+    world.network.heal();
+    world.run_for(1s);
+  }
+
+  LenderNode& node = *lenders[0];
+  sim::Host other_host{world, 4};
+  Memory other_memory{other_host.context().timers, kPages, kBytes};
+  ResidentSet other_resident{other_host.context(), other_memory};
+  InTurn other_placement;
+  sim::CheapCipher key{8};
+  Owner other{other_host.context(), other_memory, other_resident, other_placement, key, kEpoch};
+  sim::FakeDisk other_disk{other_host.context()};
+  sim::FakeBacking other_backing{other_disk, 2};
+  std::unique_ptr<PrivateSet> other_set = other.open(other_backing);
+};
+
+TEST_F(Outage, CostsNoPageThatNobodyNeeds) {
+  for (const Duration longer : {Duration(0s), Duration(5min)}) {
+    world.network.isolate({0});
+    world.run_for(longer);
+    ASSERT_EQ(node.lender.lapsed(), kLent);
+    heal();
+    for (PageIndex index = 0; index < kLent; ++index) EXPECT_EQ(read(index), Outcome::remote);
+    EXPECT_EQ(node.lender.lapsed(), 0);
+    EXPECT_EQ(disk.counters().reads, 0);
+    lend(kLent);
+  }
+}
+
+TEST_F(Outage, APageThatChangedMeanwhileIsNotTakenFromItsLender) {
+  set->forget(7);
+  backing.file().set(7, 12345);
+  evict(7);
+  world.run_for(1s);
+  heal();
+  EXPECT_EQ(fetch(7).content, backing.file().at(7));
+  EXPECT_EQ(owner.counters().rejected, 0);
+}
+
+TEST_F(Outage, LapsedPagesAreRoomForOtherOwners) {
+  node.memory.cap_hosted(kLent + 100);
+  EXPECT_EQ(node.lender.room(), kLent);
+  EXPECT_EQ(node.lender.ages().total(), 100);
+  lend_others(100, 600);
+  EXPECT_EQ(other_set->lent_pages(), 600);
+  EXPECT_EQ(node.lender.lapsed(), kLent - 500);
+}
+
+TEST_F(Outage, LapsedPagesGoFirstAndTheirOwnerRefillsThemInBulk) {
+  node.memory.cap_hosted(kLent / 2 + 100);
+  EXPECT_EQ(node.lender.counters().abandoned, kLent / 2);
+  EXPECT_EQ(leased(), 100);
+  node.memory.cap_hosted(kPages);
+  heal();
+  world.run_for(2 * kEpoch);
+  EXPECT_EQ(owner.counters().refilled, kLent / 2);
+  for (PageIndex index = 0; index < kLent; ++index) EXPECT_EQ(read(index), Outcome::remote);
+  EXPECT_LE(disk.counters().reads, kLent / 2 / kRunPages);
+}
+
+TEST_F(Outage, ASetThatWasClosedMeanwhileGoesOnceItsOwnerIsBack) {
+  set.reset();
+  world.run_for(kEpoch);
+  ASSERT_EQ(node.lender.lapsed(), kLent);
+  heal();
+  EXPECT_EQ(hosted(), 100);
+}
+
+TEST_F(Outage, AnOwnerThatStaysAwayForAnHourIsTakenForDead) {
+  host.pause();
+  world.run_for(59min);
+  EXPECT_EQ(hosted(), kLent + 100);
+  world.run_for(1min);
+  EXPECT_EQ(hosted(), 100);
+}
+
+}  // namespace
+}  // namespace pagelend::test
