@@ -178,6 +178,16 @@ def test_a_change_behind_the_old_mtime_gives_eio_too(cluster, index):
     assert finish(job) == "EIO"
 
 
+def test_a_read_gives_no_byte_that_differs_from_a_good_seal(cluster, index, work):
+    """One file's header on another's digests is what silent damage looks like."""
+    (work / "other").write_bytes(CONTENT[:-9] + bytes(9))
+    cluster.call("seal", work / "other")
+    seal = work / ".index.pagelend-seal"
+    seal.write_bytes(seal.read_bytes()[:48] + (work / ".other.pagelend-seal").read_bytes()[48:])
+    then = "os.lseek(fd, -9, os.SEEK_END); print(rest())"
+    assert finish(paused_reader(cluster, index, then)[0]) == "EIO"
+
+
 def test_a_process_reads_what_it_has_written_itself(cluster, index):
     writes = "os.write(os.open(path, os.O_WRONLY), b'new'); print(os.pread(fd, 3, 0))"
     assert finish(paused_reader(cluster, index, writes)[0]) == "b'new'"
