@@ -90,6 +90,13 @@ def measure(roots):
     return parts
 
 
+def workers_of(daemon):
+    with contextlib.suppress(OSError):  # It may be killed meanwhile.
+        names = Path(f"/proc/{daemon}/task").glob("*/comm")
+        return sum(proc.read(name) == "pagelend-worker\n" for name in names)
+    return 0
+
+
 def note_memory(record, node, jobs):
     """Parts are read one after another, so a page that moves between them can count twice.
     The least of three readings of each part is recorded."""
@@ -98,4 +105,5 @@ def note_memory(record, node, jobs):
     least = first & second & third
     files = {name: least.pop(name) for name in list(least) if isinstance(name, str)}
     sizes = {"daemon": least.pop(node["pid"], 0), "others": list(least.values()), "files": files}
-    record.note("memory", node=node["id"], began=began, limit=node["memory_bytes"], **sizes)
+    facts = {"limit": node["memory_bytes"], "workers": workers_of(node["pid"])}
+    record.note("memory", node=node["id"], began=began, **facts, **sizes)

@@ -669,10 +669,19 @@ ROUNDS["workers"] = Round(
     6,
     job_nodes=(0,),
     memory="128M",
-    style=replace(READERS, threads=(32, 64), heap_mib=256, always=("--hurry",), seconds=(4, 8)),
+    style=replace(
+        READERS,
+        threads=(32, 64),
+        heap_mib=256,
+        always=("--hurry",),
+        options=("--light", "--sparse"),
+        write_percents=(0, 5, 30),
+        seconds=(4, 8),
+    ),
     variants=DEFAULTS,
     kinds=(*schedule.PACKETS, "damage", "kill", "stutter", "one-way"),
     spare_owners=True,
+    reaches=("readings of a node with workers",),
 )
 
 SERVED = ("bytes of indexes that nodes served", "shared pages from holders")

@@ -56,6 +56,7 @@ def check_memory(readings, jobs, verdict):
     """The readings are of /proc, so they do not rely on what the node counts."""
     for reading in readings:
         verdict.counts["readings of a node's memory"] += 1
+        verdict.counts["readings of a node with workers"] += bool(reading.get("workers"))
         images = (name for name in reading["files"] if "pagelend-image" in name)
         verdict.counts["readings with one copy of an index"] += any(images)
         files = dict(reading["files"])
