@@ -3,8 +3,6 @@
 import json
 import os
 import random
-import re
-import resource
 import signal
 import subprocess
 import sys
@@ -12,7 +10,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import BALLAST, MIB, copy_job_program, open_files, run
+from pager_kit import BALLAST, MIB, open_files, run
 
 from pagelend.cluster import wait_for
 
