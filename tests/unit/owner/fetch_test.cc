@@ -31,6 +31,7 @@ TEST_F(Fetch, AStreamAsksOnceForEachRunWhereverItsWindowEnds) {
   }
   world.run_for(100ms);
   EXPECT_EQ(owner.counters().fetched_remote, kRuns * kRunPages - 5);
+  EXPECT_GE(messages.size(), kRuns - 1);
   // The window has opened fully by then. A run may also join the message of the one before.
   for (PageIndex run = kRuns / 4; run < kRuns; ++run) EXPECT_LE(messages[run], 1) << run;
 }
