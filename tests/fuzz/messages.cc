@@ -20,7 +20,7 @@ using AllMessages =
                Working, Report, Plan, AskPlan, AskRoster, RosterPart, Hello, Join, Announce,
                AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun, StillLoading, Noted,
                PinnedSets, PinnedSetShrank, Vacancy, FetchLines, FetchedLines, Mirrors,
-               PushReplicas, MirrorState, ReleaseReplicas, EndMirror, LeaseLapsed>;
+               PushReplicas, MirrorState, ReleaseReplicas, EndMirror, LeaseLapsed, OrphanReplicas>;
 
 constexpr size_t kBytes = 32;
 constexpr size_t kNodes = 4;

@@ -221,6 +221,7 @@ bool Lender::make_room(Age newcomer) {
 }
 
 void Lender::drop(const HostedPages::Key& key) {
+  if (orphaning && leases_.owner_of(key.set) != nullptr) orphaning(key);
   pages_.erase(key);
   tell_dropped(key);
 }

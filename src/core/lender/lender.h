@@ -83,6 +83,8 @@ class Lender final : private Memory::Guest {
 
   /// For the replicator: that node has just fetched or pushed.
   std::function<void(const Peer&)> used_by;
+  /// For the replicator too: a page that its owner still wants is about to be dropped.
+  std::function<void(const HostedPages::Key&)> orphaning;
 
   /// For the directory, which answers for shared sets.
   HostedPages& pages() { return pages_; }

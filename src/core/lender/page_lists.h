@@ -11,9 +11,7 @@ template <class Message>
 class PageLists {
  public:
   PageLists(Context& context, Duration delay)
-      : context_(context), delay_(delay), timer_(context.timers, [this] {
-          while (!lists_.empty()) send(lists_.begin());
-        }) {}
+      : context_(context), delay_(delay), timer_(context.timers, [this] { flush(); }) {}
 
   void add(const Peer& to, const SetId& set, PageIndex index) {
     const auto list = lists_.try_emplace({to, set}).first;
@@ -25,6 +23,9 @@ class PageLists {
   /// Sends what has been gathered, so that it arrives before a message that follows.
   void flush(const Peer& to, const SetId& set) {
     if (const auto list = lists_.find({to, set}); list != lists_.end()) send(list);
+  }
+  void flush() {
+    while (!lists_.empty()) send(lists_.begin());
   }
 
  private:

@@ -79,23 +79,38 @@ void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
   if (!blocks_.contains(index / Block::kPages) || version != block_of(index).version(index)) {
     return borrowing_.pushes.release(lender, set_, index);
   }
-  auto id = ids_.find(lender);
-  if (id == ids_.end()) {
-    if (free_holders_.empty()) {
-      if (holders_.size() > std::numeric_limits<HolderId>::max()) return;
-      free_holders_.push_back(static_cast<HolderId>(holders_.size()));
-      holders_.emplace_back();
-    }
-    id = ids_.emplace(lender, free_holders_.back()).first;
-    free_holders_.pop_back();
-    holders_[id->second] = {.lender = lender};
-    kept_.name_lender(id->second, lender);
-  }
-  set_holder(index, id->second);
-  kept_.add({index, id->second, static_cast<uint32_t>(version >> kGenerationShift),
+  const HolderId id = holder_for(lender, ids_);
+  if (id == 0) return;
+  set_holder(index, id);
+  kept_.add({index, id, static_cast<uint32_t>(version >> kGenerationShift),
              static_cast<uint16_t>(version)},
             block_of(index).era);
-  ++holders_[id->second].pages;
+  ++holders_[id].pages;
+  ++size_;
+}
+
+LentCopies::HolderId LentCopies::holder_for(const Peer& lender, std::map<Peer, HolderId>& ids) {
+  if (const auto found = ids.find(lender); found != ids.end()) return found->second;
+  if (free_holders_.empty()) {
+    if (holders_.size() > std::numeric_limits<HolderId>::max()) return 0;
+    free_holders_.push_back(static_cast<HolderId>(holders_.size()));
+    holders_.emplace_back();
+  }
+  const HolderId id = ids[lender] = free_holders_.back();
+  free_holders_.pop_back();
+  holders_[id] = {.lender = lender};
+  kept_.name_lender(id, lender);
+  return id;
+}
+
+void LentCopies::orphan(PageIndex index) {
+  const Peer lender = holders_[holder_of(index)].lender;
+  erase(index);
+  const HolderId id = holder_for(lender, orphan_ids_);
+  if (id == 0) return;
+  set_holder(index, id);
+  holders_[id].written_off = true;
+  ++holders_[id].pages;
   ++size_;
 }
 
@@ -105,7 +120,9 @@ void LentCopies::erase(PageIndex index) {
   set_holder(index, 0);
   kept_.erase(index);
   --size_;
-  if (--holders_[id].pages == 0 && holders_[id].written_off) free_holders_.push_back(id);
+  if (--holders_[id].pages > 0 || !holders_[id].written_off) return;
+  free_holders_.push_back(id);
+  std::erase_if(orphan_ids_, [id](const auto& each) { return each.second == id; });
 }
 
 void LentCopies::release(PageIndex index) {
@@ -123,6 +140,7 @@ void LentCopies::release_all() {
   for (const auto& [lender, id] : std::exchange(ids_, {})) {
     borrowing_.context.router.send(lender, RenewLease{set_, 0});
   }
+  orphan_ids_.clear();
   blocks_.clear();
   kept_.clear();
   holders_.resize(1);

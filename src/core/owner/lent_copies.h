@@ -40,6 +40,10 @@ class LentCopies {
   void record(PageIndex index, const Peer& lender, uint64_t version);
   /// Forgets the copy, which its lender no longer has.
   void erase(PageIndex index);
+  /// Its lender no longer has the copy, but a mirror may. It stays recorded, and is not usable.
+  void orphan(PageIndex index);
+  /// Whether the recorded copy's lender is known not to have it.
+  bool is_orphan(PageIndex index) const { return holders_[holder_of(index)].written_off; }
   /// Forgets the copy and tells its lender.
   void release(PageIndex index);
   /// Gives up every copy, and tells the lenders.
@@ -84,6 +88,8 @@ class LentCopies {
     if (block == blocks_.end()) return 0;
     return static_cast<HolderId>(block->second.holders[index % Block::kPages]);
   }
+  /// The lender's holder among `ids`, which is added if need be. Zero if there are too many.
+  HolderId holder_for(const Peer& lender, std::map<Peer, HolderId>& ids);
   bool lost(const Holder& holder) const;
 
   Borrowing& borrowing_;
@@ -95,6 +101,8 @@ class LentCopies {
   std::vector<HolderId> free_holders_;
   /// Holders that are not written off. One that has no pages left is dropped at the next renewal.
   std::map<Peer, HolderId> ids_;
+  /// For each lender, a written-off holder that has its orphans.
+  std::map<Peer, HolderId> orphan_ids_;
   size_t size_ = 0;
 };
 

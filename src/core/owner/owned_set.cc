@@ -45,7 +45,8 @@ bool OwnedSet::fetch_line(const LineRequest& request,
   need_.fetched();
   fetches_.choice().wants_line();
   const auto copy = copies_.recorded(request.page);
-  return copy && borrowing_.lines.ask(*this, copy->lender, copy->version, request, receiver);
+  return copy && !copies_.is_orphan(request.page) &&
+         borrowing_.lines.ask(*this, copy->lender, copy->version, request, receiver);
 }
 
 PageCipher& OwnedSet::cipher() { return owner_.cipher_; }
@@ -116,7 +117,7 @@ void OwnedSet::forget(PageIndex index) {
 void OwnedSet::dropped(const Peer& lender, std::span<const PageIndex> pages) {
   for (const PageIndex index : pages) {
     if (!copies_.is_at(index, lender)) continue;
-    copies_.erase(index);
+    may_have_replica(index, lender) ? copies_.orphan(index) : copies_.erase(index);
     ++borrowing_.counters.dropped;
     if (away(index)) lost(1);
   }
@@ -179,6 +180,9 @@ Fetches::Whereabouts OwnedSet::locate(PageIndex index, Urgency /*urgency*/) {
 void OwnedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) {
   const auto recorded = copies_.usable(index);
   if (!recorded || recorded->version != copy.version) return;
+  if (failure == Fetches::Failure::missing && may_have_replica(index, copy.lender)) {
+    return dropped(copy.lender, std::span(&index, 1));  // Its notice is late or lost.
+  }
   copies_.release(index);
   for (PageIndex step = 1; failure == Fetches::Failure::rejected && step < kRunPages; ++step) {
     if (copies_.is_at(index ^ step, copy.lender)) copies_.release(index ^ step);
@@ -212,6 +216,10 @@ void OwnedSet::unplaced(PageIndex /*index*/) {
 
 void OwnedSet::lost(size_t pages) {
   if (pages > 0 && fetches_.choice().worth_refilling()) loader_.owe(pages);
+}
+
+bool OwnedSet::may_have_replica(PageIndex index, const Peer& lender) const {
+  return !borrowing_.placement.scarce() && borrowing_.mirrors.find(lender, id_, index) != nullptr;
 }
 
 bool OwnedSet::has_place(PageIndex index) const {

@@ -56,6 +56,9 @@ class OwnedSet : public PrivateSet,
   std::optional<Fetches::Copy> lost_copy(PageIndex index) override {
     return copies_.recorded(index);
   }
+  void replica_failed(PageIndex index) override {
+    if (copies_.is_orphan(index)) copies_.erase(index);
+  }
   void failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) override;
   void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) override;
 
@@ -83,6 +86,7 @@ class OwnedSet : public PrivateSet,
 
   void set_away(PageIndex index, bool is_away);
   bool away(PageIndex index) const { return index < away_.size() && away_[index]; }
+  bool may_have_replica(PageIndex index, const Peer& lender) const;
   bool has_place(PageIndex index) const;
   bool is_hole(PageIndex index) const;
   /// About how many there are.

@@ -61,6 +61,8 @@ struct MirrorState {
 };
 
 using ReleaseReplicas = PageList<19>;
+/// The lender has dropped these pages, so their owner will ask for the replicas.
+using OrphanReplicas = PageList<22>;
 
 struct EndMirror {
   static constexpr uint8_t kType = 20;

@@ -24,9 +24,12 @@ Replicas::Replicas(Context& context, Memory& memory, std::function<uint32_t()> r
   router.on<ReleaseReplicas>([this](const Peer&, const ReleaseReplicas& release, Bytes) {
     for (const PageIndex index : release.pages) pages_.erase({release.set, index});
   });
+  router.on<OrphanReplicas>([this](const Peer&, auto& news, Bytes) { adopt(news); });
   router.on<EndMirror>([this](const Peer& from, const EndMirror& end, Bytes) {
     const auto found = mirrors_.find(end.mirror);
     if (found == mirrors_.end() || found->second.lender != from) return;
+    const auto has_orphans = [this](const SetId& set) { return orphans_.contains(set); };
+    if (std::ranges::any_of(found->second.sets, has_orphans)) return;
     found->second.expires = context_.now();
     tidy_.soon();
   });
@@ -52,6 +55,9 @@ HostedPages* Replicas::serve(const SetId& set) {
   const auto found = mirror_of_.find(set);
   if (found == mirror_of_.end()) return nullptr;
   mirrors_.at(found->second).expires = context_.now() + kKeptFor;
+  if (const auto orphans = orphans_.find(set); orphans != orphans_.end()) {
+    orphans->second.expires = context_.now() + kKeptFor;
+  }
   return &pages_;
 }
 
@@ -66,6 +72,9 @@ void Replicas::take(const Peer& from, const PushReplicas& push, Bytes payload) {
     if (mirror_of_.try_emplace(push.set, push.mirror).first->second != push.mirror) return;
     held.sets.insert(push.set);
     pages_.put({push.set, push.pages[i]}, payload.subspan(i * each, each), 0);
+    if (const auto orphans = orphans_.find(push.set); orphans != orphans_.end()) {
+      orphans->second.runs[push.pages[i] / kRunPages] &= ~(1U << push.pages[i] % kRunPages);
+    }
   }
   MirrorState state{.mirror = push.mirror,
                     .takes = static_cast<uint32_t>(allowed() - std::min(allowed(), pages_.size())),
@@ -83,7 +92,36 @@ void Replicas::drop_outermost(size_t pages) {
   }
 }
 
+void Replicas::adopt(const OrphanReplicas& news) {
+  if (!mirror_of_.contains(news.set)) return;
+  auto& [expires, runs] = orphans_[news.set];
+  for (const PageIndex index : news.pages) runs[index / kRunPages] |= 1U << index % kRunPages;
+  expires = context_.now() + kKeptFor;
+  tidy_.no_later_than(expires);
+}
+
+bool Replicas::drop_orphans() {
+  for (auto each = orphans_.begin(); each != orphans_.end(); ++each) {
+    auto& [expires, runs] = each->second;
+    if (expires > context_.now()) {
+      tidy_.no_later_than(expires);
+      continue;
+    }
+    for (size_t turns = kDroppedAtOnce / kRunPages; turns > 0 && !runs.empty(); --turns) {
+      const auto run = runs.extract(runs.begin());
+      for (uint32_t left = run.mapped(); left != 0; left &= left - 1) {
+        pages_.erase(
+            {each->first, run.key() * kRunPages + static_cast<PageIndex>(std::countr_zero(left))});
+      }
+    }
+    if (runs.empty()) orphans_.erase(each);
+    return true;
+  }
+  return false;
+}
+
 void Replicas::tidy() {
+  if (drop_orphans()) return tidy_.start_in(kBetweenSlices);
   if (pages_.size() > allowed()) {
     drop_outermost(std::min(pages_.size() - allowed(), kDroppedAtOnce));
     return tidy_.start_in(kBetweenSlices);

@@ -10,7 +10,8 @@
 namespace pagelend {
 
 /// The replicas that this node keeps as other lenders' mirror. They lie in memory that still counts
-/// as free, and go, unannounced, as soon as anything else wants it.
+/// as free, and go, unannounced, as soon as anything else wants it. An orphan is a replica whose
+/// lender has dropped the page. Orphans stay for as long as their owner keeps coming for them.
 class Replicas final : private Memory::Guest {
  public:
   /// `room` is what the lender tells owners.
@@ -29,9 +30,18 @@ class Replicas final : private Memory::Guest {
     std::set<SetId> sets;
   };
 
+  struct Orphans {
+    Time expires;
+    /// As in RunMask.
+    std::map<uint32_t, uint32_t> runs;
+  };
+
   size_t allowed() const;
   void take(const Peer& from, const PushReplicas& push, Bytes payload);
   void drop_outermost(size_t pages);
+  void adopt(const OrphanReplicas& news);
+  /// Drops a slice of those that nobody has come for. False if there are none.
+  bool drop_orphans();
   void tidy();
 
   Context& context_;
@@ -42,6 +52,7 @@ class Replicas final : private Memory::Guest {
   /// By the mirror's id.
   std::map<uint64_t, Held> mirrors_;
   std::map<SetId, uint64_t> mirror_of_;
+  std::map<SetId, Orphans> orphans_;
   Timer tidy_;
 };
 

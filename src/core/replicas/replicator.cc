@@ -30,28 +30,38 @@ uint32_t bit_of(PageIndex index) { return 1U << index % kRunPages; }
 
 Replicator::Replicator(Context& context, Lender& lender, Links& links, Placement& placement)
     : context_(context),
+      lender_(lender),
       pages_(lender.pages()),
       links_(links),
       placement_(placement),
       releases_(context, kReleaseDelay),
+      orphans_(context, kReleaseDelay),
       turns_(context.timers, [this] { take_turns(); }),
       review_(context.timers, [this] { review(); }) {
   pages_.changed = std::bind_front(&Replicator::changed, this);
+  lender.orphaning = [this](const HostedPages::Key& key) {
+    const auto run = runs_.find({key.set, key.index / kRunPages});
+    if (run != runs_.end()) part_with(key, run->second, orphans_);
+  };
   lender.used_by = std::bind_front(&Replicator::tell, this);
   context.router.on<MirrorState>(
       [this](const Peer& from, const MirrorState& state, Bytes) { receive(from, state); });
 }
 
+template <class Message>
+void Replicator::part_with(const HostedPages::Key& key, Run& run, PageLists<Message>& news) {
+  if ((run.copied & bit_of(key.index)) == 0) return;
+  const size_t place = Mirrors::place_of(key.set, key.index);
+  const Mirror& mirror = mirrors_.all.at(place);
+  news.add(mirror.peer, mirror.name_of(key.set), key.index);
+  --progress_.at(place).copied;
+  run.copied &= ~bit_of(key.index);
+}
+
 void Replicator::changed(const HostedPages::Key& key, bool stored) {
   const auto found = runs_.try_emplace({key.set, key.index / kRunPages}).first;
   Run& run = found->second;
-  if ((run.copied & bit_of(key.index)) != 0) {
-    const size_t place = Mirrors::place_of(key.set, key.index);
-    const Mirror& mirror = mirrors_.all.at(place);
-    releases_.add(mirror.peer, mirror.name_of(key.set), key.index);
-    --progress_.at(place).copied;
-    run.copied &= ~bit_of(key.index);
-  }
+  part_with(key, run, releases_);
   if (stored) {
     run.fresh |= bit_of(key.index);
     queue(found->first, run);
@@ -172,6 +182,7 @@ void Replicator::start(size_t place) {
 void Replicator::end(size_t place) {
   const Mirror mirror = std::exchange(mirrors_.all.at(place), {});
   if (mirror.id == 0) return;
+  orphans_.flush();
   context_.router.send(mirror.peer, EndMirror{mirror.id});
   if (std::exchange(progress_.at(place), {}).copied == 0) return;
   for (auto& [name, run] : runs_) {

@@ -19,7 +19,10 @@ class Replicator {
   Replicator(Context& context, Lender& lender, Links& links, Placement& placement);
   Replicator(const Replicator&) = delete;
   Replicator& operator=(const Replicator&) = delete;
-  ~Replicator() { pages_.changed = nullptr; }
+  ~Replicator() {
+    pages_.changed = nullptr;
+    lender_.orphaning = nullptr;
+  }
 
  private:
   using RunName = std::pair<SetId, uint32_t>;
@@ -41,6 +44,9 @@ class Replicator {
     Time started{};
   };
 
+  /// Tells the mirror, if it has the page, and no longer counts on that replica.
+  template <class Message>
+  void part_with(const HostedPages::Key& key, Run& run, PageLists<Message>& news);
   void changed(const HostedPages::Key& key, bool stored);
   void queue(const RunName& name, Run& run);
   void take_turns();
@@ -53,6 +59,7 @@ class Replicator {
   void tell(const Peer& user);
 
   Context& context_;
+  Lender& lender_;
   HostedPages& pages_;
   Links& links_;
   Placement& placement_;
@@ -69,6 +76,7 @@ class Replicator {
   Time rests_until_{};
   Time repairs_until_{};
   PageLists<ReleaseReplicas> releases_;
+  PageLists<OrphanReplicas> orphans_;
   Timer turns_;
   Timer review_;
 };

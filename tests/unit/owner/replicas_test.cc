@@ -23,6 +23,12 @@ class Replication : public SmallCluster {
     placement.lenders = mirrors.lenders;
     lenders[0].reset();
   }
+  /// The lender's own job leaves room for this many of its guests.
+  void squeeze_lender(size_t pages) {
+    placement.lenders = mirrors.lenders;
+    lenders[0]->lender.set_terms({});
+    lenders[0]->host.turn([&] { lenders[0]->memory.cap_hosted(pages); });
+  }
 
   InTurn mirrors;
   struct Replicating {
@@ -58,6 +64,50 @@ TEST_F(Replication, PagesThatMirrorsServeAreLentAnewAtAGentlePace) {
   EXPECT_LT(hosted(), kLent * 7 / 8);
   world.run_for(1s);
   EXPECT_EQ(hosted(), kLent - 2);
+}
+
+TEST_F(Replication, PagesThatALenderDropsComeFromItsMirrorsAndGetANewPlace) {
+  squeeze_lender(kLent / 2);
+  for (PageIndex index = 1; index < 100; ++index) EXPECT_NE(read(index), Outcome::disk) << index;
+  world.run_for(1s);
+  EXPECT_EQ(owner.counters().dropped, kLent / 2);
+  EXPECT_GE(hosted(), kLent - 100);
+  world.run_for(40s);
+  EXPECT_EQ(replicas(), kLent / 2);
+  for (PageIndex index = 100; index < kLent; ++index) EXPECT_EQ(read(index), Outcome::remote);
+  EXPECT_EQ(disk.counters().reads, 0);
+}
+
+TEST_F(Replication, MirrorsOutlastTheirLendersLastPageWhileTheOwnerComesForThem) {
+  squeeze_lender(0);
+  placement.lenders.clear();
+  for (PageIndex first = 1; first <= 4; ++first) {
+    world.run_for(20s);
+    for (PageIndex index = first; index < kLent; index += 4)
+      EXPECT_EQ(read(index), Outcome::remote);
+  }
+  world.run_for(40s);
+  EXPECT_EQ(replicas(), 0);
+}
+
+TEST_F(Replication, ADroppedPageThatHasChangedIsNotTakenFromItsMirror) {
+  squeeze_lender(0);
+  placement.lenders.clear();
+  world.run_for(10ms);
+  set->forget(7);
+  backing.file().set(7, 12345);
+  evict(7);
+  EXPECT_EQ(read(7), Outcome::disk);
+  EXPECT_EQ(read(8), Outcome::remote);
+}
+
+TEST_F(Replication, ADroppedPageThatReturnsToItsLenderKeepsItsNewReplica) {
+  lenders[0]->memory.cap_hosted(kLent / 2);
+  lenders[0]->memory.cap_hosted(kPages);
+  world.run_for(5s);
+  EXPECT_EQ(owner.counters().refilled, kLent / 2);
+  EXPECT_FALSE(world.run_until([&] { return replicas() != kLent; }, 60s));
+  EXPECT_EQ(disk.counters().reads, 0);
 }
 
 TEST_F(Replication, ASlowLenderIsPassedOverUntilItIsQuickAgain) {
