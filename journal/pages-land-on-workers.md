@@ -42,6 +42,9 @@ The middle row is from another VM than the other two. One thread's fault took 18
 - **That the rest was our own code.** Proving access to each guessed page took three system calls, 30% of the loop. Proving the farthest page once did not help, since proofs expire every 256 guesses. Going backwards does.
 - **Grouping by the oldest request** made long messages, but served a stream from one lender. Plain turns do both, with less code.
 - Measuring beside other work was useless: a loop that waits for its core calls no workers.
+- **That workers' memory was too little to count.** With workers forced on, the daemon of a 32 MB node had 3.7 to 4.2 MB of its own, in four runs, and `test_job_node_and_scouts_stay_within_the_limit` allows 3.5.
+  Buffers took 0.4 MB, stacks 0.3, and the rest is the landing's slots and the allocator's arenas. No one part could shrink enough, so a node under 64 MB now has no workers.
+  Most system tests and fault rounds have such nodes. To reach workers with them, lower `kLeastBytesForWorkers`.
 
 ## What is left
 

@@ -5,6 +5,9 @@
 namespace pagelend {
 namespace {
 
+/// Workers' stacks and buffers take about 2 MB beyond the limit, too much for a smaller node.
+constexpr uint64_t kLeastBytesForWorkers = uint64_t{64} << 20U;
+
 std::optional<NetworkShape> network_shape(const Config& config) {
   if (!config.injected) return std::nullopt;
   if (config.injected->net_delay == 0us) return NetworkShape{0us, 0};
@@ -39,6 +42,7 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
       volumes(loop, cache, disk, admin, config),
       pager(loop, cache, disk, seals, config.run_dir, earlier) {
   if (earlier != nullptr) cache.owner.succeed(*earlier, cipher.generation());
+  if (config.memory_bytes < kLeastBytesForWorkers) loop.workers().fix_size(0);
   loop.buffers().limit_to(cache.memory.tuning().page_buffers);
   cache.owner.borrowing().fetches.land_at(transport.landing());
   pager.set_full_disk_wait(config.full_disk_wait);

@@ -53,7 +53,7 @@ class WorkerPool {
   /// Until the next `tend`.
   Duration longest_sleep() const;
 
-  /// For tests: keeps this many on duty whatever the load. With `stalled`, they take no task.
+  /// Keeps this many on duty whatever the load. With `stalled`, for tests, they take no task.
   void fix_size(size_t workers, bool stalled = false);
 
  private:
