@@ -36,11 +36,24 @@ The thread must stand during the survey, or its scratch memory changes under the
 | Surveys died within 0.3 ms | An endless loop on zeros | Each watched call counted as a whole slice. Fuel is counted now. |
 | Many pages that would not come | Phantoms running wild | They were writing results to untouched memory. Ending them for it made things worse. |
 | The thread stalled where no phantom had been, at 5,653 of 6,453 stalls | Pages left before their use | The node guesses only into a mapping with a fault among the last 512, and the input's had none. Phantoms took the refusal for zeros. They now wait, the hint is offered again, and more faults are remembered. |
-| By default, minimap2 never split | | It got lines first, and waited for 467,000 of 562,000. Such lines now yield. |
+| By default, minimap2 never split | | It got lines first, and waited for 467,000 of 562,000. I let such lines yield, which was wrong: see below. |
 | Five of bwa's eight scouts rested after one survey | | I had believed that the fault's own page would wake the thread, and let it read as zeros, from which a search can find thousands of false hits. It is fetched now, and a scout has three tries. |
 | A program that checks its data lost all guesses | | A survey had linked the branch to `abort`, so no detour could be learned. |
 
-## Figures
+## Lines beat them
+
+With lines yielding to runs that split (67fd995c), one large night on 32 quiet cores fell from 135 jobs an hour to 87. Other changes lay between the two.
+
+| | With lines, s | Splitting, s |
+|---|---|---|
+| minimap2 | 154 | 211 |
+| bwa | 36 | 77 |
+| The worst of four kraken2 | 25 | 264 |
+
+The names were right: minimap2 followed 6.5 million of its 7.0 million pages. But lines had needed only 3.2 million fetches, the node turned over 33,000 pages a second, and the scouts took 850 s of CPU.
+I had judged by the number of waits, and had seen lines fetch more a second on the busy machine. A process that may read lines now never splits.
+
+## Figures without lines
 
 All are single runs of minimap2 with 8 threads on a node of 1 GB, without lines, on a machine with load 45 to 110. They show the mechanism, and not its speed.
 

@@ -41,7 +41,6 @@ class RunAhead::Escort {
 
   OptionOutcome outcome() const { return policy_.outcome(); }
 
-  bool may_split() const { return !policy_.split().is_resting(); }
   void stalled(const Stall& stall) { send(policy_.stalled(stall)); }
   bool splits_at(uint64_t address) { return send(policy_.splits_at(address)); }
   /// Returns whether the scout goes on waiting for the page.
@@ -101,17 +100,10 @@ void RunAhead::offer_again() {
   pages_.foresee(std::vector(hints.begin(), hints.end()));
 }
 
-bool RunAhead::may_split() const {
-  int votes = 0;
-  for (const auto& [id, thread] : threads_) {
-    if (thread.escort) votes += thread.escort->may_split() ? 1 : -1;
-  }
-  return votes > 0;
-}
-
 bool RunAhead::splits_at(pid_t thread, uint64_t address) {
   const auto found = threads_.find(thread);
   if (found == threads_.end() || !found->second.escort || !hooks_.is_wanted()) return false;
+  if (hooks_.may_read_lines()) return false;
   ++found->second.stalls;
   return found->second.escort->splits_at(address);
 }

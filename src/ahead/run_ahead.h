@@ -15,6 +15,8 @@ class RunAhead {
  public:
   struct Hooks {
     std::function<bool()> is_wanted;
+    /// Such a process is quicker on lines than on the pages that runs which split would fetch.
+    std::function<bool()> may_read_lines;
     /// Hears, again and again, whether scouts help or why not.
     std::function<void(OptionOutcome)> tell;
   };
@@ -34,8 +36,6 @@ class RunAhead {
   /// and is null if there are none.
   void use_lines(JobLines* sink, std::vector<PatchedLoad> loads);
 
-  /// Whether most of the process's scouts split at a call, or have yet to try.
-  bool may_split() const;
   size_t scouts_on_node() const { return pool_.scouts(); }
   const Counters& counters() const { return counters_; }
 

@@ -127,7 +127,6 @@ void ProcessLines::review() {
   Trial::Activity activity = std::exchange(activity_, {});
   const PagingCounters& counters = status_.counters();
   activity.remote_pages = counters.remote - std::exchange(remote_before_, counters.remote);
-  activity.may_split = run_ahead_.may_split();
   activity.node_threads = run_ahead_.scouts_on_node();
   activity.disk_pages = counters.disk - std::exchange(disk_before_, counters.disk);
   activity.borrowable_pages =

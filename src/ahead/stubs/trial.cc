@@ -42,10 +42,6 @@ constexpr uint64_t kStallsForMore = 1000;
 /// That is unless they are fewer than one for so many lines: each new patch starts the scouts
 /// afresh.
 constexpr uint64_t kLinesForStall = 64;
-/// Scouts that split at a call overlap nearly all waits. So lines yield to them if threads wait for
-/// more than one in so many, so many times in a row.
-constexpr uint64_t kLinesForWait = 3;
-constexpr int kTimesAwaited = 3;
 constexpr Duration kLongestRest = 60s;
 
 bool reaches(uint64_t count, uint64_t a_second, Duration time) {
@@ -70,10 +66,7 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
     sum_.written_lines += activity.written_lines;
     sum_.stalls += activity.stalls;
     sum_.line_waits += activity.line_waits;
-    if (now - since_ >= kJudgedOver) {
-      if (!judge(now)) return Step::end;
-      if (yields(activity)) return Step::end;
-    }
+    if (now - since_ >= kJudgedOver && !judge(now)) return Step::end;
     const bool still_faults = reaches(activity.stalls, kStallsForMore, kReviewInterval) &&
                               activity.stalls * kLinesForStall > activity.lines;
     return still_faults && may_survey ? Step::survey : Step::wait;
@@ -84,7 +77,7 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
                                        activity.stalls + activity.scouted_pages});
   const bool suits_lines = activity.written_pages * kPagesForEachWritten < scattered ||
                            2 * activity.scouted_pages > activity.pages;
-  const bool misses_often = time_pace(scattered, activity) && suits_lines && !yields(activity);
+  const bool misses_often = time_pace(scattered, activity) && suits_lines;
   return (insists ? scattered > 0 : misses_often) && may_survey ? Step::survey : Step::wait;
 }
 
@@ -118,16 +111,8 @@ bool Trial::judge(Time now) {
   const bool pays = !waits_to_write && sum.lines >= kLinesForEachPage * sum.pages && may_gain &&
                     (misses >= least || waits_less);
   has_paid_ |= pays;
-  if (sum.lines > 0) {
-    awaited_ =
-        sum.line_waits * kLinesForWait > sum.lines ? std::min(awaited_ + 1, kTimesAwaited) : 0;
-  }
   strikes_ = (insists ? sum.lines + sum.pages > 0 : pays) ? 0 : strikes_ + 1;
   return strikes_ < (has_paid_ || was_busy() ? kMaxStrikes : kMaxStrikes - 1);
-}
-
-bool Trial::yields(const Activity& activity) const {
-  return activity.may_split && awaited_ == kTimesAwaited && !insists;
 }
 
 bool Trial::was_busy() const {

@@ -19,8 +19,6 @@ class Trial {
     uint64_t written_lines = 0;
     /// How many threads of all the node's processes often stall.
     uint64_t node_threads = 0;
-    /// Most of its scouts split at a call, or have yet to try. They cannot while it has patches.
-    bool may_split = false;
     /// These are of its whole job.
     uint64_t remote_pages = 0;
     uint64_t disk_pages = 0;
@@ -54,7 +52,6 @@ class Trial {
   /// False once the patches have failed too often in a row.
   bool judge(Time now);
   bool was_busy() const;
-  bool yields(const Activity& activity) const;
 
   Activity sum_;
   Time since_;
@@ -70,8 +67,6 @@ class Trial {
   /// At some time since the first of the present patches.
   bool has_paid_ = false;
   int strikes_ = 0;
-  /// How often in a row threads were found to wait for many of their lines.
-  int awaited_ = 0;
 };
 
 }  // namespace pagelend::lines

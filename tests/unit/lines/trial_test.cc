@@ -55,18 +55,6 @@ TEST_F(TrialTest, EndsPatchesWhoseThreadsWaitForTheLinesThatTheyWrite) {
   EXPECT_EQ(go_on(2s, {.lines = 5000, .line_waits = 4000, .written_lines = 4000}, true), Step::end);
 }
 
-TEST_F(TrialTest, LinesThatAreWaitedForYieldToScoutsThatSplit) {
-  go_on(1s, kBusy, false);
-  trial.patched(now);
-  EXPECT_EQ(go_on(5s, {.lines = 5000, .line_waits = 100, .may_split = true}, true), Step::wait);
-  EXPECT_EQ(go_on(1s, {.lines = 5000, .line_waits = 4000, .may_split = true}, true), Step::end);
-  trial.ended(now);
-  Trial::Activity splitting = kBusy;
-  splitting.may_split = true;
-  EXPECT_EQ(go_on(5s, splitting, false), Step::wait);
-  EXPECT_EQ(go_on(1s, kBusy, false), Step::survey);
-}
-
 TEST_F(TrialTest, DoesNotJudgePatchesWhileASlowDiskHoldsTheJobBack) {
   go_on(1s, kBusy, false);
   trial.patched(now);
