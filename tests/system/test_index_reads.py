@@ -158,7 +158,16 @@ def test_an_open_index_that_has_changed_gives_eio_and_a_new_open_its_new_bytes(c
     assert finish(job) == "b'new bytes' EIO"
 
 
-def test_so_does_one_that_has_grown(cluster, index):
+def test_a_range_that_is_read_often_is_the_kernels_but_is_still_checked(cluster, index):
+    often = "assert all(os.pread(fd, 4096, 5000) == content[5000:9096] for _ in range(1000))\n"
+    once = "try: print(os.pread(fd, 4096, 5000))\nexcept OSError as error: print(error.strerror)"
+    job, _ = start_job(cluster, [sys.executable, "-c", START + often + PAUSE + once, index])
+    assert 5000 + 2 * 4096 <= served(cluster) < 5000 + 4 * 4096
+    overwrite(index, 6000)
+    assert finish(job) == "Input/output error"
+
+
+def test_an_open_index_that_has_grown_gives_eio(cluster, index):
     job, _ = paused_reader(cluster, index)
     overwrite(index, len(CONTENT))
     assert finish(job) == "EIO"

@@ -4,7 +4,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <bit>
 #include <climits>
 #include <utility>
 
@@ -12,6 +11,7 @@
 #include "agent/files/offer.h"
 #include "agent/files/opened_files.h"
 #include "agent/files/read_lanes.h"
+#include "agent/files/repeated_reads.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
 #include "files/reads/change.h"
@@ -258,23 +258,19 @@ Status read_from_node(OpenIndex& index, std::span<const iovec> parts, uint64_t o
   return Status::lost;
 }
 
-uint64_t digest_of(std::span<const iovec> parts, size_t bytes) {
-  uint64_t digest = bytes;
-  for (const iovec& part : parts) {
-    const std::span filled(static_cast<const uint8_t*>(part.iov_base),
-                           std::min(part.iov_len, bytes));
-    for (const uint8_t byte : filled) digest = std::rotl(digest ^ byte, 29) * kMixer;
-    bytes -= filled.size();
-  }
-  return digest;
-}
-
 /// Gives a count or a negative errno. In doubt, the node and the file must agree.
 long read_at(OpenIndex& index, std::span<const iovec> parts, size_t bytes, off_t offset,
              HandlersWait& waiter) {
   if (offset >= index.file.st_size) return 0;
   const off_t end = std::min(offset + static_cast<off_t>(bytes), index.file.st_size);
+  const RepeatedRead range(index.file, offset, end - offset);
+  if (range.is_frequent() && !index.is_direct &&
+      sys(SYS_preadv, index.fd, parts.data(), parts.size(), offset, 0) == end - offset &&
+      range.matches(parts)) {
+    return end - offset;
+  }
   const Status status = read_from_node(index, parts, offset, end, waiter);
+  if (status == Status::ok) range.came_from_node(parts);
   if (status == Status::ok && !index.is_in_doubt) return end - offset;
   if (status == Status::damaged) return -EIO;
   const uint64_t nodes = status == Status::ok ? digest_of(parts, end - offset) : 0;
