@@ -106,6 +106,7 @@ TEST_F(ResidentSetTest, WhatIsAdmittedBeyondTheLimitIsExcess) {
 TEST_F(ResidentSetTest, TheSearchThroughStaleEntriesLetsOtherEventsIn) {
   constexpr size_t kGone = 200'000;
   uses.resize(kGone + 1);
+  is_stored.resize(uses.size());
   for (uint64_t key = 0; key < kGone; ++key) {
     set.add(id, key, uses[key], ResidentSet::Arrival::demanded);
   }
