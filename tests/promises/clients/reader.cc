@@ -58,7 +58,7 @@ class Opening {
     if (way_.ends_with("-map")) map(PROT_READ | PROT_WRITE, MAP_PRIVATE, fd_);
     if (memory_ != nullptr) note("map", began, 0);
     if (way_ == "load" && !load()) return;
-    use();
+    random_() % 4 == 0 ? return_to_few() : use();
   }
 
  private:
@@ -108,7 +108,19 @@ class Opening {
     return error == 0;
   }
 
-  // Half of the openings go through the file in order.
+  // As a database does with its upper pages.
+  void return_to_few() {
+    for (int step = 0; step < 100; ++step) {
+      const uint32_t number = random_() % 4 * 1001;
+      Cell cell;
+      const uint64_t began = now_us();
+      const int error = fill(number, {&cell, 1});
+      note("read", began, error, number, {&cell, error == 0 ? 1U : 0U});
+      std::this_thread::sleep_for(std::chrono::milliseconds(3));
+    }
+  }
+
+  // Half of these openings go through the file in order.
   void use() {
     const uint32_t end = bytes_ / sizeof(Cell);
     const bool in_order = random_() % 2 == 0;
@@ -136,12 +148,12 @@ class Opening {
     return got < 0 ? errno : 0;
   }
 
-  // In pieces that begin and end anywhere.
+  // In pieces that begin and end anywhere, unless it is one cell.
   int fill(uint32_t first, std::span<Cell> cells) {
     char* to = reinterpret_cast<char*>(cells.data());
     const size_t bytes = cells.size_bytes();
     for (size_t done = 0; done < bytes;) {
-      const size_t piece = std::min<size_t>(bytes - done, 1 + random_() % (2 * bytes));
+      const size_t piece = std::min<size_t>(bytes - done, sizeof(Cell) + random_() % (2 * bytes));
       const ssize_t got = get(to + done, piece, static_cast<off_t>(first * sizeof(Cell) + done));
       if (got <= 0) return error_of(got);
       done += got;
