@@ -488,7 +488,7 @@ ROUNDS = {
     "one-copy": Round(
         4,
         job_nodes=(0, 0, 0, 0),
-        memory="32M",
+        memory="24M",
         users=(None, "nobody", "daemon"),
         style=replace(READERS, options=("--hurry", "--remap", "--thorough"), loading=0.8),
         variants=DEFAULTS,
@@ -610,7 +610,7 @@ ROUNDS = {
         6,
         job_nodes=(0, 0),
         meddler_nodes=(0, 0),
-        memory="32M",
+        memory="24M",
         users=(None, "nobody"),
         style=replace(PROBERS, loading=0.8, threads=(4, 8), lines=("always", "off")),
         variants=DEFAULTS,
