@@ -53,6 +53,13 @@ With lines yielding to runs that split (67fd995c), one large night on 32 quiet c
 The names were right: minimap2 followed 6.5 million of its 7.0 million pages. But lines had needed only 3.2 million fetches, the node turned over 33,000 pages a second, and the scouts took 850 s of CPU.
 I had judged by the number of waits, and had seen lines fetch more a second on the busy machine. A process that may read lines now never splits.
 
+## A slow scout is worse than none
+
+Side by side at load 120, without lines, 40,000 pairs took minimap2 49 s and 517,000 pages with no scouts. With splitting they were not done after 120 s and 798,000 pages.
+The extra pages probably come from the longer runs of victims that the policy takes beside foresight. That was not tried alone.
+The account had valued a scout's time at a sixth of its thread's, as for guesses. But the thread follows its scout, so a page must now take less than 100 µs. That rules out minimap2 and bwa, and leaves kallisto, at 50 µs.
+The same pair of runs then took 62 s with scouts and 54 s without.
+
 ## Figures without lines
 
 All are single runs of minimap2 with 8 threads on a node of 1 GB, without lines, on a machine with load 45 to 110. They show the mechanism, and not its speed.

@@ -5,13 +5,15 @@
 namespace pagelend::ahead {
 namespace {
 
-/// What a page that was named in time saves the thread, and what one in vain costs the node.
-constexpr Duration kWorthOfPage = 200us;
+/// The work, and the waiting for a core, that naming a page in time is worth. A thread goes no
+/// faster than its scout, and foreseen pages are evicted more freely, so it is half of a wait.
+constexpr Duration kWorthOfPage = 100us;
+/// What one in vain costs the node.
 constexpr Duration kCostOfPage = 50us;
 constexpr Duration kCostOfStart = 1ms;
 constexpr Duration kCostOfFailure = 15ms;
-/// So much of the scout's work counts as one of the thread's time.
-constexpr int kWorkForWait = 6;
+/// This part of a hold is taken for lost. The rest is waits that the thread would have had.
+constexpr int kHoldDivisor = 6;
 constexpr Duration kTrialCredit = 250ms;
 constexpr Duration kMaxCredit = 2s;
 constexpr uint64_t kMinPause = 8192;
@@ -84,12 +86,12 @@ uint32_t SplitPolicy::reported(const Report& report, std::span<const Sighting> s
   if (held_) {
     survey_cost_ += work + (report.ended != 0 ? kCostOfFailure : Duration::zero());
   } else {
-    earn(followed * (kWorthOfPage + kCostOfPage) - missing * kCostOfPage - work / kWorkForWait);
+    earn(followed * (kWorthOfPage + kCostOfPage) - missing * kCostOfPage - work);
   }
   if (report.surveys == 0) release();
   if (held_) deadline_.start_in(kLongestSilence);
   if (report.ended == Report::kNoCall) credit_ -= kTrialCredit / 2;
-  if (report.ended != 0 || credit_ < -2 * kTrialCredit || survey_cost_ > 2 * kTrialCredit ||
+  if (report.ended != 0 || credit_ < -kTrialCredit / 2 || survey_cost_ > 2 * kTrialCredit ||
       (held_ && timers_.now() - started_ > kLongestHold)) {
     end();
   }
@@ -106,7 +108,7 @@ void SplitPolicy::release() {
   deadline_.cancel();
   counters_.held_us += (timers_.now() - started_) / 1us;
   // A survey starts without the vector registers, so one that fails proves little.
-  survey_cost_ += (timers_.now() - started_) / kWorkForWait;
+  survey_cost_ += (timers_.now() - started_) / kHoldDivisor;
   earn(-std::min(std::exchange(survey_cost_, {}), kTrialCredit / 3));
   pages_.wake(*std::exchange(held_, std::nullopt));
 }
