@@ -22,3 +22,13 @@ Paged files, images and imports were already proof against such a half: the agen
 may be a huge one where transparent huge pages are `always`. It is charged as memory outside the pager.
 
 **Test.** `mapping_is_read_before_it_is_watched` does the scout's read itself. `test_failed_calls.py` runs with scouts again. The scenario that showed it hung in 4 of 50 runs before, and in none of 50 after.
+
+## A page that no fault tells of
+
+The same scenario still hung in about one run of 400. The guess was that scouts had left both halves of a page, but a late read leaves only one. A process that read one half without pause then showed that the mapping's last half is enough: 2 runs of 3 hung, and none of 18 with other halves.
+With both halves of the first or second page, all 6 hung. Why the fix above misses the last half was not found out.
+
+**Fix.** `MADV_PAGEOUT` has the node search those fresh mappings in its range, up to 256 MB each, so whatever was left there goes at a later request. That is safe, since a discard ends both the freshness and the search, and imports no longer put anything in place of a read. None of 15 such runs hangs.
+A program that never asks keeps the page, as before. Nothing prevents the late read itself.
+
+**Test.** `mapping_is_read_early_and_never_faults`.

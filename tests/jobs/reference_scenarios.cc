@@ -290,12 +290,16 @@ SCENARIO(agent_is_read_through_proc) {
   });
 }
 
+namespace {
+
 // So does a scout that has seen the earlier mapping's page present.
-SCENARIO(mapping_is_read_before_it_is_watched) {
+void read_before_it_is_watched(bool fills_all) {
   constexpr size_t kMapped = 16 * kHalf;
   churn();
   char* memory = map(kMapped);
   char* read_early = memory + 5 * kHalf;
+  char* written = fills_all ? memory : read_early;
+  const size_t bytes = fills_all ? kMapped : kHalf;
   const int file = open("/proc/self/mem", O_RDONLY);
   EXPECT(file >= 0);
   const std::jthread reader([=](const std::stop_token& stop) {
@@ -306,14 +310,20 @@ SCENARIO(mapping_is_read_before_it_is_watched) {
     do {
       EXPECT(mmap(memory, kMapped, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == memory);
     } while (!is_present(read_early));
-    fill(memory, kMapped, round);
+    fill(written, bytes, round);
     for (int tries = 0; is_job() && is_present(read_early); ++tries) {
       EXPECT(tries < 10'000 && madvise(memory, kMapped, MADV_PAGEOUT) == 0);
       usleep(1000);
     }
-    EXPECT(holds(memory, kMapped, round));
+    EXPECT(holds(written, bytes, round));
   }
 }
+
+}  // namespace
+
+SCENARIO(mapping_is_read_before_it_is_watched) { read_before_it_is_watched(true); }
+
+SCENARIO(mapping_is_read_early_and_never_faults) { read_before_it_is_watched(false); }
 
 SCENARIO(agent_is_read_by_system_call) {
   read_the_agent_while_evicting([](const iovec& to, char* from) {

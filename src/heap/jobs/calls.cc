@@ -38,7 +38,7 @@ int64_t Calls::carry_out(const Call& call) {
       advice_.will_need(range);
       return 0;
     case Kind::page_out:
-      advice_.page_out(range);
+      page_out(range);
       return 0;
     case Kind::hide:
       return static_cast<int64_t>(advice_.hide(range));
@@ -75,6 +75,16 @@ int64_t Calls::map_file(const Call& call) {
                       .offset = offset,
                       .shared = has(job::Call::kSharedMapping),
                       .writable = has(job::Call::kWritableMapping)});
+}
+
+// No fault need tell of a page that a reader has left in a new mapping. Once found, it can leave
+// too. A vast reserve is not worth the search.
+void Calls::page_out(Range range) {
+  constexpr size_t kMostSearchedBytes = size_t{256} << 20U;
+  for (const Range part : paging_.faults().fresh_mappings().within(range)) {
+    if (part.bytes() <= kMostSearchedBytes) search_(part);
+  }
+  advice_.page_out(range);
 }
 
 void Calls::unpin(Range range) {

@@ -36,6 +36,7 @@ class Calls {
   int64_t map_file(const Call& call);
   int64_t count_hidden(size_t bytes);
   int64_t lock(Range range);
+  void page_out(Range range);
   void unpin(Range range);
   bool touch(uintptr_t address, bool writes);
 

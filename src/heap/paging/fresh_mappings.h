@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <vector>
 
 #include "heap/paging/process_memory.h"
 
@@ -16,6 +17,14 @@ class FreshMappings {
 
   void forget(Range range) {
     std::ranges::replace_if(ranges_, [&](Range each) { return each.overlaps(range); }, Range{});
+  }
+
+  std::vector<Range> within(Range range) const {
+    std::vector<Range> parts;
+    for (const Range each : ranges_) {
+      if (each.overlaps(range)) parts.push_back(each.within(range));
+    }
+    return parts;
   }
 
   bool have(Range page) const {
