@@ -78,7 +78,8 @@ bool try_to_page(const Session& session, FileMapping file, Range range) {
   }
   if (maps_tail) {
     sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ | (writable ? PROT_WRITE : 0),
-        (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED, answer.fd, offset + range.bytes());
+        (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED | (writable ? MAP_NORESERVE : 0), answer.fd,
+        offset + range.bytes());
     sys(SYS_close, answer.fd);
   }
   no_locks.reset();

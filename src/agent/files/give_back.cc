@@ -25,13 +25,15 @@ void await_events(int userfaultfd) {
 // The node ends the turn when it sees us wait for our event. Without one, the mapping had gone.
 bool replace(const Order& order, int file, const Link& link) {
   const int sharing = order.task == Order::Task::map_shared ? MAP_SHARED : MAP_PRIVATE;
-  const int protection = PROT_READ | (order.task == Order::Task::map_writable ? PROT_WRITE : 0);
+  const bool writable = order.task == Order::Task::map_writable;
+  const int protection = PROT_READ | (writable ? PROT_WRITE : 0);
+  const int flags = sharing | MAP_FIXED | (writable ? MAP_NORESERVE : 0);
   const Marks marks(order.range);
   for (;; await_reading()) {
     const MoveTurn turn(link);
     if (!turn.is_held()) continue;
-    if (failed(sys(SYS_mmap, order.range.start, order.range.bytes(), protection,
-                   sharing | MAP_FIXED, file, order.offset))) {
+    if (failed(sys(SYS_mmap, order.range.start, order.range.bytes(), protection, flags, file,
+                   order.offset))) {
       return false;
     }
     if ((order.events & Order::kReplaced) == 0) return false;

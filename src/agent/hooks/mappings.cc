@@ -28,12 +28,14 @@ bool is_pageable(int flags) {
 }
 
 // Many programs that only read ask for PROT_WRITE too. Loaders, which do write, name an address.
+// With MAP_POPULATE the kernel copies each page, so the program may go on to change the file.
 bool is_file_to_read(size_t bytes, int protection, int flags) {
   constexpr size_t kMinWritableBytes = size_t{4} << 20U;
   if ((flags & MAP_ANONYMOUS) != 0) return false;
   return protection == PROT_READ ||
          (protection == (PROT_READ | PROT_WRITE) && bytes >= kMinWritableBytes &&
-          (flags & (MAP_TYPE | MAP_FIXED | MAP_LOCKED | MAP_DENYWRITE)) == MAP_PRIVATE &&
+          (flags & (MAP_TYPE | MAP_FIXED | MAP_LOCKED | MAP_POPULATE | MAP_DENYWRITE)) ==
+              MAP_PRIVATE &&
           !makes_raw_calls && !makes_raw_protections);
 }
 
@@ -111,6 +113,7 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
                           may_ask_later(session, bytes);
   if (adds_memory && !asks_later) ask_for(session, bytes);
   const bool locks = anonymous && (flags & MAP_LOCKED) != 0;
+  const bool may_be_paged = is_file_to_read(bytes, protection, flags);
   flags = flags_for_kernel(session, bytes, protection, flags);
   const auto map = [=] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
   // A stand-in may lie for a moment at the address that is asked for.
@@ -128,7 +131,7 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
     return refuse(session, pages_at(start, bytes), -EAGAIN);
   if (!locks && anonymous && adds_memory && locks_future())
     lock_new_memory(session, pages_at(start, bytes));
-  if (is_file_to_read(bytes, protection, flags)) {
+  if (may_be_paged) {
     page_file(session,
               {pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE, adds_memory});
   }
