@@ -1,10 +1,14 @@
 """An index that jobs read into their heaps is lent once, and behaves as a copy."""
 
 import json
+import mmap
+import os
 import random
 import subprocess
 import sys
+import tempfile
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from pager_kit import kernel_has_guards, run_job, start_job
@@ -205,6 +209,56 @@ def test_the_heap_outlasts_all_lenders(run, work, has_file):
         wait_for(is_lent, "the index to be lent", 120)
         if has_file:
             await_sharing(run.cluster, jobs)
+
+
+@pytest.fixture
+def served(work):
+    """Gives a file on a server, and a mapping through which it changes and keeps its times."""
+    mount = work / "mount"
+    mount.mkdir()
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        with open(f"{folder}/index", "w+b") as file:
+            file.truncate(SIZE)
+            content = mmap.mmap(file.fileno(), SIZE)
+        content[:] = random.Random(1).randbytes(SIZE)
+        os.utime(file.name, (0, 0))
+        words = [sys.executable, Path(__file__).with_name("mirror_fs.py"), folder, mount]
+        with subprocess.Popen(words, stdout=subprocess.PIPE) as server:
+            if not server.stdout.readline():
+                pytest.skip("this machine lets nobody mount")
+            yield mount / "index", content
+            subprocess.run(["umount", "--lazy", mount], check=False)
+            server.kill()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount")
+def test_the_heap_keeps_what_it_read_of_a_named_index_that_changes_unseen(served, run, work):
+    index, content = served
+    cluster = run.cluster
+
+    def start(node):
+        script = PRELUDE + READ_ALL.replace("[16:]", "") + UNTIL_SHARED + "check(0, 0, size)"
+        job = cluster.job(node, [sys.executable, "-c", script, index, work / "copy"])
+        job[2:2] = ["--index", index]
+        return subprocess.Popen(job, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    jobs = [start(0), start(1)]
+    assert all(job.stdout.readline() for job in jobs)
+    await_sharing(cluster, jobs)
+    content[:] = bytes(SIZE)
+    for lender in range(2, 8):
+        cluster.kill(lender)
+        cluster.restart(lender)
+    before = cluster.nodes()[0]["directory"]["arrived"]
+
+    def has_fetched_new_content():
+        subprocess.run([cluster.program, "preload", *cluster.target(2), index], timeout=120)
+        scan(jobs[0])
+        return cluster.nodes()[0]["directory"]["arrived"] > before
+
+    wait_for(has_fetched_new_content, "the index to be loaded again", 120)
+    for job in jobs:
+        assert job.communicate("\n", 120)[0] == "" and job.returncode == 0
 
 
 def test_the_heap_outlasts_its_daemon_and_its_file(start_cluster, work):

@@ -45,8 +45,7 @@ ImportedSlots::Entry* ImportedSlots::find(PageIndex slot, State state) const {
 void ImportedSlots::suggest(PageIndex slot, Bytes bytes, uint8_t import, PageIndex page) {
   Source& source = sources_[import];
   if ((source.import->is_lost() && source.import->pages() == nullptr) ||
-      !tables_.has_plenty_for(sizeof(SparseArray<Entry>::Chunk)) ||
-      find(slot, State::shared) != nullptr) {
+      !tables_.has_plenty_for(sizeof(SparseArray<Entry>::Chunk))) {
     return;
   }
   entries_[slot] = {(*sketcher_)(bytes).mac, page, import, State::suggested};
@@ -172,7 +171,10 @@ void ImportedSlots::arrived(uint64_t ticket, const Fetched& fetched) {
   auto found = waiters_.extract(ticket);
   if (!found) return;
   Waiter& waiter = found.mapped();
-  if (!fetched.bytes.empty() || fetched.outcome == Outcome::skipped) return waiter.done(fetched);
+  // An index without a seal may have been loaded again since the comparison, with other bytes.
+  const bool is_right =
+      !fetched.bytes.empty() && (*sketcher_)(fetched.bytes).mac == entries_[waiter.slot].mac;
+  if (is_right || fetched.outcome == Outcome::skipped) return waiter.done(fetched);
   // Its run is lost with it, and the job's own set loads neighbours together.
   const PageIndex first = waiter.slot - waiter.slot % kRunPages;
   for (PageIndex slot = first; slot < first + kRunPages; ++slot) take_back(slot);
@@ -211,6 +213,8 @@ bool ImportedSlots::fetch_line(const LineRequest& request,
                                const std::shared_ptr<LineReceiver>& receiver) {
   const Entry* entry = find(request.page, State::shared);
   if (entry == nullptr) return behind_->fetch_line(request, receiver);
+  // Only a whole page can be compared.
+  if (import(entry->import).may_change_unseen()) return false;
   LineRequest of_index = request;
   of_index.page = entry->page;
   return pages_of(*entry).fetch_line(of_index, receiver);

@@ -234,15 +234,18 @@ void Evictor::store_dirty(PageRef page, const std::byte* bytes, bool has_rest) {
                              : std::nullopt;
     page->slot = patched ? *patched : store_whole(page, bytes, age);
     page->source = Page::Source::scratch;
-    if (!patched && slots_.reads != nullptr && page.range().bytes() == kPageBytes)
-      slots_.reads->stored(page.origin(), page->slot, {bytes, kPageBytes});
     status_.count([](PagingCounters& counters) { ++counters.evicted_dirty; });
   }
   if (followed) slots_.release(before.slot);
 }
 
 Scratch::Slot Evictor::store_whole(PageRef page, const std::byte* bytes, Age age) {
-  const auto store = [&] { return slots_.scratch().store(frame_of(page, bytes), age); };
+  const auto store = [&] {
+    const Scratch::Slot slot = slots_.scratch().store(frame_of(page, bytes), age);
+    if (slots_.reads != nullptr && page.range().bytes() == kPageBytes)
+      slots_.reads->stored(page.origin(), slot, {bytes, kPageBytes});
+    return slot;
+  };
   if (page.chunk->forked_pages == 0 || page.range().bytes() != kPageBytes) return store();
   --page.chunk->forked_pages;
   return slots_.twins().find_or({bytes, kPageBytes}, store);

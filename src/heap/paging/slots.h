@@ -24,7 +24,7 @@ class Slots {
     virtual ~Reads() = default;
     /// Whether the pages here had better start in the middle of 8 KB.
     virtual bool starts_pages_halfway(uintptr_t address) const = 0;
-    /// The whole page at this address has just got the slot.
+    /// The whole page at this address has just got the slot, which is new.
     virtual void stored(uintptr_t address, Slot slot, Bytes page) = 0;
   };
 

@@ -53,6 +53,7 @@ PagedJob::PagedJob(PagingNode& node, const Options& options, Narrate narrate)
       patches_(node.cache.memory, scratch_, node.patches),
       twins_(node.slicer.timers(), patches_, tables_, quota_.limit()),
       reaper_(node.slicer, [] {}) {
+  slots_.reads = this;
   add_process().start(false);
   page(0)->start();
 }
@@ -60,6 +61,11 @@ PagedJob::PagedJob(PagingNode& node, const Options& options, Narrate narrate)
 PagedJob::~PagedJob() {
   for (Guest& guest : guests_) guest.process.kill();
   for (Guest& guest : guests_) guest.paged.reset();
+}
+
+void PagedJob::stored(uintptr_t /*address*/, pager::Slots::Slot /*slot*/, Bytes /*page*/) {
+  const uint64_t now = scratch_.counters().stored_pages;
+  if (std::exchange(stored_pages_, now) == now) fail("an old slot was offered to its imports");
 }
 
 bool PagedJob::admit_fork() {

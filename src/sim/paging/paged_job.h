@@ -20,7 +20,7 @@ struct PagingNode : Node {
 };
 
 /// A model job on a fake kernel, paged by the daemon's own classes.
-class PagedJob final : Program::Job {
+class PagedJob final : Program::Job, pager::Slots::Reads {
  public:
   struct Options {
     Habits habits;
@@ -79,6 +79,8 @@ class PagedJob final : Program::Job {
   bool admit_fork() override;
   Program& add_process() override;
   void exited(int number) override;
+  bool starts_pages_halfway(uintptr_t /*address*/) const override { return false; }
+  void stored(uintptr_t address, pager::Slots::Slot slot, Bytes page) override;
   PagedProcess* page(int number);
   void send(int number, std::function<void(Guest&)> message);
   void fail(const std::string& reason);
@@ -98,6 +100,7 @@ class PagedJob final : Program::Job {
   pager::Slots slots_{node_.slicer.timers(), quota_.limit(), scratch_, patches_, twins_};
   pager::SpaceReaper reaper_;
   size_t frames_in_use_ = 0;
+  uint64_t stored_pages_ = 0;
   size_t forks_ = 0;
   size_t running_ = 1;
   std::deque<Guest> guests_;
