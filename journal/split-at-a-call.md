@@ -37,7 +37,7 @@ The thread must stand during the survey, or its scratch memory changes under the
 | Many pages that would not come | Phantoms running wild | They were writing results to untouched memory. Ending them for it made things worse. |
 | The thread stalled where no phantom had been, at 5,653 of 6,453 stalls | Pages left before their use | The node guesses only into a mapping with a fault among the last 512, and the input's had none. Phantoms took the refusal for zeros. They now wait, the hint is offered again, and more faults are remembered. |
 | By default, minimap2 never split | | It got lines first, and waited for 467,000 of 562,000. I let such lines yield, which was wrong: see below. |
-| Five of bwa's eight scouts rested after one survey | | I had believed that the fault's own page would wake the thread, and let it read as zeros, from which a search can find thousands of false hits. It is fetched now, and a scout has three tries. |
+| Five of bwa's eight scouts rested after one survey | | I had believed that the fault's own page would wake the thread, and let it read as zeros, from which a search can find thousands of false hits. It is fetched now, and a scout has two tries. |
 | A program that checks its data lost all guesses | | A survey had linked the branch to `abort`, so no detour could be learned. |
 
 ## Lines beat them
@@ -59,6 +59,13 @@ Side by side at load 120, without lines, 40,000 pairs took minimap2 49 s and 517
 The extra pages probably come from the longer runs of victims that the policy takes beside foresight. That was not tried alone.
 The account had valued a scout's time at a sixth of its thread's, as for guesses. But the thread follows its scout, so a page must now take less than 100 µs. That rules out minimap2 and bwa, and leaves kallisto, at 50 µs.
 The same pair of runs then took 62 s with scouts and 54 s without.
+
+| Single runs side by side, at load 80 to 100 | With scouts, s | Without, s |
+|---|---|---|
+| `ahead_job searches`, one thread, at 23 µs a page | 7.0 | 20.0 |
+| kallisto, 8 threads, 40,000 pairs, loading included | 103 | 95 |
+
+Surveys that led to nothing held Node.js for 4 s of 34, and CPython for 2 s of 48. The first rest is now four times as long, which was not timed.
 
 ## Figures without lines
 

@@ -16,7 +16,7 @@ constexpr Duration kCostOfFailure = 15ms;
 constexpr int kHoldDivisor = 6;
 constexpr Duration kTrialCredit = 250ms;
 constexpr Duration kMaxCredit = 2s;
-constexpr uint64_t kMinPause = 8192;
+constexpr uint64_t kMinPause = 32768;
 constexpr uint64_t kMaxPause = 64 * kMinPause;
 /// A thread is held for no longer than this, nor for longer than that after the scout's last word.
 constexpr Duration kLongestHold = 3s;
@@ -90,7 +90,7 @@ uint32_t SplitPolicy::reported(const Report& report, std::span<const Sighting> s
   }
   if (report.surveys == 0) release();
   if (held_) deadline_.start_in(kLongestSilence);
-  if (report.ended == Report::kNoCall) credit_ -= kTrialCredit / 2;
+  if (report.ended == Report::kNoCall) credit_ -= kTrialCredit;
   if (report.ended != 0 || credit_ < -kTrialCredit / 2 || survey_cost_ > 2 * kTrialCredit ||
       (held_ && timers_.now() - started_ > kLongestHold)) {
     end();
@@ -109,7 +109,7 @@ void SplitPolicy::release() {
   counters_.held_us += (timers_.now() - started_) / 1us;
   // A survey starts without the vector registers, so one that fails proves little.
   survey_cost_ += (timers_.now() - started_) / kHoldDivisor;
-  earn(-std::min(std::exchange(survey_cost_, {}), kTrialCredit / 3));
+  earn(-std::min(std::exchange(survey_cost_, {}), kTrialCredit / 2));
   pages_.wake(*std::exchange(held_, std::nullopt));
 }
 
