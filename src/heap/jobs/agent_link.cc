@@ -241,11 +241,8 @@ void AgentLink::look_for_stop() try {
   lone_agent_.reset();
 }
 
-// The kernel's event for the agent's mmap removes the areas. True if nothing may be evicted now.
-bool AgentLink::post_give_back() {
-  if (!giving_back_) return false;
+std::vector<Orders::Entry> AgentLink::next_to_give_back(std::shared_ptr<MappedFile>& file) const {
   std::vector<Orders::Entry> batch;
-  std::shared_ptr<MappedFile> file;
   for (Area area : space_.areas().within(job::kEverywhere)) {
     if (!area.file || (file && area.file != file)) continue;
     if (!area.file->is_wanted() && !area.range.overlaps(to_give_back_)) {
@@ -256,6 +253,14 @@ bool AgentLink::post_give_back() {
     batch.push_back({area.range, area.offset, task_for(area)});
     if (batch.size() == job::Control::kMaxOrders) break;
   }
+  return batch;
+}
+
+// The kernel's event for the agent's mmap removes the areas. True if nothing may be evicted now.
+bool AgentLink::post_give_back() {
+  if (!giving_back_) return false;
+  std::shared_ptr<MappedFile> file;
+  std::vector<Orders::Entry> batch = next_to_give_back(file);
   if (batch.empty()) {
     giving_back_ = false;
     release_hooks();

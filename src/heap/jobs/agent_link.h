@@ -80,6 +80,8 @@ class AgentLink final : AgentDriver::Thread {
   bool is_stopped() const override;
   uint64_t waits() const override;
   void look_for_stop();
+  /// All are of one file, to which it sets `file`.
+  std::vector<Orders::Entry> next_to_give_back(std::shared_ptr<MappedFile>& file) const;
   bool post_give_back();
   void await_calm();
   bool is_replacing();

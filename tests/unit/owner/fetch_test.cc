@@ -22,8 +22,12 @@ TEST_F(Fetch, AStreamAsksOnceForEachRunWhereverItsWindowEnds) {
   world.run_for(100ms);
   ASSERT_EQ(hosted(), kRuns * kRunPages);
   std::map<PageIndex, int> messages;
+  size_t asked = 0;
   world.network.filter = [&](const sim::Packet& packet) {
-    if (const auto fetch = packet.as<FetchPages>()) ++messages[fetch->pages[0].index / kRunPages];
+    if (const auto fetch = packet.as<FetchPages>()) {
+      ++messages[fetch->pages[0].index / kRunPages];
+      asked += fetch->pages.size();
+    }
     return true;
   };
   for (PageIndex index = 5; index < kRuns * kRunPages; ++index) {
@@ -31,7 +35,7 @@ TEST_F(Fetch, AStreamAsksOnceForEachRunWhereverItsWindowEnds) {
   }
   world.run_for(100ms);
   EXPECT_EQ(owner.counters().fetched_remote, kRuns * kRunPages - 5);
-  EXPECT_GE(messages.size(), kRuns - 1);
+  EXPECT_EQ(asked, kRuns * kRunPages - 5);
   // The window has opened fully by then. A run may also join the message of the one before.
   for (PageIndex run = kRuns / 4; run < kRuns; ++run) EXPECT_LE(messages[run], 1) << run;
 }
