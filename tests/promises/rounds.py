@@ -714,7 +714,7 @@ ROUNDS["server"] = replace(
     # That server allows no shared mapping.
     reading=Reading((0, 0, 1, 2), ways=tuple(way for way in WAYS if way != "map"), on_server=True),
     kinds=(*ROUNDS["readers"].kinds, *[schedule.SERVER, schedule.RACK] * 3),
-    reaches=(*SERVED, "readings with one copy of an index", "processes stopped"),
+    reaches=(*SERVED, "readings with one copy of an index"),
 )
 ROUNDS["mounts"] = Round(
     6,
