@@ -1,6 +1,6 @@
 # A test waited for every second copy, and failed by chance
 
-**How it showed.** `test_a_lost_lenders_pages_come_from_its_mirrors` failed once in a full run. With twenty clusters on three cores, the copies stayed 0.1% to 1.5% short in 18 runs of 200. We did not trace where they were lost.
+**How it showed.** `test_a_lost_lenders_pages_come_from_its_mirrors` failed once in a full run. With twenty clusters on three cores, the copies stayed 0.1% to 1.5% short in 18 runs of 200. We took them for lost on their way, but [a full mirror](bug-one-node-mirrored-a-lender-twice.md) is the likelier cause.
 
 **Cause.** Nothing says which copies a mirror lacks, so a lender fills it anew only when an eighth is missing. A missing copy costs one disk read. The test's set-up waited for all of them.
 

@@ -122,6 +122,14 @@ std::optional<Peer> Budget::draw(size_t pages, Age age) {
   return std::nullopt;
 }
 
+std::vector<Peer> Budget::drawable() const {
+  std::vector<Peer> lenders;
+  for (const Account& account : accounts_) {
+    if (assured(account) > 0 || (due(account) > 0 && admits(0))) lenders.push_back(account.lender);
+  }
+  return lenders;
+}
+
 std::optional<Peer> Budget::draw_to_ask(Age age) {
   if (!admits(age)) return std::nullopt;
   return draw_by([this](const Account& account) { return obtainable(account); });

@@ -33,6 +33,7 @@ class Budget final : public Placement {
   void heard(const Peer& lender, size_t room, size_t refused) override;
   void freed(const Peer& lender, size_t pages) override;
   void silent(const Peer& lender) override;
+  std::vector<Peer> drawable() const override;
   bool scarce() const override;
   bool frees_duplicates() const override;
   bool full() const override;

@@ -21,6 +21,8 @@ class Placement {
 
   /// Draws a lender for up to `pages` neighbours. None means that they stay on disk only.
   virtual std::optional<Peer> draw(size_t pages, Age age) = 0;
+  /// The lenders that `draw` could give for one page of age 0.
+  virtual std::vector<Peer> drawable() const { return {}; }
 
   /// Spends budget on one page for a lender that was drawn for it or its neighbours. False if that
   /// lender should get no more.

@@ -168,12 +168,19 @@ void Replicator::receive(const Peer& from, const MirrorState& state) {
   if (has_failed && context_.now() >= progress.started + kShortestMirror) end(place);
 }
 
+// A node that mirrors one lender twice fills up while others have room, so that is the last resort.
 void Replicator::start(size_t place) {
+  const auto is_new = [this](const Peer& peer) {
+    return std::ranges::count(mirrors_.all, peer, &Mirror::peer) == 0;
+  };
   std::optional<Peer> peer;
   for (int draws = 0; draws < kMaxDraws; ++draws) {
     peer = placement_.draw(1, 0);
     if (!peer) return;
-    if (std::ranges::count(mirrors_.all, *peer, &Mirror::peer) == 0) break;
+    if (is_new(*peer)) break;
+  }
+  for (const Peer& other : placement_.drawable()) {
+    if (!is_new(peer.value()) && is_new(other)) peer = other;
   }
   mirrors_.all.at(place) = {peer.value(), context_.random() | 1U};
   progress_.at(place) = {.started = context_.now()};

@@ -9,8 +9,10 @@ constexpr PageIndex kLent = 1024;
 /// The first lender hosts everything, and the other two are its mirrors.
 class Replication : public SmallCluster {
  protected:
-  Replication() {
-    mirrors.lenders = {placement.lenders[1], placement.lenders[2]};
+  /// One mirror is drawn `in_a_row` times before the other is.
+  explicit Replication(size_t in_a_row = 1) {
+    mirrors.lenders.assign(in_a_row, placement.lenders[1]);
+    mirrors.lenders.push_back(placement.lenders[2]);
     placement.lenders.resize(1);
     lend(kLent);
     world.run_for(3s);
@@ -41,6 +43,17 @@ class Replication : public SmallCluster {
   };
   std::optional<Replicating> first{std::in_place, *lenders[0], mirrors};
 };
+
+class UnluckyReplication : public Replication {
+ protected:
+  UnluckyReplication() : Replication(40) {}
+};
+
+TEST_F(UnluckyReplication, NoLenderIsLeftOutWhileAnotherIsAMirrorTwice) {
+  EXPECT_EQ(replicas(), kLent);
+  EXPECT_GT(lenders[1]->memory.replicas(), 0);
+  EXPECT_GT(lenders[2]->memory.replicas(), 0);
+}
 
 TEST_F(Replication, ADeadLendersPagesComeFromItsMirrorsAndGetANewPlace) {
   ASSERT_EQ(replicas(), kLent);

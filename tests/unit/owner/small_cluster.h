@@ -27,6 +27,11 @@ class InTurn : public Placement {
     while (unusable_.contains(lenders[++turn_ % lenders.size()])) continue;
     return lenders[turn_ % lenders.size()];
   }
+  std::vector<Peer> drawable() const override {
+    std::vector<Peer> usable = lenders;
+    std::erase_if(usable, [this](const Peer& lender) { return unusable_.contains(lender); });
+    return usable;
+  }
   bool spend(const Peer& lender, Age /*age*/) override { return !unusable_.contains(lender); }
   void heard(const Peer& lender, size_t room, size_t /*refused*/) override {
     unusable_.erase(lender);
