@@ -8,6 +8,7 @@
 #include <barrier>
 #include <chrono>
 #include <csignal>
+#include <numeric>
 #include <random>
 #include <thread>
 #include <utility>
@@ -94,6 +95,12 @@ class Writers {
     wait_until([this, goal = steps_[0] + steps / kThreads] { return steps_[0] >= goal; });
     return *this;
   }
+  /// Counts every thread's steps. On a busy machine the first can be far ahead of the others.
+  Writers& run_in_all(uint64_t steps) {
+    const auto made = [this] { return std::accumulate(steps_.begin(), steps_.end(), uint64_t{0}); };
+    wait_until([&, goal = made() + steps] { return made() >= goal; });
+    return *this;
+  }
   Writers& stop() {
     threads_.clear();
     return *this;
@@ -157,7 +164,7 @@ void expect_raised(char* memory, size_t offset) {
   EXPECT(holds(memory, kVictimBytes, kTag));
 }
 
-SCENARIO(counts) { Writers().patched(fetch_add).run_for(150'000).stop().check(); }
+SCENARIO(counts) { Writers().patched(fetch_add).run_in_all(150'000).stop().check(); }
 
 SCENARIO(counts_until_told) {
   Writers writers;
