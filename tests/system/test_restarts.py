@@ -380,7 +380,7 @@ def test_a_command_that_has_finished_need_not_be_taken_over(cluster, index):
 def test_a_job_outlives_a_daemon_that_dies_of_an_exception(cluster, index):
     """Whatever the daemon needs next for the second job's tables, it cannot have it."""
     job, daemon = start_checker(cluster, "read", index), cluster.daemon(0)
-    grow = "m = mmap.mmap(-1, 1 << 32, 0x4002); m[:: 1 << 16] = bytes(1 << 16)"
+    grow = "m = mmap.mmap(-1, 1 << 36, 0x4002); m[:: 1 << 20] = bytes(1 << 16)"
     other, _ = start_job(cluster, [PYTHON, "-c", MAPPER + grow, index])
     resource.prlimit(daemon, resource.RLIMIT_CORE, (0, 0))
     resource.prlimit(daemon, resource.RLIMIT_AS, (MIB, MIB))
