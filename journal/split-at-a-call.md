@@ -82,6 +82,19 @@ In the last, a fifth of the named pages took over 15 ms to come, so the crowded 
 Splitting at all heavy calls of a loop, and not only at one, took kallisto from 209,000 pages in 30 s to 411,000 in 28 s.
 Moving exits out of line, dropping jumps to the next block and a cheaper count of fuel gained nothing on a sort (0.31 and 0.30 s, then 0.31 and 0.29), and were not kept.
 
+### On real tools, it does not pay yet
+
+`bench/run tools` at 32b331ba, with and without splitting, side by side on two halves of 32 quiet cores. Each is one run, in seconds.
+
+| | In RAM | Splitting | Guessing alone |
+|---|---|---|---|
+| bowtie2 | 3.4 | 73 | 72 |
+| diamond | 5.0 | **32** | 21 |
+| kallisto, jellyfish | 3.3, 2.5 | Over 100 | Over 100 |
+
+The prototype's figures had said that `pread` would cost too much, and they were right. Reading in place is the next step, and the verifier would come back for it.
+A survey also had cold files read in nine requests instead of two, since its held fault started no read-ahead. No thread is held for such a page now.
+
 ## Not built
 
 - Admitting hints into a mapping whose faults scouts have all spared it. Its phantoms now wait until the thread faults there, once for each eighth of the job's memory that is guessed.
