@@ -19,6 +19,10 @@ no benchmark of the project showed it. A mechanism could have been tuned until t
 - Debian 12 has no hifiasm, so the assembler is wtdbg2. With 8 threads one plain run in three gave other contigs, so it has one thread.
   With `-x ont` it took 150 s of CPU on 90 Mbp of reads, and 24 s on 16. With its defaults it takes 13 s on 20, on a crowded machine, and needs only 86 MiB.
   So it has by far the smallest node.
+- One thread was not enough, and the first timed run stopped there. Of 58 plain runs one clipped reads in other places, and so had another layout of the same length.
+  Its k-mer counts and overlaps were the same. `MALLOC_PERTURB_` changed nothing in 11 runs of 12, so it looks like a race. (Its author blames the choice of nodes, and so did
+  the first fix, which still compared the clips.) Counts and overlaps are now compared, and the layout is checked against the reads, which lie in the paged heap until the end.
+  A wrong byte in the graph alone could pass, if it left the contigs' length within 5%. Accepting any of several plain digests would still have raised false alarms.
 - Sorting jellyfish's dump took 50 to 80 s. Its order is the same in every run, so it is not sorted.
 - `ru_maxrss` can carry the peak of the process that started a program. So inputs are made in other processes, and answers are digested by a pipeline.
 

@@ -76,15 +76,24 @@ def main(options: argparse.Namespace) -> None:
     jobs = [kind(options.seed, threads=THREADS) for kind in kinds]
     # In other processes, since a program's peak counts that of the process that started it.
     with ProcessPoolExecutor(max(1, len(os.sched_getaffinity(0)) // THREADS)) as makers:
-        list(makers.map(Tool.plain, jobs))
+        made = {job: makers.submit(job.plain) for job in jobs}
     if options.prepare:
+        for each in made.values():
+            each.result()
         return
     os.environ["PAGELEND_LINES"] = "off"
     print(
         f"{'Tool':14} node, MiB  needs in RAM, s {'paged, s':>20}   slower",
         "remote faults   disk faults",
     )
-    results = {type(job): measure(job, options) for job in jobs}
+    results, failures = {}, []
+    for job in jobs:
+        try:
+            made[job].result()
+            results[type(job)] = measure(job, options)
+        except Exception as error:  # The other tools still get their turn.
+            print(f"{job.program:14} FAILED: {error}", flush=True)
+            failures.append(job.program + " (WRONG ANSWER)" * ("WRONG ANSWER" in str(error)))
     for name, half in HALVES.items():
         if set(half) <= set(results):
             slowdowns, capped = zip(*(results[kind] for kind in half))
@@ -93,3 +102,5 @@ def main(options: argparse.Namespace) -> None:
                 f"The {name} half: geometric mean {over}{geometric_mean(slowdowns):.1f}x,",
                 f"worst {over}{max(slowdowns):.1f}x",
             )
+    if failures:
+        raise RuntimeError(", ".join(failures))

@@ -9,6 +9,7 @@ from harness.cache import cached, tool
 from pagelend.cluster import Word
 
 from . import inputs
+from .layouts import check_layout
 
 SCRIPTS = Path(__file__).resolve().parent / "scripts"
 ALIGNMENTS = "grep -v ^@ answer | sort"
@@ -200,13 +201,22 @@ class Wtdbg2(Tool):
     read_count = 1_100
     read_options = "-1 9000 -2 9000 -d 20000 -s 100 -e 0.03 -r 0"
     write_reads = jobs.Job.write_reads
-    reading = "zcat answer.ctg.lay.gz"
+    genome_bases: ClassVar[int] = 2_000_000
+    reading = "zcat -f answer.{kmerdep,binkmer,alignments.gz}"
+
+    @property
+    def name(self) -> str:
+        return f"{super().name}-overlaps"
 
     def reference(self) -> Path:
-        return genomes.bacterium("E.Coli", "MG1655-K12", 2_000_000)
+        return genomes.bacterium("E.Coli", "MG1655-K12", self.genome_bases)
+
+    def digest(self, folder: Path) -> str:
+        """Plain runs agree up to the overlaps, but at times clip reads in other places."""
+        check_layout(folder / "answer.ctg.lay.gz", self.reads(), self.genome_bases)
+        return super().digest(folder)
 
     def command(self, index: Path | None) -> list[Word]:
-        """With more threads, two plain runs differ."""
         first, second = self.reads()
         options: list[Word] = ["-t", 1]
         return ["wtdbg2", *options, "-i", first, "-i", second, "-o", self.output]
