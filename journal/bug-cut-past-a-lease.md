@@ -24,4 +24,5 @@ Only the first option's fact was known from a trial. The others were judged by r
 
 **Test.** `test_a_file_that_is_cut_and_regrown_past_its_lease_ends_the_job_if_it_has_lost_data`. Four of its five cases had status 0 before. The fifth cuts only zeros, and must keep that status.
 
-**What is left.** If a file ends in 8 KB of zeros, the byte may not be its last of data. A cut between the two is then missed, if the file has its size again before the daemon looks.
+**Tails of zeros.** That fix halved its way to some earlier byte if a file ended in 8 KB of zeros, and so missed a cut between that byte and the last. Now `SEEK_DATA` skips a final hole, and the node searches back through a MiB.
+If that is all zeros too, any later mtime counts as a cut, so `touch` ends the job. Searching further would read a preallocated file whole inside `mmap`. Three new cases of the test had status 0 before.

@@ -169,23 +169,27 @@ def test_a_file_that_is_emptied_past_a_dead_gate_ends_the_job(cluster, index):
 
 
 @pytest.mark.parametrize(
-    "data, kept, is_restarted",
+    "data, zeros, kept, is_restarted",
     [
-        (32 * MIB, 0, False),
-        (32 * MIB, 32 * MIB - 1, False),
-        (32 * MIB, 0, True),
-        (1, 0, False),
-        (MIB, MIB, False),
+        (32 * MIB, 0, 0, False),
+        (32 * MIB, 0, 32 * MIB - 1, False),
+        (32 * MIB, 0, 0, True),
+        (1, 0, 0, False),
+        (MIB, 0, MIB, False),
+        (30 * MIB, 0, 20 * MIB, False),
+        (30 * MIB, MIB // 2, 20 * MIB, False),
+        (30 * MIB, MIB // 2, 30 * MIB, False),
+        (30 * MIB, 2 * MIB, 20 * MIB, False),
     ],
 )
 def test_a_file_that_is_cut_and_regrown_past_its_lease_ends_the_job_if_it_has_lost_data(
-    cluster, work, data, kept, is_restarted
+    cluster, work, data, zeros, kept, is_restarted
 ):
     """An overlay changes the size of the file below it as nfsd does, and breaks no lease."""
     for name in ("lower", "upper", "upper.work", "overlay"):
         (work / name).mkdir()
     index = work / "upper" / "index"
-    index.write_bytes(b"a" * data)
+    index.write_bytes(b"a" * data + bytes(zeros))
     os.truncate(index, 32 * MIB)
     job, pid = start_peeker(cluster, index)
     finish = prepare_finish(job, pid)

@@ -5,23 +5,48 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <string_view>
 
 #include "seal/seal.h"
 
 namespace pagelend::pager {
+namespace {
 
-// Halving keeps a file of zeros from being read whole.
-void note_last_data(int file, uint64_t bytes) {
-  std::array<char, 8192> buffer{};
-  for (uint64_t end = bytes; end > 0; end = end > buffer.size() ? end / 2 : 0) {
-    const auto start = static_cast<off_t>(end - std::min<uint64_t>(end, buffer.size()));
-    const ssize_t got = pread(file, buffer.data(), buffer.size(), start);
-    if (got <= 0) return;
-    const size_t last = std::string_view(buffer.data(), got).find_last_not_of('\0');
-    if (last != std::string_view::npos)
-      return void(lseek(file, start + static_cast<off_t>(last) + 1, SEEK_SET));
+constexpr off_t kBlockBytes = 8192;
+constexpr off_t kMostBytesSearched = 1 << 20;
+
+/// Only a hole follows it.
+off_t end_of_data(int file, off_t bytes) {
+  const auto is_hole_from = [file](off_t at) {
+    return lseek(file, at, SEEK_DATA) < 0 && errno == ENXIO;
+  };
+  off_t end = bytes;
+  for (off_t start = is_hole_from(bytes - 1) ? 0 : end; end - start > kBlockBytes;) {
+    const off_t middle = std::midpoint(start, end);
+    (is_hole_from(middle) ? end : start) = middle;
   }
+  return end;
+}
+
+/// Past the file's end if it cannot be found.
+off_t end_of_last_byte(int file, off_t bytes) {
+  std::array<char, kBlockBytes> buffer{};
+  const off_t data = end_of_data(file, bytes);
+  for (off_t end = data; end > 0; end -= kBlockBytes) {
+    const off_t start = std::max<off_t>(end - kBlockBytes, 0);
+    const ssize_t got = pread(file, buffer.data(), buffer.size(), start);
+    if (got <= 0 || data - end >= kMostBytesSearched) return bytes + 1;
+    const size_t last = std::string_view(buffer.data(), got).find_last_not_of('\0');
+    if (last != std::string_view::npos) return start + static_cast<off_t>(last) + 1;
+  }
+  return 0;
+}
+
+}  // namespace
+
+void note_last_data(int file, uint64_t bytes) {
+  lseek(file, end_of_last_byte(file, static_cast<off_t>(bytes)), SEEK_SET);
 }
 
 bool has_been_cut(int file, int64_t ctime_ns) {
@@ -29,6 +54,8 @@ bool has_been_cut(int file, int64_t ctime_ns) {
   struct stat now{};
   if (end <= 0 || (fstat(file, &now) == 0 && FileIdentity::of(now).ctime_ns == ctime_ns))
     return false;
+  if (now.st_size > 0 && end == now.st_size + 1)
+    return now.st_mtim.tv_sec * 1'000'000'000 + now.st_mtim.tv_nsec > ctime_ns;
   char last = 0;
   return pread(file, &last, 1, end - 1) != 1 || last == 0;
 }

@@ -8,10 +8,11 @@
 
 namespace pagelend::pager {
 
-/// Looks for the last byte that is not zero, or an earlier one if the file ends in many zeros. Its
-/// end is kept as the descriptor's position, which daemons and holders share and no read uses.
+/// Looks for the last byte that is not zero. Its end is kept as the descriptor's position, which
+/// daemons and holders share and no read uses.
 void note_last_data(int file, uint64_t bytes);
-/// Whether that byte has gone. It is read only if the file no longer has that ctime.
+/// Whether that byte has gone. It is read only if the file no longer has that ctime. If it lay
+/// before too many written zeros to be found, any later mtime counts as a cut.
 bool has_been_cut(int file, int64_t ctime_ns);
 
 }  // namespace pagelend::pager
