@@ -20,8 +20,11 @@ Both then took from one stream, and data has no header after its first byte.
 
 `F_DUPFD` gives the next free number if the wanted one is taken, so a socket that has been on any other number is dropped unused.
 
-## What is left
+## The program's own socket
 
-If a program puts a socket of its own on a stream's number while another thread reads from that stream, the read is right, but it may have consumed bytes of that socket.
+If a program put a socket of its own on a stream's number in the middle of a read, the read was right, but it consumed bytes of that socket. Now `close`, `close_range`, `closefrom`, `dup2` and `dup3` first take the number from the reader, and wait until it has let go.
+They wait for at most 2 s, since a reader whose buffer has the program's userfaultfd may depend on the closing thread. Such a reader is inside a call that has its socket already, and begins no other.
+
+Raw calls and `syscall` still pass. So would a reader that is kept from running for those 2 s between loading the number and its call.
 
 The test holds one thread in the middle of an answer with a userfaultfd on its buffer.

@@ -241,9 +241,8 @@ def test_a_reader_goes_on_with_the_next_daemon(cluster, index):
     assert served(cluster) == len(CONTENT) - 5000
 
 
-def test_no_stream_takes_the_number_of_one_that_the_program_has_closed_in_a_read(cluster, index):
-    # The first thread stays in the middle of an answer until its buffer's userfaultfd is closed.
-    script = """
+# The first thread stays in the middle of an answer until its buffer's userfaultfd is closed.
+HELD_READ = """
 import struct
 def streams():
     return {int(name) for name in os.listdir("/proc/self/fd") if int(name) >= 896}
@@ -256,7 +255,14 @@ first = threading.Thread(target=os.preadv, args=(fd, [buffer], 0))
 first.start()
 os.read(gate, 32)
 closed = streams()
-os.closerange(896, 1024)
+"""
+holds_the_kernel = pytest.mark.skipif(os.geteuid() != 0, reason="needs root's userfaultfd")
+
+
+@holds_the_kernel
+def test_no_stream_takes_the_number_of_one_that_the_program_has_closed_in_a_read(cluster, index):
+    script = """
+ctypes.CDLL(None).syscall(436, 896, 1023, 0)  # close_range, unseen
 for at in range(0, 2**20, 5000):
     assert os.pread(fd, 5000, at) == content[at : at + 5000]
 others = streams()
@@ -264,9 +270,33 @@ os.close(gate)
 first.join()
 print(buffer[:] == content, len(closed), len(others - closed))
 """
-    if os.geteuid() != 0:
-        pytest.skip("needs a userfaultfd that holds the kernel")
-    assert finish(paused_reader(cluster, index, script)[0]) == "True 1 1"
+    assert finish(paused_reader(cluster, index, HELD_READ + script)[0]) == "True 1 1"
+
+
+@holds_the_kernel
+@pytest.mark.parametrize(
+    "replace",
+    [
+        "os.dup2(inlet.fileno(), number)",
+        "os.close(number); fcntl.fcntl(inlet, fcntl.F_DUPFD, number)",
+        "os.closerange(896, 1024); fcntl.fcntl(inlet, fcntl.F_DUPFD, number)",
+    ],
+)
+def test_a_read_takes_nothing_from_a_socket_that_gets_the_number_of_its_stream(
+    cluster, index, replace
+):
+    script = f"""
+import socket
+inlet, outlet = socket.socketpair()
+outlet.send(b"mine")
+outlet.close()
+[number] = closed
+{replace}
+os.close(gate)
+first.join()
+print(buffer[:] == content, os.read(number, 9))
+"""
+    assert finish(paused_reader(cluster, index, HELD_READ + script)[0]) == "True b'mine'"
 
 
 @servers.pytestmark

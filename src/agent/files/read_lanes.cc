@@ -5,9 +5,12 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "agent/attaching/link.h"
+#include "agent/attaching/orphans.h"
 #include "agent/base/system.h"
+#include "agent/process.h"
 
 namespace pagelend::agent {
 
@@ -33,6 +36,21 @@ constinit std::array<State, kLanes> lanes{};
 constinit std::array<SealPath, kLanes> paths{};
 constinit std::atomic<uint64_t> uses = 0;
 constinit std::atomic<long> away_until = 0;
+/// While a LanesAside lasts, no lane is taken and none connects.
+constinit std::atomic<int> closers = 0;
+
+void pause_briefly() {
+  constexpr timespec kPause{.tv_nsec = 200'000};
+  sys(SYS_nanosleep, &kPause, nullptr);
+}
+
+void await_closers(State& lane) {
+  while (closers > 0) {
+    lane.lock.unlock();
+    while (closers > 0) pause_briefly();
+    lane.lock.lock();
+  }
+}
 
 long nanoseconds_now() {
   timespec now{};
@@ -69,13 +87,17 @@ State& take_lane(uint64_t place, reads::Client::Waiter& waiter) {
   return any;
 }
 
-// It stays below 1024 if it can, since a larger table of descriptors slows every fork. The program
-// may close a socket in the middle of a read, which then goes on with whatever has its number. So
-// no two lanes ever use the same one, and a socket that has had another's is not used.
-int move_out_of_the_way(int fd, size_t lane) {
+// It is below 1024, since a larger table of descriptors slows every fork.
+int lowest_number() {
   rlimit limit{};
   sys(SYS_getrlimit, RLIMIT_NOFILE, &limit);
-  auto number = static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 1024) * 7 / 8);
+  return static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 1024) * 7 / 8);
+}
+
+// A raw call may close a socket in the middle of a read, which then goes on with whatever has its
+// number. So no two lanes ever use the same one, and a socket that has had another's is not used.
+int move_out_of_the_way(int fd, size_t lane) {
+  int number = lowest_number();
   while (kLanes - 1 - number % kLanes != lane || !failed(sys(SYS_fcntl, number, F_GETFD))) ++number;
   const bool is_anothers =
       fd != 0 && std::ranges::any_of(lanes, [fd](const State& each) { return each.socket == fd; });
@@ -90,6 +112,7 @@ int move_out_of_the_way(int fd, size_t lane) {
 
 ReadLane::ReadLane(reads::Handle handle, uint64_t offset, reads::Client::Waiter& waiter)
     : state_(take_lane(handle + offset, waiter)), waiter_(waiter) {
+  await_closers(state_);
   check_socket(state_);
   state_.last_use = ++uses;
 }
@@ -97,6 +120,10 @@ ReadLane::ReadLane(reads::Handle handle, uint64_t offset, reads::Client::Waiter&
 ReadLane::~ReadLane() { state_.lock.unlock(); }
 
 reads::Client* ReadLane::client() {
+  if (!is_connected()) {
+    await_closers(state_);
+    check_socket(state_);
+  }
   if (is_connected()) return &state_.client;
   const long began = nanoseconds_now();
   if (began < away_until) return nullptr;
@@ -136,8 +163,34 @@ void ReadLane::disconnect_idle() {
 }
 
 void ReadLane::forget_parents() {
+  closers = 0;
   for (State& lane : lanes) lane.lock.unlock();
   disconnect_idle();
+}
+
+// A read that outlasts the wait is held inside one system call, which has its socket already.
+LanesAside::LanesAside(unsigned first, unsigned last) {
+  if (uses == 0 || std::cmp_less(last, lowest_number()) || borrows_memory() ||
+      !process->has_own_read_lanes) {
+    return;
+  }
+  blocked_.emplace();
+  ++closers;
+  const long deadline = nanoseconds_now() + 2'000'000'000;
+  for (State& lane : lanes) {
+    for (; lane.lock.is_locked(); pause_briefly()) {
+      const unsigned socket = lane.socket;
+      if (socket != 0 && (socket < first || socket > last)) break;
+      lane.client.revoke();
+      if (nanoseconds_now() > deadline) break;
+    }
+  }
+}
+
+LanesAside::~LanesAside() { closers -= blocked_ ? 1 : 0; }
+
+bool LanesAside::is_needed_to_close(int fd) {
+  return fd > 0 && lanes[kLanes - 1 - fd % kLanes].socket == fd;
 }
 
 }  // namespace pagelend::agent

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <optional>
+
 #include "agent/files/offer.h"
+#include "agent/hooks/signals.h"
 #include "files/reads/client.h"
 
 namespace pagelend::agent {
@@ -36,6 +39,21 @@ class ReadLane {
  private:
   State& state_;
   reads::Client::Waiter& waiter_;
+};
+
+/// The program may close or replace these descriptors while the object lasts. A read that is using
+/// one of them gives it up first, or else it would go on with whatever gets the number next.
+class LanesAside {
+ public:
+  LanesAside(unsigned first, unsigned last);
+  LanesAside(const LanesAside&) = delete;
+  LanesAside& operator=(const LanesAside&) = delete;
+  ~LanesAside();
+
+  static bool is_needed_to_close(int fd);
+
+ private:
+  std::optional<SignalsBlocked> blocked_;
 };
 
 }  // namespace pagelend::agent

@@ -10,6 +10,7 @@
 #include "agent/files/index_reads.h"
 #include "agent/files/offer.h"
 #include "agent/files/opened_files.h"
+#include "agent/files/read_lanes.h"
 #include "agent/files/read_notes.h"
 #include "agent/hooks/hooks.h"
 #include "agent/hooks/libc.h"
@@ -96,12 +97,17 @@ WRAPPER(setns, (int fd, int kinds)) { return static_cast<int>(libc_syscall(SYS_s
 
 WRAPPER(close, (int fd)) {
   forget_opened(fd);
+  if (LanesAside::is_needed_to_close(fd)) {
+    const LanesAside aside(fd, fd);
+    return static_cast<int>(libc_syscall(SYS_close, fd));  // Cancellation would skip its end.
+  }
   return is_in_passage(fd) ? 0 : NEXT(close, fd);
 }
 
 #define REPLACES(symbol)                               \
   WRAPPER(symbol, (int fd, int replaced, int flags)) { \
     if (replaced != fd) forget_index(replaced);        \
+    const LanesAside aside(replaced, replaced);        \
     return NEXT(symbol, fd, replaced, flags);          \
   }
 
@@ -109,11 +115,13 @@ REPLACES(dup2)
 REPLACES(dup3)
 
 WRAPPER(close_range, (unsigned first, unsigned last, int flags)) {
+  const LanesAside aside(first, last);
   return has_passage() ? static_cast<int>(libc_syscall(SYS_close_range, first, last, flags))
                        : NEXT(close_range, first, last, flags);
 }
 
 WRAPPER(closefrom, (int first)) {
+  const LanesAside aside(std::max(first, 0), ~0U);
   const bool is_done = (has_passage() || next_closefrom.get() == nullptr) &&
                        on_close_range(std::max(first, 0), ~0U, 0) == 0;
   return is_done ? 0 : NEXT(closefrom, first);

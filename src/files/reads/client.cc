@@ -24,15 +24,15 @@ Client::Client(int socket) : socket_(socket) {
 void Client::send(Request request, int fd) const {
   job::Message message{.kind = job::Kind::want_reads};
   job::Datagram datagram(message, reinterpret_cast<char*>(&request), sizeof request);
-  if (sys(SYS_sendmsg, socket_, datagram.to_send(fd), MSG_NOSIGNAL | MSG_DONTWAIT) !=
+  if (sys(SYS_sendmsg, socket(), datagram.to_send(fd), MSG_NOSIGNAL | MSG_DONTWAIT) !=
       sizeof message + sizeof request) {
-    sys(SYS_shutdown, socket_, SHUT_RDWR);
+    sys(SYS_shutdown, socket(), SHUT_RDWR);
   }
 }
 
 Status Client::receive(std::span<std::byte>& buffer, Waiter* waiter) const {
   for (int waits = 0; !buffer.empty();) {
-    const long got = sys(SYS_recvfrom, socket_, buffer.data(), buffer.size(), 0, 0, 0);
+    const long got = sys(SYS_recvfrom, socket(), buffer.data(), buffer.size(), 0, 0, 0);
     if (got > 0) {
       buffer = buffer.subspan(static_cast<size_t>(got));
       waits = 0;

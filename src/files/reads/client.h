@@ -37,6 +37,8 @@ class Client {
   Client() = default;
   /// The caller keeps the socket.
   explicit Client(int socket);
+  /// It begins no further call on the socket, and its stream is lost. Any thread may call it.
+  void revoke() { __atomic_store_n(&socket_, -1, __ATOMIC_SEQ_CST); }
 
   /// `seal` may be negative. `opened` follows.
   void show(int file, int seal, bool is_named);
@@ -54,6 +56,7 @@ class Client {
   uint64_t in_order() const { return next_ - first_; }
 
  private:
+  int socket() const { return __atomic_load_n(&socket_, __ATOMIC_SEQ_CST); }
   void send(Request request, int fd = -1) const;
   Status receive(std::span<std::byte>& buffer, Waiter* waiter) const;
   Status receive(Answer& answer, Waiter* waiter) const;
