@@ -126,7 +126,7 @@ struct Message {
 /// The arguments of one sendmsg or recvmsg.
 class Datagram {
  public:
-  Datagram(Message& message, char* text, size_t text_bytes) {
+  Datagram(auto& message, char* text, size_t text_bytes) {
     parts_[0] = {&message, sizeof message};
     parts_[1] = {text, text_bytes};
     header_.msg_iov = parts_;

@@ -9,6 +9,7 @@ namespace {
 /// Blind runs go on if, over this many stalls, they have saved a few for each.
 constexpr uint32_t kTrialStalls = 128;
 constexpr double kLeastSavedForStall = 2;
+constexpr double kAmplySavedForStall = 8;
 constexpr Duration kWorthOfStall = 200us;
 /// A trial ends early if it has cost this much more than it has saved, which is enough for a new
 /// scout to translate a loop. A scout that goes astray spends most of a millisecond on each stall.
@@ -71,6 +72,7 @@ size_t LineScoutPolicy::named(std::span<const Sighting> probes) {
 void LineScoutPolicy::followed(uint32_t probes) {
   probes = std::min(probes, kMaxProbeLead);
   saved_ += lacking_ * probes;
+  lines_.blind_runs_pay |= saved_ >= kTrialStalls * kAmplySavedForStall;
   earned_lead_ = std::min(earned_lead_ + 2 * probes, kMaxProbeLead);
 }
 

@@ -16,6 +16,8 @@ struct Lines {
   /// Counts the changes to `loads`.
   uint32_t version = 0;
   size_t scouts = 0;
+  /// Runs that split would then only be slower.
+  bool blind_runs_pay = false;
 };
 
 /// Decides whether one thread's scout runs blind, and passes on the probes that it then names. A
@@ -23,7 +25,7 @@ struct Lines {
 /// later addresses depend on that data. Does no I/O.
 class LineScoutPolicy {
  public:
-  explicit LineScoutPolicy(const Lines& lines) : lines_(lines) {}
+  explicit LineScoutPolicy(Lines& lines) : lines_(lines) {}
 
   /// Call it for each stall. True if a blind scout should have foreseen this one.
   bool stalled_at_probe(const Stall& stall);
@@ -42,7 +44,7 @@ class LineScoutPolicy {
  private:
   static constexpr uint32_t kMinLead = 16;
 
-  const Lines& lines_;
+  Lines& lines_;
   std::vector<uint64_t> wanted_;
   size_t since_held_back_ = 0;
   /// The share of recent probes that lacked their line.

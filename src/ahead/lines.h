@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -33,6 +35,15 @@ class JobLines {
   /// Starts fetching, in this order, the lines that these probes lack. Returns how many of the
   /// probes lacked one.
   virtual size_t want(std::span<const uint64_t> probes) = 0;
+
+  /// The same for addresses that are exact, so that no line beyond theirs is fetched.
+  virtual size_t want_exactly(std::span<const uint64_t> probes) { return want(probes); }
+
+  /// Ends the thread's wait without its line, so that it takes the ordinary fault.
+  virtual void dismiss(pid_t /*thread*/) {}
+
+  /// The window's descriptor, through which it can only be read.
+  virtual int window_fd() const { return -1; }
 
   /// Whether a patched load of this address would fault now.
   virtual bool lacks(uint64_t probe) = 0;

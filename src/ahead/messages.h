@@ -26,6 +26,9 @@ inline constexpr uint32_t kMaxProbeLead = 4096;
 
 inline uint32_t as_nanoseconds(Duration time) { return std::clamp<Duration>(time, 0s, 1s).count(); }
 
+/// Where the calls return to at which a run splits. Unused places are 0.
+using SplitSites = std::array<uint64_t, 12>;
+
 /// Ends the scout's present run and starts another, from the fault at which its thread stands.
 /// With the present run's number, it lets that run go deeper.
 struct Command {
@@ -55,9 +58,12 @@ struct Command {
   uint16_t unasked = 0;
   /// Without them, the scout takes those of the thread's latest page fault.
   std::optional<Registers> registers;
+  /// Those of a run that another thread has followed.
+  SplitSites sites{};
 };
 
-/// Replaces the loads that the scout knows to be patched. Its size tells it from a command.
+/// Replaces the loads that the scout knows to be patched. Its size tells it from a command. If
+/// there are any, the window's descriptor comes with it.
 struct Patches {
   static constexpr size_t kMaxLoads = lines::Window::kMaxPatches;
 
@@ -67,17 +73,17 @@ struct Patches {
 
 /// A page that the run used. It may be sighted again when the run first writes to it.
 struct Sighting {
-  uint64_t address : 62 = 0;
+  uint64_t address : 61 = 0;
   uint64_t missing : 1 = 0;
   uint64_t written : 1 = 0;
+  /// A phantom lacks only the line of this address.
+  uint64_t line : 1 = 0;
 };
 
 /// The scout runs the job's code, so the daemon trusts nothing in a report. The packet ends after
 /// its last sighting.
 struct Report {
   static constexpr size_t kMaxSightings = 1024;
-  /// In `ended`: the survey has found no call to split at.
-  static constexpr uint32_t kNoCall = 2;
 
   uint32_t run = 0;
   /// Not 0 while a run that splits needs its thread to stand.
@@ -95,6 +101,7 @@ struct Report {
   uint32_t probes = 0;
   /// Not 0 in the last report that a command brings.
   uint32_t paused = 0;
+  SplitSites sites{};
   std::array<Sighting, kMaxSightings> sightings;
 };
 

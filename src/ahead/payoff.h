@@ -21,6 +21,7 @@ class Payoff {
   /// Whether the account allows another run.
   bool affordable() const { return !is_resting_ || stalls_ % kStallsForLoneRun == 0; }
   Trust trust() const;
+  double accuracy() const { return accuracy_; }
   /// The scout's work that a right guess is worth while cores are idle.
   Duration price() const;
   /// How long a run should go on without a find.

@@ -12,6 +12,8 @@ namespace {
 constexpr uint32_t kStallsForScout = 32;
 constexpr Duration kReviewPeriod = 1s;
 constexpr uint32_t kMaxPause = 1024;
+/// Not every fault can be held, and each costs as much as many lines.
+constexpr uint64_t kWaitsForDismissal = 16;
 constexpr size_t kMaxRefusedHints = 256;
 constexpr Duration kOfferInterval = 1ms;
 
@@ -22,9 +24,9 @@ class RunAhead::Escort {
  public:
   Escort(RunAhead& parent, const ScoutPool& pool, pid_t thread, size_t data_bytes,
          ScoutProcess::OnLost lost)
-      : lines_(parent.lines_),
+      : lines_(parent.commons_.lines),
         policy_(pool.loop().timers(), parent.pages_, pool.allowance(), parent.counters_, thread,
-                lines_),
+                parent.commons_),
         scout_(
             pool.loop(), pool.program(), parent.process_, thread, data_bytes,
             [this, &parent](const Report& report, std::span<const Sighting> sightings) {
@@ -41,7 +43,14 @@ class RunAhead::Escort {
 
   OptionOutcome outcome() const { return policy_.outcome(); }
 
-  void stalled(const Stall& stall) { send(policy_.stalled(stall)); }
+  // Only a fault can be left unanswered for a survey.
+  void stalled(pid_t thread, const Stall& stall) {
+    send(policy_.stalled(stall));
+    if (stall.registers && lines_.sink != nullptr && policy_.would_split() &&
+        chances_++ % kWaitsForDismissal == 0) {
+      lines_.sink->dismiss(thread);
+    }
+  }
   bool splits_at(uint64_t address) { return send(policy_.splits_at(address)); }
   /// Returns whether the scout goes on waiting for the page.
   bool has_not_come(uint64_t hint, bool may_come) {
@@ -53,7 +62,15 @@ class RunAhead::Escort {
 
  private:
   bool send(const std::optional<Command>& command) {
-    if (told_ != lines_.version && scout_.send(lines_.loads)) told_ = lines_.version;
+    const bool starts = command && command->kind == Command::Kind::split;
+    // Telling ends a run, and one that splits has no use for the loads' ranges.
+    const bool can_wait =
+        policy_.split().is_running() && !starts && told_loads_ == lines_.loads.size();
+    if (told_ != lines_.version && !can_wait &&
+        scout_.send(lines_.loads, lines_.sink != nullptr ? lines_.sink->window_fd() : -1)) {
+      told_ = lines_.version;
+      told_loads_ = lines_.loads.size();
+    }
     if (command) scout_.send(*command);
     return command.has_value();
   }
@@ -61,6 +78,9 @@ class RunAhead::Escort {
   Lines& lines_;
   /// The version of the patched loads that the scout knows.
   uint32_t told_ = 0;
+  size_t told_loads_ = 0;
+  /// Waits for lines at which a run could have split.
+  uint64_t chances_ = 0;
   ScoutPolicy policy_;
   ScoutProcess scout_;
 };
@@ -72,6 +92,7 @@ RunAhead::RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Coun
       pages_(pages),
       counters_(counters),
       hooks_(std::move(hooks)),
+      commons_{.held = hooks_.held},
       review_(pool.loop().timers(), [this] { review(); }),
       offer_again_(pool.loop().timers(), [this] { offer_again(); }) {
   pages_.settled = [this](uint64_t hint, bool is_present) {
@@ -103,7 +124,7 @@ void RunAhead::offer_again() {
 bool RunAhead::splits_at(pid_t thread, uint64_t address) {
   const auto found = threads_.find(thread);
   if (found == threads_.end() || !found->second.escort || !hooks_.is_wanted()) return false;
-  if (hooks_.may_read_lines()) return false;
+  if (commons_.lines.sink == nullptr && hooks_.may_read_lines()) return false;
   ++found->second.stalls;
   return found->second.escort->splits_at(address);
 }
@@ -117,16 +138,16 @@ void RunAhead::stalled(pid_t thread, const Stall& stall) {
   Thread& stalling = threads_[thread];
   if (++stalling.stalls >= kStallsForScout && !stalling.escort) start_scout(thread, stalling);
   if (!stalling.escort) return;
-  stalling.escort->stalled(stall);
+  stalling.escort->stalled(thread, stall);
   if (const OptionOutcome outcome = stalling.escort->outcome();
       outcome != OptionOutcome::not_needed)
     hooks_.tell(outcome);
 }
 
 void RunAhead::use_lines(JobLines* sink, std::vector<PatchedLoad> loads) {
-  lines_.sink = sink;
-  lines_.loads = std::move(loads);
-  ++lines_.version;
+  commons_.lines.sink = sink;
+  commons_.lines.loads = std::move(loads);
+  ++commons_.lines.version;
 }
 
 void RunAhead::start_scout(pid_t id, Thread& thread) {

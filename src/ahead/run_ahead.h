@@ -19,6 +19,8 @@ class RunAhead {
     std::function<bool()> may_read_lines;
     /// Hears, again and again, whether scouts help or why not.
     std::function<void(OptionOutcome)> tell;
+    /// Hears for how long a fault has been left unanswered.
+    std::function<void(Duration)> held;
   };
 
   RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Counters& counters,
@@ -67,7 +69,7 @@ class RunAhead {
   /// What has refused one thread a scout is likely to refuse all.
   Time refused_until_{};
   uint32_t next_refusal_pause_ = 1;
-  Lines lines_;
+  Commons commons_;
   std::map<pid_t, Thread> threads_;
   Timer review_;
   /// The one whose report is being passed on.

@@ -14,21 +14,26 @@ constexpr uint64_t kStallsForForeseen = 4;
 }  // namespace
 
 ScoutPolicy::ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allowance,
-                         Counters& counters, uint64_t seed, const Lines& lines)
+                         Counters& counters, uint64_t seed, Commons& commons)
     : timers_(timers),
       pages_(pages),
       allowance_(allowance),
       counters_(counters),
-      lines_(lines),
+      lines_(commons.lines),
+      account_(commons.account),
       payoff_(seed),
-      line_policy_(lines),
-      split_policy_(timers, pages, counters, seed),
+      line_policy_(commons.lines),
+      split_policy_(timers, pages, commons, counters, seed),
       fetch_more_(timers, [this] { fetch_guesses(); }) {}
 
+bool ScoutPolicy::would_split() const {
+  const bool may_run_blind = lines_.sink != nullptr && lines_.blind_runs_pay;
+  return split_policy_.may_start() && !may_run_blind &&
+         (line_policy_.lead() == 0 || account_.sites()[0] != 0);
+}
+
 std::optional<Command> ScoutPolicy::splits_at(uint64_t address) {
-  if (lines_.sink != nullptr || !split_policy_.starts(address)) {
-    return std::nullopt;
-  }
+  if (!would_split() || !split_policy_.starts(address)) return std::nullopt;
   ++counters_.runs;
   running_ = false;
   guesses_.clear();
@@ -36,7 +41,8 @@ std::optional<Command> ScoutPolicy::splits_at(uint64_t address) {
   command_ = {.kind = Command::Kind::split,
               .run = command_.run + 1,
               .depth = 2 * allowance_.depth,
-              .fault_address = address};
+              .fault_address = address,
+              .sites = account_.sites()};
   return command_;
 }
 
@@ -44,7 +50,9 @@ std::optional<Command> ScoutPolicy::splits_at(uint64_t address) {
 // has shows how far the thread has come.
 std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
   ++stalls_;
-  if (lines_.sink != nullptr) split_policy_.end();
+  const auto spared = static_cast<double>(foreseen_ - std::exchange(foreseen_at_stall_, foreseen_));
+  split_policy_.stalled(stall, spared * payoff_.accuracy());
+  if (lines_.sink != nullptr && lines_.blind_runs_pay) split_policy_.end();
   if (split_policy_.is_running()) {
     if (!split_policy_.tells(stall)) return std::nullopt;
     return Command{.kind = Command::Kind::stalled,
@@ -52,7 +60,6 @@ std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
                    .depth = 2 * allowance_.depth,
                    .fault_address = stall.address};
   }
-  split_policy_.rest();
   if (command_.kind == Command::Kind::split) {
     command_ = {.run = command_.run + 1};
     return Command{.kind = Command::Kind::rest};
@@ -138,7 +145,7 @@ void ScoutPolicy::reported(const Report& report, std::span<const Sighting> sight
   counters_.scout_time += busy;
   if (command_.kind == Command::Kind::split) {
     if (report.run == command_.run && split_policy_.is_running()) {
-      foreseen_ += split_policy_.reported(report, sightings);
+      foreseen_ += split_policy_.reported(report, sightings, allowance_.load);
     }
     return;
   }

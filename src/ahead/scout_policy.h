@@ -37,10 +37,12 @@ struct Allowance {
 class ScoutPolicy {
  public:
   ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allowance, Counters& counters,
-              uint64_t seed, const Lines& lines = kNoLines);
+              uint64_t seed, Commons& commons);
 
   /// The command for a run that splits, if one starts at this fault. The thread is then held.
   std::optional<Command> splits_at(uint64_t address);
+  /// Whether one would start at the next.
+  bool would_split() const;
   const SplitPolicy& split() const { return split_policy_; }
 
   /// Returns the command for the scout, if any.
@@ -62,8 +64,6 @@ class ScoutPolicy {
     uint64_t deadline;
   };
 
-  static inline const Lines kNoLines;
-
   uint32_t lead() const;
   size_t horizon() const;
   Command command_at_probe(const Stall& stall);
@@ -79,6 +79,7 @@ class ScoutPolicy {
   const Allowance& allowance_;
   Counters& counters_;
   const Lines& lines_;
+  const SplitAccount& account_;
   Payoff payoff_;
   LineScoutPolicy line_policy_;
   SplitPolicy split_policy_;
@@ -100,6 +101,7 @@ class ScoutPolicy {
   uint64_t stalls_ = 0;
   /// Pages and lines that have come on its word.
   uint64_t foreseen_ = 0;
+  uint64_t foreseen_at_stall_ = 0;
   Timer fetch_more_;
   Lifetime lifetime_;
 };

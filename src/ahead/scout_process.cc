@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "agent/protocol.h"
 #include "ahead/launcher.h"
 
 namespace pagelend::ahead {
@@ -35,10 +36,11 @@ void ScoutProcess::send(const Command& command) const {
   ::send(socket_.get(), &command, sizeof command, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
-bool ScoutProcess::send(std::span<const PatchedLoad> loads) const {
+bool ScoutProcess::send(std::span<const PatchedLoad> loads, int window) const {
   Patches patches{.count = std::min(loads.size(), Patches::kMaxLoads)};
   std::copy_n(loads.begin(), patches.count, patches.loads.begin());
-  return ::send(socket_.get(), &patches, sizeof patches, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
+  job::Datagram datagram(patches, nullptr, 0);
+  return sendmsg(socket_.get(), datagram.to_send(window), MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
 }
 
 void ScoutProcess::receive() {

@@ -27,7 +27,7 @@ class ScoutProcess {
   /// Never blocks. A scout that is not reading loses the command.
   void send(const Command& command) const;
   /// False if it was lost. Loads beyond the most that a scout takes are left out.
-  bool send(std::span<const PatchedLoad> loads) const;
+  bool send(std::span<const PatchedLoad> loads, int window) const;
 
  private:
   void receive();

@@ -1,64 +1,64 @@
 #include "ahead/split_policy.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace pagelend::ahead {
 namespace {
 
-/// The work, and the waiting for a core, that naming a page in time is worth. A thread goes no
-/// faster than its scout, and foreseen pages are evicted more freely, so it is half of a wait.
-constexpr Duration kWorthOfPage = 100us;
-/// What one in vain costs the node.
-constexpr Duration kCostOfPage = 50us;
+/// A survey that takes longer goes on beside its thread, with what it has copied by then.
+constexpr Duration kLongestHold = 25ms;
+/// What a survey, and a page that is named in vain, cost the node.
 constexpr Duration kCostOfStart = 1ms;
-constexpr Duration kCostOfFailure = 15ms;
-/// This part of a hold is taken for lost. The rest is waits that the thread would have had.
-constexpr int kHoldDivisor = 6;
-constexpr Duration kTrialCredit = 250ms;
-constexpr Duration kMaxCredit = 2s;
-constexpr uint64_t kMinPause = 32768;
-constexpr uint64_t kMaxPause = 64 * kMinPause;
-/// A thread is held for no longer than this, nor for longer than that after the scout's last word.
-constexpr Duration kLongestHold = 3s;
-constexpr Duration kLongestSilence = 100ms;
+constexpr Duration kCostOfPage = 20us;
+/// A run ends when it has lost this much since it was at its best.
+constexpr Duration kMostLoss = 150ms;
+/// Up to this load, a scout's time is worth only this part of its thread's. With no core to spare
+/// it is worth that part, on top of what the thread's own pace shows.
+constexpr double kLightLoad = 0.75;
+constexpr double kWorthOfIdleCore = 1.0 / 6;
+constexpr double kWorthOfBusyCore = 0.5;
+constexpr double kWaitLeftUnderWay = 0.5;
+/// A thread that shows no sign for longer than this is taken to be at other work.
+constexpr Duration kLongestGap = 10ms;
 constexpr Duration kTellingInterval = 300us;
 
 }  // namespace
 
-SplitPolicy::SplitPolicy(Timers& timers, JobPages& pages, Counters& counters, uint64_t thread)
+SplitPolicy::SplitPolicy(Timers& timers, JobPages& pages, Commons& commons, Counters& counters,
+                         uint64_t thread)
     : timers_(timers),
       pages_(pages),
+      commons_(commons),
       counters_(counters),
       mark_((thread << 2U | 2U) & kMarkBits),
-      deadline_(timers,
-                [this] {
-                  earn(-kLongestSilence);
-                  end();
-                }),
-      credit_(kTrialCredit),
-      next_pause_(kMinPause) {}
+      deadline_(timers, [this] { release(); }) {}
 
+// The hold is paid for in advance, so that many threads do not all fail at once.
 bool SplitPolicy::starts(uint64_t address) {
-  // A thread that has been woken has spoiled the survey.
-  if (held_) end();
-  if (is_running_ || is_resting()) return false;
   // The thread repeats the fault at which it was held.
   if (std::exchange(last_start_, address) == address) return false;
+  commons_.account.earn(-kCostOfStart - kLongestHold);
   held_ = address;
-  earn(-kCostOfStart);
   is_running_ = true;
-  named_ = 0;
-  started_ = timers_.now();
-  deadline_.start_in(kLongestSilence);
+  followed_ = named_ = 0;
+  by_pace_ = by_waits_ = most_saved_ = {};
+  started_ = last_event_ = timers_.now();
+  deadline_.start_in(kLongestHold);
   return true;
 }
 
-void SplitPolicy::rest() {
-  if (credit_ <= Duration::zero()) {
-    credit_ = kTrialCredit;
-    pause_ = std::exchange(next_pause_, std::min(4 * next_pause_, kMaxPause));
+Duration SplitPolicy::take_elapsed() {
+  return std::min(timers_.now() - std::exchange(last_event_, timers_.now()), kLongestGap);
+}
+
+void SplitPolicy::stalled(const Stall& stall, double spared) {
+  const int unforeseen = stall.under_way ? 0 : 1;
+  if (!is_running_) {
+    return commons_.account.passed_without(spared + unforeseen, take_elapsed(), stall.under_way);
   }
-  if (pause_ > 0) --pause_;
+  release();
+  earn(unforeseen, stall.under_way ? -kWaitLeftUnderWay : 0, {});
 }
 
 bool SplitPolicy::tells(const Stall& stall) {
@@ -67,39 +67,50 @@ bool SplitPolicy::tells(const Stall& stall) {
   return true;
 }
 
-uint32_t SplitPolicy::reported(const Report& report, std::span<const Sighting> sightings) {
-  hints_.clear();
-  uint32_t missing = 0;
-  for (const Sighting sighting : sightings) {
-    hints_.push_back(sighting.address / kSmallPageBytes * kSmallPageBytes +
-                     sighting.missing * mark_ + sighting.written);
-    missing += sighting.missing;
-  }
-  pages_.foresee(hints_);
-  named_ += missing;
-  counters_.prefetched += missing;
+uint32_t SplitPolicy::reported(const Report& report, std::span<const Sighting> sightings,
+                               double load) {
+  const uint32_t missing = pass_on(sightings);
+  if (report.surveys == 0) named_ += missing;
   const uint32_t followed = std::min(report.followed, named_);
   named_ -= followed;
   counters_.followed += followed;
+  commons_.account.followed(report.sites, followed_ += followed);
+
+  const double crowding = std::max(load - kLightLoad, 0.0) / (1 - kLightLoad);
+  const double worth = std::lerp(kWorthOfIdleCore, kWorthOfBusyCore, crowding);
+  const Duration work(static_cast<int64_t>(report.busy_ns * worth));
   // The thread would have waited for a survey's pages too.
-  const Duration work = Duration(report.busy_ns) + Duration(report.delayed_ns);
-  if (held_) {
-    survey_cost_ += work + (report.ended != 0 ? kCostOfFailure : Duration::zero());
-  } else {
-    earn(followed * (kWorthOfPage + kCostOfPage) - missing * kCostOfPage - work);
-  }
+  earn(held_ ? missing : followed, followed, work);
   if (report.surveys == 0) release();
-  if (held_) deadline_.start_in(kLongestSilence);
-  if (report.ended == Report::kNoCall) credit_ -= kTrialCredit;
-  if (report.ended != 0 || credit_ < -kTrialCredit / 2 || survey_cost_ > 2 * kTrialCredit ||
-      (held_ && timers_.now() - started_ > kLongestHold)) {
-    end();
-  }
+  if (report.ended != 0) end();
   return followed;
 }
 
+uint32_t SplitPolicy::pass_on(std::span<const Sighting> sightings) {
+  hints_.clear();
+  lines_.clear();
+  uint32_t pages = 0;
+  for (const Sighting sighting : sightings) {
+    if (sighting.line != 0) {
+      lines_.push_back(sighting.address);
+      continue;
+    }
+    hints_.push_back(sighting.address / kSmallPageBytes * kSmallPageBytes +
+                     sighting.missing * mark_ + sighting.written);
+    pages += sighting.missing;
+  }
+  if (!hints_.empty()) pages_.foresee(hints_);
+  counters_.prefetched += pages;
+  if (JobLines* sink = commons_.lines.sink; sink != nullptr && !lines_.empty()) {
+    counters_.lines += sink->want_exactly(lines_);
+  }
+  return pages + lines_.size();
+}
+
+// A survey that leads nowhere forfeits its payment, even if it has kept up with its thread.
 void SplitPolicy::end() {
-  is_running_ = false;
+  if (!std::exchange(is_running_, false)) return;
+  commons_.account.earn((followed_ > 0 ? kLongestHold : 0ms) - named_ * kCostOfPage);
   release();
 }
 
@@ -107,15 +118,19 @@ void SplitPolicy::release() {
   if (!held_) return;
   deadline_.cancel();
   counters_.held_us += (timers_.now() - started_) / 1us;
-  // A survey starts without the vector registers, so one that fails proves little.
-  survey_cost_ += (timers_.now() - started_) / kHoldDivisor;
-  earn(-std::min(std::exchange(survey_cost_, {}), kTrialCredit / 2));
+  commons_.held(timers_.now() - started_);
   pages_.wake(*std::exchange(held_, std::nullopt));
 }
 
-void SplitPolicy::earn(Duration amount) {
-  credit_ = std::min(credit_ + amount, kMaxCredit);
-  if (credit_ == kMaxCredit) next_pause_ = kMinPause;
+void SplitPolicy::earn(double passed, double spared, Duration cost) {
+  SplitAccount& account = commons_.account;
+  const Duration before = std::min(by_pace_, by_waits_);
+  by_pace_ += account.time_without(passed) - take_elapsed() - cost;
+  by_waits_ += account.time_without(spared) - cost;
+  const Duration saved = std::min(by_pace_, by_waits_);
+  account.earn(saved - before);
+  most_saved_ = std::max(most_saved_, saved);
+  if (saved < most_saved_ - kMostLoss) end();
 }
 
 }  // namespace pagelend::ahead

@@ -4,33 +4,44 @@
 
 #include "ahead/counters.h"
 #include "ahead/job_pages.h"
-#include "ahead/messages.h"
+#include "ahead/line_scout_policy.h"
+#include "ahead/split_account.h"
 #include "core/base/timers.h"
 
 namespace pagelend::ahead {
 
-/// Decides when one thread's scout makes a run that splits at a call, and passes on the pages that
-/// it names. The thread's fault stays unanswered during the survey, which costs it time. So an
-/// account is kept, and while that is empty the scout is left to other runs. Does no I/O.
+/// What the scouts of one process share.
+struct Commons {
+  Lines lines;
+  SplitAccount account;
+  /// Hears for how long a fault has been left unanswered.
+  std::function<void(Duration)> held = [](Duration) {};
+};
+
+/// Directs one thread's runs that split at a call, and passes on the pages and lines that they
+/// name. It ends a run that costs the thread more time than it saves. Does no I/O.
 class SplitPolicy {
  public:
-  SplitPolicy(Timers& timers, JobPages& pages, Counters& counters, uint64_t thread);
+  SplitPolicy(Timers& timers, JobPages& pages, Commons& commons, Counters& counters,
+              uint64_t thread);
   SplitPolicy(const SplitPolicy&) = delete;
   SplitPolicy& operator=(const SplitPolicy&) = delete;
-  ~SplitPolicy() { release(); }
+  ~SplitPolicy() { end(); }
 
-  /// Call it for a fault at which a run could start. True if one does. The thread is then held.
+  bool may_start() const { return !is_running_ && commons_.account.affords_survey(); }
+  /// Call it for a fault at which a run may start. True if one does. The thread is then held.
   bool starts(uint64_t address);
-  /// Call it for each stall while there is no run.
-  void rest();
   bool is_running() const { return is_running_; }
-  bool is_resting() const { return pause_ > 0 || credit_ <= Duration::zero(); }
   bool holds() const { return held_.has_value(); }
+
+  /// Call it for each stall. Runs of other kinds have `spared` the thread this many since the last.
+  void stalled(const Stall& stall, double spared);
   /// Whether the scout should hear of this stall during the run.
   bool tells(const Stall& stall);
 
-  /// Returns how many more of the named pages the thread has passed.
-  uint32_t reported(const Report& report, std::span<const Sighting> sightings);
+  /// `load` is the share of cores that are busy. Returns how many more of the named pages and lines
+  /// the thread has passed.
+  uint32_t reported(const Report& report, std::span<const Sighting> sightings, double load);
   /// Ends the run, and lets the thread go on.
   void end();
 
@@ -42,27 +53,35 @@ class SplitPolicy {
   /// In the hint for a missing page, these say whose it is.
   static constexpr uint64_t kMarkBits = kSmallPageBytes - 2;
 
+  /// Returns how many are missing.
+  uint32_t pass_on(std::span<const Sighting> sightings);
+  Duration take_elapsed();
   void release();
-  void earn(Duration amount);
+  /// The thread has passed this many more misses, of which it was spared so many waits.
+  void earn(double passed, double spared, Duration cost);
 
   Timers& timers_;
   JobPages& pages_;
+  Commons& commons_;
   Counters& counters_;
   uint64_t mark_;
   bool is_running_ = false;
   Time started_{};
   Time last_told_{};
+  Time last_event_{};
   /// The address of the fault that is unanswered.
   std::optional<uint64_t> held_;
   uint64_t last_start_ = 0;
   Timer deadline_;
   uint32_t named_ = 0;
-  Duration survey_cost_{};
-  Duration credit_;
-  /// Stalls to pass before the next trial, and how many the next failure will cost.
-  uint64_t pause_ = 0;
-  uint64_t next_pause_;
+  uint64_t followed_ = 0;
+  /// The time that the run has saved, by its thread's pace and by the waits that it has spared. The
+  /// lesser counts, since the program's phases change the pace too.
+  Duration by_pace_{};
+  Duration by_waits_{};
+  Duration most_saved_{};
   std::vector<uint64_t> hints_;
+  std::vector<uint64_t> lines_;
 };
 
 }  // namespace pagelend::ahead

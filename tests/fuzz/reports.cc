@@ -47,8 +47,9 @@ void run(Input& input) {
   Pages pages;
   const Allowance allowance;
   Counters counters;
+  Commons commons;
   std::optional<ScoutPolicy> policy(std::in_place, timers, pages, allowance, counters,
-                                    input.number());
+                                    input.number(), commons);
   for (uint32_t run = 0; !input.empty(); timers.fire_due()) {
     switch (input.below(5)) {
       case 0: {

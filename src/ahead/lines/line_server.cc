@@ -68,7 +68,7 @@ LineServer::Counts LineServer::take_counts() {
   return std::exchange(counts_, {});
 }
 
-size_t LineServer::want(std::span<const uint64_t> probes) {
+size_t LineServer::want(std::span<const uint64_t> probes, bool is_exact) {
   using enum Asked::State;
   std::array<uint64_t, 64> absent;  // NOLINT(*-member-init): it is filled before it is read.
   size_t lacking = 0;
@@ -86,7 +86,8 @@ size_t LineServer::want(std::span<const uint64_t> probes) {
       const Asked::State state = ask(probe, false).state;
       if (state == refused) hooks_.prefetch(probe, 1);
       if (state == refused || state == fetching) ++lacking;
-      if (state != refused && (state != fetching || !promotes(probe))) ask_beyond(probe, false);
+      if (state == refused || (state == fetching && promotes(probe))) continue;
+      if (!is_exact) ask_beyond(probe, false);
     }
   }
   serve_seats();
@@ -256,6 +257,13 @@ void LineServer::give_up(const Waiter& waiter) {
   std::erase_if(disappointed_, [&](const Waiter& other) { return other.seat == waiter.seat; });
   disappointed_.push_back(waiter);
   wake(waiter.seat);
+}
+
+void LineServer::dismiss(pid_t thread) {
+  const auto waiter = std::ranges::find(waiters_, thread, &Waiter::thread);
+  if (waiter == waiters_.end()) return;
+  wake(waiter->seat);
+  waiters_.erase(waiter);
 }
 
 std::optional<Time> LineServer::take_lost_wait(pid_t thread, uint64_t address) {

@@ -53,7 +53,10 @@ class LineServer final : public ahead::JobLines {
   /// Frees the seats of threads that may have ended.
   void free_seats();
 
-  size_t want(std::span<const uint64_t> probes) override;
+  size_t want(std::span<const uint64_t> probes) override { return want(probes, false); }
+  size_t want_exactly(std::span<const uint64_t> probes) override { return want(probes, true); }
+  void dismiss(pid_t thread) override;
+  int window_fd() const override { return window_.window_fd(); }
   bool lacks(uint64_t probe) override;
   size_t capacity() const override { return window_.lines(); }
 
@@ -83,6 +86,7 @@ class LineServer final : public ahead::JobLines {
     uint32_t steps = 0;
   };
 
+  size_t want(std::span<const uint64_t> probes, bool is_exact);
   Asked ask(uint64_t address, bool urgent);
   void ask_beyond(uint64_t address, bool urgent);
   /// These say whether they have asked for the page of a line that is being fetched. The second is

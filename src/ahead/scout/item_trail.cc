@@ -19,6 +19,7 @@ uint32_t tag_of(uint64_t hash) { return hash >> 32U | 1U; }
 }  // namespace
 
 uint32_t ItemTrail::next_item() {
+  if (items_ == 0) stalls_of_survey_ = stalls_;
   pages_[++items_ % kMaxLead] = 0;
   return items_;
 }
@@ -85,7 +86,8 @@ bool ItemTrail::leads_by_less_than(uint32_t pages) const {
 }
 
 bool ItemTrail::is_lost() const {
-  return stalls_ - known_stall_ > kMostStrays + kMostStrayItems * (named_ / (items_ + 1));
+  const uint32_t strays = stalls_ - std::max(known_stall_, stalls_of_survey_);
+  return items_ > 0 && strays > kMostStrays + kMostStrayItems * (named_ / (items_ + 1));
 }
 
 }  // namespace pagelend::ahead

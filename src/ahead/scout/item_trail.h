@@ -56,6 +56,7 @@ class ItemTrail {
   uint32_t passed_ = 0;
   uint32_t followed_ = 0;
   uint32_t stalls_ = 0;
+  uint32_t stalls_of_survey_ = 0;
   /// The latest that was on the trail.
   uint32_t known_stall_ = 0;
   /// Pages that have been named since then, or since one was held back.

@@ -44,7 +44,7 @@ Machine::Machine(const JobMemory& job, std::function<void(Sighting)> sighted, si
       state_(code_.state()),
       memory_(job, state_.lines, data_bytes,
               [this, sighted = std::move(sighted)](Sighting sighting) {
-                if (sighting.written == 0) state_.fuel -= kFuelForCopy;
+                if (sighting.written == 0 && sighting.line == 0) state_.fuel -= kFuelForCopy;
                 const bool is_made_up = sighting.missing != 0 && memory_.lacking() == 0;
                 if (is_made_up) detours_.read_zeros();
                 sighted(sighting);
@@ -159,7 +159,10 @@ Machine::Status Machine::serve_exit() {
     case ExitKind::read:
     case ExitKind::write: {
       uint64_t& pointer = registers.general[exit.operand];
-      const std::byte* copy = memory_.access(pointer, exit.size, exit.kind == ExitKind::write);
+      const std::byte* copy =
+          memory_.waits() && lines_.serves(registers.rip, pointer)
+              ? memory_.access_lines(lines_, pointer, exit.size)
+              : memory_.access(pointer, exit.size, exit.kind == ExitKind::write);
       if (copy == nullptr) return lacks_memory();
       pointer = reinterpret_cast<uint64_t>(copy);
       return Status::running;

@@ -4,6 +4,7 @@
 
 #include "ahead/scout/code_buffer.h"
 #include "ahead/scout/detours.h"
+#include "ahead/scout/line_view.h"
 #include "ahead/scout/shadow_memory.h"
 #include "ahead/scout/stand_ins.h"
 
@@ -61,6 +62,8 @@ class Machine {
   const Registers& registers() const { return state_.registers; }
   const ProbeLog& probes() const { return state_.probes; }
   ShadowMemory& memory() { return memory_; }
+  /// In a run that waits, patched loads read absent memory from here, and park for a line.
+  LineView& lines() { return lines_; }
 
  private:
   void forget_code();
@@ -76,6 +79,7 @@ class Machine {
   CodeBuffer code_;
   MachineState& state_;
   Detours detours_;
+  LineView lines_;
   ShadowMemory memory_;
   StandIns stand_ins_{memory_};
   /// Those that are not running.

@@ -49,12 +49,15 @@ void enter_sandbox(int socket, std::initializer_list<int> files) {
   };
   for (const int file : files) allow_if(SCMP_SYS(pread64), 0, file);
   allow_if(SCMP_SYS(recvfrom), 0, socket);
+  allow_if(SCMP_SYS(recvmsg), 0, socket);
+  allow_if(SCMP_SYS(mmap), 2, PROT_READ);
   allow_if(SCMP_SYS(sendto), 0, socket);
   allow_if(SCMP_SYS(mmap), 3, MAP_PRIVATE | MAP_ANONYMOUS);
   allow_if(SCMP_SYS(clock_gettime), 0, CLOCK_MONOTONIC);
   allow_if(SCMP_SYS(clock_gettime), 0, CLOCK_THREAD_CPUTIME_ID);
   allow_if(SCMP_SYS(arch_prctl), 0, ARCH_SET_GS);
-  for (const int call : {SCMP_SYS(ppoll), SCMP_SYS(brk), SCMP_SYS(munmap), SCMP_SYS(exit_group)}) {
+  for (const int call :
+       {SCMP_SYS(ppoll), SCMP_SYS(close), SCMP_SYS(brk), SCMP_SYS(munmap), SCMP_SYS(exit_group)}) {
     must_filter(seccomp_rule_add_array(filter.get(), SCMP_ACT_ALLOW, call, 0, nullptr));
   }
   must_filter(seccomp_load(filter.get()));

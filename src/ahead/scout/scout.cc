@@ -1,10 +1,12 @@
 #include "ahead/scout/scout.h"
 
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 
+#include "agent/protocol.h"
 #include "ahead/scout/job_thread.h"
 
 namespace pagelend::ahead {
@@ -55,10 +57,10 @@ bool Scout::take_orders() {
   static thread_local Patches patches;
   Command command;
   while (true) {
-    const ssize_t size = recv(socket_, &patches, sizeof patches, splits_ ? MSG_DONTWAIT : 0);
+    job::Datagram datagram(patches, nullptr, 0);
+    const ssize_t size = recvmsg(socket_, datagram.to_receive(), splits_ ? MSG_DONTWAIT : 0);
     if (size == sizeof patches) {
-      machine_.set_patched({patches.loads.data(), patches.count});
-      barren_ = kMaxBarrenSlices;
+      use_lines(patches, Fd(datagram.received_fd()));
     } else if (size == sizeof command) {
       std::memcpy(static_cast<void*>(&command), &patches, sizeof command);
       obey(command);
@@ -66,6 +68,20 @@ bool Scout::take_orders() {
       return size < 0 && errno == EAGAIN;
     }
   }
+}
+
+void Scout::use_lines(const Patches& patches, const Fd& window) {
+  constexpr size_t kBytes = sizeof(lines::Window);
+  void* mapped = mmap(nullptr, kBytes, PROT_READ, MAP_SHARED, window.get(), 0);
+  window_.reset();
+  if (mapped != MAP_FAILED) {
+    window_.reset(static_cast<lines::Window*>(mapped), [](void* start) { munmap(start, kBytes); });
+  }
+  const std::span loads(patches.loads.data(), patches.count);
+  machine_.lines().use(window_.get(), loads);
+  machine_.set_patched(loads);
+  split_.abandon();
+  barren_ = kMaxBarrenSlices;
 }
 
 void Scout::obey(const Command& command) {
@@ -94,7 +110,7 @@ void Scout::start_split(const Command& command) {
   barren_ = kMaxBarrenSlices;
   seen_.fill({});
   machine_.set_blind(false);
-  if (const auto registers = standing_thread(command)) split_.start(*registers);
+  if (const auto registers = standing_thread(command)) split_.start(*registers, command.sites);
 }
 
 // Works until a report is due, or waits for a page or a command.
@@ -201,6 +217,9 @@ Sighting& Scout::seen(uint64_t page) { return seen_[page / kSmallPageBytes % see
 
 void Scout::sight(Sighting sighting) {
   if (!split_.sighted(sighting)) return;
+  // Few pages leave a process that reads lines.
+  if (splits_ && window_ && sighting.missing == 0) return;
+  if (sighting.line != 0) return add_to_report(sighting);
   sighting.address -= sighting.address % kSmallPageBytes;
   Sighting& earlier = seen(sighting.address);
   if (earlier.address != sighting.address || (splits_ && sighting.missing != 0)) {
@@ -230,9 +249,9 @@ void Scout::send_report(bool paused) {
   report_.ended = has_ended() ? 1 : 0;
   report_.surveys = split_.phase() == SplitRun::Phase::surveys ? 1 : 0;
   if (splits_) {
-    const uint32_t why = split_.phase() == SplitRun::Phase::found_no_call ? Report::kNoCall : 1;
-    report_.ended = split_.is_running() ? 0 : why;
+    report_.ended = split_.is_running() ? 0 : 1;
     report_.followed = split_.take_followed();
+    report_.sites = split_.sites();
   }
   const uint32_t finds = found_ - std::exchange(report_.found, found_);
   const Duration work = work_so_far();

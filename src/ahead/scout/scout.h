@@ -21,6 +21,7 @@ class Scout {
  private:
   /// False if the socket has closed.
   bool take_orders();
+  void use_lines(const Patches& patches, const Fd& window);
   void obey(const Command& command);
   void start_split(const Command& command);
   void run_split();
@@ -43,6 +44,7 @@ class Scout {
   const Fd& maps_;
   const FaultSampler& sampler_;
   Machine machine_;
+  std::shared_ptr<const lines::Window> window_;
   SplitRun split_{machine_};
   /// The daemon has not heard that the run that splits has ended.
   bool splits_ = false;

@@ -39,6 +39,26 @@ std::byte* ShadowMemory::access(uint64_t address, size_t size, bool write) {
   return copy == nullptr ? nullptr : copy + (address - start);
 }
 
+std::byte* ShadowMemory::access_lines(const LineView& view, uint64_t address, size_t size) {
+  write_back_joined();
+  for (size_t done = 0, part = 0; done < size; done += part) {
+    lacking_ = address + done;
+    part = std::min(size - done, lines::kLineBytes - lacking_ % lines::kLineBytes);
+    const std::byte* line = view.find(lacking_);
+    if (line != nullptr) {
+      std::copy_n(line + lacking_ % lines::kLineBytes, part, &joined_[done]);
+    } else if (view.has_come(lacking_) && view.find(lacking_) == nullptr) {
+      return access(address, size, false);
+    } else {
+      report({.address = lacking_, .missing = 1, .line = 1});
+      return nullptr;
+    }
+  }
+  lacking_ = 0;
+  report({.address = address, .line = 1});
+  return joined_.data();
+}
+
 std::byte* ShadowMemory::read(uint64_t address) {
   const uint64_t start = line_of(address);
   if (const Line* own = strand_ == 0 ? nullptr : find(start, strand_)) {

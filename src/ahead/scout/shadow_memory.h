@@ -6,6 +6,7 @@
 
 #include "ahead/messages.h"
 #include "ahead/scout/job_memory.h"
+#include "ahead/scout/line_view.h"
 #include "ahead/scout/machine_state.h"
 #include "ahead/scout/stacks.h"
 
@@ -29,6 +30,8 @@ class ShadowMemory {
   /// Where these bytes are, until the next call. `size` is at most a line. Null if the strand must
   /// wait for `lacking`, or if that is 0 and the strand cannot go on.
   std::byte* access(uint64_t address, size_t size, bool write);
+  /// The same for bytes that the view serves. What is written there is lost.
+  std::byte* access_lines(const LineView& view, uint64_t address, size_t size);
   bool waits() const { return waits_; }
   uint64_t lacking() const { return lacking_; }
   /// False if `access` has failed. It may then have copied a part.

@@ -1,5 +1,7 @@
 #include "ahead/scout/split_run.h"
 
+#include <ranges>
+
 namespace pagelend::ahead {
 namespace {
 
@@ -26,11 +28,11 @@ SplitRun::SplitRun(Machine& machine)
       strands_(std::min(1 + machine.memory().bytes() / kBytesForPhantom, kMaxStrands)) {}
 
 // The first item may be inexact, since the vector registers are unknown.
-void SplitRun::start(const Registers& registers) {
+void SplitRun::start(const Registers& registers, const SplitSites& known) {
   machine_.start(registers, true);
   machine_.watch(0);
-  survey_.start();
-  trail_.reset();
+  survey_.start(known);
+  trail_ = std::make_unique<ItemTrail>();
   std::ranges::fill(strands_, Strand{});
   strands_[0].is_live = true;
   running_ = phantoms_ = leaders_misses_ = taken_ = 0;
@@ -39,6 +41,13 @@ void SplitRun::start(const Registers& registers) {
 
 void SplitRun::end() {
   if (std::exchange(phase_, Phase::ended) == Phase::leads) survey_.judge(trail_->was_followed());
+}
+
+SplitSites SplitRun::sites() const {
+  SplitSites sites{};
+  std::ranges::transform(survey_.chosen() | std::views::take(sites.size()), sites.begin(),
+                         &ItemCall::site);
+  return sites;
 }
 
 uint32_t SplitRun::take_followed() {
@@ -63,13 +72,18 @@ std::optional<Time> SplitRun::step(Time now) {
   }
   if (chosen == nullptr) return next;
   running_ = chosen - strands_.data();
-  if (chosen->lacking == 0 || has_come(*chosen, now)) run(now);
+  if (running_ != 0 && chosen->item <= trail_->reached()) {
+    end_strand(running_);
+  } else if (chosen->lacking == 0 || has_come(*chosen, now)) {
+    run(now);
+  }
   return std::nullopt;
 }
 
 // The first look is timed so that about one in five is in vain.
 bool SplitRun::has_come(Strand& strand, Time now) {
-  const bool has_come = machine_.memory().has_come(strand.lacking);
+  const bool has_come = strand.lacks_line ? machine_.lines().has_come(strand.lacking)
+                                          : machine_.memory().has_come(strand.lacking);
   if (strand.looks++ == 0) {
     usual_wait_ += has_come ? -usual_wait_ / 128 : usual_wait_ / 32;
     usual_wait_ = std::clamp(usual_wait_, kLeastWait, kLongestWait / 20);
@@ -124,7 +138,6 @@ void SplitRun::survey(Status status) {
     const uint64_t site = machine_.return_address();
     if (survey_.has_failed(site)) return;
     if (!survey_.calls(site, registers.general[kRsp])) return machine_.catch_call();
-    trail_ = std::make_unique<ItemTrail>();
     phase_ = Phase::leads;
     machine_.watch(std::ranges::min(survey_.chosen(), {}, &ItemCall::frame).frame);
     lead();
@@ -156,6 +169,7 @@ void SplitRun::end_strand(size_t number) {
 }
 
 bool SplitRun::sighted(Sighting sighting) {
+  if (sighting.missing != 0) strands_[running_].lacks_line = sighting.line != 0;
   if (phase_ != Phase::leads || (sighting.written != 0 && sighting.missing == 0)) return true;
   const bool is_named =
       trail_->used(strands_[running_].item, sighting.address, sighting.missing != 0);
@@ -164,7 +178,7 @@ bool SplitRun::sighted(Sighting sighting) {
 }
 
 void SplitRun::stalled(uint64_t address) {
-  if (phase_ != Phase::leads) return;
+  if (!is_running()) return;
   if (phantoms_ == 0 && !may_lead()) trail_->presume_caught_up();
   trail_->stalled(address);
   if (trail_->is_lost()) end();

@@ -20,9 +20,11 @@ class SplitRun {
 
   explicit SplitRun(Machine& machine);
 
-  /// The thread must stand until the survey is over.
-  void start(const Registers& registers);
+  /// The thread should stand until the survey is over.
+  void start(const Registers& registers, const SplitSites& known = {});
   void end();
+  /// The same, through no fault of the call at which it splits.
+  void abandon() { phase_ = Phase::ended; }
   /// By how many missing pages it may lead the thread.
   void set_depth(uint32_t pages) { depth_ = pages; }
 
@@ -37,6 +39,7 @@ class SplitRun {
 
   Phase phase() const { return phase_; }
   bool is_running() const { return phase_ >= Phase::surveys; }
+  SplitSites sites() const;
   /// How many of its pages the thread has passed since the last call.
   uint32_t take_followed();
 
@@ -50,6 +53,7 @@ class SplitRun {
     uint32_t given_up = 0;
     /// If it is parked: on what, since when, and when and how often it looks for that.
     uint64_t lacking = 0;
+    bool lacks_line = false;
     Time parked_at{};
     Time due{};
     uint32_t looks = 0;

@@ -25,7 +25,12 @@ bool is_near(uint64_t one, uint64_t other, uint64_t distance) {
 
 }  // namespace
 
-void Survey::start() {
+void Survey::start(std::span<const uint64_t> known) {
+  for (const uint64_t site : known) {
+    if (site != 0 && !has_failed(site) && std::ranges::count(chosen_, site, &ItemCall::site) == 0) {
+      chosen_.push_back({site, UINT64_MAX});
+    }
+  }
   counts_.clear();
   caught_.clear();
   open_.reset();

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 namespace pagelend::ahead {
@@ -21,7 +22,8 @@ struct ItemCall {
 class Survey {
  public:
   /// Calls that were chosen before, and have not failed, are taken again on less evidence.
-  void start();
+  /// So are those that return to the `known` sites.
+  void start(std::span<const uint64_t> known);
 
   /// True if the survey is over. This call is then among the chosen, which share a loop.
   bool calls(uint64_t site, uint64_t frame);

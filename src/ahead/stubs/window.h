@@ -93,7 +93,7 @@ struct Patch {
 
 /// The daemon alone can write this. It is a sparse file, of which only the used parts take memory.
 struct Window {
-  static constexpr size_t kMaxPatches = 64;
+  static constexpr size_t kMaxPatches = 128;
 
   std::span<const Patch> known_patches() const { return std::span(patches).first(patch_count); }
 

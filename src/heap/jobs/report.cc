@@ -27,6 +27,8 @@ nlohmann::json buckets_of(const WaitHistogram& waits) {
 
 nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks) {
   const PagingCounters& counters = job.status.counters();
+  const auto foreseen = static_cast<double>(counters.prefetched + job.run_ahead.lines);
+  const auto fetched = static_cast<double>(counters.remote + counters.disk);
   return {
       {"faults", {{"local", counters.local}, {"remote", counters.remote}, {"disk", counters.disk}}},
       {"prefetched", counters.prefetched},
@@ -35,6 +37,7 @@ nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks)
        {{"runs", job.run_ahead.runs},
         {"prefetched", job.run_ahead.prefetched},
         {"followed", job.run_ahead.followed},
+        {"foreseen_share", std::min(foreseen / std::max(fetched, 1.0), 1.0)},
         {"audits", job.run_ahead.audits},
         {"audits_right", job.run_ahead.audits_right},
         {"held_us", job.run_ahead.held_us},

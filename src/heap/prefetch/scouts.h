@@ -2,6 +2,7 @@
 
 #include "ahead/run_ahead.h"
 #include "heap/options/process_options.h"
+#include "heap/paging/job_status.h"
 #include "heap/prefetch/predictor.h"
 
 namespace pagelend::pager {
@@ -10,11 +11,15 @@ namespace pagelend::pager {
 class Scouts final : public ahead::RunAhead, public Predictor {
  public:
   Scouts(ahead::ScoutPool& pool, ProcessHandle process, ahead::JobPages& pages,
-         ahead::Counters& counters, ProcessOptions& options)
+         ahead::Counters& counters, JobStatus& status, ProcessOptions& options)
       : RunAhead(pool, std::move(process), pages, counters,
                  {.is_wanted = [&options] { return options.is_on(Option::scouts); },
                   .may_read_lines = [&options] { return options.is_on(Option::lines); },
-                  .tell = std::bind_front(&ProcessOptions::tell, &options, Option::scouts)}),
+                  .tell = std::bind_front(&ProcessOptions::tell, &options, Option::scouts),
+                  .held =
+                      [&status](Duration wait) {
+                        status.count([wait](PagingCounters& all) { all.waits.add(wait); });
+                      }}),
         options_(options) {}
 
   bool holds(const Miss& miss) override { return splits_at(miss.thread, miss.address); }

@@ -125,8 +125,9 @@ class BlindScoutTest : public testing::Test {
   uint32_t state_ = 1;
   Timers timers_;
   Allowance allowance_;
-  Lines lines_{.sink = &job_};
-  ScoutPolicy policy_{timers_, job_, allowance_, counters_, 1, lines_};
+  Commons commons_{.lines = {.sink = &job_}};
+  Lines& lines_ = commons_.lines;
+  ScoutPolicy policy_{timers_, job_, allowance_, counters_, 1, commons_};
   Fd socket_;
   std::jthread scout_;
 };

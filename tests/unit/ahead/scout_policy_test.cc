@@ -74,7 +74,9 @@ class ScoutPolicyTest : public testing::Test {
   FakePages pages_;
   Allowance allowance_;
   Counters counters_;
-  std::optional<ScoutPolicy> policy_{std::in_place, timers_, pages_, allowance_, counters_, 1};
+  Commons commons_;
+  std::optional<ScoutPolicy> policy_{std::in_place, timers_, pages_,  allowance_,
+                                     counters_,     1,       commons_};
   uint64_t next_ = 0;
   /// The scout waits for a core this many times as long as it works.
   int delay_ = 0;
