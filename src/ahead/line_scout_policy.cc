@@ -9,7 +9,6 @@ namespace {
 /// Blind runs go on if, over this many stalls, they have saved a few for each.
 constexpr uint32_t kTrialStalls = 128;
 constexpr double kLeastSavedForStall = 2;
-constexpr double kAmplySavedForStall = 8;
 constexpr Duration kWorthOfStall = 200us;
 /// A trial ends early if it has cost this much more than it has saved, which is enough for a new
 /// scout to translate a loop. A scout that goes astray spends most of a millisecond on each stall.
@@ -25,6 +24,12 @@ constexpr uint32_t kLeadDivisor = 16;
 constexpr double kMemory = 4096;
 
 }  // namespace
+
+bool LineScoutPolicy::notices_loads() {
+  if (std::exchange(loads_, lines_.loads.size()) == lines_.loads.size()) return false;
+  pause_ = 0;
+  return true;
+}
 
 bool LineScoutPolicy::stalled_at_probe(const Stall& stall) {
   const auto covers = [&](const PatchedLoad& load) { return load.covers(stall.address); };
@@ -72,7 +77,6 @@ size_t LineScoutPolicy::named(std::span<const Sighting> probes) {
 void LineScoutPolicy::followed(uint32_t probes) {
   probes = std::min(probes, kMaxProbeLead);
   saved_ += lacking_ * probes;
-  lines_.blind_runs_pay |= saved_ >= kTrialStalls * kAmplySavedForStall;
   earned_lead_ = std::min(earned_lead_ + 2 * probes, kMaxProbeLead);
 }
 

@@ -16,8 +16,6 @@ struct Lines {
   /// Counts the changes to `loads`.
   uint32_t version = 0;
   size_t scouts = 0;
-  /// Runs that split would then only be slower.
-  bool blind_runs_pay = false;
 };
 
 /// Decides whether one thread's scout runs blind, and passes on the probes that it then names. A
@@ -25,7 +23,11 @@ struct Lines {
 /// later addresses depend on that data. Does no I/O.
 class LineScoutPolicy {
  public:
-  explicit LineScoutPolicy(Lines& lines) : lines_(lines) {}
+  explicit LineScoutPolicy(const Lines& lines) : lines_(lines) {}
+
+  /// Whether more or fewer loads are patched than at the last call. Blind runs then get a new
+  /// trial.
+  bool notices_loads();
 
   /// Call it for each stall. True if a blind scout should have foreseen this one.
   bool stalled_at_probe(const Stall& stall);
@@ -44,7 +46,8 @@ class LineScoutPolicy {
  private:
   static constexpr uint32_t kMinLead = 16;
 
-  Lines& lines_;
+  const Lines& lines_;
+  size_t loads_ = 0;
   std::vector<uint64_t> wanted_;
   size_t since_held_back_ = 0;
   /// The share of recent probes that lacked their line.

@@ -124,7 +124,6 @@ void RunAhead::offer_again() {
 bool RunAhead::splits_at(pid_t thread, uint64_t address) {
   const auto found = threads_.find(thread);
   if (found == threads_.end() || !found->second.escort || !hooks_.is_wanted()) return false;
-  if (commons_.lines.sink == nullptr && hooks_.may_read_lines()) return false;
   ++found->second.stalls;
   return found->second.escort->splits_at(address);
 }
@@ -145,6 +144,7 @@ void RunAhead::stalled(pid_t thread, const Stall& stall) {
 }
 
 void RunAhead::use_lines(JobLines* sink, std::vector<PatchedLoad> loads) {
+  if (loads.size() != commons_.lines.loads.size()) commons_.account = {};
   commons_.lines.sink = sink;
   commons_.lines.loads = std::move(loads);
   ++commons_.lines.version;

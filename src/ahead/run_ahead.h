@@ -15,8 +15,6 @@ class RunAhead {
  public:
   struct Hooks {
     std::function<bool()> is_wanted;
-    /// Such a process is quicker on lines than on the pages that runs which split would fetch.
-    std::function<bool()> may_read_lines;
     /// Hears, again and again, whether scouts help or why not.
     std::function<void(OptionOutcome)> tell;
     /// Hears for how long a fault has been left unanswered.

@@ -26,10 +26,9 @@ ScoutPolicy::ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allow
       split_policy_(timers, pages, commons, counters, seed),
       fetch_more_(timers, [this] { fetch_guesses(); }) {}
 
+// Blind runs are the cheapest, so they are tried first.
 bool ScoutPolicy::would_split() const {
-  const bool may_run_blind = lines_.sink != nullptr && lines_.blind_runs_pay;
-  return split_policy_.may_start() && !may_run_blind &&
-         (line_policy_.lead() == 0 || account_.sites()[0] != 0);
+  return split_policy_.may_start() && line_policy_.lead() == 0;
 }
 
 std::optional<Command> ScoutPolicy::splits_at(uint64_t address) {
@@ -52,7 +51,7 @@ std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
   ++stalls_;
   const auto spared = static_cast<double>(foreseen_ - std::exchange(foreseen_at_stall_, foreseen_));
   split_policy_.stalled(stall, spared * payoff_.accuracy());
-  if (lines_.sink != nullptr && lines_.blind_runs_pay) split_policy_.end();
+  if (line_policy_.notices_loads() || account_.others_suffice()) split_policy_.abandon();
   if (split_policy_.is_running()) {
     if (!split_policy_.tells(stall)) return std::nullopt;
     return Command{.kind = Command::Kind::stalled,
@@ -145,7 +144,7 @@ void ScoutPolicy::reported(const Report& report, std::span<const Sighting> sight
   counters_.scout_time += busy;
   if (command_.kind == Command::Kind::split) {
     if (report.run == command_.run && split_policy_.is_running()) {
-      foreseen_ += split_policy_.reported(report, sightings, allowance_.load);
+      foreseen_at_stall_ = foreseen_ += split_policy_.reported(report, sightings, allowance_.load);
     }
     return;
   }

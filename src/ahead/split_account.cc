@@ -8,6 +8,7 @@ constexpr Duration kMaxCredit = 1s;
 constexpr Duration kTrialShareOfStall = 4us;
 /// The pace follows about this many stalls.
 constexpr double kMemory = 256;
+constexpr double kAmpleMissesForStall = 8;
 /// A run that is this much shorter than the known one is only the end of a batch, or an odd item.
 constexpr uint64_t kShortRunDivisor = 16;
 
@@ -22,6 +23,8 @@ void SplitAccount::passed_without(double misses, Duration time, bool was_foresee
 Duration SplitAccount::time_without(double misses) const {
   return std::chrono::duration_cast<Duration>(time_ * misses / std::max(misses_, 1.0));
 }
+
+bool SplitAccount::others_suffice() const { return misses_ > kMemory * kAmpleMissesForStall; }
 
 void SplitAccount::earn(Duration amount) { credit_ = std::min(credit_ + amount, kMaxCredit); }
 

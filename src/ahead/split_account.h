@@ -16,7 +16,9 @@ class SplitAccount {
   /// How long this many would take it.
   Duration time_without(double misses) const;
 
-  bool affords_survey() const { return credit_ > Duration::zero(); }
+  /// Runs of other kinds, which cost less, spare the threads nearly all stalls.
+  bool others_suffice() const;
+  bool affords_survey() const { return credit_ > Duration::zero() && !others_suffice(); }
   void earn(Duration amount);
 
   /// A thread has passed this many misses so far in a run that splits at these sites.

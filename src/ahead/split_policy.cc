@@ -11,8 +11,9 @@ constexpr Duration kLongestHold = 25ms;
 /// What a survey, and a page that is named in vain, cost the node.
 constexpr Duration kCostOfStart = 1ms;
 constexpr Duration kCostOfPage = 20us;
-/// A run ends when it has lost this much since it was at its best.
+/// A run ends when it has lost this much, beyond half of what it had saved or up to that much.
 constexpr Duration kMostLoss = 150ms;
+constexpr Duration kMostSetback = 1s;
 /// Up to this load, a scout's time is worth only this part of its thread's. With no core to spare
 /// it is worth that part, on top of what the thread's own pace shows.
 constexpr double kLightLoad = 0.75;
@@ -114,6 +115,11 @@ void SplitPolicy::end() {
   release();
 }
 
+void SplitPolicy::abandon() {
+  is_running_ = false;
+  release();
+}
+
 void SplitPolicy::release() {
   if (!held_) return;
   deadline_.cancel();
@@ -130,7 +136,7 @@ void SplitPolicy::earn(double passed, double spared, Duration cost) {
   const Duration saved = std::min(by_pace_, by_waits_);
   account.earn(saved - before);
   most_saved_ = std::max(most_saved_, saved);
-  if (saved < most_saved_ - kMostLoss) end();
+  if (saved < std::max(most_saved_ / 2, most_saved_ - kMostSetback) - kMostLoss) end();
 }
 
 }  // namespace pagelend::ahead

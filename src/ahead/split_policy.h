@@ -44,6 +44,8 @@ class SplitPolicy {
   uint32_t reported(const Report& report, std::span<const Sighting> sightings, double load);
   /// Ends the run, and lets the thread go on.
   void end();
+  /// The same, through no fault of the run.
+  void abandon();
 
   /// Whether a phantom of this scout may be waiting for the page of this hint.
   bool awaits(uint64_t hint) const { return is_running_ && (hint & kMarkBits) == mark_; }

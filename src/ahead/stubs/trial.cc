@@ -77,8 +77,16 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
                                        activity.stalls + activity.scouted_pages});
   const bool suits_lines = activity.written_pages * kPagesForEachWritten < scattered ||
                            2 * activity.scouted_pages > activity.pages;
-  const bool misses_often = time_pace(scattered, activity) && suits_lines;
-  return (insists ? scattered > 0 : misses_often) && may_survey ? Step::survey : Step::wait;
+  const bool misses_often = time_pace(scattered, activity);
+  // What one thread did while it built the tables, which are still dirty, says nothing of this.
+  if (misses_often && was_busy() && !std::exchange(has_been_busy_, true)) {
+    rest_ = kFirstRest;
+    rest_after_end_ = kFirstRestAfterEnd;
+    return Step::survey;
+  }
+  const bool is_worth_a_try =
+      insists ? scattered > 0 : misses_often && (suits_lines || (was_busy() && !has_ended_busy_));
+  return is_worth_a_try && may_survey ? Step::survey : Step::wait;
 }
 
 // The first review of a spell of misses may cover only its start, and quieter ones say nothing of
@@ -134,6 +142,7 @@ void Trial::rest(Time now) {
 
 void Trial::ended(Time now) {
   spell_ = 0;
+  has_ended_busy_ |= was_busy();
   if (std::exchange(has_paid_, false) || insists) {
     rest_after_end_ = kFirstRestAfterEnd;
   } else if (!was_busy()) {

@@ -66,6 +66,8 @@ class Trial {
   uint64_t spell_ = 0;
   /// At some time since the first of the present patches.
   bool has_paid_ = false;
+  bool has_been_busy_ = false;
+  bool has_ended_busy_ = false;
   int strikes_ = 0;
 };
 

@@ -14,7 +14,6 @@ class Scouts final : public ahead::RunAhead, public Predictor {
          ahead::Counters& counters, JobStatus& status, ProcessOptions& options)
       : RunAhead(pool, std::move(process), pages, counters,
                  {.is_wanted = [&options] { return options.is_on(Option::scouts); },
-                  .may_read_lines = [&options] { return options.is_on(Option::lines); },
                   .tell = std::bind_front(&ProcessOptions::tell, &options, Option::scouts),
                   .held =
                       [&status](Duration wait) {

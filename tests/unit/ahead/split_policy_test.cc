@@ -91,6 +91,13 @@ TEST_F(SplitPolicyTest, GivesUpASmallGainWhenNoCoreIsIdle) {
   EXPECT_LT(play(400'000, 160us, 160us, 1), 0.2);
 }
 
+TEST_F(SplitPolicyTest, StartsNoRunWhileOthersSpareNearlyAllStalls) {
+  for (int stall = 0; stall < 100; ++stall) policy_->stalled({}, 50);
+  EXPECT_FALSE(policy_->may_start());
+  for (int stall = 0; stall < 1000; ++stall) policy_->stalled({}, 0);
+  EXPECT_TRUE(policy_->may_start());
+}
+
 TEST_F(SplitPolicyTest, NewThreadsGetNoNewTrials) {
   double share = 0;
   for (int thread = 0; thread < 400; ++thread) {

@@ -40,11 +40,19 @@ TEST_F(TrialTest, LooksForMoreWhileAPatchedProcessStillFaults) {
   EXPECT_EQ(go_on(100ms, kFaulting, true), Step::survey);
 }
 
-TEST_F(TrialTest, LooksAtAWriterOnlyIfScoutsFindItsPages) {
+TEST_F(TrialTest, LooksAgainAtAWriterOnlyIfScoutsFindItsPages) {
   Trial::Activity writing{.stalls = 500, .pages = 500, .remote_pages = 500, .written_pages = 400};
-  EXPECT_EQ(go_on(1s, writing, false), Step::wait);
+  EXPECT_EQ(go_on(1s, writing, false), Step::survey);
+  trial.ended(now);
+  EXPECT_EQ(go_on(10s, writing, false), Step::wait);
   writing.scouted_pages = 400;
   EXPECT_EQ(go_on(1s, writing, false), Step::survey);
+}
+
+TEST_F(TrialTest, ForgetsWhatFailedWhileOneThreadLoadedTheTables) {
+  go_on(1s, {.stalls = 50, .pages = 50, .remote_pages = 50}, false);
+  trial.ended(now);
+  EXPECT_EQ(go_on(200ms, kBusy, false), Step::survey);
 }
 
 TEST_F(TrialTest, EndsPatchesWhoseThreadsWaitForTheLinesThatTheyWrite) {
