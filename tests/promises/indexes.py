@@ -57,6 +57,9 @@ class Index:
         for node in self.reading.mount_nodes:
             (target := self.target(node)).mkdir()
             self.cluster.call("mount", *self.cluster.target(node), self.path.parent, target)
+            # A stranger who cannot even find the index would be refused by any mount.
+            find = ["test", "-f", target / self.path.name]
+            subprocess.run(find, check=True, timeout=HANG_S, **self.jobs.of("nobody").as_user)
             loads += [functools.partial(self.read_mounted, node, user) for user in (None, "nobody")]
         draws = (random.Random(f"{self.seed}/readers/{number}") for number in itertools.count())
         return list(map(functools.partial, loads, draws))

@@ -7,6 +7,7 @@ import sys
 
 import pytest
 from pager_kit import MIB, TIMEOUT, is_gone, remove_gate, set_gate, start_job, with_and_without_gate
+from reads_kit import served, uncache
 from test_leased_files import is_ended_for_a_change
 
 SIZE = 48 * MIB
@@ -44,7 +45,9 @@ def empty(path):
 @pytest.mark.parametrize("regrown", [False, True])
 def test_a_heap_that_was_read_from_it_stays(cluster, index, regrown):
     cluster.call("seal", index)
+    uncache(index)
     job, _ = start_job(cluster, [sys.executable, "-c", READER, "read", index])
+    assert served(cluster) >= SIZE
     empty(index)
     if regrown:
         os.truncate(index, SIZE)

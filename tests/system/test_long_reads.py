@@ -1,4 +1,4 @@
-"""A long read is the one system call that it is without a job, although the node notes it."""
+"""A long read is the one system call that it is without a job, although the node serves it."""
 
 import os
 import select
@@ -11,6 +11,7 @@ from contextlib import contextmanager
 import pytest
 import test_file_servers as servers
 from pager_kit import MIB, copy_job_program, run_briefly
+from reads_kit import served, uncache
 from test_file_servers import OPEN, SUM, WAYS
 
 mirror, needs_fuse = servers.mirror, servers.pytestmark
@@ -59,8 +60,11 @@ def test_a_long_read_is_one_call(cluster, built_program, work, scenario):
     (work / "other").write_bytes(b"o" * 64 * MIB)
     command = [copy_job_program(built_program, work, "long_reads"), scenario]
     assert run_briefly(command, cwd=work) == (0, "0 wrong\n")
+    uncache(work / "index")
     assert run_briefly(cluster.job(0, command), 120, cwd=work) == (0, "0 wrong\n")
     assert cluster.nodes()[0]["disk"]["written_bytes"] > 0
+    is_served = scenario not in ("under_a_write_lease", "without_sockets")
+    assert served(cluster) >= 64 * MIB if is_served else served(cluster) == 0
 
 
 SMALL_STACK = """
@@ -88,24 +92,33 @@ int main() {
 """
 
 
-def test_a_long_read_works_on_a_tiny_stack(cluster, work):
+ON_CALLERS_STACK = pytest.mark.xfail(strict=True, reason="the hook runs on the caller's stack")
+
+
+@pytest.mark.parametrize("is_served", [False, pytest.param(True, marks=ON_CALLERS_STACK)])
+def test_a_long_read_works_on_a_tiny_stack(cluster, work, is_served):
     make_sealed(cluster, work / "index", b"i" * 64 * MIB)
     build = ["gcc", "-Wl,-z,now", "-xc", "-", "-o", work / "reader"]
     subprocess.run(build, input=SMALL_STACK, text=True, check=True)
     command = ["prlimit", "--core=0", work / "reader"]
     assert run_briefly(command, cwd=work) == (0, "")
+    if is_served:
+        uncache(work / "index")
     assert run_briefly(cluster.job(0, command), 60, cwd=work) == (0, "")
+    assert served(cluster) >= 64 * MIB * is_served
 
 
 @pytest.mark.parametrize("fault", ["disk_full", "fail_writes"])
 def test_a_reader_that_fits_needs_no_backing_store(cluster, work, fault):
     make_sealed(cluster, work / "index", b"i" * 18 * MIB)
     (work / "unsealed").write_bytes(b"i" * 18 * MIB)
+    uncache(work / "index")
     cluster.fault(0, **{fault: True})
     for name in ("unsealed", "index"):
         command = ["dd", f"if={work / name}", f"of={work / 'out'}", "bs=18M", "status=none"]
         assert run_briefly(cluster.job(0, command), 60) == (0, ""), name
         assert (work / "out").read_bytes() == b"i" * 18 * MIB
+    assert served(cluster) >= 18 * MIB
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
@@ -118,8 +131,9 @@ def test_a_disk_can_be_unmounted_while_a_heap_has_its_file(cluster, work):
     script = OPEN + "import ctypes; data = file.read(); file.close();"
     script += "print(ctypes.CDLL(None).umount(b'mount'), data.count(b'i') >> 20)"
     command = [*bound, sys.executable, "-c", script, "mount/index"]
+    uncache(work / "index")
     assert run_briefly(cluster.job(0, command), 120, cwd=work) == (0, "0 40\n")
-    assert cluster.nodes()[0]["disk"]["written_bytes"] > 0
+    assert cluster.nodes()[0]["disk"]["written_bytes"] > 0 and served(cluster) >= 40 * MIB
 
 
 @needs_fuse

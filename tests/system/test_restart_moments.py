@@ -102,20 +102,26 @@ def test_a_thread_that_moves_memory_without_a_pause(cluster, restarts):
 
 @pytest.mark.parametrize("has_mapped", [False, True])
 @pytest.mark.parametrize(
-    ("binary", "name"),
+    ("binary", "name", "cause"),
     [
-        ("restarts", "file_goes_back_beside_memory_calls"),
-        ("restarts", "file_goes_back_beside_a_fork"),
-        ("raw_scenarios", "wait_while_a_file_goes_back"),
+        ("going_back", "file_goes_back_beside_memory_calls", "job"),
+        ("going_back", "file_goes_back_beside_a_fork", "job"),
+        ("raw_scenarios", "wait_while_a_file_goes_back", "job"),
+        ("going_back", "file_goes_back_beside_memory_calls", "writer"),
+        ("going_back", "file_goes_back_beside_a_fork", "writer"),
     ],
 )
-def test_the_replacement_of_a_mapping(cluster, built_program, work, binary, name, has_mapped):
+def test_the_replacement_of_a_mapping(
+    cluster, built_program, work, binary, name, cause, has_mapped
+):
+    """Only a file without a seal goes back to the kernel for a writer."""
     (work / "index").write_bytes(b"x" * 48 * MIB)
-    cluster.call("seal", work / "index")
+    if cause == "job":
+        cluster.call("seal", work / "index")
     command = [copy_job_program(built_program, work, binary), name]
     job, pid = start_job(cluster, WITH_TRACEABLE_AGENT + command, cwd=work)
     tracer = trace_agent(pid)
-    with subprocess.Popen(["touch", work / "now"]):
+    with subprocess.Popen(["touch", work / ("now" if cause == "job" else "index")]):
         for _ in range(1 + has_mapped):
             assert tracer.run_to(lambda number, _: number == MMAP)
         cluster.kill_daemon(0)

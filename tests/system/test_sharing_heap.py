@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from pager_kit import kernel_has_guards, run_job, start_job
+from reads_kit import uncache
 
 from pagelend.cluster import wait_for
 
@@ -96,6 +97,24 @@ def sharing(run, first, then="", second=None, **second_user):
     yield jobs
     for job in jobs:
         assert job.communicate("\n", 120) == ("", "") and job.returncode == 0
+
+
+@contextmanager
+def from_the_node(run, work):
+    uncache(work / "index")
+    yield
+    assert run.cluster.nodes()[0]["index_read_bytes"] > 0
+
+
+@pytest.fixture
+def run_served(run, work):
+    """Like `run`, for a script whose reads of the index the node must serve."""
+
+    def run_script(script):
+        with from_the_node(run, work):
+            return run(script)
+
+    return run_script
 
 
 def run_shared(run, first, then):
@@ -188,7 +207,14 @@ check(hole + 8192, hole + 8192 - 16, 2**20)
     )
 
 
-@pytest.mark.parametrize("change", ["os.truncate(path, 0)", "open(path, 'r+b').write(bytes(size))"])
+@pytest.mark.parametrize(
+    "change",
+    [
+        "os.truncate(path, 0)",
+        "os.open(path, os.O_RDONLY | os.O_TRUNC)",
+        "open(path, 'r+b').write(bytes(size))",
+    ],
+)
 def test_the_heap_keeps_what_it_read_when_the_file_changes(run, change):
     run_shared(run, READ_ALL, f"{change}\ncheck(16, 0, size)\ncheck(16, 0, size)")
 
@@ -294,8 +320,8 @@ def test_a_job_can_turn_imports_off(run, monkeypatch):
         assert after["faults"] != before["faults"] and job.communicate("\n", 120) == ("", "")
 
 
-def test_long_reads_drop_no_record_lock_of_another_thread(run):
-    run(
+def test_long_reads_drop_no_record_lock_of_another_thread(run_served):
+    run_served(
         """
 import fcntl, threading
 def read():
@@ -341,13 +367,13 @@ while mapper.is_alive():
     assert sum(report["faults"].values()) > 0
 
 
-def test_the_node_keeps_no_lock_of_the_jobs(run):
+def test_the_node_keeps_no_lock_of_the_jobs(run_served):
     relock = "os.close(fd); fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)"
-    run("import fcntl; fcntl.flock(fd, fcntl.LOCK_SH)\n" + READ_ALL + relock)
+    run_served("import fcntl; fcntl.flock(fd, fcntl.LOCK_SH)\n" + READ_ALL + relock)
 
 
-def test_processes_that_share_a_position_leave_it_at_the_end(run):
-    run(
+def test_processes_that_share_a_position_leave_it_at_the_end(run_served):
+    run_served(
         """
 def read():
     count = os.fdopen(fd, "rb", 0, closefd=False).readinto(view[: 2**23])
@@ -368,8 +394,8 @@ for _ in range(10):
     )
 
 
-def test_a_direct_read_may_ask_for_more_than_the_file_has(run):
-    run(
+def test_a_direct_read_may_ask_for_more_than_the_file_has(run_served):
+    run_served(
         """
 import fcntl
 heap.madvise(21, 0, 4096)  # MADV_PAGEOUT has the process paged although it fits.
@@ -399,12 +425,13 @@ check(16, 0, size)
     ["long_read_is_cancelled", "long_read_cancels_the_only_thread", "long_read_on_a_small_stack"],
 )
 def test_a_long_read_is_like_the_c_librarys(run, scenarios, work, scenario):
-    done, _ = run_job(run.cluster, work, [scenarios, scenario])
-    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+    with from_the_node(run, work):
+        done, _ = run_job(run.cluster, work, [scenarios, scenario])
+        assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
 
 
-def test_a_buffer_that_is_used_again_gets_each_part_of_the_file(run):
-    run(
+def test_a_buffer_that_is_used_again_gets_each_part_of_the_file(run_served):
+    run_served(
         """
 file = os.fdopen(fd, "rb", 0)
 for offset in range(0, size, 3 * 2**20 + 5):
@@ -431,8 +458,8 @@ def test_the_report_says_when_sealing_a_file_that_was_read_would_have_helped(run
     assert any("seal" in note and "/copy" in note for note in report["notes"])
 
 
-def test_a_read_replaces_what_a_raw_call_has_freed(run, built_program):
-    report = run(
+def test_a_read_replaces_what_a_raw_call_has_freed(run_served, built_program):
+    report = run_served(
         f"""
 raw_call = ctypes.CDLL("{built_program.parent}/job_raw_library").raw_call
 base = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(heap)))
@@ -445,8 +472,8 @@ check(0, 0, size)
     assert report["evictions"]["dirty"] > 0
 
 
-def test_a_read_reaches_shared_memory_that_has_replaced_the_heap(run):
-    run(
+def test_a_read_reaches_shared_memory_that_has_replaced_the_heap(run_served):
+    run_served(
         """
 libc = ctypes.CDLL(None)
 libc.shmat.restype = ctypes.c_void_p
@@ -468,10 +495,10 @@ check(0, 0, 2**22)
         "libc.madvise(middle, 8192, 102)",
     ],
 )
-def test_a_read_stops_where_its_buffer_cannot_be_written(run, spoil):
+def test_a_read_stops_where_its_buffer_cannot_be_written(run_served, spoil):
     if "madvise" in spoil and not kernel_has_guards():
         pytest.skip("needs Linux 6.13")
-    run(
+    run_served(
         f"""
 libc = ctypes.CDLL(None)
 base = ctypes.addressof(ctypes.c_char.from_buffer(heap))
