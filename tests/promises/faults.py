@@ -1,6 +1,7 @@
 """Carries out a schedule of faults on a cluster."""
 
 import contextlib
+import dataclasses
 import itertools
 import os
 import shutil
@@ -232,16 +233,44 @@ class Injector:
         time.sleep(fault.for_s)
         self.cluster.heal()
 
+    def outage(self, fault):
+        """The link then stays up for a while, so that the leases come back to life."""
+        others = [node for node in range(self.cluster.size) if node not in fault.nodes]
+        self.cluster.partition(fault.nodes, others, **fault.options)
+        time.sleep(fault.for_s)
+        self.cluster.heal()
+        time.sleep(fault.for_s / 3)
+
     def conditions(self, fault):
         self.cluster.fault(*fault.nodes, **fault.options)
         time.sleep(fault.for_s)
         self.cluster.fault(*fault.nodes)
 
+    def demanded_mib(self):
+        return int(self.cluster.options["memory"].removesuffix("M")) * 3 // 4
+
     def demand(self, fault):
         """A lender gets a job of its own, which needs three quarters of its memory."""
-        mib = int(self.cluster.options["memory"].removesuffix("M")) * 3 // 4
-        options = ["--heap-mib", mib, "--write-percent", 30, "--seconds", fault.for_s]
-        self.jobs.run_stamped(fault.nodes[0], *options, fits=True)
+        options = ["--heap-mib", self.demanded_mib(), "--write-percent", 30]
+        self.jobs.run_stamped(fault.nodes[0], *options, "--seconds", fault.for_s, fits=True)
+
+    def announced_demand(self, fault):
+        expect = ["expect", *self.cluster.target(fault.nodes[0]), f"job{fault.at_s}"]
+        self.cluster.call(*expect, "--memory", f"{self.demanded_mib()}M")
+        time.sleep(fault.options["lead_s"])
+        self.demand(fault)
+        self.cluster.call(*expect, "--ended")
+
+    def on_each(self, method, fault):
+        parts = [dataclasses.replace(fault, nodes=[node]) for node in fault.nodes]
+        for thread in [in_thread(self.record, method, part) for part in parts]:
+            thread.join()
+
+    def mass_demand(self, fault):
+        self.on_each(self.demand, fault)
+
+    def prolog(self, fault):
+        self.on_each(self.announced_demand, fault)
 
     def dump(self, fault, way="proc"):
         if self.reader_hung:  # Once is enough, since it takes long to tell.

@@ -198,12 +198,19 @@ class Jobs:
         facts["sealed"] = ["sealed" in file for file in maps]
         return self.run(node, command, lines=lines, **facts)
 
-    def run_table(self, node, draw):
+    def run_table(self, node, draw, style):
         number, stamp = next(self.numbers), draw.getrandbits(62) + 1
         command = [self.client.with_name("promise_table"), "--record"]
         command += [self.record.jobs / str(number), "--seed", draw.getrandbits(62)]
         command += ["--stamp", stamp, "--seconds", draw.uniform(3, 8)]
-        return self.run(node, command, number=number, stamps=[stamp])
+        if "--items" in style.always:
+            command += [*style.always, *(each for each in style.options if draw.random() < 0.5)]
+            command += ["--threads", draw.choice(style.threads), "--heap-mib", style.heap_mib]
+            command += ["--write-percent", draw.choice(style.write_percents)]
+        lines = draw.choice(style.lines) if style.lines else None
+        container = draw.choice(style.containers) if style.containers else ""
+        facts = {"number": number, "stamps": [stamp], "container": container}
+        return self.run(node, [*container.split(), *command], lines=lines, **facts)
 
     def run_meddler(self, node, file, draw):
         meddler = self.client.with_name("promise_meddler")

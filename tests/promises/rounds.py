@@ -12,6 +12,7 @@ import time
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from harness import proc
 from harness.jobs import Bwa, Kraken2, Kraken2Mapped, Minimap2
 from pagelend.cluster import Cluster, as_options, wait_for
 
@@ -52,6 +53,8 @@ class Round:
     cgroup_mib: int = 0  # One limit for all the jobs.
     gap_s: float = schedule.MEAN_GAP_S
     reaches: tuple[str, ...] = ()  # Counts that show that it ran what it is for.
+    roomy: bool = False  # No lender needs its memory, so a silent owner's pages must stay.
+    clears: bool = False  # At its end, it waits until nothing is left of its jobs.
     cores: int = 0  # All nodes and jobs crowd onto so many.
     watch_s: float = 0.5  # Between statuses.
     restart_wait: str = "1s"  # A job whose daemon alone is killed must end after it.
@@ -683,6 +686,64 @@ ROUNDS["workers"] = Round(
     spare_owners=True,
     reaches=("readings of a node with workers",),
 )
+ROUNDS["items"] = Round(
+    4,
+    table_nodes=(0,),
+    memory="96M",
+    style=Style(
+        threads=(1, 2, 4),
+        heap_mib=160,
+        always=("--items",),
+        options=("--handlers", "--restless"),
+        write_percents=(0, 5, 30),
+    ),
+    variants=DEFAULTS,
+    kinds=(*[schedule.SCOUTS] * 2, "kill", "one-way", "repeat", "reorder", "stop-job"),
+    spare_owners=True,
+    clears=True,
+    gap_s=0.8,
+    reaches=("pages of split runs by default", "scouts signalled", "searches for a scout's traces"),
+)
+ROUNDS["user-items"] = replace(
+    ROUNDS["items"],
+    users=("nobody",),
+    style=replace(ROUNDS["items"].style, containers=("", *ROUNDS["containers"].style.containers)),
+)
+LONG_JOBS = replace(MANY_THREADS, options=("--hurry", "--light", "--thorough"), seconds=(6, 14))
+ROUNDS["outages"] = Round(
+    16,
+    job_nodes=(0, 1),
+    volume_nodes=(2,),
+    memory="20M",
+    style=LONG_JOBS,
+    variants=DEFAULTS,
+    kinds=(schedule.OUTAGE, "repeat", "reorder", "late", "loss"),
+    spare_owners=True,
+    roomy=True,
+    reaches=("statuses with lapsed leases", "lapsed leases that served again"),
+)
+ROUNDS["tight-outages"] = Round(
+    6,
+    job_nodes=(0, 1, 2),
+    style=LONG_JOBS,
+    variants=DEFAULTS,
+    kinds=(schedule.OUTAGE, *schedule.RECLAIMS, *KILL_OR_STOP, "bad-network"),
+    spare_owners=True,
+    restart_wait="2m",
+    clears=True,
+    reaches=("lapsed pages that gave way", "jobs finished under another daemon"),
+)
+ROUNDS["reclaims"] = Round(
+    12,
+    job_nodes=(0, 1),
+    style=LONG_JOBS,
+    variants=DEFAULTS,
+    kinds=(*schedule.RECLAIMS * 2, "drain", "kill", "bad-network", "spike", "one-way"),
+    spare_owners=True,
+    clears=True,
+    gap_s=0.4,
+    reaches=("pages that lenders took back",),
+)
 
 SERVED = ("bytes of indexes that nodes served", "shared pages from holders")
 EVERY_WAY = tuple(f"reads of an index by {way}" for way in WAYS)
@@ -745,8 +806,9 @@ ROUNDS |= {
 
 def with_restarts(plan):
     """The same load, while its own daemons are replaced and its lenders fail."""
-    # Counts start anew, and nobody preloads.
-    kept = [count for count in plan.reaches if not count.endswith(("never written", "preloads"))]
+    # Counts start anew, and nobody preloads or signals.
+    lost = ("never written", "preloads", "signalled")
+    kept = [count for count in plan.reaches if not count.endswith(lost)]
     return replace(
         plan,
         kinds=(*KILL_OR_STOP, "replace-killed", "replace-killed", *OF_LENDERS),
@@ -761,7 +823,7 @@ RESTARTED = (
     "compressed users large pinned orphans imports truncated robust cgroup late patches one-copy "
     "untouched lines written-lines one-copy-lines pool pool-lines containers meddlers genomics "
     "ordinary reshaped calls raw-calls emptied-outside freed cores listed readers named loaders "
-    "workers server"
+    "workers server items"
 )
 ROUNDS |= {f"restarts-{name}": with_restarts(ROUNDS[name]) for name in RESTARTED.split()}
 ROUNDS |= {
@@ -833,6 +895,29 @@ def settle(cluster, record):
     record.note("united", began=began)
 
 
+def leftovers(cluster, record):
+    """The bytes of private pages on lenders, and the threads that are in a job's folder."""
+    hosted = sum(
+        max(0, node["hosted_bytes"] - sum(index["hosted_bytes"] for index in node["shared"]))
+        for node in cluster.nodes()
+        if node["up"]
+    )
+    threads = []
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            for thread in (process / "task").iterdir():
+                with contextlib.suppress(OSError):
+                    if (thread / "cwd").readlink().match(f"{record.folder}/tmp*"):
+                        threads.append(proc.read(thread / "stat")[:60])
+    return {"hosted": hosted, "threads": threads}
+
+
+def clear(cluster, record):
+    with contextlib.suppress(TimeoutError):
+        wait_for(lambda: not any(leftovers(cluster, record).values()), "nothing", SETTLE_S)
+    record.note("leftovers", **leftovers(cluster, record))
+
+
 def installed(record):
     """A copy of the programs that every user can run."""
     record.folder.chmod(0o755)
@@ -872,7 +957,8 @@ def job_loads(plan, jobs, shared, seed, prefix):
     ]
     for number, node in enumerate(plan.table_nodes):
         draw = random.Random(f"{seed}/tables/{number}")
-        loads.append(functools.partial(jobs.run_table, node, draw))
+        user = plan.users[number % len(plan.users)] if plan.users else None
+        loads.append(functools.partial(jobs.of(user, prefix).run_table, node, draw, plan.style))
     for node in plan.page_out_nodes:
         options = ("--page-out", "--heap-mib", 1, "--seconds", 2, "--seed", seed)
         loads.append(functools.partial(jobs.run_stamped, node, *options))
@@ -924,7 +1010,12 @@ def play(plan, record, seed, faults):
         plan.cluster(program, folder, size, restart_wait=plan.restart_wait, **options) as cluster,
     ):
         local = plan.cluster is not Ethernet
-        facts = {"lenders": plan.lenders, "local": local, "reaches": plan.reaches}
+        facts = {
+            "lenders": plan.lenders,
+            "local": local,
+            "reaches": plan.reaches,
+            "roomy": plan.roomy,
+        }
         record.note("round", seed=seed, **facts, **options)
         jobs = Jobs(cluster, record, plan.variants)
         volumes = {
@@ -955,4 +1046,6 @@ def play(plan, record, seed, faults):
         stop.set()
         for thread in threads:
             thread.join()
+        if plan.clears:
+            clear(cluster, record)
         note_status(cluster, record)

@@ -36,7 +36,11 @@ RENAME, OVERWRITE, MOUNT, SILENCE = "rename-index", "overwrite-index", "kill-mou
 PRELOAD = "preload"  # Of that index, which may be pinned meanwhile. Likewise.
 SCOUTS = "signal-scouts"  # They crash, are killed or stand still. Likewise.
 SERVER = "stop-server"  # The index's file server stands still. Likewise.
+OUTAGE = "outage"  # An owner's link is down for longer than a lease, one way or both. Likewise.
+# Jobs start on a third of the lenders, unannounced or after a prolog. Likewise.
+RECLAIMS = ("mass-demand", "prolog")
 LENGTHS_S = {
+    OUTAGE: (2, 6),
     SERVER: (0.5, 4),
     SILENCE: (1, 12),
     "stop-job": (1, 3),
@@ -57,7 +61,7 @@ class Fault:
 
     def holds(self):
         """What no other fault may use meanwhile."""
-        if self.kind in PARTITIONS:
+        if self.kind in (*PARTITIONS, OUTAGE):
             return {"network"}
         if self.kind in (*SNAPSHOTS, FORGOTTEN):
             parts = {(part, node) for part in ("process", "conditions") for node in self.nodes}
@@ -78,6 +82,10 @@ def options_of(kind, draw):
         return {"seed": draw.choice((0, draw.randrange(1, 1 << 30)))}
     if kind in (*SNAPSHOTS, FORGOTTEN):
         return {name: draw.random() < 0.5 for name in ("idle", "mended_first", "undone")}
+    if kind == OUTAGE:
+        return {"one_way": draw.random() < 0.25}
+    if kind == "prolog":
+        return {"lead_s": draw.uniform(0, 1)}
     if kind == OVERWRITE:
         return {"keep_time": draw.random() < 0.5}
     if kind == PRELOAD:
@@ -104,13 +112,15 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
     everyone = owners + lenders
     if kind == RACK:
         return draw.sample(lenders, len(lenders) // 2)
+    if kind in RECLAIMS:
+        return draw.sample(lenders, len(lenders) // 3)
     if kind == FORGOTTEN:
         return [draw.choice(owners), *draw.sample(lenders, 2)]
     if kind == "snapshot-among-dead":
         return [draw.choice(owners), *draw.sample(lenders, draw.randint(1, len(lenders)))]
     if kind in ("replace-at-once", HOLDER, GATE, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
         return [draw.choice(owners)]
-    if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS, SERVER):
+    if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS, SERVER, OUTAGE):
         return [draw.choice(owners)]
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))

@@ -3,7 +3,17 @@
 import itertools
 
 from ..schedule import DEATHS, RACK, REPLACEMENTS
-from .verdict import EVIDENCE, MEMORY, NEWEST, NO_EXCESS, ONLY_SPEED, RECOVERY
+from .verdict import (
+    EVIDENCE,
+    GIVEN_BACK,
+    KEPT,
+    MEMORY,
+    NEWEST,
+    NO_EXCESS,
+    NO_TRACE,
+    ONLY_SPEED,
+    RECOVERY,
+)
 
 RECOVERY_S = 5  # Ten epochs of a local cluster.
 # What a process may have that is neither code nor a page: its stacks, buffers and small tables.
@@ -94,11 +104,33 @@ def count_turns(statuses, verdict):
                 verdict.counts["jobs that gave up their turn"] += same and gave_all and not lost
 
 
+def count_revivals(statuses, verdict):
+    """Fewer pages are lapsed, by more than the lender has lost."""
+    for before, after in itertools.pairwise(event["status"]["nodes"] for event in statuses):
+        for old, new in zip(before, after, strict=False):
+            if old["up"] and new["up"] and old["boot"] == new["boot"] and old["lapsed_bytes"]:
+                came = (new["lender"]["accepted"] - old["lender"]["accepted"]) * 8192
+                gone = max(0, old["hosted_bytes"] + came - new["hosted_bytes"])
+                revived = old["lapsed_bytes"] - new["lapsed_bytes"] > gone
+                served = new["lender"]["served"] > old["lender"]["served"]
+                verdict.counts["statuses with lapsed leases"] += 1
+                verdict.counts["lapsed leases that served again"] += revived and served
+
+
+def check_leftovers(event, verdict):
+    verdict.counts["clusters searched for what their jobs left"] += 1
+    verdict.require(not event["hosted"], GIVEN_BACK, f"{event['hosted']} bytes stayed on lenders")
+    verdict.require(not event["threads"], NO_TRACE, f"these outlived a job: {event['threads']}")
+
+
 def check_cluster(record, excuses, verdict):
     boots = last_status_of_each_boot(record, verdict)
     check_memory(record.events("memory"), record.events("job"), verdict)
     count_unwritten(record.events("job"), boots, verdict)
     count_turns(record.events("status"), verdict)
+    count_revivals(record.events("status"), verdict)
+    for event in record.events("leftovers"):
+        check_leftovers(event, verdict)
     verdict.counts["bytes read from outside"] = sum(e["bytes"] for e in record.events("dump"))
     verdict.counts["processes stopped"] = sum(e["processes"] for e in record.events("stop"))
     verdict.counts["processes traced"] = sum(e["processes"] for e in record.events("trace"))
@@ -114,6 +146,8 @@ def check_cluster(record, excuses, verdict):
         verdict.counts["shared pages from holders"] += node["directory"]["arrived"]
         verdict.counts["bytes of indexes that nodes served"] += node.get("index_read_bytes", 0)
         verdict.counts["pages rejected by their owner"] += node["owner"]["rejected"]
+        verdict.counts["lapsed pages that gave way"] += node["lender"]["abandoned"]
+        verdict.counts["pages that lenders took back"] += node["lender"]["reclaimed"]
     for event in record.events("united"):
         took = event["t"] - event["began"]
         what = f"{took:.1f} s after the last fault, the nodes were still not one cluster"
@@ -123,6 +157,8 @@ def check_cluster(record, excuses, verdict):
         verdict.require(verdict.counts[source], EVIDENCE, f"no {source}")
         for count in event["reaches"]:
             verdict.require(verdict.counts[count], EVIDENCE, f"no {count}")
+        if event.get("roomy") and (freed := verdict.counts["lapsed pages that gave way"]):
+            verdict.violation(KEPT, f"lenders with room freed {freed} pages of silent owners")
         if event["local"]:  # A site's status cannot tell a dead node from a silent one.
             check_deaths(record.events("status"), excuses, verdict)
     for event in record.events("earlier seal"):

@@ -12,6 +12,7 @@ from .verdict import (
     MEMORY,
     NEWEST,
     NO_EXCESS,
+    NO_TRACE,
     ONLY_SPEED,
     OWN_DEMAND,
     SAME_CODE,
@@ -21,7 +22,9 @@ from .verdict import (
 
 ENTRY = struct.Struct("<QQIIIHBx")
 READ, WRITE, DISCARD, FORK, DONE, REWRITE, TRUNCATE, INHERIT, GROW, SHARE = range(10)
-START, MOVE, KILL, CALL, FREE, ASK, WAKE, CODE, CRASH, MAP = range(10, 20)
+START, MOVE, KILL, CALL, FREE, ASK, WAKE, CODE, CRASH, MAP, TRACE = range(10, 21)
+# What clients/traps.h looks for. A plain run finds none.
+TRACES = ("stores that it never made", "holes filled", "signals", "children of somebody else")
 # What each call of clients/odd_calls.h gives in a plain run. A long write gives what it left out.
 CALLS = (
     ("locks", 0),
@@ -152,6 +155,9 @@ def replay(job, accesses, verdict):
             job["wake_ups"] = stamp
         elif act == CODE:
             check_code(job, stamp, verdict)
+        elif act == TRACE:
+            verdict.require(not stamp, NO_TRACE, f"job {job['number']}: {stamp} {TRACES[cell]}")
+            verdict.counts["searches for a scout's traces"] += 1
         elif act == CRASH:
             crashed.add(process)
             verdict.counts["cores read" if stamp else "crashes that left no core"] += 1
@@ -236,6 +242,7 @@ def check_report(job, verdict):
     if not job.get("options"):
         verdict.counts["jobs with default options"] += 1
         verdict.counts["pages that scouts fetched by default"] += report["run_ahead"]["prefetched"]
+        verdict.counts["pages of split runs by default"] += report["run_ahead"]["followed"]
     if not job.get("lines") and (redirected := report["lines"]["patched_loads"]):
         verdict.counts[f"loads of {job['command'][0]} redirected by default"] += redirected
         verdict.require("plain_digest" in job, SAME_CODE, f"{who} is unlisted, but got lines")

@@ -23,6 +23,9 @@ LISTED = "listed"
 UNSTOPPED = "unstopped"
 SAME_CODE = "same-code"
 WHOLE_CORE = "whole-core"
+NO_TRACE = "no-trace"
+KEPT = "kept"
+GIVEN_BACK = "given-back"
 OLDEST_FIRST = "oldest-first"
 EVIDENCE = "evidence"  # The run itself was sound, and exercised what it is meant to.
 

@@ -98,7 +98,8 @@ enum class Act : uint8_t {
   wake,
   code,
   crash,
-  map
+  map,
+  trace
 };
 
 // checker/jobs.py reads this layout.
@@ -109,6 +110,7 @@ struct alignas(32) Entry {
   // For call, the result of the call that `cell` names. For ask and map, whether
   // the region's file is paged. For wake, how often the sleeping thread has run.
   // For code, how many of its bytes are changed. For crash, whether there is a core file.
+  // For trace, how many there are of the kind that `cell` names.
   uint64_t stamp = 0;
   uint32_t cell = 0;
   uint32_t wait_us = 0;

@@ -1,5 +1,6 @@
 // An ordinary job: a few threads use single words of a large table for as long as it runs, and each
 // collects its results in a buffer. It makes no other system call, so scouts can run far ahead.
+// With --items it works through batches, with a call for each item, so that their runs can split.
 
 #include <CLI/CLI.hpp>
 #include <random>
@@ -7,12 +8,15 @@
 #include <vector>
 
 #include "job_record.h"
+#include "traps.h"
 
 namespace promises {
 namespace {
 
 constexpr uint32_t kWordsInMib = (1 << 20) / sizeof(uint64_t);
 constexpr uint32_t kBufferEntries = 8192;
+constexpr uint32_t kItemsInBatch = 2000;
+constexpr uint32_t kSkippedItems = 100;
 
 struct Options {
   std::string record;
@@ -22,6 +26,9 @@ struct Options {
   uint32_t threads = 2;
   uint32_t write_percent = 50;
   double seconds = 1;
+  bool items = false;
+  bool handlers = false;
+  bool restless = false;
 };
 
 template <typename Element>
@@ -60,14 +67,18 @@ class Table {
   void run() const {
     record_.mark(Act::start);
     for (uint32_t word = 0; word < words_.size(); ++word) write(word, options_.stamp);
+    if (options_.handlers) Traps::count_signals();
     const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
     std::vector<std::jthread> threads;
     threads.reserve(options_.threads);
     for (uint32_t thread = 0; thread < options_.threads; ++thread) {
-      threads.emplace_back([=, this] { work(thread, end); });
+      threads.emplace_back(
+          [=, this] { options_.items ? work_on_batches(thread, end) : work(thread, end); });
     }
+    if (options_.restless) start_children(end);
     threads.clear();
     Results results(record_);
+    results.add(Traps::children());
     for (uint32_t word = 0; word < words_.size(); word += Cell().size()) results.add(read(word));
     results.flush();
     record_.mark(Act::done);
@@ -102,8 +113,68 @@ class Table {
     results.flush();
   }
 
+  struct Item {
+    uint64_t key;
+    enum class Kind : uint8_t { usual, last, skipped } kind;
+    std::vector<Entry> accesses;
+  };
+
+  // A chain of dependent reads. It reads a word before it writes it, so an early store would show.
+  [[gnu::noinline]] void look_up(Item& item, uint32_t thread, bool& is_over) const {
+    uint64_t key = item.key;
+    for (int step = 0; step < 6; ++step) {
+      const uint32_t word =
+          (key >> 20U) % (words_.size() / options_.threads) * options_.threads + thread;
+      const uint64_t stamp = item.accesses.emplace_back(read(word)).stamp;
+      if (stamp == kZeros && key % 64 == 0) traps_.spring(key >> 6U);
+      key = (key ^ stamp ^ (key >> 31U)) * 0x9e3779b97f4a7c15;
+      if ((key >> 8U) % 100 < options_.write_percent)
+        item.accesses.push_back(write(word, key & kPlainMask));
+    }
+    if (item.kind == Item::Kind::skipped) traps_.spring(item.key);
+    if (item.kind == Item::Kind::last) is_over = true;
+  }
+
+  void work_on_batches(uint32_t thread, uint64_t end) const {
+    std::mt19937_64 random(options_.seed + thread);
+    Results results(record_);
+    while (now_us() < end) {
+      std::vector<Item> batch(kItemsInBatch + kSkippedItems);
+      for (Item& item : batch) item.key = random();
+      batch[kItemsInBatch - 1].kind = Item::Kind::last;
+      for (Item& item : std::span(batch).last(kSkippedItems)) item.kind = Item::Kind::skipped;
+      bool is_over = false;
+      for (auto item = batch.begin(); item != batch.end() && !is_over; ++item)
+        look_up(*item, thread, is_over);
+      for (const Item& item : batch) {
+        for (const Entry& access : item.accesses) results.add(access);
+      }
+      for (const Entry& trace : traps_.traces()) results.add(trace);
+    }
+    results.flush();
+  }
+
+  // Mappings come and go under the scouts, and children that inherit whatever those have left.
+  void start_children(uint64_t end) const {
+    std::mt19937_64 random(options_.seed);
+    while (now_us() < end) {
+      const auto scratch = allocate<char>(1 + random() % (1U << 20U));
+      scratch.back() = 1;
+      require(mprotect(scratch.data(), scratch.size(), PROT_NONE) == 0, "mprotect");
+      usleep(random() % 20'000);
+      require(munmap(scratch.data(), scratch.size()) == 0, "munmap");
+      if (random() % 100 != 0) continue;
+      const pid_t child = fork();
+      if (child == 0) _exit(random() % 2 == 0 ? 0 : execlp("true", "true", nullptr));
+      int status = 0;
+      require(waitpid(child, &status, 0) == child, "waitpid");
+      if (status != 0) _exit(WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status));
+    }
+  }
+
   const Options& options_;
   Record record_;
+  Traps traps_;
   std::span<uint64_t> words_;
 };
 
@@ -120,6 +191,9 @@ int main(int argc, char** argv) try {
   app.add_option("--threads", options.threads);
   app.add_option("--write-percent", options.write_percent);
   app.add_option("--seconds", options.seconds);
+  app.add_flag("--items", options.items, "Work through batches, whose last items are traps");
+  app.add_flag("--handlers", options.handlers, "Have a handler for each signal");
+  app.add_flag("--restless", options.restless, "Map, unmap, fork and start programs meanwhile");
   CLI11_PARSE(app, argc, argv);
   promises::Table(options).run();
   return 0;
