@@ -4,6 +4,7 @@ namespace pagelend {
 namespace {
 
 constexpr uint8_t kMaxTries = 5;
+constexpr Duration kLongestQueue = 50ms;
 
 }  // namespace
 
@@ -17,15 +18,16 @@ FetchClient::FetchClient(Context& context, Links& links, size_t page_bytes, Owne
   requests_.min_load_factor(0.05F);  // Looking for late requests visits every bucket.
   context.router.on<FetchedPages>(
       [this](const Peer& from, auto& reply, Bytes payload) { receive(from, reply, payload); });
+  links.inward.wakes(send_);
   links.listeners.emplace_back([this](const Peer& peer, Health now) { health_fell(peer, now); });
 }
 
 Ticket FetchClient::ask(Asker& asker, const Peer& lender, const SetId& set, PageIndex index,
                         uint64_t version, bool urgent) {
   if (++last_ticket_ == 0) ++last_ticket_;
-  Request& request = requests_[last_ticket_] = {&asker, lender, set, index, version, kNever, 0};
+  requests_[last_ticket_] = {&asker, lender, set, index, version, kNever, 0};
   if (urgent) {
-    make_ready(last_ticket_, request);
+    hurry(last_ticket_);
   } else {
     std::deque<Ticket>& held = held_for_[lender];
     if (held.empty()) turns_.push_back(lender);
@@ -36,7 +38,19 @@ Ticket FetchClient::ask(Asker& asker, const Peer& lender, const SetId& set, Page
   return last_ticket_;
 }
 
+// A fault that congestion holds back until its deadline goes to the disk.
 void FetchClient::hurry(Ticket ticket) {
+  hurried_.push_back(ticket);
+  release_hurried();
+}
+
+void FetchClient::release_hurried() {
+  for (; !hurried_.empty() && links_.inward.has_room_for_fault(); hurried_.pop_front()) {
+    release(hurried_.front());
+  }
+}
+
+void FetchClient::release(Ticket ticket) {
   const auto found = requests_.find(ticket);
   if (found != requests_.end() && found->second.tries == 0) make_ready(ticket, found.value());
 }
@@ -64,13 +78,14 @@ void FetchClient::release_held() {
     std::deque<Ticket>& held = lender->second;
     const size_t full = ready_.size() + kRunPages;
     for (; !held.empty() && ready_.size() < full && window_.ajar(); held.pop_front(), --held_) {
-      hurry(held.front());
+      release(held.front());
     }
     held.empty() ? void(held_for_.erase(lender)) : turns_.push_back(lender->first);
   }
 }
 
 void FetchClient::send_ready() {
+  release_hurried();
   if (window_.wide_open(held_)) release_held();
   send_.cancel();
   while (!ready_.empty()) {
@@ -103,7 +118,10 @@ void FetchClient::ask_again() {
   for (auto each = requests_.begin(); each != requests_.end(); ++each) {
     Request& request = each.value();
     if (request.sent == kNever) continue;
-    const Time due = request.sent + request.tries * links_.patience(request.lender);
+    // While answers come and none has overtaken it, it is probably in the same queue.
+    const Time since =
+        request.sent < newest_answered_ ? request.sent : std::max(request.sent, last_answer_);
+    const Time due = since + request.tries * links_.patience(request.lender);
     if (due > context_.now()) {
       ask_again_.no_later_than(due);
     } else if (request.tries == kMaxTries) {
@@ -111,6 +129,7 @@ void FetchClient::ask_again() {
     } else {
       ++counters_.asked_again;
       window_.late();
+      repeated_until_ = context_.now() + kLongestQueue;
       if (request.tries == 1) links_.late(request.lender);
       make_ready(each->first, request);
     }
@@ -124,7 +143,11 @@ std::optional<FetchClient::Request> FetchClient::answered(const Peer& from, Tick
   const auto found = requests_.find(ticket);
   if (found == requests_.end() || found->second.lender != from) return std::nullopt;
   if (const Request& request = found->second; request.tries == 1 && request.sent != kNever) {
+    newest_answered_ = std::max(newest_answered_, request.sent);
+    last_answer_ = context_.now();
     window_.answered(1, links_.timed(from, context_.now() - request.sent));
+  } else if (request.sent != kNever) {
+    links_.inward.missed(1);
   }
   return remove(ticket);
 }
@@ -135,6 +158,10 @@ void FetchClient::receive(const Peer& from, const FetchedPages& reply, Bytes pay
   links_.heard(from, reply.room, 0);
   for (size_t place = 0; const Ticket ticket : reply.found) {
     const Bytes encrypted = payload.subspan(each * place++, each);
+    if (!requests_.contains(ticket)) {
+      links_.inward.turned_up(1);
+      if (context_.now() < repeated_until_) links_.answered_after_all(from);
+    }
     const Bytes landed = landing_ != nullptr ? landing_->landed(ticket) : Bytes();
     if (landed.empty() && encrypted.empty()) continue;
     const auto request = answered(from, ticket);

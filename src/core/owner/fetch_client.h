@@ -59,6 +59,8 @@ class FetchClient {
   };
 
   void make_ready(Ticket ticket, Request& request);
+  void release(Ticket ticket);
+  void release_hurried();
   void release_held();
   void send_ready();
   void ask_again();
@@ -77,13 +79,20 @@ class FetchClient {
   tsl::robin_map<Ticket, Request, Hash> requests_;
   Ticket last_ticket_ = 0;
   /// 25 Gb/s for a millisecond, and less than a switch holds for one port.
-  Window window_{384};
+  Window window_{links_.inward, 384};
   /// What waits for the window, and some requests that have been sent or have ended since.
   std::unordered_map<Peer, std::deque<Ticket>, Hash> held_for_;
   size_t held_ = 0;
   /// Those lenders, in the order of their turns.
   std::deque<Peer> turns_;
+  /// Urgent requests that wait for a congested network.
+  std::deque<Ticket> hurried_;
   std::vector<Ticket> ready_;
+  /// Until then, an answer that nobody awaits is taken for that of a repeated request.
+  Time repeated_until_{};
+  /// When the newest request that has been answered was sent, and when any was last answered.
+  Time newest_answered_{};
+  Time last_answer_{};
   FetchPages message_;
   Timer send_;
   Timer ask_again_;

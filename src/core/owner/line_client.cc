@@ -20,6 +20,7 @@ LineClient::LineClient(Context& context, Links& links, KnownMirrors& mirrors,
       counters_(counters),
       send_(context.timers, [this] { send_ready(); }),
       ask_again_(context.timers, [this] { ask_again(); }) {
+  links.inward.wakes(send_);
   context.router.on<FetchedLines>(
       [this](const Peer& from, auto& reply, Bytes payload) { receive(from, reply, payload); });
 }

@@ -74,7 +74,7 @@ class LineClient {
   Links& links_;
   KnownMirrors& mirrors_;
   OwnerCounters& counters_;
-  Window window_;
+  Window window_{links_.inward};
   /// Batches that still take lines, by a hash of where they go, those that wait for their turn, and
   /// those that have been sent.
   tsl::robin_map<uint64_t, Batch, Hash> open_;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kMinInterval = 3ms;
 constexpr Duration kMaxInterval = 13ms;
+constexpr Duration kMaxPatience = 45ms;
 constexpr uint8_t kProbesToSilent = 3;
 constexpr uint8_t kProbesToLost = 7;
 constexpr uint8_t kProbesToBackOff = 11;
@@ -27,7 +28,9 @@ constexpr Duration kTimingLasts = 20ms;
 }  // namespace
 
 Links::Links(Context& context, Placement& placement, OwnerCounters& counters)
-    : context_(context),
+    : inward(context.timers),
+      outward(context.timers),
+      context_(context),
       placement_(placement),
       counters_(counters),
       probe_(context.timers, [this] { probe_due(); }),
@@ -56,6 +59,7 @@ void Links::heard(const Peer& peer) {
   if (found == links_.end()) return;
   Link& link = found.value();
   if (link.next_probe != kNever) note_wait(peer, link);
+  link.last_heard = context_.now();
   link.probes = 0;
   link.next_probe = kNever;
   if (link.shunned) {
@@ -73,6 +77,12 @@ void Links::heard(const Peer& peer, size_t room, size_t refused) {
   placement_.heard(peer, room, refused);
 }
 
+// What was on its way when the peer died does not count.
+bool Links::heard_since(const Peer& peer, Time then) const {
+  const auto found = links_.find(peer);
+  return found != links_.end() && found->second.last_heard > then + kMinInterval / 2;
+}
+
 Duration Links::timed(const Peer& peer, Duration round_trip) {
   Link& link = links_[peer];
   if (link.shortest == Duration::max()) link.smoothed = round_trip;
@@ -86,6 +96,16 @@ Duration Links::timed(const Peer& peer, Duration round_trip) {
 void Links::late(const Peer& peer) {
   Link& link = links_[peer];
   link.late_in_row = std::min<uint8_t>(link.late_in_row + 1, kLateToSlow);
+}
+
+// A request that is asked again is never timed, so a queue longer than the patience would stay
+// unseen while every page crossed it several times.
+void Links::answered_after_all(const Peer& peer) {
+  const Duration waited = patience(peer);
+  Link& link = links_[peer];
+  if (context_.now() < link.next_backing_off) return;
+  link.next_backing_off = context_.now() + 2 * waited;
+  link.smoothed = std::max(link.smoothed, waited);
 }
 
 bool Links::is_slow(const Peer& peer) const {
@@ -124,7 +144,8 @@ Duration Links::patience(const Peer& peer) const {
   const auto found = links_.find(peer);
   if (found == links_.end()) return kMinInterval;
   const Link& link = found->second;
-  return std::clamp(2 * link.smoothed + 4 * link.deviation, kMinInterval, kMaxInterval);
+  return std::clamp(2 * link.smoothed + 4 * link.deviation, kMinInterval,
+                    std::clamp(link.smoothed * 3 / 2, kMaxInterval, kMaxPatience));
 }
 
 Health Links::health(const Link& link) {

@@ -4,6 +4,7 @@
 
 #include "core/base/context.h"
 #include "core/epochs/placement.h"
+#include "core/owner/congestion.h"
 #include "core/owner/counters.h"
 
 namespace pagelend {
@@ -30,11 +31,14 @@ class Links {
   void heard(const Peer& peer);
   /// An answer that tells a lender's room, and how many pages it refused.
   void heard(const Peer& peer, size_t room, size_t refused);
+  bool heard_since(const Peer& peer, Time then) const;
   /// Records a round trip. Returns by how much it exceeds the shortest.
   Duration timed(const Peer& peer, Duration round_trip);
 
   /// A request has had no answer within `patience`.
   void late(const Peer& peer);
+  /// It has answered a request that was repeated or given up.
+  void answered_after_all(const Peer& peer);
   /// Whether its last few answers have all been late. It is then better to ask a mirror.
   bool is_slow(const Peer& peer) const;
   /// As `is_slow`, but now and then false, so that a request finds out whether it still is.
@@ -51,6 +55,9 @@ class Links {
 
   /// Called when a peer's health gets worse. The listeners outlive the links' use.
   std::vector<std::function<void(const Peer&, Health)>> listeners;
+  /// Of fetches, and of pushes.
+  Congestion inward;
+  Congestion outward;
 
  private:
   struct Link {
@@ -58,9 +65,11 @@ class Links {
     Duration smoothed{};
     Duration deviation{};
     Time last_asked;
+    Time last_heard;
     Time waiting_since;
     Time next_probe = kNever;
     Time next_trial;
+    Time next_backing_off;
     uint8_t probes = 0;
     uint8_t late_in_row = 0;
     bool watched = false;

@@ -20,10 +20,15 @@ PushClient::PushClient(Context& context, Links& links)
       expire_(context.timers, [this] {
         give_up([this](const Push& push) {
           const Time due = push.sent + kPatiences * links_.patience(push.lender);
-          if (due > context_.now()) expire_.no_later_than(due);
+          if (due > context_.now()) {
+            expire_.no_later_than(due);
+          } else if (links_.heard_since(push.lender, push.sent)) {
+            links_.outward.missed(push.pages);
+          }
           return due <= context_.now();
         });
       }) {
+  links.outward.wakes(turns_);
   context.router.on<PushedPages>(
       [this](const Peer& from, const PushedPages& reply, Bytes) { receive(from, reply); });
   context.router.on<RoomGranted>(
@@ -87,6 +92,8 @@ void PushClient::receive(const Peer& from, const PushedPages& reply) {
   const auto push = pushes_.find(reply.ticket);
   if (push == pushes_.end() || push->second.lender != from) {
     links_.heard(from, reply.room, 0);
+    links_.outward.turned_up(kMaxPagesInMessage);
+    links_.answered_after_all(from);
     return;
   }
   const size_t pages = push->second.pages;

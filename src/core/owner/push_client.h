@@ -59,7 +59,7 @@ class PushClient {
 
   Context& context_;
   Links& links_;
-  Window window_;
+  Window window_{links_.outward};
   Pushes pushes_;
   size_t pages_in_flight_ = 0;
   Ticket last_ticket_ = 0;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/base/types.h"
+#include "core/owner/congestion.h"
 
 namespace pagelend {
 
@@ -11,18 +11,26 @@ namespace pagelend {
 class Window {
  public:
   /// It grows past kUsual only while pages hardly queue, which is on a link that is fast or long.
-  explicit Window(size_t largest = kUsual) : largest_(largest) {}
+  explicit Window(Congestion& congestion, size_t largest = kUsual)
+      : congestion_(congestion), largest_(largest) {}
 
-  bool open() const { return in_flight_ < size_; }
+  bool open() const { return in_flight_ < size_ && congestion_.has_room(); }
   /// Whether it has room for these pages, or for enough of them to be worth a message.
   bool wide_open(size_t pages) const { return in_flight_ + std::min(pages, size_ / 4) <= size_; }
   /// Whether it has room for a page that would otherwise need a message of its own.
-  bool ajar() const { return in_flight_ < size_ + size_ / 4; }
-  void sent(size_t pages) { in_flight_ += pages; }
-  void finished(size_t pages) { in_flight_ -= pages; }
+  bool ajar() const { return in_flight_ < size_ + size_ / 4 && congestion_.has_room(); }
+  void sent(size_t pages) {
+    in_flight_ += pages;
+    congestion_.sent(pages);
+  }
+  void finished(size_t pages) {
+    in_flight_ -= pages;
+    congestion_.finished(pages);
+  }
 
   /// Pages were answered after `delay` more than the path's shortest round trip.
   void answered(size_t pages, Duration delay) {
+    congestion_.answered(pages, delay);
     const size_t step = (pages + 1) / 2;
     const bool grows = delay < (size_ < kUsual ? kQueueing : kHardlyQueueing);
     // A queue on the link delays all answers. The node's own long turns delay only some.
@@ -38,6 +46,7 @@ class Window {
   static constexpr size_t kSmallest = 16;
   static constexpr size_t kUsual = 128;
 
+  Congestion& congestion_;
   size_t largest_;
   size_t size_ = 2 * kSmallest;
   size_t in_flight_ = 0;
