@@ -4,7 +4,18 @@ import argparse
 import json
 from pathlib import Path
 
-from . import commands, ethernet, index_reads, kernel, page_path, patterns, programs, unmap, volumes
+from . import (
+    commands,
+    ethernet,
+    index_reads,
+    kernel,
+    page_path,
+    patterns,
+    programs,
+    unmap,
+    uplink,
+    volumes,
+)
 
 QUICK = {
     "faults": patterns.faults,
@@ -29,6 +40,7 @@ ON_REQUEST = {
     "nvme": programs.nvme,
     "nvme-sealed": programs.nvme_sealed,
     "ethernet": ethernet.losses,
+    "uplink": uplink.shared,
     "kernel": kernel.paging,
     "sharing": programs.sharing,
     "warm-index": programs.warm_index,

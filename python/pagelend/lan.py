@@ -68,6 +68,36 @@ class Lan(Site):
         inside(self.switch, "ethtool", "--features", f"port{node}", "tso", "off")
         inside(self.namespaces[node], "ethtool", "--features", "wire", "gro", "on")
 
+    def put_behind_uplink(self, nodes: range, gbps: float, buffer_kib: int) -> None:
+        """What these nodes receive from all others then shares one link, with such a buffer."""
+        pair = f"mtu {self.mtu} master switch type veth peer name leaf mtu {self.mtu}"
+        ip(
+            self.switch,
+            "link add name rack up type bridge",
+            f"link add name spine up {pair}",
+            "link set leaf up master rack",
+            *(f"link set port{node} master rack" for node in nodes),
+        )
+        shape = f"tbf rate {gbps}gbit burst 32kb limit {buffer_kib}kb"
+        inside(self.switch, "tc", "qdisc", "add", "dev", "spine", "root", *shape.split())
+
+    def route_through(self, mtu: int, tells: bool) -> None:
+        """The switch becomes a router with a smaller MTU, which may keep that to itself."""
+        router = "192.0.2.254"
+        inside(self.switch, "sysctl", "-q", "net.ipv4.ip_forward=1")
+        silenced = "icmp type redirect" if tells else "ip protocol icmp"
+        rules = f"""table ip router {{
+              chain silence {{
+                type filter hook output priority 0
+                {silenced} drop
+              }}
+            }}"""
+        inside(self.switch, "nft", "--file", "-", script=rules)
+        routes = (f"route add {host} dev switch mtu lock {mtu}" for host in self.hosts)
+        ip(self.switch, f"address add {router}/24 dev switch", *routes)
+        for namespace in self.namespaces:
+            ip(namespace, *(f"route add {host} via {router}" for host in self.hosts))
+
     def command(self, node: int, verb: str, *words: Word) -> list[str]:
         return enter(self.namespaces[node]) + super().command(node, verb, *words)
 

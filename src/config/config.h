@@ -75,6 +75,13 @@ struct Config {
   /// How long jobs wait for room in a full backing store, before one of them is ended.
   Duration full_disk_wait{};
 
+  /// The most Gb/s of pages that the node fetches, and that it pushes. Zero for no cap.
+  double max_gbps = 0;
+  /// The class of service in its packets.
+  int dscp = 0;
+  /// No packet is longer, whatever the routes say.
+  std::optional<int> mtu;
+
   /// For sockets. It exists when the node is built, and every user can enter it.
   std::filesystem::path run_dir = kDefaultRunDir;
   /// The backing store. It exists when the node is built, and only the daemon's user can enter it.

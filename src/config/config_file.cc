@@ -50,6 +50,14 @@ uint16_t port_of(const toml::node& value) {
   return port_of(value.value_exact<int64_t>());
 }
 
+template <class Number>
+Number number_of(const toml::node& value, Number least, Number most) {
+  const std::optional<Number> number = value.is_number() ? value.value<Number>() : std::nullopt;
+  if (number >= least && number <= most) return number.value_or(least);
+  reject("write a {}number from {} to {}, without quotes or a unit",
+         std::is_integral_v<Number> ? "whole " : "", least, most);
+}
+
 std::filesystem::path path_of(const toml::node& value, std::string_view example) {
   const std::filesystem::path path = text_of(value, example);
   if (!path.is_absolute()) reject("write an absolute path, like \"{}\"", example);
@@ -124,6 +132,9 @@ Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, 
   const std::map<std::string_view, std::function<void(Value)>> settings{
       {"hosts", [&](Value value) { config.hosts = hosts_of(value); }},
       {"port", [&](Value value) { port = port_of(value); }},
+      {"max_gbps", [&](Value value) { config.max_gbps = number_of(value, 0.1, 800.0); }},
+      {"dscp", [&](Value value) { config.dscp = number_of(value, 0, 63); }},
+      {"mtu", [&](Value value) { config.mtu = number_of(value, 1280, 65535); }},
       {"memory", [&](Value value) { config.memory_bytes = memory_of(value, machine_bytes); }},
       {"keep_free", [&](Value value) { config.keep_free_bytes = size_of(value, machine_bytes); }},
       {"lend", [&](Value value) { config.lend = switch_of(value); }},

@@ -89,13 +89,14 @@ Finding check_mtu(const Config& config) {
   if (!blocked.empty()) {
     return problem(
         fmt::format("small messages reach {}, but pages do not: set the same MTU on nodes and "
-                    "switches",
+                    "switches, or put the smallest in the setting mtu",
                     blocked));
   }
   std::optional<int> mtu;
   for (size_t id = 0; id < config.hosts.size(); ++id) {
     if (id == config.self || !is_up(large[id])) continue;
-    mtu = std::min(mtu.value_or(INT_MAX), mtu_towards(config.hosts[id].address));
+    mtu =
+        std::min(mtu.value_or(config.mtu.value_or(INT_MAX)), mtu_towards(config.hosts[id].address));
   }
   if (!mtu) return fine("not tried, since no other node answers");
   return fine(fmt::format("{}, and pages get through{}", *mtu,

@@ -154,6 +154,7 @@ class Surveyor {
         router_(transport_),
         survey_(loop_.timers(), router_, hosts_, padding),
         late_names_(loop_, hosts_, [this](size_t) { survey_.set_hosts(hosts_); }) {
+    transport_.shape_packets(config.dscp, config.mtu);
     transport_.deliver_to(router_);
   }
 

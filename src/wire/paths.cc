@@ -23,13 +23,14 @@ int mtu_towards(const Address& peer) {
 size_t Paths::room_for(size_t bytes, const Address& peer, Time now) {
   constexpr size_t kFitsAnyRoute = 1024;
   if (bytes <= kFitsAnyRoute) return kFitsAnyRoute;
-  if (now >= expires_) {
+  if (now >= expires_ || known_unsent_ != unsent_) {
+    known_unsent_ = unsent_;
     mtus_.clear();
     expires_ = now + 10s;
   }
   const auto [entry, is_new] = mtus_.try_emplace(peer.host);
   if (is_new) entry.value() = mtu_towards(peer);
-  return static_cast<size_t>(entry->second) - sizeof(iphdr) - sizeof(udphdr);
+  return static_cast<size_t>(std::min(entry->second, most_mtu)) - sizeof(iphdr) - sizeof(udphdr);
 }
 
 }  // namespace pagelend

@@ -26,7 +26,7 @@ Fd bind_socket(const Address& address) {
       set_option(fd, SOL_SOCKET, capped, UdpSocket::kBufferBytes);
     }
   }
-  set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   set_option(fd, SOL_UDP, UDP_GRO, 1);
   sockaddr_in local = to_socket_address(address);
   std::array<char, INET_ADDRSTRLEN> host{};
@@ -61,6 +61,11 @@ UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, P
       sender_(loop.workers(), fd(), counters.unsent),
       flush_(loop.timers(), [this] { flush(); }),
       receiver_(loop, fd(), counters, landing, std::move(arrived)) {}
+
+void UdpSocket::shape_packets(int dscp, std::optional<int> mtu) {
+  set_option(fd_, IPPROTO_IP, IP_TOS, dscp * 4);
+  paths_.most_mtu = mtu.value_or(paths_.most_mtu);
+}
 
 Address UdpSocket::address() const {
   sockaddr_in local{};

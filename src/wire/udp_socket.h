@@ -27,6 +27,8 @@ class UdpSocket final : public Link {
   ~UdpSocket() override { flush(); }
 
   Address address() const;
+  /// As the settings of these names.
+  void shape_packets(int dscp, std::optional<int> mtu);
 
   MutableBytes prepare(size_t bytes, const Outgoing& message) override;
   /// A message that may be overtaken leaves at once, or goes to a worker. Anything else leaves at
@@ -62,7 +64,7 @@ class UdpSocket final : public Link {
   Batch out_;
   size_t queued_ = 0;
   size_t queued_bytes_ = 0;
-  Paths paths_;
+  Paths paths_{counters_.unsent};
   Timer flush_;
   Receiver receiver_;
 };

@@ -28,6 +28,8 @@ class UdpTransport final : public Transport {
   /// Takes effect at once. No message in flight is lost if the key that it used stays in the ring.
   void set_keys(const KeyRing& keys) { envelope_.set_keys(keys); }
 
+  void shape_packets(int dscp, std::optional<int> mtu) { socket_.shape_packets(dscp, mtu); }
+
   /// Replaces the faults. Throws unless this is a node of a local cluster.
   void set_faults(NetworkFaults faults);
 
