@@ -31,6 +31,7 @@ ON_REQUEST = {
     "threads": patterns.threads,
     "crowded": patterns.crowded,
     "owner": page_path.owner,
+    "fast-site": page_path.against_disk,
     "lender": page_path.lender,
     "ahead": page_path.ahead,
     "link": page_path.link,

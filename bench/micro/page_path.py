@@ -17,6 +17,7 @@ from harness.cache import BUILD
 from harness.cluster import local_cluster, resize
 from harness.histogram import quantile
 
+from . import patterns
 from .figure import Figures
 from .patterns import LINK_MB_S, PAGE_BYTES, REMOTE_US
 
@@ -83,6 +84,20 @@ def owner(options: Namespace) -> Figures:
     yield from received(options, 1, "sequential", 1).figures(", one scan")
     yield from received(options, 4, "sequential", 1).figures(", four scans")
     yield from received(options, 1, "random", 64).figures(", 64 threads")
+
+
+def against_disk(options: Namespace) -> Figures:
+    """32 threads read 2.5 times their node at a fast site, with lending and without."""
+    for pattern in ("random", "probes"):
+        mib = OWNER_MIB * 5 // 2
+        program: list[Word] = [BUILD / "pagelend-access", pattern, mib, 32, options.seconds]
+        rates = {}
+        for lend in ("on", "off"):
+            site = {**FAST_SITE, "memory": f"{OWNER_MIB}M", "lend": lend}
+            with local_cluster(options.pagelend, 9, **site) as cluster:
+                rates[lend] = patterns.walk(cluster.job(0, program), mib).pages_a_second
+            yield f"{pattern} reads/s, lend {lend}", rates[lend]
+        yield f"{pattern}, times as quick", rates["on"] / rates["off"]
 
 
 def lender(options: Namespace) -> Figures:

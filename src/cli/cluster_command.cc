@@ -68,6 +68,11 @@ void add_up(CLI::App& cluster, const Shared& arguments) {
                 "Gb/s on each link, each way (default 10)")
       ->type_name("GBPS")
       ->check(CLI::Range(1U, Injected::kMaxLinkGbps));
+  up.add_option("--workers", options.injected.workers,
+                "Keeps this many of each daemon's workers on duty (default 0: as the load needs)")
+      ->type_name("N")
+      ->envname("PAGELEND_WORKERS")
+      ->check(CLI::Range(0U, 6U));
   using enum Injected::Disk;
   add_choice_option(up, "--disk", options.injected.disk,
                     {{"hdd", hdd}, {"nvme", nvme}, {"none", none}},

@@ -94,6 +94,7 @@ ClusterLayout ClusterLayout::create(const fs::path& dir, const ClusterOptions& o
                          {"net_delay_ns", options.injected.net_delay.count()},
                          {"disk", options.injected.disk},
                          {"link_gbps", options.injected.link_gbps},
+                         {"workers", options.injected.workers},
                          {"first_host", layout.first_.host},
                          {"port", layout.first_.port}};
   replace_text_file(dir / kDescription, to_text(description, 2) + '\n', 0644);
@@ -126,7 +127,8 @@ ClusterLayout ClusterLayout::open(const fs::path& dir) {
              .indexes = description.value("indexes", IndexFolders()),
              .injected = {.net_delay = time("net_delay_ns"),
                           .disk = description.at("disk"),
-                          .link_gbps = description.value("link_gbps", Injected().link_gbps)}},
+                          .link_gbps = description.value("link_gbps", Injected().link_gbps),
+                          .workers = description.value("workers", 0U)}},
             {.host = description.at("first_host"), .port = description.at("port")}};
   } catch (const Json::exception& error) {
     throw std::runtime_error(

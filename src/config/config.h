@@ -45,6 +45,8 @@ struct Injected {
   Duration net_delay = 150us;
   Disk disk = Disk::hdd;
   unsigned link_gbps = 10;
+  /// Unless it is zero, so many workers are always on duty. That lets small tests reach them.
+  unsigned workers = 0;
 };
 
 /// All that one node is told. Whoever makes one has checked it.

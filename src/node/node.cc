@@ -42,7 +42,10 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
       volumes(loop, cache, disk, admin, config),
       pager(loop, cache, disk, seals, config.run_dir, earlier) {
   if (earlier != nullptr) cache.owner.succeed(*earlier, cipher.generation());
-  if (config.memory_bytes < kLeastBytesForWorkers) loop.workers().fix_size(0);
+  if (const size_t fixed = config.injected ? config.injected->workers : 0;
+      fixed > 0 || config.memory_bytes < kLeastBytesForWorkers) {
+    loop.workers().fix_size(fixed);
+  }
   loop.buffers().limit_to(cache.memory.tuning().page_buffers);
   cache.owner.borrowing().fetches.land_at(transport.landing());
   pager.set_full_disk_wait(config.full_disk_wait);

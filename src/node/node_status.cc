@@ -91,6 +91,7 @@ Json node_status(const Node& node) {
           {"epochs", cache.epochs.counters()},
           {"directory", directory_status(cache.directory, cache.epochs)},
           {"shared", shared_status(cache.directory)},
+          {"worker_tasks", node.loop.workers().tasks()},
           {"wire", node.transport.counters()},
           {"disk", disk_status(node.disk)}};
 }

@@ -7,28 +7,25 @@ namespace pagelend {
 
 /// Tells one thread whether other work wants the machine's cores, or its own. Being preempted does
 /// not show that: the scheduler often runs a woken thread on its waker's core, for some
-/// microseconds, although others are idle.
+/// microseconds, although others are idle. It is cheap enough for every turn of a loop.
 class Crowding {
  public:
-  /// The cores that have lately had nothing to run. It is negative on a machine that is full.
-  /// Cheap enough for every turn of a loop.
-  double spare_cores(Time now);
   /// Whether the thread has lately spent much of its time waiting for a core.
   bool is_crowded(Time now);
-  /// Whether the machine has much to spare, and the thread has hardly had to wait for its own core.
+  /// Whether its cores have much to spare, and the thread has hardly had to wait for its own core.
   bool is_quiet(Time now);
 
  private:
   void look(Time now);
+  Duration idle_time() const;
 
-  size_t online_cores_ = online_cores();
-  size_t usable_cores_ = usable_cores();
+  size_t cores_ = usable_cores();
+  bool is_in_cpuset_ = cores_ < online_cores();
   double idle_cores_ = 0;
-  Duration idle_time_ = idle_time_of_machine();
+  Duration idle_time_ = idle_time();
   Time last_look_ = std::chrono::steady_clock::now();
   Duration waited_ = time_waited_for_core();
-  Time disturbed_until_{};
-  Time crowded_until_{};
+  double waiting_ = 0;
 };
 
 }  // namespace pagelend

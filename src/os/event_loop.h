@@ -11,9 +11,9 @@
 
 #include "core/base/timers.h"
 #include "os/fd.h"
-#include "os/futex_waker.h"
 #include "os/page_buffers.h"
 #include "os/polling.h"
+#include "os/waker.h"
 #include "os/worker_pool.h"
 
 namespace pagelend {
@@ -37,7 +37,7 @@ class EventLoop {
   Polling& polling() { return polling_; }
   WorkerPool& workers() { return workers_; }
   PageBuffers& buffers() { return buffers_; }
-  FutexWaker& futexes() { return futexes_; }
+  Waker& waker() { return waker_; }
 
  private:
   friend class Watch;
@@ -55,7 +55,7 @@ class EventLoop {
   Polling polling_{crowding_};
   PageBuffers buffers_{timers_};
   WorkerPool workers_{crowding_};
-  FutexWaker futexes_{workers_};
+  Waker waker_{workers_};
   bool stopped_ = false;
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_;

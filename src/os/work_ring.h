@@ -9,6 +9,8 @@
 
 namespace pagelend {
 
+inline constexpr size_t kCacheLine = 64;
+
 /// Tasks that the loop posts, any thread runs, and the loop then collects. It takes no lock and
 /// allocates nothing, and a task's storage is reused as it was left. Only `take` and `finish` may
 /// be called from other threads than the loop's.
@@ -17,7 +19,12 @@ class WorkRing {
  public:
   /// The task that `post` would hand out, or null if the ring is full.
   Task* vacancy() { return posted_ - collected_ < kSlots ? &slot(posted_) : nullptr; }
-  void post() { published_.store(++posted_, std::memory_order_release); }
+  void post() {
+    published_.store(++posted_, std::memory_order_release);
+    // Another core had the next slot last.
+    const auto* next = reinterpret_cast<const char*>(&slot(posted_ + 1));
+    for (size_t at = 0; at < sizeof(Slot); at += kCacheLine) __builtin_prefetch(next + at, 1);
+  }
 
   bool has_waiting() const {
     return taken_.load(std::memory_order_relaxed) < published_.load(std::memory_order_relaxed);
@@ -48,7 +55,10 @@ class WorkRing {
   /// Shows each finished task to `use`, which may post others, until that returns true for it.
   template <class Use>
   void collect(Use use) {
-    for (uint64_t at = collected_; at < posted_; ++at) {
+    if (empty()) return;
+    const uint64_t taken = taken_.load(std::memory_order_relaxed);
+    for (uint64_t at = collected_; at < taken; ++at) {
+      if (at + 2 < taken) __builtin_prefetch(&slot(at + 2).finished, 1);
       Slot& each = slot(at);
       if (!each.finished.load(std::memory_order_acquire)) continue;
       each.finished.store(false, std::memory_order_relaxed);
@@ -59,10 +69,10 @@ class WorkRing {
   }
   /// Whether every task has been collected.
   bool empty() const { return collected_ == posted_; }
+  /// The first that has not, if there is one.
+  const Task& oldest() { return slot(collected_); }
 
  private:
-  static constexpr size_t kCacheLine = 64;
-
   struct alignas(kCacheLine) Slot : Task {
     std::atomic<bool> finished = false;
     bool spent = false;

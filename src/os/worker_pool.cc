@@ -16,17 +16,24 @@ constexpr size_t kCoresForEachWorker = 3;
 constexpr Duration kStalled = 4 * WorkerPool::kNap;
 /// The loop then works in their place, for at most this long in a turn.
 constexpr Duration kLongestHelp = 500us;
-/// A worker that has had no break for this long calls another.
-constexpr Duration kFull = 250us;
-/// That one leaves once it has been idle for this much longer than it has worked.
-constexpr Duration kNeedless = 50us;
+/// Workers come for more than this much of a core. Handing a task over delays it, so one that is
+/// awaited counts half.
+constexpr int kBearablePercent = 16;
+/// Their number is reviewed at this interval. It grows once they are busy for the first part of
+/// their time, and shrinks if one fewer would be busy for less than the second.
+constexpr Duration kShift = 4ms;
+constexpr double kBusy = 0.75;
+constexpr double kEasy = 0.55;
 
 Time clock_now() { return Time::clock::now(); }
 
 }  // namespace
 
 WorkerPool::WorkerPool(Crowding& crowding)
-    : crowding_(crowding), most_(std::min(usable_cores() / kCoresForEachWorker, kMost)) {}
+    : crowding_(crowding),
+      most_(std::min(usable_cores() / kCoresForEachWorker, kMost)),
+      all_(kBearablePercent),
+      awaited_(kBearablePercent) {}
 
 void WorkerPool::add(Queue& queue) {
   stop();
@@ -39,21 +46,20 @@ void WorkerPool::remove(Queue& queue) {
 }
 
 bool WorkerPool::takes(Duration cost, bool awaited) {
-  (awaited ? awaited_ : unawaited_).add(cost);
-  const bool taken =
-      duty_.load(std::memory_order_relaxed) >= (awaited ? Duty::polling : Duty::napping);
-  is_unfinished_ |= taken;
-  return taken;
+  all_.add(awaited ? cost / 2 : cost);
+  if (awaited) awaited_.add(cost);
+  is_unfinished_ |= on_duty();
+  return on_duty();
 }
 
 bool WorkerPool::tend(Time now) {
   if (!is_attended(now)) {
-    for (size_t turn = 0; run_any(turn); ++turn) {
+    for (size_t turn = 0; run_any(turn, true); ++turn) {
       const Time later = clock_now();
       if (later > now + kLongestHelp || is_attended(later)) break;
     }
   }
-  if (!is_fixed_) review(now);
+  review(now);
   is_unfinished_ = false;
   for (Queue* queue : queues_) {
     if (queue->collect()) is_unfinished_ = true;
@@ -66,69 +72,81 @@ Duration WorkerPool::longest_sleep() const {
   return on_duty() || is_unfinished_ ? kNap : Duration::max();
 }
 
-void WorkerPool::review(Time now) {
-  const bool many_wait = awaited_.is_high(now);
-  const bool much_flows = unawaited_.is_high(now);
-  Duty duty = Duty::off;
-  if (many_wait && crowding_.spare_cores(now) >= 1) {
-    duty = Duty::polling;
-  } else if (much_flows && !crowding_.is_crowded(now)) {
-    duty = Duty::napping;
-  }
-  const size_t hired = hired_.load(std::memory_order_relaxed);
-  if (duty != Duty::off && (hired == 0 || workers_.at(hired - 1).called != 0)) hire();
-  if (most_ == 0) duty = Duty::off;
-  if (duty_.load(std::memory_order_relaxed) != duty) duty_ = duty;
-  if (duty != Duty::off) call(0);
+uint64_t WorkerPool::tasks() const {
+  uint64_t tasks = 0;
+  for (const Worker& worker : workers_) tasks += worker.tasks;
+  return tasks;
 }
 
-bool WorkerPool::is_attended(Time now) const {
-  return on_duty() && std::ranges::any_of(workers_, [now](const Worker& worker) {
-           return worker.called != 0 && worker.seen.load() + kStalled > now;
-         });
+void WorkerPool::review(Time now) {
+  const bool many_wait = awaited_.is_high(now);
+  Duty duty = Duty::off;
+  if (fixed_size_) {
+    if (fixed_size_ > 0U) duty = Duty::napping;
+  } else if (all_.is_high(now) && most_ > 0 && !crowding_.is_crowded(now)) {
+    duty = many_wait && crowding_.is_quiet(now) ? Duty::polling : Duty::napping;
+  }
+  if (duty_.load(std::memory_order_relaxed) != duty) duty_ = duty;
+  call(duty == Duty::off ? 0 : workers_needed(now));
+}
+
+size_t WorkerPool::workers_needed(Time now) {
+  if (fixed_size_) return most_;
+  const size_t called = called_;
+  if (called > 0 && now < counted_ + kShift) return called;
+  Duration worked{};
+  for (const Worker& worker : workers_) worked += worker.worked;
+  const double cores =
+      1.0 * (worked - std::exchange(worked_, worked)) / (now - std::exchange(counted_, now));
+  if (called == 0 || cores > kBusy * static_cast<double>(called))
+    return std::min(called + 1, most_);
+  return cores < kEasy * static_cast<double>(called - 1) ? called - 1 : called;
+}
+
+bool WorkerPool::is_attended(Time now) {
+  if (now >= attended_until_) {
+    for (const Worker& worker : std::span(workers_).first(called_))
+      attended_until_ = std::max(attended_until_, worker.seen.load() + kStalled);
+  }
+  return on_duty() && now < attended_until_;
 }
 
 void WorkerPool::fix_size(size_t workers, bool stalled) {
   stop();
-  is_fixed_ = true;
-  regulars_ = most_ = stalled ? 0 : workers;
-  duty_ = workers > 0 ? Duty::polling : Duty::off;
-  for (size_t number = 0; number < most_; ++number) {
-    hire();
-    call(number);
-  }
+  fixed_size_ = workers;
+  most_ = stalled ? 0 : std::min(workers, kMost);
+  attended_until_ = {};
+  review(clock_now());
 }
 
-void WorkerPool::hire() {
-  const size_t number = hired_;
-  if (number == most_) return;
+void WorkerPool::call(size_t workers) {
+  size_t called = called_.load(std::memory_order_relaxed);
+  if (called == workers) return;
   try {
-    workers_.at(number).thread =
-        std::jthread([this, number](const std::stop_token& stop) { work(number, stop); });
-    ++hired_;
+    for (; called < workers; ++called) {
+      std::jthread& thread = workers_.at(called).thread;
+      if (!thread.joinable())
+        thread = std::jthread([this, called](const std::stop_token& stop) { work(called, stop); });
+    }
   } catch (const std::system_error&) {
-    most_ = number;  // The node may have no more threads.
+    most_ = workers = called;  // The node may have no more threads.
   }
-}
-
-void WorkerPool::call(size_t number) {
-  std::atomic<uint32_t>& called = workers_.at(number).called;
-  if (called == 0 && called.exchange(1) == 0) called.notify_one();
+  if (called_.exchange(workers) < workers) called_.notify_all();
 }
 
 void WorkerPool::stop() {
   duty_ = Duty::off;
-  hired_ = 0;
   for (Worker& worker : workers_) worker.thread.request_stop();
-  for (size_t number = 0; number < kMost; ++number) call(number);
+  called_ = kMost + 1;
+  called_.notify_all();
   for (Worker& worker : workers_) worker.thread = {};
-  for (Worker& worker : workers_) worker.called = 0;
+  called_ = 0;
 }
 
-bool WorkerPool::run_any(size_t first) {
+bool WorkerPool::run_any(size_t first, bool stands_in) {
   for (size_t i = 0; i < queues_.size(); ++i) {
     Queue& queue = *queues_[(first + i) % queues_.size()];
-    if (queue.has_work() && queue.run_one()) return true;
+    if (queue.has_work() && (stands_in || !queue.is_staffed()) && queue.run_one()) return true;
   }
   return false;
 }
@@ -140,31 +158,23 @@ void WorkerPool::work(size_t number, const std::stop_token& stop) {
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
   prctl(PR_SET_TIMERSLACK, 1UL);
   ask_for_short_time_slices();
-  std::atomic<uint32_t>& called = workers_.at(number).called;
-  while (!stop.stop_requested()) {
-    called.wait(0);
-    serve(number, stop);
-    called = 0;
+  for (size_t turn = number; !stop.stop_requested(); ++turn) {
+    const uint32_t called = called_;
+    number < called ? take_turn(workers_.at(number), turn) : called_.wait(called);
   }
 }
 
-void WorkerPool::serve(size_t number, const std::stop_token& stop) {
-  Time last = clock_now();
-  Time last_break = last;
-  Duration credit = kNeedless;
-  for (size_t turn = number; on_duty() && !stop.stop_requested(); ++turn) {
-    workers_.at(number).seen.store(last, std::memory_order_relaxed);
-    const bool worked = run_any(turn);
-    if (!worked) {
-      number < regulars_&& duty_ == Duty::napping ? std::this_thread::sleep_for(kNap)
-                                                  : std::this_thread::yield();
-    }
-    const Time before = std::exchange(last, clock_now());
-    credit = std::min(worked ? credit + (last - before) : credit - (last - before), kNeedless);
-    if (credit < 0ns && number >= regulars_) return;
-    if (worked && last - last_break < kFull) continue;
-    last_break = last;
-    if (worked && number + 1 < hired_) call(number + 1);
+void WorkerPool::take_turn(Worker& worker, size_t turn) {
+  constexpr auto kAlone = std::memory_order_relaxed;
+  const Time start = clock_now();
+  worker.seen.store(start, kAlone);
+  if (run_any(turn, false)) {
+    worker.worked.store(worker.worked.load(kAlone) + (clock_now() - start), kAlone);
+    worker.tasks.store(worker.tasks.load(kAlone) + 1, kAlone);
+  } else if (duty_ == Duty::polling) {
+    std::this_thread::yield();
+  } else {
+    std::this_thread::sleep_for(kNap);
   }
 }
 

@@ -1,19 +1,20 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <thread>
 #include <vector>
 
 #include "core/base/types.h"
 #include "os/crowding.h"
 #include "os/strain.h"
+#include "os/work_ring.h"
 
 namespace pagelend {
 
 /// Threads that do all that touches a page's bytes for a busy loop: receiving, decrypting,
-/// installing and sending. They also wake jobs' threads. The loop calls the first when it is
-/// strained, and each that is full calls another. An idle node has none. All methods are for the
-/// loop's thread.
+/// installing and sending. They also wake jobs' threads. As many are on duty as the work needs, and
+/// an idle node has none. All methods are for the loop's thread.
 class WorkerPool {
  public:
   /// One kind of task, usually around a WorkRing.
@@ -22,14 +23,18 @@ class WorkerPool {
     virtual ~Queue() = default;
     /// Whether `run_one` is worth a try. Any thread may ask.
     virtual bool has_work() const = 0;
+    /// Whether enough threads are at it already.
+    virtual bool is_staffed() const { return false; }
     /// Runs a task on the calling thread, which may be any. False if none could be run.
     virtual bool run_one() = 0;
     /// Takes in the results, on the loop's thread. False once no task is left.
     virtual bool collect() = 0;
   };
 
-  /// Waking another thread costs as much as two pages do. So while tasks flow that nobody waits
-  /// for, the loop and the first worker look for each other's work at this interval.
+  /// What a call takes that rouses a sleeping core, in a virtual machine.
+  static constexpr Duration kCostOfWaking = 9us;
+  /// So the loop and its workers never wake each other while they are on duty. They look for each
+  /// other's work at this interval, or without a pause if threads wait and cores are spare.
   static constexpr Duration kNap = 60us;
 
   explicit WorkerPool(Crowding& crowding);
@@ -41,8 +46,8 @@ class WorkerPool {
   void add(Queue& queue);
   void remove(Queue& queue);
 
-  /// Whether to queue a task that takes about `cost`. If not, the caller does it at once. One that
-  /// is `awaited` by some thread goes only to workers that have spare cores to poll on.
+  /// Whether to queue a task that takes about `cost`. If not, the caller does it at once. It is
+  /// `awaited` if some thread stands still until it is done.
   bool takes(Duration cost, bool awaited);
   /// Whether the loop is coming round at least once a nap.
   bool on_duty() const { return duty_.load(std::memory_order_relaxed) != Duty::off; }
@@ -53,43 +58,50 @@ class WorkerPool {
   /// Until the next `tend`.
   Duration longest_sleep() const;
 
+  /// How many tasks workers have run.
+  uint64_t tasks() const;
+
   /// Keeps this many on duty whatever the load. With `stalled`, for tests, they take no task.
   void fix_size(size_t workers, bool stalled = false);
 
  private:
   static constexpr size_t kMost = 6;
-  static constexpr size_t kCacheLine = 64;
 
   enum class Duty : uint8_t { off, napping, polling };
   struct alignas(kCacheLine) Worker {
-    std::atomic<uint32_t> called = 0;
     /// When it last looked for a task.
     std::atomic<Time> seen{};
+    std::atomic<Duration> worked{};
+    std::atomic<uint64_t> tasks = 0;
     std::jthread thread;
   };
 
   void review(Time now);
-  bool is_attended(Time now) const;
-  void hire();
-  void call(size_t number);
+  size_t workers_needed(Time now);
+  bool is_attended(Time now);
+  void call(size_t workers);
   void stop();
-  bool run_any(size_t first);
+  /// One that stands in for stalled workers leaves nothing to them.
+  bool run_any(size_t first, bool stands_in);
   void work(size_t number, const std::stop_token& stop);
-  void serve(size_t number, const std::stop_token& stop);
+  void take_turn(Worker& worker, size_t turn);
 
   Crowding& crowding_;
   size_t most_;
-  Strain unawaited_;
+  Strain all_;
   Strain awaited_;
+  /// Workers' time on tasks, when that was last added up.
+  Duration worked_{};
+  Time counted_{};
+  Time attended_until_{};
   bool is_unfinished_ = false;
-  bool is_fixed_ = false;
+  std::optional<size_t> fixed_size_;
   std::array<Worker, kMost> workers_;
   /// It changes only while no worker exists.
   alignas(kCacheLine) std::vector<Queue*> queues_;
   std::atomic<Duty> duty_ = Duty::off;
-  std::atomic<size_t> hired_ = 0;
-  /// Workers with a lower number stay for as long as the duty lasts.
-  size_t regulars_ = 1;
+  /// Workers with a lower number are on duty.
+  std::atomic<uint32_t> called_ = 0;
 };
 
 }  // namespace pagelend

@@ -81,9 +81,7 @@ void LocalNetwork::send(const Address& to, const Outgoing& message) {
   }
   put(stamps, prepared_);
   socket_.send(to, message);
-  // Time spent in a batch would count as time on the network.
   if (shape_.round_trip == 0ns) return;
-  socket_.flush();
   if (message.is_reply) {
     last_reply_ = stamps.left;
   } else if (to != self_) {

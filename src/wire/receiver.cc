@@ -64,14 +64,16 @@ bool Receiver::run_one() {
   ++reading_;
   std::optional<Packets> packets;
   if (is_left_to_workers() && inbox_bytes_ < kMostInboxBytes) packets = read(room);
+  if (is_dry_ == packets.has_value()) is_dry_ = !packets;
   if (packets) {
     MutableBytes rest = packets->bytes;
     if (packets->each == rest.size()) rest = landing_.unload(rest);
     packets->unloaded = packets->bytes.size() - rest.size();
-    Parcel parcel{*packets, {rest.begin(), rest.end()}};
+    packets->bytes = rest;
     const std::scoped_lock lock(inbox_mutex_);
-    inbox_.push_back(std::move(parcel));
-    inbox_bytes_ += sizeof(Parcel) + rest.size();
+    inbox_.packets.push_back(*packets);
+    inbox_.bytes.insert(inbox_.bytes.end(), rest.begin(), rest.end());
+    inbox_bytes_ += sizeof(Packets) + rest.size();
   }
   --reading_;
   return packets.has_value();
@@ -82,6 +84,7 @@ bool Receiver::collect() {
   if (leaves != is_left_to_workers()) {
     is_left_to_workers_ = leaves;
     readable_.set_events(leaves ? 0U : uint32_t{EPOLLIN});
+    opened_ = {};
   }
   const bool more_may_come = leaves || reading_ > 0;
   if (inbox_bytes_ > 0) empty_inbox();
@@ -90,14 +93,17 @@ bool Receiver::collect() {
 
 void Receiver::empty_inbox() {
   if (const std::unique_lock lock(inbox_mutex_, std::try_to_lock); lock) {
-    opened_.swap(inbox_);
+    std::swap(opened_, inbox_);
     inbox_bytes_ = 0;
   }
-  for (auto& [packets, bytes] : opened_) {
-    packets.bytes = bytes;
+  MutableBytes rest = opened_.bytes;
+  for (Packets& packets : opened_.packets) {
+    packets.bytes = rest.first(packets.bytes.size());
+    rest = rest.subspan(packets.bytes.size());
     hand_over(packets);
   }
-  opened_.clear();
+  opened_.packets.clear();
+  opened_.bytes.clear();
 }
 
 void Receiver::hand_over(const Packets& packets) {

@@ -23,7 +23,7 @@ class Receiver final : WorkerPool::Queue {
   /// Until `listen`, arrivals wait in the kernel and wake nobody.
   void stop_listening() { readable_.set_events(0); }
   void listen();
-  bool is_left_to_workers() const { return has_work(); }
+  bool is_left_to_workers() const { return is_left_to_workers_; }
 
  private:
   /// What one call has taken: packets of one sender, all but the last `each` bytes long.
@@ -33,13 +33,15 @@ class Receiver final : WorkerPool::Queue {
     size_t each = 0;
     size_t unloaded = 0;
   };
-  struct Parcel {
-    Packets packets;
+  /// Packets whose bytes lie one after another.
+  struct Inbox {
+    std::vector<Packets> packets;
     std::vector<std::byte> bytes;
   };
   using Room = std::array<std::byte, 65536>;
 
-  bool has_work() const override { return is_left_to_workers_; }
+  bool has_work() const override { return is_left_to_workers(); }
+  bool is_staffed() const override { return is_dry_ && reading_ > 0; }
   bool run_one() override;
   bool collect() override;
 
@@ -54,17 +56,19 @@ class Receiver final : WorkerPool::Queue {
   WireCounters& counters_;
   PageLanding& landing_;
   Link::Arrived arrived_;
-  std::atomic<bool> is_left_to_workers_ = false;
   /// It is resident only as far as it has been used.
   std::unique_ptr<Room> room_ = std::make_unique_for_overwrite<Room>();
   Joiner joiner_{Link::kMaxDatagramBytes};
   Watch readable_;
-  std::vector<Parcel> opened_;
+  Inbox opened_;
+  alignas(kCacheLine) std::atomic<bool> is_left_to_workers_ = false;
   /// Threads that may be about to add to the inbox.
-  alignas(64) std::atomic<size_t> reading_ = 0;
-  std::atomic<size_t> inbox_bytes_ = 0;
+  alignas(kCacheLine) std::atomic<size_t> reading_ = 0;
+  /// The last of them found nothing, so one is enough to watch the socket.
+  std::atomic<bool> is_dry_ = true;
+  alignas(kCacheLine) std::atomic<size_t> inbox_bytes_ = 0;
   std::mutex inbox_mutex_;
-  std::vector<Parcel> inbox_;
+  Inbox inbox_;
 };
 
 }  // namespace pagelend

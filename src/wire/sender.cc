@@ -2,13 +2,13 @@
 
 #include <netinet/udp.h>
 
+#include "wire/paths.h"
 #include "wire/pieces.h"
 #include "wire/socket_address.h"
 
 namespace pagelend {
 namespace {
 
-constexpr Duration kCostOfCall = 6us;
 constexpr Duration kCostOfPage = 1us;
 
 // The kernel or the network card makes packets of one call, unless the route is through IPsec or,
@@ -37,40 +37,65 @@ bool send_pieces(int socket, sockaddr_in address, std::vector<Piece> pieces) {
 
 }  // namespace
 
-Sender::Sender(WorkerPool& workers, int socket, uint64_t& unsent)
-    : workers_(workers), socket_(socket), unsent_(unsent) {
+Sender::Sender(WorkerPool& workers, int socket, uint64_t& unsent, Order order)
+    : workers_(workers), socket_(socket), unsent_(unsent), order_(order) {
   workers_.add(*this);
 }
 
-Sender::~Sender() { workers_.remove(*this); }
-
-void Sender::send(const Address& to, MutableBytes datagram, size_t room) {
-  if (!transmit(to, datagram, room)) ++unsent_;
+Sender::~Sender() {
+  workers_.remove(*this);
+  while (Sender::run_one()) continue;
 }
 
+// The loop helps workers that lag, but does not wait for one that has lost its core.
 MutableBytes Sender::prepare(size_t bytes, bool awaited) {
-  const Duration cost = kCostOfCall + kCostOfPage * static_cast<int>(bytes / kPageBytes);
-  if (!workers_.takes(cost, awaited)) return {};
-  if (ring_.vacancy() == nullptr) collect();
-  Task* task = ring_.vacancy();
-  if (task == nullptr) return {};
-  if (task->space.size() < bytes) task->space = std::vector<std::byte>(bytes);
-  return task->datagram = MutableBytes(task->space).first(bytes);
+  const Duration cost =
+      WorkerPool::kCostOfWaking + kCostOfPage * static_cast<int>(bytes / kPageBytes);
+  is_for_worker_ = workers_.takes(cost, awaited) || !ring_.empty();
+  prepared_ = find_space(bytes);
+  for (bool helped = true; prepared_.empty() && helped;) {
+    collect();
+    prepared_ = find_space(bytes);
+    helped = prepared_.empty() && run_one();
+  }
+  if (!prepared_.empty()) return prepared_;
+  is_for_worker_ = false;
+  spare_.resize(bytes);
+  return prepared_ = spare_;
 }
 
-void Sender::send_prepared(const Address& to, size_t room) {
-  Task* task = ring_.vacancy();
-  task->to = to;
-  task->room = room;
-  ring_.post();
+MutableBytes Sender::find_space(size_t bytes) {
+  const MutableBytes space = *space_;
+  if (ring_.empty()) return space.first(bytes);
+  if (ring_.vacancy() == nullptr) return {};
+  const auto oldest = static_cast<size_t>(ring_.oldest().datagram.data() - space.data());
+  const bool has_wrapped = next_ <= oldest;
+  if (next_ + bytes <= (has_wrapped ? oldest : space.size())) return space.subspan(next_, bytes);
+  return !has_wrapped && bytes <= oldest ? space.first(bytes) : MutableBytes();
+}
+
+size_t Sender::send(const Address& to, Paths& paths, Time now) {
+  const Task task{to, prepared_, paths.room_for(prepared_.size(), to, now)};
+  if (is_for_worker_) {
+    *ring_.vacancy() = task;
+    ring_.post();
+    next_ = static_cast<size_t>(prepared_.data() - space_->data()) + prepared_.size();
+    next_ += -next_ % kCacheLine;
+  } else if (!transmit(task)) {
+    ++unsent_;
+  }
+  return prepared_.size();
 }
 
 bool Sender::run_one() {
+  if (order_ == Order::kept && is_taken_.exchange(true)) return false;
   Task* task = ring_.take();
-  if (task == nullptr) return false;
-  task->sent = transmit(task->to, task->datagram, task->room);
-  ring_.finish(*task);
-  return true;
+  if (task != nullptr) {
+    task->sent = transmit(*task);
+    ring_.finish(*task);
+  }
+  if (order_ == Order::kept) is_taken_ = false;
+  return task != nullptr;
 }
 
 bool Sender::collect() {
@@ -81,7 +106,8 @@ bool Sender::collect() {
   return !ring_.empty();
 }
 
-bool Sender::transmit(const Address& to, MutableBytes datagram, size_t room) {
+bool Sender::transmit(const Task& task) {
+  const auto& [to, datagram, room, sent] = task;
   if (on_leaving != nullptr) on_leaving(datagram);
   sockaddr_in address = to_socket_address(to);
   if (datagram.size() > room)

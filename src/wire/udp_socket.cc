@@ -43,23 +43,13 @@ Fd bind_socket(const Address& address) {
 
 }  // namespace
 
-UdpSocket::Batch::Batch()
-    : buffer(std::make_unique_for_overwrite<std::array<std::byte, kSendBytes>>()) {
-  for (size_t i = 0; i < kSendBatch; ++i) {
-    messages.at(i).msg_hdr = {.msg_name = &addresses.at(i),
-                              .msg_namelen = sizeof(sockaddr_in),
-                              .msg_iov = &parts.at(i),
-                              .msg_iovlen = 1};
-  }
-}
-
 UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, PageLanding& landing,
                      Arrived arrived)
     : timers_(loop.timers()),
       counters_(counters),
       fd_(bind_socket(address)),
-      sender_(loop.workers(), fd(), counters.unsent),
-      flush_(loop.timers(), [this] { flush(); }),
+      loose_(loop.workers(), fd(), counters.unsent, Sender::Order::any),
+      ordered_(loop.workers(), fd(), counters.unsent, Sender::Order::kept),
       receiver_(loop, fd(), counters, landing, std::move(arrived)) {}
 
 void UdpSocket::shape_packets(int dscp, std::optional<int> mtu) {
@@ -76,48 +66,14 @@ Address UdpSocket::address() const {
 
 MutableBytes UdpSocket::prepare(size_t bytes, const Outgoing& message) {
   PL_CHECK(bytes <= kMaxDatagramBytes);
-  for_worker_ = 0;  // The last one may never have been sent.
-  if (message.any_order) {
-    // Pages that threads wait for come singly.
-    const bool in_bulk = bytes > 2 * kPageBytes || receiver_.is_left_to_workers();
-    const MutableBytes space = sender_.prepare(bytes, !in_bulk);
-    for_worker_ = space.size();
-    if (for_worker_ > 0) return space;
-  }
-  if (queued_ == kSendBatch || queued_bytes_ + bytes > kSendBytes) flush();
-  const MutableBytes space = MutableBytes(*out_.buffer).subspan(queued_bytes_, bytes);
-  out_.parts.at(queued_) = {space.data(), bytes};
-  return space;
+  // Pages that threads wait for come singly.
+  const bool in_bulk = bytes > 2 * kPageBytes || receiver_.is_left_to_workers();
+  return sender_of(message).prepare(bytes, message.any_order && !message.is_reply && !in_bulk);
 }
 
 void UdpSocket::send(const Address& to, const Outgoing& message) {
   ++counters_.sent;
-  if (const size_t bytes = std::exchange(for_worker_, 0); bytes > 0) {
-    counters_.sent_bytes += bytes;
-    flush();
-    return sender_.send_prepared(to, paths_.room_for(bytes, to, timers_.now()));
-  }
-  const auto [start, bytes] = out_.parts.at(queued_);
-  counters_.sent_bytes += bytes;
-  if (const size_t room = paths_.room_for(bytes, to, timers_.now());
-      bytes > room || message.any_order) {
-    flush();
-    return sender_.send(to, {static_cast<std::byte*>(start), bytes}, room);
-  }
-  out_.addresses.at(queued_++) = to_socket_address(to);
-  queued_bytes_ += bytes;
-  flush_.no_later_than(Time{});
-}
-
-void UdpSocket::flush() {
-  for (size_t next = 0; next < queued_;) {
-    const int sent = sendmmsg(fd(), &out_.messages.at(next), queued_ - next, 0);
-    if (sent <= 0) ++counters_.unsent;
-    next += std::max(sent, 1);
-  }
-  queued_ = 0;
-  queued_bytes_ = 0;
-  flush_.cancel();
+  counters_.sent_bytes += sender_of(message).send(to, paths_, timers_.now());
 }
 
 }  // namespace pagelend

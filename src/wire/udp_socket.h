@@ -12,7 +12,7 @@
 
 namespace pagelend {
 
-/// A UDP socket that sends in batches. It is never connected, so it hears nothing of a
+/// A UDP socket. It is never connected, so it hears nothing of a
 /// peer's death. What exceeds the MTU goes in pieces.
 class UdpSocket final : public Link {
  public:
@@ -24,48 +24,30 @@ class UdpSocket final : public Link {
             Arrived arrived);
   UdpSocket(const UdpSocket&) = delete;
   UdpSocket& operator=(const UdpSocket&) = delete;
-  ~UdpSocket() override { flush(); }
+  ~UdpSocket() override = default;
 
   Address address() const;
   /// As the settings of these names.
   void shape_packets(int dscp, std::optional<int> mtu);
 
   MutableBytes prepare(size_t bytes, const Outgoing& message) override;
-  /// A message that may be overtaken leaves at once, or goes to a worker. Anything else leaves at
-  /// the end of the present batch of events, ahead of other deferred work.
+  /// It leaves at once, or goes to a worker.
   void send(const Address& to, const Outgoing& message) override;
-  void flush();
   Receiver& receiver() { return receiver_; }
 
   /// As Sender::on_leaving.
-  void on_leaving(Sender::Edit edit) { sender_.on_leaving = edit; }
+  void on_leaving(Sender::Edit edit) { loose_.on_leaving = ordered_.on_leaving = edit; }
 
  private:
-  static constexpr size_t kSendBatch = 32;
-  static constexpr size_t kSendBytes = 2 * kMaxDatagramBytes;
-
-  /// The arguments of sendmmsg. Its buffer is resident only as far as it has been used.
-  struct Batch {
-    Batch();
-    std::array<mmsghdr, kSendBatch> messages{};
-    std::array<iovec, kSendBatch> parts{};
-    std::array<sockaddr_in, kSendBatch> addresses{};
-    std::unique_ptr<std::array<std::byte, kSendBytes>> buffer;
-  };
-
+  Sender& sender_of(const Outgoing& message) { return message.any_order ? loose_ : ordered_; }
   int fd() const { return fd_.get(); }
 
   Timers& timers_;
   WireCounters& counters_;
   Fd fd_;
-  Sender sender_;
-  /// The length of the datagram that is being prepared, if a worker is to send it.
-  size_t for_worker_ = 0;
-  Batch out_;
-  size_t queued_ = 0;
-  size_t queued_bytes_ = 0;
+  Sender loose_;
+  Sender ordered_;
   Paths paths_{counters_.unsent};
-  Timer flush_;
   Receiver receiver_;
 };
 

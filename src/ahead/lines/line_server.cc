@@ -280,7 +280,7 @@ void LineServer::wake(size_t seat) {
   using enum lines::Seat::Wait;
   auto& wait = window_.seats().seats[seat].wait;
   if (wait.exchange(over) == asleep)
-    loop_.futexes().wake(reinterpret_cast<std::atomic<uint32_t>*>(&wait));
+    loop_.waker().wake(reinterpret_cast<std::atomic<uint32_t>*>(&wait));
 }
 
 void LineServer::free_seats() {

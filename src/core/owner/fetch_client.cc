@@ -5,6 +5,11 @@ namespace {
 
 constexpr uint8_t kMaxTries = 5;
 constexpr Duration kLongestQueue = 50ms;
+/// A message wakes its lender, which costs both sides as much as this many pages do. Shorter ones
+/// that nobody waits for leave at this interval, after a burst, and so grow with the traffic.
+constexpr size_t kLongMessage = 8;
+constexpr Duration kBetweenShortMessages = 50us;
+constexpr int kBurstOfShortMessages = 32;
 
 }  // namespace
 
@@ -15,33 +20,88 @@ FetchClient::FetchClient(Context& context, Links& links, size_t page_bytes, Owne
       counters_(counters),
       send_(context.timers, [this] { send_ready(); }),
       ask_again_(context.timers, [this] { ask_again(); }) {
-  requests_.min_load_factor(0.05F);  // Looking for late requests visits every bucket.
   context.router.on<FetchedPages>(
       [this](const Peer& from, auto& reply, Bytes payload) { receive(from, reply, payload); });
   links.inward.wakes(send_);
   links.listeners.emplace_back([this](const Peer& peer, Health now) { health_fell(peer, now); });
 }
 
-Ticket FetchClient::ask(Asker& asker, const Peer& lender, const SetId& set, PageIndex index,
+Handle FetchClient::ask(Asker& asker, const Peer& lender, const SetId& set, PageIndex index,
                         uint64_t version, bool urgent) {
-  if (++last_ticket_ == 0) ++last_ticket_;
-  requests_[last_ticket_] = {&asker, lender, set, index, version, kNever, 0};
+  Request& request = requests_.make();
+  request.asker = &asker;
+  request.lender = lender;
+  request.set = set;
+  request.index = index;
+  request.version = version;
   if (urgent) {
-    hurry(last_ticket_);
+    hurry(request.handle);
   } else {
-    std::deque<Ticket>& held = held_for_[lender];
-    if (held.empty()) turns_.push_back(lender);
-    held.push_back(last_ticket_);
+    Queue& queue = held_for_[lender];
+    if (queue.size++ == 0) turns_.push_back(lender);
+    (queue.first == nullptr ? queue.first : queue.last->next_in_queue) = &request;
+    queue.last = &request;
+    request.is_queued = true;
     ++held_;
     send_.soon();
   }
-  return last_ticket_;
+  return request.handle;
 }
 
 // A fault that congestion holds back until its deadline goes to the disk.
-void FetchClient::hurry(Ticket ticket) {
-  hurried_.push_back(ticket);
+void FetchClient::hurry(Handle handle) {
+  hurried_.push_back(handle);
   release_hurried();
+}
+
+// A request that has ended may be amid its delivery, which still needs the landed page.
+void FetchClient::cancel(Handle handle) {
+  if (Request* request = find(handle)) {
+    forget(request->ticket);
+    end(*request);
+  }
+}
+
+void FetchClient::settle() {
+  if (landing_ != nullptr) landing_->settle();
+}
+
+FetchClient::Request* FetchClient::find(Handle handle) const {
+  Request* request = requests_.find(handle);
+  return request != nullptr && request->asker != nullptr ? request : nullptr;
+}
+
+FetchClient::Request* FetchClient::in_flight(Ticket ticket) {
+  Request* request = place_of(ticket);
+  return request != nullptr && request->ticket == ticket ? request : nullptr;
+}
+
+void FetchClient::give_ticket(Request& request) {
+  if (2 * ++tickets_ > flying_.size()) {
+    for (Request* each : std::exchange(flying_, std::vector<Request*>(2 * flying_.size()))) {
+      if (each != nullptr) place_of(each->ticket) = each;
+    }
+  }
+  while (++last_ticket_ == 0 || place_of(last_ticket_) != nullptr) continue;
+  request.ticket = last_ticket_;
+  place_of(last_ticket_) = &request;
+}
+
+void FetchClient::make_ready(Request& request) {
+  if (request.tries++ == 0) {
+    give_ticket(request);
+    window_.sent(1);
+    if (landing_ != nullptr)
+      landing_->expect(request.ticket, request.asker->cipher(), request.name());
+  }
+  request.sent = kNever;
+  ready_.push_back(request.handle);
+  send_.soon();
+}
+
+void FetchClient::release(Handle handle) {
+  if (Request* request = find(handle); request != nullptr && request->tries == 0)
+    make_ready(*request);
 }
 
 void FetchClient::release_hurried() {
@@ -50,59 +110,48 @@ void FetchClient::release_hurried() {
   }
 }
 
-void FetchClient::release(Ticket ticket) {
-  const auto found = requests_.find(ticket);
-  if (found != requests_.end() && found->second.tries == 0) make_ready(ticket, found.value());
-}
-
-void FetchClient::settle() {
-  if (landing_ != nullptr) landing_->settle();
-}
-
-void FetchClient::make_ready(Ticket ticket, Request& request) {
-  if (request.tries++ == 0) {
-    window_.sent(1);
-    if (landing_ != nullptr) landing_->expect(ticket, request.asker->cipher(), request.name());
-  }
-  request.sent = kNever;
-  ready_.push_back(ticket);
-  send_.soon();
-}
-
-// Each message wakes a lender, which costs both sides as much as several pages do. So a lender gets
-// a whole run's worth in its turn, even somewhat past the window's edge. Taking turns also makes
-// several lenders work for one stream.
-void FetchClient::release_held() {
+// A lender gets a whole run's worth in its turn, even somewhat past the window's edge. Taking turns
+// also makes several lenders work for one stream.
+Time FetchClient::release_held() {
   for (; !turns_.empty() && window_.open(); turns_.pop_front()) {
     const auto lender = held_for_.find(turns_.front());
-    std::deque<Ticket>& held = lender->second;
-    const size_t full = ready_.size() + kRunPages;
-    for (; !held.empty() && ready_.size() < full && window_.ajar(); held.pop_front(), --held_) {
-      release(held.front());
+    Queue& queue = lender.value();
+    if (queue.size < kLongMessage) {
+      if (context_.now() < next_short_message_) return next_short_message_;
+      next_short_message_ =
+          kBetweenShortMessages +
+          std::max(next_short_message_,
+                   context_.now() - kBurstOfShortMessages * kBetweenShortMessages);
     }
-    held.empty() ? void(held_for_.erase(lender)) : turns_.push_back(lender->first);
+    const size_t full = ready_.size() + kRunPages;
+    for (; queue.size > 0 && ready_.size() < full && window_.ajar(); --queue.size, --held_) {
+      Request& request = *std::exchange(queue.first, queue.first->next_in_queue);
+      request.is_queued = false;
+      request.asker != nullptr ? release(request.handle) : requests_.drop(request.handle);
+    }
+    queue.size == 0 ? void(held_for_.erase(lender)) : turns_.push_back(lender->first);
   }
+  return kNever;
 }
 
 void FetchClient::send_ready() {
   release_hurried();
-  if (window_.wide_open(held_)) release_held();
-  send_.cancel();
+  const Time again = window_.wide_open(held_) ? release_held() : kNever;
+  again == kNever ? send_.cancel() : send_.start_at(again);
   while (!ready_.empty()) {
     // Each pass takes the first request and those that can share its message.
     const Request* first = nullptr;
     message_.pages.clear();
-    std::erase_if(ready_, [&](Ticket ticket) {
-      const auto found = requests_.find(ticket);
-      if (found == requests_.end()) return true;
-      Request& request = found.value();
-      if (first == nullptr) first = &request;
-      if (request.lender != first->lender || request.set != first->set ||
+    std::erase_if(ready_, [&](Handle handle) {
+      Request* request = find(handle);
+      if (request == nullptr) return true;
+      if (first == nullptr) first = request;
+      if (request->lender != first->lender || request->set != first->set ||
           message_.pages.size() == FetchPages::kMaxPages) {
         return false;
       }
-      request.sent = context_.now();
-      message_.pages.push_back({ticket, request.index});
+      request->sent = context_.now();
+      message_.pages.push_back({request->ticket, request->index});
       return true;
     });
     if (first == nullptr) break;
@@ -114,42 +163,26 @@ void FetchClient::send_ready() {
 }
 
 void FetchClient::ask_again() {
-  std::vector<Ticket> exhausted;
-  for (auto each = requests_.begin(); each != requests_.end(); ++each) {
-    Request& request = each.value();
-    if (request.sent == kNever) continue;
+  std::vector<Handle> exhausted;
+  for (Request* request : flying_) {
+    if (request == nullptr || request->sent == kNever) continue;
     // While answers come and none has overtaken it, it is probably in the same queue.
     const Time since =
-        request.sent < newest_answered_ ? request.sent : std::max(request.sent, last_answer_);
-    const Time due = since + request.tries * links_.patience(request.lender);
+        request->sent < newest_answered_ ? request->sent : std::max(request->sent, last_answer_);
+    const Time due = since + request->tries * links_.patience(request->lender);
     if (due > context_.now()) {
       ask_again_.no_later_than(due);
-    } else if (request.tries == kMaxTries) {
-      exhausted.push_back(each->first);
+    } else if (request->tries == kMaxTries) {
+      exhausted.push_back(request->handle);
     } else {
       ++counters_.asked_again;
       window_.late();
       repeated_until_ = context_.now() + kLongestQueue;
-      if (request.tries == 1) links_.late(request.lender);
-      make_ready(each->first, request);
+      if (request->tries == 1) links_.late(request->lender);
+      make_ready(*request);
     }
   }
-  for (const Ticket ticket : exhausted) {
-    if (const auto request = finish(ticket)) request->asker->unanswered(request->index);
-  }
-}
-
-std::optional<FetchClient::Request> FetchClient::answered(const Peer& from, Ticket ticket) {
-  const auto found = requests_.find(ticket);
-  if (found == requests_.end() || found->second.lender != from) return std::nullopt;
-  if (const Request& request = found->second; request.tries == 1 && request.sent != kNever) {
-    newest_answered_ = std::max(newest_answered_, request.sent);
-    last_answer_ = context_.now();
-    window_.answered(1, links_.timed(from, context_.now() - request.sent));
-  } else if (request.sent != kNever) {
-    links_.inward.missed(1);
-  }
-  return remove(ticket);
+  for (const Handle handle : exhausted) give_up(handle);
 }
 
 void FetchClient::receive(const Peer& from, const FetchedPages& reply, Bytes payload) {
@@ -158,61 +191,73 @@ void FetchClient::receive(const Peer& from, const FetchedPages& reply, Bytes pay
   links_.heard(from, reply.room, 0);
   for (size_t place = 0; const Ticket ticket : reply.found) {
     const Bytes encrypted = payload.subspan(each * place++, each);
-    if (!requests_.contains(ticket)) {
+    Request* request = in_flight(ticket);
+    if (request == nullptr) {
       links_.inward.turned_up(1);
       if (context_.now() < repeated_until_) links_.answered_after_all(from);
+      continue;
     }
     const Bytes landed = landing_ != nullptr ? landing_->landed(ticket) : Bytes();
-    if (landed.empty() && encrypted.empty()) continue;
-    const auto request = answered(from, ticket);
-    if (!request) continue;
-    Asker& asker = *request->asker;
-    if (!landed.empty() || asker.cipher().decrypt(request->name(), encrypted, plain_)) {
-      asker.found(request->index, landed.empty() ? plain_ : landed, reply.pages);
+    if (request->lender != from || (landed.empty() && encrypted.empty())) continue;
+    const PageName name = request->name();
+    Asker& asker = answered(*request);
+    if (!landed.empty() || asker.cipher().decrypt(name, encrypted, plain_)) {
+      asker.found(name.index, landed.empty() ? plain_ : landed, reply.pages);
     } else {
-      asker.rejected(request->index);
+      asker.rejected(name.index);
     }
-    if (landing_ != nullptr) landing_->forget(ticket);
+    forget(ticket);
   }
   for (const Ticket ticket : reply.missing) {
-    const auto request = answered(from, ticket);
-    if (!request) continue;
-    if (landing_ != nullptr) landing_->forget(ticket);
-    request->asker->missing(request->index);
+    Request* request = in_flight(ticket);
+    if (request == nullptr || request->lender != from) continue;
+    const PageIndex index = request->index;
+    forget(ticket);
+    answered(*request).missing(index);
   }
 }
 
 void FetchClient::health_fell(const Peer& lender, Health health) {
-  std::vector<Ticket> affected;
-  for (const auto& [ticket, request] : requests_) {
-    if (request.lender == lender) affected.push_back(ticket);
-  }
-  for (const Ticket ticket : affected) {
-    if (health == Health::lost) {
-      if (const auto request = finish(ticket)) request->asker->unanswered(request->index);
-    } else if (const auto found = requests_.find(ticket); found != requests_.end()) {
-      found->second.asker->overdue(found->second.index);
-    }
+  for (const Handle handle : requests_.all()) {
+    const Request* request = find(handle);
+    if (request == nullptr || request->lender != lender) continue;
+    health == Health::lost ? give_up(handle) : request->asker->overdue(request->index);
   }
 }
 
-// A request that has ended may be amid its delivery, which still needs the landed page.
-std::optional<FetchClient::Request> FetchClient::finish(Ticket ticket) {
-  if (ticket == 0) return std::nullopt;
-  const std::optional<Request> request = remove(ticket);
-  if (request && landing_ != nullptr) landing_->forget(ticket);
-  return request;
+void FetchClient::give_up(Handle handle) {
+  if (Request* request = find(handle)) {
+    const PageIndex index = request->index;
+    forget(request->ticket);
+    end(*request).unanswered(index);
+  }
 }
 
-std::optional<FetchClient::Request> FetchClient::remove(Ticket ticket) {
-  const auto found = requests_.find(ticket);
-  if (found == requests_.end()) return std::nullopt;
-  const Request request = found->second;
-  requests_.erase(found);
-  if (request.tries > 0) window_.finished(1);
+FetchClient::Asker& FetchClient::answered(Request& request) {
+  if (request.tries == 1 && request.sent != kNever) {
+    newest_answered_ = std::max(newest_answered_, request.sent);
+    last_answer_ = context_.now();
+    window_.answered(1, links_.timed(request.lender, context_.now() - request.sent));
+  } else if (request.sent != kNever) {
+    links_.inward.missed(1);
+  }
+  return end(request);
+}
+
+FetchClient::Asker& FetchClient::end(Request& request) {
+  Asker& asker = *std::exchange(request.asker, nullptr);
+  if (request.tries > 0) {
+    window_.finished(1);
+    place_of(request.ticket) = nullptr;
+    if (--tickets_ == 0) ask_again_.cancel();
+  }
+  if (!request.is_queued) requests_.drop(request.handle);
   if (held_ > 0) send_.soon();
-  if (requests_.empty()) ask_again_.cancel();
-  return request;
+  return asker;
+}
+
+void FetchClient::forget(Ticket ticket) {
+  if (landing_ != nullptr && ticket != 0) landing_->forget(ticket);
 }
 
 }  // namespace pagelend

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <unordered_map>
 
+#include "core/base/pool.h"
 #include "core/lender/messages.h"
 #include "core/owner/landing.h"
 #include "core/owner/links.h"
@@ -35,59 +35,80 @@ class FetchClient {
   /// Without one, it decrypts every page itself.
   void land_at(Landing& landing) { landing_ = &landing; }
 
-  /// Never returns zero.
-  Ticket ask(Asker& asker, const Peer& lender, const SetId& set, PageIndex index, uint64_t version,
+  Handle ask(Asker& asker, const Peer& lender, const SetId& set, PageIndex index, uint64_t version,
              bool urgent);
   /// These two ignore a request that has ended.
-  void hurry(Ticket ticket);
-  void cancel(Ticket ticket) { (void)finish(ticket); }
+  void hurry(Handle handle);
+  void cancel(Handle handle);
   /// An asker that has cancelled its requests calls it before its cipher goes.
   void settle();
 
  private:
   struct Request {
-    Asker* asker;
+    Handle handle;
+    /// Null once it has ended. It stays in the pool for as long as it is in a queue.
+    Asker* asker = nullptr;
+    Request* next_in_queue = nullptr;
     Peer lender;
     SetId set;
-    PageIndex index;
-    uint64_t version;
-    Time sent;
-    /// How often it has been put in `ready_`.
-    uint8_t tries;
+    uint64_t version = 0;
+    Time sent = kNever;
+    PageIndex index = 0;
+    /// It gets one when it is first put in `ready_`.
+    Ticket ticket = 0;
+    /// How often it has been.
+    uint8_t tries = 0;
+    bool is_queued = false;
 
     PageName name() const { return {asker->set(), index, version}; }
   };
+  /// What waits for one lender's turn, and some requests that have been sent or have ended since.
+  struct Queue {
+    Request* first = nullptr;
+    Request* last = nullptr;
+    size_t size = 0;
+  };
 
-  void make_ready(Ticket ticket, Request& request);
-  void release(Ticket ticket);
+  /// These two give null if it has ended.
+  Request* find(Handle handle) const;
+  Request* in_flight(Ticket ticket);
+  Request*& place_of(Ticket ticket) { return flying_[ticket & (flying_.size() - 1)]; }
+  void give_ticket(Request& request);
+  void make_ready(Request& request);
+  void release(Handle handle);
   void release_hurried();
-  void release_held();
+  /// Gives the time at which it could go on, unless it waits for the window.
+  Time release_held();
   void send_ready();
   void ask_again();
   void receive(const Peer& from, const FetchedPages& reply, Bytes payload);
-  std::optional<Request> answered(const Peer& from, Ticket ticket);
   void health_fell(const Peer& lender, Health health);
-  std::optional<Request> finish(Ticket ticket);
-  /// The same, but its page stays at the landing.
-  std::optional<Request> remove(Ticket ticket);
+  void give_up(Handle handle);
+  /// These two end the request. Its page stays at the landing.
+  Asker& answered(Request& request);
+  Asker& end(Request& request);
+  void forget(Ticket ticket);
 
   Context& context_;
   Links& links_;
   Landing* landing_ = nullptr;
   std::vector<std::byte> plain_;
   OwnerCounters& counters_;
-  tsl::robin_map<Ticket, Request, Hash> requests_;
+  Pool<Request> requests_{64};
+  /// Those that have tickets, by the low bits. Its size is a power of two, and half of it is null.
+  std::vector<Request*> flying_ = std::vector<Request*>(16);
+  size_t tickets_ = 0;
   Ticket last_ticket_ = 0;
   /// 25 Gb/s for a millisecond, and less than a switch holds for one port.
   Window window_{links_.inward, 384};
-  /// What waits for the window, and some requests that have been sent or have ended since.
-  std::unordered_map<Peer, std::deque<Ticket>, Hash> held_for_;
+  tsl::robin_map<Peer, Queue, Hash> held_for_;
   size_t held_ = 0;
   /// Those lenders, in the order of their turns.
   std::deque<Peer> turns_;
+  Time next_short_message_{};
   /// Urgent requests that wait for a congested network.
-  std::deque<Ticket> hurried_;
-  std::vector<Ticket> ready_;
+  std::deque<Handle> hurried_;
+  std::vector<Handle> ready_;
   /// Until then, an answer that nobody awaits is taken for that of a repeated request.
   Time repeated_until_{};
   /// When the newest request that has been answered was sent, and when any was last answered.

@@ -14,57 +14,65 @@ Fetches::Fetches(Borrowing& borrowing, const SetId& set, PageCipher& cipher, Bac
             [this](PageIndex index, const Frame& frame) {
               deliver(index, {.outcome = frame ? Outcome::disk : Outcome::damaged,
                               .bytes = frame ? frame.bytes() : Bytes{},
-                              .before_disk = pending_.at(index).before_disk,
+                              .before_disk = pending_.at(index)->before_disk,
                               .frame = frame ? &frame : nullptr,
                               .could_borrow = choice_.could_borrow()});
             }) {}
 
 Fetches::~Fetches() {
-  for (const auto& [index, pending] : pending_) borrowing_.fetches.cancel(pending.ticket);
+  for (const auto& [index, pending] : pending_) borrowing_.fetches.cancel(pending->request);
   borrowing_.fetches.settle();
 }
 
 void Fetches::fetch(PageIndex index, Urgency urgency, FetchDone done) {
-  const auto found = pending_.find(index);
-  const bool is_new = found == pending_.end();
-  Pending& pending = is_new ? add_pending(index) : found->second;
-  pending.waiters.push_back(std::move(done));
-  if (is_new) {
-    pending.serial = ++last_serial_;
-    pending.since = borrowing_.context.now();
+  Pending*& entry = pending_[index];
+  if (entry != nullptr) {
+    entry->other_waiters.push_back(std::move(done));
+    return raise(index, *entry, urgency);
   }
+  Pending& pending = *(entry = &pool_.make());
+  pending.index = index;
+  pending.since = borrowing_.context.now();
+  pending.first_waiter = std::move(done);
   raise(index, pending, urgency);
-  if (is_new) look(index, pending);
+  look(index, pending);
 }
 
-Fetches::Pending& Fetches::add_pending(PageIndex index) {
-  if (spare_.empty()) return pending_[index];
-  auto entry = std::move(spare_.back());
-  spare_.pop_back();
-  entry.key() = index;
-  entry.mapped().waiters.clear();
-  entry.mapped() = {.waiters = std::move(entry.mapped().waiters)};
-  return pending_.insert(std::move(entry)).position->second;
+Fetches::Pending* Fetches::find(PageIndex index) const {
+  const auto found = pending_.find(index);
+  return found != pending_.end() ? found->second : nullptr;
+}
+
+void Fetches::remove(const Pending& pending) {
+  pending_.erase(pending.index);
+  pool_.drop(pending.handle);
+  if (pending_.empty()) drop_deadlines();
+}
+
+void Fetches::dismiss(Pending& pending, const Fetched& fetched) {
+  const FetchDone first = std::move(pending.first_waiter);
+  const std::vector<FetchDone> others = std::move(pending.other_waiters);
+  remove(pending);
+  if (first) first(fetched);
+  for (const FetchDone& done : others) {
+    if (done) done(fetched);
+  }
 }
 
 void Fetches::hurry(PageIndex index) {
-  const auto found = pending_.find(index);
-  if (found != pending_.end()) raise(index, found->second, Urgency::fault);
+  if (Pending* pending = find(index)) raise(index, *pending, Urgency::fault);
 }
 
 void Fetches::supersede(PageIndex index) {
-  auto entry = pending_.extract(index);
-  if (entry.empty()) return;
-  borrowing_.fetches.cancel(entry.mapped().ticket);
+  Pending* pending = find(index);
+  if (pending == nullptr) return;
+  borrowing_.fetches.cancel(pending->request);
   disk_.cancel(index);
-  for (const FetchDone& done : entry.mapped().waiters) {
-    if (done) done({.outcome = Outcome::superseded});
-  }
+  dismiss(*pending, {.outcome = Outcome::superseded});
 }
 
 void Fetches::look_again(PageIndex index) {
-  const auto found = pending_.find(index);
-  if (found != pending_.end() && found->second.looking) look(index, found->second);
+  if (Pending* pending = find(index); pending != nullptr && pending->looking) look(index, *pending);
 }
 
 void Fetches::raise(PageIndex index, Pending& pending, Urgency urgency) {
@@ -73,14 +81,13 @@ void Fetches::raise(PageIndex index, Pending& pending, Urgency urgency) {
   if (urgency != Urgency::fault) return;
   pending.since = borrowing_.context.now();
   pending.before_disk = {};
-  deadlines_.push_back({pending.since + (choice_.spares_disk() ? kServerDeadline : kDeadline),
-                        index, pending.serial});
+  deadlines_.push_back(
+      {pending.since + (choice_.spares_disk() ? kServerDeadline : kDeadline), pending.handle});
   deadline_.no_later_than(deadlines_.front().time);
-  borrowing_.fetches.hurry(pending.ticket);
+  borrowing_.fetches.hurry(pending.request);
   if (pending.on_disk) {
     disk_.read(index, true);
-  } else if (pending.ticket != 0 &&
-             borrowing_.links.health(pending.copy.lender) != Health::answering) {
+  } else if (pending.request && borrowing_.links.health(pending.copy.lender) != Health::answering) {
     overdue(index);
   }
 }
@@ -99,7 +106,7 @@ void Fetches::look(PageIndex index, Pending& pending) {
       return;
     }
     pending.copy = *where.copy;
-    pending.ticket =
+    pending.request =
         borrowing_.fetches.ask(*this, pending.copy.lender, set_, index, pending.copy.version,
                                pending.urgency == Urgency::fault);
     if (borrowing_.links.health(pending.copy.lender) != Health::answering) overdue(index);
@@ -120,16 +127,16 @@ bool Fetches::ask_mirror(PageIndex index, Pending& pending, Copy copy) {
   if (pending.replica != Replica::untried) return false;
   const Mirror* mirror = borrowing_.mirrors.find(copy.lender, set_, index);
   if (mirror == nullptr) return false;
-  borrowing_.fetches.cancel(pending.ticket);
+  borrowing_.fetches.cancel(pending.request);
   pending.replica = Replica::asked;
   pending.copy = {mirror->peer, copy.version};
-  pending.ticket = borrowing_.fetches.ask(*this, mirror->peer, mirror->name_of(set_), index,
-                                          copy.version, pending.urgency == Urgency::fault);
+  pending.request = borrowing_.fetches.ask(*this, mirror->peer, mirror->name_of(set_), index,
+                                           copy.version, pending.urgency == Urgency::fault);
   return true;
 }
 
 void Fetches::overdue(PageIndex index) {
-  Pending& pending = pending_.at(index);
+  Pending& pending = *pending_.at(index);
   if (!ask_mirror(index, pending, pending.copy) && !choice_.spares_disk()) hedge(index, pending);
 }
 
@@ -141,12 +148,12 @@ void Fetches::hedge(PageIndex index, Pending& pending) {
 }
 
 void Fetches::fail(PageIndex index, Failure failure) {
-  Pending& pending = pending_.at(index);
+  Pending& pending = *pending_.at(index);
   // A mirror is asked on the chance that it has the page.
   if (failure == Failure::missing && pending.replica != Replica::asked)
     ++borrowing_.counters.wasted_fetches;
   if (failure == Failure::rejected) ++borrowing_.counters.rejected;
-  pending.ticket = 0;
+  pending.request = {};
   pending.looking = !pending.on_disk;
   if (pending.replica == Replica::asked) {
     pending.replica = Replica::failed;
@@ -164,17 +171,15 @@ void Fetches::turn_to_disk(PageIndex index, Pending& pending) {
 }
 
 void Fetches::meet_deadlines() {
-  for (; !deadlines_.empty(); deadlines_.pop_front()) {
+  while (!deadlines_.empty()) {
     const Deadline deadline = deadlines_.front();
-    const auto found = pending_.find(deadline.index);
-    if (found == pending_.end() || found->second.serial != deadline.serial) continue;
-    if (deadline.time > borrowing_.context.now()) {
-      deadline_.start_at(deadline.time);
-      return;
-    }
-    Pending& pending = found->second;
-    if (pending.ticket != 0) ask_mirror(deadline.index, pending, pending.copy);
-    hedge(deadline.index, pending);
+    Pending* pending = pool_.find(deadline.pending);
+    if (pending != nullptr && deadline.time > borrowing_.context.now())
+      return deadline_.start_at(deadline.time);
+    deadlines_.pop_front();
+    if (pending == nullptr) continue;
+    if (pending->request) ask_mirror(pending->index, *pending, pending->copy);
+    hedge(pending->index, *pending);
   }
 }
 
@@ -186,15 +191,11 @@ void Fetches::drop_deadlines() {
 
 // A waiter may fetch the page again, which joins this delivery, or forget it, which ends it.
 void Fetches::deliver(PageIndex index, const Fetched& fetched) {
-  Pending& pending = pending_.at(index);
-  const uint64_t serial = pending.serial;
-  borrowing_.fetches.cancel(std::exchange(pending.ticket, 0));
+  Pending& pending = *pending_.at(index);
+  const Handle handle = pending.handle;
+  borrowing_.fetches.cancel(std::exchange(pending.request, {}));
   if (pending.on_disk) disk_.cancel(index);
-  if (fetched.bytes.empty()) {
-    const auto entry = pending_.extract(index);
-    for (const FetchDone& done : entry.mapped().waiters) done(fetched);
-    return;
-  }
+  if (fetched.bytes.empty()) return dismiss(pending, fetched);
   pending.delivering = true;
   pending.looking = false;
   OwnerCounters& counters = borrowing_.counters;
@@ -202,26 +203,19 @@ void Fetches::deliver(PageIndex index, const Fetched& fetched) {
      : fetched.outcome == Outcome::disk ? counters.fetched_disk
                                         : counters.fetched_local);
   locator_.arrived(index, fetched, pending.urgency);
-  const auto finish = [this](auto found) {
-    auto entry = pending_.extract(found);
-    if (spare_.size() <= pending_.size()) spare_.push_back(std::move(entry));
-    if (pending_.empty()) spare_.resize(1);
-    if (pending_.empty()) drop_deadlines();
-  };
-  for (size_t next = 0;; ++next) {
-    const auto found = pending_.find(index);
-    if (found == pending_.end() || found->second.serial != serial) return;
+  for (size_t next = 0; pool_.find(handle) != nullptr; ++next) {
+    if (next > pending.other_waiters.size()) return remove(pending);
+    const FetchDone done =
+        std::exchange(next == 0 ? pending.first_waiter : pending.other_waiters[next - 1], nullptr);
     // Such bytes have just been decrypted. Another waiter might hold on to their buffer.
     if (fetched.outcome == Outcome::remote && fetched.frame == nullptr &&
-        found->second.waiters.size() == 1) {
-      const FetchDone only = std::move(found->second.waiters[next]);
-      finish(found);
+        pending.other_waiters.empty()) {
+      remove(pending);
       Fetched own = fetched;
       own.own_bytes = {const_cast<std::byte*>(own.bytes.data()), own.bytes.size()};
-      return only(own);
+      return done(own);
     }
-    if (next == found->second.waiters.size()) return finish(found);
-    std::exchange(found->second.waiters[next], nullptr)(fetched);
+    done(fetched);
   }
 }
 

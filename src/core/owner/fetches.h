@@ -1,7 +1,5 @@
 #pragma once
 
-#include <unordered_map>
-
 #include "core/owner/borrowing.h"
 #include "core/owner/disk_reads.h"
 #include "core/owner/page_set.h"
@@ -68,23 +66,25 @@ class Fetches : FetchClient::Asker {
  private:
   enum class Replica : uint8_t { untried, asked, failed };
   struct Pending {
-    uint64_t serial = 0;
+    Handle handle;
+    PageIndex index = 0;
     Urgency urgency = Urgency::guess;
     /// When somebody began to wait, or else when it was asked for.
     Time since;
     Duration before_disk{};
     Copy copy;
-    Ticket ticket = 0;
+    Handle request;
     bool looking = false;
     Replica replica = Replica::untried;
     bool on_disk = false;
     bool delivering = false;
-    std::vector<FetchDone> waiters;
+    /// Most have one waiter, which then takes no allocation.
+    FetchDone first_waiter;
+    std::vector<FetchDone> other_waiters;
   };
   struct Deadline {
     Time time;
-    PageIndex index;
-    uint64_t serial;
+    Handle pending;
   };
 
   PageCipher& cipher() override { return cipher_; }
@@ -97,7 +97,10 @@ class Fetches : FetchClient::Asker {
   void unanswered(PageIndex index) override { fail(index, Failure::unanswered); }
   void overdue(PageIndex index) override;
 
-  Pending& add_pending(PageIndex index);
+  Pending* find(PageIndex index) const;
+  void remove(const Pending& pending);
+  /// Ends the fetch, and then tells its waiters that they get no page.
+  void dismiss(Pending& pending, const Fetched& fetched);
   void raise(PageIndex index, Pending& pending, Urgency urgency);
   void look(PageIndex index, Pending& pending);
   bool ask_mirror(PageIndex index, Pending& pending, Copy copy);
@@ -112,10 +115,8 @@ class Fetches : FetchClient::Asker {
   SetId set_;
   PageCipher& cipher_;
   Locator& locator_;
-  std::unordered_map<PageIndex, Pending> pending_;
-  /// Entries to reuse while fetches flow, each of which saves two allocations.
-  std::vector<decltype(pending_)::node_type> spare_;
-  uint64_t last_serial_ = 0;
+  Pool<Pending> pool_{16};
+  tsl::robin_map<PageIndex, Pending*, Hash> pending_;
   std::deque<Deadline> deadlines_;
   Timer deadline_;
   SourceChoice choice_;

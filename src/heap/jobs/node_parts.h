@@ -34,7 +34,7 @@ struct NodeParts {
   Indexes indexes{blocking, descriptors, disk, seals};
   ImageCatalog images{loop, blocking, descriptors, cache.memory, cache.resident};
   Slicer slicer{loop.timers()};
-  Installer installer{loop.workers(), loop.buffers()};
+  Installer installer{loop};
   TableBudget tables{cache.memory, cache.resident};
   Rivals rivals{loop.timers(), cache.memory.limit()};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);

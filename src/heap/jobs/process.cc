@@ -171,6 +171,7 @@ void Process::events_read() {
 
 bool Process::admit_fault(Fault& fault) {
   loop_.polling().faulted(loop_.timers().now());
+  memory_.expect_wait(pid(), fault);
   if (fork_advice_.is_unknown()) {
     status_.fail(kUnseenFork);
     return false;

@@ -4,19 +4,19 @@
 
 #include <algorithm>
 
+#include "heap/linux/local_wakers.h"
+
 namespace pagelend::pager {
 namespace {
 
 using Install = Installer::Install;
 using Status = Userfault::Status;
 
-/// To copy a page, and to wake its thread.
 constexpr Duration kCostOfCopy = 3us;
-constexpr Duration kCostOfWaking = 9us;
-/// A worker takes this many installs through the gate at once.
-constexpr size_t kMostAtOnce = 4;
+/// A worker takes this many of a stream's installs through the gate at once, and others singly.
+constexpr size_t kMostAtOnce = 8;
 /// A worker that needs longer for those has lost its core, and the loop has other work.
-constexpr Duration kLongestWaitToRead = 20us;
+constexpr Duration kLongestWaitToRead = 30us;
 /// Each read holds the workers up, so faults are left to gather for this long while they work.
 constexpr Duration kBetweenReads = 20us;
 /// The kernel wakes a process's threads under one lock, on which more workers would only spin.
@@ -40,23 +40,38 @@ bool wakes(const Install& install, Userfault::Filled filled) {
 
 }  // namespace
 
-Installer::Installer(WorkerPool& workers, PageBuffers& buffers)
-    : workers_(workers), buffers_(buffers) {
+Installer::Installer(EventLoop& loop)
+    : workers_(loop.workers()),
+      buffers_(loop.buffers()),
+      local_wakers_(std::make_unique<LocalWakers>(loop)) {
   workers_.add(*this);
 }
 
 Installer::~Installer() { workers_.remove(*this); }
 
+void Installer::expect_wait(const Userfault& userfault, pid_t process, const Fault& fault) {
+  if (!fault.protection && local_wakers_->pay()) local_wakers_->expect(userfault, process, fault);
+}
+
+void Installer::wake(const Userfault& userfault, Range range) {
+  local_wakers_->wake(userfault, range);
+}
+
+// A client that hears of an install without waiters has them woken itself.
 void Installer::install(Client& client, Userfault& userfault, const Install& install, Bytes page) {
   const bool awaited = install.waiters > 0;
-  const Duration cost = kCostOfCopy + (awaited ? kCostOfWaking : 0us);
+  local_wakers_->count_install(awaited);
+  const Duration cost = kCostOfCopy + (awaited ? WorkerPool::kCostOfWaking : 0us);
   if (Task* task = workers_.takes(cost, awaited) ? ring_.vacancy() : nullptr) {
     if (!page.empty()) task->buffer = buffers_.hold(page);
     if (page.empty() || task->buffer) {
       task->client = &client;
       task->userfault = &userfault;
       task->install = install;
+      if (awaited && local_wakers_->is_ready(userfault, install.range)) task->install.waiters = 0;
       task->page = {task->buffer.get(), page.size()};
+      const bool follows = std::exchange(last_end_, install.range.end) == install.range.start;
+      if (is_stream_.load(std::memory_order_relaxed) != follows) is_stream_ = follows;
       return ring_.post();
     }
   }
@@ -68,7 +83,9 @@ void Installer::install(Client& client, Userfault& userfault, const Install& ins
 std::span<uffd_msg> Installer::read(Client& client, Userfault& userfault,
                                     std::span<uffd_msg> room) {
   if (ring_.empty()) return userfault.read(room);
-  if (now() < next_read_ || !close_gate(now() + kLongestWaitToRead)) return {};
+  if (now() < next_read_) return {};
+  report(&client);
+  if (!close_gate(now() + kLongestWaitToRead)) return {};
   report(&client);
   const std::span<uffd_msg> messages = userfault.read(room);
   const auto is_event = [](const uffd_msg& each) { return each.event != UFFD_EVENT_PAGEFAULT; };
@@ -86,9 +103,18 @@ void Installer::withdraw(Client& client) {
   open_gate();
 }
 
-bool Installer::has_work() const {
-  return ring_.has_waiting() && (gate_.load(std::memory_order_relaxed) & kClosed) == 0 &&
-         waking_ < kMostWaking;
+bool Installer::is_staffed() const { return waking_ >= kMostWaking; }
+
+// A read is over much sooner than a nap.
+bool Installer::pass_gate() {
+  uint32_t gate = gate_.load(std::memory_order_relaxed);
+  for (Time give_up = kNever;; gate = gate_.load(std::memory_order_relaxed)) {
+    if (gate < kClosed && gate_.compare_exchange_weak(gate, gate + 1, std::memory_order_acquire))
+      return true;
+    give_up = std::min(give_up, now() + kLongestWaitToRead);
+    if (now() > give_up) return false;
+    _mm_pause();
+  }
 }
 
 // Neighbours in neighbouring buffers take one call. What that leaves out goes by itself.
@@ -123,9 +149,9 @@ void Installer::copy_all(std::span<Task* const> tasks) {
 }
 
 bool Installer::run_one() {
+  if (!pass_gate()) return false;
   std::array<Task*, kMostAtOnce> room{};
-  const bool passed = (gate_.fetch_add(1, std::memory_order_acquire) & kClosed) == 0;
-  const std::span<Task*> tasks = passed ? ring_.take(room) : std::span<Task*>();
+  const std::span<Task*> tasks = ring_.take(std::span(room).first(is_stream_ ? kMostAtOnce : 1));
   copy_all(tasks);
   std::array<std::optional<std::pair<Userfault, Range>>, kMostAtOnce> to_wake;
   for (size_t next = 0; Task * task : tasks) {

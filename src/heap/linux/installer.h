@@ -2,11 +2,11 @@
 
 #include "files/images/image_files.h"
 #include "heap/linux/userfault.h"
-#include "os/page_buffers.h"
-#include "os/work_ring.h"
-#include "os/worker_pool.h"
+#include "os/event_loop.h"
 
 namespace pagelend::pager {
+
+class LocalWakers;
 
 /// Has workers copy pages into a node's processes and wake their threads.
 ///
@@ -21,7 +21,7 @@ class Installer final : WorkerPool::Queue {
   /// No more installs than this are ever unreported.
   static constexpr size_t kMostWaiting = 256;
 
-  Installer(WorkerPool& workers, PageBuffers& buffers);
+  explicit Installer(EventLoop& loop);
   Installer(const Installer&) = delete;
   Installer& operator=(const Installer&) = delete;
   ~Installer() override;
@@ -34,6 +34,11 @@ class Installer final : WorkerPool::Queue {
   std::span<uffd_msg> read(Client& client, Userfault& userfault, std::span<uffd_msg> room);
   /// Ends the client's installs, one way or the other, before it returns.
   void withdraw(Client& client);
+
+  /// A thread of the process has begun to wait.
+  void expect_wait(const Userfault& userfault, pid_t process, const Fault& fault);
+  /// As Userfault::wake, now or soon.
+  void wake(const Userfault& userfault, Range range);
 
  private:
   struct Task {
@@ -49,9 +54,11 @@ class Installer final : WorkerPool::Queue {
 
   static void copy_all(std::span<Task* const> tasks);
 
-  bool has_work() const override;
+  bool has_work() const override { return ring_.has_waiting(); }
+  bool is_staffed() const override;
   bool run_one() override;
   bool collect() override;
+  bool pass_gate();
   /// False if a worker is still past the gate by then, which stays closed all the same.
   bool close_gate(Time give_up);
   void open_gate() { gate_.fetch_and(~kClosed, std::memory_order_release); }
@@ -61,9 +68,13 @@ class Installer final : WorkerPool::Queue {
 
   WorkerPool& workers_;
   PageBuffers& buffers_;
+  std::unique_ptr<LocalWakers> local_wakers_;
   Time next_read_{};
+  uintptr_t last_end_ = 0;
   WorkRing<Task, kMostWaiting> ring_;
   alignas(64) std::atomic<uint32_t> gate_ = 0;
+  /// The last two installs were neighbours.
+  std::atomic<bool> is_stream_ = false;
   /// Threads that are waking others.
   std::atomic<uint32_t> waking_ = 0;
 };

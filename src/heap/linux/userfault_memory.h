@@ -35,7 +35,10 @@ class UserfaultMemory final : public ProcessMemory {
   }
   Filled map_image(Range range) override { return userfault_.map_image(range); }
   Status unprotect(Range range) override { return userfault_.make_writable(range); }
-  void wake(Range range) override { userfault_.wake(range); }
+  void wake(Range range) override { installer_.wake(userfault_, range); }
+  void expect_wait(pid_t process, const Fault& fault) {
+    installer_.expect_wait(userfault_, process, fault);
+  }
   void wake_all() override { userfault_.wake_all(); }
 
   bool watch(Range range) override { return userfault_.watch(range); }

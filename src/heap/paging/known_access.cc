@@ -17,8 +17,16 @@ void KnownAccess::faulted(uintptr_t address) {
   if (proof != proven_.end() && proof->second <= half && ++repeats_ % kRepeatsForOne != 0) return;
   if (next_ - oldest_ == recent_.size()) forget_oldest();
   recent_[next_++ % recent_.size()] = {half, guesses_};
-  halves_.insert(half);
   proven_.clear();
+}
+
+void KnownAccess::forget_oldest() {
+  if (oldest_ < unsorted_) halves_.erase(recent_[oldest_ % recent_.size()].half);
+  unsorted_ = std::max(unsorted_, ++oldest_);
+}
+
+void KnownAccess::sort_in() {
+  for (; unsorted_ < next_; ++unsorted_) halves_.insert(recent_[unsorted_ % recent_.size()].half);
 }
 
 bool KnownAccess::admit_guess(Range range) {
@@ -35,6 +43,7 @@ bool KnownAccess::admit_guess(Range range) {
 void KnownAccess::forget(Range range) {
   if (range.empty()) return;
   proven_.clear();
+  sort_in();
   halves_.erase(halves_.lower_bound(range.start), halves_.lower_bound(range.end));
 }
 
@@ -47,6 +56,7 @@ bool KnownAccess::covers(Range range) {
   const auto is_joined_to = [&](uintptr_t half) {
     return prove({std::min(range.start, half), std::max(range.end, half + kOsPageBytes)});
   };
+  sort_in();
   const auto above = halves_.lower_bound(range.start);
   return (above != halves_.begin() && is_joined_to(*std::prev(above))) ||
          (above != halves_.end() && is_joined_to(*above));

@@ -33,7 +33,8 @@ class KnownAccess {
 
   bool covers(Range range);
   bool prove(Range range);
-  void forget_oldest() { halves_.erase(recent_[oldest_++ % recent_.size()].half); }
+  void forget_oldest();
+  void sort_in();
 
   ProcessMemory& memory_;
   size_t most_guesses_;
@@ -44,6 +45,8 @@ class KnownAccess {
   size_t oldest_ = 0;
   size_t next_ = 0;
   std::set<uintptr_t> halves_;
+  /// Faults from this one on are not in there yet, since most are never asked about.
+  size_t unsorted_ = 0;
   /// The starts, by their ends, of ranges that the kernel has just shown to lie in one mapping with
   /// such a fault. They spare the next few guesses three system calls each.
   std::map<uintptr_t, uintptr_t> proven_;

@@ -12,6 +12,9 @@ namespace {
 /// much longer, in which time no more than that many pages come at 25 Gb/s.
 constexpr Duration kLieIn = 300us;
 constexpr size_t kLongStreamBytes = 128 * kPageBytes;
+constexpr size_t kKeptLoads = 256;
+/// With more loads than this, their times scatter too much for a thread to be woken early.
+constexpr size_t kMostEarlyWakes = 1;
 
 }  // namespace
 
@@ -28,27 +31,43 @@ Loader::Loader(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& sp
         for (const Range range : std::exchange(lying_in_, {})) memory_.wake(range);
       }) {}
 
+Pool<Loader::Load>& Loader::pool() {
+  thread_local Pool<Load> pool(kKeptLoads);
+  return pool;
+}
+
+Loader::OwnedLoad Loader::take(uint64_t key) {
+  OwnedLoad load = std::move(loads_.at(key));
+  loads_.erase(key);
+  return load;
+}
+
 void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
                   std::optional<Time> fault, std::shared_ptr<Receipt> receipt) {
-  auto load = std::make_shared<Load>(
-      Load{page.key(), page.range(), std::move(charge), urgency, writable, std::move(receipt)});
-  if (fault) load->faults.push_back(*fault);
+  Load& load = pool().make();
+  load.loader = this;
+  load.key = page.key();
+  load.range = page.range();
+  load.charge = std::move(charge);
+  load.urgency = urgency;
+  load.writable = writable;
+  load.receipt = std::move(receipt);
+  if (fault) load.faults.push_back(*fault);
   if (PageObserver* observer = space_.residency().observer) {
     observer->loading(page.range(),
                       !page.chunk->image || !page.chunk->image->has(page.file_page()));
   }
   page->state = State::loading;
-  const std::weak_ptr<Load> weak = load;
-  loads_.insert_or_assign(page.key(), load);
+  const Handle handle = load.handle;
+  loads_.insert_or_assign(page.key(), OwnedLoad(&load));
   if (page.chunk->image) {
-    load->claim = std::make_unique<Image::Claim>(
-        page.chunk->image, page.file_page(), static_cast<Image::Claim::Client&>(*this), page.key());
+    load.claim.emplace(page.chunk->image, page.file_page(),
+                       static_cast<Image::Claim::Client&>(*this), page.key());
     resume(page.key());
   } else {
     fetch(load, page);
   }
-  load.reset();
-  if (fault) plan_early_wake(weak, *fault);
+  if (fault) plan_early_wake(handle, *fault);
 }
 
 // Only whole pages are charged and evicted, so a half would be beyond the limit until its page is
@@ -65,20 +84,20 @@ void Loader::complete_marked() {
   }
 }
 
-void Loader::fetch(const std::shared_ptr<Load>& load, PageRef page) {
+void Loader::fetch(const Load& load, PageRef page) {
   const auto [set, index] = space_.stored(page);
-  set.fetch(index, load->faults.empty() ? load->urgency : Urgency::fault,
-            [this, weak = std::weak_ptr(load)](const Fetched& fetched) {
-              if (const auto current = weak.lock()) arrived(*current, fetched);
+  set.fetch(index, load.faults.empty() ? load.urgency : Urgency::fault,
+            [handle = load.handle](const Fetched& fetched) {
+              if (Load* current = pool().find(handle)) current->loader->arrived(*current, fetched);
             });
 }
 
 void Loader::resume(uint64_t key) {
-  const std::shared_ptr<Load> load = loads_.at(key);
+  Load* load = loads_.at(key).get();
   const PageRef page = space_.table().at_key(key);
   if (!page || page->state != State::loading) return abandon(*load, page);
   const Image::Claim::Step step = load->claim->ask();
-  if (step == Image::Claim::Step::fetch) return fetch(load, page);
+  if (step == Image::Claim::Step::fetch) return fetch(*load, page);
   if (step == Image::Claim::Step::map) return arrived(*load, {.outcome = Outcome::local});
   if (!load->faults.empty()) load->claim->hurry();
 }
@@ -114,27 +133,33 @@ bool Loader::is_in_long_stream(uintptr_t origin) {
   });
 }
 
-// It takes a loop that is awake, and has no other page to attend to meanwhile.
-void Loader::plan_early_wake(const std::weak_ptr<Load>& load, Time fault) {
-  if (load.expired() || loads_.size() > 1 || memory_.polled_until() < fault) return;
-  to_wake_ = load;
-  woken_ = {};
-  wake_early_.start_at(fault + early_.delay());
+// It takes a loop that is awake, and has little else to attend to meanwhile.
+void Loader::plan_early_wake(Handle load, Time fault) {
+  if (pool().find(load) == nullptr || loads_.size() > kMostEarlyWakes ||
+      memory_.polled_until() < fault) {
+    return;
+  }
+  to_wake_.emplace_back(load, fault);
+  wake_early_.no_later_than(fault + early_.delay());
   early_.planned();
 }
 
 void Loader::wake_early() {
-  const auto load = to_wake_.lock();
-  if (!load || load->faults.size() > 1 || load->outcome) return;
-  load->woken = true;
-  woken_ = load->range;
-  memory_.wake(woken_);
+  for (; !to_wake_.empty(); to_wake_.pop_front()) {
+    const auto [handle, fault] = to_wake_.front();
+    Load* load = pool().find(handle);
+    if (load == nullptr || load->faults.size() > 1 || load->outcome) continue;
+    if (timers_.now() < fault + early_.delay()) return wake_early_.start_at(fault + early_.delay());
+    load->woken = true;
+    if (woken_.size() >= kMostEarlyWakes) woken_.erase(woken_.begin());
+    woken_.push_back(load->range);
+    memory_.wake(load->range);
+  }
 }
 
 void Loader::heard_fault(uintptr_t address) {
-  if (!woken_.contains(address)) return;
-  woken_ = {};
-  early_.too_soon();
+  if (std::erase_if(woken_, [address](Range range) { return range.contains(address); }) > 0)
+    early_.too_soon();
 }
 
 void Loader::expect_write(PageRef page) { loads_.at(page.key())->writable |= !page.is_read_only(); }
@@ -145,22 +170,27 @@ void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, boo
   const size_t most = quota_.longest_run();
   while (!addresses.empty() && awaiting_memory_ < quota_.tuning().queued_prefetch) {
     std::vector<uintptr_t> wanted;
+    wanted.reserve(std::min(most, addresses.size()));
     for (; !addresses.empty() && wanted.size() < most; addresses = addresses.subspan(1)) {
       if (is_worth_prefetching(addresses.front())) wanted.push_back(addresses.front());
     }
     if (wanted.empty()) return;
-    awaiting_memory_ += wanted.size();
-    const auto charged = [this, wanted, urgency, writable, receipt](Charge charge) {
+    const size_t pages = wanted.size();
+    awaiting_memory_ += pages;
+    auto charged = [this, wanted = std::move(wanted), urgency, writable, receipt](Charge charge) {
       awaiting_memory_ -= wanted.size();
       prefetch_charged(wanted, std::move(charge), urgency, writable, receipt);
     };
-    quota_.charge(wanted.size(), lifetime_.guard(charged));
+    quota_.charge(pages, lifetime_.guard(std::move(charged)));
   }
 }
 
 void Loader::guess(std::vector<uintptr_t> addresses, Urgency urgency, bool writable,
                    const std::shared_ptr<Receipt>& receipt) {
   if (paused_) return;
+  for (const uintptr_t address : addresses) {
+    if (const PageRef page = space_.table().find_unfolded(address)) __builtin_prefetch(&*page);
+  }
   const auto is_refused = [this](uintptr_t address) {
     const PageRef page = space_.table().find(address);
     return page && page->state == State::absent && !page.is_read_only() &&
@@ -242,7 +272,7 @@ void Loader::install(Load& load, Bytes bytes) {
   } else if (bytes.empty()) {
     return abandon(load, page);
   }
-  if (paused_) return delay(loads_.at(load.key), bytes);
+  if (paused_) return delay(load, bytes);
   // A thread that has caught up with its read-ahead would be woken for each page. Unless we know
   // that it waits, its fault is still unread, and is served when this batch of pages is in.
   // The same holds for one that was woken too soon.
@@ -260,15 +290,15 @@ void Loader::install(Load& load, Bytes bytes) {
       bytes);
 }
 
-void Loader::delay(const std::shared_ptr<Load>& load, Bytes bytes) {
+void Loader::delay(Load& load, Bytes bytes) {
   // Other processes must not wait for this one.
-  if (load->claim && !bytes.empty()) {
-    if (!load->claim->image().files()->write(load->claim->index(), bytes))
+  if (load.claim && !bytes.empty()) {
+    if (!load.claim->image().files()->write(load.claim->index(), bytes))
       return status_.fail(kNoMemoryForPage);
-    load->claim->publish();
+    load.claim->publish();
   }
-  if (!load->held && !load->claim) load->held = std::make_unique<HeldPage>(quota_.memory(), bytes);
-  delayed_.push_back(load);
+  if (!load.held && !load.claim) load.held = std::make_unique<HeldPage>(quota_.memory(), bytes);
+  delayed_.push_back(load.handle);
   if (!paused_) retry_.no_later_than(timers_.now() + kRetryDelay);
 }
 
@@ -280,7 +310,7 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
   const PageRef page = space_.table().at_key(load.key);
   // A thread may write to the half that has come.
   if (filled.progress && filled.status != ProcessMemory::Status::done) space_.mark_incomplete(page);
-  if (filled.status == ProcessMemory::Status::busy) return delay(entry->second, bytes);
+  if (filled.status == ProcessMemory::Status::busy) return delay(load, bytes);
   if (load.claim && filled.status != ProcessMemory::Status::failed) load.claim->publish();
   if (filled.status != ProcessMemory::Status::done) {
     if (filled.status == ProcessMemory::Status::failed) status_.fail(kNoMemoryForPage);
@@ -305,7 +335,7 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
   } else {
     space_.residency().arrive(page, dirty ? State::dirty : State::clean, arrival, load.charge);
   }
-  loads_.erase(loads_.find(load.key));
+  const OwnedLoad over = take(load.key);
   if (dirty) space_.make_dirty(page);
 }
 
@@ -331,16 +361,16 @@ void Loader::abandon(const Load& load, PageRef page) {
   if (page && page->state == State::loading) page->state = State::absent;
   if (page && page->incomplete) space_.mark_incomplete(page);
   if (!load.faults.empty()) memory_.wake_all();
-  loads_.erase(loads_.find(load.key));
+  take(load.key);
 }
 
 void Loader::install_delayed() {
-  for (const std::weak_ptr<Load>& weak : std::exchange(delayed_, {})) {
-    const auto load = weak.lock();
-    if (!load) continue;
+  for (const Handle handle : std::exchange(delayed_, {})) {
+    Load* load = pool().find(handle);
+    if (load == nullptr) continue;
     // Once the kernel has refused one, it would refuse the rest.
     delayed_.empty() ? install(*load, load->held ? load->held->bytes() : Bytes())
-                     : delayed_.push_back(weak);
+                     : delayed_.push_back(handle);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/lifetime.h"
+#include "core/base/pool.h"
 #include "files/images/image.h"
 #include "heap/paging/address_space.h"
 #include "heap/paging/held_page.h"
@@ -76,11 +77,13 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
 
  private:
   struct Load {
-    uint64_t key;
+    Handle handle;
+    Loader* loader = nullptr;
+    uint64_t key = 0;
     Range range;
     Charge charge;
-    Urgency urgency;
-    bool writable;
+    Urgency urgency = Urgency::guess;
+    bool writable = false;
     std::shared_ptr<Receipt> receipt;
     std::vector<Time> faults;
     /// These are set once it has arrived. It is held only if it could not be installed.
@@ -91,25 +94,33 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
     /// Its waiters are woken only a little after it has come.
     bool lies_in = false;
     /// For a page of an image.
-    std::unique_ptr<Image::Claim> claim;
+    std::optional<Image::Claim> claim;
   };
+  struct Drop {
+    void operator()(const Load* load) const { pool().drop(load->handle); }
+  };
+  using OwnedLoad = std::unique_ptr<Load, Drop>;
+
+  /// It has all of a thread's loads, since a fetch may be answered after its loader has gone.
+  static Pool<Load>& pool();
+  OwnedLoad take(uint64_t key);
 
   void prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
                         bool writable, const std::shared_ptr<Receipt>& receipt);
-  void fetch(const std::shared_ptr<Load>& load, PageRef page);
+  void fetch(const Load& load, PageRef page);
   void resume(uint64_t key) override;
   void hurry(uint64_t key) override;
   void arrived(Load& load, const Fetched& fetched);
   void install(Load& load, Bytes bytes);
   void installed(const ProcessMemory::Install& install, ProcessMemory::Filled filled,
                  Bytes bytes) override;
-  void delay(const std::shared_ptr<Load>& load, Bytes bytes);
+  void delay(Load& load, Bytes bytes);
   void count(const Load& load, PageRef page);
   void abandon(const Load& load, PageRef page);
   void install_delayed();
   void complete_marked();
   bool is_in_long_stream(uintptr_t origin);
-  void plan_early_wake(const std::weak_ptr<Load>& load, Time fault);
+  void plan_early_wake(Handle load, Time fault);
   void wake_early();
 
   Timers& timers_;
@@ -119,16 +130,18 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   ProcessMemory& memory_;
   KnownAccess known_access_{memory_, quota_.tuning().queued_prefetch};
   /// By the page's key. Each holds a page's charge, so the node's memory bounds them.
-  tsl::robin_map<uint64_t, std::shared_ptr<Load>> loads_;
-  std::vector<std::weak_ptr<Load>> delayed_;
+  tsl::robin_map<uint64_t, OwnedLoad, Hash> loads_;
+  std::vector<Handle> delayed_;
   size_t awaiting_memory_ = 0;
   bool paused_ = false;
   bool only_faults_ = false;
   Range unmapped_;
   Timer retry_;
   EarlyWake early_;
-  std::weak_ptr<Load> to_wake_;
-  Range woken_;
+  /// With the times of their faults.
+  std::deque<std::pair<Handle, Time>> to_wake_;
+  /// The last pages whose threads have been woken early.
+  std::vector<Range> woken_;
   Timer wake_early_;
   std::vector<Range> lying_in_;
   Timer wake_late_;

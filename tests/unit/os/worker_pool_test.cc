@@ -88,13 +88,13 @@ bool is_high_after(Strain& strain, Time& now, Duration work, Duration time) {
 }
 
 TEST(Strain, FollowsLastingWorkButNeitherABurstNorAGap) {
-  Strain strain;
+  Strain strain(30);
   Time now{};
   EXPECT_FALSE(is_high_after(strain, now, 20us, 1s));
   EXPECT_FALSE(is_high_after(strain, now, 100us, 200us));
   EXPECT_TRUE(is_high_after(strain, now, 60us, 1s));
   EXPECT_TRUE(is_high_after(strain, now, 0us, 1ms));
-  EXPECT_FALSE(is_high_after(strain, now, 0us, 5ms));
+  EXPECT_FALSE(is_high_after(strain, now, 0us, 10ms));
   strain.add(9ms);
   EXPECT_TRUE(strain.is_high(now + 10ms)) << "after one long turn";
 }

@@ -40,6 +40,35 @@ TEST_F(Fetch, AStreamAsksOnceForEachRunWhereverItsWindowEnds) {
   for (PageIndex run = kRuns / 4; run < kRuns; ++run) EXPECT_LE(messages[run], 1) << run;
 }
 
+TEST_F(Fetch, PagesThatNobodyWaitsForShareMessagesAsTheyGetFrequent) {
+  constexpr PageIndex kCount = 2048;
+  lend(kCount);
+  world.run_for(100ms);
+  size_t messages = 0;
+  world.network.filter = [&](const sim::Packet& packet) {
+    messages += packet.as<FetchPages>() ? 1 : 0;
+    return true;
+  };
+  const auto longest_wait = [&](Duration apart, Urgency urgency) {
+    Duration longest{};
+    size_t served = messages = 0;
+    for (PageIndex step = 0; step < kCount; ++step, world.run_for(apart)) {
+      set->fetch(step * 797 % kCount, urgency, [&, since = world.now()](const Fetched& page) {
+        served += page.outcome == Outcome::remote ? 1 : 0;
+        longest = std::max(longest, world.now() - since);
+      });
+    }
+    world.run_for(100ms);
+    EXPECT_EQ(served, kCount);
+    return longest;
+  };
+  EXPECT_LT(longest_wait(100us, Urgency::ahead), 175us);
+  EXPECT_LT(longest_wait(10us, Urgency::fault), 175us);
+  EXPECT_EQ(messages, kCount);
+  EXPECT_LT(longest_wait(10us, Urgency::ahead), 600us);
+  EXPECT_LT(messages, kCount / 3);
+}
+
 /// Has one page, which lands at once, and whose buffer is reused as soon as it is forgotten.
 struct ThriftyLanding final : Landing {
   void expect(Ticket ticket, PageCipher& /*cipher*/, const PageName& /*name*/) override {

@@ -7,7 +7,8 @@
 
 #include <map>
 
-#include "os/event_loop.h"
+#include "heap/linux/local_wakers.h"
+#include "os/cores.h"
 
 namespace pagelend::pager {
 namespace {
@@ -66,7 +67,7 @@ struct InstallerTest : testing::Test, Installer::Client {
   const std::vector<std::byte> page = std::vector(kPageBytes, std::byte{7});
   Userfault userfault{Fd()};
   EventLoop loop;
-  Installer installer{loop.workers(), loop.buffers()};
+  Installer installer{loop};
   std::map<uint64_t, Status> results;
   std::vector<uint64_t> overlapped;
 };
@@ -82,6 +83,50 @@ TEST_F(InstallerTest, AWorkerInstallsThePageAndWakesItsThread) {
   drain();
   EXPECT_EQ(seen, std::byte{7});
   EXPECT_EQ(results.at(1), Status::done);
+}
+
+/// A thread that waits for page 1, which has been filled without waking it.
+struct LocalWakersTest : InstallerTest {
+  void SetUp() override {
+    InstallerTest::SetUp();
+    if (IsSkipped()) return;
+    reader = std::jthread([this] {
+      cpu_set_t one{};
+      core = sched_getcpu();
+      CPU_SET(core.load(), &one);
+      sched_setaffinity(0, sizeof one, &one);
+      seen = static_cast<volatile std::byte*>(memory)[kPageBytes];
+    });
+    std::array<uffd_msg, 1> room{};
+    while (userfault.read(room).empty()) std::this_thread::yield();
+    fault = {.address = range_of(1).start,
+             .thread = static_cast<pid_t>(room[0].arg.pagefault.feat.ptid)};
+    userfault.fill(range_of(1), page.data(), true, false);
+  }
+
+  std::atomic<int> core = -1;
+  std::atomic<std::byte> seen{};
+  std::jthread reader;
+  Fault fault;
+  LocalWakers wakers{loop, 1h};
+};
+
+TEST_F(LocalWakersTest, ASitterWakesTheThreadOfItsCore) {
+  EXPECT_EQ(last_core_of(getpid(), fault.thread), core);
+  wakers.expect(userfault, getpid(), fault);
+  while (!wakers.is_ready(userfault, range_of(1))) std::this_thread::sleep_for(1ms);
+  loop.workers().fix_size(1, true);  // Nobody else would wake it.
+  wakers.wake(userfault, range_of(1));
+  reader.join();
+  EXPECT_EQ(seen, std::byte{7});
+}
+
+TEST_F(LocalWakersTest, AThreadThatCannotBeFoundIsWokenFromAfar) {
+  wakers.expect(userfault, getppid(), fault);
+  EXPECT_FALSE(wakers.is_ready(userfault, range_of(1)));
+  wakers.wake(userfault, range_of(1));
+  reader.join();
+  EXPECT_EQ(seen, std::byte{7});
 }
 
 TEST_F(InstallerTest, AnInstallThatWaitsWhenAnEventIsReadNeverHappens) {

@@ -73,13 +73,26 @@ TEST_F(TransportTest, WaitingForAWorkerIsNoPartOfARoundTrip) {
   EXPECT_GE(x.pongs.at(1) - left, 20ms);
 }
 
-TEST_F(TransportTest, OnlyAMessageThatAllowsItIsOvertaken) {
+TEST_F(TransportTest, DatagramsOfAnySizeKeepTheirOrderAndBytesWhileWorkersLag) {
+  constexpr uint32_t kMessages = 600;
+  Node x(loop, key, {});
+  Node y(loop, key, {});
+  const auto content = [](uint32_t number) {
+    return std::vector(number < 200 ? 1 : mix(number) % 30'000, static_cast<std::byte>(number));
+  };
+  uint32_t next = 0;
+  y.router.on<Ping>([&](const Peer&, Ping& ping, Bytes payload) {
+    EXPECT_EQ(ping.number, next++);
+    EXPECT_TRUE(std::ranges::equal(payload, content(ping.number)));
+  });
+  if (geteuid() != 0) GTEST_SKIP() << "only root's sockets hold that much";
   loop.workers().fix_size(1, true);
-  a.router.send(b.transport.self(), LoosePing{{3}});
-  a.router.send(b.transport.self(), Ping{1});
-  a.router.send(b.transport.self(), Ping{2}, pages);
-  run_until([&] { return a.pongs.size() == 3; });
-  EXPECT_EQ(b.pings, (std::vector<uint32_t>{1, 2, 3}));
+  for (uint32_t number = 0; number < kMessages; ++number) {
+    const std::vector<std::byte> bytes = content(number);
+    x.router.send(y.transport.self(), Ping{number}, std::array{Bytes(bytes)});
+  }
+  run_until([&] { return next == kMessages; }, 60s);
+  EXPECT_EQ(next, kMessages);
 }
 
 TEST_F(TransportTest, ARealNodeCarriesFullMessagesInBatches) {
