@@ -27,7 +27,7 @@ constexpr double kMemory = 4096;
 
 bool LineScoutPolicy::notices_loads() {
   if (std::exchange(loads_, lines_.loads.size()) == lines_.loads.size()) return false;
-  pause_ = 0;
+  renew_trial();
   return true;
 }
 

@@ -28,6 +28,7 @@ class LineScoutPolicy {
   /// Whether more or fewer loads are patched than at the last call. Blind runs then get a new
   /// trial.
   bool notices_loads();
+  void renew_trial() { pause_ = 0; }
 
   /// Call it for each stall. True if a blind scout should have foreseen this one.
   bool stalled_at_probe(const Stall& stall);

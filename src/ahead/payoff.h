@@ -36,6 +36,7 @@ class Payoff {
   void missed(Time now);
   /// Every stall earns a little, which keeps trying run-ahead on a program that may change.
   void stalled();
+  void renew_trial() { earn(std::max(kTrialCredit - credit_, Duration::zero())); }
   void started_run();
   /// `delayed` is how long the scout waited for a core meanwhile.
   void worked(Duration busy, Duration delayed);

@@ -50,7 +50,10 @@ std::optional<Command> ScoutPolicy::splits_at(uint64_t address) {
 std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
   ++stalls_;
   const auto spared = static_cast<double>(foreseen_ - std::exchange(foreseen_at_stall_, foreseen_));
-  split_policy_.stalled(stall, spared * payoff_.accuracy());
+  if (split_policy_.stalled(stall, spared * payoff_.accuracy())) {
+    line_policy_.renew_trial();
+    payoff_.renew_trial();
+  }
   if (line_policy_.notices_loads() || account_.others_suffice()) split_policy_.abandon();
   if (split_policy_.is_running()) {
     if (!split_policy_.tells(stall)) return std::nullopt;

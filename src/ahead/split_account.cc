@@ -7,8 +7,9 @@ constexpr Duration kMaxCredit = 1s;
 /// About 2% of a wait goes to further trials, since a program may change.
 constexpr Duration kTrialShareOfStall = 4us;
 /// The pace follows about this many stalls.
-constexpr double kMemory = 256;
+constexpr double kMemory = 128;
 constexpr double kAmpleMissesForStall = 8;
+constexpr Duration kLongestComparisonPeriod = 4s;
 /// A run that is this much shorter than the known one is only the end of a batch, or an odd item.
 constexpr uint64_t kShortRunDivisor = 16;
 
@@ -27,6 +28,14 @@ Duration SplitAccount::time_without(double misses) const {
 bool SplitAccount::others_suffice() const { return misses_ > kMemory * kAmpleMissesForStall; }
 
 void SplitAccount::earn(Duration amount) { credit_ = std::min(credit_ + amount, kMaxCredit); }
+
+bool SplitAccount::wants_comparison(Time now) {
+  if (!compared_at_) compared_at_ = now;
+  if (now - *compared_at_ < comparison_period_) return false;
+  compared_at_ = now;
+  comparison_period_ = std::min(2 * comparison_period_, kLongestComparisonPeriod);
+  return true;
+}
 
 void SplitAccount::followed(const SplitSites& sites, uint64_t misses) {
   if (misses <= (sites == sites_ ? misses_at_sites_ : misses_at_sites_ / kShortRunDivisor)) return;

@@ -21,6 +21,9 @@ class SplitAccount {
   bool affords_survey() const { return credit_ > Duration::zero() && !others_suffice(); }
   void earn(Duration amount);
 
+  /// Call it during a run. True if that is to end, so that the pace without it is measured again.
+  bool wants_comparison(Time now);
+
   /// A thread has passed this many misses so far in a run that splits at these sites.
   void followed(const SplitSites& sites, uint64_t misses);
   /// Those of a recent long run, or none.
@@ -34,6 +37,8 @@ class SplitAccount {
   /// Sums that fade.
   double misses_ = 1;
   std::chrono::duration<double> time_ = 200us;
+  std::optional<Time> compared_at_;
+  Duration comparison_period_ = 250ms;
   SplitSites sites_{};
   uint64_t misses_at_sites_ = 0;
 };

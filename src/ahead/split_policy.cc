@@ -22,6 +22,7 @@ constexpr double kWorthOfBusyCore = 0.5;
 constexpr double kWaitLeftUnderWay = 0.5;
 /// A thread that shows no sign for longer than this is taken to be at other work.
 constexpr Duration kLongestGap = 10ms;
+constexpr uint32_t kStallsOfComparison = 256;
 constexpr Duration kTellingInterval = 300us;
 
 }  // namespace
@@ -33,7 +34,12 @@ SplitPolicy::SplitPolicy(Timers& timers, JobPages& pages, Commons& commons, Coun
       commons_(commons),
       counters_(counters),
       mark_((thread << 2U | 2U) & kMarkBits),
-      deadline_(timers, [this] { release(); }) {}
+      deadline_(timers, [this] { release(); }),
+      pause_(commons.account.sites()[0] == 0 ? kStallsOfComparison : 0) {}
+
+bool SplitPolicy::may_start() const {
+  return !is_running_ && pause_ == 0 && commons_.account.affords_survey();
+}
 
 // The hold is paid for in advance, so that many threads do not all fail at once.
 bool SplitPolicy::starts(uint64_t address) {
@@ -53,13 +59,19 @@ Duration SplitPolicy::take_elapsed() {
   return std::min(timers_.now() - std::exchange(last_event_, timers_.now()), kLongestGap);
 }
 
-void SplitPolicy::stalled(const Stall& stall, double spared) {
+bool SplitPolicy::stalled(const Stall& stall, double spared) {
   const int unforeseen = stall.under_way ? 0 : 1;
   if (!is_running_) {
-    return commons_.account.passed_without(spared + unforeseen, take_elapsed(), stall.under_way);
+    commons_.account.passed_without(spared + unforeseen, take_elapsed(), stall.under_way);
+    if (pause_ > 0) --pause_;
+    return false;
   }
   release();
   earn(unforeseen, stall.under_way ? -kWaitLeftUnderWay : 0, {});
+  if (followed_ == 0 || !commons_.account.wants_comparison(timers_.now())) return false;
+  end();
+  pause_ = kStallsOfComparison;
+  return true;
 }
 
 bool SplitPolicy::tells(const Stall& stall) {

@@ -28,14 +28,15 @@ class SplitPolicy {
   SplitPolicy& operator=(const SplitPolicy&) = delete;
   ~SplitPolicy() { end(); }
 
-  bool may_start() const { return !is_running_ && commons_.account.affords_survey(); }
+  bool may_start() const;
   /// Call it for a fault at which a run may start. True if one does. The thread is then held.
   bool starts(uint64_t address);
   bool is_running() const { return is_running_; }
   bool holds() const { return held_.has_value(); }
 
   /// Call it for each stall. Runs of other kinds have `spared` the thread this many since the last.
-  void stalled(const Stall& stall, double spared);
+  /// True if the run has just made way for them, to be compared.
+  bool stalled(const Stall& stall, double spared);
   /// Whether the scout should hear of this stall during the run.
   bool tells(const Stall& stall);
 
@@ -75,6 +76,8 @@ class SplitPolicy {
   std::optional<uint64_t> held_;
   uint64_t last_start_ = 0;
   Timer deadline_;
+  /// Stalls for which runs of other kinds have the scout.
+  uint32_t pause_;
   uint32_t named_ = 0;
   uint64_t followed_ = 0;
   /// The time that the run has saved, by its thread's pace and by the waits that it has spared. The

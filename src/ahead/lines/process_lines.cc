@@ -127,6 +127,7 @@ void ProcessLines::review() {
   Trial::Activity activity = std::exchange(activity_, {});
   const PagingCounters& counters = status_.counters();
   activity.remote_pages = counters.remote - std::exchange(remote_before_, counters.remote);
+  activity.has_room = quota_.spare() > quota_.limit() / kHeadroomDivisor;
   activity.node_threads = run_ahead_.scouts_on_node();
   activity.disk_pages = counters.disk - std::exchange(disk_before_, counters.disk);
   activity.borrowable_pages =

@@ -42,6 +42,8 @@ constexpr uint64_t kStallsForMore = 1000;
 /// That is unless they are fewer than one for so many lines: each new patch starts the scouts
 /// afresh.
 constexpr uint64_t kLinesForStall = 64;
+/// A rest ends early if pages come this many times as quickly as before the last try.
+constexpr double kPaceOfNewPhase = 4;
 constexpr Duration kLongestRest = 60s;
 
 bool reaches(uint64_t count, uint64_t a_second, Duration time) {
@@ -54,8 +56,10 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
   const bool may_survey = now >= next_survey_;
   if (has_patches) {
     // While a slow disk sets the pace, as in a shortage, neither lines nor pages could do better.
-    if (activity.disk_pages > 0 && !reaches(activity.remote_pages + activity.disk_pages,
-                                            kLeastPagesASecond, kReviewInterval)) {
+    const bool awaits_disk =
+        activity.disk_pages > 0 &&
+        !reaches(activity.remote_pages + activity.disk_pages, kLeastPagesASecond, kReviewInterval);
+    if (awaits_disk || (activity.has_room && activity.pages > 0)) {
       sum_ = {};
       since_ = now;
       strikes_ = 0;
@@ -82,6 +86,10 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
   if (misses_often && was_busy() && !std::exchange(has_been_busy_, true)) {
     rest_ = kFirstRest;
     rest_after_end_ = kFirstRestAfterEnd;
+    return Step::survey;
+  }
+  if (misses_often && pace_at_end_ > 0 && pace_ > kPaceOfNewPhase * pace_at_end_) {
+    pace_at_end_ = 0;
     return Step::survey;
   }
   const bool is_worth_a_try =
@@ -142,6 +150,7 @@ void Trial::rest(Time now) {
 
 void Trial::ended(Time now) {
   spell_ = 0;
+  pace_at_end_ = pace_;
   has_ended_busy_ |= was_busy();
   if (std::exchange(has_paid_, false) || insists) {
     rest_after_end_ = kFirstRestAfterEnd;

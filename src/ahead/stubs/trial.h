@@ -25,6 +25,8 @@ class Trial {
     uint64_t borrowable_pages = 0;
     uint64_t scouted_pages = 0;
     uint64_t written_pages = 0;
+    /// Pages fill free memory, which says nothing against lines.
+    bool has_room = false;
   };
   enum class Step : uint8_t { wait, survey, end };
 
@@ -60,6 +62,7 @@ class Trial {
   Duration rest_after_end_ = kFirstRestAfterEnd;
   /// How many scattered pages a review the process got through before it was patched.
   double pace_ = 0;
+  double pace_at_end_ = 0;
   double stall_pace_ = 0;
   double node_threads_ = 0;
   /// How many reviews in a row have had many misses.

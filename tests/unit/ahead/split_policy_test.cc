@@ -35,7 +35,8 @@ class SplitPolicyTest : public testing::Test {
     timers_.fire_due();
   }
 
-  /// A miss takes the thread 200 µs, or `with` during a run. Returns the share of misses in runs.
+  /// A miss takes the thread `without_`, or `with` during a run. Returns the share of misses in
+  /// runs.
   double play(int misses, Duration with, Duration busy, double load = 0) {
     int in_runs = 0;
     for (int miss = 1; miss <= misses; ++miss) {
@@ -45,14 +46,16 @@ class SplitPolicyTest : public testing::Test {
         pass(with);
         policy_->reported({.busy_ns = as_nanoseconds(busy), .followed = 1, .sites = {7}},
                           std::array{Sighting{.address = 1, .missing = 1}}, load);
+        if (miss % 100 == 0) policy_->stalled({.under_way = true}, 0);
       } else {
-        pass(200us);
+        pass(without_);
         policy_->stalled({}, 0);
       }
     }
     return 1.0 * in_runs / misses;
   }
 
+  Duration without_ = 200us;
   Timers timers_;
   FakeJob job_;
   std::vector<Duration> holds_;
@@ -77,7 +80,7 @@ TEST_F(SplitPolicyTest, ASilentScoutHoldsItsThreadBrieflyAndThatIsAWait) {
 }
 
 TEST_F(SplitPolicyTest, KeepsRunsThatSaveTimeEvenIfTheScoutWorksLong) {
-  EXPECT_EQ(play(100'000, 130us, 130us), 1);
+  EXPECT_GT(play(100'000, 130us, 130us), 0.97);
   EXPECT_EQ(commons_.account.sites()[0], 7);
 }
 
@@ -87,15 +90,21 @@ TEST_F(SplitPolicyTest, OnlyTriesRunsThatSlowTheThreadUntilTheyPay) {
 }
 
 TEST_F(SplitPolicyTest, GivesUpASmallGainWhenNoCoreIsIdle) {
-  EXPECT_EQ(play(200'000, 160us, 160us, 0.5), 1);
+  EXPECT_GT(play(200'000, 160us, 160us, 0.5), 0.97);
   EXPECT_LT(play(400'000, 160us, 160us, 1), 0.2);
 }
 
 TEST_F(SplitPolicyTest, StartsNoRunWhileOthersSpareNearlyAllStalls) {
-  for (int stall = 0; stall < 100; ++stall) policy_->stalled({}, 50);
+  for (int stall = 0; stall < 1000; ++stall) policy_->stalled({}, 50);
   EXPECT_FALSE(policy_->may_start());
   for (int stall = 0; stall < 1000; ++stall) policy_->stalled({}, 0);
   EXPECT_TRUE(policy_->may_start());
+}
+
+TEST_F(SplitPolicyTest, NoticesThatOtherRunsHaveBecomeQuicker) {
+  EXPECT_GT(play(20'000, 60us, 10us), 0.9);
+  without_ = 20us;
+  EXPECT_LT(play(400'000, 60us, 10us), 0.3);
 }
 
 TEST_F(SplitPolicyTest, NewThreadsGetNoNewTrials) {

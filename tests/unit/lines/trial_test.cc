@@ -55,6 +55,21 @@ TEST_F(TrialTest, ForgetsWhatFailedWhileOneThreadLoadedTheTables) {
   EXPECT_EQ(go_on(200ms, kBusy, false), Step::survey);
 }
 
+TEST_F(TrialTest, TriesAgainAtOnceIfPagesComeFarMoreQuickly) {
+  go_on(1s, {.stalls = 50, .pages = 50, .remote_pages = 50}, false);
+  trial.ended(now);
+  constexpr Trial::Activity kScouted{
+      .stalls = 50, .pages = 900, .remote_pages = 900, .scouted_pages = 850};
+  EXPECT_EQ(go_on(200ms, kScouted, false), Step::survey);
+}
+
+TEST_F(TrialTest, DoesNotJudgePatchesWhilePagesFillFreeMemory) {
+  go_on(1s, kBusy, false);
+  trial.patched(now);
+  EXPECT_EQ(go_on(5s, {.pages = 500, .lines = 1, .has_room = true}, true), Step::wait);
+  EXPECT_EQ(go_on(2s, {.has_room = true}, true), Step::end);
+}
+
 TEST_F(TrialTest, EndsPatchesWhoseThreadsWaitForTheLinesThatTheyWrite) {
   go_on(1s, kBusy, false);
   trial.patched(now);
