@@ -12,6 +12,7 @@ constexpr uint32_t kMostStrays = 96;
 constexpr uint32_t kMostStrayItems = 4;
 /// A thread that finds all its pages would never show where it is.
 constexpr uint32_t kPagesForMark = 192;
+constexpr size_t kUses = 8192;
 
 uint64_t hash_of(uint64_t address) { return mix(address / 64); }
 uint32_t tag_of(uint64_t hash) { return hash >> 32U | 1U; }
@@ -19,7 +20,11 @@ uint32_t tag_of(uint64_t hash) { return hash >> 32U | 1U; }
 }  // namespace
 
 uint32_t ItemTrail::next_item() {
-  if (items_ == 0) stalls_of_survey_ = stalls_;
+  if (items_ == 0) {
+    stalls_of_survey_ = stalls_;
+    uses_.resize(kUses);
+    pages_.resize(kMaxLead);
+  }
   pages_[++items_ % kMaxLead] = 0;
   return items_;
 }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <utility>
+#include <vector>
 
 namespace pagelend::ahead {
 
@@ -45,10 +46,11 @@ class ItemTrail {
   uint32_t items_gone() const;
   void reach(uint32_t item);
 
-  std::array<Mark, 8192> uses_{};
+  /// Like `pages_`, it takes no memory for a survey that finds nothing.
+  std::vector<Mark> uses_ = std::vector<Mark>(1);
   std::array<Mark, 256> strays_{};
   /// The missing pages of each item that the thread has not reached.
-  std::array<uint32_t, kMaxLead> pages_{};
+  std::vector<uint32_t> pages_;
   uint32_t items_ = 0;
   uint32_t reached_ = 0;
   uint32_t first_worth_running_ = 0;
