@@ -83,9 +83,12 @@ class Patches : public PageSet {
 
   void fetch(Slot slot, Urgency urgency, FetchDone done) override;
   void hurry(Slot slot) override;
-  bool fetch_line(const LineRequest& request,
-                  const std::shared_ptr<LineReceiver>& receiver) override {
-    return request.page < kFirstSlot && scratch_.pages().fetch_line(request, receiver);
+  void fetch_lines(std::span<LineRequest> requests,
+                   const std::shared_ptr<LineReceiver>& receiver) override {
+    const std::span<LineRequest> baseless = std::ranges::partition(
+        requests, [](const LineRequest& request) { return request.page < kFirstSlot; });
+    receiver->refuse(baseless);
+    scratch_.pages().fetch_lines({requests.data(), baseless.data()}, receiver);
   }
   bool wants_bytes(Slot slot) override;
   void evicted(Slot slot, Frame frame, Age age) override;

@@ -35,12 +35,15 @@ void Staging::hurry(PageIndex slot) {
   if (!holds(slot)) set_->hurry(slot);
 }
 
-bool Staging::fetch_line(const LineRequest& request,
-                         const std::shared_ptr<LineReceiver>& receiver) {
-  const Frame frame = held(request.page);
-  if (!frame) return set_->fetch_line(request, receiver);
-  receiver->arrived(request.cookie, frame.bytes().subspan(request.line * kLineBytes, kLineBytes));
-  return true;
+void Staging::fetch_lines(std::span<LineRequest> requests,
+                          const std::shared_ptr<LineReceiver>& receiver) {
+  const std::span<LineRequest> rest = std::ranges::partition(
+      requests, [this](const LineRequest& request) { return holds(request.page); });
+  for (const LineRequest& request : std::span(requests.data(), rest.data())) {
+    request.write(held(request.page).bytes().subspan(request.line * kLineBytes));
+    receiver->ended(request.cookie, LineReceiver::End::landed);
+  }
+  set_->fetch_lines(rest, receiver);
 }
 
 void Staging::evicted(PageIndex slot, Frame frame, Age age) {

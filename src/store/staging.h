@@ -31,8 +31,8 @@ class Staging : public PageSet {
 
   void fetch(PageIndex slot, Urgency urgency, FetchDone done) override;
   void hurry(PageIndex slot) override;
-  bool fetch_line(const LineRequest& request,
-                  const std::shared_ptr<LineReceiver>& receiver) override;
+  void fetch_lines(std::span<LineRequest> requests,
+                   const std::shared_ptr<LineReceiver>& receiver) override;
   bool wants_bytes(PageIndex slot) override { return !holds(slot) && set_->wants_bytes(slot); }
   void evicted(PageIndex slot, Frame frame, Age age) override;
   size_t lent_pages() const override { return set_->lent_pages(); }

@@ -7,15 +7,25 @@ namespace {
 
 /// To receive and decrypt a page.
 constexpr Duration kCost = 3us;
+constexpr Duration kCostOfLine = 200ns;
 
 }  // namespace
 
-void PageLanding::expect(Ticket ticket, PageCipher& cipher, const PageName& name) {
-  if (is_closed_ || !workers_.takes(kCost, false)) return;
+bool PageLanding::takes(Duration cost) {
+  if (is_closed_ || !workers_.takes(cost, false)) return false;
   if (slots_.empty()) {
     slots_ = std::vector<Slot>(kSlots);
     tickets_.resize(kSlots);
   }
+  return true;
+}
+
+bool PageLanding::takes_lines(size_t count) {
+  return takes(kCost + kCostOfLine * static_cast<int>(count));
+}
+
+void PageLanding::expect(Ticket ticket, PageCipher& cipher, const PageName& name) {
+  if (!takes(kCost)) return;
   std::erase_if(abandoned_, [](Slot* slot) { return vacate(*slot); });
   Slot& slot = slot_of(ticket);
   if (slot.buffer) return;
@@ -29,7 +39,7 @@ void PageLanding::expect(Ticket ticket, PageCipher& cipher, const PageName& name
 }
 
 Bytes PageLanding::landed(Ticket ticket) {
-  if (!expects_any() || tickets_[ticket % kSlots] != ticket) return {};
+  if (expected_ == 0 || tickets_[ticket % kSlots] != ticket) return {};
   const Slot& slot = slot_of(ticket);
   if (slot.state.load() != State{ticket, Stage::landed}) return {};
   return {slot.buffer.get(), kPageBytes};
@@ -37,7 +47,7 @@ Bytes PageLanding::landed(Ticket ticket) {
 
 // The loop does not wait for a worker, which may have lost its core.
 void PageLanding::forget(Ticket ticket) {
-  if (!expects_any() || tickets_[ticket % kSlots] != ticket) return;
+  if (expected_ == 0 || tickets_[ticket % kSlots] != ticket) return;
   tickets_[ticket % kSlots] = 0;
   --expected_;
   if (!vacate(slot_of(ticket))) abandoned_.push_back(&slot_of(ticket));
@@ -66,6 +76,7 @@ MutableBytes PageLanding::unload(MutableBytes datagram) {
 
 bool PageLanding::land(const Labels& tickets, Bytes payload) {
   constexpr size_t kEach = kPageBytes + kTagBytes;
+  if (tickets[0] == 0) return lines.land(tickets[1], payload);
   for (const Ticket ticket : tickets) {
     if (ticket == 0) break;
     if (payload.size() < kEach || !land_one(ticket, payload.first(kEach))) return false;

@@ -20,8 +20,9 @@ class PageLanding final : public Landing {
   Bytes landed(Ticket ticket) override;
   void forget(Ticket ticket) override;
   void settle() override;
+  bool takes_lines(size_t count) override;
 
-  bool expects_any() const { return expected_ > 0; }
+  bool expects_any() const { return expected_ > 0 || lines.expects_any(); }
   /// While it is closed, it expects no more.
   void set_closed(bool closed) { is_closed_ = closed; }
   /// If all of the datagram's pages land, or have before, it gives the rest, and else the whole.
@@ -47,6 +48,7 @@ class PageLanding final : public Landing {
   };
 
   Slot& slot_of(Ticket ticket) { return slots_[ticket % kSlots]; }
+  bool takes(Duration cost);
   bool land(const Labels& tickets, Bytes payload);
   bool land_one(Ticket ticket, Bytes encrypted);
   /// False while a thread is landing a page there.

@@ -1,12 +1,14 @@
 #include "ahead/lines/line_edits.h"
 
+#include <bit>
+
 #include "ahead/lines/absence_marks.h"
 #include "core/base/check.h"
 
 namespace pagelend::pager {
 namespace {
 
-static_assert(kWordBytes == lines::SharedWindow::kPresetBytes);
+static_assert(kWordBytes == LineRequest::kPartBytes);
 static_assert(lines::Edit::kOfLine <= Patches::kMaxAmendedInLine);
 
 bool is_in_scratch(PageRef page) { return page->source == Page::Source::scratch; }
@@ -57,11 +59,16 @@ void LineEdits::begin() {
 
 // The patch is read now, since it may be written out, and so change its base, before the line
 // comes.
-Stored LineEdits::prepare(lines::SharedWindow::Ticket ticket, PageRef page, size_t line) {
+Stored LineEdits::prepare(lines::SharedWindow::Way way, PageRef page, LineRequest& request) {
   if (!is_in_scratch(page)) return space_.stored(page);
-  const Patches::Line parts = patches_.line_of(page->slot, line);
-  window_.preset(ticket, parts.words, parts.bytes);
-  if (parts.may_amend && !page.is_read_only()) window_.open_edits(ticket);
+  Patches::Line parts = patches_.line_of(page->slot, request.line);
+  request.kept = parts.words;
+  for (; parts.words != 0; parts.words &= parts.words - 1) {
+    std::memcpy(request.into + std::countr_zero(parts.words) * kWordBytes, parts.bytes.data(),
+                kWordBytes);
+    parts.bytes = parts.bytes.subspan(kWordBytes);
+  }
+  if (parts.may_amend && !page.is_read_only()) window_.open_edits(way);
   return {patches_, parts.base};
 }
 

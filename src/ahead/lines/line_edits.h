@@ -19,7 +19,7 @@ class LineEdits {
   /// From now on the process may write in lines.
   void begin();
   /// The ticket is for a line of an absent page. Gives the page from which the line must come.
-  Stored prepare(lines::SharedWindow::Ticket ticket, PageRef page, size_t line);
+  Stored prepare(lines::SharedWindow::Way way, PageRef page, LineRequest& request);
 
   /// How many written lines have been dropped since the last call.
   uint64_t take_count() { return std::exchange(folded_, 0); }

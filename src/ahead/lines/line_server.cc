@@ -14,7 +14,8 @@ constexpr uint64_t kReachBytes = 64;
 constexpr Duration kBusyPollInterval = 5us;
 constexpr Duration kPollInterval = 30us;
 constexpr Duration kListenFor = 5ms;
-/// A set that is destroyed leaves its lines unanswered.
+/// Each step is taken for this many probes at a time, so that their cache misses overlap.
+constexpr size_t kProbesAtOnce = 256;
 constexpr Duration kLongestWait = 30ms;
 /// A thread whose misses are this many times in a row within a page's length is walking, and is
 /// better served by pages and their read-ahead.
@@ -31,14 +32,17 @@ constexpr int64_t kLinesForRunInRoom = 32;
 
 class LineServer::Receiver final : public LineReceiver {
  public:
-  explicit Receiver(LineServer& server) : server(&server) {}
+  explicit Receiver(LineServer& server) : server(&server), window_(server.shared_window_) {}
 
-  void arrived(uint64_t cookie, Bytes line) override {
-    if (server != nullptr) server->arrived(cookie, line);
+  void ended(uint64_t cookie, End end) override {
+    if (server != nullptr) server->ended(static_cast<Way>(cookie), end);
   }
-  void unavailable(uint64_t cookie) override { arrived(cookie, {}); }
 
   LineServer* server;
+
+ private:
+  /// Lines may land in it after the server has gone.
+  std::shared_ptr<lines::SharedWindow> window_;
 };
 
 LineServer::LineServer(EventLoop& loop, Slicer& slicer, const ProcessHandle& process,
@@ -46,12 +50,11 @@ LineServer::LineServer(EventLoop& loop, Slicer& slicer, const ProcessHandle& pro
     : loop_(loop),
       space_(space),
       hooks_(std::move(hooks)),
-      window_(lines),
+      shared_window_(std::make_shared<lines::SharedWindow>(lines)),
       marks_(slicer, process, space, window_),
       receiver_(std::make_shared<Receiver>(*this)),
       history_(resident_pages),
-      poll_(loop.timers(), [this] { poll(); }),
-      settle_(loop.timers(), [this] { settle_arrivals(0); }) {}
+      poll_(loop.timers(), [this] { poll(); }) {}
 
 // The process may keep the window, and must find nothing usable in it.
 LineServer::~LineServer() {
@@ -69,77 +72,91 @@ LineServer::Counts LineServer::take_counts() {
 }
 
 size_t LineServer::want(std::span<const uint64_t> probes, bool is_exact) {
-  using enum Asked::State;
-  std::array<uint64_t, 64> absent;  // NOLINT(*-member-init): it is filled before it is read.
+  const uint64_t reach = is_exact ? 0 : kReachBytes;
+  std::array<uint64_t, 2 * kProbesAtOnce> absent;  // NOLINT(*-member-init): it is written first.
   size_t lacking = 0;
   listen();
   last_scouted_ = last_use_;
   while (!probes.empty()) {
+    const std::span part = probes.first(std::min(probes.size(), kProbesAtOnce));
+    probes = probes.subspan(part.size());
+    // No branch could be predicted here.
     size_t count = 0;
-    for (; count < absent.size() && !probes.empty(); probes = probes.subspan(1)) {
-      const uint64_t probe = probes.front();
-      if (!window_.is_absent(probe) && !window_.is_absent(probe + kReachBytes)) continue;
-      absent[count++] = probe;
+    for (const uint64_t probe : part) {
+      absent[count] = probe;
+      count += static_cast<size_t>(may_have_line(probe));
+      absent[count] = probe + reach;
+      count += static_cast<size_t>(may_have_line(probe + reach)) &
+               (probe % kLineBytes + reach) / kLineBytes;
     }
-    prepare(std::span(absent).first(count));
-    for (const uint64_t probe : std::span(absent).first(count)) {
-      const Asked::State state = ask(probe, false).state;
-      if (state == refused) hooks_.prefetch(probe, 1);
-      if (state == refused || state == fetching) ++lacking;
-      if (state == refused || (state == fetching && promotes(probe))) continue;
-      if (!is_exact) ask_beyond(probe, false);
-    }
+    const std::span wanted = std::span(absent).first(count);
+    for (const uint64_t address : wanted) window_.expect_place(address >> kLineBits);
+    for (const uint64_t address : wanted) place(address);
+    if (fresh_.empty()) continue;
+    const size_t fresh = fresh_.size();
+    const uint64_t last = fresh_.back().address;
+    fetch_fresh(is_exact ? Urgency::ahead : Urgency::guess);
+    for (const uint64_t address : refused_) hooks_.prefetch(address, 1);
+    promotes(last, fresh);
+    lacking += fresh;
   }
   serve_seats();
   return lacking;
-}
-
-// Each probe misses the processor's caches several times. This lets those misses overlap.
-void LineServer::prepare(std::span<const uint64_t> probes) {
-  for (const uint64_t probe : probes) {
-    window_.expect_place(probe >> kLineBits);
-    window_.expect_place((probe + kReachBytes) >> kLineBits);
-    if (const PageRef page = space_.table().find(probe)) __builtin_prefetch(&page->slot);
-  }
 }
 
 bool LineServer::lacks(uint64_t probe) {
   return window_.is_absent(probe) && !window_.has(probe >> kLineBits);
 }
 
-LineServer::Asked LineServer::ask(uint64_t address, bool urgent) {
-  using enum Asked::State;
-  if (address < kOsPageBytes || address >> lines::AbsenceMap::kAddressBits != 0 ||
-      !window_.is_absent(address)) {
-    return {not_absent};
-  }
-  const auto [ticket, state] = window_.place(address >> kLineBits);
-  if (state == Place::State::filled) return {present};
-  const bool fresh = state == Place::State::fresh;
-  if (!fresh && (!urgent || window_.is_hurried(ticket))) return {under_way, ticket};
-
-  const PageRef page = marks_.is_current() ? space_.page_at(address) : space_.table().find(address);
-  if (!page || !is_stored_only(page)) {
-    page ? marks_.withdraw(page.range()) : window_.cancel(ticket);
-    return {not_absent};
-  }
-  const auto line = static_cast<uint8_t>((address - page.origin()) >> kLineBits);
-  const auto [set, index] = edits_.prepare(ticket, page, line);
-  if (set.fetch_line({index, line, urgent, ticket}, receiver_)) {
-    if (urgent) window_.set_hurried(ticket);
-    return {fresh ? fetching : under_way, ticket};
-  }
-  window_.cancel(ticket);
-  return {refused};
+bool LineServer::may_have_line(uint64_t address) const {
+  return address >= kOsPageBytes && address >> lines::AbsenceMap::kAddressBits == 0 &&
+         window_.is_absent(address);
 }
 
-void LineServer::ask_beyond(uint64_t address, bool urgent) {
-  const uint64_t beyond = address + kReachBytes;
-  if (beyond >> kLineBits != address >> kLineBits) ask(beyond, urgent);
+Place LineServer::place(uint64_t address) {
+  const Place place = window_.place(address >> kLineBits);
+  if (place.state == Place::State::fresh) fresh_.push_back({address, place.way});
+  return place;
 }
 
-bool LineServer::promotes(uint64_t address) {
-  if (--until_promotion_ > 0) return false;
+void LineServer::fetch_fresh(Urgency urgency) {
+  refused_.clear();
+  for (const Fresh& fresh : fresh_) {
+    if (const PageRef page = space_.table().find_unfolded(fresh.address))
+      __builtin_prefetch(&page->slot);
+  }
+  for (const auto [address, way] : fresh_) {
+    const PageRef page =
+        marks_.is_current() ? space_.page_at(address) : space_.table().find(address);
+    if (!page || !is_stored_only(page) || window_.line_in(way) == 0) {
+      window_.settle(way, false);
+      // Dropping lines changes patches, on which the requests rest.
+      send_requests();
+      if (page) marks_.withdraw(page.range());
+      continue;
+    }
+    LineRequest request{.line = static_cast<uint8_t>((address - page.origin()) >> kLineBits),
+                        .urgency = urgency,
+                        .into = window_.bytes_of(way),
+                        .cookie = way};
+    const auto [set, index] = edits_.prepare(way, page, request);
+    if (&set != requested_set_) send_requests();
+    requested_set_ = &set;
+    request.page = index;
+    requests_.push_back(request);
+  }
+  send_requests();
+  fresh_.clear();
+}
+
+void LineServer::send_requests() {
+  if (!requests_.empty()) requested_set_->fetch_lines(requests_, receiver_);
+  requests_.clear();
+}
+
+bool LineServer::promotes(uint64_t address, size_t lines) {
+  until_promotion_ -= static_cast<int64_t>(lines);
+  if (until_promotion_ > 0) return false;
   const bool has_room = hooks_.room() == Room::plenty;
   until_promotion_ = has_room ? kLinesForRunInRoom : kLinesForPageInPlace;
   return promote(address, has_room ? kRunPages : 1);
@@ -152,7 +169,7 @@ bool LineServer::promotes_missed(uint64_t address) {
   if (room == Room::plenty) return promote(address, kRunPages);
   // A line that scouts name costs little, and the last room is then better left to the heap.
   const bool fills = room == Room::some && last_use_ - last_scouted_ > kListenFor;
-  return ((verdict.is_hot || fills) && promote(address, 1)) || promotes(address);
+  return ((verdict.is_hot || fills) && promote(address, 1)) || promotes(address, 1);
 }
 
 bool LineServer::promote(uint64_t address, size_t pages) {
@@ -175,7 +192,6 @@ void LineServer::poll() {
   if (is_idle) window_.window().is_listening = 0;
   if (!serve_seats() && is_idle) return;
   while (!waiters_.empty() && now - waiters_.front().since > kLongestWait) {
-    window_.cancel(waiters_.front().ticket);
     give_up(waiters_.front());
     waiters_.erase(waiters_.begin());
   }
@@ -188,12 +204,12 @@ bool LineServer::serve_seats() {
 }
 
 void LineServer::serve(size_t seat) {
-  using enum Asked::State;
+  using enum Place::State;
   const lines::Seat& asking = window_.seats().seats[seat];
-  const Waiter waiter{.seat = seat,
-                      .thread = asking.thread,
-                      .address = asking.address,
-                      .since = loop_.timers().now()};
+  Waiter waiter{.seat = seat,
+                .thread = asking.thread,
+                .address = asking.address,
+                .since = loop_.timers().now()};
   const uint64_t address = waiter.address;
   const ahead::Registers registers{asking.registers.general, asking.registers.rip,
                                    asking.registers.flags, asking.owner};
@@ -204,50 +220,38 @@ void LineServer::serve(size_t seat) {
   Walk& walk = walks_[seat];
   const bool is_near = address - walk.address + kPageBytes < 2 * kPageBytes;
   walk = {address, is_near ? walk.steps + 1 : 0};
-  const Asked asked = walk.steps < kStepsOfWalk ? ask(address, true) : Asked{not_absent};
-  if (asked.state == not_absent || asked.state == refused) return wake(seat);
-  if (asked.state == present) {
-    wake(seat);
-  } else {
-    waiters_.push_back(waiter);
-    waiters_.back().ticket = asked.ticket;
+  if (walk.steps >= kStepsOfWalk || !may_have_line(address)) return wake(seat);
+  const auto [way, state] = place(address);
+  if (state == none) return wake(seat);
+  if (state == fresh) {
+    if (may_have_line(address + kReachBytes)) place(address + kReachBytes);
+    fetch_fresh(Urgency::fault);
+    if (window_.line_in(way) == 0) return wake(seat);
   }
-  hooks_.stalled(waiter.thread, {address, round_down(address, lines::kLineBytes),
-                                 asked.state != fetching, registers});
-  if (asked.state != fetching) return;
-  ask_beyond(address, true);
+  waiter.way = way;
+  window_.has(address >> kLineBits) ? wake(seat) : waiters_.push_back(waiter);
+  hooks_.stalled(waiter.thread,
+                 {address, round_down(address, lines::kLineBytes), state != fresh, registers});
   // The thread goes on to fault on the page, which it finds on its way.
-  if (promotes_missed(address)) settle(asked.ticket, {});
+  if (state == fresh && promotes_missed(address)) end_waits(way, false);
 }
 
-void LineServer::arrived(Ticket ticket, Bytes line) {
-  if (line.size() != lines::kLineBytes) return settle(ticket, {});
-  window_.expect_fill(ticket);
-  settle_arrivals(arrivals_.size() - 1);
-  Arrival& arrival = arrivals_[arrived_++ % arrivals_.size()];
-  arrival.ticket = ticket;
-  std::memcpy(arrival.bytes.data(), line.data(), lines::kLineBytes);
-  if (!settle_.running()) settle_.soon();
+void LineServer::ended(Way way, LineReceiver::End end) {
+  if (end == LineReceiver::End::refused) refused_.push_back(window_.line_in(way) << kLineBits);
+  const bool has_come = end == LineReceiver::End::landed;
+  counts_.fetched += has_come ? 1 : 0;
+  const bool is_usable = window_.settle(way, has_come);
+  if (std::ranges::find(waiters_, way, &Waiter::way) != waiters_.end()) end_waits(way, is_usable);
 }
 
-void LineServer::settle_arrivals(size_t left) {
-  while (arrived_ - settled_ > left) {
-    const Arrival& arrival = arrivals_[settled_++ % arrivals_.size()];
-    settle(arrival.ticket, arrival.bytes);
-  }
-}
-
-void LineServer::settle(Ticket ticket, Bytes line) {
-  line.empty() ? window_.cancel(ticket) : window_.fill(ticket, line);
-  counts_.fetched += line.empty() ? 0 : 1;
-  if (std::ranges::find(waiters_, ticket, &Waiter::ticket) == waiters_.end()) return;
+void LineServer::end_waits(Way way, bool is_usable) {
   std::erase_if(waiters_, [&](const Waiter& waiter) {
-    if (waiter.ticket != ticket) return false;
-    if (line.empty() || !window_.has(waiter.address >> kLineBits)) {
-      give_up(waiter);
-    } else {
+    if (waiter.way != way) return false;
+    if (is_usable) {
       wake(waiter.seat);
       hooks_.waited(std::chrono::steady_clock::now() - waiter.since);
+    } else {
+      give_up(waiter);
     }
     return true;
   });

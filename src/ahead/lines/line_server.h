@@ -61,24 +61,20 @@ class LineServer final : public ahead::JobLines {
   size_t capacity() const override { return window_.lines(); }
 
  private:
-  using Ticket = lines::SharedWindow::Ticket;
+  using Way = lines::SharedWindow::Way;
   class Receiver;
 
-  struct Asked {
-    enum class State : uint8_t { not_absent, refused, present, under_way, fetching };
-    State state;
-    Ticket ticket = 0;
+  /// A line that has just been given its way.
+  struct Fresh {
+    uint64_t address;
+    Way way;
   };
   struct Waiter {
-    Ticket ticket;
+    Way way;
     size_t seat;
     pid_t thread;
     uint64_t address;
     Time since;
-  };
-  struct Arrival {
-    Ticket ticket;
-    std::array<std::byte, lines::kLineBytes> bytes;
   };
   /// A seat's latest request, and how many before it were close by.
   struct Walk {
@@ -87,28 +83,29 @@ class LineServer final : public ahead::JobLines {
   };
 
   size_t want(std::span<const uint64_t> probes, bool is_exact);
-  Asked ask(uint64_t address, bool urgent);
-  void ask_beyond(uint64_t address, bool urgent);
+  bool may_have_line(uint64_t address) const;
+  lines::SharedWindow::Place place(uint64_t address);
+  /// Asks for the lines that have been placed since the last call.
+  void fetch_fresh(Urgency urgency);
+  void send_requests();
   /// These say whether they have asked for the page of a line that is being fetched. The second is
   /// for a line that a thread needs at once.
-  bool promotes(uint64_t address);
+  bool promotes(uint64_t address, size_t lines);
   bool promotes_missed(uint64_t address);
   bool promote(uint64_t address, size_t pages);
   void poll();
   bool serve_seats();
   void serve(size_t seat);
-  void prepare(std::span<const uint64_t> probes);
-  void arrived(Ticket ticket, Bytes line);
-  /// Until only this many are left.
-  void settle_arrivals(size_t left);
-  void settle(Ticket ticket, Bytes line);
+  void ended(Way way, LineReceiver::End end);
+  void end_waits(Way way, bool is_usable);
   void give_up(const Waiter& waiter);
   void wake(size_t seat);
 
   EventLoop& loop_;
   AddressSpace& space_;
   Hooks hooks_;
-  lines::SharedWindow window_;
+  std::shared_ptr<lines::SharedWindow> shared_window_;
+  lines::SharedWindow& window_ = *shared_window_;
   AbsenceMarks marks_;
   LineEdits edits_{space_, window_};
   std::shared_ptr<LineReceiver> receiver_;
@@ -116,11 +113,11 @@ class LineServer final : public ahead::JobLines {
   std::vector<Waiter> waiters_;
   std::vector<Waiter> disappointed_;
   std::array<Walk, lines::Seats::kCount> walks_{};
-  /// A line waits here while the processor fetches its place in the cache. The two counts only
-  /// grow.
-  std::array<Arrival, 8> arrivals_{};
-  size_t arrived_ = 0;
-  size_t settled_ = 0;
+  /// These are used within one call. The requests are all for one set.
+  std::vector<Fresh> fresh_;
+  std::vector<LineRequest> requests_;
+  PageSet* requested_set_ = nullptr;
+  std::vector<uint64_t> refused_;
   Counts counts_;
   lines::MissHistory history_;
   /// Lines whose pages had only just missed.
@@ -130,7 +127,6 @@ class LineServer final : public ahead::JobLines {
   Time last_use_;
   Time last_scouted_;
   Timer poll_;
-  Timer settle_;
 };
 
 }  // namespace pagelend::pager

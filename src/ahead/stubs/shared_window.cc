@@ -22,6 +22,8 @@ constexpr uint64_t kWordBytes = 64 * kOsPageBytes;
 
 uint64_t line_of(uint64_t tag) { return tag / kTurns; }
 
+uint8_t bit_of(size_t way) { return 1U << way % kWays; }
+
 // The job's cores have copies, which a plain prefetch would leave valid.
 void prefetch_for_writing(const void* address) { asm volatile("prefetchw (%0)" : : "r"(address)); }
 
@@ -43,6 +45,8 @@ void for_each_part(Range range, uint64_t unit, Visit visit) {
 // A thread reaches an edit only past used ones, so those after the first unused need no seal.
 void collect(std::span<Edit> edits, uint64_t line, const std::array<std::byte, kLineBytes>& before,
              const SharedWindow::Edited& edited) {
+  edits.front().head |= Edit::kSealed;
+  if ((edits.front().head & Edit::kUsed) == 0) return;
   std::array<std::byte, kLineBytes> after = before;
   for (Edit& edit : edits) {
     edit.head |= Edit::kSealed;
@@ -82,12 +86,13 @@ SharedWindow::SharedFile::~SharedFile() { munmap(memory, bytes); }
 SharedWindow::SharedWindow(size_t lines)
     : window_(sizeof(Window), F_SEAL_FUTURE_WRITE),
       seats_(sizeof(Seats), 0),
-      ways_(lines, std::random_device()() % kTurns),
-      orders_(lines / kWays),
-      extras_(lines) {
+      tags_(lines / kWays),
+      sets_(lines / kWays) {
+  const uint64_t first_turn = std::random_device()() % kTurns;
   // The sets start with different ways, since the use of the first is taken as a sample.
-  for (size_t set = 0; set < orders_.size(); ++set) {
-    orders_[set] = std::rotl(0x76543210U, static_cast<int>(set % kWays * 4));
+  for (size_t set = 0; set < sets_.size(); ++set) {
+    tags_[set].of.fill(first_turn);
+    sets_[set].order = std::rotl(0x76543210U, static_cast<int>(set % kWays * 4));
   }
   window().cache.lines = static_cast<uint32_t>(lines);
 }
@@ -126,7 +131,7 @@ void SharedWindow::withdraw(Range range) {
     }
   } else {
     for (size_t way = 0; way < lines(); ++way) {
-      if (gone.contains(line_of(ways_[way]))) empty(way);
+      if (gone.contains(line_in(way))) empty(way);
     }
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -134,96 +139,62 @@ void SharedWindow::withdraw(Range range) {
 
 SharedWindow::Place SharedWindow::place(uint64_t line) {
   PL_CHECK(line != 0 && kAddresses.contains(line << kLineBits) && is_absent(line << kLineBits));
-  const std::optional<size_t> found = way_of(line);
-  const size_t set = LineCache::set_of(line, lines());
-  const size_t way = found ? *found : set + (orders_[set / kWays] >> 28U);
-  use(way);
-  auto state = Place::State::fresh;
-  if (found) {
-    state = window().cache.tags[way] != 0 ? Place::State::filled : Place::State::awaited;
-  } else {
-    empty(way);
-    extras_[way].is_hurried = false;
-    ways_[way] = line * kTurns + (ways_[way] + 1) % kTurns;
+  const size_t first = LineCache::set_of(line, lines());
+  Set& set = sets_[first / kWays];
+  if (const std::optional<size_t> way = way_of(line)) {
+    use(*way);
+    return {Way(*way),
+            (set.awaited & bit_of(*way)) != 0 ? Place::State::awaited : Place::State::filled};
   }
-  return {way * kTurns + ways_[way] % kTurns, state};
+  if (std::popcount(set.awaited) == kWays) return {0, Place::State::none};
+  // The oldest becomes the latest.
+  set.order = std::rotl(set.order, 4);
+  while ((set.awaited & bit_of(set.order)) != 0) set.order = std::rotl(set.order, 4);
+  const size_t way = first + set.order % kWays;
+  empty(way);
+  set.awaited |= bit_of(way);
+  tag_of(way) = line * kTurns + (tag_of(way) + 1) % kTurns;
+  return {Way(way), Place::State::fresh};
+}
+
+uint64_t SharedWindow::line_in(Way way) const {
+  return line_of(tags_[way / kWays].of[way % kWays]);
+}
+
+bool SharedWindow::settle(Way way, bool has_come) {
+  sets_[way / kWays].awaited &= ~bit_of(way);
+  if (!has_come) empty(way);
+  if (line_in(way) == 0) return false;
+  window().cache.tags[way].store(tag_of(way), std::memory_order_release);
+  return true;
 }
 
 bool SharedWindow::has(uint64_t line) const {
   const std::optional<size_t> way = way_of(line);
-  return way && window().cache.tags[*way] != 0;
+  return way && (sets_[*way / kWays].awaited & bit_of(*way)) == 0;
 }
-
-bool SharedWindow::is_hurried(Ticket ticket) const { return extras_[ticket / kTurns].is_hurried; }
-
-void SharedWindow::set_hurried(Ticket ticket) { extras_[ticket / kTurns].is_hurried = true; }
 
 void SharedWindow::expect_place(uint64_t line) const {
-  const size_t set = LineCache::set_of(line, lines());
-  __builtin_prefetch(&ways_[set]);
-  __builtin_prefetch(&ways_[set + kWays - 1]);
-  __builtin_prefetch(&orders_[set / kWays]);
-  prefetch_for_writing(&window().cache.tags[set]);
-  if (editable_ == 0) return;
-  const size_t oldest = set + (orders_[set / kWays] >> 28U);
-  prefetch_for_writing(&seats().edits[oldest]);
-  for (size_t offset = 0; offset < kLineBytes; offset += 64) {
-    __builtin_prefetch(&window().cache.bytes[oldest][offset]);
-  }
+  const size_t first = LineCache::set_of(line, lines());
+  __builtin_prefetch(&tags_[first / kWays]);
+  prefetch_for_writing(&window().cache.tags[first]);
+  const Set& set = sets_[first / kWays];
+  if (set.editable != 0) prefetch_for_writing(&seats().edits[first + (set.order >> 28U)]);
 }
 
-void SharedWindow::expect_fill(Ticket ticket) const {
-  const size_t way = ticket / kTurns;
-  __builtin_prefetch(&ways_[way]);
-  prefetch_for_writing(&window().cache.tags[way]);
-  for (size_t offset = 0; offset < kLineBytes; offset += 64) {
-    prefetch_for_writing(&window().cache.bytes[way][offset]);
-  }
-}
-
-void SharedWindow::fill(Ticket ticket, Bytes bytes) {
-  const std::optional<size_t> way = way_for(ticket);
-  LineCache& cache = window().cache;
-  if (!way || cache.tags[*way].load(std::memory_order_relaxed) != 0) return;
-  PL_CHECK(bytes.size() == kLineBytes);
-  std::atomic_thread_fence(std::memory_order_release);
-  const uint32_t preset = extras_[*way].preset;
-  if (preset == 0) std::memcpy(&cache.bytes[*way], bytes.data(), kLineBytes);
-  for (size_t at = 0; preset != 0 && at < kLineBytes; at += kPresetBytes) {
-    if ((preset >> at / kPresetBytes & 1U) != 0) continue;
-    std::memcpy(&cache.bytes[*way][at], &bytes[at], kPresetBytes);
-  }
-  cache.tags[*way].store(ways_[*way], std::memory_order_release);
-}
-
-void SharedWindow::cancel(Ticket ticket) {
-  const std::optional<size_t> way = way_for(ticket);
-  if (way && window().cache.tags[*way] == 0) empty(*way);
-}
-
-void SharedWindow::preset(Ticket ticket, uint32_t parts, Bytes bytes) {
-  const size_t way = way_for(ticket).value();
-  extras_[way].preset |= parts;
-  std::atomic_thread_fence(std::memory_order_release);
-  for (; parts != 0; parts &= parts - 1, bytes = bytes.subspan(kPresetBytes)) {
-    std::memcpy(&window().cache.bytes[way][std::countr_zero(parts) * kPresetBytes], bytes.data(),
-                kPresetBytes);
-  }
-}
-
-// No thread looks at the edits before `fill` has set the tag.
-void SharedWindow::open_edits(Ticket ticket) {
-  const size_t way = way_for(ticket).value();
-  if (!takes_edits() || std::exchange(extras_[way].is_editable, true)) return;
+// No thread looks at the edits before `settle` has set the tag.
+void SharedWindow::open_edits(Way way) {
+  if (!takes_edits()) return;
+  sets_[way / kWays].editable |= bit_of(way);
   ++editable_;
   for (Edit& edit : seats().edits[way]) {
-    edit.head.store(Edit::blank(ways_[way], LineCache::kTurnBits), std::memory_order_relaxed);
+    edit.head.store(Edit::blank(tag_of(way), LineCache::kTurnBits), std::memory_order_relaxed);
   }
 }
 
 bool SharedWindow::drop_editable(size_t count) {
   for (; editable_ > 0 && count > 0; hand_ = (hand_ + 1) % lines()) {
-    if (!extras_[hand_].is_editable) continue;
+    if ((sets_[hand_ / kWays].editable & bit_of(hand_)) == 0) continue;
     empty(hand_);
     --count;
   }
@@ -242,19 +213,13 @@ void SharedWindow::collect_abandoned(int window_fd, int seats_fd, const Edited& 
 std::optional<size_t> SharedWindow::way_of(uint64_t line) const {
   const size_t set = LineCache::set_of(line, lines());
   for (size_t way = set; way < set + kWays && line != 0; ++way) {
-    if (line_of(ways_[way]) == line) return way;
+    if (line_in(way) == line) return way;
   }
   return std::nullopt;
 }
 
-std::optional<size_t> SharedWindow::way_for(Ticket ticket) const {
-  const size_t way = ticket / kTurns;
-  if (line_of(ways_[way]) == 0 || ways_[way] % kTurns != ticket % kTurns) return std::nullopt;
-  return way;
-}
-
 void SharedWindow::use(size_t way) {
-  uint32_t& order = orders_[way / kWays];
+  uint32_t& order = sets_[way / kWays].order;
   unsigned shift = 0;
   while ((order >> shift) % 16 != way % kWays) shift += 4;
   const uint64_t later = (uint64_t{1} << shift) - 1;
@@ -263,16 +228,16 @@ void SharedWindow::use(size_t way) {
 }
 
 void SharedWindow::empty(size_t way) {
-  std::atomic<uint64_t>& tag = window().cache.tags[way];
-  const bool was_filled = tag.load(std::memory_order_relaxed) != 0;
-  tag.store(0, std::memory_order_release);
-  if (std::exchange(extras_[way], {}).is_editable) {
+  Set& set = sets_[way / kWays];
+  window().cache.tags[way].store(0, std::memory_order_release);
+  if ((set.editable & bit_of(way)) != 0) {
+    set.editable &= ~bit_of(way);
     --editable_;
-    if (was_filled)
-      collect(seats().edits[way], line_of(ways_[way]), window().cache.bytes[way], edited);
+    if ((set.awaited & bit_of(way)) == 0)
+      collect(seats().edits[way], line_in(way), window().cache.bytes[way], edited);
     seats().edits[way][0].head.store(0, std::memory_order_release);
   }
-  ways_[way] %= kTurns;
+  tag_of(way) %= kTurns;
 }
 
 }  // namespace pagelend::lines

@@ -16,11 +16,11 @@ using job::Range;
 /// The daemon's side of one process's window and seats. One thread calls it.
 class SharedWindow {
  public:
-  /// Names one way of the cache for as long as it is meant for one line.
-  using Ticket = uint64_t;
+  using Way = uint32_t;
   struct Place {
-    enum class State : uint8_t { fresh, awaited, filled };
-    Ticket ticket;
+    /// `none`: all ways of its set await other lines.
+    enum class State : uint8_t { fresh, awaited, filled, none };
+    Way way;
     State state;
   };
 
@@ -32,7 +32,7 @@ class SharedWindow {
   int seats_fd() const { return seats_.fd.get(); }
   Window& window() const { return *static_cast<Window*>(window_.memory); }
   Seats& seats() const { return *static_cast<Seats*>(seats_.memory); }
-  size_t lines() const { return ways_.size(); }
+  size_t lines() const { return sets_.size() * LineCache::kWays; }
 
   /// At most Window::kMaxPatches.
   void add_patch(const Patch& patch) {
@@ -43,30 +43,24 @@ class SharedWindow {
   bool is_absent(uint64_t address) const { return window().map.is_absent(address); }
   /// `range` is whole pages of the kernel. What lies beyond the map's last leaf stays unmarked.
   void mark_absent(Range range);
-  /// Clears the range's marks, drops its lines and voids their tickets.
+  /// Clears the range's marks, and drops its lines, also those that are awaited.
   void withdraw(Range range);
 
-  /// Finds the line's way, or else takes the one of its set that was used longest ago.
+  /// Finds the line's way, or else takes the one of its set that was used longest ago. The bytes of
+  /// a fresh one are the caller's until `settle`, even if its line is dropped, and any thread may
+  /// write them.
   Place place(uint64_t line);
+  std::byte* bytes_of(Way way) const { return window().cache.bytes[way].data(); }
+  /// Zero if it has been dropped.
+  uint64_t line_in(Way way) const;
+  /// True if the process can now read the line, which takes that it `has_come`.
+  bool settle(Way way, bool has_come);
   bool has(uint64_t line) const;
-  /// Whether the ticket's line has been asked for urgently. The ticket is not void.
-  bool is_hurried(Ticket ticket) const;
-  void set_hurried(Ticket ticket);
-  /// Starts to load what `place` will read for this line.
+  /// Starts to load what `place` will use for this line.
   void expect_place(uint64_t line) const;
-  /// Starts to load what `fill` will write.
-  void expect_fill(Ticket ticket) const;
-  /// These do nothing if the ticket is void. `bytes` is one line.
-  void fill(Ticket ticket, Bytes bytes);
-  void cancel(Ticket ticket);
 
-  /// These two are for a ticket that is not yet filled. The first gives parts of the line that
-  /// `fill` must leave alone: a bit for each kPresetBytes, and those parts in a row. Parts that
-  /// were preset before stay so, since the answer to an earlier request may still come.
-  void preset(Ticket ticket, uint32_t parts, Bytes bytes);
-  static constexpr size_t kPresetBytes = kLineBytes / 32;
-  /// Lets the process write in the line, if the window takes edits.
-  void open_edits(Ticket ticket);
+  /// Lets the process write in a fresh way's line, if the window takes edits.
+  void open_edits(Way way);
   /// From now on it does.
   void take_edits() { window().cache.takes_edits = 1; }
   bool takes_edits() const { return window().cache.takes_edits != 0; }
@@ -92,8 +86,20 @@ class SharedWindow {
     void* memory = nullptr;
   };
 
+  /// The tag that each way of a set has once it is filled. An empty way keeps only its turn.
+  struct alignas(64) Tags {
+    std::array<uint64_t, LineCache::kWays> of;
+  };
+  struct Set {
+    /// Its ways in order of use, four bits each, the latest lowest.
+    uint32_t order = 0;
+    /// A bit for each way.
+    uint8_t awaited = 0;
+    uint8_t editable = 0;
+  };
+
+  uint64_t& tag_of(size_t way) { return tags_[way / LineCache::kWays].of[way % LineCache::kWays]; }
   std::optional<size_t> way_of(uint64_t line) const;
-  std::optional<size_t> way_for(Ticket ticket) const;
   void use(size_t way);
   void empty(size_t way);
   /// Gives how many of them were set.
@@ -101,17 +107,8 @@ class SharedWindow {
 
   SharedFile window_;
   SharedFile seats_;
-  /// The tag that each way has once it is filled. An empty way keeps only its turn.
-  std::vector<uint64_t> ways_;
-  /// For each set, its ways in order of use, four bits each, the latest lowest.
-  std::vector<uint32_t> orders_;
-  /// For each way, the parts that are preset, whether its edits are open, and `is_hurried`.
-  struct Extras {
-    uint32_t preset = 0;
-    bool is_editable = false;
-    bool is_hurried = false;
-  };
-  std::vector<Extras> extras_;
+  std::vector<Tags> tags_;
+  std::vector<Set> sets_;
   size_t editable_ = 0;
   /// Where the search for editable lines stands.
   size_t hand_ = 0;

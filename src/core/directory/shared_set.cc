@@ -41,10 +41,17 @@ SharedSet::~SharedSet() {
 }
 
 // A page's worth of lines counts as one fetch, as it does for the holder.
+void SharedSet::fetch_lines(std::span<LineRequest> requests,
+                            const std::shared_ptr<LineReceiver>& receiver) {
+  fetches_.choice().wants_line();
+  for (const LineRequest& request : requests) {
+    if (!fetch_line(request, receiver)) receiver->refuse({&request, 1});
+  }
+}
+
 bool SharedSet::fetch_line(const LineRequest& request,
                            const std::shared_ptr<LineReceiver>& receiver) {
   if (request.page >= layout_.pages()) return false;
-  fetches_.choice().wants_line();
   const Run run = request.page / kRunPages;
   const std::optional<Peer> holder = hints_.holder(run);
   const bool counts = ++lines_ % (kPageBytes / kLineBytes) == 0;

@@ -19,8 +19,8 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
 
   void fetch(PageIndex index, Urgency urgency, FetchDone done) override;
   void hurry(PageIndex index) override;
-  bool fetch_line(const LineRequest& request,
-                  const std::shared_ptr<LineReceiver>& receiver) override;
+  void fetch_lines(std::span<LineRequest> requests,
+                   const std::shared_ptr<LineReceiver>& receiver) override;
   size_t readers() const override { return share_->readers(); }
   bool wants_bytes(PageIndex /*index*/) override { return false; }
   void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
@@ -45,6 +45,7 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
 
   const SetId& set_id() const override { return layout_.set(); }
   PageCipher& cipher() override { return share_->cipher(); }
+  bool fetch_line(const LineRequest& request, const std::shared_ptr<LineReceiver>& receiver);
   bool is_current(PageIndex /*index*/, uint64_t /*version*/) const override { return true; }
   Frame held(PageIndex index) override { return share_->held(index); }
   Fetches::Whereabouts locate(PageIndex index, Urgency urgency) override;

@@ -142,7 +142,7 @@ void Lender::serve(const Peer& from, const FetchLines& fetch) {
   if (leased && !leases_.extend(fetch.set, from)) return;
   const LineServer::Answer answer = lines_.answer(store_for(from, fetch.set), fetch);
   ++counters_.line_requests;
-  context_.router.send(from, answer.message, std::span(&answer.payload, 1));
+  context_.router.send(from, answer.message, answer.payload);
   for (const PageIndex index : answer.sampled) {
     pages_.get({fetch.set, index}, kPageBytes / kLineBytes);
     ++counters_.served;

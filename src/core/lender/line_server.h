@@ -10,8 +10,8 @@ class LineServer {
  public:
   struct Answer {
     FetchedLines message;
-    /// It lasts until the next call.
-    Bytes payload;
+    /// It lasts until the next call, or change of the pages.
+    std::span<const Bytes> payload;
     /// A page of every page's worth of lines. Only these count as used, since keeping a page's age
     /// costs more than serving a line does.
     std::vector<PageIndex> sampled;
@@ -19,7 +19,7 @@ class LineServer {
   Answer answer(const HostedPages& pages, const FetchLines& fetch);
 
  private:
-  std::vector<std::byte> payload_;
+  std::vector<Bytes> payload_;
   size_t served_ = 0;
 };
 

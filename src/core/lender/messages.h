@@ -75,6 +75,8 @@ struct FetchedLines {
   /// Positions in the request, in order.
   std::vector<uint8_t> missing;
   static auto fields(auto& self) { return std::tie(self.ticket, self.missing); }
+  /// The zero tells them from those of pages.
+  Labels labels() const { return {0, ticket}; }
 };
 
 /// The payload has the pages as PageCipher::encrypt_for_lender makes them.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/base/cipher.h"
-#include "core/lender/messages.h"
+#include "core/owner/line_landing.h"
 
 namespace pagelend {
 
@@ -19,6 +19,10 @@ class Landing {
   virtual void forget(Ticket ticket) = 0;
   /// Returns once no thread uses the cipher of a forgotten ticket.
   virtual void settle() = 0;
+
+  /// A request for this many lines is about to leave. True if `lines` should expect its answer.
+  virtual bool takes_lines(size_t /*count*/) { return false; }
+  LineLanding lines;
 };
 
 }  // namespace pagelend

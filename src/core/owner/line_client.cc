@@ -1,6 +1,7 @@
 #include "core/owner/line_client.h"
 
 #include <algorithm>
+#include <thread>
 
 namespace pagelend {
 namespace {
@@ -9,6 +10,18 @@ namespace {
 constexpr uint8_t kMaxTries = 2;
 /// The link carries these in about 15 ms. Later lines would come after their thread needs them.
 constexpr size_t kMaxClosedBatches = 512;
+/// A message costs both nodes as much as a hundred lines do. So a batch waits this long for more.
+constexpr Duration kLinger = 500us;
+/// Those that are wanted soon leave at this interval, but after a pause some may go at once.
+constexpr Duration kSpacing = 25us;
+constexpr Duration kBurst = 8 * kSpacing;
+/// The processor fetches a line's place this many lines before it is written.
+constexpr size_t kLinesAhead = 6;
+
+// The job's cores have copies, which a plain prefetch would leave valid.
+void prefetch_for_writing(const std::byte* line) {
+  for (size_t at = 0; at < kLineBytes; at += 64) asm volatile("prefetchw (%0)" : : "r"(line + at));
+}
 
 }  // namespace
 
@@ -27,38 +40,52 @@ LineClient::LineClient(Context& context, Links& links, KnownMirrors& mirrors,
 
 bool LineClient::ask(Source& source, const Peer& lender, uint64_t version,
                      const LineRequest& request, const std::shared_ptr<LineReceiver>& receiver) {
-  if (!request.urgent && closed_.size() >= kMaxClosedBatches) return false;
-  const Line line{{request.page, request.line}, version, request.cookie};
+  if (request.urgency != Urgency::fault && closed_.size() >= kMaxClosedBatches) return false;
+  const Line line{request, version};
   const Mirror* mirror = mirrors_.find_quicker(lender, source.set_id(), request.page);
-  if (mirror == nullptr && add(source, {.peer = lender}, line, request.urgent, receiver))
-    return true;
+  if (mirror == nullptr && add(source, {.peer = lender}, line, receiver)) return true;
   if (mirror == nullptr) mirror = mirrors_.find(lender, source.set_id(), request.page);
-  return mirror != nullptr && add(source, *mirror, line, request.urgent, receiver);
+  return mirror != nullptr && add(source, *mirror, line, receiver);
 }
 
-bool LineClient::add(Source& source, const Mirror& holder, const Line& line, bool urgent,
+// Each process has batches of its own, or those of several would keep closing each other's.
+bool LineClient::add(Source& source, const Mirror& holder, const Line& line,
                      const std::shared_ptr<LineReceiver>& receiver) {
-  Batch& batch = open_[holder.peer.boot.low ^ holder.id];
-  if (batch.source != &source || batch.receiver != receiver || batch.lender != holder.peer) {
+  const std::hash<const void*> number;
+  Batch& batch =
+      open_[holder.peer.boot.low ^ holder.id ^ number(&source) ^ number(receiver.get()) << 16U];
+  if (batch.source != &source || batch.receiver != receiver || batch.holder.peer != holder.peer) {
     if (links_.health(holder.peer) != Health::answering) return false;
     close(batch);
-    batch = {.source = &source,
-             .lender = holder.peer,
-             .set = holder.name_of(source.set_id()),
-             .receiver = receiver};
+    batch.source = &source;
+    batch.cipher = &source.cipher();
+    batch.set = source.set_id();
+    batch.holder = holder;
+    batch.receiver = receiver;
     batch.lines.reserve(FetchLines::kMaxLines);
-    send_.soon();
+    batch.due = context_.now() + kLinger;
+    send_.no_later_than(batch.due);
   }
   batch.lines.push_back(line);
-  if (urgent && !std::exchange(batch.urgent, true)) send_.soon();
+  if (line.request.urgency < batch.urgency) hasten(batch, line.request.urgency);
   if (batch.lines.size() == FetchLines::kMaxLines) close(batch);
   return true;
 }
 
+void LineClient::hasten(Batch& batch, Urgency urgency) {
+  batch.urgency = urgency;
+  if (urgency == Urgency::fault) return send_.soon();
+  next_turn_ = std::clamp(next_turn_ + kSpacing, context_.now() - kBurst, context_.now() + kLinger);
+  batch.due = std::min(batch.due, next_turn_);
+  send_.no_later_than(batch.due);
+}
+
 void LineClient::close(Batch& batch) {
-  if (batch.source == nullptr) return;
-  batch.urgent ? closed_.push_front(std::move(batch)) : closed_.push_back(std::move(batch));
+  if (batch.lines.empty()) return;
+  batch.urgency == Urgency::fault ? closed_.push_front(std::move(batch))
+                                  : closed_.push_back(std::move(batch));
   batch = {};
+  send_.soon();
 }
 
 void LineClient::leave(Source& source) {
@@ -67,97 +94,143 @@ void LineClient::leave(Source& source) {
   };
   for (auto each = open_.begin(); each != open_.end(); ++each) forget(each.value());
   std::ranges::for_each(closed_, forget);
-  for (auto& [ticket, batch] : sent_) forget(batch);
-  forget(delivering_);
+  for (auto& [ticket, batch] : sent_) {
+    while (batch.source == &source && !recall(ticket)) std::this_thread::yield();
+    forget(batch);
+  }
 }
 
 // While the window is full, open batches go on filling.
 void LineClient::send_ready() {
-  for (; !closed_.empty() && (closed_.front().urgent || window_.open()); closed_.pop_front()) {
-    start(std::move(closed_.front()));
-  }
+  const auto may_go = [this](const Batch& batch) {
+    return batch.urgency == Urgency::fault || window_.open();
+  };
   for (auto each = open_.begin(); each != open_.end();) {
-    if (each->second.urgent || window_.open()) {
+    const Batch& batch = each->second;
+    const bool is_due = batch.urgency == Urgency::fault || batch.due <= context_.now();
+    if (!is_due) send_.no_later_than(batch.due);
+    const bool is_next =
+        batch.urgency != Urgency::guess || closed_.empty() || batch.due < closed_.front().due;
+    if (is_due && is_next && may_go(batch)) {
       start(std::move(each.value()));
       each = open_.erase(each);
     } else {
       ++each;
     }
   }
+  for (; !closed_.empty() && may_go(closed_.front()); closed_.pop_front()) {
+    start(std::move(closed_.front()));
+  }
 }
 
 void LineClient::start(Batch batch) {
-  if (batch.source == nullptr) return;
+  if (batch.source == nullptr) {
+    send_.soon();
+    return deliver(batch);
+  }
   window_.sent(batch.pages());
-  ++last_ticket_;
-  transmit(last_ticket_, sent_[last_ticket_] = std::move(batch));
+  Batch& sent = sent_[++last_ticket_] = std::move(batch);
+  if (landing_ != nullptr && landing_->takes_lines(sent.lines.size()))
+    landing_->lines.expect(last_ticket_, sent);
+  transmit(last_ticket_, sent);
 }
 
 void LineClient::transmit(Ticket ticket, Batch& batch) {
-  FetchLines message{.ticket = ticket, .set = batch.set};
+  const Peer& lender = batch.holder.peer;
+  FetchLines message{.ticket = ticket, .set = batch.holder.name_of(batch.set)};
   message.lines.reserve(batch.lines.size());
-  for (const Line& line : batch.lines) message.lines.push_back(line.name);
+  for (const Line& line : batch.lines) {
+    message.lines.push_back({line.request.page, line.request.line});
+  }
   ++batch.tries;
   batch.sent = context_.now();
-  context_.router.send(batch.lender, message);
-  links_.asked(batch.lender);
-  ask_again_.no_later_than(batch.sent + links_.patience(batch.lender));
+  context_.router.send(lender, message);
+  links_.asked(lender);
+  ask_again_.no_later_than(batch.sent + links_.patience(lender));
 }
 
 void LineClient::ask_again() {
   std::vector<Ticket> hopeless;
   for (auto& [ticket, batch] : sent_) {
-    const Time due = batch.sent + links_.patience(batch.lender);
+    const Time due = batch.sent + links_.patience(batch.holder.peer);
     if (due > context_.now()) {
       ask_again_.no_later_than(due);
-    } else if (batch.tries == kMaxTries || batch.source == nullptr) {
+    } else if (batch.tries < kMaxTries && batch.source != nullptr) {
+      links_.late(batch.holder.peer);
+      transmit(ticket, batch);
+    } else if (recall(ticket)) {
       hopeless.push_back(ticket);
     } else {
-      links_.late(batch.lender);
-      transmit(ticket, batch);
+      ask_again_.no_later_than(context_.now() + kLinger);
     }
   }
-  for (const Ticket ticket : hopeless) finish(ticket, nullptr, {});
+  for (const Ticket ticket : hopeless) finish(ticket);
 }
 
+// If another thread is opening a copy of the answer, this one counts as lost.
 void LineClient::receive(const Peer& from, const FetchedLines& reply, Bytes payload) {
   links_.heard(from);
   const auto found = sent_.find(reply.ticket);
-  if (found == sent_.end() || found->second.lender != from) return;
-  const Batch& batch = found->second;
+  if (found == sent_.end() || found->second.holder.peer != from || !recall(reply.ticket)) return;
+  Batch& batch = found->second;
   if (batch.tries == 1) {
     window_.answered(batch.pages(), links_.timed(from, context_.now() - batch.sent));
   }
-  finish(reply.ticket, &reply, payload);
+  if (batch.source != nullptr && !payload.empty()) batch.open(payload, reply.missing);
+  finish(reply.ticket);
 }
 
-// A receiver may ask for more, or destroy the source.
-void LineClient::finish(Ticket ticket, const FetchedLines* reply, Bytes payload) {
-  delivering_ = std::move(sent_.extract(ticket).mapped());
-  window_.finished(delivering_.pages());
-  std::span<const uint8_t> missing = reply != nullptr ? reply->missing : std::span<const uint8_t>();
-  for (size_t at = 0; at < delivering_.lines.size() && delivering_.source != nullptr; ++at) {
-    const bool is_missing = !missing.empty() && missing.front() == at;
-    const size_t bytes = is_missing ? 0 : std::min(kEncryptedLineBytes, payload.size());
-    if (is_missing) missing = missing.subspan(1);
-    deliver(delivering_.lines[at], payload.first(bytes));
-    payload = payload.subspan(bytes);
-  }
-  delivering_ = {};
+bool LineClient::recall(Ticket ticket) {
+  return landing_ == nullptr || landing_->lines.forget(ticket);
+}
+
+void LineClient::finish(Ticket ticket) {
+  const auto entry = sent_.extract(ticket);
+  window_.finished(entry.mapped().pages());
+  deliver(entry.mapped());
   if (!closed_.empty() || !open_.empty()) send_.soon();
 }
 
-void LineClient::deliver(const Line& line, Bytes encrypted) {
-  Source& source = *delivering_.source;
-  alignas(kLineBytes) std::array<std::byte, kLineBytes> plain;  // NOLINT(*-member-init)
-  const PageName page{source.set_id(), line.name.page, line.version};
-  if (source.is_current(page.index, page.version) &&
-      source.cipher().decrypt_line(page, line.name.line, encrypted, plain)) {
-    ++counters_.fetched_lines;
-    delivering_.receiver->arrived(line.cookie, plain);
-  } else {
-    delivering_.receiver->unavailable(line.cookie);
+void LineClient::deliver(const Batch& batch) {
+  using enum LineReceiver::End;
+  for (size_t at = 0; const auto& [request, version] : batch.lines) {
+    const bool is_right = batch.passed[at++] && batch.source != nullptr &&
+                          batch.source->is_current(request.page, version);
+    counters_.fetched_lines += is_right ? 1 : 0;
+    batch.receiver->ended(request.cookie, is_right ? landed : lost);
   }
+}
+
+bool LineClient::Batch::open(Bytes payload) {
+  if (payload.size() != lines.size() * kEncryptedLineBytes) return false;
+  open(payload, {});
+  return passed.count() == lines.size();
+}
+
+void LineClient::Batch::open(Bytes payload, std::span<const uint8_t> missing) {
+  passed.reset();
+  for (size_t at = 0, fetched = 0; at < lines.size(); ++at) {
+    for (; fetched < std::min(at + kLinesAhead, lines.size()); ++fetched) {
+      prefetch_for_writing(lines[fetched].request.into);
+    }
+    if (!missing.empty() && missing.front() == at) {
+      missing = missing.subspan(1);
+    } else if (payload.size() >= kEncryptedLineBytes) {
+      passed[at] = decrypt(lines[at], payload.first(kEncryptedLineBytes));
+      payload = payload.subspan(kEncryptedLineBytes);
+    }
+  }
+}
+
+bool LineClient::Batch::decrypt(const Line& line, Bytes encrypted) const {
+  const LineRequest& request = line.request;
+  const PageName page{set, request.page, line.version};
+  if (request.kept == 0)
+    return cipher->decrypt_line(page, request.line, encrypted, {request.into, kLineBytes});
+  std::array<std::byte, kLineBytes> plain;  // NOLINT(*-member-init)
+  if (!cipher->decrypt_line(page, request.line, encrypted, plain)) return false;
+  request.write(plain);
+  return true;
 }
 
 }  // namespace pagelend

@@ -2,11 +2,13 @@
 
 #include <tsl/robin_map.h>
 
+#include <bitset>
 #include <deque>
 #include <map>
 
 #include "core/base/cipher.h"
 #include "core/lender/messages.h"
+#include "core/owner/landing.h"
 #include "core/owner/links.h"
 #include "core/owner/page_set.h"
 #include "core/owner/window.h"
@@ -31,57 +33,70 @@ class LineClient {
 
   LineClient(Context& context, Links& links, KnownMirrors& mirrors, OwnerCounters& counters);
 
-  /// As PageSet::fetch_line, for a page that the lender has in that version. If it is not
-  /// answering, its mirror is asked.
+  void land_at(Landing& landing) { landing_ = &landing; }
+
+  /// For a page that the lender has in that version. If it is not answering, its mirror is asked.
+  /// If this is true, the receiver hears of the line later.
   bool ask(Source& source, const Peer& lender, uint64_t version, const LineRequest& request,
            const std::shared_ptr<LineReceiver>& receiver);
   void leave(Source& source);
 
  private:
   struct Line {
-    LineName name;
+    LineRequest request;
     uint64_t version;
-    uint64_t cookie;
   };
-  struct Batch {
-    /// Null once it has left.
-    Source* source = nullptr;
-    Peer lender;
-    /// What the set is called there.
-    SetId set;
-    std::shared_ptr<LineReceiver> receiver;
-    std::vector<Line> lines;
-    bool urgent = false;
-    uint8_t tries = 0;
-    Time sent{};
-
+  struct Batch final : LineLanding::Opener {
+    bool open(Bytes payload) override;
+    void open(Bytes payload, std::span<const uint8_t> missing);
+    bool decrypt(const Line& line, Bytes encrypted) const;
     /// Its share of the window, which counts pages.
     size_t pages() const { return (lines.size() * kLineBytes + kPageBytes - 1) / kPageBytes; }
+
+    /// Null once it has left.
+    Source* source = nullptr;
+    /// The source's, for other threads.
+    PageCipher* cipher = nullptr;
+    SetId set;
+    Mirror holder;
+    std::shared_ptr<LineReceiver> receiver;
+    std::vector<Line> lines;
+    std::bitset<FetchLines::kMaxLines> passed;
+    /// That of its most urgent line.
+    Urgency urgency = Urgency::guess;
+    uint8_t tries = 0;
+    /// When it may leave although it is not full.
+    Time due{};
+    Time sent{};
   };
 
-  bool add(Source& source, const Mirror& holder, const Line& line, bool urgent,
+  bool add(Source& source, const Mirror& holder, const Line& line,
            const std::shared_ptr<LineReceiver>& receiver);
+  void hasten(Batch& batch, Urgency urgency);
   void close(Batch& batch);
   void send_ready();
   void start(Batch batch);
   void transmit(Ticket ticket, Batch& batch);
   void ask_again();
   void receive(const Peer& from, const FetchedLines& reply, Bytes payload);
-  void deliver(const Line& line, Bytes encrypted);
-  void finish(Ticket ticket, const FetchedLines* reply, Bytes payload);
+  /// True once no other thread can use the batch.
+  bool recall(Ticket ticket);
+  void finish(Ticket ticket);
+  void deliver(const Batch& batch);
 
   Context& context_;
   Links& links_;
   KnownMirrors& mirrors_;
   OwnerCounters& counters_;
   Window window_{links_.inward};
+  Landing* landing_ = nullptr;
   /// Batches that still take lines, by a hash of where they go, those that wait for their turn, and
   /// those that have been sent.
   tsl::robin_map<uint64_t, Batch, Hash> open_;
   std::deque<Batch> closed_;
   std::map<Ticket, Batch> sent_;
-  /// The batch whose receiver is being called.
-  Batch delivering_;
+  /// When the next batch that is wanted soon may leave.
+  Time next_turn_{};
   Ticket last_ticket_ = 0;
   Timer send_;
   Timer ask_again_;

@@ -39,14 +39,18 @@ void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   fetches_.fetch(index, urgency, std::move(done));
 }
 
-bool OwnedSet::fetch_line(const LineRequest& request,
-                          const std::shared_ptr<LineReceiver>& receiver) {
-  activity_.count();
-  need_.fetched();
-  fetches_.choice().wants_line();
-  const auto copy = copies_.recorded(request.page);
-  return copy && !copies_.is_orphan(request.page) &&
-         borrowing_.lines.ask(*this, copy->lender, copy->version, request, receiver);
+void OwnedSet::fetch_lines(std::span<LineRequest> requests,
+                           const std::shared_ptr<LineReceiver>& receiver) {
+  if (!requests.empty()) fetches_.choice().wants_line();
+  for (const LineRequest& request : requests) {
+    activity_.count();
+    need_.fetched();
+    const auto copy = copies_.recorded(request.page);
+    if (!copy || copies_.is_orphan(request.page) ||
+        !borrowing_.lines.ask(*this, copy->lender, copy->version, request, receiver)) {
+      receiver->refuse({&request, 1});
+    }
+  }
 }
 
 PageCipher& OwnedSet::cipher() { return owner_.cipher_; }

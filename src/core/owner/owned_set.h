@@ -24,8 +24,8 @@ class OwnedSet : public PrivateSet,
 
   void fetch(PageIndex index, Urgency urgency, FetchDone done) override;
   void hurry(PageIndex index) override { fetches_.hurry(index); }
-  bool fetch_line(const LineRequest& request,
-                  const std::shared_ptr<LineReceiver>& receiver) override;
+  void fetch_lines(std::span<LineRequest> requests,
+                   const std::shared_ptr<LineReceiver>& receiver) override;
   bool wants_bytes(PageIndex index) override;
   void evicted(PageIndex index, Frame frame, Age age) override;
   void on_disk(PageIndex first, PageIndex count) override;

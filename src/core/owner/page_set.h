@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstring>
 #include <functional>
 #include <memory>
 
@@ -46,21 +47,39 @@ struct Fetched {
 using FetchDone = std::function<void(const Fetched&)>;
 
 struct LineRequest {
+  static constexpr size_t kPartBytes = kLineBytes / 32;
+
+  void write(Bytes plain) const {
+    for (size_t at = 0; at < kLineBytes; at += kPartBytes) {
+      if ((kept >> at / kPartBytes & 1U) == 0) std::memcpy(into + at, &plain[at], kPartBytes);
+    }
+  }
+
   PageIndex page = 0;
   uint8_t line = 0;
-  /// Somebody waits for it, so it goes ahead of the lines that wait for the link.
-  bool urgent = false;
-  /// For the receiver.
+  /// `fault` leaves at once, `ahead` soon, and `guess` when others have had time to join it.
+  Urgency urgency = Urgency::guess;
+  /// A bit for each part of the line that stays as it is at `into`.
+  uint32_t kept = 0;
+  /// Any thread may write the line here until the receiver, who keeps this memory, has heard of it.
+  std::byte* into = nullptr;
   uint64_t cookie = 0;
 };
 
 class LineReceiver {
  public:
+  enum class End : uint8_t {
+    landed,   ///< It has passed its check, and is the page's present content.
+    refused,  ///< No lender that answers is known to have it. That is said at once.
+    lost,     ///< The lender lacks it or is silent, or the page or its set has gone meanwhile.
+  };
+
   virtual ~LineReceiver() = default;
-  /// The line has passed its check, and is the page's present content. It lasts for the call.
-  virtual void arrived(uint64_t cookie, Bytes line) = 0;
-  /// The lender lacks it or is silent, or the page has been forgotten meanwhile.
-  virtual void unavailable(uint64_t cookie) = 0;
+  /// It must not use the set.
+  virtual void ended(uint64_t cookie, End end) = 0;
+  void refuse(std::span<const LineRequest> requests) {
+    for (const LineRequest& request : requests) ended(request.cookie, End::refused);
+  }
 };
 
 /// Clean pages that a front door can get back after evicting them, from a lender or else from the
@@ -78,12 +97,12 @@ class PageSet {
   /// Somebody now waits for a page that was fetched with less urgency.
   virtual void hurry(PageIndex index) = 0;
 
-  /// Asks a lender for one line of a page, which needs no charge. False if no lender that answers
-  /// is known to have it. Otherwise the receiver hears of it once, unless the set is
-  /// destroyed first. For a page that has not left the node, that is before this returns.
-  virtual bool fetch_line(const LineRequest& /*request*/,
-                          const std::shared_ptr<LineReceiver>& /*receiver*/) {
-    return false;
+  /// Asks lenders for lines, which need no charge. The receiver hears of each once, perhaps before
+  /// this returns. It may change and reorder the requests. They come in bulk so that their misses
+  /// of the processor's caches overlap.
+  virtual void fetch_lines(std::span<LineRequest> requests,
+                           const std::shared_ptr<LineReceiver>& receiver) {
+    receiver->refuse(requests);
   }
 
   /// Whether `evicted` has a use for the page's bytes. If not, evicting it costs nothing.

@@ -209,15 +209,18 @@ void ImportedSlots::hurry(PageIndex slot) {
   if (const Entry* entry = find(slot, State::shared)) pages_of(*entry).hurry(entry->page);
 }
 
-bool ImportedSlots::fetch_line(const LineRequest& request,
-                               const std::shared_ptr<LineReceiver>& receiver) {
-  const Entry* entry = find(request.page, State::shared);
-  if (entry == nullptr) return behind_->fetch_line(request, receiver);
-  // Only a whole page can be compared.
-  if (import(entry->import).may_change_unseen()) return false;
-  LineRequest of_index = request;
-  of_index.page = entry->page;
-  return pages_of(*entry).fetch_line(of_index, receiver);
+void ImportedSlots::fetch_lines(std::span<LineRequest> requests,
+                                const std::shared_ptr<LineReceiver>& receiver) {
+  const std::span<LineRequest> own = std::ranges::partition(
+      requests, [this](const LineRequest& each) { return find(each.page, State::shared); });
+  for (LineRequest& request : std::span(requests.data(), own.data())) {
+    const Entry& entry = *find(request.page, State::shared);
+    request.page = entry.page;
+    // Only a whole page can be compared.
+    import(entry.import).may_change_unseen() ? receiver->refuse({&request, 1})
+                                             : pages_of(entry).fetch_lines({&request, 1}, receiver);
+  }
+  behind_->fetch_lines(own, receiver);
 }
 
 bool ImportedSlots::wants_bytes(PageIndex slot) {

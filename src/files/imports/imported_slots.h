@@ -30,8 +30,8 @@ class ImportedSlots final : public PrivateSet {
 
   void fetch(PageIndex slot, Urgency urgency, FetchDone done) override;
   void hurry(PageIndex slot) override;
-  bool fetch_line(const LineRequest& request,
-                  const std::shared_ptr<LineReceiver>& receiver) override;
+  void fetch_lines(std::span<LineRequest> requests,
+                   const std::shared_ptr<LineReceiver>& receiver) override;
   bool wants_bytes(PageIndex slot) override;
   void evicted(PageIndex slot, Frame frame, Age age) override;
   size_t lent_pages() const override { return behind_->lent_pages(); }

@@ -32,9 +32,9 @@ class UnsealedPages : public PageSet, private Backing {
 
   void fetch(PageIndex index, Urgency urgency, FetchDone done) override;
   void hurry(PageIndex index) override { pages_->hurry(index); }
-  bool fetch_line(const LineRequest& request,
-                  const std::shared_ptr<LineReceiver>& receiver) override {
-    return pages_->fetch_line(request, receiver);
+  void fetch_lines(std::span<LineRequest> requests,
+                   const std::shared_ptr<LineReceiver>& receiver) override {
+    pages_->fetch_lines(requests, receiver);
   }
   size_t lent_pages() const override { return pages_->lent_pages(); }
   bool wants_bytes(PageIndex index) override { return pages_->wants_bytes(index); }

@@ -68,9 +68,9 @@ class CompressedTier::Set : public PrivateSet {
   void hurry(PageIndex index) override { behind_->hurry(index); }
   size_t lent_pages() const override { return behind_->lent_pages(); }
 
-  bool fetch_line(const LineRequest& request,
-                  const std::shared_ptr<LineReceiver>& receiver) override {
-    return behind_->fetch_line(request, receiver);
+  void fetch_lines(std::span<LineRequest> requests,
+                   const std::shared_ptr<LineReceiver>& receiver) override {
+    behind_->fetch_lines(requests, receiver);
   }
 
   bool wants_bytes(PageIndex index) override {

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
+#include <set>
+
 namespace pagelend::lines {
 namespace {
 
@@ -14,7 +16,7 @@ constexpr std::array<std::byte, kLineBytes> kBytes{};
 
 struct SharedWindowTest : testing::Test {
   SharedWindowTest() { window.mark_absent(kTable); }
-  void fetch(uint64_t line) { window.fill(window.place(line).ticket, kBytes); }
+  void fetch(uint64_t line) { window.settle(window.place(line).way, true); }
 
   SharedWindow window{1024};
 };
@@ -36,20 +38,6 @@ TEST_F(SharedWindowTest, WithdrawsTheLinesOfAPageOrOfEverything) {
   EXPECT_FALSE(window.has(kLine + 16));
 }
 
-TEST_F(SharedWindowTest, KeepsPresetPartsWhicheverAnswerFillsTheLine) {
-  const SharedWindow::Ticket ticket = window.place(kLine).ticket;
-  const std::vector<std::byte> ones(2 * SharedWindow::kPresetBytes, std::byte{1});
-  window.preset(ticket, 0b100010, ones);
-  window.preset(ticket, 0, {});
-  window.fill(ticket, kBytes);
-  const LineCache& cache = window.window().cache;
-  const auto& bytes =
-      cache.bytes[std::ranges::find_if(cache.tags, std::identity()) - cache.tags.begin()];
-  for (size_t at = 0; at < kLineBytes; ++at) {
-    EXPECT_EQ(bytes[at], std::byte{at / 8 == 1 || at / 8 == 5}) << at;
-  }
-}
-
 TEST_F(SharedWindowTest, SealsAndReportsTheEditsOfALineThatItDrops) {
   std::vector<uint64_t> edited;
   window.edited = [&](uint64_t address, Bytes before, Bytes after) {
@@ -59,9 +47,9 @@ TEST_F(SharedWindowTest, SealsAndReportsTheEditsOfALineThatItDrops) {
     EXPECT_EQ(after[3 * Edit::kWordBytes], std::byte{7});
   };
   window.take_edits();
-  const SharedWindow::Ticket ticket = window.place(kLine).ticket;
-  window.open_edits(ticket);
-  window.fill(ticket, kBytes);
+  const SharedWindow::Way way = window.place(kLine).way;
+  window.open_edits(way);
+  window.settle(way, true);
   auto& edits =
       *std::ranges::find_if(window.seats().edits, [](auto& of) { return of[0].head != 0; });
   const uint64_t blank = edits[1].head;
@@ -75,15 +63,25 @@ TEST_F(SharedWindowTest, SealsAndReportsTheEditsOfALineThatItDrops) {
 }
 
 TEST_F(SharedWindowTest, DropsALineThatWasOnItsWayWhenItsPageWasWithdrawn) {
-  const SharedWindow::Ticket stale = window.place(kLine).ticket;
+  const SharedWindow::Way stale = window.place(kLine).way;
   window.withdraw(kTable);
   window.mark_absent(kTable);
-  for (int again = 0; again < 20; ++again) {
-    EXPECT_EQ(window.place(kLine).state, State::fresh);
-    window.fill(stale, kBytes);
-    EXPECT_FALSE(window.has(kLine));
-    window.cancel(window.place(kLine).ticket);
+  EXPECT_EQ(window.place(kLine).state, State::fresh);
+  EXPECT_FALSE(window.settle(stale, true));
+  EXPECT_FALSE(window.has(kLine));
+}
+
+// Another thread may still write there.
+TEST_F(SharedWindowTest, GivesAnAwaitedWayToNoOtherLine) {
+  std::set<SharedWindow::Way> ways;
+  for (size_t each = 0; each < LineCache::kWays; ++each) {
+    EXPECT_TRUE(ways.insert(window.place(kLine).way).second);
+    window.withdraw(kTable);
+    window.mark_absent(kTable);
   }
+  EXPECT_EQ(window.place(kLine).state, State::none);
+  window.settle(*ways.rbegin(), true);
+  EXPECT_EQ(window.place(kLine).way, *ways.rbegin());
 }
 
 TEST_F(SharedWindowTest, KeepsALineThatIsNamedAgain) {

@@ -17,14 +17,20 @@ std::vector<std::byte> content(PageIndex index, uint64_t generation) {
 }
 
 struct Received : LineReceiver {
-  void arrived(uint64_t cookie, Bytes line) override {
-    const auto page = content(static_cast<PageIndex>(cookie / kLines), 0);
-    EXPECT_TRUE(
-        std::ranges::equal(line, Bytes(page).subspan(cookie % kLines * kLineBytes, kLineBytes)));
-    ++right;
+  void ended(uint64_t cookie, End end) override {
+    ++(end == End::landed ? right : end == End::lost ? missed : refused);
+    if (end != End::landed) return;
+    auto page = content(static_cast<PageIndex>(cookie / kLines), 0);
+    const auto line = std::span(page).subspan(cookie % kLines * kLineBytes, kLineBytes);
+    for (size_t at = 0; at < kLineBytes; ++at) {
+      if ((kept >> at / LineRequest::kPartBytes & 1U) != 0) line[at] = {};
+    }
+    EXPECT_TRUE(std::ranges::equal(places[cookie], line));
   }
-  void unavailable(uint64_t /*cookie*/) override { ++missed; }
 
+  std::array<std::array<std::byte, kLineBytes>, kLent * kLines> places{};
+  uint32_t kept = 0;
+  size_t refused = 0;
   size_t right = 0;
   size_t missed = 0;
 };
@@ -42,11 +48,16 @@ class Lines : public testing::Test {
   }
   void ask_for_all() {
     for (uint64_t each = 0; each < kLent * kLines; ++each) {
-      const LineRequest request{.page = static_cast<PageIndex>(each / kLines),
-                                .line = static_cast<uint8_t>(each % kLines),
-                                .cookie = each};
-      ASSERT_TRUE(set->fetch_line(request, received));
+      ASSERT_TRUE(ask({.page = static_cast<PageIndex>(each / kLines),
+                       .line = static_cast<uint8_t>(each % kLines),
+                       .kept = received->kept,
+                       .cookie = each}));
     }
+  }
+  bool ask(LineRequest request) {
+    request.into = received->places[request.cookie].data();
+    set->fetch_lines({&request, 1}, received);
+    return std::exchange(received->refused, 0) == 0;
   }
 
   sim::World world{1, kPageBytes};
@@ -72,7 +83,23 @@ TEST_F(Lines, EveryLineArrivesAtAboutTheSpeedOfTheLink) {
   world.run_for(2ms);
   EXPECT_EQ(received->right, kLent * kLines);
   EXPECT_EQ(received->missed, 0);
-  EXPECT_FALSE(set->fetch_line({.page = kLent}, received));
+  EXPECT_FALSE(ask({.page = kLent}));
+}
+
+TEST_F(Lines, PartsThatAreKeptStayAsTheyWere) {
+  received->kept = 0b100010;
+  ask_for_all();
+  world.run_for(2ms);
+  EXPECT_EQ(received->right, kLent * kLines);
+}
+
+TEST_F(Lines, AGuessWaitsForCompanyAndLeavesWithAFault) {
+  ASSERT_TRUE(ask({}));
+  world.run_for(200us);
+  ASSERT_TRUE(ask({.line = 1, .urgency = Urgency::fault, .cookie = 1}));
+  world.run_for(290us);
+  EXPECT_EQ(received->right, 2);
+  EXPECT_EQ(lender->counters().line_requests, 1);
 }
 
 TEST_F(Lines, ALineOfAPageThatChangesMeanwhileIsNeverHandedOver) {
@@ -100,7 +127,7 @@ TEST_F(Lines, ADeadLendersLinesAreGivenUpWithinAFaultsDeadline) {
   ask_for_all();
   world.run_for(26ms);
   EXPECT_EQ(received->missed, kLent * kLines);
-  EXPECT_FALSE(set->fetch_line({}, received));
+  EXPECT_FALSE(ask({}));
 }
 
 TEST_F(Lines, ASetThatGoesTakesItsRequestsAlong) {
@@ -108,7 +135,8 @@ TEST_F(Lines, ASetThatGoesTakesItsRequestsAlong) {
   world.run_for(100us);
   set.reset();
   world.run_for(50ms);
-  EXPECT_EQ(received->right + received->missed, 0);
+  EXPECT_EQ(received->right, 0);
+  EXPECT_EQ(received->missed, kLent * kLines);
 }
 
 TEST_F(Lines, TheirTagsCountAsTheLendersMemory) {
