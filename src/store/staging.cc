@@ -41,7 +41,7 @@ void Staging::fetch_lines(std::span<LineRequest> requests,
       requests, [this](const LineRequest& request) { return holds(request.page); });
   for (const LineRequest& request : std::span(requests.data(), rest.data())) {
     request.write(held(request.page).bytes().subspan(request.line * kLineBytes));
-    receiver->ended(request.cookie, LineReceiver::End::landed);
+    receiver->end({&request, 1}, LineReceiver::End::landed);
   }
   set_->fetch_lines(rest, receiver);
 }

@@ -1,6 +1,6 @@
 #include "ahead/lines/line_server.h"
 
-#include <bit>
+#include "ahead/stubs/run_on.h"
 
 namespace pagelend::pager {
 namespace {
@@ -8,8 +8,9 @@ namespace {
 using lines::kLineBits;
 using Place = lines::SharedWindow::Place;
 
-/// A probe often goes on through the next few cells, and a scout that reads zeros cannot tell.
-constexpr uint64_t kReachBytes = 64;
+/// A probe often goes on through the next few cells, and a scout that reads zeros cannot tell. This
+/// is how far it is taken to go, unless its line is looked at as it arrives.
+constexpr uint64_t kReachBytes = 128;
 /// How often the loop looks at the seats while it is awake anyway, and while it must wake for it.
 constexpr Duration kBusyPollInterval = 5us;
 constexpr Duration kPollInterval = 30us;
@@ -28,14 +29,26 @@ constexpr int64_t kLinesForPageInPlace = 1024;
 /// on.
 constexpr int64_t kLinesForRunInRoom = 32;
 
+/// A line that a blind scout names costs this many times less than one that somebody waits for.
+constexpr size_t kWorthOfBlindLine = 8;
+
+// A request's cookie has its way in the lower half, and its probe's place in the line above that.
+constexpr unsigned kWayBits = 32;
+
+lines::SharedWindow::Way way_of(uint64_t cookie) { return static_cast<uint32_t>(cookie); }
+
 }  // namespace
 
 class LineServer::Receiver final : public LineReceiver {
  public:
   explicit Receiver(LineServer& server) : server(&server), window_(server.shared_window_) {}
 
-  void ended(uint64_t cookie, End end) override {
-    if (server != nullptr) server->ended(static_cast<Way>(cookie), end);
+  bool is_notable(const LineRequest& landed) const override {
+    return landed.urgency == Urgency::guess &&
+           lines::may_run_on({landed.into, kLineBytes}, landed.cookie >> kWayBits);
+  }
+  void ended(std::span<const Result> results) override {
+    if (server != nullptr) server->ended(results);
   }
 
   LineServer* server;
@@ -72,32 +85,35 @@ LineServer::Counts LineServer::take_counts() {
 }
 
 size_t LineServer::want(std::span<const uint64_t> probes, bool is_exact) {
+  std::array<uint64_t, kProbesAtOnce> absent;  // NOLINT(*-member-init): it is written first.
   const uint64_t reach = is_exact ? 0 : kReachBytes;
-  std::array<uint64_t, 2 * kProbesAtOnce> absent;  // NOLINT(*-member-init): it is written first.
   size_t lacking = 0;
   listen();
   last_scouted_ = last_use_;
   while (!probes.empty()) {
     const std::span part = probes.first(std::min(probes.size(), kProbesAtOnce));
     probes = probes.subspan(part.size());
-    // No branch could be predicted here.
     size_t count = 0;
-    for (const uint64_t probe : part) {
+    for (uint64_t probe : part) {
+      if (probe % kOsPageBytes + reach >= kOsPageBytes && !may_have_line(probe))
+        probe = round_up(probe, kOsPageBytes);
+      // A branch could not be predicted.
       absent[count] = probe;
       count += static_cast<size_t>(may_have_line(probe));
-      absent[count] = probe + reach;
-      count += static_cast<size_t>(may_have_line(probe + reach)) &
-               (probe % kLineBytes + reach) / kLineBytes;
     }
     const std::span wanted = std::span(absent).first(count);
     for (const uint64_t address : wanted) window_.expect_place(address >> kLineBits);
-    for (const uint64_t address : wanted) place(address);
+    for (const uint64_t address : wanted) {
+      if (place(address).state == Place::State::filled) place_beyond(address, reach);
+    }
     if (fresh_.empty()) continue;
     const size_t fresh = fresh_.size();
     const uint64_t last = fresh_.back().address;
     fetch_fresh(is_exact ? Urgency::ahead : Urgency::guess);
     for (const uint64_t address : refused_) hooks_.prefetch(address, 1);
-    promotes(last, fresh);
+    promotes(last, is_exact || hooks_.room() == Room::plenty
+                       ? fresh
+                       : (fresh + kWorthOfBlindLine - 1) / kWorthOfBlindLine);
     lacking += fresh;
   }
   serve_seats();
@@ -119,6 +135,20 @@ Place LineServer::place(uint64_t address) {
   return place;
 }
 
+void LineServer::place_beyond(uint64_t address, uint64_t reach) {
+  if (address % kLineBytes + reach >= kLineBytes && may_have_line(address + reach))
+    place(round_up(address, kLineBytes));
+}
+
+void LineServer::fetch_sequels() {
+  for (const uint64_t address : sequels_) window_.expect_place(address >> kLineBits);
+  for (const uint64_t address : sequels_) {
+    if (may_have_line(address)) place(address);
+  }
+  sequels_.clear();
+  fetch_fresh(Urgency::guess);
+}
+
 void LineServer::fetch_fresh(Urgency urgency) {
   refused_.clear();
   for (const Fresh& fresh : fresh_) {
@@ -138,7 +168,7 @@ void LineServer::fetch_fresh(Urgency urgency) {
     LineRequest request{.line = static_cast<uint8_t>((address - page.origin()) >> kLineBits),
                         .urgency = urgency,
                         .into = window_.bytes_of(way),
-                        .cookie = way};
+                        .cookie = way | address % kLineBytes << kWayBits};
     const auto [set, index] = edits_.prepare(way, page, request);
     if (&set != requested_set_) send_requests();
     requested_set_ = &set;
@@ -224,7 +254,7 @@ void LineServer::serve(size_t seat) {
   const auto [way, state] = place(address);
   if (state == none) return wake(seat);
   if (state == fresh) {
-    if (may_have_line(address + kReachBytes)) place(address + kReachBytes);
+    place_beyond(address, kReachBytes);
     fetch_fresh(Urgency::fault);
     if (window_.line_in(way) == 0) return wake(seat);
   }
@@ -236,12 +266,19 @@ void LineServer::serve(size_t seat) {
   if (state == fresh && promotes_missed(address)) end_waits(way, false);
 }
 
-void LineServer::ended(Way way, LineReceiver::End end) {
-  if (end == LineReceiver::End::refused) refused_.push_back(window_.line_in(way) << kLineBits);
-  const bool has_come = end == LineReceiver::End::landed;
-  counts_.fetched += has_come ? 1 : 0;
-  const bool is_usable = window_.settle(way, has_come);
-  if (std::ranges::find(waiters_, way, &Waiter::way) != waiters_.end()) end_waits(way, is_usable);
+void LineServer::ended(std::span<const LineReceiver::Result> results) {
+  for (const LineReceiver::Result& result : results) window_.expect_settle(way_of(result.cookie));
+  for (const auto [cookie, end, runs_on] : results) {
+    const Way way = way_of(cookie);
+    const uint64_t address = window_.line_in(way) << kLineBits;
+    if (end == LineReceiver::End::refused) refused_.push_back(address);
+    const bool has_come = end == LineReceiver::End::landed;
+    counts_.fetched += has_come ? 1 : 0;
+    const bool is_usable = window_.settle(way, has_come);
+    if (runs_on && is_usable) sequels_.push_back(address + kLineBytes);
+    if (std::ranges::find(waiters_, way, &Waiter::way) != waiters_.end()) end_waits(way, is_usable);
+  }
+  if (!sequels_.empty()) fetch_sequels_.soon();
 }
 
 void LineServer::end_waits(Way way, bool is_usable) {

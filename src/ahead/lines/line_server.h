@@ -85,6 +85,7 @@ class LineServer final : public ahead::JobLines {
   size_t want(std::span<const uint64_t> probes, bool is_exact);
   bool may_have_line(uint64_t address) const;
   lines::SharedWindow::Place place(uint64_t address);
+  void place_beyond(uint64_t address, uint64_t reach);
   /// Asks for the lines that have been placed since the last call.
   void fetch_fresh(Urgency urgency);
   void send_requests();
@@ -96,7 +97,8 @@ class LineServer final : public ahead::JobLines {
   void poll();
   bool serve_seats();
   void serve(size_t seat);
-  void ended(Way way, LineReceiver::End end);
+  void ended(std::span<const LineReceiver::Result> results);
+  void fetch_sequels();
   void end_waits(Way way, bool is_usable);
   void give_up(const Waiter& waiter);
   void wake(size_t seat);
@@ -118,6 +120,8 @@ class LineServer final : public ahead::JobLines {
   std::vector<LineRequest> requests_;
   PageSet* requested_set_ = nullptr;
   std::vector<uint64_t> refused_;
+  /// Addresses in the lines into which probes will run on.
+  std::vector<uint64_t> sequels_;
   Counts counts_;
   lines::MissHistory history_;
   /// Lines whose pages had only just missed.
@@ -127,6 +131,7 @@ class LineServer final : public ahead::JobLines {
   Time last_use_;
   Time last_scouted_;
   Timer poll_;
+  Timer fetch_sequels_{loop_.timers(), [this] { fetch_sequels(); }};
 };
 
 }  // namespace pagelend::pager

@@ -182,6 +182,12 @@ void SharedWindow::expect_place(uint64_t line) const {
   if (set.editable != 0) prefetch_for_writing(&seats().edits[first + (set.order >> 28U)]);
 }
 
+void SharedWindow::expect_settle(Way way) const {
+  __builtin_prefetch(&tags_[way / kWays]);
+  __builtin_prefetch(&sets_[way / kWays]);
+  prefetch_for_writing(&window().cache.tags[way]);
+}
+
 // No thread looks at the edits before `settle` has set the tag.
 void SharedWindow::open_edits(Way way) {
   if (!takes_edits()) return;

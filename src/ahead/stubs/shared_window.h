@@ -58,6 +58,7 @@ class SharedWindow {
   bool has(uint64_t line) const;
   /// Starts to load what `place` will use for this line.
   void expect_place(uint64_t line) const;
+  void expect_settle(Way way) const;
 
   /// Lets the process write in a fresh way's line, if the window takes edits.
   void open_edits(Way way);

@@ -124,6 +124,7 @@ void LineClient::send_ready() {
 }
 
 void LineClient::start(Batch batch) {
+  if (batch.lines.empty()) return;
   if (batch.source == nullptr) {
     send_.soon();
     return deliver(batch);
@@ -193,12 +194,16 @@ void LineClient::finish(Ticket ticket) {
 
 void LineClient::deliver(const Batch& batch) {
   using enum LineReceiver::End;
-  for (size_t at = 0; const auto& [request, version] : batch.lines) {
-    const bool is_right = batch.passed[at++] && batch.source != nullptr &&
+  std::array<LineReceiver::Result, FetchLines::kMaxLines> results;  // NOLINT(*-member-init)
+  size_t at = 0;
+  for (const auto& [request, version] : batch.lines) {
+    const bool is_right = batch.passed[at] && batch.source != nullptr &&
                           batch.source->is_current(request.page, version);
     counters_.fetched_lines += is_right ? 1 : 0;
-    batch.receiver->ended(request.cookie, is_right ? landed : lost);
+    results.at(at) = {request.cookie, is_right ? landed : lost, batch.notable[at]};
+    ++at;
   }
+  batch.receiver->ended(std::span(results).first(at));
 }
 
 bool LineClient::Batch::open(Bytes payload) {
@@ -217,6 +222,7 @@ void LineClient::Batch::open(Bytes payload, std::span<const uint8_t> missing) {
       missing = missing.subspan(1);
     } else if (payload.size() >= kEncryptedLineBytes) {
       passed[at] = decrypt(lines[at], payload.first(kEncryptedLineBytes));
+      notable[at] = passed[at] && receiver->is_notable(lines[at].request);
       payload = payload.subspan(kEncryptedLineBytes);
     }
   }

@@ -62,6 +62,7 @@ class LineClient {
     std::shared_ptr<LineReceiver> receiver;
     std::vector<Line> lines;
     std::bitset<FetchLines::kMaxLines> passed;
+    std::bitset<FetchLines::kMaxLines> notable;
     /// That of its most urgent line.
     Urgency urgency = Urgency::guess;
     uint8_t tries = 0;

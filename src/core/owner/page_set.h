@@ -74,12 +74,21 @@ class LineReceiver {
     lost,     ///< The lender lacks it or is silent, or the page or its set has gone meanwhile.
   };
 
+  struct Result {
+    uint64_t cookie;
+    End end;
+    bool is_notable;
+  };
+
   virtual ~LineReceiver() = default;
+  /// The thread that has written a line may ask this, while the bytes are in its cache.
+  virtual bool is_notable(const LineRequest& /*landed*/) const { return false; }
   /// It must not use the set.
-  virtual void ended(uint64_t cookie, End end) = 0;
-  void refuse(std::span<const LineRequest> requests) {
-    for (const LineRequest& request : requests) ended(request.cookie, End::refused);
+  virtual void ended(std::span<const Result> results) = 0;
+  void end(std::span<const LineRequest> requests, End end) {
+    for (const LineRequest& request : requests) ended({{{request.cookie, end, false}}});
   }
+  void refuse(std::span<const LineRequest> requests) { end(requests, End::refused); }
 };
 
 /// Clean pages that a front door can get back after evicting them, from a lender or else from the

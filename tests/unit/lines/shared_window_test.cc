@@ -5,6 +5,8 @@
 
 #include <set>
 
+#include "ahead/stubs/run_on.h"
+
 namespace pagelend::lines {
 namespace {
 
@@ -82,6 +84,21 @@ TEST_F(SharedWindowTest, GivesAnAwaitedWayToNoOtherLine) {
   EXPECT_EQ(window.place(kLine).state, State::none);
   window.settle(*ways.rbegin(), true);
   EXPECT_EQ(window.place(kLine).way, *ways.rbegin());
+}
+
+TEST(Probe, RunsOnUnlessItMeetsAnEmptyCell) {
+  std::array<uint32_t, kLineBytes / 4> cells{};
+  const auto runs_on = [&](size_t cell) {
+    return may_run_on(as_bytes(std::span(cells)), 4 * cell);
+  };
+  cells.fill(1U << 31U);
+  EXPECT_FALSE(runs_on(47));
+  EXPECT_TRUE(runs_on(48));
+  cells[20] = 0;
+  EXPECT_FALSE(runs_on(20));
+  EXPECT_TRUE(runs_on(21));
+  cells[63] = 0;
+  EXPECT_FALSE(runs_on(63));
 }
 
 TEST_F(SharedWindowTest, KeepsALineThatIsNamedAgain) {

@@ -17,7 +17,10 @@ std::vector<std::byte> content(PageIndex index, uint64_t generation) {
 }
 
 struct Received : LineReceiver {
-  void ended(uint64_t cookie, End end) override {
+  void ended(std::span<const Result> results) override {
+    for (const Result& result : results) check(result.cookie, result.end);
+  }
+  void check(uint64_t cookie, End end) {
     ++(end == End::landed ? right : end == End::lost ? missed : refused);
     if (end != End::landed) return;
     auto page = content(static_cast<PageIndex>(cookie / kLines), 0);
