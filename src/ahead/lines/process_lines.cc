@@ -22,6 +22,7 @@ constexpr uint64_t kReviewsOfSeat = 40;
 constexpr Duration kLongestRefusalPause = 300s;
 /// These take about a millisecond.
 constexpr size_t kLinesDroppedAtOnce = 1024;
+constexpr size_t kPagesChargedAtOnce = 64;
 
 size_t lines_for(const Quota& quota, size_t processes) {
   const size_t lines = quota.limit() * kPageBytes / kCacheDivisor / lines::kLineBytes;
@@ -75,8 +76,7 @@ ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocki
 ProcessLines::~ProcessLines() {
   space_.residency().observer = nullptr;
   if (server_) run_ahead_.use_lines(nullptr, {});
-  set_charge(charge_, {});
-  set_charge(edits_charge_, {});
+  release_charges();
   set_missing(false);
 }
 
@@ -202,11 +202,7 @@ void ProcessLines::use(const Survey& survey) {
                                               : OptionOutcome::would_help);
   }
   const size_t lines = lines_for(quota_, missing_processes_);
-  const auto charged = [this, lines, loads = survey.loads](Charge charge) {
-    set_charge(charge_, std::move(charge));
-    open(lines, loads);
-  };
-  quota_.charge(pages_for(lines), lifetime_.guard(charged));
+  charge(pages_for(lines), [this, lines, loads = survey.loads] { open(lines, loads); });
 }
 
 void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
@@ -251,12 +247,10 @@ void ProcessLines::take_edits(std::vector<HotLoad> loads) {
       std::erase_if(loads, is_store);
       return patch(loads);
     }
-    const auto charged = [this, loads](Charge charge) {
-      set_charge(edits_charge_, std::move(charge));
+    charge(pages_for_edits(server_->window().lines()), [this, loads] {
       server_->edits().begin();
       patch(loads);
-    };
-    quota_.charge(pages_for_edits(server_->window().lines()), lifetime_.guard(charged));
+    });
   });
 }
 
@@ -297,8 +291,7 @@ void ProcessLines::end() {
 void ProcessLines::finish() {
   if (server_ && server_->window().drop_editable(kLinesDroppedAtOnce)) return finish_.ask();
   server_.reset();
-  set_charge(charge_, {});
-  set_charge(edits_charge_, {});
+  release_charges();
   trial_.ended(loop_.timers().now());
   is_busy_ = false;
 }
@@ -343,9 +336,23 @@ size_t ProcessLines::prefetch(uint64_t address, size_t pages) {
   return asked;
 }
 
-void ProcessLines::set_charge(Charge& held, Charge charge) {
-  resident_.add_fixed(static_cast<ptrdiff_t>(charge.pages() - held.pages()));
-  held = std::move(charge);
+// The pieces take turns with faults. Behind them it would starve, and all at once it would hold
+// them up for as long as the victims take to be written.
+void ProcessLines::charge(size_t pages, std::function<void()> done) {
+  if (pages == 0) return done();
+  const auto charged = [this, pages, done = std::move(done)](Charge piece) {
+    const size_t got = piece.pages();
+    resident_.add_fixed(static_cast<ptrdiff_t>(got));
+    charged_ += got;
+    charges_.push_back(std::move(piece));
+    charge(pages - got, done);
+  };
+  quota_.charge(std::min(pages, kPagesChargedAtOnce), lifetime_.guard(charged), true);
+}
+
+void ProcessLines::release_charges() {
+  resident_.add_fixed(-static_cast<ptrdiff_t>(std::exchange(charged_, 0)));
+  charges_.clear();
 }
 
 }  // namespace pagelend::pager

@@ -33,7 +33,7 @@ class ProcessLines final : public Predictor, private PageObserver {
   /// unless nobody will use the pages again.
   void flush() { changing(job::kEverywhere); }
   /// What the job is charged for the window.
-  size_t bytes() const { return (charge_.pages() + edits_charge_.pages()) * kPageBytes; }
+  size_t bytes() const { return charged_ * kPageBytes; }
   void answered(const job::Message& answer) { patcher_.answered(answer); }
 
  private:
@@ -55,7 +55,8 @@ class ProcessLines final : public Predictor, private PageObserver {
   void tell_scouts();
   void on_stall(pid_t thread, const ahead::Stall& stall);
   size_t prefetch(uint64_t address, size_t pages);
-  void set_charge(Charge& held, Charge charge);
+  void charge(size_t pages, std::function<void()> done);
+  void release_charges();
 
   EventLoop& loop_;
   Slicer& slicer_;
@@ -71,8 +72,8 @@ class ProcessLines final : public Predictor, private PageObserver {
   size_t& missing_processes_;
   bool is_missing_ = false;
   /// For the window.
-  Charge charge_;
-  Charge edits_charge_;
+  std::vector<Charge> charges_;
+  size_t charged_ = 0;
   std::optional<LineServer> server_;
   Patcher patcher_;
   std::vector<ahead::PatchedLoad> loads_;
