@@ -69,7 +69,7 @@ def measure(lan: Lan, label: str) -> Figures:
 
 
 def shared(options: Namespace) -> Figures:
-    scan = [BUILD / "pagelend-access", "sequential", "320", "1", str(5 * SECONDS)]
+    scan = [str(BUILD / "pagelend-access"), "sequential", "320", "1", str(5 * SECONDS)]
     for buffer_kib in (4096, 128):
         with tempfile.TemporaryDirectory(prefix="pagelend-") as work, ExitStack() as stack:
             lan = Lan(
