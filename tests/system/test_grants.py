@@ -139,6 +139,42 @@ def test_a_forked_page_is_charged_once_until_it_is_written(start_cluster, work, 
     assert 48 * MIB < report["peak_resident_bytes"] < 220 * MIB
 
 
+POOL_WITH_BUFFERS = """
+import mmap, os, sys
+buffers = [mmap.mmap(-1, 16 << 20, mmap.MAP_PRIVATE) for _ in range(4)]
+for buffer in buffers:
+    buffer[-1] = 1
+gate, opener = os.pipe()
+for worker in range(16):
+    if os.fork() == 0:
+        mine = bytes([worker + 1]) * 4096
+        places = range(0, int(sys.argv[1]), 4096)
+        for buffer in buffers:
+            for at in places:
+                buffer[at : at + 4096] = mine
+        if worker == 0:
+            buffers[0].resize(24 << 20)
+        os.close(opener)
+        os.read(gate, 1)
+        assert all(buffer[at : at + 4096] == mine for buffer in buffers for at in places)
+        os._exit(any(buffer[(16 << 20) - 2 : 16 << 20] != b"\\0\\1" for buffer in buffers))
+os.close(opener)
+assert [os.wait()[1] for _ in range(16)] == [0] * 16
+"""
+
+
+@pytest.mark.parametrize("written", [4096, 10 * MIB])
+def test_workers_pay_for_their_parents_unused_buffers_as_they_use_them(
+    start_cluster, work, written
+):
+    cluster = start_cluster(1, memory="512M", disk="none", net_delay=0)
+    done, report = run_job(cluster, work, ["/usr/bin/python3", "-c", POOL_WITH_BUFFERS, written])
+    assert (done.returncode, done.stderr) == (0, "")
+    assert (sum(report["evictions"].values()) > 0) == (written > MIB)
+    assert written > MIB or sum(report["faults"].values()) == 0
+    assert report["peak_resident_bytes"] <= report["limit_bytes"]
+
+
 def test_a_pool_that_writes_what_it_shares_stays_within_the_node(start_cluster, work, sizes):
     cluster = start_cluster(4, memory="256M", disk="none", net_delay=0)
     pool = Paused(cluster, [sizes, "pool_writes_all"], work / "report")

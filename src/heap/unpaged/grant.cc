@@ -101,6 +101,7 @@ void Grant::reserve_first() {
 
 size_t Grant::inherit(Grant& parent) {
   for (const Range array : parent.arrays_) add_array(array);
+  is_forked_ = true;
   shared_blocks_.inherit(parent.shared_blocks_);
   untouched_.inherit(parent.untouched_);
   if (parent.forks_ > 0) {
@@ -165,7 +166,9 @@ bool Grant::intercept_touch(uintptr_t address) {
   const auto is_walk = [&] {
     return !populated_halves(open_pagemap(process_), {page - kOsPageBytes, page}, 1).empty();
   };
-  const auto size = pages() < quota_.spare() ? large : is_walk() ? doubled : small;
+  // Each worker of a pool would take a large block.
+  const bool has_plenty = pages() < quota_.spare() && !is_forked_;
+  const auto size = has_plenty ? large : is_walk() ? doubled : small;
   untouched_.touch(address, size, reservation_) ? publish() : take_over();
   return true;
 }
@@ -192,7 +195,7 @@ bool Grant::intercept(const Call& call) {
   call_ = call;
   if (!is_kernels() || std::ranges::count(kNeedThePager, call.kind) > 0 ||
       reservation_.is_growing() || for_children_.is_growing() || shared_blocks_.is_protecting() ||
-      (call.kind == Kind::on_fork && untouched_.overlaps(call.range))) {
+      is_searching_ || (call.kind == Kind::on_fork && untouched_.overlaps(call.range))) {
     take_over();
   } else if (call.kind == Kind::map) {
     add_array(call.range);
@@ -257,10 +260,30 @@ void Grant::cover_mapping(Range mapping) {
 void Grant::prepare_fork(bool may_protect) {
   const size_t own = own_pages_in(size_of(process_));
   if (!may_protect || own < std::max(quota_.spare() / 32, 4 * kLeastSlackPages))
-    return reserve_for_child();
+    return watch_untouched();
   shared_blocks_.protect(blocking_, process_, reservation_, [this] {
-    if (is_kernels()) reserve_for_child();
+    if (is_kernels()) watch_untouched();
   });
+}
+
+// Otherwise each child would be charged for the stacks and buffers that its parent has never used.
+// The hook that is forking keeps the others out, so the reservation can shrink at once.
+void Grant::watch_untouched() {
+  const ProcessSize size = size_of(process_);
+  if (pages_for(size, 0) <
+      own_pages_in(size) + std::max(quota_.spare() / 128, 4 * kLeastSlackPages))
+    return reserve_for_child();
+  is_searching_ = true;
+  const auto watch = [this](const std::vector<Range>& runs) {
+    is_searching_ = false;
+    if (!is_kernels()) return;
+    const size_t before = untouched_.bytes();
+    for (const Range run : runs) untouched_.add(run);
+    const size_t unneeded = pages() - std::min(pages(), pages_for(size_of(process_), 0));
+    spend(std::min((untouched_.bytes() - before) / kPageBytes, unneeded));
+    reserve_for_child();
+  };
+  blocking_.fetch(std::bind_front(UntouchedBlocks::find_in, process_), lifetime_.guard(watch));
 }
 
 void Grant::reserve_for_child() {

@@ -83,6 +83,7 @@ class Grant {
   void cover(size_t more_bytes);
   void cover_mapping(Range mapping);
   void prepare_fork(bool may_protect);
+  void watch_untouched();
   void reserve_for_child();
   void finish(bool fits, int64_t result = 0);
   void lapse();
@@ -110,6 +111,8 @@ class Grant {
   size_t adopted_pages_ = 0;
   bool awaits_other_jobs_ = false;
   bool has_lapsed_ = false;
+  bool is_forked_ = false;
+  bool is_searching_ = false;
   /// The take-over does not wait for the hook that is under way.
   bool may_pass_hook_ = false;
   job::Grant* shared_ = nullptr;

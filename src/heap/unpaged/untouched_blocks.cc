@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "heap/linux/proc_maps.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -15,6 +17,30 @@ constexpr size_t kSmallBlockBytes = size_t{256} << 10U;
 void UntouchedBlocks::inherit(const UntouchedBlocks& parent) {
   ranges_ = parent.ranges_;
   bytes_ = parent.bytes_;
+}
+
+// A run ends well below the next page, since that may be the stack of a thread that is in a hook.
+std::vector<Range> UntouchedBlocks::find_in(const ProcessHandle& process) {
+  constexpr size_t kLeastBytes = 4 * kSmallBlockBytes;
+  std::vector<Range> runs;
+  const Fd pagemap = open_pagemap(process);
+  for (const KernelMapping& mapping : read_mappings(process, "smaps")) {
+    if (!mapping.is_agents() || !mapping.writable ||
+        mapping.resident_bytes + kLeastBytes > mapping.range.bytes() ||
+        std::ranges::any_of(std::array{"um", "wf", "dc"},
+                            [&](auto flag) { return mapping.has_flag(flag); })) {
+      continue;
+    }
+    const uintptr_t last = round_down(mapping.range.end, kSmallBlockBytes);
+    for (uintptr_t at = round_up(mapping.range.start, kSmallBlockBytes);
+         at + kLeastBytes <= last;) {
+      const std::vector<uintptr_t> next = populated_halves(pagemap, {at, last}, 1);
+      const uintptr_t end = round_down(next.empty() ? last : next.front(), kSmallBlockBytes);
+      if (end - at >= kLeastBytes) runs.push_back({at, end - kSmallBlockBytes});
+      at = end + kLeastBytes;
+    }
+  }
+  return runs;
 }
 
 bool UntouchedBlocks::add(Range mapping) {

@@ -3,6 +3,7 @@
 #include "heap/linux/userfault.h"
 #include "heap/paging/area_map.h"
 #include "heap/unpaged/reservation.h"
+#include "os/process_handle.h"
 
 namespace pagelend::pager {
 
@@ -19,7 +20,10 @@ class UntouchedBlocks {
   bool overlaps(Range range) const { return !ranges_.within(range).empty(); }
 
   void inherit(const UntouchedBlocks& parent);
-  /// The mapping is new, and no thread knows of it. False if it must be reserved as a whole.
+  /// The long runs of writable memory that have no page and are not watched. It may block.
+  static std::vector<Range> find_in(const ProcessHandle& process);
+  /// Pages that the range has already go uncharged until their block is opened. False if it must be
+  /// reserved as a whole.
   bool add(Range mapping);
   /// A block that is `doubled` is about as large as what is open right below it.
   enum class Size : uint8_t { small, doubled, large };

@@ -1,0 +1,25 @@
+# What a script's forks cost
+
+All figures are single runs on a machine with load over 100, so the counts can be trusted and the seconds cannot.
+
+## A pool that fits
+
+Sixteen Python workers shared a buffer of 550 MiB on a node of 1 GiB. The pool was paged, and took over 40 times as long as a plain run. The buffer was charged once, as it should be.
+But each worker was also charged for all that it could write, and importing numpy maps a stack and a buffer for each core, which it never uses.
+
+| Option | Verdict |
+|---|---|
+| Charge a child only for what it has, and look now and then | Not built. Sixteen workers can pass the limit by gigabytes between two looks. |
+| Watch every new mapping for its first touch | Not built. Jobs that never fork would pay a fault for each block. |
+| **At a fork, watch the runs that have no page yet** | The pool fetches nothing, and took 5.1 s against 3.1. |
+
+Large new mappings were already watched like that, so only the search is new. It runs when the unused part is over a 128th of the spare memory. A child opens small blocks, since 64 large ones would be a third of the node.
+A page that another thread touches between the search and the watch goes uncharged until its block is opened. No content depends on it.
+
+## A paged script that starts programs
+
+Perl's `system` forks. A paged parent then evicted all its pages, so that its children could [share them through an image](forked-heaps.md). Those images are gone, and we had left the eviction behind.
+Without it, twenty calls cost 39,000 fetches and 16 s, against 184,000 and 31 s. A plain run takes under 2 s.
+
+**So the script keeps only half of its memory.** The rest is the room for a child that could write every page at once. Skipping that room where the last child soon called `exec` would keep them all,
+but the first child that stayed would take the node over its limit. Write-protecting the parent instead needs a state for a dirty page that is shared. Neither was built.
