@@ -28,7 +28,8 @@ PageBuffers::PageBuffers(Timers& timers)
 PageBuffers::~PageBuffers() { munmap(memory_.data(), memory_.size()); }
 
 PageBuffers::Buffer PageBuffers::take() {
-  while (first_free_ < limit_ && holders_.at(first_free_) > 0) ++first_free_;
+  const std::span rest = std::span(holders_).subspan(first_free_);
+  first_free_ += static_cast<size_t>(std::find(rest.begin(), rest.end(), 0) - rest.begin());
   if (first_free_ >= limit_) return {nullptr, {this}};
   holders_.at(first_free_) = 1;
   reached_ = std::max(reached_, first_free_ + 1);

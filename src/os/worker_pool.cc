@@ -16,6 +16,8 @@ constexpr size_t kCoresForEachWorker = 3;
 constexpr Duration kStalled = 4 * WorkerPool::kNap;
 /// The loop then works in their place, for at most this long in a turn.
 constexpr Duration kLongestHelp = 500us;
+/// Each nap costs as much as two pages, and one worker that looks often is enough.
+constexpr Duration kLongNap = 3 * WorkerPool::kNap;
 /// Workers come for more than this much of a core. Handing a task over delays it, so one that is
 /// awaited counts half.
 constexpr int kBearablePercent = 16;
@@ -174,7 +176,7 @@ void WorkerPool::take_turn(Worker& worker, size_t turn) {
   } else if (duty_ == Duty::polling) {
     std::this_thread::yield();
   } else {
-    std::this_thread::sleep_for(kNap);
+    std::this_thread::sleep_for(&worker == workers_.data() ? kNap : kLongNap);
   }
 }
 

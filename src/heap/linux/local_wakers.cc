@@ -11,7 +11,7 @@ namespace pagelend::pager {
 namespace {
 
 /// How long a sitter stays for a page, in units of the patience, and for its thread's next fault.
-constexpr int kLongestWait = 20;
+constexpr int kLongestWait = 40;
 constexpr Duration kLingering = 150us;
 /// Finding a thread's core costs as much as waking it from another.
 constexpr Duration kBetweenLooks = 2ms;
