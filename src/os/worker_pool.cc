@@ -18,9 +18,9 @@ constexpr Duration kStalled = 4 * WorkerPool::kNap;
 constexpr Duration kLongestHelp = 500us;
 /// Each nap costs as much as two pages, and one worker that looks often is enough.
 constexpr Duration kLongNap = 3 * WorkerPool::kNap;
-/// Workers come for more than this much of a core. Handing a task over delays it, so one that is
-/// awaited counts half.
+/// Workers come for more than this much of a core, and poll for this much that is awaited.
 constexpr int kBearablePercent = 16;
+constexpr int kBearableAwaitedPercent = 25;
 /// Their number is reviewed at this interval. It grows once they are busy for the first part of
 /// their time, and shrinks if one fewer would be busy for less than the second.
 constexpr Duration kShift = 4ms;
@@ -35,7 +35,7 @@ WorkerPool::WorkerPool(Crowding& crowding)
     : crowding_(crowding),
       most_(std::min(usable_cores() / kCoresForEachWorker, kMost)),
       all_(kBearablePercent),
-      awaited_(kBearablePercent) {}
+      awaited_(kBearableAwaitedPercent) {}
 
 void WorkerPool::add(Queue& queue) {
   stop();
@@ -48,7 +48,9 @@ void WorkerPool::remove(Queue& queue) {
 }
 
 bool WorkerPool::takes(Duration cost, bool awaited) {
-  all_.add(awaited ? cost / 2 : cost);
+  // Handing a task over delays it, the more so if the worker naps.
+  const int discount = crowding_.is_quiet(counted_) ? 2 : 8;
+  all_.add(awaited ? cost / discount : cost);
   if (awaited) awaited_.add(cost);
   is_unfinished_ |= on_duty();
   return on_duty();

@@ -40,6 +40,9 @@ void PageLanding::expect(Ticket ticket, PageCipher& cipher, const PageName& name
 
 Bytes PageLanding::landed(Ticket ticket) {
   if (expected_ == 0 || tickets_[ticket % kSlots] != ticket) return {};
+  // A worker's core has those of the same reply.
+  for (Ticket next = 0; next < kMaxPagesInMessage; ++next)
+    __builtin_prefetch(&slot_of(ticket + next), 1);
   const Slot& slot = slot_of(ticket);
   if (slot.state.load() != State{ticket, Stage::landed}) return {};
   return {slot.buffer.get(), kPageBytes};

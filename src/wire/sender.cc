@@ -9,6 +9,7 @@
 namespace pagelend {
 namespace {
 
+constexpr Duration kCostOfCall = 2us;
 constexpr Duration kCostOfPage = 1us;
 
 // The kernel or the network card makes packets of one call, unless the route is through IPsec or,
@@ -49,8 +50,8 @@ Sender::~Sender() {
 
 // The loop helps workers that lag, but does not wait for one that has lost its core.
 MutableBytes Sender::prepare(size_t bytes, bool awaited) {
-  const Duration cost =
-      WorkerPool::kCostOfWaking + kCostOfPage * static_cast<int>(bytes / kPageBytes);
+  const Duration cost = (awaited ? WorkerPool::kCostOfWaking : kCostOfCall) +
+                        kCostOfPage * static_cast<int>(bytes / kPageBytes);
   is_for_worker_ = workers_.takes(cost, awaited) || !ring_.empty();
   prepared_ = find_space(bytes);
   for (bool helped = true; prepared_.empty() && helped;) {

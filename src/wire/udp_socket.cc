@@ -66,9 +66,10 @@ Address UdpSocket::address() const {
 
 MutableBytes UdpSocket::prepare(size_t bytes, const Outgoing& message) {
   PL_CHECK(bytes <= kMaxDatagramBytes);
-  // Pages that threads wait for come singly.
-  const bool in_bulk = bytes > 2 * kPageBytes || receiver_.is_left_to_workers();
-  return sender_of(message).prepare(bytes, message.any_order && !message.is_reply && !in_bulk);
+  // What threads wait for is asked for singly.
+  constexpr size_t kShortRequest = 160;
+  const bool awaited = message.any_order && !message.is_reply && bytes <= kShortRequest;
+  return sender_of(message).prepare(bytes, awaited);
 }
 
 void UdpSocket::send(const Address& to, const Outgoing& message) {

@@ -82,7 +82,8 @@ void FetchClient::give_ticket(Request& request) {
       if (each != nullptr) place_of(each->ticket) = each;
     }
   }
-  while (++last_ticket_ == 0 || place_of(last_ticket_) != nullptr) continue;
+  do ++last_ticket_;
+  while (last_ticket_ == 0 || place_of(last_ticket_) != nullptr);
   request.ticket = last_ticket_;
   place_of(last_ticket_) = &request;
 }

@@ -60,7 +60,7 @@ void Installer::wake(const Userfault& userfault, Range range) {
 // A client that hears of an install without waiters has them woken itself.
 void Installer::install(Client& client, Userfault& userfault, const Install& install, Bytes page) {
   const bool awaited = install.waiters > 0;
-  local_wakers_->count_install(awaited);
+  const bool is_woken_locally = local_wakers_->take(userfault, install);
   const Duration cost = kCostOfCopy + (awaited ? WorkerPool::kCostOfWaking : 0us);
   if (Task* task = workers_.takes(cost, awaited) ? ring_.vacancy() : nullptr) {
     if (!page.empty()) task->buffer = buffers_.hold(page);
@@ -68,7 +68,7 @@ void Installer::install(Client& client, Userfault& userfault, const Install& ins
       task->client = &client;
       task->userfault = &userfault;
       task->install = install;
-      if (awaited && local_wakers_->is_ready(userfault, install.range)) task->install.waiters = 0;
+      if (is_woken_locally) task->install.waiters = 0;
       task->page = {task->buffer.get(), page.size()};
       const bool follows = std::exchange(last_end_, install.range.end) == install.range.start;
       if (is_stream_.load(std::memory_order_relaxed) != follows) is_stream_ = follows;

@@ -18,6 +18,10 @@ constexpr Duration kBetweenLooks = 2ms;
 /// With fewer installs awaited, threads wait for the flow of pages and not for round trips.
 constexpr double kMostlyAwaited = 0.75;
 constexpr int kRecalledInstalls = 256;
+/// Sitters that are seldom ready share their cores with others, and only get in the way.
+constexpr size_t kReviewedWaits = 1000;
+constexpr size_t kEnoughTaken = 600;
+constexpr Duration kRest = 500ms;
 
 Time now() { return Time::clock::now(); }
 
@@ -117,13 +121,20 @@ LocalWakers::LocalWakers(EventLoop& loop, Duration patience)
 LocalWakers::~LocalWakers() = default;
 
 bool LocalWakers::pay() const {
-  // Off until it has been timed on a quiet machine: see journal/local-wake-ups.md.
-  static const bool is_on = secure_getenv("PAGELEND_SITTERS") != nullptr;
-  return is_on && awaited_part_ > kMostlyAwaited && loop_.workers().longest_sleep() == 0ns;
+  return awaited_part_ > kMostlyAwaited && loop_.workers().longest_sleep() == 0ns &&
+         loop_.timers().now() >= rest_until_;
 }
 
-void LocalWakers::count_install(bool awaited) {
-  awaited_part_ += ((awaited ? 1 : 0) - awaited_part_) / kRecalledInstalls;
+bool LocalWakers::take(const Userfault& userfault, const ProcessMemory::Install& install) {
+  awaited_part_ += ((install.waiters > 0 ? 1 : 0) - awaited_part_) / kRecalledInstalls;
+  if (install.waiters == 0 || !pay()) return false;
+  const bool takes = is_ready(userfault, install.range);
+  taken_ += takes ? 1 : 0;
+  if (++tried_ == kReviewedWaits) {
+    if (taken_ < kEnoughTaken) rest_until_ = loop_.timers().now() + kRest;
+    tried_ = taken_ = 0;
+  }
+  return takes;
 }
 
 void LocalWakers::expect(const Userfault& userfault, pid_t process, const Fault& fault) {

@@ -19,9 +19,10 @@ class LocalWakers {
   LocalWakers& operator=(const LocalWakers&) = delete;
   ~LocalWakers();
 
-  /// Whether many threads wait, for nearly every page, and cores are spare.
+  /// Whether many threads wait, for nearly every page, on cores that are otherwise idle.
   bool pay() const;
-  void count_install(bool awaited);
+  /// Call it for each install. True if its waiters are best left to `wake`.
+  bool take(const Userfault& userfault, const ProcessMemory::Install& install);
 
   /// A thread of the process has begun to wait.
   void expect(const Userfault& userfault, pid_t process, const Fault& fault);
@@ -64,6 +65,10 @@ class LocalWakers {
   /// How long a sitter may take, or be silent.
   Duration patience_;
   double awaited_part_ = 0;
+  /// Awaited installs since the last review, and for how many a sitter was ready.
+  size_t tried_ = 0;
+  size_t taken_ = 0;
+  Time rest_until_{};
   /// These are made when they are first needed. Workers share the first.
   std::shared_ptr<std::array<Thread, kPlaces>> threads_;
   std::vector<Wait> waits_;
