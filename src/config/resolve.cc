@@ -1,9 +1,11 @@
 #include "config/resolve.h"
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
 #include <netdb.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "config/host_list.h"
 #include "os/fd.h"
@@ -80,6 +82,22 @@ size_t find_self(const Config& config, const std::string& name) {
   }
   check_reachable(config, config.hosts[matches.front()]);
   return matches.front();
+}
+
+unsigned link_gbps(const Config& config) {
+  if (const auto& local = config.injected)
+    return local->net_delay == 0us ? Injected::kMaxLinkGbps : local->link_gbps;
+  ifaddrs* all = nullptr;
+  int mbps = 0;
+  for (ifaddrs* at = getifaddrs(&all) == 0 ? all : nullptr; at != nullptr; at = at->ifa_next) {
+    const auto* address = reinterpret_cast<const sockaddr_in*>(at->ifa_addr);
+    if (address != nullptr && address->sin_family == AF_INET &&
+        ntohl(address->sin_addr.s_addr) == config.address().host) {
+      std::ifstream(fmt::format("/sys/class/net/{}/speed", at->ifa_name)) >> mbps;
+    }
+  }
+  freeifaddrs(all);
+  return mbps > 0 ? static_cast<unsigned>(std::max(mbps / 1000, 1)) : Injected().link_gbps;
 }
 
 std::string dotted(uint32_t host) {

@@ -17,4 +17,8 @@ size_t find_self(const Config& config, const std::string& name);
 /// "10.0.0.7".
 std::string dotted(uint32_t host);
 
+/// The speed of this node's link. It is 10 if the kernel does not know, as on many virtual
+/// machines.
+unsigned link_gbps(const Config& config);
+
 }  // namespace pagelend

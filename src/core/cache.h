@@ -2,7 +2,7 @@
 
 #include "core/directory/directory.h"
 #include "core/epochs/epochs.h"
-#include "core/lender/lender.h"
+#include "core/lender/passer.h"
 #include "core/memory/resident_set.h"
 #include "core/owner/owner.h"
 #include "core/replicas/replicator.h"
@@ -41,6 +41,7 @@ struct Cache {
   Epochs epochs;
   Owner owner;
   Directory directory;
+  Passer passer{owner.borrowing(), lender};
   Replicator replicator{context, lender, owner.borrowing().links, epochs.placement()};
 };
 

@@ -127,9 +127,10 @@ struct Daemon {
 void serve_site_node(const Config& config) {
   Daemon daemon(config);
   Timers& timers = daemon.loop.timers();
-  const Headroom headroom(timers, daemon.node.cache.memory,
-                          std::bind_front(&Lender::shed, &daemon.node.cache.lender),
-                          MachineMemory(), config.keep_free_bytes);
+  Headroom headroom(timers, daemon.node.cache.memory,
+                    std::bind_front(&Lender::shed, &daemon.node.cache.lender), MachineMemory(),
+                    config.keep_free_bytes);
+  headroom.growing = [&](size_t pages) { daemon.node.cache.epochs.expect_growth(pages); };
   const ServiceManager service_manager(timers);
   daemon.run([&] { service_manager.feed(); });
 }

@@ -16,18 +16,24 @@ ExpectedJobs::ExpectedJobs(Cache& cache)
 void ExpectedJobs::add(const std::string& name, size_t pages, Duration within) {
   if (within > kLongestNotice) throw std::runtime_error("a notice lasts an hour at most");
   if (jobs_.size() >= kMaxJobs) throw std::runtime_error("too many jobs are expected");
-  if (jobs_.empty()) own_before_ = cache_.memory.own();
+  if (jobs_.empty()) own_before_ = taken();
   jobs_[name] = {std::min(pages, cache_.memory.limit()), cache_.context.now() + within};
   tell_epochs();
+}
+
+// A job that pagelend did not start shows only in what the machine can spare.
+size_t ExpectedJobs::taken() const {
+  const Memory& memory = cache_.memory;
+  return std::max(memory.own(), memory.limit() - std::min(memory.limit(), memory.hosted_cap()));
 }
 
 void ExpectedJobs::tell_epochs() {
   std::erase_if(jobs_, [&](const auto& job) { return job.second.until <= cache_.context.now(); });
   if (jobs_.empty()) return;
-  own_before_ = std::min(own_before_, cache_.memory.own());
+  own_before_ = std::min(own_before_, taken());
   size_t expected = own_before_;
   for (const auto& [name, job] : jobs_) expected += job.pages;
-  cache_.epochs.expect_demand(expected - std::min(expected, cache_.memory.own()), kRenewal);
+  cache_.epochs.expect_demand(expected - std::min(expected, taken()), kRenewal);
   renew_.start_in(kRenewal);
 }
 

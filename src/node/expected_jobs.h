@@ -7,8 +7,8 @@
 
 namespace pagelend {
 
-/// Jobs that a scheduler has announced. Their memory is not offered to other nodes until they have
-/// had time to take it, or have ended.
+/// Jobs that a scheduler has announced. Hosted pages leave their memory, which is not offered
+/// until they have had time to take it, or have ended.
 class ExpectedJobs {
  public:
   static constexpr size_t kMaxJobs = 1024;
@@ -27,6 +27,7 @@ class ExpectedJobs {
     Time until;
   };
 
+  size_t taken() const;
   void tell_epochs();
 
   Cache& cache_;

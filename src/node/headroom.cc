@@ -32,6 +32,10 @@ void Headroom::look() {
   // Hosted pages are part of what is spare, so the cap does not move as they come and go.
   const uint64_t spare = machine_.read().spare;
   const size_t cap = (spare - std::min(spare, keep_free_bytes_)) / memory_.page_bytes();
+  while (caps_.size() > 1 && caps_[1].first <= timers_.now() - kLongestInterval) caps_.pop_front();
+  caps_.emplace_back(timers_.now(), cap);
+  if (growing && caps_.front().second > cap + kMostDroppedAtOnce && memory_.hosted() > 0)
+    growing(caps_.front().second - cap);
   const size_t surplus = memory_.hosted() - std::min(memory_.hosted(), cap);
   if (surplus > kMostDroppedAtOnce) hurry_until_ = timers_.now() + kHurryFor;
   const bool hurried = timers_.now() < hurry_until_;

@@ -13,6 +13,10 @@ class Headroom {
   /// As Lender::shed.
   using Shed = std::function<void(size_t pages, size_t doomed)>;
 
+  /// Hears that programs are growing, and may soon take as many pages as they did in the last
+  /// second.
+  std::function<void(size_t pages)> growing;
+
   Headroom(Timers& timers, Memory& memory, Shed shed, MachineMemory machine,
            uint64_t keep_free_bytes);
 
@@ -28,6 +32,8 @@ class Headroom {
   Time hurry_until_{};
   /// Hosted pages whose memory has been freed.
   size_t doomed_ = 0;
+  /// The caps of the last second.
+  std::deque<std::pair<Time, size_t>> caps_;
   Timer look_;
 };
 

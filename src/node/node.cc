@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "config/resolve.h"
 #include "wire/key_file.h"
 
 namespace pagelend {
@@ -34,7 +35,10 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
       cipher(earlier),
       cache(context, cipher,
             {.memory_pages = config.memory_bytes / kPageBytes,
-             .epochs = {.seeds = config.addresses(), .epoch = config.epoch, .lend = config.lend},
+             .epochs = {.seeds = config.addresses(),
+                        .epoch = config.epoch,
+                        .lend = config.lend,
+                        .link_gbps = link_gbps(config)},
              .always_borrow = config.always_borrow}),
       disk(loop, config.store_dir, disk_model(config)),
       seals(loop, disk, cache.memory, cache.directory, cache.owner, config),

@@ -16,7 +16,7 @@ namespace {
 
 using AllMessages =
     std::tuple<FetchPages, FetchedPages, PushPages, PushedPages, ReleasePages, DroppedPages,
-               RenewLease, LeaseRenewed, ReturnedPages, Probe, Probed, AskRoom, RoomGranted, Poll,
+               RenewLease, LeaseRenewed, MovedPages, Probe, Probed, AskRoom, RoomGranted, Poll,
                Working, Report, Plan, AskPlan, AskRoster, RosterPart, Hello, Join, Announce,
                AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun, StillLoading, Noted,
                PinnedSets, PinnedSetShrank, Vacancy, FetchLines, FetchedLines, Mirrors,

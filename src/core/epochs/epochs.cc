@@ -14,7 +14,7 @@ Epochs::Epochs(Context& context, Memory& memory, ResidentSet& resident, Lender& 
       link_(context, options.epoch),
       roster_(context.self),
       offer_(context.timers, options.epoch, memory, resident, lender, options.lend,
-             [this](size_t room) { vacancies_.announce(room); }),
+             options.link_gbps, [this](size_t room) { vacancies_.announce(room); }),
       budget_(context, options.epoch, memory.limit(), roster_),
       vacancies_(context, link_, pace_, roster_,
                  [this](const Peer& peer, size_t room) {

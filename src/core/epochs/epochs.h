@@ -17,6 +17,7 @@ struct EpochOptions {
   Duration epoch = 500ms;
   /// If not, the node is a member but neither hosts nor places pages.
   bool lend = true;
+  unsigned link_gbps = 10;
 };
 
 struct EpochCounters : RoundCounters {
@@ -55,7 +56,9 @@ class Epochs final : private Rounds::Listener {
 
   /// Own demand is about to grow by this many pages. They are not offered for that long.
   void expect_demand(size_t pages, Duration within) { offer_.expect_demand(pages, within); }
-  /// While draining, the node takes no pages, and drops those that it hosts.
+  /// Programs outside the node may take this many pages in the next second.
+  void expect_growth(size_t pages) { offer_.expect_growth(pages); }
+  /// While draining, the node takes no pages, and parts with those that it hosts.
   void drain(bool draining) { offer_.drain(draining); }
   void limit_hosted(std::optional<size_t> pages, Surplus surplus = Surplus::give_back) {
     offer_.limit_hosted(pages, surplus);

@@ -3,15 +3,14 @@
 namespace pagelend {
 namespace {
 
-/// What a lender takes a second at most: 400 MB, a third of a 10 Gb/s link and of a core.
-constexpr size_t kIntakePagesASecond = 50'000;
+/// What a lender offers to take a second, for each Gb/s of its link: a third of that.
+constexpr size_t kIntakePagesForGbps = 5'000;
 
 /// A node with less than this part of its memory to spare is about to evict, or has just done so.
 constexpr size_t kLeastSpare = 32;
 
-/// Pages go back to their owners one message at a time, so that a fault hardly waits, and at
-/// under half of a 10 Gb/s link.
-constexpr Duration kBetweenGivingBack = 64us;
+/// The link sets the pace at which pages leave. This is only how often their number is reviewed.
+constexpr Duration kBetweenGivingBack = 500us;
 constexpr Duration kBetweenReopening = 8ms;
 
 size_t less(size_t pages, size_t taken) { return pages - std::min(pages, taken); }
@@ -19,13 +18,13 @@ size_t less(size_t pages, size_t taken) { return pages - std::min(pages, taken);
 }  // namespace
 
 Offer::Offer(Timers& timers, Duration epoch, Memory& memory, ResidentSet& resident, Lender& lender,
-             bool lend, std::function<void(size_t room)> opened)
+             bool lend, unsigned link_gbps, std::function<void(size_t room)> opened)
     : timers_(timers),
       epoch_(epoch),
       memory_(memory),
       lender_(lender),
       lend_(lend),
-      intake_(kIntakePagesASecond * static_cast<size_t>(epoch / 1ms) / 1000),
+      intake_(kIntakePagesForGbps * link_gbps * static_cast<size_t>(epoch / 1ms) / 1000),
       forecast_(timers, epoch, memory, [this](bool rose) { demand_grew(rose); }),
       idle_(timers, resident),
       opened_(std::move(opened)),
@@ -38,7 +37,6 @@ Summary Offer::review(Age cutoff) {
   forecast_.review();
   idle_.review();
   const AgeHistogram fetched = review_fetches();
-  reclaimed_at_review_ = lender_.counters().reclaimed;
 
   set_terms();
   known_ = weight_;
@@ -78,6 +76,12 @@ void Offer::make_room(size_t pages) {
   if (open() && forecast_.more() == 0) forecast_.gave_up(idle_.give_up(pages, cutoff_));
 }
 
+void Offer::expect_growth(size_t pages) {
+  outside_growth_ = pages;
+  outside_grows_until_ = timers_.now() + 1s;
+  demand_grew(true);
+}
+
 void Offer::drain(bool draining) {
   draining_ = draining;
   give_back_.soon();
@@ -90,16 +94,10 @@ void Offer::limit_hosted(std::optional<size_t> pages, Surplus surplus) {
   if (limit_ && !give_back_.running()) give_back_.soon();
 }
 
-// Demand that outruns the giving back is only slowed by it, and leaves holes to be read anyway.
 void Offer::demand_grew(bool rose) {
   if (rose) set_terms();
   if (rose && shortage_ && !reopen_.running()) reopen_.start_in(kBetweenReopening);
-  if (draining_ || !in_the_way()) return;
-  if (lender_.counters().reclaimed > reclaimed_at_review_ + 2 * lead()) {
-    give_back_.cancel();
-  } else if (!give_back_.running()) {
-    give_back_.soon();
-  }
+  if (memory_.hosted() > 0 && !give_back_.running() && in_the_way().wanted > 0) give_back_.soon();
 }
 
 // A job has ended, or may have stopped growing.
@@ -113,29 +111,42 @@ void Offer::reopen() {
 
 size_t Offer::lead() const { return std::min<size_t>(memory_.limit() / kLeastSpare, 2048); }
 
-// The forecast overshoots, so guests leave only a little ahead of own demand.
-bool Offer::in_the_way() const {
-  if (limit_ && memory_.hosted() > *limit_) return true;
-  return memory_.hosted() > 0 &&
-         (draining_ || memory_.room_to_host() < std::min(held_back(), lead()));
+// Guests that start to leave with twice their size to spare escape a job that grows at three times
+// the link's speed. But the forecast overshoots, so none is dropped until own demand is close.
+Offer::InTheWay Offer::in_the_way() const {
+  const size_t hosted = memory_.hosted();
+  const size_t room = memory_.room_to_host();
+  const size_t needed = std::max({draining_ ? hosted : 0, less(hosted, limit_.value_or(hosted)),
+                                  less(std::min(held_back(), lead()), room)});
+  const size_t coming =
+      std::max(forecast_.promised(), shortage_ ? 0 : std::min(forecast_.imminent(), 2 * hosted));
+  const size_t wanted = std::max({needed, less(coming, room + lender_.lapsed()),
+                                  less(hosted - lender_.lapsed(), coming_cap())});
+  return {std::min(wanted, hosted), std::min(needed, hosted)};
+}
+
+size_t Offer::coming_cap() const {
+  return less(memory_.hosted_cap(), timers_.now() < outside_grows_until_ ? outside_growth_ : 0);
 }
 
 void Offer::give_back() {
-  if (!in_the_way()) return;
-  if (const size_t over = less(memory_.hosted(), limit_.value_or(memory_.hosted()));
-      over > 0 && surplus_ == Surplus::drop) {
-    lender_.shed(std::min(over, DroppedPages::kMaxPages), 0);
+  const auto [wanted, needed] = in_the_way();
+  const size_t over = less(memory_.hosted(), limit_.value_or(memory_.hosted()));
+  if (over > 0 && surplus_ == Surplus::drop) {
+    lender_.shed(std::min(over, 4 * DroppedPages::kMaxPages), 0);
   } else {
-    lender_.give_back();
+    lender_.send_away(wanted, needed);
   }
-  give_back_.start_in(kBetweenGivingBack);
+  // An announced job may take minutes to come, while its guests have nowhere to go.
+  const bool stuck = std::exchange(last_wanted_, wanted) == wanted && needed == 0;
+  if (wanted > 0) give_back_.start_in(stuck ? kBetweenReopening : kBetweenGivingBack);
 }
 
 // A guest that soon has to move on costs a push, but a page that finds no place costs a disk read.
 size_t Offer::held_back() const {
   const size_t for_demand = shortage_ ? forecast_.imminent() : forecast_.more();
-  if (!limit_) return for_demand;
-  return std::max(for_demand, less(memory_.room_to_host() + memory_.hosted(), *limit_));
+  const size_t most = std::min(limit_.value_or(SIZE_MAX), coming_cap());
+  return std::max(for_demand, less(memory_.room_to_host() + memory_.hosted(), most));
 }
 
 // A node that expects to drop most of its guests does not even exchange them.

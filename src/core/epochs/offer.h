@@ -16,7 +16,7 @@ class Offer {
  public:
   /// `opened` is told when much room comes up between two reviews, in a shortage.
   Offer(Timers& timers, Duration epoch, Memory& memory, ResidentSet& resident, Lender& lender,
-        bool lend, std::function<void(size_t room)> opened);
+        bool lend, unsigned link_gbps, std::function<void(size_t room)> opened);
 
   /// Looks at the node again, and renews the lender's terms. Leaves the summary's demand empty.
   Summary review(Age cutoff);
@@ -30,6 +30,7 @@ class Offer {
   void make_room(size_t pages);
 
   void expect_demand(size_t pages, Duration within) { forecast_.promise(pages, within); }
+  void expect_growth(size_t pages);
   void drain(bool draining);
   /// Parts with hosted pages beyond the limit, and offers no more than it.
   void limit_hosted(std::optional<size_t> pages, Surplus surplus);
@@ -39,10 +40,16 @@ class Offer {
   /// Fetches an hour of late, by the age of the page.
   AgeHistogram review_fetches();
   void demand_grew(bool rose);
-  /// Whether hosted pages should leave now.
-  bool in_the_way() const;
-  /// How far they leave ahead of own demand, in pages.
+  /// The hosted pages that should leave now, as in Lender::send_away.
+  struct InTheWay {
+    size_t wanted;
+    size_t needed;
+  };
+  InTheWay in_the_way() const;
+  /// How far ahead of own demand they have to, in pages.
   size_t lead() const;
+  /// What programs outside the node are about to leave for hosted pages.
+  size_t coming_cap() const;
   void give_back();
   void reopen();
   size_t held_back() const;
@@ -73,7 +80,9 @@ class Offer {
   size_t weight_ = 0;
   /// The lowest weight since others were last told of it.
   size_t known_ = 0;
-  uint64_t reclaimed_at_review_ = 0;
+  size_t outside_growth_ = 0;
+  Time outside_grows_until_{};
+  size_t last_wanted_ = 0;
 };
 
 }  // namespace pagelend

@@ -45,11 +45,11 @@ std::array<Bytes, 3> HostedPages::as_stored(const Key& key) const {
   return {arena_.bytes(cell), pages_[cell].tag, arena_.line_tags(cell)};
 }
 
-void HostedPages::redate(const SetId& set, uint32_t run, Age age) {
-  const std::optional<RunId> id = find_run(set, run);
+void HostedPages::redate(const SetId& set, RunMask pages, Age age) {
+  const std::optional<RunId> id = find_run(set, pages.run);
   if (!id) return;
-  for (uint32_t left = runs_[*id].mask.pages; left != 0; left &= left - 1) {
-    requeue(runs_[*id].cells.at(static_cast<size_t>(std::countr_zero(left))), age);
+  for (const PageIndex position : RunMask{0, pages.pages & runs_[*id].mask.pages}) {
+    requeue(runs_[*id].cells.at(position), age);
   }
 }
 

@@ -41,8 +41,9 @@ class HostedPages {
   std::optional<Encrypted> line(const SetId& set, LineName name) const;
   /// A page that is here, in the form that `put` takes. This does not count as a use either.
   std::array<Bytes, 3> as_stored(const Key& key) const;
-  /// The run's pages count as having been unused for that long.
-  void redate(const SetId& set, uint32_t run, Age age);
+  /// Those that are here count as having been unused for that long.
+  void redate(const SetId& set, RunMask pages, Age age);
+  Age age(const Key& key) const { return queues_.age(find(key).value(), timers_.now()); }
   /// Pinned pages count in no age, and are the oldest only where there are no others.
   void pin(const SetId& set, uint32_t run, bool pinned);
   bool is_pinned(const Key& key) const { return queues_.is_pinned(find(key).value()); }

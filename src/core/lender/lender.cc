@@ -24,12 +24,12 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
 void Lender::give_way() {
   if (memory_.surplus_hosted() == 0) return;
   leases_.abandon(memory_.surplus_hosted());
-  const size_t pages = memory_.surplus_hosted();
+  while (memory_.surplus_hosted() > 0 && pages_.size() > 0) drop_oldest();
+}
+
+void Lender::drop_oldest() {
   const size_t before = pages_.size();
-  for (auto oldest = pages_.oldest(); oldest && before - pages_.size() < pages;
-       oldest = pages_.oldest()) {
-    drop(oldest->first);
-  }
+  if (const auto oldest = pages_.oldest()) drop(oldest->first);
   counters_.reclaimed += before - pages_.size();
 }
 
@@ -47,27 +47,21 @@ void Lender::set_terms(Terms terms) {
   displaceable_ = ages().at_least(terms.displace_from);
 }
 
-// The notices follow all the same, in case the pages are lost on their way or not wanted.
-void Lender::give_back() {
-  if (leases_.abandon(kRunPages) > 0) return;
-  ReturnedPages message;
-  std::vector<Bytes> payload;
-  while (message.pages.size() < std::min(kMaxPagesInMessage, pages_.size())) {
-    const auto oldest = pages_.oldest();
-    if (!oldest || (!message.pages.empty() && oldest->first.set != message.set)) break;
-    const auto& [key, age] = *oldest;
-    // Getting a page makes it the youngest, so the next oldest is another, unless all are as young.
-    if (std::ranges::count(message.pages, key.index, &PushPages::Page::index) > 0) break;
-    const auto page = pages_.get(key);
-    if (!page) break;
-    message.set = key.set;
-    message.pages.push_back({key.index, age});
-    payload.insert(payload.end(), page->begin(), page->end());
+void Lender::send_away(size_t wanted, size_t needed) {
+  if (leases_.abandon(std::min(wanted, DroppedPages::kMaxPages)) > 0) wanted = needed = 0;
+  if (exit_ != nullptr) return exit_->send_away(wanted, needed);
+  for (size_t left = std::min(needed, DroppedPages::kMaxPages); left > 0; --left) drop_oldest();
+}
+
+// The news leaves before any answer that lacks the pages. A shared run's new holder announces it.
+void Lender::passed(const SetId& set, RunMask pages, const Peer& to) {
+  for (const PageIndex index : pages) pages_.erase({set, index});
+  counters_.returned += count_of(pages.pages);
+  if (const Peer* owner = leases_.owner_of(set)) {
+    context_.router.send(*owner, MovedPages{set, pages, context_.self, to});
+  } else {
+    tell_dropped({set, *pages});
   }
-  if (const Peer* owner = leases_.owner_of(message.set))
-    context_.router.send(*owner, message, payload);
-  for (const auto& page : message.pages) drop({message.set, page.index});
-  counters_.returned += message.pages.size();
 }
 
 // Owners draw by room. Showing only a few old pages at a time leads them to free memory first.
@@ -153,24 +147,28 @@ void Lender::serve(const Peer& from, const FetchLines& fetch) {
 void Lender::host(const Peer& from, const PushPages& push, Bytes payload) {
   const size_t each = memory_.hosted_page_bytes();
   if (push.pages.size() > kMaxPagesInMessage || payload.size() != push.pages.size() * each) return;
-  if (push.shared ? leases_.owner_of(push.set) != nullptr : !leases_.extend(push.set, from)) return;
+  const Peer& owner = push.owner.empty() ? from : push.owner.front();
+  if (push.shared ? owner_of(push.set) != nullptr : !leases_.extend(push.set, owner)) return;
   uint8_t accepted = 0;
   for (size_t i = 0; i < push.pages.size(); ++i) {
     const HostedPages::Key key{push.set, push.pages[i].index};
     // An older version that is still here is of no use, and a shared page is the same for ever.
-    if (!pages_.contains(key) && !make_room(push.pages[i].age)) {
+    const bool is_new = !pages_.contains(key);
+    if (is_new && !make_room(push.pages[i].age)) {
       ++counters_.refused;
       continue;
     }
-    pages_.put(key, payload.subspan(i * each, each), push.pages[i].age);
+    // What another lender passes on may be older than what the owner has sent.
+    if (is_new || owner == from)
+      pages_.put(key, payload.subspan(i * each, each), push.pages[i].age);
     accepted |= static_cast<uint8_t>(1U << i);
     ++counters_.accepted;
     if (push.shared && sharing_ != nullptr) sharing_->stored(key);
   }
-  if (used_by) used_by(from);
+  if (used_by) used_by(owner);
   reservations_.used(from, push.pages.size());
   // A notice of a page's earlier life must not arrive after the news of this one.
-  notices_.flush(from, push.set);
+  notices_.flush(owner, push.set);
   context_.router.send(from, PushedPages{push.ticket, room_to_tell(), accepted});
 }
 

@@ -36,7 +36,7 @@ struct LenderCounters {
   uint64_t released = 0;       ///< Dropped at their owner's word.
   uint64_t displaced = 0;      ///< Dropped for another guest.
   uint64_t reclaimed = 0;      ///< Dropped for this node's own demand.
-  uint64_t returned = 0;       ///< Given back ahead of this node's own demand, or to drain it.
+  uint64_t returned = 0;       ///< Passed on to another lender.
   uint64_t abandoned = 0;      ///< Dropped because their owner fell silent.
 };
 
@@ -57,13 +57,22 @@ class Lender final : private Memory::Guest {
     virtual Bytes find_elsewhere(const HostedPages::Key& key) = 0;
   };
 
+  /// Finds other lenders for hosted pages.
+  class Exit {
+   public:
+    virtual ~Exit() = default;
+    /// As Lender::send_away.
+    virtual void send_away(size_t wanted, size_t needed) = 0;
+  };
+
   Lender(Context& context, Memory& memory, Duration epoch);
 
   /// Nothing is accepted before the first call.
   void set_terms(Terms terms);
-  /// Drops a message's worth of the oldest pages. Private ones go to their owner, who can place
-  /// them elsewhere without a disk read. That takes time, so own demand never waits for it.
-  void give_back();
+  /// From now on, `wanted` of the oldest pages are to go to other lenders. `needed` of them are
+  /// dropped if none has room. That takes time, so own demand never waits for it. Call it again
+  /// while any are wanted.
+  void send_away(size_t wanted, size_t needed);
   /// For an emergency: drops the pages that are the quickest to go, whatever their age. It also
   /// frees the memory of the first `doomed`, all of which the caller must shed before long.
   void shed(size_t pages, size_t doomed);
@@ -85,6 +94,12 @@ class Lender final : private Memory::Guest {
   std::function<void(const Peer&)> used_by;
   /// For the replicator too: a page that its owner still wants is about to be dropped.
   std::function<void(const HostedPages::Key&)> orphaning;
+
+  /// For the exit. `owner_of` is null for a shared set.
+  void set_exit(Exit* exit) { exit_ = exit; }
+  const Peer* owner_of(const SetId& set) const { return leases_.owner_of(set); }
+  void passed(const SetId& set, RunMask pages, const Peer& to);
+  void drop_oldest();
 
   /// For the directory, which answers for shared sets.
   HostedPages& pages() { return pages_; }
@@ -108,6 +123,7 @@ class Lender final : private Memory::Guest {
   Memory& memory_;
   /// Null on a node without a directory.
   Sharing* sharing_ = nullptr;
+  Exit* exit_ = nullptr;
   Terms terms_;
   /// How many hosted pages were old enough to give way when the terms were set, less those that
   /// have.

@@ -94,8 +94,10 @@ struct PushPages {
   /// A shared set has no owner and no lease.
   bool shared = false;
   std::vector<Page> pages;
+  /// One, if the sender is a lender that passes private pages on.
+  std::vector<Peer> owner;
   static auto fields(auto& self) {
-    return std::tie(self.ticket, self.set, self.shared, self.pages);
+    return std::tie(self.ticket, self.set, self.shared, self.pages, self.owner);
   }
 };
 
@@ -178,8 +180,20 @@ struct LeaseLapsed {
 struct RunMask {
   uint32_t run = 0;
   uint32_t pages = 0;
+
+  /// It is its own iterator over those pages.
+  RunMask begin() const { return *this; }
+  RunMask end() const { return {run, 0}; }
+  PageIndex operator*() const {
+    return run * kRunPages + static_cast<PageIndex>(std::countr_zero(pages));
+  }
+  void operator++() { pages &= pages - 1; }
+  bool operator==(const RunMask&) const = default;
   static auto fields(auto& self) { return std::tie(self.run, self.pages); }
 };
+
+constexpr uint32_t bit_of(PageIndex index) { return 1U << index % kRunPages; }
+constexpr size_t count_of(uint32_t mask) { return static_cast<size_t>(std::popcount(mask)); }
 
 struct LeaseRenewed {
   static constexpr uint8_t kType = 8;
@@ -194,14 +208,16 @@ struct LeaseRenewed {
   static auto fields(auto& self) { return std::tie(self.set, self.pages, self.inventory); }
 };
 
-/// Pages that the lender gives up ahead of its own demand. The payload has them, encrypted.
-struct ReturnedPages {
+/// To their owner, from either lender: these pages have changed hands.
+struct MovedPages {
   static constexpr uint8_t kType = 11;
   static constexpr bool kIsReply = false;
 
   SetId set;
-  std::vector<PushPages::Page> pages;
-  static auto fields(auto& self) { return std::tie(self.set, self.pages); }
+  RunMask pages;
+  Peer from;
+  Peer to;
+  static auto fields(auto& self) { return std::tie(self.set, self.pages, self.from, self.to); }
 };
 
 /// Asks a lender that has fallen quiet for a sign of life.

@@ -17,7 +17,7 @@ void Redating::start(const SetId& set, Age age) {
 void Redating::redate_some() {
   auto& [set, task] = *tasks_.begin();
   for (size_t left = std::min(kRunsInSlice, task.runs.size()); left > 0; --left) {
-    pages_.redate(set, task.runs.back().run, task.age);
+    pages_.redate(set, {task.runs.back().run, ~0U}, task.age);
     task.runs.pop_back();
   }
   if (task.runs.empty()) tasks_.erase(tasks_.begin());

@@ -127,30 +127,34 @@ void OwnedSet::dropped(const Peer& lender, std::span<const PageIndex> pages) {
   }
 }
 
-void OwnedSet::returned(const Peer& lender, const PushPages::Page& page, Bytes encrypted) {
-  const auto copy = copies_.usable(page.index);
-  if (!copy || copy->lender != lender || !away(page.index) || fetches_.pending(page.index)) return;
-  Memory& memory = borrowing_.memory;
+// The version stays, so whatever the new lender has is checked as it would have been.
+void OwnedSet::moved(const MovedPages& news) {
+  moved_at_ = borrowing_.context.now();
+  for (const PageIndex index : news.pages) {
+    if (const auto copy = copies_.recorded(index); copy && copy->lender == news.from) {
+      copies_.erase(index);
+      copies_.record(index, news.to, copy->version);
+      ++borrowing_.counters.moved;
+    } else {
+      release_stray(index, news.to);
+    }
+  }
+}
 
-  if (memory.room() == 0 || !borrowing_.placement.would_place(page.age)) return;
-  Frame frame = memory.take_frame();
-  if (!owner_.cipher_.decrypt({id_, page.index, copy->version}, encrypted, frame.bytes())) return;
-  copies_.erase(page.index);
-  ++borrowing_.counters.moved;
-  pushes_.push(page.index, std::move(frame), page.age);
+void OwnedSet::release_stray(PageIndex index, const Peer& lender) {
+  if (copies_.is_at(index, lender) || pushes_.holds(index)) return;
+  borrowing_.pushes.release(lender, id_, index);
 }
 
 void OwnedSet::renewed(const Peer& lender, const LeaseRenewed& reply) {
+  // While pages change hands, a lender's word and the news of them pass each other.
+  if (borrowing_.context.now() < moved_at_ + owner_.epoch_ / 16) return;
   if (reply.pages == 0) {
     lender_lost(lender);
     copies_.write_off(lender);
   }
   for (const RunMask run : reply.inventory) {
-    for (uint32_t left = run.pages; left != 0; left &= left - 1) {
-      const PageIndex index = run.run * kRunPages + static_cast<PageIndex>(std::countr_zero(left));
-      if (copies_.is_at(index, lender) || pushes_.holds(index)) continue;
-      borrowing_.pushes.release(lender, id_, index);
-    }
+    for (const PageIndex index : run) release_stray(index, lender);
   }
 }
 
@@ -183,7 +187,7 @@ Fetches::Whereabouts OwnedSet::locate(PageIndex index, Urgency /*urgency*/) {
 // A copy that fails its check was most likely taken by its lender's kernel, with its neighbours.
 void OwnedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) {
   const auto recorded = copies_.usable(index);
-  if (!recorded || recorded->version != copy.version) return;
+  if (!recorded || recorded->version != copy.version || recorded->lender != copy.lender) return;
   if (failure == Fetches::Failure::missing && may_have_replica(index, copy.lender)) {
     return dropped(copy.lender, std::span(&index, 1));  // Its notice is late or lost.
   }

@@ -35,7 +35,7 @@ class OwnedSet : public PrivateSet,
   void place(PageIndex index, Frame frame, Age age);
 
   /// News from lenders.
-  void returned(const Peer& lender, const PushPages::Page& page, Bytes encrypted);
+  void moved(const MovedPages& news);
   void dropped(const Peer& lender, std::span<const PageIndex> pages);
   void renewed(const Peer& lender, const LeaseRenewed& reply);
   void lender_lost(const Peer& lender);
@@ -84,6 +84,7 @@ class OwnedSet : public PrivateSet,
   size_t evicted_pages() const override { return away_count_; }
   void set_waiting(bool waiting) override;
 
+  void release_stray(PageIndex index, const Peer& lender);
   void set_away(PageIndex index, bool is_away);
   bool away(PageIndex index) const { return index < away_.size() && away_[index]; }
   bool may_have_replica(PageIndex index, const Peer& lender) const;
@@ -98,6 +99,7 @@ class OwnedSet : public PrivateSet,
   std::vector<bool> away_;
   size_t away_count_ = 0;
   size_t disk_faults_ = 0;
+  Time moved_at_ = Time::min();
   Activity activity_;
   /// For its turn, in a shortage.
   bool waiting_ = false;

@@ -22,16 +22,12 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
     const auto set = sets_.find(notice.set);
     if (set != sets_.end()) set->second->dropped(from, notice.pages);
   });
-  context.router.on<ReturnedPages>(
-      [this](const Peer& from, const ReturnedPages& back, Bytes bytes) {
-        const auto set = sets_.find(back.set);
-        const size_t each = borrowing_.memory.encrypted_page_bytes();
-        if (set == sets_.end() || bytes.size() != back.pages.size() * each) return;
-        borrowing_.placement.heard(from, 0, 0);  // Or the pages would go straight back there.
-        for (size_t i = 0; i < back.pages.size(); ++i) {
-          set->second->returned(from, back.pages[i], bytes.subspan(i * each, each));
-        }
-      });
+  context.router.on<MovedPages>([this](const Peer& from, const MovedPages& news, Bytes) {
+    const auto set = sets_.find(news.set);
+    if (set == sets_.end() || (from != news.from && from != news.to)) return;
+    if (from == news.from) borrowing_.placement.heard(from, 0, 0);  // It takes no more.
+    set->second->moved(news);
+  });
   context.router.on<LeaseRenewed>([this](const Peer& from, const LeaseRenewed& reply, Bytes) {
     borrowing_.links.heard(from);
     const auto set = sets_.find(reply.set);

@@ -24,8 +24,6 @@ constexpr Duration kShortestMirror = 5s;
 constexpr Duration kReleaseDelay = 100ms;
 constexpr int kMaxDraws = 8;
 
-uint32_t bit_of(PageIndex index) { return 1U << index % kRunPages; }
-
 }  // namespace
 
 Replicator::Replicator(Context& context, Lender& lender, Links& links, Placement& placement)

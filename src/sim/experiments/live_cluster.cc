@@ -68,27 +68,17 @@ void LiveCluster::watch(const Packet& packet) {
   const auto is_recent = [&](const LentSet& set, PageIndex page) {
     return (now - set.pushed_ms.at(page)) * 1ms < epoch_;
   };
-  if (const auto push = packet.as<PushPages>()) {
+  if (const auto push = packet.as<PushPages>(); push && push->owner.empty()) {
     LentSet& set = sets_[push->set];
     set.job = job_on_node_[node_of(packet.from.address)];
     set.pushed_ms.resize(traffic_.jobs[set.job].pattern.pages);
-    set.notices_due.resize(set.pushed_ms.size());
     for (const auto& page : push->pages) set.pushed_ms[page.index] = now;
-  } else if (const auto returned = packet.as<ReturnedPages>()) {
-    LentSet& set = sets_.at(returned->set);
-    for (const auto& page : returned->pages) {
-      ++set.notices_due.at(page.index);
-      returned_within_epoch_ += is_recent(set, page.index) ? 1 : 0;
-    }
+  } else if (const auto moved = packet.as<MovedPages>()) {
+    for (const PageIndex page : moved->pages)
+      returned_within_epoch_ += is_recent(sets_.at(moved->set), page) ? 1 : 0;
   } else if (const auto dropped = packet.as<DroppedPages>()) {
-    LentSet& set = sets_.at(dropped->set);
-    for (const PageIndex page : dropped->pages) {
-      if (set.notices_due.at(page) > 0) {
-        --set.notices_due[page];
-      } else if (is_recent(set, page)) {
-        ++dropped_within_epoch_;
-      }
-    }
+    for (const PageIndex page : dropped->pages)
+      dropped_within_epoch_ += is_recent(sets_.at(dropped->set), page) ? 1 : 0;
   }
 }
 

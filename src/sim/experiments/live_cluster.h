@@ -30,8 +30,6 @@ class LiveCluster final : public Policy {
     size_t job = 0;
     /// When each page was last pushed.
     std::vector<uint32_t> pushed_ms;
-    /// How many notices are still to come for each page that was handed back, and counted then.
-    std::vector<uint8_t> notices_due;
   };
 
   size_t live_pages();
@@ -48,7 +46,7 @@ class LiveCluster final : public Policy {
   std::vector<size_t> job_on_node_;
   tsl::robin_map<SetId, LentSet, Hash> sets_;
   uint64_t dropped_within_epoch_ = 0;
-  /// Besides those, the ones that went back to their owner, to be placed again.
+  /// Besides those, the ones that were passed on to another lender.
   uint64_t returned_within_epoch_ = 0;
 };
 

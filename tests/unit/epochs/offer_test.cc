@@ -161,15 +161,6 @@ TEST_F(Offers, GuestsLeaveJustAheadOfAGrowingJob) {
   EXPECT_LE(node_.memory.free(), 256 + kMaxPagesInMessage);
 }
 
-TEST_F(Offers, AJobThatGrowsTooFastIsNotSlowedByGivingBack) {
-  while (node_.memory.free() > 0) host_a_page();
-  for (size_t pages = 32; pages <= 4096; pages += 32) {
-    use(pages);
-    cluster_.world.run_for(100us);
-  }
-  EXPECT_LT(node_.lender.counters().returned, 200);
-}
-
 TEST_F(Offers, DrainingEmptiesALender) {
   for (int page = 0; page < 8000; ++page) host_a_page();
   node_.epochs.drain(true);

@@ -72,6 +72,19 @@ TEST_F(HeadroomTest, GivesWayAtOnceButInSteps) {
   EXPECT_EQ(memory.room_to_host(), 350 * kPagesInMiB);
 }
 
+TEST_F(HeadroomTest, TellsOfTheLastSecondsGrowth) {
+  size_t growth = 0;
+  headroom->growing = [&](size_t pages) { growth = pages; };
+  memory.set_hosted(300 * kPagesInMiB);
+  run_for(2s);
+  EXPECT_EQ(growth, 0);
+  machine.set_available(440);
+  run_for(2s);
+  EXPECT_EQ(std::exchange(growth, 0), 60 * kPagesInMiB);
+  run_for(2s);
+  EXPECT_EQ(growth, 0);
+}
+
 TEST_F(HeadroomTest, DropsTheOldestPagesUnlessDemandRisesQuickly) {
   memory.set_hosted(400 * kPagesInMiB);
   run_for(1s);

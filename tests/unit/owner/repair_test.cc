@@ -97,41 +97,6 @@ TEST_F(Repair, OwnDemandDropsGuestsAtOnceAndTheyMoveElsewhere) {
   EXPECT_EQ(owner.counters().wasted_fetches, 0);
 }
 
-TEST_F(Repair, PagesThatALenderGivesBackMoveWithoutTheDisk) {
-  lend(900);
-  const size_t guests = lenders[0]->memory.hosted();
-  lenders[0]->lender.set_terms({});
-  while (lenders[0]->memory.hosted() > 0) lenders[0]->lender.give_back();
-  world.run_for(20ms);
-  EXPECT_EQ(owner.counters().moved, guests);
-  EXPECT_EQ(owner.counters().refused, 0) << "none is offered to the lender that gave it back";
-  EXPECT_EQ(disk.counters().reads, 0);
-  for (PageIndex index = 0; index < 900; ++index) EXPECT_EQ(read(index), Outcome::remote);
-}
-
-TEST_F(Repair, AReturnedPageThatIsOldIsNotUsed) {
-  placement.lenders.resize(1);
-  lend(1);
-  world.network.filter = [](const sim::Packet& packet) { return !packet.as<ReleasePages>(); };
-  set->forget(0);
-  lenders[0]->lender.give_back();
-  world.run_for(1ms);
-  EXPECT_EQ(lenders[0]->lender.counters().returned, 1);
-  EXPECT_EQ(owner.counters().moved, 0);
-}
-
-TEST_F(Repair, AReturnedPageThatIsDamagedIsNotUsed) {
-  placement.lenders.resize(1);
-  lend(1);
-  world.network.conditions.damage = 1;
-  lenders[0]->lender.give_back();
-  world.run_for(1ms);
-  world.network.conditions.damage = 0;
-  EXPECT_EQ(lenders[0]->lender.counters().returned, 1);
-  EXPECT_EQ(owner.counters().moved, 0);
-  read(0);
-}
-
 TEST_F(Repair, ARefusedPageGoesToAnotherLender) {
   lenders[1]->lender.set_terms({});
   lend(900);

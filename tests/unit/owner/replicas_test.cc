@@ -33,15 +33,8 @@ class Replication : public SmallCluster {
   }
 
   InTurn mirrors;
-  struct Replicating {
-    Replicating(LenderNode& node, Placement& placement)
-        : links(node.host.context(), placement, counters),
-          replicator(node.host.context(), node.lender, links, placement) {}
-    OwnerCounters counters;
-    Links links;
-    Replicator replicator;
-  };
-  std::optional<Replicating> first{std::in_place, *lenders[0], mirrors};
+  std::optional<Replicator> first{std::in_place, lenders[0]->host.context(), lenders[0]->lender,
+                                  lenders[0]->borrowing.links, mirrors};
 };
 
 class UnluckyReplication : public Replication {

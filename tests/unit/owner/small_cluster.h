@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "core/lender/lender.h"
+#include "core/lender/passer.h"
 #include "core/owner/owner.h"
 #include "sim/world/cheap_cipher.h"
 #include "sim/world/fake_backing.h"
@@ -61,6 +61,9 @@ struct LenderNode {
   sim::Host host;
   Memory memory{host.context().timers, kPages, kBytes};
   Lender lender{host.context(), memory, kEpoch};
+  InTurn others;
+  Borrowing borrowing{host.context(), memory, others};
+  Passer passer{borrowing, lender};
 };
 
 class SmallCluster : public testing::Test {
