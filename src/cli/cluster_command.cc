@@ -73,6 +73,14 @@ void add_up(CLI::App& cluster, const Shared& arguments) {
       ->type_name("N")
       ->envname("PAGELEND_WORKERS")
       ->check(CLI::Range(0U, 6U));
+  CLI::Option* racks =
+      up.add_option("--racks", options.injected.racks, "Divide the nodes among racks, in order")
+          ->check(CLI::Range(size_t{1}, ClusterOptions::kMaxNodes));
+  up.add_option("--uplink", options.injected.uplink_gbps,
+                "Gb/s between each rack and all others, each way (default: no limit)")
+      ->type_name("GBPS")
+      ->check(CLI::Range(0.1, 100'000.0).description(""))
+      ->needs(racks);
   using enum Injected::Disk;
   add_choice_option(up, "--disk", options.injected.disk,
                     {{"hdd", hdd}, {"nvme", nvme}, {"none", none}},
@@ -98,6 +106,8 @@ void add_up(CLI::App& cluster, const Shared& arguments) {
       ->check(CLI::ExistingPath.description(""))
       ->type_name("DIR");
   up.callback([arguments] {
+    if (arguments->up.injected.racks > arguments->up.nodes)
+      throw CLI::ValidationError("--racks", "there are more racks than nodes");
     cluster_up(arguments->dir, arguments->up);
     if (check_permissions().level == Finding::Level::fine) return;
     fmt::print(stderr,

@@ -25,6 +25,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kDescription = "cluster.json";
 constexpr const char* kKey = "key";
+constexpr const char* kUplinks = "uplinks";
 constexpr std::string_view kLongestRunDir = "/node9999/run";
 
 fs::path short_path_to(const fs::path& dir) {
@@ -95,9 +96,12 @@ ClusterLayout ClusterLayout::create(const fs::path& dir, const ClusterOptions& o
                          {"disk", options.injected.disk},
                          {"link_gbps", options.injected.link_gbps},
                          {"workers", options.injected.workers},
+                         {"racks", options.injected.racks},
+                         {"uplink_gbps", options.injected.uplink_gbps},
                          {"first_host", layout.first_.host},
                          {"port", layout.first_.port}};
   replace_text_file(dir / kDescription, to_text(description, 2) + '\n', 0644);
+  fs::remove(dir / kUplinks);
   fs::remove(dir / kKey);
   generate_key_file(dir / kKey);
   for (const size_t node : layout.all_nodes()) {
@@ -128,7 +132,9 @@ ClusterLayout ClusterLayout::open(const fs::path& dir) {
              .injected = {.net_delay = time("net_delay_ns"),
                           .disk = description.at("disk"),
                           .link_gbps = description.value("link_gbps", Injected().link_gbps),
-                          .workers = description.value("workers", 0U)}},
+                          .workers = description.value("workers", 0U),
+                          .racks = description.value("racks", size_t{0}),
+                          .uplink_gbps = description.value("uplink_gbps", 0.0)}},
             {.host = description.at("first_host"), .port = description.at("port")}};
   } catch (const Json::exception& error) {
     throw std::runtime_error(
@@ -172,7 +178,10 @@ Config ClusterLayout::config(size_t node) const {
       .injected = options_.injected};
   for (const size_t other : all_nodes()) {
     config.hosts.push_back({fmt::format("node{}", other), address(other)});
+    if (const size_t racks = options_.injected.racks; racks > 0)
+      config.hosts.back().rack = static_cast<uint32_t>(other * racks / size());
   }
+  config.injected.value().uplinks_file = dir_ / kUplinks;
   return config;
 }
 

@@ -25,7 +25,7 @@ struct ClusterOptions {
 
 /// A local cluster's folder, and each node's place in it and on loopback:
 ///
-///   cluster.json  key  nodeN/{run/, disk/, log, faults.json}
+///   cluster.json  key  uplinks  nodeN/{run/, disk/, log, faults.json}
 ///
 /// If the folder's path is too long for sockets, they are reached through a link in /tmp.
 class ClusterLayout {

@@ -12,6 +12,14 @@ std::vector<Address> Config::addresses() const {
   return known;
 }
 
+Racks Config::racks() const {
+  Racks::List list;
+  for (const Host& host : hosts) {
+    if (host.rack) list.emplace_back(host.address, *host.rack);
+  }
+  return Racks(std::move(list));
+}
+
 std::vector<std::string> Config::names() const {
   std::vector<std::string> all(hosts.size());
   std::ranges::transform(hosts, all.begin(), &Host::name);

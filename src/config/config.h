@@ -7,7 +7,7 @@
 
 #include "config/index_folders.h"
 #include "config/job_options.h"
-#include "core/base/types.h"
+#include "core/epochs/racks.h"
 
 namespace pagelend {
 
@@ -34,6 +34,7 @@ struct Host {
   std::string name;
   /// Zero if the name does not resolve.
   Address address;
+  std::optional<uint32_t> rack;
 };
 
 /// What a local cluster puts between its nodes and their network and disks.
@@ -47,6 +48,11 @@ struct Injected {
   unsigned link_gbps = 10;
   /// Unless it is zero, so many workers are always on duty. That lets small tests reach them.
   unsigned workers = 0;
+  /// Zero if the nodes are in none.
+  size_t racks = 0;
+  /// Of each rack, each way. Zero is no limit.
+  double uplink_gbps = 0;
+  std::filesystem::path uplinks_file;
 };
 
 /// All that one node is told. Whoever makes one has checked it.
@@ -101,6 +107,7 @@ struct Config {
   Address address() const { return hosts.at(self).address; }
   /// The addresses of all hosts that have one, this node's included.
   std::vector<Address> addresses() const;
+  Racks racks() const;
   std::vector<std::string> names() const;
   std::optional<size_t> number_of(Address address) const;
 };

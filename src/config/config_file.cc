@@ -9,6 +9,7 @@
 #include <set>
 
 #include "config/host_list.h"
+#include "config/rack_list.h"
 #include "config/toml_file.h"
 #include "config/units.h"
 #include "core/epochs/epochs.h"
@@ -113,6 +114,14 @@ IndexFolders indexes_of(const toml::node& value) {
   return folders;
 }
 
+std::vector<std::string> racks_of(const toml::node& value) {
+  const toml::array* lists = value.as_array();
+  if (lists == nullptr) return read_topology(path_of(value, "/etc/slurm/topology.conf"));
+  std::vector<std::string> racks;
+  for (const toml::node& item : *lists) racks.push_back(text_of(item, "n[001-064]"));
+  return racks;
+}
+
 std::filesystem::path run_dir_of(const toml::node& value) {
   std::filesystem::path path = path_of(value, kDefaultRunDir);
   if (path.native().size() > kMaxRunDirBytes) {
@@ -131,6 +140,9 @@ Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, 
   using Value = const toml::node&;
   const std::map<std::string_view, std::function<void(Value)>> settings{
       {"hosts", [&](Value value) { config.hosts = hosts_of(value); }},
+      // Settings are read in the order of their names, so the hosts are known.
+      {"racks",
+       [&](Value value) { is_node ? assign_racks(racks_of(value), config.hosts) : void(); }},
       {"port", [&](Value value) { port = port_of(value); }},
       {"max_gbps", [&](Value value) { config.max_gbps = number_of(value, 0.1, 800.0); }},
       {"dscp", [&](Value value) { config.dscp = number_of(value, 0, 63); }},

@@ -115,6 +115,7 @@ struct Daemon {
   LateNames late_names{loop, node.config.hosts, [this](size_t unknown) {
                          spdlog::info("more names resolve now; hosts with no address: {}", unknown);
                          node.cache.epochs.set_seeds(node.config.addresses());
+                         node.cache.epochs.set_racks(node.config.racks());
                          node.volumes.set_seeds(node.config.addresses());
                          controls.hosts_changed();
                        }};

@@ -11,9 +11,14 @@ constexpr uint64_t kLeastBytesForWorkers = uint64_t{64} << 20U;
 
 std::optional<NetworkShape> network_shape(const Config& config) {
   if (!config.injected) return std::nullopt;
-  if (config.injected->net_delay == 0us) return NetworkShape{0us, 0};
-  return NetworkShape{.round_trip = config.injected->net_delay,
-                      .bits_a_second = uint64_t{config.injected->link_gbps} * std::giga::num};
+  const Injected& local = *config.injected;
+  NetworkShape shape{.round_trip = local.net_delay, .bits_a_second = 0};
+  if (local.net_delay > 0us) shape.bits_a_second = uint64_t{local.link_gbps} * std::giga::num;
+  if (local.uplink_gbps > 0) {
+    shape.uplinks = std::make_shared<Uplinks>(local.uplinks_file, config.racks(), local.racks,
+                                              local.uplink_gbps);
+  }
+  return shape;
 }
 
 DiskModel disk_model(const Config& config) {
@@ -38,7 +43,8 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
              .epochs = {.seeds = config.addresses(),
                         .epoch = config.epoch,
                         .lend = config.lend,
-                        .link_gbps = link_gbps(config)},
+                        .link_gbps = link_gbps(config),
+                        .racks = config.racks()},
              .always_borrow = config.always_borrow}),
       disk(loop, config.store_dir, disk_model(config)),
       seals(loop, disk, cache.memory, cache.directory, cache.owner, config),

@@ -56,6 +56,7 @@ Json coordinator_name(const Node& node) {
 }  // namespace
 
 Json node_status(const Node& node) {
+  const std::optional<uint32_t> rack = node.config.hosts.at(node.config.self).rack;
   const Cache& cache = node.cache;
   const Memory& memory = cache.memory;
   const PagerCounters& jobs = node.pager.counters();
@@ -65,6 +66,7 @@ Json node_status(const Node& node) {
           {"boot", fmt::format("{:016x}{:016x}", boot.high, boot.low)},
           {"version", PAGELEND_VERSION},
           {"state", cache.epochs.draining() ? "draining" : "up"},
+          {"rack", rack ? Json(*rack) : Json()},
           {"lend", node.config.lend},
           {"epoch", cache.epochs.number()},
           {"epoch_s", node.config.epoch / 1.0s},

@@ -116,9 +116,12 @@ void LocalNetwork::arrived(const Address& from, MutableBytes datagram, size_t un
   }
   if (faults_.cut_from.contains(from) || happens(faults_.loss)) return;
   if (held_bytes_ + origin.bytes > kMaxHeldBytes) return;
+  const auto crossed =
+      shape_.uplinks ? shape_.uplinks->cross(from, self_, origin.bytes, now) : Time();
+  if (!crossed) return;
 
   receiving_until_ = std::max(receiving_until_ + on_link, stamps.through);
-  Time due = std::max(stamps.due, receiving_until_);
+  Time due = std::max({stamps.due, receiving_until_, *crossed});
   if (const Duration extra = faults_.delay + up_to(faults_.jitter) +
                              (happens(faults_.reorder) ? up_to(kReorderDelay) : 0ns);
       extra > 0ns) {

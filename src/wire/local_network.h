@@ -5,6 +5,7 @@
 #include <set>
 
 #include "wire/udp_socket.h"
+#include "wire/uplinks.h"
 
 namespace pagelend {
 
@@ -14,6 +15,8 @@ struct NetworkShape {
   Duration round_trip = 150us;
   /// For each node, each way. Zero lifts that.
   uint64_t bits_a_second = 10'000'000'000;
+  /// Null lifts their limit.
+  std::shared_ptr<Uplinks> uplinks;
 };
 
 /// What goes wrong on one node's link. Probabilities are from 0 to 1, for each datagram that

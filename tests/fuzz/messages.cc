@@ -16,8 +16,8 @@ namespace {
 
 using AllMessages =
     std::tuple<FetchPages, FetchedPages, PushPages, PushedPages, ReleasePages, DroppedPages,
-               RenewLease, LeaseRenewed, MovedPages, Probe, Probed, AskRoom, RoomGranted, Poll,
-               Working, Report, Plan, AskPlan, AskRoster, RosterPart, Hello, Join, Announce,
+               RenewLease, LeaseRenewed, MovedPages, PassOn, Probe, Probed, AskRoom, RoomGranted,
+               Poll, Working, Report, Plan, AskPlan, AskRoster, RosterPart, Hello, Join, Announce,
                AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun, StillLoading, Noted,
                PinnedSets, PinnedSetShrank, Vacancy, FetchLines, FetchedLines, Mirrors,
                PushReplicas, MirrorState, ReleaseReplicas, EndMirror, LeaseLapsed, OrphanReplicas>;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/lender/messages.h"
+
 namespace pagelend {
 namespace {
 
@@ -20,6 +22,13 @@ constexpr double kBurstPages = 256;
 constexpr double kPagesASecond = 75'000;
 /// A grant is spent within this, and a lender that granted nothing is left alone for as long.
 constexpr Duration kGrantHolds = 2ms;
+
+/// Of its own rack, a node uses this many lenders beside its regulars, and asks this many an epoch.
+constexpr size_t kRegularsInRack = 16;
+constexpr size_t kAskedInRack = 16;
+/// A lender in the rack weighs this many times another, and that one as many times a far one.
+constexpr size_t kNearer = 32;
+constexpr Duration kFarFor = 60s;
 
 double real(uint64_t pages) { return static_cast<double>(pages); }
 
@@ -55,7 +64,9 @@ void Budget::adopt(const Plan& plan) {
   share_ = std::min(claim / (real(totals_.demand) + equal), 1.0);
 
   carry_over();
-  auto regulars = static_cast<size_t>(std::ranges::count(accounts_, true, &Account::regular));
+  rack_asked_ = false;
+  auto regulars = static_cast<size_t>(std::ranges::count_if(
+      accounts_, [](const Account& account) { return account.regular && !account.in_rack; }));
   for (const Pick& pick : plan.sample) {
     const Peer* lender = roster_.find(pick.weight.lender);
     const uint64_t room = pick.weight.amount.pages();
@@ -70,17 +81,47 @@ void Budget::adopt(const Plan& plan) {
   }
 }
 
+void Budget::set_racks(Racks racks) {
+  racks_ = std::move(racks);
+  own_rack_ = racks_.beside(context_.self.address);
+}
+
+// Their answers open accounts, as every word of a lender's room does.
+void Budget::ask_rack() {
+  if (own_rack_.empty() || std::exchange(rack_asked_, true)) return;
+  const auto is_used = [](const Account& at) { return at.in_rack && at.credit > 0; };
+  if (std::cmp_greater_equal(std::ranges::count_if(accounts_, is_used), kRegularsInRack)) return;
+  std::ranges::shuffle(own_rack_, context_.random);
+  for (const Address& node : std::span(own_rack_).first(std::min(own_rack_.size(), kAskedInRack))) {
+    const Peer* member = roster_.find(node);
+    if (member != nullptr && find(*member) == nullptr) context_.router.send(*member, Probe{});
+  }
+}
+
+void Budget::set_far(const Peer& lender, bool far) {
+  far ? void(far_until_[lender] = context_.now() + kFarFor) : void(far_until_.erase(lender));
+  if (Account* account = find(lender)) account->far = far;
+}
+
+size_t Budget::nearness(const Account& account) {
+  if (account.far) return 1;
+  return account.in_rack ? kNearer * kNearer : kNearer;
+}
+
 // A regular that the new sample lacks has no new credit until its next reply.
 void Budget::carry_over() {
   const auto gone = [this](const Peer& lender) { return !roster_.contains(lender); };
   std::erase_if(silent_, gone);
+  std::erase_if(far_until_, [this](const auto& far) { return far.second < context_.now(); });
   for (Account& account : accounts_) {
     const Account old = std::exchange(
         account, {.lender = account.lender, .earned = std::min(account.earned, kEarnedKept)});
+    account.in_rack = old.in_rack;
+    account.far = far_until_.contains(account.lender);
     if (!old.regular || !old.heard) continue;
     account.regular = true;
     account.stands_for = old.stands_for;
-    account.share = std::min(share_ * old.stands_for, kMaxShare);
+    open(account.lender, share_ * old.stands_for);
     account.credit = std::min(old.credit, account.share_of(real(old.room)));
   }
   std::erase_if(accounts_, [&](const Account& at) {
@@ -106,13 +147,14 @@ bool Budget::would_place(Age age) {
 // Earned places go first, because the next plan would grant them to others. Then come lenders that
 // can take all the pages, to keep neighbours together.
 std::optional<Peer> Budget::draw(size_t pages, Age age) {
+  if (!accounts_.empty()) ask_rack();
   pages = std::max<size_t>(pages, 1);
   const bool admitted = admits(age);
   for (const auto& [least, with_credit] :
        {std::pair{pages, false}, {pages, admitted}, {1, false}, {1, admitted}}) {
     const auto chances = [&, least = least, with_credit = with_credit](const Account& account) {
       const size_t budget = assured(account) + (with_credit ? due(account) : 0);
-      return budget >= least ? budget : 0;
+      return budget >= least ? budget * nearness(account) : 0;
     };
     const auto of_regulars = [&](const Account& at) { return at.regular ? chances(at) : 0; };
     if (const auto lender = draw_by(of_regulars)) return lender;
@@ -122,17 +164,14 @@ std::optional<Peer> Budget::draw(size_t pages, Age age) {
   return std::nullopt;
 }
 
-std::vector<Peer> Budget::drawable() const {
-  std::vector<Peer> lenders;
-  for (const Account& account : accounts_) {
-    if (assured(account) > 0 || (due(account) > 0 && admits(0))) lenders.push_back(account.lender);
-  }
-  return lenders;
+std::optional<Peer> Budget::draw_among(const std::function<bool(const Peer&)>& suits) {
+  return draw_by([&](const Account& at) { return suits(at.lender) ? at.room : 0; });
 }
 
 std::optional<Peer> Budget::draw_to_ask(Age age) {
   if (!admits(age)) return std::nullopt;
-  return draw_by([this](const Account& account) { return obtainable(account); });
+  return draw_by(
+      [this](const Account& account) { return obtainable(account) * nearness(account); });
 }
 
 void Budget::granted(const Peer& lender, size_t pages) {
@@ -226,6 +265,8 @@ void Budget::silent(const Peer& lender) {
 
 bool Budget::scarce() const { return free_pages() < kScarce * real(totals_.pool); }
 
+double Budget::free_part() const { return free_pages() / std::max(real(totals_.pool), 1.0); }
+
 bool Budget::frees_duplicates() const {
   return free_pages() + real(totals_.unused) < kScarce * real(totals_.pool);
 }
@@ -245,6 +286,13 @@ Budget::Account* Budget::open(const Peer& lender, double share) {
   if (account == nullptr) {
     if (accounts_.size() == kMaxAccounts) return nullptr;
     account = &accounts_.emplace_back(Account{.lender = lender});
+    account->in_rack = rack_of(lender) == rack_of(context_.self);
+    account->far = far_until_.contains(lender);
+  }
+  // A rack's nodes together count on half of the room in it.
+  if (account->in_rack) {
+    account->regular = true;
+    share = std::max(share, share_ * totals_.nodes / real(2 * (own_rack_.size() + 1)));
   }
   account->share = std::min(share, kMaxShare);
   return account;

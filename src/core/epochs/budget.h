@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "core/base/context.h"
 #include "core/epochs/demand.h"
 #include "core/epochs/messages.h"
@@ -15,6 +17,9 @@ namespace pagelend {
 ///
 /// Each plan samples other lenders. So that a node's pages do not spread over the whole cluster,
 /// it keeps some as regulars for as long as it deals with them, and draws among those first.
+///
+/// Near lenders weigh more in a draw. A sample has few of a node's own rack, so it asks those for
+/// their room itself.
 class Budget final : public Placement {
  public:
   Budget(Context& context, Duration epoch, size_t node_pages, const Roster& roster);
@@ -22,6 +27,7 @@ class Budget final : public Placement {
   /// This node's demand for its report. It sets the node's share in the next plan.
   AgeHistogram report();
   void adopt(const Plan& plan);
+  void set_racks(Racks racks);
   /// A lender has room that the plan does not know of.
   void offered(const Peer& lender, size_t room);
 
@@ -33,7 +39,10 @@ class Budget final : public Placement {
   void heard(const Peer& lender, size_t room, size_t refused) override;
   void freed(const Peer& lender, size_t pages) override;
   void silent(const Peer& lender) override;
-  std::vector<Peer> drawable() const override;
+  std::optional<Peer> draw_among(const std::function<bool(const Peer&)>& suits) override;
+  void set_far(const Peer& lender, bool far) override;
+  Racks::Rack rack_of(const Peer& node) const override { return racks_.of(node.address); }
+  double free_part() const override;
   bool scarce() const override;
   bool frees_duplicates() const override;
   bool full() const override;
@@ -63,6 +72,8 @@ class Budget final : public Placement {
     /// Whether it has said since the plan that it has room.
     bool heard = false;
     bool regular = false;
+    bool in_rack = false;
+    bool far = false;
     /// How many lenders like it it stood for in the sample.
     double stands_for = 1;
 
@@ -71,6 +82,9 @@ class Budget final : public Placement {
 
   /// Leaves what outlasts a plan: regulars and earned places.
   void carry_over();
+  void ask_rack();
+  /// How much the chances of this lender count.
+  static size_t nearness(const Account& account);
   Account* find(const Peer& lender);
   Account* open(const Peer& lender, double share);
 
@@ -110,6 +124,10 @@ class Budget final : public Placement {
 
   std::vector<Account> accounts_;
   std::vector<Peer> silent_;
+  std::map<Peer, Time> far_until_;
+  Racks racks_;
+  std::vector<Address> own_rack_;
+  bool rack_asked_ = false;
 };
 
 }  // namespace pagelend

@@ -22,6 +22,7 @@ Epochs::Epochs(Context& context, Memory& memory, ResidentSet& resident, Lender& 
                  }),
       rounds_(context, link_, pace_, roster_, std::move(options.seeds), *this),
       renew_(context.timers, [this] { renew(); }) {
+  set_racks(options.racks);
   lender.find_members_by([this](const Address& address) { return roster_.find(address); });
 }
 

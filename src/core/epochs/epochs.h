@@ -18,6 +18,7 @@ struct EpochOptions {
   /// If not, the node is a member but neither hosts nor places pages.
   bool lend = true;
   unsigned link_gbps = 10;
+  Racks racks;
 };
 
 struct EpochCounters : RoundCounters {
@@ -53,6 +54,7 @@ class Epochs final : private Rounds::Listener {
   void on_members_changed(Roster::Listener listener) { roster_.on_change(std::move(listener)); }
   /// Replaces those of the options.
   void set_seeds(std::vector<Address> seeds) { rounds_.set_seeds(std::move(seeds)); }
+  void set_racks(Racks racks) { budget_.set_racks(std::move(racks)); }
 
   /// Own demand is about to grow by this many pages. They are not offered for that long.
   void expect_demand(size_t pages, Duration within) { offer_.expect_demand(pages, within); }

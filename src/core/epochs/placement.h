@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "core/base/ages.h"
 #include "core/base/types.h"
 #include "core/epochs/admission.h"
 #include "core/epochs/needs.h"
+#include "core/epochs/racks.h"
 
 namespace pagelend {
 
@@ -21,8 +23,13 @@ class Placement {
 
   /// Draws a lender for up to `pages` neighbours. None means that they stay on disk only.
   virtual std::optional<Peer> draw(size_t pages, Age age) = 0;
-  /// The lenders that `draw` could give for one page of age 0.
-  virtual std::vector<Peer> drawable() const { return {}; }
+  /// Draws one of those lenders by its room alone, however near it is.
+  virtual std::optional<Peer> draw_among(const std::function<bool(const Peer&)>& suits) = 0;
+  /// Whether its round trips are far longer than others'. The verdict lapses unless it is repeated.
+  virtual void set_far(const Peer& /*lender*/, bool /*far*/) {}
+  virtual Racks::Rack rack_of(const Peer& node) const { return Hash()(node.address); }
+  /// About what part of all lent memory is free.
+  virtual double free_part() const { return 1; }
 
   /// Spends budget on one page for a lender that was drawn for it or its neighbours. False if that
   /// lender should get no more.

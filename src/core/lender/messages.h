@@ -208,6 +208,17 @@ struct LeaseRenewed {
   static auto fields(auto& self) { return std::tie(self.set, self.pages, self.inventory); }
 };
 
+/// From an owner to a lender that is far away. It holds for a tenth of a second.
+struct PassOn {
+  static constexpr uint8_t kType = 23;
+  static constexpr bool kIsReply = false;
+  static constexpr size_t kMaxLenders = 8;
+
+  SetId set;
+  std::vector<Peer> to;
+  static auto fields(auto& self) { return std::tie(self.set, self.to); }
+};
+
 /// To their owner, from either lender: these pages have changed hands.
 struct MovedPages {
   static constexpr uint8_t kType = 11;

@@ -5,12 +5,23 @@ namespace {
 
 /// Faults are served in between.
 constexpr size_t kMaxDroppedInTurn = 256;
+constexpr Duration kRequestHolds = 100ms;
+constexpr size_t kRunsListedAtOnce = 256;
 
 }  // namespace
 
 Passer::Passer(Borrowing& borrowing, Lender& lender)
     : borrowing_(borrowing), lender_(lender), pages_(lender.pages()) {
   lender.set_exit(this);
+  borrowing.context.router.on<PassOn>([this](const Peer& from, PassOn& order, Bytes) {
+    const Peer* owner = lender_.owner_of(order.set);
+    std::erase(order.to, borrowing_.context.self);
+    if (owner == nullptr || owner->address != from.address || order.to.empty()) return;
+    Request& request = requests_[order.set];
+    request.to = std::move(order.to);
+    request.until = borrowing_.context.now() + kRequestHolds;
+    borrowing_.pushes.wake(*this);
+  });
 }
 
 Passer::~Passer() {
@@ -47,6 +58,21 @@ void Passer::begin_oldest() {
   questions_.start_over();
 }
 
+void Passer::begin_asked() {
+  for (; !requests_.empty(); requests_.erase(requests_.begin())) {
+    auto& [set, request] = *requests_.begin();
+    if (request.until < borrowing_.context.now()) continue;
+    if (request.runs.empty()) request.runs = pages_.runs(set, kRunsListedAtOnce);
+    while (!request.runs.empty()) {
+      const uint32_t run = request.runs.back().run;
+      request.runs.pop_back();
+      if (moves_.contains({set, run}) || pages_.mask(set, run) == 0) continue;
+      const uint64_t extent = run * kRunPages / borrowing_.memory.tuning().extent;
+      return begin({set, run}, pages_.mask(set, run), request.to[mix(extent) % request.to.size()]);
+    }
+  }
+}
+
 std::optional<Peer> Passer::choose_lender(const HostedPages::Key& key, size_t pages, Age age) {
   Placement& placement = borrowing_.placement;
   const Peer* owner = lender_.owner_of(key.set);
@@ -79,6 +105,7 @@ void Passer::begin(const RunName& run, uint32_t pages, const Peer& to) {
 
 bool Passer::push_some() {
   if (sending_ == moves_.end()) begin_oldest();
+  if (sending_ == moves_.end()) begin_asked();
   if (sending_ == moves_.end()) return false;
   const auto& [set, run] = sending_->first;
   Move& move = sending_->second;
@@ -128,6 +155,7 @@ void Passer::finish_if_answered(Moves::iterator move) {
     } else {
       pages_.redate(set, {run, bit_of(index)}, done.mapped().ages.at(index % kRunPages));
       last_extent_.reset();
+      requests_.erase(set);
     }
   }
   if (lender_.owner_of(set) == nullptr && moved.pages != done.mapped().pages) moved.pages = 0;

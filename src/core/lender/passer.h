@@ -35,6 +35,7 @@ class Passer final : Lender::Exit, PushClient::Pusher {
 
   /// These set `sending_` if they find pages and a place for them.
   void begin_oldest();
+  void begin_asked();
   void begin(const RunName& run, uint32_t pages, const Peer& to);
   std::optional<Peer> choose_lender(const HostedPages::Key& key, size_t pages, Age age);
   void finish_if_answered(Moves::iterator move);
@@ -47,6 +48,13 @@ class Passer final : Lender::Exit, PushClient::Pusher {
   /// As last told, less what has left since.
   size_t wanted_ = 0;
   size_t needed_ = 0;
+  /// What owners have asked for, and some runs of each set that are yet to go.
+  struct Request {
+    std::vector<Peer> to;
+    Time until;
+    std::vector<RunMask> runs;
+  };
+  std::map<SetId, Request> requests_;
   Moves moves_;
   size_t moving_ = 0;
   Moves::iterator sending_ = moves_.end();

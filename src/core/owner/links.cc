@@ -87,10 +87,20 @@ Duration Links::timed(const Peer& peer, Duration round_trip) {
   Link& link = links_[peer];
   if (link.shortest == Duration::max()) link.smoothed = round_trip;
   link.shortest = std::min(link.shortest, round_trip);
+  link.quickest_lately = std::min(link.quickest_lately, round_trip);
   link.deviation += (std::chrono::abs(round_trip - link.smoothed) - link.deviation) / 4;
   link.smoothed += (round_trip - link.smoothed) / 8;
   round_trip > kMinInterval ? late(peer) : void(link.late_in_row = 0);
   return round_trip - link.shortest;
+}
+
+std::vector<std::pair<Peer, Duration>> Links::take_quickest() {
+  std::vector<std::pair<Peer, Duration>> timed;
+  for (auto link = links_.begin(); link != links_.end(); ++link) {
+    const Duration quickest = std::exchange(link.value().quickest_lately, Duration::max());
+    if (quickest != Duration::max()) timed.emplace_back(link->first, quickest);
+  }
+  return timed;
 }
 
 void Links::late(const Peer& peer) {

@@ -35,6 +35,9 @@ class Links {
   /// Records a round trip. Returns by how much it exceeds the shortest.
   Duration timed(const Peer& peer, Duration round_trip);
 
+  /// The shortest round trip of each peer that has been timed since the last call.
+  std::vector<std::pair<Peer, Duration>> take_quickest();
+
   /// A request has had no answer within `patience`.
   void late(const Peer& peer);
   /// It has answered a request that was repeated or given up.
@@ -62,6 +65,7 @@ class Links {
  private:
   struct Link {
     Duration shortest = Duration::max();
+    Duration quickest_lately = Duration::max();
     Duration smoothed{};
     Duration deviation{};
     Time last_asked;

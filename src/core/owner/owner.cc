@@ -16,6 +16,7 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
       epoch_(epoch),
       maintain_(context.timers, [this] {
         for (const auto& [id, set] : sets_) set->maintain();
+        if (lent_pages() > 0) distances_.watch();
         if (!sets_.empty()) maintain_.start_in(epoch_);
       }) {
   context.router.on<DroppedPages>([this](const Peer& from, const DroppedPages& notice, Bytes) {
@@ -68,6 +69,12 @@ std::unique_ptr<PrivateSet> Owner::open(Backing& backing) {
   const BootId& boot = borrowing_.context.self.boot;
   maintain_.no_later_than(borrowing_.context.now() + epoch_);
   return std::make_unique<OwnedSet>(*this, SetId{boot.high, boot.low + ++last_set_}, backing);
+}
+
+void Owner::move_away(const Peer& far, const std::vector<Peer>& nearer) {
+  for (const auto& [id, set] : sets_) {
+    if (set->claim_at(far).pages > 0) borrowing_.context.router.send(far, PassOn{id, nearer});
+  }
 }
 
 size_t Owner::lent_pages() const {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/owner/borrowing.h"
+#include "core/owner/distances.h"
 #include "core/owner/page_set.h"
 #include "core/owner/refill.h"
 #include "core/owner/victim_cache.h"
@@ -32,6 +33,8 @@ class Owner : public SetOpener {
  private:
   friend class OwnedSet;
 
+  void move_away(const Peer& far, const std::vector<Peer>& nearer);
+
   Borrowing borrowing_;
   Refill refill_;
   VictimCache victim_cache_;
@@ -41,6 +44,7 @@ class Owner : public SetOpener {
   uint64_t last_set_ = 0;
   /// A page's index and version are its nonce, so all sets take their eras from here.
   kept::Record<kept::Eras> eras_{0, {}};
+  Distances distances_{borrowing_, std::bind_front(&Owner::move_away, this)};
   Timer maintain_;
 };
 

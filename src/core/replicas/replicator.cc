@@ -22,7 +22,6 @@ constexpr Duration kBetweenReviews = 1s;
 /// A mirror that has lost replicas is filled anew, but no more often than this.
 constexpr Duration kShortestMirror = 5s;
 constexpr Duration kReleaseDelay = 100ms;
-constexpr int kMaxDraws = 8;
 
 }  // namespace
 
@@ -166,20 +165,19 @@ void Replicator::receive(const Peer& from, const MirrorState& state) {
   if (has_failed && context_.now() >= progress.started + kShortestMirror) end(place);
 }
 
-// A node that mirrors one lender twice fills up while others have room, so that is the last resort.
+// A mirror in the lender's rack is the last resort. A node that mirrors one lender more often than
+// others do fills up while they have room.
 void Replicator::start(size_t place) {
-  const auto is_new = [this](const Peer& peer) {
-    return std::ranges::count(mirrors_.all, peer, &Mirror::peer) == 0;
-  };
   std::optional<Peer> peer;
-  for (int draws = 0; draws < kMaxDraws; ++draws) {
-    peer = placement_.draw(1, 0);
-    if (!peer) return;
-    if (is_new(*peer)) break;
+  for (const bool in_rack : {false, true}) {
+    for (ptrdiff_t uses = 0; !peer && std::cmp_less(uses, Mirrors::kCount); ++uses) {
+      peer = placement_.draw_among([&](const Peer& other) {
+        return in_rack == (placement_.rack_of(other) == placement_.rack_of(context_.self)) &&
+               std::ranges::count(mirrors_.all, other, &Mirror::peer) == uses;
+      });
+    }
   }
-  for (const Peer& other : placement_.drawable()) {
-    if (!is_new(peer.value()) && is_new(other)) peer = other;
-  }
+  if (!peer) return;
   mirrors_.all.at(place) = {peer.value(), context_.random() | 1U};
   progress_.at(place) = {.started = context_.now()};
 }

@@ -26,4 +26,10 @@ std::vector<Address> seeds_for(size_t nodes) {
   return seeds;
 }
 
+Racks racks_for(size_t nodes, size_t rack_nodes) {
+  Racks::List list(nodes);
+  for (NodeIndex node = 0; node < nodes; ++node) list[node] = {address_of(node), node / rack_nodes};
+  return Racks(std::move(list));
+}
+
 }  // namespace pagelend::sim

@@ -34,5 +34,7 @@ struct Node {
 
 /// The addresses of the first few of this many nodes, as a site would list them.
 std::vector<Address> seeds_for(size_t nodes);
+/// Those nodes in racks of this size, in order.
+Racks racks_for(size_t nodes, size_t rack_nodes);
 
 }  // namespace pagelend::sim

@@ -6,11 +6,14 @@
 
 namespace pagelend::sim {
 
-Lockstep::Lockstep(uint64_t seed, size_t page_bytes, size_t threads)
-    : threads_(std::clamp<size_t>(threads, 1, kParts)) {
+Lockstep::Lockstep(uint64_t seed, size_t page_bytes, size_t threads,
+                   const NetworkConditions& network)
+    : threads_(std::clamp<size_t>(threads, 1, kParts)),
+      together_(std::max(network.rack_nodes, 2U)) {
   for (size_t index = 0; index < kParts; ++index) {
     Part& part = parts_.emplace_back(mix(seed) + index, page_bytes);
-    part.world.network.divert = [&part, index](const Packet& packet, Duration arrival) {
+    part.world.network.conditions = network;
+    part.world.network.divert = [this, &part, index](const Packet& packet, Duration arrival) {
       const size_t to = part_of(node_of(packet.to.address));
       if (to == index) return false;
       Mailbox& box = part.sent.at(part.filling).at(to);

@@ -11,7 +11,7 @@ namespace pagelend::sim {
 /// not on the number of threads. Only packets may pass between nodes, and the network is never cut.
 class Lockstep {
  public:
-  Lockstep(uint64_t seed, size_t page_bytes, size_t threads);
+  Lockstep(uint64_t seed, size_t page_bytes, size_t threads, const NetworkConditions& network = {});
 
   /// Where the node must live.
   World& world_of(NodeIndex node) { return parts_[part_of(node)].world; }
@@ -38,11 +38,12 @@ class Lockstep {
     size_t filling = 0;
   };
 
-  /// Neighbours often have different work, so each part gets them in pairs.
-  static size_t part_of(NodeIndex node) { return node / 2 % kParts; }
+  /// Neighbours often have different work, so each part gets them in pairs, or whole racks.
+  size_t part_of(NodeIndex node) const { return node / together_ % kParts; }
   void step(size_t index, Duration end);
 
   size_t threads_;
+  size_t together_;
   std::deque<Part> parts_;
 };
 

@@ -34,7 +34,7 @@ void Network::send(const Peer& from, const Peer& to, const Outgoing& message) {
   PL_CHECK(pages <= kMaxPagesInMessage);
   packet.wire_bytes = kFramingBytes + packet.header.size() + pages * (kPageBytes + kTagBytes);
 
-  const auto wait = occupy(port(node_of(from.address)).out, packet);
+  const auto wait = pass(node_of(from.address), &Port::out, packet);
   if (!wait || (filter && !filter(packet)) || chance(random_, conditions.loss)) {
     free_packets_.push_back(index);
     return;
@@ -88,10 +88,10 @@ Network::PacketIndex Network::allocate() {
 }
 
 // How long the packet waits for those ahead of it, or nothing if the queue is full.
-std::optional<Duration> Network::occupy(Link& link, const Packet& packet) const {
+std::optional<Duration> Network::occupy(Link& link, const Packet& packet,
+                                        double bits_a_second) const {
   const auto time_for = [&](size_t bytes) {
-    return Duration(
-        static_cast<int64_t>(static_cast<double>(bytes) * 8e9 / conditions.bits_a_second));
+    return Duration(static_cast<int64_t>(static_cast<double>(bytes) * 8e9 / bits_a_second));
   };
   const Duration wait = std::max(link.free_at - scheduler_.now(), Duration{});
   if (wait > time_for(conditions.queue_bytes)) {
@@ -104,6 +104,17 @@ std::optional<Duration> Network::occupy(Link& link, const Packet& packet) const 
   link.counters.control_messages += is_control(packet) ? 1 : 0;
   link.counters.longest_wait = std::max(link.counters.longest_wait, wait);
   return wait;
+}
+
+std::optional<Duration> Network::pass(NodeIndex node, Link Port::* way, const Packet& packet) {
+  const auto wait = occupy(port(node).*way, packet, conditions.bits_a_second);
+  const NodeIndex size = conditions.rack_nodes;
+  if (!wait || size == 0 ||
+      node_of(packet.from.address) / size == node_of(packet.to.address) / size)
+    return wait;
+  const auto at_uplink =
+      occupy(uplinks_[node / size].*way, packet, conditions.uplink_bits_a_second);
+  return at_uplink ? std::max(wait, at_uplink) : std::nullopt;
 }
 
 void Network::launch(PacketIndex index, Duration delay) {
@@ -121,7 +132,7 @@ void Network::arrive(PacketIndex index) {
   const Packet& packet = packets_[index];
   const NodeIndex to = node_of(packet.to.address);
   const auto wait =
-      connected(node_of(packet.from.address), to) ? occupy(port(to).in, packet) : std::nullopt;
+      connected(node_of(packet.from.address), to) ? pass(to, &Port::in, packet) : std::nullopt;
   if (!wait) {
     free_packets_.push_back(index);
   } else if (*wait == 0ns) {

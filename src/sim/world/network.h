@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -45,6 +46,9 @@ struct NetworkConditions {
   Duration jitter{};
   /// Of each node's link, each way.
   double bits_a_second = 10e9;
+  /// So many neighbours share an uplink of this speed, each way. Zero stands for one switch.
+  NodeIndex rack_nodes = 0;
+  double uplink_bits_a_second = 0;
   /// What may wait for a link. More is dropped.
   size_t queue_bytes = size_t{4} << 20U;
 
@@ -67,7 +71,8 @@ struct LinkCounters {
   Duration longest_wait{};
 };
 
-/// Datagrams between machines: a switch with one full-duplex link a node. Every failure is silent.
+/// Datagrams between machines: one full-duplex link for each node and rack. Every failure is
+/// silent.
 class Network {
  public:
   using Receive = std::function<void(NodeIndex node, const Packet&)>;
@@ -114,7 +119,8 @@ class Network {
 
   Port& port(NodeIndex node);
   PacketIndex allocate();
-  std::optional<Duration> occupy(Link& link, const Packet& packet) const;
+  std::optional<Duration> occupy(Link& link, const Packet& packet, double bits_a_second) const;
+  std::optional<Duration> pass(NodeIndex node, Link Port::* way, const Packet& packet);
   void launch(PacketIndex index, Duration delay);
   void arrive(PacketIndex index);
   void deliver(PacketIndex index);
@@ -124,6 +130,7 @@ class Network {
   size_t page_bytes_;
   Receive receive_;
   std::deque<Port> ports_;
+  std::map<NodeIndex, Port> uplinks_;
   std::set<std::pair<NodeIndex, NodeIndex>> cuts_;
   uint32_t sides_ = 0;
   std::deque<Packet> packets_;

@@ -53,6 +53,37 @@ TEST(ConfigFile, ReadsEverySetting) {
   EXPECT_EQ(config.key_file, "/etc/x");
 }
 
+std::vector<int> racks_in(const std::string& text) {
+  std::vector<int> racks;
+  for (const Host& host : read(text).hosts)
+    racks.push_back(static_cast<int>(host.rack.value_or(-1)));
+  return racks;
+}
+
+TEST(ConfigFile, RacksAreListed) {
+  EXPECT_THAT(racks_in("racks = ['n[1-2],other', 'n3,n4']\nhosts = 'n[1-3],n4.site:9000,n5'"),
+              ElementsAre(0, 0, 1, 1, -1));
+  EXPECT_THAT([] { read("hosts = 'n1'\nracks = ['m1']"); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr(":2: racks: no rack has any")));
+}
+
+TEST(ConfigFile, RacksComeFromSlurmsTopology) {
+  const TemporaryFolder folder;
+  const auto setting = [&](const std::string& topology) {
+    return "hosts = 'n[1-6]'\nracks = '" + folder.write("topology.conf", topology).native() + "'";
+  };
+  EXPECT_THAT(racks_in(setting("# SwitchName=old Nodes=n[1-6]\r\n"
+                               "SwitchName=top Switches=nodes,s2\r\n"
+                               "SwitchName=nodes Nodes=n[1,3] LinkSpeed=100 # Nodes=n6\r\n\n"
+                               "switchname=s2\tnodes = \"n2,\\\nn3,n4\"\n"
+                               "BlockName=b NODES=n5")),
+              ElementsAre(0, 1, 0, 1, 2, -1));
+  EXPECT_THAT([&] { read(setting("- topology: tree")); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("has no line like")));
+  EXPECT_THAT([] { read("hosts = 'n1'\nracks = '/no/topology.conf'"); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("racks: cannot read /no/")));
+}
+
 TEST(ConfigFile, OnlyANodeNeedsTheSealersAccount) {
   const TemporaryFolder folder;
   const auto file = folder.write("site.toml", "hosts = 'a'\nsealer = 'no-such-account'\nport = 9");

@@ -27,10 +27,11 @@ class InTurn : public Placement {
     while (unusable_.contains(lenders[++turn_ % lenders.size()])) continue;
     return lenders[turn_ % lenders.size()];
   }
-  std::vector<Peer> drawable() const override {
-    std::vector<Peer> usable = lenders;
-    std::erase_if(usable, [this](const Peer& lender) { return unusable_.contains(lender); });
-    return usable;
+  std::optional<Peer> draw_among(const std::function<bool(const Peer&)>& suits) override {
+    for (size_t draws = 0; draws < lenders.size(); ++draws) {
+      if (const auto lender = draw(1, 0); lender && suits(*lender)) return lender;
+    }
+    return std::nullopt;
   }
   bool spend(const Peer& lender, Age /*age*/) override { return !unusable_.contains(lender); }
   void heard(const Peer& lender, size_t room, size_t /*refused*/) override {

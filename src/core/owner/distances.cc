@@ -1,0 +1,42 @@
+#include "core/owner/distances.h"
+
+namespace pagelend {
+namespace {
+
+constexpr Duration kBetweenReviews = 50ms;
+/// A queue or a busy core lets some answer through quickly in so many reviews. Distance does not.
+constexpr int kReviewsToFar = 4;
+/// On top of twice the nearest lender's round trip.
+constexpr Duration kFurtherBy = 500us;
+
+}  // namespace
+
+void Distances::watch() { review_.no_later_than(borrowing_.context.now() + kBetweenReviews); }
+
+void Distances::review() {
+  const auto timed = borrowing_.links.take_quickest();
+  Placement& placement = borrowing_.placement;
+  Duration nearest = Duration::max();
+  for (const auto& [lender, round_trip] : timed) nearest = std::min(nearest, round_trip);
+  std::vector<Peer> far;
+  for (const auto& [lender, round_trip] : timed) {
+    if (round_trip <= 2 * nearest + kFurtherBy) {
+      far_for_.erase(lender);
+      placement.set_far(lender, false);
+    } else if (++far_for_[lender] >= kReviewsToFar) {
+      placement.set_far(lender, true);
+      far.push_back(lender);
+    }
+  }
+  timed.empty() ? far_for_.clear() : watch();
+  if (far.empty() || placement.scarce()) return;
+  const auto is_near = [this](const Peer& lender) { return !far_for_.contains(lender); };
+  std::vector<Peer> nearer;
+  for (size_t draws = 0; draws < PassOn::kMaxLenders; ++draws) {
+    if (const auto lender = placement.draw_among(is_near)) nearer.push_back(*lender);
+  }
+  if (nearer.empty()) return;
+  for (const Peer& lender : far) move_away_(lender, nearer);
+}
+
+}  // namespace pagelend

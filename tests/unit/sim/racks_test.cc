@@ -1,0 +1,54 @@
+#include "site.h"
+
+namespace pagelend::sim {
+namespace {
+
+using InRacks = Site;
+
+TEST_P(InRacks, PagesStayInTheirRackThoughTheSampleHasFewOfItsLenders) {
+  start(200, 1, 2 * kNodePages, {.racks = racks_for(200, 10)});
+  size_t near = 0;
+  for (NodeIndex node = 1; node < 10; ++node) {
+    EXPECT_GT(hosted(node), 0);
+    near += hosted(node);
+  }
+  EXPECT_GT(near, nodes[0]->cache.owner.lent_pages() * 8 / 10);
+}
+
+TEST_P(InRacks, ARackOfOwnersDoesNotOverrunItsOnlyLender) {
+  start(48, 11, 3 * kNodePages / 2, {.racks = racks_for(48, 12)});
+  EXPECT_GT(hosted(11), kNodePages * 8 / 10);
+  EXPECT_LT(total(&OwnerCounters::refused), total(&OwnerCounters::pushed) / 1000);
+  EXPECT_EQ(total(&OwnerCounters::not_placed), 0);
+  EXPECT_EQ(world.network.received(11).overruns, 0);
+}
+
+TEST_P(InRacks, PagesLeaveLendersThatAreFarAway) {
+  start(11, 1, 3 * kNodePages);
+  const double usual = speed();
+  const uint64_t read = total(&OwnerCounters::fetched_disk);
+  world.network.filter = [&](const Packet& packet) {
+    if (node_of(packet.to.address) < 9) return true;
+    world.network.admit(packet, world.now() + 2ms);
+    return false;
+  };
+  speed();
+  EXPECT_GT(speed(), 0.95 * usual);
+  EXPECT_GT(total(&OwnerCounters::moved), kNodePages / 4);
+  EXPECT_EQ(total(&OwnerCounters::fetched_disk), read);
+}
+
+TEST_P(InRacks, SecondCopiesOutliveARack) {
+  start(12, 1, 5 * kNodePages, {.racks = racks_for(12, 3)});
+  const uint64_t read = total(&OwnerCounters::fetched_disk);
+  const size_t lost = hosted(9) + hosted(10) + hosted(11);
+  ASSERT_GT(lost, kNodePages / 4);
+  for (; nodes.size() > 9; nodes.pop_back()) nodes.back()->host.cut_off();
+  world.run_for(5s);
+  EXPECT_LT(total(&OwnerCounters::fetched_disk) - read, lost / 50);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, InRacks, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace pagelend::sim
