@@ -39,8 +39,9 @@ void assign_racks(const std::vector<std::string>& racks, std::vector<Host>& host
     for (const std::string& name : expand_host_list(racks[rack])) rack_of.emplace(name, rack);
   }
   for (Host& host : hosts) {
-    for (const char* end : {".:", ":", ""}) {
-      const auto found = rack_of.find(host.name.substr(0, host.name.find_first_of(end)));
+    for (size_t end = 0; end != std::string::npos;) {
+      end = host.name.find_first_of("-.:", end + 1);
+      const auto found = rack_of.find(host.name.substr(0, end));
       if (found != rack_of.end()) host.rack = found->second;
     }
   }

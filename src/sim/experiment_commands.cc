@@ -89,7 +89,11 @@ void add_rack(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("rack", "Lose a rack under load, and print the result as JSON");
   add_cluster_options(command, options->nodes, options->node_pages, options->epoch, options->seed);
-  command.add_option("--rack", options->rack, "How many nodes die");
+  command.add_option("--rack", options->rack, "The nodes in each")->check(CLI::Range(1, 20'000));
+  command.add_flag("--fast", options->fast, "A fast site, with jobs of 2.5 times a node");
+  command.add_option("--job-threads", options->job_threads)->check(CLI::Range(1, 64));
+  command.add_flag("--reclaim", options->reclaim, "Start jobs on a third of the lenders instead");
+  command.add_flag("!--no-lend", options->lend, "Page to the disk");
   command.add_option("--threads", options->threads, "Up to 16 are used. The result is the same");
   add_duration<std::chrono::seconds>(command, "--before", options->before,
                                      "Seconds before the loss");

@@ -20,7 +20,9 @@ using AllMessages =
                Poll, Working, Report, Plan, AskPlan, AskRoster, RosterPart, Hello, Join, Announce,
                AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun, StillLoading, Noted,
                PinnedSets, PinnedSetShrank, Vacancy, FetchLines, FetchedLines, Mirrors,
-               PushReplicas, MirrorState, ReleaseReplicas, EndMirror, LeaseLapsed, OrphanReplicas>;
+               PushReplicas, MirrorState, ReleaseReplicas, EndMirror, LeaseLapsed, OrphanReplicas,
+               FoldPages, WithdrawnPages, WithdrawReplicas, LostReplicas, AdoptReplicas,
+               AdoptedReplicas>;
 
 constexpr size_t kBytes = 32;
 constexpr size_t kNodes = 4;

@@ -17,6 +17,9 @@ constexpr double kEqualPart = 1.0 / 8;
 constexpr size_t kEarnedKept = 16;
 /// Memory is scarce when less than this part of the pool is free.
 constexpr double kScarce = 1.0 / 4;
+/// Where there are lenders enough for stripes, duplicates leave this part for those.
+constexpr double kLeftForStripes = 0.3;
+constexpr uint32_t kLendersForStripes = 4;
 /// After a plan, all nodes' refills together count on this much of a lender's scarce memory.
 constexpr double kBurstPages = 256;
 constexpr double kPagesASecond = 75'000;
@@ -31,6 +34,14 @@ constexpr size_t kNearer = 32;
 constexpr Duration kFarFor = 60s;
 
 double real(uint64_t pages) { return static_cast<double>(pages); }
+
+/// The fewer of a rack's nodes lend, the more owners each would draw, and the less it may weigh.
+size_t most_nearness(const auto& accounts, size_t rack_nodes) {
+  if (rack_nodes == 0) return kNearer;
+  const auto lenders = static_cast<size_t>(
+      std::ranges::count_if(accounts, [](const auto& at) { return at.in_rack && !at.closed; }));
+  return kNearer * std::max<size_t>(kNearer * lenders / std::min(rack_nodes, kAskedInRack), 1);
+}
 
 }  // namespace
 
@@ -149,12 +160,13 @@ bool Budget::would_place(Age age) {
 std::optional<Peer> Budget::draw(size_t pages, Age age) {
   if (!accounts_.empty()) ask_rack();
   pages = std::max<size_t>(pages, 1);
+  const size_t most = most_nearness(accounts_, own_rack_.size());
   const bool admitted = admits(age);
   for (const auto& [least, with_credit] :
        {std::pair{pages, false}, {pages, admitted}, {1, false}, {1, admitted}}) {
     const auto chances = [&, least = least, with_credit = with_credit](const Account& account) {
       const size_t budget = assured(account) + (with_credit ? due(account) : 0);
-      return budget >= least ? budget * nearness(account) : 0;
+      return budget >= least ? budget * std::min(nearness(account), most) : 0;
     };
     const auto of_regulars = [&](const Account& at) { return at.regular ? chances(at) : 0; };
     if (const auto lender = draw_by(of_regulars)) return lender;
@@ -170,8 +182,8 @@ std::optional<Peer> Budget::draw_among(const std::function<bool(const Peer&)>& s
 
 std::optional<Peer> Budget::draw_to_ask(Age age) {
   if (!admits(age)) return std::nullopt;
-  return draw_by(
-      [this](const Account& account) { return obtainable(account) * nearness(account); });
+  const size_t most = most_nearness(accounts_, own_rack_.size());
+  return draw_by([&](const Account& at) { return obtainable(at) * std::min(nearness(at), most); });
 }
 
 void Budget::granted(const Peer& lender, size_t pages) {
@@ -268,7 +280,9 @@ bool Budget::scarce() const { return free_pages() < kScarce * real(totals_.pool)
 double Budget::free_part() const { return free_pages() / std::max(real(totals_.pool), 1.0); }
 
 bool Budget::frees_duplicates() const {
-  return free_pages() + real(totals_.unused) < kScarce * real(totals_.pool);
+  const double least = totals_.lenders >= kLendersForStripes ? kLeftForStripes : kScarce;
+  // Unused pages are room only once a plan lets them give way.
+  return free_pages() + real(totals_.stale > 0 ? totals_.unused : 0) < least * real(totals_.pool);
 }
 
 bool Budget::full() const {

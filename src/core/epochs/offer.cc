@@ -112,14 +112,16 @@ void Offer::reopen() {
 size_t Offer::lead() const { return std::min<size_t>(memory_.limit() / kLeastSpare, 2048); }
 
 // Guests that start to leave with twice their size to spare escape a job that grows at three times
-// the link's speed. But the forecast overshoots, so none is dropped until own demand is close.
+// the link's speed. But the forecast overshoots. So a job is expected to double at most, and no
+// guest is dropped until it is close.
 Offer::InTheWay Offer::in_the_way() const {
   const size_t hosted = memory_.hosted();
   const size_t room = memory_.room_to_host();
   const size_t needed = std::max({draining_ ? hosted : 0, less(hosted, limit_.value_or(hosted)),
                                   less(std::min(held_back(), lead()), room)});
   const size_t coming =
-      std::max(forecast_.promised(), shortage_ ? 0 : std::min(forecast_.imminent(), 2 * hosted));
+      std::max(forecast_.promised(),
+               shortage_ ? 0 : std::min({forecast_.imminent(), memory_.own(), 2 * hosted}));
   const size_t wanted = std::max({needed, less(coming, room + lender_.lapsed()),
                                   less(hosted - lender_.lapsed(), coming_cap())});
   return {std::min(wanted, hosted), std::min(needed, hosted)};

@@ -30,7 +30,8 @@ void relieve(Plan& plan, const Summary& cluster, Duration epoch) {
   plan.admitted = choose_admitted(cluster.starved, cluster.free + held.at_least(stale_from),
                                   cluster.oldest_running);
   // Or jobs would have to lose pages to their disks again and again, to show that they need room.
-  if (plan.totals.shortage) {
+  // That begins well before a shortage, since owners who count on them let free memory run out.
+  if (plan.totals.shortage || plan.totals.free < plan.totals.pool / 3 + plan.totals.demand) {
     const uint64_t wanted = plan.totals.demand + 2 * plan.totals.pool / kStillFree;
     stale_from = std::min(stale_from, choose_unused(held, fetched, wanted, epoch));
   }

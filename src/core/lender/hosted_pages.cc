@@ -18,6 +18,7 @@ void HostedPages::put(const Key& key, Bytes encrypted, Age age) {
   PL_CHECK(encrypted.size() == memory_.encrypted_page_bytes() ||
            encrypted.size() == memory_.hosted_page_bytes());
   const std::optional<Arena::Cell> old = find(key);
+  if (old && changed) changed(key, false);
   const Arena::Cell cell = old ? *old : add(key);
   old ? requeue(cell, age) : queues_.add(cell, age, timers_.now());
   arena_.write(cell, encrypted, encrypted.subspan(memory_.encrypted_page_bytes()));
@@ -43,6 +44,11 @@ std::optional<HostedPages::Encrypted> HostedPages::line(const SetId& set, LineNa
 std::array<Bytes, 3> HostedPages::as_stored(const Key& key) const {
   const Arena::Cell cell = find(key).value();
   return {arena_.bytes(cell), pages_[cell].tag, arena_.line_tags(cell)};
+}
+
+void HostedPages::copy(const Key& key, std::vector<std::byte>& page) const {
+  page.clear();
+  for (const Bytes piece : as_stored(key)) page.insert(page.end(), piece.begin(), piece.end());
 }
 
 void HostedPages::redate(const SetId& set, RunMask pages, Age age) {

@@ -30,7 +30,7 @@ class HostedPages {
 
   HostedPages(Timers& timers, Memory& memory, Kind kind = Kind::hosted);
 
-  /// A page has been stored, or else erased. It must not use these pages.
+  /// A page has been stored, or else is about to be erased or replaced. It must change no page.
   std::function<void(const Key&, bool stored)> changed;
 
   /// Replaces any page of that name. Without the tags of its lines, only the whole page is of use.
@@ -41,6 +41,8 @@ class HostedPages {
   std::optional<Encrypted> line(const SetId& set, LineName name) const;
   /// A page that is here, in the form that `put` takes. This does not count as a use either.
   std::array<Bytes, 3> as_stored(const Key& key) const;
+  /// The same, in one piece.
+  void copy(const Key& key, std::vector<std::byte>& page) const;
   /// Those that are here count as having been unused for that long.
   void redate(const SetId& set, RunMask pages, Age age);
   Age age(const Key& key) const { return queues_.age(find(key).value(), timers_.now()); }

@@ -15,6 +15,7 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
   router.on<PushPages>(
       [this](const Peer& from, auto& push, Bytes pages) { host(from, push, pages); });
   router.on<ReleasePages>([this](const Peer& from, auto& pages, Bytes) { release(from, pages); });
+  router.on<AdoptReplicas>([this](const Peer& from, auto& ask, Bytes) { adopt(from, ask); });
   router.on<AskRoom>([this](const Peer& from, auto& ask, Bytes) { grant(from, ask); });
   router.on<Probe>([this](const Peer& from, Probe&, Bytes) {
     context_.router.send(from, Probed{room_to_tell()});
@@ -28,9 +29,10 @@ void Lender::give_way() {
 }
 
 void Lender::drop_oldest() {
+  uint64_t& counter = memory_.surplus_hosted() > 0 ? counters_.reclaimed : counters_.returned;
   const size_t before = pages_.size();
   if (const auto oldest = pages_.oldest()) drop(oldest->first);
-  counters_.reclaimed += before - pages_.size();
+  counter += before - pages_.size();
 }
 
 void Lender::shed(size_t pages, size_t doomed) {
@@ -97,6 +99,8 @@ LenderCounters Lender::counters() const {
 
 void Lender::serve(const Peer& from, const FetchPages& fetch) {
   if (fetch.pages.size() > FetchPages::kMaxPages) return;
+  const auto later = [&] { return [this, from, fetch] { serve(from, fetch); }; };
+  if (replicas_.defers(fetch.set, fetch.pages, &FetchPages::Page::index, later)) return;
   const bool leased = leases_.owner_of(fetch.set) != nullptr;
   if (leased && !leases_.extend(fetch.set, from)) return;
   HostedPages& store = store_for(from, fetch.set);
@@ -132,6 +136,8 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
 
 void Lender::serve(const Peer& from, const FetchLines& fetch) {
   if (fetch.lines.size() > FetchLines::kMaxLines) return;
+  const auto later = [&] { return [this, from, fetch] { serve(from, fetch); }; };
+  if (replicas_.defers(fetch.set, fetch.lines, &LineName::page, later)) return;
   const bool leased = leases_.owner_of(fetch.set) != nullptr;
   if (leased && !leases_.extend(fetch.set, from)) return;
   const LineServer::Answer answer = lines_.answer(store_for(from, fetch.set), fetch);
@@ -170,6 +176,33 @@ void Lender::host(const Peer& from, const PushPages& push, Bytes payload) {
   // A notice of a page's earlier life must not arrive after the news of this one.
   notices_.flush(owner, push.set);
   context_.router.send(from, PushedPages{push.ticket, room_to_tell(), accepted});
+}
+
+void Lender::adopt(const Peer& owner, const AdoptReplicas& request) {
+  const SetId name = Mirror{.id = request.mirror}.name_of(request.set);
+  const auto later = [&] { return [this, owner, request] { adopt(owner, request); }; };
+  if (replicas_.defers(name, request.pages, std::identity(), later)) return;
+  AdoptedReplicas reply{
+      .moved = {.set = request.set, .pages = {.run = request.pages.run}, .to = context_.self},
+      .asked = request.pages.pages,
+      .missing = request.pages.pages};
+  HostedPages* replicas = replicas_.serve(name);
+  if (replicas != nullptr && leases_.extend(request.set, owner)) {
+    reply.moved.from = *replicas_.lender_of(name);
+    std::vector<std::byte> page;
+    for (const PageIndex index : request.pages) {
+      if (!replicas->contains({name, index})) continue;
+      reply.missing &= ~bit_of(index);
+      // One that is here already may be newer.
+      if (pages_.contains({request.set, index}) || !make_room(0)) continue;
+      replicas->copy({name, index}, page);
+      replicas->erase({name, index});
+      pages_.put({request.set, index}, page, 0);
+      reply.moved.pages.pages |= bit_of(index);
+    }
+  }
+  notices_.flush(owner, request.set);
+  context_.router.send(owner, reply);
 }
 
 void Lender::grant(const Peer& from, const AskRoom& ask) {
@@ -220,8 +253,10 @@ bool Lender::make_room(Age newcomer) {
 
 void Lender::drop(const HostedPages::Key& key) {
   if (orphaning && leases_.owner_of(key.set) != nullptr) orphaning(key);
+  is_dropping_ = true;
   pages_.erase(key);
   tell_dropped(key);
+  is_dropping_ = false;
 }
 
 void Lender::tell_dropped(const HostedPages::Key& key) {

@@ -95,6 +95,9 @@ class Lender final : private Memory::Guest {
   /// For the replicator too: a page that its owner still wants is about to be dropped.
   std::function<void(const HostedPages::Key&)> orphaning;
 
+  /// Whether the page that is being erased must go without delay.
+  bool is_dropping() const { return is_dropping_; }
+
   /// For the exit. `owner_of` is null for a shared set.
   void set_exit(Exit* exit) { exit_ = exit; }
   const Peer* owner_of(const SetId& set) const { return leases_.owner_of(set); }
@@ -110,6 +113,7 @@ class Lender final : private Memory::Guest {
   void serve(const Peer& from, const FetchPages& fetch);
   void serve(const Peer& from, const FetchLines& fetch);
   void host(const Peer& from, const PushPages& push, Bytes payload);
+  void adopt(const Peer& owner, const AdoptReplicas& request);
   void grant(const Peer& from, const AskRoom& ask);
   void release(const Peer& from, const ReleasePages& release);
   HostedPages& store_for(const Peer& user, const SetId& set);
@@ -124,6 +128,7 @@ class Lender final : private Memory::Guest {
   /// Null on a node without a directory.
   Sharing* sharing_ = nullptr;
   Exit* exit_ = nullptr;
+  bool is_dropping_ = false;
   Terms terms_;
   /// How many hosted pages were old enough to give way when the terms were set, less those that
   /// have.

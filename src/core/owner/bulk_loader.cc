@@ -77,7 +77,8 @@ bool BulkLoader::take_turn() {
     if (begin(first, step, true)) return true;
   }
   if (refill_.faults_on_disk() >= kFaultsThatFillDisk) return false;
-  for (size_t left = kMaxSearchedInTurn; left > 0 && earned_ > 0 && unsearched_ > 0; left -= step) {
+  for (size_t left = kMaxSearchedInTurn; left > 0 && earned_ > 0 && unsearched_ > 0 && may_begin();
+       left -= step) {
     unsearched_ -= std::min<size_t>(unsearched_, step);
     if (cursor_ >= source_.pages()) cursor_ = 0;
     // A stretch may have got new holes since its load began.

@@ -90,6 +90,7 @@ void OwnedSet::place(PageIndex index, Frame frame, Age age) {
     pushes_.push(index, std::move(frame), age);
   } else {
     ++borrowing_.counters.not_placed;
+    if (borrowing_.placement.frees_duplicates()) duplicates_.sweep();
   }
 }
 
@@ -122,6 +123,7 @@ void OwnedSet::dropped(const Peer& lender, std::span<const PageIndex> pages) {
   for (const PageIndex index : pages) {
     if (!copies_.is_at(index, lender)) continue;
     may_have_replica(index, lender) ? copies_.orphan(index) : copies_.erase(index);
+    adoptions_.try_again(index);
     ++borrowing_.counters.dropped;
     if (away(index)) lost(1);
   }
@@ -141,6 +143,12 @@ void OwnedSet::moved(const MovedPages& news) {
   }
 }
 
+void OwnedSet::adopted(const AdoptedReplicas& reply) {
+  moved(reply.moved);
+  for (const PageIndex index : RunMask{reply.moved.pages.run, reply.missing}) replica_failed(index);
+  adoptions_.answered(reply);
+}
+
 void OwnedSet::release_stray(PageIndex index, const Peer& lender) {
   if (copies_.is_at(index, lender) || pushes_.holds(index)) return;
   borrowing_.pushes.release(lender, id_, index);
@@ -158,7 +166,10 @@ void OwnedSet::renewed(const Peer& lender, const LeaseRenewed& reply) {
   }
 }
 
-void OwnedSet::lender_lost(const Peer& lender) { lost(copies_.count_at(lender)); }
+void OwnedSet::lender_lost(const Peer& lender) {
+  if (copies_.count_at(lender) > 0) adoptions_.try_again();
+  lost(copies_.count_at(lender));
+}
 
 RenewLease OwnedSet::claim_at(const Peer& lender) const {
   return {id_, static_cast<uint32_t>(copies_.count_at(lender) + pushes_.in_flight()),
@@ -227,7 +238,8 @@ void OwnedSet::lost(size_t pages) {
 }
 
 bool OwnedSet::may_have_replica(PageIndex index, const Peer& lender) const {
-  return !borrowing_.placement.scarce() && borrowing_.mirrors.find(lender, id_, index) != nullptr;
+  const Mirror* mirror = borrowing_.mirrors.find(lender, id_, index);
+  return mirror != nullptr && (mirror->folds() || !borrowing_.placement.scarce());
 }
 
 bool OwnedSet::has_place(PageIndex index) const {
@@ -256,6 +268,7 @@ bool OwnedSet::claim(PageIndex first, PageIndex end) {
   for (PageIndex index = first; index < end; ++index) {
     if (is_hole(index)) holes.push_back(index);
   }
+  adoptions_.take(holes);
   const size_t fewest = borrowing_.placement.fleeting() ? (end - first) / 16 : 0;
   if (holes.empty() || holes.size() < fewest) return false;
   loader_.read(first, holes);

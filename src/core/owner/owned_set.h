@@ -5,6 +5,7 @@
 #include "core/owner/duplicates.h"
 #include "core/owner/lent_copies.h"
 #include "core/owner/pushes.h"
+#include "core/replicas/adoptions.h"
 
 namespace pagelend {
 
@@ -36,6 +37,7 @@ class OwnedSet : public PrivateSet,
 
   /// News from lenders.
   void moved(const MovedPages& news);
+  void adopted(const AdoptedReplicas& reply);
   void dropped(const Peer& lender, std::span<const PageIndex> pages);
   void renewed(const Peer& lender, const LeaseRenewed& reply);
   void lender_lost(const Peer& lender);
@@ -73,7 +75,7 @@ class OwnedSet : public PrivateSet,
 
   BulkLoader::Room room() const override;
   PageIndex pages() const override { return static_cast<PageIndex>(away_.size()); }
-  size_t backlog() const override { return pushes_.waiting(); }
+  size_t backlog() const override { return adoptions_.is_busy() ? SIZE_MAX : pushes_.waiting(); }
   bool claim(PageIndex first, PageIndex end) override;
   void loaded(PageIndex index, const Fetched& fetched) override;
   /// These many pages have become holes through no fault of the set.
@@ -104,6 +106,7 @@ class OwnedSet : public PrivateSet,
   /// For its turn, in a shortage.
   bool waiting_ = false;
   LentCopies copies_;
+  Adoptions adoptions_{borrowing_, id_, copies_, [this](size_t pages) { lost(pages); }};
   Need need_;
   Duplicates duplicates_;
   Pushes pushes_;

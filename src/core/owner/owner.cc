@@ -29,6 +29,11 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
     if (from == news.from) borrowing_.placement.heard(from, 0, 0);  // It takes no more.
     set->second->moved(news);
   });
+  context.router.on<AdoptedReplicas>([this](const Peer& from, const AdoptedReplicas& reply, Bytes) {
+    borrowing_.links.heard(from);
+    const auto set = sets_.find(reply.moved.set);
+    if (set != sets_.end() && from == reply.moved.to) set->second->adopted(reply);
+  });
   context.router.on<LeaseRenewed>([this](const Peer& from, const LeaseRenewed& reply, Bytes) {
     borrowing_.links.heard(from);
     const auto set = sets_.find(reply.set);

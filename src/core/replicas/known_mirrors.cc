@@ -29,7 +29,7 @@ const Mirror* KnownMirrors::find(const Peer& lender, const SetId& set, PageIndex
 
 const Mirror* KnownMirrors::find_quicker(const Peer& lender, const SetId& set, PageIndex index) {
   const Mirror* mirror = links_.avoid(lender) ? find(lender, set, index) : nullptr;
-  return mirror != nullptr && !links_.avoid(mirror->peer) ? mirror : nullptr;
+  return mirror != nullptr && !mirror->folds() && !links_.avoid(mirror->peer) ? mirror : nullptr;
 }
 
 }  // namespace pagelend

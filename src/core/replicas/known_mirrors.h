@@ -14,7 +14,7 @@ class KnownMirrors {
 
   /// Where the lender would have put the page's replica. Null unless that node is answering.
   const Mirror* find(const Peer& lender, const SetId& set, PageIndex index);
-  /// The same, but null unless the lender is slow and the mirror is not.
+  /// The same, but null unless the lender is slow and the mirror has its pages at hand.
   const Mirror* find_quicker(const Peer& lender, const SetId& set, PageIndex index);
 
  private:

@@ -2,6 +2,7 @@
 
 // A lender copies the pages that it hosts, still encrypted, to a few other lenders: its mirrors.
 // Whoever loses the lender asks those for the same pages, and checks them in the same way.
+// Where memory is too short for that, mirrors fold several lenders' pages into one: see Stripes.
 
 #include "core/lender/messages.h"
 
@@ -12,6 +13,9 @@ struct Mirror {
   /// Drawn anew each time that a lender starts to fill a mirror. Zero if there is none.
   uint64_t id = 0;
 
+  static constexpr uint64_t kFolds = 2;
+  /// Whether it keeps these pages in stripes.
+  bool folds() const { return (id & kFolds) != 0; }
   /// What a set is called there.
   SetId name_of(const SetId& set) const { return {set.high ^ id, set.low}; }
   static auto fields(auto& self) { return std::tie(self.peer, self.id); }
@@ -22,7 +26,7 @@ struct Mirrors {
   static constexpr uint8_t kType = 16;
   static constexpr bool kIsReply = false;
   /// A lost lender's load falls on this many others.
-  static constexpr size_t kCount = 4;
+  static constexpr size_t kCount = 8;
 
   std::array<Mirror, kCount> all;
 
@@ -43,6 +47,57 @@ struct PushReplicas {
   /// With none, it only keeps the mirror alive.
   std::vector<PageIndex> pages;
   static auto fields(auto& self) { return std::tie(self.mirror, self.set, self.pages); }
+};
+
+/// For a mirror that folds, in place of PushReplicas and ReleaseReplicas. The payload has a page
+/// for each change that does not forget one.
+struct FoldPages {
+  static constexpr uint8_t kType = 24;
+  static constexpr bool kIsReply = false;
+  enum class Kind : uint8_t { add, take_out, forget };
+  struct Change {
+    SetId set;
+    PageIndex index = 0;
+    Kind kind = Kind::forget;
+    static auto fields(auto& self) { return std::tie(self.set, self.index, self.kind); }
+  };
+
+  uint64_t mirror = 0;
+  uint64_t rack = 0;
+  std::vector<Change> changes;
+  static auto fields(auto& self) { return std::tie(self.mirror, self.rack, self.changes); }
+};
+
+/// The same, for pages that were withdrawn. It ends a round trip.
+struct WithdrawnPages : FoldPages {
+  static constexpr uint8_t kType = 29;
+  static constexpr bool kIsReply = true;
+};
+
+/// From such a mirror: it wants these pages taken out at once, or has lost them.
+using WithdrawReplicas = PageList<25>;
+using LostReplicas = PageList<26>;
+
+/// From an owner: the mirror is to become the lender of these pages.
+struct AdoptReplicas {
+  static constexpr uint8_t kType = 27;
+  static constexpr bool kIsReply = false;
+
+  uint64_t mirror = 0;
+  SetId set;
+  RunMask pages;
+  static auto fields(auto& self) { return std::tie(self.mirror, self.set, self.pages); }
+};
+
+struct AdoptedReplicas {
+  static constexpr uint8_t kType = 28;
+  static constexpr bool kIsReply = true;
+
+  MovedPages moved;
+  /// Of the same run: the pages that were asked for, and those that the mirror lacks.
+  uint32_t asked = 0;
+  uint32_t missing = 0;
+  static auto fields(auto& self) { return std::tie(self.moved, self.asked, self.missing); }
 };
 
 struct MirrorState {

@@ -6,6 +6,7 @@ namespace {
 /// After a lender's last word, or the last use of one of its replicas.
 constexpr Duration kKeptFor = 30s;
 constexpr size_t kDroppedAtOnce = 512;
+constexpr size_t kMaxDeferred = 512;
 constexpr Duration kBetweenSlices = 200us;
 
 }  // namespace
@@ -21,6 +22,9 @@ Replicas::Replicas(Context& context, Memory& memory, std::function<uint32_t()> r
   Router& router = context.router;
   router.on<PushReplicas>(
       [this](const Peer& from, auto& push, Bytes payload) { take(from, push, payload); });
+  router.on<FoldPages>(std::bind_front(&Replicas::fold, this));
+  router.on<WithdrawnPages>(std::bind_front(&Replicas::fold, this));
+  stripes_.settled = [this] { answer_deferred(); };
   router.on<ReleaseReplicas>([this](const Peer&, const ReleaseReplicas& release, Bytes) {
     for (const PageIndex index : release.pages) pages_.erase({release.set, index});
   });
@@ -48,7 +52,8 @@ void Replicas::keep_free(size_t pages) {
 }
 
 size_t Replicas::allowed() const {
-  return memory_.room_to_host() - std::min(keep_free_, memory_.room_to_host());
+  return memory_.room_to_host() -
+         std::min(keep_free_ + stripes_.table_pages(), memory_.room_to_host());
 }
 
 HostedPages* Replicas::serve(const SetId& set) {
@@ -61,35 +66,97 @@ HostedPages* Replicas::serve(const SetId& set) {
   return &pages_;
 }
 
-void Replicas::take(const Peer& from, const PushReplicas& push, Bytes payload) {
-  const size_t each = memory_.hosted_page_bytes();
-  if (payload.size() != push.pages.size() * each) return;
-  Held& held = mirrors_.try_emplace(push.mirror, Held{.lender = from}).first->second;
-  if (held.lender != from) return;
+const Peer* Replicas::lender_of(const SetId& set) const {
+  const auto found = mirror_of_.find(set);
+  return found == mirror_of_.end() ? nullptr : &mirrors_.at(found->second).lender;
+}
+
+Replicas::Held* Replicas::hear(const Peer& from, uint64_t mirror) {
+  Held& held = mirrors_.try_emplace(mirror, Held{.lender = from}).first->second;
+  if (held.lender != from) return nullptr;
   held.expires = context_.now() + kKeptFor;
   tidy_.no_later_than(held.expires);
-  for (size_t i = 0; i < push.pages.size() && pages_.size() < allowed(); ++i) {
-    if (mirror_of_.try_emplace(push.set, push.mirror).first->second != push.mirror) return;
-    held.sets.insert(push.set);
-    pages_.put({push.set, push.pages[i]}, payload.subspan(i * each, each), 0);
-    if (const auto orphans = orphans_.find(push.set); orphans != orphans_.end()) {
-      orphans->second.runs[push.pages[i] / kRunPages] &= ~(1U << push.pages[i] % kRunPages);
+  return &held;
+}
+
+bool Replicas::enter(Held& held, uint64_t mirror, const HostedPages::Key& key) {
+  if (key.set == Stripes::kSet || mirror_of_.try_emplace(key.set, mirror).first->second != mirror)
+    return false;
+  held.sets.insert(key.set);
+  if (const auto orphans = orphans_.find(key.set); orphans != orphans_.end())
+    orphans->second.runs[key.index / kRunPages] &= ~bit_of(key.index);
+  return true;
+}
+
+void Replicas::tell_state(Held& held, uint64_t mirror, size_t takes) {
+  MirrorState state{.mirror = mirror, .takes = static_cast<uint32_t>(takes), .room = room_()};
+  std::erase_if(held.sets, [&](const SetId& set) {
+    const size_t pages = pages_.size(set) + stripes_.size(set);
+    state.pages += static_cast<uint32_t>(pages);
+    return pages == 0 && mirror_of_.erase(set) > 0;
+  });
+  context_.router.send(held.lender, state);
+}
+
+void Replicas::take(const Peer& from, const PushReplicas& push, Bytes payload) {
+  const size_t each = memory_.hosted_page_bytes();
+  Held* held = payload.size() == push.pages.size() * each ? hear(from, push.mirror) : nullptr;
+  if (held == nullptr) return;
+  for (size_t i = 0; i < push.pages.size() && spare() > 0; ++i) {
+    const HostedPages::Key key{push.set, push.pages[i]};
+    if (enter(*held, push.mirror, key)) pages_.put(key, payload.subspan(i * each, each), 0);
+  }
+  tell_state(*held, push.mirror, spare());
+}
+
+void Replicas::fold(const Peer& from, const FoldPages& message, Bytes payload) {
+  Held* held = hear(from, message.mirror);
+  if (held == nullptr) return;
+  stripes_.heard(from);
+  size_t vacated = 0;
+  for (const auto& [set, index, kind] : message.changes) {
+    const size_t bytes = kind == FoldPages::Kind::forget ? 0 : memory_.hosted_page_bytes();
+    if (payload.size() < bytes || set == Stripes::kSet) return;
+    const Bytes page = std::exchange(payload, payload.subspan(bytes)).first(bytes);
+    pages_.erase({set, index});
+    if (kind != FoldPages::Kind::add) {
+      stripes_.take_out({set, index}, page);
+      vacated += page.empty() ? 0 : 1;
+    } else if (enter(*held, message.mirror, {set, index})) {
+      stripes_.add(from, message.rack, {set, index}, page, spare());
     }
   }
-  MirrorState state{.mirror = push.mirror,
-                    .takes = static_cast<uint32_t>(allowed() - std::min(allowed(), pages_.size())),
-                    .room = room_()};
-  std::erase_if(held.sets, [&](const SetId& set) {
-    state.pages += static_cast<uint32_t>(pages_.size(set));
-    return pages_.size(set) == 0 && mirror_of_.erase(set) > 0;
+  tell_state(*held, message.mirror, spare() + vacated);
+}
+
+bool Replicas::defer(Deferred deferred) {
+  if (deferred_.size() == kMaxDeferred) return false;
+  std::erase_if(deferred.pages, [&](PageIndex index) {
+    stripes_.rebuild({deferred.set, index});
+    return !stripes_.is_rebuilding({deferred.set, index});
   });
-  context_.router.send(from, state);
+  if (deferred.pages.empty()) return false;
+  deferred_.push_back(std::move(deferred));
+  return true;
+}
+
+void Replicas::answer_deferred() {
+  answering_ = true;
+  for (Deferred& each : std::exchange(deferred_, {})) {
+    while (!each.pages.empty() && !stripes_.is_rebuilding({each.set, each.pages.back()}))
+      each.pages.pop_back();
+    each.pages.empty() ? each.answer() : deferred_.push_back(std::move(each));
+  }
+  answering_ = false;
+}
+
+void Replicas::erase(const HostedPages::Key& key) {
+  if (key.set == Stripes::kSet) return stripes_.dissolve(key.index);
+  if (!pages_.erase(key)) stripes_.take_out(key);
 }
 
 void Replicas::drop_outermost(size_t pages) {
-  for (auto key = pages_.outermost(); key && pages-- > 0; key = pages_.outermost()) {
-    pages_.erase(*key);
-  }
+  for (auto key = pages_.outermost(); key && pages-- > 0; key = pages_.outermost()) erase(*key);
 }
 
 void Replicas::adopt(const OrphanReplicas& news) {
@@ -109,10 +176,7 @@ bool Replicas::drop_orphans() {
     }
     for (size_t turns = kDroppedAtOnce / kRunPages; turns > 0 && !runs.empty(); --turns) {
       const auto run = runs.extract(runs.begin());
-      for (uint32_t left = run.mapped(); left != 0; left &= left - 1) {
-        pages_.erase(
-            {each->first, run.key() * kRunPages + static_cast<PageIndex>(std::countr_zero(left))});
-      }
+      for (const PageIndex index : RunMask{run.key(), run.mapped()}) erase({each->first, index});
     }
     if (runs.empty()) orphans_.erase(each);
     return true;
@@ -134,7 +198,8 @@ void Replicas::tidy() {
     }
     if (sets.empty()) {
       mirrors_.erase(each);
-    } else if (pages_.erase_some(*sets.begin(), kDroppedAtOnce)) {
+    } else if (pages_.erase_some(*sets.begin(), kDroppedAtOnce) &&
+               stripes_.erase_some(*sets.begin(), kDroppedAtOnce)) {
       mirror_of_.erase(sets.extract(sets.begin()).value());
     }
     return tidy_.start_in(kBetweenSlices);

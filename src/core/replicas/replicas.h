@@ -5,7 +5,7 @@
 
 #include "core/base/context.h"
 #include "core/lender/hosted_pages.h"
-#include "core/replicas/messages.h"
+#include "core/replicas/stripes.h"
 
 namespace pagelend {
 
@@ -21,6 +21,17 @@ class Replicas final : private Memory::Guest {
   void keep_free(size_t pages);
   /// Null unless the set is one of replicas. Those then stay, even if their lender has died.
   HostedPages* serve(const SetId& set);
+  /// True if some of the pages must first be rebuilt. What `answer` returns is then called once
+  /// they have been, or cannot be, and may come here again.
+  template <class Pages, class Index, class Answer>
+  bool defers(const SetId& set, const Pages& pages, Index index, const Answer& answer) {
+    if (answering_ || stripes_.size(set) == 0) return false;
+    Deferred deferred{.set = set, .answer = answer()};
+    for (const auto& page : pages) deferred.pages.push_back(std::invoke(index, page));
+    return defer(std::move(deferred));
+  }
+  /// The lender whose replicas these are. Null if there are none.
+  const Peer* lender_of(const SetId& set) const;
 
  private:
   void give_way() override;
@@ -36,7 +47,22 @@ class Replicas final : private Memory::Guest {
     std::map<uint32_t, uint32_t> runs;
   };
 
+  struct Deferred {
+    SetId set;
+    std::vector<PageIndex> pages;
+    std::function<void()> answer;
+  };
+
   size_t allowed() const;
+  size_t spare() const { return allowed() - std::min(allowed(), pages_.size()); }
+  /// Null if that id is another lender's.
+  Held* hear(const Peer& from, uint64_t mirror);
+  bool enter(Held& held, uint64_t mirror, const HostedPages::Key& key);
+  void tell_state(Held& held, uint64_t mirror, size_t takes);
+  void fold(const Peer& from, const FoldPages& message, Bytes payload);
+  void erase(const HostedPages::Key& key);
+  bool defer(Deferred deferred);
+  void answer_deferred();
   void take(const Peer& from, const PushReplicas& push, Bytes payload);
   void drop_outermost(size_t pages);
   void adopt(const OrphanReplicas& news);
@@ -49,6 +75,9 @@ class Replicas final : private Memory::Guest {
   std::function<uint32_t()> room_;
   size_t keep_free_;
   HostedPages pages_;
+  Stripes stripes_{context_, pages_};
+  std::vector<Deferred> deferred_;
+  bool answering_ = false;
   /// By the mirror's id.
   std::map<uint64_t, Held> mirrors_;
   std::map<SetId, uint64_t> mirror_of_;

@@ -8,20 +8,29 @@ namespace {
 
 /// A page is copied at its run's second turn, so after one to two of these.
 constexpr Duration kBetweenTurns = 500ms;
-/// A run in this time is 130 MB a second: a tenth of a 10 Gb/s link, and of a core.
-constexpr Duration kTimeForRun = 2ms;
+/// In stripes at its first. Memory is short then, so pages move with every fault, and many are new.
+constexpr Duration kBeforeFolding = 40ms;
+/// Scattered pages are gathered for this long.
+constexpr Duration kGathering = 10ms;
+constexpr Duration kBetweenLooks = 500us;
 /// A mirror serves nobody while it stores a run, which takes long where memory is slow to come by.
-/// So each run is followed by a rest of this many times what it took, up to kRestWhenStuck.
+/// So each run is followed by a rest of this many times what it took, up to kRestWhenStuck. That
+/// is a seventh of any link at most.
 constexpr int kRestsForRun = 6;
-/// When a mirror dies, several lenders copy anew at once, beside their owners' refills.
-constexpr int kRestsInRepair = 24;
-constexpr Duration kRepairLasts = 60s;
 constexpr Duration kRestWhenStuck = 100ms;
 constexpr size_t kMaxTurnsAtOnce = 256;
 constexpr Duration kBetweenReviews = 1s;
 /// A mirror that has lost replicas is filled anew, but no more often than this.
 constexpr Duration kShortestMirror = 5s;
 constexpr Duration kReleaseDelay = 100ms;
+/// By the free part of lent memory: folding starts, ends again, and has no room.
+constexpr double kFoldBelow = 0.55;
+constexpr double kCopyAbove = 0.66;
+constexpr double kTooFullToFold = 0.1;
+/// Each page costs two more transfers, which is too much if it stays for fewer reviews than this.
+constexpr size_t kShortestStay = 2;
+/// Pages that leave faster than messages are answered take their stripes with them.
+constexpr size_t kMaxAwaited = 96;
 
 }  // namespace
 
@@ -34,31 +43,88 @@ Replicator::Replicator(Context& context, Lender& lender, Links& links, Placement
       releases_(context, kReleaseDelay),
       orphans_(context, kReleaseDelay),
       turns_(context.timers, [this] { take_turns(); }),
-      review_(context.timers, [this] { review(); }) {
+      review_(context.timers, [this] { review(); }),
+      send_folds_(context.timers, [this] { send_all_folds(); }) {
   pages_.changed = std::bind_front(&Replicator::changed, this);
   lender.orphaning = [this](const HostedPages::Key& key) {
     const auto run = runs_.find({key.set, key.index / kRunPages});
-    if (run != runs_.end()) part_with(key, run->second, orphans_);
+    const Mirror& mirror = mirrors_.all.at(Mirrors::place_of(key.set, key.index));
+    if (run != runs_.end() && part_with(key, run->second))
+      orphans_.add(mirror.peer, mirror.name_of(key.set), key.index);
   };
   lender.used_by = std::bind_front(&Replicator::tell, this);
+  const auto uncover = [this](const Peer& from, auto& list, Bytes) { this->uncover(from, list); };
+  context.router.on<WithdrawReplicas>(uncover);
+  context.router.on<LostReplicas>(uncover);
   context.router.on<MirrorState>(
       [this](const Peer& from, const MirrorState& state, Bytes) { receive(from, state); });
 }
 
-template <class Message>
-void Replicator::part_with(const HostedPages::Key& key, Run& run, PageLists<Message>& news) {
-  if ((run.copied & bit_of(key.index)) == 0) return;
-  const size_t place = Mirrors::place_of(key.set, key.index);
-  const Mirror& mirror = mirrors_.all.at(place);
-  news.add(mirror.peer, mirror.name_of(key.set), key.index);
-  --progress_.at(place).copied;
+bool Replicator::part_with(const HostedPages::Key& key, Run& run) {
+  if ((run.copied & bit_of(key.index)) == 0) return false;
+  --progress_.at(Mirrors::place_of(key.set, key.index)).copied;
   run.copied &= ~bit_of(key.index);
+  return true;
+}
+
+template <class Message>
+void Replicator::fold(const HostedPages::Key& key, FoldPages::Kind kind) {
+  const size_t place = Mirrors::place_of(key.set, key.index);
+  const FoldPages::Change change{mirrors_.all.at(place).name_of(key.set), key.index, kind};
+  FoldStream& stream = progress_.at(place).stream;
+  const bool is_full = kind == FoldPages::Kind::forget
+                           ? stream.append(change, {})
+                           : stream.append(change, pages_.as_stored(key));
+  is_full ? send_folds<Message>(place) : send_folds_.no_later_than(context_.now() + kGathering);
+}
+
+template <class Message>
+void Replicator::send_folds(size_t place) {
+  progress_.at(place).stream.send<Message>(context_, mirrors_.all.at(place),
+                                           placement_.rack_of(context_.self));
+  ++awaited_;
+}
+
+void Replicator::send_all_folds() {
+  for (size_t place = 0; place < Mirrors::kCount; ++place) {
+    if (progress_.at(place).stream.has_news()) send_folds(place);
+  }
+  send_folds_.cancel();
+}
+
+template <uint8_t Type>
+void Replicator::uncover(const Peer& from, const PageList<Type>& list) {
+  constexpr bool kWithdraws = Type == WithdrawReplicas::kType;
+  for (size_t place = 0; place < Mirrors::kCount; ++place) {
+    const Mirror& mirror = mirrors_.all.at(place);
+    if (mirror.peer != from || !mirror.folds()) continue;
+    const SetId set = mirror.name_of(list.set);
+    for (const PageIndex index : list.pages) {
+      if (Mirrors::place_of(set, index) != place) continue;
+      const auto run = runs_.find({set, index / kRunPages});
+      const bool was_copied = run != runs_.end() && part_with({set, index}, run->second);
+      if (was_copied) queue(run->first, run->second);
+      // Another of its places here may be the one that is meant.
+      if (kWithdraws && (was_copied || lender_.owner_of(set) != nullptr))
+        fold<WithdrawnPages>({set, index},
+                             was_copied ? FoldPages::Kind::take_out : FoldPages::Kind::forget);
+    }
+    if (kWithdraws && progress_.at(place).stream.has_news()) send_folds<WithdrawnPages>(place);
+  }
+  // Lost pages come before new protection.
+  if (kWithdraws) rests_until_ = context_.now() + kRestWhenStuck;
 }
 
 void Replicator::changed(const HostedPages::Key& key, bool stored) {
   const auto found = runs_.try_emplace({key.set, key.index / kRunPages}).first;
   Run& run = found->second;
-  part_with(key, run, releases_);
+  if (part_with(key, run)) {
+    const Mirror& mirror = mirrors_.all.at(Mirrors::place_of(key.set, key.index));
+    const bool has_time = awaited_ < kMaxAwaited && !lender_.is_dropping();
+    mirror.folds() ? fold(key, has_time ? FoldPages::Kind::take_out : FoldPages::Kind::forget)
+                   : releases_.add(mirror.peer, mirror.name_of(key.set), key.index);
+  }
+  departures_ += stored ? 0 : 1;
   if (stored) {
     run.fresh |= bit_of(key.index);
     queue(found->first, run);
@@ -69,17 +135,17 @@ void Replicator::changed(const HostedPages::Key& key, bool stored) {
 
 void Replicator::queue(const RunName& name, Run& run) {
   if (std::exchange(run.queued, true)) return;
-  queue_.emplace_back(context_.now() + kBetweenTurns, name);
+  queue_.emplace_back(context_.now() + (folds_ ? kBeforeFolding : kBetweenTurns), name);
   if (!turns_.running()) turns_.start_at(queue_.front().first);
   if (!review_.running()) review_.start_in(kBetweenTurns);
 }
 
 void Replicator::take_turns() {
-  if (awaited_ > 0 && context_.now() < sent_at_ + kRestWhenStuck)
-    return turns_.start_in(kTimeForRun);
+  if (is_timed_ && context_.now() < sent_at_ + kRestWhenStuck)
+    return turns_.start_in(kBetweenLooks);
   if (context_.now() < rests_until_) return turns_.start_at(rests_until_);
   sent_at_ = context_.now();
-  awaited_ = 0;
+  if (is_timed_) awaited_ = 0;
   int sent = 0;
   for (size_t turns = 0; turns < kMaxTurnsAtOnce && std::cmp_less(sent, kRunPages) &&
                          !queue_.empty() && queue_.front().first <= context_.now();
@@ -88,17 +154,38 @@ void Replicator::take_turns() {
     queue_.pop_front();
     Run& run = runs_.at(name);
     const uint32_t hosted = pages_.mask(name.first, name.second);
-    const uint32_t copied = copy(name, hosted & ~run.copied & ~std::exchange(run.fresh, 0));
+    const uint32_t fresh = std::exchange(run.fresh, 0);
+    const uint32_t copied = copy(name, hosted & ~run.copied & ~(folds_ ? 0 : fresh));
     sent += std::popcount(copied);
     run.copied |= copied;
     run.queued = false;
     if (run.copied != hosted) queue(name, run);
     if (hosted == 0) runs_.erase(name);
   }
+  if (sent > 0) send_all_folds();
+  is_timed_ = sent > 0;
   if (queue_.empty()) return;
-  const bool is_stuck = placement_.scarce() || std::ranges::none_of(progress_, &Progress::takes);
-  turns_.start_at(
-      std::max(queue_.front().first, context_.now() + (is_stuck ? kRestWhenStuck : kTimeForRun)));
+  const bool is_stuck = !may_copy(folds_) || std::ranges::none_of(progress_, &Progress::takes);
+  const bool is_behind = sent > 0 && queue_.front().first <= context_.now();
+  const Duration pause = is_stuck ? kRestWhenStuck : is_behind ? kBetweenLooks : kGathering;
+  turns_.start_at(std::max(queue_.front().first, context_.now() + pause));
+}
+
+bool Replicator::may_copy(bool folds) const {
+  return folds ? !churns_ && placement_.free_part() > kTooFullToFold : !placement_.scarce();
+}
+
+// With under two other racks, a mirror would find nothing to fold these pages with.
+bool Replicator::should_fold() {
+  if (placement_.free_part() > (folds_ ? kCopyAbove : kFoldBelow)) return false;
+  std::vector<Racks::Rack> racks{placement_.rack_of(context_.self)};
+  while (!folds_ && racks.size() < 3) {
+    const auto other = placement_.draw_among(
+        [&](const Peer& node) { return std::ranges::count(racks, placement_.rack_of(node)) == 0; });
+    if (!other) return false;
+    racks.push_back(placement_.rack_of(*other));
+  }
+  return true;
 }
 
 // Replicas are pushed from this node's share of the mirror's room, so a crowd cannot overrun one.
@@ -107,7 +194,15 @@ uint32_t Replicator::copy(const RunName& name, uint32_t pages) {
   const size_t place = Mirrors::place_of(set, run * kRunPages);
   const Mirror& mirror = mirrors_.all.at(place);
   Progress& progress = progress_.at(place);
-  if (pages == 0 || progress.takes == 0 || placement_.scarce()) return 0;
+  if (pages == 0 || progress.takes == 0 || links_.health(mirror.peer) != Health::answering ||
+      !may_copy(mirror.folds()))
+    return 0;
+  if (mirror.folds()) {
+    RunMask left{run, pages};
+    for (; left.pages != 0 && progress.takes > 0; ++left, --progress.takes, ++progress.copied)
+      fold({set, *left}, FoldPages::Kind::add);
+    return pages & ~left.pages;
+  }
   PushReplicas push{.mirror = mirror.id, .set = mirror.name_of(set)};
   releases_.flush(mirror.peer, push.set);
   std::vector<Bytes> payload;
@@ -131,28 +226,34 @@ uint32_t Replicator::copy(const RunName& name, uint32_t pages) {
 
 void Replicator::review() {
   told_.clear();
+  churns_ = std::exchange(departures_, 0) * kShortestStay > pages_.size();
+  folds_ = should_fold();
+  next_change_ = std::max(next_change_, context_.now());
+  if (!is_timed_) awaited_ = 0;
   for (size_t place = 0; place < Mirrors::kCount; ++place) {
     const Mirror& mirror = mirrors_.all.at(place);
     const bool is_lost = mirror.id != 0 && links_.health(mirror.peer) == Health::lost;
-    if (is_lost) repairs_until_ = context_.now() + kRepairLasts;
-    if (pages_.size() == 0 || is_lost) end(place);
-    if (pages_.size() > 0 && mirror.id == 0 && !placement_.scarce()) start(place);
+    // Mirrors change their kind one after another, about as fast as they are filled again.
+    const bool changes = mirror.id != 0 && mirror.folds() != folds_ && may_copy(folds_) &&
+                         next_change_ < context_.now() + kBetweenReviews;
+    if (changes) next_change_ += static_cast<int64_t>(progress_.at(place).copied) * 100us;
+    if (pages_.size() == 0 || is_lost || changes) end(place);
+    if (pages_.size() > 0 && mirror.id == 0 && may_copy(folds_)) start(place);
     if (mirror.id == 0) continue;
-    context_.router.send(mirror.peer, PushReplicas{.mirror = mirror.id});
+    send_folds(place);  // With no change in it, this keeps a mirror of either kind alive.
     links_.asked(mirror.peer);
   }
   if (pages_.size() > 0) review_.start_in(kBetweenReviews);
 }
 
 // Nothing says which replicas a mirror has lost, so it is all or nothing. One that is merely full
-// keeps what it has, unless that is nothing.
+// keeps what it has, unless it has little free memory at all.
 void Replicator::receive(const Peer& from, const MirrorState& state) {
   links_.heard(from, state.room, 0);
-  const bool is_last = awaited_ == 1;
   if (awaited_ > 0) --awaited_;
-  if (is_last) {
-    const int rests = context_.now() < repairs_until_ ? kRestsInRepair : kRestsForRun;
-    rests_until_ = context_.now() + std::min(rests * (context_.now() - sent_at_), kRestWhenStuck);
+  if (awaited_ == 0 && std::exchange(is_timed_, false)) {
+    const Duration rest = std::min(kRestsForRun * (context_.now() - sent_at_), kRestWhenStuck);
+    rests_until_ = std::max(rests_until_, context_.now() + rest);
   }
   const auto* mirror = std::ranges::find(mirrors_.all, state.mirror, &Mirror::id);
   if (mirror == mirrors_.all.end() || mirror->peer != from) return;
@@ -160,9 +261,14 @@ void Replicator::receive(const Peer& from, const MirrorState& state) {
   Progress& progress = progress_.at(place);
   progress.takes = state.takes;
   const size_t lacking = progress.copied - std::min<size_t>(progress.copied, state.pages);
-  const bool has_failed = lacking > progress.copied / 8 + 4 * size_t{kRunPages} ||
-                          (state.pages == 0 && state.takes == 0);
-  if (has_failed && context_.now() >= progress.started + kShortestMirror) end(place);
+  const size_t fair = pages_.size() / Mirrors::kCount;
+  const bool is_too_small = state.room < (mirror->folds() ? 1 : 4) * fair &&
+                            state.pages < fair * 3 / 4 && may_copy(folds_);
+  const bool has_failed = lacking > progress.copied / 8 + (awaited_ + 2) * kMaxPagesInMessage ||
+                          (state.takes == 0 && (state.pages == 0 || is_too_small));
+  if (!has_failed || context_.now() < progress.started + kShortestMirror) return;
+  end(place);
+  mirrors_.all.at(place).peer = from;  // Or it would be the least used, and be drawn again.
 }
 
 // A mirror in the lender's rack is the last resort. A node that mirrors one lender more often than
@@ -173,12 +279,13 @@ void Replicator::start(size_t place) {
     for (ptrdiff_t uses = 0; !peer && std::cmp_less(uses, Mirrors::kCount); ++uses) {
       peer = placement_.draw_among([&](const Peer& other) {
         return in_rack == (placement_.rack_of(other) == placement_.rack_of(context_.self)) &&
-               std::ranges::count(mirrors_.all, other, &Mirror::peer) == uses;
+               std::ranges::count(mirrors_.all, other, &Mirror::peer) <= uses;
       });
     }
   }
   if (!peer) return;
-  mirrors_.all.at(place) = {peer.value(), context_.random() | 1U};
+  mirrors_.all.at(place) = {
+      peer.value(), (context_.random() & ~Mirror::kFolds) | (folds_ ? Mirror::kFolds : 0) | 1U};
   progress_.at(place) = {.started = context_.now()};
 }
 

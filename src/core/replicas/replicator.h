@@ -7,13 +7,16 @@
 #include "core/epochs/placement.h"
 #include "core/lender/lender.h"
 #include "core/owner/links.h"
-#include "core/replicas/messages.h"
+#include "core/replicas/fold_stream.h"
 
 namespace pagelend {
 
 /// Copies the pages that this node hosts to its mirrors, so that its death costs their owners no
 /// disk read. The owners' links and processors, which are the busy ones, do none of the work. Only
 /// pages that have stayed for a while are copied, so a job that rewrites its heap causes few.
+///
+/// Once whole copies no longer fit in the cluster, it has its mirrors fold. A page that leaves must
+/// then be sent once more, to take it out of its stripe.
 class Replicator {
  public:
   Replicator(Context& context, Lender& lender, Links& links, Placement& placement);
@@ -42,11 +45,21 @@ class Replicator {
     size_t copied = 0;
     size_t takes = 0;
     Time started{};
+    FoldStream stream;
   };
 
-  /// Tells the mirror, if it has the page, and no longer counts on that replica.
-  template <class Message>
-  void part_with(const HostedPages::Key& key, Run& run, PageLists<Message>& news);
+  /// No longer counts on the page's replica. False if it had none.
+  bool part_with(const HostedPages::Key& key, Run& run);
+  template <class Message = FoldPages>
+  void fold(const HostedPages::Key& key, FoldPages::Kind kind);
+  template <class Message = FoldPages>
+  void send_folds(size_t place);
+  void send_all_folds();
+  template <uint8_t Type>
+  void uncover(const Peer& from, const PageList<Type>& list);
+  bool should_fold();
+  /// Whether the cluster has the memory for more, and they would last.
+  bool may_copy(bool folds) const;
   void changed(const HostedPages::Key& key, bool stored);
   void queue(const RunName& name, Run& run);
   void take_turns();
@@ -74,11 +87,17 @@ class Replicator {
   Time sent_at_{};
   size_t awaited_ = 0;
   Time rests_until_{};
-  Time repairs_until_{};
+  bool is_timed_ = false;
+  bool folds_ = false;
+  Time next_change_{};
+  /// The pages that have left since the last review, and whether that found too many.
+  size_t departures_ = 0;
+  bool churns_ = false;
   PageLists<ReleaseReplicas> releases_;
   PageLists<OrphanReplicas> orphans_;
   Timer turns_;
   Timer review_;
+  Timer send_folds_;
 };
 
 }  // namespace pagelend

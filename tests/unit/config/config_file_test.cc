@@ -61,7 +61,7 @@ std::vector<int> racks_in(const std::string& text) {
 }
 
 TEST(ConfigFile, RacksAreListed) {
-  EXPECT_THAT(racks_in("racks = ['n[1-2],other', 'n3,n4']\nhosts = 'n[1-3],n4.site:9000,n5'"),
+  EXPECT_THAT(racks_in("racks = ['n[1-2],other', 'n3,n4']\nhosts = 'n[1-3],n4-ib.site:9000,n5'"),
               ElementsAre(0, 0, 1, 1, -1));
   EXPECT_THAT([] { read("hosts = 'n1'\nracks = ['m1']"); },
               ThrowsMessage<std::invalid_argument>(HasSubstr(":2: racks: no rack has any")));

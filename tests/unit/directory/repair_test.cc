@@ -35,6 +35,18 @@ class Repair : public ReadingCluster {
   }
 };
 
+TEST_F(Repair, ADrainedHolderPassesItsRunsOnWhileTheyAreRead) {
+  warm_up(4, 6);
+  world.run_for(2s);
+  const uint64_t read = pages_read();
+  const size_t guests = nodes[9]->cache.memory.hosted();
+  ASSERT_GT(guests, kSetPages / 12);
+  nodes[9]->host.turn([&] { nodes[9]->cache.epochs.drain(true); });
+  world.run_for(3s);
+  EXPECT_EQ(nodes[9]->cache.lender.counters().returned, guests);
+  EXPECT_EQ(pages_read(), read);
+}
+
 TEST_F(Repair, ChurnWastesFewFetchesAndLeavesNoDeadBootInAnEntry) {
   warm_up(15, 15);
   for (int death = 0; death < 12; ++death) {

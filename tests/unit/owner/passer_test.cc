@@ -63,7 +63,7 @@ TEST_F(Passing, APageThatWasForgottenIsNotUsedAndDoesNotStay) {
 }
 
 TEST_F(Passing, AnOlderVersionReplacesNoNewerOne) {
-  placement.lenders = {to.host.peer()};
+  placement.lenders.push_back(to.host.peer());
   placement.silent(from.host.peer());
   rewrite(7);
   world.run_for(1ms);
@@ -94,8 +94,8 @@ TEST_F(Passing, WithoutRoomElsewhereOnlyWhatIsNeededIsDropped) {
   to.lender.set_terms({});
   send_away(kLent, 100);
   world.run_for(2ms);
-  EXPECT_EQ(from.lender.counters().reclaimed, 100);
-  EXPECT_EQ(from.lender.counters().returned, 0);
+  EXPECT_EQ(from.memory.hosted(), kLent - 100);
+  EXPECT_EQ(owner.counters().dropped, 100);
 }
 
 }  // namespace

@@ -62,14 +62,26 @@ TEST_F(Replication, ADeadLendersPagesComeFromItsMirrorsAndGetANewPlace) {
   EXPECT_EQ(read(kLent - 1), Outcome::remote);
 }
 
-TEST_F(Replication, PagesThatMirrorsServeAreLentAnewAtAGentlePace) {
+TEST_F(Replication, MirrorsBecomeTheLendersOfLostPagesWhichNeverPassTheOwner) {
   kill_lender();
   read(1);
   world.run_for(150ms);
-  EXPECT_GT(hosted(), 0);
-  EXPECT_LT(hosted(), kLent * 7 / 8);
-  world.run_for(1s);
   EXPECT_EQ(hosted(), kLent - 2);
+  EXPECT_EQ(owner.counters().moved, kLent - 2);
+  EXPECT_EQ(owner.counters().refilled, 0);
+}
+
+TEST_F(Replication, PagesThatMirrorsServeButDoNotAdoptAreLentAnewAtAGentlePace) {
+  LenderNode other(world, 4);
+  kill_lender();
+  placement.lenders.assign(4, other.host.peer());
+  for (const size_t mirror : {1, 2}) lenders[mirror]->lender.set_terms({.intake = 1});
+  read(1);
+  world.run_for(150ms);
+  EXPECT_GT(other.memory.hosted(), 0);
+  EXPECT_LT(other.memory.hosted(), kLent * 7 / 8);
+  world.run_for(1s);
+  EXPECT_EQ(hosted() + other.memory.hosted(), kLent - 2);
 }
 
 TEST_F(Replication, PagesThatALenderDropsComeFromItsMirrorsAndGetANewPlace) {
@@ -108,6 +120,7 @@ TEST_F(Replication, ADroppedPageThatHasChangedIsNotTakenFromItsMirror) {
 }
 
 TEST_F(Replication, ADroppedPageThatReturnsToItsLenderKeepsItsNewReplica) {
+  world.network.filter = [](const sim::Packet& packet) { return !packet.as<AdoptReplicas>(); };
   lenders[0]->memory.cap_hosted(kLent / 2);
   lenders[0]->memory.cap_hosted(kPages);
   world.run_for(5s);

@@ -5,7 +5,7 @@
 namespace pagelend::sim {
 namespace {
 
-constexpr QueueOptions kSmall{
+const QueueOptions kSmall{
     .nodes = 12, .node_pages = 2048, .jobs_a_node = 2, .job_length = 3s, .threads = 1};
 
 nlohmann::json run(const std::string& policy, double demand) {

@@ -40,6 +40,7 @@ TEST_P(InRacks, PagesLeaveLendersThatAreFarAway) {
 
 TEST_P(InRacks, SecondCopiesOutliveARack) {
   start(12, 1, 5 * kNodePages, {.racks = racks_for(12, 3)});
+  world.run_for(8s);
   const uint64_t read = total(&OwnerCounters::fetched_disk);
   const size_t lost = hosted(9) + hosted(10) + hosted(11);
   ASSERT_GT(lost, kNodePages / 4);

@@ -24,7 +24,7 @@ class Site : public testing::TestWithParam<uint64_t> {
       jobs.emplace_back(*node, std::make_unique<Heap>(*node, heap, node->cache.owner),
                         Behaviour{.pattern = {.pages = heap}, .fills_first = true});
     }
-    world.run_for(10s);
+    world.run_for(heap * 100us + 3s);
   }
   void TearDown() override { EXPECT_EQ(verdict.failure(), ""); }
 

@@ -1,0 +1,210 @@
+#include "core/replicas/stripes.h"
+
+namespace pagelend {
+namespace {
+
+/// Four pages to a stripe take a quarter more memory. More are slower to rebuild.
+constexpr size_t kUsualWidth = 4;
+constexpr size_t kMaxWidth = 8;
+/// The pages that come for so many fit in a link's queue.
+constexpr size_t kRebuiltAtOnce = 32;
+constexpr Duration kPatience = 30ms;
+
+/// It notices another version, or a page that the kernel has emptied. The owner's check is what
+/// keeps a wrong page out.
+uint32_t sum_of(Bytes page) {
+  uint64_t sum = 0;
+  for (size_t at = 0; at + sizeof sum <= page.size(); at += sizeof sum) {
+    uint64_t word = 0;
+    std::memcpy(&word, page.data() + at, sizeof word);
+    sum += word;
+  }
+  return static_cast<uint32_t>(mix(sum));
+}
+
+}  // namespace
+
+Stripes::Stripes(Context& context, HostedPages& pages)
+    : context_(context),
+      pages_(pages),
+      withdrawals_(context, 0ms),
+      losses_(context, 10ms),
+      ask_(context.timers, [this] { ask_for_more(); }) {}
+
+bool Stripes::add(const Peer& lender, uint64_t rack, const Key& key, Bytes page, size_t room) {
+  take_out(key);
+  if (members_ == 0) rack_bits_.clear();
+  const uint32_t bit = rack_bits_.try_emplace(rack, 1U << rack_bits_.size() % 32).first->second;
+  const std::optional<PageIndex> stripe = choose(bit, room);
+  if (!stripe) {
+    losses_.add(lender, key.set, key.index);
+    return false;
+  }
+  const auto set = sets_.try_emplace(key.set, Set{.lender = lender, .rack_bit = bit}).first;
+  set->second.stripe_of[key.index] = *stripe;
+  unlist(*stripe);
+  stripes_[*stripe].members.push_back({set, key.index, sum_of(page)});
+  stripes_[*stripe].racks |= set->second.rack_bit;
+  ++members_;
+  list(*stripe);
+  fold(*stripe, page);
+  return true;
+}
+
+std::optional<PageIndex> Stripes::choose(uint32_t rack_bit, size_t room) {
+  // Stripes widen before memory runs out, or each new hosted page would dissolve one.
+  const size_t width = room > pages_.size(kSet) / 8 ? kUsualWidth : kMaxWidth;
+  for (const auto& [kind, stripes] : by_racks_) {
+    if (kind.first >= width) break;
+    if ((kind.second & rack_bit) == 0) return stripes.back();
+  }
+  if (room == 0) return std::nullopt;
+  if (unused_.empty()) {
+    stripes_.emplace_back();
+    return stripes_.size() - 1;
+  }
+  const PageIndex stripe = unused_.back();
+  unused_.pop_back();
+  return stripe;
+}
+
+void Stripes::fold(PageIndex stripe, Bytes page) {
+  scratch_.assign(page.begin(), page.end());
+  if (pages_.contains({kSet, stripe})) {
+    auto at = scratch_.begin();
+    for (const Bytes piece : pages_.as_stored({kSet, stripe}))
+      at = std::transform(piece.begin(), piece.end(), at, at, std::bit_xor());
+  }
+  pages_.put({kSet, stripe}, scratch_, 0);
+}
+
+void Stripes::take_out(const Key& key, Bytes page) {
+  const std::optional<PageIndex> stripe = stripe_of(key);
+  if (!stripe) return;
+  const std::vector<Member>& members = stripes_[*stripe].members;
+  const auto member = std::ranges::find_if(members, [&](const Member& each) {
+    return each.index == key.index && each.set->first == key.set;
+  });
+  const bool is_sound = !page.empty() && member->sum == sum_of(page);
+  remove(*stripe, static_cast<size_t>(member - members.begin()));
+  if (!is_sound || members.empty()) return dissolve(*stripe);
+  fold(*stripe, page);
+  if (stripes_[*stripe].rebuilding && members.size() == 1) finish(*stripe);
+}
+
+void Stripes::remove(PageIndex stripe, size_t member) {
+  std::vector<Member>& members = stripes_[stripe].members;
+  const auto [set, index, sum] = members[member];
+  unlist(stripe);
+  members.erase(members.begin() + static_cast<ptrdiff_t>(member));
+  stripes_[stripe].racks &= ~set->second.rack_bit;
+  list(stripe);
+  --members_;
+  set->second.stripe_of.erase(index);
+  if (set->second.stripe_of.empty()) sets_.erase(set);
+}
+
+void Stripes::dissolve(PageIndex stripe) {
+  for (const auto& members = stripes_[stripe].members; !members.empty(); remove(stripe, 0)) {
+    losses_.add(members[0].set->second.lender, members[0].set->first, members[0].index);
+  }
+  if (std::exchange(stripes_[stripe], {}).rebuilding) ask_.soon();
+  unused_.push_back(stripe);
+  pages_.erase({kSet, stripe});
+}
+
+bool Stripes::erase_some(const SetId& set, size_t pages) {
+  if (!sets_.contains(set)) return true;
+  std::vector<PageIndex> some;
+  auto& all = sets_.at(set).stripe_of;
+  if (all.load_factor() < 0.1F) all.rehash(0);
+  for (auto each = all.begin(); each != all.end() && some.size() < pages; ++each)
+    some.push_back(each->first);
+  for (const PageIndex index : some) take_out({set, index});
+  return !sets_.contains(set);
+}
+
+void Stripes::list(PageIndex stripe) {
+  Stripe& each = stripes_[stripe];
+  if (each.members.empty() || each.rebuilding) return;
+  std::vector<PageIndex>& alike = by_racks_[{each.members.size(), each.racks}];
+  each.place = alike.size() & INT32_MAX;
+  alike.push_back(stripe);
+}
+
+void Stripes::unlist(PageIndex stripe) {
+  const Stripe& each = stripes_[stripe];
+  if (each.members.empty() || each.rebuilding) return;
+  const auto alike = by_racks_.find({each.members.size(), each.racks});
+  stripes_[alike->second[each.place] = alike->second.back()].place = each.place;
+  alike->second.pop_back();
+  if (alike->second.empty()) by_racks_.erase(alike);
+}
+
+void Stripes::rebuild(const Key& key) {
+  const std::optional<PageIndex> stripe = stripe_of(key);
+  if (!stripe || stripes_[*stripe].rebuilding) return;
+  if (stripes_[*stripe].members.size() == 1) return finish(*stripe);
+  for (const Member& member : stripes_[*stripe].members) {
+    const auto asked = asked_since_.find(member.set->second.lender);
+    if (member.set->first != key.set && asked != asked_since_.end() &&
+        asked->second + kPatience <= context_.now()) {
+      return;
+    }
+  }
+  unlist(*stripe);
+  stripes_[*stripe].rebuilding = true;
+  wanted_.push_back(key);
+  ask_.soon();
+}
+
+void Stripes::finish(PageIndex stripe) {
+  const Member& last = stripes_[stripe].members.front();
+  const Key key{last.set->first, last.index};
+  pages_.copy({kSet, stripe}, scratch_);
+  take_out(key);
+  pages_.put(key, scratch_, 0);
+}
+
+// The newest go first, since somebody still waits for them.
+void Stripes::ask_for_more() {
+  std::erase_if(under_way_, [this](const auto& each) {
+    if (!is_rebuilding(each.first)) return true;
+    if (context_.now() < each.second + kPatience) return false;
+    const PageIndex stripe = stripe_of(each.first).value();
+    stripes_[stripe].rebuilding = false;
+    list(stripe);
+    return true;
+  });
+  for (; !wanted_.empty() && under_way_.size() < kRebuiltAtOnce; wanted_.pop_back()) {
+    const Key& key = wanted_.back();
+    if (!is_rebuilding(key)) continue;
+    under_way_.emplace_back(key, context_.now());
+    for (const auto& [set, index, sum] : stripes_[stripe_of(key).value()].members) {
+      if (set->first == key.set) continue;
+      withdrawals_.add(set->second.lender, set->first, index);
+      asked_since_.try_emplace(set->second.lender, context_.now());
+    }
+  }
+  if (!under_way_.empty()) ask_.start_at(under_way_.front().second + kPatience);
+  settled();
+}
+
+bool Stripes::is_rebuilding(const Key& key) const {
+  const std::optional<PageIndex> stripe = stripe_of(key);
+  return stripe && stripes_[*stripe].rebuilding;
+}
+
+std::optional<PageIndex> Stripes::stripe_of(const Key& key) const {
+  const auto set = sets_.find(key.set);
+  if (set == sets_.end()) return std::nullopt;
+  const auto found = set->second.stripe_of.find(key.index);
+  return found == set->second.stripe_of.end() ? std::nullopt : std::optional(found->second);
+}
+
+size_t Stripes::size(const SetId& set) const {
+  const auto found = sets_.find(set);
+  return found == sets_.end() ? 0 : found->second.stripe_of.size();
+}
+
+}  // namespace pagelend

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/lender/hosted_pages.h"
+#include "core/lender/page_lists.h"
+#include "core/replicas/messages.h"
+
+namespace pagelend {
+
+/// Replicas that share their memory. A stripe is the exclusive or of a few encrypted pages, each
+/// from another rack. To rebuild one, the lenders of the others are asked to take theirs out again,
+/// and what is left is an ordinary replica. A stripe that can no longer be solved is dissolved, and
+/// its lenders are told.
+class Stripes {
+ public:
+  using Key = HostedPages::Key;
+
+  /// Stripes lie among the replicas in `pages`, as this set.
+  static constexpr SetId kSet{};
+
+  Stripes(Context& context, HostedPages& pages);
+
+  /// A rebuild has ended, well or not.
+  std::function<void()> settled;
+
+  /// There may be `room` more stripes. False if the page has no place.
+  bool add(const Peer& lender, uint64_t rack, const Key& key, Bytes page, size_t room);
+  /// Dissolves its stripe unless `page` is what was added.
+  void take_out(const Key& key, Bytes page = {});
+  void dissolve(PageIndex stripe);
+  /// As HostedPages::erase_some.
+  bool erase_some(const SetId& set, size_t pages);
+  void heard(const Peer& lender) { asked_since_.erase(lender); }
+
+  /// Does nothing unless the page is in a stripe whose other lenders seem to answer.
+  void rebuild(const Key& key);
+  bool is_rebuilding(const Key& key) const;
+
+  /// Of the pages in stripes.
+  size_t size(const SetId& set) const;
+  /// What their tables take.
+  size_t table_pages() const { return members_ / (kPageBytes / 64); }
+
+ private:
+  struct Set {
+    Peer lender;
+    uint32_t rack_bit = 0;
+    tsl::robin_map<PageIndex, PageIndex, Hash> stripe_of;
+  };
+  using Sets = std::map<SetId, Set>;
+  struct Member {
+    Sets::iterator set;
+    PageIndex index;
+    uint32_t sum;
+  };
+  struct Stripe {
+    std::vector<Member> members;
+    uint32_t racks = 0;
+    /// Its place in `by_racks_`, where it is unless it is empty or being rebuilt.
+    uint32_t place : 31 = 0;
+    bool rebuilding : 1 = false;
+  };
+
+  std::optional<PageIndex> stripe_of(const Key& key) const;
+  std::optional<PageIndex> choose(uint32_t rack_bit, size_t room);
+  void fold(PageIndex stripe, Bytes page);
+  void list(PageIndex stripe);
+  void unlist(PageIndex stripe);
+  void remove(PageIndex stripe, size_t member);
+  void finish(PageIndex stripe);
+  void ask_for_more();
+
+  Context& context_;
+  HostedPages& pages_;
+  Sets sets_;
+  size_t members_ = 0;
+  std::map<uint64_t, uint32_t> rack_bits_;
+  std::deque<Stripe> stripes_;
+  std::vector<PageIndex> unused_;
+  /// The narrowest come first.
+  std::map<std::pair<size_t, uint32_t>, std::vector<PageIndex>> by_racks_;
+  /// Pages to rebuild, and those whose turn has come, each with the time that it did.
+  std::deque<Key> wanted_;
+  std::vector<std::pair<Key, Time>> under_way_;
+  /// Lenders that have been asked for pages, and not heard of since.
+  std::map<Peer, Time> asked_since_;
+  std::vector<std::byte> scratch_;
+  PageLists<WithdrawReplicas> withdrawals_;
+  PageLists<LostReplicas> losses_;
+  Timer ask_;
+};
+
+}  // namespace pagelend
