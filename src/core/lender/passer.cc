@@ -6,6 +6,7 @@ namespace {
 /// Faults are served in between.
 constexpr size_t kMaxDroppedInTurn = 256;
 constexpr Duration kRequestHolds = 100ms;
+constexpr Duration kHopefulFor = 200ms;
 constexpr size_t kRunsListedAtOnce = 256;
 
 }  // namespace
@@ -50,7 +51,7 @@ void Passer::begin_oldest() {
       return begin(run, lender_.owner_of(key.set) != nullptr ? pages & ~unpaid : pages, *to);
     }
     if (questions_.ask(std::max<size_t>(wanted_ - moving_, kRunPages), age)) return;
-    if (needed_ <= moving_) break;
+    if (needed_ <= moving_ || borrowing_.context.now() < hopeful_until_) break;
     lender_.drop_oldest();
     --wanted_;
     --needed_;
@@ -159,7 +160,17 @@ void Passer::finish_if_answered(Moves::iterator move) {
     }
   }
   if (lender_.owner_of(set) == nullptr && moved.pages != done.mapped().pages) moved.pages = 0;
-  if (moved.pages != 0) lender_.passed(set, moved, done.mapped().to);
+  if (moved.pages != 0) {
+    lender_.passed(set, moved, done.mapped().to);
+    hopeful_until_ = borrowing_.context.now() + kHopefulFor;
+  } else {
+    // A lender that has room only for younger pages would be tried for ever.
+    borrowing_.placement.heard(done.mapped().to, 0, 0);
+    if (needed_ > 0 && borrowing_.context.now() >= hopeful_until_) {
+      lender_.drop_oldest();
+      --needed_;
+    }
+  }
   moving_ -= count_of(done.mapped().pages);
   wanted_ -= std::min(wanted_, count_of(moved.pages));
   needed_ -= std::min(needed_, count_of(moved.pages));

@@ -57,6 +57,8 @@ class Passer final : Lender::Exit, PushClient::Pusher {
   std::map<SetId, Request> requests_;
   Moves moves_;
   size_t moving_ = 0;
+  /// Pages have lately found a place, so the next are not dropped yet for lack of one.
+  Time hopeful_until_{};
   Moves::iterator sending_ = moves_.end();
   std::map<Ticket, std::pair<Moves::iterator, uint32_t>> flights_;
   /// Neighbours stay together, as their owner had placed them.

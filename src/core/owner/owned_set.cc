@@ -134,7 +134,8 @@ void OwnedSet::moved(const MovedPages& news) {
   moved_at_ = borrowing_.context.now();
   for (const PageIndex index : news.pages) {
     if (const auto copy = copies_.recorded(index); copy && copy->lender == news.from) {
-      copies_.erase(index);
+      // A lender that was taken for lost may still have its copy.
+      copies_.usable(index) ? copies_.erase(index) : copies_.release(index);
       copies_.record(index, news.to, copy->version);
       ++borrowing_.counters.moved;
     } else {

@@ -36,26 +36,15 @@ struct Mirrors {
   static auto fields(auto& self) { return std::tie(self.all); }
 };
 
-/// The payload has the pages as lenders keep them. It is answered by a MirrorState.
-struct PushReplicas {
+/// The payload has a page, as lenders keep it, for each change that does not forget one. With no
+/// change, it only keeps the mirror alive. It is answered by a MirrorState.
+struct ReplicaChanges {
   static constexpr uint8_t kType = 17;
   static constexpr bool kIsReply = false;
-
-  uint64_t mirror = 0;
-  /// As Mirror::name_of gives it.
-  SetId set;
-  /// With none, it only keeps the mirror alive.
-  std::vector<PageIndex> pages;
-  static auto fields(auto& self) { return std::tie(self.mirror, self.set, self.pages); }
-};
-
-/// For a mirror that folds, in place of PushReplicas and ReleaseReplicas. The payload has a page
-/// for each change that does not forget one.
-struct FoldPages {
-  static constexpr uint8_t kType = 24;
-  static constexpr bool kIsReply = false;
+  /// Only a page in a stripe is taken out.
   enum class Kind : uint8_t { add, take_out, forget };
   struct Change {
+    /// As Mirror::name_of gives it.
     SetId set;
     PageIndex index = 0;
     Kind kind = Kind::forget;
@@ -69,12 +58,12 @@ struct FoldPages {
 };
 
 /// The same, for pages that were withdrawn. It ends a round trip.
-struct WithdrawnPages : FoldPages {
-  static constexpr uint8_t kType = 29;
+struct WithdrawnPages : ReplicaChanges {
+  static constexpr uint8_t kType = 19;
   static constexpr bool kIsReply = true;
 };
 
-/// From such a mirror: it wants these pages taken out at once, or has lost them.
+/// From a mirror that folds: it wants these pages taken out at once, or has lost them.
 using WithdrawReplicas = PageList<25>;
 using LostReplicas = PageList<26>;
 
@@ -115,7 +104,6 @@ struct MirrorState {
   }
 };
 
-using ReleaseReplicas = PageList<19>;
 /// The lender has dropped these pages, so their owner will ask for the replicas.
 using OrphanReplicas = PageList<22>;
 

@@ -20,14 +20,9 @@ Replicas::Replicas(Context& context, Memory& memory, std::function<uint32_t()> r
       pages_(context.timers, memory, HostedPages::Kind::replicas),
       tidy_(context.timers, [this] { tidy(); }) {
   Router& router = context.router;
-  router.on<PushReplicas>(
-      [this](const Peer& from, auto& push, Bytes payload) { take(from, push, payload); });
-  router.on<FoldPages>(std::bind_front(&Replicas::fold, this));
-  router.on<WithdrawnPages>(std::bind_front(&Replicas::fold, this));
+  router.on<ReplicaChanges>(std::bind_front(&Replicas::take, this));
+  router.on<WithdrawnPages>(std::bind_front(&Replicas::take, this));
   stripes_.settled = [this] { answer_deferred(); };
-  router.on<ReleaseReplicas>([this](const Peer&, const ReleaseReplicas& release, Bytes) {
-    for (const PageIndex index : release.pages) pages_.erase({release.set, index});
-  });
   router.on<OrphanReplicas>([this](const Peer&, auto& news, Bytes) { adopt(news); });
   router.on<EndMirror>([this](const Peer& from, const EndMirror& end, Bytes) {
     const auto found = mirrors_.find(end.mirror);
@@ -71,17 +66,8 @@ const Peer* Replicas::lender_of(const SetId& set) const {
   return found == mirror_of_.end() ? nullptr : &mirrors_.at(found->second).lender;
 }
 
-Replicas::Held* Replicas::hear(const Peer& from, uint64_t mirror) {
-  Held& held = mirrors_.try_emplace(mirror, Held{.lender = from}).first->second;
-  if (held.lender != from) return nullptr;
-  held.expires = context_.now() + kKeptFor;
-  tidy_.no_later_than(held.expires);
-  return &held;
-}
-
 bool Replicas::enter(Held& held, uint64_t mirror, const HostedPages::Key& key) {
-  if (key.set == Stripes::kSet || mirror_of_.try_emplace(key.set, mirror).first->second != mirror)
-    return false;
+  if (mirror_of_.try_emplace(key.set, mirror).first->second != mirror) return false;
   held.sets.insert(key.set);
   if (const auto orphans = orphans_.find(key.set); orphans != orphans_.end())
     orphans->second.runs[key.index / kRunPages] &= ~bit_of(key.index);
@@ -98,35 +84,30 @@ void Replicas::tell_state(Held& held, uint64_t mirror, size_t takes) {
   context_.router.send(held.lender, state);
 }
 
-void Replicas::take(const Peer& from, const PushReplicas& push, Bytes payload) {
-  const size_t each = memory_.hosted_page_bytes();
-  Held* held = payload.size() == push.pages.size() * each ? hear(from, push.mirror) : nullptr;
-  if (held == nullptr) return;
-  for (size_t i = 0; i < push.pages.size() && spare() > 0; ++i) {
-    const HostedPages::Key key{push.set, push.pages[i]};
-    if (enter(*held, push.mirror, key)) pages_.put(key, payload.subspan(i * each, each), 0);
-  }
-  tell_state(*held, push.mirror, spare());
-}
-
-void Replicas::fold(const Peer& from, const FoldPages& message, Bytes payload) {
-  Held* held = hear(from, message.mirror);
-  if (held == nullptr) return;
+void Replicas::take(const Peer& from, const ReplicaChanges& message, Bytes payload) {
+  Held& held = mirrors_.try_emplace(message.mirror, Held{.lender = from}).first->second;
+  if (held.lender != from) return;
+  held.expires = context_.now() + kKeptFor;
+  tidy_.no_later_than(held.expires);
   stripes_.heard(from);
   size_t vacated = 0;
   for (const auto& [set, index, kind] : message.changes) {
-    const size_t bytes = kind == FoldPages::Kind::forget ? 0 : memory_.hosted_page_bytes();
+    const size_t bytes = kind == ReplicaChanges::Kind::forget ? 0 : memory_.hosted_page_bytes();
     if (payload.size() < bytes || set == Stripes::kSet) return;
     const Bytes page = std::exchange(payload, payload.subspan(bytes)).first(bytes);
     pages_.erase({set, index});
-    if (kind != FoldPages::Kind::add) {
+    if (kind != ReplicaChanges::Kind::add) {
       stripes_.take_out({set, index}, page);
       vacated += page.empty() ? 0 : 1;
-    } else if (enter(*held, message.mirror, {set, index})) {
+    } else if (!enter(held, message.mirror, {set, index})) {
+      return;
+    } else if (Mirror{.id = message.mirror}.folds()) {
       stripes_.add(from, message.rack, {set, index}, page, spare());
+    } else if (spare() > 0) {
+      pages_.put({set, index}, page, 0);
     }
   }
-  tell_state(*held, message.mirror, spare() + vacated);
+  tell_state(held, message.mirror, spare() + vacated);
 }
 
 bool Replicas::defer(Deferred deferred) {

@@ -55,15 +55,12 @@ class Replicas final : private Memory::Guest {
 
   size_t allowed() const;
   size_t spare() const { return allowed() - std::min(allowed(), pages_.size()); }
-  /// Null if that id is another lender's.
-  Held* hear(const Peer& from, uint64_t mirror);
   bool enter(Held& held, uint64_t mirror, const HostedPages::Key& key);
   void tell_state(Held& held, uint64_t mirror, size_t takes);
-  void fold(const Peer& from, const FoldPages& message, Bytes payload);
+  void take(const Peer& from, const ReplicaChanges& message, Bytes payload);
   void erase(const HostedPages::Key& key);
   bool defer(Deferred deferred);
   void answer_deferred();
-  void take(const Peer& from, const PushReplicas& push, Bytes payload);
   void drop_outermost(size_t pages);
   void adopt(const OrphanReplicas& news);
   /// Drops a slice of those that nobody has come for. False if there are none.

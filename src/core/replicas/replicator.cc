@@ -40,11 +40,10 @@ Replicator::Replicator(Context& context, Lender& lender, Links& links, Placement
       pages_(lender.pages()),
       links_(links),
       placement_(placement),
-      releases_(context, kReleaseDelay),
       orphans_(context, kReleaseDelay),
       turns_(context.timers, [this] { take_turns(); }),
       review_(context.timers, [this] { review(); }),
-      send_folds_(context.timers, [this] { send_all_folds(); }) {
+      send_changes_(context.timers, [this] { send_all_changes(); }) {
   pages_.changed = std::bind_front(&Replicator::changed, this);
   lender.orphaning = [this](const HostedPages::Key& key) {
     const auto run = runs_.find({key.set, key.index / kRunPages});
@@ -68,28 +67,33 @@ bool Replicator::part_with(const HostedPages::Key& key, Run& run) {
 }
 
 template <class Message>
-void Replicator::fold(const HostedPages::Key& key, FoldPages::Kind kind) {
+void Replicator::note(const HostedPages::Key& key, ReplicaChanges::Kind kind) {
   const size_t place = Mirrors::place_of(key.set, key.index);
-  const FoldPages::Change change{mirrors_.all.at(place).name_of(key.set), key.index, kind};
-  FoldStream& stream = progress_.at(place).stream;
-  const bool is_full = kind == FoldPages::Kind::forget
+  const ReplicaChanges::Change change{mirrors_.all.at(place).name_of(key.set), key.index, kind};
+  ChangeStream& stream = progress_.at(place).stream;
+  const bool is_full = kind == ReplicaChanges::Kind::forget
                            ? stream.append(change, {})
                            : stream.append(change, pages_.as_stored(key));
-  is_full ? send_folds<Message>(place) : send_folds_.no_later_than(context_.now() + kGathering);
+  if (kind != ReplicaChanges::Kind::forget) {
+    links_.outward.sent(1);  // It counts against the site's cap on bandwidth.
+    links_.outward.finished(1);
+  }
+  if (is_full) return send_changes<Message>(place);
+  send_changes_.no_later_than(context_.now() + (folds_ ? kGathering : kReleaseDelay));
 }
 
 template <class Message>
-void Replicator::send_folds(size_t place) {
+void Replicator::send_changes(size_t place) {
   progress_.at(place).stream.send<Message>(context_, mirrors_.all.at(place),
                                            placement_.rack_of(context_.self));
   ++awaited_;
 }
 
-void Replicator::send_all_folds() {
+void Replicator::send_all_changes() {
   for (size_t place = 0; place < Mirrors::kCount; ++place) {
-    if (progress_.at(place).stream.has_news()) send_folds(place);
+    if (progress_.at(place).stream.has_news()) send_changes(place);
   }
-  send_folds_.cancel();
+  send_changes_.cancel();
 }
 
 template <uint8_t Type>
@@ -106,10 +110,10 @@ void Replicator::uncover(const Peer& from, const PageList<Type>& list) {
       if (was_copied) queue(run->first, run->second);
       // Another of its places here may be the one that is meant.
       if (kWithdraws && (was_copied || lender_.owner_of(set) != nullptr))
-        fold<WithdrawnPages>({set, index},
-                             was_copied ? FoldPages::Kind::take_out : FoldPages::Kind::forget);
+        note<WithdrawnPages>({set, index}, was_copied ? ReplicaChanges::Kind::take_out
+                                                      : ReplicaChanges::Kind::forget);
     }
-    if (kWithdraws && progress_.at(place).stream.has_news()) send_folds<WithdrawnPages>(place);
+    if (kWithdraws && progress_.at(place).stream.has_news()) send_changes<WithdrawnPages>(place);
   }
   // Lost pages come before new protection.
   if (kWithdraws) rests_until_ = context_.now() + kRestWhenStuck;
@@ -120,9 +124,8 @@ void Replicator::changed(const HostedPages::Key& key, bool stored) {
   Run& run = found->second;
   if (part_with(key, run)) {
     const Mirror& mirror = mirrors_.all.at(Mirrors::place_of(key.set, key.index));
-    const bool has_time = awaited_ < kMaxAwaited && !lender_.is_dropping();
-    mirror.folds() ? fold(key, has_time ? FoldPages::Kind::take_out : FoldPages::Kind::forget)
-                   : releases_.add(mirror.peer, mirror.name_of(key.set), key.index);
+    const bool sends = mirror.folds() && awaited_ < kMaxAwaited && !lender_.is_dropping();
+    note(key, sends ? ReplicaChanges::Kind::take_out : ReplicaChanges::Kind::forget);
   }
   departures_ += stored ? 0 : 1;
   if (stored) {
@@ -144,6 +147,7 @@ void Replicator::take_turns() {
   if (is_timed_ && context_.now() < sent_at_ + kRestWhenStuck)
     return turns_.start_in(kBetweenLooks);
   if (context_.now() < rests_until_) return turns_.start_at(rests_until_);
+  if (!links_.outward.has_room()) return turns_.start_in(kGathering);
   sent_at_ = context_.now();
   if (is_timed_) awaited_ = 0;
   int sent = 0;
@@ -162,7 +166,7 @@ void Replicator::take_turns() {
     if (run.copied != hosted) queue(name, run);
     if (hosted == 0) runs_.erase(name);
   }
-  if (sent > 0) send_all_folds();
+  if (sent > 0) send_all_changes();
   is_timed_ = sent > 0;
   if (queue_.empty()) return;
   const bool is_stuck = !may_copy(folds_) || std::ranges::none_of(progress_, &Progress::takes);
@@ -188,7 +192,6 @@ bool Replicator::should_fold() {
   return true;
 }
 
-// Replicas are pushed from this node's share of the mirror's room, so a crowd cannot overrun one.
 uint32_t Replicator::copy(const RunName& name, uint32_t pages) {
   const auto& [set, run] = name;
   const size_t place = Mirrors::place_of(set, run * kRunPages);
@@ -197,31 +200,10 @@ uint32_t Replicator::copy(const RunName& name, uint32_t pages) {
   if (pages == 0 || progress.takes == 0 || links_.health(mirror.peer) != Health::answering ||
       !may_copy(mirror.folds()))
     return 0;
-  if (mirror.folds()) {
-    RunMask left{run, pages};
-    for (; left.pages != 0 && progress.takes > 0; ++left, --progress.takes, ++progress.copied)
-      fold({set, *left}, FoldPages::Kind::add);
-    return pages & ~left.pages;
-  }
-  PushReplicas push{.mirror = mirror.id, .set = mirror.name_of(set)};
-  releases_.flush(mirror.peer, push.set);
-  std::vector<Bytes> payload;
-  const auto send = [&] {
-    context_.router.send(mirror.peer, push, payload);
-    ++awaited_;
-    push.pages.clear();
-    payload.clear();
-  };
-  uint32_t left = pages;
-  for (; left != 0 && progress.takes > 0 && placement_.spend(mirror.peer, 0); left &= left - 1) {
-    push.pages.push_back(run * kRunPages + static_cast<PageIndex>(std::countr_zero(left)));
-    for (const Bytes piece : pages_.as_stored({set, push.pages.back()})) payload.push_back(piece);
-    --progress.takes;
-    ++progress.copied;
-    if (push.pages.size() == kMaxPagesInMessage) send();
-  }
-  if (!push.pages.empty()) send();
-  return pages & ~left;
+  RunMask left{run, pages};
+  for (; left.pages != 0 && progress.takes > 0; ++left, --progress.takes, ++progress.copied)
+    note({set, *left}, ReplicaChanges::Kind::add);
+  return pages & ~left.pages;
 }
 
 void Replicator::review() {
@@ -240,7 +222,7 @@ void Replicator::review() {
     if (pages_.size() == 0 || is_lost || changes) end(place);
     if (pages_.size() > 0 && mirror.id == 0 && may_copy(folds_)) start(place);
     if (mirror.id == 0) continue;
-    send_folds(place);  // With no change in it, this keeps a mirror of either kind alive.
+    send_changes(place);
     links_.asked(mirror.peer);
   }
   if (pages_.size() > 0) review_.start_in(kBetweenReviews);

@@ -7,7 +7,7 @@
 #include "core/epochs/placement.h"
 #include "core/lender/lender.h"
 #include "core/owner/links.h"
-#include "core/replicas/fold_stream.h"
+#include "core/replicas/change_stream.h"
 
 namespace pagelend {
 
@@ -45,16 +45,16 @@ class Replicator {
     size_t copied = 0;
     size_t takes = 0;
     Time started{};
-    FoldStream stream;
+    ChangeStream stream;
   };
 
   /// No longer counts on the page's replica. False if it had none.
   bool part_with(const HostedPages::Key& key, Run& run);
-  template <class Message = FoldPages>
-  void fold(const HostedPages::Key& key, FoldPages::Kind kind);
-  template <class Message = FoldPages>
-  void send_folds(size_t place);
-  void send_all_folds();
+  template <class Message = ReplicaChanges>
+  void note(const HostedPages::Key& key, ReplicaChanges::Kind kind);
+  template <class Message = ReplicaChanges>
+  void send_changes(size_t place);
+  void send_all_changes();
   template <uint8_t Type>
   void uncover(const Peer& from, const PageList<Type>& list);
   bool should_fold();
@@ -93,11 +93,10 @@ class Replicator {
   /// The pages that have left since the last review, and whether that found too many.
   size_t departures_ = 0;
   bool churns_ = false;
-  PageLists<ReleaseReplicas> releases_;
   PageLists<OrphanReplicas> orphans_;
   Timer turns_;
   Timer review_;
-  Timer send_folds_;
+  Timer send_changes_;
 };
 
 }  // namespace pagelend

@@ -31,15 +31,12 @@ Stripes::Stripes(Context& context, HostedPages& pages)
       losses_(context, 10ms),
       ask_(context.timers, [this] { ask_for_more(); }) {}
 
-bool Stripes::add(const Peer& lender, uint64_t rack, const Key& key, Bytes page, size_t room) {
+void Stripes::add(const Peer& lender, uint64_t rack, const Key& key, Bytes page, size_t room) {
   take_out(key);
   if (members_ == 0) rack_bits_.clear();
   const uint32_t bit = rack_bits_.try_emplace(rack, 1U << rack_bits_.size() % 32).first->second;
   const std::optional<PageIndex> stripe = choose(bit, room);
-  if (!stripe) {
-    losses_.add(lender, key.set, key.index);
-    return false;
-  }
+  if (!stripe) return losses_.add(lender, key.set, key.index);
   const auto set = sets_.try_emplace(key.set, Set{.lender = lender, .rack_bit = bit}).first;
   set->second.stripe_of[key.index] = *stripe;
   unlist(*stripe);
@@ -48,7 +45,6 @@ bool Stripes::add(const Peer& lender, uint64_t rack, const Key& key, Bytes page,
   ++members_;
   list(*stripe);
   fold(*stripe, page);
-  return true;
 }
 
 std::optional<PageIndex> Stripes::choose(uint32_t rack_bit, size_t room) {

@@ -25,8 +25,8 @@ class Stripes {
   /// A rebuild has ended, well or not.
   std::function<void()> settled;
 
-  /// There may be `room` more stripes. False if the page has no place.
-  bool add(const Peer& lender, uint64_t rack, const Key& key, Bytes page, size_t room);
+  /// There may be `room` more stripes. The lender is told if the page has no place.
+  void add(const Peer& lender, uint64_t rack, const Key& key, Bytes page, size_t room);
   /// Dissolves its stripe unless `page` is what was added.
   void take_out(const Key& key, Bytes page = {});
   void dissolve(PageIndex stripe);

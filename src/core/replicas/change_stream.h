@@ -5,21 +5,21 @@
 
 namespace pagelend {
 
-/// What a lender has yet to tell a mirror that keeps stripes. Scattered pages share messages.
-class FoldStream {
+/// What a lender has yet to tell a mirror. Scattered pages share messages.
+class ChangeStream {
  public:
   /// `page` is copied, and has no pieces if it is forgotten. True if the message is now full.
-  bool append(const FoldPages::Change& change, std::span<const Bytes> page) {
+  bool append(const ReplicaChanges::Change& change, std::span<const Bytes> page) {
     std::erase_if(repeats_, [&](const auto& each) {
       return each.index == change.index && each.set == change.set;
     });
-    if (change.kind != FoldPages::Kind::add)
-      repeats_.push_back({change.set, change.index, FoldPages::Kind::forget});
+    if (change.kind != ReplicaChanges::Kind::add)
+      repeats_.push_back({change.set, change.index, ReplicaChanges::Kind::forget});
     changes_.push_back(change);
     for (const Bytes piece : page) payload_.insert(payload_.end(), piece.begin(), piece.end());
     pages_ += page.empty() ? 0 : 1;
     has_news_ = true;
-    return pages_ == kMaxPagesInMessage || repeats_.size() == ReleaseReplicas::kMaxPages;
+    return pages_ == kMaxPagesInMessage || repeats_.size() == LostReplicas::kMaxPages;
   }
   bool has_news() const { return has_news_; }
 
@@ -28,7 +28,7 @@ class FoldStream {
   void send(Context& context, const Mirror& mirror, uint64_t rack) {
     const Bytes payload = payload_;
     const Message message{
-        FoldPages{mirror.id, rack, std::exchange(changes_, std::exchange(repeats_, {}))}};
+        ReplicaChanges{mirror.id, rack, std::exchange(changes_, std::exchange(repeats_, {}))}};
     context.router.send(mirror.peer, message, {&payload, 1});
     payload_.clear();
     pages_ = 0;
@@ -36,8 +36,8 @@ class FoldStream {
   }
 
  private:
-  std::vector<FoldPages::Change> changes_;
-  std::vector<FoldPages::Change> repeats_;
+  std::vector<ReplicaChanges::Change> changes_;
+  std::vector<ReplicaChanges::Change> repeats_;
   std::vector<std::byte> payload_;
   size_t pages_ = 0;
   bool has_news_ = false;
