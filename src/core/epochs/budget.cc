@@ -176,8 +176,13 @@ std::optional<Peer> Budget::draw(size_t pages, Age age) {
   return std::nullopt;
 }
 
+// One with under a quarter of the mean room would be full before it had its part.
 std::optional<Peer> Budget::draw_among(const std::function<bool(const Peer&)>& suits) {
-  return draw_by([&](const Account& at) { return suits(at.lender) ? at.room : 0; });
+  size_t room = 0;
+  for (const Account& account : accounts_) room += account.room;
+  return draw_by([&](const Account& at) {
+    return 4 * at.room * accounts_.size() >= room && suits(at.lender) ? at.room : 0;
+  });
 }
 
 std::optional<Peer> Budget::draw_to_ask(Age age) {
