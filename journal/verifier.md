@@ -6,7 +6,7 @@ Today's scouts read their job through `/proc`, and cost 6 to 22 times the progra
 But such a scout shares the job's memory, so one wrong translation could change an answer. The test machines have no protection keys, and a second address space cannot map a private heap.
 So every instruction must be accepted by a small verifier before it runs. It was written first, and shares no code with any translator but the decoder, Zydis.
 
-**No scout came to use it**, since [those that split at a call](split-at-a-call.md) share no memory with the job either. It was removed. Commit dbeecf96 has it, with its tests and its fuzzer.
+**No scout uses it yet.** Today's share no memory with the job.
 
 ## How a store is confined
 

@@ -7,6 +7,7 @@
 #include "agent/base/system.h"
 #include "agent/hooks/signals.h"
 #include "agent/lines/line_calls.h"
+#include "agent/scouts/scouts.h"
 
 namespace pagelend::agent {
 
@@ -62,6 +63,7 @@ struct Process {
   /// Until then, any ReadLane is its parent's.
   std::atomic<bool> has_own_read_lanes;
   LineCalls lines;
+  Scouts scouts;
 
   /// The doorbell's page is moved here if it cannot be discarded.
   alignas(kOsPageBytes) std::byte old_doorbell[kOsPageBytes];

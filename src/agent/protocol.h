@@ -112,6 +112,10 @@ enum class Kind : uint32_t {
   warning,
 
   preload,  ///< From `pagelend preload`, without a token: see PreloadStep.
+
+  // To an agent's thread, about the scout of this `number`. They have no answer here.
+  start_runner,  ///< With the socket of ahead::RunnerHello.
+  end_runner,
 };
 
 /// One datagram starts with this. Text may follow it, and one descriptor may come with it.

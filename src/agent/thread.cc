@@ -241,6 +241,7 @@ bool serve(const Link& link, const Userfaultfds& fds) {
     const Kind kind = request.message.kind;
     if (request.is_lost && !is_recorded) return false;
     is_recorded |= !is_preliminary(kind);
+    if (serve_scouts(request)) continue;
     switch (kind) {
       case Kind::resume:
         give_up_lines();

@@ -20,6 +20,9 @@ struct Counters {
   uint64_t lines = 0;
   /// How long faults were left unanswered for surveys, in all.
   uint64_t held_us = 0;
+  /// Runners that have started, and their loads that met a page which had just left.
+  uint64_t runners = 0;
+  uint64_t runner_faults = 0;
   Duration scout_time{};
 };
 

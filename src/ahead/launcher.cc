@@ -67,13 +67,15 @@ Fd borrow(int descriptor) {
       static_cast<int>(must(syscall(SYS_pidfd_getfd, self.get(), descriptor, 0), "pidfd_getfd")));
 }
 
-pid_t spawn(std::vector<std::string> command, const Fd& input, const Fd& output) {
+pid_t spawn(std::vector<std::string> command, const std::vector<Fd>& descriptors) {
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
-  posix_spawn_file_actions_adddup2(&actions, output.get(), STDOUT_FILENO);
+  // They are numbered upwards from 3 or more, so none is replaced before its turn.
+  for (int place = 0; const Fd& each : descriptors) {
+    posix_spawn_file_actions_adddup2(&actions, each.get(), place++);
+  }
   pid_t pid = 0;
   const int error = posix_spawn(&pid, arguments[0], &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
@@ -97,11 +99,15 @@ void start_launcher() {
   launcher = &started;
 }
 
-pid_t launch(std::vector<std::string> command, int input, int output) {
+pid_t launch(std::vector<std::string> command, const std::vector<int>& descriptors) {
   if (launcher == nullptr) {
     throw std::system_error(EAGAIN, std::generic_category(), "the node started without a launcher");
   }
-  return launcher->call([&] { return spawn(std::move(command), borrow(input), borrow(output)); });
+  return launcher->call([&] {
+    std::vector<Fd> borrowed(descriptors.size());
+    std::ranges::transform(descriptors, borrowed.begin(), borrow);
+    return spawn(std::move(command), borrowed);
+  });
 }
 
 void end_launched(pid_t process) {

@@ -13,9 +13,9 @@ namespace pagelend::ahead {
 /// Call it once, before the process has any file of a job's. Throws std::system_error.
 void start_launcher();
 
-/// Runs `command` with these descriptors as its standard input and output. Throws
-/// std::system_error, also if there is no launcher.
-pid_t launch(std::vector<std::string> command, int input, int output);
+/// Runs `command` with these as its first descriptors. Throws std::system_error, also if there is
+/// no launcher.
+pid_t launch(std::vector<std::string> command, const std::vector<int>& descriptors);
 
 /// Kills a process that `launch` has started, and reaps it later.
 void end_launched(pid_t process);

@@ -8,6 +8,7 @@
 
 #include "ahead/lines.h"
 #include "ahead/registers.h"
+#include "ahead/sighting.h"
 #include "ahead/stubs/window.h"
 #include "core/base/types.h"
 
@@ -17,9 +18,6 @@ namespace pagelend::ahead {
 
 /// The least memory that a scout has for copies of a job's data.
 inline constexpr size_t kScoutDataBytes = size_t{256} << 10U;
-
-/// The kernel's page. A scout cannot tell which two of them make one of ours.
-inline constexpr uint64_t kSmallPageBytes = 4096;
 
 /// The most probes by which a blind run leads its thread: some milliseconds of the thread's work.
 inline constexpr uint32_t kMaxProbeLead = 4096;
@@ -71,15 +69,6 @@ struct Patches {
   std::array<PatchedLoad, kMaxLoads> loads;
 };
 
-/// A page that the run used. It may be sighted again when the run first writes to it.
-struct Sighting {
-  uint64_t address : 61 = 0;
-  uint64_t missing : 1 = 0;
-  uint64_t written : 1 = 0;
-  /// A phantom lacks only the line of this address.
-  uint64_t line : 1 = 0;
-};
-
 /// The scout runs the job's code, so the daemon trusts nothing in a report. The packet ends after
 /// its last sighting.
 struct Report {
@@ -106,7 +95,10 @@ struct Report {
 };
 
 /// All that a scout says if it cannot start.
-enum class Refusal : uint8_t { cannot_watch, few_tasks };
+enum class Refusal : uint8_t { cannot_watch, few_tasks, no_runner };
+
+/// A scout says this first: 0 once its runner can be started, and then the runner's thread.
+using RunnerNews = pid_t;
 
 inline constexpr size_t kReportHeaderBytes = offsetof(Report, sightings);
 

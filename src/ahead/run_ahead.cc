@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ahead/scout_process.h"
-
 namespace pagelend::ahead {
 namespace {
 
@@ -28,7 +26,7 @@ class RunAhead::Escort {
         policy_(pool.loop().timers(), parent.pages_, pool.allowance(), parent.counters_, thread,
                 parent.commons_),
         scout_(
-            pool.loop(), pool.program(), parent.process_, thread, data_bytes,
+            pool.loop(), pool.program(), parent.process_, parent.host_, thread, data_bytes,
             [this, &parent](const Report& report, std::span<const Sighting> sightings) {
               parent.reporting_ = this;
               policy_.reported(report, sightings);
@@ -85,10 +83,11 @@ class RunAhead::Escort {
   ScoutProcess scout_;
 };
 
-RunAhead::RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Counters& counters,
-                   Hooks hooks)
+RunAhead::RunAhead(ScoutPool& pool, ProcessHandle process, RunnerHost& host, JobPages& pages,
+                   Counters& counters, Hooks hooks)
     : pool_(pool),
       process_(std::move(process)),
+      host_(host),
       pages_(pages),
       counters_(counters),
       hooks_(std::move(hooks)),
@@ -150,7 +149,14 @@ void RunAhead::use_lines(JobLines* sink, std::vector<PatchedLoad> loads) {
   ++commons_.lines.version;
 }
 
+size_t RunAhead::bytes() const {
+  size_t bytes = 0;
+  for (const auto& [id, thread] : threads_) bytes += thread.seat ? thread.seat->charged_bytes() : 0;
+  return bytes;
+}
+
 void RunAhead::start_scout(pid_t id, Thread& thread) {
+  if (!host_.may_have_runners()) refused(Refusal::no_runner);
   if (pool_.loop().timers().now() < refused_until_) return thread.seat.reset();
   if (!thread.seat && thread.pause == 0) {
     if (pool_.full()) return hooks_.tell(OptionOutcome::no_seat);
@@ -170,7 +176,10 @@ void RunAhead::start_scout(pid_t id, Thread& thread) {
 }
 
 void RunAhead::refused(Refusal why) {
-  hooks_.tell(why == Refusal::few_tasks ? OptionOutcome::few_tasks : OptionOutcome::cannot_watch);
+  using enum OptionOutcome;
+  hooks_.tell(why == Refusal::few_tasks   ? few_tasks
+              : why == Refusal::no_runner ? no_runner
+                                          : cannot_watch);
   const Time now = pool_.loop().timers().now();
   if (now < refused_until_) return;
   refused_until_ = now + next_refusal_pause_ * kReviewPeriod;

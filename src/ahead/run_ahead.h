@@ -4,7 +4,7 @@
 #include <set>
 
 #include "ahead/scout_pool.h"
-#include "os/process_handle.h"
+#include "ahead/scout_process.h"
 
 namespace pagelend::ahead {
 
@@ -21,7 +21,7 @@ class RunAhead {
     std::function<void(Duration)> held;
   };
 
-  RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Counters& counters,
+  RunAhead(ScoutPool& pool, ProcessHandle process, RunnerHost& host, JobPages& pages, Counters& counters,
            Hooks hooks);
   ~RunAhead();
 
@@ -37,6 +37,8 @@ class RunAhead {
   void use_lines(JobLines* sink, std::vector<PatchedLoad> loads);
 
   size_t scouts_on_node() const { return pool_.scouts(); }
+  /// What is charged for this process's scouts, whose copies show in its own memory.
+  size_t bytes() const;
   const Counters& counters() const { return counters_; }
 
  private:
@@ -61,6 +63,7 @@ class RunAhead {
 
   ScoutPool& pool_;
   ProcessHandle process_;
+  RunnerHost& host_;
   JobPages& pages_;
   Counters& counters_;
   Hooks hooks_;

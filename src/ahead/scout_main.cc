@@ -1,5 +1,6 @@
 // pagelend-scout PROCESS THREAD USER BYTES: started by a node, which talks to it on its standard
-// input. Its standard output is a pidfd of the process.
+// input. Its standard output is a pidfd of the process. Then come its runner's socket and the
+// process's PresenceMap.
 
 #include <linux/capability.h>
 #include <sys/socket.h>
@@ -17,8 +18,13 @@
 namespace pagelend::ahead {
 namespace {
 
+constexpr int kRunnerSocket = 3;
+constexpr int kPresenceMap = 4;
+
+void tell(auto news) { send(STDIN_FILENO, &news, sizeof news, MSG_DONTWAIT | MSG_NOSIGNAL); }
+
 [[noreturn]] void refuse(Refusal why) {
-  send(STDIN_FILENO, &why, sizeof why, MSG_DONTWAIT | MSG_NOSIGNAL);
+  tell(why);
   _exit(1);
 }
 
@@ -46,7 +52,7 @@ Fd open_pagemap(pid_t process, pid_t thread) {
 }
 
 [[noreturn]] void serve(pid_t process, pid_t own_id, uid_t user, size_t data_bytes) {
-  closefrom(STDERR_FILENO + 1);
+  closefrom(kPresenceMap + 1);
   const pid_t thread = find_thread(process, own_id);
   Fd memory = open_thread_file(process, thread, "mem");
   Fd pagemap = open_pagemap(process, thread);
@@ -58,9 +64,16 @@ Fd open_pagemap(pid_t process, pid_t thread) {
   const Fd maps = open_thread_file(process, thread, "maps");
   const ProcessHandle handle(Fd(STDOUT_FILENO), process, user);
   if (!handle.look_inside([](pid_t /*thread*/) { return true; })) _exit(1);
-  Scout scout(STDIN_FILENO, job, maps, sampler, data_bytes);
+  if (maps_a_device(maps)) refuse(Refusal::no_runner);
   charge_to_job(process);
-  enter_sandbox(STDIN_FILENO, {memory_fd, pagemap_fd, maps.get()});
+  Runner runner(kRunnerSocket, kPresenceMap);
+  tell(RunnerNews{});
+  const std::optional<pid_t> started = runner.await_start();
+  if (!started) refuse(Refusal::no_runner);
+  tell(RunnerNews{*started});
+  Scout scout(STDIN_FILENO, job, runner, maps, sampler, data_bytes);
+  // The job can write in the span, so nothing there is read before this.
+  enter_sandbox(STDIN_FILENO, runner.listener(), {memory_fd, pagemap_fd, maps.get()});
   scout.serve();
   _exit(0);
 }

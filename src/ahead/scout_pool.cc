@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kLeastPages = kScoutDataBytes / kPageBytes;
 constexpr size_t kMostPages = 16 * kLeastPages;
+/// A runner's tables lie in the job's memory, and are charged on top.
+constexpr ptrdiff_t kTablePages = (256 << 10) / kPageBytes;
 /// All scouts together have at most this part of their node's memory.
 constexpr size_t kShareDivisor = 40;
 /// A thread that waits for pages needs no core, so a job may have more threads than there are
@@ -25,13 +27,15 @@ ScoutPool::ScoutPool(EventLoop& loop, Memory& memory, ResidentSet& resident)
       resident_(resident),
       program_(std::filesystem::read_symlink("/proc/self/exe").replace_filename("pagelend-scout")),
       max_scouts_(kScoutsPerCore * usable_cores()),
-      cores_(static_cast<int64_t>(online_cores())) {}
+      cores_(static_cast<int64_t>(usable_cores())),
+      is_in_cpuset_(usable_cores() < online_cores()) {}
 
 void ScoutPool::sample_load() {
   const Time now = loop_.timers().now();
   if (now - sampled_at_ < kSampleInterval) return;
   const Duration all = (now - std::exchange(sampled_at_, now)) * cores_;
-  const Duration idle_before = std::exchange(idle_, idle_time_of_machine());
+  const Duration idle_before =
+      std::exchange(idle_, is_in_cpuset_ ? idle_time_of_usable_cores() : idle_time_of_machine());
   const double load = std::clamp(1 - 1.0 * (idle_ - idle_before) / all, 0.0, 1.0);
   allowance_.load += (load - allowance_.load) / 2;
 }
@@ -49,21 +53,23 @@ ScoutPool::Seat::Seat(ScoutPool& pool, size_t threads) : pool_(pool) {
   ++pool_.scouts_;
   pool_.pages_ += pages_;
   pool_.share_out();
-  pool_.resident_.add_fixed(pages_);
-  pool_.memory_.charge(pages_,
-                       [&memory = pool_.memory_, pages = pages_, weak = std::weak_ptr(charged_)] {
-                         const auto charged = weak.lock();
-                         charged ? void(*charged = true) : memory.release(pages);
-                       });
+  pool_.resident_.add_fixed(pages_ + kTablePages);
+  pool_.memory_.charge(pages_ + kTablePages, [&memory = pool_.memory_, pages = pages_ + kTablePages,
+                                              weak = std::weak_ptr(charged_)] {
+    const auto charged = weak.lock();
+    charged ? void(*charged = true) : memory.release(pages);
+  });
 }
 
 ScoutPool::Seat::~Seat() {
   --pool_.scouts_;
   pool_.pages_ -= pages_;
   pool_.share_out();
-  pool_.resident_.add_fixed(-pages_);
-  if (ready()) pool_.memory_.release(pages_);
+  pool_.resident_.add_fixed(-pages_ - kTablePages);
+  if (ready()) pool_.memory_.release(pages_ + kTablePages);
 }
+
+size_t ScoutPool::Seat::charged_bytes() const { return (pages_ + kTablePages) * kPageBytes; }
 
 void ScoutPool::share_out() {
   const size_t shares = std::max<size_t>(scouts_, 1);

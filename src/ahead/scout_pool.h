@@ -35,7 +35,9 @@ class ScoutPool {
 
     /// The node has made room for the scout's memory.
     bool ready() const { return *charged_; }
+    /// For copies, and in all.
     size_t bytes() const { return pages_ * kPageBytes; }
+    size_t charged_bytes() const;
 
    private:
     ScoutPool& pool_;
@@ -55,6 +57,7 @@ class ScoutPool {
   size_t pages_ = 0;
   Allowance allowance_;
   int64_t cores_;
+  bool is_in_cpuset_;
   Time sampled_at_{};
   Duration idle_{};
 };

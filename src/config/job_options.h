@@ -33,6 +33,7 @@ enum class OptionOutcome : uint8_t {
   no_spare_core,
   few_tasks,
   cannot_watch,
+  no_runner,
   // Of lines.
   no_hot_loads,
   hot_loads_in_library,

@@ -61,7 +61,7 @@ Finding check_run_ahead() {
   if (std::thread::hardware_concurrency() < 2) return off("give the machine a second core");
   try {
     const ahead::JobMemory memory(
-        Fd(must(open("/proc/self/mem", O_RDONLY | O_CLOEXEC), "cannot open /proc/self/mem")));
+        Fd(must(open("/proc/self/mem", O_RDONLY | O_CLOEXEC), "cannot open /proc/self/mem")), {});
     const ahead::FaultSampler sampler(gettid(), memory);
   } catch (const std::system_error& error) {
     return off(fmt::format("{}. Run this as root, and allow perf_event_open in a container",

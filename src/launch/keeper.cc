@@ -7,6 +7,7 @@
 
 #include <set>
 
+#include "ahead/span.h"
 #include "heap/linux/datagrams.h"
 #include "launch/descendants.h"
 #include "launch/inheritance.h"
@@ -24,6 +25,11 @@ constexpr int kForEver = -1;
 constexpr int kLookMilliseconds = 100;
 /// For processes that end just after the command, such as a `tee` of its output.
 constexpr auto kGrace = std::chrono::milliseconds(100);
+
+bool are_runners(const std::vector<pid_t>& processes) {
+  return std::ranges::all_of(
+      processes, [](pid_t each) { return status_line(each, "Name:\t") == ahead::kRunnerName; });
+}
 
 }  // namespace
 
@@ -49,6 +55,13 @@ void Keeper::follow_command() {
   while (!exit_seen_ && failure_.empty()) {
     wait(continue_at_ == kNever ? kForEver : kLookMilliseconds);
     continue_command_if_due();
+  }
+  // Runners have been killed with their processes, but may take a while to free the memory.
+  if (has_children_ && are_runners(listed_children_of(getpid()))) {
+    for (const pid_t child : children_of(getpid())) {
+      if (are_runners({child}) && kill(child, SIGKILL) == 0) waitpid(child, nullptr, 0);
+    }
+    reap();
   }
   finish_ = {.kind = Kind::finish, .number = has_children_ ? 1U : 0U};
   tell_finish();

@@ -22,6 +22,7 @@ long execute(int folder, const char* path, char* const* arguments, char* const* 
              int flags) {
   const bool is_attached =
       process != nullptr && process->control != nullptr && process->pid == sys(SYS_getpid);
+  const WithoutScouts in_old_memory(is_attached);
   if (is_attached) ++process->control->execs;
   release_core_limit(folder, path, flags);
   const long result = folder == AT_FDCWD && flags == 0

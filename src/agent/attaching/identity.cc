@@ -45,6 +45,7 @@ void use_all_capabilities() {
 // one that it gets later is a copy of one of its own.
 long after_identity_change(long result) {
   if (result != 0 || process == nullptr || process->pid != sys(SYS_getpid)) return result;
+  const WithoutScouts with_old_rights;
   const SignalsBlocked signals;
   const std::scoped_lock lock(process->identity);
   sys(SYS_getresuid, wanted.user_ids, wanted.user_ids + 1, wanted.user_ids + 2);

@@ -145,6 +145,7 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
 
 // Stubs make system calls too.
 void before_own_filter() {
+  const WithoutScouts for_good;
   leave_counting_to_node(Session());
   end_lines();
 }

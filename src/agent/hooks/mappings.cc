@@ -99,6 +99,7 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   if ((protection & PROT_EXEC) != 0) end_lines();
   const bool is_fixed = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0;
   const WithoutLines cleared(pages_at(address, is_fixed ? bytes : 0));
+  const WithoutScouts no_reader(reading_has_effects(flags, fd));
   const Session session;
   const bool anonymous = is_pageable(flags);
   if (!anonymous) count_shared(session, bytes);

@@ -206,6 +206,17 @@ SETS_HANDLER(signal)
 SETS_HANDLER(sigset)
 SETS_HANDLER(sysv_signal)
 
+#define WAITS(symbol, options)                          \
+  WRAPPER(symbol, (long a, long b, long c, long d)) {   \
+    const WaitForChild wait(static_cast<int>(options)); \
+    return NEXT(symbol, a, b, c, d);                    \
+  }
+
+WAITS(wait3, b)
+WAITS(wait4, c)
+WAITS(waitid, d)
+WAITS(waitpid, c)
+
 // A thread that is cancelled inside a stub could not be unwound.
 WRAPPER(pthread_setcanceltype, (int type, long before)) {
   if (type != PTHREAD_CANCEL_DEFERRED) end_lines();

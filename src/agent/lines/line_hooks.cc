@@ -39,6 +39,7 @@ void before_descriptor_limit(int pid, const rlimit* limit) {
 long on_shmat(int segment, uintptr_t address, int flags) {
   if ((flags & (SHM_REMAP | SHM_EXEC)) != 0) end_lines();
   const WithoutLines cleared(address != 0 ? Range{address, job::kEverywhere.end} : Range{});
+  const WithoutScouts no_reader;
   const SignalsBlocked signals;
   return past_gate([=] { return sys(SYS_shmat, segment, address, flags); });
 }
@@ -66,6 +67,7 @@ long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
   if (resource == RLIMIT_CORE) return on_core_limit(pid, limit, before);
   const auto set = [=] { return sys(SYS_prlimit64, pid, resource, limit, before); };
   if (limit != nullptr && resource == RLIMIT_NOFILE) before_descriptor_limit(pid, limit);
+  const WithoutScouts within(limit != nullptr && (resource == RLIMIT_AS || resource == RLIMIT_NPROC || resource == RLIMIT_NOFILE));
   const long result = set();
   if (limit != nullptr) fit_lines_to_limits();
   return result;

@@ -16,9 +16,7 @@ namespace {
 using job::Kind;
 using lines::Layout;
 
-/// Far from where the kernel puts mappings, so that the window seldom takes a place that the
-/// program means to map.
-constexpr uintptr_t kBase = uintptr_t{0x2a5d} << 32U;
+constexpr uintptr_t kBase = Layout::kBase;
 constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
 /// See `end_lines`.
@@ -231,7 +229,8 @@ void fit_lines_to_limits() {
   }
 }
 
-WithoutLines::WithoutLines(Range range) : free_(range) {
+WithoutLines::WithoutLines(Range range)
+    : free_(range), scouts_(range.overlaps(Runner::kAddresses)) {
   if (is_for_lines(range) || has_patch_in(range)) remove_lines();
 }
 

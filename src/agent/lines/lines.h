@@ -6,6 +6,7 @@
 #include "agent/attaching/link.h"
 #include "agent/base/system.h"
 #include "agent/lines/line_memory.h"
+#include "agent/scouts/scouts.h"
 
 namespace pagelend::agent {
 
@@ -30,13 +31,14 @@ void prepare_lines_for_signal(int number, sighandler_t handler);
 void fit_lines_to_limits();
 
 /// A hook has one while it unmaps or changes a range. If a stub, a patch or the window lies there,
-/// they all go first. Make it with no lock held.
+/// they all go first, and so do scouts if their spans may. Make it with no lock held.
 class WithoutLines {
  public:
   explicit WithoutLines(Range range);
 
  private:
   KeptFree free_;
+  WithoutScouts scouts_;
 };
 
 /// In a forked child, takes out the patches and the window that it has inherited.

@@ -12,6 +12,7 @@
 #include <map>
 #include <thread>
 
+#include "ahead/span.h"
 #include "config/default_options.h"
 #include "heap/linux/proc_maps.h"
 #include "heap/linux/proc_threads.h"
@@ -68,10 +69,11 @@ std::vector<uint64_t> sample_waits(pid_t process) {
   return samples;
 }
 
-// In a container it may be a copy in memory.
+// In a container it may be a copy in memory. No thread of the program runs a scout's code.
 bool is_agent(const KernelMapping& code) {
   return code.name.find("/libpagelend-agent.so") != std::string::npos ||
-         code.name.starts_with("/memfd:pagelend-agent");
+         code.name.starts_with("/memfd:pagelend-agent") ||
+         code.name.starts_with(std::string("/memfd:") + ahead::kFileName);
 }
 
 // The agent has redirected the C library's memory calls, and the loader protects only what it

@@ -7,26 +7,35 @@
 
 namespace pagelend::ahead {
 
-/// Writes the code that turns the addresses of one block into pointers to the scout's copies.
-/// That code needs two registers, which it borrows from the program for as long as it can.
+/// What a patched load does.
+enum class Patched : uint8_t {
+  as_others,
+  logs,         ///< It reads zeros, and logs the address.
+  reads_lines,  ///< It looks among the fetched lines where the thread would.
+};
+
+/// Writes the code that turns the addresses of one block into pointers, to the job's own memory or
+/// to a copy. That code needs two registers. It takes dead ones, or else borrows them from the
+/// program for as long as it can.
 class AccessWriter {
  public:
-  explicit AccessWriter(CodeBuffer& code) : code_(code) {}
+  AccessWriter(CodeBuffer& code, Patched patched) : code_(code), patched_(patched) {}
 
   /// Call before each instruction, which is the first of `rest`.
   void begin(std::span<const Instruction> rest);
 
-  /// Emits code that leaves, in the returned register, a pointer to the operand's bytes.
+  /// Emits code that leaves, in the returned register, a pointer to the operand's bytes. A store
+  /// takes its low half, as an offset in the span.
   Xbyak::Reg64 reach(const ZydisDecodedOperand& operand);
 
   /// Emits code that computes the operand's address, leaving its segment aside.
   void compute_address(const Xbyak::Reg64& into, const ZydisDecodedOperand& operand);
 
-  /// A register that is free until the next `reach`.
-  Xbyak::Reg64 spare() { return borrow(spare_); }
+  /// A register that the instruction does not use, and that `reach` has not given.
+  Xbyak::Reg64 spare();
 
   /// Emits code that gives the program these registers back, if they are borrowed.
-  void give_back(RegisterSet registers = 0xffff);
+  void give_back(RegisterSet registers = kAllRegisters);
 
   /// Emits the exits for addresses that are not in the line table. Call it after the block.
   void finish();
@@ -34,21 +43,23 @@ class AccessWriter {
  private:
   struct Miss {
     Xbyak::Label start;
-    const uint8_t* resume = nullptr;
+    Xbyak::Label resume;
     Exit exit;
     /// What was subtracted from the address.
     Xbyak::RegExp tag;
     uint64_t rip = 0;
   };
 
-  Xbyak::Reg64 borrow(int& role);
-  void look_up(ExitKind use, uint16_t size);
-  void log_probe(const PatchedLoad& load, const Xbyak::Label& done);
+  Xbyak::Reg64 take(RegisterSet barred);
+  void look_up(const Xbyak::Reg64& pointer, const Xbyak::Reg64& slot, bool writes, uint16_t size);
+  void log_probe(const Xbyak::Reg64& pointer, const Xbyak::Reg64& scratch, const Xbyak::Label& done);
 
   CodeBuffer& code_;
+  Patched patched_;
   std::span<const Instruction> rest_;
-  int pointer_ = -1;
-  int spare_ = -1;
+  RegisterSet borrowed_ = 0;
+  /// For the present instruction.
+  RegisterSet taken_ = 0;
   std::deque<Miss> misses_;
 };
 

@@ -1,60 +1,72 @@
 #include "ahead/scout/code_buffer.h"
 
-#include <sys/mman.h>
-
 #include <bit>
 #include <new>
-#include <ranges>
 #include <utility>
 
-#include "os/fd.h"
+#include "ahead/runtime/runtime.h"
+#include "ahead/scout/runtime_writer.h"
 
 namespace pagelend::ahead {
 namespace {
 
-constexpr size_t kCodeBytes = size_t{2} << 20U;
 constexpr size_t kMaxBlockCodeBytes = size_t{64} << 10U;
-constexpr size_t kMappingBytes = kCodeBytes + sizeof(MachineState);
-constexpr std::array kCalleeSaved{3, 5, 12, 13, 14, 15};
-constexpr uint32_t kJumpSlots = std::tuple_size_v<JumpTable>;
-
-uint8_t* map_low() {
-  void* mapping = mmap(nullptr, kMappingBytes, PROT_READ | PROT_WRITE | PROT_EXEC,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_32BIT, -1, 0);
-  must(mapping == MAP_FAILED ? -1 : 0, "cannot map memory for translated code");
-  return static_cast<uint8_t*>(mapping);
-}
+constexpr size_t kMaxBlockSlots = 260;
+constexpr uint32_t kJumpPlaces = std::tuple_size_v<JumpTable>;
+constexpr uint8_t kShortAddressPrefix = 0x67;
 
 }  // namespace
 
-CodeBuffer::CodeBuffer() : CodeBuffer(map_low()) {}
-
-CodeBuffer::CodeBuffer(uint8_t* mapping)
-    : CodeGenerator(kCodeBytes, mapping), state_(new(mapping + kCodeBytes) MachineState) {
-  emit_enter();
-  emit_leave();
+CodeBuffer::CodeBuffer(const Runner& runner)
+    : CodeGenerator(kMaxBlockCodeBytes, Xbyak::DontSetProtectRWE),
+      state_(new(runner.span() + Span::kState) MachineState),
+      verified_({runner.code(), runner.in_job().span - verifier::kJumpTableBytes - Span::kCodeBytes,
+                 runner.table(), runner.in_job().exit}) {
+  state_->span = runner.in_job().span;
+  setDefaultJmpNEAR(true);
+  emit_ways_in_and_out();
   emit_jump_indirect();
-  fixed_bytes_ = getSize();
+  if (!commit()) throw std::logic_error("the verifier has refused the runtime");
+  verified_.fix();
+  fixed_slots_ = slots_;
 }
 
-CodeBuffer::~CodeBuffer() { munmap(top_, kMappingBytes); }
-
-bool CodeBuffer::has_room() const { return getSize() + kMaxBlockCodeBytes <= kCodeBytes; }
+bool CodeBuffer::has_room() const {
+  return here() + kMaxBlockCodeBytes <= Span::kCodeBytes && slots_ + kMaxBlockSlots <= Span::kSlots;
+}
 
 void CodeBuffer::clear() {
-  reset();
-  setSize(fixed_bytes_);
+  verified_.clear();
+  slots_ = fixed_slots_;
   state_->jumps.fill({});
 }
 
-void CodeBuffer::link(uint64_t end, const uint8_t* code) {
-  const size_t offset = end - reinterpret_cast<uint64_t>(top_);
-  rewrite(offset - sizeof(uint32_t), code - (top_ + offset), sizeof(uint32_t));
+bool CodeBuffer::commit() {
+  const bool is_accepted =
+      verified_.append({getCode(), getSize()}).refusal == verifier::Refusal::none;
+  for (const auto& [slot, offset] : std::exchange(new_slots_, {})) publish(slot, offset);
+  reset();
+  return is_accepted;
 }
 
-void CodeBuffer::remember_jump(uint64_t target, const uint8_t* code) {
-  auto& [newer, older] = state_->jumps[target % kJumpSlots];
-  if (newer.rip != target) older = std::exchange(newer, {target, code});
+uint16_t CodeBuffer::new_slot(size_t offset) {
+  getSize() == 0 ? publish(slots_, offset) : void(new_slots_.emplace_back(slots_, offset));
+  return slots_++;
+}
+
+void CodeBuffer::remember_jump(uint64_t target, uint16_t slot) {
+  auto& [newer, older] = state_->jumps[target % kJumpPlaces];
+  if (newer.rip != target) older = std::exchange(newer, {target, slot});
+}
+
+size_t CodeBuffer::offset_of(const void* field) const {
+  return Span::kState + (reinterpret_cast<size_t>(field) - reinterpret_cast<size_t>(state_));
+}
+
+Xbyak::RegExp CodeBuffer::in_span(const Xbyak::RegExp& offset) {
+  putSeg(gs);
+  if (offset.getBase().isNone() && offset.getIndex().isNone()) db(kShortAddressPrefix);
+  return offset;
 }
 
 void CodeBuffer::store(uint64_t& field, uint64_t value) {
@@ -62,12 +74,47 @@ void CodeBuffer::store(uint64_t& field, uint64_t value) {
   mov(dword[at(&field) + sizeof(uint32_t)], static_cast<uint32_t>(value >> 32U));
 }
 
-void CodeBuffer::exit(Exit exit) {
-  mov(dword[at(&state_->exit)], std::bit_cast<uint32_t>(exit));
-  jmp(leave_, T_NEAR);
+void CodeBuffer::push_register(const Xbyak::Reg64& value) {
+  mov(qword[in_span(esp - sizeof(uint64_t))], value);
+  lea(rsp, ptr[rsp - sizeof(uint64_t)]);
 }
 
-// xsave and xrstor would take a quarter as long as copying a line does.
+void CodeBuffer::pop_register(const Xbyak::Reg64& into) {
+  mov(into, qword[in_span(esp)]);
+  lea(rsp, ptr[rsp + sizeof(uint64_t)]);
+}
+
+// The condition is the low half of the opcode, before the distance, and is 0 for jo.
+void CodeBuffer::jump_if(unsigned condition, const Xbyak::Label& label) {
+  jo(label, T_NEAR);
+  rewrite(getSize() - sizeof(uint32_t) - 1, 0x80U | condition, 1);
+}
+
+void CodeBuffer::jump_to(size_t offset) {
+  db(0xe9);
+  dd(offset - (here() + sizeof(uint32_t)));
+}
+
+void CodeBuffer::jump_to_slot(const Xbyak::Reg64& through, const Xbyak::Operand& slot) {
+  movzx(through.cvt32(), slot);
+  putSeg(gs);
+  jmp(qword[through * sizeof(uint64_t) - verifier::kJumpTableBytes]);
+}
+
+void CodeBuffer::landing() { mov(rax, qword[at(&state_->registers.general[kRax])]); }
+
+void CodeBuffer::exit(Exit exit) {
+  mov(dword[at(&state_->exit)], std::bit_cast<uint32_t>(exit));
+  jump_to(leave_);
+}
+
+void CodeBuffer::exit_and_resume(Exit exit) {
+  mov(dword[at(&state_->resume)], slots_);
+  this->exit(exit);
+  new_slot(here());
+  landing();
+}
+
 void CodeBuffer::emit_vector_moves(bool loading) {
   using Xbyak::Operand;
   VectorRegisters& vectors = state_->vectors;
@@ -87,66 +134,82 @@ void CodeBuffer::emit_vector_moves(bool loading) {
     loading ? kmovq(Xbyak::Opmask(i), place) : kmovq(place, Xbyak::Opmask(i));
   }
   loading ? ldmxcsr(ptr[at(&vectors.control)]) : stmxcsr(ptr[at(&vectors.control)]);
-  if (avx && !loading) vzeroupper();
 }
 
-void CodeBuffer::emit_enter() {
-  enter_ = getCurr<void (*)()>();
-  for (const int saved : kCalleeSaved) push(Xbyak::Reg64(saved));
-  mov(qword[at(&state_->host_stack)], rsp);
-  emit_vector_moves(true);
-  push(qword[at(&state_->registers.flags)]);
-  popf();
-  for (int i = 0; i < kRegisterCount; ++i) {
-    mov(Xbyak::Reg64(i), qword[at(&state_->registers.general[i])]);
-  }
-  jmp(qword[at(&state_->resume)]);
-}
+void CodeBuffer::emit_ways_in_and_out() {
+  Registers& registers = state_->registers;
+  RuntimeWriter runtime(*this);
+  Xbyak::Label resume;
+  Xbyak::Label stop;
+  Xbyak::Label hand_over;
+  const auto call_runtime = [&](bool (*function)()) {
+    mov(esp, Span::kState);
+    runtime.call(reinterpret_cast<uint64_t>(function));
+    test(al, al);
+  };
 
-void CodeBuffer::emit_leave() {
-  leave_ = getCurr();
+  leave_ = here();
   for (int i = 0; i < kRegisterCount; ++i) {
-    mov(qword[at(&state_->registers.general[i])], Xbyak::Reg64(i));
+    if (i != kRsp) mov(qword[at(&registers.general[i])], Xbyak::Reg64(i));
   }
-  mov(rsp, qword[at(&state_->host_stack)]);
-  pushf();
-  pop(qword[at(&state_->registers.flags)]);
+  lahf();
+  seto(al);
+  mov(dword[at(&registers.flags)], eax);
+  add(rsp, qword[at(&state_->stack_bias)]);
+  mov(qword[at(&registers.general[kRsp])], rsp);
+  call_runtime(runtime::serve);
+  jz(stop);
+
+  L(resume);
+  for (int i = kRcx; i < kRegisterCount; ++i) {
+    mov(Xbyak::Reg64(i), qword[at(&registers.general[i])]);
+  }
+  sub(rsp, qword[at(&state_->stack_bias)]);
+  mov(eax, dword[at(&registers.flags)]);
+  add(al, 0x7f);  // Overflows if seto found an overflow.
+  sahf();
+  jump_to_slot(rax, word[at(&state_->resume)]);
+
+  L(stop);
   emit_vector_moves(false);
-  cld();
-  for (const int saved : std::views::reverse(kCalleeSaved)) pop(Xbyak::Reg64(saved));
-  ret();
+  L(hand_over);
+  mov(eax, kExitSlot);
+  jump_to_slot(rax, ax);
+
+  new_slots_.emplace_back(kEnterSlot, here());
+  call_runtime(runtime::obey);
+  jz(hand_over);
+  emit_vector_moves(true);
+  jmp(resume);
+  runtime.finish();
 }
 
 void CodeBuffer::emit_jump_indirect() {
-  jump_indirect_ = getCurr();
-  const auto give_back = [this] {
-    mov(rax, qword[at(&state_->borrowed[kRax])]);
-    mov(rcx, qword[at(&state_->borrowed[kRcx])]);
-  };
+  jump_indirect_ = here();
+  Registers& registers = state_->registers;
+  const JumpSlot& first = state_->jumps[0][0];
   Xbyak::Label known;
+  Xbyak::Label older;
   Xbyak::Label unknown;
-  mov(qword[at(&state_->borrowed[kRax])], rax);
-  mov(qword[at(&state_->borrowed[kRcx])], rcx);
-  mov(rax, qword[at(&state_->value)]);
+  mov(qword[at(&registers.general[kRcx])], rcx);
   dec(qword[at(&state_->fuel)]);
   jle(unknown);
-  mov(ecx, eax);
-  and_(ecx, kJumpSlots - 1);
-  shl(ecx, std::countr_zero(sizeof state_->jumps[0]));
-  const JumpSlot& first = state_->jumps[0][0];
-  cmp(rax, qword[rcx + at(&first.rip)]);
-  je(known);
-  add(ecx, sizeof first);
-  cmp(rax, qword[rcx + at(&first.rip)]);
-  jne(unknown);
+  imul(ecx, eax, sizeof state_->jumps[0]);
+  and_(ecx, sizeof state_->jumps - 1);
+  cmp(rax, qword[in_span(ecx + offset_of(&first.rip))]);
+  jne(older);
   L(known);
-  mov(rax, qword[rcx + at(&first.code)]);
-  mov(qword[at(&state_->resume)], rax);
-  give_back();
-  jmp(qword[at(&state_->resume)]);
+  mov(eax, dword[in_span(ecx + offset_of(&first.slot))]);
+  mov(rcx, qword[at(&registers.general[kRcx])]);
+  jump_to_slot(rax, ax);
+  L(older);
+  add(ecx, sizeof first);
+  cmp(rax, qword[in_span(ecx + offset_of(&first.rip))]);
+  je(known);
   L(unknown);
-  mov(qword[at(&state_->registers.rip)], rax);
-  give_back();
+  mov(qword[at(&registers.rip)], rax);
+  mov(rcx, qword[at(&registers.general[kRcx])]);
+  landing();
   exit({ExitKind::jump});
 }
 

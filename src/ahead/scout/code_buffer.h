@@ -2,55 +2,83 @@
 
 #include <xbyak/xbyak.h>
 
+#include <optional>
+
 #include "ahead/scout/machine_state.h"
+#include "ahead/scout/runner.h"
+#include "ahead/verifier/verified_code.h"
 
 namespace pagelend::ahead {
 
-/// Holds translated code, the state that it works on, and the ways into and out of it.
-/// Translated code keeps the program's registers in the processor's own, the stack pointer too.
+/// Assembles one block at a time for a runner, and hands it to the verifier. It has the ways into
+/// and out of translated code, which keeps the program's registers in the processor's own.
 class CodeBuffer : public Xbyak::CodeGenerator {
  public:
-  CodeBuffer();
-  CodeBuffer(const CodeBuffer&) = delete;
-  CodeBuffer& operator=(const CodeBuffer&) = delete;
-  ~CodeBuffer() override;
+  /// The runner leaves verified code by the first. It starts at the second, and carries out the
+  /// orders. The third is for going on at a block that has no slot of its own.
+  static constexpr uint16_t kExitSlot = 0;
+  static constexpr uint16_t kEnterSlot = 1;
+  static constexpr uint16_t kPassingSlot = 2;
+  /// The size of a landing.
+  static constexpr size_t kLandingBytes = 10;
+
+  explicit CodeBuffer(const Runner& runner);
 
   MachineState& state() const { return *state_; }
-
-  /// Runs the code at `state().resume` until it exits.
-  void enter() const { enter_(); }
 
   /// Whether another block surely fits.
   bool has_room() const;
   /// Drops all translated code.
   void clear();
 
-  /// Makes the near jump that ends at `end` go to `code`.
-  void link(uint64_t end, const uint8_t* code);
+  /// The offset that the next instruction will have among all code.
+  size_t here() const { return verified_.size() + getSize(); }
+  /// Ends the block. False if the verifier has refused it, and it is gone.
+  bool commit();
+  /// A slot that leads to this offset, once its block is committed.
+  uint16_t new_slot(size_t offset);
+  uint16_t next_slot() const { return slots_; }
+  void publish(uint16_t slot, size_t offset) { verified_.publish(slot, offset); }
+  /// Makes the near jump that ends at `end` go to `offset`.
+  void link(size_t end, size_t offset) { verified_.link(end, offset); }
   /// Lets indirect branches to `target` find their way without an exit.
-  void remember_jump(uint64_t target, const uint8_t* code);
-
-  /// The operand that names a part of the state.
-  static Xbyak::RegExp at(const void* field) { return {reinterpret_cast<size_t>(field)}; }
+  void remember_jump(uint64_t target, uint16_t slot);
 
   // These emit code, which changes no register or flag unless it says so.
+
+  /// These two emit the prefixes of the instruction that takes the operand.
+  Xbyak::RegExp in_span(const Xbyak::RegExp& offset);
+  Xbyak::RegExp at(const void* field) { return in_span(offset_of(field)); }
+  size_t offset_of(const void* field) const;
+
   void store(uint64_t& field, uint64_t value);
+  void push_register(const Xbyak::Reg64& value);
+  void pop_register(const Xbyak::Reg64& into);
+  void jump_to(size_t offset);
+  void jump_if(unsigned condition, const Xbyak::Label& label);
+  /// Goes to the slot that the operand names, and changes `through`.
+  void jump_to_slot(const Xbyak::Reg64& through, const Xbyak::Operand& slot);
+  /// A jump by the table changes rax, so each slot of translated code leads to one of these.
+  void landing();
   void exit(Exit exit);
-  /// Goes to the program's address in `value`. Changes the flags.
-  void jump_indirect() { jmp(jump_indirect_, T_NEAR); }
+  /// An exit after which the strand goes on with what follows.
+  void exit_and_resume(Exit exit);
+  /// Goes to the program's address in rax, whose own value is in the state. Changes the flags.
+  void jump_indirect() { jump_to(jump_indirect_); }
 
  private:
-  explicit CodeBuffer(uint8_t* mapping);
   void emit_vector_moves(bool loading);
-  void emit_enter();
-  void emit_leave();
+  void emit_ways_in_and_out();
   void emit_jump_indirect();
 
   MachineState* state_;
-  void (*enter_)() = nullptr;
-  const uint8_t* leave_ = nullptr;
-  const uint8_t* jump_indirect_ = nullptr;
-  size_t fixed_bytes_ = 0;
+  verifier::VerifiedCode verified_;
+  /// Of the block that is being written.
+  std::vector<std::pair<uint16_t, size_t>> new_slots_;
+  uint16_t slots_ = kPassingSlot + 1;
+  uint16_t fixed_slots_ = 0;
+  size_t leave_ = 0;
+  size_t jump_indirect_ = 0;
 };
 
 }  // namespace pagelend::ahead

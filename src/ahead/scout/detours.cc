@@ -11,6 +11,9 @@ constexpr int64_t kMaxDistanceToDeath = 4000;
 constexpr size_t kMaxSuspects = 12;
 /// Zeros that a run reads for a second time pass for real data, so one use proves nothing.
 constexpr int kUsesToClear = 8;
+/// Each choice costs microseconds, so a way that has often led to a further miss is not asked
+/// about.
+constexpr int kSuccessesToLink = 16;
 
 }  // namespace
 
@@ -20,6 +23,9 @@ void Detours::start_run() {
 }
 
 void Detours::read_zeros() {
+  for (const Suspect& suspect : suspects_) {
+    if (!avoided_.contains(suspect.way)) ++successes_[suspect.way];
+  }
   suspects_.clear();
   distance_ = 0;
 }
@@ -31,6 +37,7 @@ Detours::Choice Detours::choose(uint64_t way, bool other_is_known) {
     avoided_.erase(way);
     return Choice::link;
   }
+  if (successes_[way] >= kSuccessesToLink && !avoided_.contains(way)) return Choice::link;
   suspects_.push_back({way, other_is_known});
   return avoided_.contains(way) ? Choice::avoid : Choice::take;
 }

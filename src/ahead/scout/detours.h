@@ -38,6 +38,7 @@ class Detours {
   std::vector<Suspect> suspects_;
   /// For each, how often real data has seemed to go that way since the last death.
   std::unordered_map<uint64_t, int> avoided_;
+  std::unordered_map<uint64_t, int> successes_;
 };
 
 }  // namespace pagelend::ahead

@@ -1,44 +1,48 @@
 #include "ahead/scout/instruction.h"
 
 #include <algorithm>
-#include <ranges>
+#include <cstring>
+#include <utility>
 
 namespace pagelend::ahead {
 namespace {
-
-constexpr size_t kMaxBlockBytes = 256;
-constexpr ZydisAccessedFlagsMask kStatusFlags =
-    ZYDIS_CPUFLAG_CF | ZYDIS_CPUFLAG_PF | ZYDIS_CPUFLAG_ZF | ZYDIS_CPUFLAG_SF | ZYDIS_CPUFLAG_OF;
 
 std::span<const ZydisDecodedOperand> operands_of(const Instruction& instruction) {
   return {instruction.operands.data(), instruction.info.operand_count};
 }
 
-void note_registers(Instruction& instruction) {
-  const auto note = [&](ZydisRegister name) {
-    const int number = general_register(name);
-    if (number >= 0) instruction.uses |= 1U << static_cast<unsigned>(number);
-    instruction.high_byte |= name >= ZYDIS_REGISTER_AH && name <= ZYDIS_REGISTER_BH;
-  };
-  for (const ZydisDecodedOperand& operand : operands_of(instruction)) {
-    if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER) note(operand.reg.value);
-    if (operand.type != ZYDIS_OPERAND_TYPE_MEMORY) continue;
-    note(operand.mem.base);
-    note(operand.mem.index);
-  }
+RegisterSet set_of(ZydisRegister name) {
+  const int number = general_register(name);
+  return number < 0 ? 0 : 1U << static_cast<unsigned>(number);
 }
 
-// Compilers keep no flags across a call or a return.
-void note_live_flags(std::vector<Instruction>& block) {
-  ZydisAccessedFlagsMask live = kStatusFlags;
-  for (Instruction& instruction : std::views::reverse(block)) {
-    const ZydisInstructionCategory category = instruction.info.meta.category;
-    if (category == ZYDIS_CATEGORY_CALL || category == ZYDIS_CATEGORY_RET) live = 0;
-    if (const ZydisAccessedFlags* flags = instruction.info.cpu_flags) {
-      live &= ~(flags->modified | flags->set_0 | flags->set_1 | flags->undefined);
-      live |= flags->tested & kStatusFlags;
-    }
-    instruction.flags_live = live != 0;
+// A write of less than 32 bits keeps the rest, and `bsf` keeps all if it finds no bit.
+void note_register(Instruction& instruction, const ZydisDecodedOperand& operand) {
+  const ZydisRegister name = operand.reg.value;
+  const ZydisRegisterClass kind = ZydisRegisterGetClass(name);
+  const bool kills = operand.actions == ZYDIS_OPERAND_ACTION_WRITE && operand.size >= 32 &&
+                     instruction.info.meta.category != ZYDIS_CATEGORY_BITBYTE;
+  (kills ? instruction.kills : instruction.reads) |= set_of(name);
+  instruction.high_byte |= name >= ZYDIS_REGISTER_AH && name <= ZYDIS_REGISTER_BH;
+  instruction.uses_vectors |= kind >= ZYDIS_REGCLASS_XMM && kind <= ZYDIS_REGCLASS_ZMM;
+}
+
+void note_registers(Instruction& instruction) {
+  if (instruction.does_nothing()) return;
+  const auto all = operands_of(instruction);
+  for (const ZydisDecodedOperand& operand : all) {
+    if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER) note_register(instruction, operand);
+    if (operand.type != ZYDIS_OPERAND_TYPE_MEMORY) continue;
+    instruction.addresses |= set_of(operand.mem.base) | set_of(operand.mem.index);
+  }
+  if (instruction.info.mnemonic == ZYDIS_MNEMONIC_XOR && all[0].size >= 32 &&
+      all[0].type == all[1].type && all[0].reg.value == all[1].reg.value) {
+    instruction.kills = std::exchange(instruction.reads, 0);
+  }
+  if (const ZydisAccessedFlags* flags = instruction.info.cpu_flags) {
+    const auto written = flags->modified | flags->set_0 | flags->set_1 | flags->undefined;
+    instruction.kills |= written << 16U & kAllFlags;
+    instruction.reads |= flags->tested << 16U & kAllFlags;
   }
 }
 
@@ -57,26 +61,21 @@ bool Instruction::branches() const {
   });
 }
 
-bool Instruction::escapes() const {
-  const auto all = operands_of(*this);
-  const auto is_segment = [](const ZydisDecodedOperand& operand) {
-    return operand.type == ZYDIS_OPERAND_TYPE_REGISTER &&
-           ZydisRegisterGetClass(operand.reg.value) == ZYDIS_REGCLASS_SEGMENT;
-  };
-  switch (info.meta.category) {
-    case ZYDIS_CATEGORY_RDWRFSGS:
-    case ZYDIS_CATEGORY_PKU:
-    case ZYDIS_CATEGORY_CLZERO:
-    case ZYDIS_CATEGORY_MOVDIR:
-    case ZYDIS_CATEGORY_ENQCMD:
-    case ZYDIS_CATEGORY_AMX_TILE:
-      return true;
-    case ZYDIS_CATEGORY_BITBYTE:  // A bit number in a register can reach far past the operand.
-      return info.operand_count_visible == 2 && all[0].type == ZYDIS_OPERAND_TYPE_MEMORY &&
-             all[1].type == ZYDIS_OPERAND_TYPE_REGISTER;
-    default:
-      return std::ranges::any_of(all, is_segment);
+bool Instruction::does_nothing() const {
+  return info.meta.category == ZYDIS_CATEGORY_NOP || info.meta.category == ZYDIS_CATEGORY_WIDENOP ||
+         info.meta.category == ZYDIS_CATEGORY_CET;
+}
+
+std::optional<uint64_t> Instruction::target() const {
+  if (operands[0].type != ZYDIS_OPERAND_TYPE_IMMEDIATE || operands[0].imm.is_relative == 0) {
+    return std::nullopt;
   }
+  return absolute(operands[0]);
+}
+
+bool Instruction::has_condition() const {
+  const uint8_t family = info.opcode & 0xf0U;
+  return info.meta.category == ZYDIS_CATEGORY_COND_BR && (family == 0x70 || family == 0x80);
 }
 
 uint64_t Instruction::absolute(const ZydisDecodedOperand& operand) const {
@@ -91,34 +90,19 @@ const ZydisDecodedOperand* Instruction::memory_operand() const {
   return found == all.end() ? nullptr : &*found;
 }
 
-std::vector<Instruction> decode_block(const JobMemory& job, uint64_t address,
-                                      std::span<const PatchedLoad> patched) {
-  std::array<std::byte, kMaxBlockBytes> code{};
-  Bytes rest(code.data(), job.read_present(address, code));
-  for (const PatchedLoad& load : patched) {
-    for (size_t i = 0; i < std::min(load.length, load.original.size()); ++i) {
-      const uint64_t offset = load.address + i - address;
-      if (offset < code.size()) code[offset] = std::byte{load.original[i]};
-    }
-  }
+std::optional<Instruction> decode(Bytes code, uint64_t address) {
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
-
-  std::vector<Instruction> block;
-  while (block.empty() || !block.back().branches()) {
-    Instruction instruction{.address = address};
-    if (ZYAN_FAILED(ZydisDecoderDecodeFull(&decoder, rest.data(), rest.size(), &instruction.info,
-                                           instruction.operands.data()))) {
-      break;
-    }
-    std::memcpy(instruction.bytes.data(), rest.data(), instruction.info.length);
-    note_registers(instruction);
-    rest = rest.subspan(instruction.info.length);
-    address = instruction.next();
-    block.push_back(instruction);
+  std::optional<Instruction> found(std::in_place);
+  found->address = address;
+  if (ZYAN_SUCCESS(ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &found->info,
+                                          found->operands.data()))) {
+    std::memcpy(found->bytes.data(), code.data(), found->info.length);
+    note_registers(*found);
+  } else {
+    found.reset();
   }
-  note_live_flags(block);
-  return block;
+  return found;
 }
 
 }  // namespace pagelend::ahead

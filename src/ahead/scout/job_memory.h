@@ -5,21 +5,20 @@
 #include <algorithm>
 #include <vector>
 
+#include "ahead/sighting.h"
 #include "core/base/types.h"
 #include "os/fd.h"
 
 namespace pagelend::ahead {
 
-/// A read-only view of a process's memory. Reading a page that awaits its userfaultfd neither
-/// blocks nor tells the handler: it fails, as at an address that is not mapped.
+/// A process's memory as /proc shows it, for its code and its symbols. Runs read data in place.
 class JobMemory {
  public:
   /// The first address of a mapping, and the one after its last.
   using Span = std::pair<uint64_t, uint64_t>;
 
-  /// Takes descriptors of /proc/PID/mem and pagemap. Without the second, all memory counts as
-  /// present.
-  explicit JobMemory(Fd memory, Fd pagemap = {})
+  /// Takes descriptors of /proc/PID/mem and pagemap.
+  JobMemory(Fd memory, Fd pagemap)
       : memory_(std::move(memory)), pagemap_(std::move(pagemap)) {}
 
   /// Returns how many bytes could be read, from the start. Reading an absent page would have
@@ -28,7 +27,7 @@ class JobMemory {
     if (!can_be_mapped(address)) return 0;
     size_t bytes = 0;
     while (bytes < into.size() && is_present(address + bytes)) {
-      bytes += kKernelPageBytes - (address + bytes) % kKernelPageBytes;
+      bytes += kSmallPageBytes - (address + bytes) % kSmallPageBytes;
     }
     if (bytes == 0) return 0;
     const ssize_t got = pread(memory_.get(), into.data(), std::min(bytes, into.size()),
@@ -40,25 +39,20 @@ class JobMemory {
   /// are not anonymous, `read_present` reads only those of these mappings, which are in order.
   void allow_files(std::vector<Span> mappings) { files_ = std::move(mappings); }
 
-  static bool can_be_mapped(uint64_t address) {
-    return address >= uint64_t{1} << 16U && address < uint64_t{1} << 47U;
-  }
-
- private:
-  static constexpr uint64_t kKernelPageBytes = 4096;
-  static constexpr uint64_t kPresent = uint64_t{1} << 63U;
-  static constexpr uint64_t kOfFile = uint64_t{1} << 61U;
-
+  /// Whether the page can be read without any effect.
   bool is_present(uint64_t address) const {
     uint64_t entry = 0;
-    const auto offset = static_cast<off_t>(address / kKernelPageBytes * sizeof entry);
-    if (!pagemap_) return true;
+    const auto offset = static_cast<off_t>(address / kSmallPageBytes * sizeof entry);
     if (pread(pagemap_.get(), &entry, sizeof entry, offset) <= 0 || (entry & kPresent) == 0)
       return false;
     if ((entry & kOfFile) == 0) return true;
     const auto file = std::ranges::upper_bound(files_, address, {}, &Span::second);
     return file != files_.end() && file->first <= address;
   }
+
+ private:
+  static constexpr uint64_t kPresent = uint64_t{1} << 63U;
+  static constexpr uint64_t kOfFile = uint64_t{1} << 61U;
 
   Fd memory_;
   Fd pagemap_;

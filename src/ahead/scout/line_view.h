@@ -1,8 +1,5 @@
 #pragma once
 
-#include <vector>
-
-#include "ahead/lines.h"
 #include "ahead/stubs/window.h"
 
 namespace pagelend::ahead {
@@ -12,11 +9,9 @@ namespace pagelend::ahead {
 class LineView {
  public:
   /// The window may be null, and must last until the next call.
-  void use(const lines::Window* window, std::span<const PatchedLoad> loads);
+  void use(const lines::Window* window) { window_ = window; }
   bool is_open() const { return window_ != nullptr; }
 
-  /// Whether the thread would look for a line when the instruction at `rip` uses this address.
-  bool serves(uint64_t rip, uint64_t address) const;
   /// The start of the address's line, or null if that has not come.
   const std::byte* find(uint64_t address) const;
   /// Whether a wait for it is over, which it also is once its page has been asked for.
@@ -24,8 +19,6 @@ class LineView {
 
  private:
   const lines::Window* window_ = nullptr;
-  /// In order.
-  std::vector<uint64_t> loads_;
 };
 
 }  // namespace pagelend::ahead

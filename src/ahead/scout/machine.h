@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "ahead/scout/block_reader.h"
 #include "ahead/scout/code_buffer.h"
 #include "ahead/scout/detours.h"
 #include "ahead/scout/line_view.h"
@@ -10,9 +11,9 @@
 
 namespace pagelend::ahead {
 
-/// Runs copies of one of a job's threads, on private copies of the job's memory and with no system
-/// call. Each is a *strand*. A run starts with strand 0, from which others may be split off. It
-/// handles the signals for bad instructions, so a process has only one at a time.
+/// Runs copies of one of a job's threads in a runner. They read the job's memory in place, write
+/// only to copies of it, and make no system call. Each is a *strand*. A run starts with strand 0,
+/// from which others may be split off.
 class Machine {
  public:
   enum class Status : uint8_t {
@@ -23,8 +24,8 @@ class Machine {
     returned,  ///< From a call that was caught.
   };
 
-  /// Calls `sighted` for each line of memory that it first uses or writes.
-  Machine(const JobMemory& job, std::function<void(Sighting)> sighted,
+  /// Calls `sighted` as ShadowMemory does, before `run` returns. The runner must have started.
+  Machine(const JobMemory& job, Runner& runner, std::function<void(Sighting)> sighted,
           size_t data_bytes = kScoutDataBytes);
 
   /// Runs do without the `malloc` and the locks of the program or library that is loaded at
@@ -66,27 +67,33 @@ class Machine {
   LineView& lines() { return lines_; }
 
  private:
+  struct Block {
+    /// Of its landing.
+    uint32_t offset;
+    /// 0 until an indirect branch has gone there.
+    uint16_t slot;
+  };
+
   void forget_code();
-  Status run_unguarded();
   Status serve_exit();
   Status serve_branch();
   Status go_to_rip(bool link = false);
-  Status lacks_memory() const;
-  const uint8_t* code_for(uint64_t rip);
-  bool run_string_operation();
+  Block* block_at(uint64_t rip);
 
   const JobMemory& job_;
+  BlockReader reader_{job_};
   CodeBuffer code_;
   MachineState& state_;
   Detours detours_;
   LineView lines_;
   ShadowMemory memory_;
-  StandIns stand_ins_{memory_};
+  StandIns stand_ins_;
   /// Those that are not running.
   std::vector<Processor> strands_ = std::vector<Processor>(1);
   size_t strand_ = 0;
-  std::unordered_map<uint64_t, const uint8_t*> blocks_;
-  std::vector<PatchedLoad> patched_;
+  /// For runs that guess, that wait and that are blind.
+  std::array<std::unordered_map<uint64_t, Block>, 3> all_blocks_;
+  std::unordered_map<uint64_t, Block>* blocks_ = all_blocks_.data();
   bool blind_ = false;
 };
 

@@ -5,6 +5,8 @@
 #include <cstdint>
 
 #include "ahead/registers.h"
+#include "ahead/sighting.h"
+#include "ahead/span.h"
 
 namespace pagelend::ahead {
 
@@ -15,30 +17,32 @@ struct VectorRegisters {
   uint32_t control = 0x1f80;
 };
 
-/// The job's memory is copied in aligned lines of this size.
+/// Memory is looked up, and copied when it is written, in aligned lines of this size.
 inline constexpr unsigned kLineBits = 10;
 inline constexpr uint64_t kLineBytes = uint64_t{1} << kLineBits;
 
 inline uint64_t line_of(uint64_t address) { return address & ~(kLineBytes - 1); }
 
-/// Says where translated code finds the copy of the line at `address`.
+/// Says where translated code finds the line at `address`: in its place, or in the span.
 struct alignas(32) LineSlot {
   static constexpr uint64_t kNoLine = uint64_t{1} << 63U;
 
   uint64_t address = kNoLine;
   /// The same, once the line has been written.
   uint64_t written_address = kNoLine;
-  std::byte* copy = nullptr;
+  /// The span is aligned to 4 GiB, so the low half of this is a copy's offset there.
+  uint64_t place = 0;
 };
 using LineTable = std::array<LineSlot, 4096>;
 
 inline constexpr size_t kMaxStrands = 65;
+inline constexpr size_t kMaxCopies = 16384;
 
-/// Says where translated code finds the target of a return or an indirect jump. Two share a place
-/// in the table, or a loop with two such targets would leave translated code each time round.
+/// Says at which slot translated code finds the target of a return or an indirect jump. Two share a
+/// place in the table, or a loop with two such targets would leave translated code each time round.
 struct JumpSlot {
   uint64_t rip = LineSlot::kNoLine;
-  const uint8_t* code = nullptr;
+  uint64_t slot = 0;
 };
 using JumpTable = std::array<std::array<JumpSlot, 2>, 1024>;
 
@@ -49,20 +53,26 @@ struct ProbeLog {
   std::array<uint64_t, size_t{1} << 13U> addresses;
 };
 
-/// Why translated code stopped. `Registers::rip` says where the program stands or goes next.
+/// Why translated code stopped. `Registers::rip` says where the program stands or goes next. The
+/// runtime serves those up to `none` itself, unless memory is lacking, and goes on at `resume`.
 enum class ExitKind : uint8_t {
-  read,    ///< Register `operand` has an address that is not in the line table. Resume afterwards.
-  write,   ///< The same, for a store.
+  read,        ///< Register `operand` has an address that is not in the line table.
+  write,       ///< The same, for a store.
+  read_line,   ///< The same for a patched load, which may find a line that the node has fetched.
+  write_line,  ///< And for a patched store.
+  copy,        ///< `rep movs` of `size` bytes an element, or one `movs` if `operand` is 0.
+  fill,        ///< The same for `stos`.
+  stand_in,    ///< The start of the function that `operand` names, as a StandIn.
+  none,
   branch,  ///< A direct branch that is not linked yet. `resume` is the end of its jump, and `value`
            ///< is its other way or 0.
   jump,    ///< An indirect branch that is not in the jump table, or no fuel is left.
-  copy,    ///< `rep movs` of `size` bytes an element, or one `movs` if `operand` is 0.
-  fill,    ///< The same for `stos`.
-  stand_in,     ///< The start of a function that `StandIns` replaces, which `operand` names.
-  call,         ///< A watched call of `value`, which has pushed its return address.
+  call,    ///< A watched call, which has pushed its return address.
   system_call,  ///< `rip` is the address after it.
   refused,      ///< An instruction that a scout does not run.
 };
+
+enum class StandIn : uint8_t { malloc, calloc, realloc, free, memalign, posix_memalign, nothing };
 
 struct Exit {
   ExitKind kind = ExitKind::refused;
@@ -73,9 +83,11 @@ struct Exit {
 /// All that one strand has of its own, apart from memory.
 struct Processor {
   alignas(64) VectorRegisters vectors;
+  /// Its flags are as `lahf` and `seto` leave them in ax.
   Registers registers;
   Exit exit;
-  uint64_t resume = 0;
+  /// A slot of the verifier's table.
+  uint32_t resume = 0;
   /// A value on its way from memory to memory, or a detail of an exit.
   uint64_t value = 0;
   /// A call exits if it leaves the stack pointer at this address or above.
@@ -84,19 +96,88 @@ struct Processor {
   std::array<uint64_t, kRegisterCount> borrowed{};
 };
 
-/// Everything that translated code reads and writes, apart from lines. It lives in the lowest 2 GB,
-/// where an instruction can name it without a register.
+/// Where each strand has its copy of the thread's stack.
+struct StackPlaces {
+  static constexpr uint64_t kBytesBelow = 768 << 10;
+  static constexpr uint64_t kBytesAbove = 192 << 10;
+  /// Not a power of two, so that the strands' frames spread over the processor's caches.
+  static constexpr uint64_t kStride = kBytesBelow + kBytesAbove + 3 * kSmallPageBytes;
+  static_assert(kMaxStrands * kStride <= Span::kEndOfStacks - Span::kStacks);
+
+  [[gnu::always_inline]] bool has(size_t strand, uint64_t address) const {
+    return address - bottom < tops[strand] - bottom;
+  }
+  /// The offset in the span.
+  [[gnu::always_inline]] uint64_t at(size_t strand, uint64_t address) const {
+    return Span::kStacks + strand * kStride + (address - bottom);
+  }
+
+  /// The program's addresses, at the starts of lines.
+  uint64_t bottom = 0;
+  std::array<uint64_t, kMaxStrands> tops{};
+};
+
+/// What the runtime is to do to memory when it is next entered. ShadowMemory has their meanings.
+struct Order {
+  enum class Kind : uint8_t { start, access, copy, split, switch_to, end };
+
+  Kind kind = Kind::start;
+  uint64_t first = 0;
+  uint64_t second = 0;
+  uint64_t third = 0;
+};
+
+/// The part of the span that a scout shares with its runner. The job could write here, so the scout
+/// follows no pointer that it finds.
 struct MachineState : Processor {
   /// Counts down at backward and indirect branches, so that translated code always comes back.
   int64_t fuel = 0;
-  uint64_t host_stack = 0;
+  /// In translated code the stack pointer is an offset in the span: the program's, less this.
+  uint64_t stack_bias = 0;
+  uint64_t negated_bias = 0;
+  /// `watch` as such an offset.
+  uint64_t watched_offset = 0;
+  /// Where the runtime's returns keep a register.
+  uint64_t spilled = 0;
+
+  // The scout sets these.
+  uint64_t span = 0;
+  uint32_t copies = 0;
+  bool waits = false;
+  /// Whether the strand goes on once the orders are done.
+  bool runs = false;
+  /// The runtime is to look again whether pages are present, and to ask again.
+  bool forgets_lines = false;
+  bool forgets_answers = false;
+  uint32_t order_count = 0;
+  std::array<Order, 16> orders;
+  StackPlaces stacks;
+  /// Numbers of pages, as far as a small table remembers.
+  std::array<uint64_t, 256> given_up{};
+
+  // And the runtime these.
+  uint32_t orders_begun = 0;
+  /// That of the last order.
+  uint32_t result = 0;
+  uint32_t is_crowded = 0;
+  uint64_t lacking = 0;
+  /// What `fuel` was when a missing page last read as zeros, or 0.
+  int64_t fuel_at_zeros = 0;
+  /// If it is not 0, the runtime waits at `asking_slot` to hear whether this address is present.
+  uint64_t asked = 0;
+  uint32_t asking_slot = 0;
+  uint32_t answer = 0;
+  uint32_t sighting_count = 0;
+  std::array<Sighting, 256> sightings;
+
   LineTable lines;
   JumpTable jumps;
-  ProbeLog probes;
-  /// What a patched load reads in a blind run.
+  /// What is read in place of a missing page, and by a patched load in a blind run.
   alignas(64) std::array<std::byte, kLineBytes> zeros{};
   /// Where a patched store writes in one.
   std::array<std::byte, sizeof(uint64_t)> sink{};
+  ProbeLog probes;
 };
+static_assert(Span::kState + sizeof(MachineState) <= Span::kHeaps);
 
 }  // namespace pagelend::ahead

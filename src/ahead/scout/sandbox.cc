@@ -1,6 +1,5 @@
 #include "ahead/scout/sandbox.h"
 
-#include <asm/prctl.h>
 #include <grp.h>
 #include <seccomp.h>
 #include <sys/mman.h>
@@ -39,7 +38,7 @@ void must_filter(int result) {
 
 }  // namespace
 
-void enter_sandbox(int socket, std::initializer_list<int> files) {
+void enter_sandbox(int socket, int listener, std::initializer_list<int> files) {
   drop_privileges();
   const std::unique_ptr<void, void (*)(void*)> filter(seccomp_init(SCMP_ACT_KILL_PROCESS),
                                                       seccomp_release);
@@ -53,11 +52,8 @@ void enter_sandbox(int socket, std::initializer_list<int> files) {
   allow_if(SCMP_SYS(mmap), 2, PROT_READ);
   allow_if(SCMP_SYS(sendto), 0, socket);
   allow_if(SCMP_SYS(mmap), 3, MAP_PRIVATE | MAP_ANONYMOUS);
-  allow_if(SCMP_SYS(clock_gettime), 0, CLOCK_MONOTONIC);
-  allow_if(SCMP_SYS(clock_gettime), 0, CLOCK_THREAD_CPUTIME_ID);
-  allow_if(SCMP_SYS(arch_prctl), 0, ARCH_SET_GS);
-  for (const int call :
-       {SCMP_SYS(ppoll), SCMP_SYS(close), SCMP_SYS(brk), SCMP_SYS(munmap), SCMP_SYS(exit_group)}) {
+  allow_if(SCMP_SYS(ioctl), 0, listener);
+  for (const int call : {SCMP_SYS(clock_gettime), SCMP_SYS(ppoll), SCMP_SYS(close), SCMP_SYS(brk), SCMP_SYS(munmap), SCMP_SYS(exit_group)}) {
     must_filter(seccomp_rule_add_array(filter.get(), SCMP_ACT_ALLOW, call, 0, nullptr));
   }
   must_filter(seccomp_load(filter.get()));

@@ -36,13 +36,14 @@ Duration work_so_far() {
 
 }  // namespace
 
-Scout::Scout(int socket, JobMemory& job, const Fd& maps, const FaultSampler& sampler,
+Scout::Scout(int socket, JobMemory& job, Runner& runner, const Fd& maps, const FaultSampler& sampler,
              size_t data_bytes)
     : socket_(socket),
       job_(job),
+      runner_(runner),
       maps_(maps),
       sampler_(sampler),
-      machine_(job, [this](Sighting seen) { sight(seen); }, data_bytes) {}
+      machine_(job, runner, [this](Sighting seen) { sight(seen); }, data_bytes) {}
 
 void Scout::serve() {
   if (!job_has_device()) {
@@ -78,7 +79,7 @@ void Scout::use_lines(const Patches& patches, const Fd& window) {
     window_.reset(static_cast<lines::Window*>(mapped), [](void* start) { munmap(start, kBytes); });
   }
   const std::span loads(patches.loads.data(), patches.count);
-  machine_.lines().use(window_.get(), loads);
+  machine_.lines().use(window_.get());
   machine_.set_patched(loads);
   split_.abandon();
   barren_ = kMaxBarrenSlices;
@@ -254,7 +255,7 @@ void Scout::send_report(bool paused) {
     report_.sites = split_.sites();
   }
   const uint32_t finds = found_ - std::exchange(report_.found, found_);
-  const Duration work = work_so_far();
+  const Duration work = work_so_far() + runner_.work();
   const Duration busy = work - std::exchange(work_at_last_report_, work);
   if (site_ != 0) sites_.earn(site_, finds * price_ - busy, price_);
   report_.busy_ns = as_nanoseconds(busy);

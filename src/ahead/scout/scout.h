@@ -12,7 +12,7 @@ namespace pagelend::ahead {
 /// Takes the daemon's orders, runs ahead of one thread and reports the pages that it comes to.
 class Scout {
  public:
-  Scout(int socket, JobMemory& job, const Fd& maps, const FaultSampler& sampler,
+  Scout(int socket, JobMemory& job, Runner& runner, const Fd& maps, const FaultSampler& sampler,
         size_t data_bytes = kScoutDataBytes);
 
   /// Returns when the daemon closes the socket.
@@ -41,6 +41,7 @@ class Scout {
 
   int socket_;
   JobMemory& job_;
+  const Runner& runner_;
   const Fd& maps_;
   const FaultSampler& sampler_;
   Machine machine_;

@@ -2,18 +2,18 @@
 
 #include <optional>
 
-#include "ahead/scout/access_writer.h"
-
 namespace pagelend::ahead {
 namespace {
 
-using Xbyak::util::rbp, Xbyak::util::rcx, Xbyak::util::rsp, Xbyak::util::ptr, Xbyak::util::qword;
+using namespace Xbyak::util;  // NOLINT(*-using-namespace): the registers' names.
 
-constexpr int kWord = sizeof(uint64_t);
-constexpr uint8_t kGsPrefix = 0x65;
+constexpr RegisterSet kStackPointer = 1U << kRsp;
+/// An access or a step from the stack pointer that is shorter cannot leave the stacks' surroundings.
+constexpr int64_t kNearStack = 1 << 20;
+constexpr unsigned kIfGreater = 0xf;
 
 bool is_whole_register(const ZydisDecodedOperand& operand) {
-  return operand.type == ZYDIS_OPERAND_TYPE_REGISTER &&
+  return operand.type == ZYDIS_OPERAND_TYPE_REGISTER && operand.reg.value != ZYDIS_REGISTER_RSP &&
          ZydisRegisterGetClass(operand.reg.value) == ZYDIS_REGCLASS_GPR64;
 }
 
@@ -21,9 +21,47 @@ Xbyak::Reg64 register_of(const ZydisDecodedOperand& operand) {
   return Xbyak::Reg64(general_register(operand.reg.value));
 }
 
+bool writes(const ZydisDecodedOperand& operand) {
+  return (operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0;
+}
+
+/// Whether a run does without it.
+bool is_skipped(const Instruction& instruction) {
+  switch (instruction.info.meta.category) {
+    case ZYDIS_CATEGORY_XSAVE:
+    case ZYDIS_CATEGORY_XSAVEOPT:
+    case ZYDIS_CATEGORY_AVX2GATHER:
+    case ZYDIS_CATEGORY_GATHER:
+    case ZYDIS_CATEGORY_SCATTER:
+    case ZYDIS_CATEGORY_PREFETCH:
+      return true;
+    default:
+      return instruction.does_nothing() || instruction.info.mnemonic == ZYDIS_MNEMONIC_RDTSC ||
+             instruction.info.mnemonic == ZYDIS_MNEMONIC_RDTSCP ||
+             instruction.info.mnemonic == ZYDIS_MNEMONIC_CLD;
+  }
+}
+
+/// Whether it does to an offset in the span what it would to the program's stack pointer.
+bool steps_stack(const Instruction& instruction) {
+  const ZydisDecodedOperand& amount = instruction.operands[1];
+  if (instruction.operands[0].size != 64 || amount.type != ZYDIS_OPERAND_TYPE_IMMEDIATE) return false;
+  const ZydisMnemonic name = instruction.info.mnemonic;
+  const int64_t value = amount.imm.value.s;
+  if (name == ZYDIS_MNEMONIC_AND) return value < 0 && value >= -int64_t{kSmallPageBytes};
+  return (name == ZYDIS_MNEMONIC_ADD || name == ZYDIS_MNEMONIC_SUB) && std::abs(value) < kNearStack;
+}
+
+void emit_return(CodeBuffer& code) {
+  code.mov(qword[code.at(&code.state().registers.general[kRax])], rax);
+  code.pop_register(rax);
+  code.jump_indirect();
+}
+
 class BlockWriter {
  public:
-  explicit BlockWriter(CodeBuffer& code) : code_(code), state_(code.state()), access_(code) {}
+  BlockWriter(CodeBuffer& code, Patched patched)
+      : code_(code), state_(code.state()), access_(code, patched) {}
 
   void write(std::span<const Instruction> block) {
     for (size_t i = 0; i < block.size(); ++i) {
@@ -31,20 +69,26 @@ class BlockWriter {
       const Instruction& next = block[i];
       if (next.info.mnemonic == ZYDIS_MNEMONIC_SYSCALL) {
         exit_at(next.next(), {ExitKind::system_call});
-      } else if (next.escapes() || !(next.branches() ? branch(next) : step(next))) {
+      } else if (!(next.branches() ? branch(next) : step(next))) {
         exit_at(next.address, {ExitKind::refused});
       }
     }
-    if (!block.back().branches()) go_to(block.back().next());
+    const Instruction& last = block.back();
+    if (!last.branches() || last.has_condition()) go_to(last.next(), last.target().value_or(0));
     access_.finish();
     if (watched_) {
       code_.L(*watched_);
-      if (watched_target_) code_.store(state_.value, *watched_target_);
+      if (watched_target_) {
+        code_.store(state_.registers.rip, *watched_target_);
+      } else {
+        code_.mov(qword[code_.at(&state_.registers.rip)], rax);
+        code_.landing();
+      }
       code_.exit({ExitKind::call});
     }
     for (Link& link : links_) {
       code_.L(link.start);
-      code_.mov(qword[code_.at(&state_.resume)], reinterpret_cast<size_t>(link.end_of_jump));
+      code_.mov(dword[code_.at(&state_.resume)], link.end_of_jump);
       code_.store(state_.value, link.other_way);
       exit_at(link.target, {ExitKind::branch});
     }
@@ -53,7 +97,7 @@ class BlockWriter {
  private:
   struct Link {
     Xbyak::Label start;
-    const uint8_t* end_of_jump = nullptr;
+    size_t end_of_jump = 0;
     uint64_t target = 0;
     uint64_t other_way = 0;
   };
@@ -62,44 +106,77 @@ class BlockWriter {
   // run.
   bool step(const Instruction& instruction) {
     const ZydisDecodedOperand& first = instruction.operands[0];
-    switch (instruction.info.meta.category) {
-      case ZYDIS_CATEGORY_NOP:
-      case ZYDIS_CATEGORY_WIDENOP:
-      case ZYDIS_CATEGORY_CET:
-      case ZYDIS_CATEGORY_XSAVE:
-      case ZYDIS_CATEGORY_XSAVEOPT:
-      case ZYDIS_CATEGORY_AVX2GATHER:
-      case ZYDIS_CATEGORY_GATHER:
-      case ZYDIS_CATEGORY_SCATTER:
-        return true;
-      case ZYDIS_CATEGORY_STRINGOP:
-        return string_operation(instruction);
-      case ZYDIS_CATEGORY_PUSH:
-        return instruction.info.mnemonic == ZYDIS_MNEMONIC_PUSH && push(first);
-      case ZYDIS_CATEGORY_POP:
-        if (is_whole_register(first)) pop(register_of(first));
-        return is_whole_register(first);
-      default:
-        break;
-    }
     const ZydisDecodedOperand* memory = instruction.memory_operand();
+    const ZydisInstructionCategory category = instruction.info.meta.category;
+    if (instruction.info.mnemonic == ZYDIS_MNEMONIC_PREFETCHT0) {
+      code_.db(instruction.bytes.data(), instruction.info.length);
+    }
+    if (is_skipped(instruction)) return true;
+    if (category == ZYDIS_CATEGORY_STRINGOP) return string_operation(instruction);
+    if (category == ZYDIS_CATEGORY_PUSH) {
+      return instruction.info.mnemonic == ZYDIS_MNEMONIC_PUSH && push(first);
+    }
+    if (category == ZYDIS_CATEGORY_POP) {
+      if (is_whole_register(first)) code_.pop_register(register_of(first));
+      return is_whole_register(first);
+    }
     if (instruction.info.mnemonic == ZYDIS_MNEMONIC_LEAVE) {
       code_.mov(rsp, rbp);
-      pop(rbp);
-    } else if (memory != nullptr && memory->mem.type != ZYDIS_MEMOP_TYPE_AGEN) {
+      adopt_stack_pointer(access_.spare());
+      code_.pop_register(rbp);
+      return true;
+    }
+    if (memory != nullptr && memory->mem.type != ZYDIS_MEMOP_TYPE_AGEN) {
+      if (instruction.info.mnemonic == ZYDIS_MNEMONIC_XCHG) return exchange(instruction, *memory);
       return redirect(instruction, *memory);
-    } else if (memory != nullptr && memory->mem.base == ZYDIS_REGISTER_RIP) {
+    }
+    if (memory != nullptr && memory->mem.base == ZYDIS_REGISTER_RIP) {
       access_.compute_address(register_of(first), *memory);
     } else {
-      code_.db(instruction.bytes.data(), instruction.info.length);
+      const RegisterSet named = instruction.reads | instruction.kills | instruction.addresses;
+      emit(instruction, std::span(instruction.bytes).first(instruction.info.length),
+           (named & kStackPointer) != 0 && !steps_stack(instruction));
     }
     return true;
   }
 
-  // Encodes the instruction again, with a plain pointer as its memory operand.
+  void add_to_stack_pointer(const Xbyak::Reg64& scratch, const uint64_t& field) {
+    code_.mov(scratch, qword[code_.at(&field)]);
+    code_.lea(rsp, ptr[rsp + scratch]);
+  }
+
+  // The program has given it a value, which traps unless it is near. It changes the flags.
+  void adopt_stack_pointer(const Xbyak::Reg64& scratch) {
+    Xbyak::Label is_near;
+    code_.sub(rsp, qword[code_.at(&state_.stack_bias)]);
+    code_.lea(scratch, ptr[rsp - Span::kStacks]);
+    code_.cmp(scratch, Span::kEndOfStacks - Span::kStacks);
+    code_.jb(is_near, CodeBuffer::T_SHORT);
+    code_.ud2();
+    code_.L(is_near);
+  }
+
+  // The stack pointer has the program's value for an instruction that `sees_stack`.
+  void emit(const Instruction& instruction, std::span<const uint8_t> bytes, bool sees_stack) {
+    if (!sees_stack) return code_.db(bytes.data(), bytes.size());
+    const Xbyak::Reg64 scratch = access_.spare();
+    add_to_stack_pointer(scratch, state_.stack_bias);
+    code_.db(bytes.data(), bytes.size());
+    const bool sets_it = std::ranges::any_of(instruction.operands, [](const auto& each) {
+      return each.type == ZYDIS_OPERAND_TYPE_REGISTER && writes(each) &&
+             general_register(each.reg.value) == kRsp;
+    });
+    sets_it ? adopt_stack_pointer(scratch) : add_to_stack_pointer(scratch, state_.negated_bias);
+  }
+
+  // Encodes the instruction again, with a plain pointer as its memory operand. The stack needs no
+  // look-up, unless a store could stray from there.
   bool redirect(const Instruction& instruction, const ZydisDecodedOperand& memory) {
     ZydisEncoderRequest request;
-    if (memory.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN ||
+    // A bit's number in a register can reach far past the operand.
+    const bool takes_a_far_bit = instruction.info.meta.category == ZYDIS_CATEGORY_BITBYTE &&
+                                 instruction.operands[1].type == ZYDIS_OPERAND_TYPE_REGISTER;
+    if (takes_a_far_bit || memory.visibility == ZYDIS_OPERAND_VISIBILITY_HIDDEN ||
         ZYAN_FAILED(ZydisEncoderDecodedInstructionToEncoderRequest(
             &instruction.info, instruction.operands.data(), instruction.info.operand_count_visible,
             &request))) {
@@ -107,179 +184,151 @@ class BlockWriter {
     }
     auto& operand = request.operands[&memory - instruction.operands.data()].mem;
     request.prefixes &= ~(ZYDIS_ATTRIB_HAS_SEGMENT | ZYDIS_ATTRIB_HAS_LOCK);
-    if (memory.mem.base == ZYDIS_REGISTER_RSP && memory.mem.type == ZYDIS_MEMOP_TYPE_MEM) {
-      const int index = general_register(operand.index);
+    const int index = general_register(operand.index);
+    if (memory.mem.base == ZYDIS_REGISTER_RSP && std::abs(operand.displacement) < kNearStack &&
+        (index < 0 || !writes(memory))) {
       operand.base = ZYDIS_REGISTER_ESP;
       if (index >= 0) operand.index = static_cast<ZydisRegister>(ZYDIS_REGISTER_EAX + index);
       request.prefixes |= ZYDIS_ATTRIB_HAS_SEGMENT_GS;
     } else {
-      const int pointer = access_.reach(memory).getIdx();
-      operand = {.base = static_cast<ZydisRegister>(ZYDIS_REGISTER_RAX + pointer),
+      const int first = writes(memory) ? ZYDIS_REGISTER_EAX : ZYDIS_REGISTER_RAX;
+      operand = {.base = static_cast<ZydisRegister>(first + access_.reach(memory).getIdx()),
                  .size = operand.size};
+      if (writes(memory)) request.prefixes |= ZYDIS_ATTRIB_HAS_SEGMENT_GS;
     }
     request.address_size_hint = ZYDIS_ADDRESS_SIZE_HINT_NONE;
     std::array<uint8_t, ZYDIS_MAX_INSTRUCTION_LENGTH> bytes{};
     ZyanUSize length = bytes.size();
     if (ZYAN_FAILED(ZydisEncoderEncodeInstruction(&request, bytes.data(), &length))) return false;
-    code_.db(bytes.data(), length);
+    emit(instruction, std::span(bytes).first(length),
+         ((instruction.reads | instruction.kills) & kStackPointer) != 0);
+    return true;
+  }
+
+  // The processor's own is atomic, which the verifier refuses.
+  bool exchange(const Instruction& instruction, const ZydisDecodedOperand& memory) {
+    if (instruction.high_byte || (instruction.reads & kStackPointer) != 0) return false;
+    const ZydisDecodedOperand& other = instruction.operands[memory.id == 0 ? 1 : 0];
+    const Xbyak::Reg own = register_of(other).changeBit(memory.size);
+    const Xbyak::Reg64 pointer = access_.reach(memory);
+    const Xbyak::Reg before = access_.spare().changeBit(memory.size);
+    code_.mov(before, ptr[pointer]);
+    code_.mov(ptr[code_.in_span(pointer.cvt32())], own);
+    code_.mov(own, before);
     return true;
   }
 
   bool string_operation(const Instruction& instruction) {
     const ZydisDecodedOperand& destination = instruction.operands[0];
-    if (destination.type != ZYDIS_OPERAND_TYPE_MEMORY ||
-        (destination.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) == 0) {
-      return false;
-    }
+    if (destination.type != ZYDIS_OPERAND_TYPE_MEMORY || !writes(destination)) return false;
     const bool copies = instruction.operands[1].type == ZYDIS_OPERAND_TYPE_MEMORY;
     const bool repeats = (instruction.info.attributes & ZYDIS_ATTRIB_HAS_REP) != 0;
-    exit_at(instruction.next(),
-            {copies ? ExitKind::copy : ExitKind::fill, static_cast<uint8_t>(repeats),
-             static_cast<uint16_t>(destination.size / 8)});
+    access_.give_back();
+    code_.store(state_.registers.rip, instruction.address);
+    code_.exit_and_resume({copies ? ExitKind::copy : ExitKind::fill, static_cast<uint8_t>(repeats),
+                           static_cast<uint16_t>(destination.size / 8)});
     return true;
   }
 
-  // Puts a register or a word of memory into `field`.
-  bool fetch(const ZydisDecodedOperand& operand, uint64_t& field) {
-    if (operand.type == ZYDIS_OPERAND_TYPE_MEMORY) {
-      const Xbyak::Reg64 pointer = access_.reach(operand);
-      code_.mov(pointer, qword[pointer]);
-      code_.mov(qword[code_.at(&field)], pointer);
-      return true;
-    }
-    if (is_whole_register(operand)) code_.mov(qword[code_.at(&field)], register_of(operand));
-    return is_whole_register(operand);
-  }
-
-  // Emits the prefix of the instruction that takes this operand.
-  Xbyak::RegExp on_stack(int offset) {
-    code_.db(kGsPrefix);
-    return Xbyak::util::esp + offset;
-  }
-
-  void push_register(const Xbyak::Reg64& value) {
-    code_.mov(qword[on_stack(-kWord)], value);
-    code_.lea(rsp, ptr[rsp - kWord]);
+  /// Gives a register that has the operand's value.
+  std::optional<Xbyak::Reg64> fetch(const ZydisDecodedOperand& operand) {
+    if (is_whole_register(operand)) return register_of(operand);
+    if (operand.type != ZYDIS_OPERAND_TYPE_MEMORY) return std::nullopt;
+    const Xbyak::Reg64 pointer = access_.reach(operand);
+    code_.mov(pointer, qword[pointer]);
+    return pointer;
   }
 
   void push_number(uint64_t number) {
     const Xbyak::Reg64 value = access_.spare();
     code_.mov(value, number);
-    push_register(value);
+    code_.push_register(value);
   }
 
   bool push(const ZydisDecodedOperand& operand) {
     if (operand.type == ZYDIS_OPERAND_TYPE_IMMEDIATE) {
       push_number(operand.imm.value.u);
-    } else if (is_whole_register(operand)) {
-      push_register(register_of(operand));
-    } else {
-      if (!fetch(operand, state_.value)) return false;
-      const Xbyak::Reg64 value = access_.spare();
-      code_.mov(value, qword[code_.at(&state_.value)]);
-      push_register(value);
+      return true;
     }
-    return true;
-  }
-
-  void pop(const Xbyak::Reg64& into) {
-    code_.lea(rsp, ptr[rsp + kWord]);
-    code_.mov(into, qword[on_stack(-kWord)]);
-  }
-
-  // The target is in `value` unless it is given.
-  void watch_call(std::optional<uint64_t> target) {
-    access_.give_back();
-    code_.cmp(rsp, qword[code_.at(&state_.watch)]);
-    code_.jae(watched_.emplace(), CodeBuffer::T_NEAR);
-    watched_target_ = target;
+    const std::optional<Xbyak::Reg64> value = fetch(operand);
+    if (value) code_.push_register(*value);
+    return value.has_value();
   }
 
   bool branch(const Instruction& instruction) {
     const ZydisInstructionCategory category = instruction.info.meta.category;
-    const ZydisDecodedOperand& target = instruction.operands[0];
+    const std::optional<uint64_t> target = instruction.target();
     if (instruction.info.meta.branch_type == ZYDIS_BRANCH_TYPE_FAR) return false;
-    if (category == ZYDIS_CATEGORY_COND_BR) return branch_if(instruction);
+    if (target && instruction.has_condition()) {
+      branch_if(instruction, *target);
+      return true;
+    }
     if (category == ZYDIS_CATEGORY_RET) {
-      const Xbyak::Reg64 address = access_.spare();
-      pop(address);
-      code_.mov(qword[code_.at(&state_.value)], address);
-      go_to_value();
+      access_.give_back();
+      emit_return(code_);
       return true;
     }
-    if (category != ZYDIS_CATEGORY_CALL && category != ZYDIS_CATEGORY_UNCOND_BR) return false;
-    const bool direct = target.type == ZYDIS_OPERAND_TYPE_IMMEDIATE;
-    if (!direct && !fetch(target, state_.value)) return false;
-    if (category == ZYDIS_CATEGORY_CALL) {
-      push_number(instruction.next());
-      watch_call(direct ? std::optional(instruction.absolute(target)) : std::nullopt);
+    const bool calls = category == ZYDIS_CATEGORY_CALL;
+    if (!calls && category != ZYDIS_CATEGORY_UNCOND_BR) return false;
+    const auto computed = target ? std::nullopt : fetch(instruction.operands[0]);
+    if (!target && !computed) return false;
+    if (calls) push_number(instruction.next());
+    if (computed) {
+      code_.mov(qword[code_.at(&state_.registers.general[kRax])], rax);
+      code_.mov(rax, *computed);
     }
-    if (!direct) {
-      go_to_value();
-      return true;
-    }
-    const uint64_t destination = instruction.absolute(target);
-    destination > instruction.address ? go_to(destination) : go_back_to(destination);
-    return true;
-  }
-
-  bool branch_if(const Instruction& instruction) {
-    const uint8_t family = instruction.info.opcode & 0xf0U;
-    if (family != 0x70 && family != 0x80) return false;
-    const uint64_t destination = instruction.absolute(instruction.operands[0]);
-    const unsigned condition = instruction.info.opcode & 0x0fU;
     access_.give_back();
-    if (destination > instruction.address) {
-      go_to_if(condition, destination, instruction.next());
-      go_to(instruction.next(), destination);
+    if (calls) {
+      code_.cmp(rsp, qword[code_.at(&state_.watched_offset)]);
+      code_.jae(watched_.emplace());
+      watched_target_ = target;
+    }
+    if (!target) {
+      code_.jump_indirect();
+    } else if (*target > instruction.address) {
+      go_to(*target, 0);
     } else {
-      go_to_if(condition ^ 1U, instruction.next(), destination);
-      go_back_to(destination, instruction.next());
+      go_back_to(instruction, *target, 0);
     }
     return true;
   }
 
-  // Burns fuel on the way, leaving the flags alone. With none left it exits as if it were not
-  // linked.
-  void go_back_to(uint64_t target, uint64_t other_way = 0) {
+  void branch_if(const Instruction& instruction, uint64_t target) {
     access_.give_back();
-    const Xbyak::Address saved = qword[code_.at(&state_.borrowed[kRcx])];
-    const Xbyak::Address fuel = qword[code_.at(&state_.fuel)];
+    if (target > instruction.address) {
+      return go_to(target, instruction.next(), instruction.condition());
+    }
+    go_to(instruction.next(), target, instruction.condition() ^ 1U);
+    go_back_to(instruction, target, instruction.next());
+  }
+
+  // Burns fuel on the way. With none left it exits as if it were not linked.
+  void go_back_to(const Instruction& instruction, uint64_t target, uint64_t other_way) {
+    if ((instruction.live_at_target & kAllFlags) == 0) {
+      code_.dec(qword[code_.at(&state_.fuel)]);
+      go_to(target, other_way, kIfGreater);
+      return code_.jmp(links_.back().start);
+    }
     Xbyak::Label empty;
-    code_.mov(saved, rcx);
-    code_.mov(rcx, fuel);
+    code_.mov(qword[code_.at(&state_.borrowed[kRcx])], rcx);
+    code_.mov(rcx, qword[code_.at(&state_.fuel)]);
     code_.lea(rcx, ptr[rcx - 1]);
-    code_.mov(fuel, rcx);
+    code_.mov(qword[code_.at(&state_.fuel)], rcx);
     code_.jrcxz(empty);
-    code_.mov(rcx, saved);
+    code_.mov(rcx, qword[code_.at(&state_.borrowed[kRcx])]);
     go_to(target, other_way);
     code_.L(empty);
-    code_.mov(rcx, saved);
-    code_.jmp(links_.back().start, CodeBuffer::T_NEAR);
+    code_.mov(rcx, qword[code_.at(&state_.borrowed[kRcx])]);
+    code_.jmp(links_.back().start);
   }
 
-  void go_to(uint64_t target, uint64_t other_way = 0) {
+  void go_to(uint64_t target, uint64_t other_way, std::optional<unsigned> condition = {}) {
     access_.give_back();
     Link& link = links_.emplace_back();
-    code_.jmp(link.start, CodeBuffer::T_NEAR);
-    link.end_of_jump = code_.getCurr();
+    condition ? code_.jump_if(*condition, link.start) : code_.jmp(link.start);
+    link.end_of_jump = code_.here();
     link.target = target;
     link.other_way = other_way;
-  }
-
-  void go_to_if(unsigned condition, uint64_t target, uint64_t other_way) {
-    Link& link = links_.emplace_back();
-    code_.jo(link.start, CodeBuffer::T_NEAR);
-    // The condition is the low half of the opcode, before the displacement, and is 0 for jo.
-    code_.rewrite(code_.getSize() - sizeof(uint32_t) - 1, 0x80U | condition, 1);
-    link.end_of_jump = code_.getCurr();
-    link.target = target;
-    link.other_way = other_way;
-  }
-
-  void go_to_value() {
-    access_.give_back();
-    code_.jump_indirect();
   }
 
   void exit_at(uint64_t rip, Exit exit) {
@@ -298,8 +347,17 @@ class BlockWriter {
 
 }  // namespace
 
-void translate(std::span<const Instruction> block, CodeBuffer& code) {
-  BlockWriter(code).write(block);
+void translate(std::span<const Instruction> block, Patched patched, CodeBuffer& code) {
+  BlockWriter(code, patched).write(block);
+}
+
+void translate(StandIn call, CodeBuffer& code) {
+  if (call == StandIn::nothing) {
+    code.xor_(eax, eax);
+  } else {
+    code.exit_and_resume({ExitKind::stand_in, static_cast<uint8_t>(call)});
+  }
+  emit_return(code);
 }
 
 }  // namespace pagelend::ahead

@@ -204,6 +204,10 @@ struct Layout {
   /// It covers all of this file. An agent of another version than its daemon gets no lines.
   static constexpr uint64_t kVersion = 4;
 
+  /// Far from where the kernel puts mappings, so that the window seldom takes a place that the
+  /// program means to map.
+  static constexpr uintptr_t kBase = uintptr_t{0x2a5d} << 32U;
+
   /// The agent's own memory comes first. Fork leaves the child zeros there. Most of it is stacks,
   /// which have room for the C library's own signals.
   static constexpr size_t kStacks = 4096;

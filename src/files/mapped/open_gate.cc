@@ -59,7 +59,7 @@ void OpenGate::launch() try {
   must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
   link_ = Fd(ends[0]);
   const Fd theirs(ends[1]);
-  pid_ = ahead::launch({"/proc/self/exe", kOpenGateCommand}, presence_, theirs.get());
+  pid_ = ahead::launch({"/proc/self/exe", kOpenGateCommand}, {presence_, theirs.get()});
   process_ = open_process(pid_);
   if (!process_) {
     ahead::end_launched(pid_);

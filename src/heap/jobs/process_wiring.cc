@@ -64,11 +64,12 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
       adopter_, grant_, process, program_.makes_raw_calls, [this](size_t resident) {
         kernel_mappings_.saw_resident(resident);
         return UnpagedWatch::Files{kernel_mappings_.paid_bytes() + agent_->code().searched_bytes() +
-                                       (lines_ ? lines_->bytes() : 0),
+                                       (lines_ ? lines_->bytes() + run_ahead_->bytes() : 0),
                                    kernel_mappings_.has_unpaid()};
       });
   freeze_watch_.emplace(node.loop.timers(), job.blocking, node.disk, faults(), process);
-  run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead, job.status, options_);
+  run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead, job.status, options_,
+                     Runners::Parts{node.slicer, job.quota, space_, agent_->channel()});
   lines_.emplace(node.loop, node.slicer, node.blocking, node.cache.resident, job.quota, job.status,
                  space_, ahead_pages_, *run_ahead_, *agent_, options_, job.missing_processes,
                  program_.makes_raw_calls);

@@ -39,6 +39,8 @@ nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks)
         {"followed", job.run_ahead.followed},
         {"foreseen_share", std::min(foreseen / std::max(fetched, 1.0), 1.0)},
         {"audits", job.run_ahead.audits},
+        {"runners", job.run_ahead.runners},
+        {"runner_faults", job.run_ahead.runner_faults},
         {"audits_right", job.run_ahead.audits_right},
         {"held_us", job.run_ahead.held_us},
         {"scout_us", job.run_ahead.scout_time / 1us}}},

@@ -55,6 +55,8 @@ const char* clause_of(Option option, OptionOutcome outcome) {
              "give it lines by an entry in programs.toml, or by '--lines auto'";
     case OptionOutcome::cannot_watch:
       return "the node cannot start one, as without perf_event_open: see 'pagelend doctor'";
+    case OptionOutcome::no_runner:
+      return "the process cannot safely share its memory with a scout; see the limits of run-ahead";
     case OptionOutcome::few_tasks:
       return "its cgroup has room for too few more tasks";
     case OptionOutcome::no_seat:

@@ -95,6 +95,8 @@ void AddressSpace::move(Range from, uintptr_t to, const std::function<void()>& b
   for (Chunk* chunk : table_.overlapping(from)) {
     table_.move(*chunk, chunk->range.start - from.start + to);
   }
+  if (residency_.presence != nullptr) residency_.presence->review(from);
+  if (residency_.presence != nullptr) residency_.presence->review({to, to + from.bytes()});
   has_room();
 }
 
@@ -119,6 +121,7 @@ void AddressSpace::discard(Range range) {
       if (page.range().overlaps(range)) clear(page);
     }
   }
+  if (residency_.presence != nullptr) residency_.presence->review(range);
   count_tables();
 }
 
@@ -221,6 +224,7 @@ void AddressSpace::clear_and_erase(Range range, Range all) {
     for (PageRef page{chunk}; page; page = page.next()) clear(page, all);
     table_.erase(*chunk);
   }
+  if (residency_.presence != nullptr) residency_.presence->review(range);
 }
 
 void AddressSpace::count_tables() {

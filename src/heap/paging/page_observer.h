@@ -20,4 +20,15 @@ class PageObserver {
   virtual void leaving(Range page) = 0;
 };
 
+/// Hears which pages may be read without a fault.
+class PresenceObserver {
+ public:
+  virtual ~PresenceObserver() = default;
+
+  /// A page that has been chosen for eviction is not present.
+  virtual void mark(Range page, bool is_present) = 0;
+  /// The range has been emptied, or has got other pages.
+  virtual void review(Range range) = 0;
+};
+
 }  // namespace pagelend::pager

@@ -128,7 +128,7 @@ void Paging::on_event(KernelMessage event, const HookNote& before) {
 }
 
 void Paging::on_fault(Fault fault) {
-  if (doorbell_.page().contains(fault.address)) return;
+  if (listener_.turns_away(fault) || doorbell_.page().contains(fault.address)) return;
   if (doorbell_.staging().contains(fault.address)) return faults_.serve(fault);
   fault.seen = timers_.now();
   if (!listener_.admit_fault(fault)) return;

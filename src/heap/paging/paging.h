@@ -22,6 +22,8 @@ class Paging : Changes::Listener {
     virtual bool admit_event(const KernelMessage& event) = 0;
     /// Follows the events of each read.
     virtual void events_read() = 0;
+    /// True if the fault is no thread's of the program, but a scout's, and needs nothing more.
+    virtual bool turns_away(const Fault& /*fault*/) { return false; }
     /// These two give false if they have seen to it. A call comes when no event is on its way.
     virtual bool admit_fault(Fault& fault) = 0;
     virtual bool admit_call(const Call& call) = 0;

@@ -42,6 +42,7 @@ void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge&
   page->touched = true;
   ++size_;
   parked_ ? count_parked() : list(page, arrival);
+  if (presence != nullptr) presence->mark(page.range(), true);
   if (on_arrival) on_arrival(page);
 }
 
@@ -98,6 +99,7 @@ void Residency::share(PageRef page) {
   if (!page->touched) status_.add_touched(1);
   page->touched = true;
   ++shared_;
+  if (presence != nullptr) presence->mark(page.range(), true);
   if (on_arrival) on_arrival(page);
 }
 
@@ -125,6 +127,7 @@ Age Residency::leave(PageRef page) {
   const Age age = set_.age(page->use);
   if (page->use.resident != 0) unlist(page);
   if (observer != nullptr) observer->leaving(page.range());
+  if (presence != nullptr) presence->mark(page.range(), false);
   page->state = Page::State::absent;
   if (page->use.is_shared != 0) {
     page->use.is_shared = 0;
@@ -150,6 +153,7 @@ void Residency::choose(PageRef page) {
   if (page->leaving || page->use.is_shared != 0) return;
   page->leaving = true;
   ++leaving_;
+  if (presence != nullptr) presence->mark(page.range(), false);
   on_victim(page);
 }
 
@@ -157,6 +161,7 @@ void Residency::keep(PageRef page) {
   if (!page->leaving) return;
   page->leaving = false;
   --leaving_;
+  if (presence != nullptr) presence->mark(page.range(), true);
   if (page->use.leaving != 0) set_.keep(id_, page.key(), page->use);
 }
 

@@ -74,6 +74,7 @@ class Residency : private Residence {
 
   /// It may be null.
   PageObserver* observer = nullptr;
+  PresenceObserver* presence = nullptr;
   std::function<void(PageRef)> on_victim;
   /// It may be empty, and must change nothing.
   std::function<void(PageRef)> on_arrival;

@@ -4,15 +4,17 @@
 #include "heap/options/process_options.h"
 #include "heap/paging/job_status.h"
 #include "heap/prefetch/predictor.h"
+#include "heap/prefetch/runners.h"
 
 namespace pagelend::pager {
 
 /// Run-ahead as a predictor: scouts run a waiting thread's code to find the pages that come next.
-class Scouts final : public ahead::RunAhead, public Predictor {
+class Scouts final : public Runners, public ahead::RunAhead, public Predictor {
  public:
   Scouts(ahead::ScoutPool& pool, ProcessHandle process, ahead::JobPages& pages,
-         ahead::Counters& counters, JobStatus& status, ProcessOptions& options)
-      : RunAhead(pool, std::move(process), pages, counters,
+         ahead::Counters& counters, JobStatus& status, ProcessOptions& options, Parts parts)
+      : Runners(parts, pages, counters),
+        RunAhead(pool, std::move(process), *this, pages, counters,
                  {.is_wanted = [&options] { return options.is_on(Option::scouts); },
                   .tell = std::bind_front(&ProcessOptions::tell, &options, Option::scouts),
                   .held =

@@ -1,5 +1,6 @@
 #include "heap/unpaged/unpaged_watch.h"
 
+#include "ahead/span.h"
 #include "ahead/stubs/window.h"
 #include "heap/linux/installer.h"
 #include "heap/linux/proc_maps.h"
@@ -116,6 +117,7 @@ void UnpagedWatch::inspect(const std::vector<KernelMapping>& mappings) {
   for (const KernelMapping& mapping : mappings) {
     if (mapping.executable || !space_.areas().within(mapping.range).empty()) continue;
     if (mapping.name.find(lines::kFileName) != std::string::npos) continue;
+    if (mapping.name.find(ahead::kFileName) != std::string::npos) continue;
     if (adopts() && Adopter::suits_raw_programs(mapping)) {
       if (++tried > kMaxAdoptedAtOnce) {
         unexplained_.reset();

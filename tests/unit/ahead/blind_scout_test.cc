@@ -7,6 +7,7 @@
 
 #include "ahead/scout/scout.h"
 #include "ahead/scout_policy.h"
+#include "unit/ahead/own_job.h"
 
 // Sums the cells that a linear congruential sequence picks: rdi is a table of 2^20 cells, rsi the
 // sequence's state, and rdx the number of probes. With r9 = -1 each cell also changes the state.
@@ -63,10 +64,10 @@ class BlindScoutTest : public testing::Test {
     must(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()), "no socket");
     socket_ = Fd(ends[0]);
     scout_ = std::jthread([end = Fd(ends[1])] {
-      JobMemory job(Fd(open("/proc/self/mem", O_RDONLY | O_CLOEXEC)));
-      const Fd no_maps;
-      const FaultSampler sampler(gettid(), job);
-      Scout(end.get(), job, no_maps, sampler).serve();
+      OwnJob job;
+      const Fd maps(open("/proc/self/maps", O_RDONLY | O_CLOEXEC));
+      const FaultSampler sampler(gettid(), job.memory());
+      Scout(end.get(), job.memory(), job.runner(), maps, sampler).serve();
     });
     // The bytes are those of mov (%rdi,%rcx,8), %r8.
     lines_.loads = {{.address = reinterpret_cast<uint64_t>(probing_load),

@@ -11,6 +11,8 @@
 #include <memory_resource>
 #include <numeric>
 
+#include "unit/ahead/own_job.h"
+
 namespace pagelend::ahead {
 namespace {
 
@@ -55,8 +57,8 @@ class MachineTest : public testing::Test {
 
  private:
   std::vector<uint64_t> stack_ = std::vector<uint64_t>(size_t{1} << 16U);
-  JobMemory job_{Fd(open("/proc/self/mem", O_RDONLY | O_CLOEXEC))};
-  Machine machine_{job_, [this](Sighting sighting) {
+  OwnJob job_;
+  Machine machine_{job_.memory(), job_.runner(), [this](Sighting sighting) {
                      if (sighting.missing != 0) missing_.push_back(uint64_t{sighting.address});
                      if (sighting.written != 0) written_.push_back(uint64_t{sighting.address});
                    }};

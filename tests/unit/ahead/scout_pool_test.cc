@@ -32,7 +32,7 @@ TEST_F(ScoutPoolTest, AScoutWaitsForRoomOnAFullNode) {
   EXPECT_EQ(memory_.own(), memory_.usable());
   make_room();
   EXPECT_TRUE(seat.ready());
-  EXPECT_EQ(memory_.room(), 100 - seat.bytes() / kPageBytes);
+  EXPECT_EQ(memory_.room(), 100 - seat.charged_bytes() / kPageBytes);
 }
 
 TEST_F(ScoutPoolTest, ASeatThatIsGivenUpWhileItWaitsLeavesNoCharge) {

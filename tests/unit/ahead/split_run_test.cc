@@ -6,6 +6,8 @@
 
 #include <set>
 
+#include "unit/ahead/own_job.h"
+
 namespace pagelend::ahead {
 namespace {
 
@@ -63,7 +65,6 @@ class SplitRunTest : public testing::Test {
     call_for_pairs(work_);
     loop_without_calls(work_);
     madvise(work_.table, kBytes, MADV_DONTNEED);
-    job_.allow_files({{0, UINT64_MAX}});
   }
   void TearDown() override { munmap(work_.table, kBytes); }
 
@@ -115,10 +116,8 @@ class SplitRunTest : public testing::Test {
   std::set<uint64_t> needed_;
   size_t most_at_once_ = 0;
   Time now_ = Time{} + 1s;
-  JobMemory job_{Fd(open("/proc/self/mem", O_RDONLY | O_CLOEXEC)),
-                 Fd(open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC))};
-  Machine machine_{job_,
-                   [this](Sighting seen) {
+  OwnJob job_;
+  Machine machine_{job_.memory(), job_.runner(), [this](Sighting seen) {
                      if (run_.sighted(seen) && seen.missing != 0)
                        coming_.push_back(uint64_t{seen.address});
                    },

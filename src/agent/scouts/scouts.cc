@@ -1,0 +1,119 @@
+#include "agent/scouts/scouts.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include "agent/hooks/grant.h"
+#include "agent/process.h"
+
+namespace pagelend::agent {
+namespace {
+
+using job::Kind;
+
+constexpr timespec kRest{.tv_nsec = 500'000};
+
+bool has_limit_below(int resource, rlim_t least) {
+  rlimit limit{};
+  sys(SYS_prlimit64, 0, resource, nullptr, &limit);
+  return limit.rlim_cur < least;
+}
+
+// A runner takes addresses, two tasks and a descriptor, which the program or the agent might then
+// lack. It is an orphan, and so would be the child of a process that inherits those. A filter of
+// the program's own might end it for the calls that start one.
+bool may_have_runner(size_t seat) {
+  constexpr rlim_t kPlentyOfTasks = 4096;
+  constexpr rlim_t kDescriptorsOfAgent = 64;
+  if (!may_open_files()) return false;
+  int is_reaper = 1;
+  sys(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_reaper);
+  return is_reaper == 0 && process->pid != 1 && !has_limit_below(RLIMIT_AS, RLIM_INFINITY) &&
+         !has_limit_below(RLIMIT_NPROC, kPlentyOfTasks) &&
+         !has_limit_below(RLIMIT_NOFILE, kDescriptorsOfAgent + seat);
+}
+
+// A thread that bars runners looks at `taken` next, so one of the two sees the other.
+void start_runner(uint32_t number, int socket) {
+  Scouts& scouts = process->scouts;
+  size_t seat = 0;
+  while (seat < Runner::kSeats && scouts.runners[seat].is_taken) ++seat;
+  if (seat == Runner::kSeats || !may_open_files()) return;
+  ++scouts.taken;
+  scouts.numbers[seat] = number;
+  scouts.is_starting = 1;
+  for (int rests = 20; rests > 0 && scouts.waiters != 0; --rests) sys(SYS_nanosleep, &kRest, 0);
+  if (scouts.bars == 0 && scouts.waiters == 0 && may_have_runner(seat)) {
+    scouts.runners[seat].start(seat, socket);
+  }
+  scouts.is_starting = 0;
+  sys(SYS_futex, &scouts.is_starting, FUTEX_WAKE_PRIVATE, INT32_MAX);
+  if (!scouts.runners[seat].is_taken) --scouts.taken;
+}
+
+// A runner is gone a moment after it is killed. Only a thread of the program waits for that.
+void review(const job::Message& message) {
+  Scouts& scouts = process->scouts;
+  const bool ends_all = scouts.bars != 0 || message.kind == Kind::resume;
+  for (size_t seat = 0, left = scouts.taken; left > 0; ++seat) {
+    Runner& runner = scouts.runners[seat];
+    if (!runner.is_taken) continue;
+    --left;
+    if (ends_all || (message.kind == Kind::end_runner && scouts.numbers[seat] == message.number)) {
+      runner.end(seat);
+    }
+    if (runner.clear_away(seat)) --scouts.taken;
+  }
+}
+
+}  // namespace
+
+bool serve_scouts(const Link::Received& request) {
+  review(request.message);
+  if (request.message.kind != Kind::start_runner) return request.message.kind == Kind::end_runner;
+  start_runner(request.message.number, request.fd);
+  sys(SYS_close, request.fd);
+  return true;
+}
+
+// The runners of an orphan have been killed with the agent's thread.
+WithoutScouts::WithoutScouts(bool is_needed) : is_needed_(is_needed && process != nullptr) {
+  if (!is_needed_) return;
+  ++process->scouts.bars;
+  while (const uint32_t taken = is_orphan() ? 0 : process->scouts.taken.load()) {
+    Session().call(job::Call::Kind::wake_agent, {});
+    sys(SYS_futex, &process->scouts.taken, FUTEX_WAIT_PRIVATE, taken, &kRest);
+  }
+}
+
+WithoutScouts::~WithoutScouts() {
+  if (is_needed_) --process->scouts.bars;
+}
+
+WaitForChild::WaitForChild(int options)
+    : sees_all_((static_cast<unsigned>(options) & (__WALL | __WCLONE)) != 0 && process != nullptr) {
+  if (!sees_all_) return;
+  Scouts& scouts = process->scouts;
+  for (++scouts.waiters; scouts.is_starting != 0 && !is_orphan(); ++scouts.waiters) {
+    --scouts.waiters;
+    await_change(scouts.is_starting, 1);
+  }
+}
+
+WaitForChild::~WaitForChild() {
+  if (sees_all_) --process->scouts.waiters;
+}
+
+// Only memory has seals. A process that is not paged yet is spared the question.
+bool reading_has_effects(int flags, int fd) {
+  if ((flags & MAP_ANONYMOUS) != 0) return (flags & MAP_TYPE) != MAP_PRIVATE;
+  if (process == nullptr || process->scouts.taken == 0) return false;
+  struct stat file{};
+  sys(SYS_fstat, fd, &file);
+  return !S_ISREG(file.st_mode) || !failed(sys(SYS_fcntl, fd, F_GET_SEALS));
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,57 @@
+#pragma once
+
+// The agent's part in scouts: it starts their runners where that is safe, and ends them before the
+// program does what they cannot bear.
+
+#include "agent/attaching/link.h"
+#include "agent/scouts/runner.h"
+
+namespace pagelend::agent {
+
+/// A forked child starts with zeros.
+struct Scouts {
+  std::array<Runner, Runner::kSeats> runners;
+  /// The node's number for each.
+  std::array<uint32_t, Runner::kSeats> numbers;
+  /// Seats that are taken, or are about to be.
+  std::atomic<uint32_t> taken;
+  /// Threads that have a WithoutScouts.
+  std::atomic<uint32_t> bars;
+  /// Threads that wait for any kind of child, and whether the agent's thread wants to make one.
+  std::atomic<uint32_t> waiters;
+  std::atomic<uint32_t> is_starting;
+};
+
+/// The agent's thread shows it each message. False unless that is a request about scouts.
+bool serve_scouts(const Link::Received& request);
+
+/// The process has no runner while one of these `is_needed`. Make it with no lock held.
+class WithoutScouts {
+ public:
+  explicit WithoutScouts(bool is_needed = true);
+  WithoutScouts(const WithoutScouts&) = delete;
+  WithoutScouts& operator=(const WithoutScouts&) = delete;
+  ~WithoutScouts();
+
+ private:
+  bool is_needed_;
+};
+
+/// A runner's parent is this process's child for a moment, which only a wait with __WALL or
+/// __WCLONE could see. None exists during such a wait.
+class WaitForChild {
+ public:
+  explicit WaitForChild(int options);
+  WaitForChild(const WaitForChild&) = delete;
+  WaitForChild& operator=(const WaitForChild&) = delete;
+  ~WaitForChild();
+
+ private:
+  bool sees_all_;
+};
+
+/// Whether reading such a mapping could fill a hole or reach a device. A runner may still take its
+/// addresses for those of an earlier one.
+bool reading_has_effects(int flags, int fd);
+
+}  // namespace pagelend::agent

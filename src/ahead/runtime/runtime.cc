@@ -1,0 +1,91 @@
+#include "ahead/runtime/runtime.h"
+
+#include "ahead/runtime/copies.h"
+#include "ahead/runtime/heap.h"
+
+namespace pagelend::ahead::runtime {
+namespace {
+
+Heap& heap_of(size_t strand) { return in_span<Heap>(Span::kHeaps + strand * sizeof(Heap)); }
+
+// It can be run again after a failure. A run skips the rest of a long one, which the pager's
+// read-ahead serves.
+bool run_string_operation(Exit exit) {
+  auto& general = state().registers.general;
+  const uint64_t bytes = exit.size * (exit.operand != 0 ? general[kRcx] : 1);
+  const uint64_t most = state().copies * kLineBytes / 8;
+  const uint64_t kept = bytes < most ? bytes : most;
+  if (exit.kind == ExitKind::copy) {
+    if (!copies().copy(general[kRdi], general[kRsi], kept)) return false;
+    general[kRsi] += bytes;
+  } else {
+    uint64_t word = general[kRax];
+    for (unsigned bits = exit.size * 8U; bits < 64; bits *= 2) {
+      word = word << bits | (word & ((uint64_t{1} << bits) - 1));
+    }
+    if (!copies().fill(general[kRdi], word, kept)) return false;
+  }
+  general[kRdi] += bytes;
+  if (exit.operand != 0) general[kRcx] = 0;
+  return true;
+}
+
+uint32_t carry_out(const Order& order) {
+  switch (order.kind) {
+    case Order::Kind::start:
+      heap_of(0).start(nullptr);
+      copies().start(order.first);
+      // The x87 registers stay in the processor, since the runtime never uses them.
+      asm volatile("fninit");
+      break;
+    case Order::Kind::access:
+      return copies().access_in_span(order.first, order.second, order.third != 0);
+    case Order::Kind::copy:
+      return copies().copy(order.first, order.second, order.third) ? 1 : 0;
+    case Order::Kind::split:
+      heap_of(order.first).start(&heap_of(0));
+      copies().split(order.first);
+      break;
+    case Order::Kind::switch_to:
+      copies().switch_to(order.first);
+      break;
+    case Order::Kind::end:
+      copies().end(order.first);
+      break;
+  }
+  return 0;
+}
+
+}  // namespace
+
+bool serve() {
+  using enum ExitKind;
+  const Exit exit = state().exit;
+  if (exit.kind <= write_line) {
+    uint64_t& pointer = state().registers.general[exit.operand];
+    const Place place = exit.kind <= write
+                            ? copies().access(pointer, exit.size, exit.kind == write)
+                            : copies().access_lines(pointer, exit.size, exit.kind == write_line);
+    if (place != 0) pointer = place;
+    return place != 0;
+  }
+  if (exit.kind == stand_in) {
+    return heap_of(copies().strand()).serve(static_cast<StandIn>(exit.operand), state().registers);
+  }
+  if (exit.kind == copy || exit.kind == fill) return run_string_operation(exit);
+  copies().write_back_joined();
+  return exit.kind == none;
+}
+
+bool obey() {
+  if (state().forgets_lines) copies().forget(state().forgets_answers);
+  state().forgets_lines = state().forgets_answers = false;
+  while (state().orders_begun < state().order_count) {
+    const Order& order = state().orders[state().orders_begun++];
+    if (order.kind != Order::Kind::start) copies().write_back_joined();
+    state().result = carry_out(order);
+  }
+  return state().runs && serve();
+}
+
+}  // namespace pagelend::ahead::runtime

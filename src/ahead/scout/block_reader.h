@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "ahead/scout/instruction.h"
+#include "ahead/scout/job_memory.h"
+
+namespace pagelend::ahead {
+
+/// Decodes a job's code, as it was before any patch, and finds out which registers are live in it.
+class BlockReader {
+ public:
+  explicit BlockReader(const JobMemory& job) : job_(job) {}
+
+  void set_patched(std::span<const PatchedLoad> loads);
+  std::span<const PatchedLoad> patched() const { return patched_; }
+
+  /// The instructions from `address` up to and including the first branch, or fewer. One that
+  /// `is_long` goes on past conditional branches forwards. Empty if there is no instruction there.
+  std::vector<Instruction> block_at(uint64_t address, bool is_long);
+
+ private:
+  static constexpr size_t kPieceBytes = 1024;
+
+  struct Piece {
+    uint64_t start = 0;
+    size_t size = 0;
+    std::array<std::byte, kPieceBytes + ZYDIS_MAX_INSTRUCTION_LENGTH> bytes{};
+  };
+
+  std::optional<Instruction> instruction_at(uint64_t address);
+  /// Which of `open` may be needed there, as far as this many instructions show.
+  RegisterSet live_at(uint64_t address, RegisterSet open, int instructions);
+
+  const JobMemory& job_;
+  std::vector<PatchedLoad> patched_;
+  std::array<Piece, 8> pieces_;
+};
+
+}  // namespace pagelend::ahead

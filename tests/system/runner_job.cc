@@ -1,0 +1,168 @@
+// A job for test_runners.py. A thread misses pages for ever. Once a runner has started,
+// `runner_job ACT` does something that it could disturb, and prints what came of it.
+
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <fstream>
+#include <functional>
+#include <iostream>
+#include <map>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace {
+
+constexpr size_t kWords = size_t{6} << 20U;
+constexpr size_t kPage = 4096;
+constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;
+
+std::atomic<uint64_t> probes = 0;
+std::atomic<int> signals = 0;
+/// Only a scout, which reads zeros from the table's missing pages, reads here.
+const volatile char* volatile bait = "";
+
+char* map(size_t bytes, uintptr_t at = 0) {
+  return static_cast<char*>(mmap(reinterpret_cast<void*>(at), bytes, PROT_READ | PROT_WRITE,
+                                 kAnonymous | (at != 0 ? MAP_FIXED : 0), -1, 0));
+}
+
+[[noreturn]] void miss_for_ever() {
+  auto* table = reinterpret_cast<volatile uint64_t*>(map(kWords * sizeof(uint64_t)));
+  for (uint64_t i = 0; i < kWords; ++i) table[i] = i * i * 0x9e3779b97f4a7c15ULL | 1U;
+  for (uint64_t key = 1;; ++probes) {
+    key = key * 6364136223846793005ULL + 1;
+    if (table[(key >> 32U) % kWords] == 0) (void)*bait;
+  }
+}
+
+void await_probes(uint64_t count) {
+  for (const uint64_t end = probes + count; probes < end;) usleep(1000);
+}
+
+/// Where a runner can write, or 0.
+uintptr_t span() {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("pagelend-scout") != std::string::npos && line.find("rw-s") != std::string::npos)
+      return std::stoul(line, nullptr, 16);
+  }
+  return 0;
+}
+
+uintptr_t await_runner() {
+  for (;; usleep(1000)) {
+    const uintptr_t found = span();
+    await_probes(300);
+    if (found != 0 && span() == found) return found;
+  }
+}
+
+bool has_children() { return waitpid(-1, nullptr, WNOHANG | __WALL) >= 0; }
+
+bool sees_no_child_while_one_starts() {
+  std::atomic<bool> has_seen = false;
+  std::jthread waiter([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) has_seen = has_seen || has_children();
+  });
+  await_runner();
+  return !has_seen;
+}
+
+bool forks_without_it() {
+  await_runner();
+  if (fork() == 0) _exit(span() == 0 ? 0 : 1);
+  int status = 0;
+  wait(&status);
+  while (signals == 0) usleep(1000);
+  --signals;
+  return status == 0;
+}
+
+bool maps_over_its_span() {
+  constexpr size_t kBytes = size_t{1} << 20U;
+  const char* own = map(kBytes, await_runner());
+  await_probes(3000);
+  return std::count(own, own + kBytes, 0) == kBytes;
+}
+
+bool has_all_of_its_limit() {
+  constexpr rlim_t kBytes = rlim_t{3} << 30U;
+  await_runner();
+  const rlimit limit{kBytes, kBytes};
+  setrlimit(RLIMIT_AS, &limit);
+  await_probes(3000);
+  return span() == 0 && mmap(nullptr, kBytes / 2, PROT_NONE, kAnonymous, -1, 0) != MAP_FAILED;
+}
+
+// The runner has just read the page, and so does not ask again.
+bool keeps_a_discarded_page_empty() {
+  char* pages = map(512 * kPage);
+  bait = pages;
+  await_runner();
+  for (int round = 0; round < 400; ++round) {
+    *pages = 1;
+    await_probes(20);
+    madvise(pages, 512 * kPage, MADV_DONTNEED);
+    await_probes(20);
+    unsigned char is_present = 0;
+    mincore(pages, kPage, &is_present);
+    if (is_present != 0) return false;
+  }
+  return true;
+}
+
+bool outlives_loads_of_unmapped_memory() {
+  await_runner();
+  for (int round = 0; round < 200; ++round) {
+    char* page = map(kPage);
+    *page = 1;
+    bait = page;
+    await_probes(20);
+    munmap(page, kPage);
+    await_probes(20);
+  }
+  return true;
+}
+
+bool gets_none() {
+  await_probes(10'000);
+  return span() == 0;
+}
+
+}  // namespace
+
+int main(int /*argc*/, char** argv) {
+  for (const int number : {SIGCHLD, SIGSEGV, SIGBUS, SIGIO, SIGSYS}) {
+    (void)signal(number, [](int) { ++signals; });
+  }
+  const std::string act = argv[1];
+  if (act == "reap") prctl(PR_SET_CHILD_SUBREAPER, 1);
+  std::thread(miss_for_ever).detach();
+  const std::map<std::string, std::function<bool()>> acts{
+      {"wait", sees_no_child_while_one_starts},
+      {"fork", forks_without_it},
+      {"map", maps_over_its_span},
+      {"limit", has_all_of_its_limit},
+      {"discard", keeps_a_discarded_page_empty},
+      {"unmap", outlives_loads_of_unmapped_memory},
+      {"none", gets_none},
+      {"reap", gets_none},
+      {"lock", [] { return await_runner() != 0 && mlockall(MCL_CURRENT | MCL_FUTURE) == 0; }},
+      {"exec", [&] { return await_runner() != 0 && execl(argv[0], "", "wait", nullptr) == 0; }},
+      {"stay", [] { return await_runner() != 0 && std::cin.get() == EOF; }},
+      {"setuid",
+       [] { return std::cin.get() != EOF && setuid(65534) == 0 && std::cin.get() == EOF; }},
+  };
+  const bool is_right = acts.at(act)();
+  std::cout << is_right << " signals " << signals << " children " << has_children() << '\n';
+  std::cout.flush();
+  _exit(0);
+}

@@ -1,0 +1,113 @@
+"""A scout's runner shares the job's memory, and the job notices nothing of it."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from pager_kit import run_job
+from test_ahead import children, read, status_of
+
+from pagelend.cluster import wait_for
+
+UNDISTURBED = "1 signals 0 children 0\n"
+
+
+@pytest.fixture(scope="session")
+def runner_job(program):
+    built = program.with_name("runner_job")
+    source = Path(__file__).with_name("runner_job.cc")
+    subprocess.run(["g++", "-std=c++20", "-O2", "-pthread", source, "-o", built], check=True)
+    return built
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(4, memory="32M", disk="none")
+
+
+def runners_below(pid):
+    """Gives the process and the live thread of each runner that has left its first thread."""
+    found = [runner for child in children(pid) for runner in runners_below(child)]
+    status = status_of(pid)
+    if status.get("Name") == ["pagelend-runner"] and status["State"][0] == "Z":
+        threads = {int(task.name) for task in Path(f"/proc/{pid}/task").glob("*")} - {pid}
+        found += [(pid, thread) for thread in threads]
+    return found
+
+
+@pytest.fixture
+def start(cluster, runner_job):
+    jobs = []
+
+    def start_job(act="stay"):
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+        jobs.append(subprocess.Popen(cluster.job(0, [runner_job, act]), **pipes))
+        return jobs[-1], *wait_for(lambda: runners_below(jobs[-1].pid), "a runner")[0]
+
+    yield start_job
+    for job in jobs:
+        job.kill()
+        job.wait()
+
+
+def finish(job):
+    assert (job.communicate(timeout=120)[0], job.returncode) == (UNDISTURBED, 0)
+
+
+def await_end(thread):
+    wait_for(lambda: not status_of(thread), "the runner to end")
+
+
+@pytest.mark.parametrize(
+    "act", ["wait", "fork", "exec", "map", "limit", "lock", "discard", "unmap"]
+)
+def test_the_program_acts_as_without_it(cluster, runner_job, work, act):
+    done, report = run_job(cluster, work, [runner_job, act])
+    assert (done.returncode, done.stdout) == (0, UNDISTURBED), done.stderr
+    assert report["run_ahead"]["runners"] > 0
+
+
+@pytest.mark.parametrize(
+    "script", ["exec $0 reap", "ulimit -u 4000; exec $0 none", "ulimit -v 99999999; exec $0 none"]
+)
+def test_a_process_that_it_could_disturb_gets_none(cluster, runner_job, work, script):
+    done, report = run_job(cluster, work, ["bash", "-c", script, runner_job])
+    assert (done.returncode, done.stdout) == (0, UNDISTURBED), done.stderr
+    assert report["run_ahead"]["runners"] == 0 and report["faults"]["remote"] > 100
+
+
+def test_it_shows_no_memory_and_has_nothing_of_the_program(start):
+    job, runner, thread = start()
+    assert read(f"/proc/{runner}/statm").split()[:2] == ["0", "0"]
+    kinds = sorted(os.readlink(fd).split(":")[0] for fd in Path(f"/proc/{thread}/fd").iterdir())
+    assert kinds == ["pipe", "socket"]
+    assert os.getpgid(runner) == runner and status_of(thread)["NoNewPrivs"] == ["1"]
+    finish(job)
+    assert not status_of(thread)
+
+
+@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP, signal.SIGSEGV])
+def test_the_job_does_not_depend_on_it(start, blow):
+    job, runner, thread = start()
+    os.kill(runner, blow)
+    finish(job)
+    assert not status_of(thread)
+
+
+def test_it_keeps_no_rights_that_the_program_gives_up(start):
+    job, _, thread = start("setuid")
+    print(file=job.stdin, flush=True)
+    await_end(thread)
+    finish(job)
+
+
+def test_it_is_replaced_with_the_daemon(cluster, start):
+    job, runner, thread = start()
+    os.kill(runner, signal.SIGSTOP)
+    cluster.kill_daemon(0)
+    cluster.restart(0)
+    await_end(thread)
+    wait_for(lambda: runners_below(job.pid), "another runner")
+    finish(job)

@@ -1,0 +1,1 @@
+pagelend_test(verifier_test pagelend_verifier)
