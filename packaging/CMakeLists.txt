@@ -18,8 +18,11 @@ set(runnable "${readable} OWNER_EXECUTE GROUP_EXECUTE WORLD_EXECUTE")
 install_template(systemd/pagelend.service lib/systemd/system ${readable})
 install_template(systemd/pagelend-monitor.service lib/systemd/system ${readable})
 install_template(systemd/pagelend-swap.service lib/systemd/system ${readable})
-install_template(slurm/prolog ${shared}/slurm ${runnable})
-install_template(slurm/epilog ${shared}/slurm ${runnable})
+install_template(systemd/pagelend-licences.service lib/systemd/system ${readable})
+foreach(script prolog epilog job licences)
+  install_template(slurm/${script} ${shared}/slurm ${runnable})
+endforeach()
+install(FILES slurm/submit.lua DESTINATION ${shared}/slurm)
 
 # The program writes the manual's section on commands, from the same text as --help.
 install(CODE "execute_process(COMMAND [[$<TARGET_FILE:pagelend>]] manual

@@ -30,9 +30,10 @@ Json JobFacts::with_advice() const {
 void JobFacts::log_as_finished(std::string_view ending) const {
   spdlog::info(
       "job finished: uid={} slurm_id={:?} way={} wall_s={:.1f} wait_s={:.1f} remote={} disk={} "
-      "error={:?} command={:?}",
+      "peak_bytes={} borrowed_bytes={} lost_s={:.1f} error={:?} command={:?}",
       uid, slurm_id, way, static_cast<double>(wall_us) / 1e6, static_cast<double>(wait_us) / 1e6,
-      remote_faults, disk_faults, ending, command);
+      remote_faults, disk_faults, peak_bytes, borrowed_bytes, static_cast<double>(lost_us) / 1e6,
+      ending, command);
 }
 
 // In UTF-8, 0xc2 starts the second range of control characters.

@@ -31,11 +31,21 @@ struct JobFacts {
   uint64_t first_reads = 0;
   /// Whether it has read a large file from disk that a seal would let nodes share.
   bool wants_seal = false;
+  /// The rest is not in its JSON. These are the highest of touched_bytes and lent_bytes.
+  uint64_t peak_bytes = 0;
+  uint64_t borrowed_bytes = 0;
+  /// The latter, for all steps of its Slurm job.
+  uint64_t slurm_borrowed_bytes = 0;
+  uint64_t lost_us = 0;
+  bool has_overflowed = false;
+  /// Whether it has waited in Slurm's queue for its memory.
+  bool is_licensed = false;
   /// As in its report.
   std::vector<std::string> advice;
 
   /// Takes what `pagelend run` has said of its job: the Slurm id, a newline and the command.
   void describe(std::string_view text);
+  std::string slurm_job() const { return slurm_id.substr(0, slurm_id.find('.')); }
   /// The part of its threads' time that went on waiting for pages instead of computing.
   double waiting_share() const;
   /// Its JSON, with the start of the advice if it has any.

@@ -18,6 +18,7 @@
 #include "launch/summary.h"
 #include "launch/supervisor.h"
 #include "launch/target.h"
+#include "restart/kept/format.h"
 
 namespace pagelend {
 namespace {
@@ -29,6 +30,7 @@ struct RunOptions {
   Target target;
   std::string report;
   std::string memory;
+  std::string borrow;
   /// Also pages shared memory, writable file mappings and the main stack, whose gain was not
   /// measured. It is off because nothing is then fetched ahead: a job of 9.5 GB took 172 s by swap
   /// and 45 s with the agent. Turn it on if the bulk of a program is such memory. See
@@ -39,6 +41,8 @@ struct RunOptions {
   /// jobs pass through here and most fit, as Slurm's plugin does. See
   /// journal/bug-or-unpaged-and-swap.md.
   bool or_unpaged = false;
+  /// Slurm's plugin has started it.
+  bool is_slurm_task = false;
   std::vector<std::string> indexes;
   RunRules rules;
   std::vector<std::string> command;
@@ -55,6 +59,17 @@ uint64_t cap_of(const RunOptions& options) {
   const uint64_t allocated = allocated_bytes();
   const uint64_t asked = asked_bytes(options);
   return allocated != 0 && asked != 0 ? std::min(asked, allocated) : std::max(asked, allocated);
+}
+
+// They follow the rules in the text of Kind::start, after a zero byte.
+std::string terms_of(const RunOptions& options) {
+  const SlurmStep step = slurm_step();
+  const kept::Terms terms{.borrow_bytes = borrow_bytes_of(options.borrow),
+                          .slurm_borrow_bytes = step.borrow_bytes,
+                          .slurm_job_bytes = step.job_bytes,
+                          .is_licensed = step.is_licensed ? 1U : 0U};
+  const auto bytes = std::bit_cast<std::array<char, sizeof terms>>(terms);
+  return {bytes.begin(), bytes.end()};
 }
 
 int exit_status_of(const Supervisor::Ending& ending) {
@@ -103,12 +118,10 @@ Fd open_report(const RunOptions& options) {
 }
 
 void save(const nlohmann::json& report, const Fd& file) {
-  if (!file) return;
-  const std::string text = report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  must(dprintf(file.get(), "%s\n", text.c_str()), "cannot write the report");
+  if (file) must(dprintf(file.get(), "%s\n", to_text(report).c_str()), "cannot write the report");
 }
 
-void write_report(nlohmann::json report, const Supervisor::Ending& ending, const Fd& file) {
+void write_report(nlohmann::json& report, const Supervisor::Ending& ending, const Fd& file) {
   report["wall_s"] = std::chrono::duration<double>(ending.wall).count();
   report["exit_status"] = exit_status_of(ending);
   note_cores(report, ending.wait_status);
@@ -143,8 +156,9 @@ int run_unpaged(const RunOptions& options, const char* reason) {
 }
 
 int run(const RunOptions& options, bool& has_started) {
+  const SlurmEnding slurm;
   const OptionRules rules = options.rules.gather(options.target);
-  const std::string rules_text = text_of(rules);
+  const std::string rules_text = text_of(rules) + '\0' + terms_of(options);
   const std::filesystem::path run_dir = options.target.run_dir();
   name_indexes(options.indexes, options.target.indexes());
   // A daemon that hangs would otherwise keep the job waiting.
@@ -164,7 +178,12 @@ int run(const RunOptions& options, bool& has_started) {
   const std::string swap_failure = swap.account(report, launch.has_agent(), ending.wait_status);
   if (!swap_failure.empty()) ending.failure = swap_failure;
   for (const std::string& note : ending.notes) report["notes"].push_back(note);
-  write_report(std::move(report), ending, file);
+  write_report(report, ending, file);
+  const bool has_fitted =
+      report.value("peak_touched_bytes", 0.0) <= report.value("peak_resident_bytes", 0.0);
+  if (options.is_slurm_task && (!has_fitted || !ending.failure.empty()))
+    slurm.keep_report(to_text(report));
+  if (!ending.failure.empty()) slurm.requeue();
   if (ending.failure.empty() && WIFSIGNALED(ending.wait_status)) {
     die_of(WTERMSIG(ending.wait_status));
   }
@@ -196,6 +215,11 @@ void add_run_command(CLI::App& app) {
                    "cgroup allows, or else the node's memory)")
       ->type_name("SIZE");
   command
+      ->add_option("--borrow", options->borrow,
+                   "Keeps at most this much of the job on other nodes, and the rest on its node's "
+                   "disk (default: the site's setting, or else no limit)")
+      ->type_name("SIZE");
+  command
       ->add_option("--index", options->indexes,
                    "A file or folder that will not change during the job, and so needs no seal")
       ->allow_extra_args(false)
@@ -203,6 +227,7 @@ void add_run_command(CLI::App& app) {
   command->add_flag("--swap", options->swap, "Pages it by kernel swap alone, without the agent");
   command->add_flag("--or-unpaged", options->or_unpaged,
                     "If the node is down or cannot page it, runs it unpaged and says so");
+  command->add_flag("--slurm-task", options->is_slurm_task)->group("");
   options->rules.add_options(*command);
   const auto words =
       add_words_option(*command, "COMMAND", "The command and its arguments, after --");

@@ -5,6 +5,7 @@
 
 #include "cli/cluster_choice.h"
 #include "status/status_text.h"
+#include "status/totals.h"
 
 namespace pagelend {
 namespace {
@@ -17,10 +18,12 @@ struct Arguments {
   bool json = false;
   bool watch = false;
   bool all = false;
+  bool licences = false;
 };
 
 void show_status(const Arguments& arguments) {
   const StatusSource source = arguments.cluster.status_source();
+  if (arguments.licences) return fmt::print("{:.0f}\n", licensable_bytes(source()) / (1U << 20U));
   const bool redraw = arguments.watch && !arguments.json && isatty(STDOUT_FILENO) != 0;
   StatusView view;
   if (arguments.all) view.most_nodes = kMaxHosts;
@@ -47,6 +50,8 @@ void add_status_command(CLI::App& app) {
   status.add_flag("--json", arguments->json, "Print every figure, as one line of JSON");
   status.add_flag("--watch", arguments->watch, "Repeat every 2 s, with faults a second");
   status.add_flag("--all", arguments->all, "List all nodes, not only the 24 that hold most");
+  status.add_flag("--licences", arguments->licences,
+                  "Print only how many megabytes Slurm may give to jobs that borrow");
   status.callback([arguments] { show_status(*arguments); });
 }
 

@@ -72,6 +72,12 @@ struct Config {
   /// took 7.1 to 7.9 s against 3.9 to 4.4. Turn it on where other work needs the disk, or to test
   /// lenders. See journal/quick-disks.md.
   bool always_borrow = false;
+  /// True: it hosts as much while its own work keeps all cores busy as when they are idle. That
+  /// gain was not measured. It is off because serving then slows that work by more than 3%. Turn it
+  /// on where most spare memory is on busy nodes with few cores. See journal/scheduler.md.
+  bool lend_when_busy = false;
+  /// The most that a job may keep on lenders unless it asks for an amount.
+  std::optional<uint64_t> borrow_bytes;
   /// The account whose seals all users share, as they do root's.
   uint32_t sealer = 0;
   /// The files in these are indexes for all users, and need no seal.

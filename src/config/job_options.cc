@@ -15,6 +15,11 @@ std::string_view name_of(Option option, Setting setting) {
   return setting == Setting::always ? "always" : "off";
 }
 
+std::string variable_of(Option option, std::string prefix) {
+  for (const char letter : name_of(option)) prefix += static_cast<char>(letter - 'a' + 'A');
+  return prefix;
+}
+
 std::optional<Setting> setting_of(Option option, std::string_view name) {
   for (const Setting setting : {Setting::off, Setting::on, Setting::always}) {
     if (name == name_of(option, setting) && (option == Option::lines || setting != Setting::always))

@@ -78,6 +78,8 @@ using OptionRules = std::vector<OptionRule>;
 
 std::string_view name_of(Option option);
 std::string_view name_of(Option option, Setting setting);
+/// Such as PAGELEND_LINES.
+std::string variable_of(Option option, std::string prefix = "PAGELEND_");
 /// Nothing unless the option has a setting of that name.
 std::optional<Setting> setting_of(Option option, std::string_view name);
 /// The names of the option's settings, for a message.

@@ -45,6 +45,15 @@ uint64_t parse_size(std::string_view text) {
   throw std::invalid_argument(fmt::format("'{}' is not a size: write it like 64M or 1.5G", text));
 }
 
+uint64_t parse_borrow(std::string_view text) {
+  const uint64_t bytes = parse_size(text);
+  if (text.find_first_not_of("0123456789. ") == std::string_view::npos &&
+      text.find_first_of("123456789") != std::string_view::npos) {
+    throw std::invalid_argument(fmt::format("'{0}' needs a unit: write {0}M or {0}G", text));
+  }
+  return bytes;
+}
+
 Duration parse_duration(std::string_view text) {
   const Units units{{"us", 1e3}, {"ms", 1e6},   {"s", 1e9},
                     {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}};

@@ -12,6 +12,9 @@ namespace pagelend {
 /// "4096", "64M", "1.5G", "48 GB" or "48GiB". Every unit is a power of 1024, as in Slurm.
 uint64_t parse_size(std::string_view text);
 
+/// The same, but any size except 0 needs a unit, since Slurm's users would mean megabytes.
+uint64_t parse_borrow(std::string_view text);
+
 /// "150us", "500ms", "2s", "10m", "1h" or "0".
 Duration parse_duration(std::string_view text);
 

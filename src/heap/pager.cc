@@ -35,6 +35,13 @@ constexpr const char* kTooManyProcesses = "the user has too many processes on th
 /// Whether another message follows it on its connection.
 bool has_sequel(Kind kind) { return kind == Kind::want_device || kind == Kind::offer_seal; }
 
+/// Up to the next zero byte, which goes too.
+std::string_view take_part(std::string_view& text) {
+  const std::string_view part = text.substr(0, text.find('\0'));
+  text.remove_prefix(std::min(part.size() + 1, text.size()));
+  return part;
+}
+
 Fd inherit_listener(const kept::Estate* earlier) {
   if (earlier == nullptr) return {};
   const auto listener = earlier->root().the<kept::Listener>();
@@ -72,7 +79,12 @@ class Pager::Lobby {
   pager::OpenGate& open_gate() { return node_.leases.gate(); }
   pager::Rivals& rivals() { return node_.rivals; }
   pager::Indexes& indexes() { return node_.indexes; }
+  pager::Allocations& allocations() { return allocations_; }
   const auto& jobs() const { return jobs_; }
+  std::vector<JobFacts> facts() const;
+  std::vector<Account> accounts() const {
+    return accounts_.with(facts(), node_.loop.timers().now());
+  }
   void inherit(const kept::Estate& earlier, const TakenOver& taken_over);
 
  private:
@@ -80,7 +92,7 @@ class Pager::Lobby {
   void reap();
   void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
   void start_job(std::unique_ptr<Channel> runner, const Parcel& request);
-  Job& add_job(std::unique_ptr<Channel> runner, const kept::Job& start,
+  Job& add_job(std::unique_ptr<Channel> runner, const kept::Job& start, const kept::Terms& terms,
                std::string_view description, std::string_view rules,
                const std::optional<kept::Estate::Node>& earlier);
   bool inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir);
@@ -96,6 +108,7 @@ class Pager::Lobby {
   std::map<const Channel*, std::unique_ptr<Channel>> visitors_;
   std::map<job::Token, std::unique_ptr<Job>> jobs_;
   std::vector<job::Token> over_;
+  Accounts accounts_;
   Timer reap_;
 };
 
@@ -119,7 +132,17 @@ void Pager::Lobby::admit(ClientSocket socket, const ucred& peer) {
 }
 
 void Pager::Lobby::reap() {
-  for (const job::Token& token : std::exchange(over_, {})) jobs_.erase(token);
+  for (const job::Token& token : std::exchange(over_, {})) {
+    const auto job = jobs_.extract(token);
+    if (job && job.mapped()->facts().has_overflowed)
+      accounts_.finished(job.mapped()->facts(), facts(), node_.loop.timers().now());
+  }
+}
+
+std::vector<JobFacts> Pager::Lobby::facts() const {
+  std::vector<JobFacts> all;
+  for (const auto& [token, job] : jobs_) all.push_back(job->facts());
+  return all;
 }
 
 void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel) {
@@ -176,14 +199,17 @@ void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& requ
                   .cap_bytes = request.message.number,
                   .step_bytes = request.message.process};
   must(getrandom(&start.token, sizeof start.token, 0), "getrandom");
-  const std::string_view text = request.text;
-  const size_t end = std::min(text.find('\0'), text.size());
-  add_job(std::move(runner), start, text.substr(0, std::min(end, kMaxDescriptionBytes)),
-          text.substr(std::min(end + 1, text.size())), {});
+  std::string_view rest = request.text;
+  const std::string_view description = take_part(rest).substr(0, kMaxDescriptionBytes);
+  const std::string_view rules = take_part(rest);
+  kept::Terms terms{};
+  if (rest.size() == sizeof terms) std::memcpy(&terms, rest.data(), sizeof terms);
+  add_job(std::move(runner), start, terms, description, rules, {});
 }
 
 Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& start,
-                           std::string_view description, std::string_view rules,
+                           const kept::Terms& terms, std::string_view description,
+                           std::string_view rules,
                            const std::optional<kept::Estate::Node>& earlier) {
   const job::Token token{start.token[0], start.token[1]};
   const std::string step(description.substr(0, description.find('\n')));
@@ -191,7 +217,7 @@ Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& sta
   origin.is_inherited = earlier.has_value();
   if (const auto cgroup = earlier ? earlier->newest<kept::Cgroup>() : std::nullopt)
     origin.cgroups = cgroups_of(*cgroup);
-  auto caps = allocations_.around(origin, step, start.step_bytes);
+  auto caps = allocations_.around(origin, step, start.step_bytes, terms.slurm_job_bytes);
   if (start.cap_bytes != 0) {
     caps.push_back(std::make_shared<pager::Allocation>(
         node_.loop.timers(), std::max(start.cap_bytes / kPageBytes, kMinCapPages)));
@@ -203,6 +229,7 @@ Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& sta
   auto job = std::make_unique<Job>(node_, std::move(runner), start, description, rules,
                                    std::move(caps), over, earlier);
   job->keep_cgroups(origin.cgroups);
+  job->keep_terms(terms, allocations_.allowance_for(origin.user, step, terms));
   return *jobs_.emplace(token, std::move(job)).first->second;
 }
 
@@ -242,8 +269,9 @@ bool Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job:
     kept::Job start = *earlier;
     start.descriptors = {-1};
     ++start.takeovers;
+    const auto terms = earlier.newest<kept::Terms>();
     job = &add_job(heir.adopt(inherit_descriptor(earlier, earlier->descriptors[0])), start,
-                   earlier.text(), {}, earlier);
+                   terms ? **terms : kept::Terms{}, earlier.text(), {}, earlier);
     job->inherit(earlier, heir);
     return true;
   } catch (const std::runtime_error& error) {
@@ -273,6 +301,10 @@ void Pager::start_open_gate(int presence) { lobby_->open_gate().start(presence);
 
 void Pager::set_full_disk_wait(Duration wait) { lobby_->rivals().full_disk_wait = wait; }
 
+void Pager::set_default_borrow(uint64_t bytes) {
+  lobby_->allocations().default_borrow_pages = bytes / kPageBytes;
+}
+
 Pager::~Pager() = default;
 
 void Pager::save_histories() {
@@ -283,10 +315,8 @@ pager::Indexes& Pager::indexes() { return lobby_->indexes(); }
 
 const PagerCounters& Pager::counters() const { return lobby_->counters(); }
 
-std::vector<JobFacts> Pager::jobs() {
-  std::vector<JobFacts> facts;
-  for (const auto& [token, job] : lobby_->jobs()) facts.push_back(job->facts());
-  return facts;
-}
+std::vector<JobFacts> Pager::jobs() { return lobby_->facts(); }
+
+std::vector<Account> Pager::accounts() { return lobby_->accounts(); }
 
 }  // namespace pagelend

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "admin/job_facts.h"
+#include "admin/accounts.h"
 #include "core/cache.h"
 #include "heap/paging/counters.h"
 #include "os/event_loop.h"
@@ -31,6 +31,8 @@ class Pager {
   void start_open_gate(int presence);
   /// As Config::full_disk_wait.
   void set_full_disk_wait(Duration wait);
+  /// As Config::borrow_bytes.
+  void set_default_borrow(uint64_t bytes);
 
   /// The job needs none of the estate's descriptors any more.
   using TakenOver = std::function<void(kept::Id job)>;
@@ -43,6 +45,7 @@ class Pager {
   pager::Indexes& indexes();
   const PagerCounters& counters() const;
   std::vector<JobFacts> jobs();
+  std::vector<Account> accounts();
 
  private:
   class Lobby;

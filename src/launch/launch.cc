@@ -10,8 +10,11 @@
 #include "agent/base/say.h"
 #include "config/config.h"
 #include "config/machine_memory.h"
+#include "config/units.h"
 #include "heap/limits/allocations.h"
 #include "heap/linux/datagrams.h"
+#include "launch/settings.h"
+#include "launch/slurm/command.h"
 
 namespace pagelend {
 namespace {
@@ -22,14 +25,10 @@ constexpr int kCannotRun = 126;
 constexpr int kNotFound = 127;
 constexpr std::array kTimers{ITIMER_REAL, ITIMER_VIRTUAL, ITIMER_PROF};
 
-std::string variable(const char* name, const char* otherwise = "") {
-  const char* value = std::getenv(name);
-  return value != nullptr ? value : otherwise;
-}
-
 std::string find_program(const std::string& name) {
   if (name.find('/') != std::string::npos) return name;
-  const std::string path = variable("PATH", "/usr/local/bin:/usr/bin:/bin");
+  const std::string path =
+      std::getenv("PATH") != nullptr ? variable("PATH") : "/usr/local/bin:/usr/bin:/bin";
   for (const auto folder : std::views::split(path, ':')) {
     const fs::path file =
         fs::path(folder.empty() ? "." : std::string(folder.begin(), folder.end())) / name;
@@ -134,10 +133,26 @@ uint64_t allocated_bytes() {
   return bytes >= machine.installed() ? 0 : pager::usable_bytes(bytes);
 }
 
+uint64_t borrow_bytes_of(const std::string& size) {
+  return size.empty() ? 0 : std::max<uint64_t>(parse_borrow(size), 1);
+}
+
 SlurmStep slurm_step() {
   const std::string job = variable("SLURM_JOB_ID");
   if (job.empty()) return {};
-  return {fmt::format("{:.20}.{:.20}", job, variable("SLURM_STEP_ID")), resident_limit()};
+  const auto number = [](const char* name) {
+    return std::strtoull(variable(name).c_str(), nullptr, 10);
+  };
+  const uint64_t told = number(slurm::kMemoryVariable);
+  // These may be left over from the job that submitted this one.
+  const uint64_t guessed =
+      std::max(number("SLURM_MEM_PER_NODE"),
+               number("SLURM_MEM_PER_CPU") * number("SLURM_JOB_CPUS_PER_NODE"));
+  return {.name = fmt::format("{:.20}.{:.20}", job, variable("SLURM_STEP_ID")),
+          .bytes = resident_limit(),
+          .job_bytes = (told == 0 && guessed >= resident_limit() >> 20U ? guessed : told) << 20U,
+          .borrow_bytes = borrow_bytes_of(variable(slurm::kBorrowVariable)),
+          .is_licensed = variable(slurm::kGrantVariable).ends_with('M')};
 }
 
 }  // namespace pagelend

@@ -54,11 +54,18 @@ class Launch {
 /// is below the machine's memory.
 uint64_t allocated_bytes();
 
+/// A size to borrow, as kept::Terms has it: 0 only for the empty text.
+uint64_t borrow_bytes_of(const std::string& size);
+
 /// The allocation that this process shares with the step's other tasks, even without a cgroup.
 struct SlurmStep {
   std::string name;
   /// Zero outside Slurm.
   uint64_t bytes = 0;
+  /// What all steps of its job have on this node, and may keep on lenders. Zero if it is not known.
+  uint64_t job_bytes = 0;
+  uint64_t borrow_bytes = 0;
+  bool is_licensed = false;
 };
 SlurmStep slurm_step();
 

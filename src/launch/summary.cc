@@ -39,7 +39,86 @@ std::string paging_lines(const nlohmann::json& report) {
   return lines;
 }
 
+// From a minute on, it is written as Slurm's --time is.
+std::string clock_text(double seconds) {
+  if (seconds < 60) return fmt::format("{:.1f} s", seconds);
+  const auto whole = static_cast<uint64_t>(std::min(seconds, 1e15));
+  return fmt::format("{}:{:02}:{:02}", whole / 3600, whole / 60 % 60, whole % 60);
+}
+
+std::string curve_lines(const nlohmann::json& curve) {
+  constexpr double kLongestBar = 40;
+  if (curve.empty()) return {};
+  std::string lines = "\nLOCAL MEMORY  EXPECTED TIME\n";
+  const double longest = std::max(curve.at(0).at("wall_s").get<double>(), 1e-3);
+  for (const nlohmann::json& point : curve) {
+    const double wall = point.at("wall_s");
+    const auto bar =
+        static_cast<size_t>(std::clamp(wall / longest * kLongestBar, 1.0, kLongestBar));
+    lines += fmt::format("{:>12} {:>14}  {}\n", format_size(point.at("memory_bytes")),
+                         clock_text(wall), std::string(bar, '#'));
+  }
+  return lines + '\n';
+}
+
+std::string remedies(const nlohmann::json& report) {
+  const double wall = report.at("wall_s");
+  if (report.value("lost_s", 0.0) < wall / 4) return {};
+  const auto figure = [&](const char* pointer) {
+    return report.value(nlohmann::json::json_pointer(pointer), 0.0);
+  };
+  const double away = figure("/peak_touched_bytes") - figure("/peak_resident_bytes");
+  const nlohmann::json limit = report.value("borrow_limit_bytes", nlohmann::json());
+  if (limit.is_number() && limit < away) {
+    return fmt::format(
+        "It was allowed to borrow {}, so the rest came from disk. Ask for --borrow={:.0f}M.\n",
+        format_size(limit), std::ceil(away * 1.125 / (1U << 20U)));
+  }
+  if (figure("/faults/disk") - figure("/first_reads") > figure("/faults/remote") / 40)
+    return "Many pages came from disk. Unless that is quicker than the network, more idle nodes "
+           "would help.\n";
+  // A node overlaps far more waits than this.
+  constexpr double kFewWaits = 8;
+  const double waiting = figure("/wait_us/total") / 1e6 / wall;
+  if (waiting >= kFewWaits || waiting * wall < figure("/lost_s") / 4) return {};
+  return fmt::format(
+      "On average {:.1f} of its threads waited for a page. Waits overlap, so more threads would "
+      "help, even more than it has cores.\n",
+      waiting);
+}
+
 }  // namespace
+
+std::string explanation_of_job(const nlohmann::json& report) {
+  std::string text;
+  // A job that ran unpaged has only a note.
+  if (report.contains("wall_s") || !report.contains("notes")) {
+    text = fmt::format("It ran for {}, and its status was {}.\n", clock_text(report.at("wall_s")),
+                       report.at("exit_status").get<int>());
+  }
+  if (report.contains("error"))
+    text += fmt::format("It was ended: {}.\n", printable(report["error"]));
+  const auto size = [&](const char* field) { return report.value(field, uint64_t{0}); };
+  if (size("peak_touched_bytes") > size("peak_resident_bytes")) {
+    text += fmt::format("It used {}, and had up to {} on its own node.\n",
+                        format_size(size("peak_touched_bytes")),
+                        format_size(size("peak_resident_bytes")));
+    if (report.contains("lost_s")) {
+      text += fmt::format("It borrowed up to {}, and lost about {} to paging.\n",
+                          format_size(size("peak_borrowed_bytes")), clock_text(report["lost_s"]));
+    }
+    text += curve_lines(report.value("forecast", nlohmann::json::array())) + remedies(report);
+  } else if (report.contains("peak_resident_bytes")) {
+    text += fmt::format(
+        "It fitted in {}. To see what less would cost, run a sample of its input with --memory.\n",
+        format_size(size("peak_resident_bytes")));
+  }
+  for (const nlohmann::json& note : report.value("notes", nlohmann::json::array()))
+    text += fmt::format("Note: {}.\n", printable(note));
+  for (const nlohmann::json& sentence : report.value("advice", nlohmann::json::array()))
+    text += printable(sentence) + ".\n";
+  return text;
+}
 
 std::string summary_of_job(const nlohmann::json& report) {
   std::string summary = paging_lines(report);

@@ -128,7 +128,7 @@ void Supervisor::on_keeper(const pager::Parcel& parcel) {
     ending_.wait_status = static_cast<int>(parcel.message.number);
     shutdown(to_keeper_.get(), SHUT_WR);
     // A paused node may never send the report.
-    keep_status_through_signals(is_in_doubt() ? W_EXITCODE(job::kFailureStatus, 0)
+    keep_status_through_signals(is_in_doubt() ? W_EXITCODE(ended_status(), 0)
                                               : ending_.final_status());
   }
   if (kind == Kind::refused && ending_.failure.empty()) ending_.failure = parcel.text;

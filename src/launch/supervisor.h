@@ -7,6 +7,7 @@
 #include "launch/census.h"
 #include "launch/launch.h"
 #include "launch/relay.h"
+#include "launch/settings.h"
 
 namespace pagelend {
 
@@ -27,7 +28,7 @@ class Supervisor {
 
     /// How `pagelend run` is to end, as from waitpid.
     int final_status() const {
-      return failure.empty() ? wait_status : W_EXITCODE(job::kFailureStatus, 0);
+      return failure.empty() ? wait_status : W_EXITCODE(ended_status(), 0);
     }
   };
 

@@ -25,6 +25,14 @@ Controls::Controls(Node& node, const swap::NodeShare& swap)
     const auto own = std::ranges::find(all, caller.pid, &JobFacts::pid);
     return own != all.end() ? own->with_advice() : Json();
   });
+  node.admin.on("account", [this](const Json& request, const Caller&) {
+    for (const Account& each : node_.pager.accounts()) {
+      if (each.uid == request.at("uid") &&
+          each.slurm_id == request.at("slurm_id").get<std::string>())
+        return Json(each);
+    }
+    return Json::object();
+  });
   node.admin.on_slow("survey", [this](const Json&, const Caller& caller,
                                       const AdminServer::Reply& reply) { survey(caller, reply); });
 
@@ -63,10 +71,18 @@ std::vector<JobFacts> Controls::jobs() const {
 
 Json Controls::status() const {
   constexpr size_t kMostListed = 256;
+  constexpr size_t kMostAccounts = 16;
   Json status = node_status(node_);
   status["expected_jobs"] = expected_.size();
   status["jobs"] = status["jobs"].get<size_t>() + swap_.jobs().size();
   std::vector<JobFacts> listed = jobs();
+  uint64_t licensed = 0;
+  for (const JobFacts& job : listed)
+    licensed += job.is_licensed ? job.resident_bytes + job.lent_bytes : 0;
+  status["licensed_bytes"] = licensed;
+  std::vector<Account> accounts = node_.pager.accounts();
+  accounts.resize(std::min(accounts.size(), kMostAccounts));
+  status["accounts"] = accounts;
   listed.resize(std::min(listed.size(), kMostListed));
   status["job_list"] = Json::array();
   for (const JobFacts& job : listed) status["job_list"].push_back(job.with_advice());

@@ -79,6 +79,7 @@ Json node_status(const Node& node) {
           {"replica_bytes", memory.replicas() * kPageBytes},
           {"lapsed_bytes", cache.lender.lapsed() * kPageBytes},
           {"free_bytes", (memory.room_to_host() + cache.lender.lapsed()) * kPageBytes},
+          {"borrowable_bytes", cache.epochs.borrowable() * kPageBytes},
           {"lent_bytes", cache.owner.lent_pages() * kPageBytes},
           {"weight_bytes", cache.epochs.weight() * kPageBytes},
           {"jobs", jobs.jobs_running},

@@ -22,7 +22,7 @@ class OwnCores final : ServingLimit::Node {
   bool busy() override {
     const Duration idle = idle_time_of_usable_cores();
     const bool has_work = !node_.config.injected || node_.pager.counters().jobs_running > 0;
-    return std::exchange(idle_, idle) == idle && has_work;
+    return std::exchange(idle_, idle) == idle && has_work && !node_.config.lend_when_busy;
   }
   Duration waited() const override { return time_waited_for_core(); }
   void limit_hosted(std::optional<size_t> pages, Surplus surplus) override {

@@ -13,10 +13,15 @@ namespace pagelend {
 /// missed.
 class CpuMeter {
  public:
+  enum class Mode : uint8_t { all, user };
+  CpuMeter() = default;
+  explicit CpuMeter(Mode mode) : mode_(mode) {}
+
   /// Takes two system calls for each process.
   Duration total(const std::vector<pid_t>& processes);
 
  private:
+  Mode mode_ = Mode::all;
   std::map<pid_t, Duration> seen_;
   Duration total_{};
 };

@@ -29,6 +29,7 @@ const std::vector<Metric>& metrics() {
       {"hosted_bytes", "Pages hosted for other nodes.", "/hosted_bytes"},
       {"replica_bytes", "Second copies of other lenders' pages, in free memory.", "/replica_bytes"},
       {"free_bytes", "Memory that could host more pages.", "/free_bytes"},
+      {"borrowable_bytes", "The part of that which the node would lend now.", "/borrowable_bytes"},
       {"lent_bytes", "The node's private pages that lenders hold.", "/lent_bytes"},
       {"weight_bytes", "What the node offered to take in this epoch.", "/weight_bytes"},
       {"jobs", "Jobs running on the node.", "/jobs"},
@@ -126,6 +127,23 @@ std::string wait_histogram(const Json& node) {
          sample("page_wait_seconds_count", node, "", count);
 }
 
+// A user says which Slurm job a job is part of, so only a number is taken for one.
+std::string account_samples(const std::vector<const Json*>& nodes, std::string_view name,
+                            const char* help, const char* pointer, double unit = 1) {
+  std::string text = heading(name, help, "gauge");
+  for (const Json* node : nodes) {
+    for (const Json& account : node->value("accounts", Json::array())) {
+      if (!account.contains("slurm_id") || !account["slurm_id"].is_string()) continue;
+      const std::string id = account["slurm_id"];
+      if (id.find_first_not_of("0123456789") != std::string::npos) continue;
+      text += sample(name, *node,
+                     fmt::format(R"(,slurm_id="{}",uid="{:.0f}")", id, figure(account, "/uid")),
+                     figure(account, pointer) / unit);
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string metrics_text(const Json& status) {
@@ -142,7 +160,13 @@ std::string metrics_text(const Json& status) {
   }
   text += heading("page_wait_seconds", "Jobs' waits for pages from lenders or disk.", "histogram");
   for (const Json* node : up) text += wait_histogram(*node);
-  return text;
+  return text +
+         account_samples(up, "job_peak_bytes", "The most that a Slurm job has used.",
+                         "/peak_bytes") +
+         account_samples(up, "job_borrowed_bytes", "The most that it has had on lenders.",
+                         "/borrowed_bytes") +
+         account_samples(up, "job_lost_seconds", "The time that it has lost to paging.", "/lost_us",
+                         1e6);
 }
 
 }  // namespace pagelend

@@ -48,9 +48,10 @@ std::string summary(const Json& status, const StatusView& view) {
     text += "no coordinator\n";
   }
   text += fmt::format(
-      "Memory   {}: {} own, {} hosted, {} free\n", size_text(total(status, "/memory_bytes")),
-      size_text(total(status, "/own_bytes")), size_text(total(status, "/hosted_bytes")),
-      size_text(total(status, "/free_bytes")));
+      "Memory   {}: {} own, {} hosted, {} free, of which {} can be borrowed\n",
+      size_text(total(status, "/memory_bytes")), size_text(total(status, "/own_bytes")),
+      size_text(total(status, "/hosted_bytes")), size_text(total(status, "/free_bytes")),
+      size_text(total(status, "/borrowable_bytes")));
   double remote = 0;
   double disk = 0;
   for (const Json& node : nodes) {

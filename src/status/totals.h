@@ -21,4 +21,7 @@ double growth(const Json& before, const Json& after, const std::string& pointer)
 /// Its sum over a cluster's nodes.
 double total_growth(const Json& before, const Json& after, const std::string& pointer);
 
+/// The memory that jobs with licences can have together, on their own nodes and on lenders.
+double licensable_bytes(const Json& status);
+
 }  // namespace pagelend

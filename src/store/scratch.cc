@@ -26,11 +26,11 @@ constexpr Duration kPauseWhenFull = 100ms;
 class Scratch::Store {
  public:
   Store(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed,
-        const kept::Place& place)
+        const kept::Place& place, Allowance* allowance)
       : timers_(timers),
         memory_(memory),
         slots_(memory.tuning().write_batch, kAllowanceBytes / kPageBytes),
-        file_(disk, memory.page_bytes(), place),
+        file_(disk, memory.page_bytes(), place, allowance),
         staging_(opener.open(file_)),
         recall_(timers, memory, staging_, file_, file_.precedence()),
         check_open_(timers, [this] { check_open_batch(); }),
@@ -309,8 +309,9 @@ class Scratch::Store {
 };
 
 Scratch::Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed,
-                 const kept::Place& place)
-    : store_(std::make_unique<Store>(timers, memory, disk, opener, std::move(failed), place)) {}
+                 const kept::Place& place, Allowance* allowance)
+    : store_(std::make_unique<Store>(timers, memory, disk, opener, std::move(failed), place,
+                                     allowance)) {}
 
 Scratch::~Scratch() = default;
 

@@ -32,7 +32,7 @@ class Scratch {
 
   /// Touches the disk only when the first page is stored.
   Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed,
-          const kept::Place& place = {});
+          const kept::Place& place = {}, Allowance* allowance = nullptr);
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
   /// Slots need not be released first. Do not destroy it from within a fetch's callback.

@@ -10,8 +10,12 @@ uint32_t checksum_of(const Frame& frame) { return static_cast<uint32_t>(checksum
 
 }  // namespace
 
-ScratchFile::ScratchFile(Disk& disk, size_t page_bytes, const kept::Place& place)
-    : disk_(disk), page_bytes_(page_bytes), record_(place.owner, {.descriptors = {-1}}) {
+ScratchFile::ScratchFile(Disk& disk, size_t page_bytes, const kept::Place& place,
+                         Allowance* allowance)
+    : disk_(disk),
+      page_bytes_(page_bytes),
+      allowance_(allowance),
+      record_(place.owner, {.descriptors = {-1}}) {
   if (!place.earlier) return;
   const auto earlier = place.earlier->the<kept::Scratch>();
   earlier_ = earlier;

@@ -10,7 +10,8 @@ namespace pagelend {
 /// The callbacks of `write` and `discard` are dropped if it is destroyed first.
 class ScratchFile : public Backing {
  public:
-  ScratchFile(Disk& disk, size_t page_bytes, const kept::Place& place = {});
+  ScratchFile(Disk& disk, size_t page_bytes, const kept::Place& place = {},
+              Allowance* allowance = nullptr);
   /// Writes that have not begun are given up, so that their memory is free at once.
   ~ScratchFile() override { writes_->withdrawn = true; }
 
@@ -25,6 +26,7 @@ class ScratchFile : public Backing {
   /// No slot from this one on has been written.
   PageIndex end() const { return checksums_.end(); }
   bool belongs_to_job() const override { return true; }
+  Allowance* allowance() const override { return allowance_; }
   kept::Place place() const override { return {record_.id(), earlier_}; }
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;
@@ -32,6 +34,7 @@ class ScratchFile : public Backing {
  private:
   Disk& disk_;
   size_t page_bytes_;
+  Allowance* allowance_;
   std::shared_ptr<DiskFile> file_;
   std::optional<kept::Estate::Node> earlier_;
   kept::Record<kept::Scratch> record_;

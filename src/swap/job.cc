@@ -154,6 +154,11 @@ JobFacts Job::facts(const ServerCounters& device) {
   facts_.resident_bytes = needed_;
   facts_.touched_bytes = needed_ + swapped_;
   facts_.lent_bytes = swapped_;
+  facts_.peak_bytes = std::max(facts_.peak_bytes, facts_.touched_bytes);
+  facts_.borrowed_bytes = std::max(facts_.borrowed_bytes, facts_.lent_bytes);
+  facts_.lost_us =
+      std::min(facts_.wait_us,
+               static_cast<uint64_t>(facts_.waiting_share() * static_cast<double>(facts_.wall_us)));
   facts_.remote_faults = part_of(device.remote - start.remote);
   facts_.disk_faults = part_of(device.disk - start.disk);
   return facts_;

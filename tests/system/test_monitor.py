@@ -55,7 +55,7 @@ def browser():
 def test_the_metrics_are_well_formed_and_true(start_cluster):
     cluster = start_cluster(4, memory="32M", disk="none")
     cluster.kill(3)
-    with heap_job(cluster.job(0, heap_command(48))) as job:
+    with heap_job(cluster.job(0, heap_command(48)), env={"SLURM_JOB_ID": "7"}) as job:
         job.check()
     with monitor(cluster) as url:
         assert url.startswith("http://127.0.0.1:")
@@ -70,6 +70,11 @@ def test_the_metrics_are_well_formed_and_true(start_cluster):
     assert values['page_wait_seconds_count{node="node0"}'] > 0
     assert values['guest_pages_total{node="node1",event="accepted"}'] > 0
     assert (values['node_up{node="node0"}'], values['node_up{node="node3"}']) == (1, 0)
+    labels = f'{{node="node0",slurm_id="7",uid="{os.geteuid()}"}}'
+    peak, borrowed = (int(values[f"job_{name}_bytes{labels}"]) for name in ("peak", "borrowed"))
+    assert peak > 48 << 20 and borrowed > 8 << 20 and f"job_lost_seconds{labels}" in values
+    logged = f"peak_bytes={peak} borrowed_bytes="
+    wait_for(lambda: logged in cluster.log(0), "the log's line")
     for name in re.findall(r"pagelend_\w+", ALERTS.read_text()):
         assert f"# TYPE {name} " in text
 

@@ -1,12 +1,10 @@
 """Jobs under Debian's own Slurm and Snakemake."""
 
-import contextlib
 import json
 import os
 import random
 import shutil
 import shlex
-import socket
 import subprocess
 from pathlib import Path
 
@@ -17,46 +15,12 @@ from test_leased_files import PEEKER, peek
 from test_unseen_changes import change_unseen
 
 from pagelend.cluster import wait_for
-
-SLURM_CONF = """
-ClusterName=test
-SlurmctldHost={host}(127.0.0.1)
-SlurmUser=root
-AuthInfo=socket={folder}/munge.sock
-StateSaveLocation={folder}/state
-SlurmdSpoolDir={folder}/spool
-SlurmctldPidFile={folder}/slurmctld.pid
-SlurmdPidFile={folder}/slurmd.pid
-MailProg=/bin/true
-MpiDefault=none
-ProctrackType=proctrack/linuxproc
-SelectType=select/cons_tres
-SelectTypeParameters=CR_CPU_Memory
-SlurmdParameters=config_overrides
-JobAcctGatherType=jobacct_gather/linux
-JobAcctGatherFrequency=1
-JobAcctGatherParams=OverMemoryKill
-Prolog={folder}/prolog
-Epilog={folder}/epilog
-NodeName={host} NodeAddr=127.0.0.1 CPUs=2 RealMemory=1000
-PartitionName=all Nodes=ALL Default=YES
-PartitionName=paged Nodes=ALL
-PlugStackConfig={folder}/plugstack.conf
-"""
+from pagelend.slurm import Slurm, running
 
 needs_slurm = pytest.mark.skipif(
     os.geteuid() != 0 or not shutil.which("slurmd"),
     reason="needs root, and scripts/install-packages.sh services",
 )
-
-
-@contextlib.contextmanager
-def running(*command, **how):
-    with subprocess.Popen(command, **how) as process:
-        try:
-            yield process
-        finally:
-            process.terminate()
 
 
 @pytest.fixture
@@ -65,48 +29,11 @@ def site(make_site):
 
 
 @pytest.fixture
-def as_user(site, program, work):
-    """Starts a Slurm whose one node is the site's node 0, in a network namespace of its own.
-
-    Gives the words that run a command there as an ordinary user.
-    """
-    folder = work / "slurm"
-    folder.mkdir()
-    host = socket.gethostname().partition(".")[0]
-    (folder / "slurm.conf").write_text(SLURM_CONF.format(host=host, folder=folder))
-    plugin = next(program.parents[1].rglob("slurm-plugin.so"))
-    (folder / "plugstack.conf").write_text(f"optional {plugin} partitions=night,paged\n")
-    for hook in ("prolog", "epilog"):
-        installed = program.parents[1] / "share/pagelend/slurm" / hook
-        (folder / hook).write_text(
-            f"#!/bin/sh\nPAGELEND_CONFIG={site.config(0)} exec {installed}\n"
-        )
-        (folder / hook).chmod(0o755)
-    subprocess.run(["mungekey", f"--keyfile={folder}/munge.key"], check=True)
-    munge_files = {"socket": "sock", "key-file": "key", "pid-file": "pid", "seed-file": "seed"}
-    munge = [f"--{option}={folder}/munge.{end}" for option, end in munge_files.items()]
-    # Slurm resolves no name on a machine whose only address is 127.0.0.1.
-    network = "ip link set lo up && ip address add 127.0.0.2/8 dev lo && echo && exec sleep 1d"
-
-    with contextlib.ExitStack() as stack:
-        holder = stack.enter_context(
-            running("unshare", "-n", "sh", "-c", network, stdout=subprocess.PIPE)
-        )
-        assert holder.stdout.readline()
-        inside = ["nsenter", "-n", f"-t{holder.pid}", "env", f"SLURM_CONF={folder}/slurm.conf"]
-        stack.enter_context(running("munged", "--foreground", "--force", *munge))
-        wait_for((folder / "munge.sock").exists, "munged")
-        stack.enter_context(running(*inside, "slurmctld", "-D"))
-        stack.enter_context(running(*inside, "slurmd", "-D"))
-        user = [*inside[:4], f"--chdir={work}", *inside[4:], f"PAGELEND_CONFIG={site.config(0)}"]
-        user += ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
-        wait_for(lambda: node_state(user) == "idle", "Slurm's node")
-        yield user
-
-
-def node_state(as_user):
-    sinfo = [*as_user, "sinfo", "--noheader", "--format=%T"]
-    return subprocess.run(sinfo, capture_output=True, text=True, timeout=30).stdout.strip()
+def as_user(site, work):
+    """Starts a Slurm whose one node is node 0. Gives the words that run a user's command there."""
+    with Slurm(site, work) as started:
+        started.start()
+        yield started.as_user
 
 
 @needs_slurm
@@ -132,7 +59,9 @@ def test_the_hooks_stop_lending_for_a_job_and_never_drain_the_node(as_user, prog
 
     site.kill()
     subprocess.run([*as_user, "srun", "true"], check=True, timeout=60)
-    wait_for(lambda: node_state(as_user) == "idle", "Slurm's node to be idle again")
+    wait_for(
+        lambda: slurm(as_user, "sinfo", "-ho%T").stdout == "idle\n", "Slurm's node to be idle again"
+    )
 
 
 def slurm(as_user, *words):
@@ -269,7 +198,6 @@ os.execve(process["args"][0], process["args"], environment)
 
 
 @needs_slurm
-@pytest.mark.xfail(strict=True, reason="the runtime takes its command from the bundle")
 def test_a_container_is_paged_or_told_that_it_is_not(as_user, work):
     (work / "runtime.py").write_text(RUNTIME)
     (work / "slurm/oci.conf").write_text(

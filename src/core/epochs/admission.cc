@@ -73,11 +73,11 @@ std::vector<StarvedJobs> Admission::report(Time now) {
   const Duration passed = now - reported_;
   if (passed >= kShortestLook) reported_ = now;
   std::vector<StarvedJobs> starved;
-  for (auto& [applicant, rank, is_starved] : entries_) {
+  for (auto& [applicant, rank, is_starved, over_share] : entries_) {
     if (passed >= kShortestLook) {
       is_starved = std::cmp_greater(applicant->take_disk_faults(), passed / kStarvedBetweenFaults);
     }
-    if (!is_starved) continue;
+    if (!is_starved || over_share) continue;
     merge(starved,
           {{rank, saturated(applicant->evicted_pages()), saturated(applicant->lent_pages())}});
   }
@@ -93,10 +93,31 @@ Rank Admission::oldest_running() const {
   return oldest;
 }
 
-void Admission::adopt(uint64_t epoch, Rank admitted) {
-  epoch_ = epoch;
+std::vector<UserJobs> Admission::users() const {
+  std::vector<UserJobs> jobs;
   for (const Entry& entry : entries_) {
-    entry.applicant->set_waiting(entry.starved && entry.rank > admitted);
+    const auto user = entry.applicant->user();
+    const uint64_t lent = entry.applicant->lent_pages();
+    if (user && entry.starved) {
+      const uint64_t evicted = entry.applicant->evicted_pages();
+      jobs.push_back(
+          {.user = *user, .wanted = evicted, .unsettled = lent, .least_wanted = evicted});
+    } else if (user && lent > 0) {
+      jobs.push_back({.user = *user, .settled = lent, .youngest = entry.rank, .of_youngest = lent});
+    }
+  }
+  std::vector<UserJobs> users;
+  merge(users, jobs);
+  return users;
+}
+
+void Admission::adopt(uint64_t epoch, Rank admitted, const std::vector<UserLimit>& limits) {
+  epoch_ = epoch;
+  for (Entry& entry : entries_) {
+    entry.over_share = std::ranges::any_of(limits, [&](const UserLimit& limit) {
+      return entry.applicant->user() == limit.user && entry.rank > limit.last;
+    });
+    entry.applicant->set_waiting(entry.over_share || (entry.starved && entry.rank > admitted));
   }
 }
 

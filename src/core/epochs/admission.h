@@ -4,16 +4,11 @@
 // is not shared equally: the oldest jobs get places for all their pages and finish, while the
 // others give theirs up and wait on the disk. Each becomes the oldest in time.
 
-#include <limits>
-#include <vector>
+#include <optional>
 
-#include "core/base/types.h"
+#include "core/epochs/fair_shares.h"
 
 namespace pagelend {
-
-/// The place in the queue, lowest first: the epoch in which a job began, and a tie-breaker.
-using Rank = uint64_t;
-inline constexpr Rank kLastRank = std::numeric_limits<Rank>::max();
 
 /// One or more jobs that the disk is holding back.
 struct StarvedJobs {
@@ -47,6 +42,7 @@ class Admission {
     virtual bool is_busy() const = 0;
     virtual size_t evicted_pages() const = 0;
     virtual size_t lent_pages() const = 0;
+    virtual std::optional<uint32_t> user() const { return std::nullopt; }
     /// While it waits, it lends nothing.
     virtual void set_waiting(bool waiting) = 0;
   };
@@ -59,13 +55,16 @@ class Admission {
   std::vector<StarvedJobs> report(Time now);
   /// As of the last report.
   Rank oldest_running() const;
-  void adopt(uint64_t epoch, Rank admitted);
+  std::vector<UserJobs> users() const;
+  void adopt(uint64_t epoch, Rank admitted, const std::vector<UserLimit>& limits = {});
 
  private:
   struct Entry {
     Applicant* applicant;
     Rank rank;
     bool starved = false;
+    /// It waits for other users' jobs, whatever its rank.
+    bool over_share = false;
   };
 
   uint16_t tie_breaker_;

@@ -57,7 +57,7 @@ AgeHistogram Budget::report() { return reported_ = demand_.take(context_.now());
 void Budget::adopt(const Plan& plan) {
   totals_ = plan.totals;
   needs_.adopt(plan.relief);
-  admission_.adopt(plan.round.number, plan.admitted);
+  admission_.adopt(plan.round.number, plan.admitted, plan.user_limits);
   contested_ = totals_.shortage || totals_.demand > totals_.weight;
   fleeting_ = totals_.shortage && plan.hurry;
   // Places that were earned while victims were too old would otherwise all be taken at once.

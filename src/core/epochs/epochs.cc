@@ -38,6 +38,7 @@ std::pair<Summary, size_t> Epochs::report(Age cutoff) {
     summary.needs = PackedAges::of(budget_.needs()->report(timers_.now()));
     summary.starved = budget_.admission()->report(timers_.now());
     summary.oldest_running = budget_.admission()->oldest_running();
+    summary.users = budget_.admission()->users();
   }
   return {summary, offer_.weight()};
 }

@@ -45,6 +45,7 @@ class Epochs final : private Rounds::Listener {
   Age cutoff() const { return plan_.cutoff; }
   /// The pages that this node offered to take in this epoch.
   size_t weight() const { return offer_.weight(); }
+  size_t borrowable() const { return offer_.borrowable(); }
   EpochCounters counters() const { return {rounds_.counters(), renewals_, link_.messages()}; }
 
   /// The live nodes, sorted by Hash()(address), and the same on all nodes but for moments. A dead

@@ -153,6 +153,7 @@ struct Plan {
   Age cutoff = kAgeBuckets;
   /// Starved jobs of a later rank wait.
   Rank admitted = kLastRank;
+  std::vector<UserLimit> user_limits;
   Relief relief;
   Totals totals;
   std::vector<Pick> sample;
@@ -165,8 +166,9 @@ struct Plan {
   bool hurry = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.round, self.cutoff, self.admitted, self.relief, self.totals, self.sample,
-                    self.roster, self.next_number, self.next_cutoff, self.heir, self.hurry);
+    return std::tie(self.round, self.cutoff, self.admitted, self.user_limits, self.relief,
+                    self.totals, self.sample, self.roster, self.next_number, self.next_cutoff,
+                    self.heir, self.hurry);
   }
 };
 

@@ -72,6 +72,10 @@ void Offer::set_stale_from(Age age) {
   if (std::exchange(stale_from_, age) != age) set_terms();
 }
 
+size_t Offer::borrowable() const {
+  return open() ? less(memory_.room_to_host() + lender_.lapsed(), held_back()) : 0;
+}
+
 void Offer::make_room(size_t pages) {
   if (open() && forecast_.more() == 0) forecast_.gave_up(idle_.give_up(pages, cutoff_));
 }

@@ -26,6 +26,8 @@ class Offer {
   void set_stale_from(Age age);
   /// The pages that it takes in this epoch.
   size_t weight() const { return weight_; }
+  /// All that it would take in time, beyond what it hosts.
+  size_t borrowable() const;
   /// Gives up some of its idle own pages, because the cluster is short of this many.
   void make_room(size_t pages);
 

@@ -29,6 +29,7 @@ void relieve(Plan& plan, const Summary& cluster, Duration epoch) {
   Age& stale_from = plan.relief.stale_from;
   plan.admitted = choose_admitted(cluster.starved, cluster.free + held.at_least(stale_from),
                                   cluster.oldest_running);
+  plan.user_limits = choose_limits(cluster.users, cluster.free + held.at_least(stale_from));
   // Or jobs would have to lose pages to their disks again and again, to show that they need room.
   // That begins well before a shortage, since owners who count on them let free memory run out.
   if (plan.totals.shortage || plan.totals.free < plan.totals.pool / 3 + plan.totals.demand) {

@@ -39,6 +39,7 @@ Summary& Summary::operator+=(const Summary& other) {
   fetched = sum(fetched, other.fetched);
   needs = sum(needs, other.needs);
   merge(starved, other.starved);
+  merge(users, other.users);
   oldest_running = std::min(oldest_running, other.oldest_running);
   return *this;
 }

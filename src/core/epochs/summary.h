@@ -57,13 +57,14 @@ struct Summary {
   PackedAges needs;
   std::vector<StarvedJobs> starved;
   Rank oldest_running = kLastRank;
+  std::vector<UserJobs> users;
 
   /// All memory that is on offer.
   uint64_t pool() const { return free + held.unpack().total(); }
   Summary& operator+=(const Summary& other);
   static auto fields(auto& self) {
     return std::tie(self.nodes, self.free, self.lasting, self.passing, self.held, self.demand,
-                    self.fetched, self.needs, self.starved, self.oldest_running);
+                    self.fetched, self.needs, self.starved, self.oldest_running, self.users);
   }
 };
 

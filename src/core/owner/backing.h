@@ -9,6 +9,8 @@
 
 namespace pagelend {
 
+struct Allowance;
+
 /// A disk request's place in the queue. The disk serves urgent requests before all others, and
 /// looks at this each time it picks one, so a fault can promote a read that it finds queued.
 struct Precedence {
@@ -41,6 +43,8 @@ class Backing {
 
   /// Whether the pages are a job's. A job ends, so in a shortage it can wait for its turn.
   virtual bool belongs_to_job() const { return false; }
+  /// What limits its pages on lenders, or null. It outlives the set.
+  virtual Allowance* allowance() const { return nullptr; }
   /// Whether other nodes read from it too. It is then spared, however quick it is for one.
   virtual bool is_on_server() const { return false; }
   /// Where the set records its lent copies, and finds those that it takes over.

@@ -9,8 +9,10 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
       borrowing_(owner.borrowing()),
       id_(id),
       activity_(borrowing_.context.now(), owner.epoch_),
+      allowed_(backing.allowance()),
       copies_(borrowing_, id, *owner.eras_, backing.place()),
-      need_(borrowing_.placement.needs(), [this] { return Need::Pages{away_count_, holes()}; }),
+      need_(borrowing_.placement.needs(),
+            [this] { return Need::Pages{away_count_, fillable_holes()}; }),
       duplicates_(borrowing_.context.timers,
                   [this](PageIndex index) {
                     if (!away(index) && !fetches_.pending(index)) copies_.release(index);
@@ -62,7 +64,7 @@ bool OwnedSet::is_current(PageIndex index, uint64_t version) const {
 
 bool OwnedSet::wants_bytes(PageIndex index) {
   return fetches_.choice().worth_pushing() && !has_place(index) &&
-         (borrowing_.placement.full() || (!waiting_ && borrowing_.placement.would_place(0)));
+         (borrowing_.placement.full() || (may_borrow() && borrowing_.placement.would_place(0)));
 }
 
 void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
@@ -86,8 +88,11 @@ void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
 // The victims of a set that waits for its disk look old only because it does.
 void OwnedSet::place(PageIndex index, Frame frame, Age age) {
   if (need_.served()) age = 0;
-  if (frame && !waiting_ && borrowing_.placement.would_place(age)) {
+  if (frame && may_borrow() && borrowing_.placement.would_place(age)) {
     pushes_.push(index, std::move(frame), age);
+    const bool was_tight = allowed_.is_tight();
+    allowed_.count(borrowed());
+    if (!was_tight && allowed_.is_tight()) duplicates_.sweep();
   } else {
     ++borrowing_.counters.not_placed;
     if (borrowing_.placement.frees_duplicates()) duplicates_.sweep();
@@ -180,7 +185,8 @@ RenewLease OwnedSet::claim_at(const Peer& lender) const {
 void OwnedSet::maintain() {
   const Time now = borrowing_.context.now();
   activity_.review(now, copies_.size());
-  if (borrowing_.placement.frees_duplicates()) duplicates_.sweep();
+  allowed_.count(borrowed());
+  if (frees_duplicates()) duplicates_.sweep();
   if (!borrowing_.placement.scarce()) loader_.resume();
   // A lease that is spared now must outlast the loss of its next renewal.
   const Time lately = activity_.slept_lately() ? kNever : now - owner_.epoch_ * 9 / 20;
@@ -212,13 +218,14 @@ void OwnedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failu
 void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency) {
   if (urgency == Urgency::guess) set_away(index, false);
   if (fetched.outcome == Outcome::remote) copies_.served(index, fetched.hosted);
-  if (fetched.outcome == Outcome::remote && borrowing_.placement.frees_duplicates()) {
+  if (fetched.outcome == Outcome::remote && frees_duplicates()) {
     copies_.release(index);
   } else {
     duplicates_.suspect(index);
   }
   if (fetched.outcome == Outcome::disk && urgency == Urgency::fault) {
-    if (!fetches_.choice().worth_refilling()) return;
+    // A job that has all that it may have is not short of lenders.
+    if (!fetches_.choice().worth_refilling() || allowed_.room(borrowed()) < kRunPages) return;
     ++disk_faults_;
     need_.missed();
     loader_.missed(index);
@@ -256,9 +263,15 @@ size_t OwnedSet::holes() const {
   return away_count_ - std::min(away_count_, copies_.count_usable());
 }
 
+size_t OwnedSet::borrowed() const {
+  const size_t leaving = pushes_.waiting() + pushes_.in_flight();
+  const bool is_far = allowed_.room(copies_.size() + leaving) >= kRunPages;
+  return leaving + (is_far ? copies_.size() : copies_.count_usable());
+}
+
 // Stale pages count as free memory. Displacing others would only make holes elsewhere.
 BulkLoader::Room OwnedSet::room() const {
-  const bool free = !waiting_ && borrowing_.placement.would_place(need_.age_of_loads());
+  const bool free = may_borrow() && borrowing_.placement.would_place(need_.age_of_loads());
   return free && !fetches_.choice().disk_is_quick() ? BulkLoader::Room::free
                                                     : BulkLoader::Room::none;
 }
@@ -279,11 +292,13 @@ bool OwnedSet::claim(PageIndex first, PageIndex end) {
 // A page that a fault has taken meanwhile is pushed when it is next evicted.
 void OwnedSet::loaded(PageIndex index, const Fetched& fetched) {
   if (fetched.bytes.empty() || !away(index) || has_place(index)) return;
+  if (allowed_.room(borrowed()) == 0) return;
   ++borrowing_.counters.refilled;
   pushes_.push(
       index,
       fetched.frame != nullptr ? *fetched.frame : borrowing_.memory.copy_to_frame(fetched.bytes),
       activity_.asleep() ? kAgeBuckets - 1 : 0);
+  allowed_.count(borrowed());
 }
 
 }  // namespace pagelend

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/owner/activity.h"
+#include "core/owner/allowance.h"
 #include "core/owner/bulk_loader.h"
 #include "core/owner/duplicates.h"
 #include "core/owner/lent_copies.h"
@@ -83,7 +84,8 @@ class OwnedSet : public PrivateSet,
 
   size_t take_disk_faults() override { return std::exchange(disk_faults_, 0); }
   bool is_busy() const override { return activity_.busy(); }
-  size_t evicted_pages() const override { return away_count_; }
+  size_t evicted_pages() const override { return away_count_ - holes() + fillable_holes(); }
+  std::optional<uint32_t> user() const override { return allowed_.user(); }
   void set_waiting(bool waiting) override;
 
   void release_stray(PageIndex index, const Peer& lender);
@@ -94,6 +96,14 @@ class OwnedSet : public PrivateSet,
   bool is_hole(PageIndex index) const;
   /// About how many there are.
   size_t holes() const;
+  /// Those for which its allowance has room.
+  size_t fillable_holes() const { return std::min(holes(), allowed_.room(borrowed())); }
+  /// Its pages on lenders or on their way. Far from its limit, lost copies may count too.
+  size_t borrowed() const;
+  bool may_borrow() const { return !waiting_ && allowed_.room(borrowed()) > 0; }
+  bool frees_duplicates() const {
+    return allowed_.is_tight() || borrowing_.placement.frees_duplicates();
+  }
 
   Owner& owner_;
   Borrowing& borrowing_;
@@ -105,6 +115,7 @@ class OwnedSet : public PrivateSet,
   Activity activity_;
   /// For its turn, in a shortage.
   bool waiting_ = false;
+  Allowance::Use allowed_;
   LentCopies copies_;
   Adoptions adoptions_{borrowing_, id_, copies_, [this](size_t pages) { lost(pages); }};
   Need need_;

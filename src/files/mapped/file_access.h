@@ -31,12 +31,13 @@ inline size_t shared_table_bytes(uint64_t file_bytes) {
 class FileAccess {
  public:
   FileAccess(BlockingCalls blocking, DescriptorBudget& descriptors, FileLeases& leases,
-             FileDisk& disk, Indexes& indexes)
+             FileDisk& disk, Indexes& indexes, Allowance& allowance)
       : blocking_(blocking),
         descriptors_(descriptors),
         leases_(leases),
         disk_(disk),
-        indexes_(indexes) {}
+        indexes_(indexes),
+        allowance_(allowance) {}
 
   uid_t user() const { return blocking_.user(); }
   /// This comes first, and is all that a file needs which stays the kernel's.
@@ -68,6 +69,7 @@ class FileAccess {
     return descriptors_.take_for_file(blocking_.user(), file.descriptors(), file.bytes());
   }
   FileLeases& leases() { return leases_; }
+  Allowance& allowance() { return allowance_; }
   FileDisk& disk() { return disk_; }
 
  private:
@@ -79,6 +81,7 @@ class FileAccess {
   FileLeases& leases_;
   FileDisk& disk_;
   Indexes& indexes_;
+  Allowance& allowance_;
   Lifetime lifetime_;
 };
 

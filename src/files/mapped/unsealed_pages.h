@@ -50,6 +50,7 @@ class UnsealedPages : public PageSet, private Backing {
   };
 
   bool belongs_to_job() const override { return true; }
+  Allowance* allowance() const override { return &access_.allowance(); }
   kept::Place place() const override { return {record_.id(), earlier_}; }
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;

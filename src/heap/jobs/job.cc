@@ -89,15 +89,45 @@ void Job::keep_cgroups(std::span<const MemoryCgroup> cgroups) {
              kept::tail_of(cgroups.back().path.native())};
 }
 
+void Job::keep_terms(const kept::Terms& terms, const Allowance& allowed) {
+  terms_ = {record_.id(), terms};
+  parts_.allowance.limit = allowed.limit;
+  parts_.allowance.outer = allowed.outer;
+  facts_.is_licensed = terms.is_licensed != 0;
+}
+
+std::vector<pid_t> Job::pids() const {
+  std::vector<pid_t> pids;
+  for (const auto& [number, process] : processes_) {
+    if (process->pid() != 0) pids.push_back(process->pid());
+  }
+  return pids;
+}
+
+Timeline::Phase Job::progress() {
+  const PagingCounters& counters = parts_.status.counters();
+  const Duration computed = user_cpu_.total(pids());
+  const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
+  const auto real = [](uint64_t number) { return static_cast<double>(number); };
+  return {
+      .wall = seconds(node_.loop.timers().now() - history_.started()),
+      .computed = seconds(computed),
+      .waited = seconds(counters.waits.sum()),
+      .in_kernel = seconds(cpu_.total(pids()) - computed),
+      .pages = real(counters.remote + counters.disk) - real(counters.first_reads + counters.lines),
+      .lines = real(counters.lines),
+      .first_reads = real(counters.first_reads),
+      .refaults = parts_.status.refaults.count(),
+      .depths = parts_.status.refaults.depths(),
+      .touched = real(parts_.status.touched_pages() * kPageBytes),
+      .resident = real(parts_.quota.held() * kPageBytes)};
+}
+
 const JobFacts& Job::facts() {
   const Time now = node_.loop.timers().now();
   if (now >= next_cpu_look_) {
     next_cpu_look_ = now + 1s;
-    std::vector<pid_t> pids;
-    for (const auto& [number, process] : processes_) {
-      if (process->pid() != 0) pids.push_back(process->pid());
-    }
-    facts_.cpu_us = cpu_.total(pids) / 1us;
+    facts_.cpu_us = cpu_.total(pids()) / 1us;
     files_.note_unsealed();
     parts_.imports.note_unsealed();
   }
@@ -111,6 +141,14 @@ const JobFacts& Job::facts() {
   facts_.disk_faults = status.counters().disk;
   facts_.first_reads = status.counters().first_reads;
   facts_.wants_seal = std::ranges::any_of(status.notes(), is_sealing_advice);
+  const Allowance& allowance = parts_.allowance;
+  facts_.peak_bytes = history_.peaks().touched_pages * kPageBytes;
+  facts_.borrowed_bytes = allowance.peak * kPageBytes;
+  facts_.slurm_borrowed_bytes =
+      std::max(allowance.peak, allowance.outer ? allowance.outer->peak : 0) * kPageBytes;
+  facts_.lost_us = timeline_.lost() / 1us;
+  facts_.has_overflowed =
+      history_.peaks().touched_pages > history_.peaks().resident_pages || allowance.peak > 0;
   facts_.advice = parts_.programs.advice();
   return facts_;
 }
@@ -258,6 +296,9 @@ void Job::send_report() {
   files_.note_unsealed();
   parts_.imports.note_unsealed();
   nlohmann::json report = report_of(parts_, history_.peaks());
+  timeline_.update();
+  report["lost_s"] = timeline_.lost() / 1.0s;
+  report["forecast"] = timeline_.forecast();
   report["processes"] = record_->processes_started;
   report["takeovers"] = record_->takeovers;
   runner_->send({.kind = Kind::report},

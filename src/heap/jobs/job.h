@@ -10,6 +10,7 @@
 #include "heap/jobs/job_parts.h"
 #include "heap/jobs/node_parts.h"
 #include "heap/jobs/process.h"
+#include "heap/jobs/timeline.h"
 #include "os/cpu_meter.h"
 
 namespace pagelend::pager {
@@ -52,6 +53,8 @@ class Job final : Process::Family {
 
   /// Records them for the next daemon, since `pagelend run` may be gone by then. Outermost first.
   void keep_cgroups(std::span<const MemoryCgroup> cgroups);
+  /// Call it before the job has a page.
+  void keep_terms(const kept::Terms& terms, const Allowance& allowed);
   void save_history() { history_.save(); }
 
   /// Any user can ask, so it looks at each process at most once a second.
@@ -70,6 +73,8 @@ class Job final : Process::Family {
   Offer with_seal(uint64_t process, Fd file);
   void tell_keeper(const job::Message& message, int fd);
   void on_runner(const Parcel* parcel);
+  std::vector<pid_t> pids() const;
+  Timeline::Phase progress();
   void finish_if_due();
   void send_report();
   void keep_leases();
@@ -84,6 +89,7 @@ class Job final : Process::Family {
   JobParts parts_;
   JobHistory history_;
   kept::Record<kept::Cgroup> cgroup_;
+  kept::Record<kept::Terms> terms_;
   RecentFiles recent_files_;
   MappedFiles files_;
   /// No writer may get at these while a process could still read them: during a take-over, and
@@ -100,7 +106,9 @@ class Job final : Process::Family {
   std::vector<uint64_t> ended_;
   JobFacts facts_{.pid = runner_->peer().pid, .uid = parts_.blocking.user(), .way = "agent"};
   CpuMeter cpu_;
+  CpuMeter user_cpu_{CpuMeter::Mode::user};
   Time next_cpu_look_{};
+  Timeline timeline_{node_.loop.timers(), [this] { return progress(); }};
   std::string failure_;
   /// The keeper waits for the report.
   bool is_finishing_ = false;

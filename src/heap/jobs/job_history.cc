@@ -40,6 +40,7 @@ void JobHistory::inherit(const kept::Estate::Node& earlier) {
   for (size_t i = 0; uint64_t* count : counts_of(paging, job_.run_ahead))
     *count = record_->counts.at(i++);
   job_.status.inherit(paging);
+  job_.allowance.peak = record_->counts.back();
   job_.run_ahead.scout_time = Duration(record_->scout_ns);
   for (const auto& note : earlier.all<kept::Note>()) job_.status.note(note.text());
 }
@@ -59,6 +60,7 @@ void JobHistory::save() {
   record_->peaks = peaks();
   for (size_t i = 0; const uint64_t* count : counts_of(paging, std::as_const(job_.run_ahead)))
     record_->counts.at(i++) = *count;
+  record_->counts.back() = job_.allowance.peak;
   record_->scout_ns = job_.run_ahead.scout_time / 1ns;
   record_->waits = std::bit_cast<kept::History::Waits>(paging.waits);
   record_->waits_before_disk = std::bit_cast<kept::History::Waits>(paging.waits_before_disk);

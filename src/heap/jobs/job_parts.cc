@@ -13,13 +13,14 @@ constexpr const char* kTooManyTables =
 
 JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& sets,
                    const std::function<void(const std::string&)>& fail, const kept::Place& place)
-    : blocking(node.blocking, user),
-      files(blocking, node.descriptors, node.leases, node.disk, node.indexes),
+    : allowance{.user = user},
+      blocking(node.blocking, user),
+      files(blocking, node.descriptors, node.leases, node.disk, node.indexes, allowance),
       status(node.counters.paging, fail, place.owner),
       quota(node.cache.memory, node.cache.resident, std::move(caps)),
       tables(node.tables, user, [this] { status.fail(kTooManyTables); }),
       imports(node.loop.timers(), node.cache.memory, sets, files, node.seals, tables, status),
-      scratch(node.loop.timers(), node.cache.memory, node.disk, imports, fail, place),
+      scratch(node.loop.timers(), node.cache.memory, node.disk, imports, fail, place, &allowance),
       rival(node.rivals, user, status, scratch),
       patches(node.cache.memory, scratch, node.patches, place),
       twins(node.loop.timers(), patches, tables, quota.limit()),

@@ -2,6 +2,7 @@
 
 #include "agent/protocol.h"
 #include "ahead/counters.h"
+#include "core/owner/allowance.h"
 #include "files/imports/imports.h"
 #include "heap/limits/quota.h"
 #include "heap/limits/rivals.h"
@@ -25,6 +26,7 @@ struct JobParts {
 
   std::unique_ptr<AddressSpace> make_space(NodeParts& node);
 
+  Allowance allowance;
   BlockingCalls blocking;
   FileAccess files;
   JobStatus status;

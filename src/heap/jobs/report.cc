@@ -29,6 +29,7 @@ nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks)
   const PagingCounters& counters = job.status.counters();
   const auto foreseen = static_cast<double>(counters.prefetched + job.run_ahead.lines);
   const auto fetched = static_cast<double>(counters.remote + counters.disk);
+  const size_t may_borrow = job.allowance.lowest_limit();
   return {
       {"faults", {{"local", counters.local}, {"remote", counters.remote}, {"disk", counters.disk}}},
       {"prefetched", counters.prefetched},
@@ -64,6 +65,10 @@ nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks)
       {"peak_touched_bytes", peaks.touched_pages * kPageBytes},
       {"peak_excess_bytes", peaks.excess_pages * kPageBytes},
       {"peak_unpaged_bytes", peaks.unpaged_bytes},
+      {"peak_borrowed_bytes", job.allowance.peak * kPageBytes},
+      {"borrow_limit_bytes", may_borrow == Allowance::kUnlimited
+                                 ? nlohmann::json()
+                                 : nlohmann::json(may_borrow * kPageBytes)},
       {"programs", job.programs.report()},
       {"advice", job.programs.advice()},
       {"notes", job.status.notes()},

@@ -24,6 +24,8 @@ size_t cap_pages(uint64_t limit_bytes, uint64_t others_bytes = 0) {
   return std::max(usable_bytes(limit_bytes, others_bytes) / kPageBytes, kMinCapPages);
 }
 
+std::string slurm_job_of(const std::string& step) { return step.substr(0, step.find('.')); }
+
 // A user can make cgroups too, below one that has been delegated to them.
 bool is_administrators(const MemoryCgroup& cgroup) {
   struct stat limit = {};
@@ -78,7 +80,8 @@ Allocations::Origin Allocations::origin_of(const ucred& process) const {
 
 std::vector<std::shared_ptr<Allocation>> Allocations::around(const Origin& origin,
                                                              const std::string& step,
-                                                             uint64_t step_bytes) {
+                                                             uint64_t step_bytes,
+                                                             uint64_t job_bytes) {
   std::vector<std::shared_ptr<Allocation>> found;
   for (const MemoryCgroup& cgroup : origin.cgroups) {
     auto allocation = cgroups_[cgroup.path].allocation.lock();
@@ -95,20 +98,51 @@ std::vector<std::shared_ptr<Allocation>> Allocations::around(const Origin& origi
     found.push_back(std::move(allocation));
     update_.soon();
   }
-  // Slurm does not add up the processes of a step that it keeps in a cgroup.
-  const auto enforces = [&](const MemoryCgroup& cgroup) { return cgroup.limit() <= step_bytes; };
-  if (step_bytes == 0 || step_bytes >= installed_ || std::ranges::any_of(origin.cgroups, enforces))
-    return found;
-  Step& known = steps_[{origin.user, step}];
-  found.push_back(known.allocation.lock());
-  if (!found.back()) {
-    found.back() = std::make_shared<Allocation>(timers_, cap_pages(step_bytes));
-    found.back()->counts_mappings = true;
-    known = {.allocation = found.back(), .bytes = step_bytes};
+  // Slurm does not add up the processes of a step that it keeps in a cgroup. With an
+  // AllowedRAMSpace of over 100, that cgroup's limit is higher than the step's.
+  const std::string job = slurm_job_of(step);
+  const auto enforces = [&](const MemoryCgroup& cgroup) {
+    return cgroup.limit() <= step_bytes ||
+           (cgroup.limit() < installed_ && cgroup.path.filename() == "job_" + job);
+  };
+  if (step_bytes == 0 || std::ranges::any_of(origin.cgroups, enforces)) return found;
+  if (job_bytes != 0 && job_bytes < installed_) found.push_back(join_step(origin, job, job_bytes));
+  if (step_bytes < installed_ && (job_bytes == 0 || step_bytes < job_bytes))
+    found.push_back(join_step(origin, step, step_bytes));
+  return found;
+}
+
+std::shared_ptr<Allocation> Allocations::join_step(const Origin& origin, const std::string& name,
+                                                   uint64_t bytes) {
+  Step& known = steps_[{origin.user, name}];
+  std::shared_ptr<Allocation> allocation = known.allocation.lock();
+  if (!allocation) {
+    allocation = std::make_shared<Allocation>(timers_, cap_pages(bytes));
+    allocation->counts_mappings = true;
+    known = {.allocation = allocation, .bytes = bytes};
   }
   known.runners.insert(origin.process);
   update_steps_.no_later_than(timers_.now() + kStepInterval);
-  return found;
+  return allocation;
+}
+
+Allowance Allocations::allowance_for(uid_t user, const std::string& step,
+                                     const kept::Terms& terms) {
+  const bool has_asked = terms.borrow_bytes != 0 || terms.slurm_borrow_bytes != 0;
+  const auto limit_for = [&](uint64_t bytes) {
+    if (bytes != 0) return bytes / kPageBytes;
+    return has_asked ? Allowance::kUnlimited : default_borrow_pages;
+  };
+  Allowance own{.limit = limit_for(terms.borrow_bytes)};
+  if (step.empty()) return own;
+  std::erase_if(allowances_, [](const auto& known) { return known.second.expired(); });
+  std::weak_ptr<Allowance>& shared = allowances_[{user, slurm_job_of(step)}];
+  own.outer = shared.lock();
+  if (!own.outer) {
+    shared = own.outer =
+        std::make_shared<Allowance>(Allowance{.limit = limit_for(terms.slurm_borrow_bytes)});
+  }
+  return own;
 }
 
 // A node must not be slowed down while it makes room.

@@ -7,9 +7,11 @@
 #include <set>
 
 #include "config/machine_memory.h"
+#include "core/owner/allowance.h"
 #include "heap/limits/allocation.h"
 #include "heap/limits/brake.h"
 #include "heap/limits/kernel_tables.h"
+#include "restart/kept/format.h"
 
 namespace pagelend::pager {
 
@@ -32,10 +34,15 @@ class Allocations {
   Origin origin_of(const ucred& process) const;
 
   /// Gives one for each cgroup above the job, outermost first, since any may yet get a limit.
-  /// `step` is the Slurm step that it says it is in, if `step_bytes` is not zero. The caller joins
-  /// them all at once.
+  /// `step` is the Slurm step that it says it is in, if `step_bytes` is not zero. All steps of that
+  /// Slurm job share `job_bytes`, unless that is zero. The caller joins them all at once.
   std::vector<std::shared_ptr<Allocation>> around(const Origin& origin, const std::string& step,
-                                                  uint64_t step_bytes);
+                                                  uint64_t step_bytes, uint64_t job_bytes = 0);
+  /// What a new job may keep on lenders. The first of a Slurm job's sets the limit that they share.
+  Allowance allowance_for(uid_t user, const std::string& step, const kept::Terms& terms);
+
+  /// For a job that asks for no amount.
+  size_t default_borrow_pages = Allowance::kUnlimited;
 
  private:
   struct Watched {
@@ -48,6 +55,7 @@ class Allocations {
     KernelTables tables;
     std::optional<Brake> brake;
   };
+  /// Or all steps of a Slurm job.
   struct Step {
     std::weak_ptr<Allocation> allocation;
     uint64_t bytes = 0;
@@ -56,6 +64,8 @@ class Allocations {
     uint64_t others_bytes = 0;
   };
 
+  std::shared_ptr<Allocation> join_step(const Origin& origin, const std::string& name,
+                                        uint64_t bytes);
   bool can_brake(const MemoryCgroup& cgroup) const;
   void update(Watched& watched);
   void update_all();
@@ -68,6 +78,8 @@ class Allocations {
   Workers writer_{timers_, 1};
   std::map<std::filesystem::path, Watched> cgroups_;
   std::map<std::pair<uid_t, std::string>, Step> steps_;
+  /// By Slurm job.
+  std::map<std::pair<uid_t, std::string>, std::weak_ptr<Allowance>> allowances_;
   Timer update_;
   Timer update_steps_;
 };

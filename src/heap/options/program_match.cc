@@ -14,6 +14,7 @@ namespace {
 
 /// Searching makes them resident. A larger executable fits no rule that has texts.
 constexpr size_t kMaxSearchedBytes = size_t{32} << 20U;
+constexpr size_t kMaxEnvironmentBytes = size_t{2} << 20U;
 
 bool fits_any(const std::string& path, const std::vector<std::string>& patterns) {
   return std::ranges::any_of(patterns, [&](const auto& each) { return name_fits(path, each); });
@@ -84,6 +85,26 @@ class Executable {
   std::optional<std::string> content_;
 };
 
+/// What a script exports for a program takes the place of what `pagelend run` had.
+OptionRules with_own_variables(const ProcessHandle& process, OptionRules rules) {
+  const auto rule = std::ranges::find(rules, OptionSource::environment, &OptionRule::source);
+  if (rule == rules.end()) return rules;
+  const Fd file = process.open("environ", O_RDONLY);
+  std::string all(1, '\0');
+  std::array<char, 16384> part{};
+  for (ssize_t got = 0;
+       all.size() < kMaxEnvironmentBytes && (got = read(file.get(), part.data(), part.size())) > 0;)
+    all.append(part.data(), got);
+  for (const Option option : kOptions) {
+    const std::string start = '\0' + variable_of(option) + '=';
+    const size_t at = all.find(start);
+    if (at == std::string::npos) continue;
+    rule->settings[option] =
+        setting_of(option, &all[at + start.size()]).value_or(rule->settings[option]);
+  }
+  return rules;
+}
+
 template <class Fits>
 const OptionRule* first_to_set(Option option, const OptionRules& rules, Fits fits) {
   const auto found = std::ranges::find_if(rules, [&](const OptionRule& rule) {
@@ -103,6 +124,8 @@ Choices choose_for_any(const OptionRules& rules) {
   for (const Option option : kOptions) {
     const OptionRule* rule = first_to_set(option, rules, [](const OptionRule&) { return true; });
     if (rule == nullptr || !rule->is_for_all()) continue;
+    // The process's own environment may yet forbid changes to its code.
+    if (option == Option::lines && rule->source != OptionSource::command_line) continue;
     choices.options[option] = {rule->settings[option], rule->source};
     if (option == Option::lines) choices.patchable.are_all = true;
   }
@@ -110,12 +133,13 @@ Choices choose_for_any(const OptionRules& rules) {
 }
 
 Choices choose_for(const ProcessHandle& process, const OptionRules& rules) {
+  const OptionRules own = with_own_variables(process, rules);
   Executable executable(process);
-  if (executable.path().empty()) return choose_for_any(rules);
+  if (executable.path().empty()) return choose_for_any(own);
   Choices choices{.program = std::filesystem::path(executable.path()).filename()};
   for (const Option option : kOptions) {
     const OptionRule* rule =
-        first_to_set(option, rules, std::bind_front(&Executable::fits, &executable));
+        first_to_set(option, own, std::bind_front(&Executable::fits, &executable));
     if (rule == nullptr) continue;
     choices.options[option] = {rule->settings[option], rule->source};
     if (option != Option::lines) continue;

@@ -6,6 +6,7 @@
 
 #include "agent/protocol.h"
 #include "heap/paging/counters.h"
+#include "heap/paging/refaults.h"
 #include "restart/kept/record.h"
 
 namespace pagelend::pager {
@@ -55,6 +56,7 @@ class JobStatus {
   }
   size_t touched_pages() const { return touched_pages_; }
   size_t peak_touched_pages() const { return peak_touched_pages_; }
+  Refaults refaults;
 
   /// Stuck pages are those of processes that are resting because none could be evicted.
   void add_stuck(ptrdiff_t pages) { stuck_pages_ += static_cast<size_t>(pages); }

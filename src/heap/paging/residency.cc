@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kMaxPauseWithoutRoom = 1s;
 constexpr size_t kMaxStarvedLooks = 16;
 
+uint64_t name_of(PageRef page, uint64_t residence) {
+  return page.range().start / kPageBytes + (residence << 44U);
+}
+
 }  // namespace
 
 Residency::Residency(Slicer& slicer, Quota& quota, FixedPages& parked, const TableBudget& tables,
@@ -38,6 +42,8 @@ void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge&
   kept::in_order();
   page->incomplete = false;
   if (page->source == Page::Source::file) page->slot = 0;
+  const size_t touched = page->touched ? status_.touched_pages() : 0;
+  status_.refaults.came(name_of(page, id_), touched - std::min(touched, quota_.held()));
   if (!page->touched) status_.add_touched(1);
   page->touched = true;
   ++size_;
@@ -135,6 +141,7 @@ Age Residency::leave(PageRef page) {
     return age;
   }
   if (page.chunk->image) page.chunk->image->remove_holder(page.file_page());
+  status_.refaults.left(name_of(page, id_));
   leaving_ -= page->leaving ? 1 : 0;
   page->leaving = false;
   --size_;

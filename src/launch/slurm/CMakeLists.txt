@@ -1,6 +1,8 @@
 # The plugin is loaded into Slurm, which accepts it only if it was built for the same release.
 add_library(slurm_plugin MODULE plugin.cc)
 set_target_properties(slurm_plugin PROPERTIES OUTPUT_NAME slurm-plugin PREFIX "")
+file(RELATIVE_PATH script /${CMAKE_INSTALL_LIBDIR}/pagelend /${CMAKE_INSTALL_DATADIR}/pagelend/slurm/job)
+target_compile_definitions(slurm_plugin PRIVATE PAGELEND_SLURM_SCRIPT="${script}")
 target_compile_options(slurm_plugin PRIVATE -fno-sanitize=all)
 target_link_options(slurm_plugin PRIVATE -fno-sanitize=all)
 

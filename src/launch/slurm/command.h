@@ -1,9 +1,25 @@
 #pragma once
 
+// What the plugin tells `pagelend run`, in a task's environment.
+
+#include <array>
+
 namespace pagelend::slurm {
 
-/// The plugin can replace a task's first word, but cannot add any. So it puts `slurm-task` there,
-/// and the word that it has replaced in this variable.
+/// Before Slurm 23.11 the plugin can replace a task's first word, but cannot add any. So it puts
+/// `slurm-task` there, and the word that it has replaced in this variable.
 inline constexpr const char* kCommandVariable = "PAGELEND_SLURM_COMMAND";
+
+/// What the task's whole job has on this node, in megabytes.
+inline constexpr const char* kMemoryVariable = "PAGELEND_SLURM_MEMORY";
+/// The size that this job may keep on lenders, if it has a limit.
+inline constexpr const char* kBorrowVariable = "PAGELEND_SLURM_BORROW";
+/// The job's id and a colon. Then follows that size, if the submit filter has granted it.
+inline constexpr const char* kGrantVariable = "PAGELEND_SLURM_GRANT";
+
+/// The settings of plugstack.conf come as variables with this prefix. A job's own have PAGELEND_.
+inline constexpr const char* kSettingPrefix = "PAGELEND_SLURM_";
+inline constexpr std::array kSettings{"BORROW",  "LINES",   "SCOUTS",  "IMAGES",
+                                      "IMPORTS", "REQUEUE", "REPORTS", "ENDED_STATUS"};
 
 }  // namespace pagelend::slurm

@@ -1,11 +1,18 @@
 // A SPANK plugin that starts each of Slurm's tasks, batch scripts included, under `pagelend run`.
+// It also adds the option --borrow, and has a job's figures put into Slurm's accounts.
 
 #include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <charconv>
+#include <csignal>
 #include <cstring>
 #include <filesystem>
+#include <map>
 #include <span>
 #include <string>
 
@@ -25,54 +32,205 @@ SPANK_PLUGIN(pagelend, 1)
 
 namespace {
 
+namespace slurm = pagelend::slurm;
+using Settings = std::span<char*>;
+
+/// Slurm loads the plugin anew for each command and step.
+struct Step {
+  /// Sizes, or empty: by --borrow, and by the submit filter.
+  std::string asked;
+  std::string granted;
+  bool is_paged = false;
+  uint32_t exited_tasks = 0;
+};
+
+Step& step() {
+  static Step only;
+  return only;
+}
+
+template <class Number>
+Number item(spank_t spank, spank_item_t which) {
+  Number number = 0;
+  spank_get_item(spank, which, &number);
+  return number;
+}
+
 std::string job_variable(spank_t spank, const char* name) {
-  std::array<char, 256> value{};
+  std::array<char, 4096> value{};
   return spank_getenv(spank, name, value.data(), value.size()) == ESPANK_SUCCESS ? value.data()
                                                                                  : "";
 }
 
-bool is_paged(spank_t spank, std::span<char*> settings) {
-  constexpr std::string_view kPartitions = "partitions=";
-  const std::string partition = "," + job_variable(spank, "SLURM_JOB_PARTITION") + ",";
-  bool is_listed = settings.empty();
-  for (const std::string setting : settings) {
-    if (setting.starts_with(kPartitions)) {
-      is_listed |=
-          ("," + setting.substr(kPartitions.size()) + ",").find(partition) != std::string::npos;
-    } else {
-      slurm_error("pagelend: plugstack.conf has '%s', and the only setting is partitions=A,B",
-                  setting.c_str());
-    }
-  }
-  return is_listed && job_variable(spank, "PAGELEND_SLURM") != "off";
+// A job inherits the variables of the job that has submitted it, so an empty value removes one.
+void tell_task(spank_t spank, const std::string& name, const std::string& value) {
+  value.empty() ? spank_unsetenv(spank, name.c_str())
+                : spank_setenv(spank, name.c_str(), value.c_str(), 1);
 }
 
-std::filesystem::path task_program() {
+/// Those that hold for the job's partition, by their names in capitals. One that is written
+/// PARTITION:NAME=VALUE wins over NAME=VALUE.
+std::map<std::string, std::string> settings_for(spank_t spank, Settings settings) {
+  const std::string partition = job_variable(spank, "SLURM_JOB_PARTITION") + ':';
+  std::map<std::string, std::string> all;
+  std::map<std::string, std::string> own;
+  for (const std::string_view setting : settings) {
+    std::string name(setting.substr(0, setting.find('=')));
+    const std::string value(setting.substr(std::min(name.size() + 1, setting.size())));
+    const bool is_own = name.starts_with(partition);
+    if (is_own) name.erase(0, partition.size());
+    if (name.find(':') != std::string::npos) continue;
+    std::ranges::transform(name, name.begin(), [](uint8_t letter) { return std::toupper(letter); });
+    std::string& known = (is_own ? own : all)[name];
+    name == "PARTITIONS" ? known += ',' + value + ',' : known = value;
+  }
+  own.merge(all);
+  return own;
+}
+
+std::filesystem::path beside_plugin(const char* name) {
   Dl_info plugin{};
   dladdr(static_cast<const void*>(plugin_name), &plugin);
-  return std::filesystem::path(plugin.dli_fname).replace_filename("slurm-task");
+  return std::filesystem::path(plugin.dli_fname).replace_filename(name);
+}
+
+// Slurm's library changes with each release and its commands do not, so a script calls those.
+std::string ask_controller(spank_t spank, const char* verb) {
+  const std::string script = beside_plugin(PAGELEND_SLURM_SCRIPT);
+  const std::string job = std::to_string(item<uint32_t>(spank, S_JOB_ID));
+  const std::string user = std::to_string(item<uid_t>(spank, S_JOB_UID));
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return {};
+  const pid_t child = fork();
+  if (child == 0) {
+    dup2(ends[1], STDOUT_FILENO);
+    sigset_t none{};
+    sigprocmask(SIG_SETMASK, &none, nullptr);
+    execl(script.c_str(), script.c_str(), verb, job.c_str(), user.c_str(), nullptr);
+    _exit(1);
+  }
+  close(ends[1]);
+  int status = -1;
+  if (child > 0) TEMP_FAILURE_RETRY(waitpid(child, &status, 0));
+  std::array<char, 32> answer{};
+  if (status != 0 || read(ends[0], answer.data(), answer.size() - 1) < 0)
+    slurm_info("pagelend: '%s %s %s' has failed", script.c_str(), verb, job.c_str());
+  close(ends[0]);
+  return answer.data();
+}
+
+std::string grant_prefix(spank_t spank) {
+  return std::to_string(item<uint32_t>(spank, S_JOB_ID)) + ':';
+}
+
+// Like --mem, it takes a whole number, of megabytes unless it has a unit.
+int on_borrow(int /*value*/, const char* text, int /*is_remote*/) {
+  const std::string_view size = text != nullptr ? text : "";
+  uint32_t number = 0;
+  const auto [end, error] = std::from_chars(size.begin(), size.end(), number);
+  std::string_view unit(end, size.end());
+  if (unit.size() == 2 && std::toupper(unit[1]) == 'B') unit.remove_suffix(1);
+  if (error != std::errc() || unit.size() > 1 ||
+      unit.find_first_not_of("KMGTkmgt") != std::string_view::npos) {
+    slurm_error("--borrow takes a size like 30G or 500M");
+    return -1;
+  }
+  step().asked =
+      std::to_string(number) + static_cast<char>(unit.empty() ? 'M' : std::toupper(unit[0]));
+  return 0;
+}
+
+void pass_settings(spank_t spank, Settings all) {
+  std::map<std::string, std::string> settings = settings_for(spank, all);
+  settings.erase("PARTITIONS");
+  if (!step().asked.empty()) settings["BORROW"] = step().asked;
+  if (!step().granted.empty()) settings["BORROW"] = step().granted;
+  for (const std::string name : slurm::kSettings) {
+    tell_task(spank, slurm::kSettingPrefix + name, settings[name]);
+    settings.erase(name);
+  }
+  for (const auto& [name, value] : settings)
+    slurm_error("pagelend: plugstack.conf has no such setting: %s", name.c_str());
+  tell_task(spank, slurm::kGrantVariable, grant_prefix(spank) + step().granted);
+  tell_task(spank, slurm::kMemoryVariable, std::to_string(item<uint64_t>(spank, S_JOB_ALLOC_MEM)));
+  if (const char* config = std::getenv("PAGELEND_CONFIG"))
+    tell_task(spank, "PAGELEND_CONFIG", config);
+}
+
+const char* why_out_of_reach(spank_t spank, std::string_view first_word) {
+  if (!job_variable(spank, "SLURM_CONTAINER").empty())
+    return "Slurm starts its container. Use 'pagelend run' to start that, or inside it";
+  if (first_word.ends_with('/')) return "--bcast puts its program into a folder";
+  return nullptr;
+}
+
+// Older releases have no call for this. There the task's words are the step's, in a forked copy.
+void put_first(spank_t spank, const char* program, [[maybe_unused]] char** words) {
+#if SLURM_VERSION_NUMBER >= SLURM_VERSION_NUM(23, 11, 0)
+  if (spank_prepend_task_argv(spank, 1, &program) == ESPANK_SUCCESS) return;
+#else
+  if (spank_setenv(spank, slurm::kCommandVariable, words[0], 1) == ESPANK_SUCCESS)
+    return void(words[0] = strdup(program));
+#endif
+  slurm_error("pagelend: this task runs unpaged: Slurm does not let its command be changed");
 }
 
 }  // namespace
+
+int slurm_spank_init(spank_t spank, int /*setting_count*/, char** /*settings*/) {
+  spank_option borrow{
+      .name = const_cast<char*>("borrow"),
+      .arginfo = const_cast<char*>("SIZE"),
+      .usage = const_cast<char*>("memory that each node's tasks may keep on other nodes"),
+      .has_arg = 1,
+      .cb = on_borrow};
+  return spank_option_register(spank, &borrow);
+}
+
+// On a node, Slurm calls this as root, once for each step.
+int slurm_spank_init_post_opt(spank_t spank, int setting_count, char** settings) {
+  if (spank_context() != S_CTX_REMOTE) {
+    if (!step().asked.empty())
+      spank_job_control_setenv(spank, "PAGELEND_BORROW", step().asked.c_str(), 1);
+    return ESPANK_SUCCESS;
+  }
+  const std::string listed = settings_for(spank, Settings(settings, setting_count))["PARTITIONS"];
+  const std::string partition = ',' + job_variable(spank, "SLURM_JOB_PARTITION") + ',';
+  step().is_paged = listed.empty() || listed.find(partition) != std::string::npos;
+  const std::string known = job_variable(spank, slurm::kGrantVariable);
+  if (known.starts_with(grant_prefix(spank))) {
+    step().granted = known.substr(known.find(':') + 1);
+  } else if (step().is_paged) {
+    step().granted = ask_controller(spank, "grant");
+  }
+  return ESPANK_SUCCESS;
+}
 
 // Slurm calls this in the task's own process, as its user, just before the command starts.
 int slurm_spank_task_init(spank_t spank, int setting_count, char** settings) {
   // A step inherits the environment of its batch script, but is no part of that script's job.
   spank_unsetenv(spank, pagelend::job::kTokenVariable);
+  pass_settings(spank, Settings(settings, setting_count));
   int count = 0;
   char** words = nullptr;
-  if (!is_paged(spank, {settings, static_cast<size_t>(setting_count)}) ||
+  if (!step().is_paged || job_variable(spank, "PAGELEND_SLURM") == "off" ||
       spank_get_item(spank, S_JOB_ARGV, &count, &words) != ESPANK_SUCCESS || count == 0) {
     return ESPANK_SUCCESS;
   }
-  const std::filesystem::path program = task_program();
-  if (std::string_view(words[0]).ends_with('/')) {
-    slurm_error("pagelend: a program that --bcast puts into a folder runs unpaged");
+  const std::filesystem::path program = beside_plugin("slurm-task");
+  if (const char* reason = why_out_of_reach(spank, words[0])) {
+    slurm_error("pagelend: this task runs unpaged: %s", reason);
   } else if (access(program.c_str(), X_OK) != 0) {
     slurm_error("pagelend: this task runs unpaged: %s: %m", program.c_str());
-  } else if (spank_setenv(spank, pagelend::slurm::kCommandVariable, words[0], 1) ==
-             ESPANK_SUCCESS) {
-    words[0] = strdup(program.c_str());
+  } else {
+    put_first(spank, program.c_str(), words);
   }
+  return ESPANK_SUCCESS;
+}
+
+// The controller hears of the step's end only afterwards, and takes no change to a finished job.
+int slurm_spank_task_exit(spank_t spank, int /*setting_count*/, char** /*settings*/) {
+  if (step().is_paged && ++step().exited_tasks == item<uint32_t>(spank, S_JOB_LOCAL_TASK_COUNT))
+    ask_controller(spank, "account");
   return ESPANK_SUCCESS;
 }

@@ -1,5 +1,5 @@
-// slurm-task: stands for the first word of a task, and runs the whole under `pagelend run`. It is
-// no script, since a shell would drop or add variables.
+// slurm-task: stands before a task's words, or for the first, and runs the whole under `pagelend
+// run`. It is no script, since a shell would drop or add variables.
 
 #include <unistd.h>
 
@@ -36,6 +36,8 @@ std::string as_slurm_finds(const std::string& name) {
 
 int main(int argc, char** argv) {
   const char* command = std::getenv(pagelend::slurm::kCommandVariable);
+  char** rest = argv + 1;
+  if (command == nullptr && argc > 1) command = *rest++;
   if (command == nullptr) {
     (void)std::fputs("pagelend: only Slurm's plugin starts this program\n", stderr);
     return pagelend::job::kFailureStatus;
@@ -43,8 +45,9 @@ int main(int argc, char** argv) {
   const std::string first = as_slurm_finds(command);
   unsetenv(pagelend::slurm::kCommandVariable);
   const auto program = std::filesystem::path(argv[0]).replace_filename(PAGELEND_PROGRAM);
-  std::vector<const char*> words{"pagelend", "run", "--or-unpaged", "--", first.c_str()};
-  words.insert(words.end(), argv + 1, argv + argc + 1);
+  std::vector<const char*> words{"pagelend",     "run", "--or-unpaged",
+                                 "--slurm-task", "--",  first.c_str()};
+  words.insert(words.end(), rest, argv + argc + 1);
   execv(program.c_str(), const_cast<char**>(words.data()));
   std::perror(program.c_str());
   return pagelend::job::kFailureStatus;

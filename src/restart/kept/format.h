@@ -60,6 +60,7 @@ enum class Kind : uint8_t {
   unused_too,
   option_rules,
   program_use,
+  terms,
 };
 
 /// The memory is cut into slabs. Each starts with this, and then has cells of one size.
@@ -128,6 +129,18 @@ struct Job {
   uint8_t unused;
 };
 
+/// What a Job has asked for, in bytes. Each is 0 if it has not.
+struct Terms {
+  static constexpr Kind kKind = Kind::terms;
+  /// The most that it may keep on lenders.
+  uint64_t borrow_bytes;
+  /// The same for all the steps that its Slurm job has on the node, and their resident memory.
+  uint64_t slurm_borrow_bytes;
+  uint64_t slurm_job_bytes;
+  /// 1 if the submit filter has granted what that job may borrow.
+  uint64_t is_licensed;
+};
+
 /// Its tail has a Job's rules, as in `rules_of`. Without it, each of the job's options is off.
 struct OptionRules {
   static constexpr Kind kKind = Kind::option_rules;
@@ -167,7 +180,8 @@ struct History {
   /// By the monotonic clock.
   int64_t started_ns;
   Peaks peaks;
-  /// In the order of heap/jobs/job_history.cc. The unused ones are 0.
+  /// In the order of heap/jobs/job_history.cc. The unused ones are 0, and the last is the most
+  /// pages that it has had on lenders.
   std::array<uint64_t, 32> counts;
   int64_t scout_ns;
   Waits waits;

@@ -305,6 +305,30 @@ TEST_F(QuotaTest, ASlurmStepIsOneAllocationForItsOwnUserAlone) {
             allocations.around(allocations.origin_of({.pid = 8, .uid = 2}), "42.0", 320 * kMiB));
 }
 
+TEST_F(QuotaTest, TheStepsOfASlurmJobShareItsLimitToo) {
+  const FakeMachine machine;
+  machine.set_available(900);
+  Allocations allocations(timers, kLimit, machine.path());
+  const Allocations::Origin origin{.user = 1, .process = 7};
+  const auto script = allocations.around(origin, "42.", 320 * kMiB, 320 * kMiB);
+  const auto step = allocations.around(origin, "42.0", 160 * kMiB, 320 * kMiB);
+  ASSERT_EQ(std::pair(script.size(), step.size()), std::pair(1UL, 2UL));
+  EXPECT_EQ(script[0], step[0]);
+  EXPECT_EQ(step[1]->cap() * kPageBytes, 131 * kMiB);
+}
+
+TEST_F(QuotaTest, SlurmsCgroupEnforcesAStepEvenIfItAllowsMore) {
+  const FakeMachine machine;
+  machine.set_available(900);
+  machine.write("proc/7/cgroup", "4:memory:/slurm/job_42/step_0\n");
+  machine.set_bytes("memory/slurm/job_42/memory.limit_in_bytes", 320);
+  Allocations allocations(timers, kLimit, machine.path());
+  const auto caps = allocations.around(allocations.origin_of({.pid = 7, .uid = 1}), "42.0",
+                                       200 * kMiB, 200 * kMiB);
+  EXPECT_TRUE(std::ranges::none_of(caps, &Allocation::counts_mappings));
+  EXPECT_EQ(std::ranges::min(caps, {}, &Allocation::cap)->cap() * kPageBytes, 286 * kMiB);
+}
+
 TEST_F(QuotaTest, TablesEndTheLargestJobOfTheUserWhoIsPastTheirLimit) {
   TableBudget budget(memory, resident);
   const size_t part = budget.user_limit() / 96;

@@ -1,0 +1,93 @@
+-- pagelend's part of Slurm's job_submit.lua. docs/slurm.md shows how to call it.
+--
+-- A job that asks for more memory than a node has gets the whole node's, and may borrow the rest.
+-- A job that may borrow takes a licence for each megabyte, local or borrowed, since what it takes on
+-- its own node can no longer be lent either.
+
+local pagelend = {}
+
+local UNITS = { K = 1 / 1024, M = 1, G = 1024, T = 1024 * 1024 }
+local MOST_LICENCES = 2147483647
+
+local function megabytes(size)
+  local number, unit = tostring(size):upper():match("^([%d.]+) ?([KMGT]?)I?B?$")
+  assert(tonumber(number or ""), "pagelend: write a size like 62G, not " .. tostring(size))
+  return math.ceil(number * (UNITS[unit] or 1))
+end
+
+local function whole(number)
+  return string.format("%.0f", number)
+end
+
+-- Slurm gives a count that was not set as one of its type's highest numbers.
+local function count(value, unset)
+  return value and value > 0 and value < unset and value or nil
+end
+
+-- What a job can have on a node of each of its partitions, or nil unless all of them are paged.
+local function node_memory(job, partitions, nodes)
+  local names, least = job.partition, nil
+  for name, partition in pairs(partitions) do
+    if not names and partition.flag_default == 1 then names = name end
+  end
+  for name in (names or ""):gmatch("[^,]+") do
+    if not nodes[name] then return nil end
+    least = math.min(least or math.huge, megabytes(nodes[name]))
+  end
+  return least
+end
+
+-- Tasks count only as far as the job makes them share a node. Slurm spreads the others.
+local function asked_memory(job, nodes)
+  if not job.min_mem_per_cpu then return job.min_mem_per_node end
+  local tasks = count(job.ntasks_per_node, slurm.NO_VAL16)
+    or math.ceil((count(job.num_tasks, slurm.NO_VAL) or 1) / (count(job.max_nodes, slurm.NO_VAL) or nodes or math.huge))
+  return job.min_mem_per_cpu * (count(job.cpus_per_task, slurm.NO_VAL16) or 1) * math.max(tasks, 1)
+end
+
+local function asked_borrow(job)
+  for _, entry in pairs(job.spank_job_env or {}) do
+    local size = entry:match("PAGELEND_BORROW=(%d+[KMGT])$")
+    if size then return megabytes(size) end
+  end
+end
+
+local function with_licences(others, ours)
+  local all = {}
+  for licence in (others or ""):gmatch("[^,;]+") do
+    if licence:match("^[^:=*]*") ~= "pagelend" then all[#all + 1] = licence end
+  end
+  all[#all + 1] = "pagelend:" .. ours
+  return table.concat(all, ",")
+end
+
+function pagelend.submit(job, partitions, site)
+  local node = node_memory(job, partitions, site.nodes)
+  local nodes = count(job.min_nodes, slurm.NO_VAL)
+  local memory, borrow = asked_memory(job, nodes), asked_borrow(job)
+  if not node or (not borrow and (memory or 0) <= node) then return slurm.SUCCESS end
+
+  -- The node's `memory` setting, the job's code and pagelend's own processes leave about this much.
+  local resident = math.floor(math.max(math.min(node * (site.resident or 0.8), node - 64), 0))
+  local here = math.min(memory and memory > 0 and memory or node, resident)
+  if (memory or 0) > node then
+    borrow = (borrow or 0) + memory - resident
+    job.min_mem_per_node = node
+  end
+
+  local grant = "pagelend(may_borrow=" .. whole(borrow) .. "M)"
+  job.admin_comment = job.admin_comment and job.admin_comment .. " " .. grant or grant
+  if site.licences ~= false and borrow > 0 then
+    job.licenses = with_licences(job.licenses, whole(math.min((here + borrow) * (nodes or 1), MOST_LICENCES)))
+  end
+  return slurm.SUCCESS
+end
+
+-- A user cannot jump the queue by taking the licences off a job.
+function pagelend.modify(change, job, uid)
+  local held = ("," .. (job.licenses or "")):match(",pagelend[:=](%d+)")
+  if held and change.licenses and uid ~= 0 then change.licenses = with_licences(change.licenses, held) end
+  return slurm.SUCCESS
+end
+
+return pagelend

@@ -1,0 +1,92 @@
+#include "launch/settings.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <pwd.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <charconv>
+
+#include "agent/base/say.h"
+#include "agent/protocol.h"
+#include "launch/slurm/command.h"
+#include "os/fd.h"
+
+namespace pagelend {
+namespace {
+
+std::string setting(const std::string& name) {
+  const std::string own = variable("PAGELEND_" + name);
+  return own.empty() ? variable(slurm::kSettingPrefix + name) : own;
+}
+
+int number_setting(const std::string& name, int least, int otherwise) {
+  constexpr int kMost = 255;
+  const std::string text = setting(name);
+  if (text.empty()) return otherwise;
+  int number = -1;
+  const char* end = text.data() + text.size();
+  if (std::from_chars(text.data(), end, number).ptr == end && number >= least && number <= kMost)
+    return number;
+  throw std::invalid_argument(fmt::format("PAGELEND_{} must be a number from {} to {}, not {:?}",
+                                          name, least, kMost, text));
+}
+
+}  // namespace
+
+std::string variable(const std::string& name) {
+  const char* value = std::getenv(name.c_str());
+  return value != nullptr ? value : "";
+}
+
+int ended_status() { return number_setting("ENDED_STATUS", 1, job::kFailureStatus); }
+
+// `srun --export=NONE` and services leave HOME out.
+std::filesystem::path home_folder() {
+  if (const std::string home = variable("HOME"); !home.empty()) return home;
+  const passwd* account = getpwuid(getuid());  // NOLINT(concurrency-mt-unsafe)
+  return account != nullptr ? account->pw_dir : "";
+}
+
+std::filesystem::path reports_folder() {
+  const std::string folder = setting("REPORTS");
+  if (folder.empty()) return home_folder() / ".local/state/pagelend";
+  return folder == "off" ? "" : folder;
+}
+
+SlurmEnding::SlurmEnding() : requeues_(number_setting("REQUEUE", 0, 0)) { ended_status(); }
+
+void SlurmEnding::keep_report(const std::string& text) const {
+  const std::filesystem::path folder = job_.empty() ? "" : reports_folder();
+  if (folder.empty()) return;
+  const std::string step = variable("SLURM_STEP_ID");
+  const std::filesystem::path path =
+      folder /
+      fmt::format("{}.{}.{}.json", job_, step.empty() ? "batch" : step, variable("SLURM_PROCID"));
+  std::error_code seen_below;
+  create_directories(folder, seen_below);
+  // A site's folder is open to all users, so nothing that is there already is written to.
+  unlink(path.c_str());
+  const Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if ((!file || dprintf(file.get(), "%s\n", text.c_str()) < 0) && !setting("REPORTS").empty())
+    agent::say({"cannot write ", path.c_str(), ": ", std::strerror(errno)});
+}
+
+// The id of an array's last task also stands for the whole array.
+void SlurmEnding::requeue() const {
+  if (job_.empty() ||
+      std::strtol(variable("SLURM_RESTART_COUNT").c_str(), nullptr, 10) >= requeues_)
+    return;
+  const std::string task = variable("SLURM_ARRAY_TASK_ID");
+  const std::string id = variable("SLURM_ARRAY_JOB_ID") == job_ ? job_ + '_' + task : job_;
+  agent::say({"asking Slurm to requeue job ", id.c_str()});
+  std::array<const char*, 4> words{"scontrol", "requeue", id.c_str(), nullptr};
+  pid_t child = 0;
+  const int error =
+      posix_spawnp(&child, words[0], nullptr, nullptr, const_cast<char**>(words.data()), environ);
+  if (error != 0) return void(agent::say({"cannot run scontrol: ", std::strerror(error)}));
+  waitpid(child, nullptr, 0);
+}
+
+}  // namespace pagelend

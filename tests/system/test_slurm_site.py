@@ -1,0 +1,222 @@
+"""A site of three nodes under Debian's Slurm, set up as docs/slurm.md says. The tests share it."""
+
+import json
+import os
+import re
+import shlex
+import tempfile
+from pathlib import Path
+
+import pytest
+from heap_job import heap_command
+from pager_kit import MIB
+from test_slurm import needs_slurm
+
+from pagelend.cluster import wait_for
+from pagelend.site import Site
+from pagelend.slurm import Slurm
+
+pytestmark = needs_slurm
+
+SETTINGS = """
+JobSubmitPlugins=lua
+Licenses=pagelend:1000,other:5
+JobCompType=jobcomp/lua
+HealthCheckProgram=/bin/true
+HealthCheckInterval=1
+"""
+# It is called where Slurm sends a finished job's record to its database.
+ACCOUNTS = """
+function slurm_jobcomp_log_record(job)
+  local file = io.open("%s/" .. job.job_id .. ".account", "w")
+  file:write(job.admin_comment or "", "\\n")
+  file:close()
+  return slurm.SUCCESS
+end
+"""
+
+
+@pytest.fixture(scope="module")
+def shared_slurm(program):
+    with tempfile.TemporaryDirectory(prefix="pagelend-") as folder:
+        os.chmod(folder, 0o1777)
+        site = Site(program, Path(folder, "site"), 3, memory="128M", borrow="4M")
+        with Slurm(site, Path(folder), 3, 120, SETTINGS) as slurm:
+            slurm.callback(site.kill)
+            for node in range(3):
+                site.start(node)
+            slurm.set_filter('{ nodes = { paged = "120M" } }')
+            (slurm.dir / "jobcomp.lua").write_text(ACCOUNTS % folder)
+            slurm.start()
+            site.wait_until_joined()
+            yield slurm
+
+
+@pytest.fixture
+def slurm(shared_slurm):
+    yield shared_slurm
+    shared_slurm.call("scancel", "--me")
+    shared_slurm.set_plugin("")
+    wait_for(shared_slurm.is_idle, "Slurm's nodes to be idle", 90)
+    wait_for(lambda: all(node.get("jobs") == 0 for node in shared_slurm.site.nodes()), "no jobs")
+
+
+def heap(megabytes):
+    return f"echo | {shlex.join(heap_command(megabytes))}"
+
+
+def await_state(slurm, job, state):
+    wait_for(lambda: set(slurm.show(job, "State").split()) == {state}, f"job {job}: {state}", 120)
+
+
+def output(slurm, job):
+    return (slurm.work / f"slurm-{job}.out").read_text()
+
+
+def report(slurm, name):
+    return json.loads((slurm.work / f".local/state/pagelend/{name}.json").read_text())
+
+
+def test_a_job_larger_than_a_node_borrows_the_rest_and_is_accounted_for(slurm, program):
+    job = slurm.submit("--mem=200M", "-L", "other", "-w", "n1", "--wrap", heap(150))
+    await_state(slurm, job, "COMPLETED")
+    assert output(slurm, job).endswith("\nright\n")
+    assert slurm.show(job, "MinMemory") == "120M"
+    assert slurm.show(job, "Licenses").endswith(",pagelend:200")
+
+    figures = report(slurm, f"{job}.batch.0")
+    peak, borrowed = figures["peak_touched_bytes"], figures["peak_borrowed_bytes"]
+    assert 150 * MIB < peak < 200 * MIB and 4 * MIB < borrowed <= 144 * MIB
+    assert figures["borrow_limit_bytes"] == 144 * MIB and figures["lost_s"] > 0
+    account = (slurm.work / f"{job}.account").read_text()
+    sizes = f"may_borrow=144M peak={peak // MIB}M borrowed={borrowed // MIB}M"
+    assert re.fullmatch(rf"pagelend\({sizes} lost=[0-9.]+s\)\n", account)
+    (listed,) = [each for each in slurm.site.nodes()[1]["accounts"] if each["slurm_id"] == job]
+    assert (listed["peak_bytes"], listed["borrowed_bytes"]) == (peak, borrowed)
+
+
+@pytest.mark.parametrize(
+    ("options", "memory", "licences", "granted"),
+    [
+        ("--mem=120M", "120M", "", None),
+        ("--mem=40M --borrow=30", "40M", "pagelend:70", 30),
+        ("--mem=40M --borrow=0", "40M", "", 0),
+        ("--mem=130M --borrow=10M -L pagelend:1", "120M", "pagelend:140", 84),
+        ("--mem=200M -N 2", "120M", "pagelend:400", 144),
+        ("--mem-per-cpu=100M -c 2", "120M", "pagelend:200", 144),
+        ("--mem-per-cpu=100M -n 2", "100M", "", None),
+    ],
+)
+def test_what_the_filter_makes_of_a_request(slurm, options, memory, licences, granted):
+    job = slurm.submit("--hold", *options.split(), "--wrap", "true")
+    assert slurm.call("scontrol", "update", f"job={job}", "Licenses=").returncode == 0
+    assert [slurm.show(job, field) for field in ("MinMemory", "Licenses")] == [memory, licences]
+    comment = "(null)" if granted is None else f"pagelend(may_borrow={granted}M)"
+    assert slurm.show(job, "Admin_Comment") == comment
+
+
+def test_requests_that_cannot_be_met_are_refused(slurm):
+    for options in ("-p all --mem=200M", "-p paged --mem=2G", "-p paged --borrow=lots"):
+        assert slurm.call("sbatch", *options.split(), "--wrap", "true").returncode != 0
+    assert "a size like 30G" in slurm.call("srun", "--borrow=1.5X", "true").stderr
+
+
+def test_each_node_of_an_srun_gets_the_grant_and_its_own_daemon(slurm):
+    srun = ["srun", "-p", "paged", "--mem=200M", "-w", "n0,n2", "sh", "-c"]
+    done = slurm.call(*srun, "echo $PAGELEND_SLURM_BORROW ${PAGELEND_RUN_DIR##*/}")
+    assert sorted(done.stdout.splitlines()) == ["144M run0", "144M run2"]
+    assert "pagelend" not in done.stderr
+
+
+def test_the_jobs_limit_comes_before_the_partitions_and_the_sites(slurm, program):
+    def limit(*options):
+        inner = [program, "run", "--borrow", "1G", "--report", "/dev/stdout", "--", "true"]
+        done = slurm.call("srun", "-p", "paged", *options, "sh", "-c", '"$@" | cat', "sh", *inner)
+        return json.loads(done.stdout)["borrow_limit_bytes"] // MIB
+
+    assert limit() == 4
+    slurm.set_plugin("paged:borrow=8M borrow=6M night:borrow=7M")
+    assert (limit(), limit("--borrow=16M")) == (8, 16)
+
+
+def test_a_scripts_own_options_come_before_the_partitions(slurm):
+    slurm.set_plugin("paged:scouts=off paged:images=off")
+    wander = "import os, random; a = bytearray(os.urandom(1 << 20)) * 80\n"
+    wander += "for _ in range(4000): a[random.randrange(len(a))]"
+    (slurm.work / "options").write_text(
+        "#!/bin/sh\n#SBATCH --mem=80M --borrow=100M\n"
+        f"export PAGELEND_IMAGES=on\n/usr/bin/python3 -c '{wander}'\n"
+    )
+    job = slurm.submit("options")
+    await_state(slurm, job, "COMPLETED")
+    (options,) = report(slurm, f"{job}.batch.0")["programs"].values()
+    chosen = {name: (each["setting"], each["set_by"]) for name, each in options.items()}
+    assert chosen["scouts"] == ("off", "the site's configuration")
+    assert chosen["images"] == ("on", "the environment")
+
+
+def test_jobs_wait_while_there_is_nothing_to_lend(slurm):
+    def await_wait(job):
+        wait_for(lambda: slurm.show(job, "Reason") == "Licenses", f"job {job} to wait")
+
+    with slurm.following():
+        try:
+            for node in (1, 2):
+                slurm.site.call(node, "drain")
+            wait_for(lambda: slurm.held_back() >= 1000 - 128, "the licences to follow")
+            first, second = (
+                slurm.submit("--mem=200M", "--wrap", "exec sleep 600") for _ in range(2)
+            )
+            await_wait(first)
+            assert slurm.call("srun", "-p", "paged", "--mem=100M", "true").returncode == 0
+            assert slurm.show(first, "State") == "PENDING"
+        finally:
+            for node in (1, 2):
+                slurm.site.call(node, "drain", "--undo")
+        await_state(slurm, first, "RUNNING")
+        await_wait(second)
+        slurm.call("scancel", first)
+        await_state(slurm, second, "RUNNING")
+    assert slurm.held_back() == 0
+
+
+def test_the_prolog_holds_back_what_the_job_has_asked_for(slurm):
+    def is_about(megabytes):
+        return abs(slurm.site.nodes()[2]["borrowable_bytes"] / MIB - megabytes) < 8
+
+    job = slurm.submit("-p", "all", "--mem=40M", "-w", "n2", "--wrap", "exec sleep 600")
+    wait_for(lambda: is_about(88), "the prolog")
+    slurm.call("scancel", job)
+    wait_for(lambda: is_about(128), "the epilog")
+
+
+def test_a_script_and_its_step_share_the_jobs_memory(slurm):
+    def resident():
+        return [each["resident_bytes"] for each in slurm.site.nodes()[0].get("job_list", [])]
+
+    hold = shlex.join(heap_command(90))
+    inner = f"(until test -e go; do sleep 0.1; done; echo) | srun -u {hold} >step; echo"
+    job = slurm.submit("--mem=120M", "--borrow=200M", "-w", "n0", "--wrap", f"({inner}) | {hold}")
+    files = [slurm.work / "step", slurm.work / f"slurm-{job}.out"]
+    wait_for(lambda: all(each.exists() and each.read_text() for each in files), "both heaps", 90)
+    assert len(sizes := resident()) == 2 and sum(sizes) < 96 * MIB
+    (slurm.work / "go").touch()
+    await_state(slurm, job, "COMPLETED")
+    assert all(each.read_text().endswith("\nright\n") for each in files)
+    assert int(re.search(r"peak=(\d+)M", slurm.show(job, "Admin_Comment"))[1]) > 180
+
+
+def test_only_a_job_that_pagelend_has_ended_is_requeued(slurm):
+    slurm.set_plugin("requeue=1 ended_status=140")
+    # The script's parent is its job's relay.
+    script = "test $SLURM_ARRAY_TASK_ID = 0 && exit 125; kill -KILL $PPID; sleep 600"
+    job = slurm.submit("--mem=100M", "--array=0-1", "--wrap", script)
+    wait_for(lambda: slurm.show(f"{job}_1", "RestartCnt") == "1", "the requeue", 60)
+    await_state(slurm, f"{job}_0", "FAILED")
+    await_state(slurm, f"{job}_1", "PENDING")
+    assert report(slurm, f"{job}.batch.0")["error"] == "its relay was killed"
+
+    again = "--export=ALL,SLURM_RESTART_COUNT=1"
+    job = slurm.submit("--mem=100M", "--array=1", again, "--wrap", script)
+    await_state(slurm, job, "FAILED")
+    assert slurm.show(job, "exit_code") == str(140 << 8)
