@@ -18,9 +18,11 @@ constexpr Duration kBetweenLooks = 2ms;
 /// With fewer installs awaited, threads wait for the flow of pages and not for round trips.
 constexpr double kMostlyAwaited = 0.75;
 constexpr int kRecalledInstalls = 256;
-/// Sitters that are seldom ready share their cores with others, and only get in the way.
+/// Sitters that are seldom ready share their cores with others, and only get in the way. And
+/// most of a long wait is some queue, which they do not shorten.
+constexpr int kShortWait = 14;
 constexpr size_t kReviewedWaits = 1000;
-constexpr size_t kEnoughTaken = 600;
+constexpr size_t kEnoughHelped = 600;
 constexpr Duration kRest = 500ms;
 
 Time now() { return Time::clock::now(); }
@@ -128,11 +130,13 @@ bool LocalWakers::pay() const {
 bool LocalWakers::take(const Userfault& userfault, const ProcessMemory::Install& install) {
   awaited_part_ += ((install.waiters > 0 ? 1 : 0) - awaited_part_) / kRecalledInstalls;
   if (install.waiters == 0 || !pay()) return false;
-  const bool takes = is_ready(userfault, install.range);
-  taken_ += takes ? 1 : 0;
+  const Wait* wait = find(userfault, install.range);
+  const bool takes = ready_sitter(wait) != nullptr;
+  if (takes && wait->until - loop_.timers().now() > (kLongestWait - kShortWait) * patience_)
+    ++helped_;
   if (++tried_ == kReviewedWaits) {
-    if (taken_ < kEnoughTaken) rest_until_ = loop_.timers().now() + kRest;
-    tried_ = taken_ = 0;
+    if (helped_ < kEnoughHelped) rest_until_ = loop_.timers().now() + kRest;
+    tried_ = helped_ = 0;
   }
   return takes;
 }

@@ -65,9 +65,10 @@ class LocalWakers {
   /// How long a sitter may take, or be silent.
   Duration patience_;
   double awaited_part_ = 0;
-  /// Awaited installs since the last review, and for how many a sitter was ready.
+  /// Awaited installs since the last review, and how many of those ended a short wait with a
+  /// sitter.
   size_t tried_ = 0;
-  size_t taken_ = 0;
+  size_t helped_ = 0;
   Time rest_until_{};
   /// These are made when they are first needed. Workers share the first.
   std::shared_ptr<std::array<Thread, kPlaces>> threads_;
