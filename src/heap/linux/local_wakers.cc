@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "os/cores.h"
+#include "os/time_slice.h"
 
 namespace pagelend::pager {
 namespace {
@@ -71,6 +72,8 @@ class LocalWakers::Sitter {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    // On a busy core it waits for hundreds of its slices, and until then its daemon cannot end.
+    ask_for_short_time_slices();
     if (!take_idle_time_of(core)) return;
     while (!stop.stop_requested()) {
       sit(stop);
