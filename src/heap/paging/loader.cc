@@ -14,7 +14,7 @@ constexpr Duration kLieIn = 300us;
 constexpr size_t kLongStreamBytes = 128 * kPageBytes;
 constexpr size_t kKeptLoads = 256;
 /// With more loads than this, their times scatter too much for a thread to be woken early.
-constexpr size_t kMostEarlyWakes = 1;
+constexpr size_t kMostEarlyWakes = 2;
 
 }  // namespace
 
