@@ -1,0 +1,56 @@
+# Workers make every call
+
+## Problem
+
+Real jobs got 28,000 to 45,000 scattered pages a second, where the link carries 152,000. We had blamed the structure of the loop, since no function of ours stood out.
+Adding its samples up by system call showed something else: **[the workers](pages-land-on-workers.md) were off.** Under minimap2 they used 0.04 cores, and the loop spent 61% of its time in the kernel,
+a quarter of all on rousing sleeping cores.
+
+They had been tuned on scans. A real job's loop is full of hints and victims long before its copies take the 30% of a core that called them. They left after a gap of 3 ms, and for 32 ms whenever the loop had waited briefly for its core.
+While they napped, the loop still made all wake-ups and sent all pushes.
+
+## Options
+
+| Design | Verdict |
+|---|---|
+| Shards that read faults, and fetch and install without the loop | Not built. The test network's delay, patches, images and events all lie between a reply and its install, and would exist twice. It would spare the loop one of its three visits to a page, under 2 µs. |
+| The loop as a lock, which each worker takes for its batch | Not built. The tables would move between cores, and a holder that loses its core stops everybody. |
+| Reading faults without closing the installer's gate | Unsafe. Afterwards nothing tells whether a copy came before an event or after it. |
+| **Workers that stay and make every call, and records without allocations** | Built |
+
+- Workers come at 16% of a core, and their number follows their measured work. Awaited tasks count half, or an eighth if workers would nap, since each hand-over delays them.
+- All datagrams go through two rings, one of which keeps their order. That replaced the loop's `sendmmsg`.
+- A page's load, fetch and request come from pools and are named by handles, which fit into a `std::function`. A request is found by its ticket in a flat array.
+- Short requests that nobody waits for leave 50 µs apart, so they grow with the traffic, and light traffic is not delayed.
+
+## Steps
+
+Single runs on 16 cores of a busy host, unless it says otherwise.
+
+| Change | Without | With |
+|---|---|---|
+| Workers that stay and make every call, still from 30%. Look-ups, thousands of pages a second | 46 | 38: they were off half of the time |
+| From 16%, with pools and pacing. random-writes | 28 | 58 |
+| Three such nodes on the 16 cores | 27 | 31 |
+| Three nodes with eight threads of dependent reads each, thousands of reads a second | 28 | 30 to 35 |
+| Pacing alone, on 32 quiet cores. The daemon's and the lenders' CPU seconds for 2 million random writes | 58; 32 | 50; 29 |
+| Pacing at 100 µs | 50; 29 | 52; 29, and a third more waits |
+
+The pools were not timed alone. In profiles, `malloc` and the functions that they touch went from about 14% of a loop that took 23 µs a page to about 9% of one that took 14.
+
+## What is left
+
+kraken2 with `--lines off` made 60,000 to 71,000 pages a second, and its loop took 12.7 µs for each at the best:
+
+| Handler | µs a page |
+|---|---|
+| Examining hints and starting their fetches | 2.8 |
+| Reading and serving faults, with waits for the agent's moves and for the gate | 2.3 |
+| Scouts' reports | 2.2 |
+| Choosing and settling victims | 1.7 |
+| Replies; installed pages; requests | 1.8; 0.7; 0.3 |
+
+Most of that is cache misses. Workers took 22 µs: about 7 to copy, 5 to send, 3 to nap, 3 to receive and decrypt, and 1 to wake. So **10 µs for the daemon and 3 for the loop are missed by far.**
+The window was not the limit: it stood above 300, with 60 pages in flight.
+
+A lender's row of 12 Gb/s, against 24 in another run, first looked like a loss. Its loop can spend over half of its time on fresh memory, which the VM's host must supply.
