@@ -37,7 +37,7 @@ With 3, 5 and 8 threads the median has since been 176, 182 and 200 to 215 µs. A
 The last two rows are why sitters rest for half a second unless 60% of the waits found one ready and took under 700 µs. They also stay away unless three in four pages are awaited:
 a thread behind its scouts waits for the flow, and not for a round trip. Their time counts as idle for the daemon's other choices, or they would send its scouts home.
 
-One or two threads call no workers, and so get no sitters. [Waking early](fault-cost.md) now serves two, whose median fell from 202 µs to 186.
+One or two threads call no workers, and so get no sitters. [Waking early](early-wake.md) now serves two, whose median fell from 202 µs to 186.
 
 ## Limits
 
