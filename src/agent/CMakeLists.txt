@@ -1,6 +1,6 @@
 # Loaded into other people's programs: it needs libc alone, and runs before every other library.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-add_library(pagelend_agent MODULE ${sources} ../files/reads/client.cc)
+add_library(pagelend_agent MODULE ${sources} ../files/reads/client.cc ../store/sketch.cc)
 set_target_properties(pagelend_agent PROPERTIES OUTPUT_NAME pagelend-agent CXX_VISIBILITY_PRESET hidden
                                                 VISIBILITY_INLINES_HIDDEN ON)
 target_compile_options(pagelend_agent PRIVATE -fno-exceptions -fno-rtti -fno-threadsafe-statics

@@ -159,6 +159,8 @@ struct Order {
   uint8_t of_file;
   /// Set by the agent: the page has been evicted, but a half that was in use is still in its place.
   uint8_t has_rest;
+  /// Set by the agent: Sketching has the result for its bytes.
+  uint8_t is_sketched;
   /// What the node has read of its addresses since it was posted.
   std::atomic<uint8_t> events;
   /// Written last.
@@ -241,14 +243,34 @@ struct Growth {
   std::atomic<uintptr_t> end;
 };
 
+/// The agent's thread and its helpers, which have this name.
+inline constexpr size_t kMostEvictingThreads = 3;
+inline constexpr const char* kHelpersName = "pagelend-evict";
+
+/// The agent hashes a dirty page for Patches while that is in its cache. Each job has its own key,
+/// so a wrong hash harms no other.
+struct Sketching {
+  enum class Way : uint8_t { none, by_half_blocks, by_blocks };
+  using Result = std::array<uint64_t, 33>;
+
+  /// These two are set by the node, for each batch.
+  Way way;
+  alignas(64) std::array<std::byte, 2 * kOsPageBytes + 32> key;
+  /// By the page's place in the buffer.
+  std::array<Result, 512> results;
+};
+
 struct Control {
+  /// A batch may wait behind another, so that the agent need not wait for the node.
+  static constexpr size_t kBatches = 2;
   /// A small node uses only a part of each. A page that is dropped needs no place in the buffer.
   static constexpr size_t kMaxOrders = 768;
-  static constexpr size_t kBufferBytes = size_t{2} << 20U;
+  static constexpr size_t kBatchBytes = size_t{2} << 20U;
+  static constexpr size_t kBufferBytes = kBatches * kBatchBytes;
 
-  /// No other order is posted or claimed.
-  std::span<Order> batch() {
-    return std::span(orders).first(std::min<size_t>(orders_in_batch, kMaxOrders));
+  /// All other orders are cancelled, as are those between the batches.
+  std::span<Order> batches() {
+    return std::span(orders).first(std::min<size_t>(end_of_batches, orders.size()));
   }
 
   /// A thread that unmaps memory waits until the node has read the event, and the kernel moves no
@@ -261,6 +283,8 @@ struct Control {
   static constexpr uint8_t kReading = 1;
   static constexpr uint8_t kMoving = 2;
   static constexpr uint8_t kAwaited = 4;
+  /// It is added for each further thread that has joined the turn. None joins once the node waits.
+  static constexpr uint8_t kAlsoMoving = 8;
 
   /// Set by the agent: its memory keeps the userfaultfds open, as memory_anchor.h describes.
   std::atomic<uint8_t> is_anchored;
@@ -273,13 +297,13 @@ struct Control {
   /// While it is not 0, a new daemon waits for the answer to this Kind::resume. The lines of the
   /// last one must not be used.
   std::atomic<uint64_t> resuming;
-  /// For the next daemon: the first this many orders are evictions that have not been settled.
+  /// For the next daemon: evictions before this order are unsettled, unless they are cancelled.
   std::atomic<uint32_t> unsettled_evictions;
   /// Set by the node, before it posts them.
-  std::atomic<uint32_t> orders_in_batch;
+  std::atomic<uint32_t> end_of_batches;
   Grant grant;
   Call call;
-  std::array<Order, kMaxOrders> orders;
+  std::array<Order, kBatches * kMaxOrders> orders;
   Gate gate;
   /// Set by the node: what the agent would rather keep must leave, since nothing else does.
   std::atomic<uint8_t> insists;
@@ -295,9 +319,12 @@ struct Control {
   /// another program's doing.
   std::atomic<uint32_t> execs;
   Core core;
+  /// Set by the node: how many threads may share the batch.
+  std::atomic<uint8_t> evicting_threads;
+  Sketching sketching;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
 };
-static_assert(offsetof(Control, buffer) == 7 * kOsPageBytes, "a running agent has it there");
+static_assert(Sketching{}.results.size() * 2 * kOsPageBytes == Control::kBufferBytes);
 
 /// The agent's staging area follows its doorbell. It has room for a whole batch.
 inline constexpr size_t kStagingBytes = 2 * Control::kMaxOrders * kOsPageBytes;

@@ -14,6 +14,29 @@ namespace pagelend::agent {
 /// PR_SET_MEMORY_MERGE, of Linux 6.4: MADV_MERGEABLE for everything, which a program inherits.
 inline constexpr int kSetMemoryMerge = 67;
 
+/// See crew.h.
+struct Crew {
+  struct Helper {
+    alignas(16) std::byte stack[6 * kOsPageBytes];
+    /// The kernel clears it when the thread ends.
+    std::atomic<uint32_t> id;
+  };
+
+  /// Counts the starts and the ends of hirings and dismissals, so it is odd during one.
+  std::atomic<uint32_t> changes;
+  std::atomic<uint32_t> hired;
+  size_t wanted;
+  std::atomic<bool> is_dismissed;
+  /// Idle helpers wait for it to change.
+  std::atomic<uint32_t> calls;
+  /// Parts of the present work.
+  std::atomic<uint32_t> untaken;
+  std::atomic<uint32_t> unfinished;
+  void (*work)(const void* context, size_t part);
+  const void* context;
+  Helper helpers[job::kMostEvictingThreads - 1];
+};
+
 /// The agent's state for one address space. It is never paged, and fork leaves the child all zeros.
 struct Process {
   /// Held by one of the program's threads for a whole intercepted call.
@@ -64,6 +87,7 @@ struct Process {
   std::atomic<bool> has_own_read_lanes;
   LineCalls lines;
   Scouts scouts;
+  Crew crew;
 
   /// The doorbell's page is moved here if it cannot be discarded.
   alignas(kOsPageBytes) std::byte old_doorbell[kOsPageBytes];
@@ -176,7 +200,7 @@ class Session {
       if (!from.empty()) told.state = may_give_up ? State::under_way : State::trusted;
       const long result = change();
       if (may_give_up) told.state = failed(result) ? State::failed : State::trusted;
-      for (job::Order& order : process->control->batch()) {
+      for (job::Order& order : process->control->batches()) {
         if (order.range.overlaps(from) || order.range.overlaps(to)) {
           order.leave_posted(job::Order::State::cancelled);
         }

@@ -15,7 +15,7 @@ namespace pagelend::job {
 inline constexpr const char* kSocketName = "jobs.sock";
 /// Holds the job's token, in hexadecimal, in the environment of each of its processes.
 inline constexpr const char* kTokenVariable = "PAGELEND_JOB";
-inline constexpr uint32_t kProtocolVersion = 6;
+inline constexpr uint32_t kProtocolVersion = 7;
 /// A daemon that dies leaves a request unanswered, which is then made again for the next one.
 inline constexpr int kMaxAttempts = 16;
 inline constexpr size_t kMaxTextBytes = 32768;
@@ -71,7 +71,7 @@ enum class Kind : uint32_t {
   // On the connection of `join` or `claim`, which the agent's thread keeps.
   userfaultfd,  ///< The first answer to `claim`.
   control,      ///< The memory that holds the Control block, and the number of the process.
-  evict,        ///< Carry out the first `number` orders. Answered by `done`.
+  evict,        ///< Carry out `number` orders, from order `process` on. Answered by `done`.
   give_back,    ///< Map this file where the first `number` orders say. Answered by `done`.
   done,
   read_events,   ///< The agent has ended a turn that the node has waited for.

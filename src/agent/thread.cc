@@ -20,6 +20,7 @@
 #include "agent/base/folder.h"
 #include "agent/base/places.h"
 #include "agent/base/userfaultfd.h"
+#include "agent/evicting/crew.h"
 #include "agent/evicting/eviction.h"
 #include "agent/files/files.h"
 #include "agent/files/give_back.h"
@@ -183,10 +184,21 @@ void kill_children() {
   });
 }
 
+// It has been woken for the lock, which the next batch would take again before it had run.
+void let_hook_go_first() {
+  constexpr timespec kPause{.tv_nsec = 10'000};
+  constexpr int kMostPauses = 8;
+  const auto waits = [] {
+    return process->hook_stack_user.is_locked() && !process->layout.is_locked();
+  };
+  for (int left = kMostPauses; left > 0 && waits(); --left) sys(SYS_nanosleep, &kPause, nullptr);
+}
+
 /// False if the process must end.
 bool carry_out_batch(const Link::Received& request, Eviction& eviction, int userfaultfd,
                      const Link& link) {
-  const std::span orders = std::span(process->control->orders).first(request.message.number);
+  const std::span orders =
+      std::span(process->control->orders).subspan(request.message.process, request.message.number);
   if (request.message.kind == Kind::give_back) {
     give_back(orders, request.fd, userfaultfd, link);
     return true;
@@ -196,6 +208,7 @@ bool carry_out_batch(const Link::Received& request, Eviction& eviction, int user
     return false;
   }
   follow_takeover();
+  let_hook_go_first();
   const std::scoped_lock lock(process->layout);
   withhold_core();
   if (!eviction.hides_writes(orders)) {
@@ -212,7 +225,10 @@ bool carry_out_batch(const Link::Received& request, Eviction& eviction, int user
 bool finish_batch(const Link::Received& request, Eviction& eviction, int userfaultfd,
                   const Link& link, const std::optional<Lifeline>& lifeline) {
   bool goes_on = false;
+  const long own_id = sys(SYS_gettid);
   run_untraced([&] {
+    // Otherwise a tracer has come, and has the helpers too.
+    size_crew(sys(SYS_gettid) == own_id ? process->control->evicting_threads.load() : 1);
     goes_on = carry_out_batch(request, eviction, userfaultfd, link);
     if (!goes_on) return;
     if (lifeline) lifeline->disarm();
@@ -259,6 +275,7 @@ bool serve(const Link& link, const Userfaultfds& fds) {
         supervised = false;
         continue;
       case Kind::idle:
+        dismiss_crew();
         follow_identity();
         review_core_limit();
         threads.exit_if_alone();

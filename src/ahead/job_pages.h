@@ -32,6 +32,9 @@ class JobPages {
   /// If using the address now would start a fetch, the first address of its page.
   virtual std::optional<uint64_t> evicted(uint64_t address) = 0;
 
+  /// They are about to be asked about.
+  virtual void bring_into_cache(std::span<const uint64_t> /*addresses*/) {}
+
   /// Starts bringing an evicted page back. Calls `arrived` once, perhaps before returning, unless
   /// the process has gone by then.
   virtual void prefetch(uint64_t address, Urgency urgency, bool writable, Arrived arrived) = 0;

@@ -161,6 +161,9 @@ void ScoutPolicy::reported(const Report& report, std::span<const Sighting> sight
   if (report.run != command_.run) return;
   running_ &= report.ended == 0;
   found_ = report.found;
+  std::vector<uint64_t> addresses(sightings.size());
+  std::ranges::transform(sightings, addresses.begin(), [](Sighting each) { return each.address; });
+  pages_.bring_into_cache(addresses);
   for (const Sighting sighting : sightings.first(sightings.size() - probes)) {
     const std::optional<uint64_t> page = pages_.evicted(sighting.address);
     const bool written = sighting.written != 0 && payoff_.trust() == Trust::full;

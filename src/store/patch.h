@@ -9,6 +9,10 @@ namespace pagelend {
 inline constexpr size_t kWordBytes = 8;
 inline constexpr size_t kWordsInBlock = kBlockBytes / kWordBytes;
 
+inline void bring_into_cache(Bytes bytes) {
+  for (size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at], 0, 2);
+}
+
 /// Some words of a page, by their numbers, in rising order.
 class Words {
  public:

@@ -26,10 +26,6 @@ constexpr size_t kLooksToShed = 4096;
 
 using PageBytes = std::array<std::byte, kPageBytes>;
 
-void bring_into_cache(Bytes bytes) {
-  for (size_t at = 0; at < bytes.size(); at += 64) __builtin_prefetch(&bytes[at], 0, 2);
-}
-
 }  // namespace
 
 void Patches::Pool::tick() {
@@ -60,9 +56,22 @@ bool Patches::has(Slot slot) const {
 }
 
 void Patches::expect(Slot slot) const {
-  if (slot >= kFirstSlot && slot - kFirstSlot < entries_.size())
-    __builtin_prefetch(&entries_[slot - kFirstSlot]);
+  if (slot < kFirstSlot || slot - kFirstSlot >= entries_.size()) return;
+  __builtin_prefetch(&entries_[slot - kFirstSlot]);
+  watches_.expect(slot);
+  patches_.expect(slot);
 }
+
+void Patches::expect_watch(Slot before) const { bring_into_cache(watches_.find(before)); }
+
+void Patches::expect_words(Slot before, const std::byte* page) const {
+  const Bytes watched = watches_.find(before);
+  if (watched.empty()) return;
+  for (const size_t word : Words(watched.subspan(sizeof(Sketch))))
+    __builtin_prefetch(page + word * kWordBytes, 0, 2);
+}
+
+Bytes Patches::key() const { return sketcher_ && paid_ >= kLeastPaid ? sketcher_->key() : Bytes(); }
 
 void Patches::finish_inheriting(const kept::Estate::Node& earlier) {
   for (auto index = static_cast<Slot>(entries_.size()); index-- > 0;) {
@@ -82,6 +91,7 @@ void Patches::finish_inheriting(const kept::Estate::Node& earlier) {
 }
 
 Patches::~Patches() {
+  if (pool_.rebuilds_ != nullptr) pool_.rebuilds_->withdraw(*this);
   std::erase(pool_.members_, this);
   pool_.pages_ -= pages_;
   if (pages_ > 0) pool_.grew_(-static_cast<ptrdiff_t>(pages_));
@@ -95,22 +105,27 @@ bool Patches::follow_changes(Slot slot) {
   return true;
 }
 
-std::optional<Patches::Slot> Patches::store(std::optional<Slot> before, Bytes page, Age age) {
-  if (const auto slot = before ? store_changes(*before, page, age) : std::nullopt) return slot;
+std::optional<Patches::Slot> Patches::store(std::optional<Slot> before, Bytes page, Age age,
+                                            const Sketcher::Result* sketched) {
+  if (const auto slot = before ? store_changes(*before, page, age, sketched) : std::nullopt)
+    return slot;
   const std::optional<Words> words = Words::not_zero(page, most_words());
-  return words ? std::optional(add(kZeros, {sketch(page).mac}, *words, page)) : std::nullopt;
+  if (!words) return std::nullopt;
+  return add(kZeros, {sketched != nullptr ? sketched->mac : sketch(page).mac}, *words, page);
 }
 
-std::optional<Patches::Slot> Patches::store_changes(Slot before, Bytes page, Age age) {
-  expect(before);
+std::optional<Patches::Slot> Patches::store_changes(Slot before, Bytes page, Age age,
+                                                    const Sketcher::Result* sketched) {
   const Bytes watched = watches_.find(before);
   if (watched.empty()) return std::nullopt;
-  bring_into_cache(watched);
-  const Sketcher::Result now = sketch(page);
+  const Sketcher::Result now = sketched != nullptr ? *sketched : sketch(page);
   Sketch fetched;  // NOLINT(*-member-init)
   std::memcpy(&fetched, watched.data(), sizeof fetched);
   const Words patched(watched.subspan(sizeof fetched));
   const std::optional<Words> words = patched.with(now.sketch.changes_since(fetched), most_words());
+  if (words) {
+    for (const size_t word : *words) __builtin_prefetch(&page[word * kWordBytes]);
+  }
   watches_.erase(before);
   const Slot base = base_of(before);
   // A base that no lender has would have to be pushed, and its bytes are gone.
@@ -186,9 +201,9 @@ void Patches::retain(Slot slot) {
 }
 
 void Patches::release(Slot slot) {
-  if (slot < kFirstSlot) return release_base(slot);
-  if (--entry_of(slot).references > 0) return;
+  if (slot >= kFirstSlot && --entry_of(slot).references > 0) return;
   watches_.erase(slot);
+  if (slot < kFirstSlot) return release_base(slot);
   patches_.erase(slot);
   free_slots_.push_back(slot);
   release_base(entry_of(slot).base);
@@ -196,7 +211,7 @@ void Patches::release(Slot slot) {
 
 // Its number may come to mean another content.
 void Patches::release_base(Slot base) {
-  watches_.erase(base);
+  if (base != kZeros && scratch_.references(base) == 1) watches_.erase(base);
   settle();
   if (base != kZeros) scratch_.release(base);
 }
@@ -205,20 +220,22 @@ void Patches::fetch(Slot slot, Urgency urgency, FetchDone done) {
   const Slot base = base_of(slot);
   if (base == kZeros) {
     static constexpr PageBytes kZeroPage{};
-    return rebuild(slot, base, {.outcome = Outcome::local, .bytes = kZeroPage}, done);
+    return rebuild(slot, base, urgency, {.outcome = Outcome::local, .bytes = kZeroPage},
+                   std::move(done));
   }
   if (slot == base && !would_watch(slot)) {
     return scratch_.pages().fetch(slot, urgency, std::move(done));
   }
   // The patch has long left the processor's caches, and can come back while the page does.
   bring_into_cache(patches_.find(slot));
-  scratch_.pages().fetch(base, urgency,
-                         [this, slot, base, done = std::move(done)](const Fetched& fetched) {
-                           if (fetched.bytes.empty()) return done(fetched);
-                           if (slot != base) return rebuild(slot, base, fetched, done);
-                           watch(slot, sketch(fetched.bytes).sketch, {});
-                           done(fetched);
-                         });
+  Awaited& awaited = awaited_.make();
+  awaited = {awaited.handle, slot, base, urgency, std::move(done)};
+  scratch_.pages().fetch(base, urgency, [this, handle = awaited.handle](const Fetched& fetched) {
+    Awaited over = std::move(*awaited_.find(handle));
+    awaited_.drop(handle);
+    if (fetched.bytes.empty()) return over.done(fetched);
+    rebuild(over.slot, over.base, over.urgency, fetched, std::move(over.done));
+  });
 }
 
 void Patches::hurry(Slot slot) {
@@ -229,33 +246,55 @@ bool Patches::wants_bytes(Slot slot) {
   return base_of(slot) != kZeros && scratch_.pages().wants_bytes(base_of(slot));
 }
 
-void Patches::rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& done) {
-  Entry& entry = entry_of(slot);
-  if (entry.references == 0 || entry.base != base) return done({.outcome = Outcome::superseded});
-  entry.used = pool_.evictions_;
+// The slot is retained meanwhile, so that its number keeps its meaning.
+void Patches::rebuild(Slot slot, Slot base, Urgency urgency, const Fetched& fetched,
+                      FetchDone done) {
+  if (slot != base) {
+    Entry& entry = entry_of(slot);
+    if (entry.references == 0 || entry.base != base) return done({.outcome = Outcome::superseded});
+    entry.used = pool_.evictions_;
+  }
   const Bytes packed = patches_.find(slot);
-  if (packed.empty()) {
-    if (would_watch(slot)) watch(slot, sketch(fetched.bytes).sketch, {});
-    return done(fetched);
+  const bool is_watched = slot == base || would_watch(slot);
+  if (packed.empty() && !is_watched) return done(fetched);
+  const bool may_wait = pool_.rebuilds_ != nullptr && urgency != Urgency::fault;
+  Rebuild* const posted = may_wait ? pool_.rebuilds_->vacancy(*this, fetched) : nullptr;
+  Rebuild own{.fetched = fetched};
+  Rebuild& task = posted != nullptr ? *posted : own;
+  task.sketcher = &sketcher();
+  task.patch.assign(packed.begin(), packed.end());
+  task.slot = slot;
+  task.is_watched = is_watched;
+  task.done = std::move(done);
+  if (posted != nullptr) {
+    retain(slot);
+    return pool_.rebuilds_->post();
   }
-  const Patch patch = Patch::unpack(packed);
-  const bool is_whole = patch.check.relative_to == Patch::Check::kWhole;
-  const uint64_t mac = patch.check.mac ^ (is_whole ? 0 : sketch(fetched.bytes).mac);
   alignas(64) PageBytes copy;  // NOLINT(*-member-init)
-  if (fetched.own_bytes.empty()) {
+  if (fetched.own_bytes.empty() && !packed.empty()) {
     std::memcpy(copy.data(), fetched.bytes.data(), kPageBytes);
-    fetched.own_bytes = copy;
+    own.fetched.bytes = own.fetched.own_bytes = copy;
+    own.fetched.frame = nullptr;
   }
-  const MutableBytes page = fetched.own_bytes;
-  for (const size_t word : patch.words) __builtin_prefetch(&page[word * kWordBytes]);
-  const Words patched = patch.differing_from(page);
-  patch.write_to(page);
-  const Sketcher::Result rebuilt = sketch(page);
-  if (rebuilt.mac != mac) return done({.outcome = Outcome::damaged});
-  if (would_watch(slot)) watch(slot, rebuilt.sketch, patched);
-  fetched.bytes = page;
-  fetched.frame = nullptr;
-  done(fetched);
+  own.run();
+  finish(own);
+}
+
+void Patches::rebuilt(Rebuild& rebuild) {
+  bring_into_cache(rebuild.watch);
+  const Slot slot = rebuild.slot;
+  const uint64_t references =
+      slot < kFirstSlot ? scratch_.references(slot) : entry_of(slot).references;
+  release(slot);
+  if (references > 1) return finish(rebuild);
+  std::exchange(rebuild.done, nullptr)({.outcome = Outcome::superseded});
+}
+
+void Patches::finish(Rebuild& rebuild) {
+  const FetchDone done = std::exchange(rebuild.done, nullptr);
+  if (rebuild.watch.empty()) return done({.outcome = Outcome::damaged});
+  if (rebuild.is_watched) watch(rebuild.slot, rebuild.watch);
+  done(rebuild.fetched);
 }
 
 // A lender that wants a patched page cannot be given its base, so the page becomes the base.
@@ -329,13 +368,10 @@ bool Patches::would_watch(Slot slot) {
 }
 
 // Nothing has been charged for its frame.
-void Patches::watch(Slot slot, const Sketch& sketch, const Words& patched) {
+void Patches::watch(Slot slot, Bytes watch) {
   if (most_words() == 0 || !memory_.can_spare_frame()) return;
   watches_.erase(slot);
-  std::array<std::byte, sizeof sketch + sizeof patched> both;  // NOLINT(*-member-init)
-  std::memcpy(both.data(), &sketch, sizeof sketch);
-  std::memcpy(&both[sizeof sketch], patched.bytes().data(), patched.bytes().size());
-  watches_.put(slot, Bytes(both).first(sizeof sketch + patched.bytes().size()));
+  watches_.put(slot, watch);
   settle();
 }
 

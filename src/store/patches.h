@@ -1,7 +1,8 @@
 #pragma once
 
+#include "core/base/pool.h"
 #include "store/compressed/shelves.h"
-#include "store/patch.h"
+#include "store/rebuilds.h"
 #include "store/scratch.h"
 
 namespace pagelend {
@@ -12,7 +13,7 @@ namespace pagelend {
 /// that is mostly zeros is a patch alone. A patch that stays unused is written out after all.
 ///
 /// Its slots are the Scratch's, and from kFirstSlot on its own. Core's thread only.
-class Patches : public PageSet {
+class Patches : public PageSet, private Rebuild::Client {
  public:
   using Slot = Scratch::Slot;
   static constexpr Slot kEndOfSlots = Slot{1} << 31U;
@@ -22,7 +23,8 @@ class Patches : public PageSet {
   class Pool {
    public:
     /// `grew` is called when they have taken that many more charged pages, or fewer.
-    explicit Pool(std::function<void(ptrdiff_t pages)> grew) : grew_(std::move(grew)) {}
+    explicit Pool(std::function<void(ptrdiff_t pages)> grew, Rebuilds* rebuilds = nullptr)
+        : grew_(std::move(grew)), rebuilds_(rebuilds) {}
 
     size_t pages() const { return pages_; }
     /// Call it for every page that the node evicts, which is the clock by which patches age.
@@ -31,6 +33,7 @@ class Patches : public PageSet {
    private:
     friend class Patches;
     std::function<void(ptrdiff_t pages)> grew_;
+    Rebuilds* rebuilds_;
     std::vector<Patches*> members_;
     size_t pages_ = 0;
     uint32_t evictions_ = 0;
@@ -48,7 +51,15 @@ class Patches : public PageSet {
   bool pay() const { return paid_ > 0.5; }
   /// Takes an evicted dirty page, and gives a slot with one reference, or nothing if it must be
   /// stored whole. `before` is its slot if its changes were followed, and is still to be released.
-  std::optional<Slot> store(std::optional<Slot> before, Bytes page, Age age);
+  /// It may have been `sketched` already, under `key`.
+  std::optional<Slot> store(std::optional<Slot> before, Bytes page, Age age,
+                            const Sketcher::Result* sketched = nullptr);
+  /// Empty while sketches would be of little use.
+  Bytes key() const;
+  /// After `expect`, these bring what `store` reads into the processor's cache, one after the
+  /// other.
+  void expect_watch(Slot before) const;
+  void expect_words(Slot before, const std::byte* page) const;
 
   /// What a line of a page is made of. It lasts until the next change.
   struct Line {
@@ -74,7 +85,7 @@ class Patches : public PageSet {
 
   /// As in Scratch, whose own `finish_inheriting` comes after this one's.
   bool has(Slot slot) const;
-  /// Brings what `has` and `retain` read into the processor's cache. The slot may be any number.
+  /// Brings the slot's entries into the processor's cache. The slot may be any number.
   void expect(Slot slot) const;
   void finish_inheriting(const kept::Estate::Node& earlier);
   /// An earlier daemon may have had more memory. This writes out some patches if the node has more
@@ -105,13 +116,25 @@ class Patches : public PageSet {
     uint32_t used = 0;
   };
 
+  /// A fetch whose base is on its way.
+  struct Awaited {
+    Handle handle;
+    Slot slot = 0;
+    Slot base = 0;
+    Urgency urgency{};
+    FetchDone done;
+  };
+
   Entry& entry_of(Slot slot) { return entries_[slot - kFirstSlot]; }
   Slot base_of(Slot slot) { return slot < kFirstSlot ? slot : entry_of(slot).base; }
-  std::optional<Slot> store_changes(Slot before, Bytes page, Age age);
+  std::optional<Slot> store_changes(Slot before, Bytes page, Age age,
+                                    const Sketcher::Result* sketched);
   /// One without words if the slot has none. It lasts until the next change.
   Patch patch_of(Slot slot);
   Slot add(Slot base, const Patch::Check& check, const Words& words, Bytes page);
-  void rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& done);
+  void rebuild(Slot slot, Slot base, Urgency urgency, const Fetched& fetched, FetchDone done);
+  void rebuilt(Rebuild& rebuild) override;
+  void finish(Rebuild& rebuild);
   void rebase(Slot slot, Frame frame, Age age);
   void release_base(Slot base);
   void write_out_if_unused();
@@ -121,7 +144,7 @@ class Patches : public PageSet {
   const Sketcher& sketcher();
   Sketcher::Result sketch(Bytes page) { return sketcher()(page); }
   bool would_watch(Slot slot);
-  void watch(Slot slot, const Sketch& sketch, const Words& patched);
+  void watch(Slot slot, Bytes watch);
   size_t most_words() const;
   void learn(bool paid);
   void settle();
@@ -137,6 +160,7 @@ class Patches : public PageSet {
   kept::NumberArray<kept::Kind::patch_bases> bases_{owner_};
   std::deque<Entry> entries_;
   std::vector<Slot> free_slots_;
+  pagelend::Pool<Awaited> awaited_{kRunPages};
   /// For a resident page, its Sketch as it was fetched, and the Words that were not its base's.
   Shelves watches_{memory_};
   Shelves patches_{memory_, owner_};

@@ -79,6 +79,7 @@ class Scratch::Store {
   }
 
   void retain(Slot slot) { slots_.retain(slot); }
+  uint64_t references(Slot slot) const { return slots_.references(slot); }
 
   void release(Slot slot) {
     if (slots_.references(slot) == 1) {
@@ -321,6 +322,7 @@ void Scratch::on_full(std::function<bool(Duration)> make_room) {
 }
 void Scratch::retain(Slot slot) { store_->retain(slot); }
 void Scratch::release(Slot slot) { store_->release(slot); }
+uint64_t Scratch::references(Slot slot) const { return store_->references(slot); }
 bool Scratch::has(Slot slot) const { return store_->has(slot); }
 void Scratch::finish_inheriting() { store_->finish_inheriting(); }
 PageSet& Scratch::pages() { return store_->pages(); }

@@ -50,6 +50,7 @@ class Scratch {
   void retain(Slot slot);
   /// With the last reference, the slot's pending fetches are answered `superseded`.
   void release(Slot slot);
+  uint64_t references(Slot slot) const;
 
   /// Fetch slots here, at any time after `store`, and evict them here while they stay clean.
   PageSet& pages();

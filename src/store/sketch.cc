@@ -1,7 +1,6 @@
 #include "store/sketch.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <cstring>
 
 namespace pagelend {
@@ -84,30 +83,23 @@ Blocks Sketch::changes_since(const Sketch& before) const {
   for (size_t row = 0; row < kBlocksInRow; ++row) {
     auto* column = std::ranges::find(of_columns, of_rows[row]);
     if (of_rows[row] == 0 || column == of_columns.end()) continue;
-    changed.set(row * kBlocksInRow + static_cast<size_t>(column - of_columns.begin()));
+    changed[row * kBlocksInRow + static_cast<size_t>(column - of_columns.begin())] = true;
     of_rows[row] = *column = 0;
   }
   for (size_t row = 0; row < kBlocksInRow; ++row) {
     for (size_t column = 0; column < kBlocksInRow && of_rows[row] != 0; ++column) {
-      if (of_columns[column] != 0) changed.set(row * kBlocksInRow + column);
+      if (of_columns[column] != 0) changed[row * kBlocksInRow + column] = true;
     }
   }
   return changed;
 }
 
-Sketcher::Sketcher() { arc4random_buf(key_.data(), key_.size()); }
-
 Sketcher::Sketcher(Bytes key) {
   std::memcpy(key_.data(), key.data(), std::min(key.size(), key_.size()));
 }
 
-Sketcher::Result Sketcher::operator()(Bytes page) const {
-  return __builtin_cpu_supports("vpclmulqdq") ? hash_whole_blocks(page.data(), key_.data())
-                                              : by_half_blocks(page);
-}
-
-Sketcher::Result Sketcher::by_half_blocks(Bytes page) const {
-  return hash<Half>(page.data(), key_.data());
+Sketcher::Result Sketcher::under(const std::byte* key, const std::byte* page, bool by_blocks) {
+  return by_blocks ? hash_whole_blocks(page, key) : hash<Half>(page, key);
 }
 
 uint64_t Sketcher::mac_of_block(size_t offset, const std::byte* block) const {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bitset>
+#include <cstdlib>
 
 #include "core/base/types.h"
 
@@ -33,13 +34,14 @@ class Sketcher {
     uint64_t mac;
   };
 
-  Sketcher();
+  Sketcher() { arc4random_buf(key_.data(), key_.size()); }
   /// Takes another's `key`.
   explicit Sketcher(Bytes key);
   Bytes key() const { return key_; }
-  Result operator()(Bytes page) const;
-  /// The same result, as processors before 2020 get it.
-  Result by_half_blocks(Bytes page) const;
+  Result operator()(Bytes page) const { return under(key_.data(), page.data(), goes_by_blocks()); }
+  /// Processors before 2020 get the same result by half blocks.
+  static bool goes_by_blocks() { return __builtin_cpu_supports("vpclmulqdq"); }
+  static Result under(const std::byte* key, const std::byte* page, bool by_blocks);
   /// A page's `mac` is the exclusive or of this over its blocks.
   uint64_t mac_of_block(size_t offset, const std::byte* block) const;
 

@@ -6,7 +6,7 @@
 #include <charconv>
 #include <string_view>
 
-#include "agent/process.h"
+#include "agent/evicting/crew.h"
 
 namespace pagelend::agent {
 namespace {
@@ -43,7 +43,7 @@ long on_thread_exit(int status) {
   // A child that shares its parent's memory has no thread of the agent's.
   if (process != nullptr && process->pid == sys(SYS_getpid)) {
     const long file = open_status();
-    const int alive = read_threads(file).alive;
+    const long alive = without_crew([file] { return long{read_threads(file).alive}; });
     sys(SYS_close, file);
     if (alive == 2) sys(SYS_exit_group, status);
     if (alive > 2 && sys(SYS_gettid) == process->pid) process->outlived_first_thread = true;

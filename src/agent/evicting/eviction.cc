@@ -203,8 +203,10 @@ void Eviction::unprotect_what_stays(Victims victims) const {
 void Eviction::take(Victims victims) {
   const auto is_untried = [](const Victim& victim) { return victim.fate == Fate::untried; };
   staging_.begin(victims);
+  Shares(victims).visit_at_once([&](Victims part) {
+    for_each_run(part, is_untried, [this](Victims run) { stage(run, Staging::Place::own); });
+  });
   for_each_run(victims, is_untried, [&](Victims run) {
-    if (run.size() > 1) stage(run);
     // A page's halves may lie in different mappings, and one may be missing, shared or pinned.
     const Victim* before = nullptr;
     for (Victim& victim : run) {
@@ -233,12 +235,12 @@ void Eviction::take(Victims victims) {
 
 // Other memory can come in a victim's place only with an event. The orders show every event that
 // has been read, none is read during the turn, and the kernel refuses the move while one is unread.
-long Eviction::stage(Victims run) {
+long Eviction::stage(Victims run, Staging::Place place) {
   if (node_is_stopped_) return -EAGAIN;
   const MoveTurn turn(link_);
-  node_is_stopped_ = !turn.is_held();
+  if (!turn.is_held()) node_is_stopped_ = true;
   if (node_is_stopped_ || any_has_events(run)) return -EAGAIN;
-  return is_paged(range_of(run)) ? staging_.take(run) : -ENOENT;
+  return is_paged(range_of(run)) ? staging_.take(run, place) : -ENOENT;
 }
 
 void Eviction::take_one(Victim& victim) {

@@ -26,8 +26,8 @@ class Eviction {
   bool guard_soft_dirty_bits(Victims victims) const;
   void unprotect_what_stays(Victims victims) const;
   void take(Victims victims);
-  /// Gives how many of the neighbours are now `staged`, or a negative errno if none is.
-  long stage(Victims run);
+  /// As Staging::take.
+  long stage(Victims run, Staging::Place place = Staging::Place::any);
   void take_one(Victim& victim);
   void put_back(Victim& victim);
   long try_to_put_back(Victim& victim);
@@ -42,7 +42,7 @@ class Eviction {
   const Link& link_;
   Staging staging_;
   /// The node has not ended its turn, so the rest of this batch stays.
-  bool node_is_stopped_ = false;
+  std::atomic<bool> node_is_stopped_ = false;
   /// The process is no longer as its program left it, so the job must be ended.
   bool damaged_ = false;
 };

@@ -18,8 +18,10 @@ constexpr int kYields = 1000;
 MoveTurn::MoveTurn(const Link& link) : link_(link) {
   std::atomic<uint8_t>& turn = process->control->turn;
   for (int tries = 0; tries < kSpins + kYields; ++tries) {
-    uint8_t nobody = 0;
-    is_held_ = turn == nobody && turn.compare_exchange_strong(nobody, Control::kMoving);
+    uint8_t before = turn;
+    const uint8_t ours = before == 0 ? Control::kMoving : Control::kAlsoMoving;
+    is_held_ = (before & (Control::kReading | Control::kAwaited)) == 0 &&
+               turn.compare_exchange_strong(before, before + ours);
     if (is_held_) return;
     tries < kSpins ? _mm_pause() : void(sys(SYS_sched_yield));
   }
@@ -27,8 +29,13 @@ MoveTurn::MoveTurn(const Link& link) : link_(link) {
 
 MoveTurn::~MoveTurn() {
   if (!is_held_) return;
-  const uint8_t before = process->control->turn.fetch_and(Control::kReading);
-  if ((before & Control::kAwaited) != 0) link_.send({.kind = job::Kind::read_events});
+  std::atomic<uint8_t>& turn = process->control->turn;
+  uint8_t before = turn;
+  const auto is_last = [&] { return before < Control::kAlsoMoving; };
+  while (!turn.compare_exchange_weak(
+      before, is_last() ? before & Control::kReading : before - Control::kAlsoMoving)) {
+  }
+  if (is_last() && (before & Control::kAwaited) != 0) link_.send({.kind = job::Kind::read_events});
 }
 
 void await_reading() {

@@ -11,7 +11,7 @@
 #include <utility>
 
 #include "agent/base/userfaultfd.h"
-#include "agent/process.h"
+#include "store/sketch.h"
 
 namespace pagelend::agent {
 namespace {
@@ -20,7 +20,8 @@ using Fate = Victim::Fate;
 using Task = job::Order::Task;
 
 constexpr size_t kAllHalves = sizeof(Process::staging) / kOsPageBytes;
-constexpr size_t kMostDirty = job::Control::kBufferBytes / kOsPageBytes;
+/// What an ordinary user's pipe can hold.
+constexpr size_t kMostInPart = 256;
 /// Each takes about a millisecond. What they have not cleared of suspicion is put back.
 constexpr int kMaxMigrations = 12;
 
@@ -110,21 +111,26 @@ long move(int userfaultfd, Range from, uintptr_t to) {
   return request.moved > 0 ? request.moved : result;
 }
 
+/// The longest stretch of the staging area that the first of them take up.
+Range first_stretch(std::span<Victim*> halves) {
+  Range stretch = pages_at(address_of(halves.front()->staged), 0);
+  for (const Victim* half : halves) {
+    if (address_of(half->staged) != stretch.end) break;
+    stretch.end += kOsPageBytes;
+  }
+  return stretch;
+}
+
 // MADV_FREE forgets earlier writes, so the copy must come after it. The pipe's references keep the
 // kernel from reclaiming a page in between.
 bool free_and_copy(std::span<Victim*> dirty, const int (&pipe)[2]) {
   while (!dirty.empty()) {
-    size_t count = 1;
-    while (count < dirty.size() &&
-           dirty[count]->staged == dirty[count - 1]->staged + kOsPageBytes) {
-      ++count;
-    }
-    const iovec from{dirty.front()->staged, count * kOsPageBytes};
+    const iovec from{dirty.front()->staged, first_stretch(dirty).bytes()};
     const long held = sys(SYS_vmsplice, pipe[1], &from, 1, SPLICE_F_NONBLOCK);
     if (held <= 0) return false;
     advise(pages_at(address_of(dirty.front()->staged), held), MADV_FREE);
-    iovec to[kMostDirty];
-    count = held / kOsPageBytes;
+    iovec to[kMostInPart];
+    const size_t count = held / kOsPageBytes;
     for (size_t i = 0; i < count; ++i) to[i] = {dirty[i]->copy(), kOsPageBytes};
     if (sys(SYS_readv, pipe[0], to, count) != held) return false;
     dirty = dirty.subspan(count);
@@ -142,9 +148,22 @@ bool free_and_copy(std::span<Victim*> dirty) {
   return copied;
 }
 
+void sketch_copies(std::span<Victim*> dirty) {
+  using job::Sketching;
+  Sketching& sketching = process->control->sketching;
+  for (size_t i = 1; i < dirty.size() && sketching.way != Sketching::Way::none; ++i) {
+    job::Order& order = *dirty[i]->order;
+    if (dirty[i - 1]->order != &order) continue;
+    sketching.results[order.offset / kPageBytes] = std::bit_cast<Sketching::Result>(Sketcher::under(
+        sketching.key.data(), dirty[i - 1]->copy(), sketching.way == Sketching::Way::by_blocks));
+    order.is_sketched = 1;
+  }
+}
+
 }  // namespace
 
 std::byte* Victim::copy() const {
+  order->is_sketched = 0;
   return &process->control->buffer[order->offset + (address - order->range.start)];
 }
 
@@ -155,10 +174,6 @@ Staging::Staging(int userfaultfd, int guard) : userfaultfd_(userfaultfd), guard_
 Staging::Zone Staging::zone_of(const Victim& victim) {
   if (victim.order->task == Task::take_dirty) return kDirty;
   return victim.order->of_file != 0 ? kOfFiles : kClean;
-}
-
-Range Staging::used(Zone zone) const {
-  return pages_at(all_staging().start + starts_[zone], used_bytes_[zone]);
 }
 
 bool Staging::are_neighbours(const Victim& earlier, const Victim& later) {
@@ -178,34 +193,45 @@ void Staging::swap_in(Range range, bool from_device) const {
   }
 }
 
-void Staging::begin(std::span<const Victim> victims) {
+// A move holds the lock of a page table while it waits for other cores, so shares lie far apart.
+void Staging::begin(std::span<Victim> victims) {
   has_swap_ = machine_has_swap();
-  size_t halves[kZones] = {};
-  for (const Victim& victim : victims) ++halves[zone_of(victim)];
-  const size_t spare = (kAllHalves - victims.size()) / kZones;
-  for (size_t zone = 0; zone < kZones; ++zone)
-    starts_[zone + 1] = starts_[zone] + (halves[zone] + spare) * kOsPageBytes;
+  const Shares shares(victims);
+  const size_t gap = (kAllHalves - victims.size()) / shares.size() * kOsPageBytes;
+  spare_ = all_staging().start - gap;
+  for (size_t share = 0; share < shares.size(); ++share) {
+    spare_ += gap;
+    for (const Zone zone : {kDirty, kClean, kOfFiles}) {
+      of_files_[share].start = spare_;
+      for (Victim& victim : shares[share]) {
+        if (victim.fate != Fate::untried || zone_of(victim) != zone) continue;
+        victim.place = (spare_ - all_staging().start) / kOsPageBytes;
+        spare_ += kOsPageBytes;
+      }
+    }
+    of_files_[share].end = spare_;
+  }
 }
 
-long Staging::take(std::span<Victim> run) {
+long Staging::take(std::span<Victim> run, Place place) {
   const Zone zone = zone_of(run.front());
   const Range from{run.front().address, run.back().range().end};
   swap_in(from, std::ranges::any_of(
                     run, [](const Victim& victim) { return victim.order->task != Task::drop; }));
-  const size_t room = starts_[zone + 1] - starts_[zone];
-  long bytes = -EAGAIN;
+  uintptr_t to = all_staging().start + run.front().place * kOsPageBytes;
+  long bytes = move(userfaultfd_, from, to);
   // A place in which a reader has left a page is passed over.
-  for (; used_bytes_[zone] + from.bytes() <= room; used_bytes_[zone] += kOsPageBytes) {
-    bytes = move(userfaultfd_, from, used(zone).end);
-    if (bytes != -EEXIST) break;
+  for (; bytes == -EEXIST && place == Place::any; spare_ += from.bytes()) {
     littered_ = true;
+    if (spare_ + from.bytes() > all_staging().end) break;
+    to = spare_;
+    bytes = move(userfaultfd_, from, to);
   }
   const std::span taken = run.first(std::max(bytes, 0L) / kOsPageBytes);
   if (bytes < 0) return bytes == -EEXIST ? -EAGAIN : bytes;
   for (Victim& victim : taken) {
-    victim.staged = reinterpret_cast<std::byte*>(used(zone).end);
+    victim.staged = reinterpret_cast<std::byte*>(std::exchange(to, to + kOsPageBytes));
     victim.fate = Fate::staged;
-    used_bytes_[zone] += kOsPageBytes;
   }
   return std::ssize(taken);
 }
@@ -248,32 +274,44 @@ void Staging::release(std::span<Victim> victims) {
 
 // MADV_FREE marks a page as clean, and MADV_PAGEOUT then frees it only if it still is and nothing
 // else refers to it. So a write that comes after the copy keeps the page, if its writer marks it.
-void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean) {
-  Victim* to_copy[kMostDirty];
+// Another thread's pages may lie between ours.
+bool Staging::reclaim(std::span<Victim> part, Zone zone) const {
+  Victim* room[kMostInPart];
   size_t count = 0;
-  for (Victim& victim : victims) {
-    if (victim.fate == Fate::staged && zone_of(victim) == kDirty) to_copy[count++] = &victim;
+  for (Victim& victim : part) {
+    if (victim.fate == Fate::staged && zone_of(victim) == zone) room[count++] = &victim;
   }
+  const bool copies = zone == kDirty && count > 0;
+  const bool may_go = !copies || free_and_copy({room, count});
+  if (copies && may_go) sketch_copies({room, count});
+  for (std::span rest(room, count); !rest.empty();) {
+    const Range stretch = first_stretch(rest);
+    if (zone == kClean) advise(stretch, MADV_FREE);
+    if (may_go) advise(stretch, MADV_PAGEOUT);
+    uint64_t entries[kMostInPart];
+    const bool known = may_go && page_map_.read(stretch, entries);
+    for (const uint64_t& entry : std::span(entries, stretch.bytes() / kOsPageBytes)) {
+      Victim& victim = *rest.front();
+      const bool freed = known && !PageMap::has_content(entry);
+      if (freed || !touch(address_of(victim.staged))) victim.fate = Fate::gone;
+      rest = rest.subspan(1);
+    }
+  }
+  return may_go;
+}
+
+void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean) {
   if (!hand_over(userfaultfd_, guard_)) return void(hand_over(guard_, userfaultfd_));
-  if (!used(kOfFiles).empty()) advise(used(kOfFiles), MADV_DONTNEED);
-  used_bytes_[kOfFiles] = 0;
-  const bool copied = dirty && free_and_copy({to_copy, count});
-  lacks_pipe_ |= dirty && !copied;
-  if (clean) advise(used(kClean), MADV_FREE);
-  const bool reclaims[kZones] = {copied, clean, false};
-  uint64_t entries[kAllHalves];
-  bool known[kZones] = {};
-  for (const Zone zone : {kDirty, kClean}) {
-    if (!reclaims[zone]) continue;
-    advise(used(zone), MADV_PAGEOUT);
-    known[zone] = page_map_.read(used(zone), &entries[starts_[zone] / kOsPageBytes]);
+  for (Range& places : of_files_) {
+    if (!places.empty()) advise(std::exchange(places, {}), MADV_DONTNEED);
   }
-  for (Victim& victim : victims) {
-    if (victim.fate != Fate::staged || !(zone_of(victim) == kDirty ? dirty : clean)) continue;
-    const size_t half = (victim.staged - process->staging) / kOsPageBytes;
-    const bool freed = known[zone_of(victim)] && !PageMap::has_content(entries[half]);
-    if (freed || !touch(address_of(victim.staged))) victim.fate = Fate::gone;
-  }
+  Shares(victims).visit_at_once([&](std::span<Victim> share) {
+    for (size_t done = 0; done < share.size(); done += kMostInPart) {
+      const std::span part = share.subspan(done, std::min(kMostInPart, share.size() - done));
+      if (dirty && !reclaim(part, kDirty)) lacks_pipe_ = true;
+      if (clean) reclaim(part, kClean);
+    }
+  });
   // Each victim has now been freed, or touched so that it cannot be.
   hand_over(guard_, userfaultfd_);
 }
@@ -337,12 +375,12 @@ void Staging::turn_readers_away() const {
 
 // Each change of registration holds up all of the process's faults and installs.
 void Staging::clear() {
-  if (std::exchange(littered_, false) || !used(kOfFiles).empty()) {
+  if (std::exchange(littered_, false) || !std::ranges::all_of(of_files_, &Range::empty)) {
     unwatch(userfaultfd_);
     advise(all_staging(), MADV_DONTNEED);
     watch(userfaultfd_);
   }
-  std::ranges::fill(used_bytes_, 0);
+  std::ranges::fill(of_files_, Range{});
 }
 
 bool Staging::protect(int protection, int key) const {

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "agent/evicting/crew.h"
 #include "agent/evicting/kernel_users.h"
 #include "agent/evicting/page_map.h"
 
@@ -21,7 +22,7 @@ struct Victim {
   };
 
   Range range() const { return {address, address + kOsPageBytes}; }
-  /// Where the node expects its bytes.
+  /// Where the node expects its bytes. Asking voids its page's sketch.
   std::byte* copy() const;
 
   job::Order* order;
@@ -30,8 +31,39 @@ struct Victim {
   Fate fate = Fate::untried;
   /// Its mapping's, once it has been found `unmatched`.
   uint8_t protection = 0;
+  /// Its own place in the staging area, in halves.
+  uint16_t place = 0;
   /// Of a read-only one, as it was put back.
   uint64_t digest = 0;
+};
+
+/// The victims, divided among the crew. No page is divided.
+class Shares {
+ public:
+  explicit Shares(std::span<Victim> victims)
+      : victims_(victims), size_(std::clamp<size_t>(victims.size() / kLeast, 1, crew_size())) {}
+
+  size_t size() const { return size_; }
+  std::span<Victim> operator[](size_t share) const {
+    return victims_.first(start_of(share + 1)).subspan(start_of(share));
+  }
+  template <class Visit>
+  void visit_at_once(Visit visit) const {
+    share_work(size_, [&](size_t share) { visit((*this)[share]); });
+  }
+
+ private:
+  /// Fewer are not worth waking a thread.
+  static constexpr size_t kLeast = 64;
+
+  size_t start_of(size_t share) const {
+    const size_t start = victims_.size() * share / size_;
+    const bool is_inside = share % size_ != 0 && victims_[start].order == victims_[start - 1].order;
+    return is_inside ? start - 1 : start;
+  }
+
+  std::span<Victim> victims_;
+  size_t size_;
 };
 
 /// The memory that pages are moved to on their way out. The agent's thread only.
@@ -45,15 +77,18 @@ struct Victim {
 /// lets no page in, and tells the node of no advice. The node fills nothing during a batch.
 class Staging {
  public:
+  /// The crew may take several runs at once, but only to their `own` places.
+  enum class Place : uint8_t { own, any };
+
   Staging(int userfaultfd, int guard);
 
-  /// Comes before the first `take` of a batch, and divides the area among its kinds of victims.
-  void begin(std::span<const Victim> victims);
+  /// Comes before the first `take` of a batch, and gives each `untried` victim its place.
+  void begin(std::span<Victim> victims);
   /// Whether one move can take `later` with `earlier`.
   static bool are_neighbours(const Victim& earlier, const Victim& later);
   /// Gives how many of the neighbours are now `staged`, or a negative errno if none is. It waits
   /// for no fault.
-  long take(std::span<Victim> run);
+  long take(std::span<Victim> run, Place place);
   /// Makes the `staged` victims `gone`, and copies those whose bytes are wanted. One that the
   /// kernel still refers to stays `staged`.
   void release(std::span<Victim> victims);
@@ -75,22 +110,24 @@ class Staging {
   enum Zone : uint8_t { kDirty, kClean, kOfFiles, kZones };
 
   static Zone zone_of(const Victim& victim);
-  Range used(Zone zone) const;
   /// Maps the swapped pages that are still in memory, and the others too if `from_device`.
   void swap_in(Range range, bool from_device) const;
   void release_by_migration(std::span<Victim> victims, Zone zone, int& calls_left) const;
   void release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean);
+  /// Any of the crew may call it. False if the dirty ones could not be copied.
+  bool reclaim(std::span<Victim> part, Zone zone) const;
 
   int userfaultfd_;
   int guard_;
-  /// In bytes from the start of the area. Each zone ends where the next one starts.
-  size_t starts_[kZones + 1] = {};
-  size_t used_bytes_[kZones] = {};
+  /// From here on, no place is any victim's own.
+  uintptr_t spare_ = 0;
+  /// Each share's places for pages of files.
+  Range of_files_[job::kMostEvictingThreads];
   /// It may hold pages that are neither of files nor freed by the check.
   bool littered_ = false;
   bool has_swap_ = false;
   /// A sandbox has refused vmsplice.
-  bool lacks_pipe_ = false;
+  std::atomic<bool> lacks_pipe_ = false;
   KernelUsers kernel_users_;
   PageMap page_map_;
 };

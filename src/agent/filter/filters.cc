@@ -6,6 +6,7 @@
 
 #include "agent/attaching/launchers.h"
 #include "agent/attaching/link.h"
+#include "agent/evicting/crew.h"
 #include "agent/filter/filter_code.h"
 #include "agent/filter/ring_census.h"
 #include "agent/hooks/grant.h"
@@ -42,8 +43,11 @@ void end_job_if_a_ring_is_unrestricted() {
 bool has_one_thread() {
   constexpr nlink_t kLinksOfTwoThreads = 4;
   struct stat folder{};
-  return !failed(sys(SYS_newfstatat, AT_FDCWD, "/proc/self/task", &folder, 0)) &&
-         folder.st_nlink == kLinksOfTwoThreads;
+  const auto count_links = [&] {
+    const long result = sys(SYS_newfstatat, AT_FDCWD, "/proc/self/task", &folder, 0);
+    return failed(result) ? 0 : static_cast<long>(folder.st_nlink);
+  };
+  return without_crew(count_links) == kLinksOfTwoThreads;
 }
 
 // No byte depends on this filter: without it the node ends a job whose unmap it cannot judge. So

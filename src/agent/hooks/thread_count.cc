@@ -6,8 +6,8 @@
 
 #include <string_view>
 
+#include "agent/evicting/crew.h"
 #include "agent/hooks/libc.h"
-#include "agent/process.h"
 
 namespace pagelend::agent {
 namespace {
@@ -26,7 +26,11 @@ int look(int (*next)(Args...), const char* path, struct stat* status, Args... ar
   if (process != nullptr && process->control != nullptr && status->st_mode == (S_IFDIR | 0555) &&
       major(status->st_dev) == 0 && status->st_nlink >= kLinksOfTwoThreads && path != nullptr &&
       names_own_threads(path) && process->pid == sys(SYS_getpid)) {
-    --status->st_nlink;
+    const auto count_again = [&] {
+      next(arguments...);
+      return static_cast<long>(status->st_nlink);
+    };
+    status->st_nlink = without_crew(count_again) - 1;
   }
   return 0;
 }

@@ -2,12 +2,12 @@
 
 #include <fcntl.h>
 
-#include <filesystem>
 #include <fstream>
 #include <set>
 #include <string>
 
 #include "os/fd.h"
+#include "os/task_limits.h"
 
 namespace pagelend::ahead {
 namespace {
@@ -24,19 +24,6 @@ std::set<std::string> cpu_cgroups_of(const std::string& process) {
     (controllers.empty() ? v2 : v1).insert(fmt::format("/sys/fs/cgroup/{}{}", controllers, path));
   }
   return v1.empty() ? v2 : v1;
-}
-
-// Joining a cgroup passes its limit of tasks, and the program's own next thread is then refused.
-bool is_short_of_tasks(std::filesystem::path folder) {
-  constexpr long kPlenty = 1024;
-  for (; folder.has_relative_path(); folder = folder.parent_path()) {
-    long most = 0;
-    long present = 0;
-    if (std::ifstream(folder / "pids.max") >> most &&
-        std::ifstream(folder / "pids.current") >> present && most - present < kPlenty)
-      return true;
-  }
-  return false;
 }
 
 }  // namespace

@@ -16,7 +16,9 @@ namespace {
 constexpr int64_t kSliceFuel = 2000;
 /// A run ends after this many slices in a row that find no missing page.
 constexpr int kMaxBarrenSlices = 20;
+/// The further a run leads, the more such intervals it may leave between reports.
 constexpr Duration kReportInterval = 40us;
+constexpr uint32_t kMostIntervals = 12;
 /// Phantoms have other work meanwhile, and each report costs the daemon as much as some pages.
 constexpr Duration kSplitReportInterval = 120us;
 constexpr Duration kLongestSilence = 2ms;
@@ -36,8 +38,8 @@ Duration work_so_far() {
 
 }  // namespace
 
-Scout::Scout(int socket, JobMemory& job, Runner& runner, const Fd& maps, const FaultSampler& sampler,
-             size_t data_bytes)
+Scout::Scout(int socket, JobMemory& job, Runner& runner, const Fd& maps,
+             const FaultSampler& sampler, size_t data_bytes)
     : socket_(socket),
       job_(job),
       runner_(runner),
@@ -194,7 +196,9 @@ void Scout::explore(const Command& command) {
       probe_batch_ = std::min(2 * probe_batch_, kMaxProbeBatch);
       send_report();
     }
-    if (has_news_ && time - last_report_ > kReportInterval) send_report();
+    if (has_news_ &&
+        time - last_report_ > kReportInterval * std::min(1 + found_ / 4, kMostIntervals))
+      send_report();
   }
 }
 

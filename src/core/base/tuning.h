@@ -29,7 +29,7 @@ struct Tuning {
   size_t eviction_batch = part(256, 1, 1024);
   /// Dirty victims that may wait for the disk. More fills write batches, and leaves jobs less.
   size_t in_transit = part(16, 0, 8192);
-  /// What one batch may pass through an agent's buffer, which is not charged.
+  /// What each of two batches may pass through an agent's buffer, which is not charged.
   size_t agent_buffer = part(512, 32);
 
   // The disk.
@@ -64,9 +64,8 @@ struct Tuning {
   /// The pages of all scouts that await their use. More would be evicted first, and would cut
   /// the runs of victims short.
   size_t scout_lead = std::max(part(32, 0, 2048), part(64));
-  /// All scouts' fetches in flight. The most is a millisecond of a 10 Gb/s link, which a fault may
-  /// have to wait behind.
-  size_t scout_fetches = part(256, 0, 192);
+  /// All scouts' fetches in flight. Those beyond the window of requests hold up no fault.
+  size_t scout_fetches = part(256, 0, 512);
 
   // Memory that cannot be evicted.
 

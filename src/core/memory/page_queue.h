@@ -28,6 +28,10 @@ class PageQueue {
   Entry pop_oldest() { return (swept_.empty() ? unswept_ : swept_).pop_front(); }
   Entry pop_newest() { return (unswept_.empty() ? swept_ : unswept_).pop_back(); }
 
+  /// The entries that `sweep` comes to next. If it is never called, those are the oldest.
+  size_t upcoming() const { return unswept_.size(); }
+  Entry upcoming(size_t place) const { return unswept_[place]; }
+
   /// Looks at one more entry, and drops it unless `is_live(entry)`. The order stays.
   template <class IsLive>
   void sweep(IsLive is_live) {
@@ -42,6 +46,8 @@ class PageQueue {
    public:
     size_t size() const { return end_ - first_; }
     bool empty() const { return end_ == first_; }
+
+    Entry operator[](size_t place) const { return at(first_ + place); }
 
     void push_back(Entry entry) {
       if (end_ == blocks_.size() * kInBlock) blocks_.emplace_back();

@@ -20,6 +20,8 @@ constexpr double kOftenPushed = 0.3;
 constexpr double kPushesRecalled = 32;
 /// This part of each batch is chosen as usual even then, or nothing would tell which is better.
 constexpr size_t kUsualPart = 16;
+/// Each entry's page is two misses in the processor's cache away, and this many can overlap.
+constexpr size_t kLookedUpAtOnce = 32;
 
 /// PageUse::mark, while the page is queued.
 struct Mark {
@@ -126,6 +128,7 @@ void Replacement::enqueue(ResidenceId residence, uint64_t key, PageUse& use) {
   set_mark(use, {.check = check, .until = clock(size_ / kNewcomersPart + 1) & kClockMask});
   newcomers_.push({key, residence, check});
   ++entries_;
+  if (last_ticket_ % kLookedUpAtOnce == 0) expect_upcoming(newcomers_);
   for (int moved = 0; moved < 2 && newcomers_.size() > size_ / kNewcomersPart + 1; ++moved) {
     const Entry entry = newcomers_.pop_oldest();
     if (const PageUse* settled = use_of(entry)) {
@@ -144,12 +147,20 @@ PageUse* Replacement::use_of(Entry entry) const {
   return queued && mark_of(*use).check == entry.check ? use : nullptr;
 }
 
+void Replacement::expect_upcoming(const PageQueue& queue) const {
+  if (queue.upcoming() < kLookedUpAtOnce) return;
+  std::array<uint64_t, kLookedUpAtOnce> keys{};
+  for (size_t place = 0; uint64_t& key : keys) key = queue.upcoming(place++).key;
+  if (Residence* residence = residences_[queue.upcoming(0).residence]) residence->expect(keys);
+}
+
 // At least one entry in five is stale, so eight steps clear more than a new page adds.
 void Replacement::sweep() {
   constexpr int kSteps = 8;
   for (PageQueue& queue : queues_) {
     entries_ -= queue.size();
     for (int step = 0; step < kSteps; ++step) {
+      if (queue.upcoming() % kLookedUpAtOnce == 0) expect_upcoming(queue);
       queue.sweep([this](Entry entry) { return use_of(entry) != nullptr; });
     }
     entries_ += queue.size();

@@ -48,6 +48,7 @@ class Replacement {
 
   void enqueue(ResidenceId residence, uint64_t key, PageUse& use);
   PageUse* use_of(Entry entry) const;
+  void expect_upcoming(const PageQueue& queue) const;
   void sweep();
   std::optional<Entry> next_victim(bool oldest);
   /// These two add victims, with those of their neighbours that may go too, and give their number.

@@ -17,6 +17,9 @@ class Residence {
   /// Null if there is no such page any more.
   virtual PageUse* use_of(uint64_t key) = 0;
 
+  /// Brings what `use_of` reads into the processor's cache. The keys may be any numbers.
+  virtual void expect(std::span<const uint64_t> /*keys*/) {}
+
   /// Starts evicting. Each page is answered, now or later, by ResidentSet::remove or ::keep.
   virtual void evict(std::span<const uint64_t> keys) = 0;
 

@@ -5,6 +5,7 @@
 #include "files/mapped/mapped_file.h"
 #include "heap/linux/proc_threads.h"
 #include "os/inherit_descriptor.h"
+#include "os/task_limits.h"
 
 namespace pagelend::pager {
 namespace {
@@ -164,11 +165,11 @@ void AgentLink::on_message(Parcel* parcel) {
   if (parcel->message.kind == job::Kind::done) driver().batch_done();
 }
 
-void AgentLink::start_batch(job::Kind kind, size_t orders, int file) {
+void AgentLink::start_batch(job::Kind kind, size_t first, size_t orders, int file) {
   last_batch_ = kind;
   rest_.cancel();
   look_for_stop_.start_in(next_look_ = kFirstLook);
-  channel_->send({.kind = kind, .number = orders}, {}, file);
+  channel_->send({.kind = kind, .process = first, .number = orders}, {}, file);
 }
 
 void AgentLink::await_move() {
@@ -178,7 +179,7 @@ void AgentLink::await_move() {
          Time::clock::now() < give_up) {
     _mm_pause();
   }
-  if (orders().is_giving_back() && !await_replacement_.running())
+  if (is_replacing() && orders().is_giving_back() && !await_replacement_.running())
     await_replacement_.start_in(next_glance_ = kRetryDelay);
 }
 
@@ -206,6 +207,8 @@ void AgentLink::batch_settled() {
 }
 
 bool AgentLink::has_other_work() { return !record_ || post_give_back(); }
+
+bool AgentLink::may_hire() { return has_plenty_of_tasks(process_.pid()); }
 
 // A stop counts only if the node cannot make the agent run.
 bool AgentLink::is_stopped() const {

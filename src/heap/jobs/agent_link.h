@@ -72,11 +72,13 @@ class AgentLink final : AgentDriver::Thread {
   void let_program_start();
   AgentDriver& driver() { return *paging_.agent(); }
   void wake() { driver().wake(); }
-  void start_batch(job::Kind kind, size_t orders, int file) override;
+  void start_batch(job::Kind kind, size_t first, size_t orders, int file) override;
   void await_move() override;
   void await_replacement();
   void batch_settled() override;
   bool has_other_work() override;
+  bool may_queue() override { return !giving_back_ && !is_replacing(); }
+  bool may_hire() override;
   bool is_stopped() const override;
   uint64_t waits() const override;
   void look_for_stop();

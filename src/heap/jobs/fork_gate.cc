@@ -77,7 +77,9 @@ void ForkGate::hold() {
 // The second thread is the agent's.
 bool ForkGate::has_one_thread() const {
   return process_.look([pid = process_.pid()](pid_t thread) {
-    return threads_of(pid).size() == 2 && memory_sharers(pid, thread).empty();
+    std::vector<pid_t> threads = threads_of(pid);
+    if (threads.size() <= 1 + job::kMostEvictingThreads) std::erase_if(threads, helps_agent);
+    return threads.size() == 2 && memory_sharers(pid, thread).empty();
   });
 }
 

@@ -45,7 +45,8 @@ struct NodeParts {
       cache.owner,
       {.fetched = [this] { return counters.paging.remote + counters.paging.disk; },
        .grew = [this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }}};
-  Patches::Pool patches{[this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }};
+  Rebuilds rebuilds{loop.workers(), loop.buffers()};
+  Patches::Pool patches{[this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }, &rebuilds};
   /// Charged pages of processes that cannot evict at present.
   FixedPages parked_pages{cache.resident};
   /// Charged for children that are about to be forked.

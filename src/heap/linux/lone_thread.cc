@@ -15,10 +15,26 @@ using State = LoneThread::State;
 
 /// The thread waits this long when its process is continued, or stopped again.
 constexpr Duration kLookInterval = 2ms;
+constexpr int kLooksBetweenSearches = 50;
 
 // A trap shows the signal that has stopped the process, or SIGTRAP if that runs.
 bool is_stop_of_process(const siginfo_t& trap) {
   return trap.si_code >> 8 == PTRACE_EVENT_STOP && trap.si_signo != SIGTRAP;
+}
+
+// They stop again when the tracer ends.
+void run_helpers(const ProcessHandle& process, std::vector<pid_t>& helpers, bool searches) {
+  for (const pid_t thread : searches ? threads_of(process.pid()) : std::vector<pid_t>()) {
+    if (helps_agent(thread) && ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) == 0 &&
+        process.look_inside([&](pid_t) { return tgkill(process.pid(), thread, 0) == 0; })) {
+      helpers.push_back(thread);
+    }
+  }
+  for (const pid_t thread : helpers) {
+    siginfo_t trap{};
+    if (ptrace(PTRACE_GETSIGINFO, thread, nullptr, &trap) == 0 && is_stop_of_process(trap))
+      ptrace(PTRACE_CONT, thread, nullptr, nullptr);
+  }
 }
 
 // The thread blocks all signals that can be blocked.
@@ -27,7 +43,9 @@ State run_alone(const ProcessHandle& process, const std::stop_token& stop) {
   if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) return State::refused;
   if (!process.look_inside([](pid_t /*thread*/) { return true; })) return State::refused;
   ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
-  for (; !stop.stop_requested(); std::this_thread::sleep_for(kLookInterval)) {
+  std::vector<pid_t> helpers;
+  for (int looks = 0; !stop.stop_requested(); std::this_thread::sleep_for(kLookInterval)) {
+    run_helpers(process, helpers, looks++ % kLooksBetweenSearches == 0);
     siginfo_t trap{};
     if (ptrace(PTRACE_GETSIGINFO, thread, nullptr, &trap) != 0) {
       if (!process.is_alive()) break;

@@ -8,6 +8,8 @@
 #include <fstream>
 #include <iterator>
 
+#include "agent/control.h"
+
 namespace pagelend::pager {
 
 std::vector<pid_t> memory_sharers(pid_t process, pid_t thread) {
@@ -27,6 +29,8 @@ bool has_foreign_tracer(pid_t thread) {
   const bool is_ours = access(fmt::format("/proc/self/task/{}", tracer).c_str(), F_OK) == 0;
   return tracer != 0 && !is_ours && !has_exited(tracer);
 }
+
+bool helps_agent(pid_t thread) { return status_line(thread, "Name:\t") == job::kHelpersName; }
 
 bool has_exited(pid_t thread) {
   const std::string state = status_line(thread, "State:\t");

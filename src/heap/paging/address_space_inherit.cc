@@ -49,10 +49,10 @@ void AddressSpace::inherit_chunk(const kept::Found<kept::Chunk>& earlier, uintpt
     }
   }
   const Chunk model{.origin = origin,
+                    .pages = pages,
                     .file = area->file,
                     .image = area->image,
-                    .file_page = static_cast<PageIndex>(area->within(range).offset / kPageBytes),
-                    .pages = pages};
+                    .file_page = static_cast<PageIndex>(area->within(range).offset / kPageBytes)};
   Chunk& chunk = table_.copy(model, range);
   for (PageRef page{&chunk}; page; page = page.next()) take_over(page, &Residency::inherit);
   if (earlier->entry_bytes < sizeof(Page)) table_.fold(chunk);

@@ -15,6 +15,13 @@ constexpr Duration kRestWhenFruitless = 1s;
 /// Each with its rest. One round takes milliseconds, and may fail for a reason that passes.
 constexpr size_t kMaxFruitlessRounds = 5;
 constexpr Duration kRestWhenSpared = 100ms;
+/// The agent gets a thread more or fewer if batches have taken these parts of such an interval.
+constexpr Duration kReviewInterval = 30ms;
+constexpr double kTooBusy = 0.85;
+constexpr double kTooIdle = 0.6;
+constexpr Duration kBetweenQuestions = 2s;
+constexpr size_t kMostQueuedInARow = 15;
+constexpr size_t kLongBacklog = 4 * job::Control::kMaxOrders;
 constexpr size_t kMaxSparedPages = (size_t{64} << 20U) / kPageBytes;
 
 }  // namespace
@@ -55,18 +62,22 @@ void AgentDriver::await_batch() {
 
 void AgentDriver::batch_done() {
   if (!orders_.busy()) return;
+  worked_ += timers_.now() - posted_;
   silence_.cancel();
   follow_tracer_.cancel();
   set_frozen(false);
   count_overlooked(0);
   if (std::exchange(is_silent_, false)) residency_.unpark();
-  orders_.finish();
+  orders_.finish_batch();
+  if (orders_.busy()) await_batch();
   changes_.apply();
   work();
 }
 
 void AgentDriver::work() {
-  if (orders_.busy() || held_) return;
+  if (held_) return;
+  if (orders_.busy()) return queue_batch();
+  queued_ = 0;
   if (evictor_.is_fruitless()) rest();
   if (thread_.has_other_work()) return;
   if (is_spared()) {
@@ -74,8 +85,38 @@ void AgentDriver::work() {
     return unpark_.start_in(kRestWhenSpared);
   }
   if (quota_.memory().frames_are_short()) return work_.start_in(kLookInterval);
+  orders_.share_among(threads_wanted());
   evictor_.post();
   if (orders_.busy()) await_batch();
+}
+
+// Whatever needs the agent idle gets its turn after a few.
+void AgentDriver::queue_batch() {
+  if (orders_.is_full() || queued_ == kMostQueuedInARow || is_silent_ || !thread_.may_queue() ||
+      quota_.memory().frames_are_short()) {
+    return;
+  }
+  orders_.share_among(threads_wanted());
+  evictor_.post();
+  if (orders_.is_full()) ++queued_;
+}
+
+// Each further thread costs wake-ups, and is interrupted by the others' moves.
+size_t AgentDriver::threads_wanted() {
+  if (const Duration passed = timers_.now() - reviewed_; passed >= kReviewInterval) {
+    const double busy = 1.0 * std::exchange(worked_, {}) / passed;
+    if (busy > kTooBusy) threads_ = std::min(threads_ + 1, job::kMostEvictingThreads);
+    if (busy < kTooIdle)
+      threads_ = passed > 2 * kReviewInterval ? 1 : std::max<size_t>(threads_ - 1, 1);
+    reviewed_ = timers_.now();
+  }
+  const size_t wanted = residency_.leaving() > kLongBacklog ? job::kMostEvictingThreads : threads_;
+  const size_t threads = std::min(wanted, quota_.tuning().agent_buffer / kRunPages);
+  if (threads > 1 && timers_.now() >= next_question_) {
+    may_hire_ = thread_.may_hire();
+    next_question_ = timers_.now() + kBetweenQuestions;
+  }
+  return may_hire_ ? threads : 1;
 }
 
 // Shells and the like stay able to start setuid programs.

@@ -5,8 +5,8 @@
 
 namespace pagelend::pager {
 
-/// Keeps the agent's thread in one process at work, a batch of orders at a time. A process whose
-/// agent does not answer, or achieves nothing, is parked.
+/// Keeps the agent's thread in one process at work. A process whose agent does not answer, or
+/// achieves nothing, is parked.
 class AgentDriver {
  public:
   /// The way to the agent's thread.
@@ -14,6 +14,10 @@ class AgentDriver {
    public:
     /// Asked before each batch of evictions. True if the thread is wanted for something else.
     virtual bool has_other_work() = 0;
+    /// Whether a batch of evictions may wait behind the present one.
+    virtual bool may_queue() { return true; }
+    /// Whether further threads would leave the program all that it may want to start.
+    virtual bool may_hire() { return false; }
     virtual bool is_stopped() const = 0;
     /// How often it has slept or stopped.
     virtual uint64_t waits() const = 0;
@@ -41,6 +45,8 @@ class AgentDriver {
 
  private:
   void work();
+  void queue_batch();
+  size_t threads_wanted();
   bool is_spared() const;
   void on_silence();
   void follow_tracer();
@@ -71,6 +77,14 @@ class AgentDriver {
   /// The silent thread's, when its process was last let grow.
   uint64_t waits_ = 0;
   Time posted_;
+  /// Batches that have waited behind others since the agent was last idle.
+  size_t queued_ = 0;
+  size_t threads_ = 1;
+  /// When that number was last reviewed, and what batches have taken since.
+  Time reviewed_{};
+  Duration worked_{};
+  bool may_hire_ = false;
+  Time next_question_{};
   Timer work_;
   Timer silence_;
   Timer follow_tracer_;

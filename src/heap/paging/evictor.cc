@@ -9,6 +9,7 @@ namespace {
 
 using Task = job::Order::Task;
 
+constexpr size_t kSecondBuffersPart = 512;
 constexpr size_t kMaxSearchedChunks = 1024;
 /// Fewer than this are no sign that the rest cannot leave.
 constexpr size_t kFewRefusals = 120;
@@ -54,10 +55,14 @@ bool Evictor::needs_push(PageRef page) {
 }
 
 void Evictor::post() {
-  if (to_replace_ > 0) trim(std::exchange(to_replace_, 0));
+  // Only an idle agent is asked whether it is fruitless, which ends a search among pinned pages.
+  if (to_replace_ > 0 && !is_busy()) trim(std::exchange(to_replace_, 0));
   std::vector<Orders::Entry> batch;
+  // A small node can spare only a few pages for its second buffer.
+  const Tuning& tuning = quota_.tuning();
+  const size_t most = orders_->next_part() == 0 ? SIZE_MAX : tuning.part(kSecondBuffersPart, 2);
   const size_t room =
-      std::min(quota_.tuning().agent_buffer * kPageBytes, job::Control::kBufferBytes);
+      std::min(std::min(tuning.agent_buffer, most) * kPageBytes, job::Control::kBatchBytes);
   size_t copied_bytes = 0;
   for (; !victims_.empty() && batch.size() < job::Control::kMaxOrders &&
          copied_bytes + kPageBytes <= room;
@@ -77,16 +82,27 @@ void Evictor::post() {
       task = needs_push(page) ? Task::copy_and_drop : Task::drop;
     if (task != Task::drop) copied_bytes += page.range().bytes();
     batch.push_back({.range = page.range(), .task = task, .of_file = of_file, .key = page.key()});
+    if (page->source == Page::Source::scratch) batch.back().slot = uint32_t{page->slot};
   }
   if (batch.empty()) return;
 
   std::ranges::sort(batch, {}, [](const Orders::Entry& order) { return order.range.start; });
-  uint64_t offset = 0;
+  uint64_t offset = orders_->next_part() * job::Control::kBatchBytes;
   for (Orders::Entry& order : batch) {
     if (order.task != Task::drop)
       order.offset = std::exchange(offset, offset + order.range.bytes());
   }
+  offer_key(std::ranges::count(batch, Task::take_dirty, &Orders::Entry::task) > 0);
   orders_->post(job::Kind::evict, std::move(batch), settling());
+}
+
+void Evictor::offer_key(bool is_wanted) {
+  using Way = job::Sketching::Way;
+  job::Sketching& sketching = orders_->sketching();
+  const Bytes key = is_wanted ? slots_.patches().key() : Bytes();
+  std::ranges::copy(key, sketching.key.begin());
+  sketching.way = Sketcher::goes_by_blocks() ? Way::by_blocks : Way::by_half_blocks;
+  if (key.empty()) sketching.way = Way::none;
 }
 
 Orders::Settle Evictor::settling() {
@@ -181,7 +197,24 @@ bool Evictor::is_fruitless() {
   return true;
 }
 
+// Each step needs what the one before it has brought into the processor's cache.
+void Evictor::expect_later_orders(const std::byte* buffer) {
+  constexpr size_t kStep = 2;
+  const auto followed = [this](size_t steps) {
+    const Orders::Entry* order = orders_->later(steps * kStep);
+    return order != nullptr && order->slot && order->task == Task::take_dirty ? order : nullptr;
+  };
+  if (const Orders::Entry* order = followed(3)) slots_.expect(*order->slot);
+  if (const Orders::Entry* order = followed(2)) slots_.patches().expect_watch(*order->slot);
+  if (const Orders::Entry* order = followed(1)) {
+    __builtin_prefetch(buffer + order->offset);
+    bring_into_cache(std::as_bytes(std::span(sketch_of(*order))));
+    slots_.patches().expect_words(*order->slot, buffer + order->offset);
+  }
+}
+
 void Evictor::settle(const Orders::Entry& order, Orders::State state, const std::byte* buffer) {
+  expect_later_orders(buffer);
   const PageRef page = space_.table().at_key(order.key);
   page->use.ordered = false;
   if (state == Orders::State::damaged) {
@@ -196,7 +229,7 @@ void Evictor::settle(const Orders::Entry& order, Orders::State state, const std:
   }
   const bool copied = order.task != Task::drop && state == Orders::State::evicted;
   if (dirty) {
-    store_dirty(page, buffer + order.offset, order.has_rest);
+    store_dirty(page, order, buffer + order.offset);
   } else {
     release_clean(page,
                   copied && order.range.bytes() == kPageBytes ? buffer + order.offset : nullptr);
@@ -220,17 +253,20 @@ void Evictor::release_clean(PageRef page, const std::byte* bytes) {
   status_.count([](PagingCounters& counters) { ++counters.evicted_clean; });
 }
 
-void Evictor::store_dirty(PageRef page, const std::byte* bytes, bool has_rest) {
+void Evictor::store_dirty(PageRef page, const Orders::Entry& order, const std::byte* bytes) {
+  const auto sketched = std::bit_cast<Sketcher::Result>(
+      order.is_sketched ? sketch_of(order) : job::Sketching::Result{});
   const Age age = space_.residency().leave(page);
   const Page before = *page;
   const bool followed = before.source == Page::Source::scratch;
-  if (!has_rest && all_zero(bytes, page.range().bytes())) {
+  if (!order.has_rest && all_zero(bytes, page.range().bytes())) {
     page->source = Page::Source::zeros;
     status_.count([](PagingCounters& counters) { ++counters.evicted_zero; });
   } else {
     const auto followed_slot = followed ? std::optional(before.slot) : std::nullopt;
     const auto patched = page.range().bytes() == kPageBytes
-                             ? slots_.patches().store(followed_slot, {bytes, kPageBytes}, age)
+                             ? slots_.patches().store(followed_slot, {bytes, kPageBytes}, age,
+                                                      order.is_sketched ? &sketched : nullptr)
                              : std::nullopt;
     page->slot = patched ? *patched : store_whole(page, bytes, age);
     page->source = Page::Source::scratch;

@@ -23,7 +23,7 @@ class Evictor {
   /// The agent may be at work on a batch.
   bool is_busy() const { return orders_ != nullptr && orders_->busy(); }
 
-  /// Posts the next batch, if there are victims. The orders are not busy.
+  /// Posts the next batch, if there are victims. The orders are not full.
   void post();
   /// Takes on the batch that an earlier daemon had posted. Throws std::runtime_error.
   void resume();
@@ -45,13 +45,18 @@ class Evictor {
  private:
   bool needs_push(PageRef page);
   void evict_from_image(PageRef page);
+  void offer_key(bool is_wanted);
   Orders::Settle settling();
   void settle(const Orders::Entry& order, Orders::State state, const std::byte* buffer);
+  void expect_later_orders(const std::byte* buffer);
+  const job::Sketching::Result& sketch_of(const Orders::Entry& order) {
+    return orders_->sketching().results.at(order.offset / kPageBytes);
+  }
   void refused(PageRef page);
   void count_refusal();
   void count_success();
   void release_clean(PageRef page, const std::byte* bytes);
-  void store_dirty(PageRef page, const std::byte* bytes, bool has_rest);
+  void store_dirty(PageRef page, const Orders::Entry& order, const std::byte* bytes);
   Scratch::Slot store_whole(PageRef page, const std::byte* bytes, Age age);
   Frame frame_of(PageRef page, const std::byte* bytes);
 

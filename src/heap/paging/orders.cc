@@ -7,31 +7,37 @@
 namespace pagelend::pager {
 
 void Orders::post(job::Kind kind, std::vector<Entry> orders, Settle settle, int file) {
-  PL_CHECK(!busy_ && orders.size() <= job::Control::kMaxOrders);
-  busy_ = true;
+  PL_CHECK(!is_full() && (!busy() || kind == kind_) && orders.size() <= job::Control::kMaxOrders);
+  const size_t first = next_part() * job::Control::kMaxOrders;
+  batches_.push_back({first, first + orders.size()});
   kind_ = kind;
-  orders_ = std::move(orders);
+  publish_end();
+  std::ranges::copy(orders, &orders_[first]);
   abandoned_.clear();
   settle_ = std::move(settle);
-  control_->orders_in_batch = static_cast<uint32_t>(orders_.size());
-  for (size_t i = 0; i < orders_.size(); ++i) {
+  for (size_t i = first; i < batches_.back().end; ++i) {
     job::Order& shared = control_->orders[i];
     shared.range = orders_[i].range;
     shared.offset = orders_[i].offset;
     shared.task = orders_[i].task;
     shared.of_file = orders_[i].of_file ? 1 : 0;
-    shared.events = shared.has_rest = 0;
+    shared.events = shared.has_rest = shared.is_sketched = 0;
     shared.state.store(State::posted, std::memory_order_release);
   }
-  control_->unsettled_evictions =
-      kind == job::Kind::evict ? static_cast<uint32_t>(orders_.size()) : 0;
-  agent_.start_batch(kind, orders_.size(), file);
+  agent_.start_batch(kind, first, orders.size(), file);
+}
+
+void Orders::publish_end() {
+  const size_t end = busy() ? std::ranges::max(batches_, {}, &Batch::end).end : 0;
+  orders_.resize(end);
+  control_->unsettled_evictions = kind_ == job::Kind::evict ? end : 0;
+  control_->end_of_batches = end;
 }
 
 std::vector<Orders::Entry> Orders::unsettled() {
-  for (job::Order& order : control_->batch()) order.leave_posted(State::cancelled);
+  for (job::Order& order : control_->batches()) order.leave_posted(State::cancelled);
   std::vector<Entry> entries(
-      std::min<size_t>(control_->unsettled_evictions, job::Control::kMaxOrders));
+      std::min<size_t>(control_->unsettled_evictions, control_->orders.size()));
   for (size_t i = 0; i < entries.size(); ++i) {
     const job::Order& order = control_->orders[i];
     if (order.state != State::cancelled)
@@ -41,7 +47,7 @@ std::vector<Orders::Entry> Orders::unsettled() {
 }
 
 void Orders::resume(std::vector<Entry> evictions, Settle settle) {
-  busy_ = true;
+  batches_ = {{0, evictions.size()}};
   kind_ = job::Kind::evict;
   orders_ = std::move(evictions);
   settle_ = std::move(settle);
@@ -57,10 +63,13 @@ bool Orders::begin_reading() {
   std::atomic<uint8_t>& turn = control_->turn;
   if ((turn.fetch_or(Control::kReading) & Control::kMoving) == 0) return true;
   agent_.await_move();
-  uint8_t before = turn;
-  if ((before & Control::kMoving) == 0) return true;
-  return !turn.compare_exchange_strong(before, Control::kMoving | Control::kAwaited) &&
-         (before & Control::kMoving) == 0;
+  // Each thread that leaves the turn can spoil one try.
+  size_t tries = job::kMostEvictingThreads;
+  for (uint8_t before = turn; (before & Control::kMoving) != 0 && tries-- > 0;) {
+    if (turn.compare_exchange_strong(before, (before & ~Control::kReading) | Control::kAwaited))
+      return false;
+  }
+  return (turn & Control::kMoving) == 0;
 }
 
 void Orders::end_reading() { control_->turn &= ~job::Control::kReading; }
@@ -80,12 +89,12 @@ void Orders::mark(Range range, uint8_t event) {
 
 // The orders may be an earlier daemon's.
 bool Orders::is_giving_back() const {
-  return busy_ && (control_->turn & job::Control::kMoving) != 0 &&
-         std::ranges::any_of(control_->orders, &job::Order::is_giving_back);
+  return busy() && (control_->turn & job::Control::kMoving) != 0 &&
+         std::ranges::any_of(control_->batches(), &job::Order::is_giving_back);
 }
 
 void Orders::accept_replacement() {
-  for (job::Order& order : control_->orders) {
+  for (job::Order& order : control_->batches()) {
     if (order.is_giving_back()) order.events |= job::Order::kReplaced;
   }
   control_->turn = 0;
@@ -93,7 +102,7 @@ void Orders::accept_replacement() {
 
 // They stay claimed until all such events have been heard.
 bool Orders::meets_give_back(Range range, bool is_move) const {
-  return busy_ && std::ranges::any_of(control_->orders, [&](const job::Order& order) {
+  return busy() && std::ranges::any_of(control_->batches(), [&](const job::Order& order) {
            return order.range.overlaps(range) && order.is_giving_back() &&
                   (is_move || order.range != range || (order.events & job::Order::kReplaced) == 0);
          });
@@ -125,22 +134,34 @@ std::optional<Range> Orders::growth() const {
 
 bool Orders::finish() {
   bool whole = true;
-  for (size_t i = 0; i < orders_.size(); ++i) {
+  while (busy()) whole &= finish_batch();
+  return whole;
+}
+
+bool Orders::finish_batch() {
+  const auto [first, end] = batches_.front();
+  bool whole = true;
+  for (size_t i = first; i < end; ++i) {
     if (orders_[i].range.empty()) continue;
     const State state = control_->orders[i].state.load(std::memory_order_acquire);
     whole &= state != State::claimed;
+    unsettled_ = std::span(orders_).first(end).subspan(i);
     settle(i, state);
   }
-  control_->unsettled_evictions = 0;
-  control_->orders_in_batch = 0;
-  orders_.clear();
-  busy_ = false;
-  agent_.batch_settled();
+  unsettled_ = {};
+  batches_.erase(batches_.begin());
+  // From now on their pages may change, so the next daemon must not settle them again.
+  const std::span settled = std::span(control_->orders).subspan(first, end - first);
+  for (job::Order& order : busy() ? settled : control_->batches())
+    order.state.store(State::cancelled, std::memory_order_release);
+  publish_end();
+  if (!busy()) agent_.batch_settled();
   return whole;
 }
 
 void Orders::settle(size_t index, State state) {
   orders_[index].has_rest = control_->orders[index].has_rest != 0;
+  orders_[index].is_sketched = control_->orders[index].is_sketched != 0;
   if ((control_->orders[index].events & job::Order::kAbandoned) != 0)
     abandoned_.push_back(orders_[index].range);
   settle_(std::exchange(orders_[index], {}), state);

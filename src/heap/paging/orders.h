@@ -11,8 +11,8 @@ namespace pagelend::pager {
 inline constexpr const char* kMetReplacement =
     "a raw system call unmapped memory just as the node was replacing it";
 
-/// The memory that the node shares with one agent, and the one batch of orders that it is working
-/// on.
+/// The memory that the node shares with one agent, and the batches of orders that it has been
+/// given.
 class Orders {
  public:
   using State = job::Order::State;
@@ -23,8 +23,10 @@ class Orders {
     bool of_file = false;
     /// For the caller.
     uint64_t key = 0;
+    std::optional<uint32_t> slot;
     /// As in job::Order, once it is settled.
     bool has_rest = false;
+    bool is_sketched = false;
   };
   /// Called once for each order. The state comes from the agent, and may be anything.
   using Settle = std::function<void(const Entry&, State)>;
@@ -33,8 +35,8 @@ class Orders {
   class Agent {
    public:
     virtual ~Agent() = default;
-    /// The first `orders` are posted. `file` is negative, or a descriptor that the caller keeps.
-    virtual void start_batch(job::Kind kind, size_t orders, int file) = 0;
+    /// These `orders` are posted. `file` is negative, or a descriptor that the caller keeps.
+    virtual void start_batch(job::Kind kind, size_t first, size_t orders, int file) = 0;
     /// Returns once the agent has ended its move, or soon if it does not.
     virtual void await_move() = 0;
     /// The buffer's content is no longer needed.
@@ -48,6 +50,8 @@ class Orders {
   job::Grant& grant() { return control_->grant; }
   job::Call& call() { return control_->call; }
   job::LayoutCall& layout_call() { return control_->layout_call; }
+  job::Sketching& sketching() { return control_->sketching; }
+  void share_among(size_t threads) { control_->evicting_threads = static_cast<uint8_t>(threads); }
   const std::byte* buffer() const { return control_->buffer.data(); }
 
   bool is_anchored() const { return control_->is_anchored != 0; }
@@ -57,7 +61,10 @@ class Orders {
   std::optional<Range> growth() const;
   bool distrusts_clean_pages() const { return control_->distrusts_clean_pages != 0; }
   void insist() { control_->insists = 1; }
-  bool busy() const { return busy_; }
+  bool busy() const { return !batches_.empty(); }
+  bool is_full() const { return batches_.size() == job::Control::kBatches; }
+  /// Which part of the orders, and of the buffer, the next batch gets.
+  size_t next_part() const { return busy() && batches_.front().first == 0 ? 1 : 0; }
   /// The userfaultfd is read only between these two. False if the agent is slow over a move: it
   /// then says Kind::read_events when it has finished, and there is no reading to end.
   bool begin_reading();
@@ -72,8 +79,8 @@ class Orders {
   bool is_giving_back() const;
   /// Ends that turn. The unmap of the order's range is then the agent's.
   void accept_replacement();
-  /// At most Control::kMaxOrders, and only when not busy. They are sorted by address. `file` goes
-  /// with Kind::give_back.
+  /// At most Control::kMaxOrders, sorted by address. Only evictions may wait behind others. `file`
+  /// goes with Kind::give_back.
   void post(job::Kind kind, std::vector<Entry> orders, Settle settle, int file = -1);
   /// For a daemon that takes the process over: cancels what the agent has not begun, and gives the
   /// evictions that are still to be settled, with an empty range for the others.
@@ -84,18 +91,31 @@ class Orders {
   bool recall(Range range);
   /// Whether the last batch has left a page of the range with job::Order::kAbandoned.
   bool has_abandoned(Range range) const;
+  /// While a batch is being settled: the order so many after the present one, or null.
+  const Entry* later(size_t orders) const {
+    return orders < unsettled_.size() ? &unsettled_[orders] : nullptr;
+  }
   /// The agent has finished, or died. Settles the rest; false if it was in the middle of one.
   bool finish();
+  /// The same for the oldest batch alone.
+  bool finish_batch();
 
  private:
+  struct Batch {
+    size_t first;
+    size_t end;
+  };
+
+  void publish_end();
   void settle(size_t index, State state);
 
   Agent& agent_;
   job::Control* control_;
-  bool busy_ = false;
+  std::vector<Batch> batches_;
   job::Kind kind_{};
   /// An order's range is emptied once it is settled.
   std::vector<Entry> orders_;
+  std::span<const Entry> unsettled_;
   Settle settle_;
   std::vector<Range> abandoned_;
 };

@@ -26,6 +26,12 @@ Chunk part_of(const Chunk& model, Range range, size_t& skipped) {
           .is_forked = model.is_forked};
 }
 
+void expect(const Chunk* chunk) {
+  if (chunk == nullptr) return;
+  __builtin_prefetch(&chunk->id);
+  __builtin_prefetch(&chunk->image);
+}
+
 }  // namespace
 
 std::vector<Page> pages_of(Bytes entries, size_t entry_bytes) {
@@ -70,6 +76,23 @@ PageRef PageTable::at_key(uint64_t key) {
   }
   const size_t index = key % Chunk::kMaxPages;
   return index < last_by_id_->pages.size() ? PageRef{last_by_id_, index} : PageRef{};
+}
+
+void PageTable::expect_keys(std::span<const uint64_t> keys) {
+  for (const uint64_t key : keys) {
+    if (const auto found = by_id_.find(key / Chunk::kMaxPages); found != by_id_.end())
+      expect(found->second);
+  }
+  for (const uint64_t key : keys) {
+    if (const PageRef page = at_key(key)) __builtin_prefetch(&*page);
+  }
+}
+
+void PageTable::expect_addresses(std::span<const uint64_t> addresses) {
+  for (const uint64_t address : addresses) expect(shortcut_at(address));
+  for (const uint64_t address : addresses) {
+    if (const PageRef page = find_unfolded(address)) __builtin_prefetch(&*page);
+  }
 }
 
 std::vector<Chunk*> PageTable::overlapping(Range range) {

@@ -64,6 +64,8 @@ struct Chunk {
   Range range;
   /// Where page 0 starts: at `range.start`, or half a page before.
   uintptr_t origin = 0;
+  /// In a table, they are the record's tail.
+  std::span<Page> pages;
   std::shared_ptr<MappedFile> file;
   std::shared_ptr<Image> image;
   /// Page 0's index in the file, and in the image.
@@ -72,8 +74,6 @@ struct Chunk {
   uint8_t forked_pages = 0;
   /// A fork has shared it, and the process has written none of its clean pages since.
   bool is_forked = false;
-  /// In a table, they are the record's tail.
-  std::span<Page> pages;
   kept::Record<kept::Chunk> record;
 };
 
@@ -118,6 +118,9 @@ class PageTable {
   PageRef at_key(uint64_t key);
   /// Also empty if its chunk is folded.
   PageRef find_unfolded(uintptr_t address);
+  /// These two bring such pages into the processor's cache, with the misses side by side.
+  void expect_keys(std::span<const uint64_t> keys);
+  void expect_addresses(std::span<const uint64_t> addresses);
 
   /// The chunks that overlap the range, in order.
   std::vector<Chunk*> overlapping(Range range);

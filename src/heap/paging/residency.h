@@ -83,6 +83,7 @@ class Residency : private Residence {
 
  private:
   PageUse* use_of(uint64_t key) override;
+  void expect(std::span<const uint64_t> keys) override { table_.expect_keys(keys); }
   void evict(std::span<const uint64_t> keys) override;
   /// Each run of victims costs an interrupt on every core that the process is using.
   size_t longest_run() const override { return kRunPages; }

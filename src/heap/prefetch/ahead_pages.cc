@@ -20,8 +20,34 @@ void AheadPages::foresee(std::span<const uint64_t> hints) {
 }
 
 void AheadPages::prefetch(uint64_t address, Urgency urgency, bool writable, Arrived arrived) {
-  loader_.guess({address}, at_most(urgency), writable,
-                std::make_shared<Receipt>(std::move(arrived)));
+  constexpr size_t kMostTogether = 16;
+  if (guesses_.urgency != urgency || guesses_.writable != writable ||
+      guesses_.addresses.size() == kMostTogether) {
+    send_guesses();
+  }
+  const PageRef page = space_.table().find_unfolded(address);
+  if (page && !page->resident() && urgency == Urgency::ahead) foresight_.expect_fetch(page);
+  guesses_.urgency = urgency;
+  guesses_.writable = writable;
+  guesses_.addresses.reserve(kMostTogether);
+  guesses_.arrived.reserve(kMostTogether);
+  guesses_.addresses.push_back(address);
+  guesses_.arrived.push_back(std::move(arrived));
+  send_.soon();
+}
+
+void AheadPages::send_guesses() {
+  Guesses guesses = std::exchange(guesses_, {});
+  if (guesses.addresses.empty()) return;
+  auto over = [this, addresses = guesses.addresses,
+               arrived = std::move(guesses.arrived)](bool any) {
+    for (size_t i = 0; i < addresses.size(); ++i) {
+      const PageRef page = any ? space_.table().find_unfolded(addresses[i]) : PageRef();
+      arrived[i](page && page->resident());
+    }
+  };
+  loader_.guess(std::move(guesses.addresses), at_most(guesses.urgency), guesses.writable,
+                std::make_shared<Receipt>(lifetime_.guard(std::move(over))));
 }
 
 bool AheadPages::expect_use(uint64_t address, bool write) {

@@ -15,22 +15,38 @@ class AheadPages : public ahead::JobPages {
         memory_(memory),
         loader_(loader),
         placement_(placement),
-        foresight_(timers, quota, space, memory, loader, std::ref(settled)) {}
+        foresight_(timers, quota, space, memory, loader, std::ref(settled)),
+        send_(timers, [this] { send_guesses(); }) {}
 
   std::optional<uint64_t> evicted(uint64_t address) override;
+  void bring_into_cache(std::span<const uint64_t> addresses) override {
+    space_.table().expect_addresses(addresses);
+  }
   void prefetch(uint64_t address, Urgency urgency, bool writable, Arrived arrived) override;
   bool expect_use(uint64_t address, bool write) override;
   void wake(uint64_t address) override;
   void foresee(std::span<const uint64_t> hints) override;
 
  private:
+  /// They are charged, proven and answered together.
+  struct Guesses {
+    Urgency urgency{};
+    bool writable = false;
+    std::vector<uintptr_t> addresses;
+    std::vector<Arrived> arrived;
+  };
+
   Urgency at_most(Urgency urgency);
+  void send_guesses();
 
   AddressSpace& space_;
   ProcessMemory& memory_;
   Loader& loader_;
   Placement& placement_;
   Foresight foresight_;
+  Guesses guesses_;
+  Timer send_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

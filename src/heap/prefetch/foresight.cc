@@ -41,9 +41,7 @@ Foresight::Foresight(Timers& timers, const Quota& quota, AddressSpace& space, Pr
 
 void Foresight::foresee(std::span<const Hint> hints, Urgency urgency) {
   urgency_ = urgency;
-  for (const Hint hint : hints) {
-    if (const PageRef page = space_.table().find_unfolded(hint)) __builtin_prefetch(&*page);
-  }
+  space_.table().expect_addresses(hints);
   for (const Hint hint : hints) {
     if (!examine(hint)) continue;
     queue_.size() < tuning_.queued_prefetch ? queue_.push_back(hint) : settled_(hint, false);
@@ -58,6 +56,11 @@ void Foresight::expect_use(PageRef page, bool write) {
     space_.make_dirty(page);
     memory_.unprotect(page.range());
   }
+}
+
+void Foresight::expect_fetch(PageRef page) {
+  space_.residency().foresee(page);
+  if (page->source == Page::Source::scratch) space_.slots().expect(page->slot);
 }
 
 // Wrong hints must not unfold the tables of what a forked child never uses.
@@ -109,7 +112,7 @@ void Foresight::advance() {
       queue_.pop_front();
       const PageRef page = examine(hint);
       if (!page) continue;
-      space_.residency().foresee(page);
+      expect_fetch(page);
       awaited_.emplace(page.key(), hint);
       addresses.at(hint & kWritten).push_back(hint);
       keys.at(hint & kWritten).push_back(page.key());

@@ -24,6 +24,8 @@ class Foresight {
   void foresee(std::span<const Hint> hints, Urgency urgency);
   /// Keeps a resident page that the agent has no order for, and makes it writable if need be.
   void expect_use(PageRef page, bool write);
+  /// The page is absent.
+  void expect_fetch(PageRef page);
 
  private:
   /// Gives the page if it is to be fetched. Otherwise the hint has been settled, or set aside.

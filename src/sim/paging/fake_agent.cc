@@ -14,8 +14,8 @@ void FakeAgent::accepted() {
   received_.notify();
 }
 
-void FakeAgent::evict(size_t orders) {
-  batch_ = orders;
+void FakeAgent::evict(size_t first, size_t orders) {
+  batches_.push_back(std::span(control_->orders).subspan(first, orders));
   received_.notify();
 }
 
@@ -41,7 +41,7 @@ Task FakeAgent::change_layout(Range from, Range to, pid_t thread, Task change) {
   co_await layout_.lock();
   co_await change;
   co_await process_.threads.yield();
-  for (Order& order : control_->batch()) {
+  for (Order& order : control_->batches()) {
     if (order.range.overlaps(from) || order.range.overlaps(to))
       order.leave_posted(State::cancelled);
   }
@@ -67,8 +67,9 @@ Task FakeAgent::after_fork(pid_t thread) {
 
 Task FakeAgent::serve() {
   for (;;) {
-    while (!batch_) co_await received_.wait();
-    const std::span orders = std::span(control_->orders).first(*std::exchange(batch_, {}));
+    while (batches_.empty()) co_await received_.wait();
+    const std::span orders = batches_.front();
+    batches_.pop_front();
     co_await layout_.lock();
     co_await carry_out(orders);
     layout_.unlock();

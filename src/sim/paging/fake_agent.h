@@ -18,7 +18,7 @@ class FakeAgent {
   bool is_accepted() const { return is_accepted_; }
   /// These two are the daemon's messages.
   void accepted();
-  void evict(size_t orders);
+  void evict(size_t first, size_t orders);
 
   /// A child first waits until the daemon serves its doorbell.
   Task attach(bool is_forked);
@@ -60,7 +60,7 @@ class FakeAgent {
   Mutex layout_{process_.threads};
   Signal received_{process_.threads};
   bool is_accepted_ = false;
-  std::optional<size_t> batch_;
+  std::deque<std::span<job::Order>> batches_;
   size_t forks_ = 0;
   bool damaged_ = false;
 };

@@ -78,8 +78,8 @@ void PagedProcess::hear(FakeAgent::Says message) {
       0, {nullptr, lifetime_.guard([this](void* /*none*/) { agent_.accepted(); })});
 }
 
-void PagedProcess::start_batch(job::Kind /*kind*/, size_t orders, int /*file*/) {
-  agent_.evict(orders);
+void PagedProcess::start_batch(job::Kind /*kind*/, size_t first, size_t orders, int /*file*/) {
+  agent_.evict(first, orders);
 }
 
 bool PagedProcess::admit_event(const KernelMessage& event) {

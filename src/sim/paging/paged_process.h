@@ -61,7 +61,7 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   void unknown_memory(uintptr_t address) override;
   void wrote_to_file(uintptr_t /*address*/) override { PL_CHECK(false); }
 
-  void start_batch(job::Kind kind, size_t orders, int file) override;
+  void start_batch(job::Kind kind, size_t first, size_t orders, int file) override;
   void await_move() override { process_.threads.overlap(); }
   void batch_settled() override {}
   bool has_other_work() override { return false; }

@@ -7,6 +7,9 @@ namespace pagelend {
 namespace {
 
 constexpr PageIndex kUnused = UINT32_MAX;
+constexpr uint32_t kCellsForEachGap = 64;
+/// More than one batch of evictions makes or fills.
+constexpr uint32_t kMostGaps = 1024;
 
 void label(MutableBytes cell, PageIndex index) {
   kept::in_order();
@@ -31,6 +34,7 @@ void Shelves::for_each(const kept::Estate::Node& owner,
 void Shelves::add_frame(size_t number) {
   Shelf& shelf = shelves_[number];
   const Frame& frame = shelf.frames.emplace_back(memory_.take_frame());
+  shelf.starts.push_back(frame.bytes().data());
   ++frames_;
   if (owner_ == kept::kNobody) return;
   for (uint32_t i = 0; i < kCellsInFrame[number]; ++i)
@@ -50,11 +54,15 @@ void Shelves::put(PageIndex index, Bytes bytes) {
   uint32_t number = 0;
   while (kPageBytes / kCellsInFrame.at(number) < sizeof index + bytes.size()) ++number;
   Shelf& shelf = shelves_[number];
-  if (shelf.cells % kCellsInFrame[number] == 0) add_frame(number);
-  const MutableBytes cell = cell_at(number, shelf.cells);
+  if (shelf.gaps.empty()) {
+    if (shelf.cells % kCellsInFrame[number] == 0) add_frame(number);
+    shelf.gaps.push_back(shelf.cells++);
+  }
+  const MutableBytes cell = cell_at(number, shelf.gaps.back());
   std::memcpy(&cell[sizeof index], bytes.data(), bytes.size());
   label(cell, index);
-  places_[index] = {number + 1, shelf.cells++};
+  places_[index] = {number + 1, shelf.gaps.back()};
+  shelf.gaps.pop_back();
 }
 
 void Shelves::erase(PageIndex index) {
@@ -63,19 +71,29 @@ void Shelves::erase(PageIndex index) {
   const Place place = std::exchange(*found, {});
   const size_t number = place.shelf - 1U;
   Shelf& shelf = shelves_[number];
-  const MutableBytes gap = cell_at(number, place.cell);
-  label(gap, kUnused);
-  if (place.cell != --shelf.cells) {
+  label(cell_at(number, place.cell), kUnused);
+  shelf.gaps.push_back(uint32_t{place.cell});
+  while (shelf.gaps.size() > std::min(shelf.cells / kCellsForEachGap, kMostGaps)) close_gap(number);
+}
+
+void Shelves::close_gap(size_t number) {
+  Shelf& shelf = shelves_[number];
+  const PageIndex moved = index_in(number, --shelf.cells);
+  if (moved == kUnused) {
+    std::erase(shelf.gaps, shelf.cells);
+  } else {
+    const MutableBytes gap = cell_at(number, shelf.gaps.back());
     const MutableBytes last = cell_at(number, shelf.cells);
-    const PageIndex moved = index_in(number, shelf.cells);
-    places_[moved] = place;
-    std::memcpy(&gap[sizeof index], &last[sizeof index], last.size() - sizeof index);
+    places_[moved].cell = shelf.gaps.back();
+    shelf.gaps.pop_back();
+    std::memcpy(&gap[sizeof moved], &last[sizeof moved], last.size() - sizeof moved);
     label(gap, moved);
     label(last, kUnused);
   }
   if (shelf.cells % kCellsInFrame[number] != 0) return;
   if (!shelf.records.empty()) shelf.records.pop_back();
   shelf.frames.pop_back();
+  shelf.starts.pop_back();
   --frames_;
 }
 
@@ -84,6 +102,7 @@ void Shelves::erase_any(Random& random) {
   for (size_t frame = random() % frames_; frame >= shelves_[number].frames.size(); ++number) {
     frame -= shelves_[number].frames.size();
   }
+  if (!shelves_[number].gaps.empty()) return close_gap(number);
   erase(index_in(number, static_cast<uint32_t>(random() % shelves_[number].cells)));
 }
 
@@ -94,9 +113,9 @@ void Shelves::abandon(std::deque<std::deque<Frame>>& frames) {
 }
 
 MutableBytes Shelves::cell_at(size_t shelf, uint32_t cell) const {
-  const size_t bytes = kPageBytes / kCellsInFrame[shelf];
-  const Frame& frame = shelves_[shelf].frames[cell / kCellsInFrame[shelf]];
-  return frame.bytes().subspan(cell % kCellsInFrame[shelf] * bytes, bytes);
+  const uint32_t cells = kCellsInFrame[shelf];
+  const size_t bytes = uint32_t{kPageBytes} / cells;
+  return {shelves_[shelf].starts[cell / cells] + cell % cells * bytes, bytes};
 }
 
 PageIndex Shelves::index_in(size_t shelf, uint32_t cell) const {

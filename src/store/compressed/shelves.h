@@ -8,8 +8,8 @@
 
 namespace pagelend {
 
-/// Short byte strings in frames, by page index. Each shelf has cells of one size, and no gaps: its
-/// last string fills the place of one that goes.
+/// Short byte strings in frames, by page index. Each shelf has cells of one size. A long one keeps
+/// a few gaps for the next strings. Beyond those, its last string fills the place of one that goes.
 class Shelves {
  public:
   /// Two to a frame, each after its index. A longer string takes a whole frame, and saves nothing.
@@ -31,10 +31,12 @@ class Shelves {
 
   /// Empty if there is none. It may be longer than what was put, and lasts until the next change.
   Bytes find(PageIndex index) const;
+  /// Brings what `find` reads into the processor's cache.
+  void expect(PageIndex index) const { __builtin_prefetch(places_.find(index)); }
   /// There is none for this index yet.
   void put(PageIndex index, Bytes bytes);
   void erase(PageIndex index);
-  /// Erases a string from a random frame. It is not empty.
+  /// Takes a gap, or else a string, from a random shelf. It is not empty.
   void erase_any(Random& random);
   /// Gives up all frames at once. Only destruction may follow.
   void abandon(std::deque<std::deque<Frame>>& frames);
@@ -51,10 +53,15 @@ class Shelves {
   struct Shelf {
     std::deque<Frame> frames;
     std::vector<kept::Record<kept::Shelf>> records;
+    /// The frames' bytes, which this finds with the fewest misses in the processor's cache.
+    std::vector<std::byte*> starts;
+    std::vector<uint32_t> gaps;
+    /// Gaps included.
     uint32_t cells = 0;
   };
 
   void add_frame(size_t number);
+  void close_gap(size_t number);
   MutableBytes cell_at(size_t shelf, uint32_t cell) const;
   PageIndex index_in(size_t shelf, uint32_t cell) const;
 

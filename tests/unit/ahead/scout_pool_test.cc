@@ -54,7 +54,7 @@ TEST_F(ScoutPoolTest, ScoutsOfALargeNodeMayAskForMore) {
   }
   EXPECT_EQ(pool_.allowance().window, 8);
   EXPECT_EQ(pool_.allowance().depth, 32);
-  EXPECT_EQ(large_pool.allowance().window, 24);
+  EXPECT_EQ(large_pool.allowance().window, 48);
   EXPECT_EQ(large_pool.allowance().depth, 256);
 }
 

@@ -27,7 +27,8 @@ struct SettledOrderTest : testing::Test, LiveJob, Orders::Agent {
     evictor.use(nullptr);
   }
 
-  void start_batch(job::Kind /*kind*/, size_t /*orders*/, int /*file*/) override {}
+  void start_batch(job::Kind /*kind*/, size_t /*first*/, size_t /*orders*/, int /*file*/) override {
+  }
   void await_move() override {}
   void batch_settled() override {}
 

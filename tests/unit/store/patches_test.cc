@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "os/event_loop.h"
 #include "unit/store/rig.h"
 
 namespace pagelend {
@@ -35,8 +36,9 @@ TEST(Sketch, NamesEveryChangedBlockAndFewOthers) {
     const Blocks named = sketcher(page).sketch.changes_since(sketcher(old).sketch);
     ASSERT_EQ(named & changed, changed);
     ASSERT_EQ(sketcher(page).mac == sketcher(old).mac, changed.none());
-    ASSERT_EQ(sketcher(page).mac, sketcher.by_half_blocks(page).mac);
-    ASSERT_TRUE(sketcher(page).sketch.changes_since(sketcher.by_half_blocks(page).sketch).none());
+    const auto by_halves = Sketcher::under(sketcher.key().data(), page.data(), false);
+    ASSERT_EQ(sketcher(page).mac, by_halves.mac);
+    ASSERT_TRUE(sketcher(page).sketch.changes_since(by_halves.sketch).none());
     if (changed.count() > 4) continue;
     changed_blocks += changed.count();
     named_blocks += named.count();
@@ -120,7 +122,9 @@ struct PatchesTest : testing::Test, Rig {
 
   std::mt19937_64 random{2};
   ptrdiff_t fixed = 0;
-  Patches::Pool pool{[this](ptrdiff_t pages) { fixed += pages; }};
+  EventLoop loop;
+  Rebuilds rebuilds{loop.workers(), loop.buffers()};
+  Patches::Pool pool{[this](ptrdiff_t pages) { fixed += pages; }, &rebuilds};
   Scratch scratch{timers, memory, disk, owner, [](const std::string& reason) { FAIL() << reason; }};
   Patches patches{memory, scratch, pool};
 };
@@ -228,6 +232,61 @@ TEST_F(PatchesTest, AnAmendmentToALineThatThePageNeverHadIsFoundOut) {
                 [&](const Fetched& fetched) { outcome = fetched.outcome; });
   ASSERT_TRUE(run_until([&] { return outcome.has_value(); }));
   EXPECT_EQ(outcome, Outcome::damaged);
+}
+
+/// Its workers do nothing until `collect`.
+struct RebuildsTest : PatchesTest {
+  RebuildsTest() {
+    loop.workers().fix_size(1, true);
+    owner.lender = FakeOwner::Lender::answering;
+  }
+
+  void guess(Patches& from, Slot slot) {
+    outcome.reset();
+    from.fetch(slot, Urgency::guess, [this](const Fetched& fetched) {
+      outcome = fetched.outcome;
+      std::ranges::copy(fetched.bytes, content.begin());
+    });
+    EXPECT_FALSE(outcome);
+  }
+  void collect() { while (loop.workers().tend(Time::clock::now())); }
+
+  std::optional<Outcome> outcome;
+  Content content{};
+};
+
+TEST_F(RebuildsTest, APageThatAWorkerHasRebuiltLeavesAsAPatchAgain) {
+  Page page = evicted_pages(1).front();
+  for (int round = 0; round < 5; ++round) {
+    guess(patches, *page.slot);
+    collect();
+    ASSERT_EQ(outcome, Outcome::remote);
+    ASSERT_EQ(content, page.content);
+    page.resident = true;
+    write(page, 3);
+    evict(page);
+  }
+  EXPECT_EQ(scratch.counters().stored_pages, 1);
+}
+
+TEST_F(RebuildsTest, ASlotThatIsReleasedMeanwhileLeavesNothingBehind) {
+  for (const size_t changes : {0, 3}) {
+    Page page = evicted_pages(1).front();
+    write(page, changes);
+    evict(page);
+    guess(patches, *page.slot);
+    patches.release(*page.slot);
+    collect();
+    EXPECT_EQ(outcome, Outcome::superseded);
+    EXPECT_EQ(pool.pages() + scratch.counters().live_pages, 0);
+  }
+}
+
+TEST_F(RebuildsTest, AJobThatEndsMeanwhileHearsNothing) {
+  const Page page = evicted_pages(1).front();
+  guess(*std::make_unique<Patches>(memory, scratch, pool), *page.slot);
+  collect();
+  EXPECT_FALSE(outcome);
 }
 
 TEST_F(PatchesTest, EveryCopyOfAForkedPageKeepsItsOwnContent) {

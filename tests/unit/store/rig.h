@@ -32,8 +32,9 @@ class FakeOwner : public SetOpener {
       if (urgency == Urgency::guess) {
         const auto copy = lent_.find(index);
         if (owner_.lender == Lender::silent) return;
-        done(copy == lent_.end() ? Fetched{Outcome::skipped}
-                                 : Fetched{Outcome::remote, copy->second});
+        if (copy == lent_.end()) return done({Outcome::skipped});
+        std::vector<std::byte> page = copy->second;
+        done({.outcome = Outcome::remote, .bytes = page, .own_bytes = page});
         return;
       }
       const uint64_t id = ++last_id_;

@@ -1,0 +1,39 @@
+#pragma once
+
+// A task that pagelend adds to a job counts against its limits, and the program's own next thread
+// may then be refused.
+
+#include <sys/resource.h>
+
+#include <filesystem>
+#include <fstream>
+
+namespace pagelend {
+
+inline constexpr long kPlentyOfTasks = 1024;
+
+inline bool is_short_of_tasks(std::filesystem::path cgroup) {
+  for (; cgroup.has_relative_path(); cgroup = cgroup.parent_path()) {
+    long most = 0;
+    long present = 0;
+    if (std::ifstream(cgroup / "pids.max") >> most &&
+        std::ifstream(cgroup / "pids.current") >> present && most - present < kPlentyOfTasks)
+      return true;
+  }
+  return false;
+}
+
+// A line of the file is "number:controllers:path", and names no controller under cgroup v2.
+inline bool has_plenty_of_tasks(pid_t process) {
+  std::ifstream lines("/proc/" + std::to_string(process) + "/cgroup");
+  for (std::string number, controllers, path; std::getline(lines, number, ':') &&
+                                              std::getline(lines, controllers, ':') &&
+                                              std::getline(lines, path);) {
+    if (!controllers.empty() && controllers != "pids") continue;
+    if (is_short_of_tasks(("/sys/fs/cgroup/" + controllers).append(path))) return false;
+  }
+  rlimit limit{};
+  return prlimit(process, RLIMIT_NPROC, nullptr, &limit) == 0 && limit.rlim_cur > kPlentyOfTasks;
+}
+
+}  // namespace pagelend
