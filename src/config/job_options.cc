@@ -35,8 +35,8 @@ std::string_view choices_of(Option option) {
 std::string text_of(const OptionRules& rules) {
   nlohmann::json all = nlohmann::json::array();
   for (const OptionRule& rule : rules) {
-    all.push_back(
-        {rule.source, rule.settings.values, rule.names, rule.texts, rule.without, rule.libraries});
+    all.push_back({rule.source, rule.settings.values, rule.names, rule.texts, rule.without,
+                   rule.libraries, rule.ends_on});
   }
   return all.dump();
 }
@@ -51,6 +51,7 @@ OptionRules rules_of(std::string_view text) try {
     each.at(3).get_to(rule.texts);
     each.at(4).get_to(rule.without);
     each.at(5).get_to(rule.libraries);
+    each.at(6).get_to(rule.ends_on);
     if (rule.source > OptionSource::built_in ||
         std::ranges::max(rule.settings.values) > Setting::always)
       return {};

@@ -70,6 +70,9 @@ struct OptionRule {
   std::vector<std::string> without;
   /// Lines may change the files that fit these, besides the executable.
   std::vector<std::string> libraries;
+  /// Lines may be used beside handlers of these signals, which only tidy up and end the process.
+  /// Signal 1 is the lowest bit.
+  uint64_t ends_on = 0;
   ByOption<Setting> settings;
 };
 

@@ -1,6 +1,8 @@
 #include "config/programs_file.h"
 
 #include <algorithm>
+#include <csignal>
+#include <map>
 
 #include "config/toml_file.h"
 
@@ -30,11 +32,26 @@ std::vector<std::string> names_of(const toml::node& value, std::string_view exam
   return names;
 }
 
+// A handler of a fault is not among them: it may look where the thread stands.
+uint64_t signals_of(const toml::node& value) {
+  const std::map<std::string, unsigned> numbers{
+      {"SIGHUP", SIGHUP},   {"SIGINT", SIGINT},   {"SIGQUIT", SIGQUIT}, {"SIGTERM", SIGTERM},
+      {"SIGPIPE", SIGPIPE}, {"SIGUSR1", SIGUSR1}, {"SIGUSR2", SIGUSR2}, {"SIGXCPU", SIGXCPU}};
+  uint64_t signals = 0;
+  for (const std::string& name : texts_of(value, "SIGTERM")) {
+    if (!numbers.contains(name))
+      reject("write SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGPIPE, SIGUSR1, SIGUSR2 or SIGXCPU");
+    signals |= uint64_t{1} << (numbers.at(name) - 1);
+  }
+  return signals;
+}
+
 void set(OptionRule& rule, std::string_view key, const toml::node& value) {
   if (key == "name") return void(rule.names = names_of(value, "bwa"));
   if (key == "texts") return void(rule.texts = texts_of(value, "Usage: bwa mem"));
   if (key == "without") return void(rule.without = texts_of(value, "dlopen"));
   if (key == "libraries") return void(rule.libraries = names_of(value, "libbwa.so*"));
+  if (key == "ends_on") return void(rule.ends_on = signals_of(value));
   for (const Option option : kOptions) {
     if (key != name_of(option)) continue;
     const auto setting = setting_of(option, value.value_exact<std::string>().value_or(""));
@@ -42,8 +59,8 @@ void set(OptionRule& rule, std::string_view key, const toml::node& value) {
     return void(rule.settings[option] = *setting);
   }
   reject(
-      "a program has only: name texts without libraries lines scouts images imports. Any other "
-      "setting stands above the first [[program]]");
+      "a program has only: name texts without libraries ends_on lines scouts images imports. "
+      "Any other setting stands above the first [[program]]");
 }
 
 const char* fault_of(const OptionRule& rule) {
@@ -52,6 +69,8 @@ const char* fault_of(const OptionRule& rule) {
     return "it sets no option: add one, like lines = \"auto\"";
   if (!rule.libraries.empty() && rule.settings[Option::lines] < Setting::on)
     return R"(libraries count only beside lines = "auto" or "always")";
+  if (rule.ends_on != 0 && rule.settings[Option::lines] < Setting::on)
+    return R"(ends_on counts only beside lines = "auto" or "always")";
   return nullptr;
 }
 

@@ -506,6 +506,23 @@ SCENARIO(handles_a_signal_only_at_first) {
   Probers().patched();
 }
 
+// Its threads are nearly always in stubs. Those that the signal finds elsewhere go on.
+SCENARIO(tidies_up_and_ends_on_a_signal) {
+  signal(SIGTERM, [](int /*signal*/) {
+    // A thread's descriptor lies at the top of its own stack.
+    const auto depth = pthread_self() - reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
+    if (is_job() && depth < (size_t{1} << 20U)) return;
+    dprintf(STDOUT_FILENO, "tidied up %s\n", "everything");  // NOLINT(*-signal-handler)
+    _exit(0);
+  });
+  const Probers probers;
+  probers.patched();
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  wait_until([] { return kill(getpid(), SIGTERM) != 0; });
+}
+
 // The call waits until each thread has run. If it waited for one after another, all would run for
 // at least a millisecond each time. Their processor time shows that, however busy the machine is.
 SCENARIO(sets_a_handler_beside_many_busy_threads) {

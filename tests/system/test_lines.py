@@ -86,6 +86,17 @@ def test_a_patched_program_that(lending, job, scenario):
 
 
 @pytest.mark.parametrize(
+    "scenario", ["tidies_up_and_ends_on_a_signal", "handles_a_signal_only_at_first"]
+)
+def test_an_entry_allows_just_the_handlers_that_it_names(lending, job, work, monkeypatch, scenario):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(work))
+    (work / "pagelend").mkdir()
+    entry = f'[[program]]\nname = "{job.name}"\nlines = "auto"\nends_on = "SIGTERM"\n'
+    (work / "pagelend/programs.toml").write_text(entry)
+    assert as_plain_run(lending, job, scenario)["lines"]["patched_loads"] > 0
+
+
+@pytest.mark.parametrize(
     "scenario",
     [
         "has_a_library_that_may_protect",

@@ -23,6 +23,8 @@ constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 constinit std::atomic<bool> has_ended = false;
 /// A bit for each signal that has a handler.
 constinit std::atomic<uint64_t> handled_signals = 0;
+/// Those whose handlers are known to end the process.
+constinit uint64_t ends_on = 0;
 /// From the mapping of the seats until the patches are out. A forked child inherits it.
 constinit std::atomic<bool> has_window = false;
 /// How often patches have come out, and after how many of those all threads were seen outside the
@@ -112,7 +114,7 @@ void remove_lines() {
 
 // A thread that forbids lines looks at `is_serving` next, so one of the two sees the other.
 bool is_allowed() {
-  return !has_ended && handled_signals == 0 && _r_debug.r_state != r_debug::RT_DELETE;
+  return !has_ended && (handled_signals & ~ends_on) == 0 && _r_debug.r_state != r_debug::RT_DELETE;
 }
 
 bool reserve() {
@@ -174,6 +176,7 @@ bool serve_lines(const Link& link, const Link::Received& request) {
   job::Message answer{.kind = Kind::lines_mapped};
   serve([&] {
     if (kind == Kind::unmap_window) return unmap_window();
+    if (kind == Kind::map_seats) ends_on = request.message.process;
     if (is_allowed() && carry_out(request, answer.process)) answer.number = line_reader.base;
   });
   sys(SYS_close, request.fd);

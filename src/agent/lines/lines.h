@@ -25,7 +25,8 @@ void pause_lines();
 /// then on. It may call `end_lines`.
 void prepare_lines_for(Range range, int protection, int key);
 
-/// Call it before the program sets a signal's handler. There are no lines while it has any.
+/// Call it before the program sets a signal's handler. There are no lines while it has any, unless
+/// the node knows that it ends the process.
 void prepare_lines_for_signal(int number, sighandler_t handler);
 /// Call it after the program has set a limit. Lines take no part of limited addresses.
 void fit_lines_to_limits();

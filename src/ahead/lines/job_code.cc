@@ -267,14 +267,14 @@ bool calls_only_through_agent(const ProcessHandle& process, lines::Calls calls) 
   return lacks_calls(process, foreign_code(process, calls), calls);
 }
 
-Hazard hazard_of(const ProcessHandle& process) {
+Hazard hazard_of(const ProcessHandle& process, uint64_t ends_on) {
   // The C library's own two, for cancelling threads and for changing users, do none of that.
   constexpr uint64_t kLibrarysSignals = uint64_t{3} << 31U;
   return process.look([&](pid_t /*thread*/) {
     if (has_foreign_tracer(process.pid())) return Hazard::traced;
     const uint64_t caught =
         std::strtoull(status_line(process.pid(), "SigCgt:").c_str(), nullptr, 16);
-    return (caught & ~kLibrarysSignals) != 0 ? Hazard::catches_signals : Hazard::none;
+    return (caught & ~kLibrarysSignals & ~ends_on) != 0 ? Hazard::catches_signals : Hazard::none;
   });
 }
 

@@ -10,8 +10,6 @@ using job::Kind;
 /// A debugger takes much longer than this from stopping the threads to setting a breakpoint.
 constexpr Duration kLookInterval = 5ms;
 
-constexpr job::Message kMapSeats{.kind = Kind::map_seats, .number = lines::Layout::kVersion};
-
 }  // namespace
 
 std::vector<ahead::PatchedLoad> Patcher::loads() const {
@@ -40,14 +38,9 @@ void Patcher::survey(const PatchableFiles& patchable, std::function<void(Survey)
 void Patcher::open(lines::SharedWindow& window, const Opened& done) {
   window_ = &window;
   for (const Site& site : sites_) window.add_patch(site.patch);
-  // Agents from before there were versions take any seats, but refuse a request that has none.
-  ask(kMapSeats, -1, [=, this](const job::Message& answer) {
-    answer.number != 0 ? map_window(done) : done(OptionOutcome::agent_refused);
-  });
-}
-
-void Patcher::map_window(const Opened& done) {
-  ask(kMapSeats, window_->seats_fd(), [=, this](const job::Message& seats) {
+  const job::Message map_seats{
+      .kind = Kind::map_seats, .process = ends_on, .number = lines::Layout::kVersion};
+  ask(map_seats, window_->seats_fd(), [=, this](const job::Message& seats) {
     if (seats.number == 0) return done(OptionOutcome::agent_refused);
     ask({.kind = Kind::map_window}, window_->window_fd(), [=, this](const job::Message& answer) {
       agent_ = {.window = answer.number + lines::Layout::kWindow,

@@ -41,6 +41,8 @@ class Patcher {
 
   /// Called for each jump that has been written. The process may not live to see the next.
   std::function<void()> on_jump;
+  /// As in OptionRule. `open` tells the agent.
+  uint64_t ends_on = 0;
 
  private:
   struct Site {
@@ -50,7 +52,6 @@ class Patcher {
     bool is_patched = false;
   };
 
-  void map_window(const Opened& done);
   void ask(const job::Message& request, int fd, std::function<void(const job::Message&)> answered);
   /// These call `done` whether they succeed or not.
   void add_site(const HotLoad& hot, const std::function<void()>& done);

@@ -174,7 +174,8 @@ void ProcessLines::survey() {
   }
   if (refusal_) return rest(*refusal_);
   if (loop_.timers().now() < ask_again_at_) return rest(OptionOutcome::agent_refused);
-  if (const Hazard hazard = hazard_of(patcher_.process()); hazard != Hazard::none)
+  if (const Hazard hazard = hazard_of(patcher_.process(), options_.choices().ends_on);
+      hazard != Hazard::none)
     return rest(hazard == Hazard::traced ? OptionOutcome::traced : OptionOutcome::handles_signals);
   is_busy_ = true;
   patcher_.survey(is_on ? choices.patchable : PatchableFiles(),
@@ -188,7 +189,8 @@ void ProcessLines::rest(OptionOutcome why) {
 }
 
 bool ProcessLines::must_end() {
-  return server_->window().seats().wants_end != 0 || hazard_of(patcher_.process()) != Hazard::none;
+  return server_->window().seats().wants_end != 0 ||
+         hazard_of(patcher_.process(), options_.choices().ends_on) != Hazard::none;
 }
 
 void ProcessLines::use(const Survey& survey) {
@@ -225,6 +227,7 @@ void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
                                     .room = room,
                                     .prefetch = std::bind_front(&ProcessLines::prefetch, this)});
   server_->marks().set_current(is_current_);
+  patcher_.ends_on = options_.choices().ends_on;
   patcher_.open(server_->window(), [this, loads](std::optional<OptionOutcome> refusal) {
     if (!refusal) return patch(loads);
     if (refusal == OptionOutcome::agent_refused) {

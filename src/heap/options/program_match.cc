@@ -148,6 +148,10 @@ Choices choose_for(const ProcessHandle& process, const OptionRules& rules) {
                                                             .libraries = rule->libraries};
     choices.patchable.needs_usual_libraries = rule->source == OptionSource::shipped;
   }
+  // It is a fact about the program, so it holds also where the command line has set lines.
+  for (const OptionRule& rule : rules) {
+    if (rule.ends_on != 0 && executable.fits(rule)) choices.ends_on |= rule.ends_on;
+  }
   return choices;
 }
 

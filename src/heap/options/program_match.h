@@ -28,6 +28,8 @@ struct Choices {
   std::string program;
   ByOption<Choice> options;
   PatchableFiles patchable;
+  /// As in OptionRule.
+  uint64_t ends_on = 0;
 };
 
 /// What holds whichever program a process runs. An option that may depend on that is off.

@@ -38,6 +38,7 @@ TEST(ProgramsFile, ReadsEverySettingAndTheyReachTheNode) {
       texts = "Usage:\na\u0000"
       without = ["dlopen"]
       libraries = "liba.so*"
+      ends_on = ["SIGINT", "SIGTERM"]
       lines = "auto"
       scouts = "off"
       [[program]]
@@ -50,6 +51,7 @@ TEST(ProgramsFile, ReadsEverySettingAndTheyReachTheNode) {
   EXPECT_THAT(rules[0].texts, ElementsAre(std::string("Usage:\na\0", 9)));
   EXPECT_THAT(rules[0].without, ElementsAre("dlopen"));
   EXPECT_THAT(rules[0].libraries, ElementsAre("liba.so*"));
+  EXPECT_EQ(rules[0].ends_on, 0x4002);
   using enum Setting;
   EXPECT_THAT(rules[0].settings.values, ElementsAre(on, off, unset, unset));
   EXPECT_THAT(rules[1].settings.values, ElementsAre(unset, unset, on, on));
@@ -69,6 +71,8 @@ TEST(ProgramsFile, NamesTheLineAndTheFix) {
       {"name = 'a'\nscouts = 'always'", ":3: scouts: write on or off"},
       {"name = 'a'\nmemory = '4G'", ":3: memory: a program has only"},
       {"name = 'a'\nlibraries = 'b'\nscouts = 'on'", "libraries count only beside lines"},
+      {"name = 'a'\nends_on = 'SIGINT'\nscouts = 'on'", "ends_on counts only beside lines"},
+      {"name = 'a'\nends_on = 'SIGSEGV'", ":3: ends_on: write SIGHUP"},
       {"name = a", ":2: "},
       {"name = 'a'\nlines = 'off'\n[[programs]]", ":4: programs: each entry starts with"},
   };
