@@ -151,13 +151,15 @@ void LineServer::fetch_sequels() {
 
 void LineServer::fetch_fresh(Urgency urgency) {
   refused_.clear();
-  for (const Fresh& fresh : fresh_) {
-    if (const PageRef page = space_.table().find_unfolded(fresh.address))
-      __builtin_prefetch(&page->slot);
+  for (Fresh& fresh : fresh_) {
+    fresh.page = space_.table().find_unfolded(fresh.address);
+    if (fresh.page) __builtin_prefetch(&fresh.page->slot);
   }
-  for (const auto [address, way] : fresh_) {
-    const PageRef page =
-        marks_.is_current() ? space_.page_at(address) : space_.table().find(address);
+  bool may_have_moved = false;
+  for (auto [address, way, page] : fresh_) {
+    may_have_moved |= !page;
+    if (may_have_moved)
+      page = marks_.is_current() ? space_.page_at(address) : space_.table().find(address);
     if (!page || !is_stored_only(page) || window_.line_in(way) == 0) {
       window_.settle(way, false);
       // Dropping lines changes patches, on which the requests rest.

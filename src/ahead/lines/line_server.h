@@ -68,6 +68,7 @@ class LineServer final : public ahead::JobLines {
   struct Fresh {
     uint64_t address;
     Way way;
+    PageRef page;
   };
   struct Waiter {
     Way way;

@@ -137,7 +137,7 @@ void SharedWindow::withdraw(Range range) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
-SharedWindow::Place SharedWindow::place(uint64_t line) {
+[[gnu::flatten]] SharedWindow::Place SharedWindow::place(uint64_t line) {
   PL_CHECK(line != 0 && kAddresses.contains(line << kLineBits) && is_absent(line << kLineBits));
   const size_t first = LineCache::set_of(line, lines());
   Set& set = sets_[first / kWays];
@@ -217,11 +217,11 @@ void SharedWindow::collect_abandoned(int window_fd, int seats_fd, const Edited& 
 }
 
 std::optional<size_t> SharedWindow::way_of(uint64_t line) const {
-  const size_t set = LineCache::set_of(line, lines());
-  for (size_t way = set; way < set + kWays && line != 0; ++way) {
-    if (line_in(way) == line) return way;
-  }
-  return std::nullopt;
+  const size_t first = LineCache::set_of(line, lines());
+  const auto& tags = tags_[first / kWays].of;
+  const auto* found = std::ranges::find(tags, line, line_of);
+  return found == tags.end() || line == 0 ? std::nullopt
+                                          : std::optional(first + (found - tags.begin()));
 }
 
 void SharedWindow::use(size_t way) {

@@ -28,9 +28,16 @@ Hints::Hints(Context& context, Links& links, const Homes& homes, DirectoryCounte
       can_copy_(std::move(can_copy)),
       shards_(layout_.shards()) {}
 
+// Every line comes here. The library's search would mispredict half of its steps.
 std::span<const Entries::Copy> Hints::copies(Run run) const {
-  return std::ranges::equal_range(shards_[layout_.shard_of(run).number].copies, run, {},
-                                  &Entries::Copy::run);
+  const std::span<const Entries::Copy> all = shards_[layout_.shard_of(run).number].copies;
+  size_t first = 0;
+  for (size_t left = all.size(); left > 0; left /= 2) {
+    first += static_cast<size_t>(all[first + left / 2].run < run) * (left - left / 2);
+  }
+  size_t end = first;
+  while (end < all.size() && all[end].run == run) ++end;
+  return all.subspan(first, end - first);
 }
 
 // Choosing the holder that this reader has asked least lets a popular run's copies even out the
@@ -41,7 +48,7 @@ std::optional<Peer> Hints::holder(Run run) const {
   };
   const auto all = copies(run);
   const auto best = std::ranges::min_element(all, {}, cost);
-  if (best == all.end() || cost(*best).first == Health::lost) return std::nullopt;
+  if (best == all.end() || links_.health(best->holder) == Health::lost) return std::nullopt;
   return best->holder;
 }
 

@@ -34,6 +34,17 @@ std::optional<HostedPages::Encrypted> HostedPages::get(const Key& key, size_t fe
   return Encrypted{arena_.bytes(*cell), pages_[*cell].tag};
 }
 
+void HostedPages::expect_lines(const SetId& set, std::span<const LineName> names) const {
+  const auto found_set = sets_.find(set);
+  if (found_set == sets_.end()) return;
+  for (const LineName name : names) {
+    const auto found = found_set->second.runs.find(name.page / kRunPages);
+    if (found == found_set->second.runs.end()) continue;
+    __builtin_prefetch(&runs_[found->second].mask);
+    __builtin_prefetch(&runs_[found->second].cells.at(name.page % kRunPages));
+  }
+}
+
 std::optional<HostedPages::Encrypted> HostedPages::line(const SetId& set, LineName name) const {
   const std::optional<Arena::Cell> cell = find({set, name.page});
   if (!cell || name.line >= memory_.page_bytes() / kLineBytes) return std::nullopt;

@@ -39,6 +39,8 @@ class HostedPages {
   std::optional<Encrypted> get(const Key& key, size_t fetches = 0);
   /// A line and its tag. This does not count as a use.
   std::optional<Encrypted> line(const SetId& set, LineName name) const;
+  /// Starts to load what `line` will read of the tables.
+  void expect_lines(const SetId& set, std::span<const LineName> names) const;
   /// A page that is here, in the form that `put` takes. This does not count as a use either.
   std::array<Bytes, 3> as_stored(const Key& key) const;
   /// The same, in one piece.

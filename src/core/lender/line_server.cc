@@ -10,6 +10,7 @@ LineServer::Answer LineServer::answer(const HostedPages& pages, const FetchLines
   constexpr size_t kCacheLineBytes = 64;
   Answer answer{.message = {.ticket = fetch.ticket}};
   payload_.clear();
+  pages.expect_lines(fetch.set, fetch.lines);
   for (uint8_t position = 0; const LineName name : fetch.lines) {
     if (const auto line = pages.line(fetch.set, name)) {
       for (const Bytes piece : *line) payload_.push_back(piece);

@@ -33,6 +33,13 @@ std::optional<Fetches::Copy> LentCopies::recorded(PageIndex index) const {
   return Fetches::Copy{holders_[id].lender, block_of(index).version(index)};
 }
 
+std::pair<const Peer*, uint64_t> LentCopies::at_lender(PageIndex index) const {
+  const auto block = blocks_.find(index / Block::kPages);
+  const uint64_t id = block != blocks_.end() ? block->second.holders[index % Block::kPages] : 0;
+  if (id == 0 || holders_[id].written_off) return {};
+  return {&holders_[id].lender, block->second.version(index)};
+}
+
 bool LentCopies::is_at(PageIndex index, const Peer& lender) const {
   const HolderId id = holder_of(index);
   return id != 0 && holders_[id].lender == lender && !holders_[id].written_off;

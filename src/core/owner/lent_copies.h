@@ -44,6 +44,8 @@ class LentCopies {
   void orphan(PageIndex index);
   /// Whether the recorded copy's lender is known not to have it.
   bool is_orphan(PageIndex index) const { return holders_[holder_of(index)].written_off; }
+  /// The lender and version of a copy that is no orphan, by one look-up, or else null.
+  std::pair<const Peer*, uint64_t> at_lender(PageIndex index) const;
   /// Forgets the copy and tells its lender.
   void release(PageIndex index);
   /// Gives up every copy, and tells the lenders.

@@ -23,6 +23,12 @@ void prefetch_for_writing(const std::byte* line) {
   for (size_t at = 0; at < kLineBytes; at += 64) asm volatile("prefetchw (%0)" : : "r"(line + at));
 }
 
+// Each process has batches of its own, or those of several would keep closing each other's.
+uint64_t key_of(const void* source, const Peer& holder, uint64_t mirror, const void* receiver) {
+  const std::hash<const void*> number;
+  return holder.boot.low ^ mirror ^ number(source) ^ number(receiver) << 16U;
+}
+
 }  // namespace
 
 LineClient::LineClient(Context& context, Links& links, KnownMirrors& mirrors,
@@ -41,35 +47,38 @@ LineClient::LineClient(Context& context, Links& links, KnownMirrors& mirrors,
 bool LineClient::ask(Source& source, const Peer& lender, uint64_t version,
                      const LineRequest& request, const std::shared_ptr<LineReceiver>& receiver) {
   if (request.urgency != Urgency::fault && closed_.size() >= kMaxClosedBatches) return false;
-  const Line line{request, version};
-  const Mirror* mirror = mirrors_.find_quicker(lender, source.set_id(), request.page);
-  if (mirror == nullptr && add(source, {.peer = lender}, line, receiver)) return true;
-  if (mirror == nullptr) mirror = mirrors_.find(lender, source.set_id(), request.page);
-  return mirror != nullptr && add(source, *mirror, line, receiver);
+  const auto open = open_.find(key_of(&source, lender, 0, receiver.get()));
+  Batch* batch = open != open_.end() ? &open.value() : nullptr;
+  if (batch == nullptr || batch->source != &source || batch->receiver != receiver) {
+    const Mirror* mirror = mirrors_.find_quicker(lender, source.set_id(), request.page);
+    batch = mirror == nullptr ? batch_for(source, {.peer = lender}, receiver) : nullptr;
+    if (batch == nullptr && mirror == nullptr)
+      mirror = mirrors_.find(lender, source.set_id(), request.page);
+    if (mirror != nullptr) batch = batch_for(source, *mirror, receiver);
+    if (batch == nullptr) return false;
+  }
+  batch->lines.push_back({request, version});
+  if (request.urgency < batch->urgency) hasten(*batch, request.urgency);
+  if (batch->lines.size() == FetchLines::kMaxLines) close(*batch);
+  return true;
 }
 
-// Each process has batches of its own, or those of several would keep closing each other's.
-bool LineClient::add(Source& source, const Mirror& holder, const Line& line,
-                     const std::shared_ptr<LineReceiver>& receiver) {
-  const std::hash<const void*> number;
-  Batch& batch =
-      open_[holder.peer.boot.low ^ holder.id ^ number(&source) ^ number(receiver.get()) << 16U];
-  if (batch.source != &source || batch.receiver != receiver || batch.holder.peer != holder.peer) {
-    if (links_.health(holder.peer) != Health::answering) return false;
-    close(batch);
-    batch.source = &source;
-    batch.cipher = &source.cipher();
-    batch.set = source.set_id();
-    batch.holder = holder;
-    batch.receiver = receiver;
-    batch.lines.reserve(FetchLines::kMaxLines);
-    batch.due = context_.now() + kLinger;
-    send_.no_later_than(batch.due);
-  }
-  batch.lines.push_back(line);
-  if (line.request.urgency < batch.urgency) hasten(batch, line.request.urgency);
-  if (batch.lines.size() == FetchLines::kMaxLines) close(batch);
-  return true;
+LineClient::Batch* LineClient::batch_for(Source& source, const Mirror& holder,
+                                         const std::shared_ptr<LineReceiver>& receiver) {
+  if (links_.health(holder.peer) != Health::answering) return nullptr;
+  Batch& batch = open_[key_of(&source, holder.peer, holder.id, receiver.get())];
+  if (batch.source == &source && batch.receiver == receiver) return &batch;
+  close(batch);
+  batch.source = &source;
+  batch.cipher = &source.cipher();
+  batch.set = source.set_id();
+  batch.holder = holder;
+  batch.changes = changes_;
+  batch.receiver = receiver;
+  batch.lines.reserve(FetchLines::kMaxLines);
+  batch.due = context_.now() + kLinger;
+  send_.no_later_than(batch.due);
+  return &batch;
 }
 
 void LineClient::hasten(Batch& batch, Urgency urgency) {
@@ -198,7 +207,8 @@ void LineClient::deliver(const Batch& batch) {
   size_t at = 0;
   for (const auto& [request, version] : batch.lines) {
     const bool is_right = batch.passed[at] && batch.source != nullptr &&
-                          batch.source->is_current(request.page, version);
+                          (last_change(request.page) <= batch.changes ||
+                           batch.source->is_current(request.page, version));
     counters_.fetched_lines += is_right ? 1 : 0;
     results.at(at) = {request.cookie, is_right ? landed : lost, batch.notable[at]};
     ++at;

@@ -40,6 +40,8 @@ class LineClient {
   bool ask(Source& source, const Peer& lender, uint64_t version, const LineRequest& request,
            const std::shared_ptr<LineReceiver>& receiver);
   void leave(Source& source);
+  /// A source calls this before a page gets other content.
+  void changing(PageIndex page) { last_change(page) = ++changes_; }
 
  private:
   struct Line {
@@ -59,6 +61,8 @@ class LineClient {
     PageCipher* cipher = nullptr;
     SetId set;
     Mirror holder;
+    /// `changes_` when it began.
+    uint64_t changes = 0;
     std::shared_ptr<LineReceiver> receiver;
     std::vector<Line> lines;
     std::bitset<FetchLines::kMaxLines> passed;
@@ -71,8 +75,10 @@ class LineClient {
     Time sent{};
   };
 
-  bool add(Source& source, const Mirror& holder, const Line& line,
-           const std::shared_ptr<LineReceiver>& receiver);
+  uint64_t& last_change(PageIndex page) { return last_changes_.at(page % last_changes_.size()); }
+  /// Null if the holder is not answering.
+  Batch* batch_for(Source& source, const Mirror& holder,
+                   const std::shared_ptr<LineReceiver>& receiver);
   void hasten(Batch& batch, Urgency urgency);
   void close(Batch& batch);
   void send_ready();
@@ -98,6 +104,9 @@ class LineClient {
   std::map<Ticket, Batch> sent_;
   /// When the next batch that is wanted soon may leave.
   Time next_turn_{};
+  /// They spare nearly every line a second look at its page.
+  uint64_t changes_ = 0;
+  std::array<uint64_t, 512> last_changes_{};
   Ticket last_ticket_ = 0;
   Timer send_;
   Timer ask_again_;

@@ -47,9 +47,8 @@ void OwnedSet::fetch_lines(std::span<LineRequest> requests,
   for (const LineRequest& request : requests) {
     activity_.count();
     need_.fetched();
-    const auto copy = copies_.recorded(request.page);
-    if (!copy || copies_.is_orphan(request.page) ||
-        !borrowing_.lines.ask(*this, copy->lender, copy->version, request, receiver)) {
+    const auto [lender, version] = copies_.at_lender(request.page);
+    if (lender == nullptr || !borrowing_.lines.ask(*this, *lender, version, request, receiver)) {
       receiver->refuse({&request, 1});
     }
   }
@@ -117,6 +116,7 @@ void OwnedSet::set_waiting(bool waiting) {
 }
 
 void OwnedSet::forget(PageIndex index) {
+  borrowing_.lines.changing(index);
   set_away(index, false);
   copies_.release(index);
   pushes_.cancel(index);

@@ -211,16 +211,23 @@ void ImportedSlots::hurry(PageIndex slot) {
 
 void ImportedSlots::fetch_lines(std::span<LineRequest> requests,
                                 const std::shared_ptr<LineReceiver>& receiver) {
-  const std::span<LineRequest> own = std::ranges::partition(
-      requests, [this](const LineRequest& each) { return find(each.page, State::shared); });
-  for (LineRequest& request : std::span(requests.data(), own.data())) {
-    const Entry& entry = *find(request.page, State::shared);
-    request.page = entry.page;
+  for (size_t number = 0; number < sources_.size(); ++number) {
+    if (!sources_[number].is_used) continue;
+    for (const LineRequest& request : requests) __builtin_prefetch(entries_.find(request.page));
+    const std::span<LineRequest> rest =
+        std::ranges::partition(requests, [&](const LineRequest& each) {
+          const Entry* entry = find(each.page, State::shared);
+          return entry != nullptr && entry->import == number;
+        });
+    const std::span shared(std::exchange(requests, rest).data(), rest.data());
+    if (shared.empty()) continue;
+    PageSet& pages = pages_of(*entries_.find(shared.front().page));
+    for (LineRequest& request : shared) request.page = entries_.find(request.page)->page;
     // Only a whole page can be compared.
-    import(entry.import).may_change_unseen() ? receiver->refuse({&request, 1})
-                                             : pages_of(entry).fetch_lines({&request, 1}, receiver);
+    sources_[number].import->may_change_unseen() ? receiver->refuse(shared)
+                                                 : pages.fetch_lines(shared, receiver);
   }
-  behind_->fetch_lines(own, receiver);
+  behind_->fetch_lines(requests, receiver);
 }
 
 bool ImportedSlots::wants_bytes(PageIndex slot) {
