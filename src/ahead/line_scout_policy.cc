@@ -10,8 +10,9 @@ namespace {
 constexpr uint32_t kTrialStalls = 128;
 constexpr double kLeastSavedForStall = 2;
 constexpr Duration kWorthOfStall = 200us;
-/// A trial ends early if it has cost this much more than it has saved, which is enough for a new
-/// scout to translate a loop. A scout that goes astray spends most of a millisecond on each stall.
+/// After two failures, a trial ends early if it has cost this much more than it has saved. A scout
+/// that goes astray spends most of a millisecond on each stall, but so does one that is still
+/// translating.
 constexpr uint32_t kLeastTrialStalls = 16;
 constexpr Duration kMostLoss = 5ms;
 constexpr uint32_t kMinPause = 4 * kTrialStalls;
@@ -33,15 +34,24 @@ bool LineScoutPolicy::notices_loads() {
 
 bool LineScoutPolicy::stalled_at_probe(const Stall& stall) {
   const auto covers = [&](const PatchedLoad& load) { return load.covers(stall.address); };
-  if (std::ranges::none_of(lines_.loads, covers)) return false;
+  if (std::ranges::none_of(lines_.loads, covers)) {
+    // A wait for a line outside any table is one that blind runs cannot spare.
+    if (stall.registers && ++stalls_ >= 2 * kTrialStalls) {
+      if (saved_ < stalls_ * kLeastSavedForStall) pause_ = std::max(pause_, kMinPause);
+      stalls_ = 0;
+      saved_ /= 2;
+    }
+    return false;
+  }
   if (pause_ > 0) return --pause_ == 0;
   if (stall.under_way) return true;
   earned_lead_ = std::max(earned_lead_ - earned_lead_ / kLeadDivisor, kMinLead);
-  const bool is_lost = stalls_ >= kLeastTrialStalls && busy_ > kMostLoss + saved_ * kWorthOfStall;
+  const bool is_lost = next_pause_ > kMinPause && stalls_ >= kLeastTrialStalls &&
+                       busy_ > kMostLoss + saved_ * kWorthOfStall;
   if (++stalls_ < kTrialStalls && !is_lost) return true;
   stalls_ = 0;
   const bool pays = saved_ >= kTrialStalls * kLeastSavedForStall && busy_ < saved_ * kWorthOfStall;
-  saved_ = 0;
+  saved_ /= 2;  // So a good record outlasts a spell in which the heap is absent.
   busy_ = {};
   next_pause_ = pays ? 0 : std::clamp(2 * next_pause_, kMinPause, kMaxPause);
   pause_ = next_pause_;

@@ -5,6 +5,8 @@
 
 #include <bit>
 
+#include "files/mapped/mapped_file.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -18,6 +20,8 @@ constexpr size_t kMaxPrefetching = 64;
 constexpr size_t kMaxFilling = 512;
 /// Runs leave this part of the job's memory spare, for its heap to grow into.
 constexpr size_t kHeadroomDivisor = 32;
+/// A smaller part of the job's memory is not taken for a table.
+constexpr size_t kTableDivisor = 4;
 constexpr uint64_t kReviewsOfSeat = 40;
 constexpr Duration kLongestRefusalPause = 300s;
 /// These take about a millisecond.
@@ -48,6 +52,13 @@ std::optional<OptionOutcome> refusal_from_the_start(bool makes_raw_calls) {
 }
 
 bool is_store(const HotLoad& hot) { return hot.load.is_store(); }
+
+// A file's image is many areas, and scouts translate anew whenever they hear of one more.
+Range whole_of(const Area& area) {
+  if (!area.file || area.offset > area.range.start) return area.range;
+  const uint64_t start = area.range.start - area.offset;
+  return {start, start + area.file->bytes()};
+}
 
 }  // namespace
 
@@ -311,14 +322,16 @@ void ProcessLines::tell_scouts() {
   run_ahead_.use_lines(&*server_, loads_);
 }
 
-// Scouts hear which memory a load reads only once it has missed there.
+// Scouts hear which memory a load reads only once it has missed there. Blind ones then read
+// zeros, which would lead them astray in anything but a table.
 void ProcessLines::on_stall(pid_t thread, const ahead::Stall& stall) {
   const auto load = std::ranges::find(loads_, stall.registers->rip, &ahead::PatchedLoad::address);
   if (load == loads_.end()) return;
   const Area* area = load->covers(stall.address) ? nullptr : space_.areas().find(stall.address);
-  if (area != nullptr) {
-    load->start = load->end == 0 ? area->range.start : std::min(load->start, area->range.start);
-    load->end = std::max(load->end, area->range.end);
+  const Range table = area != nullptr ? whole_of(*area) : Range{};
+  if (table.bytes() > quota_.limit() * kPageBytes / kTableDivisor) {
+    load->start = load->end == 0 ? table.start : std::min(load->start, table.start);
+    load->end = std::max(load->end, table.end);
     tell_scouts();
   }
   run_ahead_.stalled(thread, stall);
