@@ -28,13 +28,9 @@ Hints::Hints(Context& context, Links& links, const Homes& homes, DirectoryCounte
       can_copy_(std::move(can_copy)),
       shards_(layout_.shards()) {}
 
-// Every line comes here. The library's search would mispredict half of its steps.
 std::span<const Entries::Copy> Hints::copies(Run run) const {
   const std::span<const Entries::Copy> all = shards_[layout_.shard_of(run).number].copies;
-  size_t first = 0;
-  for (size_t left = all.size(); left > 0; left /= 2) {
-    first += static_cast<size_t>(all[first + left / 2].run < run) * (left - left / 2);
-  }
+  const size_t first = run < places_.size() ? std::min<size_t>(places_[run], all.size()) : 0;
   size_t end = first;
   while (end < all.size() && all[end].run == run) ++end;
   return all.subspan(first, end - first);
@@ -176,6 +172,10 @@ void Hints::replace_copies(Known& shard, std::vector<Entries::Copy> copies) {
   for (const Entries::Copy& copy : copies) ++holders_[copy.holder].copies;
   for (const Entries::Copy& copy : std::exchange(shard.copies, std::move(copies))) {
     if (--holders_.at(copy.holder).copies == 0) holders_.erase(copy.holder);
+  }
+  for (size_t at = shard.copies.size(); at-- > 0;) {
+    if (const Run run = shard.copies[at].run; run < places_.size() && &known(run) == &shard)
+      places_[run] = static_cast<uint16_t>(at);
   }
 }
 

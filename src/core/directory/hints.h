@@ -79,6 +79,8 @@ class Hints {
   uint32_t readers_ = 0;
   std::function<bool()> can_copy_;
   std::vector<Known> shards_;
+  /// Where each run's copies start in its shard's, if it has any. A search is too slow for lines.
+  std::vector<uint16_t> places_ = std::vector<uint16_t>(layout_.runs());
   std::map<Entries::Copy, Time> refuted_;
   std::unordered_map<Run, Peer> former_;
   std::unordered_map<Peer, Holder, Hash> holders_;

@@ -23,10 +23,8 @@ void prefetch_for_writing(const std::byte* line) {
   for (size_t at = 0; at < kLineBytes; at += 64) asm volatile("prefetchw (%0)" : : "r"(line + at));
 }
 
-// Each process has batches of its own, or those of several would keep closing each other's.
-uint64_t key_of(const void* source, const Peer& holder, uint64_t mirror, const void* receiver) {
-  const std::hash<const void*> number;
-  return holder.boot.low ^ mirror ^ number(source) ^ number(receiver) << 16U;
+uint64_t key_of(const void* source, const Peer& holder, uint64_t mirror) {
+  return holder.boot.low ^ mirror ^ std::hash<const void*>()(source);
 }
 
 }  // namespace
@@ -47,34 +45,34 @@ LineClient::LineClient(Context& context, Links& links, KnownMirrors& mirrors,
 bool LineClient::ask(Source& source, const Peer& lender, uint64_t version,
                      const LineRequest& request, const std::shared_ptr<LineReceiver>& receiver) {
   if (request.urgency != Urgency::fault && closed_.size() >= kMaxClosedBatches) return false;
-  const auto open = open_.find(key_of(&source, lender, 0, receiver.get()));
+  const auto open = open_.find(key_of(&source, lender, 0));
   Batch* batch = open != open_.end() ? &open.value() : nullptr;
-  if (batch == nullptr || batch->source != &source || batch->receiver != receiver) {
+  if (batch == nullptr || batch->source != &source) {
     const Mirror* mirror = mirrors_.find_quicker(lender, source.set_id(), request.page);
-    batch = mirror == nullptr ? batch_for(source, {.peer = lender}, receiver) : nullptr;
+    batch = mirror == nullptr ? batch_for(source, {.peer = lender}) : nullptr;
     if (batch == nullptr && mirror == nullptr)
       mirror = mirrors_.find(lender, source.set_id(), request.page);
-    if (mirror != nullptr) batch = batch_for(source, *mirror, receiver);
+    if (mirror != nullptr) batch = batch_for(source, *mirror);
     if (batch == nullptr) return false;
   }
-  batch->lines.push_back({request, version});
+  if (batch->lines.empty() || batch->lines.back().receiver != receiver.get())
+    batch->receivers.push_back(receiver);
+  batch->lines.push_back({request, version, receiver.get()});
   if (request.urgency < batch->urgency) hasten(*batch, request.urgency);
   if (batch->lines.size() == FetchLines::kMaxLines) close(*batch);
   return true;
 }
 
-LineClient::Batch* LineClient::batch_for(Source& source, const Mirror& holder,
-                                         const std::shared_ptr<LineReceiver>& receiver) {
+LineClient::Batch* LineClient::batch_for(Source& source, const Mirror& holder) {
   if (links_.health(holder.peer) != Health::answering) return nullptr;
-  Batch& batch = open_[key_of(&source, holder.peer, holder.id, receiver.get())];
-  if (batch.source == &source && batch.receiver == receiver) return &batch;
+  Batch& batch = open_[key_of(&source, holder.peer, holder.id)];
+  if (batch.source == &source) return &batch;
   close(batch);
   batch.source = &source;
   batch.cipher = &source.cipher();
   batch.set = source.set_id();
   batch.holder = holder;
   batch.changes = changes_;
-  batch.receiver = receiver;
   batch.lines.reserve(FetchLines::kMaxLines);
   batch.due = context_.now() + kLinger;
   send_.no_later_than(batch.due);
@@ -204,16 +202,16 @@ void LineClient::finish(Ticket ticket) {
 void LineClient::deliver(const Batch& batch) {
   using enum LineReceiver::End;
   std::array<LineReceiver::Result, FetchLines::kMaxLines> results;  // NOLINT(*-member-init)
-  size_t at = 0;
-  for (const auto& [request, version] : batch.lines) {
+  size_t told = 0;
+  for (size_t at = 0; const auto& [request, version, receiver] : batch.lines) {
     const bool is_right = batch.passed[at] && batch.source != nullptr &&
                           (last_change(request.page) <= batch.changes ||
                            batch.source->is_current(request.page, version));
     counters_.fetched_lines += is_right ? 1 : 0;
     results.at(at) = {request.cookie, is_right ? landed : lost, batch.notable[at]};
-    ++at;
+    if (++at < batch.lines.size() && batch.lines[at].receiver == receiver) continue;
+    receiver->ended(std::span(results).first(at).subspan(std::exchange(told, at)));
   }
-  batch.receiver->ended(std::span(results).first(at));
 }
 
 bool LineClient::Batch::open(Bytes payload) {
@@ -232,7 +230,7 @@ void LineClient::Batch::open(Bytes payload, std::span<const uint8_t> missing) {
       missing = missing.subspan(1);
     } else if (payload.size() >= kEncryptedLineBytes) {
       passed[at] = decrypt(lines[at], payload.first(kEncryptedLineBytes));
-      notable[at] = passed[at] && receiver->is_notable(lines[at].request);
+      notable[at] = passed[at] && lines[at].receiver->is_notable(lines[at].request);
       payload = payload.subspan(kEncryptedLineBytes);
     }
   }

@@ -47,6 +47,7 @@ class LineClient {
   struct Line {
     LineRequest request;
     uint64_t version;
+    LineReceiver* receiver;
   };
   struct Batch final : LineLanding::Opener {
     bool open(Bytes payload) override;
@@ -63,7 +64,8 @@ class LineClient {
     Mirror holder;
     /// `changes_` when it began.
     uint64_t changes = 0;
-    std::shared_ptr<LineReceiver> receiver;
+    /// It keeps those of its lines.
+    std::vector<std::shared_ptr<LineReceiver>> receivers;
     std::vector<Line> lines;
     std::bitset<FetchLines::kMaxLines> passed;
     std::bitset<FetchLines::kMaxLines> notable;
@@ -77,8 +79,7 @@ class LineClient {
 
   uint64_t& last_change(PageIndex page) { return last_changes_.at(page % last_changes_.size()); }
   /// Null if the holder is not answering.
-  Batch* batch_for(Source& source, const Mirror& holder,
-                   const std::shared_ptr<LineReceiver>& receiver);
+  Batch* batch_for(Source& source, const Mirror& holder);
   void hasten(Batch& batch, Urgency urgency);
   void close(Batch& batch);
   void send_ready();
