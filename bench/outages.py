@@ -84,7 +84,7 @@ def trial(name: str, options: argparse.Namespace) -> None:
     site, event = CASES[name]
     size = site.owners + site.lenders
     hit = range(size - site.hit, size)
-    settings = {"memory": f"{site.lender}M", "epoch": "2s", **site.options}
+    settings: dict[str, Word] = {"memory": f"{site.lender}M", "epoch": "2s", **site.options}
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(local_cluster(options.pagelend, size, **settings))
         for node in range(site.owners):

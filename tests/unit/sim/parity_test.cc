@@ -1,3 +1,4 @@
+#include "sim/world/fake_backing.h"
 #include "site.h"
 
 namespace pagelend::sim {
@@ -54,7 +55,71 @@ TEST_P(Parity, TheEndOfOneJobLeavesTheOthersPagesProtected) {
   EXPECT_LT(kill_rack(), 0.03);
 }
 
+// Stripes then hold older versions, which are rebuilt and adopted like any other.
+TEST_P(Parity, AJobThatWritesNeverGetsAnOlderPage) {
+  for (Job& job : jobs) job.change({.pattern = {.pages = job.region().size()}, .writes = 0.5});
+  world.network.filter = [](const Packet& packet) {
+    return node_of(packet.from.address) < 10 || packet.type() != ReplicaChanges::kType;
+  };
+  world.run_for(3s);
+  kill_rack();
+  EXPECT_GT(total(&OwnerCounters::rejected), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Parity, testing::Values(1));
+
+struct Landed : LineReceiver {
+  void ended(std::span<const Result> results) override {
+    lines += std::ranges::count(results, End::landed, &Result::end);
+  }
+  ptrdiff_t lines = 0;
+};
+
+TEST(Stripes, ServeTheLinesOfADeadLender) {
+  constexpr size_t kBytes = 2 * kLineBytes;
+  constexpr PageIndex kLent = 7000;
+  World world(1, kBytes);
+  Verdict verdict(world);
+  std::deque<Node> nodes;
+  for (NodeIndex node = 0; node < 6; ++node) {
+    nodes.emplace_back(world, verdict, node,
+                       NodeOptions{.pages = 2048, .epochs = {.seeds = seeds_for(6)}});
+  }
+  Cache& owner = nodes[0].cache;
+  owner.memory.cap_hosted(0);
+  world.run_for(2s);
+  FakeDisk disk(owner.context);
+  FakeBacking backing(disk, 1);
+  const auto set = owner.owner.open(backing);
+  for (PageIndex index = 0; index < kLent; ++index, world.run_for(50us))
+    set->evicted(index, owner.memory.copy_to_frame(make_page(backing.file().at(index), kBytes)), 0);
+  world.run_for(3s);
+  for (PageIndex index = 0; index < kLent; index += kRunPages)  // Lenders name their mirrors.
+    set->fetch(index, Urgency::fault, [](const Fetched&) {});
+  world.run_for(500ms);
+  ASSERT_LT(nodes[1].cache.memory.replicas(), nodes[1].cache.memory.hosted() / 2);
+  const size_t lost = nodes.back().cache.memory.hosted();
+  nodes.pop_back();
+  world.network.filter = [](const Packet& packet) { return packet.type() != AdoptReplicas::kType; };
+
+  const auto landed = std::make_shared<Landed>();
+  size_t missed = 0;
+  for (PageIndex index = 0; index < kLent; ++index) {
+    if (index % kRunPages == 0) continue;
+    std::array<std::byte, kLineBytes> line{};
+    LineRequest request{.page = index, .line = 1};
+    request.into = line.data();
+    landed->lines = 0;
+    set->fetch_lines({&request, 1}, landed);
+    if (!world.run_until([&] { return landed->lines == 1; }, 20ms)) {
+      ++missed;
+      continue;
+    }
+    const auto page = make_page(backing.file().at(index), kBytes);
+    ASSERT_TRUE(std::ranges::equal(line, std::span(page).last(kLineBytes)));
+  }
+  EXPECT_LT(missed, lost / 50);
+}
 
 }  // namespace
 }  // namespace pagelend::sim
