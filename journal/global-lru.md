@@ -93,3 +93,11 @@ The simulator's figures above are from before this fix.
 - Of two busy sealed indexes that do not fit, the slower may load 2,300 pages a second in place of its own, by the ordinary cutoff. It is 4% slower for it. Release 0.3.0 does the same: in three runs of five, against four.
 - A sleeper on the busy job's own node keeps its equal share, 35 of 78 MiB, so the busy job has half its speed, as under 0.3.0. A job that has no faults may still be using its resident pages.
 - No cluster of 64 GB nodes was simulated page by page. `tests/unit/epochs/needs_test.cc` gives the plan the reports of 400 such jobs.
+
+## Slumps beside a sleeper
+
+Busy jobs beside a sleeper slumped now and then, in 27 seeds of 60. Owners kept their duplicates because the sleeper's pages counted as room. But those gave way only once a plan had found a shortage, so free memory ran out within the epoch,
+and victims went to the disk.
+
+Unused pages are now stale from a third free, and count as room only once they are. That left 3 of 51 runs under 80% in the tenth epoch, all beside slow jobs. A victim that finds no place now also frees its set's duplicates at once,
+and duplicates leave more room for [stripes](stripes.md). With both, none of 60 was: seeds 1 to 20 of each habit.
