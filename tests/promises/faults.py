@@ -26,6 +26,7 @@ from .schedule import (
     REPLACEMENTS,
     RETRY_S,
     SNAPSHOTS,
+    UPLINK,
     Fault,
 )
 
@@ -70,7 +71,7 @@ class Injector:
             return self.death
         if kind in REPLACEMENTS:
             return self.replace_daemons
-        if kind in PARTITIONS:
+        if kind in (*PARTITIONS, UPLINK):
             return self.partition
         if kind in (*SNAPSHOTS, FORGOTTEN):
             return self.snapshot
@@ -245,6 +246,10 @@ class Injector:
         self.cluster.fault(*fault.nodes, **fault.options)
         time.sleep(fault.for_s)
         self.cluster.fault(*fault.nodes)
+
+    def filled_disk(self, fault):
+        self.conditions(dataclasses.replace(fault, options={"disk-full": True}))
+        time.sleep(RETRY_S)
 
     def demanded_mib(self):
         return int(self.cluster.options["memory"].removesuffix("M")) * 3 // 4

@@ -17,6 +17,7 @@ from harness.jobs import Bwa, Kraken2, Kraken2Mapped, Minimap2
 from pagelend.cluster import Cluster, as_options, wait_for
 
 from . import memory, schedule
+from .checker.cluster import private_bytes
 from .checker.jobs import CALLS
 from .ethernet import Ethernet
 from .faults import Injector
@@ -26,6 +27,7 @@ from .loads import DEFAULTS, FILE_MIB, VARIANTS, Jobs, StampedJobs, Style, Volum
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("PAGELEND", REPOSITORY / "build" / "pagelend")).resolve()
 SETTLE_S = 30
+UPLINK_GBPS = 2
 CLIENTS = ("promise_job", "promise_poker", "promise_meddler", "promise_reader", "promise_table")
 PARTS = ("pagelend", "libpagelend-agent.so", "pagelend-scout", *CLIENTS)
 
@@ -42,6 +44,8 @@ class Round:
     reading: Reading = Reading()
     memory: str = "16M"
     disk: str = "nvme"
+    workers: int = 0  # That each daemon keeps, whatever its size and load.
+    racks: int = 0  # Of equal size, behind thin uplinks.
     always_borrow: bool = True  # Or so quick a disk would leave the lenders idle.
     kinds: tuple[str, ...] = schedule.KINDS
     spare_owners: bool = False  # Faults of the process and the disk then hit only lenders.
@@ -694,7 +698,7 @@ ROUNDS["items"] = Round(
         threads=(1, 2, 4),
         heap_mib=160,
         always=("--items",),
-        options=("--handlers", "--restless"),
+        options=("--handlers", "--restless", "--reaper"),
         write_percents=(0, 5, 30),
     ),
     variants=DEFAULTS,
@@ -702,7 +706,17 @@ ROUNDS["items"] = Round(
     spare_owners=True,
     clears=True,
     gap_s=0.8,
-    reaches=("pages of split runs by default", "scouts signalled", "searches for a scout's traces"),
+    reaches=(
+        "scouts that ran in place",
+        "pages of split runs by default",
+        "scouts signalled",
+        "searches for a scout's traces",
+    ),
+)
+ROUNDS["item-lines"] = replace(
+    ROUNDS["items"],
+    style=replace(ROUNDS["items"].style, lines=("always", "auto")),
+    reaches=("scouts that ran in place", "jobs with lines whose runs split"),
 )
 ROUNDS["user-items"] = replace(
     ROUNDS["items"],
@@ -742,7 +756,62 @@ ROUNDS["reclaims"] = Round(
     spare_owners=True,
     clears=True,
     gap_s=0.4,
-    reaches=("pages that lenders took back",),
+    reaches=("pages that lenders passed on",),
+)
+RACK_FAULTS = (schedule.RACK, schedule.UPLINK, *schedule.RECLAIMS, "bad-network", "spike")
+ROUNDS["racks"] = Round(
+    13,
+    job_nodes=(0, 1),
+    volume_nodes=(2,),
+    racks=4,
+    memory="20M",
+    style=LONG_JOBS,
+    variants=DEFAULTS,
+    kinds=(*RACK_FAULTS, schedule.SLOW, schedule.OUTAGE, "drain"),
+    spare_owners=True,
+    gap_s=0.6,
+    reaches=("statuses with second copies", "pages that lenders passed on"),
+)
+# Whole second copies would not fit, and most pages stay for long enough.
+ROUNDS["stripes"] = Round(
+    21,
+    job_nodes=(0, 1, 2),
+    racks=6,
+    style=replace(LONG_JOBS, heap_mib=60, write_percents=(0, 0, 1, 5), seconds=(12, 20)),
+    variants=DEFAULTS,
+    kinds=(*RACK_FAULTS, schedule.RACK, "kill", "pause"),
+    spare_owners=True,
+    clears=True,
+    gap_s=1.2,
+    reaches=("racks lost while there were stripes",),
+)
+ROUNDS["striped-lines"] = replace(
+    ROUNDS["stripes"],
+    style=replace(PROBERS, heap_mib=60, write_percents=(0, 1), seconds=(12, 20)),
+    reaches=("racks lost while there were stripes", "lines fetched"),
+)
+ROUNDS["full-disks"] = Round(
+    6,
+    job_nodes=(0, 0, 1, 2),
+    memory="24M",
+    style=replace(LONG_JOBS, options=(*LONG_JOBS.options, "--sparse"), seconds=(3, 8)),
+    variants=DEFAULTS,
+    kinds=(*[schedule.FILLED] * 4, *KILL_OR_STOP, "kill", "partition", "mass-demand"),
+    spare_owners=True,
+    restart_wait="2m",
+    clears=True,
+    gap_s=0.5,
+    reaches=("jobs that finished after waiting for room on their disk",),
+)
+ROUNDS["borrow"] = Round(
+    6,
+    job_nodes=(0, 1, 2),
+    style=replace(LONG_JOBS, heap_mib=32, seconds=(3, 8)),
+    variants=({"borrow": "8M"},),
+    kinds=(*without(*schedule.DISKS), *schedule.RECLAIMS),
+    spare_owners=True,
+    clears=True,
+    reaches=("jobs that borrowed nearly all that they might",),
 )
 
 SERVED = ("bytes of indexes that nodes served", "shared pages from holders")
@@ -823,7 +892,7 @@ RESTARTED = (
     "compressed users large pinned orphans imports truncated robust cgroup late patches one-copy "
     "untouched lines written-lines one-copy-lines pool pool-lines containers meddlers genomics "
     "ordinary reshaped calls raw-calls emptied-outside freed cores listed readers named loaders "
-    "workers server items"
+    "workers server items reclaims stripes borrow"
 )
 ROUNDS |= {f"restarts-{name}": with_restarts(ROUNDS[name]) for name in RESTARTED.split()}
 ROUNDS |= {
@@ -843,6 +912,11 @@ ROUNDS |= {
     for name in ("reshaped", "pool", "written-lines", "pinned", "cgroup")
     for style in [ROUNDS[name].style]
 }
+ROUNDS["restarts-reclaims"] = replace(
+    ROUNDS["restarts-reclaims"],
+    kinds=(*KILL_OR_STOP, *schedule.RECLAIMS, "drain", "reorder"),
+    reaches=("jobs finished under another daemon", "pages that lenders passed on"),
+)
 ROUNDS["storm-calls"] = replace(ROUNDS["storm-users"], style=CALLERS, variants=DEFAULTS)
 ROUNDS["scheduled"] = replace(
     ROUNDS["restarts-calls"],
@@ -856,6 +930,16 @@ ROUNDS["changing-index"] = replace(
     kinds=(*schedule.ON_INDEX, "replace-index", *schedule.REPLACEMENTS),
     gap_s=0.3,
 )
+THREADED = (
+    "mixed stale patches pinned reshaped pool one-copy loaders lines written-lines slow listed "
+    "restarts restarts-written-lines"
+)
+ROUNDS |= {
+    f"workers-{name}": replace(
+        ROUNDS[name], workers=2, reaches=(*ROUNDS[name].reaches, *ROUNDS["workers"].reaches)
+    )
+    for name in THREADED.split()
+}
 
 
 def note_status(cluster, record):
@@ -896,18 +980,14 @@ def settle(cluster, record):
 
 
 def leftovers(cluster, record):
-    """The bytes of private pages on lenders, and the threads that are in a job's folder."""
-    hosted = sum(
-        max(0, node["hosted_bytes"] - sum(index["hosted_bytes"] for index in node["shared"]))
-        for node in cluster.nodes()
-        if node["up"]
-    )
+    """The bytes of private pages on lenders, and the runners that still have a job's memory."""
+    hosted = sum(private_bytes(node) for node in cluster.nodes() if node["up"])
     threads = []
     for process in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError):
-            for thread in (process / "task").iterdir():
-                with contextlib.suppress(OSError):
-                    if (thread / "cwd").readlink().match(f"{record.folder}/tmp*"):
+        if proc.read(process / "comm") == "pagelend-runner\n":
+            with contextlib.suppress(OSError):
+                for thread in (process / "task").iterdir():
+                    if str(record.jobs) in proc.read(thread / "cmdline"):
                         threads.append(proc.read(thread / "stat")[:60])
     return {"hosted": hosted, "threads": threads}
 
@@ -994,12 +1074,14 @@ def play(plan, record, seed, faults):
     owners = plan.owners()
     lenders = list(range(len(owners), len(owners) + plan.lenders))
     drawn = schedule.draw_schedule(
-        seed, faults, owners, lenders, plan.kinds, plan.spare_owners, plan.gap_s
+        seed, faults, owners, lenders, plan.kinds, plan.spare_owners, plan.gap_s, plan.racks
     )
     for job in plan.genomics:
         job.plain()
     size = len(owners) + len(lenders)
     options = {"memory": plan.memory, "disk": plan.disk, "always_borrow": plan.always_borrow}
+    options |= {"racks": plan.racks, "uplink": UPLINK_GBPS} if plan.racks else {}
+    options |= {"workers": plan.workers} if plan.workers else {}
     program = installed(record) if plan.users or plan.reading.mount_nodes else PROGRAM
     folder = record.folder / "cluster"
     limit = memory.cgroup(record.folder.name, plan.cgroup_mib)

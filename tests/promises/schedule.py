@@ -12,7 +12,9 @@ PACKETS = ("loss", "late", "spike", "repeat", "reorder", "damage", "bad-network"
 DISKS = ("disk-full", "fail-reads", "fail-writes", "fail-syncs", "corrupt-reads")
 CLAIMS = ("demand", "drain")
 KINDS = DEATHS + STALLS + PARTITIONS + PACKETS + DISKS + CLAIMS
-RACK = "kill-rack"  # Half of the lenders die at once. Only rounds that name it have it.
+# A rack's lenders die at once, or are cut off. Without racks, half of the lenders are. Only rounds
+# that name these have them.
+RACK, UPLINK = "kill-rack", "cut-rack"
 # The daemon alone is killed or stopped, and its jobs must go on under the next. Only rounds that
 # name these have them.
 KILLS = ("replace-killed", "replace-at-once")
@@ -39,8 +41,11 @@ SERVER = "stop-server"  # The index's file server stands still. Likewise.
 OUTAGE = "outage"  # An owner's link is down for longer than a lease, one way or both. Likewise.
 # Jobs start on a third of the lenders, unannounced or after a prolog. Likewise.
 RECLAIMS = ("mass-demand", "prolog")
+FILLED = "filled-disk"  # It is full for less time than jobs wait, which excuses nothing. Likewise.
 LENGTHS_S = {
+    FILLED: (0.5, 5),
     OUTAGE: (2, 6),
+    UPLINK: (0.1, 3),
     SERVER: (0.5, 4),
     SILENCE: (1, 12),
     "stop-job": (1, 3),
@@ -61,7 +66,7 @@ class Fault:
 
     def holds(self):
         """What no other fault may use meanwhile."""
-        if self.kind in (*PARTITIONS, OUTAGE):
+        if self.kind in (*PARTITIONS, OUTAGE, UPLINK):
             return {"network"}
         if self.kind in (*SNAPSHOTS, FORGOTTEN):
             parts = {(part, node) for part in ("process", "conditions") for node in self.nodes}
@@ -71,7 +76,8 @@ class Fault:
         if self.kind in (*NEIGHBOURS, MOUNT, SCOUTS):
             return {("jobs", node) for node in self.nodes}
         parts = ["conditions"] if self.kind in (*PACKETS, SLOW) else ["process"]
-        parts += ["conditions"] if self.kind in (*DISKS, *DEATHS, *REPLACEMENTS, RACK) else []
+        if self.kind in (*DISKS, *DEATHS, *REPLACEMENTS, RACK, FILLED):
+            parts.append("conditions")
         return {(part, node) for part in parts for node in self.nodes}
 
 
@@ -108,9 +114,12 @@ def options_of(kind, draw):
     return {**options, "seed": draw.randrange(1 << 30)}
 
 
-def nodes_of(kind, draw, owners, lenders, spare_owners):
+def nodes_of(kind, draw, owners, lenders, spare_owners, racks):
     everyone = owners + lenders
-    if kind == RACK:
+    if kind in (RACK, UPLINK) and racks:
+        rack = draw.choice(lenders) * racks // len(everyone)
+        return [node for node in lenders if node * racks // len(everyone) == rack]
+    if kind in (RACK, UPLINK):
         return draw.sample(lenders, len(lenders) // 2)
     if kind in RECLAIMS:
         return draw.sample(lenders, len(lenders) // 3)
@@ -120,7 +129,7 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
         return [draw.choice(owners), *draw.sample(lenders, draw.randint(1, len(lenders)))]
     if kind in ("replace-at-once", HOLDER, GATE, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
         return [draw.choice(owners)]
-    if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS, SERVER, OUTAGE):
+    if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS, SERVER, OUTAGE, FILLED):
         return [draw.choice(owners)]
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))
@@ -131,7 +140,7 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
     return draw.sample(lenders, 1 if kind in CLAIMS else draw.choice((1, 1, 1, 2)))
 
 
-def draw_schedule(seed, count, owners, lenders, kinds, spare_owners, gap_s=MEAN_GAP_S):
+def draw_schedule(seed, count, owners, lenders, kinds, spare_owners, gap_s=MEAN_GAP_S, racks=0):
     """Deals the kinds from a shuffled deck, so that a short schedule has them all too."""
     draw = random.Random(f"{seed}/faults")
     faults, deck, busy_until, now = [], [], {}, 2.0
@@ -139,7 +148,7 @@ def draw_schedule(seed, count, owners, lenders, kinds, spare_owners, gap_s=MEAN_
         deck = deck or draw.sample(kinds, len(kinds))
         kind = deck[-1]
         for_s = draw.uniform(*LENGTHS_S.get(kind, (0.05, 1.2)))
-        fault = Fault(kind, now, for_s, nodes_of(kind, draw, owners, lenders, spare_owners))
+        fault = Fault(kind, now, for_s, nodes_of(kind, draw, owners, lenders, spare_owners, racks))
         if any(busy_until.get(part, -1) >= now for part in fault.holds()):
             now += gap_s / 10
             continue

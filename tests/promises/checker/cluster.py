@@ -1,9 +1,11 @@
 """Judges what `pagelend status` said during and after the faults."""
 
 import itertools
+import statistics
 
 from ..schedule import DEATHS, RACK, REPLACEMENTS
 from .verdict import (
+    BORROW,
     EVIDENCE,
     GIVEN_BACK,
     KEPT,
@@ -117,6 +119,46 @@ def count_revivals(statuses, verdict):
                 verdict.counts["lapsed leases that served again"] += revived and served
 
 
+def count_striped_losses(statuses, faults, verdict):
+    """With over half of the lenders' memory in use, what mirrors keep is stripes."""
+    for fault in (fault for fault in faults if fault["kind"] == RACK):
+        for event in [each for each in statuses if each["t"] < fault["began"]][-1:]:
+            idle = [node for node in event["status"]["nodes"] if node["up"] and not node["jobs"]]
+            memory, hosted, replicas = (
+                sum(node[f"{name}_bytes"] for node in idle)
+                for name in ("memory", "hosted", "replica")
+            )
+            striped = hosted > memory / 2 and hosted / 16 < replicas < hosted / 2
+            verdict.counts["racks lost while there were stripes"] += striped
+
+
+def private_bytes(node):
+    return max(0, node["hosted_bytes"] - sum(index["hosted_bytes"] for index in node["shared"]))
+
+
+def check_borrowing(jobs, statuses, verdict):
+    """Each node has one such job at a time. Lenders that were away, or have yet to hear of a job's
+    end, hold more for a while. So only the median of what they hold is judged."""
+    limits = {}
+    for job in (job for job in jobs if "borrow" in job.get("options", ())):
+        limit = limits[job["node"]] = int(job["options"]["borrow"].removesuffix("M")) << 20
+        peak = job["report"].get("peak_borrowed_bytes", 0)
+        verdict.require(peak <= limit, BORROW, f"job {job['number']} borrowed {peak} bytes")
+        verdict.counts["jobs that borrowed nearly all that they might"] += peak > 0.9 * limit
+    if not limits:
+        return
+    held = []
+    for event in statuses:
+        nodes = [node for node in event["status"]["nodes"] if node["up"]]
+        held.append(sum(map(private_bytes, nodes)))
+        for node in (node for node in nodes if node["id"] in limits):
+            what = f"node {node['id']} had lent {node['lent_bytes']} bytes at {event['t']}"
+            most = limits[node["id"]] * max(1, node["jobs"])
+            verdict.require(node["lent_bytes"] <= most, BORROW, what)
+    usual = statistics.median(held)
+    verdict.require(usual <= 1.1 * sum(limits.values()), BORROW, f"lenders mostly held {usual}")
+
+
 def check_leftovers(event, verdict):
     verdict.counts["clusters searched for what their jobs left"] += 1
     verdict.require(not event["hosted"], GIVEN_BACK, f"{event['hosted']} bytes stayed on lenders")
@@ -129,6 +171,8 @@ def check_cluster(record, excuses, verdict):
     count_unwritten(record.events("job"), boots, verdict)
     count_turns(record.events("status"), verdict)
     count_revivals(record.events("status"), verdict)
+    count_striped_losses(record.events("status"), record.events("fault"), verdict)
+    check_borrowing(record.events("job"), record.events("status"), verdict)
     for event in record.events("leftovers"):
         check_leftovers(event, verdict)
     verdict.counts["bytes read from outside"] = sum(e["bytes"] for e in record.events("dump"))
@@ -147,7 +191,7 @@ def check_cluster(record, excuses, verdict):
         verdict.counts["bytes of indexes that nodes served"] += node.get("index_read_bytes", 0)
         verdict.counts["pages rejected by their owner"] += node["owner"]["rejected"]
         verdict.counts["lapsed pages that gave way"] += node["lender"]["abandoned"]
-        verdict.counts["pages that lenders took back"] += node["lender"]["reclaimed"]
+        verdict.counts["pages that lenders passed on"] += node["lender"]["returned"]
     for event in record.events("united"):
         took = event["t"] - event["began"]
         what = f"{took:.1f} s after the last fault, the nodes were still not one cluster"

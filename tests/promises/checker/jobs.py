@@ -239,6 +239,9 @@ def check_report(job, verdict):
     peak, limit = report["peak_resident_bytes"], report["limit_bytes"]
     verdict.require(peak <= limit, MEMORY, f"{who} had {peak} bytes resident, of {limit}")
     verdict.counts["pages that scouts fetched"] += report["run_ahead"]["prefetched"]
+    verdict.counts["scouts that ran in place"] += report["run_ahead"].get("runners", 0)
+    if report["lines"]["fetched"] and report["run_ahead"].get("followed"):
+        verdict.counts["jobs with lines whose runs split"] += 1
     if not job.get("options"):
         verdict.counts["jobs with default options"] += 1
         verdict.counts["pages that scouts fetched by default"] += report["run_ahead"]["prefetched"]
@@ -282,6 +285,8 @@ def check_job(record, job, excuses, verdict):
         return
     verdict.counts["jobs finished"] += 1
     verdict.counts["jobs finished under another daemon"] += job["report"].get("takeovers", 0) > 0
+    waited = "backing store is full" in job.get("said", "")
+    verdict.counts["jobs that finished after waiting for room on their disk"] += waited
     if ORPHAN in unfinished:
         check_ended_orphan(job, excuses, verdict)
     complete = unfinished <= {ORPHAN}

@@ -29,6 +29,7 @@ struct Options {
   bool items = false;
   bool handlers = false;
   bool restless = false;
+  bool reaper = false;
 };
 
 template <typename Element>
@@ -65,6 +66,7 @@ class Table {
         words_(allocate<uint64_t>(size_t{options.heap_mib} * kWordsInMib)) {}
 
   void run() const {
+    if (options_.reaper) Traps::go_on_below_a_reaper(record_);
     record_.mark(Act::start);
     for (uint32_t word = 0; word < words_.size(); ++word) write(word, options_.stamp);
     if (options_.handlers) Traps::count_signals();
@@ -163,6 +165,7 @@ class Table {
       require(mprotect(scratch.data(), scratch.size(), PROT_NONE) == 0, "mprotect");
       usleep(random() % 20'000);
       require(munmap(scratch.data(), scratch.size()) == 0, "munmap");
+      if (random() % 150 == 0) traps_.move_holes(random());
       if (random() % 100 != 0) continue;
       const pid_t child = fork();
       if (child == 0) _exit(random() % 2 == 0 ? 0 : execlp("true", "true", nullptr));
@@ -194,6 +197,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--items", options.items, "Work through batches, whose last items are traps");
   app.add_flag("--handlers", options.handlers, "Have a handler for each signal");
   app.add_flag("--restless", options.restless, "Map, unmap, fork and start programs meanwhile");
+  app.add_flag("--reaper", options.reaper, "Work below a parent that inherits orphans");
   CLI11_PARSE(app, argc, argv);
   promises::Table(options).run();
   return 0;

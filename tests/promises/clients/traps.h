@@ -1,6 +1,8 @@
 #pragma once
 
 #include <immintrin.h>
+#include <sys/prctl.h>
+#include <sys/shm.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -76,7 +78,7 @@ class Traps {
       case 11:
         __builtin_trap();
       default:
-        asm volatile("" : : "r"(holes_[(draw >> 16U) % kHoleBytes]));
+        asm volatile("" : : "r"(holes_.load()[(draw >> 16U) % kHoleBytes]));
     }
   }
 
@@ -86,7 +88,7 @@ class Traps {
     for (char* canary : canaries())
       stored += kCanaryBytes - std::count(canary, canary + kCanaryBytes, 0);
     std::array<unsigned char, kHoleBytes / 4096> filled{};
-    require(mincore(holes_, kHoleBytes, filled.data()) == 0, "mincore");
+    require(mincore(holes_.load(), kHoleBytes, filled.data()) == 0, "mincore");
     return {entry(Trace::stores, stored), entry(Trace::signals, signals),
             entry(Trace::filled_holes, filled.size() - std::ranges::count(filled, 0))};
   }
@@ -94,6 +96,35 @@ class Traps {
   // For a process that has waited for all of its own.
   static Entry children() {
     return entry(Trace::children, waitpid(-1, nullptr, WNOHANG | __WALL) < 0 ? 0 : 1);
+  }
+
+  // Returns in a child. The parent inherits orphans, as the first process of a container does.
+  static void go_on_below_a_reaper(const Record& record) {
+    require(prctl(PR_SET_CHILD_SUBREAPER, 1) == 0, "prctl");
+    const pid_t child = fork();
+    require(child >= 0, "fork");
+    if (child == 0) return;
+    uint64_t strangers = 0;
+    int status = 0;
+    while (wait(&status) != child) ++strangers;
+    record.append(std::array{entry(Trace::children, strangers)});
+    _exit(WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status));
+  }
+
+  // From now on the holes are in memory that is younger than the scouts.
+  void move_holes(uint64_t draw) const {
+    void* start = nullptr;
+    if (draw % 3 == 0) {
+      start = map(kHoleBytes, MAP_SHARED);
+    } else if (draw % 3 == 1) {
+      start = mremap(holes_.load(), 0, kHoleBytes, MREMAP_MAYMOVE);
+    } else {
+      const int segment = shmget(IPC_PRIVATE, kHoleBytes, 0600);
+      start = shmat(segment, nullptr, 0);
+      shmctl(segment, IPC_RMID, nullptr);
+    }
+    require(start != MAP_FAILED, "holes");
+    holes_ = static_cast<char*>(start);
   }
 
  private:
@@ -120,7 +151,7 @@ class Traps {
   static inline std::atomic<uint64_t> signals = 0;
   char* private_ = map(kCanaryBytes, MAP_PRIVATE);
   char* shared_ = map(kCanaryBytes, MAP_SHARED);
-  char* holes_ = map(kHoleBytes, MAP_SHARED);
+  mutable std::atomic<char*> holes_ = map(kHoleBytes, MAP_SHARED);
   pid_t pid_ = getpid();
 };
 
