@@ -90,10 +90,10 @@ def measure(roots):
     return parts
 
 
-def workers_of(daemon):
+def threads_named(wanted, pid):
     with contextlib.suppress(OSError):  # It may be killed meanwhile.
-        names = Path(f"/proc/{daemon}/task").glob("*/comm")
-        return sum(proc.read(name) == "pagelend-worker\n" for name in names)
+        names = Path(f"/proc/{pid}/task").glob("*/comm")
+        return sum(proc.read(name) == f"{wanted}\n" for name in names)
     return 0
 
 
@@ -105,5 +105,10 @@ def note_memory(record, node, jobs):
     least = first & second & third
     files = {name: least.pop(name) for name in list(least) if isinstance(name, str)}
     sizes = {"daemon": least.pop(node["pid"], 0), "others": list(least.values()), "files": files}
-    facts = {"limit": node["memory_bytes"], "workers": workers_of(node["pid"])}
+    facts = {
+        "limit": node["memory_bytes"],
+        "workers": threads_named("pagelend-worker", node["pid"]),
+    }
+    processes = (pid for job in jobs for pid in proc.family(job))
+    facts["evictors"] = sum(threads_named("pagelend-evict", pid) for pid in processes)
     record.note("memory", node=node["id"], began=began, **facts, **sizes)

@@ -690,6 +690,26 @@ ROUNDS["workers"] = Round(
     spare_owners=True,
     reaches=("readings of a node with workers",),
 )
+ROUNDS["evictors"] = Round(
+    4,
+    job_nodes=(0,),
+    memory="384M",
+    style=Style(
+        threads=(8, 32),
+        heap_mib=480,
+        always=("--hurry", "--reshape"),
+        options=("--light", "--hide", "--move", "--kill-children", "--discard-kib=16384"),
+        write_percents=(30, 60),
+        seconds=(4, 8),
+    ),
+    variants=DEFAULTS,
+    workers=2,
+    kinds=(*KILL_OR_STOP, "stop-job", "freeze-job", "kill", "bad-network"),
+    spare_owners=True,
+    restart_wait="2m",
+    gap_s=1.5,
+    reaches=("readings of a job with evicting threads", "jobs finished under another daemon"),
+)
 ROUNDS["items"] = Round(
     4,
     table_nodes=(0,),
@@ -892,7 +912,7 @@ RESTARTED = (
     "compressed users large pinned orphans imports truncated robust cgroup late patches one-copy "
     "untouched lines written-lines one-copy-lines pool pool-lines containers meddlers genomics "
     "ordinary reshaped calls raw-calls emptied-outside freed cores listed readers named loaders "
-    "workers server items reclaims stripes borrow"
+    "workers server items borrow"
 )
 ROUNDS |= {f"restarts-{name}": with_restarts(ROUNDS[name]) for name in RESTARTED.split()}
 ROUNDS |= {
@@ -912,11 +932,11 @@ ROUNDS |= {
     for name in ("reshaped", "pool", "written-lines", "pinned", "cgroup")
     for style in [ROUNDS[name].style]
 }
-ROUNDS["restarts-reclaims"] = replace(
-    ROUNDS["restarts-reclaims"],
-    kinds=(*KILL_OR_STOP, *schedule.RECLAIMS, "drain", "reorder"),
-    reaches=("jobs finished under another daemon", "pages that lenders passed on"),
-)
+ROUNDS |= {
+    f"restarts-{name}": replace(with_restarts(plan), kinds=(*plan.kinds, *KILL_OR_STOP * 2))
+    for name in ("reclaims", "stripes")
+    for plan in [ROUNDS[name]]
+}
 ROUNDS["storm-calls"] = replace(ROUNDS["storm-users"], style=CALLERS, variants=DEFAULTS)
 ROUNDS["scheduled"] = replace(
     ROUNDS["restarts-calls"],

@@ -69,6 +69,7 @@ def check_memory(readings, jobs, verdict):
     for reading in readings:
         verdict.counts["readings of a node's memory"] += 1
         verdict.counts["readings of a node with workers"] += bool(reading.get("workers"))
+        verdict.counts["readings of a job with evicting threads"] += bool(reading.get("evictors"))
         images = (name for name in reading["files"] if "pagelend-image" in name)
         verdict.counts["readings with one copy of an index"] += any(images)
         files = dict(reading["files"])
