@@ -30,11 +30,13 @@ Single runs on 16 cores of a busy host, unless it says otherwise.
 | Change | Without | With |
 |---|---|---|
 | Workers that stay and make every call, still from 30%. Look-ups, thousands of pages a second | 46 | 38: they were off half of the time |
-| From 16%, with pools and pacing. random-writes | 28 | 58 |
+| From 16%, with pools and pacing. random-writes with an NVMe disk, three runs in turn | 38, 53, 32 | 49, 48, 43 |
 | Three such nodes on the 16 cores | 27 | 31 |
 | Three nodes with eight threads of dependent reads each, thousands of reads a second | 28 | 30 to 35 |
 | Pacing alone, on 32 quiet cores. The daemon's and the lenders' CPU seconds for 2 million random writes | 58; 32 | 50; 29 |
 | Pacing at 100 µs | 50; 29 | 52; 29, and a third more waits |
+
+We first read the second row as 28 against 58, and its commit says so. Those runs had different disks and neighbours. The old build is as quick whenever its workers happen to be on.
 
 The pools were not timed alone. In profiles, `malloc` and the functions that they touch went from about 14% of a loop that took 23 µs a page to about 9% of one that took 14.
 
