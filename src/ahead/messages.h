@@ -22,6 +22,9 @@ inline constexpr size_t kScoutDataBytes = size_t{256} << 10U;
 /// The most probes by which a blind run leads its thread: some milliseconds of the thread's work.
 inline constexpr uint32_t kMaxProbeLead = 4096;
 
+/// The most missing pages and lines by which a run that splits does.
+inline constexpr uint32_t kMaxSplitDepth = 4096;
+
 inline uint32_t as_nanoseconds(Duration time) { return std::clamp<Duration>(time, 0s, 1s).count(); }
 
 /// Where the calls return to at which a run splits. Unused places are 0.

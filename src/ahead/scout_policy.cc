@@ -7,6 +7,8 @@ namespace {
 
 /// About one batch of evictions.
 constexpr size_t kMaxLate = 32;
+/// Lines that await their use get this part of the cache.
+constexpr size_t kCapacityForLine = 3;
 /// After this many stalls, a scout counts as a help if it has foreseen one miss for this few.
 constexpr uint64_t kStallsToJudge = 256;
 constexpr uint64_t kStallsForForeseen = 4;
@@ -39,7 +41,7 @@ std::optional<Command> ScoutPolicy::splits_at(uint64_t address) {
   spot_checks_.clear();
   command_ = {.kind = Command::Kind::split,
               .run = command_.run + 1,
-              .depth = 2 * allowance_.depth,
+              .depth = split_depth(),
               .fault_address = address,
               .sites = account_.sites()};
   return command_;
@@ -59,7 +61,7 @@ std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
     if (!split_policy_.tells(stall)) return std::nullopt;
     return Command{.kind = Command::Kind::stalled,
                    .run = command_.run,
-                   .depth = 2 * allowance_.depth,
+                   .depth = split_depth(),
                    .fault_address = stall.address};
   }
   if (command_.kind == Command::Kind::split) {
@@ -113,6 +115,13 @@ Command ScoutPolicy::command_at_probe(const Stall& stall) {
   command.unasked = stall.under_way ? 0 : 1;
   command.registers = stall.registers;
   return command;
+}
+
+// An item with a long chain of misses must be begun long before its turn.
+uint32_t ScoutPolicy::split_depth() const {
+  if (lines_.sink == nullptr) return 2 * allowance_.depth;
+  const size_t share = lines_.sink->capacity() / std::max<size_t>(lines_.scouts, 1);
+  return std::clamp<size_t>(share / kCapacityForLine, Allowance::kMinDepth, kMaxSplitDepth);
 }
 
 uint32_t ScoutPolicy::lead() const {

@@ -64,6 +64,7 @@ class ScoutPolicy {
     uint64_t deadline;
   };
 
+  uint32_t split_depth() const;
   uint32_t lead() const;
   size_t horizon() const;
   Command command_at_probe(const Stall& stall);

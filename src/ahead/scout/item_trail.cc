@@ -10,9 +10,14 @@ namespace {
 /// A thread is lost after this many stalls off the trail, and those of some items.
 constexpr uint32_t kMostStrays = 96;
 constexpr uint32_t kMostStrayItems = 4;
+/// One that has followed for long is more likely to be in an item with unusually many misses.
+constexpr uint32_t kFollowedForStray = 8;
+constexpr uint32_t kMostEarnedStrays = 1024;
 /// A thread that finds all its pages would never show where it is.
-constexpr uint32_t kPagesForMark = 192;
-constexpr size_t kUses = 8192;
+constexpr uint32_t kMarksInLead = 3;
+/// Until the thread has been seen to follow, the lead is at most this many pages.
+constexpr uint32_t kFirstDepth = 512;
+constexpr size_t kUsesForPage = 8;
 
 uint64_t hash_of(uint64_t address) { return mix(address / 64); }
 uint32_t tag_of(uint64_t hash) { return hash >> 32U | 1U; }
@@ -22,7 +27,7 @@ uint32_t tag_of(uint64_t hash) { return hash >> 32U | 1U; }
 uint32_t ItemTrail::next_item() {
   if (items_ == 0) {
     stalls_of_survey_ = stalls_;
-    uses_.resize(kUses);
+    uses_.resize(kUsesForPage * std::max(depth_, kFirstDepth));
     pages_.resize(kMaxLead);
   }
   pages_[++items_ % kMaxLead] = 0;
@@ -40,8 +45,11 @@ bool ItemTrail::used(uint32_t item, uint64_t address, bool is_missing) {
     }
     use = {tag_of(hash), item};
     const bool is_late = (pages_[item % kMaxLead] + 1) * uint64_t{items_} >= named_;
-    if (++unmarked_ > (is_late ? 1 : 2) * kPagesForMark && item > reached_) {
+    const bool is_due = ++unmarked_ * kMarksInLead > (is_late ? 1 : 2) * depth() ||
+                        item > marked_ + kMaxLead / kMarksInLead;
+    if (is_due && item > marked_) {
       unmarked_ = 0;
+      marked_ = item;
       return false;
     }
     ++named_;
@@ -76,23 +84,20 @@ uint32_t ItemTrail::items_gone() const {
 void ItemTrail::reach(uint32_t item) {
   while (reached_ < item) passed_ += pages_[++reached_ % kMaxLead];
   if (item > 1) followed_ = passed_;
-  has_presumed_ = false;
-  unmarked_ /= 2;
+  marked_ = std::max(marked_, item);
+  unmarked_ = std::min(unmarked_, named_ - passed_);
 }
 
-// A thread that finds all its pages never stalls until it has used them up.
-void ItemTrail::presume_caught_up() {
-  if (std::exchange(has_presumed_, true)) return;
-  while (reached_ < items_) passed_ += pages_[++reached_ % kMaxLead];
-}
+uint32_t ItemTrail::depth() const { return std::min(depth_, kFirstDepth + followed_); }
 
-bool ItemTrail::leads_by_less_than(uint32_t pages) const {
-  return named_ - passed_ < pages && items_ - reached_ < kMaxLead - 1;
+bool ItemTrail::may_lead_further() const {
+  return named_ - passed_ < depth() && items_ - reached_ < kMaxLead - 1;
 }
 
 bool ItemTrail::is_lost() const {
   const uint32_t strays = stalls_ - std::max(known_stall_, stalls_of_survey_);
-  return items_ > 0 && strays > kMostStrays + kMostStrayItems * (named_ / (items_ + 1));
+  const uint32_t earned = std::min(followed_ / kFollowedForStray, kMostEarnedStrays);
+  return items_ > 0 && strays > kMostStrays + earned + kMostStrayItems * (named_ / (items_ + 1));
 }
 
 }  // namespace pagelend::ahead

@@ -11,21 +11,20 @@ namespace pagelend::ahead {
 /// show that: one at an address that a phantom has used means that it works on that item.
 class ItemTrail {
  public:
+  /// By how many missing pages the scout may lead, once the thread has been seen to follow.
+  void set_depth(uint32_t pages) { depth_ = pages; }
   /// Numbers the next item, from 1.
   uint32_t next_item();
   /// The item's phantom is the first to use this address. False if the page is to be held back
   /// and the phantom ended, so that the thread stalls there.
   bool used(uint32_t item, uint64_t address, bool is_missing);
   void stalled(uint64_t address);
-  /// Call it before `stalled` if all phantoms are done.
-  void presume_caught_up();
 
   /// The thread is at this item or beyond.
   uint32_t reached() const { return reached_; }
   /// A phantom would not be done with an earlier item before the thread is.
   uint32_t first_worth_running() const { return first_worth_running_; }
-  /// Whether the scout leads by fewer missing pages than this.
-  bool leads_by_less_than(uint32_t pages) const;
+  bool may_lead_further() const;
   /// The thread keeps stalling where no phantom has been.
   bool is_lost() const;
   bool was_followed() const { return followed_ > 0; }
@@ -44,6 +43,7 @@ class ItemTrail {
 
   /// An estimate of how many the thread has done since it was last on the trail.
   uint32_t items_gone() const;
+  uint32_t depth() const;
   void reach(uint32_t item);
 
   /// Like `pages_`, it takes no memory for a survey that finds nothing.
@@ -51,6 +51,7 @@ class ItemTrail {
   std::array<Mark, 256> strays_{};
   /// The missing pages of each item that the thread has not reached.
   std::vector<uint32_t> pages_;
+  uint32_t depth_ = 0;
   uint32_t items_ = 0;
   uint32_t reached_ = 0;
   uint32_t first_worth_running_ = 0;
@@ -63,7 +64,8 @@ class ItemTrail {
   uint32_t known_stall_ = 0;
   /// Pages that have been named since then, or since one was held back.
   uint32_t unmarked_ = 0;
-  bool has_presumed_ = false;
+  /// The latest item in which the thread will stall, or has.
+  uint32_t marked_ = 0;
 };
 
 }  // namespace pagelend::ahead

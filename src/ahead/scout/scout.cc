@@ -20,7 +20,7 @@ constexpr int kMaxBarrenSlices = 20;
 constexpr Duration kReportInterval = 40us;
 constexpr uint32_t kMostIntervals = 12;
 /// Phantoms have other work meanwhile, and each report costs the daemon as much as some pages.
-constexpr Duration kSplitReportInterval = 120us;
+constexpr Duration kSplitReportInterval = 250us;
 constexpr Duration kLongestSilence = 2ms;
 /// A resident page must be reported before it is evicted, so a report has few.
 constexpr size_t kMaxPagesInReport = 128;

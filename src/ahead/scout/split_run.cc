@@ -7,17 +7,17 @@ namespace {
 
 using Status = Machine::Status;
 
-/// A step takes up to about 30 µs.
-constexpr int64_t kStepFuel = 4000;
-constexpr int64_t kMaxBarrenFuel = 2000 * kStepFuel;
+/// A step takes up to about 120 µs.
+constexpr int64_t kStepFuel = 16000;
+constexpr int64_t kMaxBarrenFuel = 500 * kStepFuel;
 constexpr int64_t kAstrayFactor = 8;
 constexpr uint32_t kMaxGivenUp = 64;
 constexpr size_t kBytesForPhantom = 24 << 10;
 /// A leader that misses so often without coming to the call has left the loop.
 constexpr uint32_t kMaxLeadersMisses = 64;
-/// Until the thread has been seen to follow, the lead is at most this many pages.
-constexpr uint32_t kFirstDepth = 512;
-constexpr Duration kLeastWait = 50us;
+/// No page comes sooner. After that, looks are this part of the wait apart.
+constexpr Duration kLeastWait = 120us;
+constexpr int kLookDivisor = 4;
 /// A page may have left again before it was seen. The strand then names it once more.
 constexpr Duration kLongestWait = 50ms;
 
@@ -32,7 +32,8 @@ void SplitRun::start(const Registers& registers, const SplitSites& known) {
   machine_.start(registers, true);
   machine_.watch(0);
   survey_.start(known);
-  trail_ = std::make_unique<ItemTrail>();
+  trail_ = {};
+  trail_.set_depth(depth_);
   std::ranges::fill(strands_, Strand{});
   strands_[0].is_live = true;
   running_ = phantoms_ = leaders_misses_ = taken_ = 0;
@@ -40,7 +41,7 @@ void SplitRun::start(const Registers& registers, const SplitSites& known) {
 }
 
 void SplitRun::end() {
-  if (std::exchange(phase_, Phase::ended) == Phase::leads) survey_.judge(trail_->was_followed());
+  if (std::exchange(phase_, Phase::ended) == Phase::leads) survey_.judge(trail_.was_followed());
 }
 
 SplitSites SplitRun::sites() const {
@@ -51,14 +52,13 @@ SplitSites SplitRun::sites() const {
 }
 
 uint32_t SplitRun::take_followed() {
-  return trail_ ? trail_->followed() - std::exchange(taken_, trail_->followed()) : 0;
+  return trail_.followed() - std::exchange(taken_, trail_.followed());
 }
 
 bool SplitRun::may_lead() const {
   if (phase_ == Phase::surveys) return true;
-  const uint32_t depth = std::min(depth_, kFirstDepth + trail_->followed());
   return phantoms_ + 1 < strands_.size() && machine_.memory().has_room() &&
-         trail_->leads_by_less_than(depth);
+         trail_.may_lead_further();
 }
 
 // The earliest item goes first, and the leader last.
@@ -72,7 +72,7 @@ std::optional<Time> SplitRun::step(Time now) {
   }
   if (chosen == nullptr) return next;
   running_ = chosen - strands_.data();
-  if (running_ != 0 && chosen->item <= trail_->reached()) {
+  if (running_ != 0 && chosen->item <= trail_.reached()) {
     end_strand(running_);
   } else if (chosen->lacking == 0 || has_come(*chosen, now)) {
     run(now);
@@ -80,17 +80,12 @@ std::optional<Time> SplitRun::step(Time now) {
   return std::nullopt;
 }
 
-// The first look is timed so that about one in five is in vain.
 bool SplitRun::has_come(Strand& strand, Time now) {
   const bool has_come = strand.lacks_line ? machine_.lines().has_come(strand.lacking)
                                           : machine_.memory().has_come(strand.lacking);
-  if (strand.looks++ == 0) {
-    usual_wait_ += has_come ? -usual_wait_ / 128 : usual_wait_ / 32;
-    usual_wait_ = std::clamp(usual_wait_, kLeastWait, kLongestWait / 20);
-  }
   const Duration waited = now - strand.parked_at;
   if (has_come || waited > kLongestWait) return true;
-  strand.due = now + std::max(kLeastWait, waited / 3);
+  strand.due = now + waited / kLookDivisor;
   return false;
 }
 
@@ -106,9 +101,8 @@ void SplitRun::run(Time now) {
   if (status == Status::parked) {
     strand.lacking = machine_.memory().lacking();
     strand.parked_at = now;
-    // All else waits for the first strand.
-    strand.due = now + (running_ == 0 ? std::min(usual_wait_, 3 * kLeastWait) : usual_wait_);
-    strand.barren = strand.looks = 0;
+    strand.due = now + kLeastWait;
+    strand.barren = 0;
   }
   if (std::exchange(is_cut_short_, false)) return end_strand(running_);
   // A phantom may have read what the thread was changing, and then must not hold up the others.
@@ -147,10 +141,10 @@ void SplitRun::survey(Status status) {
 void SplitRun::lead() {
   const auto call = std::ranges::find(survey_.chosen(), machine_.return_address(), &ItemCall::site);
   if (call == survey_.chosen().end()) return;
-  const uint32_t item = trail_->next_item();
+  const uint32_t item = trail_.next_item();
   strands_[0].item = item;
   strands_[0].barren = leaders_misses_ = 0;
-  if (item >= trail_->first_worth_running()) {
+  if (item >= trail_.first_worth_running()) {
     const auto phantom = std::ranges::find(strands_, false, &Strand::is_live);
     *phantom = {.is_live = true, .item = item};
     ++phantoms_;
@@ -172,16 +166,15 @@ bool SplitRun::sighted(Sighting sighting) {
   if (sighting.missing != 0) strands_[running_].lacks_line = sighting.line != 0;
   if (phase_ != Phase::leads || (sighting.written != 0 && sighting.missing == 0)) return true;
   const bool is_named =
-      trail_->used(strands_[running_].item, sighting.address, sighting.missing != 0);
+      trail_.used(strands_[running_].item, sighting.address, sighting.missing != 0);
   is_cut_short_ = !is_named && running_ != 0;
   return !is_cut_short_;
 }
 
 void SplitRun::stalled(uint64_t address) {
   if (!is_running()) return;
-  if (phantoms_ == 0 && !may_lead()) trail_->presume_caught_up();
-  trail_->stalled(address);
-  if (trail_->is_lost()) end();
+  trail_.stalled(address);
+  if (trail_.is_lost()) end();
 }
 
 void SplitRun::give_up(uint64_t address) {
@@ -189,7 +182,6 @@ void SplitRun::give_up(uint64_t address) {
     if (!strand.is_live || strand.lacking / kSmallPageBytes != address / kSmallPageBytes) continue;
     machine_.memory().give_up(address);
     if (std::exchange(strand.due, {}) != Time{}) ++strand.given_up;
-    ++strand.looks;
   }
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <memory>
-
 #include "ahead/scout/item_trail.h"
 #include "ahead/scout/machine.h"
 #include "ahead/scout/survey.h"
@@ -26,7 +24,7 @@ class SplitRun {
   /// The same, through no fault of the call at which it splits.
   void abandon() { phase_ = Phase::ended; }
   /// By how many missing pages it may lead the thread.
-  void set_depth(uint32_t pages) { depth_ = pages; }
+  void set_depth(uint32_t pages) { trail_.set_depth(depth_ = pages); }
 
   /// Runs one strand for a moment. If none can run, gives the time until which that will be so.
   std::optional<Time> step(Time now);
@@ -51,12 +49,11 @@ class SplitRun {
     int64_t barren = 0;
     /// Pages that it has waited for in vain.
     uint32_t given_up = 0;
-    /// If it is parked: on what, since when, and when and how often it looks for that.
+    /// If it is parked: on what, since when, and when it next looks for that.
     uint64_t lacking = 0;
     bool lacks_line = false;
     Time parked_at{};
     Time due{};
-    uint32_t looks = 0;
   };
 
   bool may_lead() const;
@@ -68,7 +65,7 @@ class SplitRun {
 
   Machine& machine_;
   Survey survey_;
-  std::unique_ptr<ItemTrail> trail_;
+  ItemTrail trail_;
   Phase phase_ = Phase::ended;
   std::vector<Strand> strands_;
   size_t running_ = 0;
@@ -79,8 +76,6 @@ class SplitRun {
   bool is_cut_short_ = false;
   uint32_t taken_ = 0;
   uint32_t leaders_misses_ = 0;
-  /// Most pages have come after this long.
-  Duration usual_wait_ = 200us;
 };
 
 }  // namespace pagelend::ahead
