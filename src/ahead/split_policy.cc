@@ -103,9 +103,11 @@ uint32_t SplitPolicy::pass_on(std::span<const Sighting> sightings) {
   hints_.clear();
   lines_.clear();
   uint32_t pages = 0;
+  uint32_t lines = 0;
   for (const Sighting sighting : sightings) {
     if (sighting.line != 0) {
       lines_.push_back(sighting.address);
+      lines += sighting.missing;
       continue;
     }
     hints_.push_back(sighting.address / kSmallPageBytes * kSmallPageBytes +
@@ -117,7 +119,7 @@ uint32_t SplitPolicy::pass_on(std::span<const Sighting> sightings) {
   if (JobLines* sink = commons_.lines.sink; sink != nullptr && !lines_.empty()) {
     counters_.lines += sink->want_exactly(lines_);
   }
-  return pages + lines_.size();
+  return pages + lines;
 }
 
 // A survey that leads nowhere forfeits its payment, even if it has kept up with its thread.

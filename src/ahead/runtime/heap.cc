@@ -67,6 +67,8 @@ bool Heap::serve(StandIn call, Registers& registers) {
     case StandIn::free:
       release(first);
       return !can_be_mapped(first) || touch_as_free_does(first);
+    case StandIn::clock:  // No deadline passes.
+      return copies().fill(second, 0, 2 * sizeof second);
     case StandIn::nothing:
       break;
   }

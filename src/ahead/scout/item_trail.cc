@@ -1,6 +1,7 @@
 #include "ahead/scout/item_trail.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/base/types.h"
 
@@ -45,11 +46,12 @@ bool ItemTrail::used(uint32_t item, uint64_t address, bool is_missing) {
     }
     use = {tag_of(hash), item};
     const bool is_late = (pages_[item % kMaxLead] + 1) * uint64_t{items_} >= named_;
+    const uint32_t last = marked_.empty() ? reached_ : marked_.back();
     const bool is_due = ++unmarked_ * kMarksInLead > (is_late ? 1 : 2) * depth() ||
-                        item > marked_ + kMaxLead / kMarksInLead;
-    if (is_due && item > marked_) {
+                        item > last + kMaxLead / kMarksInLead;
+    if (is_due && item > last) {
       unmarked_ = 0;
-      marked_ = item;
+      marked_.push_back(item);
       return false;
     }
     ++named_;
@@ -59,17 +61,18 @@ bool ItemTrail::used(uint32_t item, uint64_t address, bool is_missing) {
   if (stray.tag != tag_of(hash) || stray.number <= known_stall_) return true;
   // The thread was here first. Its stalls since then say how far it has gone on.
   known_stall_ = std::exchange(stray, {}).number;
-  reach(item);
-  first_worth_running_ = item + 2 * items_gone();
+  if (seems_at(item)) first_worth_running_ = item + 2 * items_gone();
   return true;
 }
 
 void ItemTrail::stalled(uint64_t address) {
   const uint64_t hash = hash_of(address);
   ++stalls_;
-  if (const Mark use = uses_[hash % uses_.size()]; use.tag == tag_of(hash)) {
+  if (const Mark use = uses_[hash % uses_.size()];
+      use.tag == tag_of(hash) && use.number >= reached_) {
     known_stall_ = stalls_;
-    return reach(use.number);
+    seems_at(use.number);
+    return;
   }
   strays_[hash % strays_.size()] = {tag_of(hash), stalls_};
   // Skipped items cause such stalls too, so this must fall short of the thread.
@@ -81,11 +84,16 @@ uint32_t ItemTrail::items_gone() const {
   return std::min<uint64_t>(items, kMaxLead / 4);
 }
 
-void ItemTrail::reach(uint32_t item) {
+bool ItemTrail::seems_at(uint32_t item) {
+  if (item != signs_.back()) *std::shift_left(signs_.begin(), signs_.end(), 1) = item;
+  // The page of the next mark may have come for another.
+  if (std::ranges::count(marked_ | std::views::take(2), item) == 0) item = std::ranges::min(signs_);
+  if (item <= reached_) return false;
   while (reached_ < item) passed_ += pages_[++reached_ % kMaxLead];
   if (item > 1) followed_ = passed_;
-  marked_ = std::max(marked_, item);
+  while (!marked_.empty() && marked_.front() <= item) marked_.pop_front();
   unmarked_ = std::min(unmarked_, named_ - passed_);
+  return true;
 }
 
 uint32_t ItemTrail::depth() const { return std::min(depth_, kFirstDepth + followed_); }

@@ -2,13 +2,15 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <utility>
 #include <vector>
 
 namespace pagelend::ahead {
 
 /// Tells how far a thread has come through the items that its scout has split off. Only its stalls
-/// show that: one at an address that a phantom has used means that it works on that item.
+/// show that: one at an address that a phantom has used suggests that it works on that item.
+/// But items share addresses, so one such sign is believed only where it was expected.
 class ItemTrail {
  public:
   /// By how many missing pages the scout may lead, once the thread has been seen to follow.
@@ -44,7 +46,8 @@ class ItemTrail {
   /// An estimate of how many the thread has done since it was last on the trail.
   uint32_t items_gone() const;
   uint32_t depth() const;
-  void reach(uint32_t item);
+  /// The thread seems to be at this item. True if it is now known to have come further.
+  bool seems_at(uint32_t item);
 
   /// Like `pages_`, it takes no memory for a survey that finds nothing.
   std::vector<Mark> uses_ = std::vector<Mark>(1);
@@ -64,8 +67,10 @@ class ItemTrail {
   uint32_t known_stall_ = 0;
   /// Pages that have been named since then, or since one was held back.
   uint32_t unmarked_ = 0;
-  /// The latest item in which the thread will stall, or has.
-  uint32_t marked_ = 0;
+  /// The items ahead in which the thread will stall, in order.
+  std::deque<uint32_t> marked_;
+  /// The latest different items at which it has seemed to be.
+  std::array<uint32_t, 3> signs_{};
 };
 
 }  // namespace pagelend::ahead

@@ -72,7 +72,16 @@ enum class ExitKind : uint8_t {
   refused,      ///< An instruction that a scout does not run.
 };
 
-enum class StandIn : uint8_t { malloc, calloc, realloc, free, memalign, posix_memalign, nothing };
+enum class StandIn : uint8_t {
+  malloc,
+  calloc,
+  realloc,
+  free,
+  memalign,
+  posix_memalign,
+  clock,
+  nothing
+};
 
 struct Exit {
   ExitKind kind = ExitKind::refused;

@@ -222,9 +222,10 @@ Sighting& Scout::seen(uint64_t page) { return seen_[page / kSmallPageBytes % see
 
 void Scout::sight(Sighting sighting) {
   if (!split_.sighted(sighting)) return;
+  // A line that has come must also stay.
+  if (sighting.line != 0) return add_to_report(sighting);
   // Few pages leave a process that reads lines.
   if (splits_ && window_ && sighting.missing == 0) return;
-  if (sighting.line != 0) return add_to_report(sighting);
   sighting.address -= sighting.address % kSmallPageBytes;
   Sighting& earlier = seen(sighting.address);
   if (earlier.address != sighting.address || (splits_ && sighting.missing != 0)) {

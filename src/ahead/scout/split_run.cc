@@ -36,7 +36,7 @@ void SplitRun::start(const Registers& registers, const SplitSites& known) {
   trail_.set_depth(depth_);
   std::ranges::fill(strands_, Strand{});
   strands_[0].is_live = true;
-  running_ = phantoms_ = leaders_misses_ = taken_ = 0;
+  running_ = phantoms_ = leaders_misses_ = taken_ = returned_ = failed_ = 0;
   phase_ = Phase::surveys;
 }
 
@@ -110,12 +110,18 @@ void SplitRun::run(Time now) {
       running_ != 0 && (strand.given_up > kMaxGivenUp ||
                         strand.barren > kAstrayFactor * (usual_barren_ + kStepFuel));
   if (status == Status::stuck || strand.barren > kMaxBarrenFuel || is_astray) {
-    return end_strand(running_);
+    end_strand(running_);
+    if (running_ != 0) phantom_failed();
+    return;
   }
   if (phase_ == Phase::surveys) return survey(status);
   if (status == Status::calls) return lead();
   const bool has_left =
       running_ == 0 && strand.lacking != 0 && ++leaders_misses_ > kMaxLeadersMisses;
+  if (status == Status::returned) {
+    ++returned_;
+    failed_ -= std::min(failed_, 1U);
+  }
   if (status == Status::returned || has_left) end_strand(running_);
 }
 
@@ -160,6 +166,14 @@ void SplitRun::end_strand(size_t number) {
     machine_.memory().end(number);
   }
   if (phantoms_ == 0 && !strands_[0].is_live) end();
+}
+
+// Once the thread has rebuilt its scratch memory, the leader's copies of it fit no longer, and only
+// a new survey helps. Phantoms that have never returned may still be of use.
+void SplitRun::phantom_failed() {
+  if (++failed_ <= most_failed_) return;
+  if (returned_ < failed_) most_failed_ *= 4;
+  end();
 }
 
 bool SplitRun::sighted(Sighting sighting) {

@@ -62,6 +62,7 @@ class SplitRun {
   void survey(Machine::Status status);
   void lead();
   void end_strand(size_t number);
+  void phantom_failed();
 
   Machine& machine_;
   Survey survey_;
@@ -73,6 +74,10 @@ class SplitRun {
   uint32_t depth_ = 0;
   /// About the most fuel that a phantom has lately burned between two misses.
   int64_t usual_barren_ = 0;
+  /// Phantoms that have returned, and by how many others have lately outnumbered them.
+  uint32_t returned_ = 0;
+  uint32_t failed_ = 0;
+  uint32_t most_failed_ = 12;
   bool is_cut_short_ = false;
   uint32_t taken_ = 0;
   uint32_t leaders_misses_ = 0;

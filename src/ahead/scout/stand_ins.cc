@@ -19,7 +19,7 @@ void StandIns::replace_in(const JobMemory& job, uint64_t image) {
                                    {"pthread_mutex_trylock", StandIn::nothing},
                                    {"pthread_mutex_unlock", StandIn::nothing},
                                    {"pthread_spin_lock", StandIn::nothing},
-                                   {"clock_gettime", StandIn::nothing}}) {
+                                   {"clock_gettime", StandIn::clock}}) {
     if (const std::optional<uint64_t> address = find_function(job, image, name)) {
       calls_[*address] = call;
     }
