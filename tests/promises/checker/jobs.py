@@ -41,7 +41,10 @@ ORPHAN = 2**32 - 1  # The process that outlives its command.
 ENDED = 125
 UNCHARGED_BYTES = 8 << 20  # Of what a process has outside the pager.
 STOPS = {"stop-job", "stop-process", "trace", "suspend-job", "freeze-job"}
-KERNELS_FILE = "went back to the kernel|could not be paged: it (is open for writing|has no seal)"
+KERNELS_FILE = (
+    "went back to the kernel|could not be paged: it (is open for writing|has no seal)"
+    "|it fitted when it was mapped, and may now pass the limit"
+)
 BY_FILE = ", with a file that was left to the kernel or went back to it"
 BY_STOP = ", beside a job that was stopped"
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
