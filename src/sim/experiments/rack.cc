@@ -53,6 +53,22 @@ std::map<std::string, uint64_t> count(const std::deque<Member>& members, size_t 
   return totals;
 }
 
+void start_jobs(Lockstep& world, std::deque<Member>& members, const RackOptions& options) {
+  const auto pages = static_cast<PageIndex>(options.node_pages * (options.fast ? 25 : 14) / 10);
+  for (size_t node = 0; node < options.nodes; ++node) {
+    if (options.fast ? node * 5 % 16 < 5 : node % 2 == 0)
+      members[node].fill(pages, options.job_threads);
+  }
+  for (Member& member : members) {
+    while (member.job && member.job->uses() < pages) world.run_for(options.epoch / 8);
+  }
+  // A thread then misses 2,000 times a second, or on a fast site 18,000 times.
+  const Behaviour at_work{.pattern = {.pages = pages}, .think = options.fast ? 10us : 100us};
+  for (Member& member : members) {
+    if (member.job) member.job->change(at_work);
+  }
+}
+
 }  // namespace
 
 nlohmann::json lose_a_rack(const RackOptions& options) {
@@ -80,19 +96,7 @@ nlohmann::json lose_a_rack(const RackOptions& options) {
     members.emplace_back(world.world_of(node), node, node_options);
   }
   world.run_for(2 * options.epoch);
-  const auto pages = static_cast<PageIndex>(options.node_pages * (options.fast ? 25 : 14) / 10);
-  for (size_t node = 0; node < options.nodes; ++node) {
-    if (options.fast ? node * 5 % 16 < 5 : node % 2 == 0)
-      members[node].fill(pages, options.job_threads);
-  }
-  for (Member& member : members) {
-    while (member.job && member.job->uses() < pages) world.run_for(options.epoch / 8);
-  }
-  // A thread then misses 2,000 times a second, or on a fast site 18,000 times.
-  const Behaviour at_work{.pattern = {.pages = pages}, .think = options.fast ? 10us : 100us};
-  for (Member& member : members) {
-    if (member.job) member.job->change(at_work);
-  }
+  start_jobs(world, members, options);
 
   nlohmann::json result;
   const size_t first = options.reclaim ? 0 : rack;
