@@ -96,7 +96,7 @@ def replay(job, accesses, verdict):
     crashed = set()
     reads = 0
     for _, stamp, cell, _, process, region, act in accesses:
-        heap = heaps[process]
+        heap = {} if act == TRACE else heaps[process]  # A reaper looks once its child is done.
         if act == READ:
             reads += 1
             expected = stamps[region] if region else heap.get(cell, stamps[0])
