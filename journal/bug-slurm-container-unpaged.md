@@ -1,9 +1,10 @@
-# `srun --container` runs unpaged, and says nothing (open)
+# `srun --container` ran unpaged, and said nothing
 
 **How it shows.** A tester of the connectors started a step with `--container` in a paged partition, under Slurm 22.05 with runc. It ran rightly, but outside the pager and with no warning.
 
 **Cause,** presumably. The plugin changes the task's command, but Slurm has already written that into the bundle, from which the runtime takes it.
 
-No fix was built.
+**Fix.** The plugin sees `SLURM_CONTAINER` in the task's environment, leaves the command alone and says that the task runs unpaged. From 23.11 on, changing it would put a path of the host before a command that runs in the container.
+Paging such a task would need a wrapper in `oci.conf`, which was not tried.
 
-**Test.** `test_a_container_is_paged_or_told_that_it_is_not` is expected to fail. A script stands in for the runtime.
+**Test.** `test_a_container_is_paged_or_told_that_it_is_not`. A script stands in for the runtime.

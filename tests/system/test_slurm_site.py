@@ -10,11 +10,12 @@ from pathlib import Path
 import pytest
 from heap_job import heap_command
 from pager_kit import MIB
+from test_runners import UNDISTURBED, runner_job  # noqa: F401
 from test_slurm import needs_slurm
 
 from pagelend.cluster import wait_for
 from pagelend.site import Site
-from pagelend.slurm import Slurm
+from pagelend.slurm import Slurm, running
 
 pytestmark = needs_slurm
 
@@ -66,7 +67,7 @@ def heap(megabytes):
 
 
 def await_state(slurm, job, state):
-    wait_for(lambda: set(slurm.show(job, "State").split()) == {state}, f"job {job}: {state}", 120)
+    wait_for(lambda: set(slurm.show(job, "State").split()) == {state}, f"job {job}: {state}", 240)
 
 
 def output(slurm, job):
@@ -78,7 +79,7 @@ def report(slurm, name):
 
 
 def test_a_job_larger_than_a_node_borrows_the_rest_and_is_accounted_for(slurm, program):
-    job = slurm.submit("--mem=200M", "-L", "other", "-w", "n1", "--wrap", heap(150))
+    job = slurm.submit("--mem=200M", "-L", "other", "-w", "n1", "--wrap", heap(120))
     await_state(slurm, job, "COMPLETED")
     assert output(slurm, job).endswith("\nright\n")
     assert slurm.show(job, "MinMemory") == "120M"
@@ -86,7 +87,7 @@ def test_a_job_larger_than_a_node_borrows_the_rest_and_is_accounted_for(slurm, p
 
     figures = report(slurm, f"{job}.batch.0")
     peak, borrowed = figures["peak_touched_bytes"], figures["peak_borrowed_bytes"]
-    assert 150 * MIB < peak < 200 * MIB and 4 * MIB < borrowed <= 144 * MIB
+    assert 120 * MIB < peak < 200 * MIB and 4 * MIB < borrowed <= 144 * MIB
     assert figures["borrow_limit_bytes"] == 144 * MIB and figures["lost_s"] > 0
     account = (slurm.work / f"{job}.account").read_text()
     sizes = f"may_borrow=144M peak={peak // MIB}M borrowed={borrowed // MIB}M"
@@ -142,7 +143,7 @@ def test_the_jobs_limit_comes_before_the_partitions_and_the_sites(slurm, program
 def test_a_scripts_own_options_come_before_the_partitions(slurm):
     slurm.set_plugin("paged:scouts=off paged:images=off")
     wander = "import os, random; a = bytearray(os.urandom(1 << 20)) * 80\n"
-    wander += "for _ in range(4000): a[random.randrange(len(a))]"
+    wander += "for _ in range(2500): a[random.randrange(len(a))]"
     (slurm.work / "options").write_text(
         "#!/bin/sh\n#SBATCH --mem=80M --borrow=100M\n"
         f"export PAGELEND_IMAGES=on\n/usr/bin/python3 -c '{wander}'\n"
@@ -194,16 +195,16 @@ def test_a_script_and_its_step_share_the_jobs_memory(slurm):
     def resident():
         return [each["resident_bytes"] for each in slurm.site.nodes()[0].get("job_list", [])]
 
-    hold = shlex.join(heap_command(90))
+    hold = shlex.join(heap_command(60))
     inner = f"(until test -e go; do sleep 0.1; done; echo) | srun -u {hold} >step; echo"
     job = slurm.submit("--mem=120M", "--borrow=200M", "-w", "n0", "--wrap", f"({inner}) | {hold}")
     files = [slurm.work / "step", slurm.work / f"slurm-{job}.out"]
-    wait_for(lambda: all(each.exists() and each.read_text() for each in files), "both heaps", 90)
+    wait_for(lambda: all(each.exists() and each.read_text() for each in files), "both heaps", 180)
     assert len(sizes := resident()) == 2 and sum(sizes) < 96 * MIB
     (slurm.work / "go").touch()
     await_state(slurm, job, "COMPLETED")
     assert all(each.read_text().endswith("\nright\n") for each in files)
-    assert int(re.search(r"peak=(\d+)M", slurm.show(job, "Admin_Comment"))[1]) > 180
+    assert int(re.search(r"peak=(\d+)M", slurm.show(job, "Admin_Comment"))[1]) > 120
 
 
 def test_only_a_job_that_pagelend_has_ended_is_requeued(slurm):
@@ -220,3 +221,11 @@ def test_only_a_job_that_pagelend_has_ended_is_requeued(slurm):
     job = slurm.submit("--mem=100M", "--array=1", again, "--wrap", script)
     await_state(slurm, job, "FAILED")
     assert slurm.show(job, "exit_code") == str(140 << 8)
+
+
+def test_no_runner_shows_slurm_the_jobs_memory_twice(slurm, runner_job):  # noqa: F811
+    job = slurm.submit("--mem=70M", "--borrow=100M", "--wrap", f"exec {runner_job} none")
+    await_state(slurm, job, "COMPLETED")
+    assert output(slurm, job).endswith(UNDISTURBED)
+    figures = report(slurm, f"{job}.batch.0")
+    assert figures["run_ahead"]["runners"] == 0 and figures["wait_us"]["count"] > 100

@@ -7,6 +7,8 @@ namespace {
 
 /// They take 1,250 bytes of a report.
 constexpr size_t kMaxUsers = 24;
+/// A full plan has room for no more.
+constexpr size_t kMaxLimits = 16;
 
 void add(UserJobs& sum, const UserJobs& more) {
   sum.settled += more.settled;
@@ -53,6 +55,7 @@ std::vector<UserLimit> choose_limits(const std::vector<UserJobs>& users, uint64_
         room < poorest->wanted && each.settled > promised + each.of_youngest / 4 * 5;
     limits.push_back({each.user, each.youngest - (yields ? 1 : 0)});
   }
+  if (limits.size() > kMaxLimits) limits.erase(limits.begin(), limits.end() - kMaxLimits);
   return limits;
 }
 

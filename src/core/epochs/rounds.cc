@@ -159,6 +159,11 @@ void Rounds::gathered(Report& report) {
   keep_some(report.weights, Report::kMaxWeights, context_.random);
   keep_some(report.present, Report::kMaxPresent, context_.random);
   keep_some(report.silent, Report::kMaxSilent, context_.random);
+  // A message has no room for both, and turns can pause while that many nodes are found dead.
+  if (report.silent.size() > Report::kMaxSilent / 3 * 2) {
+    report.summary.users.clear();
+    report.summary.starved.clear();
+  }
   link_.send(parent_, report);
   sent_report_ = std::move(report);
 }

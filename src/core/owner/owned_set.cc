@@ -63,7 +63,8 @@ bool OwnedSet::is_current(PageIndex index, uint64_t version) const {
 
 bool OwnedSet::wants_bytes(PageIndex index) {
   return fetches_.choice().worth_pushing() && !has_place(index) &&
-         (borrowing_.placement.full() || (may_borrow() && borrowing_.placement.would_place(0)));
+         (borrowing_.placement.full() ||
+          (!waiting_ && is_allowed(index) && borrowing_.placement.would_place(0)));
 }
 
 void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
@@ -87,15 +88,20 @@ void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
 // The victims of a set that waits for its disk look old only because it does.
 void OwnedSet::place(PageIndex index, Frame frame, Age age) {
   if (need_.served()) age = 0;
-  if (frame && may_borrow() && borrowing_.placement.would_place(age)) {
-    pushes_.push(index, std::move(frame), age);
-    const bool was_tight = allowed_.is_tight();
-    allowed_.count(borrowed());
-    if (!was_tight && allowed_.is_tight()) duplicates_.sweep();
+  if (frame && !waiting_ && is_allowed(index) && borrowing_.placement.would_place(age)) {
+    push(index, std::move(frame), age);
   } else {
     ++borrowing_.counters.not_placed;
     if (borrowing_.placement.frees_duplicates()) duplicates_.sweep();
   }
+}
+
+void OwnedSet::push(PageIndex index, Frame frame, Age age) {
+  if (allowed_.room(borrowed()) == 0) copies_.release(index);
+  pushes_.push(index, std::move(frame), age);
+  const bool was_tight = allowed_.is_tight();
+  allowed_.count(borrowed());
+  if (!was_tight && allowed_.is_tight()) duplicates_.sweep();
 }
 
 void OwnedSet::on_disk(PageIndex first, PageIndex count) {
@@ -225,7 +231,7 @@ void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency)
   }
   if (fetched.outcome == Outcome::disk && urgency == Urgency::fault) {
     // A job that has all that it may have is not short of lenders.
-    if (!fetches_.choice().worth_refilling() || allowed_.room(borrowed()) < kRunPages) return;
+    if (!fetches_.choice().worth_refilling() || allowed_more() < kRunPages) return;
     ++disk_faults_;
     need_.missed();
     loader_.missed(index);
@@ -263,15 +269,15 @@ size_t OwnedSet::holes() const {
   return away_count_ - std::min(away_count_, copies_.count_usable());
 }
 
-size_t OwnedSet::borrowed() const {
-  const size_t leaving = pushes_.waiting() + pushes_.in_flight();
-  const bool is_far = allowed_.room(copies_.size() + leaving) >= kRunPages;
-  return leaving + (is_far ? copies_.size() : copies_.count_usable());
+size_t OwnedSet::allowed_more() const {
+  const size_t room = allowed_.room(borrowed());
+  return room >= away_count_ ? room : room + copies_.size() - copies_.count_usable();
 }
 
 // Stale pages count as free memory. Displacing others would only make holes elsewhere.
 BulkLoader::Room OwnedSet::room() const {
-  const bool free = may_borrow() && borrowing_.placement.would_place(need_.age_of_loads());
+  const bool free =
+      !waiting_ && allowed_more() > 0 && borrowing_.placement.would_place(need_.age_of_loads());
   return free && !fetches_.choice().disk_is_quick() ? BulkLoader::Room::free
                                                     : BulkLoader::Room::none;
 }
@@ -280,7 +286,7 @@ BulkLoader::Room OwnedSet::room() const {
 bool OwnedSet::claim(PageIndex first, PageIndex end) {
   std::vector<PageIndex> holes;
   for (PageIndex index = first; index < end; ++index) {
-    if (is_hole(index)) holes.push_back(index);
+    if (is_hole(index) && is_allowed(index)) holes.push_back(index);
   }
   adoptions_.take(holes);
   const size_t fewest = borrowing_.placement.fleeting() ? (end - first) / 16 : 0;
@@ -292,13 +298,11 @@ bool OwnedSet::claim(PageIndex first, PageIndex end) {
 // A page that a fault has taken meanwhile is pushed when it is next evicted.
 void OwnedSet::loaded(PageIndex index, const Fetched& fetched) {
   if (fetched.bytes.empty() || !away(index) || has_place(index)) return;
-  if (allowed_.room(borrowed()) == 0) return;
+  if (!is_allowed(index)) return;
   ++borrowing_.counters.refilled;
-  pushes_.push(
-      index,
-      fetched.frame != nullptr ? *fetched.frame : borrowing_.memory.copy_to_frame(fetched.bytes),
-      activity_.asleep() ? kAgeBuckets - 1 : 0);
-  allowed_.count(borrowed());
+  push(index,
+       fetched.frame != nullptr ? *fetched.frame : borrowing_.memory.copy_to_frame(fetched.bytes),
+       activity_.asleep() ? kAgeBuckets - 1 : 0);
 }
 
 }  // namespace pagelend

@@ -97,10 +97,16 @@ class OwnedSet : public PrivateSet,
   /// About how many there are.
   size_t holes() const;
   /// Those for which its allowance has room.
-  size_t fillable_holes() const { return std::min(holes(), allowed_.room(borrowed())); }
-  /// Its pages on lenders or on their way. Far from its limit, lost copies may count too.
-  size_t borrowed() const;
-  bool may_borrow() const { return !waiting_ && allowed_.room(borrowed()) > 0; }
+  size_t fillable_holes() const { return std::min(holes(), allowed_more()); }
+  /// Its pages on lenders or on their way. A lost lender may come back, so its copies count.
+  size_t borrowed() const { return copies_.size() + pushes_.waiting() + pushes_.in_flight(); }
+  /// About how many more pages it may push.
+  size_t allowed_more() const;
+  /// For a page without a place. It may always take the room of its own lost copy.
+  bool is_allowed(PageIndex index) const {
+    return allowed_.room(borrowed()) > 0 || copies_.recorded(index);
+  }
+  void push(PageIndex index, Frame frame, Age age);
   bool frees_duplicates() const {
     return allowed_.is_tight() || borrowing_.placement.frees_duplicates();
   }

@@ -106,14 +106,18 @@ std::vector<pid_t> Job::pids() const {
 
 Timeline::Phase Job::progress() {
   const PagingCounters& counters = parts_.status.counters();
-  const Duration computed = user_cpu_.total(pids());
+  // Looking at more would hold faults up.
+  constexpr size_t kMostTimed = 128;
+  std::vector<pid_t> timed = pids();
+  timed.resize(std::min(timed.size(), kMostTimed));
+  const Duration computed = user_cpu_.total(timed);
   const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
   const auto real = [](uint64_t number) { return static_cast<double>(number); };
   return {
       .wall = seconds(node_.loop.timers().now() - history_.started()),
       .computed = seconds(computed),
       .waited = seconds(counters.waits.sum()),
-      .in_kernel = seconds(cpu_.total(pids()) - computed),
+      .in_kernel = seconds(any_cpu_.total(timed) - computed),
       .pages = real(counters.remote + counters.disk) - real(counters.first_reads + counters.lines),
       .lines = real(counters.lines),
       .first_reads = real(counters.first_reads),

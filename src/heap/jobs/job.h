@@ -106,6 +106,8 @@ class Job final : Process::Family {
   std::vector<uint64_t> ended_;
   JobFacts facts_{.pid = runner_->peer().pid, .uid = parts_.blocking.user(), .way = "agent"};
   CpuMeter cpu_;
+  /// These two are the timeline's.
+  CpuMeter any_cpu_;
   CpuMeter user_cpu_{CpuMeter::Mode::user};
   Time next_cpu_look_{};
   Timeline timeline_{node_.loop.timers(), [this] { return progress(); }};

@@ -79,7 +79,14 @@ TEST(Messages, FitTheirLimitWhenFull) {
   report.present.resize(Report::kMaxPresent);
   report.silent.resize(Report::kMaxSilent);
   report.absent.resize(Report::kMaxAbsent);
+  EXPECT_LE(encoded_size(report), kMaxHeaderBytes);
+  report.silent.resize(Report::kMaxSilent / 3 * 2);
+  for (uint32_t each = 0; each < 100; ++each)
+    report.summary += {.starved = {{.rank = each}},
+                       .users = {{.user = each, .settled = each, .wanted = 1, .least_wanted = 1}}};
   Plan plan;
+  plan.user_limits = choose_limits(report.summary.users, 0);
+  EXPECT_GE(plan.user_limits.size(), 16);
   plan.sample.resize(Plan::kMaxPicks);
   RosterPart part;
   part.slice.members.resize(kMembersInPart);

@@ -40,7 +40,7 @@ TEST_F(Allowed, CopiesOfResidentPagesMakeRoom) {
   EXPECT_LE(mine.peak, 256);
 }
 
-TEST_F(Allowed, ALostLendersCopiesDoNotCount) {
+TEST_F(Allowed, ALostLendersPagesFindNewPlaces) {
   lend(256);
   ASSERT_GT(lenders[1]->memory.hosted(), 0);
   lenders[1].reset();
@@ -50,6 +50,17 @@ TEST_F(Allowed, ALostLendersCopiesDoNotCount) {
   }
   world.run_for(10 * kEpoch);
   EXPECT_EQ(hosted(), 256);
+}
+
+TEST_F(Allowed, OtherPagesDoNotTakeTheRoomOfALenderThatMayComeBack) {
+  lend(1024);
+  ASSERT_GT(lenders[1]->memory.hosted(), 0);
+  lenders[1].reset();
+  ASSERT_TRUE(world.run_until([&] { return owner.counters().lenders_lost > 0; }, 20 * kEpoch));
+  for (PageIndex index = 512; index < 1024; ++index) evict(index);
+  world.run_for(kEpoch);
+  EXPECT_EQ(set->lent_pages(), 256);
+  EXPECT_EQ(mine.peak, 256);
 }
 
 TEST_F(Allowed, JobsShareAnOuterLimitUntilTheyEnd) {

@@ -1,0 +1,55 @@
+# The scheduler knows
+
+## Problem
+
+Tried as a service, pagelend gave right answers and nothing else. `sbatch --mem=90G` was refused on nodes of 64, a job that asked for 60 MB filled every lender,
+nothing kept jobs from starting when no memory was idle, and `sacct` showed a job of 1.5 GB as 42 MB.
+
+## Holding a job to its limit
+
+The owner counts, since it alone knows where its pages are. A set tells its `Allowance` its new total when it pushes, and once an epoch. A fall may thus be
+told late, which errs on the safe side, and no path that frees a copy needed a change. A page costs two comparisons.
+
+- Copies of resident pages count, as they take lenders' memory. So a job whose limit just covers its overflow would fill it with those. From seven eighths on, it frees them as in a shortage.
+- Copies on lost lenders stay recorded, so a job at its limit could never refill. I first left them out of the count. The independent check then found 14.5 MB lent under a limit of 8: a paused lender had come back.
+  They now count, and a page may take the room of its own lost copy.
+- A job at its limit faults on its disk, which looks like starving. It would have displaced others' pages for room that it may not use. Such faults are not counted.
+
+## What a licence stands for
+
+| Option | Outcome |
+|---|---|
+| A borrowed megabyte | Not built. On an idle cluster all memory can be borrowed, so one pass of the scheduler would start a job on every node, and leave no lender. No follower is quick enough. |
+| **A megabyte of the job, local or borrowed** | The total hardly changes as such jobs start, so there is no race, and following is only for deaths, drains and other work. |
+
+| How the count follows | Outcome |
+|---|---|
+| `sacctmgr modify resource` | Not built. It needs slurmdbd, and `license_job_test` gives an error, not a wait, for a job that wants more than the count of the moment. |
+| **A reservation of the surplus** | Jobs wait, and it can grow past the licences that are in use. |
+
+Licences finished 8% to 61% more jobs an hour than turns ([figures](../docs/figures/scheduler.md)). Five jobs ran at once, and not eight. The first pair of runs was on an earlier build.
+The count dips while a prolog holds memory that its job has yet to touch, which only delays the next start. Jobs that share one index each take licences for it. That is open.
+
+## Fair shares
+
+Dividing the room equally would slow every job ([shortage.md](shortage.md)), so whole jobs give way. Two designs were dropped on paper:
+
+- *A level for each user, by water-filling.* With jobs of 30% of the room, two users get one each and 40% stays idle.
+- *Comparing what users have lent.* A job takes minutes to fill its room, so the richer user would give up a job in every epoch until then, and get them back afterwards.
+
+So a user's wealth is what its jobs have that are no longer starved, and free or half-filled room counts as the poorest user's. `fair_shares_test.cc` shows that this comes to rest. It has not run in the simulator at size.
+
+The list of users took the fullest report to 17,723 bytes and the fullest plan to 16,468, where 16,384 aborts the daemon. The test of their sizes had left out the starved jobs too, which alone made 16,475.
+A report of over 512 silent nodes now has neither list, and a plan limits the 16 richest users.
+
+## Slurm
+
+- The filter can reach a batch job's environment, but not that of `srun` or `salloc`. `AdminComment` serves all three, and users cannot change it. The first step on a node asks for it, and later ones inherit the answer.
+- The figures cannot wait for the epilog: `_update_job` refuses a finished job. The plugin's `task_exit` comes just before. A cancelled job has finished even then, so the script falls back on `sacctmgr`.
+  Both were run against slurmdbd and MariaDB, with an array and a Snakemake pipeline. The tests use `jobcomp/lua` instead, which starts in no time.
+- `slurm_load_job` and `job_desc_msg_t` change between 25.05 and 26.05, so a script calls the commands.
+- An array's last task has the array's own id, so updating or requeueing that id would hit all tasks.
+- `RequeueExit=125` would requeue for ever, and also for a wrong option or a program's own 125. `pagelend run` knows that it ended the job, so it asks.
+- From 23.11 the plugin uses `spank_prepend_task_argv`. Before that it still writes to `S_JOB_ARGV`, for want of another way. It was compiled with the headers of each release from 23.02 to 26.11.
+
+**Open.** With `proctrack/linuxproc`, a job that is cancelled as it starts can leave its script's first child running: 3 of 84 did, at a load of over 100. That tracker loses any orphan. Presumably `pagelend run` widens the gap, as it passes the signal on only once the script runs.
