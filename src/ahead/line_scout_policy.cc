@@ -17,10 +17,8 @@ constexpr uint32_t kLeastTrialStalls = 16;
 constexpr Duration kMostLoss = 5ms;
 constexpr uint32_t kMinPause = 4 * kTrialStalls;
 constexpr uint32_t kMaxPause = 128 * kTrialStalls;
-/// Lines that await their use get a quarter of the capacity.
-constexpr double kCapacityForProbe = 4;
-/// With a shorter lead the scout may have to start again, for which its thread must stand.
-constexpr uint32_t kLeadForMilestones = 1024;
+/// A probe may need two lines, and lines that await their use get a third of the capacity.
+constexpr double kCapacityForProbe = 6;
 /// Each stall that was not foreseen takes this part of the lead.
 constexpr uint32_t kLeadDivisor = 16;
 /// The share of lacking probes follows about this many.
@@ -68,16 +66,14 @@ uint32_t LineScoutPolicy::lead() const {
 }
 
 // Only a stall shows how far the thread has come. So one line is held back for each half of the
-// lead, and the scout goes on before the thread has used up the rest. A long lead has milestones.
+// lead, and the scout goes on before the thread has used up the rest.
 size_t LineScoutPolicy::named(std::span<const Sighting> probes) {
-  const bool is_long = lead() >= kLeadForMilestones;
-  const uint32_t stage = lead() / (is_long ? 3 : 2);
-  if (stage == 0 || probes.empty()) return 0;
+  const uint32_t half = lead() / 2;
+  if (half == 0 || probes.empty()) return 0;
   wanted_.clear();
   for (const Sighting probe : probes) {
-    if (++since_held_back_ > stage && lines_.sink->lacks(probe.address)) {
+    if (++since_held_back_ > half && lines_.sink->lacks(probe.address)) {
       since_held_back_ = 0;
-      if (is_long) lines_.sink->want_milestone(probe.address);
     } else {
       wanted_.push_back(probe.address);
     }

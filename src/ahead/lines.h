@@ -45,9 +45,6 @@ class JobLines {
   /// The window's descriptor, through which it can only be read.
   virtual int window_fd() const { return -1; }
 
-  /// As `want`, but the thread that reads the line then counts as stalled there, though it goes on.
-  virtual void want_milestone(uint64_t /*probe*/) {}
-
   /// Whether a patched load of this address would fault now.
   virtual bool lacks(uint64_t probe) = 0;
 

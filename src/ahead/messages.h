@@ -20,7 +20,7 @@ namespace pagelend::ahead {
 inline constexpr size_t kScoutDataBytes = size_t{256} << 10U;
 
 /// The most probes by which a blind run leads its thread: some milliseconds of the thread's work.
-inline constexpr uint32_t kMaxProbeLead = 7168;
+inline constexpr uint32_t kMaxProbeLead = 4096;
 
 /// The most missing pages and lines by which a run that splits does.
 inline constexpr uint32_t kMaxSplitDepth = 4096;

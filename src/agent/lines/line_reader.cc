@@ -68,46 +68,6 @@ bool apply_edits(StubFrame& frame, std::byte* to, Range from, size_t way, uint64
   return true;
 }
 
-Seat* find_seat() {
-  uint64_t self = 0;
-  asm volatile("rdfsbase %0" : "=r"(self));
-  const size_t first = self * 0x9e3779b97f4a7c15ULL >> 48U;
-  for (size_t place = first; place < first + kMaxSeatProbes; ++place) {
-    Seat& seat = line_reader.seats().seats[place % Seats::kCount];
-    uint64_t owner = seat.owner;
-    if (owner == self || (owner == 0 && seat.owner.compare_exchange_strong(owner, self))) {
-      return &seat;
-    }
-  }
-  return nullptr;
-}
-
-bool is_heard() { return line_reader.is_mapped() != 0 && line_reader.window().is_listening != 0; }
-
-Seat* ring(const lines::Registers& registers, uintptr_t address, Seat::Wait wait) {
-  Seat* seat = is_heard() ? find_seat() : nullptr;
-  if (seat == nullptr) return nullptr;
-  seat->thread = static_cast<int32_t>(sys(SYS_gettid));
-  seat->address = address;
-  copy_words(&seat->registers, &registers, sizeof registers);
-  seat->wait = wait;
-  Seats& seats = line_reader.seats();
-  seats.rung.set(seat - seats.seats.data());
-  return seat;
-}
-
-// The node looks at the seats once more after it has stopped listening.
-void wait_for_line(const lines::Registers& registers, uintptr_t address) {
-  Seat* seat = ring(registers, address, Seat::Wait::awake);
-  if (seat == nullptr || !is_heard()) return;
-  auto awake = Seat::Wait::awake;
-  seat->wait.compare_exchange_strong(awake, Seat::Wait::asleep);
-  while (seat->wait == Seat::Wait::asleep) {
-    const long woken = sys(SYS_futex, &seat->wait, FUTEX_WAIT, Seat::Wait::asleep, &kLongestWait);
-    if (woken != -EINTR || line_reader.is_mapped() == 0) return;
-  }
-}
-
 // The tag is checked last. The node withdraws lines before it sets `is_current` again, and the
 // agent unmaps the window before a new daemon clears `resuming`. A child of a raw fork has no
 // `control`.
@@ -123,11 +83,6 @@ bool copy_from_cache(StubFrame& frame, std::byte* to, Range from) {
     frame.edit = nullptr;
     if (cache.takes_edits != 0 && !apply_edits(frame, to, from, way, tag)) return false;
     if (way == set) count_use(set, tag);
-    std::atomic<uint8_t>& milestones = line_reader.seats().milestones[set / LineCache::kWays];
-    if ((milestones >> (way - set) & 1U) != 0) {
-      milestones = 0;
-      ring(frame.registers, from.start, Seat::Wait::over);
-    }
     std::atomic_thread_fence(std::memory_order_acquire);
     for (int spins = 0; window.is_current == 0; ++spins) {
       if (spins == kSpinsForCurrent) return false;
@@ -137,6 +92,42 @@ bool copy_from_cache(StubFrame& frame, std::byte* to, Range from) {
            cache.tags[way] == tag;
   }
   return false;
+}
+
+Seat* find_seat() {
+  uint64_t self = 0;
+  asm volatile("rdfsbase %0" : "=r"(self));
+  const size_t first = self * 0x9e3779b97f4a7c15ULL >> 48U;
+  for (size_t place = first; place < first + kMaxSeatProbes; ++place) {
+    Seat& seat = line_reader.seats().seats[place % Seats::kCount];
+    uint64_t owner = seat.owner;
+    if (owner == self || (owner == 0 && seat.owner.compare_exchange_strong(owner, self))) {
+      return &seat;
+    }
+  }
+  return nullptr;
+}
+
+// The node looks at the seats once more after it has stopped listening.
+void wait_for_line(const lines::Registers& registers, uintptr_t address) {
+  const auto is_heard = [] {
+    return line_reader.is_mapped() != 0 && line_reader.window().is_listening != 0;
+  };
+  Seat* seat = is_heard() ? find_seat() : nullptr;
+  if (seat == nullptr) return;
+  seat->thread = static_cast<int32_t>(sys(SYS_gettid));
+  seat->address = address;
+  copy_words(&seat->registers, &registers, sizeof registers);
+  seat->wait = Seat::Wait::awake;
+  Seats& seats = line_reader.seats();
+  seats.rung.set(seat - seats.seats.data());
+  if (!is_heard()) return;
+  auto awake = Seat::Wait::awake;
+  seat->wait.compare_exchange_strong(awake, Seat::Wait::asleep);
+  while (seat->wait == Seat::Wait::asleep) {
+    const long woken = sys(SYS_futex, &seat->wait, FUTEX_WAIT, Seat::Wait::asleep, &kLongestWait);
+    if (woken != -EINTR || line_reader.is_mapped() == 0) return;
+  }
 }
 
 bool load(StubFrame& frame, std::byte* to, Range whole) {

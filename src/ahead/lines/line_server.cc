@@ -120,14 +120,6 @@ size_t LineServer::want(std::span<const uint64_t> probes, bool is_exact) {
   return lacking;
 }
 
-void LineServer::want_milestone(uint64_t probe) {
-  constexpr size_t kWays = lines::LineCache::kWays;
-  if (!may_have_line(probe)) return;
-  const Way way = place(probe).way;
-  window_.seats().milestones[way / kWays] = 1U << way % kWays;
-  fetch_fresh(Urgency::guess);
-}
-
 bool LineServer::lacks(uint64_t probe) {
   return window_.is_absent(probe) && !window_.has(probe >> kLineBits);
 }
@@ -246,7 +238,6 @@ bool LineServer::serve_seats() {
 void LineServer::serve(size_t seat) {
   using enum Place::State;
   const lines::Seat& asking = window_.seats().seats[seat];
-  const bool goes_on = asking.wait == lines::Seat::Wait::over;
   Waiter waiter{.seat = seat,
                 .thread = asking.thread,
                 .address = asking.address,
@@ -255,8 +246,6 @@ void LineServer::serve(size_t seat) {
   const ahead::Registers registers{asking.registers.general, asking.registers.rip,
                                    asking.registers.flags, asking.owner};
   last_use_ = waiter.since;
-  ahead::Stall stall{address, round_down(address, lines::kLineBytes), true, registers};
-  if (goes_on) return hooks_.stalled(waiter.thread, stall);
   loop_.polling().faulted(waiter.since);
   std::erase_if(waiters_, [seat](const Waiter& other) { return other.seat == seat; });
 
@@ -273,8 +262,8 @@ void LineServer::serve(size_t seat) {
   }
   waiter.way = way;
   window_.has(address >> kLineBits) ? wake(seat) : waiters_.push_back(waiter);
-  stall.under_way = state != fresh;
-  hooks_.stalled(waiter.thread, stall);
+  hooks_.stalled(waiter.thread,
+                 {address, round_down(address, lines::kLineBytes), state != fresh, registers});
   // The thread goes on to fault on the page, which it finds on its way.
   if (state == fresh && promotes_missed(address)) end_waits(way, false);
 }

@@ -55,7 +55,6 @@ class LineServer final : public ahead::JobLines {
 
   size_t want(std::span<const uint64_t> probes) override { return want(probes, false); }
   size_t want_exactly(std::span<const uint64_t> probes) override { return want(probes, true); }
-  void want_milestone(uint64_t probe) override;
   void dismiss(pid_t thread) override;
   int window_fd() const override { return window_.window_fd(); }
   bool lacks(uint64_t probe) override;

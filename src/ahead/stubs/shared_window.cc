@@ -146,7 +146,7 @@ void SharedWindow::withdraw(Range range) {
     return {Way(*way),
             (set.awaited & bit_of(*way)) != 0 ? Place::State::awaited : Place::State::filled};
   }
-  if (set.awaited == (1U << kWays) - 1) return {0, Place::State::none};
+  if (std::popcount(set.awaited) == kWays) return {0, Place::State::none};
   // The oldest becomes the latest.
   set.order = std::rotl(set.order, 4);
   while ((set.awaited & bit_of(set.order)) != 0) set.order = std::rotl(set.order, 4);

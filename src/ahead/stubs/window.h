@@ -193,10 +193,6 @@ struct Seats {
   /// The low bits of the tag that was last counted for each set.
   alignas(64) std::array<std::atomic<uint16_t>, LineCache::kMaxLines / LineCache::kWays> counted;
 
-  /// A bit for each way of a set. A thread that reads such a line clears it, and tells where it
-  /// stands in its seat, without waiting.
-  alignas(64) std::array<std::atomic<uint8_t>, LineCache::kMaxLines / LineCache::kWays> milestones;
-
   /// For each way. They can change only this process's own memory. They end the file in every
   /// version, so that a later daemon can find them.
   using Edits = std::array<std::array<Edit, Edit::kOfLine>, LineCache::kMaxLines>;
@@ -206,7 +202,7 @@ struct Seats {
 /// Where these lie in a process, from the address that its agent has reserved for them.
 struct Layout {
   /// It covers all of this file. An agent of another version than its daemon gets no lines.
-  static constexpr uint64_t kVersion = 5;
+  static constexpr uint64_t kVersion = 4;
 
   /// Far from where the kernel puts mappings, so that the window seldom takes a place that the
   /// program means to map.

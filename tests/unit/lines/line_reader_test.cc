@@ -31,7 +31,8 @@ std::atomic<uint64_t>& tag() {
   return window().cache.tags[lines::LineCache::set_of(kLine, kLines)];
 }
 
-void cache_line() {
+// A fault stands for the thread's being preempted, just as it asks whether a new daemon has come.
+TEST(LineReader, UsesNoLineOfADaemonThatIsReplacedMeanwhile) {
   process = map_zeros<Process>();
   process->control = map_zeros<job::Control>();
   line_reader.base = reinterpret_cast<uintptr_t>(map_zeros<std::byte>(Layout::kBytes));
@@ -39,26 +40,6 @@ void cache_line() {
   window().is_current = 1;
   window().cache.lines = kLines;
   tag() = kLine << lines::LineCache::kTurnBits;
-}
-
-TEST(LineReader, TellsOfAMilestoneOnceAndGoesOn) {
-  cache_line();
-  window().is_listening = 1;
-  lines::Seats& seats = line_reader.seats();
-  seats.milestones[lines::LineCache::set_of(kLine, kLines) / lines::LineCache::kWays] = 1;
-  lines::StubFrame frame{};
-  for (const bool is_first : {true, false}) {
-    ASSERT_TRUE(use_lines(frame, kAddress, sizeof(uint64_t), lines::Access::load));
-    EXPECT_EQ(is_first, seats.rung.take([&](size_t seat) {
-      EXPECT_EQ(seats.seats[seat].address, kAddress);
-      EXPECT_EQ(seats.seats[seat].wait, lines::Seat::Wait::over);
-    }));
-  }
-}
-
-// A fault stands for the thread's being preempted, just as it asks whether a new daemon has come.
-TEST(LineReader, UsesNoLineOfADaemonThatIsReplacedMeanwhile) {
-  cache_line();
   lines::StubFrame frame{};
   ASSERT_TRUE(use_lines(frame, kAddress, sizeof(uint64_t), lines::Access::load));
 
