@@ -512,6 +512,8 @@ SCENARIO(tidies_up_and_ends_on_a_signal) {
     // A thread's descriptor lies at the top of its own stack.
     const auto depth = pthread_self() - reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
     if (is_job() && depth < (size_t{1} << 20U)) return;
+    static std::atomic<bool> is_ending = false;
+    if (is_ending.exchange(true)) return;
     dprintf(STDOUT_FILENO, "tidied up %s\n", "everything");  // NOLINT(*-signal-handler)
     _exit(0);
   });

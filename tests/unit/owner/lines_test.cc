@@ -105,6 +105,18 @@ TEST_F(Lines, AGuessWaitsForCompanyAndLeavesWithAFault) {
   EXPECT_EQ(lender->counters().line_requests, 1);
 }
 
+TEST_F(Lines, ReceiversThatShareAMessageEachHearOfTheirOwn) {
+  auto other = std::make_shared<Received>();
+  for (uint8_t line = 0; line < 5; ++line) {
+    ASSERT_TRUE(ask({.line = line, .cookie = line}));
+    received.swap(other);
+  }
+  world.run_for(2ms);
+  EXPECT_EQ(other->right, 3);
+  EXPECT_EQ(received->right, 2);
+  EXPECT_EQ(lender->counters().line_requests, 1);
+}
+
 TEST_F(Lines, ALineOfAPageThatChangesMeanwhileIsNeverHandedOver) {
   ask_for_all();
   world.run_for(100us);
@@ -140,6 +152,29 @@ TEST_F(Lines, ASetThatGoesTakesItsRequestsAlong) {
   world.run_for(50ms);
   EXPECT_EQ(received->right, 0);
   EXPECT_EQ(received->missed, kLent * kLines);
+}
+
+TEST(LineLanding, OpensAnAnswerUntilItPassesAndHoldsItsRequestMeanwhile) {
+  static constexpr Ticket kTicket = 7;
+  struct : LineLanding::Opener {
+    bool open(Bytes /*payload*/) override {
+      EXPECT_FALSE(landing.forget(kTicket));
+      EXPECT_FALSE(landing.land(kTicket, {}));
+      return ++opened == 2;
+    }
+    LineLanding landing;
+    int opened = 0;
+  } opener;
+  LineLanding& landing = opener.landing;
+  landing.expect(kTicket, opener);
+  EXPECT_FALSE(landing.land(kTicket + 256, {}));
+  EXPECT_TRUE(landing.forget(kTicket + 256));
+  for (const bool has_landed : {false, true, true})
+    EXPECT_EQ(landing.land(kTicket, {}), has_landed);
+  EXPECT_TRUE(landing.forget(kTicket));
+  EXPECT_FALSE(landing.land(kTicket, {}));
+  EXPECT_FALSE(landing.expects_any());
+  EXPECT_EQ(opener.opened, 2);
 }
 
 TEST_F(Lines, TheirTagsCountAsTheLendersMemory) {
