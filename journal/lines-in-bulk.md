@@ -51,7 +51,7 @@ These three were changed together, so we do not know what each gains.
 
 ## Milestones lost
 
-A blind scout learns how far its thread is from a line that is held back, for which the thread waits 0.7 ms. In @M@ the line was fetched, and the thread only rang its seat as it passed. The lead was 7,168 probes instead of 3,840.
+A blind scout learns how far its thread is from a line that is held back, for which the thread waits 0.7 ms. In 5a5a5673 the line was fetched, and the thread only rang its seat as it passed. The lead was 7,168 probes instead of 3,840.
 kraken2 took 11.3 s against 12.6, and mapped 18.3 against 17.6. Threads waited as often, now for lines that were on their way. It may pay once the loop is no longer full.
 
 ## More programs
