@@ -12,6 +12,8 @@ All figures are single runs on 16 cores of a machine whose other 16 were overloa
 | Lines | 12.9 million in 29 s | 17 million in 33 s | The link carries 4.6 million a second, and the programs need 3 and 4.4 s |
 | Exit | 0.4 s | 0.4 s | |
 
+bwa loads for 3.6 s, as kraken2 does. minimap2 takes 4.4 s, of which 2 are its own work, and then walks its index once. It begins to map at about 7 s. Both could load in 2.5 to 3 s if the disk wrote from the start.
+
 The owner's loop was full throughout the third phase, at 1.8 µs a line. Waking lenders and threads was 21% of it, misses of the processor's caches about 45%, and the cipher 4%.
 
 ## Steps
@@ -29,7 +31,7 @@ The owner's loop was full throughout the third phase, at 1.8 µs a line. Waking 
 The last row had two small changes that were then dropped, as no clear gain. Four jobs on a node, with the index in the cluster, took 7.4 to 8.1 s in the row before.
 
 **What binds now** is still the loop, at about 0.42 µs a line. Two thirds of that is our own code, mostly cache misses: the line's set, the page's chunk and entry, and the run's holder.
-The mapped job spends 7.6 s on its disk, about 2 s at half speed while its heap is evicted and comes back, and 7.5 s on lines. From cold it cannot take under 12 s. Warm, it would take about 10, which was not measured.
+The mapped job spends 7.6 s on its disk, about 2 s at half speed while its heap is evicted and comes back, and 7.5 s on lines. From cold it cannot take under 12 s. Right after a preload it took 13.6 s, against 4.4 in RAM on that machine.
 
 **Landing.** A way of the cache is reserved from its request until its answer, even if its page is withdrawn. So any thread may write its bytes without a lock, and a ticket is just the way's number.
 The loop alone sets the tag, once the answer's header has passed the envelope and the test network's delay. It gives a request up only while no worker is in it.
