@@ -30,6 +30,7 @@ struct Span {
   static constexpr uint32_t kStartStacks = kSignalStack + kSignalStackBytes;
   /// The runtime's stack ends where the MachineState starts.
   static constexpr uint32_t kState = 256 << 10;
+  static constexpr uint32_t kStrands = 1280 << 10;
   static constexpr uint32_t kHeaps = 2 << 20;
   static constexpr uint32_t kCopies = 4 << 20;
   static constexpr uint32_t kEndOfCopies = 32 << 20;

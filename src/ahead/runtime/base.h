@@ -31,6 +31,10 @@ template <class Part>
   return byte;
 }
 
+[[gnu::always_inline]] inline void prefetch(Place place) {
+  asm volatile("prefetcht0 %%fs:(%0)" : : "r"(place));
+}
+
 /// `to` lies in the span.
 void move_bytes(Place to, Place from, size_t size);
 

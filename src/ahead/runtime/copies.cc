@@ -150,6 +150,7 @@ Place Copies::write(uint64_t address) {
   if (strand_ != 0 && own_lines_ >= state().copies * 7 / 8) return 0;
   const Place before = read(address);
   if (before == 0) return 0;
+  for (size_t at = 0; at < kLineBytes; at += alignof(Copy)) prefetch(before + at);
   if (older != nullptr) {
     older->until = view.epoch;
   } else {
@@ -226,6 +227,7 @@ void Copies::split(size_t strand) {
 }
 
 void Copies::switch_to(size_t strand) {
+  if (strand == strand_) return;
   hide_all(shown_);
   for (const Line* line = views_[strand_].own; line != nullptr; line = line->next) {
     hide(line->address);

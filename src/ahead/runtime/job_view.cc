@@ -57,7 +57,7 @@ void JobView::sight(Sighting sighting) {
   if (!can_be_mapped(sighting.address)) return;
   if (sighting.missing == 0 && sighting.written == 0) {
     const uint64_t unit =
-        sighting.address / (sighting.line != 0 ? lines::kLineBytes : kSmallPageBytes);
+        sighting.address >> (sighting.line != 0 ? lines::kLineBits : PresenceMap::kPageBits);
     const uint64_t mark = unit + (turn_ << 40U);
     if (sighted_[unit % sighted_.size()] == mark) return;
     sighted_[unit % sighted_.size()] = mark;

@@ -30,7 +30,34 @@ bool run_string_operation(Exit exit) {
   return true;
 }
 
+SavedStrand& saved(size_t strand) {
+  return in_span<SavedStrand>(Span::kStrands + strand * sizeof(SavedStrand));
+}
+
+void begin_turn(size_t strand, int64_t fuel) {
+  MachineState& now = state();
+  move_bytes(place_of(&now), place_of(&saved(strand)), sizeof(Processor));
+  now.vectors = reinterpret_cast<uint64_t>(&saved(strand).vectors);
+  now.fuel = fuel;
+  now.lacking = now.fuel_at_zeros = 0;
+  now.negated_bias = now.stacks.at(strand, 0);
+  now.stack_bias = -now.negated_bias;
+  now.watched_offset = now.watch == UINT64_MAX         ? UINT64_MAX
+                       : now.watch < now.stacks.bottom ? 0
+                                                       : now.stacks.at(strand, now.watch);
+}
+
+void end_turn() {
+  SavedStrand& strand = saved(copies().strand());
+  strand.outcome = {state().fuel, state().fuel_at_zeros, state().lacking};
+  move_bytes(place_of(&strand), place_of(&state()), sizeof(Processor));
+  copies().write_back_joined();
+  state().vectors = 0;
+}
+
 uint32_t carry_out(const Order& order) {
+  if (order.kind != Order::Kind::start) copies().write_back_joined();
+  if (order.kind >= Order::Kind::access) copies().switch_to(order.strand);
   switch (order.kind) {
     case Order::Kind::start:
       heap_of(0).start(nullptr);
@@ -38,19 +65,19 @@ uint32_t carry_out(const Order& order) {
       // The x87 registers stay in the processor, since the runtime never uses them.
       asm volatile("fninit");
       break;
+    case Order::Kind::split:
+      heap_of(order.strand).start(&heap_of(0));
+      copies().split(order.strand);
+      break;
+    case Order::Kind::end:
+      copies().end(order.strand);
+      break;
     case Order::Kind::access:
       return copies().access_in_span(order.first, order.second, order.third != 0);
     case Order::Kind::copy:
       return copies().copy(order.first, order.second, order.third) ? 1 : 0;
-    case Order::Kind::split:
-      heap_of(order.first).start(&heap_of(0));
-      copies().split(order.first);
-      break;
-    case Order::Kind::switch_to:
-      copies().switch_to(order.first);
-      break;
-    case Order::Kind::end:
-      copies().end(order.first);
+    case Order::Kind::run:
+      begin_turn(order.strand, static_cast<int64_t>(order.first));
       break;
   }
   return 0;
@@ -73,19 +100,22 @@ bool serve() {
     return heap_of(copies().strand()).serve(static_cast<StandIn>(exit.operand), state().registers);
   }
   if (exit.kind == copy || exit.kind == fill) return run_string_operation(exit);
-  copies().write_back_joined();
   return exit.kind == none;
 }
 
 bool obey() {
+  if (state().vectors != 0) end_turn();
   if (state().forgets_lines) copies().forget(state().forgets_answers);
   state().forgets_lines = state().forgets_answers = false;
   while (state().orders_begun < state().order_count) {
-    const Order& order = state().orders[state().orders_begun++];
-    if (order.kind != Order::Kind::start) copies().write_back_joined();
+    Order& order = state().orders[state().orders_begun++];
+    order.sightings = state().sighting_count;
     state().result = carry_out(order);
+    if (order.kind != Order::Kind::run) continue;
+    if (serve()) return true;
+    end_turn();
   }
-  return state().runs && serve();
+  return false;
 }
 
 }  // namespace pagelend::ahead::runtime

@@ -9,7 +9,7 @@ namespace pagelend::ahead::runtime {
 
 /// Serves the running strand's exit. False if the scout must.
 bool serve();
-/// Carries out the scout's orders, and then does the same if the strand is to run.
+/// Ends that strand's turn, and carries out the scout's orders. True if one has begun another turn.
 bool obey();
 
 }  // namespace pagelend::ahead::runtime

@@ -117,11 +117,12 @@ void CodeBuffer::exit_and_resume(Exit exit) {
 
 void CodeBuffer::emit_vector_moves(bool loading) {
   using Xbyak::Operand;
-  VectorRegisters& vectors = state_->vectors;
+  mov(eax, dword[at(&state_->vectors)]);
   const bool wide = __builtin_cpu_supports("avx512bw");
   const bool avx = __builtin_cpu_supports("avx");
   for (int i = 0; i < (wide ? 32 : 16); ++i) {
-    const Xbyak::Address place = ptr[at(vectors.data[i].data())];
+    const Xbyak::Address place =
+        ptr[in_span(eax + offsetof(VectorRegisters, data) + i * sizeof VectorRegisters::data[0])];
     const Xbyak::Xmm vector(wide ? Operand::ZMM : avx ? Operand::YMM : Operand::XMM, i);
     if (avx) {
       loading ? vmovaps(vector, place) : vmovaps(place, vector);
@@ -129,11 +130,13 @@ void CodeBuffer::emit_vector_moves(bool loading) {
       loading ? movaps(vector, place) : movaps(place, vector);
     }
   }
-  for (int i = 0; wide && i < std::ssize(vectors.masks); ++i) {
-    const Xbyak::Address place = ptr[at(&vectors.masks[i])];
+  for (int i = 0; wide && i < 8; ++i) {
+    const Xbyak::Address place =
+        ptr[in_span(eax + offsetof(VectorRegisters, masks) + i * sizeof(uint64_t))];
     loading ? kmovq(Xbyak::Opmask(i), place) : kmovq(place, Xbyak::Opmask(i));
   }
-  loading ? ldmxcsr(ptr[at(&vectors.control)]) : stmxcsr(ptr[at(&vectors.control)]);
+  const Xbyak::Address control = ptr[in_span(eax + offsetof(VectorRegisters, control))];
+  loading ? ldmxcsr(control) : stmxcsr(control);
 }
 
 void CodeBuffer::emit_ways_in_and_out() {
@@ -172,15 +175,15 @@ void CodeBuffer::emit_ways_in_and_out() {
 
   L(stop);
   emit_vector_moves(false);
-  L(hand_over);
-  mov(eax, kExitSlot);
-  jump_to_slot(rax, ax);
-
   new_slots_.emplace_back(kEnterSlot, here());
   call_runtime(runtime::obey);
   jz(hand_over);
   emit_vector_moves(true);
   jmp(resume);
+
+  L(hand_over);
+  mov(eax, kExitSlot);
+  jump_to_slot(rax, ax);
   runtime.finish();
 }
 

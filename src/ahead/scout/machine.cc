@@ -21,91 +21,81 @@ Machine::Machine(const JobMemory& job, Runner& runner, std::function<void(Sighti
     : job_(job),
       code_(runner),
       state_(code_.state()),
-      memory_(job, runner, state_, data_bytes, std::move(sighted)) {}
+      memory_(job, lines_, runner, state_, data_bytes, std::move(sighted)) {}
 
 void Machine::set_patched(std::span<const PatchedLoad> loads) {
   reader_.set_patched(loads);
   forget_code();
-  state_.exit = {ExitKind::refused};
 }
 
 void Machine::set_blind(bool blind) {
-  if (std::exchange(blind_, blind) != blind) state_.exit = {ExitKind::refused};
+  if (std::exchange(blind_, blind) != blind) running().exit = {ExitKind::refused};
 }
 
 void Machine::forget_code() {
   code_.clear();
   for (auto& blocks : all_blocks_) blocks.clear();
   detours_.forget();
-  for (Processor& strand : strands_) strand.exit = {ExitKind::refused};
+  for (size_t strand = 0; strand < strands_; ++strand)
+    memory_.saved(strand).exit = {ExitKind::refused};
 }
 
 void Machine::start(const Registers& registers, bool waits) {
   auto* blocks = &all_blocks_[blind_ ? 2 : waits ? 1 : 0];
   if (std::exchange(blocks_, blocks) != blocks) state_.jumps.fill({});
   memory_.start(registers, waits);
-  strand_ = 0;
-  state_.watch = UINT64_MAX;
+  running().watch = UINT64_MAX;
   detours_.start_run();
-  state_.registers = registers;
-  state_.registers.flags = as_in_ax(registers.flags);
+  running().registers = registers;
+  running().registers.flags = as_in_ax(registers.flags);
   const std::span patched = reader_.patched();
   const auto stub = std::ranges::find(patched, registers.rip, &PatchedLoad::fallback);
-  if (stub != patched.end()) state_.registers.rip = stub->address;
-  state_.vectors = {};
-  state_.exit = {ExitKind::jump};
+  if (stub != patched.end()) running().registers.rip = stub->address;
+  running().vectors = {};
+  running().exit = {ExitKind::jump};
 }
 
 uint64_t Machine::return_address() {
   uint64_t address = 0;
   if (const std::byte* top =
-          memory_.access(state_.registers.general[kRsp], sizeof address, false)) {
+          memory_.access(running().registers.general[kRsp], sizeof address, false)) {
     std::memcpy(&address, top, sizeof address);
   }
   return address;
 }
 
 void Machine::skip_call(uint64_t result) {
-  state_.registers.rip = return_address();
-  state_.registers.general[kRsp] += sizeof(uint64_t);
-  state_.registers.general[kRax] = result;
+  running().registers.rip = return_address();
+  running().registers.general[kRsp] += sizeof(uint64_t);
+  running().registers.general[kRax] = result;
 }
 
 void Machine::catch_call() {
-  if (std::byte* top = memory_.access(state_.registers.general[kRsp], sizeof kCaught, true)) {
+  if (std::byte* top = memory_.access(running().registers.general[kRsp], sizeof kCaught, true)) {
     std::memcpy(top, &kCaught, sizeof kCaught);
   }
-  state_.watch = UINT64_MAX;
+  running().watch = UINT64_MAX;
 }
 
 void Machine::split(size_t strand) {
-  if (strand >= strands_.size()) strands_.resize(strand + 1);
-  strands_[strand] = static_cast<const Processor&>(state_);
-  strands_[strand].watch = UINT64_MAX;
-  memory_.split(strand, state_.registers.general[kRsp], kCaught);
-}
-
-void Machine::switch_to(size_t strand) {
-  if (strand == strand_) return;
-  Processor& running = state_;
-  strands_[strand_] = running;
-  running = strands_[strand_ = strand];
-  memory_.switch_to(strand);
+  strands_ = std::max(strands_, strand + 1);
+  memory_.saved(strand) = running();
+  memory_.saved(strand).watch = UINT64_MAX;
+  memory_.split(strand, running().registers.general[kRsp], kCaught);
 }
 
 Machine::Status Machine::run(int64_t fuel) {
-  state_.fuel = fuel;
-  Status status = serve_exit();
+  fuel_ = fuel;
+  Status status = memory_.has_had_turn() ? Status::running : serve_exit();
   while (status == Status::running) {
-    const int64_t before = state_.fuel = std::max<int64_t>(state_.fuel - kFuelForExit, 1);
-    state_.fuel_at_zeros = 0;
-    if (!memory_.enter(true)) state_.exit = {ExitKind::refused};
-    if (state_.fuel_at_zeros != 0) detours_.read_zeros();
-    detours_.burned((state_.fuel_at_zeros != 0 ? state_.fuel_at_zeros : before) - state_.fuel);
+    const Outcome outcome = memory_.take_turn(fuel);
+    fuel_ -= fuel - outcome.fuel + kFuelForExit;
+    if (outcome.fuel_at_zeros != 0) detours_.read_zeros();
+    detours_.burned((outcome.fuel_at_zeros != 0 ? outcome.fuel_at_zeros : fuel) - outcome.fuel);
     // A strand that is parked keeps its exit.
-    if (state_.exit.kind <= ExitKind::none) {
+    if (running().exit.kind <= ExitKind::none) {
       status = memory_.lacking() != 0 ? Status::parked : Status::stuck;
-    } else if (state_.fuel <= 1) {
+    } else if (fuel_ <= 0) {
       break;
     } else {
       status = serve_exit();
@@ -113,58 +103,58 @@ Machine::Status Machine::run(int64_t fuel) {
   }
   if (status != Status::stuck) return status;
   detours_.run_died();
-  state_.exit = {ExitKind::refused};
+  running().exit = {ExitKind::refused};
   return status;
 }
 
 Machine::Status Machine::serve_exit() {
-  Registers& registers = state_.registers;
-  switch (state_.exit.kind) {
+  Registers& registers = running().registers;
+  switch (running().exit.kind) {
     case ExitKind::system_call: {
       const std::optional<uint64_t> result = StandIns::pretend(registers);
       registers.general[kRax] = result.value_or(0);
       return result ? go_to_rip() : Status::stuck;
     }
     case ExitKind::call:
-      state_.exit = {ExitKind::jump};
+      running().exit = {ExitKind::jump};
       return Status::calls;
     case ExitKind::branch:
       return serve_branch();
     case ExitKind::jump:
       return go_to_rip();
     default:
-      return state_.exit.kind <= ExitKind::none ? Status::running : Status::stuck;
+      return running().exit.kind <= ExitKind::none ? Status::running : Status::stuck;
   }
 }
 
 Machine::Status Machine::serve_branch() {
-  const uint64_t other_way = state_.value;
+  const uint64_t other_way = running().value;
   const Detours::Choice choice =
       other_way == 0
           ? Detours::Choice::link
-          : detours_.choose(mix(state_.registers.rip) + other_way, blocks_->contains(other_way));
-  if (choice == Detours::Choice::avoid) state_.registers.rip = other_way;
+          : detours_.choose(mix(running().registers.rip) + other_way, blocks_->contains(other_way));
+  if (choice == Detours::Choice::avoid) running().registers.rip = other_way;
   return go_to_rip(choice == Detours::Choice::link);
 }
 
 Machine::Status Machine::go_to_rip(bool link) {
-  state_.exit = {ExitKind::jump};
-  if (state_.registers.rip == kCaught) return Status::returned;
+  running().exit = {ExitKind::jump};
+  if (running().registers.rip == kCaught) return Status::returned;
   if (!code_.has_room()) {
     forget_code();
     link = false;
   }
-  Block* block = block_at(state_.registers.rip);
+  Block* block = block_at(running().registers.rip);
   if (block == nullptr) return Status::stuck;
   if (link) {
-    code_.link(state_.resume, block->offset + CodeBuffer::kLandingBytes);
+    code_.link(running().resume, block->offset + CodeBuffer::kLandingBytes);
     code_.publish(CodeBuffer::kPassingSlot, block->offset);
   } else {
     if (block->slot == 0) block->slot = code_.new_slot(block->offset);
-    code_.remember_jump(state_.registers.rip, block->slot);
+    code_.remember_jump(running().registers.rip, block->slot);
   }
-  state_.resume = link ? CodeBuffer::kPassingSlot : block->slot;
-  state_.exit = {ExitKind::none};
+  running().resume = link ? CodeBuffer::kPassingSlot : block->slot;
+  running().exit = {ExitKind::none};
   return Status::running;
 }
 

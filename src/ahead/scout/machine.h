@@ -41,13 +41,14 @@ class Machine {
   /// another reads zeros there.
   void start(const Registers& registers, bool waits = false);
 
-  /// Runs for `fuel` backward and indirect branches. Copying a line counts as several.
+  /// Runs for `fuel` backward and indirect branches, or up to twice as many. Copying a line counts
+  /// as several.
   Status run(int64_t fuel);
 
-  int64_t fuel() const { return state_.fuel; }
+  int64_t fuel() const { return fuel_; }
 
   /// Calls are watched if they leave the stack pointer at this address or above.
-  void watch(uint64_t stack_pointer) { state_.watch = stack_pointer; }
+  void watch(uint64_t stack_pointer) { running().watch = stack_pointer; }
   /// These are for a strand that has just entered a function.
   uint64_t return_address();
   void skip_call(uint64_t result);
@@ -56,11 +57,11 @@ class Machine {
   /// For the first strand. The other makes the call, and is `returned` after it.
   void split(size_t strand);
   /// For one that has `returned`.
-  void go_on_at(uint64_t rip) { state_.registers.rip = rip; }
+  void go_on_at(uint64_t rip) { running().registers.rip = rip; }
 
-  void switch_to(size_t strand);
+  void switch_to(size_t strand) { memory_.switch_to(strand); }
 
-  const Registers& registers() const { return state_.registers; }
+  const Registers& registers() const { return running().registers; }
   const ProbeLog& probes() const { return state_.probes; }
   ShadowMemory& memory() { return memory_; }
   /// In a run that waits, patched loads read absent memory from here, and park for a line.
@@ -74,6 +75,7 @@ class Machine {
     uint16_t slot;
   };
 
+  SavedStrand& running() const { return memory_.running(); }
   void forget_code();
   Status serve_exit();
   Status serve_branch();
@@ -88,9 +90,9 @@ class Machine {
   LineView lines_;
   ShadowMemory memory_;
   StandIns stand_ins_;
-  /// Those that are not running.
-  std::vector<Processor> strands_ = std::vector<Processor>(1);
-  size_t strand_ = 0;
+  /// How many have ever been used.
+  size_t strands_ = 1;
+  int64_t fuel_ = 0;
   /// For runs that guess, that wait and that are blind.
   std::array<std::unordered_map<uint64_t, Block>, 3> all_blocks_;
   std::unordered_map<uint64_t, Block>* blocks_ = all_blocks_.data();

@@ -89,9 +89,8 @@ struct Exit {
   uint16_t size = 0;
 };
 
-/// All that one strand has of its own, apart from memory.
+/// All that one strand has of its own, apart from memory and its vectors.
 struct Processor {
-  alignas(64) VectorRegisters vectors;
   /// Its flags are as `lahf` and `seto` leave them in ax.
   Registers registers;
   Exit exit;
@@ -104,6 +103,21 @@ struct Processor {
   /// The program's values of the registers that translated code has borrowed.
   std::array<uint64_t, kRegisterCount> borrowed{};
 };
+
+/// How a strand's turn has ended.
+struct Outcome {
+  int64_t fuel = 0;
+  /// What that was when a missing page last read as zeros, or 0.
+  int64_t fuel_at_zeros = 0;
+  uint64_t lacking = 0;
+};
+
+/// A strand between its turns. There is an array of these at Span::kStrands.
+struct SavedStrand : Processor {
+  Outcome outcome;
+  alignas(64) VectorRegisters vectors;
+};
+static_assert(Span::kStrands + kMaxStrands * sizeof(SavedStrand) <= Span::kHeaps);
 
 /// Where each strand has its copy of the thread's stack.
 struct StackPlaces {
@@ -126,14 +140,17 @@ struct StackPlaces {
   std::array<uint64_t, kMaxStrands> tops{};
 };
 
-/// What the runtime is to do to memory when it is next entered. ShadowMemory has their meanings.
+/// What the runtime is to do when it is next entered. ShadowMemory has their meanings.
 struct Order {
-  enum class Kind : uint8_t { start, access, copy, split, switch_to, end };
+  enum class Kind : uint8_t { start, split, end, access, copy, run };
 
   Kind kind = Kind::start;
+  uint64_t strand = 0;
   uint64_t first = 0;
   uint64_t second = 0;
   uint64_t third = 0;
+  /// Set by the runtime: how many sightings there were before it.
+  uint64_t sightings = 0;
 };
 
 /// The part of the span that a scout shares with its runner. The job could write here, so the scout
@@ -153,31 +170,30 @@ struct MachineState : Processor {
   uint64_t span = 0;
   uint32_t copies = 0;
   bool waits = false;
-  /// Whether the strand goes on once the orders are done.
-  bool runs = false;
   /// The runtime is to look again whether pages are present, and to ask again.
   bool forgets_lines = false;
   bool forgets_answers = false;
   uint32_t order_count = 0;
-  std::array<Order, 16> orders;
+  std::array<Order, 32> orders;
   StackPlaces stacks;
   /// Numbers of pages, as far as a small table remembers.
   std::array<uint64_t, 256> given_up{};
 
   // And the runtime these.
   uint32_t orders_begun = 0;
+  /// The offset of the vectors of the strand whose turn it is, or 0.
+  uint32_t vectors = 0;
   /// That of the last order.
   uint32_t result = 0;
   uint32_t is_crowded = 0;
   uint64_t lacking = 0;
-  /// What `fuel` was when a missing page last read as zeros, or 0.
   int64_t fuel_at_zeros = 0;
   /// If it is not 0, the runtime waits at `asking_slot` to hear whether this address is present.
   uint64_t asked = 0;
   uint32_t asking_slot = 0;
   uint32_t answer = 0;
   uint32_t sighting_count = 0;
-  std::array<Sighting, 256> sightings;
+  std::array<Sighting, 1024> sightings;
 
   LineTable lines;
   JumpTable jumps;
@@ -187,6 +203,6 @@ struct MachineState : Processor {
   std::array<std::byte, sizeof(uint64_t)> sink{};
   ProbeLog probes;
 };
-static_assert(Span::kState + sizeof(MachineState) <= Span::kHeaps);
+static_assert(Span::kState + sizeof(MachineState) <= Span::kStrands);
 
 }  // namespace pagelend::ahead

@@ -14,12 +14,15 @@ constexpr uint64_t kRedZoneBytes = 128;
 /// load that finds it gone ends its strand.
 constexpr Duration kLifeOfLines = 10ms;
 constexpr Duration kLifeOfAnswers = 100ms;
+/// The names that a turn has found wait for the others.
+constexpr size_t kMostTurnsAtOnce = 12;
 
 }  // namespace
 
-ShadowMemory::ShadowMemory(const JobMemory& job, Runner& runner, MachineState& state, size_t bytes,
-                           std::function<void(Sighting)> sighted)
+ShadowMemory::ShadowMemory(const JobMemory& job, const LineView& lines, Runner& runner,
+                           MachineState& state, size_t bytes, std::function<void(Sighting)> sighted)
     : job_(job),
+      lines_(lines),
       runner_(runner),
       state_(state),
       bytes_(std::min(bytes, kMaxCopies * kLineBytes)),
@@ -36,14 +39,16 @@ void ShadowMemory::start(const Registers& registers, bool waits) {
   state_.stacks = stacks_;
   state_.waits = waits_ = waits;
   if (waits) state_.given_up.fill(0);
-  orders_ = strand_ = 0;
+  orders_.clear();
+  for (Turn& turn : turns_) turn.is_untold = turn.is_parked = false;
+  strand_ = 0;
   is_starting_ = true;
-  order({Order::Kind::start, first});
+  order({Order::Kind::start, 0, first});
 }
 
 void ShadowMemory::order(Order order) {
-  if (orders_ == state_.orders.size()) enter(false);
-  state_.orders[orders_++] = order;
+  if (orders_.size() + kMostTurnsAtOnce == state_.orders.size()) enter();
+  orders_.push_back(order);
 }
 
 void ShadowMemory::forget_if_due() {
@@ -56,26 +61,46 @@ void ShadowMemory::forget_if_due() {
   state_.forgets_answers = true;
 }
 
-bool ShadowMemory::enter(bool runs) {
+Outcome ShadowMemory::take_turn(int64_t fuel) {
+  Turn& turn = turns_[strand_];
+  if (!turn.is_untold) {
+    const size_t most = orders_.size() + kMostTurnsAtOnce;
+    const auto add = [&](size_t strand) {
+      turns_[strand].is_parked = false;
+      orders_.push_back({Order::Kind::run, strand, static_cast<uint64_t>(fuel)});
+    };
+    add(strand_);
+    for (size_t other = 1; waits_ && other < kMaxStrands && orders_.size() < most; ++other) {
+      if (turns_[other].is_parked && can_go_on(turns_[other])) add(other);
+    }
+    enter();
+  }
+  turn.is_untold = false;
+  lacking_ = turn.outcome.lacking;
+  turn.is_parked = lacking_ != 0 && !turn.sightings.empty();
+  for (const Sighting sighting : turn.sightings) sighted_(sighting);
+  return turn.outcome;
+}
+
+bool ShadowMemory::can_go_on(const Turn& parked) const {
+  const uint64_t address = parked.outcome.lacking;
+  if (parked.sightings.back().line == 0) return runner_.presence().at(address) == Presence::present;
+  const std::byte* line = lines_.is_open() ? lines_.find(address) : nullptr;
+  if (line != nullptr) __builtin_prefetch(line + address % lines::kLineBytes);
+  return line != nullptr;
+}
+
+void ShadowMemory::enter() {
   forget_if_due();
-  state_.negated_bias = stacks_.at(strand_, 0);
-  state_.stack_bias = -state_.negated_bias;
-  state_.watched_offset = state_.watch == UINT64_MAX
-                              ? UINT64_MAX
-                              : stacks_.at(strand_, std::max(state_.watch, stacks_.bottom));
-  state_.runs = runs;
-  state_.order_count = std::exchange(orders_, 0);
-  state_.orders_begun = state_.sighting_count = state_.result = state_.lacking = 0;
+  std::ranges::copy(orders_, state_.orders.begin());
+  state_.order_count = orders_.size();
+  state_.orders_begun = state_.sighting_count = 0;
   is_starting_ = false;
-  bool has_trapped = false;
   for (uint16_t slot = CodeBuffer::kEnterSlot;;) {
     state_.asked = 0;
     if (!runner_.run(slot)) {
-      // The rest of the orders are still to be done.
-      has_trapped = state_.forgets_lines = state_.forgets_answers = true;
-      state_.runs = false;
-      state_.result = state_.lacking = 0;
-      if (state_.orders_begun >= state_.order_count) break;
+      note_trap();
+      if (state_.orders_begun >= orders_.size()) break;
       slot = CodeBuffer::kEnterSlot;
     } else if (state_.asked != 0) {
       state_.answer = job_.is_present(state_.asked) ? 1 : 0;
@@ -84,14 +109,39 @@ bool ShadowMemory::enter(bool runs) {
       break;
     }
   }
-  const size_t count = std::min<size_t>(state_.sighting_count, state_.sightings.size());
-  for (const Sighting sighting : std::span(state_.sightings).first(count)) sighted_(sighting);
-  return !has_trapped;
+  for (size_t i = 0, start = 0; i < orders_.size(); ++i) {
+    const size_t told =
+        i + 1 < orders_.size() ? state_.orders[i + 1].sightings : state_.sighting_count;
+    const size_t end = std::clamp(told, start, state_.sightings.size());
+    const std::span seen =
+        std::span(state_.sightings).first(end).subspan(std::exchange(start, end));
+    if (orders_[i].kind != Order::Kind::run) {
+      for (const Sighting sighting : seen) sighted_(sighting);
+      continue;
+    }
+    Turn& turn = turns_[orders_[i].strand];
+    turn.outcome = saved(orders_[i].strand).outcome;
+    turn.sightings.assign(seen.begin(), seen.end());
+    turn.is_untold = true;
+  }
+  orders_.clear();
+}
+
+void ShadowMemory::note_trap() {
+  state_.forgets_lines = state_.forgets_answers = true;
+  state_.vectors = state_.result = state_.lacking = 0;
+  const size_t last = state_.orders_begun - 1;
+  if (last >= orders_.size() || orders_[last].kind != Order::Kind::run) return;
+  SavedStrand& strand = saved(orders_[last].strand);
+  strand.exit = {ExitKind::refused};
+  strand.registers.rip = state_.registers.rip;
+  strand.outcome = {state_.fuel, state_.fuel_at_zeros};
 }
 
 uint32_t ShadowMemory::result_of(Order order) {
   this->order(order);
-  enter(false);
+  enter();
+  lacking_ = state_.lacking;
   return state_.result;
 }
 
@@ -99,12 +149,12 @@ std::byte* ShadowMemory::access(uint64_t address, size_t size, bool write) {
   if (!is_starting_ && stacks_.has(strand_, address) && stacks_.has(strand_, address + size - 1)) {
     return on_stack(strand_, address);
   }
-  const uint32_t offset = result_of({Order::Kind::access, address, size, write ? 1U : 0U});
+  const uint32_t offset = result_of({Order::Kind::access, strand_, address, size, write ? 1U : 0U});
   return offset != 0 && offset + size <= Span::kEndOfStacks ? runner_.span() + offset : nullptr;
 }
 
 bool ShadowMemory::copy(uint64_t to, uint64_t from, size_t size) {
-  return result_of({Order::Kind::copy, to, from, size}) != 0;
+  return result_of({Order::Kind::copy, strand_, to, from, size}) != 0;
 }
 
 bool ShadowMemory::has_come(uint64_t address) const {
@@ -132,10 +182,13 @@ void ShadowMemory::split(size_t strand, uint64_t stack_pointer, uint64_t top) {
   order({Order::Kind::split, strand});
 }
 
-void ShadowMemory::switch_to(size_t strand) { order({Order::Kind::switch_to, strand_ = strand}); }
+void ShadowMemory::end(size_t strand) {
+  turns_[strand].is_untold = turns_[strand].is_parked = false;
+  order({Order::Kind::end, strand});
+}
 
 bool ShadowMemory::has_room() {
-  if (state_.is_crowded != 0 && orders_ > 0) enter(false);
+  if (state_.is_crowded != 0 && !orders_.empty()) enter();
   return state_.is_crowded == 0;
 }
 

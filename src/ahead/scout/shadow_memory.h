@@ -15,16 +15,21 @@ namespace pagelend::ahead {
 class ShadowMemory {
  public:
   /// Calls `sighted` when a page is used or is missing, and when one of its lines is first written.
-  ShadowMemory(const JobMemory& job, Runner& runner, MachineState& state, size_t bytes,
-               std::function<void(Sighting)> sighted);
+  ShadowMemory(const JobMemory& job, const LineView& lines, Runner& runner, MachineState& state,
+               size_t bytes, std::function<void(Sighting)> sighted);
 
   /// Forgets every copy and all strands but the first, and copies its stack. If the run `waits`,
   /// `access` fails at a missing page. Otherwise that reads as zeros.
   void start(const Registers& registers, bool waits);
 
-  /// Has the runner carry out the orders, and then go on with the strand if it `runs`. False if
-  /// that has trapped.
-  bool enter(bool runs);
+  /// Gives the strand a turn, which ends at an exit that the runtime cannot serve. Entering the
+  /// runner takes microseconds, so other phantoms whose data has come have theirs in advance.
+  Outcome take_turn(int64_t fuel);
+  bool has_had_turn() const { return turns_[strand_].is_untold; }
+  SavedStrand& saved(size_t strand) const {
+    return reinterpret_cast<SavedStrand*>(runner_.span() + Span::kStrands)[strand];
+  }
+  SavedStrand& running() const { return saved(strand_); }
 
   /// Where these bytes are, until the next call. `size` is at most a line. Null if the strand must
   /// wait for `lacking`, or if that is 0 and the strand cannot go on. Off the stack, it takes
@@ -33,7 +38,7 @@ class ShadowMemory {
   /// The same for bytes that the view serves. What is written there is lost.
   std::byte* access_lines(const LineView& view, uint64_t address, size_t size);
   bool waits() const { return waits_; }
-  uint64_t lacking() const { return state_.lacking; }
+  uint64_t lacking() const { return lacking_; }
   /// False if `access` has failed. It may then have copied a part.
   bool copy(uint64_t to, uint64_t from, size_t size);
 
@@ -45,15 +50,27 @@ class ShadowMemory {
   /// Gives a strand the view that the first, which must be running, has now, but for the word at
   /// the top of the stack.
   void split(size_t strand, uint64_t stack_pointer, uint64_t top);
-  void switch_to(size_t strand);
-  void end(size_t strand) { order({Order::Kind::end, strand}); }
+  void switch_to(size_t strand) { strand_ = strand; }
+  void end(size_t strand);
 
   size_t bytes() const { return bytes_; }
   /// Whether one more strand is likely to find room.
   bool has_room();
 
  private:
+  /// A strand's last.
+  struct Turn {
+    Outcome outcome;
+    std::vector<Sighting> sightings;
+    bool is_untold = false;
+    bool is_parked = false;
+  };
+
+  bool can_go_on(const Turn& parked) const;
   void order(Order order);
+  /// Has the runner carry out the orders.
+  void enter();
+  void note_trap();
   uint32_t result_of(Order order);
   void forget_if_due();
   std::byte* on_stack(size_t strand, uint64_t address) const {
@@ -61,6 +78,7 @@ class ShadowMemory {
   }
 
   const JobMemory& job_;
+  const LineView& lines_;
   Runner& runner_;
   MachineState& state_;
   size_t bytes_;
@@ -68,7 +86,9 @@ class ShadowMemory {
   StackPlaces stacks_;
   size_t strand_ = 0;
   bool waits_ = false;
-  size_t orders_ = 0;
+  uint64_t lacking_ = 0;
+  std::vector<Order> orders_;
+  std::array<Turn, kMaxStrands> turns_;
   /// The first strand's stack has yet to be copied.
   bool is_starting_ = false;
   Time forgets_lines_at_{};
