@@ -214,7 +214,7 @@ void run_first_thread(const Start& start) {
 }
 
 void run_parent(const Start& start) {
-  start_task(0, run_first_thread, start, 1, &start.runner->first_thread);
+  start.runner->process = start_task(0, run_first_thread, start, 1, &start.runner->first_thread);
 }
 
 int receive_file(int socket) {

@@ -30,6 +30,7 @@ struct Runner {
   std::atomic<bool> is_taken;
   /// Its descriptor, plus 1.
   int lifeline;
+  long process;
   /// The kernel clears each of these as that thread leaves this memory.
   std::atomic<uint32_t> first_thread;
   std::atomic<uint32_t> thread;

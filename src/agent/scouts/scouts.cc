@@ -22,13 +22,26 @@ bool has_limit_below(int resource, rlim_t least) {
   return limit.rlim_cur < least;
 }
 
+long seconds() {
+  timespec time{};
+  sys(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
+  return time.tv_sec;
+}
+
+// A container's first process may never wait for orphans, which would then pile up.
+bool are_runners_reaped() {
+  Scouts& scouts = process->scouts;
+  if (scouts.ended > 0 && failed(sys(SYS_kill, scouts.ended, 0))) scouts.ended = 0;
+  return scouts.ended <= 0 || seconds() < scouts.ended_at + 3;
+}
+
 // A runner takes addresses, two tasks and a descriptor, which the program or the agent might then
 // lack. It is an orphan, and so would be the child of a process that inherits those. A filter of
 // the program's own might end it for the calls that start one.
 bool may_have_runner(size_t seat) {
   constexpr rlim_t kPlentyOfTasks = 4096;
   constexpr rlim_t kDescriptorsOfAgent = 64;
-  if (!may_open_files()) return false;
+  if (!may_open_files() || !are_runners_reaped()) return false;
   int is_reaper = 1;
   sys(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_reaper);
   return is_reaper == 0 && process->pid != 1 && !has_limit_below(RLIMIT_AS, RLIM_INFINITY) &&
@@ -65,7 +78,12 @@ void review(const job::Message& message) {
     if (ends_all || (message.kind == Kind::end_runner && scouts.numbers[seat] == message.number)) {
       runner.end(seat);
     }
-    if (runner.clear_away(seat)) --scouts.taken;
+    if (!runner.clear_away(seat)) continue;
+    if (scouts.ended <= 0) {
+      scouts.ended = runner.process;
+      scouts.ended_at = seconds();
+    }
+    --scouts.taken;
   }
 }
 

@@ -13,6 +13,9 @@ struct Scouts {
   std::array<Runner, Runner::kSeats> runners;
   /// The node's number for each.
   std::array<uint32_t, Runner::kSeats> numbers;
+  /// A runner that has ended, and the second at which it did.
+  long ended;
+  long ended_at;
   /// Seats that are taken, or are about to be.
   std::atomic<uint32_t> taken;
   /// Threads that have a WithoutScouts.

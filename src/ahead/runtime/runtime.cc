@@ -30,6 +30,17 @@ bool run_string_operation(Exit exit) {
   return true;
 }
 
+bool pass_call() {
+  MachineState& now = state();
+  const auto site = in_span<uint64_t>(now.registers.general[kRsp] - now.stack_bias);
+  if (now.passed_sites[site % now.passed_sites.size()] != site) return false;
+  for (const JumpSlot& known : now.jumps[place_of_jump(now.registers.rip)]) {
+    now.resume = known.slot;
+    if (known.rip == now.registers.rip) return --now.fuel > 0;
+  }
+  return false;
+}
+
 SavedStrand& saved(size_t strand) {
   return in_span<SavedStrand>(Span::kStrands + strand * sizeof(SavedStrand));
 }
@@ -100,7 +111,7 @@ bool serve() {
     return heap_of(copies().strand()).serve(static_cast<StandIn>(exit.operand), state().registers);
   }
   if (exit.kind == copy || exit.kind == fill) return run_string_operation(exit);
-  return exit.kind == none;
+  return exit.kind == none || (exit.kind == call && pass_call());
 }
 
 bool obey() {

@@ -12,7 +12,6 @@ namespace {
 
 constexpr size_t kMaxBlockCodeBytes = size_t{64} << 10U;
 constexpr size_t kMaxBlockSlots = 260;
-constexpr uint32_t kJumpPlaces = std::tuple_size_v<JumpTable>;
 constexpr uint8_t kShortAddressPrefix = 0x67;
 
 }  // namespace
@@ -55,7 +54,7 @@ uint16_t CodeBuffer::new_slot(size_t offset) {
 }
 
 void CodeBuffer::remember_jump(uint64_t target, uint16_t slot) {
-  auto& [newer, older] = state_->jumps[target % kJumpPlaces];
+  auto& [newer, older] = state_->jumps[place_of_jump(target)];
   if (newer.rip != target) older = std::exchange(newer, {target, slot});
 }
 
@@ -197,8 +196,9 @@ void CodeBuffer::emit_jump_indirect() {
   mov(qword[at(&registers.general[kRcx])], rcx);
   dec(qword[at(&state_->fuel)]);
   jle(unknown);
-  imul(ecx, eax, sizeof state_->jumps[0]);
-  and_(ecx, sizeof state_->jumps - 1);
+  imul(ecx, eax, kJumpFactor);
+  shr(ecx, kJumpShift);
+  shl(ecx, std::countr_zero(sizeof state_->jumps[0]));
   cmp(rax, qword[in_span(ecx + offset_of(&first.rip))]);
   jne(older);
   L(known);

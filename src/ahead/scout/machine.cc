@@ -46,6 +46,8 @@ void Machine::start(const Registers& registers, bool waits) {
   memory_.start(registers, waits);
   running().watch = UINT64_MAX;
   detours_.start_run();
+  state_.passed_sites.fill(0);
+  fresh_.clear();
   running().registers = registers;
   running().registers.flags = as_in_ax(registers.flags);
   const std::span patched = reader_.patched();
@@ -68,6 +70,12 @@ void Machine::skip_call(uint64_t result) {
   running().registers.rip = return_address();
   running().registers.general[kRsp] += sizeof(uint64_t);
   running().registers.general[kRax] = result;
+  fresh_.push_back(memory_.strand());
+}
+
+void Machine::pass_call() {
+  const uint64_t site = return_address();
+  state_.passed_sites[site % state_.passed_sites.size()] = site;
 }
 
 void Machine::catch_call() {
@@ -78,13 +86,28 @@ void Machine::catch_call() {
 }
 
 void Machine::split(size_t strand) {
+  fresh_.push_back(strand);
   strands_ = std::max(strands_, strand + 1);
   memory_.saved(strand) = running();
   memory_.saved(strand).watch = UINT64_MAX;
   memory_.split(strand, running().registers.general[kRsp], kCaught);
 }
 
+void Machine::offer_turns() {
+  for (const size_t number : fresh_) {
+    SavedStrand& strand = memory_.saved(number);
+    const auto block = blocks_->find(strand.registers.rip);
+    if (strand.exit.kind != ExitKind::jump || block == blocks_->end() || block->second.slot == 0)
+      continue;
+    strand.resume = block->second.slot;
+    strand.exit = {ExitKind::none};
+    memory_.offer_turn(number);
+  }
+  fresh_.clear();
+}
+
 Machine::Status Machine::run(int64_t fuel) {
+  offer_turns();
   fuel_ = fuel;
   Status status = memory_.has_had_turn() ? Status::running : serve_exit();
   while (status == Status::running) {

@@ -52,6 +52,9 @@ class Machine {
   /// These are for a strand that has just entered a function.
   uint64_t return_address();
   void skip_call(uint64_t result);
+  /// It goes on into the function, and calls from there need not be heard of for the rest of the
+  /// run.
+  void pass_call();
   /// Nothing is watched until the call has returned.
   void catch_call();
   /// For the first strand. The other makes the call, and is `returned` after it.
@@ -77,6 +80,7 @@ class Machine {
 
   SavedStrand& running() const { return memory_.running(); }
   void forget_code();
+  void offer_turns();
   Status serve_exit();
   Status serve_branch();
   Status go_to_rip(bool link = false);
@@ -93,6 +97,8 @@ class Machine {
   /// How many have ever been used.
   size_t strands_ = 1;
   int64_t fuel_ = 0;
+  /// Strands that have been split off or have skipped a call, and have not run since.
+  std::vector<size_t> fresh_;
   /// For runs that guess, that wait and that are blind.
   std::array<std::unordered_map<uint64_t, Block>, 3> all_blocks_;
   std::unordered_map<uint64_t, Block>* blocks_ = all_blocks_.data();

@@ -45,6 +45,10 @@ struct JumpSlot {
   uint64_t slot = 0;
 };
 using JumpTable = std::array<std::array<JumpSlot, 2>, 1024>;
+inline constexpr uint32_t kJumpFactor = 0x61c88647;
+inline constexpr unsigned kJumpShift = 22;
+
+inline size_t place_of_jump(uint32_t rip) { return rip * kJumpFactor >> kJumpShift; }
 
 /// The addresses that patched loads have read in blind runs. New ones overwrite the oldest.
 struct ProbeLog {
@@ -176,6 +180,8 @@ struct MachineState : Processor {
   uint32_t order_count = 0;
   std::array<Order, 32> orders;
   StackPlaces stacks;
+  /// Where calls return to that need no exit although they are watched.
+  std::array<uint64_t, 127> passed_sites{};
   /// Numbers of pages, as far as a small table remembers.
   std::array<uint64_t, 256> given_up{};
 

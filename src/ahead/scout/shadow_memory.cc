@@ -16,6 +16,7 @@ constexpr Duration kLifeOfLines = 10ms;
 constexpr Duration kLifeOfAnswers = 100ms;
 /// The names that a turn has found wait for the others.
 constexpr size_t kMostTurnsAtOnce = 12;
+constexpr int64_t kFuelInAdvance = 4000;
 
 }  // namespace
 
@@ -40,7 +41,8 @@ void ShadowMemory::start(const Registers& registers, bool waits) {
   state_.waits = waits_ = waits;
   if (waits) state_.given_up.fill(0);
   orders_.clear();
-  for (Turn& turn : turns_) turn.is_untold = turn.is_parked = false;
+  for (Turn& turn : turns_) turn.end();
+  turns_[0].is_live = true;
   strand_ = 0;
   is_starting_ = true;
   order({Order::Kind::start, 0, first});
@@ -65,13 +67,15 @@ Outcome ShadowMemory::take_turn(int64_t fuel) {
   Turn& turn = turns_[strand_];
   if (!turn.is_untold) {
     const size_t most = orders_.size() + kMostTurnsAtOnce;
-    const auto add = [&](size_t strand) {
-      turns_[strand].is_parked = false;
-      orders_.push_back({Order::Kind::run, strand, static_cast<uint64_t>(fuel)});
+    const auto add = [&](size_t strand, uint64_t withheld) {
+      turns_[strand].is_parked = turns_[strand].is_offered = false;
+      orders_.push_back({Order::Kind::run, strand, fuel - withheld, withheld});
     };
-    add(strand_);
-    for (size_t other = 1; waits_ && other < kMaxStrands && orders_.size() < most; ++other) {
-      if (turns_[other].is_parked && can_go_on(turns_[other])) add(other);
+    add(strand_, 0);
+    for (size_t other = 0; waits_ && other < kMaxStrands && orders_.size() < most; ++other) {
+      const Turn& last = turns_[other];
+      if (last.is_offered || (last.is_parked && can_go_on(last)))
+        add(other, fuel - std::min(fuel, kFuelInAdvance));
     }
     enter();
   }
@@ -121,6 +125,7 @@ void ShadowMemory::enter() {
     }
     Turn& turn = turns_[orders_[i].strand];
     turn.outcome = saved(orders_[i].strand).outcome;
+    turn.outcome.fuel += static_cast<int64_t>(orders_[i].second);
     turn.sightings.assign(seen.begin(), seen.end());
     turn.is_untold = true;
   }
@@ -179,11 +184,12 @@ void ShadowMemory::split(size_t strand, uint64_t stack_pointer, uint64_t top) {
     std::memcpy(on_stack(strand, stack_pointer), &top, sizeof top);
   }
   state_.stacks.tops[strand] = end;
+  turns_[strand].is_live = true;
   order({Order::Kind::split, strand});
 }
 
 void ShadowMemory::end(size_t strand) {
-  turns_[strand].is_untold = turns_[strand].is_parked = false;
+  turns_[strand].end();
   order({Order::Kind::end, strand});
 }
 

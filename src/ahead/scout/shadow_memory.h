@@ -23,8 +23,11 @@ class ShadowMemory {
   void start(const Registers& registers, bool waits);
 
   /// Gives the strand a turn, which ends at an exit that the runtime cannot serve. Entering the
-  /// runner takes microseconds, so other phantoms whose data has come have theirs in advance.
+  /// runner takes microseconds, so others have theirs in advance if their data has come, or if they
+  /// have been offered one.
   Outcome take_turn(int64_t fuel);
+  void offer_turn(size_t strand) { turns_[strand].is_offered = turns_[strand].is_live; }
+  size_t strand() const { return strand_; }
   bool has_had_turn() const { return turns_[strand_].is_untold; }
   SavedStrand& saved(size_t strand) const {
     return reinterpret_cast<SavedStrand*>(runner_.span() + Span::kStrands)[strand];
@@ -60,10 +63,14 @@ class ShadowMemory {
  private:
   /// A strand's last.
   struct Turn {
+    void end() { is_untold = is_parked = is_offered = is_live = false; }
+
     Outcome outcome;
     std::vector<Sighting> sightings;
     bool is_untold = false;
     bool is_parked = false;
+    bool is_offered = false;
+    bool is_live = false;
   };
 
   bool can_go_on(const Turn& parked) const;

@@ -146,7 +146,7 @@ void SplitRun::survey(Status status) {
 
 void SplitRun::lead() {
   const auto call = std::ranges::find(survey_.chosen(), machine_.return_address(), &ItemCall::site);
-  if (call == survey_.chosen().end()) return;
+  if (call == survey_.chosen().end()) return machine_.pass_call();
   const uint32_t item = trail_.next_item();
   strands_[0].item = item;
   strands_[0].barren = leaders_misses_ = 0;

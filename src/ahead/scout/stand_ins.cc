@@ -8,6 +8,7 @@
 namespace pagelend::ahead {
 
 void StandIns::replace_in(const JobMemory& job, uint64_t image) {
+  const Symbols symbols(job, image);
   for (const auto& [name, call] : {std::pair("malloc", StandIn::malloc),
                                    {"calloc", StandIn::calloc},
                                    {"realloc", StandIn::realloc},
@@ -20,7 +21,7 @@ void StandIns::replace_in(const JobMemory& job, uint64_t image) {
                                    {"pthread_mutex_unlock", StandIn::nothing},
                                    {"pthread_spin_lock", StandIn::nothing},
                                    {"clock_gettime", StandIn::clock}}) {
-    if (const std::optional<uint64_t> address = find_function(job, image, name)) {
+    if (const std::optional<uint64_t> address = symbols.find(name)) {
       calls_[*address] = call;
     }
   }
