@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from pager_kit import run_job
+from pager_kit import copy_job_program, run_job
 from test_ahead import children, read, status_of
 
 from pagelend.cluster import wait_for
@@ -15,11 +15,8 @@ UNDISTURBED = "1 signals 0 children 0\n"
 
 
 @pytest.fixture(scope="session")
-def runner_job(program):
-    built = program.with_name("runner_job")
-    source = Path(__file__).with_name("runner_job.cc")
-    subprocess.run(["g++", "-std=c++20", "-O2", "-pthread", source, "-o", built], check=True)
-    return built
+def runner_job(built_program, program):
+    return copy_job_program(built_program, program.parent, "beside_runner")
 
 
 @pytest.fixture

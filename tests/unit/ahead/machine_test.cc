@@ -3,6 +3,8 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
@@ -10,6 +12,7 @@
 #include <map>
 #include <memory_resource>
 #include <numeric>
+#include <thread>
 
 #include "unit/ahead/own_job.h"
 
@@ -52,12 +55,22 @@ class MachineTest : public testing::Test {
     machine_.stand_in_for(reinterpret_cast<uint64_t>(library.dli_fbase));
   }
 
+  /// A page that the node says is present, and that is not.
+  uint64_t vanished_page(int protection) {
+    const auto page = reinterpret_cast<uint64_t>(
+        mmap(nullptr, kSmallPageBytes, protection, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    job_.presence().directory[PresenceMap::entry_of(page)] = 1;
+    job_.presence().leaves[1][PresenceMap::byte_of(page)] = static_cast<unsigned>(Presence::present)
+                                                            << PresenceMap::shift_of(page);
+    return page;
+  }
+
+  OwnJob job_;
   std::vector<uint64_t> missing_;
   std::vector<uint64_t> written_;
 
  private:
   std::vector<uint64_t> stack_ = std::vector<uint64_t>(size_t{1} << 16U);
-  OwnJob job_;
   Machine machine_{job_.memory(), job_.runner(), [this](Sighting sighting) {
                      if (sighting.missing != 0) missing_.push_back(uint64_t{sighting.address});
                      if (sighting.written != 0) written_.push_back(uint64_t{sighting.address});
@@ -218,6 +231,31 @@ TEST_F(MachineTest, SurvivesACrashAndAnEndlessLoop) {
   EXPECT_EQ(scout([](uint64_t) -> uint64_t { __builtin_trap(); }, 0), std::nullopt);
   EXPECT_EQ(scout(spin, 1, 100), std::nullopt);
   EXPECT_EQ(scout(divide, 5), 20);
+}
+
+uint64_t load(uint64_t address) { return *reinterpret_cast<volatile uint64_t*>(address); }
+
+TEST_F(MachineTest, SurvivesALoadOfAPageThatHasGone) {
+  const uint64_t page = vanished_page(PROT_NONE);
+  for (int time = 0; time < 3; ++time) EXPECT_EQ(scout(load, page), std::nullopt);
+  EXPECT_EQ(scout(load, reinterpret_cast<uint64_t>(&page)), page);
+}
+
+TEST_F(MachineTest, GivesUpALoadThatWaitsForTheNode) {
+  const uint64_t page = vanished_page(PROT_READ);
+  const Fd faults(static_cast<int>(syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY)));
+  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_THREAD_ID};
+  uffdio_register watch{.range = {page, kSmallPageBytes}, .mode = UFFDIO_REGISTER_MODE_MISSING};
+  ASSERT_EQ(ioctl(faults.get(), UFFDIO_API, &api), 0);
+  ASSERT_EQ(ioctl(faults.get(), UFFDIO_REGISTER, &watch), 0);
+  const std::jthread node([&] {
+    uffd_msg fault{};
+    EXPECT_GT(read(faults.get(), &fault, sizeof fault), 0);
+    EXPECT_EQ(fault.arg.pagefault.feat.ptid, job_.runners_thread());
+    job_.interrupt();
+  });
+  EXPECT_EQ(scout(load, page), std::nullopt);
+  EXPECT_EQ(scout(load, reinterpret_cast<uint64_t>(&page)), page);
 }
 
 // Zeros for a function pointer can send a run anywhere.

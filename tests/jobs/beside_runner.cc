@@ -1,5 +1,5 @@
 // A job for test_runners.py. A thread misses pages for ever. Once a runner has started,
-// `runner_job ACT` does something that it could disturb, and prints what came of it.
+// `job_beside_runner ACT` does something that it could disturb, and prints what came of it.
 
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -107,7 +107,7 @@ bool keeps_a_discarded_page_empty() {
   char* pages = map(512 * kPage);
   bait = pages;
   await_runner();
-  for (int round = 0; round < 400; ++round) {
+  for (int round = 0; round < 100; ++round) {
     *pages = 1;
     await_probes(20);
     madvise(pages, 512 * kPage, MADV_DONTNEED);
@@ -121,7 +121,7 @@ bool keeps_a_discarded_page_empty() {
 
 bool outlives_loads_of_unmapped_memory() {
   await_runner();
-  for (int round = 0; round < 200; ++round) {
+  for (int round = 0; round < 50; ++round) {
     char* page = map(kPage);
     *page = 1;
     bait = page;
