@@ -85,7 +85,7 @@ void SlurmEnding::requeue() const {
   pid_t child = 0;
   const int error =
       posix_spawnp(&child, words[0], nullptr, nullptr, const_cast<char**>(words.data()), environ);
-  if (error != 0) return void(agent::say({"cannot run scontrol: ", std::strerror(error)}));
+  if (error != 0) return agent::say({"cannot run scontrol: ", std::strerror(error)});
   waitpid(child, nullptr, 0);
 }
 
