@@ -209,7 +209,8 @@ void LineClient::deliver(const Batch& batch) {
                            batch.source->is_current(request.page, version));
     counters_.fetched_lines += is_right ? 1 : 0;
     results.at(at) = {request.cookie, is_right ? landed : lost, batch.notable[at]};
-    if (++at < batch.lines.size() && batch.lines[at].receiver == receiver) continue;
+    ++at;
+    if (at < batch.lines.size() && batch.lines[at].receiver == receiver) continue;
     receiver->ended(std::span(results).first(at).subspan(std::exchange(told, at)));
   }
 }
