@@ -40,6 +40,19 @@ We first read the second row as 28 against 58, and its commit says so. Those run
 
 The pools were not timed alone. In profiles, `malloc` and the functions that they touch went from about 14% of a loop that took 23 µs a page to about 9% of one that took 14.
 
+## Napping or polling
+
+The large night on 32 quiet cores at 5e431958, once each.
+
+| Workers | Jobs an hour | kraken2; its median wait, µs | minimap2 | random-writes | The machine's CPU |
+|---|---|---|---|---|---|
+| Poll if awaited tasks take 25% of a core and 8 cores are idle; sitters | 281 | 21 s; 720 | 48 s | 62 s | 1,614 s |
+| Always nap; no sitters | 275 | 16 s; 592 | 51 s | 67 s | 1,561 s |
+| Always poll; no sitters | 320 | 18 s; 344 | 45 s | 55 s | 1,586 s |
+
+Naps save no CPU over a whole job, since it then lasts longer. So workers now poll from 2% and 4 idle cores. Lenders and full machines still nap.
+One night of 137 had looked like the price of naps and sitters, since the VM waited 601 s for its host. In these three it waited 2 to 4 s.
+
 ## What is left
 
 kraken2 with `--lines off` made 60,000 to 71,000 pages a second, and its loop took 12.7 µs for each at the best:

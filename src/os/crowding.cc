@@ -16,6 +16,8 @@ constexpr double kCrowded = 0.5;
 constexpr std::chrono::duration<double> kRecalled = 40ms;
 /// Cores are slow to wake, so even an overloaded machine can be idle for this part of the time.
 constexpr double kSometimesIdle = 0.25;
+/// But this many idle cores are room enough for a loop and its workers.
+constexpr double kAmpleCores = 4;
 
 }  // namespace
 
@@ -27,7 +29,7 @@ bool Crowding::is_crowded(Time now) {
 bool Crowding::is_quiet(Time now) {
   look(now);
   return cores_ > 1 && waiting_ < kDisturbed &&
-         idle_cores_ > kSometimesIdle * static_cast<double>(cores_);
+         idle_cores_ > std::min(kSometimesIdle * static_cast<double>(cores_), kAmpleCores);
 }
 
 Duration Crowding::idle_time() const {

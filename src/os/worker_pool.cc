@@ -20,7 +20,7 @@ constexpr Duration kLongestHelp = 500us;
 constexpr Duration kLongNap = 3 * WorkerPool::kNap;
 /// Workers come for more than this much of a core, and poll for this much that is awaited.
 constexpr int kBearablePercent = 16;
-constexpr int kBearableAwaitedPercent = 25;
+constexpr int kBearableAwaitedPercent = 2;
 /// Their number is reviewed at this interval. It grows once they are busy for the first part of
 /// their time, and shrinks if one fewer would be busy for less than the second.
 constexpr Duration kShift = 4ms;
