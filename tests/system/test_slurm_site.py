@@ -15,7 +15,7 @@ from test_slurm import needs_slurm
 
 from pagelend.cluster import wait_for
 from pagelend.site import Site
-from pagelend.slurm import Slurm, running
+from pagelend.slurm import Slurm
 
 pytestmark = needs_slurm
 
