@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "ahead/span.h"
+
 namespace pagelend::ahead {
 namespace {
 
@@ -150,8 +152,9 @@ void RunAhead::use_lines(JobLines* sink, std::vector<PatchedLoad> loads) {
 }
 
 size_t RunAhead::bytes() const {
+  constexpr size_t kCodeBytes = Span::kCodeBytes + verifier::kJumpTableBytes;
   size_t bytes = 0;
-  for (const auto& [id, thread] : threads_) bytes += thread.seat ? thread.seat->charged_bytes() : 0;
+  for (const auto& [id, thread] : threads_) bytes += thread.seat ? thread.seat->charged_bytes() + kCodeBytes : 0;
   return bytes;
 }
 

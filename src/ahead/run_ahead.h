@@ -37,7 +37,7 @@ class RunAhead {
   void use_lines(JobLines* sink, std::vector<PatchedLoad> loads);
 
   size_t scouts_on_node() const { return pool_.scouts(); }
-  /// What is charged for this process's scouts, whose copies show in its own memory.
+  /// How much of the process's own memory may be its runners' code, or is charged for them already.
   size_t bytes() const;
   const Counters& counters() const { return counters_; }
 

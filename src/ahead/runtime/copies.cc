@@ -274,7 +274,7 @@ Copies::Line* Copies::find(uint64_t address, uint16_t owner) {
 
 Copies::Line& Copies::take_line() {
   if (free_ == nullptr && taken_ < state().copies) return lines_[taken_++];
-  if (free_ == nullptr) free_cold_lines();
+  while (free_ == nullptr) free_cold_lines();
   return *std::exchange(free_, free_->next);
 }
 

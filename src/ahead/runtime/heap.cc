@@ -98,8 +98,8 @@ bool Heap::reallocate(uint64_t block, uint64_t bytes, uint64_t& result) {
     had = word_at(size);
   }
   result = allocate(bytes, true);
-  const uint64_t most = state().copies * kLineBytes / 8;
-  const bool is_copied = copies().copy(result, block, std::min(std::min(had, bytes), most));
+  const uint64_t most = std::min(bytes, state().copies * kLineBytes / 8);
+  const bool is_copied = copies().copy(result, block, std::min(had, most));
   release(is_copied ? block : result);
   return is_copied;
 }
