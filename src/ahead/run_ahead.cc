@@ -154,7 +154,8 @@ void RunAhead::use_lines(JobLines* sink, std::vector<PatchedLoad> loads) {
 size_t RunAhead::bytes() const {
   constexpr size_t kCodeBytes = Span::kCodeBytes + verifier::kJumpTableBytes;
   size_t bytes = 0;
-  for (const auto& [id, thread] : threads_) bytes += thread.seat ? thread.seat->charged_bytes() + kCodeBytes : 0;
+  for (const auto& [id, thread] : threads_)
+    bytes += thread.seat ? thread.seat->charged_bytes() + kCodeBytes : 0;
   return bytes;
 }
 

@@ -21,8 +21,8 @@ class RunAhead {
     std::function<void(Duration)> held;
   };
 
-  RunAhead(ScoutPool& pool, ProcessHandle process, RunnerHost& host, JobPages& pages, Counters& counters,
-           Hooks hooks);
+  RunAhead(ScoutPool& pool, ProcessHandle process, RunnerHost& host, JobPages& pages,
+           Counters& counters, Hooks hooks);
   ~RunAhead();
 
   /// `thread` is its id in the process's own namespace. Calls nothing of `pages`.

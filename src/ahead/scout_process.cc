@@ -22,8 +22,8 @@ std::pair<Fd, Fd> make_sockets() {
 }  // namespace
 
 ScoutProcess::ScoutProcess(EventLoop& loop, const std::filesystem::path& program,
-                           const ProcessHandle& process, RunnerHost& host, pid_t thread, size_t data_bytes,
-                           OnReport on_report, OnLost on_lost)
+                           const ProcessHandle& process, RunnerHost& host, pid_t thread,
+                           size_t data_bytes, OnReport on_report, OnLost on_lost)
     : loop_(loop), host_(host), on_report_(std::move(on_report)), on_lost_(std::move(on_lost)) {
   Fd far_end;
   std::tie(socket_, far_end) = make_sockets();

@@ -33,7 +33,9 @@ class ScoutProcess {
 
   /// Throws if the program cannot be started. `on_lost` is called if the scout ends or talks
   /// nonsense, and must destroy this object. `on_report` must not.
-  ScoutProcess(EventLoop& loop, const std::filesystem::path& program, const ProcessHandle& process, RunnerHost& host, pid_t thread, size_t data_bytes, OnReport on_report, OnLost on_lost);
+  ScoutProcess(EventLoop& loop, const std::filesystem::path& program, const ProcessHandle& process,
+               RunnerHost& host, pid_t thread, size_t data_bytes, OnReport on_report,
+               OnLost on_lost);
   ScoutProcess(const ScoutProcess&) = delete;
   ScoutProcess& operator=(const ScoutProcess&) = delete;
   ~ScoutProcess();

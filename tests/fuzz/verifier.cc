@@ -69,7 +69,8 @@ Code candidate(Input& input) {
   add_opcode_map(code, input);
   add(code, {input.any<uint8_t>(), input.any<uint8_t>()});
   while (code.size() < kLongestInstruction) add(code, {small(input)});
-  if (const verifier::Step step = verifier::judge_step(code); step.length > 0) code.resize(step.length);
+  if (const verifier::Step step = verifier::judge_step(code); step.length > 0)
+    code.resize(step.length);
   return code;
 }
 

@@ -33,10 +33,11 @@ class WatchedCpu {
 
   /// Beyond its code, the exit stops the run.
   verifier::VerifiedCode::Place place() const {
-    return {.code = {writable_code_, kCodeBytes},
-            .address = code_,
-            .table = std::span<uint64_t, verifier::kJumpSlots>(writable_table_, verifier::kJumpSlots),
-            .exit = code_ + kCodeBytes};
+    return {
+        .code = {writable_code_, kCodeBytes},
+        .address = code_,
+        .table = std::span<uint64_t, verifier::kJumpSlots>(writable_table_, verifier::kJumpSlots),
+        .exit = code_ + kCodeBytes};
   }
   /// It can be read but not written, and has an address of 32 bits.
   uint64_t bait() const { return bait_ + kBaitBytes / 2; }
@@ -119,8 +120,8 @@ class WatchedCpu {
     span_ = map(0, verifier::kSpanBytes + 2 * kMargin, PROT_NONE, 0) + kMargin;
     map(span_, verifier::kSpanBytes, PROT_READ | PROT_WRITE, MAP_FIXED);
     uint64_t table = span_ - verifier::kJumpTableBytes;
-    writable_table_ =
-        reinterpret_cast<uint64_t*>(map_twice(table, verifier::kJumpTableBytes, PROT_READ, MAP_FIXED));
+    writable_table_ = reinterpret_cast<uint64_t*>(
+        map_twice(table, verifier::kJumpTableBytes, PROT_READ, MAP_FIXED));
     writable_code_ =
         reinterpret_cast<uint8_t*>(map_twice(code_, kCodeBytes, PROT_READ | PROT_EXEC, MAP_32BIT));
     bait_ = map(0, kBaitBytes, PROT_READ, MAP_32BIT);

@@ -67,7 +67,9 @@ long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
   if (resource == RLIMIT_CORE) return on_core_limit(pid, limit, before);
   const auto set = [=] { return sys(SYS_prlimit64, pid, resource, limit, before); };
   if (limit != nullptr && resource == RLIMIT_NOFILE) before_descriptor_limit(pid, limit);
-  const WithoutScouts within(limit != nullptr && (resource == RLIMIT_AS || resource == RLIMIT_NPROC || resource == RLIMIT_NOFILE));
+  const WithoutScouts within(
+      limit != nullptr &&
+      (resource == RLIMIT_AS || resource == RLIMIT_NPROC || resource == RLIMIT_NOFILE));
   const long result = set();
   if (limit != nullptr) fit_lines_to_limits();
   return result;

@@ -3,9 +3,9 @@
 // A runner is a scout's task in this process's memory. All of its code that is not verified is
 // here: what starts it, and a dozen instructions that pass control to the scout and store nothing.
 //
-// It is a process of its own, with its own signal handlers, descriptors and filter. Its parent exits
-// at once, so it is no child of the program. Its first thread exits too, so /proc shows no memory
-// for it, and nobody counts the job's twice.
+// It is a process of its own, with its own signal handlers, descriptors and filter. Its parent
+// exits at once, so it is no child of the program. Its first thread exits too, so /proc shows no
+// memory for it, and nobody counts the job's twice.
 
 #include "agent/base/system.h"
 

@@ -52,7 +52,8 @@ class AccessWriter {
 
   Xbyak::Reg64 take(RegisterSet barred);
   void look_up(const Xbyak::Reg64& pointer, const Xbyak::Reg64& slot, bool writes, uint16_t size);
-  void log_probe(const Xbyak::Reg64& pointer, const Xbyak::Reg64& scratch, const Xbyak::Label& done);
+  void log_probe(const Xbyak::Reg64& pointer, const Xbyak::Reg64& scratch,
+                 const Xbyak::Label& done);
 
   CodeBuffer& code_;
   Patched patched_;

@@ -44,7 +44,8 @@ RegisterSet BlockReader::live_at(uint64_t address, RegisterSet open, int instruc
     address = next->next();
     if (!next->branches()) continue;
     const std::optional<uint64_t> target = next->target();
-    if (!target || next->info.meta.category == ZYDIS_CATEGORY_CALL) return live | (open & ~kAllFlags);
+    if (!target || next->info.meta.category == ZYDIS_CATEGORY_CALL)
+      return live | (open & ~kAllFlags);
     if (next->has_condition()) live |= live_at(address, open, instructions = instructions * 2 / 3);
     address = *target;
   }
@@ -69,7 +70,8 @@ std::vector<Instruction> BlockReader::block_at(uint64_t address, bool is_long) {
     const std::optional<uint64_t> target = each.target();
     if (each.branches()) {
       const bool leaves = !target || each.info.meta.category == ZYDIS_CATEGORY_CALL;
-      live |= each.live_at_target = leaves ? kAllRegisters : live_at(*target, kEverything, kLookAhead);
+      live |= each.live_at_target =
+          leaves ? kAllRegisters : live_at(*target, kEverything, kLookAhead);
     }
     each.live_after = live;
     live = each.live_in_access() | each.addresses;

@@ -18,8 +18,7 @@ class JobMemory {
   using Span = std::pair<uint64_t, uint64_t>;
 
   /// Takes descriptors of /proc/PID/mem and pagemap.
-  JobMemory(Fd memory, Fd pagemap)
-      : memory_(std::move(memory)), pagemap_(std::move(pagemap)) {}
+  JobMemory(Fd memory, Fd pagemap) : memory_(std::move(memory)), pagemap_(std::move(pagemap)) {}
 
   /// Returns how many bytes could be read, from the start. Reading an absent page would have
   /// effects: it fills a hole in shared memory, waits for a file's server, or makes page tables.

@@ -4,8 +4,9 @@
 
 namespace pagelend::ahead {
 
-/// Gives up root for good, and every system call but those that read `files`, use `socket`, answer `listener` or
-/// manage a bounded heap. Any other ends the process, with no core dump. Throws on failure.
+/// Gives up root for good, and every system call but those that read `files`, use `socket`, answer
+/// `listener` or manage a bounded heap. Any other ends the process, with no core dump. Throws on
+/// failure.
 void enter_sandbox(int socket, int listener, std::initializer_list<int> files);
 
 }  // namespace pagelend::ahead

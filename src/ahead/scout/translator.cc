@@ -8,7 +8,8 @@ namespace {
 using namespace Xbyak::util;  // NOLINT(*-using-namespace): the registers' names.
 
 constexpr RegisterSet kStackPointer = 1U << kRsp;
-/// An access or a step from the stack pointer that is shorter cannot leave the stacks' surroundings.
+/// An access or a step from the stack pointer that is shorter cannot leave the stacks'
+/// surroundings.
 constexpr int64_t kNearStack = 1 << 20;
 constexpr unsigned kIfGreater = 0xf;
 
@@ -45,7 +46,8 @@ bool is_skipped(const Instruction& instruction) {
 /// Whether it does to an offset in the span what it would to the program's stack pointer.
 bool steps_stack(const Instruction& instruction) {
   const ZydisDecodedOperand& amount = instruction.operands[1];
-  if (instruction.operands[0].size != 64 || amount.type != ZYDIS_OPERAND_TYPE_IMMEDIATE) return false;
+  if (instruction.operands[0].size != 64 || amount.type != ZYDIS_OPERAND_TYPE_IMMEDIATE)
+    return false;
   const ZydisMnemonic name = instruction.info.mnemonic;
   const int64_t value = amount.imm.value.s;
   if (name == ZYDIS_MNEMONIC_AND) return value < 0 && value >= -int64_t{kSmallPageBytes};

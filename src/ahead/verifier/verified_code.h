@@ -22,8 +22,8 @@ namespace pagelend::verifier {
 /// - Loads are not confined, and must be kept from filling holes and from reading devices.
 /// - It may loop for ever, or crash. It must still end with the job, and dump no core.
 ///
-/// Call it only while the scout is outside this code. It must serialize before it comes back, or the
-/// manuals let it run the bytes that lay there before.
+/// Call it only while the scout is outside this code. It must serialize before it comes back, or
+/// the manuals let it run the bytes that lay there before.
 class VerifiedCode {
  public:
   struct Place {

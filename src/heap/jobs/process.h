@@ -114,7 +114,9 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void set_current(bool current) override;
   bool admit_event(const KernelMessage& event) override;
   void events_read() override;
-  bool turns_away(const Fault& fault) override { return run_ahead_ && run_ahead_->turns_away(fault); }
+  bool turns_away(const Fault& fault) override {
+    return run_ahead_ && run_ahead_->turns_away(fault);
+  }
   bool admit_fault(Fault& fault) override;
   bool admit_call(const Call& call) override;
   Changes::MakeChild forked(int userfaultfd) override;

@@ -117,7 +117,8 @@ class SplitRunTest : public testing::Test {
   size_t most_at_once_ = 0;
   Time now_ = Time{} + 1s;
   OwnJob job_;
-  Machine machine_{job_.memory(), job_.runner(), [this](Sighting seen) {
+  Machine machine_{job_.memory(), job_.runner(),
+                   [this](Sighting seen) {
                      if (run_.sighted(seen) && seen.missing != 0)
                        coming_.push_back(uint64_t{seen.address});
                    },
