@@ -34,7 +34,7 @@ def test_the_debian_package_pages_a_job_from_wherever_it_is_unpacked(built_progr
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
 def test_systemd_accepts_the_units(program):
     units = list(program.parents[1].glob("lib/systemd/system/*.service"))
-    assert len(units) == 3
+    assert len(units) == 4
     assert "pagelend" not in output("systemd-analyze", "verify", "--man=no", *units)
 
 
