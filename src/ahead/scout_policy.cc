@@ -13,6 +13,16 @@ constexpr size_t kCapacityForLine = 3;
 constexpr uint64_t kStallsToJudge = 256;
 constexpr uint64_t kStallsForForeseen = 4;
 
+// Translating the program can use up a whole trial, and a thread whose scout rests beside busy ones
+// falls far behind them.
+bool deserves_trial(uint64_t stalls, uint64_t foreseen, const Counters& of_job) {
+  constexpr uint64_t kStallsWhileCold = 1024;
+  constexpr uint64_t kStallsForTrial = 256;
+  constexpr uint64_t kPagesOfGoodRun = 16;
+  return stalls % kStallsForTrial == 0 && ((foreseen == 0 && stalls <= kStallsWhileCold) ||
+                                           of_job.prefetched > kPagesOfGoodRun * of_job.runs);
+}
+
 }  // namespace
 
 ScoutPolicy::ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allowance,
@@ -56,6 +66,7 @@ std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
     line_policy_.renew_trial();
     payoff_.renew_trial();
   }
+  if (deserves_trial(stalls_, foreseen_, counters_)) payoff_.renew_trial();
   if (line_policy_.notices_loads() || account_.others_suffice()) split_policy_.abandon();
   if (split_policy_.is_running()) {
     if (!split_policy_.tells(stall)) return std::nullopt;

@@ -281,7 +281,6 @@ void Patches::rebuild(Slot slot, Slot base, Urgency urgency, const Fetched& fetc
 }
 
 void Patches::rebuilt(Rebuild& rebuild) {
-  bring_into_cache(rebuild.watch);
   const Slot slot = rebuild.slot;
   const uint64_t references =
       slot < kFirstSlot ? scratch_.references(slot) : entry_of(slot).references;

@@ -67,6 +67,10 @@ bool Rebuilds::run_one() {
 }
 
 bool Rebuilds::collect() {
+  ring_.collect([](const Task& task) {
+    bring_into_cache(task.watch);
+    return false;
+  });
   ring_.collect([this](Task& task) {
     task.client->rebuilt(task);
     task.buffer.reset();
