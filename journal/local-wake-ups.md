@@ -16,7 +16,7 @@ A toy with one handler and a delay of 150 µs, on 16 cores. Single runs: thousan
 | **And that spinner makes the call** | 45; 172 | 114; 522 |
 
 So the cost is the interrupt and not the sleep, which is why spinners had failed twice before. A thread that is woken on the caller's core needs none, and the kernel chooses that core
-if the thread last ran there and the caller has idle priority. That made several userfaultfds for a process needless, which would have broken `mremap`.
+if the thread last ran there and the caller has idle priority. We preferred that to several userfaultfds for a process, which break `mremap`.
 
 A *sitter* is such a spinner. It only wakes: one that copied could be starved inside the installer's gate. The loop repeats any wake-up that is not reported within 50 µs.
 A thread's core comes from its `stat` in `/proc`, which is read again when a wake-up has not preempted the sitter. That was so for one in twenty.
@@ -41,6 +41,8 @@ One or two threads call no workers, and so get no sitters. [Waking early](early-
 
 ## Limits
 
+- **64 threads gain nothing.** With several evicting threads they use 26, 26 and 24% of the link on 32 quiet cores, and sitters rest. Kept on, on 16 cores, sitters were ready for only 66% to 83% of the waits,
+  and pages stayed at 49,000 to 56,000 a second. Reading the userfaultfd still took a quarter of the loop, and half of a wait passed outside the span from reading its fault to starting its install. We did not find why the toy does better.
 - A job in a pid namespace of its own gets none, since its faults carry that namespace's thread numbers.
 - A process cannot end until all of its threads have run. At a load of 160, 2 of 30 runs of a sitter's test took 1.5 and 3.4 s. With a time slice of 500 µs the longest of 100 took 30 ms.
 - In a local cluster, other nodes take a node's sitters for load.

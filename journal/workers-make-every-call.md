@@ -68,4 +68,7 @@ kraken2 with `--lines off` made 60,000 to 71,000 pages a second, and its loop to
 Most of that is cache misses. Workers took 22 µs: about 7 to copy, 5 to send, 3 to nap, 3 to receive and decrypt, and 1 to wake. So **10 µs for the daemon and 3 for the loop are missed by far.**
 The window was not the limit: it stood above 300, with 60 pages in flight.
 
+At 39ee92b1, on 32 quiet cores, an owner at a fast site received 12.3 Gb/s for one scan, at 4.0 µs of the loop and 15 of the daemon for a page. `micro fast-site` gave 1.15 and 1.08 times `--lend off`.
+`micro ahead` made 1.9 to 2.0 Gb/s, but its scouts hardly ran, so it measured faults.
+
 A lender's row of 12 Gb/s, against 24 in another run, first looked like a loss. Its loop can spend over half of its time on fresh memory, which the VM's host must supply.
