@@ -25,6 +25,8 @@ build/address/pagelend-sim check --seeds 500 --threads "$cores" || status=1
 build/address/pagelend-sim check --paging --seeds 40 --threads "$cores" || status=1
 
 build thread thread unit-tests
-# These run on one thread. A scout runs the C library's own code, which the sanitizer replaces.
-run_tests thread '^(directory|epochs|owner|paging|replacement|sim)_test|MachineTest|ScoutTest'
+# These run on one thread. A scout runs the C library's own code, which the sanitizer replaces,
+# at addresses that the sanitizer reserves.
+run_tests thread \
+  '^(directory|epochs|owner|paging|replacement|sim)_test|(Machine|Scout|SplitRun|Translator)Test'
 exit $status
