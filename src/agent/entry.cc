@@ -132,6 +132,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_set_tid_address: return to(on_set_tid_address);
     case SYS_set_robust_list: return to(on_set_robust_list);
     case SYS_exit: return to(on_thread_exit);
+    case SYS_exit_group: on_process_exit(static_cast<int>(a));
     case SYS_execve: return to(on_execve);
     case SYS_execveat: return to(on_execveat);
     case SYS_open: return after_open(system_call(number, a, b, c), reinterpret_cast<char*>(a));
@@ -260,6 +261,8 @@ void enter_job(int count, char** arguments, char** environment) {
   };
   __register_atfork(forks, forked, forked, nullptr);
   if (!redirect_libc(others)) give_up("its C library cannot be patched");
+  const Redirect exits[] = {{"_exit", reinterpret_cast<void*>(on_process_exit)}};
+  if (!has_tracer() || !meets_breakpoint(exits)) redirect_libc(exits);
   follow_loader();
 }
 

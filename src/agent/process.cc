@@ -153,6 +153,7 @@ void attach_program() {
   sys(SYS_prctl, kSetMemoryMerge, 0);
   process->owner = sys(SYS_getpid);
   filter_at_start();
+  spare_heir_of_orphans();
   rlimit stack{};
   sys(SYS_getrlimit, RLIMIT_STACK, &stack);
   // The agent's thread would keep a program such as `unshare` from entering a user namespace.

@@ -1,13 +1,17 @@
 // A job for test_runners.py. A thread misses pages for ever. Once a runner has started,
 // `job_beside_runner ACT` does something that it could disturb, and prints what came of it.
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <fstream>
@@ -137,6 +141,27 @@ bool gets_none() {
   return span() == 0;
 }
 
+int run_as_only_child(char** command) {
+  const pid_t child = fork();
+  if (child == 0) _exit(execv(*command, command));
+  int status = 0;
+  return wait(&status) == child && status == 0 && !has_children() ? 0 : 1;
+}
+
+int run_with_threads_only(char** command) {
+  auto code = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_clone, 0, 3),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args)),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, CLONE_THREAD, 1, 0),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  });
+  const sock_fprog filter{code.size(), code.data()};
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  return prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0 ? execv(*command, command) : 1;
+}
+
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
@@ -144,7 +169,9 @@ int main(int /*argc*/, char** argv) {
     (void)signal(number, [](int) { ++signals; });
   }
   const std::string act = argv[1];
-  if (act == "reap") prctl(PR_SET_CHILD_SUBREAPER, 1);
+  if (act == "reap" || act == "reaper-of") prctl(PR_SET_CHILD_SUBREAPER, 1);
+  if (act == "parent-of" || act == "reaper-of") return run_as_only_child(argv + 2);
+  if (act == "sandbox-of") return run_with_threads_only(argv + 2);
   std::thread(miss_for_ever).detach();
   const std::map<std::string, std::function<bool()>> acts{
       {"wait", sees_no_child_while_one_starts},

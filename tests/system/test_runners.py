@@ -1,5 +1,6 @@
 """A scout's runner shares the job's memory, and the job notices nothing of it."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -38,9 +39,9 @@ def runners_below(pid):
 def start(cluster, runner_job):
     jobs = []
 
-    def start_job(act="stay"):
+    def start_job(act="stay", prefix=()):
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-        jobs.append(subprocess.Popen(cluster.job(0, [runner_job, act]), **pipes))
+        jobs.append(subprocess.Popen(cluster.job(0, [*prefix, runner_job, act]), **pipes))
         return jobs[-1], *wait_for(lambda: runners_below(jobs[-1].pid), "a runner")[0]
 
     yield start_job
@@ -67,7 +68,15 @@ def test_the_program_acts_as_without_it(cluster, runner_job, work, act):
 
 
 @pytest.mark.parametrize(
-    "script", ["exec $0 reap", "ulimit -u 4000; exec $0 none", "ulimit -v 99999999; exec $0 none"]
+    "script",
+    [
+        "exec $0 reap",
+        "exec $0 reaper-of $0 none",
+        "exec unshare -rpf --mount-proc $0 parent-of $0 none",
+        "exec $0 sandbox-of $0 none",
+        "ulimit -u 4000; exec $0 none",
+        "ulimit -v 99999999; exec $0 none",
+    ],
 )
 def test_a_process_that_it_could_disturb_gets_none(cluster, runner_job, work, script):
     done, report = run_job(cluster, work, ["bash", "-c", script, runner_job])
@@ -91,6 +100,21 @@ def test_the_job_does_not_depend_on_it(start, blow):
     os.kill(runner, blow)
     finish(job)
     assert not status_of(thread)
+
+
+def test_it_has_gone_when_its_process_is_seen_to_exit(start):
+    """Until then it keeps the program's file busy. It is stopped and its pipe is held open here, so
+    that nothing but the exit can end it."""
+    job, runner, thread = start(prefix=["sh", "-c", '"$0" "$1"; echo over; exec sleep 600'])
+    with contextlib.ExitStack() as held:
+        with contextlib.suppress(OSError):
+            for fd in Path(f"/proc/{thread}/fd").iterdir():
+                if os.readlink(fd).startswith("pipe"):
+                    held.callback(os.close, os.open(fd, os.O_WRONLY | os.O_NONBLOCK))
+            os.kill(runner, signal.SIGSTOP)
+        job.stdin.close()
+        assert job.stdout.readline() + job.stdout.readline() == UNDISTURBED + "over\n"
+        assert "VmSize" not in status_of(thread)
 
 
 def test_it_keeps_no_rights_that_the_program_gives_up(start):

@@ -1,4 +1,5 @@
 #include <linux/sched.h>
+#include <sys/wait.h>
 
 #include "agent/attaching/namespaces.h"
 #include "agent/evicting/held_pages.h"
@@ -37,6 +38,7 @@ Redirect streams_redirect() {
 void before_fork() {
   if (process == nullptr) return;
   note_offspring();
+  const WaitForChild no_runner_starts(__WALL);
   const Session session;
   if (process->control == nullptr) return;
   note_fork();

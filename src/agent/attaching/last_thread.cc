@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "agent/evicting/crew.h"
+#include "agent/scouts/scouts.h"
 
 namespace pagelend::agent {
 namespace {
@@ -45,7 +46,7 @@ long on_thread_exit(int status) {
     const long file = open_status();
     const long alive = without_crew([file] { return long{read_threads(file).alive}; });
     sys(SYS_close, file);
-    if (alive == 2) sys(SYS_exit_group, status);
+    if (alive == 2) on_process_exit(status);
     if (alive > 2 && sys(SYS_gettid) == process->pid) process->outlived_first_thread = true;
   }
   return sys(SYS_exit, status);
@@ -59,7 +60,7 @@ void LastThreadWatch::exit_if_alone() const {
   if (threads.alive != 1) return;
   const int status = process->outlived_first_thread ? 0 : threads.status_of_first;
   if (WIFSIGNALED(status)) kill_self();
-  sys(SYS_exit_group, WEXITSTATUS(status));
+  on_process_exit(WEXITSTATUS(status));
 }
 
 }  // namespace pagelend::agent

@@ -153,6 +153,8 @@ bool install(Filter filter) {
     case Filter::growth:
       refuse_growth(code);
       break;
+    case Filter::no_runners:
+      break;
   }
   code.answer(kAllow);
   const sock_fprog program = code.program();

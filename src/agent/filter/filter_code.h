@@ -16,6 +16,8 @@ enum class Filter : uint8_t {
   /// An mremap that grows makes an unmap that has succeeded look like one that has failed. It gives
   /// ENOMEM, on which realloc copies. job::kWithoutRawGrowth says what it leaves out.
   growth,
+  /// It refuses nothing. It marks a process, and all that it starts, as unfit for scouts' runners.
+  no_runners,
 };
 
 /// For all threads. It takes CAP_SYS_ADMIN or no_new_privs.

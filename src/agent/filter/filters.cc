@@ -16,7 +16,7 @@ namespace pagelend::agent {
 namespace {
 
 // A forked child inherits these with the filters.
-constinit std::array<bool, 3> in_force{};
+constinit std::array<bool, 4> in_force{};
 constinit bool is_ready_for_paging = false;
 constinit bool puts_filters_off = false;
 constinit std::atomic<bool> has_offspring = false;
@@ -92,6 +92,10 @@ bool filter_before_paging() {
   tell_node();
   return is_ready_for_paging = true;
 }
+
+void bar_runners() { get(Filter::no_runners); }
+
+bool are_runners_barred() { return has(Filter::no_runners); }
 
 void note_offspring() { has_offspring = true; }
 

@@ -23,6 +23,11 @@ void filter_at_attaching();
 /// filters that it needs.
 bool filter_before_paging();
 
+/// From now on no runner starts in this process, nor in any child or later program of it. It takes
+/// the same rights as a filter of the program's own.
+void bar_runners();
+bool are_runners_barred();
+
 /// The process is about to make a child or to start a program, and so may well do that again.
 void note_offspring();
 

@@ -4,6 +4,7 @@
 #include "agent/evicting/move_turn.h"
 #include "agent/files/anchors.h"
 #include "agent/files/files.h"
+#include "agent/filter/filters.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/hooks.h"
@@ -146,12 +147,14 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
 // Stubs make system calls too.
 void before_own_filter() {
   const WithoutScouts for_good;
+  bar_runners();
   leave_counting_to_node(Session());
   end_lines();
 }
 
 long on_prctl(int option, long a, long b, long c, long d) {
   if (option == PR_SET_DUMPABLE) return on_set_dumpable(a);
+  if (option == PR_SET_CHILD_SUBREAPER && a != 0) bar_runners();
   if (option == PR_SET_SECCOMP) before_own_filter();
   return sys(SYS_prctl, option, option == kSetMemoryMerge ? 0 : a, b, c, d);
 }

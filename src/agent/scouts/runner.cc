@@ -262,6 +262,7 @@ void Runner::start(size_t seat, int socket) {
   const Range all = addresses_of(seat);
   if (failed(sys(SYS_mmap, all.start, all.bytes(), PROT_NONE, kReserved | MAP_FIXED_NOREPLACE, -1)))
     return;
+  process = 0;
   is_taken = true;
   std::array<int, 2> ends{};
   if (!map_files(seat, socket) || failed(sys(SYS_pipe2, ends.data(), O_CLOEXEC))) return;
@@ -277,8 +278,20 @@ void Runner::end(size_t seat) {
   if (lifeline == 0) return;
   sys(SYS_close, std::exchange(lifeline, 0) - 1);
   const Range all = addresses_of(seat);
-  sys(SYS_mmap, all.start, all.bytes(), PROT_NONE, kReserved | MAP_FIXED, -1);
-  keep_to_this_process(all);
+  sys(SYS_mprotect, all.start, all.bytes(), PROT_NONE);
+  advise(all, MADV_DONTNEED);
+}
+
+// Once both words are clear, the id may be another's.
+void Runner::kill_and_wait() const {
+  constexpr int kLongestMilliseconds = 10'000;
+  if (!is_taken || process <= 0) return;
+  pollfd ended{.fd = static_cast<int>(sys(SYS_pidfd_open, process.load(), 0)), .events = POLLIN};
+  if (ended.fd < 0) return;
+  const bool is_leaving = first_thread == 0 && thread == 0;
+  if (is_leaving || sys(SYS_pidfd_send_signal, ended.fd, SIGKILL, 0, 0) == 0)
+    sys(SYS_poll, &ended, 1, kLongestMilliseconds);
+  sys(SYS_close, ended.fd);
 }
 
 // The first thread sets the other's word before its own is cleared.

@@ -24,13 +24,15 @@ struct Runner {
   void start(size_t seat, int socket);
   /// Kills it, and takes its memory away.
   void end(size_t seat);
+  /// Any thread may call it. It returns when the runner has let go of this memory.
+  void kill_and_wait() const;
   /// Frees the seat and its addresses if that is safe, since nothing can store there any more.
   bool clear_away(size_t seat);
 
   std::atomic<bool> is_taken;
   /// Its descriptor, plus 1.
   int lifeline;
-  long process;
+  std::atomic<long> process;
   /// The kernel clears each of these as that thread leaves this memory.
   std::atomic<uint32_t> first_thread;
   std::atomic<uint32_t> thread;

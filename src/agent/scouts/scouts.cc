@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include "agent/attaching/launchers.h"
+#include "agent/filter/filters.h"
 #include "agent/hooks/grant.h"
 #include "agent/process.h"
 
@@ -20,6 +22,12 @@ bool has_limit_below(int resource, rlim_t least) {
   rlimit limit{};
   sys(SYS_prlimit64, 0, resource, nullptr, &limit);
   return limit.rlim_cur < least;
+}
+
+bool inherits_orphans() {
+  int is_reaper = 1;
+  sys(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_reaper);
+  return is_reaper != 0 || sys(SYS_getpid) == 1;
 }
 
 long seconds() {
@@ -42,24 +50,25 @@ bool may_have_runner(size_t seat) {
   constexpr rlim_t kPlentyOfTasks = 4096;
   constexpr rlim_t kDescriptorsOfAgent = 64;
   if (!may_open_files() || !are_runners_reaped()) return false;
-  int is_reaper = 1;
-  sys(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_reaper);
-  return is_reaper == 0 && process->pid != 1 && !has_limit_below(RLIMIT_AS, RLIM_INFINITY) &&
+  return !inherits_orphans() && !has_limit_below(RLIMIT_AS, RLIM_INFINITY) &&
          !has_limit_below(RLIMIT_NPROC, kPlentyOfTasks) &&
          !has_limit_below(RLIMIT_NOFILE, kDescriptorsOfAgent + seat);
 }
+
+// A fork would copy a span that is not yet kept to this process. It counts among the waiters first.
+bool would_be_seen_starting() { return process->scouts.waiters != 0 || process->forks != 0; }
 
 // A thread that bars runners looks at `taken` next, so one of the two sees the other.
 void start_runner(uint32_t number, int socket) {
   Scouts& scouts = process->scouts;
   size_t seat = 0;
   while (seat < Runner::kSeats && scouts.runners[seat].is_taken) ++seat;
-  if (seat == Runner::kSeats || !may_open_files()) return;
+  if (seat == Runner::kSeats || !may_open_files() || are_runners_barred()) return;
   ++scouts.taken;
   scouts.numbers[seat] = number;
   scouts.is_starting = 1;
-  for (int rests = 20; rests > 0 && scouts.waiters != 0; --rests) sys(SYS_nanosleep, &kRest, 0);
-  if (scouts.bars == 0 && scouts.waiters == 0 && may_have_runner(seat)) {
+  for (int left = 20; left > 0 && would_be_seen_starting(); --left) sys(SYS_nanosleep, &kRest, 0);
+  if (scouts.bars == 0 && !would_be_seen_starting() && may_have_runner(seat)) {
     scouts.runners[seat].start(seat, socket);
   }
   scouts.is_starting = 0;
@@ -123,6 +132,22 @@ WaitForChild::WaitForChild(int options)
 
 WaitForChild::~WaitForChild() {
   if (sees_all_) --process->scouts.waiters;
+}
+
+// A shell or wrapper knows its own children from others.
+void spare_heir_of_orphans() {
+  if (!are_runners_barred() && inherits_orphans() && !is_launcher()) bar_runners();
+}
+
+// It needs neither the agent's thread nor the node, which may be away.
+void on_process_exit(int status) {
+  if (process != nullptr && process->scouts.taken != 0 && process->pid == sys(SYS_getpid)) {
+    block_signals(kEverySignal);
+    const WaitForChild no_start(__WALL);
+    for (const Runner& runner : process->scouts.runners) runner.kill_and_wait();
+    sys(SYS_exit_group, status);
+  }
+  for (;; sys(SYS_exit, status)) sys(SYS_exit_group, status);
 }
 
 // Only memory has seals. A process that is not paged yet is spared the question.

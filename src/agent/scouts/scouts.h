@@ -53,6 +53,14 @@ class WaitForChild {
   bool sees_all_;
 };
 
+/// Call it as a program starts. If that inherits orphans, its `wait` would return a runner in place
+/// of its child, so no descendant gets one.
+void spare_heir_of_orphans();
+
+/// libc's `_exit`. The runners go first, or the process's memory would outlive it, and with that
+/// the locks on its mapped files and the ban on writing its program.
+[[noreturn]] void on_process_exit(int status);
+
 /// Whether reading such a mapping could fill a hole or reach a device. A runner may still take its
 /// addresses for those of an earlier one.
 bool reading_has_effects(int flags, int fd);
