@@ -225,10 +225,9 @@ bool carry_out_batch(const Link::Received& request, Eviction& eviction, int user
 bool finish_batch(const Link::Received& request, Eviction& eviction, int userfaultfd,
                   const Link& link, const std::optional<Lifeline>& lifeline) {
   bool goes_on = false;
-  const long own_id = sys(SYS_gettid);
   run_untraced([&] {
-    // Otherwise a tracer has come, and has the helpers too.
-    size_crew(sys(SYS_gettid) == own_id ? process->control->evicting_threads.load() : 1);
+    // A tracer that has come has the helpers too.
+    size_crew(is_hiding_from_tracer() ? 1 : process->control->evicting_threads.load());
     goes_on = carry_out_batch(request, eviction, userfaultfd, link);
     if (!goes_on) return;
     if (lifeline) lifeline->disarm();

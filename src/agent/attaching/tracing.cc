@@ -20,6 +20,7 @@ constexpr const char* kOurs = "/proc/self/status";
 constexpr std::string_view kTracer = "\nTracerPid:\t";
 
 bool is_traced = false;
+bool is_hiding = false;
 int flags = 0;
 
 /// It is -1 if the file has no such line.
@@ -91,10 +92,12 @@ void run_untraced(int (*work)(void*), void* argument) {
                          CLONE_SYSVSEM | CLONE_VFORK | CLONE_UNTRACED;
   static constinit Found<decltype(clone), find_in_libc> libc_clone("clone");
   char* stack = static_cast<char*>(__builtin_frame_address(0)) - kOsPageBytes;
-  if (is_traced || !may_open_files() || !is_stopped_at_each_call() ||
-      libc_clone.get()(work, stack, kFlags, argument) < 0) {
-    work(argument);
-  }
+  is_hiding = !is_traced && may_open_files() && is_stopped_at_each_call();
+  if (is_hiding && libc_clone.get()(work, stack, kFlags, argument) >= 0) return;
+  is_hiding = false;
+  work(argument);
 }
+
+bool is_hiding_from_tracer() { return is_hiding; }
 
 }  // namespace pagelend::agent

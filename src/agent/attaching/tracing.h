@@ -25,5 +25,7 @@ void run_untraced(Work work) {
   };
   run_untraced(call, &work);
 }
+/// Tells `work` whether it is on such a thread. A program's filter may forbid asking the kernel.
+bool is_hiding_from_tracer();
 
 }  // namespace pagelend::agent
