@@ -52,6 +52,7 @@ class Style:
     file_mib: int = 8  # Of their own file.
     always: tuple[str, ...] = ()  # Options that every job gets.
     lines: tuple[str, ...] = ()  # Each job draws one for `pagelend run --lines`.
+    entry: str = ""  # The user's programs.toml.
     names: tuple[str, ...] = ()  # Each job draws one for a copy of its program.
     containers: tuple[str, ...] = ()  # Each job draws a command that starts it in one.
     plain: bool = False  # Their program makes no raw call.
@@ -210,6 +211,7 @@ class Jobs:
         lines = draw.choice(style.lines) if style.lines else None
         container = draw.choice(style.containers) if style.containers else ""
         facts = {"number": number, "stamps": [stamp], "container": container}
+        facts["has_entry"] = bool(style.entry)
         return self.run(node, [*container.split(), *command], lines=lines, **facts)
 
     def run_meddler(self, node, file, draw):

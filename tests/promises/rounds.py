@@ -738,6 +738,17 @@ ROUNDS["item-lines"] = replace(
     style=replace(ROUNDS["items"].style, lines=("always", "auto")),
     reaches=("scouts that ran in place", "jobs with lines whose runs split"),
 )
+ROUNDS["ending-handlers"] = replace(
+    ROUNDS["items"],
+    style=replace(
+        ROUNDS["items"].style,
+        threads=(4, 16),
+        always=("--items", "--terminated"),
+        options=(),
+        entry='[[program]]\nname = "promise_table"\nlines = "always"\nends_on = ["SIGINT"]\n',
+    ),
+    reaches=("lines fetched",),
+)
 ROUNDS["user-items"] = replace(
     ROUNDS["items"],
     users=("nobody",),
@@ -1051,6 +1062,10 @@ def run_genomics(jobs, node, job, lines):
 
 def job_loads(plan, jobs, shared, seed, prefix):
     lines = (None,) if plan.variants == DEFAULTS else (None, "off")
+    if plan.style.entry:
+        (folder := jobs.record.folder / "config" / "pagelend").mkdir(parents=True)
+        (folder / "programs.toml").write_text(plan.style.entry)
+        prefix = [*prefix, "env", f"XDG_CONFIG_HOME={folder.parent}"]
     loads = [
         functools.partial(run_genomics, jobs, node, job, itertools.cycle(lines))
         for node, job in enumerate(plan.genomics)

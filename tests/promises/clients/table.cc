@@ -30,6 +30,7 @@ struct Options {
   bool handlers = false;
   bool restless = false;
   bool reaper = false;
+  bool terminated = false;
 };
 
 template <typename Element>
@@ -70,12 +71,18 @@ class Table {
     record_.mark(Act::start);
     for (uint32_t word = 0; word < words_.size(); ++word) write(word, options_.stamp);
     if (options_.handlers) Traps::count_signals();
-    const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
+    uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
+    if (options_.terminated) end = UINT64_MAX;
+    if (options_.terminated) end_in_a_handler();
     std::vector<std::jthread> threads;
     threads.reserve(options_.threads);
     for (uint32_t thread = 0; thread < options_.threads; ++thread) {
       threads.emplace_back(
           [=, this] { options_.items ? work_on_batches(thread, end) : work(thread, end); });
+    }
+    if (options_.terminated) {
+      std::this_thread::sleep_for(std::chrono::duration<double>(options_.seconds));
+      pthread_kill(threads.back().native_handle(), SIGINT);
     }
     if (options_.restless) start_children(end);
     threads.clear();
@@ -156,6 +163,18 @@ class Table {
     results.flush();
   }
 
+  // The handler may interrupt a redirected load. Another program writes the record's last entry,
+  // since the other threads append to it until then.
+  void end_in_a_handler() const {
+    static const Table* table = this;
+    std::signal(SIGINT, [](int /*signal*/) {
+      table->record_.append(table->traps_.traces());
+      execl("/proc/self/exe", "promise_table", "--done", "--record", table->options_.record.c_str(),
+            nullptr);
+      _exit(3);
+    });
+  }
+
   // Mappings come and go under the scouts, and children that inherit whatever those have left.
   void start_children(uint64_t end) const {
     std::mt19937_64 random(options_.seed);
@@ -198,8 +217,12 @@ int main(int argc, char** argv) try {
   app.add_flag("--handlers", options.handlers, "Have a handler for each signal");
   app.add_flag("--restless", options.restless, "Map, unmap, fork and start programs meanwhile");
   app.add_flag("--reaper", options.reaper, "Work below a parent that inherits orphans");
+  app.add_flag("--terminated", options.terminated, "End in a handler of SIGINT");
+  bool done = false;
+  app.add_flag("--done", done, "Only record the job's end");
   CLI11_PARSE(app, argc, argv);
-  promises::Table(options).run();
+  done ? promises::Record(options.record).mark(promises::Act::done)
+       : promises::Table(options).run();
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
