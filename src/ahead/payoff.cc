@@ -37,6 +37,10 @@ constexpr int kLongMemory = 64;
 
 }  // namespace
 
+bool Payoff::affordable() const {
+  return !is_resting_ || is_unbounded() || stalls_ % kStallsForLoneRun == 0;
+}
+
 Trust Payoff::trust() const {
   if (accuracy_ >= kFullAccuracy) return Trust::full;
   return accuracy_ >= kLeastAccuracy ? Trust::some : Trust::none;
@@ -45,11 +49,13 @@ Trust Payoff::trust() const {
 bool Payoff::is_crowded() const { return load_ > kLightLoad; }
 
 Duration Payoff::price() const {
+  if (is_unbounded()) return 1s;
   return std::chrono::duration_cast<Duration>(wait_ * kWorthOfWaiting);
 }
 
 // A thread is several times as quick as its scout, and overtakes it soon after its own wait.
 Duration Payoff::patience() const {
+  if (is_unbounded()) return 1s;
   return std::chrono::duration_cast<Duration>(wait_ * kPatience);
 }
 

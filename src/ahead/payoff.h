@@ -19,7 +19,7 @@ class Payoff {
   explicit Payoff(uint64_t seed) : random_(seed) {}
 
   /// Whether the account allows another run.
-  bool affordable() const { return !is_resting_ || stalls_ % kStallsForLoneRun == 0; }
+  bool affordable() const;
   Trust trust() const;
   double accuracy() const { return accuracy_; }
   /// The scout's work that a right guess is worth while cores are idle.
@@ -48,7 +48,11 @@ class Payoff {
   bool wants_audit(Time now);
   void audited(bool right);
 
+  /// Guesses that are right are then worth any time.
+  bool ignores_time = false;
+
  private:
+  bool is_unbounded() const { return ignores_time && trust() != Trust::none; }
   double urgency() const;
   void earn(Duration amount);
 

@@ -124,17 +124,19 @@ void RunAhead::offer_again() {
 
 bool RunAhead::splits_at(pid_t thread, uint64_t address) {
   const auto found = threads_.find(thread);
-  if (found == threads_.end() || !found->second.escort || !hooks_.is_wanted()) return false;
+  if (found == threads_.end() || !found->second.escort || hooks_.setting() == Setting::off)
+    return false;
   ++found->second.stalls;
   return found->second.escort->splits_at(address);
 }
 
 void RunAhead::stalled(pid_t thread, const Stall& stall) {
-  if (!hooks_.is_wanted()) return;
+  if (hooks_.setting() == Setting::off) return;
   if (!review_.running()) review_.start_in(kReviewPeriod);
   if (!refused_hints_.empty())
     offer_again_.no_later_than(pool_.loop().timers().now() + kOfferInterval);
   pool_.sample_load();
+  commons_.ignores_time = hooks_.setting() == Setting::always;
   Thread& stalling = threads_[thread];
   if (++stalling.stalls >= kStallsForScout && !stalling.escort) start_scout(thread, stalling);
   if (!stalling.escort) return;

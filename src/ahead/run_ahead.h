@@ -14,7 +14,7 @@ namespace pagelend::ahead {
 class RunAhead {
  public:
   struct Hooks {
-    std::function<bool()> is_wanted;
+    std::function<Setting()> setting;
     /// Hears, again and again, whether scouts help or why not.
     std::function<void(OptionOutcome)> tell;
     /// Hears for how long a fault has been left unanswered.

@@ -32,7 +32,7 @@ ScoutPolicy::ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allow
       allowance_(allowance),
       counters_(counters),
       lines_(commons.lines),
-      account_(commons.account),
+      commons_(commons),
       payoff_(seed),
       line_policy_(commons.lines),
       split_policy_(timers, pages, commons, counters, seed),
@@ -53,7 +53,7 @@ std::optional<Command> ScoutPolicy::splits_at(uint64_t address) {
               .run = command_.run + 1,
               .depth = split_depth(),
               .fault_address = address,
-              .sites = account_.sites()};
+              .sites = commons_.account.sites()};
   return command_;
 }
 
@@ -67,7 +67,7 @@ std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
     payoff_.renew_trial();
   }
   if (deserves_trial(stalls_, foreseen_, counters_)) payoff_.renew_trial();
-  if (line_policy_.notices_loads() || account_.others_suffice()) split_policy_.abandon();
+  if (line_policy_.notices_loads() || commons_.account.others_suffice()) split_policy_.abandon();
   if (split_policy_.is_running()) {
     if (!split_policy_.tells(stall)) return std::nullopt;
     return Command{.kind = Command::Kind::stalled,
@@ -89,6 +89,7 @@ std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
   const bool on_path = pass_to(page);
   if (stall.under_way || (audited ? running_ || in_flight_ > 0 : on_path)) return go_deeper();
   payoff_.set_load(allowance_.load);
+  payoff_.ignores_time = commons_.ignores_time;
   payoff_.stalled();
   guesses_.clear();
   path_.clear();

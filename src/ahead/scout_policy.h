@@ -80,7 +80,7 @@ class ScoutPolicy {
   const Allowance& allowance_;
   Counters& counters_;
   const Lines& lines_;
-  const SplitAccount& account_;
+  const Commons& commons_;
   Payoff payoff_;
   LineScoutPolicy line_policy_;
   SplitPolicy split_policy_;

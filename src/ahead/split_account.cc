@@ -4,6 +4,8 @@ namespace pagelend::ahead {
 namespace {
 
 constexpr Duration kMaxCredit = 1s;
+/// Runs of many threads can seem to lose at once, when the program only enters a slower phase.
+constexpr Duration kMaxDebt = 200ms;
 /// About 2% of a wait goes to further trials, since a program may change.
 constexpr Duration kTrialShareOfStall = 4us;
 /// The pace follows about this many stalls.
@@ -27,7 +29,9 @@ Duration SplitAccount::time_without(double misses) const {
 
 bool SplitAccount::others_suffice() const { return misses_ > kMemory * kAmpleMissesForStall; }
 
-void SplitAccount::earn(Duration amount) { credit_ = std::min(credit_ + amount, kMaxCredit); }
+void SplitAccount::earn(Duration amount) {
+  credit_ = std::clamp(credit_ + amount, -kMaxDebt, kMaxCredit);
+}
 
 bool SplitAccount::wants_comparison(Time now) {
   if (!compared_at_) compared_at_ = now;

@@ -14,6 +14,8 @@ namespace pagelend::ahead {
 struct Commons {
   Lines lines;
   SplitAccount account;
+  /// Scouts are judged only by whether they are right.
+  bool ignores_time = false;
   /// Hears for how long a fault has been left unanswered.
   std::function<void(Duration)> held = [](Duration) {};
 };

@@ -21,14 +21,16 @@ std::string variable_of(Option option, std::string prefix) {
 }
 
 std::optional<Setting> setting_of(Option option, std::string_view name) {
+  const bool has_always = option == Option::lines || option == Option::scouts;
   for (const Setting setting : {Setting::off, Setting::on, Setting::always}) {
-    if (name == name_of(option, setting) && (option == Option::lines || setting != Setting::always))
+    if (name == name_of(option, setting) && (has_always || setting != Setting::always))
       return setting;
   }
   return std::nullopt;
 }
 
 std::string_view choices_of(Option option) {
+  if (option == Option::scouts) return "on, always or off";
   return option == Option::lines ? "auto, always or off" : "on or off";
 }
 

@@ -18,7 +18,7 @@ enum class Option : uint8_t { lines, scouts, images, imports };
 inline constexpr std::array kOptions{Option::lines, Option::scouts, Option::images,
                                      Option::imports};
 
-/// For lines, `on` is spelt "auto". Only they can be `always`.
+/// For lines, `on` is spelt "auto". Only they and scouts can be `always`.
 enum class Setting : uint8_t { unset, off, on, always };
 
 /// Who has made a rule, the strongest first.

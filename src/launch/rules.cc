@@ -40,12 +40,12 @@ OptionRules users_rules() {
 
 void RunRules::add_options(CLI::App& command) {
   for (const Option option : kOptions) {
-    using Words = std::vector<std::string>;
+    std::vector<std::string> words{"on", "always", "auto", "off"};
+    std::erase_if(words, [option](const std::string& word) { return !setting_of(option, word); });
     command
         .add_option(fmt::format("--{}", name_of(option)), words_[option],
                     fmt::format("{}. {} sets the same", kHelp[option], variable_of(option)))
-        ->check(CLI::IsMember(option == Option::lines ? Words{"always", "auto", "off"}
-                                                      : Words{"on", "off"}));
+        ->check(CLI::IsMember(words));
   }
 }
 

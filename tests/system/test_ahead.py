@@ -22,7 +22,9 @@ PTRACE_SEIZE = 0x4206
 
 @pytest.fixture(autouse=True)
 def whole_pages(monkeypatch):
-    """Patched loads would take over from the scouts' pages. test_lines.py has those."""
+    """Patched loads would take over from the scouts' pages. test_lines.py has those.
+    And scouts would rest while the machine has no idle core."""
+    monkeypatch.setenv("PAGELEND_SCOUTS", "always")
     monkeypatch.setenv("PAGELEND_LINES", "off")
 
 

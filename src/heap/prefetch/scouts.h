@@ -14,13 +14,14 @@ class Scouts final : public Runners, public ahead::RunAhead, public Predictor {
   Scouts(ahead::ScoutPool& pool, ProcessHandle process, ahead::JobPages& pages,
          ahead::Counters& counters, JobStatus& status, ProcessOptions& options, Parts parts)
       : Runners(parts, pages, counters),
-        RunAhead(pool, std::move(process), *this, pages, counters,
-                 {.is_wanted = [&options] { return options.is_on(Option::scouts); },
-                  .tell = std::bind_front(&ProcessOptions::tell, &options, Option::scouts),
-                  .held =
-                      [&status](Duration wait) {
-                        status.count([wait](PagingCounters& all) { all.waits.add(wait); });
-                      }}),
+        RunAhead(
+            pool, std::move(process), *this, pages, counters,
+            {.setting = [&options] { return options.choices().options[Option::scouts].setting; },
+             .tell = std::bind_front(&ProcessOptions::tell, &options, Option::scouts),
+             .held =
+                 [&status](Duration wait) {
+                   status.count([wait](PagingCounters& all) { all.waits.add(wait); });
+                 }}),
         options_(options) {}
 
   bool holds(const Miss& miss) override { return splits_at(miss.thread, miss.address); }

@@ -27,6 +27,11 @@ struct Work {
   volatile uint64_t scratch = 0;
 };
 
+/// It has a line of its own, which no strand copies.
+struct alignas(kSmallPageBytes) {
+  volatile bool value = false;
+} is_spoilt;
+
 uint64_t content_at(uint64_t address) { return mix(address / kSmallPageBytes) | 1U; }
 
 [[gnu::noipa]] void do_item(Work& work) {
@@ -35,6 +40,7 @@ uint64_t content_at(uint64_t address) { return mix(address / kSmallPageBytes) | 
     const uint64_t value = *work.cell(mix(work.scratch + work.next));
     work.scratch = work.scratch + value;
   }
+  if (is_spoilt.value) __builtin_trap();
 }
 
 [[gnu::noipa]] void call_for_each(Work& work) {
@@ -154,6 +160,19 @@ TEST_F(SplitRunTest, WaitsForItsThreadAndEndsIfThatGoesElsewhere) {
   for (uint64_t page = 1; page < 200; ++page) run_.stalled(page * kSmallPageBytes);
   EXPECT_FALSE(run_.is_running());
   EXPECT_EQ(run_.take_followed(), 0);
+}
+
+TEST_F(SplitRunTest, EndsWhenItsPhantomsBeginToFail) {
+  start(call_for_each, 100);
+  size_t item = 0;
+  for (; item < kItems && run_.is_running(); ++item) {
+    run_until_idle();
+    follow(item);
+    is_spoilt.value = item >= kItems / 4;
+  }
+  is_spoilt.value = false;
+  EXPECT_GT(item, kItems / 4);
+  EXPECT_LT(item, kItems / 2);
 }
 
 TEST_F(SplitRunTest, LeavesALoopWithoutCallsToOtherRuns) {
