@@ -8,6 +8,8 @@ namespace pagelend::ahead {
 namespace {
 
 constexpr int64_t kFuelForExit = 8;
+/// A branch that is not linked leaves the runner each time, which takes as long as this much.
+constexpr int64_t kFuelForChoice = 200;
 /// The return address of a call that is caught.
 constexpr uint64_t kCaught = uint64_t{1} << 62U;
 
@@ -157,6 +159,7 @@ Machine::Status Machine::serve_branch() {
           ? Detours::Choice::link
           : detours_.choose(mix(running().registers.rip) + other_way, blocks_->contains(other_way));
   if (choice == Detours::Choice::avoid) running().registers.rip = other_way;
+  if (choice != Detours::Choice::link) fuel_ -= kFuelForChoice;
   return go_to_rip(choice == Detours::Choice::link);
 }
 
