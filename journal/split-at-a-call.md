@@ -102,5 +102,5 @@ A survey also had cold files read in nine requests instead of two, since its hel
 
 - A leader that reads input. It ends at `read`, and a survey of two items follows.
 - Dividing the items of one shared counter among a process's scouts, and several scouts for one thread.
-- Phantoms that wait for lines.
+- Phantoms that wait for lines, which [came later](phantoms-on-lines.md).
 - Splitting at an iteration whose calls depend on each other. Each is split off alone, so a later one runs on stale input.
