@@ -1,7 +1,6 @@
 #include "ahead/scout/item_trail.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "core/base/types.h"
 
@@ -46,12 +45,12 @@ bool ItemTrail::used(uint32_t item, uint64_t address, bool is_missing) {
     }
     use = {tag_of(hash), item};
     const bool is_late = (pages_[item % kMaxLead] + 1) * uint64_t{items_} >= named_;
-    const uint32_t last = marked_.empty() ? reached_ : marked_.back();
+    const uint32_t last = marked_.empty() ? reached_ : marked_.back().number;
     const bool is_due = ++unmarked_ * kMarksInLead > (is_late ? 1 : 2) * depth() ||
                         item > last + kMaxLead / kMarksInLead;
     if (is_due && item > last) {
       unmarked_ = 0;
-      marked_.push_back(item);
+      marked_.push_back(use);
       return false;
     }
     ++named_;
@@ -68,6 +67,12 @@ bool ItemTrail::used(uint32_t item, uint64_t address, bool is_missing) {
 void ItemTrail::stalled(uint64_t address) {
   const uint64_t hash = hash_of(address);
   ++stalls_;
+  if (const auto mark = std::ranges::find(marked_, tag_of(hash), &Mark::tag);
+      mark != marked_.end()) {
+    known_stall_ = stalls_;
+    reach(mark->number);
+    return;
+  }
   if (const Mark use = uses_[hash % uses_.size()];
       use.tag == tag_of(hash) && use.number >= reached_) {
     known_stall_ = stalls_;
@@ -86,12 +91,14 @@ uint32_t ItemTrail::items_gone() const {
 
 bool ItemTrail::seems_at(uint32_t item) {
   if (item != signs_.back()) *std::shift_left(signs_.begin(), signs_.end(), 1) = item;
-  // The page of the next mark may have come for another.
-  if (std::ranges::count(marked_ | std::views::take(2), item) == 0) item = std::ranges::min(signs_);
+  return reach(std::ranges::min(signs_));
+}
+
+bool ItemTrail::reach(uint32_t item) {
   if (item <= reached_) return false;
   while (reached_ < item) passed_ += pages_[++reached_ % kMaxLead];
   if (item > 1) followed_ = passed_;
-  while (!marked_.empty() && marked_.front() <= item) marked_.pop_front();
+  while (!marked_.empty() && marked_.front().number <= item) marked_.pop_front();
   unmarked_ = std::min(unmarked_, named_ - passed_);
   return true;
 }

@@ -48,6 +48,7 @@ class ItemTrail {
   uint32_t depth() const;
   /// The thread seems to be at this item. True if it is now known to have come further.
   bool seems_at(uint32_t item);
+  bool reach(uint32_t item);
 
   /// Like `pages_`, it takes no memory for a survey that finds nothing.
   std::vector<Mark> uses_ = std::vector<Mark>(1);
@@ -67,8 +68,8 @@ class ItemTrail {
   uint32_t known_stall_ = 0;
   /// Pages that have been named since then, or since one was held back.
   uint32_t unmarked_ = 0;
-  /// The items ahead in which the thread will stall, in order.
-  std::deque<uint32_t> marked_;
+  /// The pages that are held back, in order. `uses_` could forget them.
+  std::deque<Mark> marked_;
   /// The latest different items at which it has seemed to be.
   std::array<uint32_t, 3> signs_{};
 };
