@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <fstream>
 #include <thread>
+#include <vector>
 
 #include "kit.h"
 
@@ -18,15 +19,17 @@ namespace {
 /// So many victims at once get all the threads that the node allows.
 constexpr size_t kBytes = 48 * kMiB;
 
-size_t helpers() {
-  size_t count = 0;
+std::vector<std::filesystem::path> folders_of_helpers() {
+  std::vector<std::filesystem::path> folders;
   for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
     std::string name;
     std::ifstream(task.path() / "comm") >> name;
-    count += name == "pagelend-evict" ? 1 : 0;
+    if (name == "pagelend-evict") folders.push_back(task.path());
   }
-  return count;
+  return folders;
 }
+
+size_t helpers() { return folders_of_helpers().size(); }
 
 /// The process has overflowed its node, and so is paged.
 char* paged_memory() {
@@ -71,10 +74,18 @@ SCENARIO(crew_loses_no_write) {
   }
 }
 
+// The rest of the backlog may get new helpers at once, which have the new rights.
 SCENARIO(crew_keeps_no_rights) {
   char* memory = paged_memory();
   page_out(memory);
-  EXPECT(helpers() == 2 && setgid(getgid()) == 0 && helpers() == 0);
+  const auto before = folders_of_helpers();
+  EXPECT(before.size() == 2 && setgid(getgid()) == 0);
+  // A thread that has exited may be listed for a while, without memory.
+  for (const auto& folder : before) {
+    size_t pages = 0;
+    std::ifstream(folder / "statm") >> pages;
+    EXPECT(pages == 0);
+  }
   EXPECT(holds(memory, kBytes, 1));
 }
 
