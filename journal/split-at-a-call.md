@@ -7,7 +7,7 @@ But a batch holds thousands of independent reads. A prototype ran each in a *pha
 
 ## Where the phantoms run
 
-The prototype read the job's memory in place. These scouts stay processes of their own.
+The prototype read the job's memory in place. These scouts stayed processes of their own, until they [got runners](scouts-in-place.md).
 
 | | In place, by `CLONE_VM` | A process of its own |
 |---|---|---|

@@ -2,11 +2,11 @@
 
 ## The problem
 
-Today's scouts read their job through `/proc`, and cost 6 to 22 times the program's CPU, over half of it in `pread`. A prototype that read the job's memory in place cost under three times.
+Scouts used to read their job through `/proc`, and cost 6 to 22 times the program's CPU, over half of it in `pread`. A prototype that read the job's memory in place cost under three times.
 But such a scout shares the job's memory, so one wrong translation could change an answer. The test machines have no protection keys, and a second address space cannot map a private heap.
 So every instruction must be accepted by a small verifier before it runs. It was written first, and shares no code with any translator but the decoder, Zydis.
 
-**No scout uses it yet.** Today's share no memory with the job.
+[Runners](scouts-in-place.md) use it.
 
 ## How a store is confined
 
