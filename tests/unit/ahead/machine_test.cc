@@ -32,8 +32,9 @@ class MachineTest : public testing::Test {
     constexpr uint64_t kNowhere = 8;
     Registers registers{.rip = reinterpret_cast<uint64_t>(function),
                         .thread_pointer = reinterpret_cast<uint64_t>(__builtin_thread_pointer())};
-    stack_.back() = kNowhere;
-    registers.general[kRsp] = reinterpret_cast<uint64_t>(&stack_.back());
+    // A scout takes all that lies near the stack pointer for the stack.
+    uint64_t& top = stack_[stack_.size() / 2 + 1] = kNowhere;
+    registers.general[kRsp] = reinterpret_cast<uint64_t>(&top);
     registers.general[kRdi] = argument;
     machine_.start(registers);
     while (slices-- > 0 && machine_.run(1000) == Machine::Status::running) {
@@ -70,7 +71,7 @@ class MachineTest : public testing::Test {
   std::vector<uint64_t> written_;
 
  private:
-  std::vector<uint64_t> stack_ = std::vector<uint64_t>(size_t{1} << 16U);
+  std::vector<uint64_t> stack_ = std::vector<uint64_t>(size_t{1} << 18U);
   Machine machine_{job_.memory(), job_.runner(), [this](Sighting sighting) {
                      if (sighting.missing != 0) missing_.push_back(uint64_t{sighting.address});
                      if (sighting.written != 0) written_.push_back(uint64_t{sighting.address});
