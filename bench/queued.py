@@ -71,6 +71,7 @@ def main(options: argparse.Namespace) -> None:
             with Slurm(site, work, options.workers, NODE_MEGABYTES, more) as slurm:
                 licences = json.dumps(way == "licences")
                 slurm.set_filter(f"{{nodes = {{paged = {NODE_MEGABYTES}}}, licences = {licences}}}")
+                slurm.set_plugin("scouts=on")
                 slurm.start()
                 slurm.enter_context(slurm.following())
                 wait_for(slurm.held_back, "the licences to follow")

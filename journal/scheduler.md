@@ -53,3 +53,18 @@ A report of over 512 silent nodes now has neither list, and a plan limits the 16
 - From 23.11 the plugin uses `spank_prepend_task_argv`. Before that it still writes to `S_JOB_ARGV`, for want of another way. It was compiled with the headers of each release from 23.02 to 26.11.
 
 **Open.** With `proctrack/linuxproc`, a job that is cancelled as it starts can leave its script's first child running: 3 of 84 did, at a load of over 100. That tracker loses any orphan. Presumably `pagelend run` widens the gap, as it passes the signal on only once the script runs.
+
+## A site from the docs alone
+
+Four nodes with slurmdbd, and the unpacked package. A Snakemake pipeline of minimap2 asked for 450 and 480 MB on nodes of 250. Two of its four mappings waited for licences, all five outputs
+equalled those of an unpaged run, and `sacct` had each step's figures. These were wrong:
+
+- `--mem-per-cpu=300M -n2` was reckoned as one task a node, and became `--mem`. Slurm could then put both tasks on one node, with half their memory. The filter now also sets the tasks per node.
+- Only `-N` multiplied the licences, and not the nodes that the tasks need. `scontrol update` could add nodes afterwards, or move the job to an unpaged partition with its memory cut.
+- Slurm exports a plugin's options, so a pipeline's head job gave its `--borrow` to every job that it submitted.
+- A job that started while the controller was down lost its grant without a word, and its steps inherited that answer.
+
+**Scouts without a cgroup** had been banned, since a starting runner shows the job's memory as its own. The moment is real: on a busy machine, a job that started a runner every 1.5 s saw such a child in 0.23% of its own looks.
+But `OverMemoryKill` with `proctrack/linuxproc`, looking once a second, killed none of 36 such jobs, with 766 runners in about 1,100 looks. It did kill an unpaged job that was too large. Presumably the moment is over between its listing
+and its reading. That does not rule a kill out, and other trackers were not tried. But Slurm's default is a look in 30 s, every `posix_spawn` has the same moment, and the ban also hit sites that enforce nothing. So it went, with `may_have_runners`.
+The tests that run under `OverMemoryKill` keep scouts off, so that none depends on that chance.

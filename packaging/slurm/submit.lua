@@ -24,25 +24,37 @@ local function count(value, unset)
   return value and value > 0 and value < unset and value or nil
 end
 
--- What a job can have on a node of each of its partitions, or nil unless all of them are paged.
-local function node_memory(job, partitions, nodes)
-  local names, least = job.partition, nil
+-- The memory and the CPUs of a node of the job's partitions, or nil unless all of them are paged.
+local function node_size(job, partitions, nodes)
+  local names, least, cpus = job.partition, nil, 1
   for name, partition in pairs(partitions) do
     if not names and partition.flag_default == 1 then names = name end
   end
   for name in (names or ""):gmatch("[^,]+") do
     if not nodes[name] then return nil end
     least = math.min(least or math.huge, megabytes(nodes[name]))
+    local known = partitions[name]
+    cpus = math.max(cpus, known and known.total_nodes > 0 and known.total_cpus / known.total_nodes or math.huge)
   end
-  return least
+  return least, cpus
 end
 
+-- The memory that the job asks for on each node, and its tasks there if that depends on them.
 -- Tasks count only as far as the job makes them share a node. Slurm spreads the others.
-local function asked_memory(job, nodes)
+local function asked_memory(job, all_tasks, nodes)
   if not job.min_mem_per_cpu then return job.min_mem_per_node end
   local tasks = count(job.ntasks_per_node, slurm.NO_VAL16)
-    or math.ceil((count(job.num_tasks, slurm.NO_VAL) or 1) / (count(job.max_nodes, slurm.NO_VAL) or nodes or math.huge))
-  return job.min_mem_per_cpu * (count(job.cpus_per_task, slurm.NO_VAL16) or 1) * math.max(tasks, 1)
+    or math.ceil((all_tasks or 1) / (count(job.max_nodes, slurm.NO_VAL) or nodes or math.huge))
+  tasks = math.max(math.min(tasks, all_tasks or tasks), 1)
+  local cpus = (count(job.cpus_per_task, slurm.NO_VAL16) or 1) * tasks
+  return job.min_mem_per_cpu * math.max(cpus, count(job.pn_min_cpus, slurm.NO_VAL16) or 1), tasks
+end
+
+local function fewest_nodes(job, all_tasks, nodes, node_cpus)
+  local tasks = count(job.ntasks_per_node, slurm.NO_VAL16)
+    or math.max(math.floor(node_cpus / (count(job.cpus_per_task, slurm.NO_VAL16) or 1)), 1)
+  local needed = math.min(math.ceil((all_tasks or 1) / tasks), count(job.max_nodes, slurm.NO_VAL) or math.huge)
+  return math.max(nodes or 1, needed)
 end
 
 local function asked_borrow(job)
@@ -62,9 +74,10 @@ local function with_licences(others, ours)
 end
 
 function pagelend.submit(job, partitions, site)
-  local node = node_memory(job, partitions, site.nodes)
-  local nodes = count(job.min_nodes, slurm.NO_VAL)
-  local memory, borrow = asked_memory(job, nodes), asked_borrow(job)
+  local node, node_cpus = node_size(job, partitions, site.nodes)
+  local all_tasks, nodes = count(job.num_tasks, slurm.NO_VAL), count(job.min_nodes, slurm.NO_VAL)
+  local memory, tasks = asked_memory(job, all_tasks, nodes)
+  local borrow = asked_borrow(job)
   if not node or (not borrow and (memory or 0) <= node) then return slurm.SUCCESS end
 
   -- The node's `memory` setting, the job's code and pagelend's own processes leave about this much.
@@ -73,20 +86,31 @@ function pagelend.submit(job, partitions, site)
   if (memory or 0) > node then
     borrow = (borrow or 0) + memory - resident
     job.min_mem_per_node = node
+    -- Their memory no longer keeps the other tasks off this node.
+    if tasks and tasks < (all_tasks or 1) then job.ntasks_per_node = tasks end
   end
+  nodes = fewest_nodes(job, all_tasks, nodes, node_cpus)
 
   local grant = "pagelend(may_borrow=" .. whole(borrow) .. "M)"
   job.admin_comment = job.admin_comment and job.admin_comment .. " " .. grant or grant
+  -- For a script that starts while the controller is down. No other job's variables can be reached.
+  if job.script then job.environment.PAGELEND_SLURM_BORROW = whole(borrow) .. "M" end
   if site.licences ~= false and borrow > 0 then
-    job.licenses = with_licences(job.licenses, whole(math.min((here + borrow) * (nodes or 1), MOST_LICENCES)))
+    job.licenses = with_licences(job.licenses, whole(math.min((here + borrow) * nodes, MOST_LICENCES)))
   end
   return slurm.SUCCESS
 end
 
--- A user cannot jump the queue by taking the licences off a job.
+-- A user cannot jump the queue by taking the licences off a job, nor change what they were counted from.
 function pagelend.modify(change, job, uid)
+  if uid == 0 or not (job.admin_comment or ""):find("pagelend(may_borrow=", 1, true) then return slurm.SUCCESS end
+  if change.min_mem_per_node or change.min_mem_per_cpu or (change.partition or job.partition) ~= job.partition
+    or (count(change.min_nodes, slurm.NO_VAL) or 0) > (job.min_nodes or 1) then
+    slurm.log_user("pagelend: this job borrows memory. For other memory, nodes or partitions, submit it anew")
+    return slurm.ESLURM_ACCESS_DENIED
+  end
   local held = ("," .. (job.licenses or "")):match(",pagelend[:=](%d+)")
-  if held and change.licenses and uid ~= 0 then change.licenses = with_licences(change.licenses, held) end
+  if held and change.licenses then change.licenses = with_licences(change.licenses, held) end
   return slurm.SUCCESS
 end
 

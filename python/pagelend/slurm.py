@@ -79,8 +79,9 @@ class Slurm(contextlib.ExitStack):
         self.set_plugin("")
 
     def set_plugin(self, settings: str) -> None:
+        """Unless told, it has no scouts: OverMemoryKill could look just as a runner starts."""
         plugin = next(self.site.program.parents[1].rglob("slurm-plugin.so"))
-        line = f"optional {plugin} partitions=night,paged {settings}\n"
+        line = f"optional {plugin} partitions=night,paged scouts=off {settings}\n"
         (self.dir / "plugstack.conf").write_text(line)
 
     def set_filter(self, table: str) -> None:

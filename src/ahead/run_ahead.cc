@@ -162,7 +162,6 @@ size_t RunAhead::bytes() const {
 }
 
 void RunAhead::start_scout(pid_t id, Thread& thread) {
-  if (!host_.may_have_runners()) refused(Refusal::no_runner);
   if (pool_.loop().timers().now() < refused_until_) return thread.seat.reset();
   if (!thread.seat && thread.pause == 0) {
     if (pool_.full()) return hooks_.tell(OptionOutcome::no_seat);

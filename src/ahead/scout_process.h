@@ -15,7 +15,6 @@ class RunnerHost {
  public:
   virtual ~RunnerHost() = default;
 
-  virtual bool may_have_runners() const = 0;
   /// A descriptor of the process's PresenceMap. Throws std::system_error.
   virtual int presence() = 0;
   /// Passes one end of the runner's socket to the agent, and gives the runner a number.

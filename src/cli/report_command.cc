@@ -14,8 +14,12 @@ namespace {
 namespace fs = std::filesystem;
 
 std::set<fs::path> reports_of(const std::string& name) {
-  if (name.find_first_not_of("0123456789") != std::string::npos || fs::is_regular_file(name))
+  if (name.find_first_not_of("0123456789_+") != std::string::npos || fs::is_regular_file(name))
     return {name};
+  if (name.find_first_of("_+") != std::string::npos) {
+    throw std::runtime_error(
+        fmt::format("give the job's own id, which 'sacct -X -o JobIDRaw -j {}' prints", name));
+  }
   std::set<fs::path> files;
   std::error_code absent;
   for (const fs::path& file : fs::directory_iterator(reports_folder(), absent)) {
@@ -27,10 +31,17 @@ std::set<fs::path> reports_of(const std::string& name) {
       reports_folder().native(), name));
 }
 
+// Copying a value takes stack for each of its levels.
+bool is_shallow(int depth, nlohmann::json::parse_event_t /*event*/, nlohmann::json& /*value*/) {
+  constexpr int kDeepest = 32;
+  if (depth > kDeepest) throw nlohmann::json::other_error::create(0, "too deep", nullptr);
+  return true;
+}
+
 void show(const fs::path& file) {
   try {
     fmt::print("{}\n{}", file.native(),
-               explanation_of_job(nlohmann::json::parse(read_text_file(file))));
+               explanation_of_job(nlohmann::json::parse(read_text_file(file), is_shallow)));
   } catch (const nlohmann::json::exception&) {
     throw std::runtime_error(
         fmt::format("{} is not the report of a job that has ended", file.native()));

@@ -45,3 +45,13 @@ def test_what_is_no_report_is_named(program, work, content):
     (work / "file").write_text(content)
     done = run([program, "report", work / "file"])
     assert (done.returncode, done.stdout) == (1, "") and f"{work}/file" in done.stderr
+
+
+def test_a_deeply_nested_file_is_no_report(program, work):
+    (work / "file").write_text('{"notes":' + "[" * 200_000 + "]" * 200_000 + "}")
+    done = run([program, "report", work / "file"])
+    assert done.returncode == 1 and "is not the report" in done.stderr
+
+
+def test_the_id_of_an_arrays_task_is_explained(program):
+    assert "sacct -X -o JobIDRaw -j 12_3" in run([program, "report", "12_3"]).stderr

@@ -132,3 +132,15 @@ def test_it_is_replaced_with_the_daemon(cluster, start):
     await_end(thread)
     wait_for(lambda: runners_below(job.pid), "another runner")
     finish(job)
+
+
+def test_a_slurm_step_without_a_cgroup_gets_one_that_shows_no_memory(cluster, runner_job):
+    step = ["prlimit", f"--rss={70 << 20}", "env", "SLURM_JOB_ID=7"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([*step, *cluster.job(0, [runner_job, "stay"])], **pipes) as job:
+        try:
+            runner, _ = wait_for(lambda: runners_below(job.pid), "a runner")[0]
+            assert "VmRSS" not in status_of(runner)
+            finish(job)
+        finally:
+            job.kill()

@@ -4,13 +4,13 @@ import json
 import os
 import re
 import shlex
+import shutil
 import tempfile
 from pathlib import Path
 
 import pytest
 from heap_job import heap_command
 from pager_kit import MIB
-from test_runners import UNDISTURBED, runner_job  # noqa: F401
 from test_slurm import needs_slurm
 
 from pagelend.cluster import wait_for
@@ -106,6 +106,11 @@ def test_a_job_larger_than_a_node_borrows_the_rest_and_is_accounted_for(slurm, p
         ("--mem=200M -N 2", "120M", "pagelend:400", 144),
         ("--mem-per-cpu=100M -c 2", "120M", "pagelend:200", 144),
         ("--mem-per-cpu=100M -n 2", "100M", "", None),
+        ("--mem-per-cpu=100M -n 1 --ntasks-per-node=2", "100M", "", None),
+        ("--mem-per-cpu=100M --mincpus=2", "120M", "pagelend:200", 144),
+        ("--mem-per-cpu=200M -n 2", "120M", "pagelend:400", 144),
+        ("--mem=200M -n 4", "120M", "pagelend:400", 144),
+        ("--mem=200M -n 3 --ntasks-per-node=1", "120M", "pagelend:600", 144),
     ],
 )
 def test_what_the_filter_makes_of_a_request(slurm, options, memory, licences, granted):
@@ -114,6 +119,42 @@ def test_what_the_filter_makes_of_a_request(slurm, options, memory, licences, gr
     assert [slurm.show(job, field) for field in ("MinMemory", "Licenses")] == [memory, licences]
     comment = "(null)" if granted is None else f"pagelend(may_borrow={granted}M)"
     assert slurm.show(job, "Admin_Comment") == comment
+
+
+def test_tasks_that_each_outgrow_a_node_do_not_share_one(slurm):
+    done = slurm.call(
+        "srun", "-p", "paged", "--mem-per-cpu=200M", "-n2", "printenv", "SLURM_NODEID"
+    )
+    assert sorted(done.stdout.split()) == ["0", "1"]
+
+
+def test_a_user_cannot_change_what_the_grant_was_counted_from(slurm):
+    job = slurm.submit("--hold", "--mem=200M", "--wrap", "true")
+    for change in ("NumNodes=3", "Partition=all", "MinMemoryNode=300"):
+        assert "denied" in slurm.call("scontrol", "update", f"job={job}", change).stderr
+    assert slurm.call("scontrol", "update", f"job={job}", "TimeLimit=5").returncode == 0
+
+
+def test_borrow_reaches_a_jobs_steps_and_not_the_jobs_that_it_submits(slurm):
+    script = "srun printenv PAGELEND_SLURM_BORROW; sbatch --parsable -H -p paged --wrap true"
+    job = slurm.submit("-p", "all", "--mem=100M", "--borrow=7M", "--wrap", script)
+    await_state(slurm, job, "COMPLETED")
+    limit, child = output(slurm, job).split()
+    assert (limit, slurm.show(child, "Admin_Comment")) == ("7M", "(null)")
+
+
+def test_a_script_keeps_its_grant_if_the_controller_does_not_answer(slurm):
+    copy = slurm.work / "cut-off"
+    installed = slurm.site.program.parents[1]
+    shutil.copytree(installed, copy, copy_function=os.symlink)
+    script = copy / slurm.shipped.relative_to(installed) / "job"
+    script.unlink()
+    script.symlink_to("/bin/false")
+    (slurm.dir / "plugstack.conf").write_text(f"optional {next(copy.rglob('slurm-plugin.so'))}\n")
+    job = slurm.submit("--mem=200M", "--wrap", "echo $PAGELEND_SLURM_BORROW $PAGELEND_SLURM_GRANT")
+    await_state(slurm, job, "COMPLETED")
+    assert output(slurm, job) == "144M\n"
+    assert "gets the default" in slurm.call("srun", "-p", "paged", "--mem=200M", "true").stderr
 
 
 def test_requests_that_cannot_be_met_are_refused(slurm):
@@ -141,7 +182,7 @@ def test_the_jobs_limit_comes_before_the_partitions_and_the_sites(slurm, program
 
 
 def test_a_scripts_own_options_come_before_the_partitions(slurm):
-    slurm.set_plugin("paged:scouts=off paged:images=off")
+    slurm.set_plugin("scouts=on paged:scouts=off paged:images=off")
     wander = "import os, random; a = bytearray(os.urandom(1 << 20)) * 80\n"
     wander += "for _ in range(2500): a[random.randrange(len(a))]"
     (slurm.work / "options").write_text(
@@ -221,11 +262,3 @@ def test_only_a_job_that_pagelend_has_ended_is_requeued(slurm):
     job = slurm.submit("--mem=100M", "--array=1", again, "--wrap", script)
     await_state(slurm, job, "FAILED")
     assert slurm.show(job, "exit_code") == str(140 << 8)
-
-
-def test_no_runner_shows_slurm_the_jobs_memory_twice(slurm, runner_job):  # noqa: F811
-    job = slurm.submit("--mem=70M", "--borrow=100M", "--wrap", f"exec {runner_job} none")
-    await_state(slurm, job, "COMPLETED")
-    assert output(slurm, job).endswith(UNDISTURBED)
-    figures = report(slurm, f"{job}.batch.0")
-    assert figures["run_ahead"]["runners"] == 0 and figures["wait_us"]["count"] > 100

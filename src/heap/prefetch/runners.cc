@@ -7,10 +7,6 @@ constexpr Duration kLongestDeath = 2s;
 
 }  // namespace
 
-// While it starts, a runner shows all of the job's memory as its own. Whoever adds that up, and
-// looks just then, would end the job.
-bool Runners::may_have_runners() const { return !parts_.quota.counts_mappings(); }
-
 int Runners::presence() {
   return (marks_ ? *marks_ : marks_.emplace(parts_.slicer, parts_.space)).fd();
 }

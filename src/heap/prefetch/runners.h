@@ -14,7 +14,6 @@ class Runners : public ahead::RunnerHost {
  public:
   struct Parts {
     Slicer& slicer;
-    const Quota& quota;
     AddressSpace& space;
     Channel& agent;
   };
@@ -34,7 +33,6 @@ class Runners : public ahead::RunnerHost {
     Time forgotten_at = kNever;
   };
 
-  bool may_have_runners() const override;
   int presence() override;
   uint32_t start_runner(int socket) override;
   void runner_started(uint32_t number, pid_t thread, int socket) override;

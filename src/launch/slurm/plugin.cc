@@ -13,6 +13,7 @@
 #include <cstring>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -39,7 +40,8 @@ using Settings = std::span<char*>;
 struct Step {
   /// Sizes, or empty: by --borrow, and by the submit filter.
   std::string asked;
-  std::string granted;
+  /// None if the controller has not answered.
+  std::optional<std::string> granted = "";
   bool is_paged = false;
   uint32_t exited_tasks = 0;
 };
@@ -95,7 +97,7 @@ std::filesystem::path beside_plugin(const char* name) {
 }
 
 // Slurm's library changes with each release and its commands do not, so a script calls those.
-std::string ask_controller(spank_t spank, const char* verb) {
+std::optional<std::string> ask_controller(spank_t spank, const char* verb) {
   const std::string script = beside_plugin(PAGELEND_SLURM_SCRIPT);
   const std::string job = std::to_string(item<uint32_t>(spank, S_JOB_ID));
   const std::string user = std::to_string(item<uid_t>(spank, S_JOB_UID));
@@ -113,10 +115,11 @@ std::string ask_controller(spank_t spank, const char* verb) {
   int status = -1;
   if (child > 0) TEMP_FAILURE_RETRY(waitpid(child, &status, 0));
   std::array<char, 32> answer{};
-  if (status != 0 || read(ends[0], answer.data(), answer.size() - 1) < 0)
-    slurm_info("pagelend: '%s %s %s' has failed", script.c_str(), verb, job.c_str());
+  const bool has_answered = status == 0 && read(ends[0], answer.data(), answer.size() - 1) >= 0;
   close(ends[0]);
-  return answer.data();
+  if (has_answered) return answer.data();
+  slurm_info("pagelend: '%s %s %s' has failed", script.c_str(), verb, job.c_str());
+  return {};
 }
 
 std::string grant_prefix(spank_t spank) {
@@ -144,14 +147,19 @@ void pass_settings(spank_t spank, Settings all) {
   std::map<std::string, std::string> settings = settings_for(spank, all);
   settings.erase("PARTITIONS");
   if (!step().asked.empty()) settings["BORROW"] = step().asked;
-  if (!step().granted.empty()) settings["BORROW"] = step().granted;
+  const std::optional<std::string>& granted = step().granted;
+  if (granted && !granted->empty()) settings["BORROW"] = *granted;
   for (const std::string name : slurm::kSettings) {
     tell_task(spank, slurm::kSettingPrefix + name, settings[name]);
     settings.erase(name);
   }
   for (const auto& [name, value] : settings)
     slurm_error("pagelend: plugstack.conf has no such setting: %s", name.c_str());
-  tell_task(spank, slurm::kGrantVariable, grant_prefix(spank) + step().granted);
+  tell_task(spank, slurm::kGrantVariable, granted ? grant_prefix(spank) + *granted : "");
+  // By these, Slurm would give this job's --borrow to every job that it submits.
+  for (const char* name : {"SLURM_SPANK_PAGELEND_BORROW", "_SLURM_SPANK_OPTION_pagelend_borrow",
+                           "SLURM_SPANK__SLURM_SPANK_OPTION_pagelend_borrow"})
+    tell_task(spank, name, "");
   tell_task(spank, slurm::kMemoryVariable, std::to_string(item<uint64_t>(spank, S_JOB_ALLOC_MEM)));
   if (const char* config = std::getenv("PAGELEND_CONFIG"))
     tell_task(spank, "PAGELEND_CONFIG", config);
@@ -198,11 +206,14 @@ int slurm_spank_init_post_opt(spank_t spank, int setting_count, char** settings)
   const std::string partition = ',' + job_variable(spank, "SLURM_JOB_PARTITION") + ',';
   step().is_paged = listed.empty() || listed.find(partition) != std::string::npos;
   const std::string known = job_variable(spank, slurm::kGrantVariable);
-  if (known.starts_with(grant_prefix(spank))) {
+  const bool is_known = known.starts_with(grant_prefix(spank));
+  if (is_known) {
     step().granted = known.substr(known.find(':') + 1);
   } else if (step().is_paged) {
     step().granted = ask_controller(spank, "grant");
   }
+  const std::string inherited = job_variable(spank, slurm::kBorrowVariable);
+  if ((is_known || !step().granted) && !inherited.empty()) step().asked = inherited;
   return ESPANK_SUCCESS;
 }
 
@@ -216,6 +227,11 @@ int slurm_spank_task_init(spank_t spank, int setting_count, char** settings) {
   if (!step().is_paged || job_variable(spank, "PAGELEND_SLURM") == "off" ||
       spank_get_item(spank, S_JOB_ARGV, &count, &words) != ESPANK_SUCCESS || count == 0) {
     return ESPANK_SUCCESS;
+  }
+  if (!step().granted && step().asked.empty()) {
+    slurm_error(
+        "pagelend: Slurm's controller has not said what this job may borrow, so this step gets the "
+        "default");
   }
   const std::filesystem::path program = beside_plugin("slurm-task");
   if (const char* reason = why_out_of_reach(spank, words[0])) {
