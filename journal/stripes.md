@@ -50,6 +50,11 @@ Duplicates now leave three tenths free, and a full mirror takes only as many pag
 On 1 GiB, mirrors had adopted all 625 MiB within the first second. A run of 24 nodes of 8 GiB did not end in two minutes either, so recovery at full size is not shown.
 In these runs most pages reached lenders by refill after the jobs had filled their memory, and not as they were evicted. That was not traced.
 
+## A rebuild that never ended
+
+A rebuild was timed by the name of the wanted page. If that page's lender had only been paused, and took it out before the others had answered, the stripe stayed marked as being rebuilt.
+Requests for its other pages then went unanswered, and each kept one of the mirror's 512 places for such requests. It cost disk reads, never a byte, and was found by reading. Taking the wanted page out now ends the rebuild.
+
 ## What is left
 
 - A rebuild leaves the stripe's other pages unprotected until they are sent again. So does the end of a large job, whose pages leave too quickly to be taken out.

@@ -82,10 +82,17 @@ void Stripes::take_out(const Key& key, Bytes page) {
     return each.index == key.index && each.set->first == key.set;
   });
   const bool is_sound = !page.empty() && member->sum == sum_of(page);
-  remove(*stripe, static_cast<size_t>(member - members.begin()));
+  const auto place = static_cast<size_t>(member - members.begin());
+  remove(*stripe, place);
   if (!is_sound || members.empty()) return dissolve(*stripe);
   fold(*stripe, page);
-  if (stripes_[*stripe].rebuilding && members.size() == 1) finish(*stripe);
+  if (!stripes_[*stripe].rebuilding) return;
+  if (members.size() == 1) return finish(*stripe);
+  if (place != 0) return;
+  // The wanted page's lender was only paused. Nothing else would end this rebuild.
+  stripes_[*stripe].rebuilding = false;
+  list(*stripe);
+  ask_.soon();
 }
 
 void Stripes::remove(PageIndex stripe, size_t member) {
@@ -140,8 +147,9 @@ void Stripes::unlist(PageIndex stripe) {
 void Stripes::rebuild(const Key& key) {
   const std::optional<PageIndex> stripe = stripe_of(key);
   if (!stripe || stripes_[*stripe].rebuilding) return;
-  if (stripes_[*stripe].members.size() == 1) return finish(*stripe);
-  for (const Member& member : stripes_[*stripe].members) {
+  std::vector<Member>& members = stripes_[*stripe].members;
+  if (members.size() == 1) return finish(*stripe);
+  for (const Member& member : members) {
     const auto asked = asked_since_.find(member.set->second.lender);
     if (member.set->first != key.set && asked != asked_since_.end() &&
         asked->second + kPatience <= context_.now()) {
@@ -150,6 +158,10 @@ void Stripes::rebuild(const Key& key) {
   }
   unlist(*stripe);
   stripes_[*stripe].rebuilding = true;
+  // The wanted page comes first, which is how `take_out` knows it.
+  std::ranges::partition(members, [&](const Member& each) {
+    return each.index == key.index && each.set->first == key.set;
+  });
   wanted_.push_back(key);
   ask_.soon();
 }
