@@ -222,6 +222,15 @@ def test_what_leaves_the_content_alone_ends_no_job(cluster, index, work, gate, l
     assert job.returncode == 0, errors
 
 
+def test_a_date_in_the_future_is_no_cut_behind_a_tail_of_zeros(cluster, index):
+    index.write_bytes(b"a" * 30 * MIB + bytes(2 * MIB))
+    tomorrow = index.stat().st_mtime + 86400
+    os.utime(index, (tomorrow, tomorrow))
+    job, _ = start_peeker(cluster, index)
+    index.unlink()
+    assert job.communicate("None\n", TIMEOUT) == ("97\n", "") and job.returncode == 0
+
+
 def test_touch_ends_no_job_that_is_stopped(cluster, index):
     job, pid = start_peeker(cluster, index)
     os.kill(pid, signal.SIGSTOP)

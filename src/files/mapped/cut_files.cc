@@ -51,11 +51,15 @@ void note_last_data(int file, uint64_t bytes) {
 
 bool has_been_cut(int file, int64_t ctime_ns) {
   const off_t end = lseek(file, 0, SEEK_CUR);
-  struct stat now{};
+  struct stat now {};
   if (end <= 0 || (fstat(file, &now) == 0 && FileIdentity::of(now).ctime_ns == ctime_ns))
     return false;
-  if (now.st_size > 0 && end == now.st_size + 1)
-    return now.st_mtim.tv_sec * 1'000'000'000 + now.st_mtim.tv_nsec > ctime_ns;
+  if (now.st_size > 0 && end == now.st_size + 1) {
+    // A cut sets both times, so an mtime past the ctime is a date that the file was given.
+    const auto time = [](timespec at) { return std::pair(at.tv_sec, at.tv_nsec); };
+    return time(now.st_mtim) <= time(now.st_ctim) &&
+           now.st_mtim.tv_sec * 1'000'000'000 + now.st_mtim.tv_nsec > ctime_ns;
+  }
   char last = 0;
   return pread(file, &last, 1, end - 1) != 1 || last == 0;
 }
