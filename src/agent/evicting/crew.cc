@@ -113,7 +113,8 @@ void share_work(size_t parts, void (*work)(const void*, size_t), const void* con
   crew.untaken = parts;
   call(crew, std::min(crew.wanted, parts - 1));
   do_parts(crew);
-  for (int spins = 0; const uint32_t left = crew.unfinished; ++spins) {
+  int spins = 0;
+  for (uint32_t left = crew.unfinished; left > 0; left = crew.unfinished, ++spins) {
     spins < kSpins ? _mm_pause()
                    : void(sys(SYS_futex, &crew.unfinished, FUTEX_WAIT_PRIVATE, left, &kPatience));
   }

@@ -214,7 +214,6 @@ void Staging::begin(std::span<Victim> victims) {
 }
 
 long Staging::take(std::span<Victim> run, Place place) {
-  const Zone zone = zone_of(run.front());
   const Range from{run.front().address, run.back().range().end};
   swap_in(from, std::ranges::any_of(
                     run, [](const Victim& victim) { return victim.order->task != Task::drop; }));
