@@ -21,5 +21,8 @@ A page that another thread touches between the search and the watch goes uncharg
 Perl's `system` forks. A paged parent then evicted all its pages, so that its children could [share them through an image](forked-heaps.md). Those images are gone, and we had left the eviction behind.
 Without it, twenty calls cost 39,000 fetches and 16 s, against 184,000 and 31 s. A plain run takes under 2 s.
 
-**So the script keeps only half of its memory.** The rest is the room for a child that could write every page at once. Skipping that room where the last child soon called `exec` would keep them all,
+**The eviction had to come back.** Children without an agent inherited a half of the node, a quarter and so on, and could give none of it up, so `test_many_of_them_leave_their_parent_room` always failed.
+Evicting only while earlier children hold over an eighth passed that 36 times. But a pool then took 23 to 27 s against 16 to 18, four runs each on a busy machine, and once passed its limit by five pages.
+
+Even without it, the script kept only half of its memory. The rest is the room for a child that could write every page at once. Skipping that room where the last child soon called `exec` would keep them all,
 but the first child that stayed would take the node over its limit. Write-protecting the parent instead needs a state for a dirty page that is shared. Neither was built.

@@ -223,7 +223,7 @@ void Process::wrote_to_file(uintptr_t address) {
 }
 
 void Process::prepare_fork() {
-  fork_room_.make([this] { answer(0); });
+  fork_flush_.run([this] { fork_room_.make([this] { answer(0); }); });
 }
 
 void Process::note_read(const Call& call) {

@@ -11,6 +11,7 @@
 #include "heap/jobs/page_check.h"
 #include "heap/jobs/process_life.h"
 #include "heap/jobs/space_reaper.h"
+#include "heap/limits/fork_flush.h"
 #include "heap/limits/fork_room.h"
 #include "heap/limits/freeze_watch.h"
 #include "heap/linux/userfault_memory.h"
@@ -174,6 +175,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   ForkAdvice fork_advice_{space_, memory_, paging_};
   Calls calls_;
   KernelMappings kernel_mappings_{space_, status_};
+  ForkFlush fork_flush_;
   ForkRoom fork_room_;
   Adopter adopter_;
   Grant grant_;

@@ -31,6 +31,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
       page_check_(node.loop.timers(), job.blocking, job.status, space_, memory_, paging_),
       calls_(node.slicer, job.quota, job.status, space_, userfault_, paging_,
              [this](Range range) { adopter_.queue_search(range); }),
+      fork_flush_(node.loop.timers(), job.quota, space_.residency(), evictor()),
       fork_room_(node.loop.timers(), job.quota, node.fork_pages, space_.residency()),
       adopter_(node.loop.timers(), job.blocking, job.quota, space_, userfault_, loader(),
                [this](uintptr_t at) { return grant_.prepay(at); }),

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "heap/paging/evictor.h"
+
+namespace pagelend::pager {
+
+/// Evicts all pages of a large process that is about to fork, unless room for its child is free.
+/// Children that get no agent would otherwise inherit a half of the memory, a quarter and so on,
+/// until they had it all.
+class ForkFlush {
+ public:
+  ForkFlush(Timers& timers, const Quota& quota, const Residency& parent, Evictor& evictor);
+
+  /// Calls `done` afterwards, perhaps before it returns.
+  void run(std::function<void()> done);
+
+ private:
+  void go_on();
+
+  Timers& timers_;
+  const Quota& quota_;
+  const Residency& parent_;
+  Evictor& evictor_;
+  /// How many pages are still to be chosen.
+  size_t left_ = 0;
+  Time give_up_at_;
+  std::function<void()> done_;
+  Timer go_on_;
+};
+
+}  // namespace pagelend::pager
