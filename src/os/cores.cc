@@ -78,6 +78,13 @@ bool take_idle_time_of(int core) {
          sched_setscheduler(0, SCHED_IDLE | SCHED_RESET_ON_FORK, &none) == 0;
 }
 
+void end_idle_time_of(int thread) {
+  if ((sched_getscheduler(thread) & ~SCHED_RESET_ON_FORK) != SCHED_IDLE) return;
+  const sched_param none{};
+  sched_setscheduler(thread, SCHED_OTHER | SCHED_RESET_ON_FORK, &none);
+  sched_setaffinity(thread, sizeof(Cores), affinity().data());
+}
+
 int last_core_of(int process, int thread) {
   constexpr int kWordsAfterName = 37;
   const std::string path = fmt::format("/proc/{}/task/{}/stat", process, thread);

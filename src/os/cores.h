@@ -19,6 +19,8 @@ void count_as_idle(Duration time);
 
 /// From now on the calling thread runs only on this core, and only while nothing else wants to.
 bool take_idle_time_of(int core);
+/// Undoes that for any thread, which gets the caller's cores. It takes root's rights.
+void end_idle_time_of(int thread);
 
 /// Where the thread ran last, or -1.
 int last_core_of(int process, int thread);

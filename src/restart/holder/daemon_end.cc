@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "os/cores.h"
 #include "os/processes.h"
 #include "os/thread_names.h"
 
@@ -44,10 +45,12 @@ void await_main_threads_end(pid_t daemon, int handle, const Look& look) {
   }
 }
 
+// The last thread frees all the memory. On a busy node that is a sitter, which hardly gets to run.
 bool await_last_write(pid_t daemon, int handle, Time deadline, const Look& look) {
-  while (!has_exited(handle, kPatience) && !has_only_file_threads(daemon)) {
+  for (; !has_exited(handle); look()) {
+    std::ranges::for_each(threads_of(daemon), end_idle_time_of);
+    if (has_exited(handle, kPatience) || has_only_file_threads(daemon)) break;
     if (Time::clock::now() >= deadline) return false;
-    look();
   }
   return true;
 }
