@@ -26,7 +26,7 @@ build/address/pagelend-sim check --paging --seeds 40 --threads "$cores" || statu
 
 build thread thread unit-tests
 # These run on one thread. A scout runs the C library's own code, which the sanitizer replaces,
-# at addresses that the sanitizer reserves.
-run_tests thread \
-  '^(directory|epochs|owner|paging|replacement|sim)_test|(Machine|Scout|SplitRun|Translator)Test'
+# at addresses that the sanitizer reserves. The last count a child's threads, to which it adds one.
+suites='(Machine|Scout|SplitRun|Translator|OtherProcess)Test'
+run_tests thread "^(directory|epochs|owner|paging|replacement|sim)_test|$suites"
 exit $status

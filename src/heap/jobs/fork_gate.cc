@@ -74,12 +74,9 @@ void ForkGate::hold() {
   follow_doubts();
 }
 
-// The second thread is the agent's.
 bool ForkGate::has_one_thread() const {
-  return process_.look([pid = process_.pid()](pid_t thread) {
-    std::vector<pid_t> threads = threads_of(pid);
-    if (threads.size() <= 1 + job::kMostEvictingThreads) std::erase_if(threads, helps_agent);
-    return threads.size() == 2 && memory_sharers(pid, thread).empty();
+  return process_.look([pid = process_.pid()](pid_t agent) {
+    return has_one_thread_beside(pid, agent) && memory_sharers(pid, agent).empty();
   });
 }
 

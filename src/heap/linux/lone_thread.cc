@@ -22,33 +22,17 @@ bool is_stop_of_process(const siginfo_t& trap) {
   return trap.si_code >> 8 == PTRACE_EVENT_STOP && trap.si_signo != SIGTRAP;
 }
 
-// They stop again when the tracer ends.
-void run_helpers(const ProcessHandle& process, std::vector<pid_t>& helpers, bool searches) {
-  for (const pid_t thread : searches ? threads_of(process.pid()) : std::vector<pid_t>()) {
-    if (helps_agent(thread) && ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) == 0 &&
-        process.look_inside([&](pid_t) { return tgkill(process.pid(), thread, 0) == 0; })) {
-      helpers.push_back(thread);
-    }
-  }
-  for (const pid_t thread : helpers) {
-    siginfo_t trap{};
-    if (ptrace(PTRACE_GETSIGINFO, thread, nullptr, &trap) == 0 && is_stop_of_process(trap))
-      ptrace(PTRACE_CONT, thread, nullptr, nullptr);
-  }
-}
-
 // The thread blocks all signals that can be blocked.
-State run_alone(const ProcessHandle& process, const std::stop_token& stop) {
-  const pid_t thread = process.witness();
-  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) return State::refused;
-  if (!process.look_inside([](pid_t /*thread*/) { return true; })) return State::refused;
+State run_alone(const ProcessHandle& process, pid_t thread, const std::stop_token& stop) {
+  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0 ||
+      !process.look_inside([&](pid_t) { return tgkill(process.pid(), thread, 0) == 0; })) {
+    return State::refused;
+  }
   ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
-  std::vector<pid_t> helpers;
-  for (int looks = 0; !stop.stop_requested(); std::this_thread::sleep_for(kLookInterval)) {
-    run_helpers(process, helpers, looks++ % kLooksBetweenSearches == 0);
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kLookInterval)) {
     siginfo_t trap{};
     if (ptrace(PTRACE_GETSIGINFO, thread, nullptr, &trap) != 0) {
-      if (!process.is_alive()) break;
+      if (!process.is_alive() || has_exited(thread)) break;
     } else if (!is_stop_of_process(trap)) {
       break;
     } else {
@@ -56,6 +40,34 @@ State run_alone(const ProcessHandle& process, const std::stop_token& stop) {
     }
   }
   return State::not_needed;
+}
+
+/// Each thread has its own. Seizing waits for an exec, which waits for the tracers of the threads
+/// that it has ended.
+struct Tracer {
+  Tracer(const ProcessHandle& process, pid_t traced)
+      : thread(
+            [=, this](const std::stop_token& stop) { state = run_alone(process, traced, stop); }) {}
+
+  std::atomic<State> state = State::running;
+  std::jthread thread;
+};
+
+State run_agent(const ProcessHandle& process, const std::stop_token& stop) try {
+  const Tracer agent(process, process.witness());
+  std::map<pid_t, Tracer> helpers;
+  for (int looks = 0; !stop.stop_requested(); std::this_thread::sleep_for(kLookInterval)) {
+    if (agent.state != State::running) return agent.state;
+    if (looks++ % kLooksBetweenSearches != 0) continue;
+    std::erase_if(helpers, [](const auto& each) { return each.second.state != State::running; });
+    for (const pid_t thread : threads_of(process.pid())) {
+      if (thread != process.witness() && helps_agent(thread))
+        helpers.try_emplace(thread, process, thread);
+    }
+  }
+  return State::not_needed;
+} catch (const std::system_error&) {
+  return State::refused;  // No thread can be started at present.
 }
 
 // A thread that is stopped has trapped when it is seized. One that has been continued meanwhile is
@@ -104,7 +116,7 @@ LoneThread::LoneThread(BlockingCalls blocking, const ProcessHandle& process, job
 
 LoneThread::LoneThread(BlockingCalls blocking, const ProcessHandle& process)
     : tracer_(blocking.keep(std::jthread([process, state = state_](const std::stop_token& stop) {
-        *state = run_alone(process, stop);
+        *state = run_agent(process, stop);
       }))) {}
 
 }  // namespace pagelend::pager

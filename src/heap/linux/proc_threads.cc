@@ -32,6 +32,14 @@ bool has_foreign_tracer(pid_t thread) {
 
 bool helps_agent(pid_t thread) { return status_line(thread, "Name:\t") == job::kHelpersName; }
 
+// The agent's thread has the helpers' name while it starts them.
+bool has_one_thread_beside(pid_t process, pid_t agent) {
+  const std::vector<pid_t> threads = threads_of(process);
+  const auto is_programs = [agent](pid_t each) { return each != agent && !helps_agent(each); };
+  return threads.size() <= 1 + job::kMostEvictingThreads &&
+         std::ranges::count_if(threads, is_programs) == 1;
+}
+
 bool has_exited(pid_t thread) {
   const std::string state = status_line(thread, "State:\t");
   return state.empty() || state.starts_with('Z') || state.starts_with('X');

@@ -20,6 +20,8 @@ pid_t tracer_of(pid_t thread);
 bool has_foreign_tracer(pid_t thread);
 /// Whether it is one of the further threads that an agent evicts with.
 bool helps_agent(pid_t thread);
+/// Whether the process has just one that is neither `agent` nor a helper.
+bool has_one_thread_beside(pid_t process, pid_t agent);
 bool has_exited(pid_t thread);
 /// The system call in which the thread sleeps, -1 if it sleeps elsewhere, or nothing if it runs.
 std::optional<long> sleeping_call(pid_t thread);
