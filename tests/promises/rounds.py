@@ -718,7 +718,7 @@ ROUNDS["items"] = Round(
         threads=(1, 2, 4),
         heap_mib=160,
         always=("--items",),
-        options=("--handlers", "--restless", "--reaper"),
+        options=("--handlers", "--restless"),
         write_percents=(0, 5, 30),
     ),
     variants=DEFAULTS,
@@ -748,6 +748,12 @@ ROUNDS["ending-handlers"] = replace(
         entry='[[program]]\nname = "promise_table"\nlines = "always"\nends_on = ["SIGINT"]\n',
     ),
     reaches=("lines fetched",),
+)
+# Such a job must get no runner, since its parent would inherit that.
+ROUNDS["reapers"] = replace(
+    ROUNDS["items"],
+    style=replace(ROUNDS["items"].style, always=("--items", "--reaper")),
+    reaches=("jobs that evicted", "searches for a scout's traces"),
 )
 ROUNDS["user-items"] = replace(
     ROUNDS["items"],
