@@ -71,7 +71,9 @@ def await_state(slurm, job, state):
 
 
 def output(slurm, job):
-    return (slurm.work / f"slurm-{job}.out").read_text()
+    """Slurm adds this line if its health check meets a step that has no task yet."""
+    text = (slurm.work / f"slurm-{job}.out").read_text()
+    return re.sub(r"slurmstepd\S*: error: no task list created!\n", "", text)
 
 
 def report(slurm, name):
@@ -240,11 +242,12 @@ def test_a_script_and_its_step_share_the_jobs_memory(slurm):
     inner = f"(until test -e go; do sleep 0.1; done; echo) | srun -u {hold} >step; echo"
     job = slurm.submit("--mem=120M", "--borrow=200M", "-w", "n0", "--wrap", f"({inner}) | {hold}")
     files = [slurm.work / "step", slurm.work / f"slurm-{job}.out"]
-    wait_for(lambda: all(each.exists() and each.read_text() for each in files), "both heaps", 180)
+    for file in files:
+        wait_for(lambda it=file: it.exists() and "ready" in it.read_text(), "a heap", 180)
     assert len(sizes := resident()) == 2 and sum(sizes) < 96 * MIB
     (slurm.work / "go").touch()
     await_state(slurm, job, "COMPLETED")
-    assert all(each.read_text().endswith("\nright\n") for each in files)
+    assert all(each.endswith("\nright\n") for each in (files[0].read_text(), output(slurm, job)))
     assert int(re.search(r"peak=(\d+)M", slurm.show(job, "Admin_Comment"))[1]) > 120
 
 
