@@ -226,8 +226,9 @@ def test_a_hung_server_holds_up_no_restart(cluster, mirror, work, operation):
         victim.wait()
 
 
-def test_a_hung_server_holds_up_no_scout(cluster, mirror, work):
+def test_a_hung_server_holds_up_no_scout(cluster, mirror, work, monkeypatch):
     """A scout that had the node's descriptors would hang as it closed them."""
+    monkeypatch.setenv("PAGELEND_SCOUTS", "always")
     (work / "big").write_bytes(4 * CONTENT)
     cluster.call("seal", work / "big")
     server, _ = mirror()

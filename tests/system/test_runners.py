@@ -21,7 +21,8 @@ def runner_job(built_program, program):
 
 
 @pytest.fixture
-def cluster(start_cluster):
+def cluster(start_cluster, monkeypatch):
+    monkeypatch.setenv("PAGELEND_SCOUTS", "always")
     return start_cluster(4, memory="32M", disk="none")
 
 

@@ -10,7 +10,10 @@ from test_long_reads import beside, next_line, started
 pytestmark, cluster, mirror = servers.pytestmark, servers.cluster, servers.mirror
 
 
-def test_a_library_on_a_hung_server_holds_up_no_scout(cluster, mirror, built_program, work):
+def test_a_library_on_a_hung_server_holds_up_no_scout(
+    cluster, mirror, built_program, work, monkeypatch
+):
+    monkeypatch.setenv("PAGELEND_SCOUTS", "always")
     shutil.copy(built_program.parent / "job_plain_calls_library", work / "library")
     server, index = mirror("read-library")
     prober = built_program.parent / "job_library_prober"

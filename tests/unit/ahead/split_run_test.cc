@@ -63,7 +63,9 @@ uint64_t content_at(uint64_t address) { return mix(address / kSmallPageBytes) | 
 class SplitRunTest : public testing::Test {
  protected:
   SplitRunTest() {
-    work_.table = static_cast<uint64_t*>(mmap(nullptr, kBytes, PROT_READ | PROT_WRITE,
+    // The address is the seed of the chains and of the trail's hashes.
+    void* const place = reinterpret_cast<void*>(uint64_t{0x31} << 40U);
+    work_.table = static_cast<uint64_t*>(mmap(place, kBytes, PROT_READ | PROT_WRITE,
                                               MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
     madvise(work_.table, kBytes, MADV_NOHUGEPAGE);
     // This brings the code in.
