@@ -41,6 +41,12 @@ That fix at first gave `MADV_COLD`, which locked memory refuses. Its tester had 
 A filter that kills for `msync` still ends a program in `mremap`, as it did not in 0.2.0, in three cases that were run: the process has locked other memory, the filter came through `exec`, or the call moves to a fixed address,
 where `msync` looks for holes. Any other question could be forbidden as well, and the node could tell of one mapping's lock only by reading all of `smaps` at each growth.
 
+## Helpers that were there first
+
+The agent starts no helper under a program's filter, but dismissed earlier ones under it, a second after their last batch. A filter for all threads against `exit` or `tgkill`,
+which a program with one thread never calls, then killed it. The hook now waits until the helpers have gone. Keeping them for good would have left them their old rights after `setuid`.
+`test_the_crew[goes_before_a_filter]` failed before.
+
 ## Still open
 
 The agent's thread evicts by advice. If it has a filter that fails `madvise`, as in a forked child, no page leaves, and the job is ended with a message about locked memory.

@@ -1,5 +1,8 @@
 // Several of the agent's threads evict at once. These need a node of 384 MB.
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/uio.h>
 
@@ -87,6 +90,20 @@ SCENARIO(crew_keeps_no_rights) {
     EXPECT(pages == 0);
   }
   EXPECT(holds(memory, kBytes, 1));
+}
+
+// A change of identity dismisses whatever helpers there are.
+SCENARIO(crew_goes_before_a_filter) {
+  sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_exit, 0, 1),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog filter{std::size(rules), rules};
+  char* memory = paged_memory();
+  page_out(memory);
+  EXPECT(helpers() == 2 && prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  EXPECT(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter) == 0);
+  EXPECT(setgid(getgid()) == 0 && holds(memory, kBytes, 1));
 }
 
 SCENARIO(crew_leaves_scarce_tasks_alone) {

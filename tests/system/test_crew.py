@@ -15,7 +15,10 @@ def cluster(start_cluster):
     return start_cluster(2, memory="384M", disk="none")
 
 
-@pytest.mark.parametrize("name", ["loses_no_write", "keeps_no_rights", "leaves_scarce_tasks_alone"])
+@pytest.mark.parametrize(
+    "name",
+    ["loses_no_write", "keeps_no_rights", "goes_before_a_filter", "leaves_scarce_tasks_alone"],
+)
 def test_the_crew(cluster, work, scenarios, name):
     done, _ = run_job(cluster, work, [scenarios, f"crew_{name}"])
     assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr

@@ -14,6 +14,8 @@ namespace {
 constexpr int kSpins = 1500;
 /// A tracer can keep a dead thread listed for any time.
 constexpr int kMaxLooksAtDead = 200;
+/// A call is lost if the daemon dies.
+constexpr int kRestsForEachCall = 100;
 
 // Whoever takes a part finds its work described, since that lasts until all parts are finished.
 void do_parts(Crew& crew) {
@@ -59,9 +61,7 @@ void hire(Crew& crew, size_t helpers) {
   char own_name[16] = {};
   sys(SYS_prctl, PR_GET_NAME, own_name);
   sys(SYS_prctl, PR_SET_NAME, job::kHelpersName);
-  ++crew.changes;
   while (crew.hired < helpers && !failed(start_thread(crew.helpers[crew.hired]))) ++crew.hired;
-  ++crew.changes;
   sys(SYS_prctl, PR_SET_NAME, own_name);
 }
 
@@ -79,7 +79,12 @@ void size_crew(size_t threads) {
   Crew& crew = process->crew;
   const bool is_alone = threads <= 1 || has_tracer() || !may_open_files();
   const size_t helpers = is_alone ? 0 : std::min(threads - 1, std::size(crew.helpers));
-  if (helpers > crew.hired) hire(crew, helpers);
+  if (helpers > crew.hired) {
+    ++crew.changes;
+    // Either this sees that a filter is coming, or `await_crews_end` sees the change.
+    if (may_open_files()) hire(crew, helpers);
+    ++crew.changes;
+  }
   crew.wanted = std::min<size_t>(helpers, crew.hired);
 }
 
@@ -97,6 +102,16 @@ void dismiss_crew() {
   crew.is_dismissed = false;
   crew.wanted = crew.hired = 0;
   ++crew.changes;
+}
+
+void await_crews_end() {
+  constexpr timespec kRest{.tv_nsec = 2'000'000};
+  const Crew& crew = process->crew;
+  while (!may_open_files() && (crew.changes % 2 != 0 || crew.hired > 0) && !is_orphan()) {
+    Session().call(job::Call::Kind::wake_agent, {});
+    for (int left = kRestsForEachCall; left > 0 && crew.hired > 0; --left)
+      sys(SYS_nanosleep, &kRest, nullptr);
+  }
 }
 
 // The wait is timed, since the node tells by this thread's calls whether a tracer lets all go on.

@@ -14,6 +14,8 @@ void size_crew(size_t threads);
 size_t crew_size();
 /// Returns when the further threads have gone. They have the identity that their hirer had.
 void dismiss_crew();
+/// For a thread of the program that has announced a filter, which may forbid a dismissal's calls.
+void await_crews_end();
 
 /// Calls `work` with each number below `parts`, on any thread, and returns when all are done.
 void share_work(size_t parts, void (*work)(const void* context, size_t part), const void* context);

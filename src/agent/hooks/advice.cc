@@ -1,6 +1,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include "agent/evicting/crew.h"
 #include "agent/evicting/move_turn.h"
 #include "agent/files/anchors.h"
 #include "agent/files/files.h"
@@ -149,6 +150,7 @@ void before_own_filter() {
   const WithoutScouts for_good;
   bar_runners();
   leave_counting_to_node(Session());
+  await_crews_end();
   end_lines();
 }
 

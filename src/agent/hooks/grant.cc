@@ -25,7 +25,7 @@ size_t shared_bytes = 0;
 uint64_t protected_bytes = 0;
 
 /// The node then does all the counting.
-bool may_not_open = false;
+constinit std::atomic<bool> may_not_open = false;
 /// While it was attached. Its children inherit this.
 bool has_forked = false;
 
