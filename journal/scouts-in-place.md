@@ -30,7 +30,7 @@ The gs base no longer changes with the strand, so the stack pointer is an offset
 | A child without an exit signal | `wait(__WALL)` sees it all the time, and after `exec` the kernel sends SIGCHLD anyway. |
 | **An orphan whose first thread has exited** | /proc shows no memory for it. A pipe with `F_SETSIG` kills it when the agent's thread ends. |
 
-While it starts, its first thread does show the job's whole size. A poll that meets that moment would end a Slurm job that has no memory cgroup, so such jobs get no scouts.
+While it starts, its first thread does show the job's whole size. A poll that meets that moment would end a Slurm job that has no memory cgroup, so such jobs first got no scouts. Then `OverMemoryKill` killed none of 36 jobs that started 766 runners, and they got them back. The moment is still there.
 
 ## Which pages it may read
 
