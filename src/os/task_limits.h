@@ -3,10 +3,9 @@
 // A task that pagelend adds to a job counts against its limits, and the program's own next thread
 // may then be refused.
 
-#include <sys/resource.h>
-
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 
 namespace pagelend {
 
@@ -32,8 +31,17 @@ inline bool has_plenty_of_tasks(pid_t process) {
     if (!controllers.empty() && controllers != "pids") continue;
     if (is_short_of_tasks(("/sys/fs/cgroup/" + controllers).append(path))) return false;
   }
-  rlimit limit{};
-  return prlimit(process, RLIMIT_NPROC, nullptr, &limit) == 0 && limit.rlim_cur > kPlentyOfTasks;
+  // Unlike prlimit, this needs no capability for another user's process.
+  constexpr std::string_view kName = "Max processes";
+  std::ifstream limits("/proc/" + std::to_string(process) + "/limits");
+  for (std::string line; std::getline(limits, line);) {
+    if (!line.starts_with(kName)) continue;
+    long most = 0;
+    const bool is_limited =
+        static_cast<bool>(std::istringstream(line.substr(kName.size())) >> most);
+    return !is_limited || most > kPlentyOfTasks;
+  }
+  return false;
 }
 
 }  // namespace pagelend
