@@ -25,6 +25,10 @@ All are single cold runs on 16 cores of a busy machine, and may be 15% off. mini
 
 With `pread` and the earlier start, one large night on 32 quiet cores rose from 127 jobs an hour to 191. minimap2 took 67 s and bwa 33.
 
+With all steps, and the rest of the node as it was at fd71d56e, it had 351: minimap2 took 40.6 s and bwa 17.3, with 86% and 76% foreseen.
+Alone and cold they took 30.9 and 15.5 s, with 88% and 48%. The targets were 25 s, 14 s and 95%.
+minimap2's scouts used 145 s of CPU there, which is 18 s for each thread. That build also charged successful surveys as if they had failed, which may have rested scouts.
+
 ## What was wrong
 
 | Seen | My guess | Cause |

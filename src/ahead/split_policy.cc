@@ -11,8 +11,8 @@ constexpr Duration kLongestHold = 25ms;
 /// What a survey, and a page that is named in vain, cost the node.
 constexpr Duration kCostOfStart = 1ms;
 constexpr Duration kCostOfPage = 20us;
-/// For each miss of a survey that knows no call, so that a program without one gets few.
-constexpr Duration kCostOfSearch = 200us;
+/// For a survey that finds no call, so that a program without one gets few.
+constexpr Duration kCostOfSearch = 50ms;
 /// A run ends when it has lost this much, beyond half of what it had saved or up to that much.
 constexpr Duration kMostLoss = 150ms;
 constexpr Duration kMostSetback = 1s;
@@ -86,7 +86,7 @@ uint32_t SplitPolicy::reported(const Report& report, std::span<const Sighting> s
                                double load) {
   const uint32_t missing = pass_on(sightings);
   if (report.surveys == 0) named_ += missing;
-  if (report.surveys != 0 && report.sites[0] == 0) commons_.account.earn(-kCostOfSearch * missing);
+  if (report.ended != 0 && report.sites[0] == 0) commons_.account.earn(-kCostOfSearch);
   const uint32_t followed = std::min(report.followed, named_);
   named_ -= followed;
   counters_.followed += followed;
@@ -146,8 +146,8 @@ void SplitPolicy::release() {
 }
 
 void SplitPolicy::earn(double passed, double spared, Duration cost) {
-  if (commons_.ignores_time) return;
   SplitAccount& account = commons_.account;
+  if (commons_.ignores_time) return account.earn(account.time_without(spared));
   const Duration before = std::min(by_pace_, by_waits_);
   by_pace_ += account.time_without(passed) - take_elapsed() - cost;
   by_waits_ += account.time_without(spared) - cost;
