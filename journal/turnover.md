@@ -17,6 +17,8 @@ Its pages are dirty, and cost the agent 14 µs and not 7. And each is patched an
 
 ## Steps
 
+Most were timed only together.
+
 | Change, on top of those above it | Thousands of pages a second |
 |---|---|
 | None | 28 |
@@ -59,6 +61,7 @@ lasts about a thousand, and by arithmetic leaves runs of 1.3. That was not built
 We had blamed `kForeseenNeighboursRate` for minimap2's extra misses. It is not that: a later build, whose scouts guessed and did not split, fetched 387,000. Letting hints warm a page gave 366,000, and was not kept.
 
 A foreseen page whose run would be under eight now gets one more round. That took the runs of `random-writes` from 6.5 to 8.9, with 0.5% more misses.
+Its gain in time is within the noise. In turn on 32 quiet cores, 3 million updates took 20.3, 19.7 and 19.0 s with it (28492b4b), and 20.8, 19.5 and 19.7 without. So the agent is not all that binds: the loop is probably close behind.
 
 ## Written heaps
 
