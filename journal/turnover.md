@@ -76,3 +76,5 @@ Its gain in time is within the noise. In turn on 32 quiet cores, 3 million updat
 - **A new daemon read only the first batch,** so the job got wrong bytes. A clamp still had the old length. `test_random_memory_calls_through_kills` found it before it was committed.
 - **The loop never ended** when all victims were pinned: it looked for others behind a batch, and only an idle agent is asked whether that is fruitless.
 - Asking for the thread's id in each batch killed a program whose own filter forbids that.
+
+One more round for a foreseen page between holes (28492b4b) was taken out again, since its gain was within the noise.

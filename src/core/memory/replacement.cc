@@ -42,20 +42,6 @@ void set_mark(PageUse& use, Mark mark) {
   use.mark = std::bit_cast<uint32_t>(mark) & PageUse::kMarkMask;
 }
 
-// Each run interrupts every thread and scout that runs, which binds once misses are foreseen. So
-// such a page gets one more round, in which the holes beside it may fill.
-bool has_short_run(Residence& residence, uint64_t key) {
-  constexpr size_t kLongRun = 8;
-  size_t pages = 1;
-  for (const uint64_t step : {uint64_t{1}, ~uint64_t{0}}) {
-    for (uint64_t next = key + step; pages < kLongRun; next += step, ++pages) {
-      const PageUse* use = residence.use_of(next);
-      if (use == nullptr || use->resident == 0 || use->leaving == 1) break;
-    }
-  }
-  return pages < kLongRun;
-}
-
 }  // namespace
 
 Replacement::Replacement(Timers& timers, size_t memory_pages)
@@ -204,12 +190,6 @@ std::optional<Replacement::Entry> Replacement::next_victim(bool oldest) {
       }
       --entries_;
       if (use == nullptr) continue;
-      if (!oldest && mark_of(*use).is_foreseen == 1 &&
-          has_short_run(*residences_[entry.residence], entry.key)) {
-        enqueue(static_cast<ResidenceId>(entry.residence), entry.key, *use);
-        set_mark(*use, {.check = mark_of(*use).check, .until = clock(0) & kClockMask});
-        continue;
-      }
       use->leaving = 1;
       use->way = source.way;
       ++leaving_;

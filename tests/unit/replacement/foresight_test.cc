@@ -82,18 +82,6 @@ TEST(Foresight, VictimsGoInLongerRunsWhileNobodyWaitsForMisses) {
   EXPECT_LT(seeing.misses, blind.misses * 11 / 10);
 }
 
-TEST(Foresight, APageBetweenHolesGetsAnotherRound) {
-  constexpr uint64_t kLone = 64;
-  Program program;
-  for (uint64_t page = 0; page < kMemory - kLone; ++page) {
-    const uint64_t key = page + std::min(page, kLone);
-    program.policy.foresee(program.uses[key]);
-    program.bring(key);
-  }
-  program.give_up(64);
-  for (uint64_t page = 0; page < kLone; ++page) EXPECT_TRUE(program.uses[2 * page].resident == 1);
-}
-
 TEST(Foresight, SomePagesGoEvenIfAllAreForeseen) {
   Program program;
   for (uint64_t key = 0; key < kMemory; ++key) program.bring(key);
