@@ -141,6 +141,7 @@ void Pager::Lobby::reap() {
 
 std::vector<JobFacts> Pager::Lobby::facts() const {
   std::vector<JobFacts> all;
+  all.reserve(jobs_.size());
   for (const auto& [token, job] : jobs_) all.push_back(job->facts());
   return all;
 }

@@ -18,7 +18,7 @@ LocalNetwork::LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shap
     : loop_(loop),
       socket_(socket),
       self_(socket.address()),
-      shape_(shape),
+      shape_(std::move(shape)),
       receiver_(std::move(receiver)),
       due_(loop.timers(), [this] { deliver_due(); }),
       early_(loop.timers(), [this] { woke_early(); }),

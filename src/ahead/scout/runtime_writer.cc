@@ -40,6 +40,7 @@ void RuntimeWriter::call(uint64_t function) {
 void RuntimeWriter::finish() {
   std::set<uint64_t> reached;
   std::vector<uint64_t> open;
+  open.reserve(labels_.size());
   for (const auto& [address, label] : labels_) open.push_back(address);
   while (!open.empty()) {
     const uint64_t address = open.back();

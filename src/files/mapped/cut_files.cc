@@ -51,7 +51,7 @@ void note_last_data(int file, uint64_t bytes) {
 
 bool has_been_cut(int file, int64_t ctime_ns) {
   const off_t end = lseek(file, 0, SEEK_CUR);
-  struct stat now {};
+  struct stat now{};
   if (end <= 0 || (fstat(file, &now) == 0 && FileIdentity::of(now).ctime_ns == ctime_ns))
     return false;
   if (now.st_size > 0 && end == now.st_size + 1) {

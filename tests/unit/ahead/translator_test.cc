@@ -75,7 +75,9 @@ TEST_F(TranslatorTest, IsRefusedIfAnyJumpGoesAstrayOrCalls) {
     return bytes[0] == 0xe9;
   };
   const Mistake calls = [](const Instruction& /*instruction*/, uint8_t* bytes) {
-    return bytes[0] == 0xe9 && --bytes[0] == 0xe8;
+    if (bytes[0] != 0xe9) return false;
+    bytes[0] = 0xe8;
+    return true;
   };
   EXPECT_GT(expect_each_refused(astray), 100);
   EXPECT_GT(expect_each_refused(calls), 100);

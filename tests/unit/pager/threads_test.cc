@@ -42,7 +42,8 @@ struct OtherProcessTest : testing::Test {
   }
 
   void start(const std::function<void()>& program) {
-    if ((child = must(fork(), "fork")) != 0) return;
+    child = must(fork(), "fork");
+    if (child != 0) return;
     program();
     _exit(0);
   }
