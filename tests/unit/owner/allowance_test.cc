@@ -6,10 +6,11 @@ namespace pagelend::test {
 namespace {
 
 class Allowed : public SmallCluster, protected Backing {
- protected:
+ public:
   Allowed() { set = owner.open(*this); }
   ~Allowed() override { set.reset(); }
 
+ protected:
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override {
     backing.read(std::move(pages), std::move(precedence), std::move(done));

@@ -249,7 +249,9 @@ struct RebuildsTest : PatchesTest {
     });
     EXPECT_FALSE(outcome);
   }
-  void collect() { while (loop.workers().tend(Time::clock::now())); }
+  void collect() {
+    while (loop.workers().tend(Time::clock::now())) continue;
+  }
 
   std::optional<Outcome> outcome;
   Content content{};

@@ -25,7 +25,7 @@ Time clock_now() { return std::chrono::steady_clock::now(); }
 /// Answers each ping, and notes what it hears.
 struct Node {
   Node(EventLoop& loop, const Key& key, std::optional<NetworkShape> shape)
-      : transport(loop, {{INADDR_LOOPBACK, 0}, random_boot_id()}, {key}, shape) {
+      : transport(loop, {{INADDR_LOOPBACK, 0}, random_boot_id()}, {key}, std::move(shape)) {
     transport.deliver_to(router);
     router.on<Ping>([this](const Peer& from, Ping& ping, Bytes payload) {
       pings.push_back(ping.number);
