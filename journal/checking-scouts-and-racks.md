@@ -27,6 +27,8 @@ The machine had a load of 70 to 240 on 32 cores. No round read a wrong byte or l
 | With `--borrow 8M`, 14.5 MB were lent once a paused lender returned, and stayed. | Fixed: lost copies count. |
 | A job of three processes and 16 threads was 540 KB over its 20 MiB, with no file left to the kernel. Once. | Not traced |
 | One reading of `/proc` had 102% of a node, while its job was filling its heap. | Not traced |
+| With bwa or minimap2 and their scouts, `/proc` had 101% of a node of 64 MiB, in two rounds. | Open. The scouts' files had 4.6 to 4.8 MB. The check counts their code too, which the node does not charge, and that may be all of it. |
+| One reading had 106%, in `storm-written-lines`, while the job reported an excess of 24 KB. | Not traced. That job had a file that was left to the kernel. |
 | kraken2 passed the limit of 240 s once, and nodes took 6.7 s to unite once. | Probably the load of 200. The next kraken2, without faults, took 235 s, and `status` itself took 2 s. |
 | `late` misses its mechanism for one seed in three, also before these changes. | Open |
 
