@@ -52,3 +52,21 @@ In the runs marked \*, the VM waited 35 to 298 s for its host's cores, so they p
 | No workers | 47.5\* | Cut off\* | |
 | Hints count as uses, and neighbours go only up to 1.25 | | | Cut off\* |
 | Those neighbours, and four leads | | | Cut off\* |
+
+## With scouts in place, lines in bulk and several evicting threads
+
+One run each, on different VMs. Each row has all above it, so none is a gain by itself: the linked entries have those.
+
+| Build | Jobs an hour | kraken2 | Mapped | bwa | minimap2 | random-writes | Waited for the host, s |
+|---|---|---|---|---|---|---|---|
+| [Phantoms on lines](phantoms-on-lines.md) (a9f5bf9c) | 191 | 32 | 44 | 33 | 67 | 87 | |
+| [Scouts in place](scouts-in-place.md), [workers](workers-make-every-call.md), [lines in bulk](lines-in-bulk.md) (19c581d0) | 137 | 39 | 76 | 54 | 71 | 123 | 601 |
+| [Several evicting threads](turnover.md), and runs that keep their thread (5e431958) | 281 | 21 | 27 | 18 | 48 | 62 | 2 to 4 |
+| Workers that poll (fd71d56e) | 351 | 20 | 25 | 17 | 41 | 46 | |
+
+I blamed the second row on the workers' naps. It was largely the host, and runs that kept losing their thread.
+
+In turn on one VM, the build before all these made 91, 120 and 129 jobs an hour, and 7ddea9d1 made 236, 398 and 339. The first pair waited 279 and 425 s for the host.
+
+**The machine's CPU binds next.** The best night took 1,325 s of it, and 32 cores have 1,344 in the 42 s that 600 an hour allow. The programs need 194.
+So daemons that poll and threads that spin now take cores from scouts, and from megahit. Surveys hold a thread for up to 25 ms, which probably is why p99.9 rose from 5 ms to 22. The wait of 156 ms was not traced.
