@@ -55,7 +55,7 @@ class Router {
   void on(Handler handler) {
     handlers_.at(Message::kType) = [handler](const Peer& from, Bytes header, Bytes payload) {
       Message message;
-      if (!decode(header, message) || !header.empty()) return false;
+      if (!decode_any_release(header, message)) return false;
       handler(from, message, payload);
       return true;
     };
@@ -84,6 +84,14 @@ class Router {
   }
 
  private:
+  /// Releases only add fields at a message's end. Those that the sender does not know keep their
+  /// defaults, and those that this release does not know are left unread.
+  template <class Message>
+  static bool decode_any_release(Bytes in, Message& message) {
+    return std::apply([&](auto&... field) { return ((in.empty() || decode(in, field)) && ...); },
+                      Message::fields(message));
+  }
+
   Transport& transport_;
   std::array<std::function<bool(const Peer&, Bytes, Bytes)>, 96> handlers_;
   std::vector<std::byte> header_;

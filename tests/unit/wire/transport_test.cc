@@ -19,6 +19,11 @@ using Pong = Numbered<2, true>;
 struct LoosePing : Ping {
   static constexpr bool kAnyOrder = true;
 };
+template <class Message>
+struct Extended : Message {
+  std::string added = "default";
+  static auto fields(auto& self) { return std::tie(self.number, self.added); }
+};
 
 Time clock_now() { return std::chrono::steady_clock::now(); }
 
@@ -93,6 +98,17 @@ TEST_F(TransportTest, DatagramsOfAnySizeKeepTheirOrderAndBytesWhileWorkersLag) {
   }
   run_until([&] { return next == kMessages; }, 60s);
   EXPECT_EQ(next, kMessages);
+}
+
+TEST_F(TransportTest, AReleaseWithMoreFieldsAndMessagesIsAnsweredAndUnderstood) {
+  Node later(loop, key, NetworkShape{});
+  std::optional<Extended<Pong>> answer;
+  later.router.on<Extended<Pong>>([&](const Peer&, auto& pong, Bytes) { answer = pong; });
+  later.router.send(a.transport.self(), Numbered<77, false>{});
+  later.router.send(a.transport.self(), Extended<Ping>{{5}, "sent"});
+  run_until([&] { return answer.has_value(); });
+  EXPECT_EQ(answer.value_or(Extended<Pong>{}).number, 5);
+  EXPECT_EQ(answer.value_or(Extended<Pong>{}).added, "default");
 }
 
 TEST_F(TransportTest, ARealNodeCarriesFullMessagesInBatches) {
