@@ -83,8 +83,8 @@ enum class Kind : uint32_t {
   /// From an agent's thread, whose id is `process`: a new userfaultfd for the page at `number`.
   /// Answered by `accepted`, with the socket in which the job's userfaultfds are parked.
   fork_gate,
-  /// From an agent, with the token: it has a ring that it cannot restrict. The job is ended.
-  unrestricted_ring,
+  /// From an agent, with the token: the job must be ended, and the text says why.
+  end_job,
   /// Follows `control`, with the socket of the agent's Lifeline.
   lifeline,
   // To an agent's thread, about lines. Each is answered by `lines_mapped`.

@@ -29,6 +29,7 @@
 #include "agent/hooks/grant.h"
 #include "agent/lines/lines.h"
 #include "agent/process.h"
+#include "agent/scouts/tripwire.h"
 
 namespace pagelend::agent {
 namespace {
@@ -97,6 +98,8 @@ bool introduce(const Link& link, Userfaultfds& fds) {
   }
   fds = {forked ? claimed.fd : make_userfaultfd(device.fd), make_userfaultfd(device.fd),
          make_userfaultfd(device.fd, UFFD_USER_MODE_ONLY)};
+  set_up_tripwire(has_descriptors_for_runners(0) ? make_userfaultfd(device.fd, UFFD_USER_MODE_ONLY)
+                                                 : -1);
   sys(SYS_close, device.fd);
   uffdio_api api{.api = UFFD_API};
   if (fds.pages < 0 || fds.fork_gate < 0 || failed(sys(SYS_ioctl, fds.guard, UFFDIO_API, &api))) {

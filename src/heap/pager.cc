@@ -185,10 +185,8 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
       return job.send_image(*channel, message.process, message.number);
     case Kind::note:
       return job.note(parcel.text);
-    case Kind::unrestricted_ring:
-      return job.fail(
-          "it has an io_uring ring that was made behind the agent's back, and could empty an "
-          "evicted page unseen; make rings through liburing or the C library");
+    case Kind::end_job:
+      return job.fail(parcel.text);
     default:
       return channel->refuse("the node does not know this request");
   }

@@ -97,6 +97,21 @@ bool maps_over_its_span() {
   return std::count(own, own + kBytes, 0) == kBytes;
 }
 
+// The call returns only if the runner has just gone. It then gives the addresses back for the next.
+bool maps_over_its_span_by_a_raw_call() {
+  for (int round = 0; round < 10; ++round) {
+    const uintptr_t at = await_runner();
+    char* own = nullptr;
+    asm volatile("mov %[flags], %%r10d; mov $-1, %%r8; xor %%r9d, %%r9d; syscall"
+                 : "=a"(own)
+                 : "a"(long{SYS_mmap}), "D"(at), "S"(kPage),
+                   "d"(PROT_READ | PROT_WRITE), [flags] "i"(kAnonymous | MAP_FIXED)
+                 : "rcx", "r8", "r9", "r10", "r11", "memory");
+    munmap(own, kPage);
+  }
+  return false;
+}
+
 bool has_all_of_its_limit() {
   constexpr rlim_t kBytes = rlim_t{3} << 30U;
   await_runner();
@@ -177,6 +192,7 @@ int main(int /*argc*/, char** argv) {
       {"wait", sees_no_child_while_one_starts},
       {"fork", forks_without_it},
       {"map", maps_over_its_span},
+      {"raw-map", maps_over_its_span_by_a_raw_call},
       {"limit", has_all_of_its_limit},
       {"discard", keeps_a_discarded_page_empty},
       {"unmap", outlives_loads_of_unmapped_memory},

@@ -68,6 +68,12 @@ def test_the_program_acts_as_without_it(cluster, runner_job, work, act):
     assert report["run_ahead"]["runners"] > 0
 
 
+def test_a_raw_mapping_over_its_memory_ends_the_job(cluster, runner_job, work):
+    done, report = run_job(cluster, work, [runner_job, "raw-map"])
+    assert (done.returncode, done.stdout) == (125, ""), done.stderr
+    assert "replaced a scout's memory" in done.stderr and report["run_ahead"]["runners"] > 0
+
+
 @pytest.mark.parametrize(
     "script",
     [

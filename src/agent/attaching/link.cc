@@ -171,6 +171,13 @@ void warn_unpaged(const char* path, const char* reason) {
   warn(path, " runs outside the node's memory limit: ", reason);
 }
 
+void end_job(std::string_view reason) {
+  const Link link;
+  link.send({.kind = job::Kind::end_job}, -1, reason);
+  link.receive();
+  kill_self();
+}
+
 void note(std::string_view text) {
   const Link link;
   link.send({.kind = job::Kind::note}, -1, text);

@@ -80,6 +80,8 @@ Link::Received ask_node(Ask ask) {
   }
 }
 
+/// Has the node end the whole job. `reason` is a clause about the job.
+[[noreturn]] void end_job(std::string_view reason);
 /// Puts a line into the job's report.
 void note(std::string_view text);
 /// The same for `subject` and then `text`, which the job's standard error shows too.

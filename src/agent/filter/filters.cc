@@ -33,10 +33,9 @@ bool pay_for(Filter filter) {
 
 void end_job_if_a_ring_is_unrestricted() {
   if (!has_unrestricted_ring()) return;
-  const Link link;
-  link.send({.kind = job::Kind::unrestricted_ring});
-  link.receive();
-  kill_self();
+  end_job(
+      "it has an io_uring ring that was made behind the agent's back, and could empty an "
+      "evicted page unseen; make rings through liburing or the C library");
 }
 
 // The folder has a link for each thread, and the second is the agent's.

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "agent/protocol.h"
+#include "agent/scouts/tripwire.h"
 #include "ahead/presence.h"
 #include "ahead/span.h"
 
@@ -225,9 +226,10 @@ int receive_file(int socket) {
   return size > 0 ? datagram.received_fd() : -1;
 }
 
-bool map(uintptr_t start, size_t bytes, int protection, int file, size_t offset) {
-  constexpr int kFlags = MAP_SHARED | MAP_FIXED | MAP_NORESERVE;
-  return !failed(sys(SYS_mmap, start, bytes, protection, kFlags, file, offset));
+bool map(uintptr_t start, size_t bytes, int protection, int file, size_t offset,
+         int type = MAP_SHARED) {
+  return !failed(
+      sys(SYS_mmap, start, bytes, protection, type | MAP_FIXED | MAP_NORESERVE, file, offset));
 }
 
 bool keep_to_this_process(Range range) {
@@ -236,13 +238,14 @@ bool keep_to_this_process(Range range) {
          !failed(advise(range, job::kNeverPagedAdvice));
 }
 
+// A shared mapping of a file that is sealed against writing would take no tripwire.
 bool map_files(size_t seat, int socket) {
   const int file = receive_file(socket);
   const int presence = receive_file(socket);
   const uintptr_t span = span_of(seat);
   bool is_mapped =
       map(addresses_of(seat).start, Span::kCodeBytes, PROT_READ | PROT_EXEC, file, 0) &&
-      map(span + Span::kPresence, sizeof(ahead::PresenceMap), PROT_READ, presence, 0);
+      map(span + Span::kPresence, sizeof(ahead::PresenceMap), PROT_READ, presence, 0, MAP_PRIVATE);
   for (uintptr_t at = span - verifier::kJumpTableBytes; at < span; at += Span::kTableBytes) {
     is_mapped = is_mapped && map(at, Span::kTableBytes, PROT_READ, file, Span::kCodeBytes);
   }
@@ -253,7 +256,7 @@ bool map_files(size_t seat, int socket) {
   }
   sys(SYS_close, file);
   sys(SYS_close, presence);
-  return keep_to_this_process(addresses_of(seat)) && is_mapped;
+  return keep_to_this_process(addresses_of(seat)) && is_mapped && lay_tripwire(addresses_of(seat));
 }
 
 }  // namespace
@@ -298,6 +301,7 @@ void Runner::kill_and_wait() const {
 bool Runner::clear_away(size_t seat) {
   if (!is_taken || first_thread != 0 || thread != 0) return !is_taken;
   if (lifeline != 0) sys(SYS_close, std::exchange(lifeline, 0) - 1);
+  lift_tripwire(addresses_of(seat));
   sys(SYS_munmap, addresses_of(seat).start, addresses_of(seat).bytes());
   is_taken = false;
   return true;

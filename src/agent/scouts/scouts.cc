@@ -10,6 +10,7 @@
 #include "agent/filter/filters.h"
 #include "agent/hooks/grant.h"
 #include "agent/process.h"
+#include "agent/scouts/tripwire.h"
 
 namespace pagelend::agent {
 namespace {
@@ -48,11 +49,9 @@ bool are_runners_reaped() {
 // the program's own might end it for the calls that start one.
 bool may_have_runner(size_t seat) {
   constexpr rlim_t kPlentyOfTasks = 4096;
-  constexpr rlim_t kDescriptorsOfAgent = 64;
   if (!may_open_files() || !are_runners_reaped()) return false;
   return !inherits_orphans() && !has_limit_below(RLIMIT_AS, RLIM_INFINITY) &&
-         !has_limit_below(RLIMIT_NPROC, kPlentyOfTasks) &&
-         !has_limit_below(RLIMIT_NOFILE, kDescriptorsOfAgent + seat);
+         !has_limit_below(RLIMIT_NPROC, kPlentyOfTasks) && has_descriptors_for_runners(seat);
 }
 
 // A fork would copy a span that is not yet kept to this process. It counts among the waiters first.
@@ -79,6 +78,7 @@ void start_runner(uint32_t number, int socket) {
 // A runner is gone a moment after it is killed. Only a thread of the program waits for that.
 void review(const job::Message& message) {
   Scouts& scouts = process->scouts;
+  if (scouts.taken != 0) end_job_if_tripped();
   const bool ends_all = scouts.bars != 0 || message.kind == Kind::resume;
   for (size_t seat = 0, left = scouts.taken; left > 0; ++seat) {
     Runner& runner = scouts.runners[seat];
@@ -97,6 +97,11 @@ void review(const job::Message& message) {
 }
 
 }  // namespace
+
+bool has_descriptors_for_runners(size_t count) {
+  constexpr rlim_t kDescriptorsOfAgent = 64;
+  return !has_limit_below(RLIMIT_NOFILE, kDescriptorsOfAgent + count);
+}
 
 bool serve_scouts(const Link::Received& request) {
   review(request.message);

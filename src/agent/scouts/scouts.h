@@ -25,6 +25,9 @@ struct Scouts {
   std::atomic<uint32_t> is_starting;
 };
 
+/// Whether the process's limit leaves the agent enough beside that many runners.
+bool has_descriptors_for_runners(size_t count);
+
 /// The agent's thread shows it each message. False unless that is a request about scouts.
 bool serve_scouts(const Link::Received& request);
 
