@@ -9,6 +9,7 @@
 #include "ahead/scout/fault_sampler.h"
 #include "config/units.h"
 #include "doctor/checks.h"
+#include "os/kernel_features.h"
 #include "store/file_disk.h"
 #include "swap/client.h"
 #include "wire/key_file.h"
@@ -29,10 +30,16 @@ std::filesystem::path nearest_existing(std::filesystem::path folder) {
 Finding check_kernel() {
   utsname system{};
   must(uname(&system), "uname");
-  if (!swap::kernel_suits_agent()) {
-    const std::string old = fmt::format("Linux {} is too old for the agent", system.release);
-    if (swap::is_on(kDefaultRunDir)) return fine(old + ", so kernel swap pages all jobs");
-    return problem(old + ": upgrade to 6.8 or later, or enable pagelend-swap.service");
+  const auto verdict = [](const char* lacking) {
+    return lacking == nullptr ? "yes" : fmt::format("no, it lacks {}", lacking);
+  };
+  const char* lacking = kernel::lacks_for_agent();
+  const std::string ways =
+      fmt::format("Linux {}. Agent: {}. Swap: {}. Mount: {}", system.release, verdict(lacking),
+                  verdict(kernel::lacks_for_swap()), verdict(kernel::lacks_for_mount()));
+  if (lacking != nullptr) {
+    if (swap::is_on(kDefaultRunDir)) return fine(ways + ". Kernel swap pages all jobs");
+    return problem(ways + ". No job can be paged: " + kernel::advice_without_agent());
   }
   if (!std::filesystem::exists(kFaultDevice)) {
     return problem(
@@ -40,10 +47,11 @@ Finding check_kernel() {
                     "device into the container",
                     kFaultDevice));
   }
-  return fine(fmt::format("Linux {}, with {}", system.release, kFaultDevice));
+  return fine(ways);
 }
 
 Finding check_permissions() {
+  if (kernel::lacks_for_agent() != nullptr && geteuid() == 0) return fine("this user is root");
   if (!Fd(open(kFaultDevice, O_RDWR | O_CLOEXEC))) {
     return problem(fmt::format("this user cannot open {}: run the node, and this check, as root",
                                kFaultDevice));

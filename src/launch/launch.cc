@@ -15,6 +15,7 @@
 #include "heap/linux/datagrams.h"
 #include "launch/settings.h"
 #include "launch/slurm/command.h"
+#include "os/kernel_features.h"
 
 namespace pagelend {
 namespace {
@@ -64,6 +65,12 @@ uint64_t resident_limit() {
 
 Launch::Launch(std::vector<std::string> command, const SwapFloor& swap, bool prefers_swap)
     : command_(std::move(command)), swap_(swap), program_(find_program(command_.at(0))) {
+  const char* lacking = kernel::lacks_for_agent();
+  if (lacking != nullptr && !swap.is_on()) {
+    throw RunFailure(job::kFailureStatus,
+                     fmt::format("this kernel cannot page the job, since it lacks {}: {}", lacking,
+                                 kernel::advice_without_agent()));
+  }
   const char* reason =
       prefers_swap ? "--swap was given" : agent::why_not_loadable(AT_FDCWD, program_.c_str(), 0);
   if (reason != nullptr && !swap.is_on()) {
@@ -71,7 +78,7 @@ Launch::Launch(std::vector<std::string> command, const SwapFloor& swap, bool pre
         kCannotRun, fmt::format("{} cannot be paged: {}, and kernel swap is off (pagelend swap on)",
                                 program_, reason));
   }
-  if (reason == nullptr && !swap.is_the_only_way()) agent_ = find_agent();
+  if (reason == nullptr && lacking == nullptr && !swap.is_the_only_way()) agent_ = find_agent();
   sigprocmask(SIG_SETMASK, nullptr, &blocked_);
   sigaction(SIGCHLD, nullptr, &on_child_);
   getrlimit(RLIMIT_NOFILE, &descriptors_);

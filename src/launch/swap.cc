@@ -69,9 +69,7 @@ SwapFloor::SwapFloor(const std::filesystem::path& run_dir, uint64_t cap_bytes,
   if (on_) name_ = fmt::format("{}-{}", getpid(), std::random_device()());
 }
 
-bool SwapFloor::is_the_only_way() const {
-  return on_ && (!swap::kernel_suits_agent() || is_inside_job());
-}
+bool SwapFloor::is_the_only_way() const { return on_ && is_inside_job(); }
 
 void SwapFloor::enter() const {
   rlimit step{};

@@ -16,7 +16,7 @@ class SwapFloor {
 
   /// It counts as off inside a job that has the agent.
   bool is_on() const { return on_; }
-  /// It is on, and the kernel is too old for the agent or we are inside a job that swaps.
+  /// It is on, and we are inside a job that swaps.
   bool is_the_only_way() const;
 
   /// Call it in the command's process, before the exec. It exits if that fails, unless the command

@@ -1,9 +1,6 @@
 #include "swap/client.h"
 
 #include <poll.h>
-#include <sys/utsname.h>
-
-#include <sstream>
 
 #include "admin/client.h"
 #include "admin/unix_socket.h"
@@ -20,15 +17,6 @@ bool is_on(const std::filesystem::path& run_dir) {
   } catch (const std::system_error& error) {
     return error.code() == std::errc::resource_unavailable_try_again;
   }
-}
-
-bool kernel_suits_agent() {
-  utsname system{};
-  must(uname(&system), "uname");
-  std::pair version{0, 0};
-  char dot = 0;
-  std::istringstream(system.release) >> version.first >> dot >> version.second;
-  return version >= std::pair{6, 8};
 }
 
 void turn_off(const std::filesystem::path& run_dir, bool force) {

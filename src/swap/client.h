@@ -7,9 +7,6 @@ namespace pagelend::swap {
 /// Whether the node at `run_dir` has a swap service. It does not wait.
 bool is_on(const std::filesystem::path& run_dir);
 
-/// Whether this kernel is new enough for the agent, which evicts by UFFDIO_MOVE.
-bool kernel_suits_agent();
-
 /// Returns once the kernel has let go of the device. Unless `force` is set, which ends them, it
 /// refuses while jobs run. Throws.
 void turn_off(const std::filesystem::path& run_dir, bool force);

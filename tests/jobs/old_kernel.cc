@@ -1,17 +1,23 @@
 // Runs a command without the kernel features that Linux 6.1 lacks: UFFDIO_MOVE, and MADV_DONTNEED
-// by process_madvise.
+// by process_madvise. After --sandboxed, only the node's device gives a userfaultfd, as in Docker.
 
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
+#include <string_view>
+
 #include "agent/base/userfaultfd.h"
 #include "kit.h"
 
 int main(int /*count*/, char** arguments) {
+  const bool is_sandboxed = std::string_view(arguments[1]) == "--sandboxed";
+  if (is_sandboxed) ++arguments;
   sock_filter filter[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_userfaultfd, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, is_sandboxed ? SECCOMP_RET_ERRNO | EPERM : SECCOMP_RET_ALLOW),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_madvise, 3, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ioctl, 0, 3),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[1])),

@@ -9,7 +9,7 @@ import subprocess
 
 import pytest
 from heap_job import heap_command, heap_job
-from pager_kit import own_wait
+from pager_kit import copy_job_program, own_wait
 from pager_kit import start_job
 
 from pagelend.cluster import wait_for
@@ -163,6 +163,21 @@ def test_keygen_never_overwrites(make_site):
     key = site.key.read_bytes()
     assert outcome([site.program, "keygen", site.key]).returncode == 1
     assert site.key.read_bytes() == key and site.key.stat().st_mode & 0o077 == 0
+
+
+@pytest.mark.parametrize(
+    "kernel, ways, advice",
+    [
+        (None, "Agent: yes.", ""),
+        ("old_kernel", "Agent: no, it lacks UFFDIO_MOVE.", "upgrade to Linux 6.8"),
+        ("linux_4_18", "lacks pidfd_open. Swap: no, it lacks pidfd_open.", "lend and serve mounts"),
+    ],
+)
+def test_the_doctor_asks_the_kernel_and_not_its_version(built_program, work, kernel, ways, advice):
+    prefix = [copy_job_program(built_program, work, kernel)] if kernel else []
+    line = outcome([*prefix, built_program, "doctor"]).stdout.splitlines()[0]
+    assert line.startswith("PROBLEM" if kernel else "ok") and os.uname().release in line
+    assert ways in line and advice in line and "Mount: " in line
 
 
 def test_the_doctor_misses_the_scout(program, work):
