@@ -6,7 +6,7 @@ NEED := scripts/install-packages.sh
 # in an emulated guest, since turning kernel swap on would change this machine.
 IN_GUEST ?= $(shell dpkg --compare-versions $$(uname -r | cut -d- -f1) lt 6.8 && echo yes)
 
-.PHONY: build everything demo bench test sanitize fuzz lint package test-kernel clean
+.PHONY: build everything demo bench test sanitize fuzz lint package rpm test-kernel clean
 
 build: build/build.ninja
 	cmake --build build --target pagelend pagelend-static
@@ -35,6 +35,7 @@ bench: everything
 test: everything
 	@$(NEED) demo bench test
 	@scripts/install-containers.sh
+	$(if $(shell command -v micromamba),$(MAKE) rpm)
 	ctest --test-dir build --parallel $$(nproc) --output-on-failure --output-junit ctest.xml
 ifeq ($(IN_GUEST),yes)
 	$(MAKE) test-kernel
@@ -58,6 +59,11 @@ lint: build/build.ninja
 package: build
 	@$(NEED) package
 	cd build && cpack -G DEB
+
+rpm: build/build.ninja
+	@$(NEED) rpm
+	@scripts/install-containers.sh
+	cmake --build build --target rpm
 
 test-kernel: everything package
 	@$(NEED) kernel demo

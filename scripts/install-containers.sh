@@ -1,11 +1,12 @@
 #!/bin/bash
-# Installs what the container tests need and Debian lacks: Apptainer, two old C libraries, and
-# programs that run on them. They come from conda-forge. Without micromamba, those tests are skipped.
+# Installs what the RPM and the container tests need and Debian lacks: Apptainer, two old C libraries,
+# programs that run on them, and cpp-httplib as a header. They come from conda-forge. Without
+# micromamba, those tests are skipped.
 set -euo pipefail
 
 folder=/opt/pagelend-tests
 if ! command -v micromamba >/dev/null; then
-  echo "micromamba is missing, so the tests of Apptainer and of old C libraries will be skipped."
+  echo "micromamba is missing, so there can be no RPM, and the tests of Apptainer and of old C libraries will be skipped."
   exit 0
 fi
 
@@ -24,4 +25,5 @@ install() {
 install apptainer apptainer
 install glibc-2.17 sysroot_linux-64=2.17
 install glibc-2.28 sysroot_linux-64=2.28
+install httplib --no-deps cpp-httplib=0.18
 install programs bash coreutils python=3.11

@@ -1,7 +1,6 @@
 #include "cluster/launch.h"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -12,43 +11,21 @@
 #include "admin/client.h"
 #include "cluster/processes.h"
 #include "config/host_list.h"
-#include "os/fd.h"
+#include "os/detached.h"
 
 namespace pagelend {
 namespace {
 
 constexpr Duration kStartTimeout = 120s;
 
-/// In a session of its own, with none of the caller's descriptors, so that a caller who reads our
-/// output to its end is not kept waiting.
 pid_t spawn_daemon(const ClusterLayout& layout, size_t node) {
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, layout.log_file(node).c_str(),
-                                   O_WRONLY | O_CREAT | O_APPEND, 0600);
-  posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  posix_spawn_file_actions_addchdir_np(&files, "/");
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-
-  std::vector<std::string> words{std::filesystem::read_symlink("/proc/self/exe"),
-                                 "cluster",
-                                 "node",
-                                 "--dir",
-                                 layout.dir(),
-                                 std::to_string(node)};
-  std::vector<char*> arguments(words.size() + 1);
-  std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
+  const Fd nothing(must(open("/dev/null", O_RDONLY | O_CLOEXEC), "cannot open /dev/null"));
+  constexpr int kAppend = O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC;
+  const Fd log(
+      must(open(layout.log_file(node).c_str(), kAppend, 0600), "cannot start node {}", node));
   setenv(kRunDirVariable, layout.run_dir(node).c_str(), 1);
-  pid_t pid = 0;
-  errno = posix_spawn(&pid, arguments[0], &files, &attributes, arguments.data(), environ);
-  const int result = errno == 0 ? pid : -1;
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&files);
-  return must(result, "cannot start node {}", node);
+  return start_detached({"cluster", "node", "--dir", layout.dir(), std::to_string(node)}, environ,
+                        nothing, log);
 }
 
 std::string last_line_of(const std::filesystem::path& file) {

@@ -1,10 +1,14 @@
 """What is installed beside the program."""
 
+import json
+import re
 import shlex
 import shutil
 import subprocess
+import zlib
 
 import pytest
+from harness.containers import TOOLS, Image
 from heap_job import heap_command, heap_job
 
 from pagelend.cluster import Cluster
@@ -29,6 +33,49 @@ def test_the_debian_package_pages_a_job_from_wherever_it_is_unpacked(built_progr
         with heap_job(cluster.job(0, heap_command(40))) as job:
             job.check()
         assert cluster.nodes()[0]["faults"]["remote"] > 0
+
+
+@pytest.fixture
+def rpm(built_program):
+    version = output(built_program, "--version").split()[-1]
+    package = built_program.parent / f"pagelend-{version}-1.x86_64.rpm"
+    if not package.exists():
+        pytest.skip("needs 'make rpm'")
+    return package
+
+
+def test_the_rpm_needs_only_what_rhel_8_has(rpm):
+    needs = output("rpm", "--query", "--package", "--requires", rpm)
+    libraries = {"c", "dl", "gcc_s", "m", "pthread", "rt", "seccomp"}
+    assert set(re.findall(r"^lib(.*)\.so", needs, re.M)) == libraries
+    versions = re.findall(r"\(([A-Z]+)_(\d+)\.(\d+)", needs)
+    newest = {"GLIBC": (2, 28), "GCC": (7, 0)}
+    assert versions and all((int(a), int(b)) <= newest[name] for name, a, b in versions), needs
+
+
+ON_RHEL = """
+pagelend cluster up --dir cluster --nodes 2 --memory 32M --disk none >/dev/null
+trap 'pagelend cluster down --dir cluster >/dev/null' EXIT
+pagelend-monitor --help >/dev/null
+pagelend run --dir cluster --node 0 --report report.json -- python -c '
+import os, zlib
+data = bytes(range(251)) * 200_000
+print(os.confstr("CS_GNU_LIBC_VERSION"), zlib.crc32(data))'
+"""
+
+
+def test_the_rpm_pages_a_job_where_there_is_only_the_c_library_of_rhel_8(rpm, work):
+    (work / "tree").mkdir()
+    output("sh", "-c", 'rpm2archive - < "$0" | tar -xz', rpm, cwd=work / "tree")
+    image = Image.make(work / "root", "2.28")
+    for library in (TOOLS / "programs/lib/libgcc_s.so.1", "/lib/x86_64-linux-gnu/libseccomp.so.2"):
+        shutil.copy(library, image.root / "lib64")
+    enter = image.launch("bwrap --cap-add ALL --unshare-pid --die-with-parent", [work])
+    enter += ["--dev-bind", "/dev", "/dev", "--setenv", "PATH", f"{work}/tree/usr/bin:/usr/bin"]
+    answer = zlib.crc32(bytes(range(251)) * 200_000)
+    done = subprocess.run([*enter, "bash", "-ec", ON_RHEL], capture_output=True, text=True)
+    assert (done.returncode, done.stdout) == (0, f"glibc 2.28 {answer}\n"), done.stderr
+    assert json.loads((work / "report.json").read_text())["evictions"]["dirty"] > 0
 
 
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")

@@ -1,17 +1,15 @@
 #include "files/mount/mount.h"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
-#include <csignal>
 #include <fstream>
 
 #include "config/config.h"
-#include "os/fd.h"
+#include "os/detached.h"
 
 namespace pagelend::mount {
 namespace {
@@ -26,31 +24,12 @@ fs::path real_folder(const fs::path& path) {
   return real;
 }
 
-/// In a session of its own, with nothing of the caller's. Its environment names its node.
+/// Its environment names its node, and nothing else.
 void spawn_server(const Fd& connection, const fs::path& source, const fs::path& run_dir) {
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_adddup2(&files, connection.get(), STDIN_FILENO);
-  for (const int output : {STDOUT_FILENO, STDERR_FILENO})
-    posix_spawn_file_actions_addopen(&files, output, "/dev/null", O_WRONLY, 0);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  posix_spawn_file_actions_addchdir_np(&files, "/");
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  sigset_t all;
-  sigfillset(&all);
-  posix_spawnattr_setsigdefault(&attributes, &all);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGDEF);
-
-  std::array<std::string, 3> words{fs::read_symlink("/proc/self/exe"), kServeCommand, source};
+  const Fd nowhere(must(open("/dev/null", O_WRONLY | O_CLOEXEC), "cannot open /dev/null"));
   std::string node = fmt::format("{}={}", kRunDirVariable, run_dir.native());
-  const std::array<char*, 4> arguments{words[0].data(), words[1].data(), words[2].data()};
   const std::array<char*, 2> environment{node.data()};
-  const int error =
-      posix_spawn(nullptr, arguments[0], &files, &attributes, arguments.data(), environment.data());
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&files);
-  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot start a server");
+  start_detached({kServeCommand, source}, environment.data(), connection, nowhere);
 }
 
 // The kernel's 128 KiB keep only one request under way. No server can ask for more.

@@ -1,5 +1,7 @@
 # The plugin is loaded into Slurm, which accepts it only if it was built for the same release.
 add_library(slurm_plugin MODULE plugin.cc)
+set(SLURM_HEADERS "" CACHE PATH "The folder with slurm/spank.h, if not this machine's own")
+target_include_directories(slurm_plugin PRIVATE ${SLURM_HEADERS})
 set_target_properties(slurm_plugin PROPERTIES OUTPUT_NAME slurm-plugin PREFIX "")
 file(RELATIVE_PATH script /${CMAKE_INSTALL_LIBDIR}/pagelend /${CMAKE_INSTALL_DATADIR}/pagelend/slurm/job)
 target_compile_definitions(slurm_plugin PRIVATE PAGELEND_SLURM_SCRIPT="${script}")
