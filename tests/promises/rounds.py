@@ -760,6 +760,45 @@ ROUNDS["user-items"] = replace(
     users=("nobody",),
     style=replace(ROUNDS["items"].style, containers=("", *ROUNDS["containers"].style.containers)),
 )
+# Many short jobs with default options, on far too few cores.
+CROWD = Round(
+    10,
+    variants=DEFAULTS,
+    kinds=(*without(*schedule.DISKS), *KILL_OR_STOP * 3, schedule.SCOUTS, schedule.RACK),
+    spare_owners=True,
+    always_borrow=False,
+    restart_wait="2m",
+    gap_s=1,
+    cores=8,
+    reaches=("jobs finished under another daemon", "pages that scouts fetched by default"),
+)
+ROUNDS["crowd"] = replace(
+    CROWD,
+    job_nodes=(*range(6), 0, 1),
+    users=(None, "nobody"),
+    style=Style(
+        threads=(1, 2, 8),
+        options=("--hurry", "--remap", "--light", "--compressible"),
+        seconds=(0.2, 2),
+    ),
+)
+ROUNDS["crowd-items"] = replace(
+    CROWD,
+    table_nodes=tuple(range(8)),
+    always_borrow=True,
+    memory="32M",
+    style=replace(ROUNDS["items"].style, heap_mib=48),
+)
+ROUNDS["crowd-genomics"] = replace(
+    CROWD,
+    memory="64M",
+    genomics=tuple(
+        program(seed=threads, scale=0.1, threads=threads)
+        for program in (Kraken2, Kraken2Mapped, Bwa, Minimap2)
+        for threads in (1, 4)
+    ),
+    reaches=(*CROWD.reaches, "lines fetched"),
+)
 LONG_JOBS = replace(MANY_THREADS, options=("--hurry", "--light", "--thorough"), seconds=(6, 14))
 ROUNDS["outages"] = Round(
     16,
