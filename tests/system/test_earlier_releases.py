@@ -16,7 +16,7 @@ from test_volumes import FIXTURES, MIB, PAGE, connect, listing
 
 from pagelend.cluster import wait_for
 
-RELEASES = ("0.1.0", "0.2.0")
+RELEASES = ("0.1.0", "0.2.0", "0.3.0")
 VOLUME_BYTES = 20 * MIB + 512
 
 
@@ -45,6 +45,9 @@ def test_a_volume_opens_whole_and_takes_writes(cluster, release):
     stored = gzip.decompress((FIXTURES / f"{release}.volume.gz").read_bytes())
     (cluster.store_dir(0) / "v.volume").write_bytes(stored)
     cluster.restart(0)
+    if release >= "0.3.0":  # Its volumes record their file, and this is a copy.
+        wait_for(lambda: listing(cluster)["v"]["state"].startswith("unconfirmed"), "a refusal", 120)
+        cluster.call("volume", "accept-loss", *cluster.target(0), "v")
     with connect(listing(cluster)["v"]["uri"]) as client:
         assert client.get_size() == VOLUME_BYTES
         assert client.pread(VOLUME_BYTES, 0) == content
