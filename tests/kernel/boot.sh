@@ -1,7 +1,8 @@
 #!/bin/bash
 # Usage: boot.sh 6.1|6.12 COMMAND...
 # Boots that kernel of Debian's under QEMU, with systemd and cgroup v2, installs the package and
-# runs the command there. PACKAGE names another package than the one in build/.
+# runs the command there. PACKAGE names another package than the one in build/, and
+# GUEST_MEMORY another size than 900M.
 # The guest is emulated, so it needs no KVM, and has no network. It reads this machine's /usr and
 # this repository, and writes to neither.
 set -euo pipefail
@@ -65,11 +66,12 @@ truncate --size 12G "$run/disk"
 
 share() { echo "local,path=$1,mount_tag=$2,security_model=none,multidevs=remap"; }
 # QEMU now and then crashes a kernel that patches itself as it boots, before the command has begun.
+# With SMAP, QEMU before 9.1 takes a runner's iretq for an access by the kernel, which then oopses.
 for _ in 1 2 3; do
   mkfs.ext4 -q -F "$run/disk"
   timeout --foreground "${SECONDS_AT_MOST:-3000}" \
     qemu-system-x86_64 -nodefaults -display none -no-reboot -serial stdio \
-    -accel tcg -cpu max -smp "$(($(nproc) < 4 ? $(nproc) : 4))" -m 900M \
+    -accel tcg -cpu max,-smap -smp "$(($(nproc) < 4 ? $(nproc) : 4))" -m "${GUEST_MEMORY:-900M}" \
     -kernel "$kernel/boot/vmlinuz-$version" -initrd "$run/initrd.cpio" \
     -append "console=ttyS0 quiet panic=-1" \
     -drive "file=$run/disk,format=raw,if=virtio,cache=unsafe" \
