@@ -202,7 +202,7 @@ struct Grant {
 
 /// Every hook that changes or copies mappings passes it. So once the node has closed it and finds
 /// no change under way, only the agent's thread or a raw system call can make one.
-struct Gate {
+struct Barrier {
   /// Set by the node. It is a futex.
   std::atomic<uint32_t> is_closed;
   std::atomic<uint32_t> changes;
@@ -304,7 +304,7 @@ struct Control {
   Grant grant;
   Call call;
   std::array<Order, kBatches * kMaxOrders> orders;
-  Gate gate;
+  Barrier barrier;
   /// Set by the node: what the agent would rather keep must leave, since nothing else does.
   std::atomic<uint8_t> insists;
   /// Set by the agent. A thread whose stack is here may have the lock that evictions take. It runs
@@ -313,7 +313,7 @@ struct Control {
   LayoutCall layout_call;
   Growth growth;
   /// Set by the agent: how often code from a file has been loaded. The thread that counts then
-  /// waits at the gate, so the code cannot run beside a replacement that has not seen the count.
+  /// waits at the barrier, so the code cannot run beside a replacement that has not seen the count.
   std::atomic<uint32_t> loads_of_code;
   /// Set by the agent: threads that are inside exec, so that what ends the process next may be
   /// another program's doing.

@@ -96,7 +96,7 @@ struct Process {
   /// Pages are moved here on their way out.
   std::byte staging[job::kStagingBytes];
   /// Never written. The node watches it with a second userfaultfd, which so hears of every fork.
-  std::byte fork_gate[kOsPageBytes];
+  std::byte fork_latch[kOsPageBytes];
   std::byte stack[32 * kOsPageBytes];
   std::byte hook_stack[4 * kOsPageBytes];
 };
@@ -121,24 +121,24 @@ Range own_data();
 /// Calls `function` with the address `top`, on the stack that ends there.
 long call_on_stack(void* top, long (*function)(void*));
 
-inline void await_open_gate() {
+inline void await_open_barrier() {
   if (process->control == nullptr) return;
-  std::atomic<uint32_t>& is_closed = process->control->gate.is_closed;
+  std::atomic<uint32_t>& is_closed = process->control->barrier.is_closed;
   while (is_closed != 0 && !is_orphan()) await_change(is_closed, 1, FUTEX_WAIT);
 }
 
-/// Runs `change` once the node's gate is open. Block signals first.
+/// Runs `change` once the node's barrier is open. Block signals first.
 template <class Change>
-long past_gate(const Change& change) {
+long past_barrier(const Change& change) {
   if (process == nullptr || process->control == nullptr) return change();
-  job::Gate& gate = process->control->gate;
-  for (++gate.changes; gate.is_closed != 0 && !is_orphan(); ++gate.changes) {
-    --gate.changes;
-    await_open_gate();
+  job::Barrier& barrier = process->control->barrier;
+  for (++barrier.changes; barrier.is_closed != 0 && !is_orphan(); ++barrier.changes) {
+    --barrier.changes;
+    await_open_barrier();
   }
   const long result = change();
   ++process->changes_made;
-  --gate.changes;
+  --barrier.changes;
   return result;
 }
 
@@ -158,8 +158,8 @@ long between_evictions(Change change) {
   if (is_orphan()) return change();
   void* top = std::end(process->hook_stack) - kOsPageBytes;
   new (top) Locked(locked);
-  return call_on_stack(top,
-                       [](void* copy) -> long { return past_gate(*static_cast<Locked*>(copy)); });
+  return call_on_stack(
+      top, [](void* copy) -> long { return past_barrier(*static_cast<Locked*>(copy)); });
 }
 
 /// The time in which one of the program's threads may talk to the node. No signal handler runs
@@ -188,7 +188,7 @@ class Session {
   /// if it meets a seal or a mapping that it cannot split, or if a limit refuses the new one.
   template <class Change>
   long change_layout(Range from, Range to, Change change, bool may_give_up = false) const {
-    if (is_granted()) return past_gate(change);
+    if (is_granted()) return past_barrier(change);
     if (may_give_up) call(job::Call::Kind::announce, {});
     // A child may have its copy already, and the node must hear of it before this change.
     const Announcement announcement(*this, from);
@@ -230,14 +230,14 @@ class Session {
     const Session* session_;
   };
 
-  /// A hook that waits inside its session would hold up those that need no gate.
-  static Lock& calls_behind_gate() {
-    await_open_gate();
+  /// A hook that waits inside its session would hold up those that need no barrier.
+  static Lock& calls_behind_barrier() {
+    await_open_barrier();
     return process->calls;
   }
 
   SignalsBlocked signals_;
-  std::scoped_lock<Lock> lock_{calls_behind_gate()};
+  std::scoped_lock<Lock> lock_{calls_behind_barrier()};
 };
 
 }  // namespace pagelend::agent

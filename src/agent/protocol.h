@@ -82,7 +82,7 @@ enum class Kind : uint32_t {
 
   /// From an agent's thread, whose id is `process`: a new userfaultfd for the page at `number`.
   /// Answered by `accepted`, with the socket in which the job's userfaultfds are parked.
-  fork_gate,
+  fork_latch,
   /// From an agent, with the token: the job must be ended, and the text says why.
   end_job,
   /// Follows `control`, with the socket of the agent's Lifeline.

@@ -58,7 +58,7 @@ bool fail(const Link::Received& answer) {
 /// The agent's thread keeps them open until the process is dead.
 struct Userfaultfds {
   int pages = -1;
-  int fork_gate = -1;
+  int fork_latch = -1;
   /// Nobody reads it: see Staging.
   int guard = -1;
 };
@@ -102,7 +102,7 @@ bool introduce(const Link& link, Userfaultfds& fds) {
                                                  : -1);
   sys(SYS_close, device.fd);
   uffdio_api api{.api = UFFD_API};
-  if (fds.pages < 0 || fds.fork_gate < 0 || failed(sys(SYS_ioctl, fds.guard, UFFDIO_API, &api))) {
+  if (fds.pages < 0 || fds.fork_latch < 0 || failed(sys(SYS_ioctl, fds.guard, UFFDIO_API, &api))) {
     return fail("the kernel gives it no userfaultfd; see 'pagelend doctor'");
   }
   if (!forked) {
@@ -111,17 +111,17 @@ bool introduce(const Link& link, Userfaultfds& fds) {
                .number = reinterpret_cast<uintptr_t>(process->doorbell)},
               fds.pages);
   } else {
-    // The page still belongs to the gate that the child has inherited. A writable one would count
+    // The page still belongs to the latch that the child has inherited. A writable one would count
     // against its limit of data.
-    const long gate = sys(SYS_mmap, process->fork_gate, kOsPageBytes, PROT_READ,
-                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
-    if (failed(gate)) return fail("it has no address space left; see ulimit -v");
+    const long latch = sys(SYS_mmap, process->fork_latch, kOsPageBytes, PROT_READ,
+                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+    if (failed(latch)) return fail("it has no address space left; see ulimit -v");
   }
-  map_zeros_at(process->fork_gate);
-  link.send({.kind = Kind::fork_gate,
+  map_zeros_at(process->fork_latch);
+  link.send({.kind = Kind::fork_latch,
              .process = static_cast<uint64_t>(sys(SYS_gettid)),
-             .number = reinterpret_cast<uintptr_t>(process->fork_gate)},
-            fds.fork_gate);
+             .number = reinterpret_cast<uintptr_t>(process->fork_latch)},
+            fds.fork_latch);
   return true;
 }
 
@@ -298,11 +298,11 @@ bool serve(const Link& link, const Userfaultfds& fds) {
 void undo_attachment(const Userfaultfds& fds, uint64_t inherited_number) {
   uffdio_range special{reinterpret_cast<uintptr_t>(process->doorbell),
                        sizeof process->doorbell + sizeof process->staging};
-  uffdio_range gate{reinterpret_cast<uintptr_t>(process->fork_gate), sizeof process->fork_gate};
+  uffdio_range latch{reinterpret_cast<uintptr_t>(process->fork_latch), sizeof process->fork_latch};
   if (inherited_number == 0) sys(SYS_ioctl, fds.pages, UFFDIO_UNREGISTER, &special);
-  sys(SYS_ioctl, fds.fork_gate, UFFDIO_UNREGISTER, &gate);
+  sys(SYS_ioctl, fds.fork_latch, UFFDIO_UNREGISTER, &latch);
   sys(SYS_close, fds.pages);
-  sys(SYS_close, fds.fork_gate);
+  sys(SYS_close, fds.fork_latch);
   sys(SYS_close, fds.guard);
   process->number = inherited_number;
 }

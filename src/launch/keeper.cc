@@ -109,7 +109,7 @@ void Keeper::wait(int milliseconds) {
   if (ready[0].revents != 0) on_node();
   if (ready[1].revents != 0) on_run();
   if (ready[2].revents != 0) on_signal();
-  if (ready[4].revents != 0) Witness::testify(links_.questions);
+  if (ready[4].revents != 0) SignalCopies::answer(links_.questions);
   if (ready[3].revents != 0 && ready[1].revents == 0) on_run_killed();
 }
 

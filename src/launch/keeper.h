@@ -24,7 +24,7 @@ class Keeper {
     /// A socket to `pagelend run`, which stops writing after Kind::exited, and a pidfd of it.
     int run;
     int run_process;
-    /// A signalfd for SIGCHLD, and Witness::questions.
+    /// A signalfd for SIGCHLD, and SignalCopies::questions.
     int signals;
     int questions;
     /// The socket in which the node parks all the job's userfaultfds. It may be negative.

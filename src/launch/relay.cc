@@ -72,13 +72,13 @@ struct Relay::Question {
 /// The relay's own side.
 class Relay::Process {
  public:
-  Process(int socket, const Witness& witness, pid_t run, pid_t command)
-      : socket_(socket), witness_(witness), command_(command), run_leads_(run == getpgrp()) {}
+  Process(int socket, const SignalCopies& copies, pid_t run, pid_t command)
+      : socket_(socket), copies_(copies), command_(command), run_leads_(run == getpgrp()) {}
 
   void follow_command(const Fd& keeper) {
     TerminalLoan terminal(command_, run_leads_);
     const Fd command = open_process(command_);
-    close_all_but({socket_, witness_.answers(), terminal.fd(), command.get(), keeper.get()});
+    close_all_but({socket_, copies_.answers(), terminal.fd(), command.get(), keeper.get()});
     for (;;) {
       std::array<pollfd, 3> ready{
           {{command.get(), POLLIN}, {socket_, POLLIN}, {keeper.get(), POLLIN}}};
@@ -105,8 +105,8 @@ class Relay::Process {
     const bool to_group = take_signal_of(question.number, question.sender, patience);
     // A command in our group has had the signal either way.
     const bool matters = to_group && getpgid(command_) != getpgrp();
-    const bool to_all = witness_.has_had(keeper_, question.number, question.sender,
-                                         matters ? patience : timespec{}) &&
+    const bool to_all = copies_.has_had(keeper_, question.number, question.sender,
+                                        matters ? patience : timespec{}) &&
                         to_group;
     if (question.number == SIGCONT) terminal.before_continuing();
     if (!to_all && question.sender != command_ && question.sender != getpid()) {
@@ -127,7 +127,7 @@ class Relay::Process {
   }
 
   int socket_;
-  const Witness& witness_;
+  const SignalCopies& copies_;
   pid_t keeper_ = getppid();
   pid_t command_;
   bool run_leads_;
@@ -167,7 +167,7 @@ Relay::Started Relay::start(const std::function<pid_t()>& start_command) const {
   std::ignore = write(writer.get(), &command, sizeof command);
   if (command < 0) _exit(0);
   take_own_name();
-  Process(theirs_.get(), witness_, run_, command).follow_command(keeper);
+  Process(theirs_.get(), copies_, run_, command).follow_command(keeper);
   if (is_slurms_task(run_)) stand_in_for_group(command);
   _exit(0);
 }

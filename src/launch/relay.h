@@ -5,7 +5,7 @@
 #include <csignal>
 #include <functional>
 
-#include "launch/witness.h"
+#include "launch/signal_copies.h"
 
 namespace pagelend {
 
@@ -29,7 +29,7 @@ class Relay {
   /// to the caller to reap, who is a subreaper and blocks every signal. Throws std::system_error.
   Started start(const std::function<pid_t()>& start_command) const;
 
-  const Witness& witness() const { return witness_; }
+  const SignalCopies& copies() const { return copies_; }
 
   /// These are for `pagelend run`. Once `greeting` is readable, call `hear_greeting`. After that,
   /// `is_ready` holds and `pass_on` may be called.
@@ -47,7 +47,7 @@ class Relay {
 
   Fd ours_;
   Fd theirs_;
-  Witness witness_;
+  SignalCopies copies_;
   pid_t run_;
   pid_t relay_ = 0;
 };

@@ -80,7 +80,7 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   keeper_ = static_cast<pid_t>(
       must(syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0), "cannot start a process"));
   if (keeper_ == 0) {
-    Keeper({node_.get(), to_run.get(), self.get(), children.get(), relay_.witness().questions(),
+    Keeper({node_.get(), to_run.get(), self.get(), children.get(), relay_.copies().questions(),
             parked_files_.get()})
         .live([&] { return relay_.start([&] { return launch.start(run_dir_, token_); }); });
   }

@@ -79,11 +79,11 @@ void ProcessHandle::pass_to(uid_t user) {
   if (user != user_ && look(is_theirs)) user_ = user;
 }
 
-void ProcessHandle::set_witness(pid_t own_id) const {
+void ProcessHandle::set_agent_thread(pid_t own_id) const {
   const std::vector<pid_t> threads = threads_of(pid_);
   // It is usually among the newest.
   const auto found = std::ranges::find(threads.rbegin(), threads.rend(), own_id, own_id_of);
-  if (found != threads.rend() && !has_gone()) shared_->witness = *found;
+  if (found != threads.rend() && !has_gone()) shared_->agent_thread = *found;
 }
 
 // Nothing is known of a process that /proc does not show, as from another PID namespace.
@@ -132,7 +132,7 @@ bool ProcessHandle::has_memory(pid_t thread) const {
 
 // The first thread may have exited, and then shows no memory.
 pid_t ProcessHandle::live_thread() const {
-  if (witness() != 0) return witness();
+  if (agent_thread() != 0) return agent_thread();
   const std::vector<pid_t> threads = threads_of(pid_);
   const auto found = std::ranges::find_if(threads, [this](pid_t each) { return has_memory(each); });
   return found != threads.end() ? *found : 0;

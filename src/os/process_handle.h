@@ -39,9 +39,9 @@ class ProcessHandle {
 
   /// Names a thread that ends only with the process or its program, by the id that it knows itself
   /// by. From then on the process is dying as soon as that thread is.
-  void set_witness(pid_t own_id) const;
+  void set_agent_thread(pid_t own_id) const;
   /// Zero if there is none.
-  pid_t witness() const { return shared_ ? shared_->witness.load() : 0; }
+  pid_t agent_thread() const { return shared_ ? shared_->agent_thread.load() : 0; }
 
   /// These two never wait. Another user's process is spared.
   Life life() const;
@@ -85,7 +85,7 @@ class ProcessHandle {
     explicit Shared(Fd fd) : pidfd(std::move(fd)) {}
 
     Fd pidfd;
-    std::atomic<pid_t> witness = 0;
+    std::atomic<pid_t> agent_thread = 0;
   };
 
   bool has_gone() const;

@@ -7,7 +7,7 @@
 #include "store/recall.h"
 #include "store/scratch_file.h"
 #include "store/slot_table.h"
-#include "store/staging.h"
+#include "store/unwritten_slots.h"
 
 namespace pagelend {
 namespace {
@@ -31,8 +31,8 @@ class Scratch::Store {
         memory_(memory),
         slots_(memory.tuning().write_batch, kAllowanceBytes / kPageBytes),
         file_(disk, memory.page_bytes(), place, allowance),
-        staging_(opener.open(file_)),
-        recall_(timers, memory, staging_, file_, file_.precedence()),
+        unwritten_(opener.open(file_)),
+        recall_(timers, memory, unwritten_, file_, file_.precedence()),
         check_open_(timers, [this] { check_open_batch(); }),
         check_under_way_(timers, [this] { check_batches_under_way(); }),
         trim_(timers, [this] { trim(); }),
@@ -57,8 +57,8 @@ class Scratch::Store {
       }
     }
     for (Slot slot = 0; slot < slots_.slots(); ++slot) {
-      if (!staging_.holds(slot))
-        slots_.references(slot) != 0 ? staging_.on_disk(slot) : staging_.forget(slot);
+      if (!unwritten_.holds(slot))
+        slots_.references(slot) != 0 ? unwritten_.on_disk(slot) : unwritten_.forget(slot);
     }
     slots_.finish_retaining();
     counters_.live_pages = slots_.live();
@@ -83,8 +83,8 @@ class Scratch::Store {
 
   void release(Slot slot) {
     if (slots_.references(slot) == 1) {
-      if (staging_.holds(slot)) batches_.at(slots_.segment_of(slot)).frame_of(slot) = 0;
-      staging_.forget(slot);
+      if (unwritten_.holds(slot)) batches_.at(slots_.segment_of(slot)).frame_of(slot) = 0;
+      unwritten_.forget(slot);
       --counters_.live_pages;
       trim_.soon();
     }
@@ -92,7 +92,7 @@ class Scratch::Store {
   }
 
   void on_full(std::function<bool(Duration)> make_room) { make_room_ = std::move(make_room); }
-  PageSet& pages() { return staging_; }
+  PageSet& pages() { return unwritten_; }
   const ScratchCounters& counters() const { return counters_; }
 
  private:
@@ -120,8 +120,8 @@ class Scratch::Store {
   void stage(Batch& batch, Slot slot, Frame frame, Age age) {
     kept::in_order();
     batch.frame_of(slot) = frame.number() + 1;
-    staging_.hold(slot, std::move(frame));
-    staging_.evicted(slot, {}, age);
+    unwritten_.hold(slot, std::move(frame));
+    unwritten_.evicted(slot, {}, age);
   }
 
   void stage_again(Slot slot, Bytes page) {
@@ -196,15 +196,15 @@ class Scratch::Store {
   std::pair<Slot, Slot> span_of(const Batch& batch) const {
     Slot first = slots_.first_of(batch.segment);
     Slot end = first + slots_.segment_pages();
-    while (first < end && !staging_.holds(first)) ++first;
-    while (first < end && !staging_.holds(end - 1)) --end;
+    while (first < end && !unwritten_.holds(first)) ++first;
+    while (first < end && !unwritten_.holds(end - 1)) --end;
     return {first, end};
   }
 
   std::vector<Slot> live_between(const Batch& batch) const {
     std::vector<Slot> between;
     for (auto [slot, end] = span_of(batch); slot < end; ++slot) {
-      if (!staging_.holds(slot) && slots_.references(slot) != 0) between.push_back(slot);
+      if (!unwritten_.holds(slot) && slots_.references(slot) != 0) between.push_back(slot);
     }
     return between;
   }
@@ -213,7 +213,7 @@ class Scratch::Store {
     const auto [first, end] = span_of(batch);
     if (first == end) return finish(batch);
     std::vector<Frame> frames;
-    for (Slot slot = first; slot < end; ++slot) frames.push_back(staging_.held(slot));
+    for (Slot slot = first; slot < end; ++slot) frames.push_back(unwritten_.held(slot));
     for (PageRead& page : between) {
       if (page.index < first || page.index >= end || slots_.references(page.index) == 0) continue;
       if (!page.intact) return fail("a page could not be read back intact");
@@ -254,7 +254,8 @@ class Scratch::Store {
   void finish(Batch& batch) {
     const auto [first, end] = span_of(batch);
     batch.staged = {};
-    for (Slot slot = first; slot < end; ++slot) staging_.written(slot, slots_.references(slot) > 1);
+    for (Slot slot = first; slot < end; ++slot)
+      unwritten_.written(slot, slots_.references(slot) > 1);
     slots_.put_back(batch.segment);
     batches_.erase(batches_.find(batch.segment));
     --under_way_;
@@ -291,7 +292,7 @@ class Scratch::Store {
   Memory& memory_;
   SlotTable slots_;
   ScratchFile file_;
-  Staging staging_;
+  UnwrittenSlots unwritten_;
   Recall recall_;
   std::map<SlotTable::Segment, Batch> batches_;
   Batch* open_ = nullptr;

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "store/staging.h"
+#include "store/unwritten_slots.h"
 #include "volume/cleaner.h"
 #include "volume/image.h"
 #include "volume/log_writer.h"
@@ -149,7 +149,7 @@ class Log : Backing {
   std::unique_ptr<Image> image_;
   User user_;
   LogFile file_;
-  Staging slots_;
+  UnwrittenSlots slots_;
   LogWriter writer_;
   Cleaner cleaner_;
 

@@ -1,4 +1,4 @@
-// What a process may be doing when the node holds its hooks at their gate, or when it dies.
+// What a process may be doing when the node holds its hooks at their barrier, or when it dies.
 
 #include <poll.h>
 #include <pthread.h>

@@ -46,7 +46,7 @@ void before_fork() {
   if (process->control->grant.untouched_bytes != 0) note_split();
   // An eviction that is under way may have made read-only memory writable. Later ones do not.
   between_evictions([] {
-    ++process->control->gate.changes;
+    ++process->control->barrier.changes;
     return ++process->forks;
   });
 }
@@ -58,7 +58,7 @@ long after_fork(long child) {
   // A child's count starts at zero.
   if (process->forks > 0) {
     --process->forks;
-    --process->control->gate.changes;
+    --process->control->barrier.changes;
   }
   if (child < 0) return child;
   if (process->control == nullptr) {

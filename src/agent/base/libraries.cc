@@ -31,7 +31,7 @@ void page_array(const Session& session, Range array, int /*protection*/) {
 void page_later_array(const Session& session, Range array, int protection) {
   if (session.is_granted()) {
     if (may_open_files() && PageMap().most_resident_bytes(array) == 0) {
-      past_gate([=] {
+      past_barrier([=] {
         return sys(SYS_mmap, array.start, array.bytes(), protection,
                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0);
       });

@@ -142,7 +142,7 @@ void unpage_files(const Session& session, Range range) {
 
 void before_new_code(bool is_from_file) {
   if (is_from_file && process->control != nullptr) ++process->control->loads_of_code;
-  await_open_gate();
+  await_open_barrier();
 }
 
 bool may_hold_paged_file(Range range) {

@@ -116,7 +116,7 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
     case MADV_DONTDUMP:
     case MADV_DODUMP: {
       const SignalsBlocked signals;
-      return past_gate(pass_on);
+      return past_barrier(pass_on);
     }
     case MADV_DONTNEED:
     case MADV_DONTNEED_LOCKED:

@@ -118,7 +118,7 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   flags = flags_for_kernel(session, bytes, protection, flags);
   const auto map = [=] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
   // A stand-in may lie for a moment at the address that is asked for.
-  const auto add = [=] { return address != 0 ? past_gate(map) : map(); };
+  const auto add = [=] { return address != 0 ? past_barrier(map) : map(); };
   const long start = (flags & MAP_FIXED) != 0
                          ? session.change_layout(pages_at(address, bytes), {}, map, true)
                          : add();

@@ -18,7 +18,8 @@ constexpr Duration kMaxLookInterval = 500ms;
 /// A move takes about 10 µs. An agent that needs much longer has lost its core.
 constexpr Duration kLongestWaitForMove = 30us;
 /// A thread may be waiting inside fork for evictions, which need the agent and perhaps a lock that
-/// a waiting hook has. So the gate gives way. The next try is longer, in case the machine is busy.
+/// a waiting hook has. So the barrier gives way. The next try is longer, in case the machine is
+/// busy.
 constexpr Duration kFirstPatience = 100ms;
 constexpr Duration kMaxPatience = 3s;
 constexpr Duration kPauseBetweenTries = 50ms;
@@ -59,7 +60,7 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
       control_(inherited(earlier, 1)),
       listener_(listener),
       code_({blocking, process_.user()}, process_, control_.get()),
-      gate_(control_.get().gate),
+      barrier_(control_.get().barrier),
       patience_(kFirstPatience),
       give_way_(loop.timers(), [this] { give_way(); }),
       try_again_(loop.timers(), [this] { wake(); }),
@@ -76,7 +77,7 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
   space_.residency().charge_inherited(0, hold_program());
   if (earlier != nullptr) {
     thread_ = (*earlier)->thread;
-    process_.set_witness(thread_);
+    process_.set_agent_thread(thread_);
   } else {
     channel_->send({.kind = job::Kind::control, .process = process}, {}, control_.fd());
     send_lifeline();
@@ -97,9 +98,9 @@ void AgentLink::resume(int parked_files) {
 
 // Until now the agent would start again if the daemon died, so it has been given no work.
 void AgentLink::finish_attaching(int parked_files) {
-  const auto [process, gate] = listener_.kept_parts();
+  const auto [process, latch] = listener_.kept_parts();
   record_ = {process,
-             {{channel_->fd(), control_.fd(), lifeline_.get(), gate, process_.fd()}, thread_}};
+             {{channel_->fd(), control_.fd(), lifeline_.get(), latch, process_.fd()}, thread_}};
   parked_files_ = parked_files;
   wake();
   let_program_start();
@@ -146,12 +147,12 @@ void AgentLink::give_back_written(uintptr_t address) {
 
 void AgentLink::on_message(Parcel* parcel) {
   if (parcel == nullptr) return listener_.agent_gone(orders().finish());
-  if (parcel->message.kind == job::Kind::fork_gate) {
+  if (parcel->message.kind == job::Kind::fork_latch) {
     if (!is_userfaultfd(parcel->fd.get())) return status_.fail("no userfaultfd reached the node");
     thread_ = static_cast<pid_t>(parcel->message.process);
-    process_.set_witness(thread_);
+    process_.set_agent_thread(thread_);
     return finish_attaching(
-        listener_.open_fork_gate(std::move(parcel->fd), parcel->message.number));
+        listener_.open_fork_latch(std::move(parcel->fd), parcel->message.number));
   }
   if (resuming_ != 0 && parcel->message.kind != job::Kind::read_events) {
     if (parcel->message.kind != job::Kind::resume || parcel->message.number != resuming_) return;
@@ -295,8 +296,8 @@ void AgentLink::make_calm() {
   if (!await_calm_.running()) await_calm_.soon();
 }
 
-// A batch of evictions may be waiting for a lock of a hook's thread, so the gate stays closed only
-// while it is in use. Beside raw calls it would hardly ever open, and the jam slows hooks too.
+// A batch of evictions may be waiting for a lock of a hook's thread, so the barrier stays closed
+// only while it is in use. Beside raw calls it would hardly ever open, and the jam slows hooks too.
 void AgentLink::await_calm() {
   if (paging_.changes().needs_calm() && !lock_jam_.is_applied()) {
     if (!try_again_.running()) are_hooks_still(Need::must_wait);
@@ -316,11 +317,11 @@ bool AgentLink::is_replacing() {
 // for a stopped hook or for raw calls without a pause, since an unmap that meets it is found out.
 bool AgentLink::are_hooks_still(Need need) {
   const Time now = Time::clock::now();
-  if (!gate_.is_closed()) {
-    gate_.close();
+  if (!barrier_.is_closed()) {
+    barrier_.close();
     closed_at_ = now;
   }
-  const bool is_busy = gate_.has_hook_inside() || userfault_.has_event();
+  const bool is_busy = barrier_.has_hook_inside() || userfault_.has_event();
   if ((is_busy && (need == Need::must_wait || patience_ < kMaxPatience)) ||
       !paging_.changes().empty()) {
     if (!give_way_.running()) give_way_.start_in(patience_);
@@ -334,7 +335,7 @@ bool AgentLink::are_hooks_still(Need need) {
 
 void AgentLink::release_hooks() {
   give_way_.cancel();
-  gate_.open();
+  barrier_.open();
 }
 
 void AgentLink::give_way() {

@@ -3,7 +3,7 @@
 #include "heap/jobs/channel.h"
 #include "heap/jobs/code_search.h"
 #include "heap/jobs/control_memory.h"
-#include "heap/jobs/hook_gate.h"
+#include "heap/jobs/hook_barrier.h"
 #include "heap/jobs/lock_jam.h"
 #include "heap/linux/lone_thread.h"
 #include "heap/linux/userfault.h"
@@ -21,10 +21,10 @@ class AgentLink final : AgentDriver::Thread {
     /// The process has exited or run another program. `whole` is false if that lost pages.
     virtual void agent_gone(bool whole) = 0;
     /// Gives the descriptor that goes with the answer.
-    virtual int open_fork_gate(Fd userfault, uintptr_t page) = 0;
+    virtual int open_fork_latch(Fd userfault, uintptr_t page) = 0;
     /// The kernel is to serve the file that is paged here.
     virtual void giving_back(Range range) = 0;
-    /// Gives the record of the process, and the descriptor of its fork gate if it has one.
+    /// Gives the record of the process, and the descriptor of its fork latch if it has one.
     virtual std::pair<kept::Id, int> kept_parts() const = 0;
     virtual void lines_mapped(const job::Message& answer) = 0;
   };
@@ -37,15 +37,15 @@ class AgentLink final : AgentDriver::Thread {
   AgentLink& operator=(const AgentLink&) = delete;
   ~AgentLink() override { paging_.detach(); }
 
-  /// Follows the construction from an `earlier` one, once the fork gate is back. The orders are
+  /// Follows the construction from an `earlier` one, once the fork latch is back. The orders are
   /// busy until the agent has finished all that it was told before. Throws std::runtime_error.
   void resume(int parked_files);
-  /// Call it before the fork gate closes.
+  /// Call it before the fork latch closes.
   void forget_record() { record_ = {}; }
 
   Orders& orders() { return driver().orders(); }
   Channel& channel() { return *channel_; }
-  /// Its witness is the agent's thread.
+  /// It knows the agent's thread.
   const ProcessHandle& process() const { return process_; }
   ControlMemory& control() { return control_; }
   /// Only the process itself maps this memfd, and any that shares its memory.
@@ -56,7 +56,7 @@ class AgentLink final : AgentDriver::Thread {
   void give_back(Range range, std::function<void()> done);
   /// The same for the file that is mapped at this address, or a block of it if it may be written.
   void give_back_written(uintptr_t address);
-  /// Keeps hooks at their gate, and slows raw calls, until Changes has had its calm moment.
+  /// Keeps hooks at their barrier, and slows raw calls, until Changes has had its calm moment.
   void make_calm();
   /// A program that has just got its agent does not go on until the result has gone.
   std::shared_ptr<void> hold_program();
@@ -107,17 +107,17 @@ class AgentLink final : AgentDriver::Thread {
   /// The number of the Kind::resume that the agent has yet to answer, or 0.
   uint64_t resuming_ = 0;
   size_t program_holds_ = 0;
-  /// The answer to the agent's fork gate, until that has been sent.
+  /// The answer to the agent's fork latch, until that has been sent.
   std::optional<int> parked_files_;
   /// The agent's, as its process numbers it. It is zero until the agent has said.
   pid_t thread_ = 0;
   CodeSearch code_;
-  HookGate gate_;
+  HookBarrier barrier_;
   LockJam lock_jam_{{blocking_, process_.user()}, process_};
   Time closed_at_;
-  /// How long the gate may stay closed in vain, the next time.
+  /// How long the barrier may stay closed in vain, the next time.
   Duration patience_;
-  /// One runs while the gate is closed in vain, and the other between two tries.
+  /// One runs while the barrier is closed in vain, and the other between two tries.
   Timer give_way_;
   Timer try_again_;
   Timer await_calm_;

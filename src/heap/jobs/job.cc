@@ -14,7 +14,7 @@ namespace {
 
 using job::Kind;
 
-/// Its gate, a copy of its userfaultfd on the way to the keeper, its lifeline, its Control block
+/// Its latch, a copy of its userfaultfd on the way to the keeper, its lifeline, its Control block
 /// and a handle to kill it by. HeldUserfaults counts the userfaultfd itself.
 constexpr size_t kDescriptorsAProcess = 5;
 constexpr size_t kMaxProcesses = 8192;
@@ -51,7 +51,7 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
       held_userfaults_(node.loop.timers(), parts_.blocking, node.descriptors, parts_.status,
                        {start.token[0], start.token[1]}, [this] { reap_.soon(); },
                        {record_.id(), earlier}),
-      gates_(node.loop, node.loop.timers(), held_userfaults_, record_.id()),
+      latches_(node.loop, node.loop.timers(), held_userfaults_, record_.id()),
       reap_(node.loop.timers(), [this] { reap(); }),
       shed_patches_(node.loop.timers(), [this] {
         if (!killed_ && parts_.patches.shed()) shed_patches_.start_in(1ms);
@@ -240,7 +240,7 @@ Process* Job::add_process(Userfault userfault, Process::Program program, uint64_
   auto process =
       std::make_unique<Process>(node_, parts_, number, std::move(userfault), program,
                                 reaper_.share(parts_.make_space(node_), std::move(ticket)),
-                                held_userfaults_, gates_, static_cast<Family&>(*this));
+                                held_userfaults_, latches_, static_cast<Family&>(*this));
   return processes_.emplace(number, std::move(process)).first->second.get();
 }
 

@@ -99,7 +99,7 @@ class Job final : Process::Family {
   std::optional<Untold> untold_;
   SpaceReaper reaper_;
   HeldUserfaults held_userfaults_;
-  InheritedGates gates_;
+  InheritedLatches latches_;
   std::map<uint64_t, std::unique_ptr<Process>> processes_;
   /// By process, until the offer of its file.
   std::map<uint64_t, std::shared_ptr<Fd>> seals_;

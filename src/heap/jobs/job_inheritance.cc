@@ -58,8 +58,8 @@ void Job::resume_keeper() {
 }
 
 void Job::resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir) {
-  for (const auto& gate : earlier.all<kept::InheritedGate>())
-    gates_.add(inherit_descriptor(gate, gate->descriptors[0]));
+  for (const auto& latch : earlier.all<kept::InheritedLatch>())
+    latches_.add(inherit_descriptor(latch, latch->descriptors[0]));
   for (const auto& [process, found] : all) {
     if (const auto agent = found.newest<kept::Agent>()) {
       process->attach(node_, parts_,
@@ -99,15 +99,16 @@ void Process::inherit_tables(const Earlier& earlier,
 }
 
 void Process::resume_agent(const kept::Estate::Node& job, const kept::Found<kept::Agent>& earlier) {
-  fork_gate_.emplace(loop_, blocking_, status_, agent_->process(),
-                     inherit_descriptor(earlier, earlier->descriptors[3]), 0, userfault_, gates_);
-  fork_gate_->inherit_doubts(job, earlier->descriptors[3]);
-  fork_gate_->order().announce({record_->announced[0], record_->announced[1]});
+  fork_latch_.emplace(loop_, blocking_, status_, agent_->process(),
+                      inherit_descriptor(earlier, earlier->descriptors[3]), 0, userfault_,
+                      latches_);
+  fork_latch_->inherit_doubts(job, earlier->descriptors[3]);
+  fork_latch_->order().announce({record_->announced[0], record_->announced[1]});
   agent_->resume(held_userfaults_.parked_files());
 }
 
 void Process::resume_fork(Process* parent) {
-  if (parent != nullptr && parent->fork_gate_) parent->fork_gate_->hold();
+  if (parent != nullptr && parent->fork_latch_) parent->fork_latch_->hold();
   inspect_fork(parent);
 }
 

@@ -33,7 +33,7 @@ void Process::inherit(Process& parent) {
   record_->is_anchored =
       parent.agent_ ? parent.agent_->orders().is_anchored() : parent.record_->is_anchored;
   record_->lacks_raw_growth = parent.rules_out_raw_growth();
-  const auto pause = parent.fork_gate_ ? parent.fork_gate_->keep_closed() : nullptr;
+  const auto pause = parent.fork_latch_ ? parent.fork_latch_->keep_closed() : nullptr;
   if (const size_t freed = grant_.inherit(parent.grant_); freed > 0) {
     space_.residency().charge_inherited(freed, pause);
   } else if (!parent.fork_room_.pass_to(space_.residency(), pause)) {
@@ -47,9 +47,9 @@ void Process::inherit(Process& parent) {
 
 void Process::inspect_fork(Process* parent) {
   fork_advice_.await();
-  if (parent == nullptr || !parent->fork_gate_) return follow_fork({}, {});
-  parent->fork_gate_->inspect(!grant_.is_kernels(),
-                              lifetime_.guard(std::bind_front(&Process::follow_fork, this)));
+  if (parent == nullptr || !parent->fork_latch_) return follow_fork({}, {});
+  parent->fork_latch_->inspect(!grant_.is_kernels(),
+                               lifetime_.guard(std::bind_front(&Process::follow_fork, this)));
 }
 
 void Process::end_job_if_exposed() {
@@ -76,10 +76,10 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents, const ForkD
   changes().apply();
 }
 
-int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
-  if (!fork_gate_)
-    fork_gate_.emplace(loop_, blocking_, status_, agent_->process(), std::move(userfault), page,
-                       userfault_, gates_);
+int Process::open_fork_latch(Fd userfault, uintptr_t page) try {
+  if (!fork_latch_)
+    fork_latch_.emplace(loop_, blocking_, status_, agent_->process(), std::move(userfault), page,
+                        userfault_, latches_);
   if (fork_advice_.is_unknown()) status_.fail(kUnseenFork);
   return held_userfaults_.parked_files();
 } catch (const std::system_error& error) {
@@ -129,13 +129,13 @@ void Process::tell_unsupervised() {
 
 // Closing the userfaultfd of a process that is still dying walks its page tables, or frees them.
 void Process::kill() {
-  const bool has_gate = fork_gate_ && !userfault_.is_dead();
+  const bool has_latch = fork_latch_ && !userfault_.is_dead();
   if (agent_) agent_->process().kill();
   life_.kill();
   held_userfaults_.abandon(userfault_.fd());
   watch_.reset();
-  if (!has_gate) return;
-  Fd copy(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0));
+  if (!has_latch) return;
+  Fd copy(fcntl(fork_latch_->fd(), F_DUPFD_CLOEXEC, 0));
   last_to_close_ = blocking_.keep(std::move(copy));
 }
 
@@ -156,13 +156,13 @@ bool Process::admit_event(const KernelMessage& event) {
     grant_.forget(event.range);
     return false;
   }
-  if (!fork_gate_) return true;
-  event.kind == Kind::fork ? fork_gate_->hold() : fork_gate_->order().changed(event);
+  if (!fork_latch_) return true;
+  event.kind == Kind::fork ? fork_latch_->hold() : fork_latch_->order().changed(event);
   return true;
 }
 
 void Process::events_read() {
-  if (fork_gate_) fork_gate_->settle();
+  if (fork_latch_) fork_latch_->settle();
   if (agent_ && changes().needs_calm()) agent_->make_calm();
   if (!changes().is_restless()) return;
   read_again_.start_in(kPauseOfRestless);
@@ -185,7 +185,7 @@ bool Process::admit_fault(Fault& fault) {
 }
 
 bool Process::admit_call(const Call& call) {
-  if (fork_gate_) fork_gate_->order().calm();
+  if (fork_latch_) fork_latch_->order().calm();
   return !grant_.intercept(call);
 }
 
@@ -200,7 +200,7 @@ bool Process::rules_out_raw_growth() {
   if (!agent_) return false;
   if (!agent_->orders().refuses_raw_growth()) {
     record_->lacks_raw_growth = false;
-  } else if (fork_gate_ && !record_->lacks_raw_growth &&
+  } else if (fork_latch_ && !record_->lacks_raw_growth &&
              !std::exchange(has_counted_threads_, true)) {
     record_->lacks_raw_growth = has_one_thread();
   }
@@ -253,13 +253,13 @@ void Process::carry_out(const Call& call) {
     return answer(0);
   }
   if (call.kind == job::Call::Kind::announce) {
-    if (fork_gate_) fork_gate_->order().announce(call.range);
+    if (fork_latch_) fork_latch_->order().announce(call.range);
     record_->announced = {call.range.start, call.range.end};
     return answer(0);
   }
-  if (call.kind == job::Call::Kind::on_fork && fork_gate_) {
+  if (call.kind == job::Call::Kind::on_fork && fork_latch_) {
     calls_.carry_out(call);
-    return fork_gate_->when_open([this] { answer(0); });
+    return fork_latch_->when_open([this] { answer(0); });
   }
   if (call.kind == job::Call::Kind::give_back)
     return agent_->give_back(call.range, [this] { answer(0); });
@@ -324,9 +324,9 @@ void Process::go_on_without_agent() {
   freeze_watch_.reset();
   grant_.detach();
   adopter_.attach({});
-  if (fork_gate_) gates_.add(Fd(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0)));
+  if (fork_latch_) latches_.add(Fd(fcntl(fork_latch_->fd(), F_DUPFD_CLOEXEC, 0)));
   agent_->forget_record();
-  fork_gate_.reset();
+  fork_latch_.reset();
   end_job_if_exposed();
   agent_.reset();
   changes().drop_calls();

@@ -7,7 +7,7 @@
 #include "heap/jobs/agent_link.h"
 #include "heap/jobs/calls.h"
 #include "heap/jobs/fork_advice.h"
-#include "heap/jobs/fork_gate.h"
+#include "heap/jobs/fork_latch.h"
 #include "heap/jobs/page_check.h"
 #include "heap/jobs/process_life.h"
 #include "heap/jobs/space_reaper.h"
@@ -50,7 +50,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
 
   /// `number` is the secret by which a forked child claims it.
   Process(NodeParts& node, JobParts& job, uint64_t number, Userfault userfault, Program program,
-          SpaceReaper::Space space, HeldUserfaults& held_userfaults, InheritedGates& gates,
+          SpaceReaper::Space space, HeldUserfaults& held_userfaults, InheritedLatches& latches,
           Family& family);
   ~Process() override;
 
@@ -123,7 +123,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Changes::MakeChild forked(int userfaultfd) override;
   void vacating(Range range) override { adopter_.forget(range); }
   void carry_out(const Call& call) override;
-  bool has_one_thread() override { return fork_gate_ && fork_gate_->has_one_thread(); }
+  bool has_one_thread() override { return fork_latch_ && fork_latch_->has_one_thread(); }
   bool rules_out_raw_growth() override;
   void changes_applied() override;
   void held_faults_served() override;
@@ -132,10 +132,10 @@ class Process final : Paging::Listener, AgentLink::Listener {
 
   // These are what AgentLink tells.
   void agent_gone(bool whole) override;
-  int open_fork_gate(Fd userfault, uintptr_t page) override;
+  int open_fork_latch(Fd userfault, uintptr_t page) override;
   void giving_back(Range range) override { kernel_mappings_.add_unpaid(range); }
   std::pair<kept::Id, int> kept_parts() const override {
-    return {record_.id(), fork_gate_ ? fork_gate_->fd() : -1};
+    return {record_.id(), fork_latch_ ? fork_latch_->fd() : -1};
   }
   void lines_mapped(const job::Message& answer) override { lines_->answered(answer); }
 
@@ -159,13 +159,14 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Imports& imports_;
   uint64_t number_;
   Time known_since_ = Time::clock::now();
-  /// A copy of its gate's userfaultfd once it has been killed, for the blocking pool to close last.
+  /// A copy of its latch's userfaultfd once it has been killed, for the blocking pool to close
+  /// last.
   std::shared_ptr<Fd> last_to_close_;
   Userfault userfault_;
   Program program_;
   kept::Record<kept::Process> record_;
   HeldUserfaults& held_userfaults_;
-  InheritedGates& gates_;
+  InheritedLatches& latches_;
   Family& family_;
   SpaceReaper::Space own_space_;
   AddressSpace& space_ = *own_space_;
@@ -180,7 +181,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Adopter adopter_;
   Grant grant_;
   std::optional<AgentLink> agent_;
-  std::optional<ForkGate> fork_gate_;
+  std::optional<ForkLatch> fork_latch_;
   std::optional<UnpagedWatch> unpaged_watch_;
   std::optional<FreezeWatch> freeze_watch_;
   ProcessOptions options_;

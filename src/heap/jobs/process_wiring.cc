@@ -9,7 +9,7 @@ namespace pagelend::pager {
 
 Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault userfault,
                  Program program, SpaceReaper::Space space, HeldUserfaults& held_userfaults,
-                 InheritedGates& gates, Family& family)
+                 InheritedLatches& latches, Family& family)
     : loop_(node.loop),
       blocking_(job.blocking),
       status_(job.status),
@@ -22,7 +22,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
                               .number = number,
                               .doorbell = program.doorbell}),
       held_userfaults_(held_userfaults),
-      gates_(gates),
+      latches_(latches),
       family_(family),
       own_space_(std::move(space)),
       memory_(userfault_, node.installer, node.loop),

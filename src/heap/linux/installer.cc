@@ -13,7 +13,8 @@ using Install = Installer::Install;
 using Status = Userfault::Status;
 
 constexpr Duration kCostOfCopy = 3us;
-/// A worker takes this many of a stream's installs through the gate at once, and others singly.
+/// A worker takes this many of a stream's installs through the turnstile at once, and others
+/// singly.
 constexpr size_t kMostAtOnce = 8;
 /// A worker that needs longer for those has lost its core, and the loop has other work.
 constexpr Duration kLongestWaitToRead = 30us;
@@ -85,31 +86,32 @@ std::span<uffd_msg> Installer::read(Client& client, Userfault& userfault,
   if (ring_.empty()) return userfault.read(room);
   if (now() < next_read_) return {};
   report(&client);
-  if (!close_gate(now() + kLongestWaitToRead)) return {};
+  if (!close_turnstile(now() + kLongestWaitToRead)) return {};
   report(&client);
   const std::span<uffd_msg> messages = userfault.read(room);
   const auto is_event = [](const uffd_msg& each) { return each.event != UFFD_EVENT_PAGEFAULT; };
   if (std::ranges::any_of(messages, is_event)) refuse_waiting(client);
-  open_gate();
+  open_turnstile();
   next_read_ = now() + kBetweenReads;
   return messages;
 }
 
 void Installer::withdraw(Client& client) {
   if (ring_.empty()) return;
-  while (!close_gate(now() + kLongestWaitToRead)) std::this_thread::yield();
+  while (!close_turnstile(now() + kLongestWaitToRead)) std::this_thread::yield();
   report(&client);
   refuse_waiting(client);
-  open_gate();
+  open_turnstile();
 }
 
 bool Installer::is_staffed() const { return waking_ >= kMostWaking; }
 
 // A read is over much sooner than a nap.
-bool Installer::pass_gate() {
-  uint32_t gate = gate_.load(std::memory_order_relaxed);
-  for (Time give_up = kNever;; gate = gate_.load(std::memory_order_relaxed)) {
-    if (gate < kClosed && gate_.compare_exchange_weak(gate, gate + 1, std::memory_order_acquire))
+bool Installer::pass_turnstile() {
+  uint32_t turnstile = turnstile_.load(std::memory_order_relaxed);
+  for (Time give_up = kNever;; turnstile = turnstile_.load(std::memory_order_relaxed)) {
+    if (turnstile < kClosed &&
+        turnstile_.compare_exchange_weak(turnstile, turnstile + 1, std::memory_order_acquire))
       return true;
     give_up = std::min(give_up, now() + kLongestWaitToRead);
     if (now() > give_up) return false;
@@ -149,7 +151,7 @@ void Installer::copy_all(std::span<Task* const> tasks) {
 }
 
 bool Installer::run_one() {
-  if (!pass_gate()) return false;
+  if (!pass_turnstile()) return false;
   std::array<Task*, kMostAtOnce> room{};
   const std::span<Task*> tasks = ring_.take(std::span(room).first(is_stream_ ? kMostAtOnce : 1));
   copy_all(tasks);
@@ -159,7 +161,7 @@ bool Installer::run_one() {
       to_wake.at(next++).emplace(*task->userfault, task->install.range);
     ring_.finish(*task);
   }
-  gate_.fetch_sub(1, std::memory_order_release);
+  turnstile_.fetch_sub(1, std::memory_order_release);
   for (auto& sleeper : to_wake) {
     if (!sleeper) break;
     ++waking_;
@@ -169,17 +171,17 @@ bool Installer::run_one() {
   return !tasks.empty();
 }
 
-// A gate that a read had to leave closed is opened here if that read is never repeated.
+// A turnstile that a read had to leave closed is opened here if that read is never repeated.
 bool Installer::collect() {
   if (ring_.empty()) return false;
-  if (gate_.load(std::memory_order_relaxed) == kClosed) open_gate();
+  if (turnstile_.load(std::memory_order_relaxed) == kClosed) open_turnstile();
   report(nullptr);
   return !ring_.empty();
 }
 
-bool Installer::close_gate(Time give_up) {
-  gate_.fetch_or(kClosed, std::memory_order_acq_rel);
-  while (gate_.load(std::memory_order_acquire) != kClosed) {
+bool Installer::close_turnstile(Time give_up) {
+  turnstile_.fetch_or(kClosed, std::memory_order_acq_rel);
+  while (turnstile_.load(std::memory_order_acquire) != kClosed) {
     if (now() > give_up) return false;
     _mm_pause();
   }

@@ -12,7 +12,7 @@ class LocalWakers;
 ///
 /// The kernel refuses an install while an event is unread, and no longer. So no install may be
 /// under way when a userfaultfd is read, and those that wait must be withdrawn if that gave an
-/// event. Workers pass a gate for this, which the loop closes to read.
+/// event. Workers pass a turnstile for this, which the loop closes to read.
 class Installer final : WorkerPool::Queue {
  public:
   using Client = ProcessMemory::Client;
@@ -49,7 +49,7 @@ class Installer final : WorkerPool::Queue {
     Bytes page;
     Userfault::Filled filled;
   };
-  /// The gate's other bits count the threads that are past it.
+  /// The turnstile's other bits count the threads that are past it.
   static constexpr uint32_t kClosed = 1U << 31U;
 
   static void copy_all(std::span<Task* const> tasks);
@@ -58,10 +58,10 @@ class Installer final : WorkerPool::Queue {
   bool is_staffed() const override;
   bool run_one() override;
   bool collect() override;
-  bool pass_gate();
-  /// False if a worker is still past the gate by then, which stays closed all the same.
-  bool close_gate(Time give_up);
-  void open_gate() { gate_.fetch_and(~kClosed, std::memory_order_release); }
+  bool pass_turnstile();
+  /// False if a worker is still past the turnstile by then, which stays closed all the same.
+  bool close_turnstile(Time give_up);
+  void open_turnstile() { turnstile_.fetch_and(~kClosed, std::memory_order_release); }
   /// Reports the results of one client, or with null of all.
   void report(const Client* client);
   void refuse_waiting(const Client& client);
@@ -72,7 +72,7 @@ class Installer final : WorkerPool::Queue {
   Time next_read_{};
   uintptr_t last_end_ = 0;
   WorkRing<Task, kMostWaiting> ring_;
-  alignas(64) std::atomic<uint32_t> gate_ = 0;
+  alignas(64) std::atomic<uint32_t> turnstile_ = 0;
   /// The last two installs were neighbours.
   std::atomic<bool> is_stream_ = false;
   /// Threads that are waking others.

@@ -54,14 +54,14 @@ struct Tracer {
 };
 
 State run_agent(const ProcessHandle& process, const std::stop_token& stop) try {
-  const Tracer agent(process, process.witness());
+  const Tracer agent(process, process.agent_thread());
   std::map<pid_t, Tracer> helpers;
   for (int looks = 0; !stop.stop_requested(); std::this_thread::sleep_for(kLookInterval)) {
     if (agent.state != State::running) return agent.state;
     if (looks++ % kLooksBetweenSearches != 0) continue;
     std::erase_if(helpers, [](const auto& each) { return each.second.state != State::running; });
     for (const pid_t thread : threads_of(process.pid())) {
-      if (thread != process.witness() && helps_agent(thread))
+      if (thread != process.agent_thread() && helps_agent(thread))
         helpers.try_emplace(thread, process, thread);
     }
   }
@@ -82,7 +82,7 @@ State leave_stack(const ProcessHandle& process, job::Range stack, const std::sto
   const auto found = std::ranges::find_if(threads, is_on_stack);
   if (found == threads.end()) return State::not_needed;
   const pid_t thread = *found;
-  const auto is_its = [&](pid_t /*witness*/) {
+  const auto is_its = [&](pid_t /*agent_thread*/) {
     return std::ranges::count(threads_of(process.pid()), thread) > 0;
   };
   if (ptrace(PTRACE_SEIZE, thread, nullptr, long{PTRACE_O_TRACESYSGOOD}) != 0 ||

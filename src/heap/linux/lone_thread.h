@@ -15,7 +15,7 @@ class LoneThread {
  public:
   enum class State : uint8_t { running, refused, not_needed };
 
-  /// Runs the witness and its helpers. Throws std::system_error, as does the next.
+  /// Runs the agent's thread and its helpers. Throws std::system_error, as does the next.
   LoneThread(BlockingCalls blocking, const ProcessHandle& process);
   /// Runs a thread that has stopped on this stack, up to its first system call on another.
   LoneThread(BlockingCalls blocking, const ProcessHandle& process, job::Range stack);

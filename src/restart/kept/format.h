@@ -26,7 +26,7 @@ enum class Kind : uint8_t {
   eras,
   job,
   parked_files,
-  inherited_gate,
+  inherited_latch,
   process,
   messages,
   space,
@@ -202,8 +202,8 @@ struct ParkedFiles {
   uint64_t messages;
 };
 
-struct InheritedGate {
-  static constexpr Kind kKind = Kind::inherited_gate;
+struct InheritedLatch {
+  static constexpr Kind kKind = Kind::inherited_latch;
   Descriptors<1> descriptors;
 };
 
@@ -316,8 +316,8 @@ struct LineEdits {
 /// the Job.
 struct ForkDoubt {
   static constexpr Kind kKind = Kind::fork_doubt;
-  /// The descriptor of the parent's fork gate.
-  int32_t gate;
+  /// The descriptor of the parent's fork latch.
+  int32_t latch;
   /// Otherwise the range may only have been unmapped.
   bool is_unknown;
   uint64_t start;
@@ -340,7 +340,7 @@ struct Array {
 /// It is made when an agent has been attached completely.
 struct Agent {
   static constexpr Kind kKind = Kind::agent;
-  /// Its connection, its Control block, its lifeline, its fork gate and its pidfd.
+  /// Its connection, its Control block, its lifeline, its fork latch and its pidfd.
   Descriptors<5> descriptors;
   int32_t thread;
 };

@@ -113,7 +113,7 @@ Task FakeProcess::fork(FakeProcess& child, int number) {
   ++forking_;
   co_await report(Kind::fork, Range(), 0, number);
   co_await threads.sleep(1ns);
-  while (gate_holds_ > 0) co_await gate_opened_.wait();
+  while (latch_holds_ > 0) co_await latch_opened_.wait();
   --forking_;
 }
 
@@ -171,8 +171,8 @@ void FakeProcess::interrupt() {
   faults_.erase(waiter);
 }
 
-void FakeProcess::release_gate() {
-  if (--gate_holds_ == 0) gate_opened_.notify();
+void FakeProcess::release_latch() {
+  if (--latch_holds_ == 0) latch_opened_.notify();
 }
 
 }  // namespace pagelend::sim

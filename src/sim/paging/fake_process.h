@@ -101,9 +101,9 @@ class FakeProcess {
   std::function<void()> readable = [] {};
 
   /// The second userfaultfd, by which the daemon holds a thread inside fork.
-  void hold_gate() { ++gate_holds_; }
-  void release_gate();
-  bool gate_has_event() const { return forking_ > 0; }
+  void hold_latch() { ++latch_holds_; }
+  void release_latch();
+  bool latch_has_event() const { return forking_ > 0; }
 
   Threads threads;
   /// Of the program, without the agent's.
@@ -141,8 +141,8 @@ class FakeProcess {
   uint64_t changes_made_ = 0;
   uint64_t last_reported_ = 0;
   int forking_ = 0;
-  int gate_holds_ = 0;
-  Signal gate_opened_{threads};
+  int latch_holds_ = 0;
+  Signal latch_opened_{threads};
 };
 
 }  // namespace pagelend::sim

@@ -89,13 +89,13 @@ bool PagedProcess::admit_event(const KernelMessage& event) {
   }
   if (has_one_thread()) fork_order_.no_fork_is_late();
   fork_order_.forked();
-  process_.hold_gate();
+  process_.hold_latch();
   return true;
 }
 
 void PagedProcess::events_read() {
   if (!process_.is_changing()) return fork_order_.calm();
-  if (!process_.gate_has_event() || has_one_thread()) fork_order_.no_fork_is_late();
+  if (!process_.latch_has_event() || has_one_thread()) fork_order_.no_fork_is_late();
 }
 
 bool PagedProcess::admit_call(const pager::Call& /*call*/) {
@@ -127,13 +127,13 @@ Changes::MakeChild PagedProcess::forked(int number) {
 void PagedProcess::inherit(PagedProcess& parent) {
   start();
   paging_.faults().inherit(parent.paging_.faults());
-  parent.fork_room_.pass_to(residency(), parent.keep_gate_closed());
+  parent.fork_room_.pass_to(residency(), parent.keep_latch_closed());
   parent.finish_fork(*this, parent.fork_order_.take_doubts());
 }
 
-std::shared_ptr<void> PagedProcess::keep_gate_closed() {
-  process_.hold_gate();
-  return {&process_, lifetime_.guard([](FakeProcess* process) { process->release_gate(); })};
+std::shared_ptr<void> PagedProcess::keep_latch_closed() {
+  process_.hold_latch();
+  return {&process_, lifetime_.guard([](FakeProcess* process) { process->release_latch(); })};
 }
 
 // The child does not run before this, so it is still there.
@@ -151,7 +151,7 @@ void PagedProcess::finish_fork(PagedProcess& child,
       }
     }
     child.paging_.changes().apply();
-    process_.release_gate();
+    process_.release_latch();
   });
 }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the scheduler owns the action.
 

@@ -12,7 +12,7 @@
 namespace pagelend::sim {
 
 /// The daemon's side of one simulated process. It wires the pager's own classes to the fakes, as
-/// pager::Process wires them to Linux, and stands in for the fork gate.
+/// pager::Process wires them to Linux, and stands in for the fork latch.
 class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
  public:
   /// Gives the daemon's side of the forked process with this number, or null.
@@ -72,7 +72,7 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   void later(std::function<void()> action);
   void poll();
   void inherit(PagedProcess& parent);
-  std::shared_ptr<void> keep_gate_closed();
+  std::shared_ptr<void> keep_latch_closed();
   void finish_fork(PagedProcess& child, const std::shared_ptr<pager::ForkDoubts>& doubts);
 
   Host& host_;

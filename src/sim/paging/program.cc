@@ -57,7 +57,7 @@ Task Program::run(Thread& thread) {
 
 Task Program::step(Thread& thread) {
   // Changes are most likely to go wrong beside a fork.
-  if (chance(world_.random, process_.gate_has_event() ? 0.7 : habits_.changes))
+  if (chance(world_.random, process_.latch_has_event() ? 0.7 : habits_.changes))
     return change(thread);
   if (chance(world_.random, habits_.pins)) return lend_to_kernel(thread);
   if (chance(world_.random, habits_.forks) && job_.admit_fork()) return fork(thread);

@@ -21,7 +21,7 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<Eras>(4, 16);
   expect<Job>(5, 56);
   expect<ParkedFiles>(6, 16);
-  expect<InheritedGate>(7, 4);
+  expect<InheritedLatch>(7, 4);
   expect<Process>(8, 48);
   expect<Messages>(9, 2056);
   expect<Space>(10, 1);

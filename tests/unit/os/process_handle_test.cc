@@ -53,10 +53,10 @@ TEST(ProcessHandle, TellsNothingOfAnotherProcessWithThePid) {
   EXPECT_FALSE(sees_it(reused) || reused.open("mem", O_RDONLY));
 }
 
-TEST(ProcessHandle, IsDyingOnceItsWitnessHasGone) {
+TEST(ProcessHandle, IsDyingOnceItsAgentThreadHasGone) {
   const ProcessHandle self(open_process(getpid()), getpid(), geteuid());
   std::thread([&] {
-    self.set_witness(gettid());
+    self.set_agent_thread(gettid());
     EXPECT_TRUE(self.is_alive() && sees_it(self));
   }).join();
   while (self.is_alive()) std::this_thread::yield();

@@ -104,7 +104,7 @@ TEST_F(OtherProcessTest, AContinuedProcessCanExecWhileItsHelperIsBeingSeized) {
   ASSERT_TRUE(comes_true([&] { return std::ranges::count_if(threads_of(child), is_stopped) > 1; }));
 
   const ProcessHandle process(open_process(child), child, 0);
-  process.set_witness(shared.agent);
+  process.set_agent_thread(shared.agent);
   EventLoop loop;
   DescriptorBudget descriptors;
   BlockingPool pool(loop, descriptors);

@@ -10,9 +10,9 @@ namespace pagelend {
 
 /// Stands between a front door and the owner, which may see a page only once it is on disk. Until
 /// then, fetches are answered from here and evictions are remembered.
-class Staging : public PageSet {
+class UnwrittenSlots : public PageSet {
  public:
-  explicit Staging(std::unique_ptr<PrivateSet> set) : set_(std::move(set)) {}
+  explicit UnwrittenSlots(std::unique_ptr<PrivateSet> set) : set_(std::move(set)) {}
 
   /// The slot's content, which is about to be written. The front door has the page too, until it
   /// calls `evicted`.

@@ -1,4 +1,4 @@
-#include "heap/jobs/fork_gate.h"
+#include "heap/jobs/fork_latch.h"
 
 #include "heap/linux/proc_threads.h"
 #include "heap/paging/loader.h"
@@ -16,9 +16,9 @@ Userfault watching(Fd fresh, Range page) {
 
 }  // namespace
 
-ForkGate::ForkGate(EventLoop& loop, BlockingCalls blocking, JobStatus& status,
-                   ProcessHandle process, Fd userfault, uintptr_t page, Userfault& pages,
-                   InheritedGates& children)
+ForkLatch::ForkLatch(EventLoop& loop, BlockingCalls blocking, JobStatus& status,
+                     ProcessHandle process, Fd userfault, uintptr_t page, Userfault& pages,
+                     InheritedLatches& children)
     : blocking_(blocking),
       status_(status),
       process_(std::move(process)),
@@ -32,7 +32,7 @@ ForkGate::ForkGate(EventLoop& loop, BlockingCalls blocking, JobStatus& status,
 
 // A fork marks both userfaultfds before it unlocks the mappings. The program's only thread cannot
 // overtake itself, although it may have gone on to a fork before we look.
-void ForkGate::settle() {
+void ForkLatch::settle() {
   if (!order_.is_unsettled() && records_.empty()) return;
   if (!pages_.has_event()) {
     order_.calm();
@@ -42,10 +42,10 @@ void ForkGate::settle() {
   follow_doubts();
 }
 
-void ForkGate::inherit_doubts(const kept::Estate::Node& job, int32_t gate) {
+void ForkLatch::inherit_doubts(const kept::Estate::Node& job, int32_t latch) {
   ForkDoubts doubts;
   for (const auto& doubt : job.all<kept::ForkDoubt>()) {
-    if (doubt->gate != gate) continue;
+    if (doubt->latch != latch) continue;
     (doubt->is_unknown ? doubts.unknown : doubts.perhaps_unmapped)
         .push_back({{doubt->start, doubt->end}});
   }
@@ -53,7 +53,7 @@ void ForkGate::inherit_doubts(const kept::Estate::Node& job, int32_t gate) {
   follow_doubts();
 }
 
-void ForkGate::follow_doubts() {
+void ForkLatch::follow_doubts() {
   ForkDoubts doubts = order_.all_doubts();
   if (doubts == kept_doubts_) return;
   std::vector<kept::Record<kept::ForkDoubt>> records;
@@ -67,21 +67,21 @@ void ForkGate::follow_doubts() {
   kept_doubts_ = std::move(doubts);
 }
 
-void ForkGate::hold() {
+void ForkLatch::hold() {
   if (order_.has_recent() && has_one_thread()) order_.no_fork_is_late();
   order_.forked();
   ++held_;
   follow_doubts();
 }
 
-bool ForkGate::has_one_thread() const {
+bool ForkLatch::has_one_thread() const {
   return process_.look([pid = process_.pid()](pid_t agent) {
     return has_one_thread_beside(pid, agent) && memory_sharers(pid, agent).empty();
   });
 }
 
 // smaps walks all page tables, which takes long in a large process.
-void ForkGate::inspect(bool reads_mappings, Inspected done) {
+void ForkLatch::inspect(bool reads_mappings, Inspected done) {
   auto finish = [this, doubts = order_.take_doubts(),
                  done = std::move(done)](const std::vector<KernelMapping>& mappings) {
     inspected_.emplace_back(doubts, [=] { done(mappings, *doubts); });
@@ -92,7 +92,7 @@ void ForkGate::inspect(bool reads_mappings, Inspected done) {
                   lifetime_.guard(std::move(finish)));
 }
 
-void ForkGate::finish_inspections() {
+void ForkLatch::finish_inspections() {
   if (pages_.has_event()) return finish_inspections_.start_in(kRetryDelay);
   order_.calm();
   if (std::ranges::any_of(inspected_, [](const auto& each) { return each.first->is_undecided(); }))
@@ -103,22 +103,22 @@ void ForkGate::finish_inspections() {
   }
 }
 
-std::shared_ptr<void> ForkGate::keep_closed() {
+std::shared_ptr<void> ForkLatch::keep_closed() {
   ++held_;
-  return {this, lifetime_.guard([](ForkGate* gate) { gate->end_hold(); })};
+  return {this, lifetime_.guard([](ForkLatch* latch) { latch->end_hold(); })};
 }
 
-void ForkGate::end_hold() {
+void ForkLatch::end_hold() {
   if (--held_ == 0) watch_.set_events(EPOLLIN);
   follow_doubts();
   if (held_ == 0 && opened_) std::exchange(opened_, {})();
 }
 
-void ForkGate::when_open(std::function<void()> done) {
+void ForkLatch::when_open(std::function<void()> done) {
   held_ == 0 ? done() : void(opened_ = std::move(done));
 }
 
-void ForkGate::let_pass() {
+void ForkLatch::let_pass() {
   if (held_ > 0) return watch_.set_events(0);
   std::array<uffd_msg, 8> room{};
   for (const uffd_msg& message : userfault_.read(room)) {

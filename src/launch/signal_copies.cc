@@ -1,4 +1,4 @@
-#include "launch/witness.h"
+#include "launch/signal_copies.h"
 
 #include <poll.h>
 #include <sys/socket.h>
@@ -46,14 +46,14 @@ bool await_answer(int socket, pid_t process) {
   return answer;
 }
 
-Witness::Witness() {
+SignalCopies::SignalCopies() {
   std::array<int, 2> ends{};
   must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
   keepers_ = Fd(ends[0]);
   relays_ = Fd(ends[1]);
 }
 
-void Witness::testify(int questions) {
+void SignalCopies::answer(int questions) {
   Question question{};
   if (recv(questions, &question, sizeof question, 0) != sizeof question) return;
   const bool has_had = question.number != SIGCHLD &&
@@ -61,7 +61,7 @@ void Witness::testify(int questions) {
   send(questions, &has_had, sizeof has_had, MSG_NOSIGNAL);
 }
 
-bool Witness::has_had(pid_t keeper, int number, pid_t sender, timespec patience) const {
+bool SignalCopies::has_had(pid_t keeper, int number, pid_t sender, timespec patience) const {
   const Question question{number, sender, patience};
   return send(answers(), &question, sizeof question, MSG_NOSIGNAL) > 0 &&
          await_answer(answers(), keeper);

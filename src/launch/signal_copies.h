@@ -15,15 +15,15 @@ bool await_answer(int socket, pid_t process);
 
 /// Lets the relay ask whether the keeper has had a signal too. The keeper is in no group of the
 /// job's, so it has a copy only of a signal that was sent to every process.
-class Witness {
+class SignalCopies {
  public:
   /// Call it in `pagelend run`. Throws std::system_error.
-  Witness();
+  SignalCopies();
 
-  /// These are for the keeper, which leaves all signals but SIGCHLD pending. Call `testify` once
+  /// These are for the keeper, which leaves all signals but SIGCHLD pending. Call `answer` once
   /// `questions` is readable.
   int questions() const { return keepers_.get(); }
-  static void testify(int questions);
+  static void answer(int questions);
 
   /// These are for the relay. The copy is used up.
   int answers() const { return relays_.get(); }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "heap/jobs/inherited_gates.h"
+#include "heap/jobs/inherited_latches.h"
 #include "heap/linux/blocking_calls.h"
 #include "heap/linux/proc_maps.h"
 #include "heap/paging/fork_order.h"
@@ -12,14 +12,14 @@ namespace pagelend::pager {
 /// or MADV_DONTFORK, and either side of a fork may change them as soon as it runs.
 ///
 /// A fork waits for each of the process's userfaultfds in turn, in the order of their addresses.
-/// The gate is a second one, on a page above the doorbell, whose event is left unread meanwhile.
-class ForkGate {
+/// The latch is a second one, on a page above the doorbell, whose event is left unread meanwhile.
+class ForkLatch {
  public:
   /// Throws std::system_error if `userfault` is not new, or the page cannot be watched. With a
   /// `page` of 0 it is an earlier daemon's, which watches its page already. `pages` is the
   /// process's first userfaultfd.
-  ForkGate(EventLoop& loop, BlockingCalls blocking, JobStatus& status, ProcessHandle process,
-           Fd userfault, uintptr_t page, Userfault& pages, InheritedGates& children);
+  ForkLatch(EventLoop& loop, BlockingCalls blocking, JobStatus& status, ProcessHandle process,
+            Fd userfault, uintptr_t page, Userfault& pages, InheritedLatches& children);
 
   int fd() const { return userfault_.fd(); }
 
@@ -27,7 +27,7 @@ class ForkGate {
   ForkOrder& order() { return order_; }
   void settle();
   /// Takes on the doubts that an earlier daemon had under this descriptor, in this job.
-  void inherit_doubts(const kept::Estate::Node& job, int32_t gate);
+  void inherit_doubts(const kept::Estate::Node& job, int32_t latch);
 
   bool has_one_thread() const;
 
@@ -55,7 +55,7 @@ class ForkGate {
   ProcessHandle process_;
   Userfault userfault_;
   Userfault& pages_;
-  InheritedGates& children_;
+  InheritedLatches& children_;
   ForkOrder order_;
   /// They wait until no event is on its way, and their doubts are decided.
   std::vector<std::pair<std::shared_ptr<ForkDoubts>, std::function<void()>>> inspected_;

@@ -1,15 +1,15 @@
-#include "store/staging.h"
+#include "store/unwritten_slots.h"
 
 #include "core/base/lines.h"
 
 namespace pagelend {
 
-Frame Staging::held(PageIndex slot) const {
+Frame UnwrittenSlots::held(PageIndex slot) const {
   const auto found = held_.find(slot);
   return found == held_.end() ? Frame() : found->second.frame;
 }
 
-void Staging::written(PageIndex slot, bool is_shared) {
+void UnwrittenSlots::written(PageIndex slot, bool is_shared) {
   const auto found = held_.find(slot);
   if (found == held_.end()) return;
   Held page = std::move(found.value());
@@ -18,12 +18,12 @@ void Staging::written(PageIndex slot, bool is_shared) {
 }
 
 // The set may know what a slot holds before it has been given the page.
-void Staging::forget(PageIndex slot) {
+void UnwrittenSlots::forget(PageIndex slot) {
   held_.erase(slot);
   set_->forget(slot);
 }
 
-void Staging::fetch(PageIndex slot, Urgency urgency, FetchDone done) {
+void UnwrittenSlots::fetch(PageIndex slot, Urgency urgency, FetchDone done) {
   if (!holds(slot)) return set_->fetch(slot, urgency, std::move(done));
   const auto found = held_.find(slot);
   found.value().evicted = false;
@@ -31,12 +31,12 @@ void Staging::fetch(PageIndex slot, Urgency urgency, FetchDone done) {
   done({.outcome = Outcome::local, .bytes = frame.bytes(), .frame = &frame});
 }
 
-void Staging::hurry(PageIndex slot) {
+void UnwrittenSlots::hurry(PageIndex slot) {
   if (!holds(slot)) set_->hurry(slot);
 }
 
-void Staging::fetch_lines(std::span<LineRequest> requests,
-                          const std::shared_ptr<LineReceiver>& receiver) {
+void UnwrittenSlots::fetch_lines(std::span<LineRequest> requests,
+                                 const std::shared_ptr<LineReceiver>& receiver) {
   const std::span<LineRequest> rest = std::ranges::partition(
       requests, [this](const LineRequest& request) { return holds(request.page); });
   for (const LineRequest& request : std::span(requests.data(), rest.data())) {
@@ -46,7 +46,7 @@ void Staging::fetch_lines(std::span<LineRequest> requests,
   set_->fetch_lines(rest, receiver);
 }
 
-void Staging::evicted(PageIndex slot, Frame frame, Age age) {
+void UnwrittenSlots::evicted(PageIndex slot, Frame frame, Age age) {
   if (!holds(slot)) return set_->evicted(slot, std::move(frame), age);
   const auto found = held_.find(slot);
   found.value().evicted = true;

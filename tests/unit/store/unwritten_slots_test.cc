@@ -1,4 +1,4 @@
-#include "store/staging.h"
+#include "store/unwritten_slots.h"
 
 #include <gtest/gtest.h>
 
@@ -17,12 +17,12 @@ struct Forgetful final : PrivateSet {
 };
 
 // An import would otherwise serve the index's page for the slot's next content.
-TEST(Staging, TellsItsSetOfASlotThatDiesUnwritten) {
+TEST(UnwrittenSlots, TellsItsSetOfASlotThatDiesUnwritten) {
   auto set = std::make_unique<Forgetful>();
   const Forgetful& seen = *set;
-  Staging staging(std::move(set));
-  staging.hold(7, {});
-  staging.forget(7);
+  UnwrittenSlots unwritten(std::move(set));
+  unwritten.hold(7, {});
+  unwritten.forget(7);
   EXPECT_EQ(seen.forgotten, std::vector<PageIndex>{7});
 }
 
