@@ -1,6 +1,5 @@
 #include "heap/jobs/calls.h"
 
-#include "files/mapped/mapped_file.h"
 #include "heap/linux/proc_maps.h"
 
 namespace pagelend::pager {
@@ -13,8 +12,6 @@ int64_t Calls::carry_out(const Call& call) {
   switch (call.kind) {
     case Kind::map:
       return paging_.map({.range = range});
-    case Kind::map_file:
-      return map_file(call);
     case Kind::grow:
       return paging_.grow(range);
     case Kind::on_fork:
@@ -55,26 +52,6 @@ int64_t Calls::carry_out(const Call& call) {
     default:
       return -EINVAL;
   }
-}
-
-int64_t Calls::map_file(const Call& call) {
-  const auto has = [&](uint64_t flag) { return (call.value & flag) != 0; };
-  std::shared_ptr<MappedFile> file = offered;
-  std::shared_ptr<Image> image = has(job::Call::kInImage) ? offered_image : nullptr;
-  if (!has(job::Call::kMoreFollows)) {
-    offered.reset();
-    offered_image.reset();
-  }
-  if (!file || file->is_wanted() || (has(job::Call::kInImage) && !image)) return -EAGAIN;
-  const uint64_t offset = round_down(call.value, kOsPageBytes);
-  const uint64_t end = round_up(file->bytes(), kOsPageBytes);
-  if (offset > end || call.range.bytes() > end - offset) return -EINVAL;
-  return paging_.map({.range = call.range,
-                      .file = std::move(file),
-                      .image = std::move(image),
-                      .offset = offset,
-                      .shared = has(job::Call::kSharedMapping),
-                      .writable = has(job::Call::kWritableMapping)});
 }
 
 // No fault need tell of a page that a reader has left in a new mapping. Once found, it can leave

@@ -1,22 +1,20 @@
 #pragma once
 
-#include "heap/linux/userfault.h"
 #include "heap/paging/paging.h"
 #include "heap/prefetch/advice.h"
 
 namespace pagelend::pager {
 
-/// Carries out the calls that one process's threads make, but for `give_back` and `fork`.
+/// Carries out the calls that one process's threads make, but for those about files and forks.
 class Calls {
  public:
   /// `search` is Adopter::queue_search.
-  Calls(Slicer& slicer, Quota& quota, JobStatus& status, AddressSpace& space, Userfault& userfault,
-        Paging& paging, std::function<void(Range)> search)
+  Calls(Slicer& slicer, Quota& quota, JobStatus& status, AddressSpace& space, Paging& paging,
+        std::function<void(Range)> search)
       : timers_(slicer.timers()),
         quota_(quota),
         status_(status),
         space_(space),
-        userfault_(userfault),
         paging_(paging),
         search_(std::move(search)),
         advice_(slicer, quota, space, paging.loader(), paging.evictor()) {}
@@ -27,13 +25,9 @@ class Calls {
   /// Gives the call's result. Anything may be in the call.
   int64_t carry_out(const Call& call);
 
-  /// The file for the next `map_file`.
-  std::shared_ptr<MappedFile> offered;
-  std::shared_ptr<Image> offered_image;
   pid_t pid = 0;
 
  private:
-  int64_t map_file(const Call& call);
   int64_t count_hidden(size_t bytes);
   int64_t lock(Range range);
   void page_out(Range range);
@@ -44,7 +38,6 @@ class Calls {
   Quota& quota_;
   JobStatus& status_;
   AddressSpace& space_;
-  Userfault& userfault_;
   Paging& paging_;
   std::function<void(Range)> search_;
   Advice advice_;

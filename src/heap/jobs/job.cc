@@ -44,7 +44,7 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
              {.writer_appeared =
                   [this] {
                     for (const auto& [number, process] : processes_)
-                      process->give_back_wanted_files();
+                      process->files().give_back_wanted();
                   },
               .leased = [this] { mark_as_leasing(held_userfaults_.parked_files()); }}),
       reaper_(node.slicer, [this] { reap_.soon(); }),
@@ -204,7 +204,7 @@ void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file
     if (found == processes_.end() || (!decided.paged && !decided.left)) {
       return channel->refuse("the file cannot be paged");
     }
-    found->second->offer(channel, std::move(decided), bytes);
+    found->second->files().offer(channel, std::move(decided), bytes);
   };
   Offer offer = with_seal(process, std::move(file));
   offer.is_named = (number & job::kNamedIndex) != 0;
@@ -221,7 +221,7 @@ void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file
 
 void Job::send_image(Channel& channel, uint64_t process, uint64_t position) {
   const auto found = processes_.find(process);
-  const Image* image = found != processes_.end() ? found->second->offered_image() : nullptr;
+  const Image* image = found != processes_.end() ? found->second->files().offered_image() : nullptr;
   if (image == nullptr || position >= image->files()->bytes())
     return channel.refuse("the file has no image");
   const ImageFiles::Place place = image->files()->place_of(position);

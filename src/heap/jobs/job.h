@@ -2,7 +2,6 @@
 
 #include "admin/job_facts.h"
 #include "config/machine_memory.h"
-#include "core/base/lifetime.h"
 #include "files/mapped/file_access.h"
 #include "files/mapped/mapped_file.h"
 #include "heap/jobs/held_userfaults.h"
@@ -120,7 +119,6 @@ class Job final : Process::Family {
   bool killed_ = false;
   Timer reap_;
   Timer shed_patches_;
-  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

@@ -34,7 +34,7 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
     if (file->descriptors[0] < 0) left[file.id()] = files_.add_left(*file, file.text());
   }
   for (const auto& [process, found] : all)
-    process->kernel_mappings().inherit(found.the<kept::Space>(), left);
+    process->files().kernel_mappings().inherit(found.the<kept::Space>(), left);
   parts_.patches.finish_inheriting(earlier);
   parts_.scratch.finish_inheriting();
   for (const auto& [process, found] : all)
@@ -79,48 +79,6 @@ void Job::resume(const kept::Estate::Node& earlier, const Inherited& all, const 
       return userfaultfds.contains(child) ? -1 : inherit_descriptor(earlier, child).release();
     });
   }
-}
-
-void Process::inherit_tables(const Earlier& earlier,
-                             const AddressSpace::FindContent& find_content) {
-  record_->is_anchored = earlier->is_anchored;
-  record_->lacks_raw_growth = earlier->lacks_raw_growth;
-  record_->forking_parent = earlier->forking_parent;
-  record_->announced = earlier->announced;
-  if (!earlier.newest<kept::Agent>()) space_.residency().park();
-  space_.inherit(earlier.the<kept::Space>(), find_content);
-  grant_.inherit(earlier.the<kept::Grant>(), space_.residency().size());
-  fork_room_.inherit(earlier);
-  images_.follow_areas();
-  page_check_.set_due(true);
-  loader().pause();
-  start();
-  keep();
-}
-
-void Process::resume_agent(const kept::Estate::Node& job, const kept::Found<kept::Agent>& earlier) {
-  fork_latch_.emplace(loop_, blocking_, status_, agent_->process(),
-                      inherit_descriptor(earlier, earlier->descriptors[3]), 0, userfault_,
-                      latches_);
-  fork_latch_->inherit_doubts(job, earlier->descriptors[3]);
-  fork_latch_->order().announce({record_->announced[0], record_->announced[1]});
-  agent_->resume(held_userfaults_.parked_files());
-}
-
-void Process::resume_fork(Process* parent) {
-  if (parent != nullptr && parent->fork_latch_) parent->fork_latch_->hold();
-  inspect_fork(parent);
-}
-
-// The faults that the earlier daemon had read come again once their threads are woken.
-void Process::resume_events(const Earlier& earlier, const std::function<int(int32_t)>& child) {
-  const auto recorded = earlier.the<kept::Space>().all<kept::Event>();
-  paging_.inherit_events(recorded,
-                         UserfaultMemory::unheard(*earlier.the<kept::Messages>(),
-                                                  recorded.empty() ? nullptr : &*recorded.back()),
-                         child);
-  if (agent_) page_check_.start(agent_->process());
-  userfault_.wake_all();
 }
 
 }  // namespace pagelend::pager

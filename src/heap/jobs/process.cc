@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 
+#include "heap/jobs/cores.h"
 #include "heap/linux/proc_threads.h"
+#include "os/inherit_descriptor.h"
 
 namespace pagelend::pager {
 
@@ -10,13 +12,12 @@ using Stage = ProcessLife::Stage;
 
 /// Between two reads of its events, so that few more come before the calm.
 constexpr Duration kPauseOfRestless = 250us;
-constexpr const char* kUnseenFork =
-    "it forked with pages evicted, and the node could not see the parent's mappings";
 
 Process::~Process() {
   record_.set_owner(kept::kNobody);
   loader().pause();
   if (agent_) agent_->orders().finish();
+  forks_.drop_latch();
 }
 
 std::optional<Changes::Child> Process::make_child(Userfault userfault) {
@@ -28,28 +29,21 @@ std::optional<Changes::Child> Process::make_child(Userfault userfault) {
 void Process::inherit(Process& parent) {
   start();
   faults().inherit(parent.faults());
-  kernel_mappings_.copy_from(parent.kernel_mappings_);
+  files_.kernel_mappings().copy_from(parent.files_.kernel_mappings());
   images_.follow_areas();
   record_->is_anchored =
       parent.agent_ ? parent.agent_->orders().is_anchored() : parent.record_->is_anchored;
   record_->lacks_raw_growth = parent.rules_out_raw_growth();
-  const auto pause = parent.fork_latch_ ? parent.fork_latch_->keep_closed() : nullptr;
+  const auto pause = parent.forks_.pause();
   if (const size_t freed = grant_.inherit(parent.grant_); freed > 0) {
     space_.residency().charge_inherited(freed, pause);
-  } else if (!parent.fork_room_.pass_to(space_.residency(), pause)) {
+  } else if (!parent.forks_.room().pass_to(space_.residency(), pause)) {
     end_job_if_exposed();
   }
   page_check_.set_due(parent.page_check_.is_due());
   record_->forking_parent = parent.number_;
   keep();
-  inspect_fork(&parent);
-}
-
-void Process::inspect_fork(Process* parent) {
-  fork_advice_.await();
-  if (parent == nullptr || !parent->fork_latch_) return follow_fork({}, {});
-  parent->fork_latch_->inspect(!grant_.is_kernels(),
-                               lifetime_.guard(std::bind_front(&Process::follow_fork, this)));
+  forks_.inspect(&parent.forks_, !grant_.is_kernels());
 }
 
 void Process::end_job_if_exposed() {
@@ -62,65 +56,13 @@ void Process::end_job_if_exposed() {
       "where the job may use io_uring");
 }
 
-// Without the parent's mappings, all that is safe is to leave what the child has with the kernel.
-void Process::follow_fork(const std::vector<KernelMapping>& parents, const ForkDoubts& doubts) {
-  doubts.settle(paging_, space_.areas());
-  if (parents.empty()) {
-    if (userfault_.is_dead()) return;
-    // The parent has mostly been killed inside the fork, and then the child never runs.
-    if (space_.has_scratch_pages()) return fork_advice_.give_up();
-    changes().add(Changes::Discarded{job::kEverywhere});
-  }
-  fork_advice_.follow(parents, doubts.replaced);
-  record_->forking_parent = 0;
-  changes().apply();
-}
-
 int Process::open_fork_latch(Fd userfault, uintptr_t page) try {
-  if (!fork_latch_)
-    fork_latch_.emplace(loop_, blocking_, status_, agent_->process(), std::move(userfault), page,
-                        userfault_, latches_);
-  if (fork_advice_.is_unknown()) status_.fail(kUnseenFork);
+  forks_.add_latch(agent_->process(), std::move(userfault), page);
+  forks_.require_known_pages();
   return held_userfaults_.parked_files();
 } catch (const std::system_error& error) {
   status_.fail(error.what());
   return -1;
-}
-
-// An unsealed file must go back at a writer's wish, and nothing could keep a raw call from meeting
-// that.
-void Process::offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file,
-                    size_t bytes) {
-  if (!agent_) return channel->refuse("the file cannot be paged");
-  if (!file.paged || file.paged->is_sealed()) return accept_offer(*channel, std::move(file));
-  agent_->code().run([this, channel, file, bytes](bool has_raw_calls) {
-    if (!has_raw_calls) return accept_offer(*channel, file);
-    status_.note(fmt::format(
-        "{} could not be paged: it has no seal, and the program has code that may make raw memory "
-        "calls; see 'pagelend seal'",
-        file.paged->name()));
-    accept_offer(*channel, {.left = std::make_shared<KernelMappings::Mapping>(nullptr, bytes)});
-  });
-}
-
-void Process::accept_offer(Channel& channel, MappedFiles::Answer file) {
-  const auto accept = [&](job::Mapping mapping, int fd) {
-    channel.send({.kind = job::Kind::accepted, .number = static_cast<uint64_t>(mapping)}, {}, fd);
-  };
-  if (file.left) {
-    accept(job::Mapping::kernels, -1);
-    return kernel_mappings_.offer(std::move(file.left));
-  }
-  accept(file.image ? job::Mapping::image : job::Mapping::own_pages, file.paged->fd());
-  if (file.image) options_.tell(Option::images, OptionOutcome::used);
-  calls_.offered_image = std::move(file.image);
-  calls_.offered = std::move(file.paged);
-  faults().suspect_files();
-}
-
-void Process::give_back_wanted_files() {
-  if (calls_.offered && calls_.offered->is_wanted()) calls_.offered.reset();
-  if (agent_) agent_->give_back({}, {});
 }
 
 void Process::tell_unsupervised() {
@@ -129,13 +71,13 @@ void Process::tell_unsupervised() {
 
 // Closing the userfaultfd of a process that is still dying walks its page tables, or frees them.
 void Process::kill() {
-  const bool has_latch = fork_latch_ && !userfault_.is_dead();
+  const bool has_latch = forks_.latch_fd() >= 0 && !userfault_.is_dead();
   if (agent_) agent_->process().kill();
   life_.kill();
   held_userfaults_.abandon(userfault_.fd());
   watch_.reset();
   if (!has_latch) return;
-  Fd copy(fcntl(fork_latch_->fd(), F_DUPFD_CLOEXEC, 0));
+  Fd copy(fcntl(forks_.latch_fd(), F_DUPFD_CLOEXEC, 0));
   last_to_close_ = blocking_.keep(std::move(copy));
 }
 
@@ -149,20 +91,19 @@ void Process::set_current(bool current) {
 
 bool Process::admit_event(const KernelMessage& event) {
   using Kind = KernelMessage::Kind;
-  if (fork_advice_.is_unknown()) status_.fail(kUnseenFork);
+  forks_.require_known_pages();
   if (event.kind == Kind::discard) grant_.discarding(event.range);
   if (event.kind != Kind::fork && grant_.is_kernels()) {
     if (event.kind != Kind::discard) grant_.unmapped(event.range);
     grant_.forget(event.range);
     return false;
   }
-  if (!fork_latch_) return true;
-  event.kind == Kind::fork ? fork_latch_->hold() : fork_latch_->order().changed(event);
+  forks_.admit_event(event);
   return true;
 }
 
 void Process::events_read() {
-  if (fork_latch_) fork_latch_->settle();
+  forks_.events_read();
   if (agent_ && changes().needs_calm()) agent_->make_calm();
   if (!changes().is_restless()) return;
   read_again_.start_in(kPauseOfRestless);
@@ -172,10 +113,7 @@ void Process::events_read() {
 bool Process::admit_fault(Fault& fault) {
   loop_.polling().faulted(loop_.timers().now());
   memory_.expect_wait(pid(), fault);
-  if (fork_advice_.is_unknown()) {
-    status_.fail(kUnseenFork);
-    return false;
-  }
+  if (!forks_.require_known_pages()) return false;
   if (fault.protection && grant_.intercept_write(fault.address)) return false;
   if (!fault.protection && grant_.is_open() && space_.areas().find(fault.address) == nullptr &&
       grant_.intercept_touch(fault.address))
@@ -185,7 +123,7 @@ bool Process::admit_fault(Fault& fault) {
 }
 
 bool Process::admit_call(const Call& call) {
-  if (fork_latch_) fork_latch_->order().calm();
+  forks_.admit_call();
   return !grant_.intercept(call);
 }
 
@@ -200,7 +138,7 @@ bool Process::rules_out_raw_growth() {
   if (!agent_) return false;
   if (!agent_->orders().refuses_raw_growth()) {
     record_->lacks_raw_growth = false;
-  } else if (fork_latch_ && !record_->lacks_raw_growth &&
+  } else if (forks_.latch_fd() >= 0 && !record_->lacks_raw_growth &&
              !std::exchange(has_counted_threads_, true)) {
     record_->lacks_raw_growth = has_one_thread();
   }
@@ -216,54 +154,34 @@ void Process::held_faults_served() {
   if (life_.stage() == Stage::ending) review();
 }
 
-void Process::wrote_to_file(uintptr_t address) {
-  agent_
-      ? agent_->give_back_written(address)
-      : status_.fail("a child that it forked behind the C library's back wrote to a mapped file");
-}
-
-void Process::prepare_fork() {
-  fork_flush_.run([this] { fork_room_.make([this] { answer(0); }); });
-}
-
-void Process::note_read(const Call& call) {
-  const auto done = lifetime_.guard([this] { answer(0); });
-  if (!options_.is_on(Option::imports)) return answer(-ENOTSUP);
-  if (!call.has_valid_range()) return imports_.close(done);
-  if (!agent_ || !imports_.takes_notes()) return answer(-ENOTSUP);
-  const auto from = std::bit_cast<job::ReadSource>(call.value);
-  const auto used = [this] { options_.tell(Option::imports, OptionOutcome::used); };
-  imports_.note(agent_->process(),
-                {static_cast<int>(from.fd), from.is_named != 0, call.range, from.position,
-                 lifetime_.guard(used)},
-                done);
-}
-
 void Process::carry_out(const Call& call) {
-  if (!kernel_mappings_.follow(call)) return answer(-EAGAIN);
-  if (call.kind == job::Call::Kind::fork) return prepare_fork();
-  if (call.kind == job::Call::Kind::note_read)
-    return options_.when_known([this, call] { note_read(call); });
-  if (call.adopts_range()) {
-    adopter_.adopt(call.range);
-    return answer(0);
+  using Kind = job::Call::Kind;
+  if (!files_.kernel_mappings().follow(call)) return answer(-EAGAIN);
+  switch (call.kind) {
+    case Kind::fork:
+      return forks_.prepare();
+    case Kind::announce:
+      return forks_.announce(call.range);
+    case Kind::on_fork:
+      return forks_.answer_between_forks(calls_.carry_out(call));
+    case Kind::map_file:
+      return files_.map_file(call);
+    case Kind::note_read:
+      return options_.when_known([this, call] { files_.note_read(call); });
+    case Kind::give_back:
+      return agent_->give_back(call.range, [this] { answer(0); });
+    case Kind::wake_agent:
+      agent_->channel().send({.kind = job::Kind::idle});
+      return answer(0);
+    default:
+      if (!call.adopts_range()) return answer(calls_.carry_out(call));
+      adopter_.adopt(call.range);
+      return answer(0);
   }
-  if (call.kind == job::Call::Kind::wake_agent) {
-    agent_->channel().send({.kind = job::Kind::idle});
-    return answer(0);
-  }
-  if (call.kind == job::Call::Kind::announce) {
-    if (fork_latch_) fork_latch_->order().announce(call.range);
-    record_->announced = {call.range.start, call.range.end};
-    return answer(0);
-  }
-  if (call.kind == job::Call::Kind::on_fork && fork_latch_) {
-    calls_.carry_out(call);
-    return fork_latch_->when_open([this] { answer(0); });
-  }
-  if (call.kind == job::Call::Kind::give_back)
-    return agent_->give_back(call.range, [this] { answer(0); });
-  answer(calls_.carry_out(call));
+}
+
+void Process::note_core() {
+  if (agent_) note_core_of(*agent_, userfault_, status_);
 }
 
 void Process::agent_gone(bool whole) {
@@ -324,9 +242,9 @@ void Process::go_on_without_agent() {
   freeze_watch_.reset();
   grant_.detach();
   adopter_.attach({});
-  if (fork_latch_) latches_.add(Fd(fcntl(fork_latch_->fd(), F_DUPFD_CLOEXEC, 0)));
+  forks_.pass_latch_on();
   agent_->forget_record();
-  fork_latch_.reset();
+  forks_.drop_latch();
   end_job_if_exposed();
   agent_.reset();
   changes().drop_calls();
@@ -336,6 +254,46 @@ void Process::go_on_without_agent() {
   changes().apply();
   // A child that shares the memory may be waiting in one of those calls.
   answer(0);
+}
+
+void Process::inherit_tables(const Earlier& earlier,
+                             const AddressSpace::FindContent& find_content) {
+  record_->is_anchored = earlier->is_anchored;
+  record_->lacks_raw_growth = earlier->lacks_raw_growth;
+  record_->forking_parent = earlier->forking_parent;
+  record_->announced = earlier->announced;
+  if (!earlier.newest<kept::Agent>()) space_.residency().park();
+  space_.inherit(earlier.the<kept::Space>(), find_content);
+  grant_.inherit(earlier.the<kept::Grant>(), space_.residency().size());
+  forks_.room().inherit(earlier);
+  images_.follow_areas();
+  page_check_.set_due(true);
+  loader().pause();
+  start();
+  keep();
+}
+
+void Process::resume_agent(const kept::Estate::Node& job, const kept::Found<kept::Agent>& earlier) {
+  ForkLatch& latch =
+      forks_.add_latch(agent_->process(), inherit_descriptor(earlier, earlier->descriptors[3]), 0);
+  latch.inherit_doubts(job, earlier->descriptors[3]);
+  latch.order().announce({record_->announced[0], record_->announced[1]});
+  agent_->resume(held_userfaults_.parked_files());
+}
+
+void Process::resume_fork(Process* parent) {
+  forks_.resume(parent != nullptr ? &parent->forks_ : nullptr, !grant_.is_kernels());
+}
+
+// The faults that the earlier daemon had read come again once their threads are woken.
+void Process::resume_events(const Earlier& earlier, const std::function<int(int32_t)>& child) {
+  const auto recorded = earlier.the<kept::Space>().all<kept::Event>();
+  paging_.inherit_events(recorded,
+                         UserfaultMemory::unheard(*earlier.the<kept::Messages>(),
+                                                  recorded.empty() ? nullptr : &*recorded.back()),
+                         child);
+  if (agent_) page_check_.start(agent_->process());
+  userfault_.wake_all();
 }
 
 }  // namespace pagelend::pager

@@ -2,17 +2,14 @@
 
 #include "ahead/lines/process_lines.h"
 #include "files/images/process_images.h"
-#include "files/imports/imports.h"
-#include "files/mapped/mapped_file.h"
 #include "heap/jobs/agent_link.h"
 #include "heap/jobs/calls.h"
-#include "heap/jobs/fork_advice.h"
-#include "heap/jobs/fork_latch.h"
+#include "heap/jobs/mapping_rules.h"
 #include "heap/jobs/page_check.h"
+#include "heap/jobs/process_files.h"
+#include "heap/jobs/process_forks.h"
 #include "heap/jobs/process_life.h"
 #include "heap/jobs/space_reaper.h"
-#include "heap/limits/fork_flush.h"
-#include "heap/limits/fork_room.h"
 #include "heap/limits/freeze_watch.h"
 #include "heap/linux/userfault_memory.h"
 #include "heap/options/process_options.h"
@@ -27,7 +24,8 @@ struct JobParts;
 struct NodeParts;
 
 /// One address space of a job, from its start to its end. It has the process's Paging, and all that
-/// needs Linux beside it. process_wiring.cc puts those parts together.
+/// needs Linux beside it. process_wiring.cc puts those parts together, and mapping_rules.h says
+/// which of them may change a mapping.
 class Process final : Paging::Listener, AgentLink::Listener {
  public:
   /// The job that the process belongs to.
@@ -66,7 +64,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Loader& loader() { return paging_.loader(); }
   bool is_dead() const { return userfault_.is_dead(); }
   ProcessOptions& options() { return options_; }
-  KernelMappings& kernel_mappings() { return kernel_mappings_; }
+  ProcessFiles& files() { return files_; }
 
   /// Begins to read its userfaultfd.
   void start() { follow(life_.start()); }
@@ -76,37 +74,29 @@ class Process final : Paging::Listener, AgentLink::Listener {
   /// does.
   void attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel,
               const kept::Found<kept::Agent>* earlier = nullptr);
-  /// Tells the agent on `channel` whether its new mapping of `bytes` is paged or left to the
-  /// kernel.
-  void offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file, size_t bytes);
-  const Image* offered_image() const { return calls_.offered_image.get(); }
-  /// A writer waits for one of the job's files.
-  void give_back_wanted_files();
   /// `pagelend run` has exited, and the process goes on.
   void tell_unsupervised();
   /// Kills it if it is attached, and serves it no more.
   void kill();
 
-  /// If it has died, this notes what has become of its core. It is in process_core.cc.
+  /// If it has died, this notes what has become of its core.
   void note_core();
 
   // These take over an earlier daemon's process, and throw std::runtime_error. All of a job's
-  // processes take each step before any takes the next. They are in job_inheritance.cc.
+  // processes take each step before any takes the next.
   using Earlier = kept::Found<kept::Process>;
   void inherit_tables(const Earlier& earlier, const AddressSpace::FindContent& find_content);
   void resume_agent(const kept::Estate::Node& job, const kept::Found<kept::Agent>& earlier);
   /// Its fork had not been followed to the end. `parent` is null if that has gone.
-  void reserve_inherited() { grant_.reserve_inherited(); }
   void resume_fork(Process* parent);
   /// `child` is as in Paging::inherit_events.
   void resume_events(const Earlier& earlier, const std::function<int(int32_t)>& child);
+  void reserve_inherited() { grant_.reserve_inherited(); }
 
  private:
   std::optional<Changes::Child> make_child(Userfault userfault);
   /// The address space is a copy of the parent's now.
   void inherit(Process& parent);
-  void inspect_fork(Process* parent);
-  void follow_fork(const std::vector<KernelMapping>& parents, const ForkDoubts& doubts);
   /// Ends the job if the process has no agent, and could read zeros once the daemon has died.
   void end_job_if_exposed();
 
@@ -123,29 +113,23 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Changes::MakeChild forked(int userfaultfd) override;
   void vacating(Range range) override { adopter_.forget(range); }
   void carry_out(const Call& call) override;
-  bool has_one_thread() override { return fork_latch_ && fork_latch_->has_one_thread(); }
+  bool has_one_thread() override { return forks_.has_one_thread(); }
   bool rules_out_raw_growth() override;
   void changes_applied() override;
   void held_faults_served() override;
   void unknown_memory(uintptr_t address) override { adopter_.adopt_growth_at(address); }
-  void wrote_to_file(uintptr_t address) override;
+  void wrote_to_file(uintptr_t address) override { files_.give_back_written(address); }
 
   // These are what AgentLink tells.
   void agent_gone(bool whole) override;
   int open_fork_latch(Fd userfault, uintptr_t page) override;
-  void giving_back(Range range) override { kernel_mappings_.add_unpaid(range); }
-  std::pair<kept::Id, int> kept_parts() const override {
-    return {record_.id(), fork_latch_ ? fork_latch_->fd() : -1};
-  }
+  void giving_back(Range range) override { files_.kernel_mappings().add_unpaid(range); }
+  std::pair<kept::Id, int> kept_parts() const override { return {record_.id(), forks_.latch_fd()}; }
   void lines_mapped(const job::Message& answer) override { lines_->answered(answer); }
 
   Changes& changes() { return paging_.changes(); }
   Faults& faults() { return paging_.faults(); }
   void answer(int64_t result) { paging_.answer(result); }
-  void accept_offer(Channel& channel, MappedFiles::Answer file);
-  void note_read(const Call& call);
-  void prepare_fork();
-  void prepare_core_limit();
   ProcessLife::Facts facts() { return {userfault_.is_dead(), changes().has_forks()}; }
   /// Ends the job, unless the agent has gone and no other process shares the memory.
   void fail_if_in_use(const char* reason);
@@ -156,7 +140,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
   EventLoop& loop_;
   BlockingCalls blocking_;
   JobStatus& status_;
-  Imports& imports_;
   uint64_t number_;
   Time known_since_ = Time::clock::now();
   /// A copy of its latch's userfaultfd once it has been killed, for the blocking pool to close
@@ -166,18 +149,15 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Program program_;
   kept::Record<kept::Process> record_;
   HeldUserfaults& held_userfaults_;
-  InheritedLatches& latches_;
   Family& family_;
   SpaceReaper::Space own_space_;
   AddressSpace& space_ = *own_space_;
   UserfaultMemory memory_;
   Paging paging_;
   PageCheck page_check_;
-  ForkAdvice fork_advice_{space_, memory_, paging_};
   Calls calls_;
-  KernelMappings kernel_mappings_{space_, status_};
-  ForkFlush fork_flush_;
-  ForkRoom fork_room_;
+  ProcessFiles files_;
+  ProcessForks forks_;
   Adopter adopter_;
   Grant grant_;
   std::optional<AgentLink> agent_;

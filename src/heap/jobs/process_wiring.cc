@@ -1,6 +1,7 @@
 // Gives each part of a process what it needs of its node and its job. Nothing here decides
 // anything.
 
+#include "heap/jobs/cores.h"
 #include "heap/jobs/job_parts.h"
 #include "heap/jobs/node_parts.h"
 #include "heap/jobs/process.h"
@@ -13,7 +14,6 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
     : loop_(node.loop),
       blocking_(job.blocking),
       status_(job.status),
-      imports_(job.imports),
       number_(number),
       userfault_(std::move(userfault)),
       program_(program),
@@ -22,17 +22,17 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
                               .number = number,
                               .doorbell = program.doorbell}),
       held_userfaults_(held_userfaults),
-      latches_(latches),
       family_(family),
       own_space_(std::move(space)),
       memory_(userfault_, node.installer, node.loop),
       paging_(node.slicer, job.quota, job.status, space_, memory_,
               {program.doorbell, number, job::kStagingBytes}, *this),
       page_check_(node.loop.timers(), job.blocking, job.status, space_, memory_, paging_),
-      calls_(node.slicer, job.quota, job.status, space_, userfault_, paging_,
+      calls_(node.slicer, job.quota, job.status, space_, paging_,
              [this](Range range) { adopter_.queue_search(range); }),
-      fork_flush_(node.loop.timers(), job.quota, space_.residency(), evictor()),
-      fork_room_(node.loop.timers(), job.quota, node.fork_pages, space_.residency()),
+      files_(job.status, job.imports, space_, paging_, options_, agent_),
+      forks_(node.loop, job.blocking, job.quota, node.fork_pages, job.status, latches, space_,
+             userfault_, memory_, paging_, *record_),
       adopter_(node.loop.timers(), job.blocking, job.quota, space_, userfault_, loader(),
                [this](uintptr_t at) { return grant_.prepay(at); }),
       grant_(node.loop.timers(), job.blocking, node.cache.memory, job.quota, job.status, adopter_,
@@ -46,7 +46,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
   memory_.record().set_owner(record_.id());
   space_.record().set_owner(record_.id());
   grant_.record().set_owner(record_.id());
-  fork_room_.record().set_owner(record_.id());
+  forks_.room().record().set_owner(record_.id());
 }
 
 void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel,
@@ -55,7 +55,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   channel->process().pass_to(job.blocking.user());
   agent_.emplace(node.loop, node.blocking, job.status, space_, paging_, userfault_,
                  std::move(channel), number_, static_cast<AgentLink::Listener&>(*this), earlier);
-  prepare_core_limit();
+  prepare_core_limit(*agent_);
   const ProcessHandle& process = agent_->process();
   adopter_.attach(process);
   options_.attach(process);
@@ -63,10 +63,11 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   unpaged_watch_.emplace(
       node.loop.timers(), node.slicer, job.blocking, job.unpaged, job.status, space_, loader(),
       adopter_, grant_, process, program_.makes_raw_calls, [this](size_t resident) {
-        kernel_mappings_.saw_resident(resident);
-        return UnpagedWatch::Files{kernel_mappings_.paid_bytes() + agent_->code().searched_bytes() +
+        KernelMappings& left = files_.kernel_mappings();
+        left.saw_resident(resident);
+        return UnpagedWatch::Files{left.paid_bytes() + agent_->code().searched_bytes() +
                                        (lines_ ? lines_->bytes() + run_ahead_->bytes() : 0),
-                                   kernel_mappings_.has_unpaid()};
+                                   left.has_unpaid()};
       });
   freeze_watch_.emplace(node.loop.timers(), job.blocking, node.disk, faults(), process);
   run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead, job.status, options_,
@@ -78,7 +79,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   faults().predictors().add(*lines_);
   life_.attach();
   review_.cancel();
-  give_back_wanted_files();
+  files_.give_back_wanted();
   if (earlier == nullptr) page_check_.start(process);
 }
 

@@ -1,11 +1,10 @@
-// The node's part in src/agent/hooks/core_limit.h.
+#include "heap/jobs/cores.h"
 
 #include <sys/resource.h>
 
 #include <fstream>
 
 #include "heap/jobs/core_notes.h"
-#include "heap/jobs/process.h"
 
 namespace pagelend::pager {
 
@@ -29,25 +28,24 @@ bool allow_limit_of_one_byte(pid_t thread) {
 
 }  // namespace
 
-void Process::prepare_core_limit() {
+void prepare_core_limit(AgentLink& agent) {
   const Core::Sink sink = sink_of_cores();
-  if (sink == Core::Sink::pipe) agent_->process().look(allow_limit_of_one_byte);
-  agent_->control().get().core.sink = sink;
+  if (sink == Core::Sink::pipe) agent.process().look(allow_limit_of_one_byte);
+  agent.control().get().core.sink = sink;
 }
 
-void Process::note_core() {
-  if (!agent_) return;
-  const job::Control& control = agent_->control().get();
+void note_core_of(AgentLink& agent, const Userfault& userfault, JobStatus& status) {
+  const job::Control& control = agent.control().get();
   const Core::State state = control.core.state;
-  const ProcessHandle& process = agent_->process();
+  const ProcessHandle& process = agent.process();
   if (state == Core::State::ordinary || control.execs != 0 ||
-      (!userfault_.is_dead() && process.is_alive()))
+      (!userfault.is_dead() && process.is_alive()))
     return;
-  const std::optional<int> status = process.exit_status();
-  if (WCOREDUMP(status.value_or(0))) return status_.note(kIncompleteCore);
+  const std::optional<int> end = process.exit_status();
+  if (WCOREDUMP(end.value_or(0))) return status.note(kIncompleteCore);
   if (state != Core::State::withheld) return;
-  if (!status) return status_.note(kUnseenEnd);
-  if (has_crashed_without_core(*status)) status_.note(kNoCore);
+  if (!end) return status.note(kUnseenEnd);
+  if (has_crashed_without_core(*end)) status.note(kNoCore);
 }
 
 }  // namespace pagelend::pager

@@ -1,0 +1,45 @@
+#pragma once
+
+// Who may change a process's mappings, and when.
+//
+// The kernel has the real mappings, and AddressSpace has the node's copy, which lags. The node
+// maps and unmaps nothing itself. It is right as long as no page is installed or evicted by a copy
+// that is out of date.
+//
+// In the process
+// --------------
+// A hook        changes them for the program, in an agent::Session. It passes job::Barrier and, if
+//               the memory is paged, takes agent::Process::layout, so no batch of evictions is
+//               under way. It cancels the orders that it has made stale. What causes no event, such
+//               as a new mapping or growth, it tells the node by a Call.
+// The agent     changes paged memory from its own thread, only on the node's orders, and holds
+//               `layout` for them. It moves victims out in its turn (job::Control::turn), in which
+//               the node reads no event. It gives a file back to the kernel behind the closed
+//               barrier (AgentLink).
+// A raw call    may come at any time, and passes no lock or barrier. The kernel holds its thread
+//               until the node has read the event, and installs and moves no page meanwhile. Calls
+//               that would change paged memory without an event are refused
+//               (agent/filter/filters.h).
+// A fork        copies them at any time. Its ForkLatch holds it until the child's tables have been
+//               copied and the parent's advice has been read (ProcessForks).
+//
+// A hook takes its locks in this order: `calls`, `hook_stack_user`, the barrier, `layout`. It must
+// not fault on paged memory under the last, since that fault could wait for an eviction.
+//
+// In the node
+// -----------
+// Only the loop's thread touches an AddressSpace. Its areas are changed by
+//
+// Changes       for each event and Call, in their order, once the orders near it have been
+//               recalled. Faults and the Loader wait while any is left. An event can be late
+//               (LateEvents), on the wrong side of a fork (ForkOrder), or of a call that failed
+//               (FailedUnmaps).
+// Adopter       for memory that the process has already, once the userfaultfd watches it.
+// ForkAdvice    for a child that has not run yet. It sets the advice, and leaves the rest to
+//               Changes.
+// A take-over   from the last daemon's records, before any page is served (job_inheritance.cc).
+// SpaceReaper   once the process has ended.
+//
+// Workers install pages, but never while a userfaultfd is read, and an event withdraws the installs
+// that wait (Installer). While a Grant leaves the memory with the kernel, no page is away, and its
+// events go to the Grant instead of Changes.

@@ -1,0 +1,81 @@
+#include "heap/jobs/process_files.h"
+
+namespace pagelend::pager {
+
+// An unsealed file must go back at a writer's wish, and nothing could keep a raw call from meeting
+// that.
+void ProcessFiles::offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file,
+                         size_t bytes) {
+  if (!agent_) return channel->refuse("the file cannot be paged");
+  if (!file.paged || file.paged->is_sealed()) return accept_offer(*channel, std::move(file));
+  agent_->code().run([this, channel, file, bytes](bool has_raw_calls) {
+    if (!has_raw_calls) return accept_offer(*channel, file);
+    status_.note(fmt::format(
+        "{} could not be paged: it has no seal, and the program has code that may make raw memory "
+        "calls; see 'pagelend seal'",
+        file.paged->name()));
+    accept_offer(*channel, {.left = std::make_shared<KernelMappings::Mapping>(nullptr, bytes)});
+  });
+}
+
+void ProcessFiles::accept_offer(Channel& channel, MappedFiles::Answer file) {
+  const auto accept = [&](job::Mapping mapping, int fd) {
+    channel.send({.kind = job::Kind::accepted, .number = static_cast<uint64_t>(mapping)}, {}, fd);
+  };
+  if (file.left) {
+    accept(job::Mapping::kernels, -1);
+    return kernel_mappings_.offer(std::move(file.left));
+  }
+  accept(file.image ? job::Mapping::image : job::Mapping::own_pages, file.paged->fd());
+  if (file.image) options_.tell(Option::images, OptionOutcome::used);
+  offered_image_ = std::move(file.image);
+  offered_ = std::move(file.paged);
+  paging_.faults().suspect_files();
+}
+
+int64_t ProcessFiles::map_offered(const Call& call) {
+  if (!call.has_valid_range()) return -EINVAL;
+  const auto has = [&](uint64_t flag) { return (call.value & flag) != 0; };
+  std::shared_ptr<MappedFile> file = offered_;
+  std::shared_ptr<Image> image = has(job::Call::kInImage) ? offered_image_ : nullptr;
+  if (!has(job::Call::kMoreFollows)) {
+    offered_.reset();
+    offered_image_.reset();
+  }
+  if (!file || file->is_wanted() || (has(job::Call::kInImage) && !image)) return -EAGAIN;
+  const uint64_t offset = round_down(call.value, kOsPageBytes);
+  const uint64_t end = round_up(file->bytes(), kOsPageBytes);
+  if (offset > end || call.range.bytes() > end - offset) return -EINVAL;
+  return paging_.map({.range = call.range,
+                      .file = std::move(file),
+                      .image = std::move(image),
+                      .offset = offset,
+                      .shared = has(job::Call::kSharedMapping),
+                      .writable = has(job::Call::kWritableMapping)});
+}
+
+void ProcessFiles::note_read(const Call& call) {
+  const auto done = lifetime_.guard([this] { paging_.answer(0); });
+  if (!options_.is_on(Option::imports)) return paging_.answer(-ENOTSUP);
+  if (!call.has_valid_range()) return imports_.close(done);
+  if (!agent_ || !imports_.takes_notes()) return paging_.answer(-ENOTSUP);
+  const auto from = std::bit_cast<job::ReadSource>(call.value);
+  const auto used = [this] { options_.tell(Option::imports, OptionOutcome::used); };
+  imports_.note(agent_->process(),
+                {static_cast<int>(from.fd), from.is_named != 0, call.range, from.position,
+                 lifetime_.guard(used)},
+                done);
+}
+
+void ProcessFiles::give_back_wanted() {
+  if (offered_ && offered_->is_wanted()) offered_.reset();
+  if (agent_) agent_->give_back({}, {});
+}
+
+void ProcessFiles::give_back_written(uintptr_t address) {
+  agent_
+      ? agent_->give_back_written(address)
+      : status_.fail("a child that it forked behind the C library's back wrote to a mapped file");
+}
+
+}  // namespace pagelend::pager
