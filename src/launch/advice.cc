@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "admin/client.h"
+#include "agent/base/say.h"
 #include "config/units.h"
 
 namespace pagelend {
@@ -71,11 +72,11 @@ void WaitAdvice::look_if_due() {
                         100 * lately.waiting_share(), help));
 }
 
-// A pipe that nobody reads would raise SIGPIPE, which would be passed on to the job.
+// A full pipe would hold up the signals for the job.
 void tell_user(const std::string& sentence) {
   pollfd errors{.fd = STDERR_FILENO, .events = POLLOUT};
   if (poll(&errors, 1, 0) != 1 || errors.revents != POLLOUT) return;
-  dprintf(STDERR_FILENO, "pagelend: %s.\n", sentence.c_str());
+  agent::say({sentence.c_str(), "."});
 }
 
 }  // namespace pagelend

@@ -1,6 +1,7 @@
 """pagelend's warnings go to the job's standard error, and change no result."""
 
 import os
+import select
 import subprocess
 import sys
 
@@ -30,6 +31,36 @@ os.execv("{static}", ["static"])
     done, _ = run_job(cluster, work, [sys.executable, "-c", script])
     assert (done.stdout, (work / "data").read_text()) == ("", "")
     assert f"{static} runs outside" in done.stderr
+
+
+KEEPS_SHARED = """
+import ctypes, mmap, sys, tempfile
+kind, size = sys.argv[1], int(sys.argv[2]) << 20
+if kind == "System V":
+    libc = ctypes.CDLL(None)
+    libc.shmat.restype = ctypes.c_void_p
+    number = libc.shmget(0, size, 0o600)
+    start = libc.shmat(number, None, 0)
+    libc.shmctl(number, 0, None)
+else:
+    file = tempfile.TemporaryFile(dir="/dev/shm")
+    file.truncate(size)
+    memory = mmap.mmap(file.fileno() if kind == "/dev/shm" else -1, size)
+    start = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+ctypes.memset(start, 1, 24 << 20)
+sys.stdin.read()
+"""
+
+
+@pytest.mark.parametrize("kind", ["anonymous", "System V", "/dev/shm"])
+def test_too_much_shared_memory_is_named_while_the_job_runs(cluster, kind):
+    command = cluster.job(0, [sys.executable, "-c", KEEPS_SHARED, kind, "400"])
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as job:
+        assert select.select([job.stderr], [], [], TIMEOUT)[0]
+        line = job.stderr.readline()
+        job.communicate(timeout=TIMEOUT)
+    assert job.returncode == 0
+    assert "has mapped 400" in line and "of shared memory" in line and "run --swap" in line
 
 
 SHARED = "import mmap, time; m = mmap.mmap(-1, 40 << 20); m.write(bytes(40 << 20)); time.sleep(0.5)"

@@ -46,6 +46,11 @@ class UnpagedCharges {
 
   bool has_uncharged() const { return uncharged_ > 0; }
 
+  /// True only once for a job.
+  bool is_first_beyond_limit(size_t bytes) {
+    return bytes / kPageBytes > quota_.limit() && !std::exchange(was_beyond_limit_, true);
+  }
+
   /// Memory that would fit the job's limit can still take the node over, beside other jobs' pages.
   void share_nodes_excess() {
     const size_t excess = quota_.memory().excess() + quota_.memory().overlooked_excess();
@@ -77,6 +82,7 @@ class UnpagedCharges {
   size_t uncharged_ = 0;
   size_t peak_excess_ = 0;
   size_t peak_bytes_ = 0;
+  bool was_beyond_limit_ = false;
 };
 
 }  // namespace pagelend::pager

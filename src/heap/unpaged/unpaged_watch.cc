@@ -2,6 +2,7 @@
 
 #include "ahead/span.h"
 #include "ahead/stubs/window.h"
+#include "config/units.h"
 #include "heap/linux/installer.h"
 #include "heap/linux/proc_maps.h"
 
@@ -22,6 +23,14 @@ std::string describe(const KernelMapping& mapping) {
   if (mapping.anonymous) return "memory that was not mapped through the C library";
   if (mapping.shared && mapping.writable) return fmt::format("the shared memory {}", mapping.name);
   return fmt::format("the kernel's mapping of {}", mapping.name);
+}
+
+/// The kernel cannot drop these pages either, since they have no file on a disk.
+bool is_shared_memory(const KernelMapping& mapping) {
+  constexpr std::array kNames{"/dev/zero", "/dev/shm/", "/SYSV", "/memfd:", "[anon_shmem:"};
+  return mapping.shared && !mapping.name.starts_with("/memfd:pagelend") &&
+         std::ranges::any_of(kNames,
+                             [&](const char* start) { return mapping.name.starts_with(start); });
 }
 
 bool is_worth_noting(const ProcessHandle& process, const KernelMapping& mapping) {
@@ -111,6 +120,18 @@ void UnpagedWatch::check() {
        });
 }
 
+// The report would come too late for a job that its cgroup kills, or that runs all night.
+void UnpagedWatch::warn_of_shared_memory(const std::vector<KernelMapping>& unpaged) {
+  size_t bytes = 0;
+  for (const KernelMapping& mapping : unpaged)
+    bytes += is_shared_memory(mapping) ? mapping.range.bytes() : 0;
+  if (!charges_.is_first_beyond_limit(bytes)) return;
+  status_.warn(
+      fmt::format("This job has mapped {} of shared memory, which is more than its limit and is "
+                  "not paged. Kernel swap would page it (pagelend run --swap)",
+                  format_size(bytes)));
+}
+
 void UnpagedWatch::inspect(const std::vector<KernelMapping>& mappings) {
   std::vector<KernelMapping> large;
   size_t tried = 0;
@@ -129,6 +150,7 @@ void UnpagedWatch::inspect(const std::vector<KernelMapping>& mappings) {
     if (!is_granted && mapping.range.bytes() >= kWorthNotingBytes) large.push_back(mapping);
   }
   if (large.empty()) return;
+  warn_of_shared_memory(large);
   look(
       [process = process_, large = std::move(large)] {
         std::vector<std::string> names;

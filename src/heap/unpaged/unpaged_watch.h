@@ -39,6 +39,7 @@ class UnpagedWatch {
   void check();
   template <class Look, class Use>
   void look(Look look, Use use);
+  void warn_of_shared_memory(const std::vector<KernelMapping>& unpaged);
   void inspect(const std::vector<KernelMapping>& mappings);
 
   BlockingCalls blocking_;
