@@ -46,3 +46,21 @@ def test_a_large_pool_does_not_use_up_the_tables(start_cluster, scenarios, resta
         cluster.kill_daemon(0)
         cluster.restart(0)
     assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
+
+
+STARTS_PROGRAMS = r"""
+my @blocks;
+$blocks[$_] = "a" x 8192 for 0 .. 4999;
+for my $round (1 .. 4) {
+    vec($_, $round, 8) = $round for @blocks;
+    system("grep", "RssAnon", "/proc/$$/status") == 0 or die;
+}
+$_ eq "a\1\2\3\4" . "a" x 8187 or die for @blocks;
+"""
+
+
+def test_a_script_that_starts_programs_keeps_what_leaves_them_room(start_cluster, work):
+    cluster = start_cluster(2, memory="32M", disk="none", net_delay=0)
+    done, report = run_job(cluster, work, ["perl", "-e", STARTS_PROGRAMS])
+    assert done.returncode == 0 and report["evictions"]["dirty"] > 0, done.stderr
+    assert max(int(line.split()[1]) for line in done.stdout.splitlines()) > 8 * 1024, done.stdout

@@ -30,6 +30,7 @@ void Process::inherit(Process& parent) {
   start();
   faults().inherit(parent.faults());
   files_.kernel_mappings().copy_from(parent.files_.kernel_mappings());
+  forks_.flush().inherit(parent.forks_.flush());
   images_.follow_areas();
   record_->is_anchored =
       parent.agent_ ? parent.agent_->orders().is_anchored() : parent.record_->is_anchored;

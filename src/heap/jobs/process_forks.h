@@ -16,6 +16,7 @@ class ProcessForks {
                JobStatus& status, InheritedLatches& inherited, AddressSpace& space,
                Userfault& userfault, ProcessMemory& memory, Paging& paging, kept::Process& record);
 
+  ForkFlush& flush() { return flush_; }
   ForkRoom& room() { return room_; }
 
   /// The arguments are as in ForkLatch, and it throws as that does. Only the first call counts.

@@ -16,7 +16,13 @@ ForkFlush::ForkFlush(Timers& timers, const Quota& quota, const Residency& parent
         go_on();
       }) {}
 
+void ForkFlush::inherit(ForkFlush& parent) {
+  if (!parent.children_) parent.children_ = std::make_shared<char>();
+  siblings_ = parent.children_;
+}
+
 void ForkFlush::run(std::function<void()> done) {
+  if (children_.use_count() == 1) return done();
   left_ = parent_.size();
   if (left_ <= std::max(quota_.spare(), quota_.limit() / kLeastPart)) return done();
   done_ = std::move(done);
