@@ -25,6 +25,6 @@ Both then took from one stream, and data has no header after its first byte.
 If a program put a socket of its own on a stream's number in the middle of a read, the read was right, but it consumed bytes of that socket. Now `close`, `close_range`, `closefrom`, `dup2` and `dup3` first take the number from the reader, and wait until it has let go.
 They wait for at most 2 s, since a reader whose buffer has the program's userfaultfd may depend on the closing thread. Such a reader is inside a call that has its socket already, and begins no other.
 
-Raw calls and `syscall` still pass. So would a reader that is kept from running for those 2 s between loading the number and its call.
+The same holds for those calls through `syscall`, which libuv uses for `close`. Raw calls still pass. So would a reader that is kept from running for those 2 s between loading the number and its call.
 
 The test holds one thread in the middle of an answer with a userfaultfd on its buffer.

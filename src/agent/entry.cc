@@ -21,6 +21,7 @@
 #include "agent/files/files.h"
 #include "agent/files/named_indexes.h"
 #include "agent/files/opens.h"
+#include "agent/files/read_lanes.h"
 #include "agent/files/reads.h"
 #include "agent/filter/filter_code.h"
 #include "agent/filter/rings.h"
@@ -138,8 +139,9 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_open: return after_open(system_call(number, a, b, c), reinterpret_cast<char*>(a));
     case SYS_openat: case SYS_openat2:
       return after_open(system_call(number, a, b, c, d), reinterpret_cast<char*>(b));
-    case SYS_close: return to(on_close);
-    case SYS_close_range: return to(on_close_range);
+    case SYS_close: { const LanesAside aside(a, a); return to(on_close); }
+    case SYS_close_range: { const LanesAside aside(a, b); return to(on_close_range); }
+    case SYS_dup2: case SYS_dup3: { const LanesAside aside(b, b); return system_call(number, a, b, c); }
     case SYS_unshare: return to(on_unshare);
     case SYS_setns: return to(on_setns);
     case SYS_chroot: before_chroot(); break;

@@ -262,7 +262,9 @@ holds_the_kernel = pytest.mark.skipif(os.geteuid() != 0, reason="needs root's us
 @holds_the_kernel
 def test_no_stream_takes_the_number_of_one_that_the_program_has_closed_in_a_read(cluster, index):
     script = """
-ctypes.CDLL(None).syscall(436, 896, 1023, 0)  # close_range, unseen
+code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, 7)
+code.write(bytes.fromhex("b8b4010000 0f05 c3"))  # A raw close_range
+ctypes.CFUNCTYPE(None)(ctypes.addressof(ctypes.c_char.from_buffer(code)))(896, 1023, 0)
 for at in range(0, 2**20, 5000):
     assert os.pread(fd, 5000, at) == content[at : at + 5000]
 others = streams()
@@ -278,6 +280,8 @@ print(buffer[:] == content, len(closed), len(others - closed))
     "replace",
     [
         "os.dup2(inlet.fileno(), number)",
+        "ctypes.CDLL(None).syscall(33, inlet.fileno(), number)",
+        "ctypes.CDLL(None).syscall(436, 896, 1023, 0); fcntl.fcntl(inlet, fcntl.F_DUPFD, number)",
         "os.close(number); fcntl.fcntl(inlet, fcntl.F_DUPFD, number)",
         "os.closerange(896, 1024); fcntl.fcntl(inlet, fcntl.F_DUPFD, number)",
     ],

@@ -97,10 +97,8 @@ WRAPPER(setns, (int fd, int kinds)) { return static_cast<int>(libc_syscall(SYS_s
 
 WRAPPER(close, (int fd)) {
   forget_opened(fd);
-  if (LanesAside::is_needed_to_close(fd)) {
-    const LanesAside aside(fd, fd);
-    return static_cast<int>(libc_syscall(SYS_close, fd));  // Cancellation would skip its end.
-  }
+  // Cancellation would skip the end of the LanesAside that this call makes.
+  if (LanesAside::is_needed_to_close(fd)) return static_cast<int>(libc_syscall(SYS_close, fd));
   return is_in_passage(fd) ? 0 : NEXT(close, fd);
 }
 
@@ -115,9 +113,9 @@ REPLACES(dup2)
 REPLACES(dup3)
 
 WRAPPER(close_range, (unsigned first, unsigned last, int flags)) {
+  if (has_passage()) return static_cast<int>(libc_syscall(SYS_close_range, first, last, flags));
   const LanesAside aside(first, last);
-  return has_passage() ? static_cast<int>(libc_syscall(SYS_close_range, first, last, flags))
-                       : NEXT(close_range, first, last, flags);
+  return NEXT(close_range, first, last, flags);
 }
 
 WRAPPER(closefrom, (int first)) {
