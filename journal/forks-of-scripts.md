@@ -26,3 +26,16 @@ Evicting only while earlier children hold over an eighth passed that 36 times. B
 
 Even without it, the script kept only half of its memory. The rest is the room for a child that could write every page at once. Skipping that room where the last child soon called `exec` would keep them all,
 but the first child that stayed would take the node over its limit. Write-protecting the parent instead needs a state for a dirty page that is shared. Neither was built.
+
+### Only the first fork evicts
+
+The rule that stayed looks at the parent's past: if it has forked before, and all those children have ended or called `exec`, it makes room and evicts no more. A pool's first fork, and every fork beside a living child, evict as before.
+
+Perl with 360 MiB on a node of 256, and twenty calls of `system`. Two runs each, alternately, on a busy machine. A plain run takes about 1 s.
+
+| Used between calls | Remote faults before | After | Seconds before | After |
+|---|---|---|---|---|
+| 200 MiB | 490,000, 489,000 | 203,000, 206,000 | 19.5, 20.8 | 13.0, 18.9 |
+| 80 MiB | 13,000, 13,000 | 11,000, 12,000 | 4.3, 4.4 | 4.2, 4.2 |
+
+What binds it now is the room for the child, which is half of the job's memory.

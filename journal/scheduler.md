@@ -38,6 +38,7 @@ Dividing the room equally would slow every job ([shortage.md](shortage.md)), so 
 - *Comparing what users have lent.* A job takes minutes to fill its room, so the richer user would give up a job in every epoch until then, and get them back afterwards.
 
 So a user's wealth is what its jobs have that are no longer starved, and free or half-filled room counts as the poorest user's. `fair_shares_test.cc` shows that this comes to rest. It has not run in the simulator at size.
+It was once seen to fail with default options under load, and no record was kept. That did not recur in two runs on six nodes of 64 MiB, where one user's two jobs were joined by another's two: within two looks, 3 s apart, each user had one job served, and kept it for a minute.
 
 The list of users took the fullest report to 17,723 bytes and the fullest plan to 16,468, where 16,384 aborts the daemon. The test of their sizes had left out the starved jobs too, which alone made 16,475.
 A report of over 512 silent nodes now has neither list, and a plan limits the 16 richest users.
