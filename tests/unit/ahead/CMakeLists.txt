@@ -1,4 +1,4 @@
-add_library(pagelend_own_job STATIC ${PROJECT_SOURCE_DIR}/src/agent/scouts/runner.cc)
+add_library(pagelend_own_job STATIC ${PROJECT_SOURCE_DIR}/src/agent/scouts/runner.cc no_tripwire.cc)
 target_compile_options(pagelend_own_job PRIVATE -O2 -fno-stack-protector -fno-sanitize=all -U_GLIBCXX_ASSERTIONS)
 target_link_libraries(pagelend_own_job PUBLIC pagelend_scout)
 
