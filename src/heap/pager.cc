@@ -78,7 +78,6 @@ class Pager::Lobby {
   const PagerCounters& counters() const { return node_.counters; }
   pager::OpenGate& open_gate() { return node_.leases.gate(); }
   pager::Rivals& rivals() { return node_.rivals; }
-  pager::Indexes& indexes() { return node_.indexes; }
   pager::Allocations& allocations() { return allocations_; }
   const auto& jobs() const { return jobs_; }
   std::vector<JobFacts> facts() const;
@@ -309,8 +308,6 @@ Pager::~Pager() = default;
 void Pager::save_histories() {
   for (const auto& [token, job] : lobby_->jobs()) job->save_history();
 }
-
-pager::Indexes& Pager::indexes() { return lobby_->indexes(); }
 
 const PagerCounters& Pager::counters() const { return lobby_->counters(); }
 

@@ -13,9 +13,6 @@ namespace pagelend {
 
 class FileDisk;
 class SealOpener;
-namespace pager {
-class Indexes;
-}
 
 /// The front door for jobs: it listens on the job socket in `run_dir`, and pages the processes that
 /// `pagelend run` starts. Destroying it ends them. The loop's thread only, and one a process, since
@@ -42,7 +39,6 @@ class Pager {
   /// Brings up to date what the next daemon will put in the jobs' reports.
   void save_histories();
 
-  pager::Indexes& indexes();
   const PagerCounters& counters() const;
   std::vector<JobFacts> jobs();
   std::vector<Account> accounts();

@@ -79,8 +79,7 @@ void SwapFloor::enter() const {
                {{"name", name_},
                 {"description", description_},
                 {"cap_bytes", cap_bytes_},
-                {"step_bytes", step.rlim_cur},
-                {"companions", swap::kCompanions}});
+                {"step_bytes", step.rlim_cur}});
     setenv(kCgroupVariable, swap::cgroup_of(getpid()).path.c_str(), 1);
   } catch (const std::exception& error) {
     agent::say({or_unpaged_ ? "this job runs unpaged: it" : "the job",

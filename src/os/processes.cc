@@ -36,22 +36,17 @@ ProcessStat read_stat(const std::string& path) {
     while (count-- > 0) fields >> line;
   };
   ProcessStat stat;
-  long user_ticks = 0;
-  long system_ticks = 0;
   uint64_t end_of_code = 0;
   fields >> stat.state >> stat.parent;
   skip(4);
   fields >> stat.flags;
-  skip(4);
-  fields >> user_ticks >> system_ticks;
-  skip(4);
+  skip(10);
   fields >> stat.threads;
   skip(6);
   fields >> end_of_code;
   skip(24);
   fields >> stat.exit_status;
   stat.has_program = end_of_code != 0;
-  stat.running_time = (user_ticks + system_ticks) * 10ms;
   return fields ? stat : ProcessStat();
 }
 

@@ -19,8 +19,6 @@ struct ProcessStat {
   char state = 0;
   pid_t parent = 0;
   unsigned flags = 0;
-  /// It is counted in steps of 10 ms.
-  Duration running_time{};
   int threads = 0;
   /// False while exec is loading it.
   bool has_program = false;

@@ -77,10 +77,8 @@ void Patches::finish_inheriting(const kept::Estate::Node& earlier) {
   for (auto index = static_cast<Slot>(entries_.size()); index-- > 0;) {
     if (entries_[index].references == 0) free_slots_.push_back(kFirstSlot + index);
   }
-  const auto key = earlier.newest<kept::Patches>();
   Shelves::for_each(earlier, [&](Slot slot, Bytes patch) {
-    if (!key || (*key)->are_of_words == 0)
-      throw std::runtime_error("its pages have patches of an earlier release");
+    if (!sketcher_) throw std::runtime_error("the key of its patches is missing");
     if (!has(slot) || entry_of(slot).references == 0 || !patches_.find(slot).empty()) return;
     // The daemon may have died in `rebase`. The new base then has the patch's bytes already.
     const uint64_t relative_to = Patch::unpack(patch).check.relative_to;

@@ -307,7 +307,6 @@ class Scratch::Store {
   Timer trim_;
   Timer report_;
   Timer start_later_;
-  Lifetime lifetime_;
 };
 
 Scratch::Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed,

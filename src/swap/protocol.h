@@ -16,8 +16,7 @@ inline std::filesystem::path service_dir(const std::filesystem::path& run_dir) {
   return run_dir / "swap";
 }
 /// Makes the caller the command of a new job. It takes `name`, `description`, `cap_bytes`, and the
-/// `step_bytes` that the job shares with the other tasks of its Slurm step. A service of 0.2.0,
-/// which outlives an upgrade, also wants the number of `companions`.
+/// `step_bytes` that the job shares with the other tasks of its Slurm step.
 inline constexpr const char* kEnterVerb = "enter";
 /// Gives the report of the caller's job `name`.
 inline constexpr const char* kReportVerb = "report";

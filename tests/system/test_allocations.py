@@ -1,17 +1,14 @@
 """Jobs share their allocation, and each keeps its share of the node."""
 
 import json
-import mmap
 import os
-import re
 import resource
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, copy_job_program, open_files, run_job, was_paged
-from test_leased_files import PEEKER, is_the_kernels
+from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, was_paged
 
 from pagelend.cluster import wait_for
 
@@ -80,38 +77,6 @@ def test_jobs_in_the_background_share_their_cgroup_after_a_restart(in_cgroup, ro
             assert job.stdout.readline() == "ready\n"
     for job in jobs:
         assert job.communicate(timeout=TIMEOUT) == ("", "")
-
-
-def drop_records_of_cgroups(daemon):
-    """A record's kind is the last byte of its header. Eight bytes and the folder follow here."""
-    files = open_files(f"/proc/{daemon}")
-    path = next(link for link, name, _ in files if "pagelend-records" in name)
-    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as records:
-        for folder in re.finditer(b"/sys/fs/cgroup/", records[:]):
-            records[folder.start() - 9] = 0
-
-
-@pytest.mark.xfail(strict=False, reason="0.2.0 keeps no record of a job's cgroup")
-def test_so_do_those_that_0_2_0_has_started(in_cgroup, roomy, work):
-    """Only one of their files fits the cgroup. Such heaps would get a job killed."""
-    jobs, files, are_resident = [], [work / "first", work / "second"], []
-    for file in files:
-        file.touch()
-        os.truncate(file, 100 * MIB)
-        command = [*IN_BACKGROUND, sys.executable, "-c", PEEKER, file]
-        jobs.append(start([*in_cgroup, *roomy.job(0, command)]))
-    try:
-        assert [job.wait(TIMEOUT) for job in jobs] == [0, 0]
-        drop_records_of_cgroups(roomy.daemon(0))
-        roomy.kill_daemon(0)
-        roomy.restart(0)
-        for job, file in zip(jobs, files):
-            print(file=job.stdin, flush=True)
-            are_resident.append(is_the_kernels(job.stdout.readline().split()[1], file))
-    finally:
-        for job in jobs:
-            job.communicate(timeout=TIMEOUT)
-    assert are_resident == [True, False]
 
 
 def test_a_job_that_fits_its_cgroup_loses_no_page_to_a_restart(in_cgroup, roomy, work):

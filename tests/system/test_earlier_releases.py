@@ -1,16 +1,12 @@
 """What earlier releases stored opens whole. Each release wrote its own files in fixtures/."""
 
 import gzip
-import json
 import os
 import random
-import socketserver
 import struct
-import threading
 
 import nbd
 import pytest
-from pager_kit import run
 from test_sharing import read_on, seal_of, shared
 from test_volumes import FIXTURES, MIB, PAGE, connect, listing
 
@@ -72,26 +68,3 @@ def test_a_seal_is_used_for_every_page(start_cluster, work, release):
         "all of the index to be shared",
         120,
     )
-
-
-def test_the_swap_service_of_0_2_0_admits_a_job(cluster):
-    """It outlives an upgrade. A socket stands in for it, and wants the same fields."""
-    requests = []
-
-    class Service(socketserver.StreamRequestHandler):
-        def handle(self):
-            if line := self.rfile.readline():
-                requests.append(json.loads(line))
-                self.wfile.write(b'{"result": null}\n')
-
-    folder = cluster.dir / "node0" / "run" / "swap"
-    folder.mkdir()
-    with socketserver.UnixStreamServer(str(folder / "admin.sock"), Service) as service:
-        threading.Thread(target=service.serve_forever).start()
-        try:
-            done = run([cluster.program, "run", *cluster.target(0), "--swap", "--", "true"])
-        finally:
-            service.shutdown()
-    assert (done.returncode, done.stderr) == (0, "")
-    (entered,) = (request for request in requests if request["verb"] == "enter")
-    assert {"name", "cap_bytes"} <= entered.keys() and entered["companions"] == 2

@@ -99,7 +99,6 @@ class Lock {
     return word_.compare_exchange_strong(unlocked, kLocked);
   }
   bool is_locked() const { return word_ != 0; }
-  bool is_held() const { return word_ != 0; }
   void unlock() {
     if (word_.exchange(0) == kAwaited) sys(SYS_futex, &word_, FUTEX_WAKE_PRIVATE, 1);
   }

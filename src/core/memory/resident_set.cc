@@ -136,11 +136,6 @@ void ResidentSet::shed(size_t pages) {
   evict_.soon();
 }
 
-void ResidentSet::add_headroom(ptrdiff_t pages) {
-  headroom_ += static_cast<size_t>(pages);
-  memory_.tell_watchers();
-}
-
 void ResidentSet::add_fixed(ptrdiff_t pages) {
   fixed_ += static_cast<size_t>(pages);
   memory_.tell_watchers();

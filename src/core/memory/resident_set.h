@@ -104,8 +104,6 @@ class ResidentSet final : private Memory::Watcher {
   /// Evicts about this many more pages than own demand calls for, to make room for guests.
   void shed(size_t pages);
 
-  /// Keeps this much more room than usual, for bulk reads. Negative to undo.
-  void add_headroom(ptrdiff_t pages);
   /// This many more charged pages are neither in this set nor on their way out, so that others must
   /// go in their place. Negative to undo.
   void add_fixed(ptrdiff_t pages);

@@ -67,12 +67,6 @@ std::shared_ptr<OfferedFile> FileAccess::close_after_use(const std::shared_ptr<O
           })};
 }
 
-void FileAccess::look_for_change(const std::shared_ptr<OfferedFile>& file,
-                                 std::function<void(bool)> done) {
-  blocking_.fetch([&offered = *file] { return offered.has_changed(); },
-                  [file, done = std::move(done)](bool has_changed) { done(has_changed); });
-}
-
 std::shared_ptr<OfferedFile> FileAccess::inherit(const kept::Found<kept::File>& earlier) {
   auto file = blocking_.keep(OfferedFile{});
   inherit_file(earlier, *file);

@@ -54,9 +54,6 @@ class FileAccess {
   std::shared_ptr<OfferedFile> close_after_use(const std::shared_ptr<OfferedFile>& file,
                                                std::function<void()> closed);
 
-  /// As OfferedFile::has_changed. `done` is called later.
-  void look_for_change(const std::shared_ptr<OfferedFile>& file, std::function<void(bool)> done);
-
   /// As `inherit_file`.
   std::shared_ptr<OfferedFile> inherit(const kept::Found<kept::File>& earlier);
   std::shared_ptr<Index> inherit_index(const kept::Found<kept::File>& earlier) {

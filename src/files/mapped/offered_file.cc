@@ -70,12 +70,6 @@ void OfferedFile::secure(const FileDisk& disk) {
   shown = {};
 }
 
-bool OfferedFile::has_changed() const try {
-  return FileIdentity::of(fresh_status(content.get())) != FileIdentity::of(status);
-} catch (const std::system_error&) {
-  return true;
-}
-
 std::string OfferedFile::damage() const {
   return fmt::format(
       "a page of {} could not be read: the file has changed, or its disk failed or returned other "

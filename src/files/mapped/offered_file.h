@@ -24,9 +24,6 @@ struct OfferedFile {
   /// Leases it where a lease can be trusted. Elsewhere it must be an index.
   void secure(const FileDisk& disk);
 
-  /// Whether it has changed since it was examined, or its server no longer knows it.
-  bool has_changed() const;
-
   /// Whether its lease shows that it is as it was. It waits for no server.
   bool is_unchanged() const;
   /// How many it has open, once it has been prepared.

@@ -67,7 +67,6 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
   record_->descriptors = {runner_->fd()};
   record_.set_owner(0);
   if (earlier) {
-    untold_.emplace();
     shed_patches_.soon();
   } else {
     runner_->send({.kind = Kind::accepted, .token = {start.token[0], start.token[1]}}, {},
@@ -188,12 +187,6 @@ void Job::offer_seal(uint64_t process, Fd& seal) {
 Offer Job::with_seal(uint64_t process, Fd file) {
   const auto seal = seals_.extract(process);
   return {std::move(file), seal ? std::move(*seal.mapped()) : Fd()};
-}
-
-void Job::tell_keeper(const job::Message& message, int fd) {
-  if (!runner_) return;
-  if (untold_) return void(untold_->emplace_back(message, fd));
-  runner_->send(message, {}, fd);
 }
 
 void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, uint64_t number) {

@@ -61,16 +61,13 @@ class Job final : Process::Family {
 
  private:
   using Inherited = std::vector<std::pair<Process*, Process::Earlier>>;
-  using Untold = std::vector<std::pair<job::Message, int>>;
   /// The second half of `inherit`: with all tables whole, it goes on with what was under way.
   void resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir);
-  void resume_keeper();
   Process* add_process(Userfault userfault, Process::Program program, uint64_t number);
   Process* add_child(const Process& parent, Userfault userfault) override;
   void ended(const Process& process) override;
   void attach(Process& process, std::unique_ptr<Channel> channel);
   Offer with_seal(uint64_t process, Fd file);
-  void tell_keeper(const job::Message& message, int fd);
   void on_runner(const Parcel* parcel);
   std::vector<pid_t> pids() const;
   Timeline::Phase progress();
@@ -94,8 +91,6 @@ class Job final : Process::Family {
   /// No writer may get at these while a process could still read them: during a take-over, and
   /// once the job has been ended.
   std::set<std::shared_ptr<MappedFile>> kept_leases_;
-  /// What the keeper is told once the job has been taken over.
-  std::optional<Untold> untold_;
   SpaceReaper reaper_;
   HeldUserfaults held_userfaults_;
   InheritedLatches latches_;

@@ -42,19 +42,13 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
 
   resume(earlier, all, heir);
   if (killed_) return;
-  resume_keeper();
+  runner_->send({.kind = job::Kind::resume, .token = {record_->token[0], record_->token[1]}});
+  kept_leases_.clear();
   parts_.status.note("the node's daemon was replaced while it ran");
 }
 
 void Job::reserve_inherited() {
   for (const auto& [number, process] : processes_) process->reserve_inherited();
-}
-
-void Job::resume_keeper() {
-  runner_->send({.kind = job::Kind::resume, .token = {record_->token[0], record_->token[1]}});
-  const auto untold = std::exchange(untold_, std::nullopt).value_or(Untold());
-  for (const auto& [message, fd] : untold) tell_keeper(message, fd);
-  kept_leases_.clear();
 }
 
 void Job::resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir) {

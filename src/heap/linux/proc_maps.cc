@@ -72,21 +72,6 @@ size_t locked_bytes(pid_t thread) {
   return std::strtoull(status_line(thread, "VmLck:\t").c_str(), nullptr, 10) * 1024;
 }
 
-Limits limits_of(pid_t pid, std::string_view name) {
-  std::ifstream text(fmt::format("/proc/{}/limits", pid));
-  for (std::string line; std::getline(text, line);) {
-    if (!line.starts_with(name)) continue;
-    std::istringstream fields(line.substr(name.size()));
-    const auto next = [&] {
-      std::string word;
-      fields >> word;
-      return word == "unlimited" ? Limits::kNone : std::strtoull(word.c_str(), nullptr, 10);
-    };
-    return {.soft = next(), .hard = next()};
-  }
-  return {};
-}
-
 Fd open_pagemap(const ProcessHandle& process) { return process.open("pagemap", O_RDONLY); }
 
 std::vector<uintptr_t> populated_halves(const Fd& pagemap, Range range, size_t most) {

@@ -57,14 +57,6 @@ struct ProcessSize {
 ProcessSize size_of(const ProcessHandle& process);
 size_t locked_bytes(pid_t thread);
 
-struct Limits {
-  static constexpr uint64_t kNone = UINT64_MAX;
-  uint64_t soft = 0;
-  uint64_t hard = 0;
-};
-/// `name` is that of a line in /proc/PID/limits, which anybody may read. Zero if it has gone.
-Limits limits_of(pid_t pid, std::string_view name);
-
 Fd open_pagemap(const ProcessHandle& process);
 /// The addresses of the first half pages in the range that are in memory or swapped out.
 std::vector<uintptr_t> populated_halves(const Fd& pagemap, Range range, size_t most);

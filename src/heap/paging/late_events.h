@@ -22,10 +22,6 @@ class LateEvents {
   std::vector<Area> filled_unseen(Range range) const { return filled_unseen_.within(range); }
   /// What moves have taken over, and the next unmap there is not meant for.
   std::span<const Range> overtaken() const { return overtaken_; }
-  /// No move can have put anything where a late unmap is to come.
-  bool is_calm() const {
-    return vacated_.size() == 0 && filled_unseen_.size() == 0 && overtaken_.empty();
-  }
   /// Every event so far has been applied, and none is on its way.
   void clear() { *this = {}; }
 

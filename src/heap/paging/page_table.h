@@ -22,10 +22,6 @@ struct [[gnu::packed]] Page {
   enum class Source : uint8_t { zeros, scratch, file };
 
   bool resident() const { return state == State::clean || state == State::dirty; }
-  /// Its slot has all of its content.
-  bool equals_slot() const {
-    return source == Source::scratch && state != State::dirty && !incomplete;
-  }
   /// A fault has found this page of a file missing, although it counts as resident. Says how many
   /// have.
   uint32_t surprised() { return ++slot; }
@@ -40,8 +36,7 @@ struct [[gnu::packed]] Page {
   /// It has been chosen for eviction.
   bool leaving : 1 = false;
   /// It is not resident, but the process may have a half of it, which is newer than the stored
-  /// copy. Only a load, which fills what is missing, may use that copy. The records of 0.2.0 have
-  /// another flag here, for resident pages alone.
+  /// copy. Only a load, which fills what is missing, may use that copy.
   bool incomplete : 1 = false;
   /// It is never evicted.
   bool pinned : 1 = false;

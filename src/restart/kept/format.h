@@ -1,8 +1,9 @@
 #pragma once
 
-// What a daemon keeps in shared memory, so that the next one can take its jobs over. An upgrade
-// reads an older release's records, so a change here needs a new kFormat and a reader for the old
-// one, unless it adds a kind that a job can do without. docs/restarts.md describes the format.
+// What a daemon keeps in shared memory, so that the next one can take its jobs over. A daemon
+// reads enough of an older release's records to end its jobs with a message. So kinds keep their
+// numbers, and a change to a job's records needs a new job::kProtocolVersion. Any other, and one to
+// what KeptJob reads, needs a new kFormat. docs/restarts.md describes the format.
 
 #include <array>
 #include <cstddef>
@@ -56,9 +57,7 @@ enum class Kind : uint8_t {
   note,
   expected_forks,
   overtaken,
-  unused,
-  unused_too,
-  option_rules,
+  option_rules = 42,
   program_use,
   terms,
 };
@@ -401,8 +400,7 @@ struct StagedPages {
 /// Its tail is the key of the patches' hashes.
 struct Patches {
   static constexpr Kind kKind = Kind::patches;
-  /// 0 in the records of 0.3.0, whose patches are of blocks, and cannot be read.
-  uint64_t are_of_words = 1;
+  uint64_t unused;
 };
 
 /// A frame of patches. Each cell starts with its slot, or with all bits set if it is unused.
