@@ -6,18 +6,12 @@
 
 #include "agent/protocol.h"
 #include "ahead/launcher.h"
+#include "os/socket_pair.h"
 
 namespace pagelend::ahead {
 namespace {
 
 constexpr int kMaxReportsAtOnce = 16;
-
-std::pair<Fd, Fd> make_sockets() {
-  std::array<int, 2> ends{};
-  must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
-       "cannot make a socket for a scout");
-  return {Fd(ends[0]), Fd(ends[1])};
-}
 
 }  // namespace
 
@@ -26,8 +20,8 @@ ScoutProcess::ScoutProcess(EventLoop& loop, const std::filesystem::path& program
                            size_t data_bytes, OnReport on_report, OnLost on_lost)
     : loop_(loop), host_(host), on_report_(std::move(on_report)), on_lost_(std::move(on_lost)) {
   Fd far_end;
-  std::tie(socket_, far_end) = make_sockets();
-  std::tie(to_runner_, of_runner_) = make_sockets();
+  std::tie(socket_, far_end) = make_socket_pair();
+  std::tie(to_runner_, of_runner_) = make_socket_pair();
   watch_.emplace(loop, socket_.get(), EPOLLIN, [this](uint32_t) { receive(); });
   pid_ = launch({program, std::to_string(process.pid()), std::to_string(thread),
                  std::to_string(process.user()), std::to_string(data_bytes)},

@@ -11,6 +11,8 @@
 #include "agent/hooks/self_sizing.h"
 #include "heap/linux/proc_maps.h"
 #include "heap/linux/proc_threads.h"
+#include "os/cpu_meter.h"
+#include "os/descendants.h"
 
 namespace pagelend {
 namespace {
@@ -21,16 +23,6 @@ constexpr int kPausePerWork = 200;
 /// Less than this counts as a process's code and tables. Apptainer's own processes have as much.
 constexpr size_t kAllowedKib = size_t{16} << 10U;
 constexpr size_t kMaxNamed = 24;
-
-// This list may miss a child while others exit, but it does not visit every process on the machine.
-std::vector<pid_t> listed_children(pid_t process) {
-  std::vector<pid_t> children;
-  for (const pid_t thread : threads_of(process)) {
-    std::ifstream file(fmt::format("/proc/{}/task/{}/children", process, thread));
-    for (pid_t child = 0; file >> child;) children.push_back(child);
-  }
-  return children;
-}
 
 uint64_t number_in_status(pid_t process, const char* field) {
   return std::strtoull(status_line(process, field).c_str(), nullptr, 10);
@@ -89,27 +81,17 @@ std::string_view sizing_advice_for(pid_t process) {
   return agent::sizing_advice(pointers_to(arguments), pointers_to(environment));
 }
 
-// Time spent waiting for a core must not lengthen the pause.
-Duration processor_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
-
 }  // namespace
 
 int Census::take(pid_t root) {
   const Time now = std::chrono::steady_clock::now();
   if (due_ == Time()) due_ = now + kShortestPause;
   if (now >= due_) {
-    const Duration before = processor_time();
-    for (std::vector<pid_t> waiting{root}; !waiting.empty();) {
-      const std::vector<pid_t> children = listed_children(waiting.back());
-      waiting.pop_back();
-      for (const pid_t child : children) visit(child);
-      waiting.insert(waiting.end(), children.begin(), children.end());
-    }
-    due_ = now + std::max(kShortestPause, kPausePerWork * (processor_time() - before));
+    // Time spent waiting for a core must not lengthen the pause.
+    const Duration before = read_clock(CLOCK_THREAD_CPUTIME_ID);
+    for (const pid_t process : descendants_of(root)) visit(process);
+    due_ = now +
+           std::max(kShortestPause, kPausePerWork * (read_clock(CLOCK_THREAD_CPUTIME_ID) - before));
   }
   return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(due_ - now).count());
 }

@@ -14,6 +14,7 @@
 #include "launch/inheritance.h"
 #include "launch/terminal.h"
 #include "os/processes.h"
+#include "os/socket_pair.h"
 
 namespace pagelend {
 namespace {
@@ -133,12 +134,7 @@ class Relay::Process {
   bool run_leads_;
 };
 
-Relay::Relay() : run_(getpid()) {
-  std::array<int, 2> ends{};
-  must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
-  ours_ = Fd(ends[0]);
-  theirs_ = Fd(ends[1]);
-}
+Relay::Relay() : run_(getpid()) { std::tie(ours_, theirs_) = make_socket_pair(); }
 
 Relay::Started Relay::start(const std::function<pid_t()>& start_command) const {
   std::array<int, 2> ends{};

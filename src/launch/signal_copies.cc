@@ -6,6 +6,7 @@
 #include <array>
 
 #include "os/processes.h"
+#include "os/socket_pair.h"
 
 namespace pagelend {
 namespace {
@@ -46,12 +47,7 @@ bool await_answer(int socket, pid_t process) {
   return answer;
 }
 
-SignalCopies::SignalCopies() {
-  std::array<int, 2> ends{};
-  must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
-  keepers_ = Fd(ends[0]);
-  relays_ = Fd(ends[1]);
-}
+SignalCopies::SignalCopies() { std::tie(keepers_, relays_) = make_socket_pair(); }
 
 void SignalCopies::answer(int questions) {
   Question question{};

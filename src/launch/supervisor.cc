@@ -15,6 +15,7 @@
 #include "launch/last_signals.h"
 #include "os/descriptor_limit.h"
 #include "os/processes.h"
+#include "os/socket_pair.h"
 
 namespace pagelend {
 namespace {
@@ -71,10 +72,8 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   const Fd children(must(signalfd(-1, &child_ends, SFD_CLOEXEC | SFD_NONBLOCK), "signalfd"));
   const Fd self = open_process(getpid());
   must(self.get(), "pidfd_open");
-  std::array<int, 2> ends{};
-  must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
-  to_keeper_ = Fd(ends[0]);
-  const Fd to_run(ends[1]);
+  Fd to_run;
+  std::tie(to_keeper_, to_run) = make_socket_pair();
 
   started_ = std::chrono::steady_clock::now();
   keeper_ = static_cast<pid_t>(

@@ -2,12 +2,19 @@
 
 #include <sys/types.h>
 
+#include <ctime>
 #include <map>
 #include <vector>
 
 #include "core/base/types.h"
 
 namespace pagelend {
+
+inline Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
 
 /// Adds up the CPU time of a changing set of processes. What one uses after it was last seen is
 /// missed.

@@ -5,17 +5,9 @@
 #include <condition_variable>
 #include <mutex>
 #include <utility>
+#include "os/cpu_meter.h"
 
 namespace pagelend {
-namespace {
-
-Duration read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
-
-}  // namespace
 
 ProgressWatch::ProgressWatch(Duration interval, std::function<void()> progressed) {
   clockid_t clock{};

@@ -4,8 +4,7 @@
 
 #include <array>
 #include <charconv>
-#include <filesystem>
-#include <fstream>
+#include "os/processes.h"
 
 namespace pagelend::ahead {
 namespace {
@@ -44,15 +43,8 @@ void for_each_line(const Fd& file, const auto& visit) {
 }  // namespace
 
 pid_t find_thread(pid_t process, pid_t own_id) {
-  const std::string innermost = fmt::format("\t{}", own_id);
-  for (const auto& task :
-       std::filesystem::directory_iterator(fmt::format("/proc/{}/task", process))) {
-    std::ifstream status(task.path() / "status");
-    for (std::string line; std::getline(status, line);) {
-      if (line.starts_with("NSpid:") && line.ends_with(innermost)) {
-        return std::stoi(task.path().filename());
-      }
-    }
+  for (const pid_t thread : threads_of(process)) {
+    if (own_id_of(thread) == own_id) return thread;
   }
   throw std::system_error(ESRCH, std::generic_category(), "cannot find the thread");
 }

@@ -12,6 +12,7 @@
 #include "files/mapped/open_gate_process.h"
 #include "heap/linux/datagrams.h"
 #include "os/processes.h"
+#include "os/socket_pair.h"
 
 namespace pagelend::pager {
 namespace {
@@ -55,10 +56,8 @@ void OpenGate::start(int presence) {
 }
 
 void OpenGate::launch() try {
-  std::array<int, 2> ends{};
-  must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
-  link_ = Fd(ends[0]);
-  const Fd theirs(ends[1]);
+  Fd theirs;
+  std::tie(link_, theirs) = make_socket_pair();
   pid_ = ahead::launch({"/proc/self/exe", kOpenGateCommand}, {presence_, theirs.get()});
   process_ = open_process(pid_);
   if (!process_) {

@@ -5,6 +5,7 @@
 #include "files/mapped/mapped_file.h"
 #include "heap/linux/proc_threads.h"
 #include "os/inherit_descriptor.h"
+#include "os/socket_pair.h"
 #include "os/task_limits.h"
 
 namespace pagelend::pager {
@@ -122,10 +123,8 @@ void AgentLink::let_program_start() {
 }
 
 void AgentLink::send_lifeline() {
-  std::array<int, 2> ends{};
-  must(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
-  const Fd theirs(ends[0]);
-  lifeline_ = Fd(ends[1]);
+  Fd theirs;
+  std::tie(theirs, lifeline_) = make_socket_pair(SOCK_STREAM);
   // A job must not be able to queue descriptors that we would have to close.
   shutdown(lifeline_.get(), SHUT_RD);
   channel_->send({.kind = job::Kind::lifeline}, {}, theirs.get());
