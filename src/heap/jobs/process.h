@@ -161,7 +161,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Adopter adopter_;
   Grant grant_;
   std::optional<AgentLink> agent_;
-  std::optional<ForkLatch> fork_latch_;
   std::optional<UnpagedWatch> unpaged_watch_;
   std::optional<FreezeWatch> freeze_watch_;
   ProcessOptions options_;
