@@ -26,8 +26,9 @@ constexpr double kMemory = 4096;
 
 }  // namespace
 
-bool LineScoutPolicy::notices_loads() {
-  if (std::exchange(loads_, lines_.loads.size()) == lines_.loads.size()) return false;
+bool LineScoutPolicy::notices_loads(bool splits) {
+  const size_t before = std::exchange(loads_, lines_.loads.size());
+  if (before == loads_ || (splits && before > 0 && before < loads_)) return false;
   renew_trial();
   return true;
 }

@@ -26,8 +26,8 @@ class LineScoutPolicy {
   explicit LineScoutPolicy(const Lines& lines) : lines_(lines) {}
 
   /// Whether more or fewer loads are patched than at the last call. Blind runs then get a new
-  /// trial.
-  bool notices_loads();
+  /// trial. One that `splits` goes on if there are only more.
+  bool notices_loads(bool splits);
   void renew_trial() { pause_ = 0; }
 
   /// Call it for each stall. True if a blind scout should have foreseen this one.

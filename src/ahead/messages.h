@@ -55,7 +55,7 @@ struct Command {
   /// Not 0 if the fault is at a probe. The run goes on if it has named that one, and otherwise
   /// starts again under the same number.
   uint16_t at_probe = 0;
-  /// Not 0 if the line of that probe had not been asked for.
+  /// Not 0 if the line of that probe or stall had not been asked for.
   uint16_t unasked = 0;
   /// Without them, the scout takes those of the thread's latest page fault.
   std::optional<Registers> registers;

@@ -62,14 +62,9 @@ class RunAhead::Escort {
 
  private:
   bool send(const std::optional<Command>& command) {
-    const bool starts = command && command->kind == Command::Kind::split;
-    // Telling ends a run, and one that splits has no use for the loads' ranges.
-    const bool can_wait =
-        policy_.split().is_running() && !starts && told_loads_ == lines_.loads.size();
-    if (told_ != lines_.version && !can_wait &&
+    if (told_ != lines_.version &&
         scout_.send(lines_.loads, lines_.sink != nullptr ? lines_.sink->window_fd() : -1)) {
       told_ = lines_.version;
-      told_loads_ = lines_.loads.size();
     }
     if (command) scout_.send(*command);
     return command.has_value();
@@ -78,7 +73,6 @@ class RunAhead::Escort {
   Lines& lines_;
   /// The version of the patched loads that the scout knows.
   uint32_t told_ = 0;
-  size_t told_loads_ = 0;
   /// Waits for lines at which a run could have split.
   uint64_t chances_ = 0;
   ScoutPolicy policy_;
@@ -147,7 +141,7 @@ void RunAhead::stalled(pid_t thread, const Stall& stall) {
 }
 
 void RunAhead::use_lines(JobLines* sink, std::vector<PatchedLoad> loads) {
-  if (loads.size() != commons_.lines.loads.size()) commons_.account = {};
+  if (sink != commons_.lines.sink) commons_.account = {};
   commons_.lines.sink = sink;
   commons_.lines.loads = std::move(loads);
   ++commons_.lines.version;

@@ -23,12 +23,18 @@ namespace {
 using lines::Layout;
 using lines::Load;
 
-/// These many samples tell a load's share to within a few percent.
-constexpr size_t kSamples = 96;
-constexpr size_t kMinSamples = 16;
+struct Effort {
+  size_t samples;
+  size_t least_samples;
+  Duration longest;
+  double least_share;
+};
+/// It tells a load's share to within a few percent.
+constexpr Effort kFirstSurvey{96, 16, 100ms, 0.04};
+/// A patch only moves the fault to the next load of the same object, so a dozen surveys may follow
+/// each other. Any load that still faults is worth a patch then.
+constexpr Effort kFurtherSurvey{24, 2, 15ms, 0};
 constexpr Duration kSampleInterval = 200us;
-constexpr Duration kLongestSurvey = 100ms;
-constexpr double kLeastShare = 0.04;
 
 /// Searching code makes it resident, and takes about a millisecond for each MiB.
 constexpr size_t kMaxSearchedBytes = size_t{256} << 20U;
@@ -54,10 +60,10 @@ bool write_at(const Fd& memory, uint64_t address, std::span<const uint8_t> bytes
 }
 
 // A thread that sleeps outside any system call shows "-1", its stack pointer and its address.
-std::vector<uint64_t> sample_waits(pid_t process) {
+std::vector<uint64_t> sample_waits(pid_t process, const Effort& effort) {
   std::vector<uint64_t> samples;
-  const Time end = std::chrono::steady_clock::now() + kLongestSurvey;
-  while (samples.size() < kSamples && std::chrono::steady_clock::now() < end) {
+  const Time end = std::chrono::steady_clock::now() + effort.longest;
+  while (samples.size() < effort.samples && std::chrono::steady_clock::now() < end) {
     for (const pid_t thread : threads_of(process)) {
       std::ifstream text(fmt::format("/proc/{}/task/{}/syscall", process, thread));
       long call = 0;
@@ -279,11 +285,12 @@ Hazard hazard_of(const ProcessHandle& process, uint64_t ends_on) {
 }
 
 Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known,
-                    const PatchableFiles& patchable) {
+                    const PatchableFiles& patchable, bool has_patches) {
+  const Effort& effort = has_patches ? kFurtherSurvey : kFirstSurvey;
   const Fd memory = open_memory(process);
   const std::vector<uint64_t> samples =
-      memory ? sample_waits(process.pid()) : std::vector<uint64_t>();
-  if (samples.size() < kMinSamples) return {};
+      memory ? sample_waits(process.pid(), effort) : std::vector<uint64_t>();
+  if (samples.size() < effort.least_samples) return {};
   std::map<uint64_t, double> shares;
   for (const uint64_t address : samples)
     shares[address] += 1.0 / static_cast<double>(samples.size());
@@ -298,7 +305,7 @@ Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& kn
   for (const auto& [share, address] : hottest) {
     Load::Code code{};
     const KernelMapping* file = files_code_at(mappings, {address, address + code.size()});
-    if (share < kLeastShare || file == nullptr || !read_at(memory, address, code)) continue;
+    if (share < effort.least_share || file == nullptr || !read_at(memory, address, code)) continue;
     const std::optional<Load> load = Load::decode(address, code);
     if (!load) continue;
     if (survey.has_unusual_library || !patchable.has(*file)) {

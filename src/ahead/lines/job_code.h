@@ -46,7 +46,7 @@ struct Survey {
 
 /// Watches for some milliseconds where the threads wait. `known` loads keep their places.
 Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known,
-                    const PatchableFiles& patchable);
+                    const PatchableFiles& patchable, bool has_patches);
 
 /// Where the process has code from files, but for that whose `calls` are known to do no harm.
 std::vector<job::Range> foreign_code(const ProcessHandle& process, lines::Calls calls);

@@ -163,6 +163,7 @@ void ProcessLines::review() {
   set_missing(server_ || is_busy_ || activity.stalls > 0);
   if (is_missing_) review_.start_in(Trial::kReviewInterval);
   if (is_busy_) return;
+  is_spreading_ = false;
   // Each page that a pool's worker fetches is mapped into all the others, and evicts one from all.
   // Its own pace does not show that cost.
   const Residency& residency = space_.residency();
@@ -286,10 +287,12 @@ void ProcessLines::patch(const std::vector<HotLoad>& loads) {
       options_.tell(Option::lines, OptionOutcome::no_hot_loads);
       return end();
     }
-    loads_.size() > before.size() ? trial_.patched(loop_.timers().now())
-                                  : trial_.rest(loop_.timers().now());
     tell_scouts();
     is_busy_ = false;
+    is_spreading_ = loads_.size() > before.size();
+    if (!is_spreading_) return trial_.rest(loop_.timers().now());
+    trial_.patched(loop_.timers().now());
+    must_end() ? end() : survey();
   });
 }
 
@@ -334,7 +337,7 @@ void ProcessLines::on_stall(pid_t thread, const ahead::Stall& stall) {
     load->end = std::max(load->end, table.end);
     tell_scouts();
   }
-  run_ahead_.stalled(thread, stall);
+  if (!is_spreading_) run_ahead_.stalled(thread, stall);
 }
 
 size_t ProcessLines::prefetch(uint64_t address, size_t pages) {

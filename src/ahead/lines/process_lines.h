@@ -90,6 +90,8 @@ class ProcessLines final : public Predictor, private PageObserver {
   bool is_current_ = true;
   /// The patcher is at work.
   bool is_busy_ = false;
+  /// The last survey found more loads. Scouts would translate the program anew after the next.
+  bool is_spreading_ = false;
   /// Why it never gets lines.
   std::optional<OptionOutcome> refusal_;
   /// The agent may have refused only for the moment. Each try evicts pages to make room for a

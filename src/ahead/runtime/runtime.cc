@@ -99,11 +99,11 @@ uint32_t carry_out(const Order& order) {
 bool serve() {
   using enum ExitKind;
   const Exit exit = state().exit;
-  if (exit.kind <= write_line) {
+  if (exit.kind <= write) {
     uint64_t& pointer = state().registers.general[exit.operand];
-    const Place place = exit.kind <= write
-                            ? copies().access(pointer, exit.size, exit.kind == write)
-                            : copies().access_lines(pointer, exit.size, exit.kind == write_line);
+    const Place place = state().waits && state().patched.place_of(state().registers.rip) != 0
+                            ? copies().access_lines(pointer, exit.size, exit.kind == write)
+                            : copies().access(pointer, exit.size, exit.kind == write);
     if (place != 0) pointer = place;
     return place != 0;
   }

@@ -98,7 +98,6 @@ void AccessWriter::look_up(const Xbyak::Reg64& pointer, const Xbyak::Reg64& slot
   constexpr int kSlotBits = std::countr_zero(sizeof(LineSlot));
   MachineState& state = code_.state();
   const Instruction& instruction = rest_.front();
-  const Patched patched = instruction.patch != nullptr ? patched_ : Patched::as_others;
   const bool keep_flags = (instruction.live_in_access() & kAllFlags) != 0;
   const bool keep_rax = keep_flags && (instruction.live_in_access() & set_of(kRax)) != 0;
   if (keep_rax) code_.mov(qword[code_.at(&state.borrowed[kRax])], rax);
@@ -107,7 +106,7 @@ void AccessWriter::look_up(const Xbyak::Reg64& pointer, const Xbyak::Reg64& slot
     code_.seto(al);
   }
   Miss& miss = misses_.emplace_back();
-  if (patched == Patched::logs) log_probe(pointer, slot, miss.resume);
+  if (is_blind_ && instruction.patch != nullptr) log_probe(pointer, slot, miss.resume);
   code_.mov(slot.cvt32(), pointer.cvt32());
   code_.shr(slot.cvt32(), kLineBits - kSlotBits);
   code_.and_(slot.cvt32(), sizeof(LineTable) - sizeof(LineSlot));
@@ -118,9 +117,7 @@ void AccessWriter::look_up(const Xbyak::Reg64& pointer, const Xbyak::Reg64& slot
   code_.ja(miss.start);
   code_.add(pointer, qword[code_.in_span(slot + code_.offset_of(&first.place))]);
   code_.L(miss.resume);
-  const bool has_lines = patched == Patched::reads_lines;
-  const ExitKind use = has_lines ? (writes ? write_line : read_line) : (writes ? write : read);
-  miss.exit = {use, static_cast<uint8_t>(pointer.getIdx()), size};
+  miss.exit = {writes ? write : read, static_cast<uint8_t>(pointer.getIdx()), size};
   miss.rip = instruction.address;
   if (keep_flags) {
     code_.add(al, 0x7f);  // Overflows if seto found an overflow.

@@ -7,19 +7,13 @@
 
 namespace pagelend::ahead {
 
-/// What a patched load does.
-enum class Patched : uint8_t {
-  as_others,
-  logs,         ///< It reads zeros, and logs the address.
-  reads_lines,  ///< It looks among the fetched lines where the thread would.
-};
-
 /// Writes the code that turns the addresses of one block into pointers, to the job's own memory or
 /// to a copy. That code needs two registers. It takes dead ones, or else borrows them from the
 /// program for as long as it can.
 class AccessWriter {
  public:
-  AccessWriter(CodeBuffer& code, Patched patched) : code_(code), patched_(patched) {}
+  /// In a blind run, a patched load reads zeros and logs its address.
+  AccessWriter(CodeBuffer& code, bool is_blind) : code_(code), is_blind_(is_blind) {}
 
   /// Call before each instruction, which is the first of `rest`.
   void begin(std::span<const Instruction> rest);
@@ -56,7 +50,7 @@ class AccessWriter {
                  const Xbyak::Label& done);
 
   CodeBuffer& code_;
-  Patched patched_;
+  bool is_blind_;
   std::span<const Instruction> rest_;
   RegisterSet borrowed_ = 0;
   /// For the present instruction.

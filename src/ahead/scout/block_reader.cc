@@ -11,7 +11,8 @@ constexpr RegisterSet kEverything = kAllRegisters | kAllFlags;
 
 }  // namespace
 
-void BlockReader::set_patched(std::span<const PatchedLoad> loads) {
+void BlockReader::set_patched(std::span<const PatchedLoad> loads, const lines::Window* window) {
+  window_ = window;
   patched_.assign(loads.begin(), loads.end());
   for (Piece& piece : pieces_) piece.size = 0;
 }
@@ -22,12 +23,14 @@ std::optional<Instruction> BlockReader::instruction_at(uint64_t address) {
   if (piece.start != address - skipped || piece.size < skipped + ZYDIS_MAX_INSTRUCTION_LENGTH) {
     piece.start = address - skipped;
     piece.size = job_.read_present(piece.start, piece.bytes);
-    for (const PatchedLoad& load : patched_) {
-      for (size_t i = 0; i < std::min(load.length, load.original.size()); ++i) {
+    const auto restore = [&piece](const auto& load) {
+      for (size_t i = 0; i < std::min<size_t>(load.length, load.original.size()); ++i) {
         const uint64_t offset = load.address + i - piece.start;
         if (offset < piece.size) piece.bytes[offset] = std::byte{load.original[i]};
       }
-    }
+    };
+    std::ranges::for_each(patched_, restore);
+    if (window_ != nullptr) std::ranges::for_each(window_->known_patches(), restore);
   }
   if (piece.size <= skipped) return std::nullopt;
   return decode({&piece.bytes[skipped], piece.size - skipped}, address);

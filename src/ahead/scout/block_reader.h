@@ -4,6 +4,7 @@
 
 #include "ahead/scout/instruction.h"
 #include "ahead/scout/job_memory.h"
+#include "ahead/stubs/window.h"
 
 namespace pagelend::ahead {
 
@@ -12,7 +13,8 @@ class BlockReader {
  public:
   explicit BlockReader(const JobMemory& job) : job_(job) {}
 
-  void set_patched(std::span<const PatchedLoad> loads);
+  /// The window, if there is one, has later patches too.
+  void set_patched(std::span<const PatchedLoad> loads, const lines::Window* window);
   std::span<const PatchedLoad> patched() const { return patched_; }
 
   /// The instructions from `address` up to and including the first branch, or fewer. One that
@@ -34,6 +36,7 @@ class BlockReader {
 
   const JobMemory& job_;
   std::vector<PatchedLoad> patched_;
+  const lines::Window* window_ = nullptr;
   std::array<Piece, 8> pieces_;
 };
 

@@ -17,6 +17,8 @@ constexpr uint32_t kMostEarnedStrays = 1024;
 constexpr uint32_t kMarksInLead = 3;
 /// Until the thread has been seen to follow, the lead is at most this many pages.
 constexpr uint32_t kFirstDepth = 512;
+/// So many waits between two marks take longer than it does to name all lines again.
+constexpr uint32_t kLapsesForRenewal = 16;
 constexpr size_t kUsesForPage = 8;
 
 uint64_t hash_of(uint64_t address) { return mix(address / 64); }
@@ -34,7 +36,8 @@ uint32_t ItemTrail::next_item() {
   return items_;
 }
 
-// The thread must wait for the rest of an item that is cut short, so that is done late in one.
+// The thread must wait for the rest of an item that is cut short, so that is done late in one
+// of the usual length.
 bool ItemTrail::used(uint32_t item, uint64_t address, bool is_missing) {
   const uint64_t hash = hash_of(address);
   if (is_missing) {
@@ -44,7 +47,9 @@ bool ItemTrail::used(uint32_t item, uint64_t address, bool is_missing) {
       return true;
     }
     use = {tag_of(hash), item};
-    const bool is_late = (pages_[item % kMaxLead] + 1) * uint64_t{items_} >= named_;
+    const uint64_t usual = named_ / std::max(items_, 1U);
+    const bool is_late =
+        pages_[item % kMaxLead] + 1 >= usual && pages_[item % kMaxLead] <= 2 * usual;
     const uint32_t last = marked_.empty() ? reached_ : marked_.back().number;
     const bool is_due = ++unmarked_ * kMarksInLead > (is_late ? 1 : 2) * depth() ||
                         item > last + kMaxLead / kMarksInLead;
@@ -82,6 +87,25 @@ void ItemTrail::stalled(uint64_t address) {
   strays_[hash % strays_.size()] = {tag_of(hash), stalls_};
   // Skipped items cause such stalls too, so this must fall short of the thread.
   first_worth_running_ = std::max(first_worth_running_, reached_ + items_gone() * 3 / 4);
+}
+
+void ItemTrail::used_line(uint32_t item, uint64_t address) {
+  while (!lines_.empty() && (lines_.front().first < reached_ || lines_.size() > 2 * size_t{depth_}))
+    lines_.pop_front();
+  lines_.emplace_back(item, address);
+}
+
+std::vector<uint64_t> ItemTrail::lapsed_lines(uint64_t address) {
+  const uint64_t hash = hash_of(address);
+  const Mark use = uses_[hash % uses_.size()];
+  std::vector<uint64_t> lines;
+  if (use.tag != tag_of(hash) || use.number < reached_) return lines;
+  if (std::ranges::count(marked_, use.tag, &Mark::tag) > 0) lapses_ = 0;
+  if (++lapses_ % kLapsesForRenewal != 0) return lines;
+  for (const auto& [item, line] : lines_) {
+    if (item >= reached_) lines.push_back(line);
+  }
+  return lines;
 }
 
 uint32_t ItemTrail::items_gone() const {

@@ -22,6 +22,11 @@ class ItemTrail {
   bool used(uint32_t item, uint64_t address, bool is_missing);
   void stalled(uint64_t address);
 
+  /// The lines of a thread that has fallen behind the others leave the cache before it comes, which
+  /// makes it slower still. If it lacks one that was named, this gives all that lie ahead of it.
+  std::vector<uint64_t> lapsed_lines(uint64_t address);
+  void used_line(uint32_t item, uint64_t address);
+
   /// The thread is at this item or beyond.
   uint32_t reached() const { return reached_; }
   /// A phantom would not be done with an earlier item before the thread is.
@@ -70,6 +75,9 @@ class ItemTrail {
   uint32_t unmarked_ = 0;
   /// The pages that are held back, in order. `uses_` could forget them.
   std::deque<Mark> marked_;
+  /// The lines of the items that it has not passed, and how many it has lacked since the last mark.
+  std::deque<std::pair<uint32_t, uint64_t>> lines_;
+  uint32_t lapses_ = 0;
   /// The latest different items at which it has seemed to be.
   std::array<uint32_t, 3> signs_{};
 };

@@ -10,6 +10,7 @@ class LineView {
  public:
   /// The window may be null, and must last until the next call.
   void use(const lines::Window* window) { window_ = window; }
+  const lines::Window* window() const { return window_; }
   bool is_open() const { return window_ != nullptr; }
 
   /// The start of the address's line, or null if that has not come.

@@ -10,6 +10,7 @@ namespace {
 constexpr int64_t kFuelForExit = 8;
 /// A branch that is not linked leaves the runner each time, which takes as long as this much.
 constexpr int64_t kFuelForChoice = 200;
+constexpr size_t kBlind = 2;
 /// The return address of a call that is caught.
 constexpr uint64_t kCaught = uint64_t{1} << 62U;
 
@@ -25,9 +26,18 @@ Machine::Machine(const JobMemory& job, Runner& runner, std::function<void(Sighti
       state_(code_.state()),
       memory_(job, lines_, runner, state_, data_bytes, std::move(sighted)) {}
 
-void Machine::set_patched(std::span<const PatchedLoad> loads) {
-  reader_.set_patched(loads);
-  forget_code();
+// Without the window, the reader may have taken a patch for the program's own code.
+bool Machine::set_patched(std::span<const PatchedLoad> loads) {
+  const bool are_more = !reader_.patched().empty() && loads.size() >= reader_.patched().size();
+  reader_.set_patched(loads, lines_.window());
+  state_.patched = {};
+  for (const PatchedLoad& load : loads) state_.patched.place_of(load.address) = load.address;
+  all_blocks_[kBlind].clear();
+  if (are_more && blocks_ != &all_blocks_[kBlind]) return true;
+  state_.jumps.fill({});
+  running().exit = {ExitKind::refused};
+  if (!are_more) forget_code();
+  return false;
 }
 
 void Machine::set_blind(bool blind) {
@@ -43,7 +53,7 @@ void Machine::forget_code() {
 }
 
 void Machine::start(const Registers& registers, bool waits) {
-  auto* blocks = &all_blocks_[blind_ ? 2 : waits ? 1 : 0];
+  auto* blocks = &all_blocks_[blind_ ? kBlind : waits ? 1 : 0];
   if (std::exchange(blocks_, blocks) != blocks) state_.jumps.fill({});
   memory_.start(registers, waits);
   running().watch = UINT64_MAX;
@@ -192,11 +202,8 @@ Machine::Block* Machine::block_at(uint64_t rip) {
   if (!call) block = reader_.block_at(rip, blind_ || memory_.waits());
   if (!call && block.empty()) return nullptr;
   const auto offset = static_cast<uint32_t>(code_.here());
-  const Patched patched = blind_            ? Patched::logs
-                          : memory_.waits() ? Patched::reads_lines
-                                            : Patched::as_others;
   code_.landing();
-  call ? translate(*call, code_) : translate(block, patched, code_);
+  call ? translate(*call, code_) : translate(block, blind_, code_);
   if (!code_.commit()) {
     code_.landing();
     code_.exit({ExitKind::refused});

@@ -33,7 +33,8 @@ class Machine {
   void stand_in_for(uint64_t image) { stand_ins_.replace_in(job_, image); }
 
   /// Runs take the program's own code in place of these patches. Ends the present run.
-  void set_patched(std::span<const PatchedLoad> loads);
+  /// False if that ends the present run.
+  bool set_patched(std::span<const PatchedLoad> loads);
   /// Whether patched loads read zeros and log their addresses. A change ends the present run.
   void set_blind(bool blind);
 

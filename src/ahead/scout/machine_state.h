@@ -57,13 +57,25 @@ struct ProbeLog {
   std::array<uint64_t, size_t{1} << 13U> addresses;
 };
 
+/// The addresses of the patched loads and stores. In a run that waits, those may find a line that
+/// the node has fetched. Translated code does not depend on them, so it outlasts a new patch.
+struct PatchedSet {
+  /// Where the address is, or else a 0.
+  [[gnu::always_inline]] uint64_t& place_of(uint64_t address) {
+    size_t place = address % kFirstPlaces;
+    while (place + 1 < places.size() && places[place] != address && places[place] != 0) ++place;
+    return places[place];
+  }
+
+  static constexpr size_t kFirstPlaces = 512;
+  std::array<uint64_t, kFirstPlaces + 128> places{};
+};
+
 /// Why translated code stopped. `Registers::rip` says where the program stands or goes next. The
 /// runtime serves those up to `none` itself, unless memory is lacking, and goes on at `resume`.
 enum class ExitKind : uint8_t {
   read,        ///< Register `operand` has an address that is not in the line table.
   write,       ///< The same, for a store.
-  read_line,   ///< The same for a patched load, which may find a line that the node has fetched.
-  write_line,  ///< And for a patched store.
   copy,        ///< `rep movs` of `size` bytes an element, or one `movs` if `operand` is 0.
   fill,        ///< The same for `stos`.
   stand_in,    ///< The start of the function that `operand` names, as a StandIn.
@@ -180,6 +192,7 @@ struct MachineState : Processor {
   uint32_t order_count = 0;
   std::array<Order, 32> orders;
   StackPlaces stacks;
+  PatchedSet patched;
   /// Where calls return to that need no exit although they are watched.
   std::array<uint64_t, 127> passed_sites{};
   /// Numbers of pages, as far as a small table remembers.

@@ -82,8 +82,7 @@ void Scout::use_lines(const Patches& patches, const Fd& window) {
   }
   const std::span loads(patches.loads.data(), patches.count);
   machine_.lines().use(window_.get());
-  machine_.set_patched(loads);
-  split_.abandon();
+  if (!machine_.set_patched(loads)) split_.abandon();
   barren_ = kMaxBarrenSlices;
 }
 
@@ -91,6 +90,10 @@ void Scout::obey(const Command& command) {
   using enum Command::Kind;
   if (command.kind == give_up) return split_.give_up(command.fault_address);
   split_.set_depth(command.depth);
+  if (command.kind == stalled && command.unasked != 0) {
+    for (const uint64_t line : split_.lapsed_lines(command.fault_address))
+      add_to_report({.address = line, .line = 1});
+  }
   if (command.kind == stalled) return split_.stalled(command.fault_address);
   split_.end();
   splits_ = command.kind == split;

@@ -181,6 +181,7 @@ bool SplitRun::sighted(Sighting sighting) {
   if (phase_ != Phase::leads || (sighting.written != 0 && sighting.missing == 0)) return true;
   const bool is_named =
       trail_.used(strands_[running_].item, sighting.address, sighting.missing != 0);
+  if (is_named && sighting.line != 0) trail_.used_line(strands_[running_].item, sighting.address);
   is_cut_short_ = !is_named && running_ != 0;
   return !is_cut_short_;
 }

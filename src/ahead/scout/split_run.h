@@ -34,6 +34,8 @@ class SplitRun {
   bool sighted(Sighting sighting);
   void stalled(uint64_t address);
   void give_up(uint64_t address);
+  /// Call it before `stalled` if nothing was on its way. Gives the lines to name once more.
+  std::vector<uint64_t> lapsed_lines(uint64_t address) { return trail_.lapsed_lines(address); }
 
   Phase phase() const { return phase_; }
   bool is_running() const { return phase_ >= Phase::surveys; }

@@ -62,8 +62,8 @@ void emit_return(CodeBuffer& code) {
 
 class BlockWriter {
  public:
-  BlockWriter(CodeBuffer& code, Patched patched)
-      : code_(code), state_(code.state()), access_(code, patched) {}
+  BlockWriter(CodeBuffer& code, bool is_blind)
+      : code_(code), state_(code.state()), access_(code, is_blind) {}
 
   void write(std::span<const Instruction> block) {
     for (size_t i = 0; i < block.size(); ++i) {
@@ -349,8 +349,8 @@ class BlockWriter {
 
 }  // namespace
 
-void translate(std::span<const Instruction> block, Patched patched, CodeBuffer& code) {
-  BlockWriter(code, patched).write(block);
+void translate(std::span<const Instruction> block, bool is_blind, CodeBuffer& code) {
+  BlockWriter(code, is_blind).write(block);
 }
 
 void translate(StandIn call, CodeBuffer& code) {

@@ -7,7 +7,7 @@ namespace pagelend::ahead {
 /// Emits code that does what the block does, but stores only in the span, and exits in place of a
 /// system call. Instructions that touch no memory are copied as they are. Nothing that is safe
 /// depends on it, since the verifier comes next.
-void translate(std::span<const Instruction> block, Patched patched, CodeBuffer& code);
+void translate(std::span<const Instruction> block, bool is_blind, CodeBuffer& code);
 
 /// Emits a function that the runtime does in place of the program's.
 void translate(StandIn call, CodeBuffer& code);

@@ -40,5 +40,19 @@ TEST_F(ItemTrailTest, IsNotMisledByAnAddressThatALaterItemShares) {
   EXPECT_EQ(trail.reached(), 7);
 }
 
+TEST_F(ItemTrailTest, NamesLinesAgainThatLeftBeforeTheThreadCame) {
+  lead();
+  for (uint32_t item = 1; item <= 20; ++item) trail.used_line(item, address_of(item));
+  std::vector<uint64_t> lapsed;
+  for (uint32_t item = 1; item <= 16; ++item) {
+    EXPECT_TRUE(lapsed.empty());
+    lapsed = trail.lapsed_lines(address_of(item));
+    trail.stalled(address_of(item));
+  }
+  ASSERT_EQ(lapsed.size(), 8);
+  EXPECT_EQ(lapsed.front(), address_of(13));
+  EXPECT_EQ(lapsed.back(), address_of(20));
+}
+
 }  // namespace
 }  // namespace pagelend::ahead

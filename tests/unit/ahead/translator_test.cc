@@ -29,7 +29,7 @@ class TranslatorTest : public testing::Test {
     size_t places = 0;
     for (const auto& block : blocks_) {
       for (size_t at = 0;; ++places) {
-        translate(block, Patched::as_others, code_);
+        translate(block, false, code_);
         if (!make_next(mistake, at)) break;
         EXPECT_FALSE(code_.commit());
       }
