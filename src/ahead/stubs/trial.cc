@@ -10,7 +10,7 @@ namespace {
 /// machine.
 constexpr uint64_t kLeastPagesASecond = 1000;
 /// It takes several threads to stall this often. With fewer the pager keeps up, and a page takes
-/// little longer than a line, and stays. Lines then pay only if scouts multiply the pace.
+/// little longer than a line, and stays. Lines then pay only if scouts raise the pace.
 constexpr uint64_t kBusyStallsASecond = 12000;
 /// So many threads keep it busy even if scouts spare them most stalls.
 constexpr double kBusyThreads = 5;
@@ -22,12 +22,15 @@ constexpr uint64_t kPagesForEachWritten = 4;
 constexpr Duration kJudgedOver = 200ms;
 /// That is time to ride out a lender's death.
 constexpr int kMaxStrikes = 4;
+/// A calm process gains nothing until its scout has translated the program and found where to
+/// split. So in its first try a failure counts this little, if lines serve most misses.
+constexpr double kStrikeWhileScoutsLearn = 0.25;
 /// Lines pay while they are this many times the pages that are still fetched, and the process gets
 /// through its misses at nearly its earlier pace. That counted wrong guesses too, and took more
 /// CPU.
 constexpr uint64_t kLinesForEachPage = 2;
 constexpr double kLeastPace = 0.75;
-constexpr double kLeastPaceIfCalm = 2;
+constexpr double kLeastPaceIfCalm = 1.25;
 /// A calm process that waits for more of its misses owes a higher pace to something else, such as
 /// the end of a phase in which its victims were dirty.
 constexpr double kMostWaitsIfCalm = 0.8;
@@ -127,7 +130,10 @@ bool Trial::judge(Time now) {
   const bool pays = !waits_to_write && sum.lines >= kLinesForEachPage * sum.pages && may_gain &&
                     (misses >= least || waits_less);
   has_paid_ |= pays;
-  strikes_ = (insists ? sum.lines + sum.pages > 0 : pays) ? 0 : strikes_ + 1;
+  const bool may_yet_pay =
+      !waits_to_write && sum.lines > sum.pages && !has_paid_ && !was_busy() && pace_at_end_ == 0;
+  strikes_ += may_yet_pay ? kStrikeWhileScoutsLearn : 1;
+  if (insists ? sum.lines + sum.pages > 0 : pays) strikes_ = 0;
   return strikes_ < (has_paid_ || was_busy() ? kMaxStrikes : kMaxStrikes - 1);
 }
 

@@ -71,7 +71,7 @@ class Trial {
   bool has_paid_ = false;
   bool has_been_busy_ = false;
   bool has_ended_busy_ = false;
-  int strikes_ = 0;
+  double strikes_ = 0;
 };
 
 }  // namespace pagelend::lines

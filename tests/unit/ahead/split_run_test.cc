@@ -134,6 +134,20 @@ class SplitRunTest : public testing::Test {
   SplitRun run_{machine_};
 };
 
+TEST_F(SplitRunTest, OutlastsAFurtherPatch) {
+  const std::array<PatchedLoad, 2> loads{{{.address = 1}, {.address = 2}}};
+  EXPECT_FALSE(machine_.set_patched(std::span(loads).first(1)));
+  start(call_for_each, 400);
+  size_t stalls = 0;
+  for (size_t item = 0; item < kItems; ++item) {
+    run_until_idle();
+    EXPECT_TRUE(machine_.set_patched(loads));
+    stalls += follow(item);
+  }
+  EXPECT_LT(stalls, kItems * kSteps / 20);
+  EXPECT_FALSE(machine_.set_patched({}));
+}
+
 TEST_F(SplitRunTest, NamesTheChainsOfManyItemsAtOnceAndNothingElse) {
   start(call_for_each, 400);
   size_t stalls = 0;

@@ -148,7 +148,17 @@ TEST_F(TrialTest, KnowsThePaceWhenItFirstPatches) {
   go_on(Trial::kReviewInterval, {.stalls = 30, .pages = 30, .remote_pages = 30}, false);
   ASSERT_EQ(go_on(1s, {.stalls = 120, .pages = 120, .remote_pages = 120}, false), Step::survey);
   trial.patched(now);
-  EXPECT_EQ(go_on(1s, {.lines = 130, .line_waits = 130}, true), Step::end);
+  EXPECT_EQ(go_on(3s, {.lines = 130, .line_waits = 100}, true), Step::end);
+}
+
+TEST_F(TrialTest, GivesALoneThreadsScoutTimeToLearnIfLinesServeMostMisses) {
+  go_on(1s, {.stalls = 70, .pages = 70, .remote_pages = 70}, false);
+  trial.patched(now);
+  constexpr Trial::Activity kLearning{.stalls = 15, .pages = 15, .lines = 50, .line_waits = 50};
+  EXPECT_EQ(go_on(2s, kLearning, true), Step::wait);
+  EXPECT_EQ(go_on(1s, kLearning, true), Step::end);
+  trial.patched(now);
+  EXPECT_EQ(go_on(600ms, {.pages = 50, .lines = 40, .line_waits = 40}, true), Step::end);
 }
 
 TEST_F(TrialTest, LooksEverMoreSeldomWhereItFindsNothing) {
