@@ -1,4 +1,5 @@
 // A transport delivers a message only as a holder of the key sent it, and only once.
+#include <map>
 #include <set>
 
 #include "fuzz/input.h"
@@ -24,7 +25,7 @@ class Wire {
   Wire() {
     receiver_.deliver_to(router_);
     router_.on<Note>([this](const Peer& from, const Note& note, Bytes) {
-      PL_CHECK(from == sender_ && undelivered_.erase(note) == 1);
+      PL_CHECK(from == sender_ && !undelivered_.extract(note).empty());
     });
   }
 
@@ -49,16 +50,24 @@ class Wire {
     const Note note{static_cast<uint32_t>(sent_.size()), std::string(input.text(input.below(9)))};
     Datagram header;
     encode(Note::kType, header);
-    encode(note, header);
+    // A header that ends between fields is an earlier release's, and a longer one a later one's.
+    std::map<size_t, Note> meanings{{header.size(), {}}};
+    encode(note.number, header);
+    meanings[header.size()] = {note.number};
+    encode(note.text, header);
+    const size_t whole = header.size();
+    meanings[whole] = note;
     if (input.one_in(4)) header.resize(input.below(20));
+    const auto meant = meanings.find(std::min(header.size(), whole));
     const Datagram pages(input.number() % 40000);
     const Bytes payload = pages;
     const Outgoing message{.header = header, .payload = {&payload, 1}};
     const auto kind = static_cast<Envelope::Kind>(input.one_of({0, 0, 0, 1, 2, 3, 255}));
     const BootId to = input.one_in(8) ? input.any<BootId>() : receiver_.self().boot;
     const bool has_key = !input.one_in(8);
-    if (has_key && kind == Envelope::Kind::message && to == receiver_.self().boot) {
-      undelivered_.insert(note);
+    if (has_key && kind == Envelope::Kind::message && to == receiver_.self().boot &&
+        meant != meanings.end()) {
+      undelivered_.insert(meant->second);
     }
     Datagram datagram(Envelope::size_of(message));
     (has_key ? member_ : stranger_).wrap(kind, to, message, datagram);
@@ -76,7 +85,7 @@ class Wire {
   UdpTransport receiver_{loop_, {kAnyLoopbackPort, {2, 2}}, {Key{}}, std::nullopt};
   Router router_{receiver_};
   std::vector<Datagram> sent_;
-  std::set<Note> undelivered_;
+  std::multiset<Note> undelivered_;
 };
 
 }  // namespace
