@@ -78,3 +78,5 @@ Its gain in time is within the noise. In turn on 32 quiet cores, 3 million updat
 - Asking for the thread's id in each batch killed a program whose own filter forbids that.
 
 One more round for a foreseen page between holes (28492b4b) was taken out again, since its gain was within the noise.
+
+Long foresight was [tried later](long-foresight.md), and a profile then showed that the loop binds before the agent.
