@@ -152,3 +152,11 @@ A wrong guess was that the main stack could grow back over a raw unmap. It is ne
 | Not if the program imports `execve` or the like | R and Ruby have that in a library, and many programs that never start one import it. |
 
 A program that has the agent but is not paged, as one with a sanitizer, was also refused the C library's fork advice under its parent's filter. It now passes that one too.
+
+## A hole that another call has made
+
+Of 10,000 new seeds of the paging simulator, one gave a child zeros (4003400). A raw `munmap` had failed, and before its event was read, another thread's unmap took the range's last page without any event.
+We had taken one unexplained hole for proof of a success. Now an end of the range that is still watched, and cannot have come since, proves the failure, as it always did for a range of one page.
+That costs up to two more probes for a raw unmap of memory that has bytes elsewhere.
+
+Looking at every page would cost a call for each. So unreported unmaps of both ends in that moment still deceive the node, and so does one where raw growth could explain the other end. Each takes two failures of the kernel on one range at once.

@@ -38,8 +38,21 @@ bool FailedUnmaps::is_whole(Range part) {
          is_watched({part.end - kOsPageBytes, part.end});
 }
 
-// One hole that no later event explains shows a success. Each later unmap may have failed too, so
-// any piece of those can be all that is left. Only watched memory causes the event of a move.
+// An unmap that the kernel never told of may have made a hole in one that has failed.
+std::vector<Range> FailedUnmaps::surviving_end(const std::vector<Area>& areas,
+                                               const Others& others) {
+  const uintptr_t start = areas.front().range.start;
+  const uintptr_t end = areas.back().range.end;
+  if (!others.are_complete || !has_bytes_elsewhere({start, end})) return {};
+  for (const Range half : {Range{start, start + kOsPageBytes}, Range{end - kOsPageBytes, end}}) {
+    if (is_watched(half) && cannot_have_come(half, others)) return {half};
+  }
+  return {};
+}
+
+// A hole that no later event explains shows a success, unless an end has survived. Each later unmap
+// may have failed too, so any piece of those can be all that is left. Only watched memory causes
+// the event of a move.
 std::vector<Range> FailedUnmaps::watched_parts(Range unmapped, const Others& others) {
   AreaMap own;
   for (const Area& area : space_.areas().within(unmapped)) own.put({.range = area.range});
@@ -55,7 +68,7 @@ std::vector<Range> FailedUnmaps::watched_parts(Range unmapped, const Others& oth
   AreaMap quiet = own;
   for (const Event& event : others.after) quiet.erase(event.from);
   for (const Area& area : quiet.within(unmapped)) {
-    if (!is_whole(area.range)) return {};
+    if (!is_whole(area.range)) return surviving_end(quiet.within(unmapped), others);
     parts.push_back(area.range);
   }
   if (!parts.empty()) return parts;

@@ -43,6 +43,8 @@ class FailedUnmaps {
   /// Whether one watched mapping has it all. That means nothing once it has set `was_busy_`.
   bool is_watched(Range range);
   bool is_whole(Range part);
+  /// The first or the last half of these areas, if it is certain that it was never unmapped.
+  std::vector<Range> surviving_end(const std::vector<Area>& areas, const Others& others);
   /// The parts of the range's areas that were still there after the call, or have grown back.
   std::vector<Range> watched_parts(Range unmapped, const Others& others);
   bool cannot_have_come(Range part, const Others& others);

@@ -26,6 +26,14 @@ TEST(PagingTrials, KeepEveryPromiseAndReachEveryRareBranch) {
   }
 }
 
+TEST(PagingTrials, AFailedUnmapKeepsItsBytesThoughAnUnreportedOneHasCutItsEnd) {
+  spdlog::set_level(spdlog::level::off);
+  TrialResult result = run_paging_trial(4003400);
+  EXPECT_EQ(result.failure, "");
+  EXPECT_GT(result.probes["kernel: unmap failed"], 0);
+  EXPECT_GT(result.probes["program: unreported unmap"], 0);
+}
+
 TEST(PagingTrials, ASeedReplaysExactly) {
   spdlog::set_level(spdlog::level::off);
   for (uint64_t seed = 1; seed <= 4; ++seed) {
