@@ -67,7 +67,8 @@ std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
     payoff_.renew_trial();
   }
   if (deserves_trial(stalls_, foreseen_, counters_)) payoff_.renew_trial();
-  if (line_policy_.notices_loads(split_policy_.is_running()) || commons_.account.others_suffice()) split_policy_.abandon();
+  if (line_policy_.notices_loads(split_policy_.is_running()) || commons_.account.others_suffice())
+    split_policy_.abandon();
   if (split_policy_.is_running()) {
     if (!split_policy_.tells(stall)) return std::nullopt;
     return Command{.kind = Command::Kind::stalled,

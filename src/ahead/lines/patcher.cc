@@ -31,7 +31,9 @@ void Patcher::survey(const PatchableFiles& patchable, std::function<void(Survey)
   for (const Site& site : sites_) known.push_back(site.hot);
   blocking_.fetch(
       process().user(),
-      [process = process(), known, patchable, has_patches = window_ != nullptr] { return survey_waits(process, known, patchable, has_patches); },
+      [process = process(), known, patchable, has_patches = window_ != nullptr] {
+        return survey_waits(process, known, patchable, has_patches);
+      },
       lifetime_.guard(std::move(done)));
 }
 

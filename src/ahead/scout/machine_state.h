@@ -74,11 +74,11 @@ struct PatchedSet {
 /// Why translated code stopped. `Registers::rip` says where the program stands or goes next. The
 /// runtime serves those up to `none` itself, unless memory is lacking, and goes on at `resume`.
 enum class ExitKind : uint8_t {
-  read,        ///< Register `operand` has an address that is not in the line table.
-  write,       ///< The same, for a store.
-  copy,        ///< `rep movs` of `size` bytes an element, or one `movs` if `operand` is 0.
-  fill,        ///< The same for `stos`.
-  stand_in,    ///< The start of the function that `operand` names, as a StandIn.
+  read,      ///< Register `operand` has an address that is not in the line table.
+  write,     ///< The same, for a store.
+  copy,      ///< `rep movs` of `size` bytes an element, or one `movs` if `operand` is 0.
+  fill,      ///< The same for `stos`.
+  stand_in,  ///< The start of the function that `operand` names, as a StandIn.
   none,
   branch,  ///< A direct branch that is not linked yet. `resume` is the end of its jump, and `value`
            ///< is its other way or 0.
