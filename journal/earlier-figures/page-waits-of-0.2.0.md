@@ -1,6 +1,6 @@
 # Page waits, and kernel swap side by side
 
-These figures are of the commit that [speed.md](speed.md) names, under the [test conditions](../benchmarks.md). The machines are two AMD EPYC VMs
+These figures are of the commit that [speed.md](speed-of-0.2.0.md) names, under the [test conditions](../../docs/benchmarks.md). The machines are two AMD EPYC VMs
 with 8 cores and Linux 7.3 that ran nothing else. They drift by up to 40% within minutes, so compare within a row only. Where a cell has
 several figures, they are the runs in order. Bold figures miss their target, or are worse than those of the previous release, b0467c2.
 
@@ -9,7 +9,7 @@ several figures, they are the runs in order. Bold figures miss their target, or 
 The peer is the kernel's own swap to a ramdisk, behind the same 150 µs and 10 Gb/s. It encrypts nothing and keeps no copy on disk. Its jobs run in a
 memory cgroup of 64 MiB, with the best settings that we found: `vm.page-cluster` 8, swappiness 100, and no read-ahead by address. Its driver is not in this repository.
 
-pagelend's jobs run with `--lines auto` on a fresh cluster of nine nodes of 64 MB. The [inputs](../benchmarks.md#inputs) have the sizes of the night's, and are
+pagelend's jobs run with `--lines auto` on a fresh cluster of nine nodes of 64 MB. The [inputs](../../docs/benchmarks.md#inputs) have the sizes of the night's, and are
 unsealed and in the page cache. The two systems alternate. Every job that finished gave the output of its plain run. The target is twice the speed of swap for each program.
 
 | Job | Threads | In RAM, s | Kernel swap, s | pagelend, s | Speed against swap |
@@ -27,7 +27,7 @@ unsealed and in the page cache. The two systems alternate. Every job that finish
 With four threads, SPAdes would miss the target even at its speed in RAM. With one, its run in RAM was slower than its paged run, so the machine drifted
 and that row's 2.0x settles nothing.
 
-MEGAHIT was timed on another VM than its swap run, after [a change to lines](../../journal/written-lines.md#what-we-got-wrong). It is still **up to a half slower**
+MEGAHIT was timed on another VM than its swap run, after [a change to lines](../written-lines.md#what-we-got-wrong). It is still **up to a half slower**
 than with `--lines off`, which takes 23 to 28 s, as b0467c2 does.
 
 On nodes this small, each aligner was slower than in b0467c2 in three pairs of four. These runs have four threads.
@@ -50,7 +50,7 @@ before it. The peer is the same, with a limit of 2 GiB, and the two alternate.
 ## Page waits
 
 `bench/run micro threads crowded latency sequential unmap --seconds 3`, alternated with b0467c2 three times. Its `threads` row ran once.
-[benchmarks.md](../benchmarks.md#micro-benchmarks) describes the rows. These runs of 32 threads are shorter than those above, and on average slower.
+[benchmarks.md](../../docs/benchmarks.md#micro-benchmarks) describes the rows. These runs of 32 threads are shorter than those above, and on average slower.
 
 | Row | Measure | b0467c2 | Now | Target |
 |---|---|---|---|---|
@@ -67,7 +67,7 @@ before it. The peer is the same, with a limit of 2 GiB, and the two alternate.
 | `sequential` | % of the link | 64, 56, 65 | 82, **73, 78** | 80 |
 | `unmap` | The first fault after unmapping 1.4 GB, ms | 23.9, 32.1, 36.6 | 13.4, 0.4, 16.4 | |
 
-[The journal](../../journal/fault-cost.md) has the profiles of `threads` and `crowded`, and the designs that were tried for them.
+[The journal](../fault-cost.md) has the profiles of `threads` and `crowded`, and the designs that were tried for them.
 
 ## Not measured
 

@@ -1,6 +1,6 @@
 # Figures: what lending costs
 
-These figures are of the commit that [speed.md](speed.md) names, under the test conditions, on an idle 8-core AMD EPYC VM. Each result is a median and a
+These figures are of the commit that [speed.md](speed-of-0.2.0.md) names, under the test conditions, on an idle 8-core AMD EPYC VM. Each result is a median and a
 range. Bold figures miss their target.
 
 ## A lender's own jobs
@@ -19,7 +19,7 @@ The medians meet their target, `brief` only just. Every worst trial misses, in `
 to settle either on these machines.
 
 A lender with no core to spare
-[drops most of its guests](../epochs.md#what-a-node-offers), which their owners then read from disk. The pushes that first fill
+[drops most of its guests](../../docs/epochs.md#what-a-node-offers), which their owners then read from disk. The pushes that first fill
 a busy lender are not limited in this way.
 
 ## A full cluster
