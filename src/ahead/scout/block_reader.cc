@@ -15,6 +15,7 @@ void BlockReader::set_patched(std::span<const PatchedLoad> loads, const lines::W
   window_ = window;
   patched_.assign(loads.begin(), loads.end());
   for (Piece& piece : pieces_) piece.size = 0;
+  outlines_.fill({});
 }
 
 std::optional<Instruction> BlockReader::instruction_at(uint64_t address) {
@@ -33,24 +34,40 @@ std::optional<Instruction> BlockReader::instruction_at(uint64_t address) {
     if (window_ != nullptr) std::ranges::for_each(window_->known_patches(), restore);
   }
   if (piece.size <= skipped) return std::nullopt;
-  return decode({&piece.bytes[skipped], piece.size - skipped}, address);
+  auto found = decode({&piece.bytes[skipped], piece.size - skipped}, address);
+  if (found) {
+    const bool calls = found->info.meta.category == ZYDIS_CATEGORY_CALL;
+    outlines_[address % outlines_.size()] = {.address = address,
+                                             .target = calls ? 0 : found->target().value_or(0),
+                                             .needs = found->reads | found->addresses,
+                                             .kills = found->kills,
+                                             .length = found->info.length,
+                                             .branches = found->branches(),
+                                             .has_condition = found->has_condition()};
+  }
+  return found;
+}
+
+const BlockReader::Outline* BlockReader::outline_at(uint64_t address) {
+  const Outline& known = outlines_[address % outlines_.size()];
+  return (known.address == address && known.length > 0) || instruction_at(address) ? &known
+                                                                                   : nullptr;
 }
 
 // Compilers keep no flags across a call, a return or an indirect jump.
 RegisterSet BlockReader::live_at(uint64_t address, RegisterSet open, int instructions) {
   RegisterSet live = 0;
   for (; instructions > 0 && open != 0; --instructions) {
-    const std::optional<Instruction> next = instruction_at(address);
-    if (!next) break;
-    live |= open & (next->reads | next->addresses);
-    open &= ~(live | next->kills);
-    address = next->next();
-    if (!next->branches()) continue;
-    const std::optional<uint64_t> target = next->target();
-    if (!target || next->info.meta.category == ZYDIS_CATEGORY_CALL)
-      return live | (open & ~kAllFlags);
-    if (next->has_condition()) live |= live_at(address, open, instructions = instructions * 2 / 3);
-    address = *target;
+    const Outline* known = outline_at(address);
+    if (known == nullptr) break;
+    const Outline next = *known;
+    live |= open & next.needs;
+    open &= ~(live | next.kills);
+    address += next.length;
+    if (!next.branches) continue;
+    if (next.target == 0) return live | (open & ~kAllFlags);
+    if (next.has_condition) live |= live_at(address, open, instructions = instructions * 2 / 3);
+    address = next.target;
   }
   return live | open;
 }

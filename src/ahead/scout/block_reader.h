@@ -30,6 +30,19 @@ class BlockReader {
     std::array<std::byte, kPieceBytes + ZYDIS_MAX_INSTRUCTION_LENGTH> bytes{};
   };
 
+  /// All that `live_at` needs of an instruction.
+  struct Outline {
+    uint64_t address = 0;
+    uint64_t target = 0;
+    RegisterSet needs = 0;
+    RegisterSet kills = 0;
+    uint8_t length = 0;
+    /// Of a branch. Only a direct jump has a `target`.
+    bool branches = false;
+    bool has_condition = false;
+  };
+
+  const Outline* outline_at(uint64_t address);
   std::optional<Instruction> instruction_at(uint64_t address);
   /// Which of `open` may be needed there, as far as this many instructions show.
   RegisterSet live_at(uint64_t address, RegisterSet open, int instructions);
@@ -38,6 +51,7 @@ class BlockReader {
   std::vector<PatchedLoad> patched_;
   const lines::Window* window_ = nullptr;
   std::array<Piece, 8> pieces_;
+  std::array<Outline, 1024> outlines_;
 };
 
 }  // namespace pagelend::ahead
