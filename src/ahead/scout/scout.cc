@@ -12,8 +12,11 @@
 namespace pagelend::ahead {
 namespace {
 
-/// A slice takes about 30 µs. Between two, the scout reports and looks for a new command.
+/// A slice takes 3 to 30 µs. Between two turns, the scout reports and looks for a new command.
 constexpr int64_t kSliceFuel = 2000;
+/// That takes 6 µs, so a run that keeps finding a few pages in each turn takes longer ones.
+constexpr int kMostSlicesInTurn = 16;
+constexpr uint32_t kMostFindsInTurn = 16;
 /// A run ends after this many slices in a row that find no missing page.
 constexpr int kMaxBarrenSlices = 20;
 /// The further a run leads, the more such intervals it may leave between reports.
@@ -185,10 +188,16 @@ void Scout::start(const Command& command) {
 void Scout::explore(const Command& command) {
   const auto finds = [this] { return found_ + trail_.count(); };
   Time last_find = now();
-  while (found_ < command.depth && !trail_.is_at_limit() && !has_ended()) {
+  for (int slices = 1; found_ < command.depth && !trail_.is_at_limit() && !has_ended();) {
     const uint64_t before = finds();
-    const bool stuck = machine_.run(kSliceFuel) == Machine::Status::stuck;
-    barren_ = stuck ? kMaxBarrenSlices : finds() == before ? barren_ + 1 : 0;
+    const bool stuck = machine_.run(slices * kSliceFuel) == Machine::Status::stuck;
+    barren_ = stuck ? kMaxBarrenSlices : finds() == before ? barren_ + slices : 0;
+    const uint32_t room = std::min({kMostFindsInTurn, found_ / 2, command.depth - found_});
+    if (barren_ > 0 || finds() - before > room) {
+      slices = (slices + 1) / 2;
+    } else if (command.probe_lead == 0 && 2 * (finds() - before) <= room) {
+      slices = std::min(2 * slices, kMostSlicesInTurn);
+    }
     const Time time = now();
     if (barren_ == 0) last_find = time;
     if (command.probe_lead == 0 && time - last_find > Duration(command.patience_ns)) {
