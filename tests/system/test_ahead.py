@@ -152,8 +152,7 @@ def test_gets_past_a_program_that_checks_what_it_reads(start):
 
 def test_works_from_the_disk_too(start):
     report = start(lend="off").finish()
-    if report["run_ahead"]["prefetched"] <= misses(report) / 4:
-        pytest.xfail("journal/bug-scouts-idle-on-a-quick-disk.md")
+    assert report["run_ahead"]["prefetched"] > misses(report) / 4
 
 
 def test_leaves_a_cold_file_to_long_reads(start_cluster, job_program, work):

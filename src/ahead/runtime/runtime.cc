@@ -85,8 +85,6 @@ uint32_t carry_out(const Order& order) {
       break;
     case Order::Kind::access:
       return copies().access_in_span(order.first, order.second, order.third != 0);
-    case Order::Kind::copy:
-      return copies().copy(order.first, order.second, order.third) ? 1 : 0;
     case Order::Kind::run:
       begin_turn(order.strand, static_cast<int64_t>(order.first));
       break;

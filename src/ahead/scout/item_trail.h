@@ -36,8 +36,7 @@ class ItemTrail {
   bool is_lost() const;
   bool was_followed() const { return followed_ > 0; }
 
-  /// How many missing pages have been named, and how many of those the thread has passed.
-  uint32_t named() const { return named_; }
+  /// How many of the missing pages that have been named the thread has passed.
   uint32_t followed() const { return followed_; }
 
  private:

@@ -121,7 +121,7 @@ void Machine::offer_turns() {
 Machine::Status Machine::run(int64_t fuel) {
   offer_turns();
   fuel_ = fuel;
-  Status status = memory_.has_had_turn() ? Status::running : serve_exit();
+  Status status = memory_.has_had_turn(memory_.strand()) ? Status::running : serve_exit();
   while (status == Status::running) {
     const Outcome outcome = memory_.take_turn(fuel);
     fuel_ -= fuel - outcome.fuel + kFuelForExit;

@@ -158,7 +158,7 @@ struct StackPlaces {
 
 /// What the runtime is to do when it is next entered. ShadowMemory has their meanings.
 struct Order {
-  enum class Kind : uint8_t { start, split, end, access, copy, run };
+  enum class Kind : uint8_t { start, split, end, access, run };
 
   Kind kind = Kind::start;
   uint64_t strand = 0;

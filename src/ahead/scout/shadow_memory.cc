@@ -77,6 +77,7 @@ Outcome ShadowMemory::take_turn(int64_t fuel) {
       if (last.is_offered || (last.is_parked && can_go_on(last)))
         add(other, fuel - std::min(fuel, kFuelInAdvance));
     }
+    lacks_turns_ = most - orders_.size() > kMostTurnsAtOnce / 2;
     enter();
   }
   turn.is_untold = false;
@@ -143,23 +144,15 @@ void ShadowMemory::note_trap() {
   strand.outcome = {state_.fuel, state_.fuel_at_zeros};
 }
 
-uint32_t ShadowMemory::result_of(Order order) {
-  this->order(order);
-  enter();
-  lacking_ = state_.lacking;
-  return state_.result;
-}
-
 std::byte* ShadowMemory::access(uint64_t address, size_t size, bool write) {
   if (!is_starting_ && stacks_.has(strand_, address) && stacks_.has(strand_, address + size - 1)) {
     return on_stack(strand_, address);
   }
-  const uint32_t offset = result_of({Order::Kind::access, strand_, address, size, write ? 1U : 0U});
+  order({Order::Kind::access, strand_, address, size, write ? 1U : 0U});
+  enter();
+  lacking_ = state_.lacking;
+  const uint32_t offset = state_.result;
   return offset != 0 && offset + size <= Span::kEndOfStacks ? runner_.span() + offset : nullptr;
-}
-
-bool ShadowMemory::copy(uint64_t to, uint64_t from, size_t size) {
-  return result_of({Order::Kind::copy, strand_, to, from, size}) != 0;
 }
 
 bool ShadowMemory::has_come(uint64_t address) const {

@@ -28,7 +28,10 @@ class ShadowMemory {
   Outcome take_turn(int64_t fuel);
   void offer_turn(size_t strand) { turns_[strand].is_offered = turns_[strand].is_live; }
   size_t strand() const { return strand_; }
-  bool has_had_turn() const { return turns_[strand_].is_untold; }
+  bool has_had_turn(size_t strand) const { return turns_[strand].is_untold; }
+  /// Whether so few strands could go on at the last entry that it cost more than another strand
+  /// would.
+  bool lacks_turns() const { return lacks_turns_; }
   SavedStrand& saved(size_t strand) const {
     return reinterpret_cast<SavedStrand*>(runner_.span() + Span::kStrands)[strand];
   }
@@ -38,12 +41,8 @@ class ShadowMemory {
   /// wait for `lacking`, or if that is 0 and the strand cannot go on. Off the stack, it takes
   /// microseconds.
   std::byte* access(uint64_t address, size_t size, bool write);
-  /// The same for bytes that the view serves. What is written there is lost.
-  std::byte* access_lines(const LineView& view, uint64_t address, size_t size);
   bool waits() const { return waits_; }
   uint64_t lacking() const { return lacking_; }
-  /// False if `access` has failed. It may then have copied a part.
-  bool copy(uint64_t to, uint64_t from, size_t size);
 
   /// Whether a strand that lacked this address can go on.
   bool has_come(uint64_t address) const;
@@ -78,7 +77,6 @@ class ShadowMemory {
   /// Has the runner carry out the orders.
   void enter();
   void note_trap();
-  uint32_t result_of(Order order);
   void forget_if_due();
   std::byte* on_stack(size_t strand, uint64_t address) const {
     return runner_.span() + stacks_.at(strand, address);
@@ -93,6 +91,7 @@ class ShadowMemory {
   StackPlaces stacks_;
   size_t strand_ = 0;
   bool waits_ = false;
+  bool lacks_turns_ = false;
   uint64_t lacking_ = 0;
   std::vector<Order> orders_;
   std::array<Turn, kMaxStrands> turns_;

@@ -20,6 +20,8 @@ constexpr Duration kLeastWait = 120us;
 constexpr int kLookDivisor = 4;
 /// A page may have left again before it was seen. The strand then names it once more.
 constexpr Duration kLongestWait = 50ms;
+/// The node may refuse a page for good. A survey ends if its thread stalls so often meanwhile.
+constexpr uint32_t kMostStallsInWait = 256;
 
 }  // namespace
 
@@ -36,7 +38,7 @@ void SplitRun::start(const Registers& registers, const SplitSites& known) {
   trail_.set_depth(depth_);
   std::ranges::fill(strands_, Strand{});
   strands_[0].is_live = true;
-  running_ = phantoms_ = leaders_misses_ = taken_ = returned_ = failed_ = 0;
+  running_ = phantoms_ = leaders_misses_ = taken_ = returned_ = failed_ = stalls_in_wait_ = 0;
   phase_ = Phase::surveys;
 }
 
@@ -61,12 +63,19 @@ bool SplitRun::may_lead() const {
          trail_.may_lead_further();
 }
 
-// The earliest item goes first, and the leader last.
+// Turns that have been taken in advance are heard first, so that the next entry has many.
+// Otherwise the earliest item goes first, and the leader last.
 std::optional<Time> SplitRun::step(Time now) {
   Time next = Time::max();
   Strand* chosen = nullptr;
   for (Strand& strand : std::span(strands_).subspan(may_lead() ? 0 : 1)) {
     if (!strand.is_live) continue;
+    if (machine_.memory().has_had_turn(&strand - strands_.data()) &&
+        (&strand != strands_.data() || machine_.memory().lacks_turns())) {
+      chosen = &strand;
+      strand.lacking = 0;
+      break;
+    }
     next = std::min(next, strand.due);
     if (strand.due <= now && (chosen == nullptr || strand.item <= chosen->item)) chosen = &strand;
   }
@@ -189,6 +198,10 @@ bool SplitRun::sighted(Sighting sighting) {
 void SplitRun::stalled(uint64_t address) {
   if (!is_running()) return;
   trail_.stalled(address);
+  const uint64_t lacking = strands_[0].lacking;
+  stalls_in_wait_ = std::exchange(awaited_, lacking) == lacking ? stalls_in_wait_ + 1 : 0;
+  if (phase_ == Phase::surveys && stalls_in_wait_ > kMostStallsInWait)
+    phase_ = Phase::found_no_call;
   if (trail_.is_lost()) end();
 }
 

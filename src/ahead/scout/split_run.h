@@ -83,6 +83,9 @@ class SplitRun {
   bool is_cut_short_ = false;
   uint32_t taken_ = 0;
   uint32_t leaders_misses_ = 0;
+  /// What the first strand lacked at the thread's last stall, and at how many in a row.
+  uint64_t awaited_ = 0;
+  uint32_t stalls_in_wait_ = 0;
 };
 
 }  // namespace pagelend::ahead

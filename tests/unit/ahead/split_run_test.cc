@@ -191,6 +191,21 @@ TEST_F(SplitRunTest, EndsWhenItsPhantomsBeginToFail) {
   EXPECT_LT(item, kItems / 2);
 }
 
+TEST_F(SplitRunTest, EndsASurveyThatWaitsForOnePageWhileItsThreadGoesOn) {
+  start(call_for_each, 400);
+  const auto stall_beside_wait = [this](uint64_t stalls) {
+    while (coming_.empty()) now_ = run_.step(now_).value_or(now_);
+    for (uint64_t page = 1; page <= stalls; ++page) run_.stalled(page * kSmallPageBytes);
+  };
+  for (int page = 0; page < 4; ++page) {
+    stall_beside_wait(200);
+    ASSERT_EQ(run_.phase(), SplitRun::Phase::surveys);
+    for (const uint64_t address : std::exchange(coming_, {})) bring(address);
+  }
+  stall_beside_wait(300);
+  EXPECT_FALSE(run_.is_running());
+}
+
 TEST_F(SplitRunTest, LeavesALoopWithoutCallsToOtherRuns) {
   start(loop_without_calls, 400);
   run_until_idle();
