@@ -7,7 +7,9 @@ namespace pagelend::ahead {
 namespace {
 
 /// A survey that takes longer goes on beside its thread, with what it has copied by then.
-constexpr Duration kLongestHold = 25ms;
+constexpr Duration kLongestHold = 4ms;
+/// About what a whole survey takes. It may hold its thread for so long where time does not count.
+constexpr Duration kTimeOfSurvey = 25ms;
 /// What a survey, and a page that is named in vain, cost the node.
 constexpr Duration kCostOfStart = 1ms;
 constexpr Duration kCostOfPage = 20us;
@@ -43,17 +45,17 @@ bool SplitPolicy::may_start() const {
   return !is_running_ && pause_ == 0 && commons_.account.affords_survey();
 }
 
-// The hold is paid for in advance, so that many threads do not all fail at once.
+// The survey is paid for in advance, so that many threads do not all fail at once.
 bool SplitPolicy::starts(uint64_t address) {
   // The thread repeats the fault at which it was held.
   if (std::exchange(last_start_, address) == address) return false;
-  commons_.account.earn(-kCostOfStart - kLongestHold);
+  commons_.account.earn(-kCostOfStart - kTimeOfSurvey);
   held_ = address;
   is_running_ = true;
   followed_ = named_ = 0;
   by_pace_ = by_waits_ = most_saved_ = {};
   started_ = last_event_ = timers_.now();
-  deadline_.start_in(kLongestHold);
+  deadline_.start_in(commons_.ignores_time ? kTimeOfSurvey : kLongestHold);
   return true;
 }
 
@@ -128,7 +130,7 @@ uint32_t SplitPolicy::pass_on(std::span<const Sighting> sightings) {
 // A survey that leads nowhere forfeits its payment, even if it has kept up with its thread.
 void SplitPolicy::end() {
   if (!std::exchange(is_running_, false)) return;
-  commons_.account.earn((followed_ > 0 ? kLongestHold : 0ms) - named_ * kCostOfPage);
+  commons_.account.earn((followed_ > 0 ? kTimeOfSurvey : 0ms) - named_ * kCostOfPage);
   release();
 }
 

@@ -74,9 +74,9 @@ TEST_F(SplitPolicyTest, AsksForLinesAndPagesApart) {
 
 TEST_F(SplitPolicyTest, ASilentScoutHoldsItsThreadBrieflyAndThatIsAWait) {
   ASSERT_TRUE(policy_->starts(0x5000));
-  pass(25ms);
+  pass(4ms);
   EXPECT_THAT(job_.woken, ElementsAre(0x5000));
-  EXPECT_THAT(holds_, ElementsAre(25ms));
+  EXPECT_THAT(holds_, ElementsAre(4ms));
 }
 
 TEST_F(SplitPolicyTest, KeepsRunsThatSaveTimeEvenIfTheScoutWorksLong) {
