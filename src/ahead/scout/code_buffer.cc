@@ -37,6 +37,7 @@ bool CodeBuffer::has_room() const {
 void CodeBuffer::clear() {
   verified_.clear();
   slots_ = fixed_slots_;
+  branches_.clear();
   state_->jumps.fill({});
 }
 
@@ -107,6 +108,12 @@ void CodeBuffer::exit(Exit exit) {
   jump_to(leave_);
 }
 
+void CodeBuffer::exit_at(const Branch& branch) {
+  mov(dword[at(&state_->resume)], branches_.size());
+  jump_to(leave_at_branch_);
+  branches_.push_back(branch);
+}
+
 void CodeBuffer::exit_and_resume(Exit exit) {
   mov(dword[at(&state_->resume)], slots_);
   this->exit(exit);
@@ -150,6 +157,8 @@ void CodeBuffer::emit_ways_in_and_out() {
     test(al, al);
   };
 
+  leave_at_branch_ = here();
+  mov(dword[at(&state_->exit)], std::bit_cast<uint32_t>(Exit{ExitKind::branch}));
   leave_ = here();
   for (int i = 0; i < kRegisterCount; ++i) {
     if (i != kRsp) mov(qword[at(&registers.general[i])], Xbyak::Reg64(i));

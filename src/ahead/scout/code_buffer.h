@@ -2,6 +2,7 @@
 
 #include <xbyak/xbyak.h>
 
+#include <deque>
 #include <optional>
 
 #include "ahead/scout/machine_state.h"
@@ -22,6 +23,13 @@ class CodeBuffer : public Xbyak::CodeGenerator {
   /// The size of a landing.
   static constexpr size_t kLandingBytes = 10;
 
+  /// A direct branch of the program's. `other_way` is 0 if it has no condition.
+  struct Branch {
+    size_t end_of_jump = 0;
+    uint64_t target = 0;
+    uint64_t other_way = 0;
+  };
+
   explicit CodeBuffer(const Runner& runner);
 
   MachineState& state() const { return *state_; }
@@ -41,6 +49,10 @@ class CodeBuffer : public Xbyak::CodeGenerator {
   void publish(uint16_t slot, size_t offset) { verified_.publish(slot, offset); }
   /// Makes the near jump that ends at `end` go to `offset`.
   void link(size_t end, size_t offset) { verified_.link(end, offset); }
+  /// Takes any number.
+  Branch branch(uint32_t number) const {
+    return number < branches_.size() ? branches_[number] : Branch{};
+  }
   /// Lets indirect branches to `target` find their way without an exit.
   void remember_jump(uint64_t target, uint16_t slot);
 
@@ -61,6 +73,9 @@ class CodeBuffer : public Xbyak::CodeGenerator {
   /// A jump by the table changes rax, so each slot of translated code leads to one of these.
   void landing();
   void exit(Exit exit);
+  /// The exit of a branch that is not linked. A third of all code would be these, if each held its
+  /// addresses.
+  void exit_at(const Branch& branch);
   /// An exit after which the strand goes on with what follows.
   void exit_and_resume(Exit exit);
   /// Goes to the program's address in rax, whose own value is in the state. Changes the flags.
@@ -77,6 +92,8 @@ class CodeBuffer : public Xbyak::CodeGenerator {
   std::vector<std::pair<uint16_t, size_t>> new_slots_;
   uint16_t slots_ = kPassingSlot + 1;
   uint16_t fixed_slots_ = 0;
+  std::deque<Branch> branches_;
+  size_t leave_at_branch_ = 0;
   size_t leave_ = 0;
   size_t jump_indirect_ = 0;
 };

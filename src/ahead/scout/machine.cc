@@ -163,7 +163,8 @@ Machine::Status Machine::serve_exit() {
 }
 
 Machine::Status Machine::serve_branch() {
-  const uint64_t other_way = running().value;
+  const auto [end, target, other_way] = code_.branch(running().resume);
+  running().registers.rip = target;
   const Detours::Choice choice =
       other_way == 0
           ? Detours::Choice::link
@@ -183,7 +184,8 @@ Machine::Status Machine::go_to_rip(bool link) {
   Block* block = block_at(running().registers.rip);
   if (block == nullptr) return Status::stuck;
   if (link) {
-    code_.link(running().resume, block->offset + CodeBuffer::kLandingBytes);
+    code_.link(code_.branch(running().resume).end_of_jump,
+               block->offset + CodeBuffer::kLandingBytes);
     code_.publish(CodeBuffer::kPassingSlot, block->offset);
   } else {
     if (block->slot == 0) block->slot = code_.new_slot(block->offset);

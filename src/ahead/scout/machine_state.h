@@ -80,8 +80,7 @@ enum class ExitKind : uint8_t {
   fill,      ///< The same for `stos`.
   stand_in,  ///< The start of the function that `operand` names, as a StandIn.
   none,
-  branch,  ///< A direct branch that is not linked yet. `resume` is the end of its jump, and `value`
-           ///< is its other way or 0.
+  branch,  ///< A direct branch that is not linked yet. `resume` is its number, and rip is not set.
   jump,    ///< An indirect branch that is not in the jump table, or no fuel is left.
   call,    ///< A watched call, which has pushed its return address.
   system_call,  ///< `rip` is the address after it.

@@ -90,18 +90,13 @@ class BlockWriter {
     }
     for (Link& link : links_) {
       code_.L(link.start);
-      code_.mov(dword[code_.at(&state_.resume)], link.end_of_jump);
-      code_.store(state_.value, link.other_way);
-      exit_at(link.target, {ExitKind::branch});
+      code_.exit_at(link);
     }
   }
 
  private:
-  struct Link {
+  struct Link : CodeBuffer::Branch {
     Xbyak::Label start;
-    size_t end_of_jump = 0;
-    uint64_t target = 0;
-    uint64_t other_way = 0;
   };
 
   // This and the others that return a bool return false for an instruction that a scout does not
