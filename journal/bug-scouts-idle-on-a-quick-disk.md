@@ -1,8 +1,10 @@
-# Scouts sometimes fetch nothing from a quick disk (open)
+# Scouts sometimes fetched nothing
 
 `test_works_from_the_disk_too` wants scouts to fetch a quarter of the misses, with `--lend off` and no delay on the disk. At 6e9cafdb, six at a time, 3 runs of 12 fetched under 6%, and took twice as long. The answers were right.
-At 6105ba18, before scouts read in place, twelve at a time, eleven runs passed and the twelfth's result was not read.
 
-The cause is not known. One suspect: a scout that is not yet trusted only guesses, a guess reads the disk only while that counts as quick, and so the scout may never earn its trust.
+We had suspected that a scout could not earn its trust from a disk. The report of a bad run ruled that out: no audit at all, one survey that used its whole hold, and 11 ms of work in 23 s.
+So the survey never ended, and a scout does not guess during one. Nothing counted a thread's stalls against a survey, whatever the disk.
 
-The test still checks the answer, and counts too few pages as an expected failure.
+By the code, a surveyor waits for good if the node keeps refusing its page after the hold is over. Which page that was is not known.
+
+A survey now ends if its thread stalls 256 times during one wait. Six at a time, 1 run of 12 failed just before that change, and none of 36 after it. A unit test withholds the page.
