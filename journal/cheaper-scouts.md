@@ -60,7 +60,7 @@ The target of 4 times RAM is missed. No tool's time moved beyond the noise, and 
 | kallisto | Nine pages in ten are foreseen. Its 6 million pages are 12 times its time in RAM on the link alone. |
 | jellyfish | Its leaders die at one place in a library after some thousand items. But the link alone would take 40 times its time in RAM. |
 | numpy | 22 to 25 s. Its one scout works for 9 s, and its thread waits as long. Several scouts for a thread are not built. |
-| diamond | 154 runners named 1,350 of its 321,000 pages, since it keeps starting new threads. Passing a scout on is not built. It took 25 s here, and as long before these changes. These runs named the index with `--index` instead of sealing a copy. |
+| diamond | 154 runners named 1,350 of its 321,000 pages, since it keeps starting new threads. Passing a scout on is not built. It took 25 and 18 s here, and 25 before these changes. These runs named the index with `--index` instead of sealing a copy. |
 
 ## Not built
 
