@@ -30,10 +30,10 @@ struct Effort {
   double least_share;
 };
 /// It tells a load's share to within a few percent.
-constexpr Effort kFirstSurvey{96, 16, 100ms, 0.04};
+constexpr Effort kThoroughSurvey{96, 16, 100ms, 0.04};
 /// A patch only moves the fault to the next load of the same object, so a dozen surveys may follow
 /// each other. Any load that still faults is worth a patch then.
-constexpr Effort kFurtherSurvey{24, 2, 15ms, 0};
+constexpr Effort kQuickSurvey{24, 2, 15ms, 0};
 constexpr Duration kSampleInterval = 200us;
 
 /// Searching code makes it resident, and takes about a millisecond for each MiB.
@@ -285,8 +285,8 @@ Hazard hazard_of(const ProcessHandle& process, uint64_t ends_on) {
 }
 
 Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known,
-                    const PatchableFiles& patchable, bool has_patches) {
-  const Effort& effort = has_patches ? kFurtherSurvey : kFirstSurvey;
+                    const PatchableFiles& patchable, bool is_quick) {
+  const Effort& effort = is_quick ? kQuickSurvey : kThoroughSurvey;
   const Fd memory = open_memory(process);
   const std::vector<uint64_t> samples =
       memory ? sample_waits(process.pid(), effort) : std::vector<uint64_t>();

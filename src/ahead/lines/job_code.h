@@ -45,8 +45,9 @@ struct Survey {
 };
 
 /// Watches for some milliseconds where the threads wait. `known` loads keep their places.
+/// A quick survey takes every load that it sees.
 Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known,
-                    const PatchableFiles& patchable, bool has_patches);
+                    const PatchableFiles& patchable, bool is_quick);
 
 /// Where the process has code from files, but for that whose `calls` are known to do no harm.
 std::vector<job::Range> foreign_code(const ProcessHandle& process, lines::Calls calls);

@@ -25,14 +25,15 @@ std::vector<ahead::PatchedLoad> Patcher::loads() const {
   return loads;
 }
 
-void Patcher::survey(const PatchableFiles& patchable, std::function<void(Survey)> done) {
+void Patcher::survey(const PatchableFiles& patchable, bool is_quick,
+                     std::function<void(Survey)> done) {
   std::vector<HotLoad> known;
   known.reserve(sites_.size());
   for (const Site& site : sites_) known.push_back(site.hot);
   blocking_.fetch(
       process().user(),
-      [process = process(), known, patchable, has_patches = window_ != nullptr] {
-        return survey_waits(process, known, patchable, has_patches);
+      [process = process(), known, patchable, is_quick] {
+        return survey_waits(process, known, patchable, is_quick);
       },
       lifetime_.guard(std::move(done)));
 }

@@ -24,7 +24,7 @@ class Patcher {
   /// The loads that are patched now. Their ranges are empty.
   std::vector<ahead::PatchedLoad> loads() const;
 
-  void survey(const PatchableFiles& patchable, std::function<void(Survey)> done);
+  void survey(const PatchableFiles& patchable, bool is_quick, std::function<void(Survey)> done);
   /// Has the agent map the window, which must last until `close` is done. There is a `refusal` if
   /// the agent refuses, or if the process could make memory unreadable behind its back.
   using Opened = std::function<void(std::optional<OptionOutcome> refusal)>;

@@ -190,7 +190,8 @@ void ProcessLines::survey() {
       hazard != Hazard::none)
     return rest(hazard == Hazard::traced ? OptionOutcome::traced : OptionOutcome::handles_signals);
   is_busy_ = true;
-  patcher_.survey(is_on ? choices.patchable : PatchableFiles(),
+  // Once lines pay, the faults that are left are mostly those of a growing heap.
+  patcher_.survey(is_on ? choices.patchable : PatchableFiles(), server_ && !trial_.has_paid(),
                   [this](const Survey& survey) { use(survey); });
 }
 

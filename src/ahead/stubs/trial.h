@@ -41,6 +41,7 @@ class Trial {
   void patched(Time now);
   /// The patches have been taken out. Each time, the next try is later.
   void ended(Time now);
+  bool has_paid() const { return has_paid_; }
 
   /// Loads are patched however few pages they miss, and stay so for as long as they read lines.
   bool insists = false;
