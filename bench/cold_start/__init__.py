@@ -52,6 +52,10 @@ def file_server(source: Path, mount: Path) -> Iterator[None]:
             server.kill()
 
 
+def served_bytes(mount: Path) -> int:
+    return (mount / f"served-{time.monotonic_ns()}").stat().st_size
+
+
 def reader_on(cluster: Cluster, node: int, way: str, work: Path) -> list[str]:
     folder, target = work / "server" / str(node), work / f"target{node}"
     command = [str(READER), WAYS[way][0]]
@@ -67,12 +71,8 @@ def reader_on(cluster: Cluster, node: int, way: str, work: Path) -> list[str]:
 
 def wave(commands: list[list[str]], work: Path) -> tuple[int, float]:
     """The bytes that the server gives, and the seconds until the last reader has all of its own."""
-
-    def served() -> int:
-        return (work / "server" / f"served-{time.monotonic_ns()}").stat().st_size
-
     gate, opener = os.pipe()
-    before = served()
+    before = served_bytes(work / "server")
     jobs = [subprocess.Popen(each, stdin=gate, stdout=subprocess.PIPE) for each in commands]
     outputs = [job.stdout for job in jobs if job.stdout]
     for output in outputs:
@@ -85,7 +85,7 @@ def wave(commands: list[list[str]], work: Path) -> tuple[int, float]:
     os.close(gate)
     if any([job.wait() for job in jobs]):
         raise RuntimeError("a reader failed")
-    return served() - before, seconds
+    return served_bytes(work / "server") - before, seconds
 
 
 def main(options: Namespace) -> None:

@@ -19,14 +19,18 @@ def local_cluster(program: Path, nodes: int, **options: Word) -> Iterator[Cluste
             yield cluster
 
 
-def resize(cluster: Cluster, node: int, memory_bytes: int) -> None:
-    """Restarts one node with another amount of memory than the rest."""
+def restart_with(cluster: Cluster, node: int, memory_bytes: int) -> None:
+    """Starts one node's daemon with another amount of memory than the rest."""
     path = cluster.dir / "cluster.json"
     usual = path.read_text()
-    cluster.kill(node)
     path.write_text(json.dumps({**json.loads(usual), "memory_bytes": memory_bytes}))
     cluster.restart(node)
     path.write_text(usual)
+
+
+def resize(cluster: Cluster, node: int, memory_bytes: int) -> None:
+    cluster.kill(node)
+    restart_with(cluster, node, memory_bytes)
     wait_for(lambda: all(n.get("members") == cluster.size for n in cluster.nodes()), "all to join")
 
 

@@ -17,3 +17,6 @@ target_link_libraries(pagelend-memory-calls PRIVATE Threads::Threads)
 
 add_executable(pagelend-read-index read_index.cc)
 target_link_libraries(pagelend-read-index PRIVATE Threads::Threads)
+
+add_executable(pagelend-watched watched.cc)
+target_link_libraries(pagelend-watched PRIVATE Threads::Threads)

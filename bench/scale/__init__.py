@@ -19,9 +19,9 @@ def add_options(parser: ArgumentParser) -> None:
     parser.add_argument("--seconds", type=int, default=20, help="for crowd: before the deaths")
     parser.add_argument("--after", type=int, default=60, help="for crowd: seconds; 0 for no deaths")
     parser.add_argument("--plot", default="crowd.png", help="for crowd: the file to draw")
-    parser.add_argument("--mib", type=int, nargs="+", default=[64, 1024, 8192], help="of a node")
-    parser.add_argument("--threads", type=int, default=1, help="for full-size: of the job")
-    parser.add_argument("--settle", type=int, default=0, help="for full-size: seconds to run first")
+    parser.add_argument("--mib", type=int, nargs="+", default=[1024, 8192], help="of a node")
+    parser.add_argument("--threads", type=int, default=32, help="for full-size: of the job")
+    parser.add_argument("--times", type=float, default=1.4, help="for full-size: job over node")
 
 
 def main(options: Namespace) -> None:
