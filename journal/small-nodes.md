@@ -36,7 +36,7 @@ was nearly undisturbed, and only it meets the target.
 
 Run-ahead removes most short waits, so those for the disk make up more of the rest. MEGAHIT, which takes
 56 s in RAM, is nearly half of the night's work. A lender's job and its twin differ by up to a third either way
-on so busy a machine: [gates.md](../docs/figures/gates.md) measures that apart.
+on so busy a machine: [gates.md](earlier-figures/gates-of-0.2.0.md) measures that apart.
 
 In a separate comparison on a 32-core machine with slow wake-ups, d6d1430 made 1,065, 1,172 and 1,123 jobs an hour:
 1.17 times 0.1.0 (936, 958, 987) and 2.16 times the baseline (520, 521, 530). On another, with `--churn 10`, it made
