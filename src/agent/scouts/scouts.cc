@@ -98,9 +98,11 @@ void review(const job::Message& message) {
 
 }  // namespace
 
+// A filter of the program's own might end it even for asking.
 bool has_descriptors_for_runners(size_t count) {
   constexpr rlim_t kDescriptorsOfAgent = 64;
-  return !has_limit_below(RLIMIT_NOFILE, kDescriptorsOfAgent + count);
+  return may_open_files() && !are_runners_barred() &&
+         !has_limit_below(RLIMIT_NOFILE, kDescriptorsOfAgent + count);
 }
 
 bool serve_scouts(const Link::Received& request) {
