@@ -58,6 +58,8 @@ cp ${kernel@Q}/{,usr/}sbin/* /usr/sbin
 modprobe --all fuse loop
 dpkg --force-depends --install /results/pagelend.deb >/dev/null 2>&1
 python3 -B tests/kernel/hold_counter.py
+# So small a machine allows about 3,400 tasks, and jobs would get no scouts or evicting threads.
+ulimit -u 30000
 export THROW_AWAY_MACHINE=1
 ${*@Q}
 END

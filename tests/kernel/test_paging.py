@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from guest import AS_NOBODY, BUILD, KERNEL, attempt, needs_the_agent, shell
 from test_core_files import NO_CORE, assert_is_whole
+from test_runners import UNDISTURBED
 
 from pagelend.cluster import wait_for
 
@@ -38,6 +39,22 @@ def test_scenario(start_cluster, work, program, arguments):
     done = run_as_job(start_cluster(3, "16M"), work, program, arguments)
     assert (done.returncode, done.stderr) == (0, "")
     assert sum(json.loads((work / "report").read_text())["evictions"].values()) > 0
+
+
+@needs_the_agent
+@pytest.mark.parametrize("act", ["fork", "exec", "discard", "unmap"])
+def test_a_runner_leaves_no_trace(start_cluster, work, monkeypatch, act):
+    monkeypatch.setenv("PAGELEND_SCOUTS", "always")
+    done = run_as_job(start_cluster(4, "32M"), work, "beside_runner", act)
+    assert (done.returncode, done.stdout, done.stderr) == (0, UNDISTURBED, "")
+    assert json.loads((work / "report").read_text())["run_ahead"]["runners"] > 0
+
+
+@needs_the_agent
+def test_several_threads_evict(start_cluster, work):
+    """The job looks for them itself."""
+    done = run_as_job(start_cluster(2, "384M"), work, "scenarios", "crew_loses_no_write")
+    assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", ""), done.stderr
 
 
 @pytest.fixture
