@@ -336,7 +336,7 @@ Three rounds of the short form failed once a file was no longer taken over late.
 
 ### After the last fixes
 
-The [figures](../docs/figures/faults.md#right-answers) replace a run of the 110 rounds at e8ff1c1, with the seed 4103 and 3,345 faults. That had no wrong byte or hang, and failed `no-excess` in 35 rounds and `memory` in 30.
+The [figures](earlier-figures/faults-before-0.4.0.md#right-answers) replace a run of the 110 rounds at e8ff1c1, with the seed 4103 and 3,345 faults. That had no wrong byte or hang, and failed `no-excess` in 35 rounds and `memory` in 30.
 
 A tester who had written none of the last fixes also ran these, beside 0.3.0.
 

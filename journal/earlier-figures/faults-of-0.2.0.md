@@ -34,7 +34,7 @@ lost write, hang or unexplained excess. **Eight jobs were lost with their daemon
 | Jobs that were [over their memory limit](../../docs/jobs.md#excess) for a while | 96, none by more than half, and each after a stop or with unpaged memory. A node was over in 25 of 202,878 statuses. |
 | The longest wait for a page | 4.2 s, where the job's own node is paused for up to 4 s. In rounds that pause no owner for long it was at most 1.3 s. |
 
-Those waits include the queue of a disk and of busy cores. [Another page](../../docs/figures/faults.md#the-wait-for-a-page) times them on a quiet machine.
+Those waits include the queue of a disk and of busy cores. [Another page](faults-before-0.4.0.md#the-wait-for-a-page) times them on a quiet machine.
 A take-over restarts a job's counts, so those of lines and waits leave out what came before it.
 
 After the last change to when lines are used, all 71 rounds ran again with the seed 16461: 14,216 faults and 3,287 finished jobs. No promise was broken,
