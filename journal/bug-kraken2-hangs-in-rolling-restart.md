@@ -8,4 +8,16 @@
 - They were on machines of both builds. The daemons logged nothing of them.
 
 The machines were gone before the jobs were missed, so there are no stacks, and a very slow job cannot be told from a hung one.
-The suspect is a shared page or line whose holder or directory node is replaced.
+The first suspect was a shared page or line whose holder or directory node is replaced.
+
+## They may only have been slow
+
+The same job, unsealed, ran once each way on a local cluster with no restarts.
+
+| Round trip | Scouts | Result |
+|---|---|---|
+| 150 µs | Default | 0.6 s |
+| 2.4 ms, as on those machines | Default | 2.2 s |
+| 2.4 ms | Off | 22,000 of its 59,000 misses in 60 s, so about 160 s in all, and no lines |
+
+So a kraken2 whose scouts rest, or [idle](bug-scouts-idle-on-a-quick-disk.md), would have passed the 90 s. That does not explain why nearly all began during the restarts, and a hang is not ruled out.

@@ -8,3 +8,7 @@ So the survey never ended, and a scout does not guess during one. Nothing counte
 By the code, a surveyor waits for good if the node keeps refusing its page after the hold is over. Which page that was is not known.
 
 A survey now ends if its thread stalls 256 times during one wait. Six at a time, 1 run of 12 failed just before that change, and none of 36 after it. A unit test withholds the page.
+
+## Still open
+
+We took that for the whole cause, and were wrong. At 8bd957d8, with sixteen tests at a time beside a build, 2 runs of 16 again fetched about 6%. So the count is an expected failure once more. Those runs' reports were not kept.

@@ -70,3 +70,17 @@ In turn on one VM, the build before all these made 91, 120 and 129 jobs an hour,
 
 **The machine's CPU binds next.** The best night took 1,325 s of it, and 32 cores have 1,344 in the 42 s that 600 an hour allow. The programs need 194.
 So daemons that poll and threads that spin now take cores from scouts, and from megahit. Surveys hold a thread for up to 25 ms, which probably is why p99.9 rose from 5 ms to 22. The wait of 156 ms was not traced.
+
+## The last tuning before 0.4.0
+
+The two builds ran in turn, on one quiet VM.
+
+| Build | Jobs an hour | minimap2, s | random-writes, s | p99.9, ms |
+|---|---|---|---|---|
+| 28e55241 | 340, 344, 352 | 40, 41, 45 | 48, 49, 48 | 23, 22, 22 |
+| [Cheaper scouts](cheaper-scouts.md) and [lines that keep theirs](lines-that-keep-their-scouts.md) (5a284681) | 347, 366, 322 | **57, 49, 59** | 43, 46, 42 | 21, 22, 21 |
+
+So the night gained nothing, and minimap2 lost a third. Its threads wait longer while its scouts work less. We suspect the survey's hold of 4 ms (1a8ba027), which was tuned on cut inputs and did not lower p99.9 here either.
+Try 25 ms again first. That was not timed before the release.
+
+The guess that the machine's CPU binds was early: [a profile](daemons-cpu.md) has it idle for two fifths of the night.
