@@ -1,6 +1,6 @@
 #pragma once
 
-#include "seal/format.h"
+#include "seal/version.h"
 
 namespace pagelend {
 
@@ -10,9 +10,9 @@ class ChangeWatch {
  public:
   /// Returns once any further change is sure to show. It waits for the file's server, and throws an
   /// exception whose message is a clause about the file.
-  ChangeWatch(int file, const FileIdentity& identity);
+  ChangeWatch(int file, const Version& version);
   /// For a file that an earlier daemon has watched. A new ctime then counts as a change.
-  explicit ChangeWatch(const FileIdentity& identity) : identity_(identity) {}
+  explicit ChangeWatch(const Version& version) : version_(version) {}
   ChangeWatch(const ChangeWatch&) = delete;
   ChangeWatch& operator=(const ChangeWatch&) = delete;
   ~ChangeWatch();
@@ -21,7 +21,7 @@ class ChangeWatch {
   bool is_unchanged(int file) const;
 
  private:
-  FileIdentity identity_;
+  Version version_;
   /// On a local file system, a watch tells a write from a new name or mode, as the ctime does not.
   int watch_ = -1;
   uint64_t writes_before_ = 0;

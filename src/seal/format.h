@@ -3,33 +3,14 @@
 // A seal on disk: the header, a digest for each group of pages, and a digest for each page.
 // docs/sharing.md has the format.
 
-#include <sys/stat.h>
-
 #include <filesystem>
 #include <vector>
 
 #include "seal/suffix.h"
+#include "seal/version.h"
 #include "wire/crypto.h"
 
 namespace pagelend {
-
-/// What changes whenever a file does, or is replaced. Its owner can set all but the ctime.
-struct FileIdentity {
-  uint64_t size = 0;
-  uint64_t inode = 0;
-  int64_t ctime_ns = 0;
-  int64_t mtime_ns = 0;
-
-  static FileIdentity of(const struct stat& status);
-  /// Two changes that are this far apart get different ctimes.
-  Duration tick() const;
-  /// The time since its last change, by this machine's clock.
-  Duration age() const;
-  /// By this machine's clock: for this much longer, a change could get the same ctime. Negative
-  /// once it cannot.
-  Duration rest_of_tick() const;
-  auto operator<=>(const FileIdentity&) const = default;
-};
 
 struct SealHeader {
   static constexpr std::array<char, 8> kMagic{'P', 'G', 'L', 'S', 'E', 'A', 'L', '\n'};

@@ -99,7 +99,7 @@ void Seal::take_word(int file, const FileSystem& system, const struct stat& stat
   require(!system.is_in_memory(),
           "it is on a file system in memory, where a change can go unnoticed");
   require(!system.is_overlay(), "it is on an overlay, where a change can go unnoticed");
-  watch_ = std::make_unique<ChangeWatch>(file, header_.file);
+  watch_ = std::make_unique<ChangeWatch>(file, version());
   const std::optional<Sha256> fingerprint = fingerprint_of_identity(file, status, file_path_);
   is_shared_ = fingerprint.has_value();
   header_.fingerprint = fingerprint.value_or(random_key());
@@ -139,7 +139,7 @@ Seal::Seal(Fd seal, std::filesystem::path file_path, const struct stat& file, ui
       is_on_server_(major(device_) == 0),
       named_only_to_(maker == kRootAlone ? 0 : maker),
       header_{.file = FileIdentity::of(file), .fingerprint = fingerprint},
-      watch_(seal_ ? nullptr : std::make_unique<ChangeWatch>(header_.file)) {}
+      watch_(seal_ ? nullptr : std::make_unique<ChangeWatch>(version())) {}
 
 void Seal::read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes) {
   require(read_all(seal_.get(), 0, std::span(&header_, 1)) && header_.magic == SealHeader::kMagic,

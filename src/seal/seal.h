@@ -10,6 +10,7 @@
 #include "os/fd.h"
 #include "seal/change_watch.h"
 #include "seal/file_system.h"
+#include "seal/format.h"
 
 namespace pagelend {
 
@@ -61,6 +62,7 @@ class Seal {
   uid_t maker() const { return maker_; }
   const Sha256& fingerprint() const { return header_.fingerprint; }
   const FileIdentity& file() const { return header_.file; }
+  Version version() const { return {device_, header_.file}; }
   dev_t device() const { return device_; }
   uint64_t file_bytes() const { return header_.file.size; }
   const std::filesystem::path& file_path() const { return file_path_; }

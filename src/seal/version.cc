@@ -1,0 +1,59 @@
+#include "seal/version.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "seal/file_system.h"
+
+namespace pagelend {
+namespace {
+
+using namespace std::chrono_literals;
+using std::chrono::nanoseconds;
+
+/// A ctime that is this old is not the present tick, even by a server's clock that is badly set.
+constexpr nanoseconds kLongPast = 24h;
+
+}  // namespace
+
+nanoseconds FileIdentity::tick() const { return ctime_ns % std::nano::den == 0 ? 2s : 20ms; }
+
+nanoseconds FileIdentity::age() const {
+  return std::chrono::system_clock::now().time_since_epoch() - nanoseconds(ctime_ns);
+}
+
+nanoseconds FileIdentity::rest_of_tick() const { return std::min(tick() - age(), tick()); }
+
+Version present_version(int file) { return Version::of(settled_status(file)); }
+
+bool still_has(int file, const Version& version) try {
+  return present_version(file) == version;
+} catch (const std::system_error&) {
+  return false;
+}
+
+// The kernel gives a read lease only then. It ends with the descriptor. A writer that comes in that
+// moment raises a signal, which must be one that ends no process.
+void require_no_writer(int file) {
+  const Fd own(must(open(name_in_proc(file).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK),
+                    "the node cannot open it"));
+  if (fcntl(own.get(), F_SETSIG, SIGURG) == 0 && fcntl(own.get(), F_SETLEASE, F_RDLCK) == 0) return;
+  if (errno == EAGAIN) throw std::runtime_error("it is open for writing");
+  must(-1, "the node cannot tell whether it is being written");
+}
+
+// A writer that has it mapped already could change it later without changing its ctime.
+void settle(int file, const Version& version) {
+  const FileSystem system(file);
+  if (version.file.age() < kLongPast) {
+    std::this_thread::sleep_for(system.has_true_ctime() ? version.file.rest_of_tick()
+                                                        : version.file.tick());
+  }
+  if (system.shows_every_writer()) require_no_writer(file);
+  if (!still_has(file, version)) throw std::runtime_error("it has just changed");
+}
+
+}  // namespace pagelend
