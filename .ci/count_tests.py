@@ -1,17 +1,28 @@
 """Adds up the cases of JUnit files in one line, and then names all that failed, if anything did."""
 
 import argparse
+import os
 import re
 import sys
 from collections import Counter
 from xml.etree import ElementTree
 
+OUTCOMES = ("passed", "failed", "skipped", "showed an open bug")
+# The reasons for a skip that even root cannot remove by installing something.
+BEYOND_INSTALLING = r"kernel|Linux \d|AF_XDP|cgroup v1|too busy"
 
-def outcome(case: ElementTree.Element) -> str:
-    tags = {child.tag for child in case}
-    if tags & {"failure", "error"}:
+
+def outcome(case: ElementTree.Element, has_everything: bool) -> str:
+    if {child.tag for child in case} & {"failure", "error"}:
         return "failed"
-    return "skipped" if "skipped" in tags else "passed"
+    if (skipped := case.find("skipped")) is None:
+        return "passed"
+    if skipped.get("type") == "pytest.xfail":
+        return "showed an open bug"
+    is_needless = skipped.get("type") == "pytest.skip" and not re.search(
+        BEYOND_INSTALLING, skipped.get("message", "")
+    )
+    return "failed" if has_everything and is_needless else "skipped"
 
 
 def names(case: ElementTree.Element) -> list[str]:
@@ -24,7 +35,7 @@ def names(case: ElementTree.Element) -> list[str]:
 
 def reason(case: ElementTree.Element) -> str:
     """The start of the failure's message, since the end of the log may be all that is kept."""
-    messages = [child.get("message", "") for child in case if child.tag in ("failure", "error")]
+    messages = [child.get("message", "") for child in case if child.get("message")]
     text = " ".join(" ".join(messages).split())[:300]
     return f": {text}" if text else ""
 
@@ -43,10 +54,10 @@ def main() -> int:
             failures.append(f"{path} has no results")
             continue
         for case in cases:
-            counts[outcome(case)] += 1
-            if outcome(case) == "failed":
+            counts[result := outcome(case, os.environ.get("CI") == "true")] += 1
+            if result == "failed":
                 failures += [f"{name} (in {path}){reason(case)}" for name in names(case)]
-    print(", ".join(f"{counts[name]} {name}" for name in ("passed", "failed", "skipped")))
+    print(", ".join(f"{counts[name]} {name}" for name in OUTCOMES))
     for failure in failures:
         print(f"FAILED: {failure}")
     return 1 if failures else 0

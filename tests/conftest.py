@@ -1,34 +1,26 @@
-"""The one way to mark the test of a bug that is still open.
+"""What all tests share. PAGELEND names the program, by default build/pagelend."""
 
-    @pytest.mark.open_bug("name", symptom=r"regular expression", race=False)
-
-The bug is that of journal/bug-name.md. Only a failure whose message has the symptom is expected.
-A test that passes has lost its bug and fails for that, unless the bug is a race.
-"""
-
-import re
+import os
+import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
+from open_bugs import pytest_configure, pytest_runtest_makereport  # noqa: F401
 
-pytest_plugins = ["pytester"]
-
-
-def pytest_configure(config):
-    config.addinivalue_line("markers", "open_bug(name, symptom, race): the test of an open bug")
+REPOSITORY = Path(__file__).resolve().parents[1]
 
 
-def judge(report, error, name, symptom, race=False):
-    if report.passed and not race:
-        report.outcome = "failed"
-        report.longrepr = f"The open bug {name} did not show. If it is fixed, remove its mark."
-    elif report.failed and re.search(symptom, error.exconly(), re.DOTALL):
-        report.outcome = "skipped"
-        report.wasxfail = f"journal/bug-{name}.md"
+@pytest.fixture(scope="session")
+def built_program():
+    return Path(os.environ.get("PAGELEND", REPOSITORY / "build" / "pagelend")).resolve()
 
 
-@pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(item, call):
-    report = (yield).get_result()
-    if call.when == "call":
-        for mark in item.iter_markers("open_bug"):
-            judge(report, call.excinfo, *mark.args, **mark.kwargs)
+@pytest.fixture(scope="session")
+def program(built_program):
+    """The program, installed where every user can run it, and where a rebuild does not touch it."""
+    with tempfile.TemporaryDirectory(prefix="pagelend-") as prefix:
+        os.chmod(prefix, 0o755)
+        install = ["cmake", "--install", built_program.parent, "--prefix", prefix]
+        subprocess.run(install, check=True, stdout=subprocess.DEVNULL)
+        yield Path(prefix) / "bin" / "pagelend"

@@ -1,4 +1,4 @@
-"""Fixtures for black-box tests. PAGELEND names the program, by default build/pagelend."""
+"""Fixtures for black-box tests."""
 
 import itertools
 import os
@@ -15,26 +15,10 @@ from pager_kit import MIB, TIMEOUT, copy_job_program
 from pagelend.cluster import Cluster
 from pagelend.site import Site
 
-REPOSITORY = Path(__file__).resolve().parents[2]
 # On a busy machine any job may wait for long, and tests compare what it prints with a plain run.
 os.environ["PAGELEND_ADVICE"] = "off"
 # The options of whoever runs the tests must not count.
 os.environ["XDG_CONFIG_HOME"] = "/nonexistent"
-
-
-@pytest.fixture(scope="session")
-def built_program():
-    return Path(os.environ.get("PAGELEND", REPOSITORY / "build" / "pagelend")).resolve()
-
-
-@pytest.fixture(scope="session")
-def program(built_program):
-    """The program, installed where every user can run it, and where a rebuild does not touch it."""
-    with tempfile.TemporaryDirectory(prefix="pagelend-") as prefix:
-        os.chmod(prefix, 0o755)
-        install = ["cmake", "--install", built_program.parent, "--prefix", prefix]
-        subprocess.run(install, check=True, stdout=subprocess.DEVNULL)
-        yield Path(prefix) / "bin" / "pagelend"
 
 
 @pytest.fixture
