@@ -150,11 +150,11 @@ def test_gets_past_a_program_that_checks_what_it_reads(start):
     assert report["run_ahead"]["prefetched"] > misses(report) / 4
 
 
+@pytest.mark.open_bug("scouts-idle-on-a-quick-disk", "fetched next to nothing", race=True)
 def test_works_from_the_disk_too(start):
     report = start(lend="off").finish()
     assert report["run_ahead"]["runs"] > 0
-    if report["run_ahead"]["prefetched"] <= misses(report) / 4:
-        pytest.xfail("journal/bug-scouts-idle-on-a-quick-disk.md")
+    assert report["run_ahead"]["prefetched"] > misses(report) / 4, "they fetched next to nothing"
 
 
 def test_leaves_a_cold_file_to_long_reads(start_cluster, job_program, work):

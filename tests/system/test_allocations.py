@@ -90,10 +90,8 @@ def test_a_job_that_fits_its_cgroup_loses_no_page_to_a_restart(in_cgroup, roomy,
     assert report["takeovers"] == 1 and sum(report["evictions"].values()) == 0
 
 
-no_brake = pytest.mark.xfail(
-    ":memory:" in Path("/proc/self/cgroup").read_text(),
-    strict=False,
-    reason="under cgroup v1 nothing holds a program back until the job has made room",
+no_brake = pytest.mark.open_bug(
+    "neighbour-gets-job-killed", r"assert (-9|\((-9, 0|0, -9|-9, -9)\)) ==", race=True
 )
 
 

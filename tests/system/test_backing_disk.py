@@ -119,7 +119,7 @@ def test_a_job_that_holds_its_files_lock_gets_its_pages(own_disk, make_site, res
         changes.wait()
 
 
-@pytest.mark.xfail(strict=False, reason="a thread that waits for that lock cannot be killed")
+@pytest.mark.open_bug("file-lock-hangs-node", "TimeoutExpired: .*'node'", race=True)
 def test_a_daemon_that_crashes_beside_such_a_job_goes_away(own_disk, make_site):
     """A service manager starts the next one only then. Killing the job frees the lock."""
     site = real_node_on(own_disk, make_site)
@@ -161,7 +161,7 @@ with open("result", "rb") as written:
 """
 
 
-UNSEEN = pytest.mark.xfail(strict=False, reason="the node knows only the plain calls that write")
+UNSEEN = pytest.mark.open_bug("freeze-never-returns", "TimeoutExpired: .*fsfreeze", race=True)
 
 
 @pytest.mark.parametrize("call", ["write", pytest.param("io_submit", marks=UNSEEN)])

@@ -225,7 +225,7 @@ def test_a_job_under_proot_runs_and_says_once_that_it_is_not_paged(cluster, work
     assert "PRoot" in note and done.stderr == f"pagelend: {note}\n"
 
 
-@pytest.mark.xfail(strict=True, reason="the agent would read PRoot's pagemap for its own")
+@pytest.mark.open_bug("proot-runs-unpaged", "False = was_paged")
 def test_a_job_under_proot_is_paged(cluster, work, user):
     command = ["proot", "/usr/bin/python3", "-c", HOLD]
     done, report = run_job(cluster, work, command, input="\n", **user)
@@ -233,7 +233,7 @@ def test_a_job_under_proot_is_paged(cluster, work, user):
     assert was_paged(report)
 
 
-@pytest.mark.xfail(strict=True, reason="the kernel gives none to a process with two threads")
+@pytest.mark.open_bug("chromium-aborts", "assert '256")
 def test_the_child_of_a_paged_process_enters_a_user_namespace(cluster, work, user):
     """Chromium tries that before it uses its sandbox."""
     script = """
@@ -272,7 +272,7 @@ def test_a_container_runs_under_a_small_limit_of_file_size(cluster, work, inside
     assert done.stderr.count("\n") == 1 and "ulimit -f" in done.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="the limit allows no copy of the agent")
+@pytest.mark.open_bug("container-under-a-limit-of-file-size", "False = was_paged")
 def test_a_container_is_paged_under_a_small_limit_of_file_size(cluster, work, inside, user):
     command = [*SMALL_FILES, *inside("bwrap"), "/usr/bin/python3", "-c", HOLD]
     _, report = run_job(cluster, work, command, input="\n", **user)

@@ -191,6 +191,7 @@ def test_the_jobs_own_prlimit_raises_it_only_for_a_whole_core(cluster, work, sce
     assert ("was not raised; for a whole core, use pagelend run --swap" in errors) == is_paged
 
 
+@pytest.mark.open_bug("core-has-zeros", "a core with zeros got out", race=True)
 def test_a_core_that_gets_out_before_that_is_said_to_be_incomplete(
     built_program, cluster, work, scenarios
 ):
@@ -198,8 +199,7 @@ def test_a_core_that_gets_out_before_that_is_said_to_be_incomplete(
     done = crash_with_pages_out(cluster, work, scenarios, "crash_right_after_a_raw_raise")
     has_core = bool(list(work.glob("core*")))
     assert (INCOMPLETE in done.stderr, not NO_CORE.search(done.stderr)) == (has_core, has_core)
-    if has_core:
-        pytest.xfail("only being undumpable would stop that core")
+    assert not has_core, "a core with zeros got out"
 
 
 def test_a_new_daemon_changes_nothing(cluster, work, scenarios):

@@ -56,7 +56,9 @@ def test_where_a_mapping_may_grow_unseen_such_a_failure_ends_the_job(outcome, na
     assert "does not hold" not in done.stderr
 
 
-ENDED = pytest.mark.xfail(strict=False, reason="the node can only end the job")
+ENDED = pytest.mark.open_bug(
+    "store-passes-read-only-page", "the job was ended: .*read-only", race=True
+)
 
 
 @pytest.mark.parametrize(

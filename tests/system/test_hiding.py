@@ -69,7 +69,7 @@ for at in range(0, len(memory), 4096):
     assert 24 << 20 <= report["peak_touched_bytes"] < 36 << 20
 
 
-@pytest.mark.xfail(strict=False, reason="the half without access is filled too, and cannot leave")
+@pytest.mark.open_bug("hidden-scraps-end-job", r"TimeoutExpired: .*'run'|assert \(125, ", race=True)
 def test_every_second_half_of_a_reserve_is_opened(cluster):
     script = """
 memory, start, size = make(24 << 20)
@@ -82,7 +82,7 @@ for at in range(-start.value % 8192, len(memory), 8192):
 
 
 @pytest.mark.skipif(not kernel_has_guards(), reason="it needs Linux 6.13")
-@pytest.mark.xfail(strict=True, reason="only a page that the node has filled whole is evicted")
+@pytest.mark.open_bug("hidden-scraps-end-job", r"assert \d+ < \(24 << 20")
 def test_memory_between_guard_regions_is_paged(cluster, work):
     script = """
 memory, start, size = make(48 << 20)

@@ -179,13 +179,15 @@ print(os.waitstatus_to_exitcode(os.wait()[1])) if os.fork() else os._exit(0)
     assert (status, output.splitlines()[-1]) == (0, "0"), output
 
 
-@pytest.mark.xfail(strict=True, reason="a child needs /proc to reach its node, and so to evict")
+@pytest.mark.open_bug("child-in-chroot", "in a root without /proc")
 def test_a_child_evicts_in_a_root_without_proc(cluster, work, scenarios):
     done, _ = run_job(cluster, work, [scenarios, "overflow_and_fork_in_an_empty_root"])
     assert passes(done), done
 
 
-@pytest.mark.xfail(strict=False, reason="the agent's threads count against the limit of processes")
+@pytest.mark.open_bug(
+    "process-limit", r"child >= 0 does not hold \(errno 11\)|or at a ulimit", race=True
+)
 def test_a_job_has_as_many_processes_as_its_limit_allows(cluster, work, scenarios):
     command = [scenarios, "overflow_and_fork_up_to_a_limit"]
     # No other process has this user, whose processes the limit counts.
@@ -263,7 +265,7 @@ def test_a_librarys_own_function_gets_its_arguments(cluster, work, name):
     assert (done.returncode, done.stdout, done.stderr) == (0, "1 2 3 4", "")
 
 
-@pytest.mark.xfail(strict=True, reason="the agent's thread blocks every signal")
+@pytest.mark.open_bug("signal-to-every-thread", "TimeoutExpired: .*'run'")
 def test_each_listed_thread_takes_a_signal(cluster):
     """libcap's psx_syscall waits for that."""
     script = """
@@ -278,7 +280,7 @@ for thread in os.listdir("/proc/self/task"):
     assert run_briefly(cluster.job(0, [sys.executable, "-c", script]), 3) == (0, "")
 
 
-@pytest.mark.xfail(strict=True, reason="the top of each stays pinned until it is unmapped")
+@pytest.mark.open_bug("heap-stays-pinned", r"TimeoutExpired: .*'run'|assert \(125, ")
 def test_the_stacks_of_finished_threads_leave(cluster):
     script = """
 import ctypes
@@ -293,7 +295,7 @@ for at in range(0, 32 << 20, 8192):
     assert run_briefly(cluster.job(0, [sys.executable, "-c", script]), 12) == (0, "")
 
 
-@pytest.mark.xfail(strict=False, reason="the agent does not see the lock, and evicts its page")
+@pytest.mark.open_bug("deepbind-loses-dead-owner", r"assert \(0, 'False", race=True)
 def test_a_robust_mutex_that_is_locked_past_the_agent_reports_its_dead_owner(cluster):
     script = """
 import ctypes, errno, os, threading, time

@@ -43,7 +43,7 @@ assert prctl(22, 2, struct.pack("HP", 1, ctypes.addressof(rule)), 0, 0) == 0
 """
 
 
-@pytest.mark.xfail(strict=False, reason="under a filter, each hook blocks every signal")
+@pytest.mark.open_bug("hook-lets-ignored-signal-through", r"assert \(0, .\['EINTR", race=True)
 def test_nor_does_it_under_the_programs_own_filter(start_cluster):
     cluster = start_cluster(1, memory="256M", disk="none")
     command = [sys.executable, "-W", "ignore", "-c", ALLOWS_EVERY_CALL + WAITER, SENDERS["child"]]

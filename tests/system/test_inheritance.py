@@ -40,7 +40,7 @@ int main(int count, char** words, char** environment) {
     assert "pagelend-agent" in done.stdout and "libm.so" in done.stdout
 
 
-@pytest.mark.xfail(strict=True, reason="the agent puts the variable back")
+@pytest.mark.open_bug("preload-loop", "assert 1 == 0")
 def test_a_program_starts_anew_until_it_has_no_preload(cluster, work):
     script = '[ -z "$LD_PRELOAD" ] || { [ $1 -lt 9 ] && LD_PRELOAD= exec sh again $(($1 + 1)); }'
     (work / "again").write_text(script)

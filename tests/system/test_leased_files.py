@@ -313,7 +313,7 @@ def test_nor_does_one_by_a_user_who_may_only_write(cluster, index, work):
     assert "PermissionError" in done.stderr and index.stat().st_size == SIZE
 
 
-REFUSED = pytest.mark.xfail(strict=True, reason="a lease refuses such an open")
+REFUSED = pytest.mark.open_bug("opens-that-pass-a-lease", r"assert \(1, .truncate")
 
 
 @pytest.mark.parametrize(
@@ -347,7 +347,7 @@ result = eval("libc." + call)
 signal.setitimer(signal.ITIMER_REAL, 0)
 print(result)
 """
-NOT_HELD = pytest.mark.xfail(strict=False, reason="a signal ends the wait for a lease")
+NOT_HELD = pytest.mark.open_bug("opens-that-pass-a-lease", r"assert not \[<_io", race=True)
 
 
 @pytest.mark.parametrize(

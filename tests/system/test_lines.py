@@ -28,7 +28,8 @@ def as_plain_run(cluster, job, scenario, **options):
     """Gives the report of a job that has ended as a plain run does."""
     plain = run([job, scenario], cwd=job.parent)
     done, report = run_job(cluster, job.parent, [job, scenario], **options)
-    assert (done.returncode, done.stdout, done.stderr) == (plain.returncode, plain.stdout, "")
+    assert done.stderr == "", done.stderr
+    assert (done.returncode, done.stdout) == (plain.returncode, plain.stdout)
     assert plain.returncode == (-signal.SIGSEGV if scenario.startswith("reads_what") else 0)
     return report
 
@@ -110,12 +111,12 @@ def test_no_load_is_patched_in_a_program_that(lending, job, scenario):
     assert as_plain_run(lending, job, scenario)["lines"]["patched_loads"] == 0
 
 
-@pytest.mark.xfail(strict=False, reason="the jump to a stub shows, if the node places it in time")
+@pytest.mark.open_bug("program-reads-its-redirected-code", "!is_patched", race=True)
 def test_a_program_that_reads_its_own_code_finds_it_unchanged(lending, job):
     as_plain_run(lending, job, "reads_its_own_code")
 
 
-@pytest.mark.xfail(strict=False, reason="the jump's distance is run as code")
+@pytest.mark.open_bug("lines-and-the-programs-own-calls", r"assert \(-(4|5|7|11), ", race=True)
 def test_a_program_may_run_the_end_of_a_load_as_another(lending, job):
     as_plain_run(lending, job, "runs_the_end_of_a_load_as_another")
 

@@ -89,7 +89,7 @@ def test_it_reads_evicted_pages_and_changes_its_mappings(cluster, work, forker, 
     assert was_paged(report)
 
 
-@pytest.mark.xfail(strict=True, reason="only the agent's thread can evict")
+@pytest.mark.open_bug("child-in-chroot", "TimeoutExpired: .*'run'|assert 125 == 0")
 def test_one_at_a_ulimit_reads_more_than_fits(cluster, forker):
     command = cluster.job(0, [forker, "descriptors", 32, 32 << 10, 1])
     assert run_briefly(command)[0] == 0
@@ -194,7 +194,7 @@ print(os.wait()[1]) if os.fork() else os._exit(0)
     assert job.communicate(timeout=TIMEOUT) == ("0\n", "")
 
 
-@pytest.mark.xfail(strict=True, reason="only the agent's thread can give a file back")
+@pytest.mark.open_bug("lone-child-holds-up-writer", "TimeoutExpired: .*'run'")
 def test_a_file_that_it_has_mapped_gets_a_writer(cluster, work):
     script = """
 import mmap, os

@@ -92,7 +92,7 @@ int main() {
 """
 
 
-ON_CALLERS_STACK = pytest.mark.xfail(strict=True, reason="the hook runs on the caller's stack")
+ON_CALLERS_STACK = pytest.mark.open_bug("import-leftovers", r"assert \(-11, ")
 
 
 @pytest.mark.parametrize("is_served", [False, pytest.param(True, marks=ON_CALLERS_STACK)])

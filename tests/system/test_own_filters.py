@@ -5,7 +5,7 @@ import sys
 import pytest
 from pager_kit import copy_job_program, run, run_briefly, run_job, was_paged
 
-OPEN_BUG = pytest.mark.xfail(strict=True, reason="each hook masks signals, and some give advice")
+OPEN_BUG = pytest.mark.open_bug("own-seccomp-filter", r"assert \(-31, ")
 
 
 @pytest.mark.parametrize(
@@ -180,6 +180,6 @@ if ctypes.CDLL(None).prctl(65, 1, 0, 0, 0) == 0: os.execlp("echo", "echo", "1")
     assert done.stderr.count("\n") == 1 and "MemoryDenyWriteExecute" in done.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="its agent's thread has the filter, and evicts by advice")
+@pytest.mark.open_bug("own-seccomp-filter", r"TimeoutExpired: .*'run'|assert \(125, ")
 def test_a_child_is_paged_under_a_filter_that_fails_madvise(cluster, filtered):
     assert run_briefly(cluster.job(0, [filtered, "forks", 32])) == (0, "")

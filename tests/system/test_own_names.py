@@ -178,7 +178,7 @@ int work(void) { return kernel(); }
 """
 
 
-@pytest.mark.xfail(strict=True, reason="the loader has not yet relocated the agent")
+@pytest.mark.open_bug("resolver-enters-hook", r"assert \(-11, ")
 def test_a_librarys_resolver_calls_a_function_that_has_a_hook(cluster, work):
     program = 'int main() { printf("%d", work()); }'
     assert compile_with(work, RESOLVER, program, shared=["-Wl,-z,now", "-fno-plt"]) == "1"

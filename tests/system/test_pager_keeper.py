@@ -233,7 +233,7 @@ def test_a_child_without_an_agent_ends_when_nobody_is_left(cluster, leave_child)
     assert "does not hold" not in job.stderr.read()
 
 
-@pytest.mark.xfail(strict=False, reason="no process is left that could end it")
+@pytest.mark.open_bug("processes-outlive-job", "for the orphan to end", race=True)
 def test_an_orphan_ends_although_the_holder_is_killed_too(cluster, built_program, work):
     holds = copy_job_program(built_program, work, "holds")
     job, child = start_job(cluster, [holds, "orphan_without_environment"])

@@ -134,13 +134,17 @@ def test_without_io_uring_such_a_child_ends_the_job(
     assert_ended(done, report, "io_uring")
 
 
-@pytest.mark.xfail(strict=False, reason="eviction can undo a library's raw mprotect")
+@pytest.mark.open_bug(
+    "raw-mprotect-undone",
+    r"\(errno 14\)|assert \(-11, |the job was ended: .*(raw|protect)",
+    race=True,
+)
 def test_a_librarys_raw_mprotect_is_not_undone(run_scenario, work):
     done, _ = run_scenario("overflow_and_protect_in_a_library", cwd=work)
     assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
 
 
-@pytest.mark.xfail(strict=False, reason="the kernel may tell of raw moves too late to follow them")
+@pytest.mark.open_bug("rare-ends", "the job was ended: .*(raw|may have failed)", race=True)
 def test_threads_that_take_each_others_addresses_are_not_ended(run_scenario, work):
     done, _ = run_scenario("library_moves_while_others_move", cwd=work)
     assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr

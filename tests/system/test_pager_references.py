@@ -128,7 +128,7 @@ int main(int count, char** words) {
   if (setsockopt(socket(AF_XDP, SOCK_RAW, 0), SOL_XDP, XDP_UMEM_REG, &area, sizeof area)) perror(0);
 }
 """
-CANNOT_WAIT = pytest.mark.xfail(strict=True, reason="the kernel cannot wait for a page there")
+CANNOT_WAIT = pytest.mark.open_bug("driver-cannot-wait", "Bad address")
 
 
 @pytest.mark.parametrize("words", [["locked"], pytest.param([], marks=CANNOT_WAIT)], ids=str)

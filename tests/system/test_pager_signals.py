@@ -160,7 +160,7 @@ def test_what_slurms_task_leaves_behind_dies_with_the_group_that_slurm_knows(clu
     wait_for(lambda: is_gone(child), "the child's end")
 
 
-@pytest.mark.xfail(strict=True, reason="the kernel would let Ctrl-Z stop a group of its own")
+@pytest.mark.open_bug("slurm-script-leads-no-group", "assert 256 == 0")
 def test_slurms_task_leads_its_group_on_a_terminal_too(cluster):
     words = as_slurms_task(cluster, "kill -0 -$$")
     pid, terminal = pty.fork()

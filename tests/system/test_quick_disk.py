@@ -41,7 +41,7 @@ def test_far_lenders_are_left_alone(small_disk, start_cluster, always):
         assert borrows_most() == always
 
 
-@pytest.mark.xfail(strict=False, reason="no mark tells why a page was not lent")
+@pytest.mark.open_bug("alert-for-a-quick-disk", "unchosen_disk_faults", race=True)
 def test_pages_kept_by_choice_count_so_when_the_choice_changes(small_disk, start_cluster):
     """An alert takes all other disk faults for a failure. Stalls make the disk seem slow."""
 

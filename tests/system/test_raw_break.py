@@ -4,7 +4,7 @@ import pytest
 from pager_kit import copy_job_program, run, run_job
 
 
-@pytest.mark.xfail(strict=True, reason="no hook sees that growth")
+@pytest.mark.open_bug("raw-brk-zeroes-heap", r"resident_bytes\(\) < 24")
 def test_a_heap_that_a_raw_call_has_grown_is_paged(cluster, built_program, work, scenarios):
     copy_job_program(built_program, work, "raw_library")
     command = [scenarios, "overflow_by_a_librarys_raw_break"]

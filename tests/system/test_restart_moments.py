@@ -193,7 +193,7 @@ def test_a_process_that_is_paged_by_the_next_daemon_is_charged_once(start_cluste
     assert report["peak_resident_bytes"] < 380 * MIB and report["peak_unpaged_bytes"] < 32 * MIB
 
 
-@pytest.mark.xfail(strict=False, reason="the charge for unpaged memory outlasts its adoption")
+@pytest.mark.open_bug("frozen-fork-fills-node", r"\) < \(320 ", race=True)
 def test_so_is_one_that_was_frozen_meanwhile(start_cluster, work):
     cluster = start_cluster(1, memory="400M", disk="none", restart_wait="5m")
     script = TOUCHES_A_PART.replace("340", "280")
@@ -215,7 +215,7 @@ def test_so_is_one_that_was_frozen_meanwhile(start_cluster, work):
     assert report["peak_resident_bytes"] + report["peak_excess_bytes"] < 320 * MIB
 
 
-@pytest.mark.xfail(strict=False, reason="no record tells which blocks the workers share")
+@pytest.mark.open_bug("restart-unshares-forked-heap", r"assert \d+ < \(200 ", race=True)
 def test_a_forked_heap_that_fits_is_charged_once_after_a_restart(start_cluster, work):
     script = """
 import os, sys

@@ -180,7 +180,7 @@ def test_a_paged_script_leads_its_process_group(as_user, work):
 
 
 @needs_slurm
-@pytest.mark.xfail(strict=False, reason="Slurm counts the task's helpers")
+@pytest.mark.open_bug("allocations-miss-memory", r"assert \((137|143), .s", race=True)
 def test_a_small_task_fits_a_small_allocation(as_user):
     srun = ["srun", "--mem=10M", "-p"]
     assert slurm(as_user, *srun, "all", "sleep", "2").returncode == 0

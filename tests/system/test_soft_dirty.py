@@ -60,7 +60,7 @@ def test_a_process_whose_bits_are_cleared_unseen_is_ended_before_it_misses_a_pag
     assert done.stdout == "" and done.returncode != 0 and "soft-dirty bits" in done.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="an evicted page has no place for its bit")
+@pytest.mark.open_bug("soft-dirty-bits", r"assert \(125, ")
 def test_such_a_process_goes_on(cluster, work):
     done, _ = count_written(cluster, work, "unseen")
     assert (done.returncode, done.stdout, done.stderr) == (0, "6144\n", "")

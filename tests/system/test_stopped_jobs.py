@@ -149,7 +149,7 @@ def test_status_shows_what_a_debugged_job_has_too_much(frozen_job, scenarios):
     assert other.communicate(timeout=TIMEOUT) == ("passed\n", "")
 
 
-@pytest.mark.xfail(strict=True, reason="a process that a debugger has stopped cannot evict")
+@pytest.mark.open_bug("stopped-processes", r"assert \d+ == 0")
 def test_a_debugged_job_keeps_its_node_within_the_limit(frozen_job, scenarios):
     other, _ = start_job(frozen_job, [scenarios, "wait_for_input"])
     excess = frozen_job.nodes()[0]["excess_bytes"]
@@ -164,7 +164,7 @@ def test_a_debugged_job_gets_no_other_ended_for_a_small_lock(frozen_job, built_p
     assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
 
 
-BORN_STOPPED = pytest.mark.xfail(strict=False, reason="the child gets the stop, and not its end")
+BORN_STOPPED = pytest.mark.open_bug("stop-inside-fork", "TimeoutExpired: .*'run'", race=True)
 
 
 @pytest.mark.parametrize("threads", [1, pytest.param(2, marks=BORN_STOPPED)])

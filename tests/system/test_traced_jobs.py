@@ -51,7 +51,7 @@ def test_a_script_goes_on_under_strace_from_outside_its_job(cluster, work, plain
     assert ("UFFDIO_CONTINUE" in (work / "calls").read_text()) == bool(options)
 
 
-@pytest.mark.xfail(strict=False, reason="an untraced thread would get ENOSYS for the chosen calls")
+@pytest.mark.open_bug("strace-deadlocks", "TimeoutExpired: .*strace", race=True)
 def test_a_job_goes_on_under_a_strace_that_chooses_calls_by_a_filter(cluster, work, plain):
     strace = ["strace", "-f", "--seccomp-bpf", "-ewrite", "-o", work / "calls"]
     job, _ = start_job(cluster, [*strace, sys.executable, "-c", WRITER])
@@ -148,7 +148,7 @@ int main() {
 """
 
 
-@pytest.mark.xfail(strict=False, reason="the batch that is under way is still traced")
+@pytest.mark.open_bug("strace-deadlocks", "TimeoutExpired: .*strace", race=True)
 def test_strace_attaches_in_the_middle_of_an_eviction(cluster, work):
     build = ["gcc", "-pthread", "-xc", "-", "-o", work / "busy"]
     assert run(build, input=BUSY_WRITER).returncode == 0
@@ -165,7 +165,7 @@ def test_strace_attaches_in_the_middle_of_an_eviction(cluster, work):
         job.communicate()
 
 
-@pytest.mark.xfail(strict=False, reason="the thread that waits for orders is still traced")
+@pytest.mark.open_bug("strace-deadlocks", "TimeoutExpired: .*strace", race=True)
 def test_strace_leaves_while_a_call_needs_evictions(cluster, work):
     script = """
 import os

@@ -91,18 +91,18 @@ LAUNCHERS = {
 }
 
 
-def open_bug(*values, reason):
-    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=reason))
+def open_bug(value, name, symptom):
+    return pytest.param(value, marks=pytest.mark.open_bug(name, symptom))
 
 
 @pytest.mark.parametrize(
     "launcher",
     [
         "env",
-        open_bug("MemoryDenyWriteExecute", reason="the agent may not patch the C library"),
-        open_bug("unshare", reason="the kernel gives the agent no thread"),
-        open_bug("filter", reason="the agent cannot have its state wiped in a child"),
-        open_bug("breakpoint", reason="the debugger would undo the agent's jump"),
+        open_bug("MemoryDenyWriteExecute", "hardened-programs-end", "may not be changed"),
+        open_bug("unshare", "hardened-programs-end", "can start no thread"),
+        open_bug("filter", "own-seccomp-filter", "refuses madvise"),
+        open_bug("breakpoint", "breakpoint-in-a-redirect", "has a breakpoint in mmap"),
     ],
 )
 def test_a_heap_is_paged_under(start_cluster, work, launcher):
@@ -126,7 +126,7 @@ print(int(open("/proc/self/status").read().partition("RssAnon:")[2].split()[0]) 
 """
 
 
-@pytest.mark.xfail(strict=False, reason="the page of zeros is not searched for")
+@pytest.mark.open_bug("read-then-written-not-paged", "outside the node's memory limit", race=True)
 def test_memory_that_was_read_before_it_became_writable_is_paged(start_cluster, work):
     cluster = start_cluster(1, memory="64M", disk="none")
     done, report = run_job(cluster, work, [sys.executable, "-c", READS_FIRST])
@@ -147,8 +147,8 @@ print("resident" if int(open("/proc/self/statm").read().split()[1]) << 12 > 40 <
     "what",
     [
         "file",
-        open_bug("written file", reason="only a file without a writer can be leased"),
-        open_bug("shared memory", reason="it is left to the kernel"),
+        open_bug("written file", "file-is-never-paged-again", "0, 'resident"),
+        open_bug("shared memory", "shared-memory-is-not-paged", "0, 'resident"),
     ],
 )
 def test_a_job_stays_within_its_limit_with(start_cluster, work, what):
@@ -173,7 +173,7 @@ os.kill(child, signal.SIGKILL)
 """
 
 
-@pytest.mark.xfail(strict=True, reason="processes may share such memory, so only one counts")
+@pytest.mark.open_bug("file-is-never-paged-again", r"assert \(0 == 0 and \d+ >=")
 def test_the_report_has_the_files_of_all_processes(start_cluster, work):
     cluster = start_cluster(1, memory="16M", disk="none")
     for name in ("first", "second"):
@@ -182,7 +182,7 @@ def test_the_report_has_the_files_of_all_processes(start_cluster, work):
     assert done.returncode == 0 and report["peak_excess_bytes"] >= (2 * 48 - 16) * MIB
 
 
-@pytest.mark.xfail(strict=False, reason="the node looks only from time to time")
+@pytest.mark.open_bug("file-is-never-paged-again", r"assert \(0 == 0 and \d+ >=", race=True)
 def test_the_report_has_a_short_peak(start_cluster, work):
     script = """
 import mmap, os
@@ -221,7 +221,7 @@ int main() {
 """
 
 
-@pytest.mark.xfail(strict=False, reason="the top of each thread's stack is not charged")
+@pytest.mark.open_bug("import-leftovers", r"assert \(\d+ \* 1024\) <", race=True)
 def test_a_process_with_many_threads_stays_within_its_limit(start_cluster, work):
     """The check of the promises allows each process 2 MB beside its pages."""
     cluster = start_cluster(1, memory="16M", disk="none")

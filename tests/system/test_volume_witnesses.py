@@ -211,7 +211,7 @@ def test_witnesses_remember_through_a_restart_of_all_nodes(cluster, history):
     assert_refused(cluster, uri)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells it from a plain restart")
+@pytest.mark.open_bug("old-disk", "DID NOT RAISE")
 def test_a_snapshot_of_the_machine_is_refused_without_witnesses(cluster, history):
     uri, old = history
     cluster.kill(1, 2, 3)
@@ -219,7 +219,7 @@ def test_a_snapshot_of_the_machine_is_refused_without_witnesses(cluster, history
     assert_refused(cluster, uri)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a strict volume can tell")
+@pytest.mark.open_bug("old-disk", r"assert bytearray\(b'old'\)")
 def test_a_snapshot_is_refused_though_no_witness_heard_of_the_later_write(cluster):
     uri = cluster.create_volume(0, "v", "1M")
     save(uri, b"old")
@@ -348,7 +348,7 @@ def test_an_unfinished_commit_never_replaces_a_main_root_that_was_misread(cluste
     assert read(uri) == b"old"
 
 
-@pytest.mark.xfail(strict=True, reason="neither root may be written, so nothing records it")
+@pytest.mark.open_bug("failed-accept-loss", "no export named")
 def test_the_loss_of_a_volume_with_a_damaged_map_and_root_is_accepted_for_good(cluster, history):
     uri, old = history
     with open(old / "v.volume", "r+b") as file:
@@ -410,7 +410,7 @@ def newcomer(cluster, elsewhere):
     return uri
 
 
-@pytest.mark.xfail(strict=False, reason="witnesses know a volume by its address and name alone")
+@pytest.mark.open_bug("volume-at-reused-address", "no export named", race=True)
 def test_a_volume_is_not_taken_for_a_namesake_that_had_its_address(cluster, newcomer):
     assert read(newcomer) == b"own"
 
