@@ -61,12 +61,13 @@ class Writes {
 
 }  // namespace
 
-ChangeWatch::ChangeWatch(int file, const Version& version) : ChangeWatch(version) {
+ChangeWatch::ChangeWatch(int file, const Version& version, std::chrono::nanoseconds seen_for)
+    : ChangeWatch(version) {
   if (FileSystem(file).shows_every_writer()) {
     watch_ = Writes::all().watch(file);
     if (watch_ >= 0) writes_before_ = Writes::all().count(watch_);
   }
-  settle(file, version);
+  settle(file, version, seen_for);
 }
 
 // A writer is either still there, or has been counted as it left. So that is the order of the

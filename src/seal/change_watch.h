@@ -10,7 +10,7 @@ class ChangeWatch {
  public:
   /// Returns once any further change is sure to show. It waits for the file's server, and throws an
   /// exception whose message is a clause about the file.
-  ChangeWatch(int file, const Version& version);
+  ChangeWatch(int file, const Version& version, std::chrono::nanoseconds seen_for = {});
   /// For a file that an earlier daemon has watched. A new ctime then counts as a change.
   explicit ChangeWatch(const Version& version) : version_(version) {}
   ChangeWatch(const ChangeWatch&) = delete;

@@ -11,9 +11,7 @@
 #include "seal/file_system.h"
 
 namespace pagelend {
-namespace {
 
-/// Unlike an inode's number, a handle is not given to a later file. Empty if it has none.
 std::string handle_of(int file) {
   alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> room{};
   auto* handle = reinterpret_cast<file_handle*>(room.data());
@@ -22,8 +20,6 @@ std::string handle_of(int file) {
   if (name_to_handle_at(file, "", handle, &mount, AT_EMPTY_PATH) != 0) return {};
   return {&room[sizeof(file_handle)], handle->handle_bytes};
 }
-
-}  // namespace
 
 std::string source_of_mount(const std::string& mountinfo, dev_t device) {
   const std::string wanted = fmt::format("{}:{}", major(device), minor(device));

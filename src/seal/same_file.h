@@ -6,6 +6,9 @@
 
 namespace pagelend {
 
+/// Unlike an inode's number, a handle is not given to a later file. Empty if it has none.
+std::string handle_of(int file);
+
 /// Stands for the fingerprint of a file that has no seal. Two nodes, or two openings, get the same
 /// only for one file that has not changed. There is none if its file system cannot show that. It
 /// waits for the file's server, and throws std::system_error.

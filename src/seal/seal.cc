@@ -192,6 +192,13 @@ std::vector<Sha256> Seal::digests_from_content(uint64_t group) const try {
 }
 
 std::vector<Seal::Verdict> Seal::check(std::span<const PageRead> pages) const {
+  std::vector<std::pair<uint64_t, Bytes>> plain;
+  for (const PageRead& page : pages) plain.emplace_back(page.index, page.frame.bytes());
+  return check_bytes(plain);
+}
+
+std::vector<Seal::Verdict> Seal::check_bytes(
+    std::span<const std::pair<uint64_t, Bytes>> pages) const {
   std::vector<Verdict> verdicts;
   if (watch_) {
     verdicts.assign(pages.size(),
@@ -200,14 +207,14 @@ std::vector<Seal::Verdict> Seal::check(std::span<const PageRead> pages) const {
   }
   std::optional<uint64_t> group;
   std::vector<Sha256> digests;
-  for (const PageRead& page : pages) {
+  for (const auto& [index, bytes] : pages) {
     // What lies past the end was not read from the file.
-    if (page.index >= SealLayout{file_bytes()}.pages()) {
+    if (index >= SealLayout{file_bytes()}.pages()) {
       verdicts.push_back(Verdict::matches);
       continue;
     }
-    if (group != page.index / SealLayout::kGroupPages) {
-      group = page.index / SealLayout::kGroupPages;
+    if (group != index / SealLayout::kGroupPages) {
+      group = index / SealLayout::kGroupPages;
       digests = page_digests(*group);
       if (digests.empty() && !groups_->has_warned.exchange(true))
         spdlog::warn("{:?} has a damaged seal: seal it again", file_path_.native());
@@ -216,7 +223,7 @@ std::vector<Seal::Verdict> Seal::check(std::span<const PageRead> pages) const {
     if (digests.empty()) {
       verdicts.push_back(Verdict::unknown);
     } else {
-      const bool same = sha256(page.frame.bytes()) == digests[page.index % SealLayout::kGroupPages];
+      const bool same = sha256(bytes) == digests[index % SealLayout::kGroupPages];
       verdicts.push_back(same ? Verdict::matches : Verdict::differs);
     }
   }

@@ -77,6 +77,8 @@ class Seal {
 
   /// Judges each page's bytes. It blocks on the seal's file, and any thread may call it.
   std::vector<Verdict> check(std::span<const PageRead> pages) const;
+  /// The same for pages that are not in frames.
+  std::vector<Verdict> check_bytes(std::span<const std::pair<uint64_t, Bytes>> pages) const;
   bool is_whole() const;
 
  private:

@@ -45,13 +45,15 @@ void require_no_writer(int file) {
   must(-1, "the node cannot tell whether it is being written");
 }
 
+nanoseconds time_to_settle(const FileSystem& system, const Version& version) {
+  if (version.file.age() >= kLongPast) return {};
+  return system.has_true_ctime() && version.file.rest_of_tick() <= 0s ? 0s : version.file.tick();
+}
+
 // A writer that has it mapped already could change it later without changing its ctime.
-void settle(int file, const Version& version) {
+void settle(int file, const Version& version, nanoseconds seen_for) {
   const FileSystem system(file);
-  if (version.file.age() < kLongPast) {
-    std::this_thread::sleep_for(system.has_true_ctime() ? version.file.rest_of_tick()
-                                                        : version.file.tick());
-  }
+  std::this_thread::sleep_for(time_to_settle(system, version) - seen_for);
   if (system.shows_every_writer()) require_no_writer(file);
   if (!still_has(file, version)) throw std::runtime_error("it has just changed");
 }

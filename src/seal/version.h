@@ -10,6 +10,8 @@
 
 namespace pagelend {
 
+class FileSystem;
+
 /// What changes whenever a file does, or is replaced. Its owner can set all but the ctime. All
 /// machines see the same, and a seal has it.
 struct FileIdentity {
@@ -57,10 +59,12 @@ Version present_version(int file);
 /// file so far is then that version's content.
 bool still_has(int file, const Version& version);
 
+/// For so long after a version was first seen, a change may still leave it as it is.
+std::chrono::nanoseconds time_to_settle(const FileSystem& system, const Version& version);
 /// Returns once the file has that version, and any further change is sure to give it another. That
 /// takes up to a tick of its ctime, and on a local disk the right to lease it. Otherwise it throws
 /// std::runtime_error, whose message is a clause about the file.
-void settle(int file, const Version& version);
+void settle(int file, const Version& version, std::chrono::nanoseconds seen_for = {});
 /// A part of that, for a file system that shows every writer.
 void require_no_writer(int file);
 
