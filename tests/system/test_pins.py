@@ -1,0 +1,140 @@
+"""Pinned and preloaded indexes, after lenders have lost them and across restarts."""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import time
+
+import pytest
+from pager_kit import MIB, run, start_job
+
+from pagelend.cluster import wait_for
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root pins")
+
+SIZE = 40 * MIB
+LENDERS = (1, 2, 3)
+KEEPS_IT_MAPPED = """
+import mmap, os, sys
+index = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+print("ready", os.getpid(), flush=True)
+sys.stdin.read()
+"""
+
+
+@pytest.fixture
+def site(make_site):
+    return make_site(4, memory="48M", lend_when_busy=True)
+
+
+@pytest.fixture
+def index(program, work):
+    (work / "index").write_bytes(os.urandom(SIZE))
+    subprocess.run([program, "seal", work / "index"], check=True)
+    return work / "index"
+
+
+def total(site, field):
+    return sum(each[field] for each in json.loads(site.call(0, "status", "--json"))["shared"])
+
+
+def pin(site, path):
+    site.call(0, "preload", "--pin", path)
+    wait_for(lambda: total(site, "pinned_bytes") > 0, "the lenders to hear of the pin")
+
+
+def unpin(site, path):
+    done = run(site.command(0, "preload", "--unpin", path))
+    assert done.returncode == 0, done.stderr
+
+
+@contextlib.contextmanager
+def stopped(site, node):
+    site.daemons[node].terminate()
+    assert site.daemons[node].wait(timeout=60) == 0
+    yield
+    site.start(node)
+    site.wait_until_joined()
+
+
+def empty_the_lenders(site):
+    for words in ((), ("--undo",)):
+        for lender in LENDERS:
+            site.call(lender, "drain", *words)
+
+
+def wait_for_epochs(site, epochs):
+    def epoch():
+        return max(node.get("epoch", 0) for node in site.nodes())
+
+    last = wait_for(epoch, "an epoch") + epochs
+    wait_for(lambda: epoch() >= last, "epochs to pass")
+
+
+@pytest.mark.open_bug("preload-trusts-old-hints", symptom="for all to be in memory", race=True)
+def test_a_second_preload_loads_what_the_lenders_have_lost(site, index):
+    job, _ = start_job(site, [sys.executable, "-c", KEEPS_IT_MAPPED, index])
+    with job:
+        site.call(0, "preload", index)
+        empty_the_lenders(site)
+        wait_for_epochs(site, 5)
+        assert total(site, "in_memory_bytes") < SIZE
+        site.call(0, "preload", index)
+        wait_for(lambda: total(site, "in_memory_bytes") == SIZE, "all to be in memory", 8)
+
+
+@pytest.mark.open_bug("preload-trusts-old-hints", symptom="for all to be in memory", race=True)
+def test_a_pinned_index_is_loaded_again_after_a_loss(site, index):
+    pin(site, index)
+    wait_for_epochs(site, 9)
+    empty_the_lenders(site)
+    wait_for_epochs(site, 2)
+    wait_for(lambda: total(site, "in_memory_bytes") == SIZE, "all to be in memory", 15)
+
+
+@pytest.mark.open_bug(
+    "pin-is-lost-on-a-full-disk", symptom="no node that is up has a pin", race=True
+)
+def test_a_pin_that_is_confirmed_on_a_full_disk_outlasts_a_restart(small_disk, site, index):
+    with stopped(site, 0):
+        site.configure(0, store_dir=str(small_disk / "store"))
+    assert "No space" in run(["cp", "--sparse=never", "/dev/zero", small_disk / "filler"]).stderr
+    done = run(site.command(0, "preload", "--pin", index))
+    if "No space" in done.stderr:
+        return
+    assert done.returncode == 0, done.stderr
+    wait_for_epochs(site, 3)
+    (small_disk / "filler").unlink()
+    time.sleep(3)  # The node reviews its pins every two seconds.
+    with stopped(site, 0):
+        pass
+    unpin(site, index)
+
+
+@pytest.mark.open_bug("lenders-keep-a-removed-pin", symptom="for the lenders to let go")
+def test_lenders_hear_of_an_unpinning_after_a_restart(site, index):
+    pin(site, index)
+    wait_for((site.dir / "store0/pins").exists, "the pin to be saved")
+    with stopped(site, 0):
+        index.unlink()
+    unpin(site, index)
+    wait_for(lambda: is_unpinned(site), "the lenders to let go", 8)
+
+
+def is_unpinned(site):
+    status = json.loads(site.call(0, "status", "--json"))
+    all_answer = all(node["up"] for node in status["nodes"])
+    return all_answer and not any(each["pinned_bytes"] for each in status["shared"])
+
+
+@pytest.mark.open_bug("pin-stays-with-a-links-old-target", symptom="no node that is up has a pin")
+def test_a_pin_belongs_to_a_path_that_is_a_link(site, index, work):
+    current = work / "current"
+    current.symlink_to(index)
+    pin(site, current)
+    (work / "next").write_bytes(os.urandom(MIB))
+    current.unlink()
+    current.symlink_to(work / "next")
+    unpin(site, current)
