@@ -27,6 +27,6 @@ def judge(report, error, name, symptom, race=False):
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item, call):
     report = (yield).get_result()
-    if call.when == "call":
+    if call.when == "call" and not item.config.option.runxfail:
         for mark in item.iter_markers("open_bug"):
             judge(report, call.excinfo, *mark.args, **mark.kwargs)

@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/shm.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -109,7 +110,34 @@ bool maps_over_its_span_by_a_raw_call() {
                  : "rcx", "r8", "r9", "r10", "r11", "memory");
     munmap(own, kPage);
   }
-  return false;
+  return true;
+}
+
+bool attaches_over_its_span_by_a_raw_call() {
+  for (int round = 0; round < 5; ++round) {
+    const long segment = shmget(IPC_PRIVATE, kPage, 0600);
+    const auto* view = static_cast<const char*>(shmat(segment, nullptr, SHM_RDONLY));
+    shmctl(segment, IPC_RMID, nullptr);
+    long result = SYS_shmat;
+    asm volatile("syscall"
+                 : "+a"(result)
+                 : "D"(segment), "S"(await_runner()), "d"(SHM_REMAP)
+                 : "rcx", "r11", "memory");
+    await_probes(1000);
+    if (std::count(view, view + kPage, 0) != kPage) return false;
+  }
+  return true;
+}
+
+/// As a collector does that scans every mapping. Its input ends once the runner has gone.
+bool finds_what_its_maps_had_shown() {
+  auto* const listed = reinterpret_cast<void*>(await_runner());
+  std::cout << "listed\n" << std::flush;
+  std::cin.get();
+  for (int look = 0; look < 2000; ++look, usleep(500)) {
+    if (msync(listed, kPage, MS_ASYNC) != 0) return false;
+  }
+  return true;
 }
 
 bool has_all_of_its_limit() {
@@ -193,6 +221,8 @@ int main(int /*argc*/, char** argv) {
       {"fork", forks_without_it},
       {"map", maps_over_its_span},
       {"raw-map", maps_over_its_span_by_a_raw_call},
+      {"raw-attach", attaches_over_its_span_by_a_raw_call},
+      {"scan", finds_what_its_maps_had_shown},
       {"limit", has_all_of_its_limit},
       {"discard", keeps_a_discarded_page_empty},
       {"unmap", outlives_loads_of_unmapped_memory},

@@ -1,7 +1,8 @@
 #!/bin/bash
 # Usage: run.sh 6.1|6.12 [PYTEST ARGUMENTS]
-# Runs pytest in the guest of boot.sh, by default on tests/kernel.
+# Runs pytest in the guest of boot.sh, by default on all tests that need it.
 kernel=${1-}
 shift
+(($#)) || set -- tests/kernel tests/bugs
 exec "$(dirname "$0")/boot.sh" "$kernel" env PYTEST_DISABLE_PLUGIN_AUTOLOAD=1 python3 -B -m pytest \
-  -v -rP --color=no --tb=short --durations=0 --durations-min=5 -p no:cacheprovider "${@:-tests/kernel}"
+  -v -rP --color=no --tb=short --durations=0 --durations-min=5 -p no:cacheprovider "$@"

@@ -43,7 +43,12 @@ def shows_open_bug(promise, case):
     return promise == NO_EXCESS or (promise == MEMORY and case.endswith(BY_FILE))
 
 
-@pytest.mark.parametrize("name", FAULTS)
+MAY_SHOW_IT = pytest.mark.open_bug("kernels-mappings-pass-the-limit", OPEN_BUG, race=True)
+
+
+@pytest.mark.parametrize(
+    "name", [name if name in STRICT else pytest.param(name, marks=MAY_SHOW_IT) for name in FAULTS]
+)
 def test_promises_hold_under_faults(name, tmp_path):
     record = Record(tmp_path)
     plan = rounds.ROUNDS[name]
@@ -52,8 +57,7 @@ def test_promises_hold_under_faults(name, tmp_path):
     broken = [(promise, case) for promise, cases in verdict.broken.items() for case in cases]
     assert all(name not in STRICT and shows_open_bug(*each) for each in broken), str(verdict)
     shutil.rmtree(record.folder, ignore_errors=True)  # pytest would keep them all.
-    if broken:
-        pytest.xfail(f"{OPEN_BUG}: {broken[0]}")
+    assert not broken, f"{OPEN_BUG}: {broken[0]}"
 
 
 def test_a_fault_does_not_wait_for_a_silent_lender():

@@ -68,6 +68,28 @@ def test_the_program_acts_as_without_it(cluster, runner_job, work, act):
     assert report["run_ahead"]["runners"] > 0
 
 
+@pytest.mark.open_bug(
+    "raw-mapping-over-a-runner",
+    "replaced a scout's memory|no longer reach its node|got stores",
+    race=True,
+)
+@pytest.mark.parametrize("act", ["raw-map", "raw-attach"])
+def test_a_raw_mapping_over_its_memory_is_the_programs_own(cluster, runner_job, work, act):
+    done, _ = run_job(cluster, work, [runner_job, act])
+    assert done.returncode == 0, done.stderr
+    assert done.stdout == UNDISTURBED, "the mapping got stores"
+
+
+@pytest.mark.open_bug("runners-are-noticed", "assert .'0 signals 0 children 0", race=True)
+def test_no_mapping_goes_with_it(start):
+    job, _, _ = start("scan")
+    assert job.stdout.readline() == "listed\n"
+    for runner, _ in runners_below(job.pid):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(runner, signal.SIGKILL)
+    finish(job)
+
+
 def test_a_raw_mapping_over_its_memory_ends_the_job(cluster, runner_job, work):
     done, report = run_job(cluster, work, [runner_job, "raw-map"])
     assert (done.returncode, done.stdout) == (125, ""), done.stderr
