@@ -63,7 +63,7 @@ void Import::opened(const std::shared_ptr<Index>& index) {
     return close_.start_in(kTimeOpen);
   }
   content_ = index->content();
-  may_change_unseen_ = !index->seal().has_digests() && index->seal().is_on_server();
+  may_change_unseen_ = !index->seal().has_digests();
   pages_ = seals_.open(index->seal(), shift_, std::make_unique<Content>(*this));
 }
 

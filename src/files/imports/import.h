@@ -25,7 +25,7 @@ class Import {
   /// Null until the file has been opened and found to be an index. Nobody ever waits for the file:
   /// a page that no node has, or is about to load, is damaged.
   PageSet* pages() const { return pages_.get(); }
-  /// Only its server's times say that the pages which are loaded later are the same.
+  /// Only its times say that the pages which are loaded later are the same.
   bool may_change_unseen() const { return may_change_unseen_; }
 
   /// Keeps the file open for a moment. False while it is not open yet, and for good once it is

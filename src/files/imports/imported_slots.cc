@@ -56,7 +56,7 @@ void ImportedSlots::suggest(PageIndex slot, Bytes bytes, uint8_t import, PageInd
 }
 
 void ImportedSlots::count_tables() {
-  size_t bytes = entries_.chunks() * sizeof(SparseArray<Entry>::Chunk);
+  size_t bytes = entries_.chunks() * sizeof(SparseArray<Entry>::Chunk) + line_checks_.bytes();
   for (const Source& source : sources_) {
     bytes += (source.fresh.size() + source.missed.size()) * sizeof(PageIndex);
     if (source.is_used) bytes += shared_table_bytes(source.import->file().bytes());
@@ -144,6 +144,9 @@ void ImportedSlots::checked(PageIndex slot, const Entry& asked, Urgency urgency,
     return source.missed.push_back(slot);
   }
   entry->state = State::shared;
+  entry->has_line_checks = source.serves_lines && source.import->may_change_unseen() &&
+                           tables_.has_plenty_for(LineChecks::kChunkBytes);
+  if (entry->has_line_checks) line_checks_.record(slot, fetched.bytes);
   source.pause = {};
   if (!std::exchange(source.is_used, true)) on_first_use(entry->import);
   behind_->forget(slot);
@@ -220,14 +223,22 @@ void ImportedSlots::fetch_lines(std::span<LineRequest> requests,
           return entry != nullptr && entry->import == number;
         });
     const std::span shared(std::exchange(requests, rest).data(), rest.data());
-    if (shared.empty()) continue;
-    PageSet& pages = pages_of(*entries_.find(shared.front().page));
-    for (LineRequest& request : shared) request.page = entries_.find(request.page)->page;
-    // Only a whole page can be compared.
-    sources_[number].import->may_change_unseen() ? receiver->refuse(shared)
-                                                 : pages.fetch_lines(shared, receiver);
+    if (!shared.empty()) fetch_shared_lines(import(number), shared, receiver);
   }
   behind_->fetch_lines(requests, receiver);
+}
+
+void ImportedSlots::fetch_shared_lines(const Import& import, std::span<LineRequest> requests,
+                                       std::shared_ptr<LineReceiver> receiver) {
+  if (import.may_change_unseen()) {
+    const std::span<LineRequest> unchecked = std::ranges::partition(
+        requests, [&](const LineRequest& each) { return entries_[each.page].has_line_checks; });
+    receiver->refuse(unchecked);
+    requests = requests.first(requests.size() - unchecked.size());
+    receiver = line_checks_.divert(requests, std::move(receiver));
+  }
+  for (LineRequest& request : requests) request.page = entries_[request.page].page;
+  import.pages()->fetch_lines(requests, receiver);
 }
 
 bool ImportedSlots::wants_bytes(PageIndex slot) {

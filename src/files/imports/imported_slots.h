@@ -5,6 +5,7 @@
 
 #include "core/base/sparse_array.h"
 #include "files/imports/import.h"
+#include "files/imports/line_checks.h"
 #include "heap/limits/table_budget.h"
 #include "store/sketch.h"
 
@@ -25,6 +26,8 @@ class ImportedSlots final : public PrivateSet {
   Import& import(size_t number) const { return *sources_[number].import; }
   /// The new slot has these bytes, which may be those of the import's page.
   void suggest(PageIndex slot, Bytes bytes, uint8_t import, PageIndex page);
+  /// A process that may ask for lines has read from the import.
+  void expect_lines(uint8_t import) { sources_[import].serves_lines = true; }
   /// Called when an import first serves a slot.
   std::function<void(uint8_t import)> on_first_use;
 
@@ -47,6 +50,7 @@ class ImportedSlots final : public PrivateSet {
     State state = State::own;
     /// Until then the Scratch answers its fetches.
     bool is_written = false;
+    bool has_line_checks = false;
   };
   struct Source {
     std::unique_ptr<Import> import;
@@ -57,6 +61,7 @@ class ImportedSlots final : public PrivateSet {
     Time paused_until;
     Duration pause{};
     bool is_used = false;
+    bool serves_lines = false;
   };
   /// A fetch of a shared slot.
   struct Waiter {
@@ -77,6 +82,8 @@ class ImportedSlots final : public PrivateSet {
   void arrived(uint64_t ticket, const Fetched& fetched);
   void take_back(PageIndex slot);
   void end_long_waits();
+  void fetch_shared_lines(const Import& import, std::span<LineRequest> requests,
+                          std::shared_ptr<LineReceiver> receiver);
 
   Timers& timers_;
   Memory& memory_;
@@ -84,6 +91,7 @@ class ImportedSlots final : public PrivateSet {
   std::unique_ptr<PrivateSet> behind_;
   std::unique_ptr<Sketcher> sketcher_;
   SparseArray<Entry> entries_;
+  LineChecks line_checks_;
   size_t table_bytes_ = 0;
   std::deque<Source> sources_;
   /// By slot, and then by a count.

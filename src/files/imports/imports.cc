@@ -63,6 +63,7 @@ void Imports::add(const OfferedFile& file, const Read& read) {
   }
   if (!import) return;
   used_[*import] = read.used;
+  if (read.may_use_lines) slots_->expect_lines(*import);
   Range range = read.buffer.within({0, read.buffer.start + (file.bytes() - read.position)});
   const uintptr_t origin = range.start - (read.position - shift);
   for (auto old = notes_.lower_bound(range.start);

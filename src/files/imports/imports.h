@@ -24,6 +24,7 @@ class Imports final : public SetOpener, public Slots::Reads {
     uint64_t position = 0;
     /// Called if the note turns out to be of use.
     std::function<void()> used;
+    bool may_use_lines = false;
   };
 
   /// `behind` opens the set of the job's heap, once.

@@ -63,7 +63,7 @@ void ProcessFiles::note_read(const Call& call) {
   const auto used = [this] { options_.tell(Option::imports, OptionOutcome::used); };
   imports_.note(agent_->process(),
                 {static_cast<int>(from.fd), from.is_named != 0, call.range, from.position,
-                 lifetime_.guard(used)},
+                 lifetime_.guard(used), options_.is_on(Option::lines)},
                 done);
 }
 
