@@ -96,13 +96,17 @@ struct Call {
   /// A smaller mapping is reserved before it is made.
   static constexpr size_t kLargeMappingBytes = size_t{16} << 20U;
 
-  /// Counts calls, and is written last.
+  /// No call has this result. The agent writes it after the request, and the node carries out only
+  /// a call that has it, since any program that reads the doorbell makes the same fault.
+  static constexpr int64_t kUnanswered = INT64_MIN;
+
+  /// Counts calls for a daemon of 0.4.0, and is written last.
   std::atomic<uint32_t> number;
   Kind kind;
   Range range;
   uint64_t value;
   /// A negative errno for a failure.
-  int64_t result;
+  std::atomic<int64_t> result;
 };
 
 struct ReadSource {
@@ -321,6 +325,9 @@ struct Control {
   Core core;
   /// Set by the node: how many threads may share the batch.
   std::atomic<uint8_t> evicting_threads;
+  /// Set by the agent: it rings again if it finds the doorbell filled and its call unanswered. One
+  /// of 0.4.0 gives up.
+  std::atomic<uint8_t> rings_again;
   Sketching sketching;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
 };

@@ -34,8 +34,7 @@ constexpr size_t kThreadBlockBytes = 1024;
 /// The node does not watch the main stack of a process that is not attached.
 constexpr size_t kUsualStackBytes = size_t{8} << 20U;
 
-/// No call has this result.
-constexpr int64_t kUnanswered = INT64_MIN;
+constexpr int64_t kUnanswered = job::Call::kUnanswered;
 
 /// This process is attached, or the one that it was forked from was.
 bool is_known_to_node = false;
@@ -101,6 +100,8 @@ void empty_doorbell() {
         MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, process->old_doorbell);
   }
 }
+
+void ring_doorbell() { [[maybe_unused]] const uint64_t answered = process->doorbell[0]; }
 
 bool stay_unattached(const char* reason) {
   static bool has_warned = false;
@@ -195,7 +196,12 @@ int64_t Session::call(job::Call::Kind kind, Range range, uint64_t value) const {
   call.value = value;
   call.result = kUnanswered;
   ++call.number;
-  [[maybe_unused]] const uint64_t answered = process->doorbell[0];
+  ring_doorbell();
+  // The node may just have filled it for another reader. It does so no more while the call is open.
+  if (call.result == kUnanswered && !is_orphan()) {
+    empty_doorbell();
+    ring_doorbell();
+  }
   process->control->layout_call.state = job::LayoutCall::State::none;
   follow_takeover();
   // The node may have given the call up.

@@ -130,7 +130,7 @@ class HostileJob {
     control_->call.kind = kind;
     control_->call.range = range;
     control_->call.value = value;
-    ++control_->call.number;
+    control_->call.result = job::Call::kUnanswered;
     return perform(Puppet::Act::ring, {});
   }
 

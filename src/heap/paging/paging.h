@@ -124,7 +124,8 @@ class Paging : Changes::Listener {
   Faults faults_;
   Changes changes_;
   std::optional<AgentDriver> agent_;
-  uint32_t last_call_ = 0;
+  /// How far the agent's present call has come. An `expected` one has emptied the doorbell.
+  enum class CallStage : uint8_t { answered, expected, heard } call_ = CallStage::answered;
   Timer hear_call_;
   Timer ring_back_;
 };

@@ -30,7 +30,7 @@ Task FakeAgent::call(CallKind kind, Range range, pid_t thread) {
   co_await process_.discard(FakeProcess::kDoorbell);
   control_->call.kind = kind;
   control_->call.range = range;
-  ++control_->call.number;
+  control_->call.result = job::Call::kUnanswered;
   co_await process_.threads.yield();
   co_await process_.fault_in(FakeProcess::kDoorbell.start, false, thread);
 }
