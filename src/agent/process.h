@@ -198,6 +198,8 @@ class Session {
       told.from = from;
       told.to = to;
       if (!from.empty()) told.state = may_give_up ? State::under_way : State::trusted;
+      const RangeSet vacated(process->lines.vacated, from);
+      const RangeSet covered(process->lines.covered, to);
       const long result = change();
       if (may_give_up) told.state = failed(result) ? State::failed : State::trusted;
       for (job::Order& order : process->control->batches()) {

@@ -1,7 +1,6 @@
 #include "agent/thread.h"
 
 #include <fcntl.h>
-#include <linux/close_range.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -15,8 +14,8 @@
 #include "agent/attaching/lifeline.h"
 #include "agent/attaching/link.h"
 #include "agent/attaching/memory_anchor.h"
-#include "agent/attaching/passage.h"
 #include "agent/attaching/tracing.h"
+#include "agent/base/apart.h"
 #include "agent/base/folder.h"
 #include "agent/base/places.h"
 #include "agent/base/userfaultfd.h"
@@ -148,15 +147,11 @@ bool attach(const Link& link, Userfaultfds& fds) {
   sys(SYS_close, answer.fd);
   if (failed(control)) return fail("it has no address space or descriptor left");
   process->control = reinterpret_cast<job::Control*>(control);
+  process->control->rings_again = 1;
+  // Another program may have read the doorbell before the node knew that.
+  sys(SYS_ioctl, userfaultfd, UFFDIO_WAKE, &special.range);
   filter_at_attaching();
   return true;
-}
-
-// The thread gets a table of its own, with nothing in it but the way to the node.
-bool leave_programs_descriptors() {
-  const int kept = passage_to_node();
-  if (failed(sys(SYS_close_range, kept + 1, ~0U, CLOSE_RANGE_UNSHARE))) return false;
-  return kept < 0 || !failed(sys(SYS_close_range, 0, kept - 1, 0));
 }
 
 void let_program_start() {

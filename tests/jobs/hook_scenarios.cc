@@ -566,3 +566,43 @@ SCENARIO(moves_a_mapping_that_may_not_grow) {
   char* target = map(bytes, PROT_NONE);
   EXPECT(mremap(ring, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, target) == target);
 }
+
+// Nothing is mapped between the table and the line of input.
+SCENARIO(maps_more_when_told) {
+  churn();
+  char* table = map(kOverflow);
+  std::memset(table, 7, kOverflow);
+  char line[32];
+  EXPECT(write(STDOUT_FILENO, line, std::snprintf(line, sizeof line, "ready %d\n", getpid())) > 0);
+  EXPECT(read(STDIN_FILENO, line, 1) == 1);
+  map(kMiB);
+  EXPECT(std::count(table, table + kOverflow, 7) == kOverflow);
+}
+
+SCENARIO(hooks_take_no_descriptor) {
+  const int file = make_file("table", kOverflow, 1);
+  std::atomic<bool> is_done = false;
+  const int lowest = dup(file);
+  const std::jthread other([&] {
+    for (int round = 0; round < 200; ++round) {
+      for (char* memory : {map(kOverflow), map(kOverflow, PROT_READ, MAP_PRIVATE, file)}) {
+        if (round % 20 == 0) EXPECT(mprotect(memory, kOverflow, PROT_NONE) == 0);
+        EXPECT(munmap(memory, kOverflow) == 0);
+      }
+    }
+    is_done = true;
+  });
+  while (!is_done) EXPECT(close(lowest) == 0 && dup(file) == lowest);
+}
+
+SCENARIO(guards_in_a_mapped_file_stay) {
+  const int file = open("table", O_RDONLY);
+  char* table = map(kOverflow, PROT_READ, MAP_PRIVATE, file);
+  int ends[2];
+  EXPECT(pipe(ends) == 0 && std::count(table, table + kOverflow, 7) == kOverflow);
+  char* guard = table + kOverflow - kHalf;
+  EXPECT(madvise(guard, kHalf, kInstallGuard) == 0 && write(ends[1], guard, 1) == -1);
+  EXPECT(std::count(table, guard, 7) == kOverflow - kHalf && resident_bytes() < 24 * kMiB);
+  EXPECT(mprotect(table, kOverflow, kReadWrite) == 0 && write(ends[1], guard, 1) == -1);
+  EXPECT(madvise(guard, kHalf, kRemoveGuard) == 0 && *guard == 7);
+}

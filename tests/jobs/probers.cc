@@ -13,6 +13,7 @@
 
 #include <array>
 #include <atomic>
+#include <barrier>
 #include <chrono>
 #include <csetjmp>
 #include <csignal>
@@ -777,6 +778,76 @@ SCENARIO(attaches_a_segment_over_lines) {
   probers.patched();
   const size_t offset = read_from_line(victim, kVictimBytes, 1);
   EXPECT(shmat(segment, victim, SHM_REMAP) == victim && probes_right(victim, offset, 0));
+}
+
+// The kernel gives the addresses away before the node has heard of the unmap.
+SCENARIO(attaches_a_segment_where_another_thread_unmaps) {
+  constexpr size_t kVictims = 100;
+  char* victims = map(kVictims * kVictimBytes);
+  for (size_t i = 0; i < kVictims; ++i) fill(victims + i * kVictimBytes, kVictimBytes, kTableTag);
+  const int segment = shmget(IPC_PRIVATE, kVictimBytes, 0600);
+  EXPECT(shmat(segment, nullptr, 0) != MAP_FAILED && shmctl(segment, IPC_RMID, nullptr) == 0);
+  const Probers probers;
+  probers.patched();
+  for (char* victim = victims; victim < victims + kVictims * kVictimBytes; victim += kVictimBytes) {
+    const size_t offset = read_from_line(victim, kVictimBytes, kTableTag);
+    std::atomic<bool> is_unmapped = false;
+    const std::jthread unmapper([&] { is_unmapped = munmap(victim, kVictimBytes) == 0; });
+    // Those above stay, so that the victim's place comes to be the highest that is free.
+    for (bool is_last = false; !is_last;) {
+      is_last = is_unmapped;
+      char* view = static_cast<char*>(shmat(segment, nullptr, 0));
+      EXPECT(probes_right(view, offset, 0));
+      if (view < victims) shmdt(view);
+    }
+  }
+}
+
+// The first store to a block sends that back to the kernel, and the later ones meet its return.
+SCENARIO(writes_to_a_mapped_file_on_many_threads) {
+  constexpr size_t kWriters = 4;
+  char* table =
+      map(kTableBytes, kReadWrite, MAP_PRIVATE, make_file("table", kTableBytes, kTableTag));
+  EXPECT(holds(table, kTableBytes, kTableTag));
+  Probers(table).patched().run_for(100'000);
+  std::barrier start(kWriters);
+  std::vector<std::jthread> writers(kWriters);
+  for (size_t number = 0; number < kWriters; ++number) {
+    writers[number] = std::jthread([&, number] {
+      std::mt19937 random(number);
+      for (size_t offset = number * 4 * kPage + 64; offset < kTableBytes; offset += kMiB / 2) {
+        EXPECT(probes_right(table, offset, kTableTag));
+        start.arrive_and_wait();
+        for (const auto end = Clock::now() + number * (random() % 150) * 1us; Clock::now() < end;) {
+        }
+        *reinterpret_cast<volatile uint64_t*>(table + offset) = 0;
+        EXPECT(probes_right(table, offset, 0));
+      }
+    });
+  }
+}
+
+SCENARIO(reads_what_it_has_guarded_in_a_file) {
+  constexpr size_t kBytes = kTableBytes + kVictimBytes;
+  char* table = map(kBytes, PROT_READ, MAP_PRIVATE, make_file("table", kBytes, kTableTag));
+  char* guard = table + kTableBytes + 2 * kPage;
+  EXPECT(holds(table, kBytes, kTableTag) && holds(table, kTableBytes, kTableTag));
+  const Probers probers(table);
+  probers.patched();
+  EXPECT(madvise(guard, kHalf, kInstallGuard) == 0);
+  probers.run_for(20'000);
+  probe(guard);
+}
+
+SCENARIO(probes_a_file_that_it_has_read_when_told) {
+  char* table = map(kTableBytes);
+  EXPECT(read(open("index", O_RDONLY), table, kTableBytes) == kTableBytes);
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  for (char line[16]; std::fgets(line, sizeof line, stdin) != nullptr && *line != '\n';) {
+    EXPECT(holds(table, kTableBytes, kTableTag));
+    dprintf(STDOUT_FILENO, "\n");
+  }
+  Probers(table).patched().run_for(100'000);
 }
 
 size_t mapped_bytes() {

@@ -42,6 +42,10 @@ def kernel_has_guards():
     return True
 
 
+# `kernel_has_guards` asks about shared memory, which got them together with files.
+needs_guards_in_files = pytest.mark.skipif(not kernel_has_guards(), reason="needs Linux 6.15")
+
+
 def copy_job_program(built_program, folder, name):
     """One of tests/jobs, where every user can run it."""
     return Path(shutil.copy(built_program.parent / f"job_{name}", folder))

@@ -9,7 +9,16 @@ from pathlib import Path
 from select import select
 
 import pytest
-from pager_kit import TIMEOUT, copy_job_program, run, run_briefly, run_job, start_job, was_paged
+from pager_kit import (
+    TIMEOUT,
+    copy_job_program,
+    needs_guards_in_files,
+    run,
+    run_briefly,
+    run_job,
+    start_job,
+    was_paged,
+)
 
 
 def passes(done):
@@ -311,3 +320,23 @@ print(libc.pthread_mutex_trylock(mutex) == errno.EOWNERDEAD)
     command = [sys.executable, "-c", script]
     assert run(command).stdout == "True\n"
     assert run_briefly(cluster.job(0, command)) == (0, "True\n")
+
+
+@pytest.mark.parametrize("memory", ["256M", "16M"], ids=["fits", "paged"])
+def test_a_thread_gets_the_lowest_descriptor_beside_anothers_hooks(
+    start_cluster, work, scenarios, memory
+):
+    cluster = start_cluster(2, memory=memory, disk="none", net_delay=0)
+    done, _ = run_job(cluster, work, [scenarios, "hooks_take_no_descriptor"])
+    assert passes(done), done
+
+
+@needs_guards_in_files
+@pytest.mark.parametrize("is_sealed", [True, False], ids=["sealed", "unsealed"])
+def test_a_guard_in_a_paged_file_is_placed_and_stays(cluster, work, scenarios, is_sealed):
+    (work / "table").write_bytes(b"\7" * (32 << 20))
+    if is_sealed:
+        cluster.call("seal", work / "table")
+    done, report = run_job(cluster, work, [scenarios, "guards_in_a_mapped_file_stay"])
+    assert passes(done), done
+    assert was_paged(report)

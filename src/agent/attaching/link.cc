@@ -8,6 +8,7 @@
 
 #include "agent/attaching/environment.h"
 #include "agent/attaching/passage.h"
+#include "agent/base/apart.h"
 #include "agent/base/system.h"
 #include "config/config.h"
 
@@ -179,9 +180,11 @@ void end_job(std::string_view reason) {
 }
 
 void note(std::string_view text) {
-  const Link link;
-  link.send({.kind = job::Kind::note}, -1, text);
-  link.receive();
+  run_apart([text] {
+    const Link link;
+    link.send({.kind = job::Kind::note}, -1, text);
+    link.receive();
+  });
 }
 
 }  // namespace pagelend::agent

@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "agent/base/apart.h"
 #include "agent/base/proc_file.h"
 #include "agent/evicting/page_map.h"
 #include "agent/hooks/grant.h"
@@ -28,7 +29,9 @@ constinit std::atomic<uintptr_t> staying[64];
 // A crowded process counts again soon, since what crowded it may have its access back.
 size_t weight_of(Range range) {
   if (is_crowded) return std::max(range.bytes(), kLargeBytes);
-  return range.bytes() < kLargeBytes ? range.bytes() : PageMap().most_resident_bytes(range);
+  size_t bytes = range.bytes();
+  if (bytes >= kLargeBytes) run_apart([&] { bytes = PageMap().most_resident_bytes(range); });
+  return bytes;
 }
 
 /// The anonymous pages that have no access, and at most how many the range will add, in bytes.
@@ -90,7 +93,8 @@ void evict_if_crowded(Range range) {
   if (process->control == nullptr || !may_open_files()) return;
   bytes_until_count -= static_cast<int64_t>(weight_of(range));
   if (bytes_until_count < 0) {
-    const size_t hidden = count_hidden(range);
+    size_t hidden = 0;
+    run_apart([&] { hidden = count_hidden(range); });
     const int64_t answer = Session().call(Kind::count_hidden, range, hidden);
     is_crowded = answer < 0;
     bytes_until_count = answer < 0 ? -answer : answer;

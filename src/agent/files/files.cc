@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 
+#include "agent/base/apart.h"
 #include "agent/files/anchors.h"
 #include "agent/files/offer.h"
 #include "agent/files/stand_in.h"
@@ -122,9 +123,12 @@ void page_file(const Session& session, const FileMapping& file) {
     return note("a locked file that is mapped past its end could not be paged");
   }
   if (!anchor(mapping, fd)) return note("a process has mapped too many files to page them all");
-  for (int attempt = 0; attempt < job::kMaxAttempts; ++attempt) {
-    if (try_to_page(session, file, range)) return;
-  }
+  const auto page = [&] {
+    for (int attempt = 0; attempt < job::kMaxAttempts; ++attempt) {
+      if (try_to_page(session, file, range)) return;
+    }
+  };
+  run_apart(page, fd);
 }
 
 void forget_files(const Session& session, Range range) {

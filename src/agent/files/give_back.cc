@@ -29,6 +29,7 @@ bool replace(const Order& order, int file, const Link& link) {
   const int protection = PROT_READ | (writable ? PROT_WRITE : 0);
   const int flags = sharing | MAP_FIXED | (writable ? MAP_NORESERVE : 0);
   const Marks marks(order.range);
+  const RangeSet no_lines(process->lines.given_back, order.range);
   for (;; await_reading()) {
     const MoveTurn turn(link);
     if (!turn.is_held()) continue;

@@ -12,6 +12,7 @@
 #include "agent/hooks/marks.h"
 #include "agent/hooks/own_stacks.h"
 #include "agent/hooks/slices.h"
+#include "agent/hooks/split_remap.h"
 #include "agent/lines/lines.h"
 
 namespace pagelend::agent {
@@ -82,6 +83,11 @@ long advise_between_forks(Range range, int advice) {
 // That leaves a page that is pinned or shared, which the node must find again.
 long discard(const Session& session, Range range, int advice) {
   if (advice == MADV_FREE) show_true_kind(session, range);
+  // An image takes no guard, and neither lines nor a later replacement would keep one.
+  if (advice == kInstallGuard && may_hold_paged_file(range) && has_anchor_in(range)) {
+    note_split();
+    session.call(Kind::give_back, range, 1);
+  }
   reserve_for_discard(session, range);
   job::Grant& grant = own_grant();
   grant.discard_start = range.start;

@@ -6,6 +6,7 @@
 
 #include <charconv>
 
+#include "agent/base/apart.h"
 #include "agent/hooks/split_remap.h"
 
 namespace pagelend::agent {
@@ -33,7 +34,7 @@ bool may_share_much(Range range) { return has_forked && range.bytes() >= size_t{
 
 // The fields are pages: all, resident, of files, code, nothing, and writable.
 uint64_t count_needed() {
-  if (may_not_open) return job::kEverywhere.end;
+  if (may_not_open || has_other_threads()) return job::kEverywhere.end;
   const long file = sys(SYS_open, "/proc/thread-self/statm", O_RDONLY | O_CLOEXEC);
   char text[128];
   const long bytes = sys(SYS_read, file, text, sizeof text);

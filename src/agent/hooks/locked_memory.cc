@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "agent/attaching/link.h"
+#include "agent/base/apart.h"
 #include "agent/base/proc_file.h"
 #include "agent/files/files.h"
 #include "agent/hooks/grant.h"
@@ -39,13 +40,14 @@ long lock_current() {
   session.attach();
   const Range own = pages_at(reinterpret_cast<uintptr_t>(process), sizeof *process);
   long result = -ENOMEM;
-  for_each_mapping([&](const OwnMapping& mapping) {
+  const auto lock = [&](const OwnMapping& mapping) {
     const bool may_be_paged = mapping.is_readable && !mapping.has_file &&
                               mapping.range.overlaps(job::kEverywhere) &&
                               !mapping.range.overlaps(own);
     result = may_be_paged ? lock_on_fault(session, mapping.range) : 0;
     return !failed(result);
-  });
+  };
+  run_apart([&] { for_each_mapping(lock); });
   return result;
 }
 

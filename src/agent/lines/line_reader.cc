@@ -131,7 +131,8 @@ void wait_for_line(const lines::Registers& registers, uintptr_t address) {
 }
 
 bool load(StubFrame& frame, std::byte* to, Range whole) {
-  if (line_reader.unreadable.overlaps(whole)) return false;
+  if (line_reader.unreadable.overlaps(whole) || process->lines.is_being_replaced(whole))
+    return false;
   for (Range part{whole.start, whole.start}; part.end < whole.end; to += part.bytes()) {
     part = whole.within({part.end, round_down(part.end, kLineBytes) + kLineBytes});
     if (copy_from_cache(frame, to, part)) continue;

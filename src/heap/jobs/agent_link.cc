@@ -130,10 +130,11 @@ void AgentLink::send_lifeline() {
   channel_->send({.kind = job::Kind::lifeline}, {}, theirs.get());
 }
 
-void AgentLink::give_back(Range range, std::function<void()> done) {
+void AgentLink::give_back(Range range, std::function<void()> done, bool is_exact) {
   giving_back_ = true;
   if (done) {
     to_give_back_ = range;
+    is_exact_ = is_exact;
     given_back_ = std::move(done);
   }
   wake();
@@ -251,6 +252,8 @@ std::vector<Orders::Entry> AgentLink::next_to_give_back(std::shared_ptr<MappedFi
     if (!area.file->is_wanted() && !area.range.overlaps(to_give_back_)) {
       if (!area.range.contains(written_)) continue;
       if (area.writable) area = area.within(block_around(written_, written_blocks_));
+    } else if (!area.file->is_wanted() && is_exact_) {
+      area = area.within(to_give_back_);
     }
     file = area.file;
     batch.push_back({area.range, area.offset, task_for(area)});

@@ -51,9 +51,9 @@ class AgentLink final : AgentDriver::Thread {
   /// Only the process itself maps this memfd, and any that shares its memory.
   uint64_t control_inode() const { return control_.inode(); }
 
-  /// Gives back the files that writers wait for, and those that overlap `range`. Calls `done`, if
-  /// there is one, when none is left.
-  void give_back(Range range, std::function<void()> done);
+  /// Gives back the files that writers wait for, and those that overlap `range`, or just their
+  /// parts there if it `is_exact`. Calls `done`, if there is one, when none is left.
+  void give_back(Range range, std::function<void()> done, bool is_exact = false);
   /// The same for the file that is mapped at this address, or a block of it if it may be written.
   void give_back_written(uintptr_t address);
   /// Keeps hooks at their barrier, and slows raw calls, until Changes has had its calm moment.
@@ -124,6 +124,7 @@ class AgentLink final : AgentDriver::Thread {
   job::Kind last_batch_ = job::Kind::evict;
   bool giving_back_ = false;
   Range to_give_back_;
+  bool is_exact_ = false;
   uintptr_t written_ = 0;
   size_t written_blocks_ = 0;
   std::function<void()> given_back_;

@@ -1,0 +1,23 @@
+# A hook took the descriptor that another thread was about to get
+
+The tester of real programs found `malloc-takes-a-descriptor`.
+
+**How it showed.** One thread redirected its output by `close(1)` and `open`, while another only called `malloc`. About 1% of the lines were lost, with status 0.
+
+**Cause.** Hooks opened files of `/proc` and sockets in the program's table, at the lowest free number.
+
+**Fix.** In a process with several threads, the node counts the memory, which takes no descriptor. The rarer work runs on a short-lived thread with a table of its own (`run_apart`):
+paging a mapped file, notes, `mlockall`, hiding a large range, and waiting for threads to leave stubs.
+
+| Option that lost | Why |
+|---|---|
+| Such a thread for each count too | The kernel copies the first 64 descriptors into a new table. Closing those flushes a file on NFS. |
+| The agent's own thread | It must not wait for a page, and the caller's stack is paged. |
+
+**Cost.** A round trip to the node in place of a read of `statm`, each time that such a process has mapped as much as its grant has to spare. So it waits there while its daemon is away.
+A thread's start for each large mapping of a file.
+
+**What is left.** Reads of an index still take a low number for a moment when they open it at the node or connect, since their socket must stay in the program's table.
+So does the rarer work where no thread can be started, or the program has a seccomp filter of its own.
+
+**Test.** `test_a_thread_gets_the_lowest_descriptor_beside_anothers_hooks`, whose two cases fail on 0.4.0.

@@ -1,0 +1,22 @@
+#pragma once
+
+// A thread may count on getting the lowest free descriptor, or on a number's being free, while the
+// others only manage memory. So their hooks open nothing in the program's table.
+
+namespace pagelend::agent {
+
+/// Whether the process is attached, and the C library knows of more than one thread.
+bool has_other_threads();
+
+/// Runs `work`, on a thread with a table of its own if the program has others. Of the program's
+/// descriptors it may use `kept` and the passage.
+void run_apart(void (*work)(const void*), const void* argument, int kept);
+template <class Work>
+void run_apart(const Work& work, int kept = -1) {
+  run_apart([](const void* same) { (*static_cast<const Work*>(same))(); }, &work, kept);
+}
+
+/// Gives this thread a table with nothing in it but `kept` and the way to the node.
+bool leave_programs_descriptors(int kept = -1);
+
+}  // namespace pagelend::agent
