@@ -13,4 +13,4 @@ For a pin, `keep_whole` has then used up the doubt, and never looks again.
 
 **A possible fix.** Let a preload count only the holders that the home has named, or wait for a settled answer.
 
-**Tests.** `test_a_second_preload_loads_what_the_lenders_have_lost` and `test_a_pinned_index_is_loaded_again_after_a_loss` each failed 3 times of 3. The first passes if the job does not map the index.
+**Tests.** `test_a_second_preload_loads_what_the_lenders_have_lost` and `test_a_pinned_index_is_loaded_again_after_a_loss` each failed 3 times of 3. The first passes if the job does not map the index. The second is a race, and has passed too.

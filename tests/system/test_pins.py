@@ -138,3 +138,14 @@ def test_a_pin_belongs_to_a_path_that_is_a_link(site, index, work):
     current.unlink()
     current.symlink_to(work / "next")
     unpin(site, current)
+
+
+@pytest.mark.open_bug("idle-index-keeps-preloads-out", symptom="the small one .*room", race=True)
+def test_what_a_failed_preload_has_left_gives_way_to_the_next(make_site, work):
+    site = make_site(3, memory="32M", lend_when_busy=True)
+    (work / "large").write_bytes(os.urandom(80 * MIB))
+    assert "have room for only" in run(site.command(0, "preload", work / "large")).stderr
+    (work / "small").write_bytes(os.urandom(MIB))
+    wait_for_epochs(site, 10)
+    done = run(site.command(0, "preload", "--pin", work / "small"))
+    assert done.returncode == 0, f"the small one is refused: {done.stderr}"
