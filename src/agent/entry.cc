@@ -236,6 +236,7 @@ void enter_job(int count, char** arguments, char** environment) {
       sigaction_redirect(),
       streams_redirect(),
       Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)},
+      Redirect{"_IO_file_close", reinterpret_cast<void*>(on_stdio_close)},
       Redirect{"_IO_file_write", reinterpret_cast<void*>(on_stdio_write)},
   };
   constexpr const char* kBreakpoint =

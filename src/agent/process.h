@@ -85,6 +85,8 @@ struct Process {
   std::atomic<bool> has_small_pages;
   /// Until then, any ReadLane is its parent's.
   std::atomic<bool> has_own_read_lanes;
+  /// One of them is held while the position in an index moves.
+  Lock positions[61];
   LineCalls lines;
   Scouts scouts;
   Crew crew;
@@ -99,6 +101,11 @@ struct Process {
   std::byte fork_latch[kOsPageBytes];
   std::byte stack[32 * kOsPageBytes];
   std::byte hook_stack[4 * kOsPageBytes];
+  /// For reads of indexes.
+  struct {
+    alignas(16) std::byte bytes[4 * kOsPageBytes - 16];
+    Lock user;
+  } read_stacks[32];
 };
 /// Null outside a job.
 extern constinit Process* process;  // NOLINT(*-dynamic-static-initializers)

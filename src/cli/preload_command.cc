@@ -1,6 +1,8 @@
 #include <fcntl.h>
 #include <poll.h>
 
+#include <thread>
+
 #include "admin/unix_socket.h"
 #include "cli/index_files.h"
 #include "cli/options.h"
@@ -8,6 +10,7 @@
 #include "files/indexes/preload_protocol.h"
 #include "heap/linux/datagrams.h"
 #include "launch/target.h"
+#include "seal/file_system.h"
 #include "seal/format.h"
 
 namespace pagelend {
@@ -52,13 +55,24 @@ class Request {
   Fd node_;
 };
 
+/// No job would share a server's file before then, unless it has a seal of this version. The wait
+/// has a bound, since the server's clock may be far ahead.
+void await_write_back(const Fd& file, const Fd& seal) {
+  if (!FileSystem(file.get()).is_file_server()) return;
+  const FileIdentity identity = present_version(file.get()).file;
+  SealHeader header;
+  if (pread(seal.get(), &header, sizeof header, 0) > 0 && header.file == identity) return;
+  std::this_thread::sleep_for(std::min<Duration>(rest_of_write_back(identity), 2min));
+}
+
 /// Says whom it serves, unless that is everybody.
 std::string preload(const fs::path& run_dir, const fs::path& path, bool pin, Progress& progress) {
   constexpr int kForReading = O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW | O_NOCTTY;
   const Fd file(must(open(path.c_str(), kForReading), "cannot open it"));
+  const Fd seal(open(seal_path(path).c_str(), kForReading));
+  await_write_back(file, seal);
   const Request request(run_dir);
-  if (const Fd seal(open(seal_path(path).c_str(), kForReading)); seal)
-    request.send(PreloadStep::show_seal, seal);
+  if (seal) request.send(PreloadStep::show_seal, seal);
   request.send(pin ? PreloadStep::load_and_pin : PreloadStep::load, file);
   const uint64_t size = size_of(path);
   for (uint64_t shown = 0;;) {

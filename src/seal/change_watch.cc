@@ -1,10 +1,12 @@
 #include "seal/change_watch.h"
 
-#include <fcntl.h>
+#include <poll.h>
 #include <sys/inotify.h>
 
 #include <map>
 #include <mutex>
+#include <set>
+#include <thread>
 
 #include "os/fd.h"
 #include "seal/file_system.h"
@@ -12,79 +14,147 @@
 namespace pagelend {
 namespace {
 
-/// Counts the writes to watched files. A user gets few inotify instances, so the process has one.
-class Writes {
- public:
-  static Writes& all() {
-    static Writes writes;
-    return writes;
-  }
-
-  /// Negative if the kernel refuses.
-  int watch(int file) {
-    const std::scoped_lock lock(mutex_);
-    if (!events_) events_ = Fd(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
-    const int watch =
-        inotify_add_watch(events_.get(), name_in_proc(file).c_str(), IN_MODIFY | IN_CLOSE_WRITE);
-    if (watch >= 0) ++watches_[watch].users;
-    return watch;
-  }
-
-  void forget(int watch) {
-    const std::scoped_lock lock(mutex_);
-    if (--watches_[watch].users > 0) return;
-    inotify_rm_watch(events_.get(), watch);
-    watches_.erase(watch);
-  }
-
-  uint64_t count(int watch) {
-    const std::scoped_lock lock(mutex_);
-    for (inotify_event event{}; read(events_.get(), &event, sizeof event) > 0;) {
-      if ((event.mask & IN_Q_OVERFLOW) != 0) ++overflows_;
-      if (const auto found = watches_.find(event.wd); found != watches_.end())
-        ++found->second.writes;
-    }
-    return watches_.at(watch).writes + overflows_;
-  }
-
- private:
-  struct Watched {
-    size_t users = 0;
-    uint64_t writes = 0;
-  };
-
-  std::mutex mutex_;
-  Fd events_;
-  std::map<int, Watched> watches_;
-  uint64_t overflows_ = 0;
-};
+bool may_have_writer(int file) try {
+  require_no_writer(file);
+  return false;
+} catch (const std::runtime_error&) {
+  return true;
+}
 
 }  // namespace
+
+/// A user gets few inotify instances, so the process has one.
+class ChangeWatch::Events {
+ public:
+  static Events& all() {
+    static Events& events = *new Events;  // Its thread lasts as long as the process.
+    return events;
+  }
+
+  void add(ChangeWatch& watch, int file) {
+    if (!events_) events_ = Fd(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+    read_all();
+    watch.watch_ = inotify_add_watch(events_.get(), name_in_proc(file).c_str(),
+                                     IN_MODIFY | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVE_SELF);
+    if (watch.watch_ >= 0) watches_.emplace(watch.watch_, &watch);
+  }
+
+  void start_thread() {
+    if (!std::exchange(has_thread_, true)) std::thread([this] { run(); }).detach();
+  }
+
+  void remove(ChangeWatch& watch) {
+    std::erase_if(watches_, [&](const auto& each) { return each.second == &watch; });
+    stirred_.erase(&watch);
+    settling_.erase(&watch);
+    if (!watches_.contains(watch.watch_)) inotify_rm_watch(events_.get(), watch.watch_);
+  }
+
+  void read_all() {
+    for (inotify_event event{}; read(events_.get(), &event, sizeof event) > 0;) {
+      const bool is_overflow = (event.mask & IN_Q_OVERFLOW) != 0;
+      auto [each, end] = is_overflow ? std::pair(watches_.begin(), watches_.end())
+                                     : watches_.equal_range(event.wd);
+      for (; each != end; ++each) {
+        ChangeWatch& watch = *each->second;
+        watch.was_written_ |= (event.mask & IN_MODIFY) != 0;
+        watch.may_have_had_writer_ |= is_overflow || (event.mask & IN_CLOSE_WRITE) != 0;
+        watch.is_deaf_ |= (event.mask & IN_IGNORED) != 0;
+        if (watch.followed_ >= 0) stirred_.insert(&watch);
+      }
+      // Nothing more can be learnt of that file, and its writer might never let the queue run dry.
+      if ((event.mask & IN_MODIFY) != 0) inotify_rm_watch(events_.get(), event.wd);
+    }
+  }
+
+  /// A look may read the events of other files.
+  void look_at_stirred() {
+    for (ChangeWatch* watch : std::exchange(stirred_, {})) {
+      watch->look(watch->followed_);
+      settling_.insert(watch);
+    }
+  }
+
+  /// Whoever calls another member holds it.
+  std::mutex mutex;
+
+ private:
+  // A new ctime counts only once its tick is over, so each file gets a second look.
+  [[noreturn]] void run() {
+    constexpr int kPastTickMs = 25;
+    pthread_setname_np(pthread_self(), "pagelend-watch");
+    for (int wait_ms = -1;;) {
+      pollfd ready{.fd = events_.get(), .events = POLLIN};
+      const bool is_quiet = poll(&ready, 1, wait_ms) == 0;
+      const std::scoped_lock lock(mutex);
+      if (is_quiet) {
+        for (ChangeWatch* watch : std::exchange(settling_, {})) watch->look(watch->followed_);
+      }
+      read_all();
+      look_at_stirred();
+      wait_ms = stirred_.empty() && settling_.empty() ? -1 : kPastTickMs;
+    }
+  }
+
+  Fd events_;
+  bool has_thread_ = false;
+  std::multimap<int, ChangeWatch*> watches_;
+  std::set<ChangeWatch*> stirred_;
+  std::set<ChangeWatch*> settling_;
+};
 
 ChangeWatch::ChangeWatch(int file, const Version& version, std::chrono::nanoseconds seen_for)
     : ChangeWatch(version) {
   if (FileSystem(file).shows_every_writer()) {
-    watch_ = Writes::all().watch(file);
-    if (watch_ >= 0) writes_before_ = Writes::all().count(watch_);
+    const std::scoped_lock lock(Events::all().mutex);
+    Events::all().add(*this, file);
   }
   settle(file, version, seen_for);
 }
 
-// A writer is either still there, or has been counted as it left. So that is the order of the
-// looks.
-bool ChangeWatch::is_unchanged(int file) const try {
-  Version now = present_version(file);
-  if (watch_ < 0) return now == version_;
-  if (now == version_ && FileSystem(file).has_true_ctime()) return true;
-  require_no_writer(file);
-  now.file.ctime_ns = version_.file.ctime_ns;
-  return now == version_ && Writes::all().count(watch_) == writes_before_;
-} catch (const std::runtime_error&) {
-  return false;
+ChangeWatch::~ChangeWatch() {
+  if (watch_ < 0) return;
+  const std::scoped_lock lock(Events::all().mutex);
+  Events::all().remove(*this);
 }
 
-ChangeWatch::~ChangeWatch() {
-  if (watch_ >= 0) Writes::all().forget(watch_);
+void ChangeWatch::follow(int file) {
+  const std::scoped_lock lock(Events::all().mutex);
+  if (watch_ < 0) {
+    Events::all().add(*this, file);
+    may_have_had_writer_ = !still_has(file, version_);
+  }
+  followed_ = file;
+  if (watch_ >= 0) Events::all().start_thread();
+}
+
+ChangeWatch::Verdict ChangeWatch::judge(int file) {
+  if (watch_ < 0) return still_has(file, version_) ? Verdict::unchanged : Verdict::unknown;
+  const std::scoped_lock lock(Events::all().mutex);
+  const Verdict verdict = look(file);
+  Events::all().look_at_stirred();
+  return verdict;
+}
+
+// A writer is either still there, or has had its event as it left. So that is the order of the
+// looks.
+ChangeWatch::Verdict ChangeWatch::look(int file) try {
+  const Version now = present_version(file);
+  if (now == version_ && FileSystem(file).has_true_ctime()) {
+    may_have_had_writer_ = false;
+    return Verdict::unchanged;
+  }
+  const bool is_past_tick = now.file.rest_of_tick().count() < 0;
+  const bool has_writer = may_have_writer(file);
+  Events::all().read_all();
+  const bool has_new_mtime = now.file.mtime_ns != version_.file.mtime_ns;
+  if (was_written_ || now.file.size != version_.file.size || (has_new_mtime && has_writer))
+    return Verdict::written;
+  if (has_new_mtime || has_writer || may_have_had_writer_) return Verdict::unknown;
+  if (is_past_tick) version_ = now;
+  return Verdict::unchanged;
+} catch (const std::system_error&) {
+  return Verdict::unknown;
 }
 
 }  // namespace pagelend

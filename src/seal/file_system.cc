@@ -59,10 +59,16 @@ bool FileSystem::is_overlay() const { return type_ == OVERLAYFS_SUPER_MAGIC; }
 
 std::string name_in_proc(int file) { return fmt::format("/proc/self/fd/{}", file); }
 
-Fd find_regular_file(const std::filesystem::path& path, struct stat& status) {
-  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
-  Fd named(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+Fd find_regular_file(const std::filesystem::path& path, struct stat& status, int root) {
+  open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  if (root != AT_FDCWD) how.resolve |= RESOLVE_IN_ROOT;
+  Fd named(static_cast<int>(syscall(SYS_openat2, root, path.c_str(), &how, sizeof how)));
   return fstat(named.get(), &status) == 0 && S_ISREG(status.st_mode) ? std::move(named) : Fd();
+}
+
+bool read_past_cache(int file) {
+  return FileSystem(file).is_file_server() &&
+         fcntl(file, F_SETFL, fcntl(file, F_GETFL) | O_DIRECT) == 0;
 }
 
 struct stat fresh_status(int file) {

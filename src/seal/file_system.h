@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <cstdint>
@@ -47,7 +48,11 @@ std::string name_in_proc(int file);
 
 /// A descriptor that only names the regular file at that path, or none. A link on the way could
 /// lead through /proc to file systems that a user has mounted for themselves, so none is followed.
-Fd find_regular_file(const std::filesystem::path& path, struct stat& status);
+Fd find_regular_file(const std::filesystem::path& path, struct stat& status, int root = AT_FDCWD);
+
+/// A client's cache can have old pages of a file under its new times. False unless the descriptor,
+/// which must be no program's, now reads from the file's server.
+bool read_past_cache(int file);
 
 /// Like fstat, but it asks the file's server, whatever this machine has cached. Throws
 /// std::system_error.

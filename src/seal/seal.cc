@@ -80,9 +80,15 @@ Seal::Seal(int file, const Trust& trust, Fd shown)
   const struct stat status = fresh_status(file);
   const FileSystem system(file);
   device_ = status.st_dev;
-  is_on_server_ = !system.shows_every_writer();
+  is_local_ = system.shows_every_writer();
+  is_on_server_ = !is_local_;
   try {
     find(system, status, trust, std::move(shown));
+    if (maker_ == trust.caller && maker_ != 0 && maker_ != trust.sealer) {
+      own_name_ = digest_of_group(std::array{
+          fingerprint(), fingerprint_of_identity(file, status, file_path_).value_or(random_key())});
+      maker_ = kRootAlone;
+    }
   } catch (const std::runtime_error&) {
     if (!trust.is_named && !lies_in(trust.folders, file_path_)) throw;
     seal_ = {};
@@ -100,7 +106,10 @@ void Seal::take_word(int file, const FileSystem& system, const struct stat& stat
           "it is on a file system in memory, where a change can go unnoticed");
   require(!system.is_overlay(), "it is on an overlay, where a change can go unnoticed");
   watch_ = std::make_unique<ChangeWatch>(file, version());
-  const std::optional<Sha256> fingerprint = fingerprint_of_identity(file, status, file_path_);
+  const bool may_be_stale = system.is_file_server() && ((fcntl(file, F_GETFL) & O_DIRECT) == 0 ||
+                                                        rest_of_write_back(header_.file) > 0s);
+  const std::optional<Sha256> fingerprint =
+      may_be_stale ? std::nullopt : fingerprint_of_identity(file, status, file_path_);
   is_shared_ = fingerprint.has_value();
   header_.fingerprint = fingerprint.value_or(random_key());
   maker_ = lies_in(trust.folders, file_path_) ? 0 : trust.user;
@@ -116,7 +125,7 @@ void Seal::find(const FileSystem& system, const struct stat& status, const Trust
   require(S_ISREG(seal.st_mode) && seal.st_dev == status.st_dev, kNone);
   maker_ = seal.st_uid;
   const bool is_for_all = maker_ == 0 || maker_ == trust.sealer;
-  require(is_for_all || maker_ == trust.user,
+  require(is_for_all || maker_ == trust.user || maker_ == trust.caller,
           "it was sealed by another user, not by root or the node's sealer");
   require((seal.st_mode & (S_IWGRP | S_IWOTH)) == 0, "others can write its seal");
 
@@ -130,16 +139,22 @@ void Seal::find(const FileSystem& system, const struct stat& status, const Trust
   read_head(status, static_cast<uint64_t>(seal.st_size), trust.max_file_bytes);
 }
 
-Seal::Seal(Fd seal, std::filesystem::path file_path, const struct stat& file, uid_t maker,
-           const Sha256& fingerprint)
+Seal::Seal(Fd seal, std::filesystem::path file_path, const Version& version, bool is_local,
+           uid_t maker, const Sha256& fingerprint)
     : file_path_(std::move(file_path)),
       seal_(std::move(seal)),
       maker_(maker),
-      device_(file.st_dev),
-      is_on_server_(major(device_) == 0),
+      device_(version.device),
+      is_on_server_(!is_local && major(device_) == 0),
+      is_local_(is_local),
       named_only_to_(maker == kRootAlone ? 0 : maker),
-      header_{.file = FileIdentity::of(file), .fingerprint = fingerprint},
-      watch_(seal_ ? nullptr : std::make_unique<ChangeWatch>(version())) {}
+      header_{.file = version.file, .fingerprint = fingerprint},
+      watch_(seal_ ? nullptr : std::make_unique<ChangeWatch>(version)) {}
+
+void Seal::fall_back_on(int file) {
+  content_ = file;
+  if (watch_ && is_local_) watch_->follow(file);
+}
 
 void Seal::read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes) {
   require(read_all(seal_.get(), 0, std::span(&header_, 1)) && header_.magic == SealHeader::kMagic,
@@ -160,7 +175,7 @@ const std::vector<Sha256>& Seal::groups() const {
   if (groups_->digests) return *groups_->digests;
   std::vector<Sha256> digests(SealLayout{file_bytes()}.groups());
   const bool is_sound = read_all(seal_.get(), sizeof header_, std::span(digests)) &&
-                        fingerprint_of(file_bytes(), digests) == fingerprint();
+                        fingerprint_of(file_bytes(), digests) == header_.fingerprint;
   return groups_->digests.emplace(is_sound ? std::move(digests) : std::vector<Sha256>{});
 }
 

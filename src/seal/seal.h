@@ -38,6 +38,9 @@ class Seal {
     bool is_named = false;
     /// The administrator has named the files in these, for all users.
     IndexFolders folders;
+    /// Root reads for this user, as in a mount. That user's seal checks the file's pages too, but
+    /// could be forged, and so brings none of another file's.
+    std::optional<uid_t> caller;
   };
 
   /// Looks beside the file, and takes `shown`, which the user has opened, if this process finds no
@@ -47,7 +50,7 @@ class Seal {
 
   /// One that an earlier daemon had found for the file as it was then. It is not read until a page
   /// is checked, and counts as damaged unless it still has this fingerprint.
-  Seal(Fd seal, std::filesystem::path file_path, const struct stat& file, uid_t maker,
+  Seal(Fd seal, std::filesystem::path file_path, const Version& version, bool is_local, uid_t maker,
        const Sha256& fingerprint);
   int fd() const { return seal_.get(); }
   bool has_digests() const { return !watch_; }
@@ -60,20 +63,26 @@ class Seal {
   static constexpr uid_t kRootAlone = UINT32_MAX;
   static constexpr uid_t kSealerAlone = UINT32_MAX - 1;
   uid_t maker() const { return maker_; }
-  const Sha256& fingerprint() const { return header_.fingerprint; }
+  const Sha256& fingerprint() const { return own_name_ ? *own_name_ : header_.fingerprint; }
   const FileIdentity& file() const { return header_.file; }
   Version version() const { return {device_, header_.file}; }
   dev_t device() const { return device_; }
   uint64_t file_bytes() const { return header_.file.size; }
   const std::filesystem::path& file_path() const { return file_path_; }
   bool is_on_server() const { return is_on_server_; }
+  /// Neither holds for a disk's file that was taken over from a release which did not record this.
+  bool is_local() const { return is_local_; }
   /// Who may be told the file's name, beside root, unless all users may.
   std::optional<uid_t> named_only_to() const { return named_only_to_; }
 
   /// Digests that the seal no longer gives, as when its server has removed it, are from now on
   /// made again from the file. That takes reading a group each time. `file` stays open. Without
   /// digests, no page matches before this call.
-  void fall_back_on(int file) { content_ = file; }
+  void fall_back_on(int file);
+  /// What has become of the file since it was opened. It asks the file's server.
+  ChangeWatch::Verdict judge_file() const {
+    return watch_ ? watch_->judge(content_) : ChangeWatch::Verdict::unknown;
+  }
 
   /// Judges each page's bytes. It blocks on the seal's file, and any thread may call it.
   std::vector<Verdict> check(std::span<const PageRead> pages) const;
@@ -105,9 +114,12 @@ class Seal {
   uid_t maker_ = 0;
   dev_t device_ = 0;
   bool is_on_server_ = false;
+  bool is_local_ = false;
   bool is_shared_ = true;
   std::optional<uid_t> named_only_to_;
   SealHeader header_;
+  /// See Trust::caller.
+  std::optional<Sha256> own_name_;
   std::unique_ptr<ChangeWatch> watch_;
   std::unique_ptr<Groups> groups_ = std::make_unique<Groups>();
 };

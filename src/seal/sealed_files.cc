@@ -48,6 +48,16 @@ class SealedContent final : public SharedContent {
     std::weak_ptr<Checker> checker;
     UnsealedFile unsealed;
     bool vouched = true;
+    /// Without digests: a bit for each page whose checksum is of the content that was opened.
+    SparseArray<uint32_t> proven;
+
+    // Such a page is intact only if it still has that checksum, whatever its file's times say.
+    bool matches(PageIndex page, Seal::Verdict verdict) {
+      if (seal->has_digests()) return verdict == Seal::Verdict::matches;
+      const uint32_t bit = 1U << (page % 32);
+      if (verdict == Seal::Verdict::matches) proven[page / 32] |= bit;
+      return (proven[page / 32] & bit) != 0;
+    }
 
     // A damaged seal says nothing against the file, which is then read as an unsealed one is, if
     // a lease vouches for it.
@@ -55,7 +65,7 @@ class SealedContent final : public SharedContent {
                const std::shared_ptr<const Precedence>& precedence, const ReadDone& done) {
       std::vector<PageRead> unknown;
       for (size_t i = 0; i < pages.size(); ++i) {
-        if (!pages[i].intact || verdicts[i] == Seal::Verdict::matches) continue;
+        if (!pages[i].intact || matches(pages[i].index, verdicts[i])) continue;
         pages[i].intact = false;
         if (verdicts[i] == Seal::Verdict::unknown) unknown.push_back(pages[i]);
         if (!std::exchange(vouched, false)) continue;

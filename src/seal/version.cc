@@ -16,16 +16,19 @@ using std::chrono::nanoseconds;
 
 /// A ctime that is this old is not the present tick, even by a server's clock that is badly set.
 constexpr nanoseconds kLongPast = 24h;
+constexpr nanoseconds kLongestWriteBack = 1min;
 
 }  // namespace
-
-nanoseconds FileIdentity::tick() const { return ctime_ns % std::nano::den == 0 ? 2s : 20ms; }
 
 nanoseconds FileIdentity::age() const {
   return std::chrono::system_clock::now().time_since_epoch() - nanoseconds(ctime_ns);
 }
 
 nanoseconds FileIdentity::rest_of_tick() const { return std::min(tick() - age(), tick()); }
+
+nanoseconds rest_of_write_back(const FileIdentity& file) {
+  return file.ctime_ns > file.mtime_ns ? 0ns : std::max(kLongestWriteBack - file.age(), 0ns);
+}
 
 Version present_version(int file) { return Version::of(settled_status(file)); }
 

@@ -29,7 +29,9 @@ struct FileIdentity {
             nanoseconds(status.st_mtim)};
   }
   /// Two changes that are this far apart get different ctimes.
-  std::chrono::nanoseconds tick() const;
+  std::chrono::nanoseconds tick() const {
+    return std::chrono::milliseconds(ctime_ns % std::nano::den == 0 ? 2000 : 20);
+  }
   /// The time since its last change, by this machine's clock.
   std::chrono::nanoseconds age() const;
   /// By this machine's clock: for this much longer, a change could get the same ctime. Negative
@@ -67,5 +69,11 @@ std::chrono::nanoseconds time_to_settle(const FileSystem& system, const Version&
 void settle(int file, const Version& version, std::chrono::nanoseconds seen_for = {});
 /// A part of that, for a file system that shows every writer.
 void require_no_writer(int file);
+
+/// Nothing shows a program that has a server's file mapped there, and its store to a dirty page
+/// moves no time. Linux cleans a page within 35 s. So for this much longer, by this machine's
+/// clock, such a file may get other content under the same version. One that has been renamed or
+/// given a mode since its last write counts as finished.
+std::chrono::nanoseconds rest_of_write_back(const FileIdentity& file);
 
 }  // namespace pagelend

@@ -27,3 +27,12 @@ def overwrite_behind_old_mtime(path, offset=0):
     before = path.stat()
     overwrite(path, offset)
     os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def damage(cluster, index, offset):
+    """One file's header on another's digests is what silent damage looks like."""
+    other = index.with_name("other")
+    other.write_bytes(CONTENT[:offset] + bytes(9) + CONTENT[offset + 9 :])
+    cluster.call("seal", other)
+    seal, others = (path.with_name(f".{path.name}.pagelend-seal") for path in (index, other))
+    seal.write_bytes(seal.read_bytes()[:48] + others.read_bytes()[48:])

@@ -1,6 +1,7 @@
 """A job's reads of an index come from the cluster, and the program notices nothing."""
 
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -8,7 +9,7 @@ import sys
 import pytest
 import test_file_servers as servers
 from pager_kit import TIMEOUT, copy_job_program, open_files, run_job, start_job
-from reads_kit import CONTENT, overwrite, overwrite_behind_old_mtime, served, uncache
+from reads_kit import CONTENT, damage, overwrite, overwrite_behind_old_mtime, served, uncache
 
 from pagelend.cluster import wait_for
 
@@ -123,6 +124,14 @@ def finish(job):
     return out.strip()
 
 
+def ended(job):
+    """What it had printed. No program gets an error that it could take for the file's end."""
+    out, errors = job.communicate("\n", TIMEOUT)
+    assert job.returncode == 125, (out, errors)
+    assert re.search(r"the job was ended: .*/index .*has changed", errors)
+    return out.strip()
+
+
 def test_every_way_of_reading_comes_from_the_node(
     cluster, index, built_program, work, ordinary_user
 ):
@@ -151,11 +160,12 @@ def test_other_files_are_the_kernels_to_read(cluster, index, work, case):
     assert (done.stdout, served(cluster)) == ("True\n", 0)
 
 
-def test_an_open_index_that_has_changed_gives_eio_and_a_new_open_its_new_bytes(cluster, index):
-    job, _ = paused_reader(cluster, index, "print(open(path, 'rb').read(9), rest())")
+def test_an_open_index_that_has_changed_ends_its_job_and_a_new_open_gets_its_new_bytes(cluster, index):
+    then = "print(open(path, 'rb').read(9), flush=True); print(rest())"
+    job, _ = paused_reader(cluster, index, then)
     overwrite(index)
     overwrite(index, len(CONTENT) - 100)
-    assert finish(job) == "b'new bytes' EIO"
+    assert ended(job) == "b'new bytes'"
 
 
 def test_a_range_that_is_read_often_is_the_kernels_but_is_still_checked(cluster, index):
@@ -164,13 +174,13 @@ def test_a_range_that_is_read_often_is_the_kernels_but_is_still_checked(cluster,
     job, _ = start_job(cluster, [sys.executable, "-c", START + often + PAUSE + once, index])
     assert 5000 + 2 * 4096 <= served(cluster) < 5000 + 4 * 4096
     overwrite(index, 6000)
-    assert finish(job) == "Input/output error"
+    assert ended(job) == ""
 
 
-def test_an_open_index_that_has_grown_gives_eio(cluster, index):
+def test_an_open_index_that_has_grown_ends_its_job(cluster, index):
     job, _ = paused_reader(cluster, index)
     overwrite(index, len(CONTENT))
-    assert finish(job) == "EIO"
+    assert ended(job) == ""
 
 
 def test_so_does_one_that_no_daemon_can_vouch_for_any_more(cluster, index):
@@ -178,23 +188,19 @@ def test_so_does_one_that_no_daemon_can_vouch_for_any_more(cluster, index):
     overwrite(index, 6000)
     cluster.kill_daemon(0)
     cluster.restart(0)
-    assert finish(job) == "EIO"
+    assert ended(job) == ""
 
 
-def test_a_change_behind_the_old_mtime_gives_eio_too(cluster, index):
+def test_a_change_behind_the_old_mtime_ends_it_too(cluster, index):
     job, _ = paused_reader(cluster, index)
     overwrite_behind_old_mtime(index, 6000)
-    assert finish(job) == "EIO"
+    assert ended(job) == ""
 
 
-def test_a_read_gives_no_byte_that_differs_from_a_good_seal(cluster, index, work):
-    """One file's header on another's digests is what silent damage looks like."""
-    (work / "other").write_bytes(CONTENT[:-9] + bytes(9))
-    cluster.call("seal", work / "other")
-    seal = work / ".index.pagelend-seal"
-    seal.write_bytes(seal.read_bytes()[:48] + (work / ".other.pagelend-seal").read_bytes()[48:])
+def test_a_read_gives_no_byte_that_differs_from_a_good_seal(cluster, index):
+    damage(cluster, index, len(CONTENT) - 9)
     then = "os.lseek(fd, -9, os.SEEK_END); print(rest())"
-    assert finish(paused_reader(cluster, index, then)[0]) == "EIO"
+    assert ended(paused_reader(cluster, index, then)[0]) == ""
 
 
 def test_a_process_reads_what_it_has_written_itself(cluster, index):
@@ -230,7 +236,7 @@ assert os.wait()[1] == 0
     script = START + forks + PAUSE + "print(rest())"
     job, _ = start_job(cluster, [sys.executable, "-c", script, index, another_index(cluster, work)])
     overwrite_behind_old_mtime(index, 6000)
-    assert finish(job) == "EIO"
+    assert ended(job) == ""
 
 
 def test_a_reader_goes_on_with_the_next_daemon(cluster, index):

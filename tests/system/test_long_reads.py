@@ -92,10 +92,7 @@ int main() {
 """
 
 
-ON_CALLERS_STACK = pytest.mark.open_bug("import-leftovers", r"assert \(-11, ")
-
-
-@pytest.mark.parametrize("is_served", [False, pytest.param(True, marks=ON_CALLERS_STACK)])
+@pytest.mark.parametrize("is_served", [False, True])
 def test_a_long_read_works_on_a_tiny_stack(cluster, work, is_served):
     make_sealed(cluster, work / "index", b"i" * 64 * MIB)
     build = ["gcc", "-Wl,-z,now", "-xc", "-", "-o", work / "reader"]

@@ -173,9 +173,10 @@ void warn_unpaged(const char* path, const char* reason) {
 }
 
 void end_job(std::string_view reason) {
-  const Link link;
-  link.send({.kind = job::Kind::end_job}, -1, reason);
-  link.receive();
+  ask_node([reason](const Link& link) {
+    link.send({.kind = job::Kind::end_job}, -1, reason);
+    return link.receive();
+  });
   kill_self();
 }
 

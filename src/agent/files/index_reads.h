@@ -2,7 +2,7 @@
 
 // The program keeps its own descriptor of an index, so its status, locks, mappings and heirs are
 // the file's. Only the bytes of its reads come from the node, and the kernel copies them into the
-// program's buffer. Whatever the node cannot give is read from the descriptor after all.
+// program's buffer. Whatever the node cannot give is read from the descriptor, and checked.
 
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -20,6 +20,11 @@ void note_writer(int fd);
 void before_write_lease(int fd);
 /// Call it before the program closes or replaces a descriptor.
 void forget_index(int fd);
+/// It asks, for as long as a read would wait.
+bool is_index_of_silent_node(int fd);
+/// Gives what the kernel's `lseek` does, or nothing if the descriptor is no index's. A read moves
+/// the position in two steps, and no seek of the process comes between them.
+std::optional<long> seek_index(int fd, off_t offset, int whence);
 
 /// Gives what libc's `readv` or `preadv` would, or nothing if the read is the kernel's to do.
 std::optional<ssize_t> read_index(int fd, std::span<const iovec> parts,

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 
 #include <charconv>
-#include <optional>
 #include <utility>
 
+#include "agent/base/proc_file.h"
 #include "agent/files/named_indexes.h"
 #include "agent/files/opened_files.h"
 #include "seal/suffix.h"
@@ -47,10 +47,26 @@ long open_seal(int fd, SealPath& room) {
   std::memmove(name + 1, name, path + length - name);
   *name = '.';
   stpcpy(path + length + 1, kSealSuffix);
+  const long seal = sys(SYS_open, path, kForReading | O_NOFOLLOW);
+  constexpr std::string_view kRemoved = " (deleted)";
+  if (seal != -ENOENT || !std::string_view(path, length + 1).ends_with(kRemoved)) return seal;
+  stpcpy(path + length + 1 - kRemoved.size(), kSealSuffix);
   return sys(SYS_open, path, kForReading | O_NOFOLLOW);
 }
 
+// Asking a server's lock manager can take minutes, and this machine's own locks are enough.
 bool is_locked(int fd) {
+  if (struct stat file{}; look_at(fd, AT_STATX_DONT_SYNC, file) && may_have_server(file.st_dev)) {
+    std::array<char, 24> inode{":"};
+    *std::to_chars(&inode[1], &inode[22], file.st_ino).ptr = ' ';
+    bool is_listed = false;
+    for_each_line("/proc/locks", [&](std::string_view line) {
+      is_listed = line.find(" POSIX ") != std::string_view::npos &&
+                  line.find(inode.data()) != std::string_view::npos;
+      return !is_listed;
+    });
+    return is_listed;
+  }
   struct flock lock{.l_type = F_WRLCK};
   return !failed(sys(SYS_fcntl, fd, F_OFD_GETLK, &lock)) && lock.l_type != F_UNLCK;
 }
@@ -69,29 +85,16 @@ bool LocksKeptOut::may_close_twin_of(int fd) { return !takes_record_locks && !is
 
 Link::Received offer(const Session& session, job::Message message, int fd, bool takes_nodes_fd) {
   if (!session.attach() || !may_offer(fd)) return {};
-  const std::array in_proc = name_in_proc(fd);
   message.process = process->number;
-  const bool is_named = is_named_index(fd);
-  if (is_named) message.number |= job::kNamedIndex;
+  if (is_named_index(fd)) message.number |= job::kNamedIndex;
   const Link::Received answer = ask_node([&](const Link& link) {
-    long own = -1;
-    std::optional<LocksKeptOut> no_locks;
     const long seal = open_seal(fd, seal_path);
     if (!failed(seal)) {
       link.send({.kind = job::Kind::offer_seal, .process = message.process},
                 static_cast<int>(seal));
       sys(SYS_close, seal);
     }
-    if (!failed(seal) || is_named) {
-      // The node may keep what it gets, and the program's own descriptor would keep its flock.
-      const bool only_reads = (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDONLY;
-      no_locks.emplace();
-      if (only_reads && LocksKeptOut::may_close_twin_of(fd))
-        own = sys(SYS_open, in_proc.data(), kForReading);
-    }
-    link.send(message, failed(own) ? fd : static_cast<int>(own));
-    if (!failed(own)) sys(SYS_close, own);
-    no_locks.reset();
+    link.send(message, fd);
     return link.receive(takes_nodes_fd);
   });
   // The file may have been replaced while the node looked.

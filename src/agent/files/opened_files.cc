@@ -22,9 +22,8 @@ std::atomic<uint64_t>& digest_place(int fd) {
   return digests[static_cast<unsigned>(fd) % std::size(digests)];
 }
 
-/// False for a file on a block device, or no regular file.
-bool may_have_server(const struct stat& status) {
-  return S_ISREG(status.st_mode) && major(status.st_dev) == 0;
+bool may_be_served(const struct stat& status) {
+  return S_ISREG(status.st_mode) && may_have_server(status.st_dev);
 }
 
 uint64_t digest_of(int fd, const struct stat& status) {
@@ -59,11 +58,28 @@ bool look_at(int fd, int freshness, struct stat& status) {
          !failed(sys(SYS_newfstatat, AT_FDCWD, name_in_proc(fd).data(), &status, freshness));
 }
 
+std::optional<Version> cached_version(int fd) {
+  struct stat status{};
+  if (failed(sys(SYS_fstat, fd, &status)) && !look_at(fd, AT_STATX_DONT_SYNC, status)) return {};
+  return Version::of(status);
+}
+
+// A root may have no /proc.
+std::optional<Version> fresh_version(int fd) {
+  struct stat status{};
+  if (failed(sys(SYS_fstat, fd, &status))) return {};
+  if (may_be_served(status)) {
+    if (may_work_by_name(fd, minor(status.st_dev))) sys(SYS_fdatasync, fd);
+    if (!look_at(fd, AT_STATX_FORCE_SYNC, status) && failed(sys(SYS_fstat, fd, &status))) return {};
+  }
+  return Version::of(status);
+}
+
 // What the kernel has cached is from before the open, or else costs only the paging of the file.
 void note_opened(int fd) {
   struct stat status{};
   if (!look_at(fd, AT_STATX_DONT_SYNC, status)) return;
-  if (may_have_server(status)) digest_place(fd) = digest_of(fd, status);
+  if (may_be_served(status)) digest_place(fd) = digest_of(fd, status);
   look_for_index(fd, status);
 }
 
@@ -75,7 +91,7 @@ void forget_opened(int fd) {
 bool is_still_named(int fd) {
   struct stat status{};
   if (!look_at(fd, AT_STATX_DONT_SYNC, status) && failed(sys(SYS_fstat, fd, &status))) return false;
-  if (!may_have_server(status) || !may_work_by_name(fd, minor(status.st_dev))) return true;
+  if (!may_be_served(status) || !may_work_by_name(fd, minor(status.st_dev))) return true;
   return look_at(fd, AT_STATX_FORCE_SYNC, status) && digest_place(fd) == digest_of(fd, status);
 }
 

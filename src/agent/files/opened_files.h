@@ -4,12 +4,21 @@
 // still reaches the old one. Its status, its seal and any new descriptor of it are the new file's.
 // So the agent notes each file's status as the program opens it.
 
-#include <sys/stat.h>
+#include <optional>
+
+#include "seal/version.h"
 
 namespace pagelend::agent {
 
 /// `freshness` is AT_STATX_DONT_SYNC or AT_STATX_FORCE_SYNC.
 bool look_at(int fd, int freshness, struct stat& status);
+
+/// False for a file on a block device, which has a major number. musl lacks what `major` calls.
+inline bool may_have_server(dev_t device) { return (device & 0xfff00U) == 0; }
+/// As `fstat` shows it, or as it was last seen if its server no longer knows the file.
+std::optional<Version> cached_version(int fd);
+/// As `present_version`.
+std::optional<Version> fresh_version(int fd);
 
 void note_opened(int fd);
 void forget_opened(int fd);

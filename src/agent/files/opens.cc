@@ -127,6 +127,7 @@ using ReopenStream = FILE*(const char*, const char*, FILE*);
 // musl has only the plainest of these names.
 void* find_open(const char* name) {
   void* found = find_next(name);
+  if (found == nullptr && name[0] == 'c') return find_next("creat");
   if (found == nullptr && name[0] == 'f') return find_next(name[1] == 'r' ? "freopen" : "fopen");
   return found != nullptr ? found
                           : find_next(std::strstr(name, "at") != nullptr ? "openat" : "open");
@@ -164,6 +165,12 @@ long on_truncate(const char* path, off_t bytes) {
     return on_open(folder, path, flags,                                                           \
                    [&](int how) { return next.get()(folder, path, how, mode); });                 \
   }
+#define CREATE(name, symbol)                                                               \
+  __attribute__((visibility("default"))) int name(const char*, mode_t) __asm__(symbol);    \
+  int name(const char* path, mode_t mode) {                                                \
+    static constinit Found<int(const char*, mode_t), find_open> next(symbol);              \
+    return on_open(AT_FDCWD, path, O_WRONLY, [&](int) { return next.get()(path, mode); }); \
+  }
 #define OPEN_STREAM(name, symbol)                                                              \
   __attribute__((visibility("default"))) FILE* name(const char*, const char*) __asm__(symbol); \
   FILE* name(const char* path, const char* mode) {                                             \
@@ -194,13 +201,8 @@ OPEN_STREAM(wrap_fopen, "fopen")
 OPEN_STREAM(wrap_fopen64, "fopen64")
 REOPEN_STREAM(wrap_freopen, "freopen")
 REOPEN_STREAM(wrap_freopen64, "freopen64")
-
-__attribute__((visibility("default"))) int wrap_fclose(FILE* stream) __asm__("fclose");
-int wrap_fclose(FILE* stream) {
-  static constinit Found<int(FILE*)> next("fclose");
-  if (process != nullptr && stream->_fileno >= 0) forget_opened(stream->_fileno);
-  return next.get()(stream);
-}
+CREATE(wrap_creat, "creat")
+CREATE(wrap_creat64, "creat64")
 
 // NOLINTEND(*-macro-parentheses)
 

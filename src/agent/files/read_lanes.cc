@@ -33,7 +33,7 @@ using State = ReadLane::State;
 constexpr size_t kLanes = 32;
 
 constinit std::array<State, kLanes> lanes{};
-constinit std::array<SealPath, kLanes> paths{};
+constinit std::array<SealCheck, kLanes> checks{};
 constinit std::atomic<uint64_t> uses = 0;
 constinit std::atomic<long> away_until = 0;
 /// While a LanesAside lasts, no lane is taken and none connects.
@@ -152,7 +152,7 @@ bool ReadLane::is_connected() const { return state_.socket != 0; }
 void ReadLane::disconnect() { close_socket(state_); }
 void ReadLane::ended_at(reads::Handle handle, uint64_t offset) { state_.place = handle + offset; }
 
-SealPath& ReadLane::room_for_path() { return paths[&state_ - lanes.data()]; }
+SealCheck& ReadLane::seal_check() { return checks[&state_ - lanes.data()]; }
 
 void ReadLane::disconnect_idle() {
   for (State& lane : lanes) {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "agent/files/offer.h"
+#include "agent/files/seal_check.h"
 #include "agent/hooks/signals.h"
 #include "files/reads/client.h"
 
@@ -26,8 +26,7 @@ class ReadLane {
   bool has_kept_its_socket();
   void disconnect();
   void ended_at(reads::Handle handle, uint64_t offset);
-  /// The thread's stack may be small.
-  SealPath& room_for_path();
+  SealCheck& seal_check();
 
   /// The node then closes the files that they have opened.
   static void disconnect_idle();

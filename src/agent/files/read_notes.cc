@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "agent/files/index_reads.h"
 #include "agent/files/named_indexes.h"
 #include "agent/files/opened_files.h"
 #include "agent/hooks/grant.h"
@@ -72,7 +73,7 @@ void note_read(int fd, const void* data, size_t bytes, off_t offset) {
     return;
   }
   run.noted_until = end + (start - first);
-  tell_node(fd, {first, end + (start - first)}, origin);
+  if (!is_index_of_silent_node(fd)) tell_node(fd, {first, end + (start - first)}, origin);
 }
 
 void before_lease() {

@@ -4,6 +4,7 @@
 
 #include "agent/base/system.h"
 #include "agent/files/index_reads.h"
+#include "agent/files/opened_files.h"
 #include "agent/files/read_notes.h"
 #include "agent/hooks/libc.h"
 #include "agent/hooks/memory_file.h"
@@ -13,9 +14,15 @@ namespace {
 
 using Read = ssize_t(int, void*, size_t);
 using Pread = ssize_t(int, void*, size_t, off_t);
+using Seek = off_t(int, off_t, int);
 
 constinit Found<Read, find_in_libc> libc_read("read");
 constinit Found<Pread, find_in_libc> libc_pread("pread64");
+
+long as_from_libc(long result) {
+  if (failed(result)) errno = static_cast<int>(-result);
+  return failed(result) ? -1 : result;
+}
 
 ssize_t read_from_kernel(int fd, void* data, size_t bytes) {
   note_read(fd, data, bytes, -1);
@@ -42,6 +49,14 @@ ssize_t on_pread(Pread* next, int fd, void* data, size_t bytes, off_t offset) {
   });
 }
 
+off_t on_seek(Seek* next, int fd, off_t offset, int whence) {
+  static constinit Found<Seek, find_in_libc> libc_seek("lseek64");
+  // musl has only the plainer name.
+  if (next == nullptr) return as_from_libc(sys(SYS_lseek, fd, offset, whence));
+  const auto position = next == libc_seek.get() ? seek_index(fd, offset, whence) : std::nullopt;
+  return position ? as_from_libc(*position) : next(fd, offset, whence);
+}
+
 }  // namespace
 
 // No other library sees stdio's reads without the agent, so none does here.
@@ -50,9 +65,12 @@ ssize_t on_stdio_read(FILE* stream, void* buffer, ssize_t bytes) {
   if ((stream->_flags2 & kNotCancellable) == 0) {
     return read_from_kernel(stream->_fileno, buffer, bytes);
   }
-  const long count = sys(SYS_read, stream->_fileno, buffer, bytes);
-  if (failed(count)) errno = static_cast<int>(-count);
-  return failed(count) ? -1 : count;
+  return as_from_libc(sys(SYS_read, stream->_fileno, buffer, bytes));
+}
+
+int on_stdio_close(FILE* stream) {
+  forget_opened(stream->_fileno);
+  return static_cast<int>(as_from_libc(sys(SYS_close, stream->_fileno)));
 }
 
 }  // namespace pagelend::agent
@@ -60,7 +78,9 @@ ssize_t on_stdio_read(FILE* stream, void* buffer, ssize_t bytes) {
 using pagelend::agent::Found;
 using pagelend::agent::on_pread;
 using pagelend::agent::on_read;
+using pagelend::agent::on_seek;
 using pagelend::agent::Pread;
+using pagelend::agent::Seek;
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 #pragma GCC visibility push(default)
@@ -75,6 +95,16 @@ extern "C" ssize_t pread(int fd, void* data, size_t bytes, off_t offset) {
 extern "C" ssize_t pread64(int fd, void* data, size_t bytes, off_t offset) {
   static constinit Found<Pread> next("pread64");
   return on_pread(next.get(), fd, data, bytes, offset);
+}
+
+extern "C" off_t lseek(int fd, off_t offset, int whence) noexcept {
+  static constinit Found<Seek> next("lseek");
+  return on_seek(next.get(), fd, offset, whence);
+}
+
+extern "C" off_t lseek64(int fd, off_t offset, int whence) noexcept {
+  static constinit Found<Seek> next("lseek64");
+  return on_seek(next.get(), fd, offset, whence);
 }
 
 #pragma GCC visibility pop

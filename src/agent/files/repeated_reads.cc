@@ -1,6 +1,5 @@
 #include "agent/files/repeated_reads.h"
 
-#include <algorithm>
 #include <array>
 
 namespace pagelend::agent {
@@ -12,37 +11,19 @@ constexpr uint64_t kGivenTwice = 1;
 
 constinit std::array<std::atomic<uint64_t>, 65536> entries{};
 
-uint64_t mixed(uint64_t digest, uint64_t word) {
-  const auto product = __uint128_t{digest ^ word} * 0x9e3779b97f4a7c15U;
-  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64U);
-}
-
-uint64_t name_of(const struct stat& file, off_t offset, size_t bytes) {
-  uint64_t name = mixed(mixed(mixed(0, bytes), file.st_dev), file.st_ino);
-  for (const long field : {file.st_ctim.tv_sec, file.st_ctim.tv_nsec, offset})
+uint64_t name_of(const Version& version, uint64_t offset, size_t bytes) {
+  uint64_t name = 0;
+  for (const uint64_t field : {bytes, version.device, version.file.inode,
+                               static_cast<uint64_t>(version.file.ctime_ns), offset})
     name = mixed(name, field);
   return name;
 }
 
 }  // namespace
 
-uint64_t digest_of(std::span<const iovec> parts, size_t bytes) {
-  uint64_t digest = bytes;
-  for (const iovec& part : parts) {
-    std::span rest(static_cast<const uint8_t*>(part.iov_base), std::min(part.iov_len, bytes));
-    bytes -= rest.size();
-    for (uint64_t word = 0; rest.size() >= sizeof word; rest = rest.subspan(sizeof word)) {
-      __builtin_memcpy(&word, rest.data(), sizeof word);
-      digest = mixed(digest, word);
-    }
-    for (const uint8_t byte : rest) digest = mixed(digest, byte);
-  }
-  return digest;
-}
-
-RepeatedRead::RepeatedRead(const struct stat& file, off_t offset, size_t bytes)
+RepeatedRead::RepeatedRead(const Version& version, uint64_t offset, size_t bytes)
     : bytes_(bytes),
-      name_(name_of(file, offset, bytes)),
+      name_(name_of(version, offset, bytes)),
       place_(&entries[name_ % entries.size()]),
       entry_(*place_) {}
 
@@ -50,18 +31,20 @@ bool RepeatedRead::is_known() const { return entry_ != 0 && ((entry_ ^ name_) & 
 
 bool RepeatedRead::is_frequent() const { return is_known() && (entry_ & kGivenTwice) != 0; }
 
-uint64_t RepeatedRead::entry_for(std::span<const iovec> parts) const {
-  return (name_ & kNameBits) | (mixed(digest_of(parts, bytes_), name_) & ~kNameBits & ~kGivenTwice);
+uint64_t RepeatedRead::entry_for(Digest digest) const {
+  const uint64_t folded =
+      mixed(mixed(name_, static_cast<uint64_t>(digest)), static_cast<uint64_t>(digest >> 64U));
+  return (name_ & kNameBits) | (folded & ~kNameBits & ~kGivenTwice);
 }
 
-bool RepeatedRead::matches(std::span<const iovec> parts) const {
-  return entry_for(parts) == (entry_ & ~kGivenTwice);
+bool RepeatedRead::matches(Digest digest) const {
+  return entry_for(digest) == (entry_ & ~kGivenTwice);
 }
 
 // Most ranges are read once, and cost no digest.
-void RepeatedRead::came_from_node(std::span<const iovec> parts) const {
+void RepeatedRead::was_checked(Digest digest) const {
   if (bytes_ > kMaxBytes) return;
-  *place_ = is_known() ? entry_for(parts) | kGivenTwice : name_ & kNameBits;
+  *place_ = is_known() ? entry_for(digest) | kGivenTwice : name_ & kNameBits;
 }
 
 }  // namespace pagelend::agent

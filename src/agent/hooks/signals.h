@@ -29,6 +29,9 @@ class SignalsBlocked {
   SignalsBlocked& operator=(const SignalsBlocked&) = delete;
   ~SignalsBlocked();
 
+  /// The mask that it will put back.
+  uint64_t before() const { return before_; }
+
  private:
   uint64_t before_ = 0;
   bool is_counted_ = false;

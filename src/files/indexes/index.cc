@@ -4,9 +4,7 @@ namespace pagelend::pager {
 
 Index::Index(SealOpener& seals, FileDisk& disk, std::shared_ptr<Files> files,
              DescriptorBudget::Ticket ticket)
-    : seals_(seals), disk_(disk), files_(std::move(files)), ticket_(std::move(ticket)) {
-  files_->seal.value().fall_back_on(files_->content.get());
-}
+    : seals_(seals), disk_(disk), files_(std::move(files)), ticket_(std::move(ticket)) {}
 
 PageSet& Index::pages() {
   if (!pages_) pages_ = seals_.open(seal(), 0, read());
@@ -15,7 +13,7 @@ PageSet& Index::pages() {
 
 std::unique_ptr<SharedContent> Index::read(size_t shift) const {
   return seals_.read(
-      {.seal = {files_, &seal()},
+      {.seal = keep_seal(),
        .content = disk_.open_for_reading({files_, &files_->content}, seal().device()),
        .is_unchanged = [] { return false; }},
       shift);
@@ -25,6 +23,7 @@ kept::Record<kept::File> Index::keep(kept::Id owner) const {
   const FileIdentity& file = seal().file();
   return {owner,
           {.descriptors = {files_->content.get(), -1, seal().fd()},
+           .has_true_ctime = seal().is_local(),
            .sealer = seal().maker(),
            .device = seal().device(),
            .inode = file.inode,

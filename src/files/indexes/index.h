@@ -26,6 +26,8 @@ class Index {
         DescriptorBudget::Ticket ticket);
 
   const Seal& seal() const { return files_->seal.value(); }
+  /// The same, which may outlive the index.
+  std::shared_ptr<const Seal> keep_seal() const { return {files_, &seal()}; }
   Content content() const { return {seal().fingerprint(), seal().maker()}; }
   uint64_t bytes() const { return seal().file_bytes(); }
   std::string name() const { return seal().file_path(); }

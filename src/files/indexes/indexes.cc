@@ -8,30 +8,70 @@
 namespace pagelend::pager {
 namespace {
 
+// A container may have any file at a path that has been named. Only its user may be able to follow
+// a path on a server.
+bool has_its_path_outside(int file, const struct stat& status, const Reader& reader) {
+  const std::filesystem::path path = std::filesystem::read_symlink(name_in_proc(file));
+  const Fd root(open(fmt::format("/proc/{}/root", reader.runner).c_str(), O_PATH | O_CLOEXEC));
+  const auto is_there = [&] {
+    return std::ranges::any_of(std::array{root.get(), AT_FDCWD}, [&](int view) {
+      struct stat found{};
+      return find_regular_file(path, found, view) &&
+             Version::of(found).is_of_same_file(Version::of(status));
+    });
+  };
+  if (is_there()) return true;
+  const AsUser as_user(reader.rights);
+  return is_there();
+}
+
 /// Says why not, or nothing. It waits for the file's server.
-std::string find(Indexes::Request request, const Seal::Trust& trust, const FileDisk& disk,
+std::string find(Indexes::Request request, Seal::Trust trust, const FileDisk& disk,
                  Index::Files& files) try {
-  const int file = request.file.get();
-  if ((fcntl(file, F_GETFL) & (O_ACCMODE | O_PATH)) != O_RDONLY)
+  Fd& file = request.file;
+  if ((fcntl(file.get(), F_GETFL) & (O_ACCMODE | O_PATH)) != O_RDONLY)
     return "it is not open for reading alone";
-  if (!S_ISREG(settled_status(file).st_mode)) return "it is not a regular file";
-  files.seal.emplace(file, trust, std::move(request.seal));
-  files.content = disk.reopen(file);
+  const struct stat status = settled_status(file.get());
+  if (!S_ISREG(status.st_mode)) return "it is not a regular file";
+  const std::optional<Reader>& reader = request.reader;
+  if (reader && (trust.is_named || !trust.folders.empty()) &&
+      !has_its_path_outside(file.get(), status, *reader)) {
+    trust.is_named = false;
+    trust.folders = {};
+  }
+  const bool is_direct =
+      (!reader || open_anew(file, reader->rights)) && read_past_cache(file.get());
+  Seal& seal = files.seal.emplace(file.get(), trust, std::move(request.seal));
+  files.content = is_direct ? std::move(file) : disk.reopen(file.get());
+  seal.fall_back_on(files.content.get());
   return {};
 } catch (const std::runtime_error& error) {
   return error.what();
 }
 
-timespec time_of(int64_t nanoseconds) {
-  return {nanoseconds / std::nano::den, nanoseconds % std::nano::den};
-}
-
 }  // namespace
+
+// A server judges each read by the opener's rights, and root is nobody there.
+bool open_anew(Fd& file, const Rights& rights) try {
+  const auto replace = [&file] {
+    Fd own(open(name_in_proc(file.get()).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    if (!own) return false;
+    file = std::move(own);
+    return true;
+  };
+  if (!FileSystem(file.get()).shows_every_writer()) {
+    if (const AsUser as_user(rights); as_user && replace()) return true;
+  }
+  return replace();
+} catch (const std::system_error&) {
+  return false;
+}
 
 void Indexes::open(Request request, Opened done) {
   const uid_t user = request.user;
   Seal::Trust trust = seals_.trust_of(user);
   trust.is_named = request.is_named;
+  if (user == 0) trust.caller = request.caller;
   const auto files = blocking_.keep(user, Index::Files{});
   const auto shown = std::make_shared<Request>(std::move(request));
   blocking_.fetch(
@@ -39,32 +79,39 @@ void Indexes::open(Request request, Opened done) {
       [shown, trust, &disk = disk_, &found = *files] {
         return find(std::move(*shown), trust, disk, found);
       },
-      lifetime_.guard([this, user, files, done = std::move(done)](const std::string& why_not) {
+      lifetime_.guard([this, user, caller = trust.caller, files,
+                       done = std::move(done)](const std::string& why_not) {
         if (!why_not.empty()) return done(nullptr, why_not);
-        const auto index = share(user, files, false);
+        const auto index = share(user, caller, files, false);
         done(index, index ? "" : "the user has too many files open on this node");
       }));
 }
 
+void Indexes::judge(const std::shared_ptr<Index>& index, uid_t user,
+                    std::function<void(ChangeWatch::Verdict)> done) {
+  blocking_.fetch(
+      user, [&seal = index->seal()] { return seal.judge_file(); },
+      [seal = index->keep_seal(), done = std::move(done)](auto verdict) { done(verdict); });
+}
+
 std::shared_ptr<Index> Indexes::inherit(const kept::Found<kept::File>& earlier, uid_t user) {
-  const struct stat status{.st_dev = earlier->device,
-                           .st_ino = earlier->inode,
-                           .st_size = static_cast<off_t>(earlier->bytes),
-                           .st_mtim = time_of(earlier->mtime_ns),
-                           .st_ctim = time_of(earlier->ctime_ns)};
+  const Version version{earlier->device,
+                        {earlier->bytes, earlier->inode, earlier->ctime_ns, earlier->mtime_ns}};
   const auto files = blocking_.keep(user, Index::Files{});
   files->content = inherit_descriptor(earlier, earlier->descriptors[0]);
   const int seal = earlier->descriptors[2];
-  files->seal.emplace(seal < 0 ? Fd() : inherit_descriptor(earlier, seal), earlier.text(), status,
-                      earlier->sealer, earlier->fingerprint);
-  return share(user, files, true);
+  files->seal
+      .emplace(seal < 0 ? Fd() : inherit_descriptor(earlier, seal), earlier.text(), version,
+               earlier->has_true_ctime, earlier->sealer, earlier->fingerprint)
+      .fall_back_on(files->content.get());
+  return share(user, {}, files, true);
 }
 
-std::shared_ptr<Index> Indexes::share(uid_t user, std::shared_ptr<Index::Files> files,
-                                      bool is_inherited) {
+std::shared_ptr<Index> Indexes::share(uid_t user, std::optional<uid_t> caller,
+                                      std::shared_ptr<Index::Files> files, bool is_inherited) {
   std::erase_if(open_, [](const auto& entry) { return entry.second.expired(); });
   const Seal& seal = files->seal.value();
-  auto& known = open_[{user, seal.device(), seal.file(), {seal.fingerprint(), seal.maker()}}];
+  auto& known = open_[{user, caller, seal.version(), {seal.fingerprint(), seal.maker()}}];
   if (auto index = known.lock()) return index;
   const size_t count = Index::Files::descriptors();
   DescriptorBudget::Ticket ticket =

@@ -2,8 +2,20 @@
 
 #include "files/indexes/index.h"
 #include "heap/linux/blocking_pool.h"
+#include "os/rights.h"
 
 namespace pagelend::pager {
+
+/// A process of a job that shows the node one of its own descriptors.
+struct Reader {
+  Rights rights;
+  /// The job's `pagelend run`, in whose view of the file systems the indexes were named.
+  pid_t runner = 0;
+};
+
+/// Replaces a program's descriptor, which has its flags and locks, with one of the node's. It waits
+/// for the file's server. False if it cannot.
+bool open_anew(Fd& file, const Rights& rights);
 
 /// Decides which files are indexes, and opens them. One for a node, which outlives its indexes.
 class Indexes {
@@ -15,6 +27,9 @@ class Indexes {
     uid_t user = 0;
     /// As in Seal::Trust.
     bool is_named = false;
+    std::optional<uid_t> caller;
+    /// Without one, the file has been opened for the node alone.
+    std::optional<Reader> reader;
   };
   /// Without an index, `why_not` is a clause about the file, such as "it has no seal".
   using Opened = std::function<void(std::shared_ptr<Index>, const std::string& why_not)>;
@@ -25,14 +40,18 @@ class Indexes {
   /// Asks the file's server, on one of the user's threads, and calls `done` later. A user who has
   /// the same file open already, unchanged, gets the same index.
   void open(Request request, Opened done);
+  /// As Seal::judge_file, on one of the user's threads.
+  void judge(const std::shared_ptr<Index>& index, uid_t user,
+             std::function<void(ChangeWatch::Verdict)> done);
   /// For a record of Index::keep. Throws std::runtime_error.
   std::shared_ptr<Index> inherit(const kept::Found<kept::File>& earlier, uid_t user);
 
  private:
-  using Id = std::tuple<uid_t, dev_t, FileIdentity, Index::Content>;
+  using Id = std::tuple<uid_t, std::optional<uid_t>, Version, Index::Content>;
 
   /// Null if the user may not keep its descriptors.
-  std::shared_ptr<Index> share(uid_t user, std::shared_ptr<Index::Files> files, bool is_inherited);
+  std::shared_ptr<Index> share(uid_t user, std::optional<uid_t> caller,
+                               std::shared_ptr<Index::Files> files, bool is_inherited);
 
   BlockingPool& blocking_;
   DescriptorBudget& descriptors_;

@@ -44,15 +44,23 @@ void FileAccess::find_again(const OfferedFile& closed, Prepared done) {
 }
 
 void FileAccess::open_index(const std::shared_ptr<OfferedFile>& file, bool is_named,
-                            std::function<void(std::shared_ptr<Index>)> done) {
-  indexes_.open({Fd(fcntl(file->shown.get(), F_DUPFD_CLOEXEC, 0)), std::move(file->shown_seal),
-                 user(), is_named},
-                [file, done = std::move(done)](std::shared_ptr<Index> index, const auto& why_not) {
-                  file->why_unsealed = index ? "it has just changed" : why_not;
-                  if (index && index->bytes() != file->bytes()) index.reset();
-                  if (index) file->for_job = std::move(file->shown);
-                  done(std::move(index));
-                });
+                            std::function<void(std::shared_ptr<Index>)> done,
+                            const std::optional<Reader>& reader) {
+  auto opened = [blocking = blocking_, file, reader, done = std::move(done)](
+                    const std::shared_ptr<Index>& index, const std::string& why_not) mutable {
+    file->why_unsealed = index ? "it has just changed" : why_not;
+    if (!index || index->bytes() != file->bytes()) return done(nullptr);
+    file->for_job = std::move(file->shown);
+    if (!reader) return done(index);
+    blocking.run([&shown = file->for_job, rights = reader->rights] { open_anew(shown, rights); },
+                 [file, index, done] { done(index); });
+  };
+  indexes_.open({.file = Fd(fcntl(file->shown.get(), F_DUPFD_CLOEXEC, 0)),
+                 .seal = std::move(file->shown_seal),
+                 .user = user(),
+                 .is_named = is_named,
+                 .reader = reader},
+                std::move(opened));
 }
 
 void FileAccess::lease(const std::shared_ptr<OfferedFile>& file, Prepared done) {

@@ -19,6 +19,7 @@ struct Offer {
   Fd seal;
   /// As an index.
   bool is_named = false;
+  std::optional<Reader> reader;
 };
 
 /// What the seal and the hints of a shared file take, at most.
@@ -46,7 +47,8 @@ class FileAccess {
   void find_again(const OfferedFile& closed, Prepared done);
   /// Gives null and sets `why_unsealed` unless it is an index. `done` is called as Prepared is.
   void open_index(const std::shared_ptr<OfferedFile>& file, bool is_named,
-                  std::function<void(std::shared_ptr<Index>)> done);
+                  std::function<void(std::shared_ptr<Index>)> done,
+                  const std::optional<Reader>& reader = {});
   /// For any other file that is to be paged.
   void lease(const std::shared_ptr<OfferedFile>& file, Prepared done);
   /// When the last copy of the pointer that this gives has gone, the file is closed and emptied.

@@ -101,13 +101,15 @@ MappedFiles::MappedFiles(Timers& timers, FileAccess& access, Quota& quota,
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 // A local index that fits has one copy already, in the page cache, and spares no server.
 void MappedFiles::offer(Offer offer, size_t bytes, bool wants_image, Decided done) {
-  auto examined = [=, this, is_named = offer.is_named, done = std::move(done)](const auto& file) {
+  auto examined = [=, this, is_named = offer.is_named, reader = offer.reader,
+                   done = std::move(done)](const auto& file) {
     const Wish wish{file, bytes, wants_image && file->bytes() >= kMinImageBytes, done};
     if (!file->why_not.empty()) return done({.paged = open(file, nullptr)});
     if (!(wish.wants_image && file->is_on_server) && try_to_leave(wish)) return;
     access_.open_index(file, is_named, lifetime_.guard([this, wish](const auto& index) {
       index ? page_index(wish, index) : page_other(wish);
-    }));
+    }),
+                       reader);
   };
   access_.examine(std::move(offer), lifetime_.guard(std::move(examined)));
 }

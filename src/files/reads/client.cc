@@ -88,6 +88,17 @@ void Client::show(int file, int seal, bool is_named) {
   send({is_named ? Request::Verb::open_named : Request::Verb::open}, file);
 }
 
+void Client::show_for(uint32_t user, int file, int seal) {
+  if (seal >= 0) send({Request::Verb::seal}, seal);
+  send({.verb = Request::Verb::open_for, .bytes = user}, file);
+}
+
+Status Client::judge(Handle handle, Waiter* waiter) {
+  send({Request::Verb::judge, handle});
+  Answer answer;
+  return skip_unread(waiter) == Status::ok ? receive(answer, waiter) : Status::lost;
+}
+
 Status Client::opened(Handle& handle, uint64_t file_bytes, Waiter* waiter) {
   Answer answer;
   Status status = skip_unread(waiter);
@@ -99,6 +110,7 @@ Status Client::opened(Handle& handle, uint64_t file_bytes, Waiter* waiter) {
     return Status::refused;
   }
   handle = answer.handle;
+  seal_tag_ = answer.bytes;
   return Status::ok;
 }
 

@@ -42,8 +42,13 @@ class Client {
 
   /// `seal` may be negative. `opened` follows.
   void show(int file, int seal, bool is_named);
+  void show_for(uint32_t user, int file, int seal);
   /// An index of any other size than `file_bytes` counts as refused.
   Status opened(Handle& handle, uint64_t file_bytes, Waiter* waiter = nullptr);
+  /// Of the index that was opened last.
+  uint32_t seal_tag() const { return seal_tag_; }
+  /// As Request::Verb::judge.
+  Status judge(Handle handle, Waiter* waiter = nullptr);
   void close(Handle handle) { send({Request::Verb::close, handle}); }
 
   /// Fills `buffer`, which ends within the file. If it has
@@ -65,6 +70,7 @@ class Client {
   Status skip_unread(Waiter* waiter);
 
   int socket_ = 0;
+  uint32_t seal_tag_ = 0;
   Handle handle_ = 0;
   uint64_t first_ = 0;
   uint64_t next_ = 0;

@@ -13,6 +13,13 @@ inline constexpr int64_t kMinIndexBytes = 256 << 10;
 /// An open index. It serves all of its user's streams, until the one that opened it ends.
 using Handle = uint64_t;
 
+/// Stands for a seal's fingerprint, which has at least four bytes. It is never zero.
+inline uint32_t tag_of(const void* fingerprint) {
+  uint32_t start = 0;
+  __builtin_memcpy(&start, fingerprint, sizeof start);
+  return start | 1U;
+}
+
 /// It is the text of a job::Message.
 struct Request {
   enum class Verb : uint64_t {  // NOLINT(performance-enum-size): it leaves no padding.
@@ -26,6 +33,12 @@ struct Request {
     read,
     /// It has no answer.
     close,
+    /// As `open_named`, from root on behalf of the user in `bytes`: see Seal::Trust::caller. The
+    /// node may keep the descriptor, and set O_DIRECT on it.
+    open_for,
+    /// What has become of a file without a seal? Answered by `opened` if the node has seen that
+    /// nobody has written it, by `damaged` if somebody has, and otherwise by `refused`.
+    judge,
   };
 
   Verb verb = Verb::close;
@@ -38,6 +51,7 @@ struct Answer {
   enum class Kind : uint32_t {  // NOLINT(performance-enum-size): it leaves no padding.
     /// The node is alive, and the request is not forgotten.
     waiting,
+    /// `bytes` is the `tag_of` its seal, or zero without one.
     opened,
     /// `bytes` follow.
     data,

@@ -38,21 +38,23 @@ struct Server::Opening {
   bool is_on_own_disk;
   pager::DescriptorBudget::Ticket ticket;
   std::unique_ptr<StagedPages> pages;
+  std::shared_ptr<pager::Index> index;
 };
 
 struct Server::Stream {
-  Stream(ClientSocket reader, uid_t owner) : socket(std::move(reader)), user(owner) {}
+  Stream(ClientSocket end, uid_t owner) : socket(std::move(end)), user(owner) {}
 
   uint64_t end() const { return request.offset + request.bytes; }
   /// Those of the next answer end here.
   PageIndex end_of_pages() const { return pages_before(answered); }
 
-  /// A reader that has left no room for this is cut off.
-  void finish(const std::optional<Answer>& last = {}) {
-    if (last && !say(*last)) shutdown(socket.get(), SHUT_RDWR);
+  /// The last answer waits for room. A reader that is inside another is cut off.
+  void finish(std::optional<Answer> last = {}) {
+    unsent = last && !say(*last) ? last : std::nullopt;
+    if (unsent && (is_in_answer || errno != EAGAIN)) shutdown(socket.get(), SHUT_RDWR);
     reading = nullptr;
     is_waiting = false;
-    watch->set_events(EPOLLIN);
+    watch->set_events(unsent ? EPOLLOUT : EPOLLIN);
   }
   bool say(const Answer& answer) const {
     return !is_in_answer &&
@@ -67,6 +69,7 @@ struct Server::Stream {
 
   ClientSocket socket;
   uid_t user;
+  pager::Reader reader;
   pager::DescriptorBudget::Ticket ticket;
   std::optional<Watch> watch;
   std::shared_ptr<Fd> seal;
@@ -79,6 +82,7 @@ struct Server::Stream {
   uint64_t next = 0;
   uint64_t answered = 0;
   bool is_in_answer = false;
+  std::optional<Answer> unsent;
   /// For the node, and not for the reader.
   bool is_waiting = false;
   uint64_t ticks_waited = 0;
@@ -134,7 +138,8 @@ Server::Server(EventLoop& loop, Memory& memory, pager::Indexes& indexes,
 
 Server::~Server() = default;
 
-Fd Server::add_stream(uid_t user, const std::function<ClientSocket(Fd)>& adopt) {
+Fd Server::add_stream(pager::Reader reader, const std::function<ClientSocket(Fd)>& adopt) {
+  const uid_t user = reader.rights.user;
   pager::DescriptorBudget::Ticket ticket = descriptors_.take_for_file(user, 2, 0);
   std::array<int, 2> ends{};
   if (!ticket || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) return {};
@@ -142,6 +147,7 @@ Fd Server::add_stream(uid_t user, const std::function<ClientSocket(Fd)>& adopt) 
   setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &kSocketBytes, sizeof kSocketBytes);
   Stream& stream = *streams_.emplace_back(std::make_unique<Stream>(adopt(Fd(ends[0])), user));
   stream.ticket = std::move(ticket);
+  stream.reader = std::move(reader);
   stream.watch.emplace(loop_, ends[0], EPOLLIN,
                        [this, &stream](uint32_t events) { on_ready(stream, events); });
   return Fd(ends[1]);
@@ -149,7 +155,7 @@ Fd Server::add_stream(uid_t user, const std::function<ClientSocket(Fd)>& adopt) 
 
 void Server::on_ready(Stream& stream, uint32_t events) {
   tick_.no_later_than(loop_.timers().now() + kTick);
-  if (events == EPOLLOUT) return go_on(stream);
+  if (events == EPOLLOUT) return stream.unsent ? stream.finish(stream.unsent) : go_on(stream);
   if (events != EPOLLIN || !take_request(stream)) end(stream);
 }
 
@@ -174,8 +180,8 @@ bool Server::take_request(Stream& stream) {
   const Verb verb = is_sound ? whole.request.verb : Verb::close;
   if (verb == Verb::seal) {
     stream.seal = blocking_.keep(stream.user, std::move(fd));
-  } else if (verb == Verb::open || verb == Verb::open_named) {
-    open(stream, std::move(fd), verb == Verb::open_named);
+  } else if (verb == Verb::open || verb == Verb::open_named || verb == Verb::open_for) {
+    open(stream, std::move(fd), whole.request);
   } else {
     blocking_.close(stream.user, std::move(fd));
     const auto found = openings_.find(whole.request.handle);
@@ -183,6 +189,8 @@ bool Server::take_request(Stream& stream) {
     if (verb == Verb::read) {
       stream.reading = is_users ? found->second : nullptr;
       start_read(stream, whole.request);
+    } else if (verb == Verb::judge) {
+      judge(stream, is_users ? found->second.get() : nullptr);
     } else if (is_users) {
       openings_.erase(found);
     }
@@ -190,7 +198,7 @@ bool Server::take_request(Stream& stream) {
   return is_sound;
 }
 
-void Server::open(Stream& stream, Fd file, bool is_named) {
+void Server::open(Stream& stream, Fd file, const Request& request) {
   const auto opened = [this, &stream](const std::shared_ptr<pager::Index>& index, const auto&) {
     // An opening has no descriptor of its own, but counting one bounds their number.
     auto ticket = index ? descriptors_.take_for_file(stream.user, 1, index->bytes()) : nullptr;
@@ -201,15 +209,34 @@ void Server::open(Stream& stream, Fd file, bool is_named) {
     auto pages =
         std::make_unique<StagedPages>(memory_, std::shared_ptr<PageSet>(index, &index->pages()),
                                       staged_, [this] { pages_arrived_.soon(); });
-    openings_[handle] = std::make_shared<Opening>(Opening{&stream, stream.user, index->bytes(),
-                                                          major(index->seal().device()) != 0,
-                                                          std::move(ticket), std::move(pages)});
-    stream.finish(Answer{Kind::opened, 0, handle, index->bytes()});
+    openings_[handle] = std::make_shared<Opening>(
+        Opening{&stream, stream.user, index->bytes(), major(index->seal().device()) != 0,
+                std::move(ticket), std::move(pages), index});
+    const Seal& seal = index->seal();
+    const uint32_t tag = seal.has_digests() ? tag_of(seal.fingerprint().data()) : 0;
+    stream.finish(Answer{Kind::opened, tag, handle, index->bytes()});
   };
   const std::shared_ptr<Fd> seal = std::exchange(stream.seal, nullptr);
   stream.wait();
-  indexes_.open({std::move(file), seal ? std::move(*seal) : Fd(), stream.user, is_named},
-                stream.lifetime.guard(opened));
+  pager::Indexes::Request shown{std::move(file), seal ? std::move(*seal) : Fd(), stream.user,
+                                request.verb != Verb::open};
+  if (request.verb == Verb::open_for) {
+    shown.caller = static_cast<uid_t>(request.bytes);
+  } else {
+    shown.reader = stream.reader;
+  }
+  indexes_.open(std::move(shown), stream.lifetime.guard(opened));
+}
+
+void Server::judge(Stream& stream, const Opening* opening) {
+  if (opening == nullptr) return stream.finish(Answer{Kind::refused});
+  stream.wait();
+  indexes_.judge(opening->index, stream.user,
+                 stream.lifetime.guard([&stream](ChangeWatch::Verdict verdict) {
+                   using enum ChangeWatch::Verdict;
+                   if (verdict == unknown) return stream.finish(Answer{Kind::refused});
+                   stream.finish(Answer{verdict == unchanged ? Kind::opened : Kind::damaged});
+                 }));
 }
 
 void Server::start_read(Stream& stream, const Request& request) {

@@ -18,7 +18,7 @@ class Server {
   ~Server();
 
   /// Gives the reader's end of a new stream, or nothing if the user may have no more.
-  Fd add_stream(uid_t user, const std::function<ClientSocket(Fd)>& adopt);
+  Fd add_stream(pager::Reader reader, const std::function<ClientSocket(Fd)>& adopt);
   bool has_streams() const { return !streams_.empty(); }
 
  private:
@@ -29,7 +29,8 @@ class Server {
   /// False if the stream has ended.
   bool take_request(Stream& stream);
   void end(const Stream& stream);
-  void open(Stream& stream, Fd file, bool is_named);
+  void open(Stream& stream, Fd file, const Request& request);
+  void judge(Stream& stream, const Opening* opening);
   void start_read(Stream& stream, const Request& request);
   void ask_for_pages(const Stream& stream);
   /// Sends what has arrived, and then waits for pages, for room or for the next request.

@@ -191,6 +191,7 @@ Offer Job::with_seal(uint64_t process, Fd file) {
 
 void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, uint64_t number) {
   channel->set_handler([](const Parcel*) {});
+  Reader reader{Rights::of_peer(channel->fd()), runner()};
   const size_t bytes = number & ~job::kNamedIndex;
   auto answer = [this, channel = std::move(channel), process, bytes](MappedFiles::Answer decided) {
     const auto found = processes_.find(process);
@@ -201,6 +202,7 @@ void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file
   };
   Offer offer = with_seal(process, std::move(file));
   offer.is_named = (number & job::kNamedIndex) != 0;
+  offer.reader = std::move(reader);
   const auto found = processes_.find(process);
   if (found == processes_.end() || (!offer.seal && !offer.is_named))
     return files_.offer(std::move(offer), bytes, false, std::move(answer));

@@ -43,6 +43,8 @@ class Job final : Process::Family {
   /// answered later.
   void join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program);
   void claim(std::unique_ptr<Channel>& channel, uint64_t process);
+  /// Its `pagelend run`, or 0.
+  pid_t runner() const { return runner_ ? runner_->peer().pid : 0; }
   /// Takes the descriptor, for the process's next offer.
   void offer_seal(uint64_t process, Fd& seal);
   void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, uint64_t number);

@@ -350,6 +350,7 @@ struct File {
   /// For the disk, for the job, and its seal. A file that is left has none.
   Descriptors<3> descriptors;
   bool is_leased;
+  /// Of an index: its file system shows every writer.
   bool has_true_ctime;
   uint32_t sealer;
   uint64_t device;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "agent/process.h"
+#include "files/reads/client.h"
+
+namespace pagelend::agent {
+
+/// While it lasts, no handler runs, as none does inside a read of a file. Once it has been told of
+/// a wait, other signals end or stop the process as usual.
+class HandlersWait final : public reads::Client::Waiter {
+ public:
+  void waits() override { open_unhandled(kEverySignal); }
+  /// The same for the signals by which people end a program, at a tenth of the cost.
+  void may_wait();
+
+  /// Runs `work` on a stack of the agent's, since the thread's own may be tiny.
+  template <class Work>
+  long on_own_stack(const Work& work) {
+    return on_own_stack(
+        [](const void* same) -> long { return (*static_cast<const Work*>(same))(); }, &work);
+  }
+
+ private:
+  void open_unhandled(uint64_t signals);
+  long on_own_stack(long (*work)(const void*), const void* argument);
+
+  SignalsBlocked blocked_;
+  uint64_t examined_ = 0;
+};
+
+}  // namespace pagelend::agent

@@ -1,0 +1,239 @@
+#include "agent/files/one_read.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "agent/files/opened_files.h"
+#include "agent/files/repeated_reads.h"
+
+namespace pagelend::agent {
+namespace {
+
+using Verdict = SealCheck::Verdict;
+
+/// A piece is checked while the processor's cache has it, and long before it can be evicted.
+constexpr size_t kPieceBytes = 256 << 10;
+/// A file that gets this many new versions during one read is being written.
+constexpr int kMostVersions = 16;
+
+constexpr const char* kChanged = " has changed while the job was reading it as an index";
+constexpr const char* kDamaged =
+    " could not be read: the file has changed, or its disk failed or returned other bytes";
+
+}  // namespace
+
+void outlast_tick(const Version& version) {
+  const long tick = version.file.tick().count();
+  timespec left{tick / std::nano::den, tick % std::nano::den};
+  while (sys(SYS_nanosleep, &left, &left) == -EINTR) {
+  }
+}
+
+long OneRead::read(std::span<const iovec> parts, size_t bytes, uint64_t offset) {
+  const uint64_t size = opening_.version.file.size;
+  if (now_.file.size != size) return fail(kChanged);
+  const uint64_t end = std::min(offset + bytes, size);
+  if (end > offset + (16 << 20)) waiter_.waits();
+  uint64_t next = offset;
+  for (const iovec& part : parts) {
+    for (size_t done = 0; done < part.iov_len && next < end;) {
+      const size_t wanted =
+          std::min({part.iov_len - done, end - next, kPieceBytes - next % kPageBytes});
+      const long count = read_piece(
+          {{static_cast<std::byte*>(part.iov_base) + done, wanted}, next, end - next - wanted});
+      if (count < 0) return next > offset ? static_cast<long>(next - offset) : count;
+      done += count;
+      next += count;
+    }
+  }
+  return static_cast<long>(next - offset);
+}
+
+long OneRead::read_piece(const Piece wanted) {
+  bool has_moved = opening_.seal == 0 && now_ != opening_.version;
+  for (int versions = 0; versions < kMostVersions; ++versions) {
+    if (has_moved && !follow_change()) return -EBADF;
+    const RepeatedRead range(opening_.version, wanted.offset, wanted.bytes.size());
+    Piece piece = wanted;
+    long count = range.is_frequent() && !opening_.is_direct ? from_file(piece) : 0;
+    if (std::cmp_not_equal(count, wanted.bytes.size()) || !range.matches(piece.digest)) {
+      count = fetch(piece = wanted);
+      if (count > 0) range.was_checked(piece.digest);
+    }
+    has_moved = count == kMoved;
+    if (!has_moved && (count < 0 || remember(piece))) return count;
+  }
+  return fail(kChanged);
+}
+
+// No read gives bytes that the file no longer has. So after a change, the file itself comes first.
+long OneRead::fetch(Piece& piece) {
+  const bool is_sealed = opening_.seal != 0;
+  const bool has_moved = now_ != opening_.version;
+  const bool file_is_first = has_moved || opening_.is_cached;
+  const auto still_has_version = [this] {
+    if (may_have_server(opening_.version.device)) waiter_.waits();
+    return fresh_version(opening_.fd) == opening_.version;
+  };
+  Piece nodes = piece;
+  Status status = file_is_first ? Status::lost : from_node(nodes);
+  if (status == Status::ok) return std::ssize((piece = nodes).bytes);
+  if (status == Status::damaged) return is_sealed || still_has_version() ? fail(kDamaged) : kMoved;
+
+  const long count = from_file(piece);
+  if (count == 0) return fail(kChanged);
+  Verdict verdict = Verdict::unknown;
+  if (is_sealed && count > 0) {
+    verdict =
+        lane(piece.offset)
+            .seal_check()
+            .check(opening_.fd, opening_.version.file, opening_.seal, piece.bytes, piece.offset);
+    lane().ended_at(opening_.handle, piece.offset + count);
+    if (verdict == Verdict::matches) return count;
+  }
+  // The node has kept the seal open, and may have a page that this disk has damaged.
+  if (is_sealed && file_is_first) status = from_node(nodes);
+  if (status == Status::ok) {
+    const bool differs = count > 0 && digest_of(piece.bytes, piece.offset) != piece.digest;
+    return has_moved && differs ? fail(kChanged) : std::ssize((piece = nodes).bytes);
+  }
+  if (status == Status::damaged || verdict == Verdict::differs) return fail(kDamaged);
+  if (count < 0) return count == -EIO ? fail(kDamaged) : count;
+  return still_has_version() ? count : kMoved;
+}
+
+OneRead::Status OneRead::from_node(Piece& piece) {
+  // Short reads in order share one request. What a seek leaves of it is wasted.
+  constexpr uint64_t kMostUnread = 1 << 20;
+  const uint64_t end = piece.offset + piece.bytes.size();
+  ReadLane& way = lane(piece.offset);
+  for (int attempt = 0; attempt < reads::kAttempts && opening_.handle != 0; ++attempt) {
+    Status status = Status::lost;
+    if (reads::Client* client = way.client()) {
+      const uint64_t in_order =
+          client->is_at(opening_.handle, piece.offset) ? client->in_order() : 0;
+      const uint64_t more = std::min(piece.more + std::min(in_order / 2, kMostUnread),
+                                     opening_.version.file.size - end);
+      status = client->read(opening_.handle, piece.offset, piece.bytes, more, &waiter_);
+    }
+    if (status == Status::ok && !way.has_kept_its_socket()) status = Status::lost;
+    if (status == Status::ok) {
+      way.ended_at(opening_.handle, end);
+      piece.digest = digest_of(piece.bytes, piece.offset);
+    }
+    if (status != Status::refused && status != Status::lost) return status;
+    if (status == Status::refused && may_have_server(opening_.version.device)) waiter_.waits();
+    if (status == Status::refused) status = opening_.open_again(way, waiter_);
+    if (status == Status::lost) way.disconnect();
+  }
+  return Status::lost;
+}
+
+// The buffer of a direct read goes on past the file's end.
+long OneRead::from_file(Piece& piece) {
+  if (may_have_server(opening_.version.device)) waiter_.may_wait();
+  const size_t room = round_up(piece.bytes.size(), opening_.is_direct ? kOsPageBytes : 1);
+  const long got = sys(SYS_pread64, opening_.fd, piece.bytes.data(), room, piece.offset);
+  if (failed(got)) return got;
+  piece.bytes = piece.bytes.first(std::min<size_t>(got, piece.bytes.size()));
+  piece.digest = digest_of(piece.bytes, piece.offset);
+  return std::ssize(piece.bytes);
+}
+
+bool OneRead::remember(const Piece& piece) {
+  const HeldOpening held(opening_, lane_, waiter_);
+  const std::optional<Opening> kept = held.kept();
+  if (kept && kept->version != opening_.version) {
+    now_ = (opening_ = *kept).version;
+    return false;
+  }
+  if (kept) held.history().add(piece.offset, piece.offset + piece.bytes.size(), piece.digest);
+  return true;
+}
+
+bool OneRead::follow_change() {
+  waiter_.waits();
+  const HeldOpening held(opening_, lane_, waiter_);
+  const std::optional<Opening> kept = held.kept();
+  if (!kept) return false;
+  const bool another_thread_has = kept->version != opening_.version;
+  now_ = (opening_ = *kept).version;
+  if (another_thread_has) return true;
+  const auto close = [this](reads::Handle handle) {
+    if (handle != 0 && lane().is_connected()) lane().client()->close(handle);
+  };
+  std::optional<Version> version = fresh_version(opening_.fd);
+  for (int versions = 0; version && versions < kMostVersions; ++versions) {
+    const bool has_it_all = adopt(*version, held.history());
+    const std::optional<Version> before = std::exchange(version, fresh_version(opening_.fd));
+    if (version == before && !has_it_all) break;
+    if (version == before) {
+      now_ = opening_.version;
+      close(held.replace(opening_));
+      return true;
+    }
+    if (opening_.handle != kept->handle) close(opening_.handle);
+    opening_ = *kept;
+  }
+  fail(version ? kChanged : kDamaged);
+  return false;
+}
+
+// A sealed file gets here only once its seal has gone. What the node has seen, or a new mtime, can
+// end the job. Only the node's watch or the content lets it go on.
+bool OneRead::adopt(const Version& version, const ReadHistory& history) {
+  const Version before = std::exchange(opening_.version, version);
+  if (!version.is_of_same_file(before) || version.file.size != before.file.size ||
+      (opening_.seal != 0 && version.file.mtime_ns != before.file.mtime_ns)) {
+    return false;
+  }
+  // `touch` has the file open for writing for a moment.
+  Status seen = Status::damaged;
+  for (int looks = 0; seen == Status::damaged && looks < kMostVersions; ++looks) {
+    outlast_tick(version);
+    reads::Client* client = opening_.handle != 0 ? lane().client() : nullptr;
+    seen = client != nullptr ? client->judge(opening_.handle, &waiter_) : Status::refused;
+  }
+  if (seen == Status::ok || seen == Status::damaged) return seen == Status::ok;
+  if (seen == Status::lost) lane().disconnect();
+  if (opening_.open_at_node(lane(), waiter_) == Status::lost) {
+    lane().disconnect();
+    opening_.handle = kNoHandleYet;
+  }
+  return history.matches(
+      [this](uint64_t start, uint64_t end) { return digest_of_range(start, end); });
+}
+
+// The node reads past this machine's cache, and once for the cluster.
+Digest OneRead::digest_of_range(uint64_t start, uint64_t end) {
+  Digest sum = 0;
+  while (start < end) {
+    const size_t bytes = std::min(end - start, kPageBytes);
+    Piece piece{lane().seal_check().room().first(bytes), start, end - start - bytes};
+    const bool is_read =
+        (!opening_.is_cached && from_node(piece) == Status::ok) || from_file(piece) > 0;
+    // Another thread may have had the lane while it connected.
+    lane().seal_check().room();
+    if (!is_read) return ~sum;
+    sum += piece.digest;
+    start += piece.bytes.size();
+  }
+  return sum;
+}
+
+long OneRead::fail(const char* why) {
+  waiter_.waits();
+  const std::optional<Version> now = cached_version(opening_.fd);
+  if (!now || !now->is_of_same_file(opening_.version)) return -EBADF;
+  // The process may have no other descriptor left.
+  lane().disconnect();
+  char* text = reinterpret_cast<char*>(lane().seal_check().room().data());
+  const long length = sys(SYS_readlink, name_in_proc(opening_.fd).data(), text, PATH_MAX);
+  end_job({text, stpcpy(failed(length) ? stpcpy(text, "an index") : text + length, why)});
+}
+
+ReadLane& OneRead::lane(uint64_t offset) {
+  return lane_ ? *lane_ : lane_.emplace(opening_.handle, offset, waiter_);
+}
+
+}  // namespace pagelend::agent

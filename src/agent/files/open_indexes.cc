@@ -1,0 +1,168 @@
+#include "agent/files/open_indexes.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "agent/files/named_indexes.h"
+#include "agent/files/opened_files.h"
+
+namespace pagelend::agent {
+namespace {
+
+using reads::Handle;
+using Status = reads::Client::Status;
+
+struct OpenIndex {
+  Handle own_handle() const { return opening.handle == parents_handle ? 0 : opening.handle; }
+
+  Opening opening;
+  /// A forked child reads by it too, but leaves it open.
+  Handle parents_handle;
+  /// See HeldOpening. It is taken before `table`, which guards the members above.
+  Lock holder;
+  ReadHistory history;
+};
+
+constinit Lock table;
+constinit std::array<OpenIndex, 128> indexes{};
+constinit std::atomic<size_t> index_count = 0;
+constinit uint32_t last_number = 0;
+
+template <class Fits>
+std::optional<Opening> find(Fits fits) {
+  const std::scoped_lock lock(table);
+  for (const OpenIndex& index : indexes) {
+    if (index.opening.number != 0 && fits(index.opening)) return index.opening;
+  }
+  return std::nullopt;
+}
+
+template <class Fits>
+void forget(Fits fits, HandlersWait& waiter, Known then) {
+  while (const std::optional<Opening> opening = find(fits)) {
+    Handle handle = 0;
+    std::optional<ReadLane> no_lane;
+    if (const HeldOpening held(*opening, no_lane, waiter); held.kept()) {
+      known[opening->fd] = then;
+      --index_count;
+      held.history().clear();
+      handle = held.replace({});
+    }
+    close_at_node(handle, waiter);
+  }
+}
+
+}  // namespace
+
+constinit std::array<std::atomic<Known>, 65536> known{};
+
+// The node looks at the file between two looks of ours, so it has found the same one. It may be
+// able to open a seal that this process cannot.
+Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter) {
+  const auto has_version = [this] { return is_still_named(fd) && cached_version(fd) == version; };
+  handle = 0;
+  const auto shown = static_cast<int>(open_seal(fd, lane.seal_check().room_for_path()));
+  const bool is_named = is_named_index(fd);
+  const bool is_worth_it = (shown >= 0 || shown == -EACCES || is_named) && has_version();
+  reads::Client* client = is_worth_it ? lane.client() : nullptr;
+  if (client != nullptr) client->show(fd, shown, is_named);
+  if (shown >= 0) sys(SYS_close, shown);
+  if (client == nullptr) return is_worth_it ? Status::lost : Status::refused;
+  const Status status = client->opened(handle, version.file.size, &waiter);
+  if (status != Status::ok) return status;
+  if (seal == 0) seal = client->seal_tag();
+  if (has_version()) return status;
+  client->close(std::exchange(handle, 0));
+  return Status::refused;
+}
+
+Status Opening::open_again(ReadLane& lane, HandlersWait& waiter) {
+  const Handle forgotten = handle;
+  const Status status = open_at_node(lane, waiter);
+  if (status == Status::lost) handle = forgotten;
+  const std::scoped_lock lock(table);
+  Opening& kept = indexes[place].opening;
+  if (kept.number != number || kept.version != version) return status;
+  if (kept.handle == forgotten) kept.handle = handle;
+  if (status == Status::ok && kept.handle != handle)
+    lane.client()->close(std::exchange(handle, kept.handle));
+  return status;
+}
+
+bool has_own_streams() {
+  if (borrows_memory()) return false;
+  if (process->has_own_read_lanes) return true;
+  const Session one_at_a_time;
+  if (process->has_own_read_lanes) return true;
+  table.unlock();
+  for (OpenIndex& index : indexes) {
+    index.parents_handle = index.opening.handle;
+    index.history.inherit(index.holder.is_locked());
+    index.holder.unlock();
+  }
+  ReadLane::forget_parents();
+  return process->has_own_read_lanes = true;
+}
+
+bool has_open_indexes() { return index_count > 0; }
+
+bool keep_opening(Opening opening) {
+  const std::scoped_lock lock(table);
+  auto* unused = std::ranges::find(indexes, 0, [](auto& each) { return each.opening.number; });
+  if (unused == indexes.end()) return false;
+  opening.place = unused - indexes.data();
+  opening.number = last_number = std::max(last_number + 1, 1U);
+  unused->opening = opening;
+  ++index_count;
+  known[opening.fd] = Known::index;
+  return true;
+}
+
+std::optional<Opening> find_opening(int fd) {
+  return find([fd](const Opening& opening) { return opening.fd == fd; });
+}
+
+void forget_opening(int fd, HandlersWait& waiter) {
+  forget([fd](const Opening& opening) { return opening.fd == fd; }, waiter, Known::nothing);
+}
+
+void forget_openings_of(const Version& file, HandlersWait& waiter) {
+  forget([&](const Opening& opening) { return opening.version.is_of_same_file(file); }, waiter,
+         Known::plain);
+}
+
+void close_at_node(Handle handle, HandlersWait& waiter) {
+  if (handle != 0) {
+    ReadLane lane(handle, 0, waiter);
+    if (lane.is_connected()) lane.client()->close(handle);
+  }
+  if (index_count == 0) ReadLane::disconnect_idle();
+}
+
+HeldOpening::HeldOpening(const Opening& opening, std::optional<ReadLane>& lane,
+                         HandlersWait& waiter)
+    : place_(opening.place), number_(opening.number) {
+  if (indexes[place_].holder.try_lock()) return;
+  lane.reset();
+  waiter.waits();
+  indexes[place_].holder.lock();
+}
+
+HeldOpening::~HeldOpening() { indexes[place_].holder.unlock(); }
+
+std::optional<Opening> HeldOpening::kept() const {
+  const std::scoped_lock lock(table);
+  const Opening& opening = indexes[place_].opening;
+  return opening.number == number_ ? std::optional(opening) : std::nullopt;
+}
+
+ReadHistory& HeldOpening::history() const { return indexes[place_].history; }
+
+Handle HeldOpening::replace(const Opening& opening) const {
+  const std::scoped_lock lock(table);
+  const Handle before = indexes[place_].own_handle();
+  indexes[place_].opening = opening;
+  return before == opening.handle ? 0 : before;
+}
+
+}  // namespace pagelend::agent

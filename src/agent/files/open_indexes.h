@@ -1,0 +1,73 @@
+#pragma once
+
+// The process's descriptors of indexes, and their handles at the node.
+
+#include <optional>
+
+#include "agent/files/handlers_wait.h"
+#include "agent/files/read_history.h"
+#include "agent/files/read_lanes.h"
+#include "seal/version.h"
+
+namespace pagelend::agent {
+
+/// A descriptor can be replaced behind the agent's back. A wrong `plain` costs only the sharing,
+/// and an `index` is checked at each read.
+enum class Known : uint8_t { nothing, plain, index };
+extern constinit std::array<std::atomic<Known>, 65536>
+    known;  // NOLINT(*-dynamic-static-initializers)
+
+/// A descriptor of an index. Each read has a copy, since another thread may close it.
+struct Opening {
+  int fd;
+  /// The `tag_of` its seal, or zero.
+  uint32_t seal;
+  /// It has all the bytes that the program has got.
+  Version version;
+  /// The node may have forgotten it. Zero once the node has refused the file.
+  reads::Handle handle;
+  bool is_direct;
+  /// No lender is as quick as this machine's own page cache, which has it.
+  bool is_cached;
+  /// Where it is kept, and a number that no other has had. That is zero until it is kept.
+  uint8_t place;
+  uint32_t number;
+
+  /// Gets a handle of that version.
+  reads::Client::Status open_at_node(ReadLane& lane, HandlersWait& waiter);
+  /// Several threads may find that the node has forgotten the handle. The first one's counts.
+  reads::Client::Status open_again(ReadLane& lane, HandlersWait& waiter);
+};
+
+/// False in a child of vfork. A forked child first drops its parent's streams and locks.
+bool has_own_streams();
+bool has_open_indexes();
+/// False if there is no room.
+bool keep_opening(Opening opening);
+std::optional<Opening> find_opening(int fd);
+void forget_opening(int fd, HandlersWait& waiter);
+/// Their descriptors are then plain ones.
+void forget_openings_of(const Version& file, HandlersWait& waiter);
+void close_at_node(reads::Handle handle, HandlersWait& waiter);
+
+/// While it lasts, no other thread uses the history of an opening, changes its version or forgets
+/// it. Whoever has it may wait for a lane, so this thread gives up its own if it has to wait.
+class HeldOpening {
+ public:
+  HeldOpening(const Opening& opening, std::optional<ReadLane>& lane, HandlersWait& waiter);
+  HeldOpening(const HeldOpening&) = delete;
+  HeldOpening& operator=(const HeldOpening&) = delete;
+  ~HeldOpening();
+
+  /// As it is now, unless it has been forgotten. The other members need one.
+  std::optional<Opening> kept() const;
+  ReadHistory& history() const;
+  /// Gives the handle that is now to be closed, or zero.
+  reads::Handle replace(const Opening& opening) const;
+
+ private:
+  uint8_t place_;
+  uint32_t number_;
+};
+
+}  // namespace pagelend::agent

@@ -1,0 +1,92 @@
+#include "agent/files/seal_check.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "agent/base/sha256.h"
+#include "files/reads/protocol.h"
+
+namespace pagelend::agent {
+namespace {
+
+uint64_t name_of(uint32_t tag, uint64_t number) { return uint64_t{tag} << 32U | number; }
+
+template <class T>
+bool read_all(long fd, uint64_t offset, std::span<T> out) {
+  return std::cmp_equal(sys(SYS_pread64, fd, out.data(), out.size_bytes(), offset),
+                        out.size_bytes());
+}
+
+}  // namespace
+
+std::span<std::byte, kPageBytes> SealCheck::room() {
+  static_assert(sizeof(SealPath) <= kPageBytes);
+  page_name_ = 0;
+  return page_;
+}
+
+long SealCheck::open_with_header(int fd, SealHeader& header) {
+  const long seal = open_seal(fd, room_for_path());
+  if (failed(seal)) return seal;
+  if (read_all(seal, 0, std::span(&header, 1)) && header.magic == SealHeader::kMagic) return seal;
+  sys(SYS_close, seal);
+  return -EINVAL;
+}
+
+uint32_t SealCheck::tag_beside(int fd, const pagelend::FileIdentity& file) {
+  SealHeader header;
+  const long seal = open_with_header(fd, header);
+  if (failed(seal)) return 0;
+  sys(SYS_close, seal);
+  return header.file == file ? reads::tag_of(header.fingerprint.data()) : 0;
+}
+
+SealCheck::Verdict SealCheck::load_group(int fd, const pagelend::FileIdentity& file, uint32_t tag,
+                                         uint64_t group) {
+  if (group_name_ == name_of(tag, group)) return Verdict::matches;
+  SealHeader header;
+  const long seal = open_with_header(fd, header);
+  if (failed(seal)) return Verdict::unknown;
+  const SealLayout layout{file.size};
+  const std::span digests(reinterpret_cast<Sha256*>(room().data()), layout.pages_in(group));
+  Sha256 of_group{};
+  const bool is_read =
+      read_all(seal, layout.offset_of_page_digest(group * SealLayout::kGroupPages), digests) &&
+      read_all(seal, sizeof header + group * sizeof of_group, std::span(&of_group, 1));
+  sys(SYS_close, seal);
+  if (reads::tag_of(header.fingerprint.data()) != tag) {
+    const bool is_sealed_anew = header.file.inode == file.inode && header.file != file;
+    return is_sealed_anew ? Verdict::differs : Verdict::unknown;
+  }
+  if (!is_read || own_sha256(std::as_bytes(digests)) != of_group) return Verdict::unknown;
+  for (size_t i = 0; i < digests.size(); ++i)
+    std::copy_n(digests[i].begin(), digests_[i].size(), digests_[i].begin());
+  group_name_ = name_of(tag, group);
+  return Verdict::matches;
+}
+
+SealCheck::Verdict SealCheck::check(int fd, const pagelend::FileIdentity& file, uint32_t tag,
+                                    std::span<std::byte> bytes, uint64_t offset) {
+  while (!bytes.empty()) {
+    const uint64_t page = offset / kPageBytes;
+    const std::span part = bytes.first(std::min(bytes.size(), kPageBytes - offset % kPageBytes));
+    const std::span ours = std::span(page_).subspan(offset % kPageBytes, part.size());
+    bytes = bytes.subspan(part.size());
+    offset += part.size();
+    if (page_name_ == name_of(tag, page) && std::ranges::equal(part, ours)) continue;
+    const Verdict loaded = load_group(fd, file, tag, page / SealLayout::kGroupPages);
+    if (loaded != Verdict::matches) return loaded;
+    const auto is_sealed = [&digest = digests_[page % SealLayout::kGroupPages]](Bytes whole) {
+      return std::equal(digest.begin(), digest.end(), own_sha256(whole).begin());
+    };
+    if (part.size() == kPageBytes && is_sealed(part)) continue;
+    const long count = sys(SYS_pread64, fd, room().data(), kPageBytes, page * kPageBytes);
+    std::ranges::fill(room().subspan(std::max(count, 0L)), std::byte{});
+    if (!is_sealed(page_)) return Verdict::differs;
+    page_name_ = name_of(tag, page);
+    __builtin_memcpy(part.data(), ours.data(), ours.size());
+  }
+  return Verdict::matches;
+}
+
+}  // namespace pagelend::agent
