@@ -67,8 +67,9 @@ size_t VictimCache::surplus() const {
 }
 
 // A page that waits to be sent still has its frame, and would make the next look surplus too.
+// It no longer gives way either, and a silent lender keeps it waiting.
 void VictimCache::pass_on_surplus() {
-  for (size_t left = surplus(); left > 0 && size() > 0; --left) {
+  for (size_t left = surplus(); left > 0 && size() > 0 && memory_.can_spare_frame(); --left) {
     const auto [set, index] = pages_.front().key;
     const Age age = pages_.front().age;
     pass_on_(set, index, take(set, index), age);

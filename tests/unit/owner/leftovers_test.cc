@@ -60,6 +60,17 @@ TEST_F(LeftoverPages, GoToLendersAheadOfSteadyDemand) {
   EXPECT_NEAR(static_cast<double>(hosted() + owner.counters().not_placed), 4000 - 90, 10);
 }
 
+TEST_F(LeftoverPages, ThatWaitForSilentLendersLeaveRoomForFramesThatCannotWait) {
+  const size_t reserve = memory.limit() - memory.usable();
+  lend(100);
+  lenders.clear();
+  grow(100 - reserve);
+  world.run_for(1ms);
+  ASSERT_GT(memory.own(), memory.usable()) << "none was passed on";
+  grow(reserve / 2);
+  EXPECT_LE(memory.own(), memory.limit());
+}
+
 TEST_F(LeftoverPages, GoWithTheirSet) {
   lend(50);
   set.reset();
