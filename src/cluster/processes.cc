@@ -105,7 +105,11 @@ void kill_processes(const ClusterLayout& layout, const std::vector<size_t>& node
     throw std::runtime_error(fmt::format("process {} does not end", *left.begin()));
   await(victims, kReapTimeout, [](const ProcessStat& process) { return process.state == 0; });
   // The clients of a machine's volumes die with it, and so does what it has promised them.
-  for (const size_t node : nodes) unlink((layout.run_dir(node) / kPromisesFile).c_str());
+  for (const size_t node : nodes) {
+    std::error_code ignored;
+    for (const char* name : {kPromisesFile, kUnsavedFolder})
+      std::filesystem::remove_all(layout.run_dir(node) / name, ignored);
+  }
 }
 
 }  // namespace pagelend

@@ -23,6 +23,8 @@ inline constexpr const char* kRunDirVariable = "PAGELEND_RUN_DIR";
 
 /// The file in run_dir that says which volumes have answered writes that are not saved yet.
 inline constexpr const char* kPromisesFile = "promises";
+/// The folder in run_dir that has those writes.
+inline constexpr const char* kUnsavedFolder = "unsaved";
 
 /// No run_dir is longer, which leaves 46 bytes for the name of a unix socket in it.
 inline constexpr size_t kMaxRunDirBytes = 60;

@@ -17,6 +17,8 @@ constexpr Duration kPromotionPoll = 1ms;
 // A hard disk with all its slots taken is quicker.
 constexpr Duration kOverdue = 1s;
 
+bool moves_no_head(Kind kind) { return kind == Kind::discard || kind == Kind::allot; }
+
 void corrupt(const Transfer& transfer) {
   for (const Transfer::Piece& piece : transfer.pieces) {
     if (piece.data != nullptr) piece.data[piece.bytes / 2] ^= std::byte{1};
@@ -45,7 +47,7 @@ std::optional<DiskModel> DiskModel::named(std::string_view name) {
 }
 
 size_t Disk::Request::payload() const {
-  return transfer.kind == Kind::discard ? 0 : transfer.bytes();
+  return moves_no_head(transfer.kind) ? 0 : transfer.bytes();
 }
 
 Disk::Disk(Timers& timers, const DiskModel& model)
@@ -117,7 +119,7 @@ void Disk::start(Queue& from, Queue::iterator request) {
     bulk_bytes_ += request->payload();
   }
   request->due = timers_.now();
-  if (request->transfer.kind != Kind::discard) {
+  if (!moves_no_head(request->transfer.kind)) {
     head_free_ = std::max(head_free_, timers_.now() + model_.latency);
     if (model_.bytes_per_second != 0) {
       head_free_ += Duration(request->payload() * 1'000'000'000 / model_.bytes_per_second);

@@ -21,6 +21,7 @@ struct Transfer {
     write,
     sync,     ///< Saves every write that was complete when the sync was submitted.
     discard,  ///< Returns the range's space to the file system. Its content is then undefined.
+    allot,    ///< Takes space for the range's holes, so that a full disk fails no write there.
   };
   /// A piece without an address is a gap: reading drops those bytes, and writing stores zeros.
   struct Piece {

@@ -111,6 +111,10 @@ std::error_code check_place(int fd, const std::filesystem::path& path) {
 std::error_code perform(int fd, const Transfer& transfer) {
   if (transfer.kind == Kind::sync) return error_of(fdatasync(fd));
   if (transfer.kind == Kind::discard) return discard(fd, transfer.offset, transfer.bytes());
+  if (transfer.kind == Kind::allot) {
+    return error_of(fallocate(fd, 0, static_cast<off_t>(transfer.offset),
+                              static_cast<off_t>(transfer.bytes())));
+  }
   return move_bytes(fd, transfer);
 }
 

@@ -28,8 +28,7 @@ Cleaner::Cleaner(Timers& timers, Memory& memory, LogFile& file, Segments& segmen
 
 bool Cleaner::is_behind() const { return cleaning_ > 0 && segments_.excess() >= kHoldWritesFrom; }
 
-void Cleaner::run(bool thoroughly) {
-  discard_next(thoroughly);
+void Cleaner::clean_next(bool thoroughly) {
   if (cleaning_ == kMaxSegmentsAtOnce || (!thoroughly && segments_.excess() < kCleanFrom)) return;
   if (const auto segment = segments_.take_for_cleaning()) {
     clean(*segment);
@@ -41,7 +40,7 @@ void Cleaner::clean(Segments::Segment segment) {
   std::vector<std::pair<Slot, Name>> pages;
   for (Slot slot = segment * Segments::kSlots; slot / Segments::kSlots == segment; ++slot) {
     const std::optional<Name> name = segments_.name_of(slot);
-    if (name && !move_(*name, {})) pages.emplace_back(slot, *name);
+    if (name) pages.emplace_back(slot, *name);
   }
   if (pages.empty()) return;
   ++cleaning_;
@@ -68,7 +67,8 @@ void Cleaner::move_page(Slot slot, Name name, const std::shared_ptr<size_t>& lef
       }
       count_off();
     });
-  }));
+  }),
+              kNodesOverPage);
 }
 
 void Cleaner::retry() {

@@ -13,6 +13,8 @@ class Cleaner {
  public:
   static constexpr uint64_t kAllowanceBytes = uint64_t{64} << 20U;
   static constexpr ptrdiff_t kAllowanceSegments = kAllowanceBytes / kPageBytes / Segments::kSlots;
+  /// From one segment.
+  static constexpr size_t kMostMoved = Segments::kSlots / 2;
 
   /// Writes what a slot holds somewhere else. Without a frame, that works only for a node of the
   /// map and for a resident page, and the result says whether it did.
@@ -23,7 +25,11 @@ class Cleaner {
           Move move, std::function<void()> progressed);
 
   /// `thoroughly` gives back all the space that it can, for a disk that is nearly full.
-  void run(bool thoroughly);
+  void discard_next(bool thoroughly);
+  void clean_next(bool thoroughly);
+  /// The most pages that it will yet move of the segments that it has begun.
+  size_t pages_to_move() const { return cleaning_ * kMostMoved; }
+  bool discards_segments() const { return discarding_; }
   /// Whether running thoroughly will give back more.
   bool has_work() const { return cleaning_ > 0 || discarding_ || segments_.has_waste(); }
   /// Whether new writes should wait for it.
@@ -38,7 +44,6 @@ class Cleaner {
   void clean(Segments::Segment segment);
   void move_page(Slot slot, Name name, const std::shared_ptr<size_t>& left);
   void retry();
-  void discard_next(bool thoroughly);
 
   Memory& memory_;
   LogFile& file_;

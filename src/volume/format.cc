@@ -32,6 +32,15 @@ std::optional<Root> decode_root(Bytes page) {
   return root;
 }
 
+// A draft may be of a commit whose data was never synced, and releases up to 0.4.0 leave an old
+// one. So it counts only if what is left of a root has the same checksum, or the same pointers.
+bool vouches_for(Bytes remnant, Bytes draft, const Root& root) {
+  const size_t head = sizeof kMagic + sizeof kFormatVersion + sizeof root.owner_uid +
+                      sizeof root.size_bytes + root.top_nodes() * sizeof(Pointer);
+  return std::ranges::equal(remnant.subspan(kCheckedBytes), draft.subspan(kCheckedBytes)) ||
+         std::ranges::equal(remnant.first(head), draft.first(head));
+}
+
 }  // namespace
 
 uint32_t checksum_of(Name name, Bytes content) {
@@ -48,9 +57,11 @@ void encode_root(const Root& root, MutableBytes page) {
   std::ranges::copy(bytes, page.begin());
 }
 
-Root choose_root(Bytes main, Bytes spare) {
+Root choose_root(Bytes main, Bytes spare, Bytes draft) {
   if (const std::optional<Root> root = decode_root(main)) return *root;
   if (const std::optional<Root> root = decode_root(spare)) return *root;
+  const std::optional<Root> root = decode_root(draft);
+  if (root && (vouches_for(main, draft, *root) || vouches_for(spare, draft, *root))) return *root;
   throw std::runtime_error("both copies of its root are damaged");
 }
 

@@ -16,6 +16,7 @@ inline constexpr uint32_t kStrictFormatVersion = 2;
 using Slot = PageIndex;
 
 inline constexpr Slot kSpareRootSlot = 0;
+inline constexpr Slot kDraftRootSlot = 32;
 inline constexpr Slot kMainRootSlot = 64;
 inline constexpr Slot kFirstSlot = 128;
 
@@ -47,6 +48,8 @@ struct Name {
   bool operator<(const Name& other) const { return number() < other.number(); }
 };
 inline constexpr uint32_t kTopLevel = 2;
+/// With the root.
+inline constexpr size_t kNodesOverPage = kTopLevel + 1;
 
 uint32_t checksum_of(Name name, Bytes content);
 
@@ -76,20 +79,24 @@ struct Root {
   uint64_t file_id = 0;
   Past past;
   Strict strict;
+  /// Stands for the name and the node's address for which its generation began. 0 if not known.
+  uint64_t origin = 0;
 
   PageIndex pages() const {
     return static_cast<PageIndex>((size_bytes + kPageBytes - 1) / kPageBytes);
   }
+  /// Those that its size allows.
+  size_t top_nodes() const { return (pages() - 1) / kFanout / kFanout + 1; }
   static auto fields(auto& self) {
     return std::tie(self.owner_uid, self.size_bytes, self.top, self.id, self.file_id, self.past,
-                    self.strict);
+                    self.strict, self.origin);
   }
 };
 
 void encode_root(const Root& root, MutableBytes page);
 
-/// The root that counts, given the two slots' contents. Throws std::runtime_error, with a message
-/// for the user, if both are damaged or the format is a later one.
-Root choose_root(Bytes main, Bytes spare);
+/// The root that counts, given the three slots' contents. Throws std::runtime_error, with a message
+/// for the user, if none can be used or the format is a later one.
+Root choose_root(Bytes main, Bytes spare, Bytes draft);
 
 }  // namespace pagelend::volume

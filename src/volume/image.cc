@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/await_frame.h"
+
 namespace pagelend::volume {
 namespace {
 
@@ -20,10 +22,16 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
         done_(std::move(done)) {}
 
   void read_roots() {
-    file_.read({{kSpareRootSlot, memory_.take_frame()}, {kMainRootSlot, memory_.take_frame()}},
-               nullptr, [self = shared_from_this()](std::vector<PageRead> roots) {
-                 self->take_roots(std::move(roots));
-               });
+    await_frame(
+        memory_,
+        [self = shared_from_this()](Frame spare) {
+          self->file_.read(
+              {{kSpareRootSlot, std::move(spare)},
+               {kDraftRootSlot, self->memory_.take_frame()},
+               {kMainRootSlot, self->memory_.take_frame()}},
+              nullptr, [self](std::vector<PageRead> roots) { self->take_roots(std::move(roots)); });
+        },
+        2);
   }
 
  private:
@@ -36,7 +44,9 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
       for (const PageRead& root : roots_) {
         if (!root.intact) std::ranges::fill(root.frame.bytes(), std::byte{});
       }
-      image_->root = choose_root(roots_[1].frame.bytes(), roots_[0].frame.bytes());
+      image_->root = choose_root(roots_.back().frame.bytes(), roots_.front().frame.bytes(),
+                                 roots_[1].frame.bytes());
+      roots_.erase(roots_.begin() + 1);
     } catch (const std::runtime_error& error) {
       done_(nullptr, error.what());
       return;
@@ -64,24 +74,25 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
   void read_nodes() {
     for (; reading_ < kMaxNodeReads && !unread_.empty(); unread_.pop_back()) {
       ++reading_;
-      file_.read({{image_->map.get(unread_.back()).slot, memory_.take_frame()}}, nullptr,
-                 [self = shared_from_this(), name = unread_.back()](std::vector<PageRead> read) {
-                   self->take_node(name, read.front());
-                 });
+      await_frame(memory_, [self = shared_from_this(), name = unread_.back()](Frame frame) {
+        self->file_.read(
+            {{self->image_->map.get(name).slot, std::move(frame)}}, nullptr,
+            [self, name](std::vector<PageRead> read) { self->take_node(name, read.front()); });
+      });
     }
     if (reading_ > 0) return;
     if (!unreadable_.empty()) return read_again();
     image_->segments.finish_loading();
     if (image_->map.complete()) return settle_roots();
     image_->read_only = "part of its map is damaged or cannot be read";
-    if (differs(roots_[1])) image_->stale_root = kMainRootSlot;
+    if (differs(roots_.back())) image_->stale_roots = {kMainRootSlot};
     finish();
   }
 
   // A node is lost to a read error only if the rest of the disk works.
   void read_again() {
-    file_.read({{roots_[1].intact ? kMainRootSlot : kSpareRootSlot, memory_.take_frame()}}, nullptr,
-               [self = shared_from_this()](const std::vector<PageRead>& root) {
+    file_.read({{roots_.back().intact ? kMainRootSlot : kSpareRootSlot, memory_.take_frame()}},
+               nullptr, [self = shared_from_this()](const std::vector<PageRead>& root) {
                  if (!root.front().intact) return self->done_(nullptr, "the disk cannot be read");
                  self->second_try_ = true;
                  self->unread_ = std::exchange(self->unreadable_, {});
@@ -115,13 +126,14 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
   // The root that counts may itself be unsynced, if the last daemon was killed. It must be safe
   // before the other one, or any slot that only an older root points to, is written over.
   void settle_roots() {
-    const auto stale = std::ranges::find_if(roots_, std::bind_front(&LogReader::differs, this));
-    if (stale != roots_.end()) image_->stale_root = stale->index;
+    for (const PageRead& root : roots_) {
+      if (differs(root)) image_->stale_roots.push_back(root.index);
+    }
     file_.sync([self = shared_from_this()](std::error_code error) {
       Image& image = *self->image_;
       image.synced = !error;
       if (error) image.note_failed_sync(error);
-      if (error || !image.stale_root) return self->finish();
+      if (error || image.stale_roots.empty()) return self->finish();
       mend_root(self->memory_, self->file_, image, [self](std::error_code) { self->finish(); });
     });
   }
@@ -166,12 +178,12 @@ void create_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& f
 void mend_root(Memory& memory, LogFile& file, Image& image, DiskDone done) {
   const Frame root = memory.take_frame();
   encode_root(image.root, root.bytes());
-  const auto synced = [&image, done](std::error_code error) {
+  const auto synced = [&memory, &file, &image, done](std::error_code error) {
     if (error) image.note_failed_sync(error);
-    image.stale_root.reset();
-    done(error);
+    error ? image.stale_roots.clear() : image.stale_roots.pop_back();
+    image.stale_roots.empty() ? done(error) : mend_root(memory, file, image, done);
   };
-  file.write(image.stale_root.value(), {root},
+  file.write(image.stale_roots.back(), {root},
              [&file, synced, done = std::move(done)](std::error_code error) {
                error ? done(error) : file.sync(synced);
              });

@@ -16,8 +16,8 @@ struct Image {
   Segments segments;
   /// Why it must not be written, or empty.
   std::string read_only;
-  /// The root that differs from the one that counts. Nothing else is written until it is mended.
-  std::optional<Slot> stale_root;
+  /// Those that differ from the one that counts. Nothing else is written until they are mended.
+  std::vector<Slot> stale_roots;
   /// Whether the root is sure to survive a power loss.
   bool synced = false;
   /// What that sync covered may be lost, and a second one would not say so.
@@ -30,8 +30,8 @@ struct Image {
 void create_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,
                   const Root& root, DiskDone done);
 
-/// Writes over the stale root. After a failed write it is still stale, and after a failed sync the
-/// image is read-only. `file` and `image` last until `done` is called, or end together.
+/// Writes over the stale roots in turn. After a failed write one is still stale, and after a failed
+/// sync the image is read-only. `file` and `image` last until `done` is called, or end together.
 void mend_root(Memory& memory, LogFile& file, Image& image, DiskDone done);
 
 /// Null, with the reason, if the volume cannot be used at all.

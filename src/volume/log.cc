@@ -17,6 +17,9 @@ constexpr Slot kAnnouncedInTurn = 16384;
 /// Dead slots that are worth a commit on a full disk, and the most that one commit gives back.
 constexpr size_t kCommitFromDead = 64;
 constexpr size_t kMostDead = 1024;
+/// The last of the reserve is for erasures that can give whole segments back.
+constexpr size_t kSlotsForLargeErasures = Segments::kSlots / 2;
+constexpr Duration kOthersBuffersPoll = 20ms;
 
 /// Changed nodes that start a commit. The more wait, the more writes share each.
 size_t most_changed_nodes(const Memory& memory) {
@@ -48,6 +51,7 @@ Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image, U
           resources.timers, resources.memory, file_, image_->segments, slots_,
           [this](Name moved, Frame frame) { return move(moved, std::move(frame)); },
           [this] { advance_.soon(); }),
+      reserve_(file_, image_->segments, [this] { advance_.soon(); }),
       unannounced_(image_->segments.end()),
       advance_(resources.timers, [this] { advance(); }),
       announce_(resources.timers, [this] { announce_some(); }) {
@@ -71,6 +75,7 @@ void Log::announce(Slot slot) {
 Log::~Log() {
   resources_.unwritten_pages -= unwritten_pages_;
   if (image_->root.strict) resources_.strict_nodes -= charged_;
+  resources_.stuck_pages -= stuck_pages_;
   resources_.leaves -= leaves_;
   resources_.memory.release(charged_);
 }
@@ -93,8 +98,12 @@ bool Log::has_much_data(PageIndex first, PageIndex end) const {
   return data == kMuch;
 }
 
+// What has been reserved for writes to come is no longer free, and they take nothing more.
 bool Log::has_room_for(PageIndex page) const {
-  return resources_.free_disk_bytes() >= Resources::kReserveBytes / (is_hole(page) ? 1 : 2) &&
+  const size_t reserved = image_->segments.reserved_slots();
+  const uint64_t ahead = (reserved - std::min(reserved, least_reserve(Need::write))) * kPageBytes;
+  return std::min(resources_.free_disk_bytes(), Resources::kReserveBytes) + ahead >=
+             Resources::kReserveBytes / (is_hole(page) ? 1 : 2) &&
          has_tables_for(page);
 }
 
@@ -106,7 +115,8 @@ bool Log::holds_dead_slots() const { return dead_slots_.size() >= kCommitFromDea
 
 bool Log::is_at_rest() const {
   return commit_due_ == kNever && !is_committing() && !sync_failed() &&
-         awaiting_admission_.empty() && cleaner_.is_at_rest();
+         awaiting_admission_.empty() && awaiting_mending_.empty() && cleaner_.is_at_rest() &&
+         !reserve_.is_filling();
 }
 
 void Log::fetch(PageIndex page, Urgency urgency, FetchDone done) {
@@ -135,6 +145,21 @@ void Log::read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> pr
                }
                done(std::move(read));
              });
+}
+
+// Storing lets writes that waited for the page go on, so it comes after the telling.
+void Log::put(PageIndex page, Frame frame) {
+  if (!restoring_) resources_.changed(name_, root(), {.first = page, .frame = frame});
+  store(Name::of(0, page), std::move(frame));
+}
+
+void Log::erase(PageIndex first, PageIndex end, const std::function<void(PageIndex)>& erasing) {
+  if (is_hole(first)) first = end_of_extent(first, end);
+  if (first < end && !restoring_) resources_.changed(name_, root(), {first, end - first});
+  for (PageIndex page = first; page < end; ++page) {
+    erasing(page);
+    store(Name::of(0, page), {});
+  }
 }
 
 void Log::store(Name name, Frame frame) {
@@ -179,26 +204,31 @@ void Log::changed() {
   advance_.soon();
 }
 
-// A changed node will need a frame, which a commit cannot wait for. So it is charged for now.
+// Changed nodes and the root will need frames, which a commit cannot wait for. So they are charged
+// for now.
 void Log::account() {
-  const size_t nodes = image_->map.changed_nodes();
+  const size_t nodes = image_->map.changed_nodes() + (commit_due_ == kNever ? 0 : 1);
   if (nodes > charged_) resources_.memory.force_charge(nodes - charged_);
   if (nodes < charged_) resources_.memory.release(charged_ - nodes);
   if (image_->root.strict) resources_.strict_nodes += nodes - charged_;
   charged_ = nodes;
   resources_.unwritten_pages -= std::exchange(unwritten_pages_, writer_.buffered() + nodes);
   resources_.unwritten_pages += unwritten_pages_;
+  resources_.stuck_pages -=
+      std::exchange(stuck_pages_, writer_.behind() || sync_failed() ? unwritten_pages_ : 0);
+  resources_.stuck_pages += stuck_pages_;
   resources_.leaves -= std::exchange(leaves_, image_->map.leaves());
   resources_.leaves += leaves_;
 }
 
-// Each volume may have a run of pages whatever the others do, so its own writes are what wakes it.
+// Each volume may have a run of pages beyond the common room, up to a quarter of the node for all.
 // Strict volumes keep their nodes for as long as their witnesses are silent, so they leave a part.
 bool Log::has_buffer_room() const {
   const size_t room =
       size_t{3} * resources_.memory.tuning().write_batch + most_changed_nodes(resources_.memory);
   const size_t for_strict = room / 4 * (awaits_witnesses_ ? 2 : 3);
-  return unwritten_pages_ < kRunPages ||
+  const size_t most = resources_.memory.limit() / (awaits_witnesses_ ? 8 : 4);
+  return (unwritten_pages_ < kRunPages && resources_.unwritten_pages < most) ||
          (resources_.unwritten_pages < room &&
           (!image_->root.strict || resources_.strict_nodes < for_strict));
 }
@@ -206,52 +236,87 @@ bool Log::has_buffer_room() const {
 // The last few segments of the allowance are for the roots, and for what has been admitted.
 ptrdiff_t Log::room_in_file() const {
   return Cleaner::kAllowanceSegments - 6 - image_->segments.excess() -
-         static_cast<ptrdiff_t>(image_->segments.retired() + freed_by_commit_.size());
+         static_cast<ptrdiff_t>(retired() + image_->segments.reserved_slots() / Segments::kSlots);
 }
 
-bool Log::is_freeing() const {
-  return image_->segments.retired() > 0 || !freed_by_commit_.empty() || cleaner_.has_work();
+// For so many pages, and the nodes above them.
+size_t Log::slots_for(size_t pages) const {
+  return 2 * pages + std::min(pages, image_->root.top_nodes());
 }
 
-bool Log::admits(bool tight) const {
-  const size_t retired = image_->segments.retired();
-  return has_buffer_room() && !writer_.behind() && !cleaner_.is_behind() &&
-         (retired < kCommitFromRetired || room_in_file() > 0) && !(is_freeing() && tight);
+// What the next commit and the changes under way can take, and what such a change must leave.
+// Writes stop where the cleaner could not go on either.
+size_t Log::least_reserve(Need need) const {
+  const size_t pages =
+      expected_writes_ + cleaner_.pages_to_move() + (need == Need::write ? Cleaner::kMostMoved : 2);
+  return image_->map.changed_nodes() + slots_for(pages) +
+         (need > Need::large_erasure ? kSlotsForLargeErasures : 0);
 }
 
-void Log::admit(DiskDone done) {
+bool Log::admits(Need need, bool tight) const {
+  if (!has_slots_for(need)) return false;
+  if (need == Need::restoration) return true;
+  if (!has_buffer_room() || writer_.behind()) return false;
+  return need != Need::write ||
+         (!cleaner_.is_behind() && (retired() < kCommitFromRetired || room_in_file() > 0) &&
+          !(is_freeing() && tight));
+}
+
+// For one that is not admitted: why waiting would not help.
+std::error_code Log::refusal(Need need) const {
+  const bool may_free = commit_due_ != kNever || is_committing() || !cleaner_.is_at_rest();
+  if (!has_slots_for(need) && reserve_.is_refused() && (restoring_ || !may_free))
+    return make_error_code(std::errc::no_space_on_device);
+  const bool are_buffers_stuck = resources_.stuck_pages >= resources_.memory.limit() / 8;
+  return are_buffers_stuck && unwritten_pages_ == 0 && !has_buffer_room() ? resources_.failure
+                                                                          : std::error_code();
+}
+
+void Log::admit(Need need, DiskDone done) {
   is_for_writing_ = true;
   if (!read_only().empty()) {
     done(make_error_code(sync_failed() ? std::errc::io_error : std::errc::operation_not_permitted));
-  } else if (image_->stale_root) {
-    awaiting_admission_.push_back(std::move(done));
-    if (awaiting_admission_.size() > 1) return;
-    mend_root(resources_.memory, file_, *image_,
-              [this](std::error_code error) { error ? failed(error) : advance_.soon(); });
-  } else if (awaiting_admission_.empty() && admits(disk_is_tight())) {
+  } else if (has_stale_root()) {
+    mend([this, need, done = std::move(done)](std::error_code error) {
+      error ? done(error) : admit(need, done);
+    });
+  } else if ((need != Need::write || awaiting_admission_.empty()) &&
+             admits(need, disk_is_tight())) {
     done({});
   } else {
-    awaiting_admission_.push_back(std::move(done));
+    awaiting_admission_.push_back({need, std::move(done)});
     writer_.retry();
+    reserve_.try_again();
     advance_.soon();
   }
 }
 
-void Log::admit_erasure(DiskDone done) {
-  is_for_writing_ = true;
-  is_writable() && has_buffer_room() && !writer_.behind() ? done({}) : admit(std::move(done));
+void Log::expect_writes(ptrdiff_t more) {
+  expected_writes_ += static_cast<size_t>(more);
+  if (!awaiting_admission_.empty()) advance_.soon();
 }
 
-// If no word can be left, the changes are saved instead.
+void Log::mend(DiskDone done) {
+  if (!has_stale_root() || !read_only().empty()) return done({});
+  awaiting_mending_.push_back(std::move(done));
+  if (awaiting_mending_.size() > 1) return;
+  mend_root(resources_.memory, file_, *image_, [this](std::error_code error) {
+    error ? failed(error) : failure_.clear();
+    advance_.soon();
+    answer_all(std::exchange(awaiting_mending_, {}), error);
+  });
+}
+
+void Log::end_restoring() {
+  restoring_ = false;
+  changed();
+}
+
+// What cannot be kept is saved instead.
 void Log::promise(DiskDone done) {
-  const CommitId id = commit_due_ == kNever ? this_commit_ : image_->root.id.next();
-  if (id <= std::max(promised_, last_commit_)) return done({});
-  resources_.promise(name_, id,
-                     lifetime_.guard([this, id, done = std::move(done)](std::error_code error) {
-                       if (error) return flush(done);
-                       promised_ = std::max(promised_, id);
-                       done({});
-                     }));
+  resources_.promise(name_, lifetime_.guard([this, done = std::move(done)](std::error_code error) {
+    error ? flush(done) : done({});
+  }));
 }
 
 void Log::flush(DiskDone done) {
@@ -280,7 +345,7 @@ void Log::begin_generation(uint64_t generation, std::function<void()> begun, Dis
     changed();
     flush(done);
   };
-  if (!loaded_read_only() || doubts_its_root()) return admit_erasure(std::move(begin));
+  if (!loaded_read_only() || doubts_its_root()) return admit(Need::large_erasure, std::move(begin));
   // The main root must be safe before the spare is written over.
   file_.sync([this, begin = std::move(begin)](std::error_code error) {
     if (error) image_->note_failed_sync(error);
@@ -290,36 +355,62 @@ void Log::begin_generation(uint64_t generation, std::function<void()> begun, Dis
 
 void Log::advance() {
   account();
-  if (sync_failed() || image_->stale_root) return;
+  if (sync_failed() || has_stale_root()) return;
   // Workers measure the disk at any time. A write must not wait for work that was not started.
   const uint64_t free_bytes = resources_.free_disk_bytes();
   const bool tight = free_bytes < Resources::kReserveBytes;
   disk_is_full_ = free_bytes < Resources::kReserveBytes / 2;
-  // A commit could free a segment for new data while one of its slots is still to be discarded.
-  if (!is_committing() && commit_due_ != kNever && !cleaner_.discards_slots()) {
-    const bool nodes_crowd_out_pages =
-        charged_ >= most_changed_nodes(resources_.memory) ||
-        (!has_buffer_room() && charged_ >= std::max<size_t>(kRunPages, writer_.buffered()));
-    const size_t retired = image_->segments.retired();
-    const bool needs_room =
-        tight ? retired > 0 : retired >= kCommitFromRetired && room_in_file() < kCommitFromRoom;
-    const Time due =
-        awaiting_next_commit_.empty() ? commit_due_ : std::min(commit_due_, gather_until_);
-    if (due <= resources_.timers.now() || awaiting_next_commit_.size() >= flushers_ || needs_room ||
-        nodes_crowd_out_pages) {
-      commit();
-    } else {
-      advance_.no_later_than(due);
-    }
+  if (is_writable() && is_for_writing_) {
+    // A tight disk gives nothing while space awaits a commit, however long that takes.
+    const size_t ahead = tight ? 0 : Segments::kSlots + 2 * resources_.memory.tuning().write_batch;
+    reserve_.fill(least_reserve(Need::write) + ahead, !tight || retired() == 0 || restoring_);
   }
+  commit_if_due(tight);
   if (!is_writable()) return;
-  if (is_for_writing_ && !writer_.behind() && has_buffer_room() && unannounced_ == 0)
-    cleaner_.run(tight);
-  while (!awaiting_admission_.empty() && admits(tight)) {
-    const DiskDone done = std::move(awaiting_admission_.front());
-    awaiting_admission_.pop_front();
-    done({});
+  // Before the first change, what an earlier daemon had reserved is among the free segments.
+  if (!reserve_.is_filling()) cleaner_.discard_next(tight && is_for_writing_);
+  if (is_for_writing_ && !restoring_ && !writer_.behind() && has_buffer_room() &&
+      unannounced_ == 0 && has_slots_for(Need::write)) {
+    cleaner_.clean_next(tight);
   }
+  answer_admissions(tight);
+}
+
+// A commit could free a segment for new data while one of its slots is still to be discarded.
+void Log::commit_if_due(bool tight) {
+  if (is_committing() || commit_due_ == kNever || restoring_ || cleaner_.discards_slots()) return;
+  const bool nodes_crowd_out_pages =
+      charged_ >= most_changed_nodes(resources_.memory) ||
+      (!has_buffer_room() && charged_ >= std::max<size_t>(kRunPages, writer_.buffered()));
+  const bool needs_room =
+      tight ? retired() > 0 || (reserve_.is_refused() && !awaiting_admission_.empty())
+            : retired() >= kCommitFromRetired && room_in_file() < kCommitFromRoom;
+  const Time due =
+      awaiting_next_commit_.empty() ? commit_due_ : std::min(commit_due_, gather_until_);
+  if (due <= resources_.timers.now() || awaiting_next_commit_.size() >= flushers_ || needs_room ||
+      nodes_crowd_out_pages) {
+    commit();
+  } else {
+    advance_.no_later_than(due);
+  }
+}
+
+void Log::answer_admissions(bool tight) {
+  for (size_t place = 0; place < awaiting_admission_.size();) {
+    const auto each = awaiting_admission_.begin() + static_cast<ptrdiff_t>(place);
+    const bool admitted = admits(each->need, tight);
+    const std::error_code error = admitted ? std::error_code() : refusal(each->need);
+    if (!admitted && !error) {
+      ++place;
+      continue;
+    }
+    const DiskDone done = std::move(each->done);
+    awaiting_admission_.erase(each);
+    done(error);
+  }
+  // Nothing tells it of other volumes' writes.
+  if (!awaiting_admission_.empty() && unwritten_pages_ < kRunPages && !has_buffer_room())
+    advance_.no_later_than(resources_.timers.now() + kOthersBuffersPoll);
 }
 
 // A damaged map would save what it has lost as zeros, so its root keeps the pointers that it has.
@@ -357,9 +448,10 @@ void Log::committed() {
   const Time now = resources_.timers.now();
   flushers_ = std::max<size_t>(awaiting_this_commit_.size() + awaiting_next_commit_.size(), 1);
   gather_until_ = now + (now - commit_began_) / kGatheringPart;
-  if (std::exchange(failing_, false)) spdlog::info("volume {} is being saved again", name_);
+  if (std::exchange(failure_, {})) spdlog::info("volume {} is being saved again", name_);
   cleaner_.discard_slots(std::exchange(dead_by_commit_, {}));
   image_->segments.free(std::exchange(freed_by_commit_, {}));
+  reserve_.try_again();
   file_.set_urgent(!awaiting_next_commit_.empty());
   advance_.soon();
   answer_all(std::exchange(awaiting_this_commit_, {}), {});
@@ -369,13 +461,15 @@ void Log::failed(std::error_code error) {
   if (writer_.sync_failed() && !sync_failed()) {
     image_->note_failed_sync(error);
     spdlog::error("volume {} is read-only until the node restarts: {}", name_, read_only());
-  } else if (!std::exchange(failing_, true)) {
+  } else if (!std::exchange(failure_, error)) {
     spdlog::error("cannot write volume {}, and will try again: {}", name_, error.message());
   }
+  resources_.failure = error;
+  advance_.soon();
   file_.set_urgent(false);
   answer_all(std::exchange(awaiting_this_commit_, {}), error);
   answer_all(std::exchange(awaiting_next_commit_, {}), error);
-  answer_all(std::exchange(awaiting_admission_, {}), error);
+  for (const Admission& each : std::exchange(awaiting_admission_, {})) each.done(error);
 }
 
 }  // namespace pagelend::volume

@@ -6,15 +6,22 @@
 #include "volume/cleaner.h"
 #include "volume/image.h"
 #include "volume/log_writer.h"
+#include "volume/reserve.h"
 
 namespace pagelend::volume {
+
+/// A page's new content, or pages that have become holes.
+struct Change {
+  PageIndex first = 0;
+  PageIndex erased = 0;
+  Frame frame;
+};
 
 /// What all of a node's volumes share.
 struct Resources {
   /// Bounds the tables of volumes: they have data in at most this many times the node's memory.
   static constexpr size_t kMaxDataPerMemory = 128;
-  /// Of the disk's free space, new data leaves this much and other writes half of it. Erasing takes
-  /// space before it gives any back, so a disk that a volume had filled would stay full.
+  /// Of the disk's free space, new data leaves this much and other writes half of it.
   static constexpr uint64_t kReserveBytes = uint64_t{64} << 20U;
 
   Timers& timers;
@@ -30,9 +37,12 @@ struct Resources {
   std::function<void(const std::string& name, Root&)> number_commit = [](const auto&, Root& root) {
     root.id = root.id.next();
   };
-  /// Leaves word for the next daemon that writes are lost if it finds a commit before this one.
-  std::function<void(const std::string& name, CommitId, DiskDone)> promise =
-      [](const auto&, CommitId, const DiskDone& done) { done({}); };
+  /// Is told of each change that a client makes, in their order.
+  std::function<void(const std::string& name, const Root&, const Change&)> changed =
+      [](const auto&...) {};
+  /// Keeps those changes where the next daemon finds them, until they are saved.
+  std::function<void(const std::string& name, DiskDone)> promise =
+      [](const auto&, const DiskDone& done) { done({}); };
   /// Whether tables that nobody uses can be freed. If so, it calls its argument later.
   std::function<bool(std::function<void()>)> free_tables = [](const auto&) { return false; };
   /// Calls its last argument once a strict volume's witnesses have noted this synced root. Until
@@ -42,6 +52,9 @@ struct Resources {
   size_t unwritten_pages = 0;
   /// Those of them that are changed nodes of strict volumes.
   size_t strict_nodes = 0;
+  /// Those of volumes that the disk has failed, and the last such error.
+  size_t stuck_pages = 0;
+  std::error_code failure;
   size_t leaves = 0;
   /// The memory that is charged for those leaves.
   size_t table_pages = 0;
@@ -62,6 +75,9 @@ class Log : Backing {
     std::function<void(uint32_t leaf)> emptied;
   };
 
+  /// What is to be admitted. The earlier it stands, the more of the reserve it may use.
+  enum class Need : uint8_t { restoration, large_erasure, erasure, write };
+
   Log(Resources& resources, std::string name, std::unique_ptr<Image> image, User user);
   ~Log() override;
 
@@ -74,11 +90,15 @@ class Log : Backing {
   bool loaded_read_only() const { return !read_only().empty() && !sync_failed(); }
   /// Its root is the spare, and has a damaged map. That may be a commit that was never finished,
   /// beside a sound main root that was misread, so nothing at all may be written.
-  bool doubts_its_root() const { return loaded_read_only() && image_->stale_root; }
+  bool doubts_its_root() const { return loaded_read_only() && has_stale_root(); }
   /// The file has all that it knows and nothing is under way, so it may be closed and opened again.
   bool is_at_rest() const;
   /// It will not come to rest as long as the disk stays as it is.
-  bool is_failing() const { return failing_ || sync_failed(); }
+  bool is_failing() const { return failure_ || sync_failed(); }
+  /// That of a write since the last commit.
+  std::error_code failure() const { return failure_; }
+  bool has_stale_root() const { return !image_->stale_roots.empty(); }
+  bool gives_space_back() const { return cleaner_.discards_segments(); }
   size_t leaves() const { return image_->map.leaves(); }
   /// Whether it is sure to hold zeros and takes no space.
   bool is_hole(PageIndex page) const;
@@ -88,10 +108,16 @@ class Log : Backing {
   /// Whether a segment's worth of data lies near the start of the range.
   bool has_much_data(PageIndex first, PageIndex end) const;
 
-  /// Waits until the log can take a change. An error means that it cannot.
-  void admit(DiskDone done);
-  /// The same for erasing, which need not wait for space in the file.
-  void admit_erasure(DiskDone done);
+  /// Waits until the log can take a change, and has the space to save it. An error means that it
+  /// cannot.
+  void admit(Need need, DiskDone done);
+  /// Counts the admitted writes that wait for memory or for the rest of their page.
+  void expect_writes(ptrdiff_t more);
+  /// Writes a stale root again, unless it is read-only.
+  void mend(DiskDone done);
+  /// While an earlier daemon's changes are being made again, no commit may save a part of them.
+  void begin_restoring() { restoring_ = true; }
+  void end_restoring();
   /// Whether the node's disk and tables have room for data at this page.
   bool has_room_for(PageIndex page) const;
   bool has_tables_for(PageIndex page) const;
@@ -102,9 +128,10 @@ class Log : Backing {
   /// The disk is full, and a commit would give much of it back.
   bool holds_dead_slots() const;
   /// The caller keeps the page until it calls `evicted`.
-  void put(PageIndex page, Frame frame) { store(Name::of(0, page), std::move(frame)); }
-  void erase(PageIndex page) { store(Name::of(0, page), {}); }
-  /// Waits until the changes made so far cannot be lost unnoticed, so that they may be answered.
+  void put(PageIndex page, Frame frame);
+  /// Calls `erasing` just before each page goes.
+  void erase(PageIndex first, PageIndex end, const std::function<void(PageIndex)>& erasing);
+  /// Waits until the changes made so far would outlive the daemon, so that they may be answered.
   void promise(DiskDone done);
   /// Saves every change made so far.
   void flush(DiskDone done);
@@ -121,6 +148,11 @@ class Log : Backing {
   void evicted(PageIndex page, Frame frame, Age age);
 
  private:
+  struct Admission {
+    Need need;
+    DiskDone done;
+  };
+
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;
 
@@ -131,13 +163,22 @@ class Log : Backing {
   bool move(Name name, Frame frame);
   void changed();
   void account();
-  bool is_writable() const { return read_only().empty() && !image_->stale_root; }
+  bool is_writable() const { return read_only().empty() && !has_stale_root(); }
   bool has_buffer_room() const;
-  bool is_freeing() const;
+  size_t retired() const { return image_->segments.retired() + freed_by_commit_.size(); }
+  bool is_freeing() const { return retired() > 0 || cleaner_.has_work(); }
   bool disk_is_tight() const { return resources_.free_disk_bytes() < Resources::kReserveBytes; }
   ptrdiff_t room_in_file() const;
-  bool admits(bool tight) const;
+  size_t slots_for(size_t pages) const;
+  size_t least_reserve(Need need) const;
+  bool has_slots_for(Need need) const {
+    return image_->segments.reserved_slots() >= least_reserve(need);
+  }
+  bool admits(Need need, bool tight) const;
+  std::error_code refusal(Need need) const;
   void advance();
+  void commit_if_due(bool tight);
+  void answer_admissions(bool tight);
   void commit();
   bool is_committing() const { return writer_.committing() || awaits_witnesses_; }
   void synced();
@@ -152,8 +193,11 @@ class Log : Backing {
   UnwrittenSlots slots_;
   LogWriter writer_;
   Cleaner cleaner_;
+  Reserve reserve_;
 
-  std::deque<DiskDone> awaiting_admission_;
+  std::deque<Admission> awaiting_admission_;
+  std::vector<DiskDone> awaiting_mending_;
+  size_t expected_writes_ = 0;
   std::vector<DiskDone> awaiting_this_commit_;
   std::vector<DiskDone> awaiting_next_commit_;
   std::vector<Segments::Segment> freed_by_commit_;
@@ -169,16 +213,17 @@ class Log : Backing {
   Time gather_until_{};
   CommitId last_commit_ = image_->root.id;
   CommitId this_commit_;
-  CommitId promised_;
   /// Until a client asks for a change, nothing is cleaned. A commit on an old copy of the disk
   /// would get the newest one refused.
   bool is_for_writing_ = false;
-  bool failing_ = false;
+  bool restoring_ = false;
+  std::error_code failure_;
   bool awaits_witnesses_ = false;
   /// The owner has yet to be told of the pages that were found in the slots before this.
   Slot unannounced_;
   /// Its part of `resources_`, and the memory that it has charged for nodes that it will write.
   size_t unwritten_pages_ = 0;
+  size_t stuck_pages_ = 0;
   size_t leaves_ = 0;
   size_t charged_ = 0;
   Timer advance_;

@@ -16,10 +16,10 @@ void LogFile::write(Slot first, std::vector<Frame> frames, DiskDone done) {
                                done = std::move(done)](std::error_code error) { done(error); });
 }  // NOLINT(*NewDeleteLeaks): the analyzer loses track of the std::function.
 
-void LogFile::discard(Slot first, Slot count, DiskDone done) {
-  Transfer transfer{Transfer::Kind::discard, first * kPageBytes};
+Transfer LogFile::range(Transfer::Kind kind, Slot first, Slot count) {
+  Transfer transfer{kind, first * kPageBytes};
   transfer.add_gap(count * kPageBytes);
-  submit(std::move(transfer), std::move(done));
+  return transfer;
 }
 
 void LogFile::submit(Transfer transfer, DiskDone done) {

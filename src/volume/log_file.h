@@ -16,12 +16,18 @@ class LogFile {
             Backing::ReadDone done);
   void write(Slot first, std::vector<Frame> frames, DiskDone done);
   void sync(DiskDone done) { submit({Transfer::Kind::sync}, std::move(done)); }
-  void discard(Slot first, Slot count, DiskDone done);
+  void discard(Slot first, Slot count, DiskDone done) {
+    submit(range(Transfer::Kind::discard, first, count), std::move(done));
+  }
+  void allot(Slot first, Slot count, DiskDone done) {
+    submit(range(Transfer::Kind::allot, first, count), std::move(done));
+  }
 
   /// Whether somebody waits for writes and syncs, those that are queued already included.
   void set_urgent(bool urgent) { precedence_->urgent = urgent; }
 
  private:
+  static Transfer range(Transfer::Kind kind, Slot first, Slot count);
   void submit(Transfer transfer, DiskDone done);
 
   Disk& disk_;

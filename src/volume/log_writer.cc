@@ -61,6 +61,7 @@ void LogWriter::write_batch(uint64_t number) {
 
 void LogWriter::commit(Frame root) {
   PL_CHECK(step_ == Step::idle);
+  append(kDraftRootSlot, root);
   close_batch();
   covered_ = batches_;
   root_ = std::move(root);

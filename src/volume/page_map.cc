@@ -11,8 +11,12 @@ Pointer PageMap::get(Name name) const {
 }
 
 Pointer PageMap::set(Name name, Pointer pointer) {
-  if (name.level < kTopLevel) changed_.insert(name.parent());
+  if (name.level < kTopLevel) mark_changed(name.parent());
   return std::exchange(levels_.at(name.level)[name.index], pointer);
+}
+
+void PageMap::mark_changed(Name node) {
+  if (changed_.insert(node).second && node.level < kTopLevel) changed_.insert(node.parent());
 }
 
 bool PageMap::is_lost(PageIndex page) const {

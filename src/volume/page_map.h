@@ -12,7 +12,7 @@ namespace pagelend::volume {
 class PageMap {
  public:
   Pointer get(Name name) const;
-  /// Returns the pointer that was there. The node that holds it has then changed.
+  /// Returns the pointer that was there. The nodes above it have then changed.
   Pointer set(Name name, Pointer pointer);
   /// The same for a pointer that was read from the disk.
   void load(Name name, Pointer pointer) { levels_.at(name.level)[name.index] = pointer; }
@@ -28,7 +28,7 @@ class PageMap {
   bool has_empty_leaf() const;
   size_t leaves() const { return levels_[0].chunks(); }
 
-  void mark_changed(Name node) { changed_.insert(node); }
+  void mark_changed(Name node);
   size_t changed_nodes() const { return changed_.size(); }
 
   /// Calls `store` for each changed node, children first, which must `set` its new pointer.

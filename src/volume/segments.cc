@@ -37,14 +37,15 @@ Slot Segments::allocate(Name name) {
   return slot;
 }
 
-void Segments::open_segment() {
+Segments::Segment Segments::take_unused() {
   std::set<Segment>& unused = free_.empty() ? holes_ : free_;
-  if (unused.empty()) {
-    open_ = static_cast<Segment>(usage_.size());
-    usage_.emplace_back();
-  } else {
-    open_ = unused.extract(unused.begin()).value();
-  }
+  if (!unused.empty()) return unused.extract(unused.begin()).value();
+  usage_.emplace_back();
+  return static_cast<Segment>(usage_.size() - 1);
+}
+
+void Segments::open_segment() {
+  open_ = reserved_.empty() ? take_unused() : reserved_.extract(reserved_.begin()).value();
   next_ = open_ * kSlots;
   ++in_use_;
 }

@@ -36,6 +36,17 @@ class Segments {
   void free(const std::vector<Segment>& segments);
   size_t retired() const { return retired_.size(); }
 
+  /// `allocate` takes reserved segments first. These are the slots that it has before any other.
+  size_t reserved_slots() const {
+    return reserved_.size() * kSlots + (open_ == 0 ? 0 : kSlots - next_ % kSlots);
+  }
+  bool has_free() const { return !free_.empty(); }
+  /// A free segment, or else one that takes no space yet. Call `reserve` or `discarded` for it.
+  Segment take_unused();
+  void reserve(Segment segment) { reserved_.insert(segment); }
+  /// Makes a reserved segment free.
+  void unreserve() { free_.insert(reserved_.extract(std::prev(reserved_.end()))); }
+
   /// The segments that are in use beyond twice what the live slots need.
   ptrdiff_t excess() const;
   /// The emptiest segment that is at most half full. Each is named once in its life,
@@ -43,7 +54,7 @@ class Segments {
   std::optional<Segment> take_for_cleaning();
   void give_back(Segment segment);
 
-  /// The same with those that are retired or free, and still take space on disk.
+  /// The same with those that are retired, free or reserved, and still take space on disk.
   ptrdiff_t excess_on_disk() const;
   /// A free segment, whose space goes back to the file system. Call `discarded` when that is done.
   std::optional<Segment> take_for_discarding();
@@ -67,9 +78,10 @@ class Segments {
   std::vector<Usage> usage_;
   /// What `take_for_cleaning` chooses from, by live slots.
   std::set<std::pair<uint8_t, Segment>> sparse_;
-  /// Free segments that take space on disk, and those that do not.
+  /// Free segments that may take space on disk, and those that do not.
   std::set<Segment> free_;
   std::set<Segment> holes_;
+  std::set<Segment> reserved_;
   std::vector<Segment> retired_;
   /// 0, which holds the roots, if none is open.
   Segment open_ = 0;

@@ -7,6 +7,7 @@
 namespace pagelend::volume {
 
 using Arrival = ResidentSet::Arrival;
+using Need = Log::Need;
 
 /// A leaf's pointers, and the frames and uses of its pages.
 constexpr size_t kTablePagesOfLeaf =
@@ -139,7 +140,7 @@ void Volume::install(PageIndex page, Frame frame, Arrival arrival) {
 
 // The disk's free space is as it was last measured, so it is measured again before a refusal.
 void Volume::begin_write(PageIndex page, ReadDone done) {
-  log_.admit([this, page, done = std::move(done)](std::error_code error) {
+  log_.admit(Need::write, [this, page, done = std::move(done)](std::error_code error) {
     if (error) return done(error, {});
     const auto proceed = [this, page, done] {
       if (log_.has_room_for(page)) return give_frame(done);
@@ -159,7 +160,8 @@ void Volume::begin_write(PageIndex page, ReadDone done) {
 }
 
 void Volume::begin_erasing_part(bool frees_space, ReadDone done) {
-  log_.admit([this, frees_space, done = std::move(done)](std::error_code error) {
+  const Need need = frees_space ? Need::large_erasure : Need::write;
+  log_.admit(need, [this, frees_space, done = std::move(done)](std::error_code error) {
     if (error) return done(error, {});
     if (log_.holds_dead_slots()) {
       return log_.flush([this, frees_space, done](std::error_code failure) {
@@ -177,17 +179,25 @@ void Volume::begin_erasing_part(bool frees_space, ReadDone done) {
 }
 
 void Volume::give_frame(const ReadDone& done) {
-  await_frame(memory_, lifetime_.guard([done](const Frame& frame) { done({}, frame); }));
+  log_.expect_writes(1);
+  await_frame(memory_, lifetime_.guard([this, done](const Frame& frame) {
+    log_.expect_writes(-1);
+    done({}, frame);
+  }),
+              kNodesOverPage + kTablePagesOfLeaf);
 }
 
 void Volume::write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone done) {
-  if (to - from == kPageBytes) {
+  if (from == 0 && (to == kPageBytes || page * kPageBytes + to == log_.size_bytes())) {
+    std::ranges::fill(frame.bytes().subspan(to), std::byte{});
     if (resident_frame(page)) resident_.touch(uses_[page]);
     put(page, std::move(frame));
     done({});
     return;
   }
+  log_.expect_writes(1);
   read(page, [=, this, done = std::move(done)](std::error_code error, const Frame& old) {
+    log_.expect_writes(-1);
     if (!error) {
       for (const auto& [first, end] : {std::pair{size_t{0}, from}, std::pair{to, kPageBytes}}) {
         const MutableBytes rest = frame.bytes().subspan(first, end - first);
@@ -207,14 +217,30 @@ void Volume::put(PageIndex page, Frame frame) {
 }
 
 void Volume::erase(PageIndex first, PageIndex end, DiskDone done) {
-  log_.admit_erasure([this, first, end, done = std::move(done)](std::error_code error) {
-    const PageIndex data = log_.is_hole(first) ? log_.end_of_extent(first, end) : first;
-    for (PageIndex page = data; page < end && !error; ++page) {
-      if (resident_frame(page)) take_out(page);
-      log_.erase(page);
-    }
-    done(error);
+  const Need need = end - first >= Cleaner::kMostMoved ? Need::large_erasure : Need::erasure;
+  log_.admit(need, [this, first, end, done = std::move(done)](std::error_code error) {
+    if (error) return done(error);
+    // It needs the memory for the nodes that it changes.
+    give_frame([=, this](std::error_code, const Frame&) {
+      make_holes(first, end);
+      done({});
+    });
   });
+}
+
+void Volume::make_holes(PageIndex first, PageIndex end) {
+  log_.erase(first, end, [this](PageIndex page) {
+    if (resident_frame(page)) take_out(page);
+  });
+}
+
+void Volume::restore(Change change, std::function<void()> done) {
+  log_.admit(Need::restoration,
+             [this, change = std::move(change), done = std::move(done)](std::error_code) {
+               change.frame ? put(change.first, change.frame)
+                            : make_holes(change.first, change.first + change.erased);
+               done();
+             });
 }
 
 Frame Volume::take_out(PageIndex page) {

@@ -27,8 +27,8 @@ class Volume : Residence {
 
   /// Waits until a page may be written, and gives the frame to fill for `write`.
   void begin_write(PageIndex page, ReadDone done);
-  /// The same for zeroing a part of a page that is no hole, which may use most of the disk's
-  /// reserve, and all of it beside an erasure that frees space.
+  /// The same for zeroing a part of a page that is no hole, which may use most of the space that
+  /// writes leave on the disk, and all of it beside an erasure that frees space.
   void begin_erasing_part(bool frees_space, ReadDone done);
   /// Takes bytes [from, to) of the page from the frame. Reads see them from when `done` is called.
   void write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone done);
@@ -41,6 +41,14 @@ class Volume : Residence {
   void begin_generation(uint64_t generation, std::function<void()> begun, DiskDone done) {
     log_.begin_generation(generation, std::move(begun), std::move(done));
   }
+
+  void mend(DiskDone done) { log_.mend(std::move(done)); }
+
+  /// Between these two calls, `restore` makes the changes that an earlier daemon had answered. It
+  /// must be writable and mended. No limit and no failing disk refuses them.
+  void begin_restoring() { log_.begin_restoring(); }
+  void end_restoring() { log_.end_restoring(); }
+  void restore(Change change, std::function<void()> done);
 
   /// Frees a little of its memory, so that destroying a large volume stalls nobody. False once
   /// nothing is left.
@@ -63,6 +71,7 @@ class Volume : Residence {
   void install(PageIndex page, Frame frame, ResidentSet::Arrival arrival);
   void give_frame(const ReadDone& done);
   void put(PageIndex page, Frame frame);
+  void make_holes(PageIndex first, PageIndex end);
   Frame take_out(PageIndex page);
   void drop_tables(uint32_t leaf);
   void charge_tables(size_t leaves);

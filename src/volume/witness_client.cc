@@ -42,10 +42,11 @@ CommitId WitnessClient::Run::base() const {
 
 // The owner of an outdated volume passes the evidence on, so that it outlives the witnesses that
 // gave it. If this run has made commits, every other copy of the generation lacks them, however far
-// it has counted.
+// it has counted. A stranger that was only looked at must not get the volume's own file refused.
 std::optional<CommitId> WitnessClient::Run::to_remember() const {
   if (standing == Standing::outdated) {
     const CommitId beyond_all{found.generation, CommitId::kDeleted - 1};
+    if (clues.is_stranger && saved <= found) return newest_known;
     return std::max(newest_known, saved > found ? beyond_all : found.next());
   }
   return standing < Standing::unverified ? std::nullopt : saved;
@@ -70,11 +71,17 @@ bool WitnessClient::Run::has_answer_of(const Peer& witness) const {
          answer->second == to_tell(witness);
 }
 
+bool WitnessClient::Run::follows(CommitId other) const {
+  if (clues.is_stranger && other != CommitId{} && other.generation != found.generation)
+    return false;
+  return clues.past.leads_through(other, found);
+}
+
 // The node may have died between a sync and its message. A witness that is further behind has not
 // been one lately. One that is beyond the base only repeats what an unverified run has told it.
 bool WitnessClient::Run::weigh(CommitId testified) {
   newest_known = std::max(newest_known, testified);
-  if (!clues.past.leads_through(testified, found)) return false;
+  if (!follows(testified)) return false;
   recognised |= testified >= clues.past.before(found);
   known |= testified <= base();
   vouched_for |= testified <= base() && testified >= clues.past.before(base());
@@ -119,7 +126,7 @@ void WitnessClient::found(const std::string& name, CommitId id, const Clues& clu
   Run& run = start_run(name, id);
   run.clues = clues;
   run.newest_known = clues.noted;
-  if (!clues.past.leads_through(clues.noted, id)) run.standing = Standing::outdated;
+  if (!run.follows(clues.noted)) run.standing = Standing::outdated;
   if (!witnesses(1).empty()) {
     run.patience = (asks_all_seeds_ ? kEpochsToJoin : kEpochsToSearch) * epoch_;
   }

@@ -33,6 +33,8 @@ class WitnessClient {
     bool is_copy = false;
     /// The newest commit that the node has noted outside its store.
     CommitId noted;
+    /// Its generation began under another name or on another node, so it has replaced nothing here.
+    bool is_stranger = false;
   };
   /// Is called when a volume's standing has changed, or `needs_generation` has become true.
   using Changed = std::function<void(const std::string& name)>;
@@ -102,6 +104,7 @@ class WitnessClient {
     std::optional<CommitId> to_tell(const Peer& witness) const;
     bool has_heard(const Peer& witness) const;
     bool has_answer_of(const Peer& witness) const;
+    bool follows(CommitId other) const;
     /// False if a volume that had this commit cannot be the one that was found.
     bool weigh(CommitId testified);
   };

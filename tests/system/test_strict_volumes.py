@@ -261,3 +261,15 @@ def test_real_nodes_keep_their_notes_through_a_change_of_key_and_tell_the_doctor
     with pytest.raises(nbd.Error):
         read(uri)
     assert re.match("WARNING .* v is outdated", findings(site, 0)[0]["volumes"])
+
+
+def test_a_damaged_root_is_mended_however_late_the_witnesses_come(start_cluster):
+    cluster = nodes(start_cluster, 4)
+    uri, file = create(cluster), cluster.store_dir(0) / "v.volume"
+    cluster.kill(0, 1, 2, 3)
+    sound = file.read_bytes()
+    file.write_bytes(bytes(512) + sound[512:])
+    cluster.restart(0)
+    assert_refused(cluster, uri, "waiting")
+    cluster.restart(1, 2, 3)
+    wait_for(lambda: file.read_bytes()[:PAGE] == sound[:PAGE], "the spare root to be mended")

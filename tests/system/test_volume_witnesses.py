@@ -447,3 +447,28 @@ def test_a_volume_of_the_first_release_is_witnessed_from_its_next_write(cluster)
     assert state(cluster) == "unverified"
     return_on(cluster, old)
     assert_refused(cluster, uri)
+
+
+@pytest.mark.parametrize("who_knows", ["node", "witnesses"])
+def test_a_backup_that_was_accepted_under_another_name_is_still_an_old_copy(cluster, who_knows):
+    uri, file = cluster.create_volume(0, "v", "1M"), cluster.store_dir(0) / "v.volume"
+    save(uri, b"old")
+    cluster.kill(0)
+    backup = shutil.copy(file, file.with_stem("check"))
+    cluster.restart(0)
+    cluster.call("volume", "accept-loss", *cluster.target(0), "check")
+    save(uri, b"new")
+    settle_witnesses(cluster)
+    cluster.kill_daemon(0, signal.SIGTERM)
+    newest = file.rename(file.with_name("newest"))
+    backup.rename(file)
+    if who_knows == "witnesses":
+        notes(cluster).unlink()
+    cluster.restart(0)
+    wait_for_state(cluster, "outdated")
+    assert_refused(cluster, uri)
+    cluster.kill_daemon(0, signal.SIGTERM)
+    newest.rename(file)
+    cluster.restart(0)
+    wait_for_state(cluster, "ok")
+    assert read(uri) == b"new"

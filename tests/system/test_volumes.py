@@ -6,10 +6,7 @@ import gzip
 import json
 import os
 import random
-import select
 import shutil
-import signal
-import struct
 import subprocess
 import threading
 from pathlib import Path
@@ -219,6 +216,29 @@ def test_what_a_dead_client_had_sent_comes_before_later_writes(cluster, last_act
         assert client.pread(3, 0) == b"new"
 
 
+def test_so_it_does_if_the_later_client_leaves_too(start_cluster):
+    cluster = start_cluster(1, memory="16M", disk="hdd")
+    uri, places = cluster.create_volume(0, "v", "32M"), range(0, 32 * MIB, 40 * PAGE)
+    with connect(uri) as client:
+        client.pwrite(b"." * 32 * MIB, 0, nbd.CMD_FLAG_FUA)
+    restart(cluster)
+    later, dead = nbd.NBD(), nbd.NBD()
+    later.connect_uri(uri)
+    dead.connect_uri(uri)
+    cluster.pause(0)
+    for at in places:  # Each waits for the rest of its page.
+        dead.aio_pwrite(b"old", at)
+    del dead
+    cluster.resume(0)
+    assert listing(cluster)["v"]["clients"] == 1
+    cluster.pause(0)
+    later.aio_pwrite(b"new".ljust(PAGE), places[-1])
+    del later
+    cluster.resume(0)
+    with connect(uri) as client:
+        assert client.pread(3, places[-2]) + client.pread(3, places[-1]) == b"oldnew"
+
+
 def test_nothing_more_is_read_for_a_dead_client_that_others_wait_for(start_cluster):
     cluster = start_cluster(1, memory="16M", disk="none")
     uri = cluster.create_volume(0, "v", "32M")
@@ -302,131 +322,6 @@ def restart_daemon(cluster):
     cluster.restart(0)
 
 
-def lose_a_write(cluster, uri):
-    client = nbd.NBD()
-    client.connect_uri(uri)
-    cluster.fault(0, disk_full=True)  # So that the write is not saved, however slow this is.
-    client.pwrite(b"lost", 0)
-    cluster.kill_daemon(0)
-    cluster.fault(0)
-    cluster.restart(0)
-
-
-def test_a_flush_fails_once_if_answered_writes_died_with_the_daemon(cluster):
-    uri = cluster.create_volume(0, "v", "1M")
-    lose_a_write(cluster, uri)
-    with connect(uri) as client:
-        assert client.pread(4, 0) == bytes(4)
-        client.pwrite(b"later", PAGE, nbd.CMD_FLAG_FUA)
-    restart_daemon(cluster)
-    with connect(uri) as one, connect(uri) as other:
-        for client in (one, other):
-            assert error_of(client.flush) == errno.EIO
-            client.flush()
-    with connect(uri) as client:
-        client.pwrite(b"kept", 0)
-        client.flush()
-    restart_daemon(cluster)
-    with connect(uri) as client:
-        client.flush()
-        assert client.pread(4, 0) == b"kept"
-
-
-def test_a_flush_that_fails_anyway_does_not_stand_for_word_of_lost_writes(cluster):
-    uri = cluster.create_volume(0, "v", "1M")
-    client = nbd.NBD()
-    client.connect_uri(uri)
-    cluster.fault(0, disk_full=True)
-    client.pwrite(b"lost", 0)
-    restart_daemon(cluster)
-    with connect(uri) as client:
-        client.pwrite(b"later", PAGE)
-        assert error_of(client.flush) == errno.ENOSPC
-        cluster.fault(0)
-        assert client.pread(4, 0) == bytes(4)
-        assert error_of(client.flush) == errno.EIO
-        client.flush()
-
-
-@pytest.mark.parametrize("closes", ["before its flush", "with the error unread"])
-def test_a_client_that_has_gone_does_not_take_word_of_lost_writes_with_it(cluster, closes):
-    uri = cluster.create_volume(0, "v", "1M")
-    lose_a_write(cluster, uri)
-    client = nbd.NBD()
-    client.connect_uri(uri)
-    cluster.pause(0)
-    client.aio_flush()
-    if closes == "with the error unread":
-        cluster.resume(0)
-        assert select.select([client.aio_get_fd()], [], [], 60)[0]
-    del client
-    cluster.resume(0)
-    with connect(uri) as client:
-        assert error_of(client.flush) == errno.EIO
-        with connect(uri) as later:
-            later.flush()
-
-
-def test_a_client_that_reads_no_more_than_word_of_lost_writes_has_had_it(cluster):
-    uri = cluster.create_volume(0, "v", "1M")
-    lose_a_write(cluster, uri)
-    client = nbd.NBD()
-    client.connect_uri(uri)
-    client.aio_flush()
-    assert select.select([client.aio_get_fd()], [], [], 60)[0]
-    client.aio_pwrite(b"next", 0)
-    with connect(uri) as other:
-        wait_for(lambda: other.pread(4, 0) == b"next", "the request after the flush")
-    assert struct.unpack(">4xI8x", os.read(client.aio_get_fd(), 16)) == (errno.EIO,)
-    del client
-    with connect(uri) as client:
-        client.flush()
-
-
-def test_requests_go_on_after_word_of_lost_writes(cluster):
-    uri = cluster.create_volume(0, "v", "8M")
-    lose_a_write(cluster, uri)
-    with connect(uri) as client:
-        errors = []
-        for _ in range(4):
-            client.aio_pread(nbd.Buffer(8 * MIB), 0, lambda error: errors.append(error.value))
-            client.aio_flush(lambda error: errors.append(error.value))
-        while client.aio_in_flight():
-            assert client.poll(60_000)
-    assert sorted(errors) == [0] * 7 + [errno.EIO]
-
-
-@pytest.mark.parametrize("has_told_a_loss", [False, True])
-def test_no_flush_fails_after_a_backup_was_restored(cluster, has_told_a_loss):
-    uri, file = cluster.create_volume(0, "v", "1M"), cluster.store_dir(0) / "v.volume"
-    backup = file.read_bytes()
-    with connect(uri) as client:
-        client.pwrite(b"new", 0)
-        client.flush()
-    if has_told_a_loss:
-        lose_a_write(cluster, uri)
-        with connect(uri) as client:
-            assert error_of(client.flush) == errno.EIO
-            client.flush()
-    cluster.kill_daemon(0, signal.SIGTERM)
-    file.write_bytes(backup)
-    cluster.restart(0)
-    cluster.call("volume", "accept-loss", *cluster.target(0), "v")
-    with connect(uri) as client:
-        client.flush()
-        assert client.pread(3, 0) == bytes(3)
-
-
-def test_accepting_a_loss_does_not_stand_for_word_of_lost_writes(cluster):
-    uri = cluster.create_volume(0, "v", "1M")
-    lose_a_write(cluster, uri)
-    cluster.call("volume", "accept-loss", *cluster.target(0), "v")
-    with connect(uri) as client:
-        assert client.pread(4, 0) == bytes(4)
-        assert error_of(client.flush) == errno.EIO
-        client.flush()
-
-
 def test_a_sync_that_fails_as_a_volume_is_opened_fails_its_flushes(cluster):
     """The last daemon may have died before it had synced its root."""
     uri = cluster.create_volume(0, "v", "1M")
@@ -478,6 +373,19 @@ def test_damage_on_disk_is_an_error(cluster):
     with connect(uri, structured=False) as client:
         assert error_of(client.pread, 1, 20 * PAGE) == errno.EIO
         error_of(client.pread, MIB, 0)
+
+
+def test_a_damaged_last_page_that_is_short_is_healed_by_writing_it(cluster):
+    uri, path = cluster.create_volume(0, "v", PAGE + 7), cluster.store_dir(0) / "v.volume"
+    with connect(uri) as client:
+        client.pwrite(b"the end", PAGE, nbd.CMD_FLAG_FUA)
+    cluster.kill(0)
+    path.write_bytes(path.read_bytes().replace(b"the end", b"damaged"))
+    cluster.restart(0)
+    with connect(uri) as client:
+        assert error_of(client.pread, 7, PAGE) == errno.EIO
+        client.pwrite(b"new end", PAGE)
+        assert client.pread(7, PAGE) == b"new end"
 
 
 def test_roots_that_a_crash_left_unequal_are_mended_before_any_client_comes(cluster):

@@ -4,6 +4,7 @@
 
 #include "admin/server.h"
 #include "config/units.h"
+#include "store/checksum.h"
 
 namespace pagelend::nbd {
 namespace {
@@ -14,6 +15,7 @@ using volume::Standing;
 constexpr uint64_t kJobsSharePerMemory = 4;
 
 constexpr Duration kLongestInspectionPause = 30s;
+constexpr Duration kOpenAgainAfter = 5s;
 
 constexpr const char* kLastCommitsFile = "last-commits";
 
@@ -31,12 +33,13 @@ bool may_use(const Catalog::Entry& entry, uid_t user) {
 }
 
 bool is_unused(const Catalog::Entry& entry) {
-  return entry.volume.use_count() == 1 && !entry.hidden && !entry.renewing;
+  return entry.volume.use_count() == 1 && !entry.hidden && !entry.renewing &&
+         entry.restoring.empty();
 }
 
 bool is_busy(const Catalog::Entry& entry) {
-  return !entry.loading.empty() || !entry.asking.empty() || entry.renewing ||
-         (entry.quorum && entry.quorum->is_awaited());
+  return !entry.loading.empty() || !entry.asking.empty() || !entry.restoring.empty() ||
+         entry.renewing || (entry.quorum && entry.quorum->is_awaited());
 }
 
 bool lacks_quorum(const Catalog::Entry& entry) {
@@ -76,7 +79,10 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
       last_commits_(
           cache.context.timers, disk,
           (config.state_dir.empty() ? config.run_dir : config.state_dir) / kLastCommitsFile),
-      promises_(cache.context.timers, disk, config.run_dir / kPromisesFile),
+      unsaved_(cache, disk, config.run_dir,
+               [this](const std::string& name) {
+                 if (const auto& volume = entries_.at(name).volume) volume->flush([](auto) {});
+               }),
       resources_{cache.context.timers,
                  cache.memory,
                  disk,
@@ -85,7 +91,10 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
                  std::bind_front(&FileDisk::measure, &disk),
                  std::bind_front(&Catalog::committed, this),
                  std::bind_front(&Catalog::number_commit, this),
-                 std::bind_front(&Promises::make, &promises_),
+                 [this](const std::string& name, const volume::Root& root, const auto& change) {
+                   if (entry_of(name, root) != nullptr) unsaved_.changed(name, change);
+                 },
+                 std::bind_front(&UnsavedWrites::keep, &unsaved_),
                  std::bind_front(&Catalog::free_tables, this),
                  std::bind_front(&Catalog::witness, this)},
       outdated_(std::move(outdated)),
@@ -94,7 +103,8 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
       dismantle_(cache.context.timers, [this] { dismantle(); }),
       destroy_abandoned_(cache.context.timers, [this] { abandoned_.clear(); }),
       inspect_again_(cache.context.timers, [this] { inspect_again(); }),
-      offer_again_(cache.context.timers, [this] { offer_again(); }) {
+      offer_again_(cache.context.timers, [this] { offer_again(); }),
+      open_those_due_(cache.context.timers, [this] { open_those_due(); }) {
   for (const VolumeFolder::Found& file : folder_.survey()) {
     if (!is_valid_name(file.name)) continue;
     if (!file.root) spdlog::error("volume {} cannot be used: {}", file.name, file.error);
@@ -125,7 +135,26 @@ void Catalog::adopt(const VolumeFolder::Found& file) {
   // A spare root may be of a commit that was never finished.
   found(name, *root, !sync_error && !roots_differ);
   if (stands(name, Standing::outdated)) standing_changed(name);
-  if (roots_differ) open(name, entry.owner, [](const auto&, const auto&) {});
+  if (!roots_differ && !unsaved_.concerns(name, root->id)) return;
+  entry.opening_due = context_.now();
+  open_those_due_.soon();
+}
+
+// Witnesses may come at any later time, and a disk may recover.
+void Catalog::open_those_due() {
+  for (auto& [name, entry] : entries_) {
+    if (entry.opening_due == kNever) continue;
+    open_those_due_.start_in(1s);
+    if (entry.opening_due > context_.now() || entry.hidden || is_busy(entry) || is_refused(name) ||
+        lacks_quorum(entry))
+      continue;
+    entry.opening_due = context_.now() + kOpenAgainAfter;
+    open(name, entry.owner, [&due = entry.opening_due](const auto& volume, const std::string&) {
+      if (!volume) return;
+      if (!volume->log().has_stale_root() || !volume->log().read_only().empty()) due = kNever;
+      volume->mend([](std::error_code) {});
+    });
+  }
 }
 
 // Until its root is read, nobody knows whose a volume is, so its user cannot ask for it.
@@ -147,12 +176,21 @@ void Catalog::found(const std::string& name, const volume::Root& root, bool sync
   entry.witnessed = true;
   entry.found = root.id;
   volume::WitnessClient::Clues clues = last_commits_.clues(name, root, entry.file_id);
+  // The node's own note vouches for a generation that began before its address changed.
+  clues.is_stranger = !root.strict && root.origin != 0 && root.origin != origin_of(name) &&
+                      clues.noted.generation != root.id.generation;
   if (root.strict) {
     clues.is_copy = false;  // Its quorum decides whether a copy is the newest.
     entry.quorum ? entry.quorum->found(root.strict) : start_quorum(name, root.strict);
   }
   witnesses_.found(name, root.id, clues);
   if (synced) saved(name, root.id);
+}
+
+uint64_t Catalog::origin_of(const std::string& name) const {
+  const Address& address = context_.self.address;
+  return checksum(std::as_bytes(std::span(name)), uint64_t{address.host} << 16U | address.port) |
+         1U;
 }
 
 void Catalog::start_quorum(const std::string& name, const volume::Strict& root) {
@@ -181,8 +219,10 @@ Catalog::Entry* Catalog::entry_of(const std::string& name, const volume::Root& r
 void Catalog::number_commit(const std::string& name, volume::Root& root) {
   if (const Entry* entry = entry_of(name, root)) {
     root.file_id = entry->file_id;
+    if (entry->awaits_generation) root.origin = origin_of(name);
     witnesses_.number_commit(name, root);
     if (entry->quorum) entry->quorum->stamp(root.strict);
+    unsaved_.commit_began(name, root.id);
   } else {
     root.id = root.id.next();
   }
@@ -199,7 +239,7 @@ void Catalog::committed(const std::string& name, volume::CommitId id) {
   if (found == entries_.end()) return;
   Entry& entry = found->second;
   if (!entry.volume || entry.volume->log().last_commit() != id) return;
-  promises_.keep(name, id);
+  unsaved_.committed(name);
   if (entry.awaits_generation) {
     if (id.generation != entry.volume->log().root().id.generation) return;
     entry.awaits_generation = false;
@@ -269,6 +309,17 @@ std::string Catalog::state_of(const std::string& name) const {
   if (entry.volume && !entry.volume->log().read_only().empty()) {
     return "read-only: " + entry.volume->log().read_only();
   }
+  if (entry.volume && entry.volume->log().failure()) {
+    return "failing: it cannot be saved until its disk takes writes again: " +
+           entry.volume->log().failure().message();
+  }
+  if (unsaved_.has_lost(name) && (entry.is_restored || !entry.volume)) {
+    return fmt::format(
+        "incomplete: writes that were not flushed were lost with an earlier daemon, so the first "
+        "FLUSH of each connection fails. Write them again, and run 'pagelend volume accept-loss "
+        "{}'",
+        name);
+  }
   if (entry.quorum) return entry.quorum->state();
   if (stands(name, Standing::asking) || stands(name, Standing::unverified)) {
     return "unverified: no other node has confirmed that this is its newest copy";
@@ -303,7 +354,8 @@ void Catalog::open(const std::string& name, uid_t user, Opened done) {
   unless_refused(name, done, [this, name, done] {
     load(name, [this, name, done](const std::shared_ptr<volume::Volume>& volume,
                                   const std::string& error) {
-      volume ? unless_refused(name, done, [=] { done(volume, ""); }) : done(nullptr, error);
+      volume ? unless_refused(name, done, [=, this, held = volume] { restore(name, done); })
+             : done(nullptr, error);
     });
   });
 }
@@ -319,16 +371,26 @@ void Catalog::unless_refused(const std::string& name, const Opened& done,
   });
 }
 
-std::function<void()> Catalog::untold_loss(const std::string& name) {
-  if (!promises_.is_broken(name)) return {};
-  return [this, name] { promises_.told(name); };
+// This leads to a commit, so it comes only after the volume has been judged to be the newest.
+void Catalog::restore(const std::string& name, Opened done) {
+  Entry& entry = entries_.at(name);
+  if (entry.is_restored) return done(entry.volume, "");
+  entry.restoring.push_back(std::move(done));
+  if (entry.restoring.size() > 1) return;
+  unsaved_.restore(name, *entry.volume, [name, &entry](std::error_code error) {
+    entry.is_restored = !error;
+    entry.error =
+        error ? "it has unsaved writes to take over, and cannot write its root: " + error.message()
+              : "";
+    for (const Opened& each : std::exchange(entry.restoring, {}))
+      each(error ? nullptr : entry.volume, cannot_open(name, entry));
+  });
 }
 
 void Catalog::load(const std::string& name, Opened done) {
   Entry& entry = entries_.at(name);
   // What made it read-only as it was loaded may have passed.
-  if (entry.volume.use_count() == 1 && entry.volume->log().loaded_read_only() && !entry.renewing &&
-      !entry.awaits_generation)
+  if (is_unused(entry) && entry.volume->log().loaded_read_only() && !entry.awaits_generation)
     entry.volume.reset();
   if (entry.volume) return done(entry.volume, "");
   if (!entry.witnessed) return done(nullptr, cannot_open(name, entry));
@@ -352,15 +414,8 @@ void Catalog::load_more() {
       to_load_.push_back(name);
       continue;
     }
-    read_map(name);
-  }
-}
-
-void Catalog::read_map(const std::string& name) {
-  const Entry& entry = entries_.at(name);
-  promises_.check(name, entry.found, [this, name](std::error_code) {
     folder_.load(name, entries_.at(name).file_id, std::bind_front(&Catalog::loaded, this, name));
-  });
+  }
 }
 
 void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> image,
@@ -387,6 +442,8 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
       spdlog::error("volume {} is read-only: {}", name, image->read_only);
     }
     found(name, image->root, image->synced && !entry.sync_error);
+    unsaved_.loaded(name, image->root.id);
+    entry.is_restored = false;
     entry.file = image->file;
     entry.volume = std::make_shared<volume::Volume>(resources_, resident_, name, std::move(image));
   }
@@ -472,8 +529,12 @@ void Catalog::shut_out(const std::string& name) {
 
 void Catalog::accept_loss(const std::string& name, uid_t user, const Done& done) {
   at(name, user);
+  const Done renewed = [=, this](const std::string& error) {
+    if (error.empty()) unsaved_.accept_loss(name);
+    done(error);
+  };
   when_settled(name, [=, this] {
-    with_quorum(name, &volume::Quorum::overrule, done, [=, this] { renew(name, done); });
+    with_quorum(name, &volume::Quorum::overrule, done, [=, this] { renew(name, renewed); });
   });
 }
 
@@ -504,8 +565,8 @@ void Catalog::renew(const std::string& name, Done done) {
     entries_.at(name).renewing = false;
     done(error);
   };
-  load(name, [this, name, finish](const std::shared_ptr<volume::Volume>& volume,
-                                  const std::string& error) {
+  const Opened begin = [this, name, finish](const std::shared_ptr<volume::Volume>& volume,
+                                            const std::string& error) {
     if (!volume) return finish(error);
     if (volume->log().doubts_its_root()) {
       if (is_refused(name)) witnesses_.began(name, volume->log().last_commit());
@@ -519,6 +580,9 @@ void Catalog::renew(const std::string& name, Done done) {
         [this, name, finish](std::error_code failure) {
           finish(failure ? abandon_generation(name, failure) : "");
         });
+  };
+  load(name, [=, this](const auto& volume, const std::string& error) {
+    volume ? restore(name, begin) : finish(error);
   });
 }
 
@@ -572,9 +636,10 @@ void Catalog::create_file(const std::string& name, const Done& done) {
   Entry& entry = entries_.at(name);
   volume::Root root{.owner_uid = entry.owner,
                     .size_bytes = entry.size_bytes,
-                    .id = {generation_after(last_commits_.commit_of(name).generation), 0}};
+                    .id = {generation_after(last_commits_.commit_of(name).generation), 0},
+                    .origin = origin_of(name)};
   if (entry.quorum) entry.quorum->stamp(root.strict = entry.quorum->root());
-  promises_.forget(name);
+  unsaved_.forget(name);
   folder_.create(name, root, [=, this, &entry](std::error_code error, uint64_t file_id) {
     if (error) return give_up_creating(name, VolumeFolder::explain(error), done);
     entry.hidden = false;
@@ -615,7 +680,7 @@ void Catalog::remove_file(const std::string& name, const Done& done) {
       witnesses_.deleted(name);
       note_commit(name);
     }
-    promises_.forget(name);
+    unsaved_.forget(name);
     if (auto volume = std::move(entries_.extract(name).mapped().volume)) {
       deleted_.push_back(std::move(volume));
       dismantle_.soon();
@@ -631,13 +696,10 @@ void Catalog::dismantle() {
   if (!deleted_.empty()) dismantle_.start_in(50us);
 }
 
-void Catalog::flush_all(std::function<void()> done) {
+void Catalog::flush_all(const std::function<void()>& done) {
   const auto left = std::make_shared<size_t>(entries_.size() + 1);
-  const auto finish = [this, left, done = std::move(done)] {
-    if (--*left > 0) return;
-    last_commits_.when_written([this, done](std::error_code) {
-      promises_.when_written([done](std::error_code) { done(); });
-    });
+  const auto finish = [left, done] {
+    if (--*left == 0) done();
   };
   for (const auto& [name, entry] : entries_) {
     if (!entry.volume) {
@@ -650,6 +712,16 @@ void Catalog::flush_all(std::function<void()> done) {
     });
   }
   finish();
+}
+
+bool Catalog::gives_space_back() const {
+  return std::ranges::any_of(entries_, [](const auto& each) {
+    return each.second.volume && each.second.volume->log().gives_space_back();
+  });
+}
+
+void Catalog::leave(const std::function<void()>& done) {
+  unsaved_.preserve([=, this] { last_commits_.when_written([done](std::error_code) { done(); }); });
 }
 
 }  // namespace pagelend::nbd

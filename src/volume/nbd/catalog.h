@@ -7,7 +7,7 @@
 #include "core/cache.h"
 #include "volume/nbd/handshake.h"
 #include "volume/nbd/last_commits.h"
-#include "volume/nbd/promises.h"
+#include "volume/nbd/unsaved_writes.h"
 #include "volume/nbd/volume_folder.h"
 #include "volume/quorum.h"
 #include "volume/witness_client.h"
@@ -39,6 +39,11 @@ class Catalog : public Exports {
     /// Those who wait for it to be loaded, and then those who wait for its witnesses.
     std::vector<Opened> loading;
     std::vector<std::function<void()>> asking;
+    /// Those who wait for it to be given an earlier daemon's unsaved writes, once it is loaded.
+    std::vector<Opened> restoring;
+    bool is_restored = false;
+    /// From when the node is to open it without a client, for those writes or to mend a root.
+    Time opening_due = kNever;
     /// Its file, as in volume::Root, and the commit that was found there.
     uint64_t file_id = 0;
     volume::CommitId found;
@@ -65,7 +70,7 @@ class Catalog : public Exports {
 
   std::vector<std::string> names(uid_t user) const override;
   void open(const std::string& name, uid_t user, Opened done) override;
-  std::function<void()> untold_loss(const std::string& name) override;
+  bool has_lost_writes(const std::string& name) const override { return unsaved_.has_lost(name); }
 
   // These throw std::exception with a message for the user. `done` comes later, once the change is
   // on disk.
@@ -82,7 +87,10 @@ class Catalog : public Exports {
   void set_seeds(const std::vector<Address>& seeds) { witnesses_.set_seeds(seeds); }
 
   /// Flushes every open volume, and calls `done` when each has been saved or has failed.
-  void flush_all(std::function<void()> done);
+  void flush_all(const std::function<void()>& done);
+  bool gives_space_back() const;
+  /// Writes down what the next daemon needs.
+  void leave(const std::function<void()>& done);
 
   /// "ok", or a word and the reason for it.
   std::string state_of(const std::string& name) const;
@@ -91,6 +99,7 @@ class Catalog : public Exports {
   void adopt(const VolumeFolder::Found& file);
   void inspect_again();
   void found(const std::string& name, const volume::Root& root, bool synced);
+  uint64_t origin_of(const std::string& name) const;
   void start_quorum(const std::string& name, const volume::Strict& root);
   void with_quorum(const std::string& name, void (volume::Quorum::*step)(const Done&),
                    const Done& failed, const std::function<void()>& action);
@@ -107,7 +116,8 @@ class Catalog : public Exports {
   void unless_refused(const std::string& name, const Opened& done, std::function<void()> action);
   void load(const std::string& name, Opened done);
   void load_more();
-  void read_map(const std::string& name);
+  void restore(const std::string& name, Opened done);
+  void open_those_due();
   void loaded(const std::string& name, std::unique_ptr<volume::Image> image,
               const std::string& error);
   bool make_room_for(size_t leaves);
@@ -128,7 +138,7 @@ class Catalog : public Exports {
   FileDisk& disk_;
   VolumeFolder folder_;
   LastCommits last_commits_;
-  Promises promises_;
+  UnsavedWrites unsaved_;
   volume::Resources resources_;
   Outdated outdated_;
   volume::WitnessClient witnesses_;
@@ -146,6 +156,7 @@ class Catalog : public Exports {
   Timer inspect_again_;
   Duration inspection_pause_ = 1s;
   Timer offer_again_;
+  Timer open_those_due_;
   /// What volumes leave of the disk to jobs, and when that is worked out again.
   uint64_t jobs_share_bytes_ = 0;
   Time share_known_until_{};

@@ -154,7 +154,7 @@ void Handshake::open(std::string_view name) {
         if (volume) {
           describe(*volume);
           terms_.block_status = block_status;
-          terms_.untold_loss = exports_.untold_loss(asked);
+          terms_.has_lost_writes = exports_.has_lost_writes(asked);
           if (option_ != Option::info) terms_.volume = std::move(volume);
         } else if (option_ == Option::export_name) {
           state_ = State::ended;

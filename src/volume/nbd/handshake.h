@@ -17,9 +17,8 @@ class Exports {
   virtual std::vector<std::string> names(uid_t user) const = 0;
   /// Calls `done` once, perhaps before returning.
   virtual void open(const std::string& name, uid_t user, Opened done) = 0;
-  /// Empty, unless the volume has lost writes that were answered and no client knows. Call what it
-  /// gives once one does.
-  virtual std::function<void()> untold_loss(const std::string& /*name*/) { return {}; }
+  /// Whether the volume lacks writes that were answered.
+  virtual bool has_lost_writes(const std::string& /*name*/) const { return false; }
 };
 
 /// What a handshake settles.
@@ -28,7 +27,7 @@ struct Terms {
   bool structured_replies = false;
   bool block_status = false;
   /// As in Exports. The connection's first FLUSH that would succeed fails if it is set.
-  std::function<void()> untold_loss;
+  bool has_lost_writes = false;
 };
 
 /// The server's side of the fixed newstyle negotiation.

@@ -8,7 +8,6 @@ namespace {
 /// After this many pages or requests of one client, the loop serves the others.
 constexpr size_t kMaxStepsInTurn = 96;
 constexpr size_t kLongStep = 32;
-constexpr Duration kDeliveryPoll = 10ms;
 constexpr uint64_t kStillThere = UINT64_MAX;
 
 }  // namespace
@@ -22,6 +21,7 @@ class Server::Connection {
         stream_(server.loop_, std::move(socket),
                 [this] {
                   server_.loop_.polling().faulted(server_.loop_.timers().now());
+                  if (session_ && stream_.hung_up()) depart();
                   work_.soon();
                 }),
         handshake_(stream_, server.exports_, user, waker()) {
@@ -32,7 +32,6 @@ class Server::Connection {
   bool uses(const volume::Volume& volume) const {
     return handshake_.agreed() != nullptr && handshake_.agreed()->volume.get() == &volume;
   }
-  void notice_reading() { stream_.notice_reading(); }
   bool abandoned() const { return stream_.abandoned(); }
 
  private:
@@ -74,10 +73,14 @@ class Server::Connection {
     }
     if (present.size() < 2 || poll(sockets.data(), sockets.size(), 0) <= 0) return;
     for (size_t i = 0; i < present.size(); ++i) {
-      if (sockets[i].revents == 0) continue;
-      present[i]->departure_ = ++server_.departures_;
-      present[i]->session_->skip_reads();
+      if (sockets[i].revents != 0) present[i]->depart();
     }
+  }
+
+  void depart() {
+    if (departure_ != kStillThere) return;
+    departure_ = ++server_.departures_;
+    session_->skip_reads();
   }
 
   // Sending frees the window, so it may allow further steps.
@@ -91,14 +94,13 @@ class Server::Connection {
       sent = stream_.queued_pieces() < queued;
     }
     steps >= kMaxStepsInTurn ? work_.next_turn() : work_.cancel();
-    if (stream_.holds_output()) work_.no_later_than(server_.loop_.timers().now() + kDeliveryPoll);
     if (departure_ != kStillThere && !session_->may_write()) {
       for (Connection& each : server_.connections_) {
         if (each.is_behind_) each.work_.soon();
       }
     }
     const bool ended = session_ ? session_->ended() : handshake_.ended() || stream_.exhausted();
-    if (ended && stream_.queued_pieces() == 0 && !stream_.holds_output()) {
+    if (ended && stream_.queued_pieces() == 0) {
       server_.connections_.remove_if([this](const Connection& each) { return &each == this; });
     }
   }
@@ -132,8 +134,6 @@ Server::Server(EventLoop& loop, const Memory& memory, Exports& exports,
 Server::~Server() = default;
 
 void Server::accept_client(ClientSocket socket, uid_t user) {
-  // The client may have come because it has just read of lost writes, and must not do so again.
-  for (Connection& each : connections_) each.notice_reading();
   const auto of_user =
       static_cast<size_t>(std::ranges::count(connections_, user, &Connection::user));
   if (of_user < kMaxConnectionsOfUser && connections_.size() < max_connections_) {

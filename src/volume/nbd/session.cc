@@ -105,7 +105,7 @@ bool Session::read_part(Place request) {
   const uint64_t limit = (page_at(request->next()) + kChunkPages) * kPageBytes;
   const uint64_t end = std::min(request->end(), limit);
   if (!terms_.structured_replies && end < request->end()) {
-    if (requests_.size() > 1) return false;
+    if (std::ranges::count(requests_, Command::read, &Request::command) > 1) return false;
     exclusive_ = true;
   }
   const PageIndex first = page_at(request->next());
@@ -240,16 +240,17 @@ void Session::finish_part(Place request) {
     request->fail(error);
     wake_();
     // After any other error, the client takes it that its writes are still to be saved.
-    const bool tells = !error && request->command == Command::flush && terms_.untold_loss;
-    if (tells) request->fail(make_error_code(std::errc::io_error));
+    if (!error && request->command == Command::flush &&
+        std::exchange(terms_.has_lost_writes, false))
+      request->fail(make_error_code(std::errc::io_error));
     reply(request);
-    if (tells) stream_.hold_until_read(std::exchange(terms_.untold_loss, {}));
   });
   const bool saves = request->command == Command::flush || (request->flags & kFua) != 0;
   saves ? terms_.volume->flush(std::move(answer)) : terms_.volume->promise(std::move(answer));
 }
 
 void Session::reply(Place request) {
+  if (exclusive_ && request->command != Command::read) return held_replies_.push_back(request);
   const bool failed = request->error != Error::none;
   if (request->replying && failed && !terms_.structured_replies) {
     state_ = State::ended;  // A simple reply that has begun cannot carry an error.
@@ -259,7 +260,9 @@ void Session::reply(Place request) {
     send_result(stream_, terms_, *request);
   }
   requests_.erase(request);
+  if (state_ == State::ended) return;
   exclusive_ = false;
+  for (const Place held : std::exchange(held_replies_, {})) reply(held);
 }
 
 }  // namespace pagelend::nbd

@@ -76,6 +76,7 @@ class Session {
   bool waiting_ = false;
   /// A simple reply is being sent piece by piece, so no other may come between.
   bool exclusive_ = false;
+  std::vector<Place> held_replies_;
   bool took_long_ = false;
   bool skips_reads_ = false;
   size_t held_ = 0;

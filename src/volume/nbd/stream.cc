@@ -1,8 +1,6 @@
 #include "volume/nbd/stream.h"
 
-#include <linux/sockios.h>
 #include <poll.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace pagelend::nbd {
@@ -39,7 +37,6 @@ void Stream::receive() {
   const ssize_t got = socket_.receive(MutableBytes(*input_).subspan(end_));
   if (got > 0) end_ += static_cast<size_t>(got);
   ended_ = got == 0 || (got < 0 && errno != EAGAIN);
-  lost_output_ |= ended_ && got < 0;
 }
 
 bool Stream::abandoned() const {
@@ -59,10 +56,10 @@ void Stream::send(Frame page, size_t from, size_t to) {
 }
 
 void Stream::transmit() {
-  for (notice_reading(); pieces_to_send() > 0; notice_reading()) {
+  while (!output_.empty()) {
     std::array<iovec, kMaxPiecesAtOnce> vectors;  // NOLINT(*-member-init): filled as far as used.
     msghdr header{.msg_iov = vectors.data(),
-                  .msg_iovlen = std::min(pieces_to_send(), kMaxPiecesAtOnce)};
+                  .msg_iovlen = std::min(output_.size(), kMaxPiecesAtOnce)};
     for (size_t i = 0; i < header.msg_iovlen; ++i) {
       // NOLINTNEXTLINE(*-const-cast): sendmsg only reads.
       vectors.at(i) = {const_cast<std::byte*>(output_[i].left.data()), output_[i].left.size()};
@@ -71,39 +68,16 @@ void Stream::transmit() {
     if (sent < 0 && errno == EAGAIN && watch_) break;
     // With bytes missing, the client must never see the rest.
     if (sent < 0) shutdown(socket_.get(), SHUT_RDWR);
-    lost_output_ |= sent < 0;
     drop_output(sent < 0 ? SIZE_MAX : static_cast<size_t>(sent));
   }
   const uint32_t reading = !ended_ && !readable_ ? uint32_t{EPOLLIN} : 0;
-  if (watch_) watch_->set_events(reading | (pieces_to_send() == 0 ? 0 : uint32_t{EPOLLOUT}));
-}
-
-// The kernel does not say how far a client had read, so nothing may follow what it has to read.
-void Stream::hold_until_read(std::function<void()> read) {
-  pieces_to_read_ = output_.size();
-  when_read_ = std::move(read);
-}
-
-void Stream::notice_reading() {
-  if (!holds_output() || pieces_to_read_ > 0) return;
-  if (has_delivered()) return std::exchange(when_read_, {})();
-  if (lost_output_ || !watch_) when_read_ = {};
-}
-
-// A client that closes its end with bytes unread leaves an error here, before the kernel drops
-// them.
-bool Stream::has_delivered() const {
-  int unread = 0;
-  if (lost_output_ || ioctl(fd(), SIOCOUTQ, &unread) != 0 || unread != 0) return false;
-  pollfd state{.fd = fd()};
-  return poll(&state, 1, 0) >= 0 && (state.revents & POLLERR) == 0;
+  if (watch_) watch_->set_events(reading | (output_.empty() ? 0 : uint32_t{EPOLLOUT}));
 }
 
 void Stream::drop_output(size_t bytes) {
   for (; !output_.empty() && bytes >= output_.front().left.size(); output_.pop_front()) {
     bytes -= output_.front().left.size();
     if (output_.front().page) --queued_pages_;
-    if (pieces_to_read_ > 0) --pieces_to_read_;
   }
   if (!output_.empty()) output_.front().left = output_.front().left.subspan(bytes);
 }

@@ -26,6 +26,8 @@ class Stream {
   bool exhausted() const { return exhausted_; }
   /// The client has closed its end, though some of its input may be unread.
   bool abandoned() const;
+  /// The loop has seen the client close its socket.
+  bool hung_up() const { return !watch_; }
   int fd() const { return socket_.get(); }
   /// How often it has read from the socket.
   uint64_t receipts() const { return receipts_; }
@@ -35,12 +37,6 @@ class Stream {
   void send(Frame page, size_t from, size_t to);
   /// Writes what the socket takes. Output for a client that has gone is dropped.
   void transmit();
-  /// Holds later output back until the client has read what was sent so far, or has gone. Only in
-  /// the first case it calls `read`.
-  void hold_until_read(std::function<void()> read);
-  bool holds_output() const { return static_cast<bool>(when_read_); }
-  /// No event tells that the client has read. Only this call and `transmit` find it out.
-  void notice_reading();
   size_t queued_pieces() const { return output_.size(); }
   size_t queued_pages() const { return queued_pages_; }
 
@@ -52,8 +48,6 @@ class Stream {
   };
 
   void receive();
-  size_t pieces_to_send() const { return holds_output() ? pieces_to_read_ : output_.size(); }
-  bool has_delivered() const;
   void drop_output(size_t bytes);
 
   ClientSocket socket_;
@@ -64,12 +58,8 @@ class Stream {
   bool readable_ = false;
   bool ended_ = false;
   bool exhausted_ = false;
-  bool lost_output_ = false;
   std::deque<Piece> output_;
   size_t queued_pages_ = 0;
-  /// The part of `output_` that is not held back.
-  size_t pieces_to_read_ = 0;
-  std::function<void()> when_read_;
   /// Empty once the client has hung up, which the loop would report for ever.
   std::optional<Watch> watch_;
 };

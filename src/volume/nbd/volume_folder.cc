@@ -53,7 +53,7 @@ VolumeFolder::Found inspect_file(const fs::path& path) {
     };
     const std::vector<std::byte> main = read(volume::kMainRootSlot);
     const std::vector<std::byte> spare = read(volume::kSpareRootSlot);
-    found.root = volume::choose_root(main, spare);
+    found.root = volume::choose_root(main, spare, read(volume::kDraftRootSlot));
     found.roots_differ = main != spare;
     if (fdatasync(file.get()) != 0) found.sync_error = {errno, std::generic_category()};
   } catch (const std::runtime_error& error) {

@@ -27,7 +27,8 @@ std::string escaped_for_uri(std::string_view text) {
 
 Volumes::Volumes(EventLoop& loop, Cache& cache, FileDisk& disk, AdminServer& admin,
                  const Config& config)
-    : socket_(config.run_dir / kSocket),
+    : timers_(loop.timers()),
+      socket_(config.run_dir / kSocket),
       witnessed_(loop.timers(), disk, config.store_dir / kWitnessedFile,
                  nbd::RecordFile::Saving::lazily),
       witness_(cache.context.router, std::bind_front(&Volumes::keep, this)),
@@ -39,6 +40,7 @@ Volumes::Volumes(EventLoop& loop, Cache& cache, FileDisk& disk, AdminServer& adm
       catalog_(cache, disk, config,
                [this](const volume::Volume& volume) { server_.disconnect_from(volume); }),
       server_(loop, cache.memory, catalog_, socket_),
+      leave_(loop.timers(), [this] { leave(); }),
       finish_(loop.timers(), [this] { done_(); }) {
   for (const std::string& key : witnessed_.keys()) {
     Bytes rest = std::as_bytes(std::span(key));
@@ -83,8 +85,16 @@ void Volumes::shut_down(std::function<void()> done) {
   done_ = std::move(done);
   finish_.start_in(kMaxShutDown);
   server_.close();
-  catalog_.flush_all(
-      [this] { witnessed_.when_written([this](std::error_code) { finish_.soon(); }); });
+  leave_.start_at(saving_until_ = timers_.now() + kMaxSaving);
+  catalog_.flush_all([this] {
+    if (leave_.running()) leave_.next_turn();
+  });
+}
+
+// The next daemon does not look at a volume that nobody opens.
+void Volumes::leave() {
+  if (catalog_.gives_space_back() && timers_.now() < saving_until_) return leave_.start_in(10ms);
+  catalog_.leave([this] { witnessed_.when_written([this](std::error_code) { finish_.soon(); }); });
 }
 
 void Volumes::create(bool strict, const Json& request, const Caller& caller,

@@ -23,7 +23,10 @@ class Volumes {
 
  private:
   static constexpr Duration kMaxShutDown = 10s;
+  /// The rest of that time is for leaving what is still unsaved in the store.
+  static constexpr Duration kMaxSaving = 7s;
 
+  void leave();
   void keep(const volume::Witness::Key& key, std::optional<volume::Witness::Word> word);
   void keep_pledge(uint64_t volume, std::optional<volume::Pledge> pledge);
   void create(bool strict, const Json& request, const Caller& caller,
@@ -34,6 +37,7 @@ class Volumes {
                          const AdminServer::Reply& reply);
   Json describe(const std::string& name, uid_t user) const;
 
+  Timers& timers_;
   std::filesystem::path socket_;
   nbd::RecordFile witnessed_;
   volume::Witness witness_;
@@ -44,6 +48,8 @@ class Volumes {
   nbd::Catalog catalog_;
   nbd::Server server_;
   std::function<void()> done_;
+  Time saving_until_{};
+  Timer leave_;
   Timer finish_;
 };
 

@@ -131,6 +131,53 @@ TEST_F(VolumeTest, AnUnreadableMainRootLosesNothingAfterACrashInACommit) {
   }
 }
 
+TEST_F(VolumeTest, ADamagedMainRootLosesNothingBesideASpareThatACrashHasTorn) {
+  save(0, 1);
+  MemoryFile before = *rig->file;
+  save(0, 2);
+  const MemoryFile after = *rig->file;
+  const auto put_back = [&](MemoryFile& file, uint64_t first, size_t bytes) {
+    for (uint64_t at = first; at < first + bytes; ++at) file.byte_at(at) = before.byte_at(at);
+  };
+  for (const uint64_t unwritten : {size_t{0}, kSectorBytes}) {
+    const auto file = std::make_shared<MemoryFile>(after);
+    put_back(*file, kSpareRootSlot * kPageBytes + unwritten, kSectorBytes);
+    put_back(*file, kMainRootSlot * kPageBytes, kPageBytes);
+    file->byte_at(kMainRootSlot * kPageBytes + 20) ^= std::byte{1};
+    ASSERT_NO_FATAL_FAILURE(restart_on(file));
+    EXPECT_EQ(rig->read(0), 2);
+    EXPECT_EQ(rig->disk.counters().writes, 2) << "both roots are written again";
+  }
+
+  // An earlier release leaves the draft as it was.
+  const auto file = std::make_shared<MemoryFile>(after);
+  put_back(*file, kDraftRootSlot * kPageBytes, kPageBytes);
+  for (const Slot slot : {kMainRootSlot, kSpareRootSlot})
+    file->byte_at(slot * kPageBytes + 1000) ^= std::byte{1};
+  EXPECT_FALSE(rig.emplace(file).open());
+}
+
+TEST_F(VolumeTest, ErasuresOnAFullNodeStayWithinItsMemory) {
+  constexpr PageIndex kLeaves = 64;
+  for (PageIndex leaf = 0; leaf < kLeaves; ++leaf) {
+    for (const PageIndex page : {0, 1}) ASSERT_FALSE(rig->write(leaf * kFanout + page, 1));
+  }
+  for (PageIndex page = 2; page < 2 * kFanout; ++page)
+    ASSERT_FALSE(rig->write(kLeaves * kFanout + page, 1));
+  ASSERT_FALSE(rig->flush());
+  lose_power();
+  for (PageIndex page = 2; page < 2 * kFanout; ++page)
+    ASSERT_EQ(rig->read(kLeaves * kFanout + page), 1);
+  ASSERT_LT(rig->memory.room(), kLeaves / 2);
+  size_t erased = 0;
+  for (PageIndex leaf = 0; leaf < kLeaves; ++leaf) {
+    rig->volume->erase(leaf * kFanout, leaf * kFanout + 1,
+                       [&](std::error_code error) { erased += !error; });
+    ASSERT_LE(rig->memory.own(), rig->memory.limit());
+  }
+  EXPECT_TRUE(rig->run_until([&] { return erased == kLeaves; }));
+}
+
 TEST_F(VolumeTest, AnUnreadableSectorFailsOnlyItsOwnPageOfARequest) {
   for (PageIndex page = 0; page < 8; ++page) ASSERT_FALSE(rig->write(page, page + 1));
   ASSERT_FALSE(rig->flush());

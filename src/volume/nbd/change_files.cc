@@ -1,0 +1,149 @@
+#include "volume/nbd/change_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <sstream>
+
+#include "core/base/codec.h"
+#include "store/await_frame.h"
+#include "store/checksum.h"
+
+namespace pagelend::nbd {
+namespace {
+
+namespace fs = std::filesystem;
+using volume::Change;
+
+constexpr const char* kExtension = ".unsaved";
+constexpr const char* kUnfinished = ".new-unsaved";
+constexpr size_t kHeaderBytes = 2 * sizeof(PageIndex) + sizeof(uint64_t);
+
+std::string name_of(const ChangeFiles::Label& label) {
+  const auto& [volume, number, saved, begun] = label;
+  return fmt::format("{}@{}@{}@{}@{}@{}{}", volume, number, saved.generation, saved.commit,
+                     begun.generation, begun.commit, kExtension);
+}
+
+std::optional<ChangeFiles::Label> label_of(const fs::path& path) {
+  std::string words = path.stem();
+  std::ranges::replace(words, '@', ' ');
+  ChangeFiles::Label label;
+  auto& [volume, number, saved, begun] = label;
+  std::istringstream(words) >> volume >> number >> saved.generation >> saved.commit >>
+      begun.generation >> begun.commit;
+  return name_of(label) == path.filename() ? std::optional(label) : std::nullopt;
+}
+
+uint64_t checksum_of(const Change& change, Bytes page) {
+  return checksum(page, uint64_t{change.first} << 32U | change.erased);
+}
+
+void sync_file(const fs::path& path) {
+  must(fsync(Fd(must(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open")).get()), "fsync");
+}
+
+}  // namespace
+
+std::vector<std::pair<ChangeFiles::Label, uint64_t>> ChangeFiles::survey() const {
+  std::map<std::pair<uint64_t, std::string>, std::pair<Label, uint64_t>> sorted;
+  for (const fs::path& folder : {disk_.folder(), folder_}) {
+    if (!fs::exists(folder)) continue;
+    for (const fs::path& path : fs::directory_iterator(folder)) {
+      if (path.extension() == kUnfinished) fs::remove(path);
+      if (const std::optional<Label> label = label_of(path)) {
+        sorted[{label->number, path.filename()}] = {*label,
+                                                    folder == folder_ ? fs::file_size(path) : 0};
+      }
+    }
+  }
+  std::vector<std::pair<Label, uint64_t>> found;
+  found.reserve(sorted.size());
+  for (const auto& [key, each] : sorted) found.push_back(each);
+  return found;
+}
+
+size_t ChangeFiles::bytes_of(const Change& change) {
+  return kHeaderBytes + (change.erased == 0 ? kPageBytes : 0);
+}
+
+void ChangeFiles::add(const Change& change, Records& records) {
+  const Bytes page = change.frame ? change.frame.bytes() : Bytes();
+  encode(change.first, records);
+  encode(change.erased, records);
+  encode(checksum_of(change, page), records);
+  records.insert(records.end(), page.begin(), page.end());
+}
+
+// NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
+
+void ChangeFiles::write(const Label& label, uint64_t offset, Records records, DiskDone done) {
+  auto work = [path = folder_ / name_of(label), offset, records = std::move(records)] {
+    if (offset == 0) mkdir(path.parent_path().c_str(), 0700);
+    const int flags = O_WRONLY | O_NOFOLLOW | O_CLOEXEC | (offset == 0 ? O_CREAT | O_EXCL : 0);
+    const Fd file(must(open(path.c_str(), flags, 0600), "open"));
+    const ssize_t written = must(
+        pwrite(file.get(), records.data(), records.size(), static_cast<off_t>(offset)), "write");
+    if (written != std::ssize(records))
+      throw std::system_error(make_error_code(std::errc::no_space_on_device));
+  };
+  disk_.offload(std::move(work), lifetime_.guard(std::move(done)));
+}
+
+// A record that is cut short was being written when its daemon died, so it was never answered.
+void ChangeFiles::read(const Label& label, uint64_t offset, Read done) {
+  const auto record = std::make_shared<Records>(kHeaderBytes + kPageBytes);
+  const auto work = [record, offset, kept = folder_ / name_of(label),
+                     preserved = disk_.folder() / name_of(label)] {
+    const fs::path& path = fs::exists(kept) ? kept : preserved;
+    const Fd file(must(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC), "open"));
+    record->resize(must(
+        pread(file.get(), record->data(), record->size(), static_cast<off_t>(offset)), "read"));
+  };
+  disk_.offload(work, lifetime_.guard([this, record,
+                                       done = std::move(done)](std::error_code error) {
+    Bytes rest = *record;
+    Change change;
+    uint64_t sum = 0;
+    if (error || !decode(rest, change.first) || !decode(rest, change.erased) ||
+        !decode(rest, sum) || record->size() < bytes_of(change)) {
+      return done(error, std::nullopt);
+    }
+    const Bytes page = rest.first(bytes_of(change) - kHeaderBytes);
+    if (sum != checksum_of(change, page))
+      return done(make_error_code(std::errc::bad_message), std::nullopt);
+    if (page.empty()) return done({}, change);
+    await_frame(memory_, lifetime_.guard([record, page, done, first = change.first](Frame frame) {
+      std::ranges::copy(page, frame.bytes().begin());
+      done({}, Change{.first = first, .frame = std::move(frame)});
+    }));
+  }));
+}
+
+void ChangeFiles::remove(const Label& label, bool is_preserved, std::function<void()> done) {
+  const auto work = [is_preserved, kept = folder_ / name_of(label),
+                     preserved = disk_.folder() / name_of(label)] {
+    if (is_preserved) unlink(preserved.c_str());
+    unlink(kept.c_str());
+  };
+  disk_.offload(work, lifetime_.guard([done = std::move(done)](std::error_code) { done(); }));
+}
+
+void ChangeFiles::preserve(const std::vector<Label>& labels, DiskDone done) {
+  const auto work = [labels, from = folder_, to = disk_.folder()] {
+    for (const Label& label : labels) {
+      const fs::path name = name_of(label);
+      const fs::path unfinished = (to / name).replace_extension(kUnfinished);
+      if (!fs::exists(from / name)) continue;
+      fs::copy_file(from / name, unfinished, fs::copy_options::overwrite_existing);
+      sync_file(unfinished);
+      fs::rename(unfinished, to / name);
+      sync_file(to);
+    }
+  };
+  disk_.offload(work, lifetime_.guard(std::move(done)));
+}
+
+// NOLINTEND(*NewDeleteLeaks)
+
+}  // namespace pagelend::nbd
