@@ -1,0 +1,9 @@
+# Many guards in a paged file take minutes (open)
+
+`guards-split-a-paged-file` was found by the tester of the heap's fixes. It breaks J1, and came with the fix of `line-passes-a-guard`.
+
+**How it shows.** A program guards every second page of an unsealed file of 320 MiB. 0.4.0 takes 2 s. Now it has placed under 16,000 of the 40,960 guards after 50 s.
+
+**Cause.** Each guard splits the mapping, and so takes two of those that `vm.max_map_count` allows. `AgentLink::next_to_give_back` goes through all areas for each.
+
+**Test.** `test_guards_in_a_paged_file_take_no_mappings` in `test_threaded_hooks.py`.
