@@ -73,7 +73,8 @@ Fd open_pagemap(pid_t process, pid_t thread) {
   tell(RunnerNews{*started});
   Scout scout(STDIN_FILENO, job, runner, maps, sampler, data_bytes);
   // The job can write in the span, so nothing there is read before this.
-  enter_sandbox(STDIN_FILENO, runner.listener(), {memory_fd, pagemap_fd, maps.get()});
+  enter_sandbox(STDIN_FILENO, runner.listener(), runner.file(),
+                {memory_fd, pagemap_fd, maps.get()});
   scout.serve();
   _exit(0);
 }

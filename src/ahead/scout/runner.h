@@ -33,6 +33,7 @@ class Runner {
   const PresenceMap& presence() const { return *presence_.at<PresenceMap>(0); }
   const RunnerHello& in_job() const { return hello_; }
   int listener() const { return listener_.get(); }
+  int file() const { return file_.get(); }
 
  private:
   /// Gives the number of the runner's next call.

@@ -1,5 +1,8 @@
 #include "ahead/scout/shadow_memory.h"
 
+#include <fcntl.h>
+#include <sys/mman.h>
+
 #include <algorithm>
 
 #include "ahead/scout/code_buffer.h"
@@ -184,6 +187,20 @@ void ShadowMemory::split(size_t strand, uint64_t stack_pointer, uint64_t top) {
 void ShadowMemory::end(size_t strand) {
   turns_[strand].end();
   order({Order::Kind::end, strand});
+}
+
+size_t ShadowMemory::stack_bytes(size_t strand) const {
+  std::array<unsigned char, StackPlaces::kStride / kSmallPageBytes> pages{};
+  const uint64_t used =
+      strand == 0 ? saved(0).registers.general[kRsp] - stacks_.bottom : UINT64_MAX;
+  mincore(on_stack(strand, stacks_.bottom), std::min(used, StackPlaces::kStride), pages.data());
+  return kSmallPageBytes * std::ranges::count_if(pages, [](auto page) { return page % 2 == 1; });
+}
+
+void ShadowMemory::free_stacks_from(size_t strand) {
+  const auto start = static_cast<off_t>(Span::kStartInFile + stacks_.at(strand, stacks_.bottom));
+  fallocate(runner_.file(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, start,
+            off_t{Span::kFileBytes} - start);
 }
 
 bool ShadowMemory::has_room() {

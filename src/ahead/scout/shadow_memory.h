@@ -58,6 +58,11 @@ class ShadowMemory {
   size_t bytes() const { return bytes_; }
   /// Whether one more strand is likely to find room.
   bool has_room();
+  /// The memory that the strand's stack has come to take. Of the first, only what is below its
+  /// present frame counts.
+  size_t stack_bytes(size_t strand) const;
+  /// Frees the stacks of this strand and all later ones, which have ended.
+  void free_stacks_from(size_t strand);
 
  private:
   /// A strand's last.

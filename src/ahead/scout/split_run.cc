@@ -13,6 +13,9 @@ constexpr int64_t kMaxBarrenFuel = 500 * kStepFuel;
 constexpr int64_t kAstrayFactor = 8;
 constexpr uint32_t kMaxGivenUp = 64;
 constexpr size_t kBytesForPhantom = 24 << 10;
+/// Phantoms' stacks may take as much as the copies, or else this.
+constexpr size_t kLeastStackBytes = size_t{1} << 20U;
+constexpr size_t kTurnsBetweenLooks = 64;
 /// A leader that misses so often without coming to the call has left the loop.
 constexpr uint32_t kMaxLeadersMisses = 64;
 /// No page comes sooner. After that, looks are this part of the wait apart.
@@ -59,8 +62,7 @@ uint32_t SplitRun::take_followed() {
 
 bool SplitRun::may_lead() const {
   if (phase_ == Phase::surveys) return true;
-  return phantoms_ + 1 < strands_.size() && machine_.memory().has_room() &&
-         trail_.may_lead_further();
+  return phantoms_ + 1 < usable_ && machine_.memory().has_room() && trail_.may_lead_further();
 }
 
 // Turns that have been taken in advance are heard first, so that the next entry has many.
@@ -85,6 +87,8 @@ std::optional<Time> SplitRun::step(Time now) {
     end_strand(running_);
   } else if (chosen->lacking == 0 || has_come(*chosen, now)) {
     run(now);
+    const bool is_due = ++turns_ % kTurnsBetweenLooks == 0 || turns_ < kTurnsBetweenLooks;
+    if (is_due && phase_ == Phase::leads) fit_stacks();
   }
   return std::nullopt;
 }
@@ -148,6 +152,8 @@ void SplitRun::survey(Status status) {
     if (survey_.has_failed(site)) return;
     if (!survey_.calls(site, registers.general[kRsp])) return machine_.catch_call();
     phase_ = Phase::leads;
+    turns_ = 0;
+    fit_stacks();
     machine_.watch(std::ranges::min(survey_.chosen(), {}, &ItemCall::frame).frame);
     lead();
   }
@@ -166,6 +172,18 @@ void SplitRun::lead() {
     machine_.split(phantom - strands_.begin());
   }
   machine_.skip_call(call->result);
+}
+
+// Each phantom is taken to need as much stack as the strand that has just run.
+void SplitRun::fit_stacks() {
+  ShadowMemory& memory = machine_.memory();
+  const size_t room = std::max(memory.bytes(), kLeastStackBytes);
+  const size_t fitting = 1 + room / std::max<size_t>(memory.stack_bytes(running_), 1);
+  if (fitting >= usable_) return;
+  for (; usable_ > fitting; --usable_) {
+    if (strands_[usable_ - 1].is_live) end_strand(usable_ - 1);
+  }
+  memory.free_stacks_from(usable_);
 }
 
 void SplitRun::end_strand(size_t number) {

@@ -65,12 +65,16 @@ class SplitRun {
   void lead();
   void end_strand(size_t number);
   void phantom_failed();
+  void fit_stacks();
 
   Machine& machine_;
   Survey survey_;
   ItemTrail trail_;
   Phase phase_ = Phase::ended;
   std::vector<Strand> strands_;
+  /// How many of those have room for their stacks.
+  size_t usable_ = strands_.size();
+  size_t turns_ = 0;
   size_t running_ = 0;
   size_t phantoms_ = 0;
   uint32_t depth_ = 0;

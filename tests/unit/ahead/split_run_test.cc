@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <set>
 
@@ -47,6 +48,24 @@ uint64_t content_at(uint64_t address) { return mix(address / kSmallPageBytes) | 
   for (work.next = 0; work.next < kItems; work.next = work.next + 1) do_item(work);
 }
 
+[[gnu::noipa]] void use_large_frame() {
+  volatile uint8_t frame[600 << 10];
+  for (size_t at = 0; at < sizeof frame; at += kSmallPageBytes) frame[at] = 1;
+}
+
+[[gnu::noipa]] void do_large_item(Work& work) {
+  do_item(work);
+  use_large_frame();
+  work.scratch = 0;
+}
+
+[[gnu::noipa]] void call_for_large_items(Work& work) {
+  for (work.next = 0; work.next < kItems;) {
+    do_large_item(work);
+    work.next = work.next + 1;
+  }
+}
+
 [[gnu::noipa]] void call_for_pairs(Work& work) {
   for (work.next = 0; work.next < kItems; work.next = work.next + 1) {
     do_item(work);
@@ -71,6 +90,7 @@ class SplitRunTest : public testing::Test {
     // This brings the code in.
     call_for_each(work_);
     call_for_pairs(work_);
+    call_for_large_items(work_);
     loop_without_calls(work_);
     madvise(work_.table, kBytes, MADV_DONTNEED);
   }
@@ -133,6 +153,16 @@ class SplitRunTest : public testing::Test {
                    4 * kScoutDataBytes};
   SplitRun run_{machine_};
 };
+
+TEST_F(SplitRunTest, HasNoMorePhantomsThanHaveRoomForTheirStacks) {
+  start(call_for_large_items, 400);
+  run_until_idle();
+  EXPECT_EQ(run_.phase(), SplitRun::Phase::leads);
+  EXPECT_GT(present_.size(), 300);
+  struct stat file{};
+  ASSERT_EQ(fstat(job_.runner().file(), &file), 0);
+  EXPECT_LT(file.st_blocks * 512, 4 << 20);
+}
 
 TEST_F(SplitRunTest, OutlastsAFurtherPatch) {
   const std::array<PatchedLoad, 2> loads{{{.address = 1}, {.address = 2}}};
