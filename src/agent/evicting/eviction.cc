@@ -250,6 +250,12 @@ void Eviction::take_one(Victim& victim) {
     unshare_page(victim);
     result = stage({&victim, 1});
   }
+  // A huge page that a fork has shared stays so until the kernel splits it, as this advice makes
+  // it.
+  if (result == -EBUSY) {
+    advise(victim.range(), MADV_COLD);
+    result = stage({&victim, 1});
+  }
   if (result > 0) return;
   victim.fate = Fate::stays;
   if (result == -EAGAIN) victim.fate = Fate::busy;

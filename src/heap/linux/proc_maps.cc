@@ -6,6 +6,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "ahead/span.h"
 #include "os/hung_processes.h"
 
 namespace pagelend::pager {
@@ -54,6 +55,11 @@ std::vector<KernelMapping> read_mappings(const ProcessHandle& process, std::stri
 }
 
 bool does_another_map(const ProcessHandle& process, uintptr_t address, uint64_t inode) {
+  // It dies after its process, and only when it next gets a core.
+  const auto is_runner = [](pid_t other) {
+    const std::string name = status_line(other, "Name:\t");
+    return name.empty() || name == ahead::kRunnerName;
+  };
   const auto maps_it = [=](pid_t other) {
     if (other == getpid() ||
         (other == process.pid() && process.life() != ProcessHandle::Life::gone))
@@ -63,7 +69,8 @@ bool does_another_map(const ProcessHandle& process, uintptr_t address, uint64_t 
     const auto is_file = [&](const auto& each) {
       return each.file.second == inode && each.name.starts_with("/memfd:");
     };
-    return std::ranges::any_of(mappings, has_address) && std::ranges::any_of(mappings, is_file);
+    return std::ranges::any_of(mappings, has_address) && std::ranges::any_of(mappings, is_file) &&
+           !is_runner(other);
   };
   return !select_unless_hung(all_processes(), maps_it).empty();
 }

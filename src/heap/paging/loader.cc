@@ -248,6 +248,8 @@ void Loader::arrived(Load& load, const Fetched& fetched) {
     const PageRef page = space_.table().at_key(load.key);
     // Whoever waits is woken when the mapping has gone, and gets the kernel's answer.
     if (!page || (page.chunk->file && page.chunk->file->is_going_back())) return;
+    // The job may never need it, and a fault tries again.
+    if (load.faults.empty()) return abandon(load, page);
     if (page.chunk->file) status_.fail(page.chunk->file->damage());
     status_.fail("a page could not be read back: the disk failed, or returned other bytes");
     return;
