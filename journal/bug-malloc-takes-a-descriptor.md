@@ -7,17 +7,20 @@ The tester of real programs found `malloc-takes-a-descriptor`.
 **Cause.** Hooks opened files of `/proc` and sockets in the program's table, at the lowest free number.
 
 **Fix.** In a process with several threads, the node counts the memory, which takes no descriptor. The rarer work runs on a short-lived thread with a table of its own (`run_apart`):
-paging a mapped file, notes, `mlockall`, hiding a large range, and waiting for threads to leave stubs.
+paging a mapped file, `mlockall` and counting hidden memory. The agent's thread starts it, and it takes the one descriptor that it needs by `pidfd_getfd`.
 
 | Option that lost | Why |
 |---|---|
-| Such a thread for each count too | The kernel copies the first 64 descriptors into a new table. Closing those flushes a file on NFS. |
-| The agent's own thread | It must not wait for a page, and the caller's stack is paged. |
+| The caller starts that thread | It was built, and the tester of this fix broke it. The kernel copies the first 64 descriptors into a new table, so for a moment another thread's `close` did not close: `flock` failed, and `epoll` reported closed files. We had taken that moment for harmless. |
+| The agent's own thread does the work | It must not wait for a page, and the caller's stack is paged. |
+
+The first fix also [hung](bug-errand-end-goes-unheard.md), and [slowed jobs that fit](bug-threads-ask-at-every-growth.md).
 
 **Cost.** A round trip to the node in place of a read of `statm`, each time that such a process has mapped as much as its grant has to spare. So it waits there while its daemon is away.
-A thread's start for each large mapping of a file.
+A round trip and a thread's start for each large mapping of a file.
 
 **What is left.** Reads of an index still take a low number for a moment when they open it at the node or connect, since their socket must stay in the program's table.
-So does the rarer work where no thread can be started, or the program has a seccomp filter of its own.
+So do a note, a request that the kernel refuses for its size, and a new signal handler while lines are in use.
+So does the rarer work where no thread can be started, `pidfd_getfd` is refused, or the program has a seccomp filter of its own.
 
 **Test.** `test_a_thread_gets_the_lowest_descriptor_beside_anothers_hooks`, whose two cases fail on 0.4.0.

@@ -1,4 +1,4 @@
-# A stage that cannot be attached exits alone, and its job has status 0 (open)
+# A stage that cannot be attached exits alone, and its job has status 0
 
 `unattached-stage-ends-alone` was found by the tester of jobs and connectors.
 
@@ -9,6 +9,8 @@ Standard error says "this process cannot be paged". The promise is that a job co
 (`src/agent/process.cc`), which ends that process with 125 and tells neither the node nor the keeper. The next stage sees an ordinary end of its input.
 [The fix for forked workers](bug-process-limit.md) does not reach a new program.
 
-By reading, `pids.max` does the same, as does every other `give_up`, and the two refusals in `carry_out_batch`. `end_job` is there, and needs no thread.
+**Fix.** Every `give_up`, and both refusals in `carry_out_batch`, has the node end the job first. The process then waits up to 5 s to be killed with the others.
+
+**Cost.** A job that went on without such a process is now ended with 125. The program was correct, so that end is still a limit.
 
 **Test.** `test_a_stage_that_grows_under_a_limit_of_tasks_is_right_or_ends_its_job` in `test_late_attaching.py`. With a limit of 100 it passes.

@@ -17,4 +17,7 @@ Both write with SIGPIPE and SIGXFSZ blocked, take back a signal that they have c
 | Pass each warning through the node and the keeper | A process in a root without `/proc` cannot reach the node, and must still warn. |
 | Keep a descriptor of the job's standard error in each process | A background process would keep its reader waiting. |
 
-**What is left.** Two messages still go to descriptor 2: why a process is ended, and that the job which a first program's environment names is over.
+**KW12.** Two messages still went to any descriptor 2. Why a process is ended is now said only on the job's standard error, and reaches `pagelend run` through the node.
+`test_a_process_that_gives_up_writes_nothing_into_its_own_files` failed before.
+
+**What is left.** A first program whose environment names a job that is over says so on descriptor 2, before its own code runs. It has no job whose standard error could be asked for.

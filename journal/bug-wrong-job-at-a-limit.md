@@ -14,5 +14,7 @@ Each test fails on 0.2.0, the first at one of its seven limits.
 **Cost.** After one job has been ended for the disk, other writes are retried for 15 s before the next job is. If other programs have filled the disk,
 a large job that needed no more of it can be ended for a small one.
 
-**What is left.** If even the extra sixteenth is in use, as by connections that say nothing, a new process exits with 125 and a message, and its job goes on.
+**KW13.** If even the extra sixteenth was in use, as by connections that say nothing, a new process exited with 125 and its job went on, even to status 0.
+It now asks the node to end its job, every 50 ms until it is heard. `test_a_stage_whose_connection_is_refused_ends_its_job` failed before.
+
 The limits in `jobs.md` were wrong too: a process takes 7 descriptors, which allows a user 4,680 and not 8,192.

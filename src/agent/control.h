@@ -52,7 +52,7 @@ struct Call {
     map,           ///< Page this anonymous memory, which is fresh unless `value` says no.
     map_file,      ///< Fill this fresh anonymous memory from the offered file, at offset `value`.
     grow,          ///< mremap added this to the mapping before it.
-    give_back,     ///< Return the files mapped here to the kernel.
+    give_back,     ///< Return the files mapped here to the kernel, only here if `value` is 1.
     leave_file,    ///< The kernel's mapping of the offered file stays here.
     forget_files,  ///< Such mappings have gone from here.
     on_fork,       ///< `value` is MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK or MADV_KEEPONFORK.
@@ -264,6 +264,10 @@ struct Sketching {
   std::array<Result, 512> results;
 };
 
+/// Pagelend's short entries of the environment that the program started with, each ended by a zero.
+/// The program may write its title over the originals.
+using Variables = std::array<char, 512>;
+
 struct Control {
   /// A batch may wait behind another, so that the agent need not wait for the node.
   static constexpr size_t kBatches = 2;
@@ -329,9 +333,12 @@ struct Control {
   /// of 0.4.0 gives up.
   std::atomic<uint8_t> rings_again;
   Sketching sketching;
+  /// Set by the agent.
+  Variables variables;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
 };
 static_assert(Sketching{}.results.size() * 2 * kOsPageBytes == Control::kBufferBytes);
+static_assert(sizeof(Control) == 4'390'912, "running agents of 0.4.0 have this layout");
 
 /// The agent's staging area follows its doorbell. It has room for a whole batch.
 inline constexpr size_t kStagingBytes = 2 * Control::kMaxOrders * kOsPageBytes;

@@ -126,7 +126,7 @@ __attribute__((naked)) long call_on_stack(void* /*top*/, long (* /*function*/)(v
 }
 
 void give_up(const char* reason) {
-  say({"this process cannot be paged: ", reason});
+  end_job_of_unpageable(reason);
   for (;;) sys(SYS_exit_group, job::kFailureStatus);
 }
 

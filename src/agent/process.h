@@ -4,6 +4,7 @@
 #include <new>
 #include <type_traits>
 
+#include "agent/base/say.h"
 #include "agent/base/system.h"
 #include "agent/hooks/signals.h"
 #include "agent/lines/line_calls.h"
@@ -35,6 +36,21 @@ struct Crew {
   void (*work)(const void* context, size_t part);
   const void* context;
   Helper helpers[job::kMostEvictingThreads - 1];
+};
+
+/// See apart.h. It belongs to the Session.
+struct Errand {
+  alignas(16) std::byte stack[16 * kOsPageBytes];
+  void (*work)(const void*);
+  const void* argument;
+  int kept;
+  FileIdentity file;
+  /// The caller's thread pointer.
+  void* storage;
+  bool is_done;
+  std::atomic<bool> is_wanted;
+  /// The kernel clears it when the thread ends.
+  std::atomic<uint32_t> runs;
 };
 
 /// The agent's state for one address space. It is never paged, and fork leaves the child all zeros.
@@ -82,6 +98,8 @@ struct Process {
   job::Grant first_grant;
   /// No less than the process needs of its grant, or zero if that has not been counted yet.
   uint64_t promised;
+  /// Some of the mappings that are in that sum and have been made since the last count.
+  std::array<Range, 64> promised_mappings;
   std::atomic<bool> has_small_pages;
   /// Until then, any ReadLane is its parent's.
   std::atomic<bool> has_own_read_lanes;
@@ -90,6 +108,7 @@ struct Process {
   LineCalls lines;
   Scouts scouts;
   Crew crew;
+  Errand errand;
 
   /// The doorbell's page is moved here if it cannot be discarded.
   alignas(kOsPageBytes) std::byte old_doorbell[kOsPageBytes];

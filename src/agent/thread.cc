@@ -14,6 +14,7 @@
 #include "agent/attaching/lifeline.h"
 #include "agent/attaching/link.h"
 #include "agent/attaching/memory_anchor.h"
+#include "agent/attaching/passage.h"
 #include "agent/attaching/tracing.h"
 #include "agent/base/apart.h"
 #include "agent/base/folder.h"
@@ -150,8 +151,16 @@ bool attach(const Link& link, Userfaultfds& fds) {
   process->control->rings_again = 1;
   // Another program may have read the doorbell before the node knew that.
   sys(SYS_ioctl, userfaultfd, UFFDIO_WAKE, &special.range);
+  process->control->variables = membership.variables;
   filter_at_attaching();
   return true;
+}
+
+// The thread gets a table of its own, with nothing in it but the way to the node.
+bool leave_programs_descriptors() {
+  const int kept = passage_to_node();
+  if (failed(sys(SYS_close_range, kept + 1, ~0U, CLOSE_RANGE_UNSHARE))) return false;
+  return kept < 0 || !failed(sys(SYS_close_range, 0, kept - 1, 0));
 }
 
 void let_program_start() {
@@ -165,9 +174,9 @@ void anchor_userfaultfds(int parked_files) {
   process->control->is_anchored = is_anchored ? 1 : 0;
 }
 
-void say_why_killed(const char* reason) {
+int programs_errors() {
   const long self = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
-  say({"a process was ended: ", reason}, take_descriptor(self, STDERR_FILENO));
+  return static_cast<int>(take_descriptor(self, STDERR_FILENO));
 }
 
 // A child that has no agent yet would wait for its pages for ever, if the keeper has gone too.
@@ -202,7 +211,8 @@ bool carry_out_batch(const Link::Received& request, Eviction& eviction, int user
     return true;
   }
   if (!filter_before_paging()) {
-    say_why_killed("it must be paged out, and the kernel gives it no seccomp filter");
+    end_job_of_unpageable("it must be paged out, and the kernel gives it no seccomp filter",
+                          programs_errors());
     return false;
   }
   follow_takeover();
@@ -213,9 +223,10 @@ bool carry_out_batch(const Link::Received& request, Eviction& eviction, int user
     eviction.carry_out(orders);
     if (!eviction.hides_writes(orders)) return true;
   }
-  say_why_killed(
+  end_job_of_unpageable(
       "it must be paged out, which loses the soft-dirty bits that somebody has begun to use; see "
-      "pagelend run --swap");
+      "pagelend run --swap",
+      programs_errors());
   return false;
 }
 
@@ -274,6 +285,7 @@ bool serve(const Link& link, const Userfaultfds& fds) {
       case Kind::idle:
         dismiss_crew();
         follow_identity();
+        start_errand();
         review_core_limit();
         threads.exit_if_alone();
         continue;
@@ -281,7 +293,10 @@ bool serve(const Link& link, const Userfaultfds& fds) {
         if (serve_lines(link, request)) continue;
     }
     if ((kind != Kind::evict && kind != Kind::give_back) || (lifeline && !lifeline->arm())) {
-      if (!supervised) say_why_killed("its node's daemon has stopped, or has ended its job");
+      if (!supervised) {
+        say_to_job({"a process was ended: its node's daemon has stopped, or has ended its job"},
+                   programs_errors());
+      }
       return true;
     }
     if (!finish_batch(request, eviction, userfaultfd, link, lifeline)) return true;

@@ -3,6 +3,7 @@
 #include <grp.h>
 #include <linux/capability.h>
 #include <linux/sched.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -14,6 +15,11 @@
 #include <thread>
 
 #include "kit.h"
+
+// NOLINTBEGIN(*-reserved-identifier, *-identifier-naming): fork takes this lock of the C library.
+extern "C" void _IO_list_lock();
+extern "C" void _IO_list_unlock();
+// NOLINTEND(*-reserved-identifier, *-identifier-naming)
 
 using namespace kit;  // NOLINT(google-build-using-namespace)
 
@@ -592,7 +598,11 @@ SCENARIO(hooks_take_no_descriptor) {
     }
     is_done = true;
   });
-  while (!is_done) EXPECT(close(lowest) == 0 && dup(file) == lowest);
+  close(make_file("lock", 1, 1));
+  while (!is_done) {
+    EXPECT(close(lowest) == 0 && open("lock", O_RDONLY) == lowest);
+    EXPECT(flock(lowest, LOCK_EX | LOCK_NB) == 0);
+  }
 }
 
 SCENARIO(guards_in_a_mapped_file_stay) {
@@ -605,4 +615,45 @@ SCENARIO(guards_in_a_mapped_file_stay) {
   EXPECT(std::count(table, guard, 7) == kOverflow - kHalf && resident_bytes() < 24 * kMiB);
   EXPECT(mprotect(table, kOverflow, kReadWrite) == 0 && write(ends[1], guard, 1) == -1);
   EXPECT(madvise(guard, kHalf, kRemoveGuard) == 0 && *guard == 7);
+}
+
+// Each is held inside fork until all are, and for longer than the node keeps their room.
+SCENARIO(many_threads_fork_at_once) {
+  constexpr int kThreads = 8;
+  static std::atomic<int> forking = 0;
+  const char* table = filled(kOverflow, 1);
+  std::vector<std::jthread> threads(kThreads);
+  _IO_list_lock();
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([table] {
+      ++forking;
+      in_child([table] { EXPECT(holds(table, kHalf, 1)); });
+    });
+  }
+  while (forking < kThreads) usleep(1000);
+  sleep(4);
+  _IO_list_unlock();
+}
+
+SCENARIO(huge_pages_that_a_fork_has_shared_leave) {
+  constexpr size_t kHuge = 2 * kMiB;
+  std::vector<char*> arenas;
+  for (uint64_t tag = 1; tag <= 20; ++tag) {
+    char* room = map(2 * kHuge, PROT_NONE);
+    char* arena = arenas.emplace_back(room + (-reinterpret_cast<uintptr_t>(room)) % kHuge);
+    EXPECT(mprotect(arena, kHuge, kReadWrite) == 0);
+    madvise(arena, kHuge, MADV_HUGEPAGE);
+    fill(arena, kHuge, tag);
+    if (tag % 4 != 0) continue;
+    const pid_t child = start_child([] { pause(); });
+    for (size_t i = tag - 4; i < tag; ++i) fill(arenas[i], 8, i + 1);
+    EXPECT(kill(child, SIGKILL) == 0 && status_of(child) == SIGKILL);
+  }
+  const auto stays = [](char* arena) { return is_present(arena + kMiB); };
+  char* rival = map(4 * kOverflow);
+  for (uint64_t pass = 1; is_job() && std::ranges::count_if(arenas, stays) > 10; ++pass) {
+    EXPECT(pass < 20);
+    fill(rival, 4 * kOverflow, pass);
+  }
+  for (uint64_t tag = 0; const char* arena : arenas) EXPECT(holds(arena, kHuge, ++tag));
 }

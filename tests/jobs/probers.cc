@@ -19,6 +19,7 @@
 #include <csignal>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "kit.h"
 
@@ -951,6 +952,14 @@ SCENARIO(stops_probing) {
 }
 
 SCENARIO(is_left_alone) { expect_no_patch(); }
+
+SCENARIO(is_left_alone_after_setting_its_title) {
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    char* original = std::exchange(*entry, strdup(*entry));
+    std::memset(original, 0, std::strlen(original));
+  }
+  expect_no_patch();
+}
 
 }  // namespace
 

@@ -2,7 +2,6 @@
 
 import sys
 
-import pytest
 from pager_kit import MIB, run_job, was_paged
 
 # Each call begins just above another page's start, so that its frames lie in two pages.
@@ -54,7 +53,6 @@ os.kill(os.getpid(), 9)
 """
 
 
-@pytest.mark.open_bug("errand-end-goes-unheard", symptom="mmap waits for ever", race=True)
 def test_a_thread_maps_files_while_its_stack_is_evicted(start_cluster, work):
     (work / "table").write_bytes(b"x" * 16 * MIB)
     cluster = start_cluster(4, memory="8M", disk="none")

@@ -162,6 +162,15 @@ def test_a_job_that_asks_for_nothing_finds_its_code_unchanged(start_cluster, job
     assert report["faults"]["remote"] > 10_000 and report["lines"]["patched_loads"] == 0
 
 
+def test_a_program_keeps_its_own_option_under_its_title(start_cluster, job, monkeypatch):
+    monkeypatch.setenv("PAGELEND_LINES", "always")
+    cluster = start_cluster(9, memory="32M", disk="none")
+    command = ["env", "PAGELEND_LINES=off", job, "is_left_alone_after_setting_its_title"]
+    done, report = run_job(cluster, job.parent, command)
+    assert done.returncode == report["lines"]["patched_loads"] == 0
+    assert report["faults"]["remote"] > 10_000
+
+
 def test_a_user_can_turn_lines_off(lending, job):
     lending.lines = "off"
     assert as_plain_run(lending, job, "is_left_alone")["lines"]["patched_loads"] == 0

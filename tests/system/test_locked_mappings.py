@@ -5,8 +5,6 @@ import sys
 import pytest
 from pager_kit import MIB, run, run_job
 
-FOLLOWS = pytest.mark.open_bug("locked-copy-follows-the-file", symptom="shows a later write")
-
 SCRIPT = """
 import ctypes, mmap, os
 table = mmap.mmap(os.open("table", os.O_RDONLY), 0, mmap.MAP_PRIVATE)
@@ -16,7 +14,7 @@ print(table[:4].decode())
 """
 
 
-@pytest.mark.parametrize("is_job", [False, pytest.param(True, marks=FOLLOWS)])
+@pytest.mark.parametrize("is_job", [False, True])
 @pytest.mark.parametrize("megabytes", [4, 64], ids=["fits", "paged"])
 def test_a_locked_private_mapping_is_a_copy(start_cluster, work, megabytes, is_job):
     (work / "table").write_bytes(b"old!" * (megabytes * MIB // 4))

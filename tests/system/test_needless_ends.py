@@ -1,96 +1,101 @@
-"""Faults and changes of files that a job should outlast, or not act on. Each is an open bug."""
+"""Correct programs whose jobs must go on, although something about them looks like trouble."""
 
+import ctypes
 import os
+import signal
+import subprocess
 import sys
 from select import select
 
-import pytest
-from heap_job import heap_command, heap_job
-from pager_kit import MIB, TIMEOUT, run, start_job
-from test_leased_files import peek
-from test_restarts import kill_daemon_and_holder
-from test_unseen_changes import change_unseen, start_peeker
-from tracer import Tracer
+from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job, was_paged
+from test_hooks import passes
+from test_runners import runners_below
+from tracer import ANY_CHILD
 
-bug = pytest.mark.open_bug
+from pagelend.cluster import wait_for
 
-
-@pytest.fixture
-def cluster(start_cluster):
-    return start_cluster(1, memory="16M", disk="none", restart_wait="5m")
+LIBC = ctypes.CDLL(None)
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_O_TRACEEXIT = 17, 0x4206, 0x40
 
 
-@pytest.fixture
-def index(work):
-    (work / "index").write_bytes(b"a" * 32 * MIB)
-    return work / "index"
+def test_many_threads_fork_at_once_without_io_uring(cluster, built_program, work, scenarios):
+    container = copy_job_program(built_program, work, "without_io_uring")
+    command = [scenarios, "many_threads_fork_at_once"]
+    done, report = run_job(cluster, work, command, prefix=[container])
+    assert passes(done) and was_paged(report), done
 
 
-def assert_goes_on(job, line, answer):
-    output, errors = job.communicate(line, TIMEOUT)
-    assert (job.returncode, output) == (0, answer), errors
+def test_huge_pages_that_a_fork_has_shared_can_be_evicted(start_cluster, work, scenarios):
+    cluster = start_cluster(2, memory="96M", disk="none")
+    done, _ = run_job(cluster, work, [scenarios, "huge_pages_that_a_fork_has_shared_leave"])
+    assert passes(done), done
 
 
-@bug("job-acts-on-old-bytes", "it printed the old byte")
-def test_a_job_prints_nothing_of_a_file_that_has_changed_unseen(cluster, index):
-    job, _ = start_peeker(cluster, index)
-    change_unseen(cluster.daemon(0), index)
-    printed = peek(job, "None")
-    job.communicate(timeout=TIMEOUT)
-    assert printed == "98\n" or job.returncode == 125
-    assert printed != "97\n", "it printed the old byte"
+def test_a_killed_workers_runner_is_no_child_that_shares_it(start_cluster, built_program, work):
+    cluster = start_cluster(4, memory="32M", disk="none")
+    container, worker = (
+        copy_job_program(built_program, work, name)
+        for name in ("without_io_uring", "beside_runner")
+    )
+    script = f"exec 3<&0; {worker} stay <&3 & echo $!; wait; sleep 2; echo done"
+    command = cluster.job(0, ["sh", "-c", script])
+    command[2:2] = ["--scouts", "always"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    job = subprocess.Popen([container, *command], **pipes)
+    pid = int(job.stdout.readline())
+    thread = wait_for(lambda: held_at_exit(runners_below(job.pid)), "a runner", TIMEOUT)
+    try:
+        os.kill(pid, signal.SIGKILL)
+        said = select([job.stdout], [], [], TIMEOUT / 4)[0] and job.stdout.readline()
+    finally:
+        os.waitpid(thread, ANY_CHILD)
+        LIBC.ptrace(PTRACE_DETACH, thread, None, None)
+    assert (said, job.wait(TIMEOUT)) == ("done\n", 0)
 
 
-@bug("cut-past-a-lease", "may have changed unseen", race=True)
-def test_a_new_date_ends_no_job_whose_file_ends_in_zeros(cluster, index):
-    index.write_bytes(b"a" * 30 * MIB + bytes(2 * MIB))
-    job, _ = start_peeker(cluster, index)
-    os.utime(index)
-    assert_goes_on(job, "None\n", "97\n")
+def held_at_exit(runners):
+    """Gives one that will keep the worker's memory when it is killed, as if it got no core."""
+    for _, thread in runners:
+        if LIBC.ptrace(PTRACE_SEIZE, thread, None, ctypes.c_long(PTRACE_O_TRACEEXIT)) == 0:
+            return thread
+    return None
 
 
-@bug("frozen-job-holds-up-a-writer", "the writer was held up")
-@pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
-def test_a_debugged_job_holds_up_no_writer_of_its_file(cluster, index):
-    job, pid = start_peeker(cluster, index)
-    tracers = [Tracer(int(task)) for task in os.listdir(f"/proc/{pid}/task")]
-    touch = run(["timeout", "3", "touch", index])
-    for tracer in tracers:
-        tracer.let_go()
-    assert_goes_on(job, "None\n", "97\n")
-    assert touch.returncode == 0, "the writer was held up"
+READS_AHEAD = """
+import mmap, os, sys
+index = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+print("ready", 0, flush=True)
+input()
+index.madvise(mmap.MADV_WILLNEED, 0, 1 << 20)
+print(flush=True)
+input()
+print(index[: 1 << 20].count(7))
+"""
 
 
-@bug("jobs-end-with-their-holder", "the job was ended: .*daemon has stopped")
-def test_a_job_outlives_its_daemon_and_the_holder(cluster):
-    job, _ = start_job(cluster, heap_command(32))
-    kill_daemon_and_holder(cluster)
-    cluster.restart(0)
-    assert_goes_on(job, "\n", "right\n")
-
-
-@bug("full-disk-holds-up-other-jobs", "the reader was held up", race=True)
-def test_a_job_that_waits_for_a_full_disk_holds_up_no_reader(start_cluster, index):
-    cluster = start_cluster(1, memory="32M", disk="none", full_disk_wait="5m")
-    reader, _ = start_peeker(cluster, index)
-    cluster.fault(0, disk_full=True)
-    script = "import os; print('ready 0', flush=True); os.urandom(64 << 20)"
-    writer, _ = start_job(cluster, [sys.executable, "-c", script])
-    assert "room" in writer.stderr.readline()
-    print("data.find(b'b')", file=reader.stdin, flush=True)
-    has_read = select([reader.stdout], [], [], 8)[0]
+def test_a_read_ahead_that_fails_ends_no_job(cluster, work):
+    (work / "index").write_bytes(b"\7" * 32 * MIB)
+    cluster.call("seal", work / "index")
+    job, _ = start_job(cluster, [sys.executable, "-c", READS_AHEAD, work / "index"])
+    cluster.fault(0, fail_reads=True)
+    print(file=job.stdin, flush=True)
+    job.stdout.readline()
+    wait_for(lambda: cluster.nodes()[0]["disk"]["errors"], "a read to fail", TIMEOUT)
     cluster.fault(0)
-    assert_goes_on(reader, "", "97\n")
-    assert_goes_on(writer, "", "")
-    assert has_read, "the reader was held up"
+    assert job.communicate("\n", TIMEOUT) == (f"{MIB}\n", "")
 
 
-@bug("users-see-each-others-commands", "it shows another user's command")
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
-def test_a_user_sees_no_other_users_command(make_site, ordinary_user):
-    site = make_site(1)
-    config = ["--config", site.config(0)]
-    with heap_job([site.program, "run", *config, "--", "env", "PATIENT=17", *heap_command(4)]):
-        done = run([site.program, "jobs", "--json", *config], **ordinary_user)
-    assert done.returncode == 0
-    assert "PATIENT" not in done.stdout, "it shows another user's command"
+SPAWNS = """
+import subprocess
+def mapped():
+    subprocess.run(["/bin/true"], env={f"V{n}": "" for n in range(4000)}, check=True)
+    return int(open("/proc/self/statm").read().split()[0]) * 4096
+sizes = [mapped() for _ in range(200)]
+print(sizes[-1] - sizes[20])
+"""
+
+
+def test_children_with_a_long_environment_of_their_own_leak_nothing(start_cluster, work):
+    cluster = start_cluster(1, memory="64M", disk="none")
+    done, _ = run_job(cluster, work, [sys.executable, "-c", SPAWNS])
+    assert int(done.stdout) < 2 * MIB

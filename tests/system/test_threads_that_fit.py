@@ -2,7 +2,6 @@
 
 import sys
 
-import pytest
 from pager_kit import run_job, was_paged
 
 SCRIPT = """
@@ -16,7 +15,6 @@ threading.Thread(target=allocate).start()
 """
 
 
-@pytest.mark.open_bug("threads-ask-at-every-growth", symptom="it has waited too often")
 def test_a_threads_heap_grows_without_waits(start_cluster, work):
     cluster = start_cluster(1, memory="256M", disk="none")
     done, report = run_job(cluster, work, [sys.executable, "-c", SCRIPT])

@@ -1,8 +1,8 @@
 #include <alloca.h>
 #include <fcntl.h>
-#include <sys/mman.h>
 
 #include "agent/attaching/environment.h"
+#include "agent/attaching/exec_room.h"
 #include "agent/attaching/link.h"
 #include "agent/attaching/loadable.h"
 #include "agent/attaching/passage.h"
@@ -72,9 +72,8 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
 
   const size_t bytes = JobEnvironment::bytes_for(environment);
   const bool on_stack = bytes <= kMaxStackBytes;
-  const long memory = on_stack ? reinterpret_cast<long>(alloca(bytes))
-                               : sys(SYS_mmap, 0, bytes, PROT_READ | PROT_WRITE,
-                                     MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const ExecRoom room(on_stack ? 0 : bytes);
+  const long memory = on_stack ? reinterpret_cast<long>(alloca(bytes)) : room.address();
   if (failed(memory)) return memory;
 
   JobEnvironment changed(environment, reinterpret_cast<void*>(memory));
@@ -84,9 +83,7 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
     changed.join(agent, value_of(find_entry(changed.entries(), kPreload)));
   }
   if (is_named) changed.mark_as_named();
-  const long result = execute(folder, path, arguments, changed.entries(), flags);
-  if (!on_stack) sys(SYS_munmap, memory, bytes);
-  return result;
+  return execute(folder, path, arguments, changed.entries(), flags);
 }
 
 }  // namespace pagelend::agent

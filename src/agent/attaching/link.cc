@@ -8,7 +8,6 @@
 
 #include "agent/attaching/environment.h"
 #include "agent/attaching/passage.h"
-#include "agent/base/apart.h"
 #include "agent/base/system.h"
 #include "config/config.h"
 
@@ -46,6 +45,18 @@ uint64_t hexadecimal(const char* digits) {
   return value;
 }
 
+job::Variables short_entries_of(char** environment) {
+  constexpr size_t kMaxBytes = 32;
+  job::Variables text{};
+  for (char* end = text.data(); *environment != nullptr; ++environment) {
+    const std::string_view entry = *environment;
+    if (entry.starts_with("PAGELEND_") && entry.size() < kMaxBytes &&
+        end + kMaxBytes < &text.back())
+      end = std::ranges::copy(entry, end).out + 1;
+  }
+  return text;
+}
+
 // Empty unless Slurm has started this very process.
 std::string_view slurm_job_of_task(char** environment) {
   constexpr size_t kMaxBytes = 20;
@@ -55,6 +66,25 @@ std::string_view slurm_job_of_task(char** environment) {
   if (process != sys(SYS_getpid)) return {};
   const char* job = value_of(find_entry(environment, "SLURM_JOB_ID"));
   return {job, strnlen(job, kMaxBytes)};
+}
+
+// A node without room for the connection has not heard whose it is. Its refusal comes after the
+// news that the request was left unread. The process has no further use for its own descriptors.
+void ask_to_end_job(std::string_view reason) {
+  constexpr timespec kPause{.tv_nsec = 50'000'000};
+  const long spare = sys(SYS_socket, AF_UNIX, SOCK_SEQPACKET, 0);
+  sys(SYS_close, spare == -EMFILE ? STDIN_FILENO : spare);
+  const auto ask = [reason](const Link& link) {
+    link.send({.kind = job::Kind::end_job}, -1, reason);
+    const Link::Received answer = link.receive();
+    return answer.is_lost ? link.receive() : answer;
+  };
+  Link::Received answer = ask_node(ask);
+  for (; answer.message.number == job::kNodeIsFull; answer = ask_node(ask))
+    sys(SYS_nanosleep, &kPause, nullptr);
+  // The others are stopped before any is killed, and must not see this one go first.
+  constexpr timespec kUntilKilled{.tv_sec = 5};
+  if (!answer.is_lost) sys(SYS_nanosleep, &kUntilKilled, nullptr);
 }
 
 }  // namespace
@@ -101,6 +131,7 @@ bool Membership::read(char** environment) {
   }
   const std::string_view given = value_of(find_entry(environment, kErrorsVariable));
   if (given.size() < errors.size()) std::ranges::copy(given, errors.data());
+  variables = short_entries_of(environment);
   token = {hexadecimal(value_of(token_entry)), hexadecimal(value_of(token_entry) + 16)};
   return true;
 }
@@ -149,6 +180,12 @@ bool Link::is_broken() const {
   return sys(SYS_poll, &hung_up, 1, 0) > 0;
 }
 
+bool say_to_job(std::initializer_list<const char*> parts, int fd) {
+  const bool is_jobs = membership.errors[0] != '\0' && identity_of(fd) == membership.errors;
+  if (is_jobs) say(parts, fd);
+  return is_jobs;
+}
+
 void warn(const char* subject, std::string_view text, const char* more) {
   // The node keeps 400 bytes of a note.
   char line[400] = {};
@@ -160,11 +197,7 @@ void warn(const char* subject, std::string_view text, const char* more) {
   add({subject, strnlen(subject, 200)});
   add(text);
   add(more);
-  if (membership.errors[0] != '\0' && identity_of(STDERR_FILENO) == membership.errors) {
-    say({line});
-  } else {
-    std::ranges::copy(kUnsaidEnd, end);
-  }
+  if (!say_to_job({line})) std::ranges::copy(kUnsaidEnd, end);
   note(line);
 }
 
@@ -173,19 +206,21 @@ void warn_unpaged(const char* path, const char* reason) {
 }
 
 void end_job(std::string_view reason) {
-  ask_node([reason](const Link& link) {
-    link.send({.kind = job::Kind::end_job}, -1, reason);
-    return link.receive();
-  });
+  ask_to_end_job(reason);
   kill_self();
 }
 
+void end_job_of_unpageable(const char* reason, int errors) {
+  char text[300] = "a process cannot be paged: ";
+  std::strncat(text, reason, sizeof text - std::strlen(text) - 1);
+  say_to_job({"this process cannot be paged: ", reason}, errors);
+  ask_to_end_job(text);
+}
+
 void note(std::string_view text) {
-  run_apart([text] {
-    const Link link;
-    link.send({.kind = job::Kind::note}, -1, text);
-    link.receive();
-  });
+  const Link link;
+  link.send({.kind = job::Kind::note}, -1, text);
+  link.receive();
 }
 
 }  // namespace pagelend::agent

@@ -21,6 +21,7 @@ struct Membership {
   char token_entry[48];
   /// Of the job's standard error. It is empty if that is not known.
   FileIdentity errors;
+  job::Variables variables;
 };
 extern constinit Membership membership;  // NOLINT(*-dynamic-static-initializers)
 
@@ -82,6 +83,11 @@ Link::Received ask_node(Ask ask) {
 
 /// Has the node end the whole job. `reason` is a clause about the job.
 [[noreturn]] void end_job(std::string_view reason);
+/// The same for a process that is about to end, and must not do so alone: the next stage would take
+/// that for the end of its input. `errors` is its standard error.
+void end_job_of_unpageable(const char* reason, int errors = 2);
+/// Says it only if the descriptor is the job's standard error.
+bool say_to_job(std::initializer_list<const char*> parts, int fd = 2);
 /// Puts a line into the job's report.
 void note(std::string_view text);
 /// The same for `subject` and then `text`, which the job's standard error shows too.

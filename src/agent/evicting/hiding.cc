@@ -26,11 +26,25 @@ constinit std::atomic<bool> is_crowded = false;
 /// Some of the small ranges whose pages did not leave, by their starts. They are not awaited again.
 constinit std::atomic<uintptr_t> staying[64];
 
+int64_t count_present(Range range) {
+  constexpr size_t kHalvesAtOnce = 1024;
+  int64_t count = 0;
+  for (; !range.empty(); range.start += kHalvesAtOnce * kOsPageBytes) {
+    unsigned char halves[kHalvesAtOnce] = {};
+    sys(SYS_mincore, range.start, std::min(range.bytes(), kHalvesAtOnce * kOsPageBytes), halves);
+    count += std::ranges::count_if(halves, [](unsigned char half) { return (half & 1U) != 0; });
+  }
+  return count;
+}
+
 // A crowded process counts again soon, since what crowded it may have its access back.
 size_t weight_of(Range range) {
   if (is_crowded) return std::max(range.bytes(), kLargeBytes);
+  constexpr size_t kMostAskedBytes = size_t{256} << 20U;
   size_t bytes = range.bytes();
-  if (bytes >= kLargeBytes) run_apart([&] { bytes = PageMap().most_resident_bytes(range); });
+  if (bytes < kLargeBytes) return bytes;
+  if (bytes <= kMostAskedBytes && has_other_threads()) return count_present(range) * kOsPageBytes;
+  run_apart(Session(), [&] { bytes = PageMap().most_resident_bytes(range); });
   return bytes;
 }
 
@@ -53,12 +67,6 @@ size_t count_hidden(Range range) {
     return true;
   });
   return hidden;
-}
-
-int64_t count_present(Range small) {
-  unsigned char halves[kLargeBytes / kOsPageBytes] = {};
-  sys(SYS_mincore, small.start, small.bytes(), halves);
-  return std::ranges::count_if(halves, [](unsigned char half) { return (half & 1U) != 0; });
 }
 
 int64_t count_leaving() { return Session().call(Kind::hide, {}); }
@@ -94,7 +102,7 @@ void evict_if_crowded(Range range) {
   bytes_until_count -= static_cast<int64_t>(weight_of(range));
   if (bytes_until_count < 0) {
     size_t hidden = 0;
-    run_apart([&] { hidden = count_hidden(range); });
+    run_apart(Session(), [&] { hidden = count_hidden(range); });
     const int64_t answer = Session().call(Kind::count_hidden, range, hidden);
     is_crowded = answer < 0;
     bytes_until_count = answer < 0 ? -answer : answer;

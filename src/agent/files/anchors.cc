@@ -20,6 +20,7 @@ struct Part {
 long reservation = 0;
 /// Of each anchor.
 uint16_t uses[kMaxAnchors];
+bool are_writable[kMaxAnchors];
 /// An empty one is unused.
 Part parts[2 * kMaxAnchors];
 size_t parts_ever_used = 0;
@@ -52,7 +53,7 @@ void reserve_anchors() {
 
 // Each has the offset that suits its place, so the kernel makes one mapping of neighbours that keep
 // the same open file.
-bool anchor(Range mapping, int fd) {
+bool anchor(Range mapping, int fd, bool is_writable) {
   const size_t free = std::ranges::find(uses, 0) - uses;
   if (failed(reservation) || free == kMaxAnchors ||
       failed(sys(SYS_mmap, address_of(free), kOsPageBytes, PROT_NONE, MAP_PRIVATE | MAP_FIXED, fd,
@@ -60,12 +61,22 @@ bool anchor(Range mapping, int fd) {
     return false;
   }
   add(mapping, free);
+  are_writable[free] = is_writable;
   return true;
 }
 
 bool has_anchor_in(Range range) {
   return std::ranges::any_of(all_parts(),
                              [=](const Part& part) { return part.range.overlaps(range); });
+}
+
+Range first_writable_anchored(const Session& /*session*/, Range range) {
+  Range first{range.end, range.end};
+  for (const Part& part : all_parts()) {
+    const Range common = part.range.within(range);
+    if (are_writable[part.anchor] && !common.empty() && common.start < first.start) first = common;
+  }
+  return first;
 }
 
 bool release_anchors(Range range) {

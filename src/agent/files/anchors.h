@@ -4,7 +4,7 @@
 // process keeps one page of it mapped, out of the way, which fork, exec and exit treat as they
 // would the mapping itself. All but the first of these need a Session.
 
-#include "agent/base/system.h"
+#include "agent/process.h"
 
 namespace pagelend::agent {
 
@@ -12,9 +12,11 @@ namespace pagelend::agent {
 void reserve_anchors();
 
 /// Keeps the open file as long as any of `mapping` is mapped. False if the process has too many.
-bool anchor(Range mapping, int fd);
+bool anchor(Range mapping, int fd, bool is_writable);
 
 bool has_anchor_in(Range range);
+/// The lowest part of the range that was mapped as writable, or else the empty one at its end.
+Range first_writable_anchored(const Session& session, Range range);
 
 /// What was mapped in the range has gone. False if none of it had an anchor.
 bool release_anchors(Range range);

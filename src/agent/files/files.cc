@@ -122,13 +122,14 @@ void page_file(const Session& session, const FileMapping& file) {
   if (range != mapping && is_locked(fd)) {
     return note("a locked file that is mapped past its end could not be paged");
   }
-  if (!anchor(mapping, fd)) return note("a process has mapped too many files to page them all");
+  if (!anchor(mapping, fd, writable))
+    return note("a process has mapped too many files to page them all");
   const auto page = [&] {
     for (int attempt = 0; attempt < job::kMaxAttempts; ++attempt) {
       if (try_to_page(session, file, range)) return;
     }
   };
-  run_apart(page, fd);
+  run_apart(session, page, fd);
 }
 
 void forget_files(const Session& session, Range range) {

@@ -50,13 +50,22 @@ uint64_t count_needed() {
   return own_grant().needed_by(fields[5] * kOsPageBytes, (fields[1] - fields[2]) * kOsPageBytes);
 }
 
+void promise(uint64_t bytes) {
+  process->promised = bytes;
+  process->promised_mappings = {};
+}
+
+// A daemon of 0.4.0 gives none.
+void take_nodes_count(int64_t answer) {
+  if (answer > 0) promise(answer);
+}
+
 }  // namespace
 
 job::Grant& own_grant() {
   return process->control != nullptr ? process->control->grant : process->first_grant;
 }
 
-// Only the kernel knows what an unmapping has freed, so nothing is taken off between two counts.
 void ask_for(const Session& session, size_t bytes) {
   if (!session.is_granted()) return;
   const job::Grant& grant = own_grant();
@@ -65,9 +74,23 @@ void ask_for(const Session& session, size_t bytes) {
     process->promised += bytes;
     return;
   }
-  process->promised = count_needed() + bytes;
+  promise(count_needed() + bytes);
   if (process->promised + kWorthCountingBytes > grant.bytes)
-    session.call(job::Call::Kind::grant, {}, bytes);
+    take_nodes_count(session.call(job::Call::Kind::grant, {}, bytes));
+}
+
+void count_mapped(const Session& /*session*/, Range mapping) {
+  *std::ranges::min_element(process->promised_mappings, {}, &Range::bytes) = mapping;
+}
+
+// Only the kernel knows what else the unmapping has freed.
+void count_unmapped(const Session& /*session*/, Range range) {
+  for (Range& mapping : process->promised_mappings) {
+    const Range gone = mapping.within(range);
+    if (gone.empty()) continue;
+    process->promised -= std::min<uint64_t>(gone.bytes(), process->promised);
+    mapping.end = gone.start;
+  }
 }
 
 bool may_ask_later(const Session& session, size_t bytes) {
@@ -79,13 +102,14 @@ bool may_ask_later(const Session& session, size_t bytes) {
 }
 
 void ask_for_mapping(const Session& session, Range mapping) {
-  process->promised = count_needed();
+  promise(count_needed());
   if (process->promised + kWorthCountingBytes <= own_grant().bytes) return;
-  session.call(job::Call::Kind::grant_mapping, mapping);
+  take_nodes_count(session.call(job::Call::Kind::grant_mapping, mapping));
   if (own_grant().untouched_bytes != 0) note_split();
 }
 
 void reserve_for_move(const Session& session, Range range) {
+  process->promised_mappings = {};
   if (session.is_granted() && (own_grant().untouched_bytes != 0 || may_share_much(range)))
     session.call(job::Call::Kind::reserve, range);
 }

@@ -14,6 +14,9 @@ void ask_for(const Session& session, size_t bytes);
 /// In place of `ask_for`, call the second after a large mapping if the first gave true before it.
 bool may_ask_later(const Session& session, size_t bytes);
 void ask_for_mapping(const Session& session, Range mapping);
+/// Call the first once that memory is mapped, and the second for any that has been unmapped.
+void count_mapped(const Session& session, Range mapping);
+void count_unmapped(const Session& session, Range range);
 /// Call these before moving the range, and before emptying it. Each ends the sharing that a fork
 /// has begun, after which nothing would hold up the writes to the range.
 void reserve_for_move(const Session& session, Range range);

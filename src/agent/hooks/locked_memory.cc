@@ -7,6 +7,7 @@
 #include "agent/attaching/link.h"
 #include "agent/base/apart.h"
 #include "agent/base/proc_file.h"
+#include "agent/files/anchors.h"
 #include "agent/files/files.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/marks.h"
@@ -47,7 +48,7 @@ long lock_current() {
     result = may_be_paged ? lock_on_fault(session, mapping.range) : 0;
     return !failed(result);
   };
-  run_apart([&] { for_each_mapping(lock); });
+  run_apart(session, [&] { for_each_mapping(lock); });
   return result;
 }
 
@@ -88,9 +89,14 @@ long on_mlock2(uintptr_t address, size_t bytes, unsigned flags) {
   if (!range.empty() && !may_lock(Session(), range)) return 0;
   long result = lock_between_evictions(address, bytes, flags);
   if (failed(result) || (flags & MLOCK_ONFAULT) != 0) return result;
-  // The kernel would fill a paged file's stand-in by writing to it.
+  // The kernel would fill a paged file's stand-in by writing to it, even a read-only mapping's.
   if (may_hold_paged_file(range)) {
     advise(range, MADV_POPULATE_READ);
+    for (Range rest = range; !rest.empty();) {
+      const Range part = first_writable_anchored(Session(), rest);
+      if (!part.empty()) advise(part, MADV_POPULATE_WRITE);
+      rest.start = part.end;
+    }
     return result;
   }
   result = sys(SYS_mlock2, address, bytes, flags);

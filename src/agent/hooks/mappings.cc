@@ -125,6 +125,7 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   if (failed(start)) return explain_refusal(start);
   forget_files(session, pages_at(start, bytes));
   if (asks_later) ask_for_mapping(session, pages_at(start, bytes));
+  if (adds_memory) count_mapped(session, pages_at(start, bytes));
   if (anonymous &&
       !page_anonymous(session, pages_at(start, bytes), protection, flags, is_thread_stack))
     return refuse(session, pages_at(start, bytes), -ENOMEM);
@@ -145,7 +146,9 @@ long unmap_memory(uintptr_t address, size_t bytes) {
   const Range range = pages_at(address, bytes);
   const long result =
       session.change_layout(range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
-  if (!failed(result)) forget_files(session, range);
+  if (failed(result)) return result;
+  count_unmapped(session, range);
+  forget_files(session, range);
   return result;
 }
 

@@ -53,6 +53,7 @@ bool move_break(const Session& session, uintptr_t from, uintptr_t to) {
   if (rises && !is_absurd(between.bytes())) ask_for(session, between.bytes());
   const auto change = [=] { return (rises ? raise_break(from, to) : set_break(to)) ? 0 : -ENOMEM; };
   if (failed(session.change_layout(between, {}, change, may_be_sealed(between)))) return false;
+  rises ? count_mapped(session, between) : count_unmapped(session, between);
   if (rises && !session.is_granted() && session.call(job::Call::Kind::map, between) != 0) {
     move_break(session, to, from);
     return false;

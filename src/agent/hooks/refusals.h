@@ -3,7 +3,6 @@
 // Requests for memory that the kernel refuses for their size.
 
 #include "agent/attaching/link.h"
-#include "agent/base/apart.h"
 #include "agent/hooks/overcommit.h"
 
 namespace pagelend::agent {
@@ -23,10 +22,10 @@ inline long explain_refusal(long result) {
       "the kernel refused memory, and vm.overcommit_memory=2 keeps a job from having more than "
       "the machine has; set it to 0";
   static std::atomic<bool> said;
-  bool is_strict = false;
-  if (result == -ENOMEM && !said)
-    run_apart([&] { is_strict = overcommit_policy() == Overcommit::strict; });
-  if (is_strict && !said.exchange(true)) warn("", kReason);
+  if (result == -ENOMEM && !said && overcommit_policy() == Overcommit::strict &&
+      !said.exchange(true)) {
+    warn("", kReason);
+  }
   return result;
 }
 

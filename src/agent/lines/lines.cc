@@ -4,7 +4,6 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
-#include "agent/base/apart.h"
 #include "agent/base/libraries.h"
 #include "agent/hooks/libc.h"
 #include "agent/lines/code_patches.h"
@@ -97,10 +96,7 @@ class Pause {
       sys(SYS_nanosleep, &kRest, nullptr);
     }
     const uint64_t removed = removals;
-    if (!may_be_in_stubs()) return;
-    run_apart([removed] {
-      if (wait_until_stubs_are_left()) left_after = removed;
-    });
+    if (may_be_in_stubs() && wait_until_stubs_are_left()) left_after = removed;
   }
 
  private:

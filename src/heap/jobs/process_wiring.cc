@@ -58,7 +58,13 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   prepare_core_limit(*agent_);
   const ProcessHandle& process = agent_->process();
   adopter_.attach(process);
-  options_.attach(process);
+  options_.attach(process, [this] {
+    return agent_ ? std::string(agent_->control().get().variables.data(), sizeof(job::Variables))
+                  : "";
+  });
+  forks_.room().most_under_way = [this] {
+    return agent_ ? agent_->control().get().barrier.changes.load() : 0;
+  };
   grant_.attach(agent_->orders().grant(), process);
   unpaged_watch_.emplace(
       node.loop.timers(), node.slicer, job.blocking, job.unpaged, job.status, space_, loader(),

@@ -7,11 +7,11 @@ namespace {
 constexpr Duration kLookInterval = 1ms;
 /// With no room for this long, what is left is locked or belongs to stopped processes.
 constexpr Duration kMaxStall = 10s;
-/// After that the fork is taken to have failed.
+/// After that a fork loses its room, and is taken to have failed unless it is still under way.
 constexpr Duration kKeepRoom = 2s;
 /// The same for one that has to wait for a take-over to end.
 constexpr Duration kKeepInherited = 120s;
-/// Nothing tells of a fork that failed, so more than this many at once are taken to have.
+/// Room is made for this many at once. Further children wait for theirs inside the fork.
 constexpr size_t kMaxForks = 4;
 /// A process cannot evict while it is copied, so this part more is left free for other jobs.
 constexpr size_t kSparePart = 128;
@@ -27,15 +27,16 @@ ForkRoom::ForkRoom(Timers& timers, Quota& quota, FixedPages& fork_pages, const R
       gather_(timers, [this] { gather(); }),
       expire_(timers,
               [this] {
-                record_->count = forks_ = 0;
+                record_->count = forks_ = std::min(forks_, most_under_way());
                 set_pages(0);
+                if (forks_ > 0) expire_.start_in(kKeepRoom);
               }),
       keep_(timers, [this] { record_->count = std::min(record_->count, forks_); }) {}
 
 ForkRoom::~ForkRoom() { set_pages(0); }
 
 void ForkRoom::make(std::function<void()> ready) {
-  forks_ = std::min(forks_ + 1, kMaxForks);
+  forks_ = std::min(forks_ + 1, std::max(most_under_way() + 1, kMaxForks));
   ready_ = std::move(ready);
   expire_.cancel();
   progressed_ = timers_.now();
@@ -60,7 +61,7 @@ bool ForkRoom::pass_to(Residency& child, std::shared_ptr<void> pause) {
 
 void ForkRoom::gather() {
   if (!ready_) return;
-  const size_t needed = forks_ * parent_.size();
+  const size_t needed = std::min(forks_, kMaxForks) * parent_.size();
   const size_t wanted = needed + needed / kSparePart;
   const size_t before = pages_;
   const bool stalled = timers_.now() - progressed_ > kMaxStall;

@@ -22,6 +22,9 @@ class ForkRoom {
   /// False if no room was asked for.
   bool pass_to(Residency& child, std::shared_ptr<void> pause);
 
+  /// Gives no less than the forks that have got their room, and have neither returned nor failed.
+  std::function<size_t()> most_under_way = [] { return 0; };
+
   kept::Record<kept::ExpectedForks>& record() { return record_; }
   /// Expects the forks that an earlier daemon has let this process begin. They have no room.
   void inherit(const kept::Estate::Node& process);

@@ -21,9 +21,9 @@ void ProcessOptions::look() {
     publish();
     for (const auto& done : std::exchange(waiting_, {})) done();
   };
-  blocking_.fetch(
-      [process = *process_, rules = uses_.rules()] { return choose_for(process, *rules); },
-      lifetime_.guard(known));
+  blocking_.fetch([process = *process_, variables = variables_(),
+                   rules = uses_.rules()] { return choose_for(process, variables, *rules); },
+                  lifetime_.guard(known));
 }
 
 void ProcessOptions::when_known(std::function<void()> done) {

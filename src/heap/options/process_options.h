@@ -13,7 +13,11 @@ class ProcessOptions {
   ProcessOptions(const ProcessOptions&) = delete;
   ProcessOptions& operator=(const ProcessOptions&) = delete;
 
-  void attach(const ProcessHandle& process) { process_ = process; }
+  /// `variables` gives the process's job::Variables.
+  void attach(const ProcessHandle& process, std::function<std::string()> variables) {
+    process_ = process;
+    variables_ = std::move(variables);
+  }
 
   /// It never waits. Until the program is known, an option that depends on that is off.
   const Choices& choices();
@@ -33,6 +37,7 @@ class ProcessOptions {
   BlockingCalls blocking_;
   ProgramUses& uses_;
   std::optional<ProcessHandle> process_;
+  std::function<std::string()> variables_;
   Choices choices_ = choose_for_any(*uses_.rules());
   bool has_looked_ = false;
   bool is_known_ = false;

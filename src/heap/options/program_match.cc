@@ -85,12 +85,14 @@ class Executable {
   std::optional<std::string> content_;
 };
 
-/// What a script exports for a program takes the place of what `pagelend run` had.
-OptionRules with_own_variables(const ProcessHandle& process, OptionRules rules) {
+/// What a script exports for a program takes the place of what `pagelend run` had. An agent of
+/// 0.4.0 gives no `variables`.
+OptionRules with_own_variables(const ProcessHandle& process, const std::string& variables,
+                               OptionRules rules) {
   const auto rule = std::ranges::find(rules, OptionSource::environment, &OptionRule::source);
   if (rule == rules.end()) return rules;
   const Fd file = process.open("environ", O_RDONLY);
-  std::string all(1, '\0');
+  std::string all = '\0' + variables + '\0';
   std::array<char, 16384> part{};
   for (ssize_t got = 0;
        all.size() < kMaxEnvironmentBytes && (got = read(file.get(), part.data(), part.size())) > 0;)
@@ -132,8 +134,9 @@ Choices choose_for_any(const OptionRules& rules) {
   return choices;
 }
 
-Choices choose_for(const ProcessHandle& process, const OptionRules& rules) {
-  const OptionRules own = with_own_variables(process, rules);
+Choices choose_for(const ProcessHandle& process, const std::string& variables,
+                   const OptionRules& rules) {
+  const OptionRules own = with_own_variables(process, variables, rules);
   Executable executable(process);
   if (executable.path().empty()) return choose_for_any(own);
   Choices choices{.program = std::filesystem::path(executable.path()).filename()};

@@ -36,6 +36,8 @@ struct Choices {
 Choices choose_for_any(const OptionRules& rules);
 
 /// Looks which program the process runs. That may block, and belongs in the blocking pool.
-Choices choose_for(const ProcessHandle& process, const OptionRules& rules);
+/// `variables` are its job::Variables.
+Choices choose_for(const ProcessHandle& process, const std::string& variables,
+                   const OptionRules& rules);
 
 }  // namespace pagelend::pager

@@ -243,14 +243,18 @@ void Grant::cover(size_t more_bytes) {
   const size_t missing = needed - std::min(needed, pages());
   if (size.writable == 0 || missing > quota_.spare()) return take_over();
   const size_t wanted = needed + std::min(slack_for(needed), quota_.spare() - missing);
-  if (wanted <= pages()) return finish(true);
-  reservation_.grow(wanted - pages(), [this](bool fits) { finish(fits); });
+  // A process with several threads cannot count for itself.
+  const auto count = static_cast<int64_t>(
+      call_->kind == Kind::map ? 0
+                               : shared_->needed_by(size.writable, size.anonymous) + more_bytes);
+  if (wanted <= pages()) return finish(true, count);
+  reservation_.grow(wanted - pages(), [this, count](bool fits) { finish(fits, count); });
 }
 
 // A process that leaves most of the spare memory to others is spared a fault for each block.
 void Grant::cover_mapping(Range mapping) {
   if (pages() + mapping.bytes() / kPageBytes > (pages() + quota_.spare()) / 3 &&
-      untouched_.add(mapping))
+      pages_for(size_of(process_), 0) > pages() && untouched_.add(mapping))
     publish();
   cover(0);
 }
