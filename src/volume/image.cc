@@ -14,12 +14,13 @@ constexpr size_t kMaxNodeReads = 16;
 class LogReader : public std::enable_shared_from_this<LogReader> {
  public:
   LogReader(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file, Slot file_slots,
-            ImageLoaded done)
+            ImageLoaded done, ChargeNode charge)
       : memory_(memory),
         file_(disk, file),
         file_slots_(file_slots),
         image_(std::make_unique<Image>(Image{.file = file, .segments = Segments(file_slots)})),
-        done_(std::move(done)) {}
+        done_(std::move(done)),
+        charge_(std::move(charge)) {}
 
   void read_roots() {
     await_frame(
@@ -74,10 +75,8 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
   void read_nodes() {
     for (; reading_ < kMaxNodeReads && !unread_.empty(); unread_.pop_back()) {
       ++reading_;
-      await_frame(memory_, [self = shared_from_this(), name = unread_.back()](Frame frame) {
-        self->file_.read(
-            {{self->image_->map.get(name).slot, std::move(frame)}}, nullptr,
-            [self, name](std::vector<PageRead> read) { self->take_node(name, read.front()); });
+      charge_([self = shared_from_this(), name = unread_.back()] {
+        await_frame(self->memory_, std::bind_front(&LogReader::read_node, self, name));
       });
     }
     if (reading_ > 0) return;
@@ -87,6 +86,13 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
     image_->read_only = "part of its map is damaged or cannot be read";
     if (differs(roots_.back())) image_->stale_roots = {kMainRootSlot};
     finish();
+  }
+
+  void read_node(Name name, Frame frame) {
+    file_.read({{image_->map.get(name).slot, std::move(frame)}}, nullptr,
+               [self = shared_from_this(), name](std::vector<PageRead> read) {
+                 self->take_node(name, read.front());
+               });
   }
 
   // A node is lost to a read error only if the rest of the disk works.
@@ -145,6 +151,7 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
   Slot file_slots_;
   std::unique_ptr<Image> image_;
   ImageLoaded done_;
+  ChargeNode charge_;
   std::vector<PageRead> roots_;
   std::vector<Name> unread_;
   std::vector<Name> unreadable_;
@@ -190,9 +197,10 @@ void mend_root(Memory& memory, LogFile& file, Image& image, DiskDone done) {
 }
 
 void load_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,
-                uint64_t file_bytes, ImageLoaded done) {
+                uint64_t file_bytes, ImageLoaded done, ChargeNode charge) {
   const auto slots = static_cast<Slot>(std::min<uint64_t>(file_bytes / kPageBytes, INT32_MAX));
-  std::make_shared<LogReader>(memory, disk, file, slots, std::move(done))->read_roots();
+  std::make_shared<LogReader>(memory, disk, file, slots, std::move(done), std::move(charge))
+      ->read_roots();
 }
 
 }  // namespace pagelend::volume

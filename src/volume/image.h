@@ -37,9 +37,13 @@ void mend_root(Memory& memory, LogFile& file, Image& image, DiskDone done);
 /// Null, with the reason, if the volume cannot be used at all.
 using ImageLoaded = std::function<void(std::unique_ptr<Image>, const std::string& error)>;
 
+/// Is asked for the memory of each node that the map will keep, and calls its argument with it.
+using ChargeNode = std::function<void(std::function<void()>)>;
+
 /// Reads a volume's root and map, in whatever state a crash left the file, and tries to make its
 /// roots equal again. Data pages are not read. Calls `done` once, later.
-void load_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,
-                uint64_t file_bytes, ImageLoaded done);
+void load_image(
+    Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file, uint64_t file_bytes,
+    ImageLoaded done, ChargeNode charge = [](const auto& charged) { charged(); });
 
 }  // namespace pagelend::volume

@@ -60,6 +60,13 @@ void Quorum::end(const Done& done) {
   });
 }
 
+void Quorum::end_if_newest(const Done& done) {
+  if (ending_) return end(done);
+  confirm([this, done](const std::string& trouble) {
+    trouble.empty() ? end(done) : done(phase_ == Phase::outdated ? "" : trouble);
+  });
+}
+
 // The clock tells twins apart: machines that were resumed from one snapshot of their memory.
 uint64_t Quorum::draw() {
   return context_.random() ^ mix(static_cast<uint64_t>(context_.now().time_since_epoch().count()));
@@ -69,7 +76,7 @@ void Quorum::stamp(Strict& root) {
   if (noted_ == root.mark) {
     root.former = joined_ ? std::exchange(root.witnesses, *joined_) : std::vector<Address>();
     joined_.reset();
-    if (root.former.empty()) excused_.clear();
+    if (root.former.empty() && !is_recruiting()) excused_.clear();
   }
   root.parent = std::exchange(root.mark, draw() | 1U);
 }
@@ -121,7 +128,10 @@ void Quorum::send() {
 // An enrolment goes to the one life of a witness that has just said that it lacks the volume. So a
 // late one of an earlier term never reaches a disk that has been wiped since.
 void Quorum::hear(const Peer& from, const StrictAnswer& answer) {
-  if (answer.request.volume != key_ || from.address == context_.self.address) return;
+  if (answer.request.volume != key_) return;
+  // A snapshot would put its own notes back with the file, so they count only to replace them.
+  if (from.address == context_.self.address && is_own_witness() && !is_recruiting() && !joined_)
+    return;
   if (survey_ && answer.request.round == survey_->round) {
     survey_->answers[from.address] = answer.knows;
     return choose();
@@ -204,7 +214,7 @@ void Quorum::choose() {
   for (const Address& node : survey_->nodes) {
     const bool is_wanted = chosen.size() < kMostWitnesses;
     if (survey_->answers.contains(node)) {
-      if (is_wanted) chosen.push_back(node);
+      if (is_wanted && node != context_.self.address) chosen.push_back(node);
     } else if ((is_wanted || survey_->force) && context_.now() < survey_->until) {
       return;
     }
@@ -221,9 +231,11 @@ void Quorum::choose() {
     }
   }
   joining_ = chosen;
-  confirm([this, chosen, done = std::move(survey.done)](const std::string& trouble) {
+  // Excuses last only during a change. So one that is forced on an old copy awaits its `overrule`.
+  confirm([this, chosen, force = survey.force,
+           done = std::move(survey.done)](const std::string& trouble) {
     joining_.clear();
-    if (trouble.empty()) joined_ = chosen;
+    if (trouble.empty() || force) joined_ = chosen;
     done(trouble);
   });
 }
@@ -272,10 +284,18 @@ std::string Quorum::silent() const {
   return text;
 }
 
+bool Quorum::is_own_witness() const {
+  return std::ranges::count(root_.witnesses, context_.self.address) != 0;
+}
+
 std::string Quorum::waiting() const {
   const std::string who = silent();
   return "waiting: too few of its witnesses have confirmed it" +
-         (who.empty() ? "" : ". These are silent, or have lost their notes: " + who);
+         (who.empty() ? "" : ". These are silent, or have lost their notes: " + who) +
+         (is_own_witness()
+              ? fmt::format(". Its own node is one: run 'pagelend volume replace-witnesses {}'",
+                            name_)
+              : "");
 }
 
 std::string Quorum::state() const {

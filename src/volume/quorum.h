@@ -34,6 +34,8 @@ class Quorum {
   void overrule(const Done& done);
   /// Has the volume's deletion noted. If too few answer at first, nothing has changed.
   void end(const Done& done);
+  /// The same, but for an old copy it succeeds without a note.
+  void end_if_newest(const Done& done);
   /// Chooses the witnesses that answer, and enough of these nodes. The next commit adds them, and
   /// the one after it drops the rest. With `force`, it does without those that have no answer.
   void recruit(const std::vector<Address>& nodes, bool force, Done done);
@@ -90,6 +92,7 @@ class Quorum {
   void refuse(const Note& newest);
   void choose();
   void tick();
+  bool is_own_witness() const;
   std::string waiting() const;
   std::string silent() const;
 

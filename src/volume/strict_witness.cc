@@ -28,6 +28,8 @@ void StrictWitness::hear(const Peer& from, const StrictRequest& request) {
     }
     reply.knows = true;
     reply.pledge = pledge;
+  } else if (request.kind == StrictRequest::Kind::ask) {
+    store_.try_room();  // Whoever answers this may be chosen as a witness.
   }
   answer();
 }

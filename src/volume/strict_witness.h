@@ -83,6 +83,8 @@ class StrictWitness {
     std::function<void(uint64_t volume, std::optional<Pledge>)> keep;
     /// Calls its argument once all changes so far are synced, or have failed.
     std::function<void(std::function<void(std::error_code)>)> sync;
+    /// Makes the next sync write where a new volume's pledge would go.
+    std::function<void()> try_room = [] {};
   };
 
   StrictWitness(Context& context, Store store);

@@ -12,8 +12,6 @@ using Need = Log::Need;
 /// A leaf's pointers, and the frames and uses of its pages.
 constexpr size_t kTablePagesOfLeaf =
     kFanout * (sizeof(Pointer) + sizeof(Frame) + sizeof(PageUse)) / kPageBytes;
-/// Dropping this many hosted pages to make room takes about a millisecond.
-constexpr size_t kMostChargedAtOnce = 2048;
 
 Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
                std::unique_ptr<Image> image)
@@ -26,10 +24,10 @@ Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
             .emptied =
                 [this](uint32_t leaf) {
                   drop_tables(leaf);
-                  charge_tables(log_.leaves());
+                  charge_tables();
                 }}),
-      charge_more_(resources.timers, [this] { charge_tables(log_.leaves()); }) {
-  charge_tables(log_.leaves());
+      tables_(resources, resident) {
+  charge_tables();
 }
 
 Volume::~Volume() {
@@ -37,7 +35,6 @@ Volume::~Volume() {
     if (frame) resident_.remove(uses_[page]);
   });
   resident_.detach(id_);
-  charge_tables(0);
 }
 
 bool Volume::dismantle_some() {
@@ -59,20 +56,7 @@ void Volume::drop_tables(uint32_t leaf) {
   uses_.drop_chunk(leaf);
 }
 
-// Tables beyond half of the node's memory are an excess, so that the rest stays of use.
-void Volume::charge_tables(size_t leaves) {
-  const size_t others = resources_.table_pages - table_pages_;
-  const size_t due = std::min(leaves * kTablePagesOfLeaf, memory_.limit() / 2 - others);
-  const size_t beyond = leaves * kTablePagesOfLeaf - due;
-  memory_.overlook(static_cast<ptrdiff_t>(beyond - std::exchange(overlooked_pages_, beyond)));
-  const size_t pages = std::min(due, table_pages_ + kMostChargedAtOnce);
-  if (pages < due) charge_more_.next_turn();
-  const size_t before = std::exchange(table_pages_, pages);
-  if (pages == before) return;
-  resources_.table_pages = others + pages;
-  pages > before ? memory_.force_charge(pages - before) : memory_.release(before - pages);
-  resident_.add_fixed(static_cast<ptrdiff_t>(pages - before));
-}
+void Volume::charge_tables() { tables_.set(log_.leaves() * kTablePagesOfLeaf); }
 
 Frame Volume::resident_frame(PageIndex page) const {
   const Frame* frame = frames_.find(page);
@@ -213,7 +197,7 @@ void Volume::write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone
 void Volume::put(PageIndex page, Frame frame) {
   install(page, frame, Arrival::demanded);
   log_.put(page, std::move(frame));
-  charge_tables(log_.leaves());
+  charge_tables();
 }
 
 void Volume::erase(PageIndex first, PageIndex end, DiskDone done) {

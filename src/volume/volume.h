@@ -2,8 +2,7 @@
 
 #include <unordered_map>
 
-#include "core/memory/resident_set.h"
-#include "volume/log.h"
+#include "volume/table_charge.h"
 
 namespace pagelend::volume {
 
@@ -74,7 +73,7 @@ class Volume : Residence {
   void make_holes(PageIndex first, PageIndex end);
   Frame take_out(PageIndex page);
   void drop_tables(uint32_t leaf);
-  void charge_tables(size_t leaves);
+  void charge_tables();
 
   Resources& resources_;
   Memory& memory_;
@@ -84,10 +83,8 @@ class Volume : Residence {
   SparseArray<Frame> frames_;
   SparseArray<PageUse> uses_;
   std::unordered_map<PageIndex, Load> loads_;
-  size_t table_pages_ = 0;
-  size_t overlooked_pages_ = 0;
+  TableCharge tables_;
   uint32_t dismantled_leaves_ = 0;
-  Timer charge_more_;
   Lifetime lifetime_;
 };
 

@@ -4,7 +4,6 @@ import errno
 import os
 import shutil
 import signal
-import subprocess
 
 import nbd
 import pytest
@@ -16,15 +15,18 @@ from pagelend.cluster import wait_for
 SIZE = 80 * MIB
 
 
+def move_store(cluster, node, disk):
+    cluster.kill(node)
+    shutil.rmtree(cluster.store_dir(node))
+    (disk / "store").mkdir(0o700)
+    cluster.store_dir(node).symlink_to(disk / "store")
+    cluster.restart(node)
+
+
 @pytest.fixture
 def cluster(small_disk, start_cluster):
-    """Only node 0's store is on the small disk."""
     cluster = nodes(start_cluster, 4)
-    cluster.kill(0)
-    shutil.rmtree(cluster.store_dir(0))
-    (small_disk / "store").mkdir(0o700)
-    cluster.store_dir(0).symlink_to(small_disk / "store")
-    cluster.restart(0)
+    move_store(cluster, 0, small_disk)
     return cluster
 
 

@@ -7,6 +7,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import subprocess
 import threading
 from pathlib import Path
@@ -303,6 +304,24 @@ def test_a_node_that_is_told_to_stop_saves_what_was_not_flushed(make_site):
     with connect(uri) as client:
         client.flush()
         assert client.pread(len(data), 100) == data
+
+
+def test_it_answers_the_requests_that_it_has_taken(start_cluster):
+    cluster = start_cluster(1, memory="16M", disk="hdd")
+    uri, places = cluster.create_volume(0, "v", "32M"), range(0, 32 * MIB, 40 * PAGE)
+    with connect(uri) as client:
+        client.pwrite(b"." * 32 * MIB, 0, nbd.CMD_FLAG_FUA)
+    restart(cluster)
+    client, daemon, errors = nbd.NBD(), cluster.daemon(0), []
+    client.connect_uri(uri)
+    for at in places:  # Each waits for the rest of its page.
+        client.aio_pwrite(b"new", at, lambda error: errors.append(error.value), nbd.CMD_FLAG_FUA)
+    client.pread(1, 0)
+    os.kill(daemon, signal.SIGTERM)
+    with contextlib.suppress(nbd.Error):
+        while client.aio_in_flight():
+            client.poll(-1)
+    assert errors == [0] * len(places)
 
 
 def test_a_node_starts_on_a_new_disk_to_which_a_volume_was_restored(make_site):

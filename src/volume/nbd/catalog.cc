@@ -400,7 +400,7 @@ void Catalog::load(const std::string& name, Opened done) {
   load_more();
 }
 
-// A map is not charged until its volume is known to fit. So only one of any size is read at a time,
+// A map is read before its volume is known to fit. So only one of any size is read at a time,
 // and beside it those that cannot take more than a sixteenth of the node's memory together.
 void Catalog::load_more() {
   size_t room = resources_.most_leaves() / 2;
@@ -414,7 +414,10 @@ void Catalog::load_more() {
       to_load_.push_back(name);
       continue;
     }
-    folder_.load(name, entries_.at(name).file_id, std::bind_front(&Catalog::loaded, this, name));
+    Entry& entry = entries_.at(name);
+    entry.map_charge = std::make_unique<volume::TableCharge>(resources_, resident_);
+    folder_.load(name, entry.file_id, std::bind_front(&Catalog::loaded, this, name),
+                 std::bind_front(&volume::TableCharge::add_page, entry.map_charge.get()));
   }
 }
 
@@ -444,9 +447,11 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
     found(name, image->root, image->synced && !entry.sync_error);
     unsaved_.loaded(name, image->root.id);
     entry.is_restored = false;
+    entry.map_charge.reset();
     entry.file = image->file;
     entry.volume = std::make_shared<volume::Volume>(resources_, resident_, name, std::move(image));
   }
+  entry.map_charge.reset();
   small_maps_.erase(name);
   if (large_map_ == name) large_map_.clear();
   load_more();
@@ -512,11 +517,13 @@ void Catalog::when_settled(const std::string& name, std::function<void()> action
 
 void Catalog::standing_changed(const std::string& name) {
   const auto found = entries_.find(name);
-  if (found == entries_.end() || found->second.hidden) return;
+  if (found == entries_.end()) return;
   Entry& entry = found->second;
-  if (witnesses_.needs_generation(name)) renew(name, [](const std::string&) {});
-  note_commit(name);
-  if (is_refused(name)) shut_out(name);
+  if (!entry.hidden) {
+    if (witnesses_.needs_generation(name)) renew(name, [](const std::string&) {});
+    note_commit(name);
+    if (is_refused(name)) shut_out(name);
+  }
   for (const auto& action : std::exchange(entry.asking, {})) action();
 }
 
@@ -530,8 +537,10 @@ void Catalog::shut_out(const std::string& name) {
 void Catalog::accept_loss(const std::string& name, uid_t user, const Done& done) {
   at(name, user);
   const Done renewed = [=, this](const std::string& error) {
-    if (error.empty()) unsaved_.accept_loss(name);
-    done(error);
+    if (!error.empty()) return done(error);
+    unsaved_.accept_loss(name);
+    const auto& quorum = entries_.at(name).quorum;
+    quorum && !quorum->root().former.empty() ? renew(name, done) : done("");
   };
   when_settled(name, [=, this] {
     with_quorum(name, &volume::Quorum::overrule, done, [=, this] { renew(name, renewed); });
@@ -549,7 +558,9 @@ void Catalog::replace_witnesses(const std::string& name, uid_t user, bool force,
     error.empty() ? renew(name, done) : done(error);
   };
   const Opened add_new = [=, this](const auto& volume, const std::string& error) {
-    volume ? renew(name, drop_former) : done(error);
+    if (!volume) return done(error);
+    volume->log().doubts_its_root() ? done(fmt::format("volume {} is {}", name, state_of(name)))
+                                    : renew(name, drop_former);
   };
   entry.quorum->recruit(witnesses_.addresses(), force, [=, this](const std::string& trouble) {
     trouble.empty() ? open(name, user, add_new)
@@ -667,7 +678,13 @@ void Catalog::remove(const std::string& name, uid_t user, const Done& done) {
     entries_.at(name).hidden = false;
     done(error);
   };
-  with_quorum(name, &volume::Quorum::end, failed, [=, this] { remove_file(name, done); });
+  // If it is the last that this node has saved, any newer copy lives on another, and must go on.
+  when_settled(name, [=, this] {
+    with_quorum(
+        name,
+        stands(name, Standing::current) ? &volume::Quorum::end_if_newest : &volume::Quorum::end,
+        failed, [=, this] { remove_file(name, done); });
+  });
 }
 
 void Catalog::remove_file(const std::string& name, const Done& done) {
@@ -682,6 +699,7 @@ void Catalog::remove_file(const std::string& name, const Done& done) {
     }
     unsaved_.forget(name);
     if (auto volume = std::move(entries_.extract(name).mapped().volume)) {
+      outdated_(*volume);
       deleted_.push_back(std::move(volume));
       dismantle_.soon();
     }

@@ -36,6 +36,8 @@ class Catalog : public Exports {
     std::weak_ptr<DiskFile> file;
     /// It has been read, and waits for another volume to come to rest and make room.
     std::unique_ptr<volume::Image> image;
+    /// Its map's memory, until the volume takes that over.
+    std::unique_ptr<volume::TableCharge> map_charge;
     /// Those who wait for it to be loaded, and then those who wait for its witnesses.
     std::vector<Opened> loading;
     std::vector<std::function<void()>> asking;
@@ -64,7 +66,7 @@ class Catalog : public Exports {
   using Outdated = std::function<void(const volume::Volume&)>;
 
   /// Finds the volumes that earlier daemons left. Calls `outdated` if a volume that it has handed
-  /// out turns out to be an old copy.
+  /// out turns out to be an old copy, or is deleted.
   Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated outdated);
   ~Catalog() override;
 

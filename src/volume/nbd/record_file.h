@@ -40,6 +40,8 @@ class RecordFile {
     put_encoded(key, std::move(bytes));
   }
   void erase(const std::string& key);
+  /// Writes the empty place that the next new record will take.
+  void try_room() { change(free_places_.empty() ? records_.size() : free_places_.back(), {}); }
 
   /// Calls `done`, perhaps before returning, once all changes so far are written or have failed.
   /// What has failed is tried again.

@@ -33,6 +33,12 @@ class Server::Connection {
     return handshake_.agreed() != nullptr && handshake_.agreed()->volume.get() == &volume;
   }
   bool abandoned() const { return stream_.abandoned(); }
+  bool hung_up() const { return stream_.hung_up(); }
+  bool has_session() const { return session_.has_value(); }
+  void stop() {
+    session_->stop();
+    work_.soon();
+  }
 
  private:
   std::function<void()> waker() {
@@ -133,12 +139,21 @@ Server::Server(EventLoop& loop, const Memory& memory, Exports& exports,
 
 Server::~Server() = default;
 
+// What a client leaves behind may wait without limit, so there is as much room again for that.
 void Server::accept_client(ClientSocket socket, uid_t user) {
-  const auto of_user =
-      static_cast<size_t>(std::ranges::count(connections_, user, &Connection::user));
-  if (of_user < kMaxConnectionsOfUser && connections_.size() < max_connections_) {
+  const auto has_room = [this](size_t most, const auto& counts) {
+    size_t all = 0;
+    size_t present = 0;
+    for (const Connection& each : connections_) {
+      all += counts(each) ? 1 : 0;
+      present += counts(each) && !each.hung_up() ? 1 : 0;
+    }
+    return present < most && all < 2 * most;
+  };
+  if (has_room(max_connections_, [](const Connection&) { return true; }) &&
+      has_room(kMaxConnectionsOfUser,
+               [user](const Connection& each) { return each.user() == user; }))
     connections_.emplace_back(*this, std::move(socket), user);
-  }
 }
 
 size_t Server::clients_of(const volume::Volume& volume) const {
@@ -147,10 +162,13 @@ size_t Server::clients_of(const volume::Volume& volume) const {
   }));
 }
 
-void Server::close() {
+void Server::stop() {
   max_connections_ = 0;
-  connections_.clear();
+  connections_.remove_if([](const Connection& each) { return !each.has_session(); });
+  for (Connection& each : connections_) each.stop();
 }
+
+void Server::disconnect_all() { connections_.clear(); }
 
 void Server::disconnect_from(const volume::Volume& volume) {
   connections_.remove_if([&](const Connection& each) { return each.uses(volume); });

@@ -23,8 +23,10 @@ class Server {
   /// The clients that are using the volume, not counting those that have closed their end.
   size_t clients_of(const volume::Volume& volume) const;
   void disconnect_from(const volume::Volume& volume);
-  /// Ends every connection, and takes no more.
-  void close();
+  /// Takes no more connections or requests. Each connection ends once it has had its answers.
+  void stop();
+  bool has_connections() const { return !connections_.empty(); }
+  void disconnect_all();
 
  private:
   class Connection;

@@ -36,6 +36,8 @@ class Session {
   bool ended() const { return state_ == State::ended; }
   /// The client has gone, so nothing more is read for it.
   void skip_reads() { skips_reads_ = true; }
+  /// It refuses further requests, and ends once all that have come are answered.
+  void stop() { stops_ = true; }
   /// It may yet change the volume.
   bool may_write() const;
   const volume::Volume& volume() const { return *terms_.volume; }
@@ -79,6 +81,7 @@ class Session {
   std::vector<Place> held_replies_;
   bool took_long_ = false;
   bool skips_reads_ = false;
+  bool stops_ = false;
   size_t held_ = 0;
   /// Its part of the window, which includes the stream's pages.
   size_t counted_ = 0;

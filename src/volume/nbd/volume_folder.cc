@@ -126,12 +126,13 @@ void VolumeFolder::create(const std::string& name, const volume::Root& empty, co
                 step([=, this] { disk_.open_durable(unfinished, write); }));
 }
 
-void VolumeFolder::load(const std::string& name, uint64_t file_id,
-                        const volume::ImageLoaded& done) {
-  const auto opened = [this, done](std::error_code error, const std::shared_ptr<DiskFile>& file,
-                                   uint64_t bytes) {
+void VolumeFolder::load(const std::string& name, uint64_t file_id, const volume::ImageLoaded& done,
+                        const volume::ChargeNode& charge) {
+  const auto opened = [this, done, charge](std::error_code error,
+                                           const std::shared_ptr<DiskFile>& file, uint64_t bytes) {
     error ? done(nullptr, error.message())
-          : volume::load_image(memory_, disk_, file, bytes, lifetime_.guard(done));
+          : volume::load_image(memory_, disk_, file, bytes, lifetime_.guard(done),
+                               lifetime_.guard(charge));
   };
   const fs::path path = path_of(name);
   disk_.offload([=] { refuse_other_file(AT_FDCWD, path, file_id); },

@@ -37,7 +37,8 @@ class VolumeFolder {
   /// Leaves either a whole, synced volume or nothing. It fails if the file exists.
   void create(const std::string& name, const volume::Root& empty, const Created& done);
   /// These two fail likewise if another file than `file_id` has the name, unless that is 0.
-  void load(const std::string& name, uint64_t file_id, const volume::ImageLoaded& done);
+  void load(const std::string& name, uint64_t file_id, const volume::ImageLoaded& done,
+            const volume::ChargeNode& charge);
   void remove(const std::string& name, uint64_t file_id, const Removed& done);
   /// The message for an error of those three.
   static std::string explain(std::error_code error);

@@ -36,7 +36,8 @@ Volumes::Volumes(EventLoop& loop, Cache& cache, FileDisk& disk, AdminServer& adm
       pledges_(loop.timers(), disk, config.store_dir / kPledgesFile,
                nbd::RecordFile::Saving::surely),
       strict_witness_(cache.context, {std::bind_front(&Volumes::keep_pledge, this),
-                                      std::bind_front(&nbd::RecordFile::when_written, &pledges_)}),
+                                      std::bind_front(&nbd::RecordFile::when_written, &pledges_),
+                                      std::bind_front(&nbd::RecordFile::try_room, &pledges_)}),
       catalog_(cache, disk, config,
                [this](const volume::Volume& volume) { server_.disconnect_from(volume); }),
       server_(loop, cache.memory, catalog_, socket_),
@@ -84,7 +85,7 @@ void Volumes::keep_pledge(uint64_t volume, std::optional<volume::Pledge> pledge)
 void Volumes::shut_down(std::function<void()> done) {
   done_ = std::move(done);
   finish_.start_in(kMaxShutDown);
-  server_.close();
+  server_.stop();
   leave_.start_at(saving_until_ = timers_.now() + kMaxSaving);
   catalog_.flush_all([this] {
     if (leave_.running()) leave_.next_turn();
@@ -93,7 +94,9 @@ void Volumes::shut_down(std::function<void()> done) {
 
 // The next daemon does not look at a volume that nobody opens.
 void Volumes::leave() {
-  if (catalog_.gives_space_back() && timers_.now() < saving_until_) return leave_.start_in(10ms);
+  if ((server_.has_connections() || catalog_.gives_space_back()) && timers_.now() < saving_until_)
+    return leave_.start_in(10ms);
+  server_.disconnect_all();
   catalog_.leave([this] { witnessed_.when_written([this](std::error_code) { finish_.soon(); }); });
 }
 
@@ -109,12 +112,9 @@ void Volumes::create(bool strict, const Json& request, const Caller& caller,
 
 void Volumes::remove(const Json& request, const Caller& caller, const AdminServer::Reply& reply) {
   const std::string name = request.at("name");
-  if (const volume::Volume* volume = catalog_.at(name, caller.uid).volume.get()) {
-    if (server_.clients_of(*volume) > 0) {
-      throw std::runtime_error(fmt::format("volume {} is in use: disconnect its clients", name));
-    }
-    server_.disconnect_from(*volume);
-  }
+  const volume::Volume* volume = catalog_.at(name, caller.uid).volume.get();
+  if (volume != nullptr && server_.clients_of(*volume) > 0)
+    throw std::runtime_error(fmt::format("volume {} is in use: disconnect its clients", name));
   catalog_.remove(name, caller.uid, [=](const std::string& error) {
     error.empty() ? reply.ok() : reply.fail(error);
   });

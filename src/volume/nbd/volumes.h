@@ -17,8 +17,8 @@ class Volumes {
   /// The configured nodes, of which some are witnesses.
   void set_seeds(const std::vector<Address>& seeds) { catalog_.set_seeds(seeds); }
 
-  /// Disconnects all clients, and saves every write that was answered. Calls `done` later, once
-  /// that has succeeded or failed, or after kMaxShutDown.
+  /// Answers and disconnects all clients, and saves every write that was answered. Calls `done`
+  /// later, once that has succeeded or failed, or after kMaxShutDown.
   void shut_down(std::function<void()> done);
 
  private:

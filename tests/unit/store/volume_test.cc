@@ -444,6 +444,28 @@ TEST_F(VolumeTest, TheTablesOfALargeVolumeTakeTheirMemoryOverSeveralTurns) {
   EXPECT_EQ(rig->resources.table_pages, all);
 }
 
+TEST_F(VolumeTest, AVolumeOpensWithinTheMemoryOfAFullNode) {
+  constexpr PageIndex kLeaves = 64;
+  for (PageIndex leaf = 0; leaf < kLeaves; ++leaf) save(leaf * kFanout, 1);
+  const auto file = rig->file;
+  restart_on(VolumeRig::create(2000));
+  for (PageIndex page = 0; page < 2000; ++page) ASSERT_FALSE(rig->write(page, 1));
+  const size_t before = rig->resources.table_pages;
+
+  std::optional<TableCharge> charge(std::in_place, rig->resources, rig->resident);
+  std::optional<Volume> second;
+  const auto loaded = [&](auto image, const auto&) {
+    EXPECT_EQ(rig->resources.table_pages, before + kLeaves + 1);
+    charge.reset();
+    second.emplace(rig->resources, rig->resident, "second", std::move(image));
+    EXPECT_LE(rig->memory.own(), rig->memory.limit());
+  };
+  load_image(rig->memory, rig->disk, file, file->size(), loaded,
+             std::bind_front(&TableCharge::add_page, &*charge));
+  EXPECT_TRUE(
+      rig->run_until([&] { return rig->resources.table_pages == before + size_t{4} * kLeaves; }));
+}
+
 TEST_F(VolumeTest, LeavesNoMemoryChargedWhenDestroyedAtWork) {
   for (PageIndex page = 0; page < 3000; ++page) ASSERT_FALSE(rig->write(page * 7, 1));
   rig->volume->read_ahead(0, 1000);
