@@ -8,4 +8,4 @@ A name was public if the file and each folder above it had the bits for others. 
 | An access list that denies a user | Any POSIX access list on the way makes the name private. |
 | A container that shows a private folder under a public path, such as `/data` | The path must lead to the same file in the daemon's view. |
 
-A name that is wrongly private costs only an id in the table. Access lists of NFSv4 are not read, so one that denies more than the mode says is still missed.
+A name that is wrongly private costs only an id in the table. Access lists of NFSv4 [came later](bug-seal-opens-to-a-shut-out-group.md).

@@ -6,6 +6,7 @@
 #include <sys/xattr.h>
 
 #include "seal/file_system.h"
+#include "seal/nfs4_list.h"
 #include "seal/same_file.h"
 
 namespace pagelend {
@@ -66,6 +67,7 @@ bool anybody_may_read(std::filesystem::path path, const struct stat& file) {
   for (mode_t needed = S_IRGRP | S_IROTH; (status.st_mode & needed) == needed;
        needed |= S_IXGRP | S_IXOTH) {
     if (getxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0) break;
+    if (nfs4_list_shuts_anybody_out(path, S_ISDIR(status.st_mode))) break;
     if (!path.has_relative_path()) return true;
     path = path.parent_path();
     if (stat(path.c_str(), &status) != 0) break;

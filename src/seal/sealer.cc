@@ -12,6 +12,7 @@
 
 #include "seal/file_system.h"
 #include "seal/nfs4_list.h"
+#include "seal/page_run.h"
 #include "seal/seal.h"
 
 namespace pagelend {
@@ -19,6 +20,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// As in `rest_of_write_back`.
+constexpr Duration kWriteBack = 1min;
 constexpr const char* kChanged = "it was opened for writing, or changed, while it was being sealed";
 
 void write_at(int file, uint64_t offset, Bytes bytes) {
@@ -47,10 +50,7 @@ Fd open_without_links(const fs::path& folder) {
 class Source {
  public:
   explicit Source(const fs::path& path)
-      : file_(must(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC),
-                   "cannot open it")),
-        status_(settled_status(fd())),
-        system_(fd()) {
+      : file_(open_index(path)), status_(settled_status(fd())), system_(fd()) {
     if (!S_ISREG(status_.st_mode)) throw std::runtime_error("it is not a regular file");
     if (status_.st_size == 0) throw std::runtime_error("it is empty");
     if (identity().size > SealLayout::kMaxFileBytes) throw std::runtime_error("it is over 16 TiB");
@@ -60,6 +60,9 @@ class Source {
     if (system_.is_overlay()) {
       throw std::runtime_error("it is on an overlay, where a change can go unnoticed");
     }
+    // A server's client may keep old pages under a new status.
+    if (system_.is_file_server() && !read_past_cache(fd()))
+      throw std::runtime_error("it cannot be read past this machine's cache");
     if (!system_.shows_every_writer()) return;
     is_leased_ = fcntl(fd(), F_SETLEASE, F_RDLCK) == 0;
     if (is_leased_) return;
@@ -79,9 +82,22 @@ class Source {
                                                          : identity().tick());
   }
 
+  /// From then on, so does a store by a program that has it mapped on its server.
+  void outlast_write_back(const std::function<void(uint64_t)>& progress) const {
+    if (!system_.is_file_server()) return;
+    const Time end = Time::clock::now() + std::min(rest_of_write_back(identity()), kWriteBack);
+    for (; Time::clock::now() < end; std::this_thread::sleep_for(100ms)) progress(0);
+  }
+
+  /// Whether that seal was made so soon after a change that such a store may have followed unseen.
+  bool was_sealed_early(const Seal& seal) const {
+    const int64_t sealed_at = FileIdentity::of(fresh_status(seal.fd())).ctime_ns;
+    return system_.is_file_server() && Duration(sealed_at - identity().ctime_ns) < kWriteBack;
+  }
+
   void check_unchanged() const {
     if ((is_leased_ && fcntl(fd(), F_GETLEASE) != F_RDLCK) ||
-        FileIdentity::of(fresh_status(fd())) != identity()) {
+        !still_has(fd(), Version::of(status_))) {
       throw std::runtime_error(kChanged);
     }
   }
@@ -98,9 +114,9 @@ class Source {
 mode_t give_same_readers(const Source& source, int seal) {
   constexpr const char* kList = "system.posix_acl_access";
   constexpr mode_t kAll = S_IRGRP | S_IROTH;
-  const mode_t readers = source.status().st_mode & kAll;
   const bool has_group = fchown(seal, static_cast<uid_t>(-1), source.status().st_gid) == 0;
-  if (!nfs4_lists_admit_no_other(source.fd(), seal, readers == kAll)) return 0;
+  const mode_t readers =
+      readers_within_nfs_lists(source.fd(), seal, source.status().st_mode & kAll);
   std::vector<char> list(XATTR_SIZE_MAX);
   const ssize_t bytes = fgetxattr(source.fd(), kList, list.data(), list.size());
   if (bytes < 0) {
@@ -119,6 +135,12 @@ mode_t give_same_readers(const Source& source, int seal) {
   return has_group && fsetxattr(seal, kList, list.data(), list.size(), 0) == 0 ? readers : 0;
 }
 
+// Another machine may see this seal through FUSE, and then looks for a ctime of its own.
+void set_mtime_back(int seal) {
+  const timespec earlier{.tv_sec = fresh_status(seal).st_mtim.tv_sec - 2};
+  must(futimens(seal, std::array{earlier, earlier}.data()), "cannot write its seal");
+}
+
 /// A seal under a temporary name, which is removed unless it is published.
 class Draft {
  public:
@@ -135,7 +157,7 @@ class Draft {
   // Jobs open the seal themselves where the daemon cannot. Digests let their reader test guesses of
   // the content, so they are no more public than it is.
   void publish(const Source& source) {
-    source.system().is_unknown() ? prove_ctime(source) : set_mtime_back();
+    source.system().is_unknown() ? prove_ctime(source) : set_mtime_back(fd());
     must(fchmod(fd(), S_IRUSR | S_IWUSR | give_same_readers(source, fd())),
          "cannot write its seal");
     must(fsync(fd()), "cannot write its seal");
@@ -143,12 +165,6 @@ class Draft {
   }
 
  private:
-  // Another machine may see this seal through FUSE, and then looks for the same sign.
-  void set_mtime_back() const {
-    const timespec earlier{.tv_sec = fresh_status(fd()).st_mtim.tv_sec - 2};
-    must(futimens(fd(), std::array{earlier, earlier}.data()), "cannot write its seal");
-  }
-
   void prove_ctime(const Source& source) const {
     must(fsync(fd()), "cannot write its seal");
     source.outlast_tick();
@@ -163,16 +179,14 @@ class Draft {
   Fd file_;
 };
 
-Sha256 digest_group(const Source& source, uint64_t group, MutableBytes buffer, const Draft& draft) {
+Sha256 digest_group(const Source& source, const PageRun& group, const Draft& draft) {
   const SealLayout layout{source.identity().size};
-  const uint64_t first = group * SealLayout::kGroupPages;
   source.check_unchanged();
-  std::ranges::fill(buffer.subspan(read_at(source.fd(), first * kPageBytes, buffer)), std::byte{});
+  if (!group.read_from(source.fd())) throw std::runtime_error(kChanged);
   std::vector<Sha256> pages;
-  while (pages.size() < layout.pages_in(group)) {
-    pages.push_back(sha256(buffer.subspan(pages.size() * kPageBytes, kPageBytes)));
-  }
-  write_at(draft.fd(), layout.offset_of_page_digest(first), std::as_bytes(std::span(pages)));
+  while (pages.size() < group.count()) pages.push_back(sha256(group.page(pages.size())));
+  write_at(draft.fd(), layout.offset_of_page_digest(group.first()),
+           std::as_bytes(std::span(pages)));
   return digest_of_group(pages);
 }
 
@@ -184,11 +198,12 @@ std::vector<Sha256> digest_groups(const Source& source, const Draft& draft, size
   std::atomic<uint64_t> next = 0;
   std::mutex telling;
   const auto work = [&] {
-    std::vector<std::byte> buffer(layout.pages_in(0) * kPageBytes);
     for (uint64_t group = next++; group < groups.size(); group = next++) {
-      groups[group] = digest_group(source, group, buffer, draft);
+      const PageRun pages(group * SealLayout::kGroupPages, SealLayout::kGroupPages,
+                          layout.file_bytes);
+      groups[group] = digest_group(source, pages, draft);
       const std::scoped_lock lock(telling);
-      progress(std::min(buffer.size(), layout.file_bytes - group * buffer.size()));
+      progress(pages.bytes().size());
     }
   };
   std::vector<std::future<void>> workers;
@@ -199,23 +214,33 @@ std::vector<Sha256> digest_groups(const Source& source, const Draft& draft, size
   return groups;
 }
 
-std::optional<Sha256> present_fingerprint(const Source& source) try {
-  const Seal seal(source.fd(), {.user = geteuid()});
-  return seal.is_whole() ? std::optional(seal.fingerprint()) : std::nullopt;
+std::optional<Seal> present_seal(const Source& source) try {
+  Seal seal(source.fd(), {.user = geteuid()});
+  return seal.is_whole() ? std::optional(std::move(seal)) : std::nullopt;
 } catch (const std::runtime_error&) {
   return std::nullopt;
 }
 
 }  // namespace
 
+// Without O_NONBLOCK, a FIFO would keep it waiting for ever. With it, an open only begins to recall
+// an NFS client's delegation.
+Fd open_index(const fs::path& path) {
+  for (;; std::this_thread::sleep_for(10ms)) {
+    const int file = open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC);
+    if (file >= 0 || errno != EWOULDBLOCK) return Fd(must(file, "cannot open it"));
+  }
+}
+
 Sealed seal_file(const fs::path& path, size_t threads,
                  const std::function<void(uint64_t)>& progress) {
   const Fd folder = open_without_links(path.parent_path());
   const fs::path file = fmt::format("/proc/self/fd/{}", folder.get()) / path.filename();
   const Source source(file);
-  if (const auto present = present_fingerprint(source)) {
+  const std::optional<Seal> present = present_seal(source);
+  if (present && !source.was_sealed_early(*present)) {
     progress(source.identity().size);
-    return {*present, true};
+    return {present->fingerprint(), true};
   }
   Draft draft(seal_path(file));
   if (const uid_t owner = fresh_status(draft.fd()).st_uid; owner != geteuid()) {
@@ -224,12 +249,18 @@ Sealed seal_file(const fs::path& path, size_t threads,
         owner));
   }
   source.outlast_tick();
+  source.outlast_write_back(progress);
   const std::vector<Sha256> groups = digest_groups(source, draft, threads, progress);
   const SealHeader header{.file = source.identity(),
                           .fingerprint = fingerprint_of(source.identity().size, groups)};
   write_at(draft.fd(), 0, std::as_bytes(std::span(&header, 1)));
   write_at(draft.fd(), sizeof header, std::as_bytes(std::span(groups)));
   source.check_unchanged();
+  if (present && present->fingerprint() == header.fingerprint) {
+    // Jobs may have it open, so it stays. This gives it a new ctime.
+    set_mtime_back(present->fd());
+    return {header.fingerprint, true};
+  }
   draft.publish(source);
   return {header.fingerprint};
 }

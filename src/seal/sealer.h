@@ -2,13 +2,18 @@
 
 #include <functional>
 
+#include "os/fd.h"
 #include "seal/format.h"
 
 namespace pagelend {
 
+/// Opens for reading what a user has named, which need not be a regular file. It follows no link
+/// at the path's end, and throws as `seal_file` does.
+Fd open_index(const std::filesystem::path& path);
+
 struct Sealed {
   Sha256 fingerprint{};
-  /// It had a good seal by this user already, and was not read.
+  /// It had a good seal by this user already.
   bool already = false;
 };
 
