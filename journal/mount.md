@@ -17,6 +17,8 @@ A reader whose request is in hand cannot be killed. `FUSE_INTERRUPT` comes only 
 
 ## Changes
 
+This section is of 0.4.0. [mount-contents.md](mount-contents.md) has what replaced it.
+
 Each version of a file is an inode of its own, so no invalidation is ever sent. One would block on a page whose read is in hand. Direct I/O would need no cache at all, but refuses `MAP_SHARED` before Linux 6.6.
 So pages are cached, and each `read` asks for the attributes, where a change gives EIO.
 

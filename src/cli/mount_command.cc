@@ -1,6 +1,9 @@
 #include <CLI/CLI.hpp>
 
 #include "admin/client.h"
+#include "cluster/layout.h"
+#include "config/config_file.h"
+#include "config/machine_memory.h"
 #include "files/mount/mount.h"
 #include "files/mount/server.h"
 #include "launch/target.h"
@@ -15,7 +18,15 @@ struct Arguments {
   std::string source;
   std::string target;
   std::string run_dir;
+  uid_t sealer = 0;
+  bool stands_by = false;
 };
+
+uid_t sealer_of(const Target& node) {
+  if (!node.dir.empty()) return ClusterLayout::open(node.dir).config(node.node).sealer;
+  if (!std::filesystem::exists(node.config_file)) return 0;
+  return read_config_file(node.config_file, MachineMemory().read().total).sealer;
+}
 
 }  // namespace
 
@@ -30,14 +41,19 @@ void add_mount_command(CLI::App& app) {
   command.callback([arguments] {
     const std::filesystem::path run_dir = arguments->node.run_dir();
     admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
-    mount::mount_folder(arguments->source, arguments->target, run_dir);
+    mount::mount_folder({arguments->source, run_dir, sealer_of(arguments->node)},
+                        arguments->target);
   });
 
   CLI::App& serve = *app.add_subcommand(mount::kServeCommand)->group("");
   serve.add_option("SOURCE", arguments->source)->required();
   serve.add_option("RUN_DIR", arguments->run_dir)->envname(kRunDirVariable)->required();
-  serve.callback(
-      [arguments] { mount::serve(Fd(STDIN_FILENO), arguments->source, arguments->run_dir); });
+  serve.add_option("--sealer", arguments->sealer);
+  serve.add_flag(mount::kStandByOption, arguments->stands_by);
+  serve.callback([arguments] {
+    mount::serve(Fd(STDIN_FILENO), {arguments->source, arguments->run_dir, arguments->sealer},
+                 arguments->stands_by);
+  });
 }
 
 }  // namespace pagelend

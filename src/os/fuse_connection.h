@@ -43,6 +43,11 @@ class FuseConnection {
     return reply(id, 0, std::as_bytes(std::span(&body, 1)));
   }
 
+  /// Takes an inode's cached pages away, also from its mappings. It waits for reads of them.
+  void drop_cache(uint64_t node) const;
+  /// Tells the kernel that the file has at least that size.
+  void extend(uint64_t node, uint64_t bytes) const;
+
  private:
   Fd device_;
 };

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 from test_mount import *  # noqa: F401, F403
+from test_mount_changes import *  # noqa: F401, F403
 
 
 @pytest.fixture

@@ -34,6 +34,8 @@ def user(number):
 @pytest.fixture(scope="module")
 def server():
     # The server's threads need long to end under emulation, so it stays until the machine goes.
+    if EXPORT.exists():
+        return
     shell(
         f"""
         mkdir -p -m 777 {EXPORT}
@@ -52,7 +54,7 @@ def server():
 @pytest.fixture(params=["3", "4.2"], ids=["NFSv3", "NFSv4.2"])
 def nfs(request, server):
     """The client's view of EXPORT."""
-    path, options = (EXPORT, ",nolock") if request.param == "3" else ("/", "")
+    path, options = (EXPORT, ",nolock") if request.param[0] == "3" else ("/", "")
     shell(f"mount.nfs -o vers={request.param}{options} 127.0.0.1:{path} /mnt/nfs")
     yield Path("/mnt/nfs")
     shell(f"umount --lazy /mnt/nfs; find {EXPORT} -mindepth 1 -delete")

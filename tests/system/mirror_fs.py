@@ -6,6 +6,7 @@ If SQUASH_ROOT is set, root can open nothing, and attributes are cached for an h
 If DIRECT_IO is set, reads bypass the kernel's cache.
 If NO_CTIME is set, the mtime stands for the ctime, as on sshfs.
 If NFS4_LISTS is set, NAME.acl is the NFSv4 access list of NAME, and inherited.acl that of others.
+If NAME.errno exists, looking at NAME fails with the number that it has.
 """
 
 import errno
@@ -37,6 +38,8 @@ class Mirror(fusepy.Operations):
         print("ready", flush=True)
 
     def getattr(self, path, handle=None):
+        if (error := Path(f"{path}.errno")).exists():
+            raise fusepy.FuseOSError(int(error.read_text()))
         status = os.lstat(path)
         names = ("mode", "ino", "size", "uid", "gid")
         plain = {f"st_{name}": getattr(status, f"st_{name}") for name in names}

@@ -1,60 +1,30 @@
 #include "files/mount/folder_view.h"
 
-#include <dirent.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 
-#include "files/mount/rights.h"
-#include "files/reads/change.h"
-#include "seal/file_system.h"
-#include "seal/format.h"
-#include "seal/suffix.h"
+#include "files/mount/covered.h"
+#include "files/mount/errors.h"
 
 namespace pagelend::mount {
 namespace {
-
-namespace fs = std::filesystem;
 
 /// The protocol of Linux 4.20. An older kernel only makes shorter requests.
 constexpr uint32_t kMinorVersion = 28;
 constexpr uint32_t kBlockBytes = 128 << 10;
 /// The kernel holds back no read-ahead, so a file that hangs keeps no other waiting.
 constexpr uint16_t kMaxBackground = UINT16_MAX;
+/// Among the flags of an open that `exec` makes.
+constexpr uint32_t kForExec = 0x20;
+/// The kernel refuses a reply with one of its own errors, and leaves the caller waiting.
+constexpr int kFirstKernelError = 512;
 
-void require(bool condition, int otherwise) {
-  if (!condition) throw std::system_error(otherwise, std::generic_category());
-}
+}  // namespace
 
-std::string name_in_proc(const Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
-
-// A folder on the way may have been replaced by a link.
-Fd find(const fs::path& path) {
-  Fd found(must(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC), "open"));
-  require(fs::read_symlink(name_in_proc(found)) == path, ESTALE);
-  return found;
-}
-
-Fd open_for_reading(const Fd& found, mode_t type) {
-  struct stat status{};
-  must(fstat(found.get(), &status), "fstat");
-  require((status.st_mode & S_IFMT) == type, ESTALE);
-  return Fd(must(open(name_in_proc(found).c_str(), O_RDONLY | O_CLOEXEC), "open"));
-}
-
-Fd open_seal(const fs::path& file) try {
-  return open_for_reading(find(seal_path(file)), S_IFREG);
-} catch (const std::system_error&) {
-  return {};
-}
-
-// Seals are hidden, or a job would have its node read an index through that same node.
-bool is_shown(std::string_view name, mode_t mode) {
-  return !name.ends_with(kSealSuffix) && (S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode));
-}
-
-fuse_attr attributes_of(const struct stat& file) {
+fuse_attr FolderView::attributes_of(const struct stat& file) {
   const auto size = static_cast<uint64_t>(file.st_size);
   const auto mtime = static_cast<uint64_t>(file.st_mtim.tv_sec);
-  return {.ino = file.st_ino,
+  return {.ino = inodes_.number_of(file.st_dev, file.st_ino),
           .size = size,
           .blocks = (size + S_BLKSIZE - 1) / S_BLKSIZE,
           .atime = mtime,
@@ -69,20 +39,24 @@ fuse_attr attributes_of(const struct stat& file) {
           .blksize = kBlockBytes};
 }
 
-}  // namespace
-
-FolderView::FolderView(const FuseConnection& kernel, Ledger& ledger, fs::path source,
-                       fs::path run_dir)
+FolderView::FolderView(const FuseConnection& kernel, Ledger& ledger, const Settings& settings)
     : kernel_(kernel),
-      opens_(ledger.opens),
-      source_(std::move(source)),
       records_(ledger),
-      node_(std::move(run_dir)) {}
+      openings_(ledger),
+      inodes_(ledger, records_, settings.source),
+      files_(kernel, openings_, records_, inodes_, settings),
+      locks_(ledger, openings_) {
+  for (const Ledger::Opening* opening : openings_.all())
+    inherited_[opening->request] = opening->handle;
+}
 
+// After one ENOSYS the kernel would grant all requests of that kind unasked.
 void FolderView::answer(FuseRequest request) try {
   dispatch(request);
-} catch (const std::system_error& error) {
-  kernel_.reply(request.header().unique, error.code().value());
+} catch (const std::system_error& failure) {
+  const int error = failure.code().value();
+  const bool is_plain = error > 0 && error < kFirstKernelError && error != ENOSYS;
+  kernel_.reply(request.header().unique, is_plain ? error : EIO);
 }
 
 void FolderView::dispatch(FuseRequest& request) {
@@ -97,18 +71,32 @@ void FolderView::dispatch(FuseRequest& request) {
     case FUSE_OPEN: case FUSE_OPENDIR: return open(request);
     case FUSE_READ: return read(request);
     case FUSE_READDIR: return list(request);
-    case FUSE_FORGET: case FUSE_BATCH_FORGET: case FUSE_INTERRUPT: return;
+    case FUSE_INTERRUPT: return locks_.interrupt(request.take<fuse_interrupt_in>().unique);
     // clang-format on
+    case FUSE_FORGET:
+      return forget(request.header().nodeid, request.take<fuse_forget_in>().nlookup);
+    case FUSE_BATCH_FORGET:
+      for (uint32_t left = request.take<fuse_batch_forget_in>().count; left > 0; --left) {
+        const auto one = request.take<fuse_forget_one>();
+        forget(one.nodeid, one.nlookup);
+      }
+      return;
+    case FUSE_SETLK:
+    case FUSE_SETLKW:
+      locks_.set(request.header(), request.take<fuse_lk_in>());
+      kernel_.reply(id, 0);
+      return;
     case FUSE_INIT:
       // FUSE_AUTO_INVAL_DATA makes each `read` ask for the attributes, even of cached pages.
-      kernel_.reply_with(id, fuse_init_out{.major = FUSE_KERNEL_VERSION,
-                                           .minor = kMinorVersion,
-                                           .max_readahead = UINT32_MAX,
-                                           .flags = FUSE_ASYNC_READ | FUSE_AUTO_INVAL_DATA |
-                                                    FUSE_PARALLEL_DIROPS | FUSE_MAX_PAGES,
-                                           .max_background = kMaxBackground,
-                                           .congestion_threshold = kMaxBackground,
-                                           .max_pages = 64});
+      kernel_.reply_with(
+          id, fuse_init_out{.major = FUSE_KERNEL_VERSION,
+                            .minor = kMinorVersion,
+                            .max_readahead = UINT32_MAX,
+                            .flags = FUSE_ASYNC_READ | FUSE_AUTO_INVAL_DATA | FUSE_PARALLEL_DIROPS |
+                                     FUSE_MAX_PAGES | FUSE_FLOCK_LOCKS,
+                            .max_background = kMaxBackground,
+                            .congestion_threshold = kMaxBackground,
+                            .max_pages = 64});
       return;
     case FUSE_RELEASE:
     case FUSE_RELEASEDIR:
@@ -119,64 +107,102 @@ void FolderView::dispatch(FuseRequest& request) {
   }
 }
 
-FolderView::Inode FolderView::inode_of(const FuseRequest& request) const {
-  if (request.header().nodeid == FUSE_ROOT_ID) return {{.st_mode = S_IFDIR}, source_};
-  const std::string_view record =
-      records_.at(static_cast<Records::Number>(request.header().nodeid));
-  Inode inode{.path = record.substr(sizeof inode.status)};
-  std::memcpy(&inode.status, record.data(), sizeof inode.status);
-  return inode;
-}
-
+// The kernel has one cache of names for all users. It takes nearly any error for the name's end,
+// and removes what anybody has mounted on or below it. Success would let the caller into that.
 void FolderView::look_up(const FuseRequest& request) {
   const auto* text = reinterpret_cast<const char*>(request.rest().data());
-  const std::string_view name(text, strnlen(text, request.rest().size()));
-  const fs::path path = inode_of(request).path / name;
-  const AsCaller caller(rights_of(request.header()));
-  const struct stat status = fresh_status(find(path).get());
-  require(is_shown(name, status.st_mode), ENOENT);
-  const struct stat type{.st_mode = status.st_mode & S_IFMT};
-  const std::string version(
-      reinterpret_cast<const char*>(S_ISREG(status.st_mode) ? &status : &type), sizeof status);
-  kernel_.reply_with(request.header().unique,
-                     fuse_entry_out{.nodeid = records_.number_of(version + path.native()),
-                                    .attr = attributes_of(status)});
+  const std::string name(text, strnlen(text, request.rest().size()));
+  const NodeId folder = request.header().nodeid;
+  try {
+    const Rights caller = rights_of(request.header());
+    const Found found = as_caller(caller, [&] { return inodes_.find_in(folder, name); });
+    require(is_shown(name, found.status.st_mode), ENOENT);
+    const NodeId node = choose_inode(folder, name, found, caller);
+    const fuse_entry_out entry{.nodeid = node, .attr = attributes_of(found.status)};
+    inodes_.remember(node, found, 1);
+    if (!kernel_.reply_with(request.header().unique, entry)) forget(node, 1);
+  } catch (const std::system_error& error) {
+    require(error.code().value() == ENOENT || !is_covered(inodes_.path_of(folder) + '/' + name),
+            ENOMEM);
+    throw;
+  }
+}
+
+// A name keeps its inode unless programs have an earlier content open there.
+NodeId FolderView::choose_inode(NodeId folder, const std::string& name, const Found& found,
+                                const Rights& caller) {
+  const NodeId first = inodes_.node_of(folder, name, found, 0);
+  if (!S_ISREG(found.status.st_mode)) return first;
+  const auto suits = [&](uint32_t twin) {
+    return files_.is_up_to_date(inodes_.node_of(folder, name, found, twin),
+                                Version::of(found.status), caller);
+  };
+  uint32_t twin = 0;
+  if (const std::scoped_lock lock(mutex_); twins_.contains(first)) twin = twins_[first];
+  if (!suits(twin)) {
+    for (twin = 0; !suits(twin);) ++twin;
+    const std::scoped_lock lock(mutex_);
+    twins_[first] = twin;
+  }
+  return inodes_.node_of(folder, name, found, twin);
+}
+
+void FolderView::forget(NodeId node, uint64_t lookups) {
+  if (inodes_.forget(node, lookups)) files_.forget(node);
+}
+
+// A file may have lost its name since the look-up.
+struct stat FolderView::status_of(NodeId node, const Rights& caller) {
+  if (const auto content = files_.content_of(node))
+    return content->look(caller, Content::Look::cached).status;
+  try {
+    return as_caller(caller, [&] { return inodes_.find(node).status; });
+  } catch (const std::system_error& error) {
+    const std::optional<struct stat> last = inodes_.last_status(node);
+    if (!last || !S_ISREG(last->st_mode) || !is_lost_name(error)) throw;
+    return *last;
+  }
 }
 
 void FolderView::describe(FuseRequest& request) {
   const auto asked = request.take<fuse_getattr_in>();
-  Inode inode = inode_of(request);
-  if (!S_ISREG(inode.status.st_mode)) {
-    const AsCaller caller(rights_of(request.header()));
-    const mode_t type = std::exchange(inode.status, fresh_status(find(inode.path).get())).st_mode;
-    require((inode.status.st_mode & S_IFMT) == type, ESTALE);
-  } else if ((asked.getattr_flags & FUSE_GETATTR_FH) != 0) {
-    file_of(request, asked.fh)->require_unchanged();
+  struct stat status{};
+  if ((asked.getattr_flags & FUSE_GETATTR_FH) != 0) {
+    const auto file = files_.at(asked.fh);
+    const Content::State state = file->content()->refresh(file->opener(), true);
+    require(state.doubt != Content::Doubt::resized, EIO);
+    status = state.status;
+  } else {
+    status = status_of(request.header().nodeid, rights_of(request.header()));
   }
-  kernel_.reply_with(request.header().unique, fuse_attr_out{.attr = attributes_of(inode.status)});
+  kernel_.reply_with(request.header().unique, fuse_attr_out{.attr = attributes_of(status)});
 }
 
 // Before Linux 5.8, `access` goes only by the real user, who could then signal this process.
-void FolderView::check_access(FuseRequest& request) const {
+void FolderView::check_access(FuseRequest& request) {
   const uint32_t wanted = request.take<fuse_access_in>().mask;
-  const auto [status, path] = inode_of(request);
-  const AsCaller caller(rights_of(request.header()));
   require((wanted & W_OK) == 0, EROFS);
-  if ((wanted & R_OK) != 0 && !S_ISLNK(status.st_mode))
-    open_for_reading(find(path), status.st_mode & S_IFMT);
-  if ((wanted & X_OK) != 0 && S_ISDIR(status.st_mode)) {
-    const Fd inside(must(openat(find(path).get(), ".", O_PATH | O_CLOEXEC), "open"));
-  } else if ((wanted & X_OK) != 0 && S_ISREG(status.st_mode)) {
-    require((status.st_mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0, EACCES);
+  if (wanted != F_OK) {
+    const Rights rights = rights_of(request.header());
+    const AsCaller caller(rights);
+    const Found found = inodes_.find(request.header().nodeid);
+    const mode_t mode = found.status.st_mode;
+    if ((wanted & R_OK) != 0 && !S_ISLNK(mode)) open_for_reading(found.fd());
+    if ((wanted & X_OK) != 0 && S_ISDIR(mode)) {
+      const Fd inside(must(openat(found.fd(), ".", O_PATH | O_CLOEXEC), "open"));
+    } else if ((wanted & X_OK) != 0 && S_ISREG(mode)) {
+      require(may_execute(found.fd(), rights), EACCES);
+    }
   }
   kernel_.reply(request.header().unique, 0);
 }
 
-void FolderView::read_link(const FuseRequest& request) const {
+void FolderView::read_link(const FuseRequest& request) {
   const AsCaller caller(rights_of(request.header()));
   std::array<char, PATH_MAX - 1> text{};
   const ssize_t bytes = must(
-      readlinkat(find(inode_of(request).path).get(), "", text.data(), text.size()), "readlink");
+      readlinkat(inodes_.find_by_name(request.header().nodeid).fd(), "", text.data(), text.size()),
+      "readlink");
   kernel_.reply(request.header().unique, 0,
                 std::as_bytes(std::span(text).first(static_cast<size_t>(bytes))));
 }
@@ -187,73 +213,83 @@ void FolderView::describe_file_system(const FuseRequest& request) const {
                      fuse_statfs_out{.st = {.bsize = kBlockBytes, .namelen = NAME_MAX}});
 }
 
-void FolderView::open(const FuseRequest& request) {
-  const uint64_t handle =
-      uint64_t{++opens_} << 32U | records_.number_of(rights_of(request.header()));
-  if (request.header().opcode == FUSE_OPEN) {
-    file_of(request, handle);
-  } else {
-    const AsCaller caller(opener_of(handle));
-    open_for_reading(find(inode_of(request).path), S_IFDIR);
-  }
-  if (!kernel_.reply_with(request.header().unique, fuse_open_out{handle, FOPEN_KEEP_CACHE}))
-    release(handle);
+// The kernel accepts anybody's execute bit. It reads a program for a caller who may only run it.
+Rights FolderView::rights_to_run(const FuseRequest& request) {
+  Rights rights = rights_of(request.header());
+  const AsCaller caller(rights);
+  require(may_execute(inodes_.find(request.header().nodeid).fd(), rights), EACCES);
+  rights.capabilities |= 1U << CAP_DAC_READ_SEARCH;
+  return rights;
 }
 
+void FolderView::open(FuseRequest& request) {
+  const fuse_in_header& header = request.header();
+  const bool is_for_exec = (request.take<fuse_open_in>().flags & kForExec) != 0;
+  const Rights rights =
+      is_for_exec && header.opcode == FUSE_OPEN ? rights_to_run(request) : rights_of(header);
+  Ledger::Opening& opening = openings_.reserve(header, records_.number_of(text_of(rights)));
+  try {
+    header.opcode == FUSE_OPEN ? files_.open(opening, header.pid) : open_folder(opening, rights);
+  } catch (const std::system_error&) {
+    openings_.free(opening);
+    throw;
+  }
+  const uint32_t flags = opening.uses_cache ? FOPEN_KEEP_CACHE : FOPEN_DIRECT_IO;
+  const fuse_open_out opened{opening.handle, header.opcode == FUSE_OPEN ? flags : 0};
+  if (!kernel_.reply_with(header.unique, opened)) return release(opened.fh);
+  // An earlier server has died before it could give the kernel its own.
+  if (const auto lost = inherited_.find(header.unique); lost != inherited_.end())
+    release(lost->second);
+}
+
+void FolderView::open_folder(Ledger::Opening& opening, const Rights& rights) {
+  const AsCaller caller(rights);
+  const Found found = inodes_.find(opening.node);
+  opening.version = Version::of(found.status);
+  auto folder = std::make_shared<OpenFolder>(found, opening.version);
+  openings_.publish(opening);
+  const std::scoped_lock lock(mutex_);
+  folders_.emplace(opening.handle, std::move(folder));
+}
+
+// Only a read that goes past the cache has an owner.
 void FolderView::read(FuseRequest& request) {
   const auto range = request.take<fuse_read_in>();
-  // NOLINTNEXTLINE(*-avoid-c-arrays): a vector would be filled twice.
-  const auto buffer = std::make_unique_for_overwrite<std::byte[]>(range.size);
+  require(openings_.at(range.fh).uses_cache || (range.read_flags & FUSE_READ_LOCKOWNER) != 0, EIO);
+  const auto file = files_.at(range.fh);
+  const size_t skipped = range.offset % kPageBytes;
+  const PageRun pages(range.offset / kPageBytes,
+                      (skipped + range.size + kPageBytes - 1) / kPageBytes,
+                      file->content()->version().file.size);
+  file->read(pages);
+  const Bytes bytes = pages.bytes().subspan(std::min(skipped, pages.bytes().size()));
   kernel_.reply(request.header().unique, 0,
-                file_of(request, range.fh)->read(range.offset, {buffer.get(), range.size}));
+                bytes.first(std::min<size_t>(range.size, bytes.size())));
 }
 
-void FolderView::list(FuseRequest& request) const {
+void FolderView::list(FuseRequest& request) {
   const auto range = request.take<fuse_read_in>();
-  const AsCaller caller(opener_of(range.fh));
-  const std::unique_ptr<DIR, int (*)(DIR*)> folder(
-      fdopendir(open_for_reading(find(inode_of(request).path), S_IFDIR).release()), closedir);
-  require(folder != nullptr, ENOMEM);
-  seekdir(folder.get(), static_cast<long>(range.offset));
-  std::string entries;
-  for (errno = 0; const dirent* entry = readdir(folder.get()); errno = 0) {
-    const std::string_view name = entry->d_name;
-    if (!is_shown(name, entry->d_type == DT_UNKNOWN ? S_IFREG : DTTOIF(entry->d_type))) continue;
-    const size_t end = entries.size() + FUSE_DIRENT_ALIGN(FUSE_NAME_OFFSET + name.size());
-    if (end > range.size) break;
-    const fuse_dirent head{entry->d_ino, static_cast<uint64_t>(entry->d_off),
-                           static_cast<uint32_t>(name.size()), entry->d_type};
-    entries.append(reinterpret_cast<const char*>(&head), FUSE_NAME_OFFSET).append(name).resize(end);
-  }
-  kernel_.reply(request.header().unique, entries.empty() ? errno : 0,
-                std::as_bytes(std::span(entries)));
-}
-
-std::string_view FolderView::opener_of(uint64_t handle) const {
-  return records_.at(static_cast<Records::Number>(handle));
-}
-
-std::shared_ptr<OpenFile> FolderView::file_of(const FuseRequest& request, uint64_t handle) {
-  {
+  const Ledger::Opening& opening = openings_.at(range.fh);
+  const AsCaller opener(rights_from(records_.at(opening.rights)));
+  std::shared_ptr<OpenFolder> folder;
+  if (const std::scoped_lock lock(mutex_); folders_.contains(range.fh)) folder = folders_[range.fh];
+  if (!folder) {
+    folder = std::make_shared<OpenFolder>(inodes_.find(opening.node), opening.version);
     const std::scoped_lock lock(mutex_);
-    if (const auto found = files_.find(handle); found != files_.end()) return found->second;
+    if (opening.handle == range.fh) folders_.emplace(range.fh, folder);
   }
-  const auto [status, path] = inode_of(request);
-  const AsCaller caller(opener_of(handle));
-  Fd source = open_for_reading(find(path), S_IFREG);
-  // ESTALE makes an open look the name up again.
-  require(reads::change_between(status, fresh_status(source.get())) == reads::Change::none,
-          request.header().opcode == FUSE_OPEN ? ESTALE : EIO);
-  const auto file = std::make_shared<OpenFile>(node_, std::move(source), open_seal(path), status);
-  const std::scoped_lock lock(mutex_);
-  return files_.emplace(handle, file).first->second;
+  const std::string entries = folder->list(range.offset, range.size, inodes_);
+  kernel_.reply(request.header().unique, 0, std::as_bytes(std::span(entries)));
 }
 
-// Closing it may wait for the source, so that follows the lock.
+// Closing may wait for the source, so that follows the locks.
 void FolderView::release(uint64_t handle) {
-  decltype(files_)::node_type released;
+  Ledger::Opening& opening = openings_.at(handle);
+  locks_.release(opening);
+  const auto file = files_.release(opening);
+  decltype(folders_)::node_type folder;
   const std::scoped_lock lock(mutex_);
-  released = files_.extract(handle);
+  folder = folders_.extract(handle);
 }
 
 }  // namespace pagelend::mount

@@ -1,54 +1,53 @@
 #pragma once
 
-#include <map>
-
-#include "files/mount/ledger.h"
-#include "files/mount/open_file.h"
-#include "os/fuse_connection.h"
+#include "files/mount/locks.h"
+#include "files/mount/open_files.h"
+#include "files/mount/open_folder.h"
 
 namespace pagelend::mount {
 
 /// Answers the kernel's requests about a folder, each with its caller's rights. The kernel caches
-/// no names or attributes. Each version of a file is another inode to it, with pages of its own.
+/// no names or attributes.
 class FolderView {
  public:
-  /// `source` is absolute, and has no link in it.
-  FolderView(const FuseConnection& kernel, Ledger& ledger, std::filesystem::path source,
-             std::filesystem::path run_dir);
+  /// The source is absolute, and has no link in it.
+  FolderView(const FuseConnection& kernel, Ledger& ledger, const Settings& settings);
 
   /// Any thread may call it, and it waits for the source. It can answer what an earlier server has
   /// taken, and half done.
   void answer(FuseRequest request);
 
  private:
-  struct Inode {
-    /// Of anything but a regular file, it has only the type.
-    struct stat status;
-    std::filesystem::path path;
-  };
-
   void dispatch(FuseRequest& request);
-  Inode inode_of(const FuseRequest& request) const;
+  fuse_attr attributes_of(const struct stat& file);
   void look_up(const FuseRequest& request);
+  NodeId choose_inode(NodeId folder, const std::string& name, const Found& found,
+                      const Rights& caller);
+  void forget(NodeId node, uint64_t lookups);
+  struct stat status_of(NodeId node, const Rights& caller);
   void describe(FuseRequest& request);
-  void check_access(FuseRequest& request) const;
-  void read_link(const FuseRequest& request) const;
+  void check_access(FuseRequest& request);
+  void read_link(const FuseRequest& request);
   void describe_file_system(const FuseRequest& request) const;
-  void open(const FuseRequest& request);
+  Rights rights_to_run(const FuseRequest& request);
+  void open(FuseRequest& request);
+  void open_folder(Ledger::Opening& opening, const Rights& rights);
   void read(FuseRequest& request);
-  void list(FuseRequest& request) const;
-  /// The low half of a handle is the record of its opener's rights, so any server can open it anew.
-  std::string_view opener_of(uint64_t handle) const;
-  std::shared_ptr<OpenFile> file_of(const FuseRequest& request, uint64_t handle);
+  void list(FuseRequest& request);
   void release(uint64_t handle);
 
   const FuseConnection& kernel_;
-  std::atomic<uint32_t>& opens_;
-  std::filesystem::path source_;
   Records records_;
-  NodeStreams node_;
+  Openings openings_;
+  Inodes inodes_;
+  OpenFiles files_;
+  Locks locks_;
+  /// An earlier server's openings, by the requests that made them.
+  std::map<uint64_t, uint64_t> inherited_;
   std::mutex mutex_;
-  std::map<uint64_t, std::shared_ptr<OpenFile>> files_;
+  std::map<uint64_t, std::shared_ptr<OpenFolder>> folders_;
+  /// For a file's first inode, the twin that its name now stands for, unless that is the first.
+  std::map<NodeId, uint32_t> twins_;
 };
 
 }  // namespace pagelend::mount

@@ -24,12 +24,26 @@ fs::path real_folder(const fs::path& path) {
   return real;
 }
 
+// Under root_squash only its readers may be able to follow the rest of the path. A link there makes
+// their requests fail.
+fs::path real_source(const fs::path& path) {
+  const fs::path whole = fs::absolute(path);
+  std::error_code error;
+  fs::path known = whole;
+  while (fs::canonical(known, error).empty() && error == std::errc::permission_denied)
+    known = known.parent_path();
+  if (known == whole) return real_folder(path);
+  return (real_folder(known) / whole.lexically_relative(known) / "")
+      .lexically_normal()
+      .parent_path();
+}
+
 /// Its environment names its node, and nothing else.
-void spawn_server(const Fd& connection, const fs::path& source, const fs::path& run_dir) {
+void spawn_server(const Fd& connection, const Settings& settings) {
   const Fd nowhere(must(open("/dev/null", O_WRONLY | O_CLOEXEC), "cannot open /dev/null"));
-  std::string node = fmt::format("{}={}", kRunDirVariable, run_dir.native());
+  std::string node = fmt::format("{}={}", kRunDirVariable, settings.run_dir.native());
   const std::array<char*, 2> environment{node.data()};
-  start_detached({kServeCommand, source}, environment.data(), connection, nowhere);
+  start_detached(serve_arguments(settings), environment.data(), connection, nowhere);
 }
 
 // The kernel's 128 KiB keep only one request under way. No server can ask for more.
@@ -41,9 +55,13 @@ void widen_read_ahead(const fs::path& mounted) {
 
 }  // namespace
 
-void mount_folder(const fs::path& source, const fs::path& target, const fs::path& run_dir) {
+std::vector<std::string> serve_arguments(const Settings& settings) {
+  return {kServeCommand, settings.source, fmt::format("--sealer={}", settings.sealer)};
+}
+
+void mount_folder(Settings settings, const fs::path& target) {
   if (geteuid() != 0) throw std::runtime_error("only root can mount");
-  const fs::path from = real_folder(source);
+  const fs::path& from = settings.source = real_source(settings.source);
   const fs::path at = real_folder(target);
   if (const auto ends = std::ranges::mismatch(from, at);
       ends.in1 == from.end() || ends.in2 == at.end()) {
@@ -52,11 +70,11 @@ void mount_folder(const fs::path& source, const fs::path& target, const fs::path
   Fd connection(must(open("/dev/fuse", O_RDWR | O_CLOEXEC), "cannot open /dev/fuse"));
   const std::string options = fmt::format("fd={},rootmode={:o},user_id=0,group_id=0,allow_other",
                                           connection.get(), S_IFDIR);
-  must(::mount(run_dir.c_str(), at.c_str(), kType, MS_RDONLY | MS_NOSUID | MS_NODEV,
+  must(::mount(settings.run_dir.c_str(), at.c_str(), kType, MS_RDONLY | MS_NOSUID | MS_NODEV,
                options.c_str()),
        "cannot mount on {}", target.native());
   try {
-    spawn_server(std::exchange(connection, {}), from, run_dir);
+    spawn_server(std::exchange(connection, {}), settings);
     struct statfs answer{};
     must(statfs(at.c_str(), &answer), "the mount's server has failed");
     widen_read_ahead(at);

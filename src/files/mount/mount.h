@@ -1,6 +1,9 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <filesystem>
+#include <vector>
 
 namespace pagelend::mount {
 
@@ -8,9 +11,19 @@ namespace pagelend::mount {
 inline constexpr const char* kType = "fuse.pagelend";
 /// The hidden command that calls `serve` on its standard input.
 inline constexpr const char* kServeCommand = "serve-mount";
+inline constexpr const char* kStandByOption = "--stand-by";
 
-/// Shows `source` at `target`, and returns once a server of its own answers there. Throws.
-void mount_folder(const std::filesystem::path& source, const std::filesystem::path& target,
-                  const std::filesystem::path& run_dir);
+struct Settings {
+  std::filesystem::path source;
+  /// These are its node's.
+  std::filesystem::path run_dir;
+  uid_t sealer = 0;
+};
+
+/// Those that start a server. Its environment has `run_dir`.
+std::vector<std::string> serve_arguments(const Settings& settings);
+
+/// Shows the source at `target`, and returns once a server of its own answers there. Throws.
+void mount_folder(Settings settings, const std::filesystem::path& target);
 
 }  // namespace pagelend::mount

@@ -1,98 +1,112 @@
 #include "files/mount/open_file.h"
 
-#include "files/reads/change.h"
-#include "seal/file_system.h"
-#include "seal/format.h"
+#include "files/mount/errors.h"
 
 namespace pagelend::mount {
 
 using Status = NodeStreams::Status;
 
-OpenFile::OpenFile(NodeStreams& node, Fd file, Fd seal, const struct stat& status)
+OpenFile::OpenFile(NodeStreams& node, Fd file, Rights opener, std::shared_ptr<Content> content,
+                   std::shared_ptr<const Seal> seal)
     : node_(node),
       file_(std::move(file)),
-      seal_(std::move(seal)),
-      status_(status),
-      is_refused_(status.st_size < reads::kMinIndexBytes) {}
+      opener_(std::move(opener)),
+      content_(std::move(content)),
+      seal_(std::move(seal)) {}
 
 OpenFile::~OpenFile() {
-  if (handle_ == 0) return;
-  node_.use([this](reads::Client& client) {
-    client.close(handle_);
+  close_at_node(present_.handle);
+  close_at_node(sealed_.handle);
+}
+
+void OpenFile::close_at_node(reads::Handle handle) {
+  if (handle == 0) return;
+  node_.use([handle](reads::Client& client) {
+    client.close(handle);
     return Status::ok;
   });
 }
 
-// A writer can put the mtime back, so a new ctime needs a reason.
-void OpenFile::require_same_content(const struct stat& now) const {
-  const auto reasons = [](const struct stat& file) {
-    return std::tie(file.st_nlink, file.st_mode, file.st_uid, file.st_gid);
-  };
-  const reads::Change most =
-      reasons(now) == reasons(status_) ? reads::Change::none : reads::Change::status;
-  if (reads::change_between(status_, now) > most)
-    throw std::system_error(EIO, std::generic_category());
+bool OpenFile::has_version(const Version& version) {
+  const Content::State now = content_->look(opener_, Content::Look::fresh);
+  return !now.is_removed && Version::of(now.status) == version;
 }
 
-void OpenFile::require_unchanged() const {
-  struct stat now{};
-  fstat(file_.get(), &now);
-  require_same_content(now);
-}
-
-reads::Handle OpenFile::handle_after(reads::Handle forgotten) {
+OpenFile::AtNode OpenFile::handle_after(reads::Handle forgotten, const Content::State& state) {
   const std::scoped_lock lock(opening_);
-  if (handle_ != forgotten) return handle_;
-  handle_ = 0;
-  // The node has found the same file if that is still unchanged afterwards.
-  const auto open = [this](reads::Client& client) {
-    reads::Handle handle = 0;
-    client.show(file_.get(), seal_.get(), true);
-    const Status status = client.opened(handle, static_cast<uint64_t>(status_.st_size));
-    if (status != Status::ok) return status;
-    if (reads::change_between(status_, fresh_status(file_.get())) != reads::Change::none) {
-      client.close(handle);
-      return Status::refused;
-    }
-    handle_ = handle;
+  if (present_.era < state.era) {
+    if (present_.is_sealed) std::swap(present_, sealed_);
+    close_at_node(std::exchange(present_, {state.era}).handle);
+  }
+  if (state.is_removed) return sealed_.handle != 0 && !present_.is_sealed ? sealed_ : present_;
+  if (present_.handle != forgotten || present_.is_refused) return present_;
+  present_ = {present_.era};
+  AtNode opened{.era = present_.era, .version = Version::of(state.status)};
+  const auto open = [&](reads::Client& client) {
+    struct stat seal{};
+    const bool is_sealed =
+        seal_ && seal_->version() == opened.version && fstat(seal_->fd(), &seal) == 0;
+    const int shown = is_sealed ? seal_->fd() : -1;
+    // A daemon of 0.4.0 answers only the first.
+    was_unanswered_ ? client.show(file_.get(), shown, true)
+                    : client.show_for(seal.st_uid, file_.get(), shown);
+    const Time began = Time::clock::now();
+    const Status status = client.opened(opened.handle, content_->version().file.size);
+    was_unanswered_ |= status == Status::lost && Time::clock::now() - began > 1s;
+    opened.is_sealed = status == Status::ok && is_sealed && client.seal_tag() != 0;
     return status;
   };
-  is_refused_ = is_refused_ || node_.use(open) == Status::refused;
-  return handle_;
+  const Status status = node_.use(open);
+  opened.is_refused = status == Status::refused;
+  // The node has found that version if the file still has it afterwards.
+  if (status != Status::lost && has_version(opened.version)) return present_ = opened;
+  close_at_node(opened.handle);
+  return present_;
 }
 
-bool OpenFile::read_from_node(uint64_t offset, MutableBytes buffer) {
+OpenFile::Origin OpenFile::fetch(const PageRun& pages, const Content::State& state) {
+  const bool is_shared =
+      pages.count() > 0 && state.is_settled && state.status.st_size >= reads::kMinIndexBytes;
   reads::Handle forgotten = 0;
-  for (int attempt = 0; attempt < reads::kAttempts; ++attempt) {
-    const reads::Handle handle = handle_after(forgotten);
-    forgotten = 0;
-    if (handle == 0) continue;
-    const Status status =
-        node_.use([&](reads::Client& client) { return client.read(handle, offset, buffer); });
-    if (status == Status::ok) return true;
-    if (status == Status::refused) forgotten = handle;
+  for (int attempt = 0; is_shared && attempt < reads::kAttempts; ++attempt) {
+    const AtNode at_node = handle_after(std::exchange(forgotten, 0), state);
+    if (at_node.handle == 0) continue;
+    const Status status = node_.use([&](reads::Client& client) {
+      return client.read(at_node.handle, pages.offset(), pages.bytes());
+    });
+    if (status == Status::ok) return at_node.is_sealed ? Origin::sealed_at_node : Origin::node;
+    if (status == Status::refused) forgotten = at_node.handle;
     if (status != Status::damaged) continue;
-    // Only there does the node take a new ctime for a write.
-    if (!seal_ && !FileSystem(file_.get()).shows_every_writer() &&
-        reads::change_between(status_, fresh_status(file_.get())) == reads::Change::status) {
-      break;
-    }
-    throw std::system_error(EIO, std::generic_category());
+    // The node may also doubt a file whose status has moved since it opened it.
+    require(!has_version(at_node.version), EIO);
+    break;
   }
-  return false;
+  const AsCaller as_opener(opener_);
+  require(pages.read_from(file_.get()), EIO);
+  return Origin::source;
 }
 
-Bytes OpenFile::read(uint64_t offset, MutableBytes buffer) {
-  const auto size = static_cast<uint64_t>(status_.st_size);
-  buffer = buffer.first(std::min(buffer.size(), size - std::min(offset, size)));
-  if (buffer.empty() || read_from_node(offset, buffer)) {
-    require_unchanged();
-    return buffer;
+bool OpenFile::check_seal(const PageRun& pages) const {
+  std::vector<std::pair<uint64_t, Bytes>> numbered;
+  for (size_t number = 0; number < pages.count(); ++number)
+    numbered.emplace_back(pages.first() + number, pages.page(number));
+  const AsCaller as_opener(opener_);
+  const std::vector<Seal::Verdict> verdicts = seal_->check_bytes(numbered);
+  require(std::ranges::count(verdicts, Seal::Verdict::differs) == 0, EIO);
+  return std::ranges::count(verdicts, Seal::Verdict::unknown) == 0;
+}
+
+// What the node gives is a settled version's. Only a fresh look shows that of the source's bytes.
+void OpenFile::read(const PageRun& pages) {
+  for (bool is_admitted = false; !is_admitted;) {
+    const Content::State state = content_->look(opener_, Content::Look::cached);
+    require(state.doubt != Content::Doubt::resized, EIO);
+    const Origin origin = fetch(pages, state);
+    const bool are_sealed = origin == Origin::sealed_at_node || (seal_ && check_seal(pages));
+    content_->look(opener_,
+                   origin == Origin::source ? Content::Look::fresh : Content::Look::cached);
+    is_admitted = content_->admit(opener_, pages, are_sealed, state.era);
   }
-  if (read_at(file_.get(), offset, buffer) != buffer.size())
-    throw std::system_error(EIO, std::generic_category());
-  require_same_content(fresh_status(file_.get()));
-  return buffer;
 }
 
 }  // namespace pagelend::mount

@@ -1,39 +1,56 @@
 #pragma once
 
-#include <sys/stat.h>
-
+#include "files/mount/content.h"
 #include "files/mount/node_streams.h"
 
 namespace pagelend::mount {
 
-/// A file that a program has open in the mount. It gives the content that `status` describes, or
-/// EIO. Any thread may use it, and its members throw std::system_error.
+/// A file that a program has open in the mount. Any thread may use it, with the process's own
+/// rights, and its members throw std::system_error.
 class OpenFile {
  public:
-  /// The seal may be missing.
-  OpenFile(NodeStreams& node, Fd file, Fd seal, const struct stat& status);
+  /// Its opener has opened `file`. The seal may be missing.
+  OpenFile(NodeStreams& node, Fd file, Rights opener, std::shared_ptr<Content> content,
+           std::shared_ptr<const Seal> seal);
   OpenFile(const OpenFile&) = delete;
   OpenFile& operator=(const OpenFile&) = delete;
   ~OpenFile();
 
-  /// It goes by what this machine has cached of the source's status, as a read of that would.
-  void require_unchanged() const;
-  /// Gives the part of `buffer` that it has filled, from the cluster or else from the source.
-  Bytes read(uint64_t offset, MutableBytes buffer);
+  const Rights& opener() const { return opener_; }
+  const std::shared_ptr<Content>& content() const { return content_; }
+  /// Fills them from the cluster, or else from the source.
+  void read(const PageRun& pages);
 
  private:
-  void require_same_content(const struct stat& now) const;
-  /// Opens the file at the node, unless it has another handle than `forgotten`. Zero if it cannot.
-  reads::Handle handle_after(reads::Handle forgotten);
-  bool read_from_node(uint64_t offset, MutableBytes buffer);
+  /// The file as the node has opened it in one era of its content.
+  struct AtNode {
+    uint64_t era = 0;
+    reads::Handle handle = 0;
+    bool is_refused = false;
+    /// The node checks its pages against the seal.
+    bool is_sealed = false;
+    Version version;
+  };
+  enum class Origin : uint8_t { source, node, sealed_at_node };
+
+  /// Opens the file at the node, unless it has another handle than `forgotten`.
+  AtNode handle_after(reads::Handle forgotten, const Content::State& state);
+  void close_at_node(reads::Handle handle);
+  Origin fetch(const PageRun& pages, const Content::State& state);
+  bool has_version(const Version& version);
+  /// False if the seal cannot tell. Throws EIO if they differ.
+  bool check_seal(const PageRun& pages) const;
 
   NodeStreams& node_;
   Fd file_;
-  Fd seal_;
-  struct stat status_;
+  Rights opener_;
+  std::shared_ptr<Content> content_;
+  std::shared_ptr<const Seal> seal_;
   std::mutex opening_;
-  reads::Handle handle_ = 0;
-  bool is_refused_;
+  bool was_unanswered_ = false;
+  AtNode present_;
+  /// An earlier era's. The cluster may have its pages when the server has removed the file.
+  AtNode sealed_;
 };
 
 }  // namespace pagelend::mount

@@ -17,7 +17,9 @@ namespace pagelend::mount {
 namespace {
 
 constexpr timespec kLookInterval{.tv_nsec = 250'000'000};
-/// After a fork that has failed.
+/// A standby inherits it.
+constexpr int kLedgerFd = STDERR_FILENO + 1;
+/// After a standby could not be started.
 constexpr Duration kPause = 100ms;
 
 /// A thread for each request in hand, and one more, so that one which hangs holds up no other.
@@ -69,13 +71,14 @@ bool is_killed(uint32_t thread) {
 }
 
 // The signal comes when the server's first thread ends. The source may keep its others.
-void stand_by(pid_t server, const FuseConnection& kernel, const Ledger& ledger) {
+void stand_by(const FuseConnection& kernel, const Ledger& ledger) {
+  const pid_t server = ledger.server;
   sigset_t died;
   sigemptyset(&died);
   sigaddset(&died, SIGUSR1);
   sigprocmask(SIG_BLOCK, &died, nullptr);
   prctl(PR_SET_PDEATHSIG, SIGUSR1);
-  closefrom(STDERR_FILENO + 1);
+  closefrom(kLedgerFd + 1);
   while (getppid() == server && !stat_of_thread(server).is_exiting()) {
     for (const Ledger::Desk& desk : std::span(ledger.desks).first(ledger.used_desks)) {
       const fuse_in_header request = desk.header;
@@ -99,26 +102,41 @@ bool is_unmounted(const FuseConnection& kernel) {
   return poll(&ended, 1, 0) == 1;
 }
 
+// A child of a process with threads may have copies of their locks, so it runs the program anew.
+pid_t start_standby(const Settings& settings, bool has_threads) {
+  std::vector<std::string> arguments = serve_arguments(settings);
+  arguments.insert(arguments.begin(), program_invocation_name);
+  arguments.emplace_back(kStandByOption);
+  std::vector<char*> words(arguments.size() + 1);
+  std::ranges::transform(arguments, words.begin(), [](std::string& word) { return word.data(); });
+  const pid_t standby = fork();
+  if (standby != 0 || !has_threads) return standby;
+  execv("/proc/self/exe", words.data());
+  _exit(1);
+}
+
 }  // namespace
 
-void serve(Fd fuse_connection, const std::filesystem::path& source,
-           const std::filesystem::path& run_dir) {
+void serve(Fd fuse_connection, const Settings& settings, bool stands_by) {
   prctl(PR_SET_NAME, "page-mount");
   raise_descriptor_limit();
   const FuseConnection kernel(std::move(fuse_connection));
-  Ledger& ledger = Ledger::create();
+  if (!stands_by) must(dup2(must(memfd_create("ledger", 0), "memfd_create"), kLedgerFd), "dup2");
+  Ledger& ledger = Ledger::map(kLedgerFd);
+  if (stands_by) stand_by(kernel, ledger);
   for (bool serves = false; !is_unmounted(kernel);) {
-    const pid_t server = getpid();
-    const pid_t standby = fork();
+    ledger.server = getpid();
+    const pid_t standby = start_standby(settings, serves);
     if (standby == 0) {
-      stand_by(server, kernel, ledger);
-      serves = false;
+      stand_by(kernel, ledger);
       continue;
     }
-    // They are never destroyed: a child has copies, without their threads.
+    // They last as long as the process.
     if (!std::exchange(serves, true))
-      new Threads(kernel, ledger, *new FolderView(kernel, ledger, source, run_dir));
-    standby < 0 ? std::this_thread::sleep_for(kPause) : void(waitpid(standby, nullptr, 0));
+      new Threads(kernel, ledger, *new FolderView(kernel, ledger, settings));
+    int status = 0;
+    if (standby < 0 || waitpid(standby, &status, 0) < 0 || WIFEXITED(status))
+      std::this_thread::sleep_for(kPause);
   }
   _exit(0);
 }

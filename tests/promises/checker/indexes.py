@@ -72,8 +72,6 @@ class Opening:
 
     def may_fail(self, line):
         since = self.opened[0], line["t"]
-        if self.mounted and (line["act"], line["error"]) == ("open", errno.ESTALE):
-            return self.versions.was_written(*since, self.files)
         if line["error"] != (errno.EFAULT if line["way"] in MAPPINGS else errno.EIO):
             return False
         kinds = self.excuses.kinds(self.reader["node"], *since)

@@ -1,0 +1,11 @@
+# A bound file of a mount went stale
+
+**How it showed.** Found by the tester who checked what the code assumes of FUSE and NFS, as `review/bound-file-of-a-mount-goes-stale`. A file that was bound into a container gave ESTALE once its source had got a hard link. KE8 is the same for any open while the source is written.
+
+**Cause.** An open of a changed file gave ESTALE, for a new look-up. A bound file never gets one, and others get only one.
+
+**Fix.** An inode that nobody has open takes the file's present content. The second try of an open does not fail for a change: it shares the cache if the file still has all that was given, and otherwise goes past it. The checker of promises no longer excuses ESTALE. See [mount-contents.md](mount-contents.md).
+
+**Test.** `test_a_bound_file_follows_its_source` and `test_a_file_that_keeps_changing_can_always_be_opened`.
+
+**What is left.** A bound file whose source has lost its name gives ESTALE, unless somebody has it open. Holding every file open would keep removed ones on the disk, and their folders on NFS.

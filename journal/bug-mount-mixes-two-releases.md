@@ -1,0 +1,14 @@
+# A mount mixed the files of two releases
+
+**How it showed.** Found by the tester of indexes, as `indexes/mount-mixes-two-releases`. After `mv db old; mv new db`, a program whose working folder was `db` got the new release's files.
+
+**Cause.** A folder was known by its path alone.
+
+**Fix.** A folder's inode has its device, number and file handle, and the mount holds it open while the kernel knows it. Names are looked up in that descriptor. A folder that is not held, as after a kill of the server, must still be the same under its name, or gives ESTALE.
+Comparing numbers alone would fail a program whose automount has expired, or whose FUSE source makes numbers up.
+
+**Test.** `test_a_program_in_a_folder_never_gets_the_next_releases_files`.
+
+**Cost.** A file system below the source is busy once the mount has entered it, as under a bind mount.
+
+**What is left.** The mount's top stands for the source's path. If that folder itself is replaced, a program in the top gets the new files: the kernel asks alike for relative and absolute names.

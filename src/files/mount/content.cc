@@ -1,0 +1,240 @@
+#include "files/mount/content.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "files/mount/errors.h"
+#include "files/reads/protocol.h"
+#include "seal/same_file.h"
+#include "store/checksum.h"
+
+namespace pagelend::mount {
+namespace {
+
+constexpr size_t kRun = Content::Given::kRun;
+
+/// Zero stands for a page that has not been given.
+uint64_t sum_of(Bytes page) { return checksum(page) | 1U; }
+
+std::vector<uint64_t> sums_of(const PageRun& pages) {
+  std::vector<uint64_t> sums(pages.count());
+  for (size_t number = 0; number < sums.size(); ++number) sums[number] = sum_of(pages.page(number));
+  return sums;
+}
+
+FileSystem file_system_of(int file, const Rights& caller) {
+  const AsCaller acting(caller);
+  return FileSystem(file);
+}
+
+}  // namespace
+
+// An index waits until it can be shared. A small file is read meanwhile, with nothing cached.
+Content::Content(const FuseConnection& kernel, NodeId node, int file, const Rights& caller,
+                 const Legacy& legacy)
+    : kernel_(kernel),
+      node_(node),
+      file_(must(fcntl(file, F_DUPFD_CLOEXEC, 0), "dup")),
+      system_(file_system_of(file, caller)) {
+  const auto acting = as(caller);
+  state_.status = settled_status(file);
+  version_ = latest_ = Version::of(state_.status);
+  since_ = Time::clock::now();
+  if (state_.status.st_size >= reads::kMinIndexBytes) std::this_thread::sleep_until(settles_at());
+  try_to_settle();
+  if (!settled_name_ || settled_name_ != legacy.version) return;
+  given_ = legacy.given;
+  checked_by_ = legacy.seal;
+  cached_era_ = state_.era;
+}
+
+// A local file is leased, which takes root. To a server, root may be nobody.
+std::optional<AsCaller> Content::as(const Rights& caller) const {
+  if (system_.shows_every_writer()) return std::nullopt;
+  return std::optional<AsCaller>(std::in_place, caller);
+}
+
+Content::Legacy Content::legacy() const {
+  const std::scoped_lock lock(mutex_);
+  return {cached_era_ >= named_era_ ? settled_name_ : std::nullopt, checked_by_, given_};
+}
+
+Version Content::latest_version() const {
+  const std::scoped_lock lock(mutex_);
+  return latest_;
+}
+
+void Content::inherit(const Version& earlier) {
+  is_inherited_ = true;
+  if (earlier == version_) return;
+  state_.doubt = earlier.file.size == version_.file.size ? Doubt::written : Doubt::resized;
+  version_ = latest_ = earlier;
+  settled_name_.reset();
+}
+
+Time Content::settles_at() const {
+  return since_ + time_to_settle(system_, Version::of(state_.status));
+}
+
+void Content::try_to_settle() try {
+  const Version seen = Version::of(state_.status);
+  const bool is_young = system_.is_file_server() && rest_of_write_back(seen.file) > 0s;
+  if (state_.is_settled ? is_young || !is_young_ : Time::clock::now() < settles_at()) return;
+  if (!watch_) watch_.emplace(file(), seen, Time::clock::now() - since_);
+  state_.is_settled = true;
+  is_young_ = is_young;
+  ++state_.era;
+  if (is_young || state_.doubt != Doubt::none || system_.is_in_memory() || system_.is_overlay())
+    return;
+  const auto name = fingerprint_of_identity(file(), state_.status, {});
+  const std::scoped_lock lock(mutex_);
+  settled_name_ = name;
+  named_era_ = state_.era;
+} catch (const std::runtime_error&) {
+  return;  // It has a writer, or has changed again. The next look tries again.
+}
+
+// In memory, a store through a mapping may move no time.
+void Content::judge(const struct stat& status) {
+  const FileIdentity then = FileIdentity::of(std::exchange(state_.status, status));
+  const FileIdentity now = FileIdentity::of(status);
+  const bool is_watched = watch_ && system_.shows_every_writer();
+  if (now == then && !(is_watched && (is_within_tick_ || system_.is_in_memory()))) return;
+  is_within_tick_ = now.rest_of_tick() >= 0s;
+  {
+    const std::scoped_lock lock(mutex_);
+    settled_name_.reset();
+  }
+  const auto verdict = is_watched ? watch_->judge(file()) : ChangeWatch::Verdict::unknown;
+  if (verdict == ChangeWatch::Verdict::unchanged) return;
+  const bool is_written = verdict != ChangeWatch::Verdict::unknown || now.mtime_ns != then.mtime_ns;
+  state_.doubt = std::max(state_.doubt, is_written ? Doubt::written : Doubt::unexplained);
+  if (now.size != then.size) state_.doubt = Doubt::resized;
+  // FUSE keeps its cached pages while the mtime stays.
+  if (system_.is_unknown()) posix_fadvise(file(), 0, 0, POSIX_FADV_DONTNEED);
+  watch_.reset();
+  since_ = Time::clock::now();
+  state_.is_settled = false;
+  ++state_.era;
+}
+
+// An NFSv3 server knows of no open file, and nor does a FUSE server that works by name.
+Content::State Content::look(const Rights& caller, Look how) {
+  const auto acting = as(caller);
+  const std::scoped_lock lock(looking_);
+  struct stat status{};
+  try {
+    if (how == Look::cached) must(fstat(file(), &status), "fstat");
+    if (how == Look::fresh)
+      status = system_.is_unknown() ? settled_status(file()) : fresh_status(file());
+  } catch (const std::system_error& error) {
+    if (!is_lost_name(error)) throw;
+    state_.is_removed = true;
+    return state_;
+  }
+  state_.is_removed = false;
+  judge(status);
+  try_to_settle();
+  if (const std::scoped_lock guard(mutex_); state_.doubt == Doubt::none)
+    latest_ = Version::of(status);
+  return state_;
+}
+
+// The kernel waits for the reads that are under way, and then drops their pages too.
+void Content::drop_cache(uint64_t era) {
+  const WaitForOthers waiting(EIO);
+  if (node_ != 0) kernel_.drop_cache(node_);
+  cached_era_ = era;
+}
+
+Content::State Content::refresh(const Rights& caller, bool before_read) {
+  const State state = look(caller, Look::cached);
+  if (cached_era_ < state.era || (before_read && !state.is_settled)) drop_cache(state.era);
+  return state;
+}
+
+std::shared_ptr<const Seal> Content::join(const Rights& caller, std::shared_ptr<const Seal> seal,
+                                          bool counts_for_all) {
+  const uint64_t era = refresh(caller, true).era;
+  bool is_unchecked = false;
+  {
+    const std::scoped_lock lock(looking_, mutex_);
+    if (!seal) seal = common_seal_;
+    if (counts_for_all) common_seal_ = seal;
+    is_unchecked =
+        seal ? std::exchange(checked_by_, seal->fingerprint()) != seal->fingerprint() : is_young_;
+  }
+  if (is_unchecked) drop_cache(era);
+  // `sendfile` and a mapping do not ask for the size, which may have grown since the look-up.
+  if (node_ != 0) kernel_.extend(node_, version_.file.size);
+  return seal;
+}
+
+bool Content::were_given(uint64_t first, std::span<const uint64_t> sums) const {
+  const std::scoped_lock lock(given_->mutex);
+  return std::ranges::all_of(sums, [this, page = first](uint64_t sum) mutable {
+    const auto run = given_->runs.find(page / kRun);
+    return run != given_->runs.end() && run->second.at(page++ % kRun) == sum;
+  });
+}
+
+void Content::note_as_given(uint64_t first, std::span<const uint64_t> sums, bool are_sealed) {
+  const std::scoped_lock lock(mutex_, given_->mutex);
+  if (!are_sealed) checked_by_.reset();
+  for (uint64_t page = first; const uint64_t sum : sums) {
+    given_->runs[page / kRun].at(page % kRun) = sum;
+    ++page;
+  }
+}
+
+// A proof that follows the read covers these pages too: either they are from before a write, like
+// the others, or that write has left all the others as they were.
+bool Content::admit(const Rights& caller, const PageRun& pages, bool are_sealed, uint64_t era) {
+  const std::vector<uint64_t> sums = sums_of(pages);
+  {
+    const std::scoped_lock lock(looking_);
+    require(state_.doubt != Doubt::resized, EIO);
+    const bool is_steady = state_.doubt == Doubt::none && state_.era == era;
+    if (is_steady || are_sealed || were_given(pages.first(), sums)) {
+      note_as_given(pages.first(), sums, are_sealed);
+      return true;
+    }
+  }
+  const std::scoped_lock lock(proving_);
+  const Doubt doubt = look(caller, Look::cached).doubt;
+  if (doubt == Doubt::none) return false;
+  require(doubt == Doubt::unexplained && prove(caller), EIO);
+  note_as_given(pages.first(), sums, false);
+  return true;
+}
+
+bool Content::prove(const Rights& caller) {
+  const State before = look(caller, Look::fresh);
+  const auto is_kept = [](uint64_t given, uint64_t present) {
+    return given == 0 || given == present;
+  };
+  bool has_all = before.doubt != Doubt::resized && !before.is_removed && !is_inherited_;
+  for (uint64_t next = 0; has_all; ++next) {
+    std::unique_lock lock(given_->mutex);
+    const auto run = given_->runs.lower_bound(next);
+    if (run == given_->runs.end()) break;
+    next = run->first;
+    const std::array<uint64_t, kRun> sums = run->second;
+    lock.unlock();
+    const PageRun pages(next * kRun, kRun, version_.file.size);
+    has_all = pages.read_from(file()) &&
+              std::ranges::equal(std::span(sums).first(pages.count()), sums_of(pages), is_kept);
+  }
+  look(caller, Look::fresh);
+  const std::scoped_lock lock(looking_, mutex_);
+  if (!has_all) state_.doubt = std::max(state_.doubt, Doubt::written);
+  if (has_all && state_.era == before.era) {
+    state_.doubt = Doubt::none;
+    common_seal_ = nullptr;
+  }
+  return has_all;
+}
+
+}  // namespace pagelend::mount

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <map>
+
+#include "files/mount/ledger.h"
+#include "files/mount/rights.h"
+#include "os/fuse_connection.h"
+#include "seal/page_run.h"
+#include "seal/seal.h"
+
+namespace pagelend::mount {
+
+/// Keeps the readers of an inode to one content of its file, and the kernel's cache to bytes that
+/// the file still has. A new status only ends trust. Pages are then given if they are shown to
+/// belong to that content: by a seal, or by the checksums of those that were given before.
+///
+/// Members wait for the source, and throw std::system_error. Any thread may call them, with the
+/// process's own rights. `caller` is whom they ask a server as.
+class Content {
+ public:
+  /// The checksums of the pages that the kernel has been given.
+  struct Given {
+    static constexpr size_t kRun = 64;
+    std::mutex mutex;
+    std::map<uint64_t, std::array<uint64_t, kRun>> runs;
+  };
+  /// What the kernel may still have cached once the file is closed.
+  struct Legacy {
+    /// Stands for a settled version that has those bytes, if there is one.
+    std::optional<Sha256> version;
+    /// The seal that has checked them all.
+    std::optional<Sha256> seal;
+    std::shared_ptr<Given> given = std::make_shared<Given>();
+  };
+  /// From least to most.
+  enum class Doubt : uint8_t {
+    none,
+    /// Only the ctime has moved, and nothing tells why.
+    unexplained,
+    /// As by a write, or by `touch`.
+    written,
+    resized,
+  };
+  struct State {
+    struct stat status{};
+    Doubt doubt = Doubt::none;
+    /// Whether any change of the file would now show.
+    bool is_settled = false;
+    /// Its server no longer has it, and `status` is the last that it gave.
+    bool is_removed = false;
+    /// While the file is settled and this stays the same, so does its content.
+    uint64_t era = 1;
+  };
+  /// Whether to believe what this machine has cached of a server's attributes, as `read` does.
+  enum class Look : uint8_t { cached, fresh };
+
+  /// `node` is zero for a reader who goes past the kernel's cache.
+  Content(const FuseConnection& kernel, NodeId node, int file, const Rights& caller,
+          const Legacy& legacy);
+
+  int file() const { return file_.get(); }
+  /// As it was opened.
+  const Version& version() const { return version_; }
+  /// The last that is known to have the same content.
+  Version latest_version() const;
+  Legacy legacy() const;
+  /// For a file that had this version under an earlier server.
+  void inherit(const Version& earlier);
+
+  State look(const Rights& caller, Look how);
+  /// The same, and it empties the kernel's cache if the file has changed. `before_read` does so
+  /// even if it may have changed unseen.
+  State refresh(const Rights& caller, bool before_read);
+  /// Prepares the cache for one more opening, and gives the seal that checks its pages, if any.
+  /// That is `seal`, or else one that counts for all users and that an earlier opening has found.
+  std::shared_ptr<const Seal> join(const Rights& caller, std::shared_ptr<const Seal> seal,
+                                   bool counts_for_all);
+
+  /// Says whether pages that have just been read may be given, or must be read again. Otherwise it
+  /// throws EIO. `era` is from before the read, and a look has followed it.
+  bool admit(const Rights& caller, const PageRun& pages, bool are_sealed, uint64_t era);
+  /// Reads again all that has been given, and says whether the file still has that. Then no reader
+  /// has seen anything but its present content, so the doubt is over, unless it has changed again.
+  bool prove(const Rights& caller);
+
+ private:
+  std::optional<AsCaller> as(const Rights& caller) const;
+  void judge(const struct stat& status);
+  void try_to_settle();
+  Time settles_at() const;
+  bool were_given(uint64_t first, std::span<const uint64_t> sums) const;
+  void note_as_given(uint64_t first, std::span<const uint64_t> sums, bool are_sealed);
+  void drop_cache(uint64_t era);
+
+  const FuseConnection& kernel_;
+  NodeId node_;
+  Fd file_;
+  FileSystem system_;
+  Version version_;
+  std::shared_ptr<Given> given_ = std::make_shared<Given>();
+  /// An earlier server has given pages too, so nothing can be proved.
+  bool is_inherited_ = false;
+  std::mutex proving_;
+
+  /// It is held while the source is asked.
+  std::mutex looking_;
+  State state_;
+  /// When that status was first seen.
+  Time since_;
+  std::optional<ChangeWatch> watch_;
+  /// The watch was last asked while a change could still get the same ctime.
+  bool is_within_tick_ = false;
+  /// Whether a program on its server may still be filling it through a mapping.
+  bool is_young_ = false;
+  /// The kernel has no page from before this era.
+  std::atomic<uint64_t> cached_era_ = 0;
+
+  mutable std::mutex mutex_;
+  Version latest_;
+  std::optional<Sha256> settled_name_;
+  uint64_t named_era_ = 0;
+  std::optional<Sha256> checked_by_;
+  std::shared_ptr<const Seal> common_seal_;
+};
+
+}  // namespace pagelend::mount
