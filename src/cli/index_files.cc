@@ -20,7 +20,7 @@ File named_by_user(const fs::path& argument) {
   if (argument.empty()) throw std::runtime_error("an empty word names no file or folder");
   std::error_code error;
   const fs::path real = fs::canonical(argument, error);
-  return {argument, error ? fs::current_path() / argument : real};
+  return {argument, error ? fs::current_path() / argument : real, argument};
 }
 
 bool find_files(const File& folder, std::vector<File>& files) {
@@ -30,7 +30,7 @@ bool find_files(const File& folder, std::vector<File>& files) {
        entry.increment(error)) {
     std::error_code gone;
     const fs::file_status status = entry->symlink_status(gone);
-    const File file{folder.shown / entry->path().filename(), entry->path()};
+    const File file{folder.shown / entry->path().filename(), entry->path(), folder.argument};
     if (is_directory(status)) complete &= find_files(file, files);
     if (is_regular_file(status) && !is_seal_path(*entry) &&
         size_of(*entry) >= kSmallestWorthSharing) {

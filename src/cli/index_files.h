@@ -14,6 +14,8 @@ struct IndexFiles {
     /// Only the argument's links are resolved. So root takes nothing that a folder's owner points
     /// it to, whenever the link is made.
     std::filesystem::path real;
+    /// The one that names it, or its folder.
+    std::filesystem::path argument;
   };
 
   std::vector<File> files;

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <poll.h>
 
+#include <set>
 #include <thread>
 
 #include "admin/unix_socket.h"
@@ -11,7 +12,7 @@
 #include "heap/linux/datagrams.h"
 #include "launch/target.h"
 #include "seal/file_system.h"
-#include "seal/format.h"
+#include "seal/sealer.h"
 
 namespace pagelend {
 namespace {
@@ -65,21 +66,33 @@ void await_write_back(const Fd& file, const Fd& seal) {
   std::this_thread::sleep_for(std::min<Duration>(rest_of_write_back(identity), 2min));
 }
 
+// A pin follows only the links that its user has named.
+std::string path_to_pin(const IndexFiles::File& file) {
+  const fs::path named = fs::absolute(file.argument).lexically_normal();
+  const fs::path below = file.shown.lexically_relative(file.argument);
+  std::error_code error;
+  const bool has_links = fs::absolute(file.shown).lexically_normal() != file.real &&
+                         fs::equivalent(named, file.argument, error);
+  return has_links ? fmt::format("{}{}{}", named.native(), pager::kEndOfLinks, below.native())
+                   : file.real.native();
+}
+
 /// Says whom it serves, unless that is everybody.
-std::string preload(const fs::path& run_dir, const fs::path& path, bool pin, Progress& progress) {
+std::string preload(const fs::path& run_dir, const fs::path& path, PreloadStep step,
+                    std::string_view text, const std::function<void(uint64_t)>& advance) {
   constexpr int kForReading = O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW | O_NOCTTY;
-  const Fd file(must(open(path.c_str(), kForReading), "cannot open it"));
+  const Fd file = open_index(path);
   const Fd seal(open(seal_path(path).c_str(), kForReading));
   await_write_back(file, seal);
   const Request request(run_dir);
   if (seal) request.send(PreloadStep::show_seal, seal);
-  request.send(pin ? PreloadStep::load_and_pin : PreloadStep::load, file);
+  request.send(step, file, text);
   const uint64_t size = size_of(path);
   for (uint64_t shown = 0;;) {
     pager::Parcel answer = request.await_answer();
     const bool is_last = answer.message.kind == job::Kind::accepted;
     const uint64_t loaded = is_last ? size : std::clamp(answer.message.number, shown, size);
-    progress.advance(loaded - std::exchange(shown, loaded));
+    advance(loaded - std::exchange(shown, loaded));
     if (is_last) return std::move(answer.text);
   }
 }
@@ -89,21 +102,61 @@ bool preload_all(const PreloadOptions& options, const std::vector<std::string>& 
   IndexFiles found = find_index_files(arguments, "preload");
   Progress progress("loading", found.bytes);
   progress.draw();
-  for (const auto& [shown, real] : found.files) {
+  const auto advance = std::bind_front(&Progress::advance, &progress);
+  const auto fail = [&](const IndexFiles::File& file, const std::runtime_error& error) {
+    progress.clear();
+    fmt::print(stderr, "pagelend: cannot {} {}: {}\n", options.pin ? "pin" : "preload",
+               file.shown.string(), error.what());
+    found.is_complete = false;
+  };
+  std::vector<IndexFiles::File> earlier;
+  for (const IndexFiles::File& file : found.files) {
     try {
-      const std::string whom = preload(run_dir, real, options.pin, progress);
+      const std::string whom =
+          options.pin
+              ? preload(run_dir, file.real, PreloadStep::load_and_pin, path_to_pin(file), advance)
+              : preload(run_dir, file.real, PreloadStep::load, {}, advance);
       progress.clear();
-      fmt::print("{:>10}  {}{}\n", format_size(size_of(real)), shown.string(),
+      fmt::print("{:>10}  {}{}\n", format_size(size_of(file.real)), file.shown.string(),
                  whom.empty() ? "" : " (" + whom + ")");
       (void)std::fflush(stdout);
+      if (!options.pin && &file != &found.files.back()) earlier.push_back(file);
     } catch (const std::runtime_error& error) {
-      progress.clear();
-      fmt::print(stderr, "pagelend: cannot {} {}: {}\n", options.pin ? "pin" : "preload",
-                 shown.string(), error.what());
-      found.is_complete = false;
+      fail(file, error);
+    }
+  }
+  // Later files may have displaced those that have no pin.
+  for (const IndexFiles::File& file : earlier) {
+    try {
+      preload(run_dir, file.real, PreloadStep::load, pager::kOnlyCount, [](uint64_t) {});
+    } catch (const std::runtime_error& error) {
+      fail(file, error);
     }
   }
   return found.is_complete;
+}
+
+/// By the path as it is written, and by where that leads, if this user can follow it.
+uint64_t unpin(const fs::path& run_dir, const fs::path& path) {
+  std::error_code error;
+  std::set<std::string> spellings;
+  for (const fs::path& each : {path.lexically_normal(), fs::weakly_canonical(path, error)}) {
+    const std::string& text = each.native();
+    if (!text.empty()) spellings.insert(text.substr(0, text.find_last_not_of('/') + 1));
+  }
+  uint64_t pins = 0;
+  std::string refusal;
+  for (const std::string& spelling : spellings) {
+    try {
+      const Request request(run_dir);
+      request.send(PreloadStep::unpin, {}, spelling);
+      pins += request.await_answer().message.number;
+    } catch (const std::runtime_error& failure) {
+      refusal = failure.what();
+    }
+  }
+  if (pins == 0) throw std::runtime_error(refusal);
+  return pins;
 }
 
 // A pinned file may have gone.
@@ -112,11 +165,7 @@ bool unpin_all(const Target& target, const std::vector<std::string>& arguments) 
   bool is_complete = true;
   for (const std::string& argument : arguments) {
     try {
-      std::string path = fs::weakly_canonical(fs::absolute(argument));
-      if (path.ends_with('/')) path.pop_back();
-      const Request request(run_dir);
-      request.send(PreloadStep::unpin, {}, path);
-      const uint64_t pins = request.await_answer().message.number;
+      const uint64_t pins = unpin(run_dir, fs::absolute(argument));
       fmt::print("{}: removed {} {}\n", argument, pins, pins == 1 ? "pin" : "pins");
     } catch (const std::runtime_error& error) {
       fmt::print(stderr, "pagelend: cannot unpin {}: {}\n", argument, error.what());

@@ -39,7 +39,7 @@ void seal_all(const std::vector<std::string>& arguments) {
     progress.advance(bytes);
   };
   defer_signals();
-  for (const auto& [shown, real] : found.files) {
+  for (const auto& [shown, real, argument] : found.files) {
     try {
       const Sealed sealed = seal_file(real, threads, advance);
       progress.clear();

@@ -22,7 +22,8 @@ std::string read_text_file(const std::filesystem::path& file) {
   throw std::system_error(EFBIG, std::generic_category(), "cannot read " + file.native());
 }
 
-void replace_text_file(const std::filesystem::path& file, std::string_view text, mode_t mode) {
+void replace_text_file(const std::filesystem::path& file, std::string_view text, mode_t mode,
+                       bool syncs) {
   std::string draft = file.native() + ".XXXXXX";
   const Fd fd(must(mkostemp(draft.data(), O_CLOEXEC), "cannot write {}", file.native()));
   try {
@@ -31,11 +32,15 @@ void replace_text_file(const std::filesystem::path& file, std::string_view text,
       text.remove_prefix(
           must(write(fd.get(), text.data(), text.size()), "cannot write {}", file.native()));
     }
+    if (syncs) must(fsync(fd.get()), "cannot write {}", file.native());
     must(rename(draft.c_str(), file.c_str()), "cannot write {}", file.native());
   } catch (const std::system_error&) {
     unlink(draft.c_str());
     throw;
   }
+  if (!syncs) return;
+  const Fd folder(open(file.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  must(fsync(folder.get()), "cannot write {}", file.native());
 }
 
 }  // namespace pagelend

@@ -15,6 +15,8 @@ inline constexpr size_t kMaxTextFileBytes = 4 << 20;
 std::string read_text_file(const std::filesystem::path& file);
 
 /// A reader sees the old content or the new, never a part. The umask does not affect `mode`.
-void replace_text_file(const std::filesystem::path& file, std::string_view text, mode_t mode);
+/// With `syncs`, it waits until a power loss would leave the new.
+void replace_text_file(const std::filesystem::path& file, std::string_view text, mode_t mode,
+                       bool syncs = false);
 
 }  // namespace pagelend

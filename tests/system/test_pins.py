@@ -73,7 +73,6 @@ def wait_for_epochs(site, epochs):
     wait_for(lambda: epoch() >= last, "epochs to pass")
 
 
-@pytest.mark.open_bug("preload-trusts-old-hints", symptom="for all to be in memory", race=True)
 def test_a_second_preload_loads_what_the_lenders_have_lost(site, index):
     job, _ = start_job(site, [sys.executable, "-c", KEEPS_IT_MAPPED, index])
     with job:
@@ -85,7 +84,6 @@ def test_a_second_preload_loads_what_the_lenders_have_lost(site, index):
         wait_for(lambda: total(site, "in_memory_bytes") == SIZE, "all to be in memory", 8)
 
 
-@pytest.mark.open_bug("preload-trusts-old-hints", symptom="for all to be in memory", race=True)
 def test_a_pinned_index_is_loaded_again_after_a_loss(site, index):
     pin(site, index)
     wait_for_epochs(site, 9)
@@ -94,9 +92,6 @@ def test_a_pinned_index_is_loaded_again_after_a_loss(site, index):
     wait_for(lambda: total(site, "in_memory_bytes") == SIZE, "all to be in memory", 15)
 
 
-@pytest.mark.open_bug(
-    "pin-is-lost-on-a-full-disk", symptom="no node that is up has a pin", race=True
-)
 def test_a_pin_that_is_confirmed_on_a_full_disk_outlasts_a_restart(small_disk, site, index):
     with stopped(site, 0):
         site.configure(0, store_dir=str(small_disk / "store"))
@@ -113,7 +108,6 @@ def test_a_pin_that_is_confirmed_on_a_full_disk_outlasts_a_restart(small_disk, s
     unpin(site, index)
 
 
-@pytest.mark.open_bug("lenders-keep-a-removed-pin", symptom="for the lenders to let go")
 def test_lenders_hear_of_an_unpinning_after_a_restart(site, index):
     pin(site, index)
     wait_for((site.dir / "store0/pins").exists, "the pin to be saved")
@@ -129,7 +123,6 @@ def is_unpinned(site):
     return all_answer and not any(each["pinned_bytes"] for each in status["shared"])
 
 
-@pytest.mark.open_bug("pin-stays-with-a-links-old-target", symptom="no node that is up has a pin")
 def test_a_pin_belongs_to_a_path_that_is_a_link(site, index, work):
     current = work / "current"
     current.symlink_to(index)
@@ -137,6 +130,7 @@ def test_a_pin_belongs_to_a_path_that_is_a_link(site, index, work):
     (work / "next").write_bytes(os.urandom(MIB))
     current.unlink()
     current.symlink_to(work / "next")
+    wait_for(lambda: total(site, "pinned_bytes") == MIB, "the pin to follow")
     unpin(site, current)
 
 
@@ -149,3 +143,63 @@ def test_what_a_failed_preload_has_left_gives_way_to_the_next(make_site, work):
     wait_for_epochs(site, 10)
     done = run(site.command(0, "preload", "--pin", work / "small"))
     assert done.returncode == 0, f"the small one is refused: {done.stderr}"
+
+
+def test_a_pin_goes_to_the_path_that_an_open_file_has_now(site, work):
+    (work / "staging").mkdir()
+    (work / "staging/index").write_bytes(os.urandom(2 * MIB))
+    site.call(0, "preload", "--pin", work / "staging/index")
+    (work / "staging").rename(work / "live")
+    pin(site, work / "live/index")
+    unpin(site, work / "live/index")
+
+
+def test_a_preload_fails_if_its_files_displace_each_other(start_cluster, work):
+    cluster = start_cluster(4, memory="32M", disk="none")
+    (work / "parts").mkdir()
+    for number in range(10):
+        (work / f"parts/{number}").write_bytes(os.urandom(12 * MIB))
+    done = run([cluster.program, "preload", *cluster.target(0), work / "parts"])
+    assert done.returncode == 1 and "have room for only" in done.stderr
+
+
+def test_a_replacement_that_does_not_fit_is_not_pinned(site, index, work):
+    def is_loading():
+        shared = json.loads(site.call(0, "status", "--json"))["shared"]
+        return any(each["in_memory_bytes"] > SIZE for each in shared)
+
+    pin(site, index)
+    (work / "next").write_bytes(os.urandom(220 * MIB))
+    (work / "next").rename(index)
+    wait_for(is_loading, "the new file to be loaded")
+    wait_for(lambda: is_unpinned(site), "the lenders to let go")
+
+
+def test_a_pin_is_loaded_again_though_the_notice_of_its_loss_is_lost(start_cluster, index):
+    def held(field):
+        return sum(each[field] for node in cluster.nodes() for each in node.get("shared", []))
+
+    cluster = start_cluster(4, memory="48M", disk="none", epoch="2s")
+    cluster.call("preload", *cluster.target(0), "--pin", index)
+    wait_for_epochs(cluster, 3)
+    cluster.call("cluster", "partition", "--dir", cluster.dir, "--one-way", 3, 0)
+    fills_its_node = [sys.executable, "-c", "bytearray(b'x') * (42 << 20)"]
+    assert run(cluster.job(3, fills_its_node)).returncode == 0
+    time.sleep(2.1)  # The lender tells of its loss within an epoch.
+    cluster.heal()
+    wait_for(lambda: held("hosted_bytes") + held("kept_bytes") >= SIZE, "all to be in memory")
+
+
+def test_a_lender_that_misses_an_unpinning_hears_of_it_later(start_cluster, index):
+    def pinned():
+        return sum(each["pinned_bytes"] for each in cluster.nodes()[3]["shared"])
+
+    cluster = start_cluster(4, memory="48M", disk="none", epoch="1s")
+    cluster.call("preload", *cluster.target(0), "--pin", index)
+    wait_for(pinned, "the lender to hear of the pin")
+    cluster.call("cluster", "partition", "--dir", cluster.dir, "--one-way", 0, 3)
+    unpinning = [cluster.program, "preload", *cluster.target(0), "--unpin", index]
+    with subprocess.Popen(map(str, unpinning)):
+        time.sleep(0.5)
+        cluster.heal()
+    wait_for(lambda: pinned() == 0, "the lender to let go")

@@ -96,6 +96,15 @@ void Hints::refute(Run run, const Peer& holder) {
   }
 }
 
+void Hints::drop_guesses(Run run) {
+  Known& shard = known(run);
+  if (shard.guessed.empty()) return;
+  std::vector<Entries::Copy> named;
+  std::ranges::set_difference(shard.copies, std::exchange(shard.guessed, {}),
+                              std::back_inserter(named));
+  replace_copies(shard, std::move(named));
+}
+
 Duration Hints::trust_while_changing() const {
   return std::clamp(readers_ * kTrustForEachReader, kTrustChanging, kTrustSteady / 2);
 }
@@ -145,9 +154,12 @@ void Hints::receive(const Peer& from, Entries& entries) {
     return refuted_.contains(copy) || !copy.holder.boot;
   });
   Known& shard = shards_.at(entries.shard.number);
+  shard.guessed.clear();
   if (!entries.settled) {
+    std::ranges::sort(entries.copies);
+    std::ranges::set_difference(shard.copies, entries.copies, std::back_inserter(shard.guessed));
     // A new home may not have heard from a holder that this reader knows to be there.
-    for (const Entries::Copy& copy : shard.copies) {
+    for (const Entries::Copy& copy : shard.guessed) {
       if (links_.health(copy.holder) != Health::lost) entries.copies.push_back(copy);
     }
   }

@@ -38,6 +38,9 @@ class Hints {
   /// The holder did not have the run, whatever its home says for a while.
   void refute(Run run, const Peer& holder);
 
+  /// Keeps only those holders of the run's shard that its home has last named.
+  void drop_guesses(Run run);
+
   /// For a run without a holder. Asks its home unless it has just answered. True if an answer is to
   /// be expected.
   bool inquire(Run run);
@@ -51,6 +54,8 @@ class Hints {
     /// Both are sorted.
     std::vector<Entries::Copy> copies;
     std::vector<Run> loading;
+    /// The copies that a new home has not named.
+    std::vector<Entries::Copy> guessed;
     Time answered = Time::min();
     /// When a lookup that has not been answered counts as lost.
     Time awaited_until{};

@@ -1,5 +1,7 @@
 #include "core/directory/pins.h"
 
+#include <bit>
+
 namespace pagelend {
 namespace {
 
@@ -7,6 +9,8 @@ constexpr int kEpochsBetweenTellings = 4;
 /// It outlasts a reboot.
 constexpr Duration kPinTerm = 15min;
 constexpr Duration kToTell = 20us;
+/// A loss is told again and again, ever more seldom, for so many.
+constexpr unsigned kReviewsOfALoss = 256;
 
 }  // namespace
 
@@ -31,6 +35,11 @@ void Pins::set_own(std::vector<SetId> sets) {
   if (sets == own_) return;
   own_ = std::move(sets);
   std::erase_if(doubted_, [this](const SetId& set) { return std::ranges::count(own_, set) == 0; });
+  tell_anew();
+}
+
+void Pins::tell_anew() {
+  tells_until_ = context_.now() + kPinTerm;
   tell_all_.soon();
 }
 
@@ -40,14 +49,20 @@ void Pins::tell_all() {
   for (const Peer& member : homes_.members()) {
     telling_.add(kToTell, [this, member] { context_.router.send(member, PinnedSets{own_}); });
   }
-  if (!own_.empty()) tell_all_.start_in(kEpochsBetweenTellings * epoch_);
+  if (!own_.empty() || context_.now() < tells_until_)
+    tell_all_.start_in(kEpochsBetweenTellings * epoch_);
 }
 
 void Pins::review() {
   std::erase_if(pinners_, [this](const auto& each) {
     return each.second.sets.empty() || each.second.expires <= context_.now();
   });
-  const std::set<SetId> shrunk = holdings_.take_shrunk();
+  for (const SetId& set : holdings_.take_shrunk()) shrunk_[set] = 0;
+  std::set<SetId> shrunk;
+  for (auto& [set, reviews] : shrunk_) {
+    if (std::has_single_bit(++reviews)) shrunk.insert(set);
+  }
+  std::erase_if(shrunk_, [](const auto& each) { return each.second == kReviewsOfALoss; });
   std::set<SetId> pinned;
   for (const auto& [address, pinner] : pinners_) {
     for (const SetId& set : pinner.sets) {

@@ -15,6 +15,8 @@ class Pins {
 
   /// Replaces this node's pins.
   void set_own(std::vector<SetId> sets);
+  /// Also if the list is as it was: an earlier daemon may have told of more.
+  void tell_anew();
   /// Whether the set, which is one of those, may have lost runs since the last call.
   bool take_doubt(const SetId& set) { return doubted_.erase(set) != 0; }
   void members_changed();
@@ -34,7 +36,11 @@ class Pins {
   Holdings& holdings_;
   Duration epoch_;
   std::vector<SetId> own_;
+  /// Until then a member may have a list that is not empty.
+  Time tells_until_{};
   std::set<SetId> doubted_;
+  /// The pinned sets that have lately lost runs here, with the reviews since.
+  std::map<SetId, unsigned> shrunk_;
   /// By address, so that a node's next daemon takes its pins over.
   std::map<Address, Pinner> pinners_;
   Backlog telling_;

@@ -27,7 +27,11 @@ Preload::Preload(Timers& timers, const Homes& homes, Hints& hints, Claims& claim
   step_.soon();
 }
 
-bool Preload::is_held(Run run) const {
+void Preload::only_count() { pass_ = kMaxPasses - 1; }
+
+// A home that has forgotten an empty shard answers like a new one.
+bool Preload::is_held(Run run) {
+  hints_.drop_guesses(run);
   return std::ranges::any_of(hints_.holders(run),
                              [this](const Peer& holder) { return homes_.is_member(holder); });
 }

@@ -12,6 +12,9 @@ class Preload {
   Preload(Timers& timers, const Homes& homes, Hints& hints, Claims& claims, const Layout& layout,
           Duration epoch);
 
+  /// For a new one: it loads nothing.
+  void only_count();
+
   /// It stops short if lenders have no room, or the file cannot be read.
   bool is_over() const { return is_over_; }
   /// The pages that have been found in memory.
@@ -21,7 +24,7 @@ class Preload {
   void step();
   void end_pass();
   bool is_known(Run run) const { return hints_.answered(run) > pass_began_; }
-  bool is_held(Run run) const;
+  bool is_held(Run run);
 
   Timers& timers_;
   const Homes& homes_;

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "config/text_file.h"
+#include "files/indexes/preload_protocol.h"
 
 namespace pagelend::pager {
 namespace {
@@ -48,6 +49,21 @@ Fd open_regular_file(const std::filesystem::path& path) {
   return Fd(open(name_in_proc(named.get()).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }
 
+std::string plain_path(const std::string& given) {
+  return (std::filesystem::path(given) / "").lexically_normal().parent_path();
+}
+
+/// Empty if a link is out of reach.
+std::filesystem::path follow_links(const std::string& given) {
+  const size_t end = given.find(kEndOfLinks);
+  if (end == std::string::npos) return given;
+  std::error_code error;
+  const std::filesystem::path start = std::filesystem::canonical(given.substr(0, end), error);
+  return error ? "" : plain_path(start.native() + given.substr(end));
+}
+
+SetId set_of(Index& index) { return index.shared()->layout().set(); }
+
 }  // namespace
 
 PinnedIndexes::PinnedIndexes(Cache& cache, FileDisk& disk, BlockingPool& blocking, Indexes& indexes)
@@ -68,18 +84,23 @@ PinnedIndexes::PinnedIndexes(Cache& cache, FileDisk& disk, BlockingPool& blockin
   std::ifstream saved(disk.folder() / kFile);
   std::string path;
   for (uid_t user = 0; pins_.size() < Pins::kMaxSets && std::getline(saved >> user, path, '\0');)
-    pins_[path].user = user;
+    pins_[plain_path(path)] = {user, path};
   if (!pins_.empty()) review_.start_in(kBetweenReviews);
 }
 
-bool PinnedIndexes::add(std::shared_ptr<Index> index, uid_t user) {
-  const std::string path = index->name();
+bool PinnedIndexes::add(const std::string& given_path, std::shared_ptr<Index> index, uid_t user,
+                        Saved saved) {
+  const std::string path = plain_path(given_path);
   if (pins_.size() >= Pins::kMaxSets && !pins_.contains(path)) return false;
-  pins_[path].user = user;
+  Pin& pin = pins_[path];
+  pin.user = user;
+  pin.given_path = given_path;
+  pin.real_path = index->name();
   looked(path, Look{}, std::move(index));
+  pin.has_fitted = true;
   tell_holders();
+  awaiting_save_.push_back(std::move(saved));
   save();
-  review_.no_later_than(cache_.context.now() + kBetweenReviews);
   return true;
 }
 
@@ -89,21 +110,25 @@ void PinnedIndexes::review() {
     if (pin.index) keep_whole(pin);
     if (!std::exchange(pin.is_looking, true)) look_at(path, pin);
   }
+  write_file();
   if (!pins_.empty()) review_.start_in(kBetweenReviews);
 }
 
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 // Where the daemon may not open the file, it keeps the descriptor that it was shown.
 void PinnedIndexes::look_at(const std::string& path, Pin& pin) {
-  const auto find = [path, before = pin.opened_as] {
-    const Look look{identity_at(path), identity_at(seal_path(path))};
-    return std::pair(look, look != before ? open_regular_file(path) : Fd());
+  const auto find = [given = pin.given_path, before = pin.opened_as] {
+    const std::filesystem::path real = follow_links(given);
+    const Look look = real.empty() ? Look{} : Look{identity_at(real), identity_at(seal_path(real))};
+    return std::tuple(real, look, look != before ? open_regular_file(real) : Fd());
   };
   const auto found = [this, path, user = pin.user, before = pin.opened_as](auto& result) {
-    const Look look = result.first;
+    auto& [real, seen, file] = result;
+    const Look look = seen;
+    if (!real.empty() && pins_.contains(path)) pins_[path].real_path = real;
     if (look[0] == FileIdentity{} && before[0] != look[0]) return looked(path, look, nullptr);
-    if (!result.second) return looked(path, {}, nullptr);
-    indexes_.open({.file = std::move(result.second), .user = user, .is_named = true},
+    if (!file) return looked(path, {}, nullptr);
+    indexes_.open({.file = std::move(file), .user = user, .is_named = true},
                   lifetime_.guard([this, path, look](const auto& index, const std::string&) {
                     const bool serves = index && index->seal().is_shared() && index->shared();
                     looked(path, serves ? std::optional(look) : std::nullopt, index);
@@ -123,6 +148,8 @@ void PinnedIndexes::looked(const std::string& path, std::optional<Look> look,
   pin.opened_as = *look;
   if (pin.index == index) return;
   pin.preload.reset();
+  const bool is_same = index && pin.index && set_of(*index) == set_of(*pin.index);
+  if (index && !is_same) pin.has_fitted = !std::exchange(pin.has_had_index, true);
   pin.index = std::move(index);
   pin.is_whole = false;
 }
@@ -132,6 +159,7 @@ void PinnedIndexes::keep_whole(Pin& pin) {
   if (pin.preload) {
     if (!pin.preload->is_over()) return;
     pin.is_whole = std::exchange(pin.preload, nullptr)->pages() == set.layout().pages();
+    pin.has_fitted |= pin.is_whole;
     pin.pause = pin.is_whole ? 0s : std::clamp(2 * pin.pause, kBetweenReviews, kLongestPause);
     pin.next_try = cache_.context.now() + pin.pause;
   } else if (cache_.context.now() >= pin.next_try &&
@@ -143,7 +171,7 @@ void PinnedIndexes::keep_whole(Pin& pin) {
 void PinnedIndexes::tell_holders() {
   std::vector<SetId> sets;
   for (const auto& [path, pin] : pins_) {
-    if (pin.index) sets.push_back(pin.index->shared()->layout().set());
+    if (pin.index && pin.has_fitted) sets.push_back(set_of(*pin.index));
   }
   cache_.directory.pins().set_own(std::move(sets));
 }
@@ -151,11 +179,14 @@ void PinnedIndexes::tell_holders() {
 uint64_t PinnedIndexes::remove_own(uint64_t id, const std::string& path) {
   const auto earlier = std::ranges::find(removed_, id, [](const auto& each) { return each.first; });
   if (earlier != removed_.end()) return earlier->second;
-  const size_t pins = std::erase_if(pins_, [&](auto& pin) { return lies_in({path}, pin.first); });
+  const size_t pins = std::erase_if(pins_, [&](auto& pin) {
+    return lies_in({path}, pin.first) || lies_in({path}, pin.second.real_path);
+  });
   if (removed_.size() == kRememberedRemovals) removed_.pop_front();
   removed_.emplace_back(id, pins);
   if (pins == 0) return 0;
   tell_holders();
+  cache_.directory.pins().tell_anew();
   save();
   return pins;
 }
@@ -182,16 +213,29 @@ void PinnedIndexes::ask_for_removals() {
 }
 
 void PinnedIndexes::save() {
-  is_unsaved_ = std::exchange(is_saving_, true);
-  if (is_unsaved_) return;
+  is_unsaved_ = true;
+  write_file();
+}
+
+void PinnedIndexes::write_file() {
+  if (is_saving_ || !std::exchange(is_unsaved_, false)) return;
+  is_saving_ = true;
   std::string text;
-  for (const auto& [path, pin] : pins_) text += std::to_string(pin.user) + path + '\0';
-  disk_.offload([file = disk_.folder() / kFile, text] { replace_text_file(file, text, 0600); },
-                lifetime_.guard([this](std::error_code error) {
-                  if (error) spdlog::warn("the pins could not be saved: {}", error.message());
-                  is_saving_ = false;
-                  if (is_unsaved_) save();
-                }));
+  for (const auto& [path, pin] : pins_) text += std::to_string(pin.user) + pin.given_path + '\0';
+  const auto done = [this, waiting = std::exchange(awaiting_save_, {})](std::error_code error) {
+    if (error && error != last_error_)
+      spdlog::warn("the pins could not be saved: {}", error.message());
+    last_error_ = error;
+    for (const Saved& saved : waiting) saved(error);
+    is_saving_ = false;
+    write_file();
+    is_unsaved_ = error && !is_saving_;
+    review_.no_later_than(cache_.context.now() + kBetweenReviews);
+  };
+  review_.no_later_than(cache_.context.now() + kBetweenReviews);
+  disk_.offload(
+      [file = disk_.folder() / kFile, text] { replace_text_file(file, text, 0600, true); },
+      lifetime_.guard(done));
 }
 
 }  // namespace pagelend::pager

@@ -13,8 +13,10 @@ class PinnedIndexes {
  public:
   PinnedIndexes(Cache& cache, FileDisk& disk, BlockingPool& blocking, Indexes& indexes);
 
-  /// False if the node has too many pins.
-  bool add(std::shared_ptr<Index> index, uid_t user);
+  /// False if the node has too many pins. Otherwise `saved` is called later. After an error the pin
+  /// holds all the same, and is saved once that works.
+  using Saved = std::function<void(std::error_code)>;
+  bool add(const std::string& given_path, std::shared_ptr<Index> index, uid_t user, Saved saved);
   /// Removes every node's pins of that file, or in that folder. `done` later gets their number.
   using Removed = std::function<void(uint64_t)>;
   void remove(const std::string& path, Removed done);
@@ -24,10 +26,16 @@ class PinnedIndexes {
   using Look = std::array<FileIdentity, 2>;
   struct Pin {
     uid_t user = 0;
+    /// Its path as `add` got it, and where that last led.
+    std::string given_path;
+    std::string real_path;
     Look opened_as{};
     bool is_looking = false;
     std::shared_ptr<Index> index;
     bool is_whole = false;
+    /// A file that has taken the path is pinned only once it has been seen to fit.
+    bool has_had_index = false;
+    bool has_fitted = false;
     /// While it does not fit, each try waits for longer.
     Duration pause{};
     Time next_try{};
@@ -50,7 +58,9 @@ class PinnedIndexes {
   void tell_holders();
   uint64_t remove_own(uint64_t id, const std::string& path);
   void ask_for_removals();
+  /// The list has changed.
   void save();
+  void write_file();
 
   Cache& cache_;
   FileDisk& disk_;
@@ -62,6 +72,8 @@ class PinnedIndexes {
   std::list<std::pair<uint64_t, uint64_t>> removed_;
   bool is_saving_ = false;
   bool is_unsaved_ = false;
+  std::error_code last_error_;
+  std::vector<Saved> awaiting_save_;
   Timer review_;
   Timer ask_;
   Lifetime lifetime_;

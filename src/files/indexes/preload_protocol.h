@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 namespace pagelend::pager {
 
@@ -12,9 +13,16 @@ enum class PreloadStep : uint8_t {
   /// It has the file's. Each `done` has the bytes so far, and `accepted` says whom they serve,
   /// unless that is everybody.
   load,
+  /// The text is the absolute path that the pin belongs to. Without one, it is the file's own.
+  /// Links are
+  /// followed only before kEndOfLinks, if it has that.
   load_and_pin,
   /// The text is a path. `accepted` has the number of pins.
   unpin,
 };
+
+inline constexpr std::string_view kEndOfLinks = "/./";
+/// As the text of a `load`, it has the node only count what is in memory.
+inline constexpr const char* kOnlyCount = "count";
 
 }  // namespace pagelend::pager

@@ -40,7 +40,9 @@ void Preloads::on_message(uint64_t id, Parcel* parcel) {
   client.pins = step != PreloadStep::load;
   if (client.pins && !Caller{.uid = user}.is_admin() && user != seals_.trust_of(user).sealer)
     return refuse(id, "only root or the node's sealer may do that");
+  if (parcel->text.size() > PATH_MAX) return refuse(id, "its path is too long");
   if (step == PreloadStep::unpin) return unpin(id, parcel->text);
+  client.text = parcel->text.substr(0, parcel->text.find('\0'));
   indexes_.open({std::move(parcel->fd), client.seal ? std::move(*client.seal) : Fd(), user, true},
                 lifetime_.guard(std::bind_front(&Preloads::opened, this, id)));
 }
@@ -60,12 +62,12 @@ void Preloads::opened(uint64_t id, std::shared_ptr<Index> index, const std::stri
   }
   Client& client = clients_.at(id);
   client.preload = index->shared()->preload();
+  if (client.text == kOnlyCount) client.preload->only_count();
   client.index = std::move(index);
   report_.no_later_than(timers_.now() + kBetweenReports);
 }
 
 void Preloads::unpin(uint64_t id, const std::string& path) {
-  if (path.size() > PATH_MAX) return refuse(id, "its path is too long");
   pinned_.remove(path, [this, id](uint64_t removed) {
     if (!clients_.contains(id)) return;
     if (removed == 0) return refuse(id, "no node that is up has a pin there");
@@ -81,8 +83,7 @@ void Preloads::report() {
     if (!client.preload || client.channel->has_unsent()) {
       ++next;
     } else if (client.preload->is_over()) {
-      finish(client);
-      next = clients_.erase(next);
+      finish(next++->first);
     } else {
       client.channel->send(
           {.kind = job::Kind::done, .number = client.preload->pages() * kPageBytes});
@@ -91,19 +92,30 @@ void Preloads::report() {
   }
 }
 
-void Preloads::finish(Client& client) {
+void Preloads::finish(uint64_t id) {
+  Client& client = clients_.at(id);
+  const uint64_t bytes = std::exchange(client.preload, nullptr)->pages() * kPageBytes;
+  if (bytes < client.index->bytes()) {
+    return refuse(id, client.index->shared()->has_failed_to_load()
+                          ? "it has changed, or its disk failed or returned other bytes"
+                          : fmt::format("the other nodes have room for only {} of its {}",
+                                        format_size(bytes), format_size(client.index->bytes())));
+  }
+  if (!client.pins) return accept(id);
+  const auto saved = [this, id](std::error_code error) {
+    if (!clients_.contains(id)) return;
+    error ? refuse(id, "its pin holds, but could not be saved for a restart: " + error.message())
+          : accept(id);
+  };
+  const std::string path = client.text.starts_with('/') ? client.text : client.index->name();
+  if (!pinned_.add(path, client.index, client.channel->peer().uid, saved))
+    refuse(id, fmt::format("a node keeps at most {} pins", Pins::kMaxSets));
+}
+
+void Preloads::accept(uint64_t id) {
+  const Client client = std::move(clients_.extract(id).mapped());
   Channel& channel = *client.channel;
   const uid_t user = channel.peer().uid;
-  const uint64_t bytes = client.preload->pages() * kPageBytes;
-  if (bytes < client.index->bytes()) {
-    return channel.refuse(client.index->shared()->has_failed_to_load()
-                              ? "it has changed, or its disk failed or returned other bytes"
-                              : fmt::format("the other nodes have room for only {} of its {}",
-                                            format_size(bytes),
-                                            format_size(client.index->bytes())));
-  }
-  if (client.pins && !pinned_.add(client.index, user))
-    return channel.refuse(fmt::format("a node keeps at most {} pins", Pins::kMaxSets));
   const Seal& seal = client.index->seal();
   const Seal::Trust trust = seals_.trust_of(user);
   const bool is_for_all = (seal.maker() == 0 || seal.maker() == trust.sealer) &&

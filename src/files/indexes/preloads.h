@@ -21,6 +21,8 @@ class Preloads {
     std::shared_ptr<Fd> seal;
     bool has_asked = false;
     bool pins = false;
+    /// That of its request.
+    std::string text;
     std::shared_ptr<Index> index;
     std::unique_ptr<Preload> preload;
   };
@@ -30,7 +32,8 @@ class Preloads {
   void unpin(uint64_t id, const std::string& path);
   void refuse(uint64_t id, std::string_view reason);
   void report();
-  void finish(Client& client);
+  void finish(uint64_t id);
+  void accept(uint64_t id);
 
   Timers& timers_;
   BlockingPool& blocking_;
