@@ -18,6 +18,8 @@ BUGS = tomllib.loads((HERE / "bugs.toml").read_text())
 IN_GUEST = bool(os.environ.get("THROW_AWAY_MACHINE"))
 # No process or mount outlasts its case, even if that hangs. The shell collects orphans.
 APART = ["unshare", "--pid", "--mount-proc", "--kill-child", "sh", "-c", '"$@"; exit $?', "sh"]
+if IN_GUEST:
+    APART = []  # Its cases need systemd, and it is thrown away.
 HAS_CGROUP_V1 = ":memory:" in Path("/proc/self/cgroup").read_text()
 
 

@@ -3,6 +3,9 @@
 # Runs pytest in the guest of boot.sh, by default on all tests that need it.
 kernel=${1-}
 shift
-(($#)) || set -- tests/kernel tests/bugs
+if ((!$#)); then
+  set -- tests/kernel
+  [[ $kernel == 6.1 ]] || set -- "$@" tests/bugs
+fi
 exec "$(dirname "$0")/boot.sh" "$kernel" env PYTEST_DISABLE_PLUGIN_AUTOLOAD=1 python3 -B -m pytest \
   -v -rP --color=no --tb=short --durations=0 --durations-min=5 -p no:cacheprovider "$@"

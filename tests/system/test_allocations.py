@@ -93,6 +93,8 @@ def test_a_job_that_fits_its_cgroup_loses_no_page_to_a_restart(in_cgroup, roomy,
 no_brake = pytest.mark.open_bug(
     "neighbour-gets-job-killed", r"assert (-9|\((-9, 0|0, -9|-9, -9)\)) ==", race=True
 )
+if ":memory:" not in Path("/proc/self/cgroup").read_text():
+    no_brake = pytest.mark.usefixtures()  # Only cgroup v1 has that bug.
 
 
 @no_brake
