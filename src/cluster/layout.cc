@@ -35,17 +35,31 @@ fs::path short_path_to(const fs::path& dir) {
   return fmt::format("/tmp/pagelend-{:016x}", hash);
 }
 
+/// A host of 0 stands for all.
+bool is_free(Address address) {
+  const Fd probe(must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
+  const sockaddr_in name{
+      .sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.host)}};
+  if (bind(probe.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0) return true;
+  if (errno != EADDRINUSE) must(-1, "cannot find a free port");
+  return false;
+}
+
 /// Each cluster draws its own 127.X.0.0/16 and its own port, below the ephemeral ones.
 Address draw_first_address() {
   std::random_device random;
   while (true) {
     const Address first{.host = (127U << 24U) | ((1 + random() % 254) << 16U) | 1U,
                         .port = static_cast<uint16_t>(10000 + random() % 22000)};
-    const Fd probe(must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
-    const sockaddr_in any{.sin_family = AF_INET, .sin_port = htons(first.port)};
-    if (bind(probe.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any) == 0) return first;
-    if (errno != EADDRINUSE) must(-1, "cannot find a free port");
+    if (is_free({.port = first.port})) return first;
   }
+}
+
+/// Volumes know their witnesses by address, so a folder's next cluster gets those of its last.
+Address choose_first_address(const fs::path& dir) {
+  if (!exists(dir / kDescription)) return draw_first_address();
+  const Address last = ClusterLayout::open(dir).address(0);
+  return is_free(last) ? last : draw_first_address();
 }
 
 /// Other users run jobs on the cluster, whatever the umask of whoever starts it.
@@ -82,7 +96,7 @@ ClusterLayout::ClusterLayout(const fs::path& dir, ClusterOptions options, Addres
 ClusterLayout ClusterLayout::create(const fs::path& dir, const ClusterOptions& options) {
   check_vacant(dir);
   make_open_folder(absolute(dir));
-  ClusterLayout layout(dir, options, draw_first_address());
+  ClusterLayout layout(dir, options, choose_first_address(dir));
   const Json description{{"nodes", options.nodes},
                          {"memory_bytes", options.memory_bytes},
                          {"lend", options.lend},

@@ -20,4 +20,14 @@ struct CommitId {
   static auto fields(auto& self) { return std::tie(self.generation, self.commit); }
 };
 
+/// A volume's file was taken from the node at this address when it had this commit.
+struct Move {
+  Address from;
+  CommitId id;
+
+  explicit operator bool() const { return from != Address{}; }
+  bool operator==(const Move&) const = default;
+  static auto fields(auto& self) { return std::tie(self.from, self.id); }
+};
+
 }  // namespace pagelend::volume

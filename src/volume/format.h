@@ -70,6 +70,16 @@ struct Strict {
   }
 };
 
+/// A hash of a volume's name, and its node's address.
+struct Origin {
+  uint64_t name = 0;
+  Address address;
+
+  explicit operator bool() const { return name != 0; }
+  bool operator==(const Origin&) const = default;
+  static auto fields(auto& self) { return std::tie(self.name, self.address); }
+};
+
 struct Root {
   uint32_t owner_uid = 0;
   uint64_t size_bytes = 0;
@@ -79,8 +89,9 @@ struct Root {
   uint64_t file_id = 0;
   Past past;
   Strict strict;
-  /// Stands for the name and the node's address for which its generation began. 0 if not known.
-  uint64_t origin = 0;
+  /// Where its generation began, if that is known, and its last move, if any.
+  Origin origin;
+  Move move;
 
   PageIndex pages() const {
     return static_cast<PageIndex>((size_bytes + kPageBytes - 1) / kPageBytes);
@@ -89,7 +100,7 @@ struct Root {
   size_t top_nodes() const { return (pages() - 1) / kFanout / kFanout + 1; }
   static auto fields(auto& self) {
     return std::tie(self.owner_uid, self.size_bytes, self.top, self.id, self.file_id, self.past,
-                    self.strict, self.origin);
+                    self.strict, self.origin, self.move);
   }
 };
 

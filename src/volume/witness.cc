@@ -1,6 +1,14 @@
 #include "volume/witness.h"
 
 namespace pagelend::volume {
+namespace {
+
+// A move is a record like any other, under a name that no volume can have.
+Witness::Key key_of_move(const Address& from, const std::string& name) {
+  return {from, name + '@'};
+}
+
+}  // namespace
 
 Witness::Witness(Router& router, Keep keep) : router_(router), keep_(std::move(keep)) {
   router.on<VolumeNews>([this](const Peer& from, const VolumeNews& news, Bytes) {
@@ -19,7 +27,13 @@ void Witness::hear(const Peer& from, const VolumeNews& news) {
     remember(std::move(key),
              {contradicted ? found->second.run : news.run, std::max(known, news.saved)});
   }
-  if (news.wants_answer) router_.send(from, VolumeTestimony{news, of_another_run, known});
+  if (news.move) remember(key_of_move(news.move.from, news.name), {.id = news.move.id});
+  if (!news.wants_answer) return;
+  const auto move = records_.find(key_of_move(from.address, news.name));
+  const bool has_moved = move != records_.end() &&
+                         move->second.id.generation == news.found.generation &&
+                         move->second.id >= news.found;
+  router_.send(from, VolumeTestimony{news, of_another_run, known, has_moved});
 }
 
 void Witness::remember(Key key, Word word) {

@@ -23,9 +23,12 @@ struct VolumeNews {
   bool tells = false;
   CommitId saved;
   bool wants_answer = false;
+  /// If there is one, the volume has gone on here after it.
+  Move move;
 
   static auto fields(auto& self) {
-    return std::tie(self.name, self.run, self.found, self.tells, self.saved, self.wants_answer);
+    return std::tie(self.name, self.run, self.found, self.tells, self.saved, self.wants_answer,
+                    self.move);
   }
 };
 
@@ -38,8 +41,12 @@ struct VolumeTestimony {
   /// If `knows`, another run has saved `known`.
   bool knows = false;
   CommitId known;
+  /// The volume has gone on on another node, from the commit that was found or a later one.
+  bool has_moved = false;
 
-  static auto fields(auto& self) { return std::tie(self.news, self.knows, self.known); }
+  static auto fields(auto& self) {
+    return std::tie(self.news, self.knows, self.known, self.has_moved);
+  }
 };
 
 /// Remembers the latest commits of other nodes' volumes, so that a node that returns on an old copy

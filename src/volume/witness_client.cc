@@ -20,6 +20,7 @@ constexpr int kEpochsToSearch = 6;
 constexpr Duration kPatience = 1s;
 constexpr Duration kAskAgainAfter = 100ms;
 constexpr Duration kReviewEvery = 500ms;
+constexpr Duration kTellMoveEvery = 2s;
 
 uint64_t place_on_ring(const Peer& peer) { return Hash()(peer.address); }
 
@@ -156,6 +157,13 @@ void WitnessClient::saved(const std::string& name, CommitId id) {
   if (std::exchange(run.saved, id) != id) tell_nearest(name, run);
 }
 
+void WitnessClient::moved(const std::string& name, const Move& move) {
+  Run& run = volumes_.at(name);
+  if (std::exchange(run.move, move) == move) return;
+  run.move_due = context_.now();
+  review_.soon();
+}
+
 // A deletion claims to have found the generation's last state, so it follows any of its commits.
 void WitnessClient::deleted(const std::string& name) {
   const auto last = volumes_.find(name);
@@ -210,6 +218,7 @@ void WitnessClient::hear(const Peer& from, const VolumeTestimony& testimony) {
   std::erase_if(run.answers, [&](const auto& each) { return each.first.address == from.address; });
   run.answers[from] = news.tells ? std::optional(news.saved) : std::nullopt;
   if (run.found.deleted()) return;
+  run.has_moved |= testimony.has_moved;
   const bool agrees = !testimony.knows || run.weigh(testimony.known);
   if (run.chosen_by_user) {
     if (needs_generation(news.name)) changed_(news.name);
@@ -221,6 +230,8 @@ void WitnessClient::hear(const Peer& from, const VolumeTestimony& testimony) {
 
 // A witness cannot tell that it lags, so none counts alone where there are more.
 void WitnessClient::judge(const std::string& name, Run& run) {
+  if (run.clues.is_copy && run.has_moved && run.standing != Standing::outdated)
+    return settle(name, run, Standing::unconfirmed);
   if (run.standing >= Standing::current) return;
   const std::vector<Peer> all = witnesses(kWitnesses);
   const auto heard = static_cast<size_t>(
@@ -260,6 +271,11 @@ void WitnessClient::review() {
     });
     for (const Peer& witness : all) {
       if (!run.has_answer_of(witness)) send(witness, name, run, true);
+    }
+    if (run.move_due <= context_.now() && members_.size() > 1) {
+      run.move_due = context_.now() + kTellMoveEvery;
+      for (const Peer& witness : next_on_ring(members_, {.address = run.move.from}, kWitnesses))
+        context_.router.send(witness, VolumeNews{.name = name, .move = run.move});
     }
     review_.no_later_than(context_.now() +
                           (run.standing == Standing::asking ? kAskAgainAfter : kReviewEvery));

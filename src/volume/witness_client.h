@@ -59,6 +59,9 @@ class WitnessClient {
   void number_commit(const std::string& name, Root& root);
   /// A root with this id has been synced.
   void saved(const std::string& name, CommitId id);
+  /// Has the witnesses of the volume's former node no longer confirm a copy there. The file that
+  /// was left there goes on, since that node's clients may still use it.
+  void moved(const std::string& name, const Move& move);
   /// The volume's removal has been synced.
   void deleted(const std::string& name);
 
@@ -88,6 +91,11 @@ class WitnessClient {
     bool known = false;
     bool vouched_for = false;
     bool recognised = false;
+    /// Some witness knows that it has gone on on another node.
+    bool has_moved = false;
+    /// The move by which it came here, and when that is told again.
+    Move move;
+    Time move_due = kNever;
     CommitId newest_known;
     /// How much longer the witnesses are waited for, and when that was last worked out.
     Duration patience{};

@@ -63,10 +63,10 @@ VOLUME_HISTORIES = {
     "survives a wipe": (write(1) + FLUSH + [{"disk": "wipe"}] + read(1), NEWEST),
     "error with no fault": (FAILED_FLUSH, ONLY_SPEED),
     "write outlives its daemon": (write(1) + KILL + FLUSH + read(1), None),
-    "loss is told": (write(1) + KILL + FAILED_FLUSH + FLUSH + read(0), None),
+    "write dies with its daemon": (write(1) + KILL + read(0), SAVED),
     "lost write is confirmed": (write(1) + KILL + FLUSH + read(0), SAVED),
     "confirmed two daemons later": (write(1) + KILL + KILL + FLUSH + read(0), SAVED),
-    "flushes go on failing": (write(1) + KILL + FAILED_FLUSH + FAILED_FLUSH, ONLY_SPEED),
+    "flush fails after a kill": (write(1) + KILL + FAILED_FLUSH, ONLY_SPEED),
     "orderly stop loses a write": (write(1) + STOP + read(0), SAVED),
     "orderly stop fails a flush": (write(1) + STOP + FAILED_FLUSH, ONLY_SPEED),
 }

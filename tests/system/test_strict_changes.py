@@ -12,6 +12,8 @@ from test_volume_reserve import leave_free, move_store
 from test_volume_witnesses import read, save, wait_for_state
 from test_volumes import MIB, connect, restart
 
+from pagelend.cluster import wait_for
+
 
 def volume(cluster, node, verb, *words):
     command = [cluster.program, "volume", verb, *cluster.target(node), *words]
@@ -95,6 +97,45 @@ def test_a_node_with_a_full_disk_is_not_chosen_as_a_witness(small_disk, start_cl
     leave_free(small_disk, 0)
     create(cluster)
     assert set(witnesses(cluster)) == set(range(1, 6)) - {full}
+
+
+def test_a_volume_gets_its_fourth_witness_once_there_is_a_fifth_node(start_cluster):
+    cluster = nodes(start_cluster, 5)
+    cluster.kill(4)
+    uri = create(cluster)
+    assert len(witnesses(cluster)) == 3
+    cluster.restart(4)
+    wait_for(lambda: len(witnesses(cluster)) == 4, "a fourth witness")
+    for word in (b"one", b"two"):  # By then its root has dropped the former ones.
+        save(uri, word)
+    cluster.kill(1)
+    restart(cluster)
+    assert read(uri) == b"two"
+
+
+def test_volumes_outlive_their_local_cluster(start_cluster):
+    cluster = nodes(start_cluster, 4)
+    uri = create(cluster)
+    cluster.down()
+    cluster.up()
+    assert read(uri) == b"old"
+
+
+def test_a_delete_that_fails_drops_no_write_of_a_client_that_has_gone(start_cluster):
+    cluster = nodes(start_cluster, 4)
+    uri = volume(cluster, 0, "create", "--strict", "v", "1G").strip()
+    client, places = nbd.NBD(), range(0, 1024 * MIB, 8 * MIB)
+    client.connect_uri(uri)
+    cluster.partition([0], [1, 2, 3])
+    write_while_cut_off(cluster, client, bytearray(b"one"))
+    for at in places:  # These are more regions than may wait for one commit.
+        client.aio_pwrite(b"new", at)
+    del client
+    with pytest.raises(subprocess.CalledProcessError):
+        volume(cluster, 0, "delete", "v")
+    cluster.heal()
+    with connect(uri) as client:
+        assert {bytes(client.pread(3, at)) for at in places} == {b"new"}
 
 
 def test_a_long_simple_read_goes_on_while_a_flush_waits(start_cluster):

@@ -16,6 +16,7 @@ constexpr uint64_t kJobsSharePerMemory = 4;
 
 constexpr Duration kLongestInspectionPause = 30s;
 constexpr Duration kOpenAgainAfter = 5s;
+constexpr Duration kRecruitAgainAfter = 60s;
 
 constexpr const char* kLastCommitsFile = "last-commits";
 
@@ -73,6 +74,7 @@ uint64_t Catalog::Entry::stored_bytes() const {
 
 Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated outdated)
     : context_(cache.context),
+      members_(cache.epochs.members()),
       resident_(cache.resident),
       disk_(disk),
       folder_(cache.memory, disk),
@@ -104,7 +106,7 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
       destroy_abandoned_(cache.context.timers, [this] { abandoned_.clear(); }),
       inspect_again_(cache.context.timers, [this] { inspect_again(); }),
       offer_again_(cache.context.timers, [this] { offer_again(); }),
-      open_those_due_(cache.context.timers, [this] { open_those_due(); }) {
+      tend_(cache.context.timers, [this] { tend(); }) {
   for (const VolumeFolder::Found& file : folder_.survey()) {
     if (!is_valid_name(file.name)) continue;
     if (!file.root) spdlog::error("volume {} cannot be used: {}", file.name, file.error);
@@ -137,24 +139,37 @@ void Catalog::adopt(const VolumeFolder::Found& file) {
   if (stands(name, Standing::outdated)) standing_changed(name);
   if (!roots_differ && !unsaved_.concerns(name, root->id)) return;
   entry.opening_due = context_.now();
-  open_those_due_.soon();
+  tend_.soon();
 }
 
 // Witnesses may come at any later time, and a disk may recover.
-void Catalog::open_those_due() {
+void Catalog::tend() {
+  using volume::Quorum;
   for (auto& [name, entry] : entries_) {
-    if (entry.opening_due == kNever) continue;
-    open_those_due_.start_in(1s);
-    if (entry.opening_due > context_.now() || entry.hidden || is_busy(entry) || is_refused(name) ||
-        lacks_quorum(entry))
-      continue;
-    entry.opening_due = context_.now() + kOpenAgainAfter;
-    open(name, entry.owner, [&due = entry.opening_due](const auto& volume, const std::string&) {
-      if (!volume) return;
-      if (!volume->log().has_stale_root() || !volume->log().read_only().empty()) due = kNever;
-      volume->mend([](std::error_code) {});
-    });
+    const bool is_short =
+        entry.quorum && entry.quorum->root().witnesses.size() == Quorum::kLeastWitnesses;
+    if (entry.opening_due == kNever && !entry.quorum) continue;
+    tend_.start_in(1s);
+    if (entry.hidden || is_busy(entry) || is_refused(name) || lacks_quorum(entry)) continue;
+    if (entry.opening_due <= context_.now()) {
+      open_unasked(name);
+    } else if (is_short && members_.size() > Quorum::kMostWitnesses &&
+               entry.recruiting_due <= context_.now() && state_of(name) == "ok") {
+      entry.recruiting_due = context_.now() + kRecruitAgainAfter;
+      replace_witnesses(name, entry.owner, false, [](const std::string&) {});
+    }
   }
+}
+
+void Catalog::open_unasked(const std::string& name) {
+  Entry& entry = entries_.at(name);
+  entry.opening_due = context_.now() + kOpenAgainAfter;
+  open(name, entry.owner, [&entry](const auto& volume, const std::string&) {
+    if (!volume) return;
+    const volume::Log& log = volume->log();
+    if (!log.has_stale_root() || !log.read_only().empty()) entry.opening_due = kNever;
+    volume->mend([](std::error_code) {});
+  });
 }
 
 // Until its root is read, nobody knows whose a volume is, so its user cannot ask for it.
@@ -177,25 +192,25 @@ void Catalog::found(const std::string& name, const volume::Root& root, bool sync
   entry.found = root.id;
   volume::WitnessClient::Clues clues = last_commits_.clues(name, root, entry.file_id);
   // The node's own note vouches for a generation that began before its address changed.
-  clues.is_stranger = !root.strict && root.origin != 0 && root.origin != origin_of(name) &&
+  clues.is_stranger = !root.strict && root.origin && root.origin != origin_of(name) &&
                       clues.noted.generation != root.id.generation;
   if (root.strict) {
     clues.is_copy = false;  // Its quorum decides whether a copy is the newest.
     entry.quorum ? entry.quorum->found(root.strict) : start_quorum(name, root.strict);
   }
   witnesses_.found(name, root.id, clues);
+  if (root.origin.name == origin_of(name).name) witnesses_.moved(name, root.move);
   if (synced) saved(name, root.id);
 }
 
-uint64_t Catalog::origin_of(const std::string& name) const {
-  const Address& address = context_.self.address;
-  return checksum(std::as_bytes(std::span(name)), uint64_t{address.host} << 16U | address.port) |
-         1U;
+volume::Origin Catalog::origin_of(const std::string& name) const {
+  return {checksum(std::as_bytes(std::span(name))) | 1U, context_.self.address};
 }
 
 void Catalog::start_quorum(const std::string& name, const volume::Strict& root) {
   entries_.at(name).quorum =
       std::make_shared<volume::Quorum>(context_, name, root, [this, name] { shut_out(name); });
+  tend_.soon();
 }
 
 void Catalog::with_quorum(const std::string& name, void (volume::Quorum::*step)(const Done&),
@@ -219,7 +234,13 @@ Catalog::Entry* Catalog::entry_of(const std::string& name, const volume::Root& r
 void Catalog::number_commit(const std::string& name, volume::Root& root) {
   if (const Entry* entry = entry_of(name, root)) {
     root.file_id = entry->file_id;
-    if (entry->awaits_generation) root.origin = origin_of(name);
+    const volume::Origin here = origin_of(name);
+    if (root.origin.name == here.name && root.origin != here &&
+        root.origin.address != root.move.from && !root.strict)
+      root.move = {root.origin.address, entry->found};
+    if (root.origin.name != here.name) root.move = {};
+    if (entry->awaits_generation || (!root.origin && stands(name, Standing::current)))
+      root.origin = here;
     witnesses_.number_commit(name, root);
     if (entry->quorum) entry->quorum->stamp(root.strict);
     unsaved_.commit_began(name, root.id);
@@ -245,6 +266,7 @@ void Catalog::committed(const std::string& name, volume::CommitId id) {
     entry.awaits_generation = false;
     witnesses_.began(name, id);
   }
+  witnesses_.moved(name, entry.volume->log().root().move);
   saved(name, id);
 }
 

@@ -46,6 +46,8 @@ class Catalog : public Exports {
     bool is_restored = false;
     /// From when the node is to open it without a client, for those writes or to mend a root.
     Time opening_due = kNever;
+    /// From when it may look for a strict volume's fourth witness.
+    Time recruiting_due{};
     /// Its file, as in volume::Root, and the commit that was found there.
     uint64_t file_id = 0;
     volume::CommitId found;
@@ -101,7 +103,7 @@ class Catalog : public Exports {
   void adopt(const VolumeFolder::Found& file);
   void inspect_again();
   void found(const std::string& name, const volume::Root& root, bool synced);
-  uint64_t origin_of(const std::string& name) const;
+  volume::Origin origin_of(const std::string& name) const;
   void start_quorum(const std::string& name, const volume::Strict& root);
   void with_quorum(const std::string& name, void (volume::Quorum::*step)(const Done&),
                    const Done& failed, const std::function<void()>& action);
@@ -119,7 +121,8 @@ class Catalog : public Exports {
   void load(const std::string& name, Opened done);
   void load_more();
   void restore(const std::string& name, Opened done);
-  void open_those_due();
+  void tend();
+  void open_unasked(const std::string& name);
   void loaded(const std::string& name, std::unique_ptr<volume::Image> image,
               const std::string& error);
   bool make_room_for(size_t leaves);
@@ -136,6 +139,7 @@ class Catalog : public Exports {
   void dismantle();
 
   Context& context_;
+  const std::vector<Peer>& members_;
   ResidentSet& resident_;
   FileDisk& disk_;
   VolumeFolder folder_;
@@ -158,7 +162,7 @@ class Catalog : public Exports {
   Timer inspect_again_;
   Duration inspection_pause_ = 1s;
   Timer offer_again_;
-  Timer open_those_due_;
+  Timer tend_;
   /// What volumes leave of the disk to jobs, and when that is worked out again.
   uint64_t jobs_share_bytes_ = 0;
   Time share_known_until_{};

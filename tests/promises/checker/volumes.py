@@ -45,8 +45,7 @@ class VolumeModel:
         self.copy = None
         self.newest = None  # What the copy has replaced.
         self.saved_since_copy = False
-        self.restarted = False  # No FLUSH has been answered since a crash.
-        self.owed = {}  # What that FLUSH confirms, of the writes that a killed daemon answered.
+        self.owed = {}  # What a FLUSH confirms, of the writes that a killed daemon answered.
 
     def take(self, line):
         if "served" in line:
@@ -86,7 +85,6 @@ class VolumeModel:
 
     def disk_changed(self, how):
         self.verdict.counts["volume crashes"] += how == "crash"
-        self.restarted |= how != "daemon stopped"
         if how == "daemon killed":
             self.owed = {cell: self.now[cell] for cell in self.unsaved} | self.owed
         elif how != "daemon stopped":
@@ -104,6 +102,7 @@ class VolumeModel:
             self.verdict.counts["newest disks put back"] += 1
             self.lasting = self.newest
         self.now = self.lasting.copy()
+        self.now.update(self.owed)
         self.unsaved = {cell for cell, values in self.lasting.items() if len(values) > 1}
         self.recovered = set(self.lasting)
         self.pending.clear()
@@ -128,6 +127,7 @@ class VolumeModel:
         self.writes[request["id"]] = cells(request)
         reads = self.under_way("read")
         for cell in cells(request):
+            self.owed.pop(cell, None)
             self.now[cell] |= value
             self.lasting[cell] |= value
             for read in reads:
@@ -143,22 +143,16 @@ class VolumeModel:
         if request.get("fua") and VOLUME_FILE in kinds and "kill" not in kinds:
             self.verdict.counts["saves refused for a replaced file"] += 1
         excused = self.excuses.volume_error(self.node, request["op"], request["t"], reply["t"])
-        if request["op"] == "flush" and self.restarted:
-            self.verdict.counts["flushes that told of lost writes"] += not excused
-            excused = True
-            self.first_flush(confirms=False)
         what = f"volume {self.node}, {request['op']} {request['id']}: {reply['error']}"
         unreadable = request["op"] in ("read", "connect")
         self.verdict.require(excused, SAVED if unreadable else ONLY_SPEED, what)
 
-    def first_flush(self, confirms):
-        """The machine and its client outlive a killed daemon, so writes that were answered are
-        either kept, or their loss fails the next FLUSH. The client sends nothing before that."""
+    def confirm_owed(self):
+        """The machine and its client outlive a killed daemon, and so do the writes that it has
+        answered."""
         self.verdict.counts["flushes of writes that an earlier daemon answered"] += bool(self.owed)
-        if confirms:
-            self.now.update(self.owed)
-            self.lasting.update(self.owed)
-        self.restarted, self.owed = False, {}
+        self.lasting.update(self.owed)
+        self.owed = {}
 
     def answered(self, request, got):
         if request["op"] == "read":
@@ -168,7 +162,7 @@ class VolumeModel:
             self.verdict.counts["flushes"] += 1
             for cell, replaced in request["replaces"].items():
                 self.lasting[cell] -= replaced
-            self.first_flush(confirms=True)
+            self.confirm_owed()
             self.unsaved = {cell for cell in self.unsaved if len(self.lasting[cell]) > 1}
         elif request["op"] != "connect":
             self.verdict.counts["volume writes"] += 1
