@@ -37,3 +37,5 @@ The note had stayed after its commit was saved, and the older file looked like a
 Comparing with the node's last noted commit would cost nothing. That was rejected, since a refused volume notes commits that it never made.
 `test_no_flush_fails_after_a_backup_was_restored` fails without the fix. A daemon that is killed between a commit and that write still leaves the note.
 A tester of that fix found that a loss which had been told left a commit in the note too. It no longer does, which is that test's second case.
+
+**Replaced.** No such rule is sound, and the tests of this one went with it. [Answered writes now outlive their daemon](unsaved-writes.md).

@@ -1,0 +1,13 @@
+# A torn root beside a damaged one lost the volume
+
+**How it showed.** The manual admitted it, as KW28. `AnUnreadableMainRootLosesNothingAfterACrashInACommit` met it once the reserve had changed the order of its random delays. It had passed by luck.
+
+**Cause.** While one root is being written, the other is the only one.
+
+**Fix.** A commit also writes its root to a third slot, with its data and before the first sync. That draft is used if neither root is whole, and what is left of one has its checksum or its pointers. Without that check, a draft from before a stay on 0.4.0 would revive old data.
+
+**Cost.** 8 KiB more for each commit, and no further sync.
+
+**What remains.** If the crash leaves nothing of the new root in the torn slot, and the other root is damaged too, the volume is still unusable.
+
+**Test.** `ADamagedMainRootLosesNothingBesideASpareThatACrashHasTorn`, and the test above, which failed without the fix.
