@@ -1,8 +1,9 @@
-# Many guards in a paged file take minutes (open)
+# Many guards in a paged file end the job (open)
 
 `guards-split-a-paged-file` was found by the tester of the heap's fixes. It breaks J1, and came with the fix of `line-passes-a-guard`.
 
 **How it shows.** A program guards every second page of an unsealed file of 320 MiB. 0.4.0 takes 2 s. Now it has placed under 16,000 of the 40,960 guards after 50 s.
+At about 32,700 the job is ended, since "a mapped file could not go back to the kernel".
 
 **Cause.** Each guard splits the mapping, and so takes two of those that `vm.max_map_count` allows. `AgentLink::next_to_give_back` goes through all areas for each.
 

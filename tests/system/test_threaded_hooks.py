@@ -40,7 +40,6 @@ int main() { return pthread_create(&thread, 0, grow, 0) || pthread_join(thread, 
 """
 
 
-@pytest.mark.open_bug("threads-ask-for-every-page", "it waited for the node at each step")
 def test_a_thread_that_fits_seldom_waits_in_malloc(start_cluster, work):
     """Its arena grows in about 5,500 steps."""
     cluster = start_cluster(1, memory="512M", disk="none")
@@ -76,7 +75,6 @@ int main(int count, char** words) {
 """
 
 
-@pytest.mark.open_bug("hook-keeps-closed-files-open", "a closed file stayed open", race=True)
 @pytest.mark.parametrize("words", [["mmap"], []], ids=["mmap", "mprotect"])
 def test_a_close_takes_effect_beside_anothers_hooks(start_cluster, work, words):
     (work / "table").write_bytes(b"\7" * 32 * MIB)
@@ -110,11 +108,38 @@ int main() {
 """
 
 
-@pytest.mark.open_bug("hook-hangs-on-a-deep-stack", "mprotect never returned", race=True)
 def test_a_hook_returns_though_its_stack_is_evicted(cluster, work):
     done, report = run_job(cluster, work, [build(work, DEEP_IN_ITS_STACK)])
     assert done.returncode == 0 and sum(report["evictions"].values()) > 0, done.stderr
     assert done.stdout == "returned", "mprotect never returned"
+
+
+INHERITS_A_FILTER = """
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+static void* map(void* unused) {
+  printf("%d", *(char*)mmap(0, 32 << 20, PROT_READ, MAP_PRIVATE, open("table", O_RDONLY), 0));
+  return 0;
+}
+int main(int count, char** words) {
+  if (count > 1) return pthread_create(&thread, 0, map, 0) || pthread_join(thread, 0);
+  struct sock_filter rules[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_pidfd_getfd, 0, 1),
+      BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) ||
+         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, rules}) ||
+         execl(*words, *words, "filtered", NULL);
+}
+"""
+
+
+@pytest.mark.open_bug("errand-meets-an-inherited-filter", r"assert \(-31, ")
+def test_a_thread_maps_a_file_under_a_filter_against_debuggers(cluster, work):
+    (work / "table").write_bytes(b"\7" * 32 * MIB)
+    done, _ = run_job(cluster, work, [build(work, INHERITS_A_FILTER)])
+    assert (done.returncode, done.stdout) == (0, "7")
 
 
 GUARDS = """

@@ -1,0 +1,96 @@
+"""Faults and changes of files that a job should outlast, or not act on. Each is an open bug."""
+
+import os
+import sys
+from select import select
+
+import pytest
+from heap_job import heap_command, heap_job
+from pager_kit import MIB, TIMEOUT, run, start_job
+from test_leased_files import peek
+from test_restarts import kill_daemon_and_holder
+from test_unseen_changes import change_unseen, start_peeker
+from tracer import Tracer
+
+bug = pytest.mark.open_bug
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1, memory="16M", disk="none", restart_wait="5m")
+
+
+@pytest.fixture
+def index(work):
+    (work / "index").write_bytes(b"a" * 32 * MIB)
+    return work / "index"
+
+
+def assert_goes_on(job, line, answer):
+    output, errors = job.communicate(line, TIMEOUT)
+    assert (job.returncode, output) == (0, answer), errors
+
+
+@bug("job-acts-on-old-bytes", "it printed the old byte")
+def test_a_job_prints_nothing_of_a_file_that_has_changed_unseen(cluster, index):
+    job, _ = start_peeker(cluster, index)
+    change_unseen(cluster.daemon(0), index)
+    printed = peek(job, "None")
+    job.communicate(timeout=TIMEOUT)
+    assert printed == "98\n" or job.returncode == 125
+    assert printed != "97\n", "it printed the old byte"
+
+
+@bug("cut-past-a-lease", "may have changed unseen", race=True)
+def test_a_new_date_ends_no_job_whose_file_ends_in_zeros(cluster, index):
+    index.write_bytes(b"a" * 30 * MIB + bytes(2 * MIB))
+    job, _ = start_peeker(cluster, index)
+    os.utime(index)
+    assert_goes_on(job, "None\n", "97\n")
+
+
+@bug("frozen-job-holds-up-a-writer", "the writer was held up")
+@pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
+def test_a_debugged_job_holds_up_no_writer_of_its_file(cluster, index):
+    job, pid = start_peeker(cluster, index)
+    tracers = [Tracer(int(task)) for task in os.listdir(f"/proc/{pid}/task")]
+    touch = run(["timeout", "3", "touch", index])
+    for tracer in tracers:
+        tracer.let_go()
+    assert_goes_on(job, "None\n", "97\n")
+    assert touch.returncode == 0, "the writer was held up"
+
+
+@bug("jobs-end-with-their-holder", "the job was ended: .*daemon has stopped")
+def test_a_job_outlives_its_daemon_and_the_holder(cluster):
+    job, _ = start_job(cluster, heap_command(32))
+    kill_daemon_and_holder(cluster)
+    cluster.restart(0)
+    assert_goes_on(job, "\n", "right\n")
+
+
+@bug("full-disk-holds-up-other-jobs", "the reader was held up", race=True)
+def test_a_job_that_waits_for_a_full_disk_holds_up_no_reader(start_cluster, index):
+    cluster = start_cluster(1, memory="32M", disk="none", full_disk_wait="5m")
+    reader, _ = start_peeker(cluster, index)
+    cluster.fault(0, disk_full=True)
+    script = "import os; print('ready 0', flush=True); os.urandom(64 << 20)"
+    writer, _ = start_job(cluster, [sys.executable, "-c", script])
+    assert "room" in writer.stderr.readline()
+    print("data.find(b'b')", file=reader.stdin, flush=True)
+    has_read = select([reader.stdout], [], [], 8)[0]
+    cluster.fault(0)
+    assert_goes_on(reader, "", "97\n")
+    assert_goes_on(writer, "", "")
+    assert has_read, "the reader was held up"
+
+
+@bug("users-see-each-others-commands", "it shows another user's command")
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
+def test_a_user_sees_no_other_users_command(make_site, ordinary_user):
+    site = make_site(1)
+    config = ["--config", site.config(0)]
+    with heap_job([site.program, "run", *config, "--", "env", "PATIENT=17", *heap_command(4)]):
+        done = run([site.program, "jobs", "--json", *config], **ordinary_user)
+    assert done.returncode == 0
+    assert "PATIENT" not in done.stdout, "it shows another user's command"
