@@ -4,7 +4,7 @@
 
 **Cause.** An open of a changed file gave ESTALE, for a new look-up. A bound file never gets one, and others get only one.
 
-**Fix.** An inode that nobody has open takes the file's present content. The second try of an open does not fail for a change: it shares the cache if the file still has all that was given, and otherwise goes past it. The checker of promises no longer excuses ESTALE. See [mount-contents.md](mount-contents.md).
+**Fix.** An inode that nobody has open takes the file's present content. The second try of an open gets an inode of its own. At first it went past the cache instead, and the round `changing-mounts` showed its `mmap` failing. A bound file shares the cache if the file still has all that was given, and otherwise goes past it. The checker of promises no longer excuses ESTALE. See [mount-contents.md](mount-contents.md).
 
 **Test.** `test_a_bound_file_follows_its_source` and `test_a_file_that_keeps_changing_can_always_be_opened`.
 

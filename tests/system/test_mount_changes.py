@@ -300,6 +300,7 @@ def test_a_file_that_keeps_changing_can_always_be_opened(source, unsealed, chang
         for _ in range(150):
             with open(unsealed / "state", "rb", 0) as file:
                 seen.add(os.fstat(file.fileno()).st_ctime_ns)
+                mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ).close()
 
     def has_met_changes():
         list(threads.map(open_often, range(3)))

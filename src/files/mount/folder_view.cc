@@ -18,6 +18,8 @@ constexpr uint16_t kMaxBackground = UINT16_MAX;
 constexpr uint32_t kForExec = 0x20;
 /// The kernel refuses a reply with one of its own errors, and leaves the caller waiting.
 constexpr int kFirstKernelError = 512;
+/// It is above every thread's id.
+constexpr uint32_t kFirstOwnTwin = 1U << 22U;
 
 }  // namespace
 
@@ -117,7 +119,7 @@ void FolderView::look_up(const FuseRequest& request) {
     const Rights caller = rights_of(request.header());
     const Found found = as_caller(caller, [&] { return inodes_.find_in(folder, name); });
     require(is_shown(name, found.status.st_mode), ENOENT);
-    const NodeId node = choose_inode(folder, name, found, caller);
+    const NodeId node = choose_inode(folder, name, found, caller, request.header().pid);
     const fuse_entry_out entry{.nodeid = node, .attr = attributes_of(found.status)};
     inodes_.remember(node, found, 1);
     if (!kernel_.reply_with(request.header().unique, entry)) forget(node, 1);
@@ -128,9 +130,10 @@ void FolderView::look_up(const FuseRequest& request) {
   }
 }
 
-// A name keeps its inode unless programs have an earlier content open there.
+// A name keeps its inode unless programs have an earlier content open there. An open's last
+// try gets one of its own, which nobody else can open first.
 NodeId FolderView::choose_inode(NodeId folder, const std::string& name, const Found& found,
-                                const Rights& caller) {
+                                const Rights& caller, uint32_t thread) {
   const NodeId first = inodes_.node_of(folder, name, found, 0);
   if (!S_ISREG(found.status.st_mode)) return first;
   const auto suits = [&](uint32_t twin) {
@@ -138,6 +141,11 @@ NodeId FolderView::choose_inode(NodeId folder, const std::string& name, const Fo
                                 Version::of(found.status), caller);
   };
   uint32_t twin = 0;
+  if (files_.is_trying_again(thread, first)) {
+    twin = kFirstOwnTwin + thread;
+    while (files_.is_open(inodes_.node_of(folder, name, found, twin))) twin += kFirstOwnTwin;
+    return inodes_.node_of(folder, name, found, twin);
+  }
   if (const std::scoped_lock lock(mutex_); twins_.contains(first)) twin = twins_[first];
   if (!suits(twin)) {
     for (twin = 0; !suits(twin);) ++twin;

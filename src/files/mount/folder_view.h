@@ -22,7 +22,7 @@ class FolderView {
   fuse_attr attributes_of(const struct stat& file);
   void look_up(const FuseRequest& request);
   NodeId choose_inode(NodeId folder, const std::string& name, const Found& found,
-                      const Rights& caller);
+                      const Rights& caller, uint32_t thread);
   void forget(NodeId node, uint64_t lookups);
   struct stat status_of(NodeId node, const Rights& caller);
   void describe(FuseRequest& request);

@@ -88,6 +88,7 @@ OpenFile::Origin OpenFile::fetch(const PageRun& pages, const Content::State& sta
 
 bool OpenFile::check_seal(const PageRun& pages) const {
   std::vector<std::pair<uint64_t, Bytes>> numbered;
+  numbered.reserve(pages.count());
   for (size_t number = 0; number < pages.count(); ++number)
     numbered.emplace_back(pages.first() + number, pages.page(number));
   const AsCaller as_opener(opener_);

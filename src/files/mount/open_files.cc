@@ -89,6 +89,12 @@ void OpenFiles::ask_for_new_look_up(NodeId node, uint32_t thread, std::optional<
   require(false, ESTALE);
 }
 
+bool OpenFiles::is_trying_again(uint32_t thread, NodeId node) {
+  const std::scoped_lock lock(mutex_);
+  const auto tried = last_tries_.find(thread);
+  return tried != last_tries_.end() && inodes_.path_of(tried->second) == inodes_.path_of(node);
+}
+
 // The kernel tries an open twice. If it comes with the same inode again, it has no name to look up,
 // as for a file that is bound into a container. Otherwise the name has been taken once more.
 Fd OpenFiles::open_source(NodeId node, const Rights& caller, uint32_t thread,
@@ -145,8 +151,10 @@ void OpenFiles::open(Ledger::Opening& opening, uint32_t thread) {
   const NodeId node = opening.node;
   std::optional<NodeId> last_try;
   {
+    const bool is_second = is_trying_again(thread, node);
     const std::scoped_lock lock(mutex_);
-    if (const auto tried = last_tries_.extract(thread)) last_try = tried.mapped();
+    if (const auto tried = last_tries_.extract(thread); tried && is_second)
+      last_try = tried.mapped();
   }
   const Rights caller = rights_from(records_.at(opening.rights));
   Fd source = open_source(node, caller, thread, last_try);

@@ -26,6 +26,9 @@ class OpenFiles {
 
   /// Whether a new opener of that inode would get what the file `found` has now.
   bool is_up_to_date(NodeId node, const Version& found, const Rights& caller);
+  /// Whether that thread's open of the inode's name has just been sent back for a new look-up.
+  bool is_trying_again(uint32_t thread, NodeId node);
+  bool is_open(NodeId node);
   /// Null unless it is open, and within this server's reach.
   std::shared_ptr<Content> content_of(NodeId node);
   /// The kernel has dropped the inode.
@@ -44,7 +47,6 @@ class OpenFiles {
   };
 
   std::shared_ptr<Inode> inode_of(NodeId node);
-  bool is_open(NodeId node);
   Content::Legacy take_legacy(Inode& inode);
   /// Fails with ESTALE, so that the kernel looks the name up again, unless it has just done so.
   void ask_for_new_look_up(NodeId node, uint32_t thread, std::optional<NodeId> last_try);
