@@ -91,6 +91,24 @@ SCENARIO(crash_in_an_earlier_child_that_shares_the_memory) {
   expect_crash(child, false);
 }
 
+SCENARIO(crash_in_an_earlier_child_of_vfork) {
+  static std::atomic<bool> has_begun;
+  static std::atomic<bool> is_due;
+  const std::jthread filler([] {
+    while (!has_begun) usleep(1000);
+    make_table();
+    is_due = true;
+  });
+  // NOLINTBEGIN(*.vfork,*.Vfork,*-unsafe-functions)
+  const pid_t child = vfork();
+  if (child == 0) {
+    for (has_begun = true; !is_due;) usleep(1000);
+    __builtin_trap();
+  }
+  // NOLINTEND(*.vfork,*.Vfork,*-unsafe-functions)
+  EXPECT(WIFSIGNALED(status_of(child)));
+}
+
 SCENARIO(crash_in_a_child_of_vfork_with_its_own_limit) {
   make_table();
   alignas(16) static char stack[16 * kHalf];

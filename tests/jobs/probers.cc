@@ -345,6 +345,22 @@ SCENARIO(reads_what_a_late_library_has_protected) {
   probe(victim + offset);
 }
 
+// It borrows the instruction of another system call, so the agent's search finds nothing.
+SCENARIO(reads_what_a_hidden_call_has_protected) {
+  const void* instruction = memmem(dlsym(RTLD_DEFAULT, "getppid"), 16, "\x0f\x05\xc3", 3);
+  char* victim = filled(kVictimBytes, 1);
+  const Probers probers;
+  probers.patched();
+  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  long result = SYS_mprotect;
+  asm volatile("sub $128, %%rsp; call *%1; add $128, %%rsp"
+               : "+a"(result)
+               : "b"(instruction), "D"(victim), "S"(kVictimBytes), "d"(long{PROT_NONE})
+               : "rcx", "r11", "memory");
+  EXPECT(result == 0);
+  probe(victim + offset);
+}
+
 SCENARIO(has_a_library_that_may_protect) {
   from_library();
   expect_no_patch();

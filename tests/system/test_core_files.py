@@ -58,7 +58,7 @@ def assert_is_whole(core, size=4 * MIB):
                 file.seek(offset + first - address)
                 table[first - TABLE : end - TABLE] = file.read(end - first)
     is_right = table == array.array("Q", range(2 << 32, (2 << 32) + size // 8)).tobytes()
-    assert is_right
+    assert is_right, "the core has wrong bytes"
 
 
 def assert_is_said_to_be_absent(work, errors):

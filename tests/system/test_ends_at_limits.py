@@ -1,0 +1,131 @@
+"""Limits and faults that still end a right job, or fail a command. Each is an open bug."""
+
+import ctypes
+import os
+import resource
+import signal
+import sys
+
+import pytest
+from heap_job import heap_command
+from pager_kit import MIB, TIMEOUT, copy_job_program, parent_of, run, run_job, start_job
+from test_corners import ENDED
+from test_leased_files import paused
+from test_pager_keeper import kill_at_once
+from test_unseen_changes import cluster, index, prepare_finish, start_peeker  # noqa: F401
+
+from pagelend.cluster import wait_for
+
+bug = pytest.mark.open_bug
+POOL = """
+import mmap, os
+heap = mmap.mmap(-1, 4 << 30, mmap.MAP_PRIVATE)
+heap[:: 1 << 20] = b"x" * 4096
+ballast = b"x" * (24 << 20)
+print("forking", flush=True)
+reader, writer = os.pipe()
+for _ in range(64):
+    if os.fork() == 0:
+        os.close(writer)
+        os._exit(len(os.read(reader, 1)))
+os.close(writer)
+assert not any(os.wait()[1] for _ in range(64))
+"""
+
+
+def assert_goes_on(job, line, answer):
+    output, errors = job.communicate(line, TIMEOUT)
+    assert (job.returncode, output) == (0, answer), errors
+
+
+@bug("clean-page-dropped-beside-swap", ENDED + "cannot leave")
+def test_a_job_is_paged_beside_swap_where_mbind_is_refused(cluster, work, scenarios):  # noqa: F811
+    """Docker refuses it. A failing sysinfo counts as swap."""
+    refusals = ["-e", "trace=mbind,sysinfo", "-e", "inject=mbind,sysinfo:error=EPERM"]
+    trace = ["strace", "-f", "--seccomp-bpf", "-o", work / "calls", *refusals]
+    done, _ = run_job(cluster, work, [scenarios, "overflow"], prefix=trace)
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+
+
+@bug("marks-and-limits-at-a-replacement", ENDED + "could not go back")
+def test_a_file_goes_back_under_an_outsiders_limit_of_descriptors(cluster, index):  # noqa: F811
+    job, pid = start_peeker(cluster, index)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (1, 1))
+    run(["touch", index], check=True)
+    assert_goes_on(job, "None\n", "97\n")
+
+
+@bug("late-change-fails-a-right-job", "had confirmed")
+def test_a_signal_after_the_commands_end_leaves_its_status(cluster, index):  # noqa: F811
+    job, pid = start_peeker(cluster, index)
+    finish = prepare_finish(job, pid)
+    with paused(cluster):
+        finish()
+        job.terminate()
+        job.wait(TIMEOUT)
+    assert_goes_on(job, None, "")
+
+
+@bug("pool-uses-up-tables", ENDED + "can track")
+def test_a_pool_of_idle_workers_shares_a_sparse_heap(cluster, work):  # noqa: F811
+    done, _ = run_job(cluster, work, [sys.executable, "-c", POOL])
+    assert done.stdout == "forking\n"
+    assert done.returncode == 0, done.stderr
+
+
+@bug("wrong-job-at-a-limit", ENDED + "backing store is full", race=True)
+def test_a_full_disk_ends_no_job_that_needs_no_more_of_it(start_cluster):
+    node = start_cluster(1, memory="48M", disk="none", full_disk_wait="1s")
+    target = node.target
+    node.target = lambda number: [*target(number), "--memory", "12M"]
+    large, _ = start_job(node, heap_command(64))
+    small, _ = start_job(node, heap_command(1))
+    node.fault(0, disk_full=True)
+    print("grow 16", file=small.stdin, flush=True)
+    wait_for(lambda: large.poll() or small.poll(), "a job to be ended", TIMEOUT)
+    node.fault(0)
+    small.communicate(timeout=TIMEOUT)
+    assert_goes_on(large, "\n", "right\n")
+
+
+@bug("preload-fails-on-a-slow-network", "cannot preload", race=True)
+def test_an_index_is_preloaded_at_round_trips_of_100_ms(start_cluster, index):  # noqa: F811
+    far = start_cluster(3, memory="32M", disk="none", net_delay="100ms")
+    index.write_bytes(os.urandom(16 * MIB))
+    far.call("seal", index)
+    far.call("preload", *far.target(0), index)
+
+
+@bug("orphan-without-environment-gets-sigbus", "it got SIGBUS", race=True)
+@pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
+def test_an_orphan_without_environment_is_killed(cluster, built_program, work):  # noqa: F811
+    ptrace_seize = 0x4206
+    holds = copy_job_program(built_program, work, "holds")
+    job, child = start_job(cluster, [holds, "orphan_without_environment"])
+    relay = parent_of(parent_of(child))
+    assert ctypes.CDLL(None).ptrace(ptrace_seize, child, None, None) == 0
+    kill_at_once([job.pid, parent_of(relay), relay])
+    try:
+        job.stdin.close()
+        status = wait_for(lambda: os.waitpid(child, os.WNOHANG)[1], "its end", TIMEOUT)
+    except TimeoutError:
+        os.kill(child, signal.SIGKILL)
+        raise
+    if os.WIFSTOPPED(status):
+        os.kill(child, signal.SIGKILL)
+        os.waitpid(child, 0)
+    assert status >> 8 != signal.SIGBUS, "it got SIGBUS"
+    assert status == signal.SIGKILL
+
+
+@bug("breakpoint-in-a-redirect", "received signal SIG(SEGV|ILL|TRAP)", race=True)
+def test_a_late_breakpoint_inside_mmap_harms_nothing(cluster, work):  # noqa: F811
+    source = 'int main() { __builtin_puts(__builtin_malloc(1 << 20) ? "passed" : ""); }'
+    run(["gcc", "-xc", "-", "-o", work / "maps"], input=source, check=True)
+    gdb = ["gdb", "-nx", "-batch", "-readnever", work / "maps", "-ex=break main", "-ex=run"]
+    shown = run([*gdb, "-ex=x/2i mmap", "-ex=print (long)$_ - (long)&mmap"]).stdout
+    second = f"-ex=break *((long)&mmap + {int(shown.split()[-1])})"
+    command = [*gdb, second, "-ex=ignore 2 100", "-ex=continue"]
+    assert "passed\n" in run(command).stdout
+    done, _ = run_job(cluster, work, command)
+    assert "passed\n" in done.stdout, done.stdout
