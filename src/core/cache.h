@@ -28,7 +28,7 @@ struct Cache {
         lender(context, memory, options.epochs.epoch),
         epochs(context, memory, resident, lender, options.epochs),
         owner(context, memory, resident, epochs.placement(), cipher, options.epochs.epoch),
-        directory(owner.borrowing(), owner.refill(), lender, epochs.members(),
+        directory(owner.borrowing(), owner.refill(), resident, lender, epochs.members(),
                   options.epochs.epoch) {
     owner.borrowing().always = options.always_borrow;
     epochs.on_members_changed([this](auto, auto) { directory.members_changed(); });

@@ -2,12 +2,13 @@
 
 namespace pagelend {
 
-Directory::Directory(Borrowing& borrowing, Refill& refill, Lender& lender,
+Directory::Directory(Borrowing& borrowing, Refill& refill, ResidentSet& resident, Lender& lender,
                      const std::vector<Peer>& members, Duration epoch)
     : borrowing_(borrowing),
       refill_(refill),
       homes_(members, borrowing.links),
       epoch_(epoch),
+      kept_runs_(resident),
       home_(borrowing.context, homes_, counters_, epoch),
       holdings_(borrowing.context, homes_, borrowing.placement, counters_, epoch, lender),
       pins_(borrowing.context, homes_, holdings_, epoch) {

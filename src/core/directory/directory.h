@@ -11,8 +11,8 @@ namespace pagelend {
 class Directory {
  public:
   /// `members` is as `homes_of` needs it, and outlives the directory.
-  Directory(Borrowing& borrowing, Refill& refill, Lender& lender, const std::vector<Peer>& members,
-            Duration epoch);
+  Directory(Borrowing& borrowing, Refill& refill, ResidentSet& resident, Lender& lender,
+            const std::vector<Peer>& members, Duration epoch);
 
   void members_changed() {
     holdings_.members_changed();
@@ -34,8 +34,7 @@ class Directory {
   Homes homes_;
   Duration epoch_;
   DirectoryCounters counters_;
-  /// Runs that readers on this node keep in its own memory.
-  size_t kept_runs_ = 0;
+  KeptRuns kept_runs_;
   Home home_;
   Holdings holdings_;
   Pins pins_;

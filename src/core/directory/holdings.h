@@ -43,6 +43,7 @@ class Holdings final : Lender::Sharing {
   void drop(const SetId& set, Run run);
   void erase_hosted(const SetId& set, Run run);
   HostedPages& hosted_pages() { return pages_; }
+  bool lends() const { return lender_.lends(); }
 
   /// The hosted pages of these sets give way only to this node's own demand.
   void set_pinned(std::set<SetId> sets);
@@ -99,6 +100,7 @@ class Holdings final : Lender::Sharing {
   Placement& placement_;
   DirectoryCounters& counters_;
   Duration epoch_;
+  const Lender& lender_;
   HostedPages& pages_;
   std::map<SetId, HeldSet> sets_;
   std::map<SetId, Store*> stores_;

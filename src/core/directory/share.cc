@@ -16,7 +16,7 @@ constexpr Duration kBetweenTurns = 200us;
 
 }  // namespace
 
-Share::Share(Borrowing& borrowing, const Homes& homes, size_t& kept_runs, Duration epoch,
+Share::Share(Borrowing& borrowing, const Homes& homes, KeptRuns& kept_runs, Duration epoch,
              Holdings& holdings, const SetId& set, std::unique_ptr<PageCipher> cipher, Label label,
              std::function<void()> finished)
     : borrowing_(borrowing),
@@ -40,7 +40,7 @@ Share::Share(Borrowing& borrowing, const Homes& homes, size_t& kept_runs, Durati
 
 Share::~Share() {
   holdings_.set_store(layout_.set(), nullptr);
-  kept_runs_ -= kept_.size() + retired_.size();
+  kept_runs_.add(-std::ssize(kept_) - std::ssize(retired_));
 }
 
 std::shared_ptr<Share> Share::open() {
@@ -73,7 +73,7 @@ void Share::hand_over(Run run) {
     const auto page = std::span(borrowing_.encrypted).first(memory.hosted_page_bytes());
     cipher_->encrypt_for_lender({layout_.set(), index}, frame.bytes(), page);
     frame = {};
-    if (memory.room_to_host() == 0 || memory.awaited() > 0) {
+    if (!holdings_.lends() || memory.room_to_host() == 0 || memory.awaited() > 0) {
       return holdings_.drop(layout_.set(), run);
     }
     holdings_.hosted_pages().put({layout_.set(), index++}, page, 0);
@@ -101,7 +101,7 @@ Bytes Share::encrypted(PageIndex index) {
 void Share::keep(Run run, std::vector<Frame> frames) {
   drop(run);
   kept_.emplace(run, std::move(frames));
-  ++kept_runs_;
+  kept_runs_.add(1);
   holdings_.add(layout_.set(), run);
 }
 
@@ -109,10 +109,12 @@ void Share::retire(Run run) {
   if (auto entry = kept_.extract(run)) retired_.emplace(run, std::move(entry.mapped()));
 }
 
-void Share::drop(Run run) { kept_runs_ -= kept_.erase(run) + retired_.erase(run); }
+void Share::drop(Run run) {
+  kept_runs_.add(-static_cast<ptrdiff_t>(kept_.erase(run) + retired_.erase(run)));
+}
 
 bool Share::memory_allows(size_t runs) const {
-  return (kept_runs_ + runs) * kRunPages <= borrowing_.memory.limit() / kMemoryParts;
+  return (kept_runs_.count() + runs) * kRunPages <= borrowing_.memory.limit() / kMemoryParts;
 }
 
 bool Share::may_keep(size_t runs) const {

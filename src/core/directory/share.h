@@ -3,8 +3,26 @@
 #include "core/directory/holdings.h"
 #include "core/directory/report.h"
 #include "core/directory/run_pushes.h"
+#include "core/memory/resident_set.h"
 
 namespace pagelend {
+
+/// Counts the runs that all readers on a node keep in its own memory. They are not on their way
+/// out.
+class KeptRuns {
+ public:
+  explicit KeptRuns(ResidentSet& resident) : resident_(resident) {}
+
+  size_t count() const { return count_; }
+  void add(ptrdiff_t runs) {
+    count_ += runs;
+    if (runs != 0) resident_.add_fixed(runs * kRunPages);
+  }
+
+ private:
+  ResidentSet& resident_;
+  size_t count_ = 0;
+};
 
 /// Finds a place for the runs of a shared set that is open on this node. That is a lender if any
 /// has room. If none has and several nodes read the set, each keeps a small share in its own
@@ -12,7 +30,7 @@ namespace pagelend {
 /// check.
 class Share : Holdings::Store {
  public:
-  Share(Borrowing& borrowing, const Homes& homes, size_t& kept_runs, Duration epoch,
+  Share(Borrowing& borrowing, const Homes& homes, KeptRuns& kept_runs, Duration epoch,
         Holdings& holdings, const SetId& set, std::unique_ptr<PageCipher> cipher, Label label,
         std::function<void()> finished);
   Share(const Share&) = delete;
@@ -61,7 +79,7 @@ class Share : Holdings::Store {
 
   Borrowing& borrowing_;
   const Homes& homes_;
-  size_t& kept_runs_;
+  KeptRuns& kept_runs_;
   Duration epoch_;
   Holdings& holdings_;
   Layout layout_;

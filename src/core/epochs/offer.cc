@@ -170,7 +170,8 @@ void Offer::set_terms() {
        .displace_from = std::min(cutoff_, stale_from_),
        .keep_free = held_back(),
        .latecomers_above = lends() && !limit_ ? forecast_.promised() + 2 * lead() : memory_.limit(),
-       .slack = slack});
+       .slack = slack,
+       .lends = lends()});
   weight_ = std::min(less(lender_.room(), slack), intake_);
   known_ = std::min(known_, weight_);
 }

@@ -25,6 +25,8 @@ struct Terms {
   size_t latecomers_above = ~size_t{0};
   /// Room that is granted to nobody who asks: see slack_for.
   size_t slack = 0;
+  /// False on a node that is drained, or never lends.
+  bool lends = true;
 };
 
 struct LenderCounters {
@@ -78,6 +80,7 @@ class Lender final : private Memory::Guest {
   void shed(size_t pages, size_t doomed);
   /// How many more pages it takes now.
   size_t room() const;
+  bool lends() const { return terms_.lends; }
   /// Hosted pages whose owner has fallen silent. They give way to anything.
   size_t lapsed() const { return leases_.lapsed(); }
   /// As Leases::find_member.

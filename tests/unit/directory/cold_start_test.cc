@@ -81,6 +81,37 @@ TEST_F(ColdStart, WithNoIdleMemoryReadersServeEachOtherAndLeaveTheirSharesBehind
   EXPECT_EQ(disk_part(1s), 0);
 }
 
+// It would otherwise take them for victims in transit, and stop evicting.
+TEST_F(ColdStart, TheResidentSetKnowsThatASharesPagesStay) {
+  start(5, 0);
+  const auto claimed = [this] {
+    return sum([](const Node& node) { return node.cache.resident.claimed_beside(0); });
+  };
+  const uint64_t idle = claimed();
+  read_on(5);
+  world.run_for(8 * kEpoch);
+  EXPECT_GT(reported(&SharedSetReport::kept), 5 * kMemoryPages / 16);
+  EXPECT_GE(claimed(), idle + reported(&SharedSetReport::kept));
+  for (const auto& node : nodes) node->stop();
+  world.run_for(kEpoch);
+  EXPECT_EQ(claimed(), idle);
+}
+
+TEST_F(ColdStart, ADrainedNodeDoesNotHostTheShareOfAReaderThatEnds) {
+  start(5, 0);
+  read_on(5);
+  world.run_for(8 * kEpoch);
+  EXPECT_GT(reported(&SharedSetReport::kept), 0);
+  for (const auto& node : nodes) {
+    node->cache.epochs.drain(true);
+    node->cache.memory.cap_hosted(kMemoryPages);
+  }
+  world.run_for(kEpoch);
+  for (const auto& node : nodes) node->stop();
+  for (int step = 0; step < 100; ++step, world.run_for(100us))
+    ASSERT_EQ(reported(&SharedSetReport::hosted), 0);
+}
+
 TEST_F(ColdStart, AShareChangesHandsAFewRunsAtATime) {
   start(1, 2);
   read_on(1);
