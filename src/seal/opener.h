@@ -23,6 +23,8 @@ class SealOpener {
   virtual Seal::Trust trust_of(uid_t user) const = 0;
   /// If not, the pages that it opens are read from the disk each time.
   virtual bool shares() const = 0;
+  /// It changes with the key under which `open` shares pages.
+  virtual uint64_t key_number() const = 0;
 
   /// Page i starts at byte `shift` + i × the page size, and is zeros past the end of the file. A
   /// page is the sealed one, or damaged. `shift` is less than a page, and than the file's size.

@@ -16,10 +16,11 @@ class SealedFiles final : public SealOpener {
               SetOpener& private_sets, const Config& config);
 
   /// As from `load_indexes_key`. Sets keep the keys that they were opened with.
-  void set_key(const Key& key) { key_ = key; }
+  void set_key(const Key& key) { key_number_ += std::exchange(key_, key) != key ? 1 : 0; }
 
   Seal::Trust trust_of(uid_t user) const override;
   bool shares() const override { return lend_; }
+  uint64_t key_number() const override { return key_number_; }
   std::unique_ptr<SharedContent> read(const File& file, size_t shift) override;
   std::unique_ptr<PageSet> open(const Seal& seal, size_t shift,
                                 std::unique_ptr<SharedContent> content) override;
@@ -30,6 +31,7 @@ class SealedFiles final : public SealOpener {
   Directory& directory_;
   SetOpener& private_sets_;
   Key key_;
+  uint64_t key_number_ = 0;
   bool lend_;
   uid_t sealer_;
   IndexFolders folders_;

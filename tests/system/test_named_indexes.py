@@ -265,3 +265,26 @@ def test_names_are_shown_to_those_who_may_see_them_and_a_new_key_loses_nothing(m
             site.call(node, "reload")
         site.call(1, "preload", secret)
         wait_for(lambda: len(ids()) == (3 if step == "forget" else 2), "as many indexes")
+
+
+def test_a_job_that_starts_after_forget_leaves_the_old_key_to_those_that_run(make_site, index):
+    def start_reader():
+        words = site.command(0, "run", "--", sys.executable, "-c", OPEN + WAITS, index)
+        reader = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        assert reader.stdout.readline() == "ready\n"
+        return reader
+
+    def ids():
+        return {each["id"] for each in site.nodes()[0].get("shared", ()) if each["readers"]}
+
+    site = make_site(2, indexes=[str(index.parent)])
+    with start_reader() as first:
+        wait_for(ids, "the index")
+        for step in ("add", "use", "drop", "forget"):
+            subprocess.run([site.program, "keygen", "--step", step, site.key], check=True)
+            for node in range(2):
+                site.call(node, "reload")
+        with start_reader() as second:
+            wait_for(lambda: len(ids()) == 2, "the index under the new key")
+            for reader in (first, second):
+                assert int(reader.communicate("\n", TIMEOUT)[0]) == zlib.crc32(CONTENT)

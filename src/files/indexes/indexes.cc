@@ -109,6 +109,8 @@ std::shared_ptr<Index> Indexes::inherit(const kept::Found<kept::File>& earlier, 
 
 std::shared_ptr<Index> Indexes::share(uid_t user, std::optional<uid_t> caller,
                                       std::shared_ptr<Index::Files> files, bool is_inherited) {
+  // The earlier key may have leaked.
+  if (std::exchange(key_number_, seals_.key_number()) != seals_.key_number()) open_.clear();
   std::erase_if(open_, [](const auto& entry) { return entry.second.expired(); });
   const Seal& seal = files->seal.value();
   auto& known = open_[{user, caller, seal.version(), {seal.fingerprint(), seal.maker()}}];

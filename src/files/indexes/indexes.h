@@ -58,6 +58,7 @@ class Indexes {
   FileDisk& disk_;
   SealOpener& seals_;
   std::map<Id, std::weak_ptr<Index>> open_;
+  uint64_t key_number_ = 0;
   Lifetime lifetime_;
 };
 
