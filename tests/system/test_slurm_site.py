@@ -224,11 +224,20 @@ def test_jobs_wait_while_there_is_nothing_to_lend(slurm):
     assert slurm.held_back() == 0
 
 
-def test_the_prolog_holds_back_what_the_job_has_asked_for(slurm):
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--mem=40M -w n2",
+        "--mem=40M -w n2 '--comment=a\nNodes=n2 Mem=9999'",
+        "--mem-per-cpu=20M -c 2 -w n2 '--job-name=a\nNodes=n2 Mem=9999'",
+        "--mem-per-cpu=20M -n 4 -w n1,n2",
+    ],
+)
+def test_the_prolog_holds_back_what_the_job_has_asked_for(slurm, options):
     def is_about(megabytes):
         return abs(slurm.site.nodes()[2]["borrowable_bytes"] / MIB - megabytes) < 8
 
-    job = slurm.submit("-p", "all", "--mem=40M", "-w", "n2", "--wrap", "exec sleep 600")
+    job = slurm.submit("-p", "all", *shlex.split(options), "--wrap", "exec sleep 600")
     wait_for(lambda: is_about(88), "the prolog")
     slurm.call("scancel", job)
     wait_for(lambda: is_about(128), "the epilog")
