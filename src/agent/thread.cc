@@ -333,7 +333,12 @@ void attach_and_serve() {
     Userfaultfds fds;
     has_lost_node = false;
     const bool is_attached = attach(link, fds);
-    if (is_attached && serve(link, fds)) end_process();
+    if (is_attached && serve(link, fds)) {
+      // The keeper stops the whole job first, if it is still there.
+      constexpr timespec kKeepersTime{.tv_sec = 1};
+      sys(SYS_nanosleep, &kKeepersTime, nullptr);
+      end_process();
+    }
     if (attempt == job::kMaxAttempts || (!is_attached && !has_lost_node)) {
       if (process->control != nullptr) end_process();
       return;

@@ -284,7 +284,7 @@ bool Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job:
       spdlog::warn("ended a job: {:?}", reason);
       if (left) left->refuse(reason);
     }
-    if (left) left->kill_readers();
+    if (left) left->end();
     return false;
   }
 }

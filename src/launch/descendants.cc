@@ -8,7 +8,7 @@
 
 #include "admin/job_facts.h"
 #include "os/fd.h"
-#include "os/processes.h"
+#include "os/stopped_processes.h"
 
 namespace pagelend {
 namespace {
@@ -18,23 +18,30 @@ Fd standard_error_of(pid_t pid) {
   return Fd(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), STDERR_FILENO, 0)));
 }
 
-bool kill_child(pid_t child, const std::string& reason) {
-  const Fd errors = reason.empty() ? Fd() : standard_error_of(child);
-  if (kill(child, SIGKILL) != 0) return false;
+void tell(pid_t process, const std::string& reason) {
+  const Fd errors = standard_error_of(process);
   pollfd writable{.fd = errors.get(), .events = POLLOUT};
   if (errors && poll(&writable, 1, 0) == 1) {
     dprintf(errors.get(), "pagelend: a process was ended: %s\n", printable(reason).c_str());
   }
-  return true;
 }
 
 }  // namespace
 
-// Orphans become our children, so this reaches every generation.
+void end_descendants_of(pid_t ancestor, const std::string& reason) {
+  StoppedProcesses job([](pid_t) { return true; });
+  job.stop([ancestor] { return listed_children_of(ancestor); });
+  for (const pid_t process : job.all()) {
+    if (!reason.empty()) tell(process, reason);
+  }
+  job.kill();
+}
+
+// Orphans become our children, so this also reaches those that the kernel's lists have left out.
 void kill_descendants(const std::string& reason) {
-  for (;;) {
+  for (end_descendants_of(getpid(), reason);; end_descendants_of(getpid())) {
     std::vector<pid_t> children = children_of(getpid());
-    std::erase_if(children, [&](pid_t child) { return !kill_child(child, reason); });
+    std::erase_if(children, [](pid_t child) { return kill(child, SIGKILL) != 0; });
     if (children.empty()) return;
     for (const pid_t child : children) waitpid(child, nullptr, __WALL);
   }

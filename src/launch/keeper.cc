@@ -149,19 +149,21 @@ void Keeper::on_signal() {
   reap();
 }
 
-// The node then kills all that it knows at once, so that none sees another's pipe end.
+// The node then kills those that are no descendants.
 void Keeper::on_run_killed() {
   awaits_report_ = false;
   links_.run_process = -1;
   if (exit_seen_) return;
-  shutdown(links_.node, SHUT_WR);
   fail("pagelend run was killed");
+  shutdown(links_.node, SHUT_WR);
 }
 
 void Keeper::fail(const std::string& reason) {
   if (!failure_.empty()) return;
   failure_ = reason;
   send_parcel(links_.run, {.kind = Kind::refused}, reason);
+  // Without `pagelend run`, `stay` does this, and says why.
+  if (links_.run >= 0) end_descendants_of(getpid());
 }
 
 void Keeper::reap() {

@@ -1,7 +1,6 @@
 #include "launch/launch.h"
 
 #include <fcntl.h>
-#include <sys/prctl.h>
 
 #include <ranges>
 
@@ -89,14 +88,7 @@ void Launch::take_timers() {
   for (const int kind : kTimers) setitimer(kind, &kStopped, &timers_.at(kind));
 }
 
-pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
-  const pid_t parent = getpid();
-  const pid_t child = must(fork(), "cannot start {}", program_);
-  if (child != 0) return child;
-
-  // The node cannot find the command before that has started, and nobody else may be left to.
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != parent) _exit(job::kFailureStatus);
+void Launch::become(const fs::path& run_dir, const job::Token& token) const {
   // Slurm started `pagelend run` in the command's place, and scripts count on leading their group.
   if (variable("SLURM_TASK_PID") == std::to_string(run_)) {
     setenv("SLURM_TASK_PID", std::to_string(getpid()).c_str(), 1);

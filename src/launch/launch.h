@@ -34,8 +34,8 @@ class Launch {
   /// Stops the timers that this process has inherited, such as an `alarm`. The command gets them.
   void take_timers();
 
-  /// Forks and runs the command with the signal mask and limits that the constructor saw.
-  pid_t start(const std::filesystem::path& run_dir, const job::Token& token) const;
+  /// Runs the command in this process, with the signal mask and limits that the constructor saw.
+  [[noreturn]] void become(const std::filesystem::path& run_dir, const job::Token& token) const;
 
  private:
   std::vector<std::string> command_;

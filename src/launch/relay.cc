@@ -10,6 +10,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "heap/linux/keeper_mark.h"
 #include "launch/descendants.h"
 #include "launch/inheritance.h"
 #include "launch/terminal.h"
@@ -19,18 +20,16 @@
 namespace pagelend {
 namespace {
 
-constexpr const char* kName = "page-relay";
 /// Slurm and systemd signal a job's processes one by one, so the relay's copy may come this late.
 constexpr timespec kSweepTime{.tv_nsec = 20'000'000};
 /// How often a command that may want the terminal is looked for.
 constexpr int kLookMilliseconds = 50;
 
-// Whoever picks `pagelend run` by its name or its arguments must miss the relay.
-void take_own_name() {
-  prctl(PR_SET_NAME, kName);
+// Whoever picks `pagelend run` by its arguments must miss the relay.
+void replace_arguments() {
   std::ifstream file("/proc/self/cmdline");
   const auto bytes = std::distance(std::istreambuf_iterator<char>(file), {});
-  if (bytes > 0) std::strncpy(program_invocation_name, kName, bytes - 1);
+  if (bytes > 0) std::strncpy(program_invocation_name, pager::kRelayName, bytes - 1);
 }
 
 // Slurm may know a task only by its group, and kill that when the job ends. So while the command's
@@ -55,6 +54,22 @@ void stand_in_for_group(pid_t command) {
   }
 }
 
+std::array<Fd, 2> make_pipe() {
+  std::array<int, 2> ends{};
+  must(pipe2(ends.data(), O_CLOEXEC), "pipe");
+  return {Fd(ends[0]), Fd(ends[1])};
+}
+
+// The node cannot find the command before that has started, and nobody else may be left to. It must
+// not die with its parent alone, since the rest of the job would then see that.
+void die_when_closed(const std::array<Fd, 2>& pipe) {
+  for (const Fd& end : pipe) {
+    fcntl(end.get(), F_SETSIG, SIGKILL);
+    fcntl(end.get(), F_SETOWN, getpid());
+    fcntl(end.get(), F_SETFL, O_ASYNC);
+  }
+}
+
 bool is_slurms_task(pid_t run) {
   const char* task = std::getenv("SLURM_TASK_PID");
   return task != nullptr && task == std::to_string(run) && getpgrp() == run;
@@ -74,12 +89,17 @@ struct Relay::Question {
 class Relay::Process {
  public:
   Process(int socket, const SignalCopies& copies, pid_t run, pid_t command)
-      : socket_(socket), copies_(copies), command_(command), run_leads_(run == getpgrp()) {}
+      : socket_(socket),
+        copies_(copies),
+        run_(run),
+        command_(command),
+        run_leads_(run == getpgrp()) {}
 
-  void follow_command(const Fd& keeper) {
+  void follow_command(const Fd& keeper, const std::array<Fd, 2>& lifeline) {
     TerminalLoan terminal(command_, run_leads_);
     const Fd command = open_process(command_);
-    close_all_but({socket_, copies_.answers(), terminal.fd(), command.get(), keeper.get()});
+    close_all_but({socket_, copies_.answers(), terminal.fd(), command.get(), keeper.get(),
+                   lifeline[0].get(), lifeline[1].get()});
     for (;;) {
       std::array<pollfd, 3> ready{
           {{command.get(), POLLIN}, {socket_, POLLIN}, {keeper.get(), POLLIN}}};
@@ -87,6 +107,7 @@ class Relay::Process {
       // A small program has no agent that would end it, and nobody else may be left to.
       if (ready[2].revents != 0) {
         prctl(PR_SET_CHILD_SUBREAPER, 1);
+        if (getppid() == run_) end_descendants_of(run_);
         return kill_descendants();
       }
       if (ready[0].revents != 0) return;
@@ -130,17 +151,17 @@ class Relay::Process {
   int socket_;
   const SignalCopies& copies_;
   pid_t keeper_ = getppid();
+  pid_t run_;
   pid_t command_;
   bool run_leads_;
 };
 
-Relay::Relay() : run_(getpid()) { std::tie(ours_, theirs_) = make_socket_pair(); }
+Relay::Relay() : lifeline_(make_pipe()), run_(getpid()) {
+  std::tie(ours_, theirs_) = make_socket_pair();
+}
 
-Relay::Started Relay::start(const std::function<pid_t()>& start_command) const {
-  std::array<int, 2> ends{};
-  must(pipe2(ends.data(), O_CLOEXEC), "pipe");
-  const Fd reader(ends[0]);
-  Fd writer(ends[1]);
+Relay::Started Relay::start(const std::function<void()>& become_command) const {
+  auto [reader, writer] = make_pipe();
   const Fd keeper = open_process(getpid());
   const pid_t relay = must(fork(), "cannot start a process");
   // A negative errno, if it could not be started.
@@ -153,17 +174,19 @@ Relay::Started Relay::start(const std::function<pid_t()>& start_command) const {
   }
   const pid_t self = getpid();
   send(theirs_.get(), &self, sizeof self, MSG_NOSIGNAL);
-  try {
-    command = start_command();
-  } catch (const std::system_error& error) {
-    command = -error.code().value();
+  prctl(PR_SET_NAME, pager::kRelayName);
+  command = fork();
+  if (command < 0) command = -errno;
+  if (command == 0) {
+    die_when_closed(lifeline_);
+    become_command();
   }
   // The command has missed what came before its start.
   drop_pending_signals();
   std::ignore = write(writer.get(), &command, sizeof command);
   if (command < 0) _exit(0);
-  take_own_name();
-  Process(theirs_.get(), copies_, run_, command).follow_command(keeper);
+  replace_arguments();
+  Process(theirs_.get(), copies_, run_, command).follow_command(keeper, lifeline_);
   if (is_slurms_task(run_)) stand_in_for_group(command);
   _exit(0);
 }

@@ -25,9 +25,10 @@ class Relay {
   /// Call it in `pagelend run`. Throws std::system_error.
   Relay();
 
-  /// Forks the relay, which calls `start_command`. It exits when the command does, and leaves that
-  /// to the caller to reap, who is a subreaper and blocks every signal. Throws std::system_error.
-  Started start(const std::function<pid_t()>& start_command) const;
+  /// Forks the relay, whose child calls `become_command`. It exits when the command does, and
+  /// leaves that to the caller to reap, who is a subreaper and blocks every signal. Throws
+  /// std::system_error.
+  Started start(const std::function<void()>& become_command) const;
 
   const SignalCopies& copies() const { return copies_; }
 
@@ -48,6 +49,8 @@ class Relay {
   Fd ours_;
   Fd theirs_;
   SignalCopies copies_;
+  /// A pipe that closes once `pagelend run`, the keeper and the relay have all gone.
+  std::array<Fd, 2> lifeline_;
   pid_t run_;
   pid_t relay_ = 0;
 };

@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include "admin/unix_socket.h"
+#include "heap/linux/keeper_mark.h"
 #include "heap/linux/lease_mark.h"
 #include "launch/advice.h"
 #include "launch/descendants.h"
@@ -79,9 +80,13 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   keeper_ = static_cast<pid_t>(
       must(syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0), "cannot start a process"));
   if (keeper_ == 0) {
+    const auto become_command = [&, keeper = getpid()] {
+      pager::mark_keeper(parked_files_.get(), keeper);
+      launch.become(run_dir_, token_);
+    };
     Keeper({node_.get(), to_run.get(), self.get(), children.get(), relay_.copies().questions(),
             parked_files_.get()})
-        .live([&] { return relay_.start([&] { return launch.start(run_dir_, token_); }); });
+        .live([&] { return relay_.start(become_command); });
   }
   Census census(launch.has_agent());
   follow_keeper(signals.get(), census);

@@ -1,11 +1,9 @@
 #include "swap/job_cgroup.h"
 
 #include <sys/stat.h>
-#include <sys/syscall.h>
-
-#include <csignal>
 
 #include "os/descendants.h"
+#include "os/stopped_processes.h"
 #include "swap/blocks.h"
 #include "swap/cgroup_files.h"
 
@@ -13,6 +11,9 @@ namespace pagelend::swap {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// Other jobs wait meanwhile.
+constexpr Duration kStopPatience = 20ms;
 
 uint64_t read_bytes(const fs::path& file) {
   return std::strtoull(read_word(file).c_str(), nullptr, 10);
@@ -28,6 +29,12 @@ bool limit_children_of(const fs::path& cgroup) {
 }
 
 }  // namespace
+
+void JobCgroup::kill() {
+  StoppedProcesses job([this](pid_t each) { return lies_within(cgroup_of(each).path, path()); });
+  job.stop([this] { return processes(); }, kStopPatience);
+  job.kill();
+}
 
 uint64_t JobCgroup::charged() const { return cgroup_.usage() / jobs(); }
 
@@ -70,11 +77,9 @@ void OwnCgroup::add(pid_t process) const {
 std::vector<pid_t> OwnCgroup::processes() const { return cgroup().processes(); }
 
 void OwnCgroup::kill() {
-  if (write_word(path() / "cgroup.kill", "1")) return;
-  // A process in another PID namespace is listed as 0.
-  for (const pid_t pid : processes()) {
-    if (pid > 0) ::kill(pid, SIGKILL);
-  }
+  JobCgroup::kill();
+  // This also reaches the processes of other PID namespaces.
+  write_word(path() / "cgroup.kill", "1");
 }
 
 // It cannot be removed until its last process has finished exiting.
@@ -109,14 +114,9 @@ std::vector<pid_t> BorrowedCgroup::processes() const {
   return all;
 }
 
-// A number can pass to a stranger at any time, so a process is asked for its place once it is held.
 void BorrowedCgroup::kill() {
   killed_ = true;
-  for (const pid_t process : processes()) {
-    const Fd handle = open_process(process);
-    if (!lies_within(cgroup_of(process).path, path())) continue;
-    syscall(SYS_pidfd_send_signal, handle.get(), SIGKILL, nullptr, 0);
-  }
+  JobCgroup::kill();
 }
 
 // The keeper may be stopped.

@@ -73,16 +73,17 @@ bool HeldUserfaults::any_left() {
 
 void HeldUserfaults::kill_marked() {
   if (!any_left()) return;
-  blocking_.run(std::bind_front(kill_marked_once, token_, blocking_.user()),
+  blocking_.run(std::bind_front(kill_all_marked, token_, blocking_.user()),
                 lifetime_.guard([this] { hunt(); }));
 }
 
-void HeldUserfaults::kill_unattached() {
+void HeldUserfaults::kill_unattached(std::function<void()> done) {
   is_killing_ = true;
-  blocking_.run(std::bind_front(kill_all_marked, token_, blocking_.user()), lifetime_.guard([this] {
-    is_killing_ = false;
-    gone_();
-  }));
+  blocking_.run(std::bind_front(kill_all_marked, token_, blocking_.user()),
+                lifetime_.guard([this, done = std::move(done)] {
+                  is_killing_ = false;
+                  done();
+                }));
 }
 
 }  // namespace pagelend::pager

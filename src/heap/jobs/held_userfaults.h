@@ -35,7 +35,7 @@ class HeldUserfaults {
   void hunt();
   /// Kills them once in any case, since a small program has no userfaultfd to show that it lives.
   /// The job must last until then, or a program that starts would drop the token and run on.
-  void kill_unattached();
+  void kill_unattached(std::function<void()> done);
   bool empty() const { return held_.empty() && !is_killing_; }
 
  private:

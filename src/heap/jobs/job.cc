@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "heap/jobs/report.h"
+#include "heap/linux/keeper_mark.h"
 #include "heap/linux/lease_mark.h"
 
 namespace pagelend::pager {
@@ -261,12 +262,14 @@ void Job::on_runner(const Parcel* parcel) {
   if (parcel == nullptr) {
     record_.set_owner(kept::kNobody);
     runner_.reset();
-    if (!reported_ || left_others_) {
-      keep_leases();
-      held_userfaults_.kill_unattached();
-    }
-    held_userfaults_.hunt();
-    kill_all();
+    is_finishing_ = false;
+    const auto kill_the_rest = [this] {
+      held_userfaults_.hunt();
+      kill_all();
+    };
+    if (reported_ && !left_others_) return kill_the_rest();
+    keep_leases();
+    held_userfaults_.kill_unattached(kill_the_rest);
   } else if (parcel->message.kind == Kind::finish && !reported_) {
     left_others_ = parcel->message.number != 0;
     for (const auto& [number, process] : processes_) {
@@ -315,6 +318,7 @@ void Job::fail(const std::string& reason) {
     send_report();
   }
   keep_leases();
+  halt_job(held_userfaults_.parked_files(), parts_.blocking.user());
   kill_all();
 }
 

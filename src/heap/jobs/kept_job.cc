@@ -5,6 +5,7 @@
 #include "files/mapped/cut_files.h"
 #include "files/mapped/file_leases.h"
 #include "heap/linux/datagrams.h"
+#include "heap/linux/keeper_mark.h"
 #include "os/process_handle.h"
 
 namespace pagelend::pager {
@@ -23,6 +24,8 @@ void kill_peer(int socket) try {
 
 KeptJob::KeptJob(const kept::Found<kept::Job>& job, const std::function<int(int32_t)>& descriptor)
     : keeper(descriptor(job->descriptors[0])), token{job->token[0], job->token[1]} {
+  if (const auto parked = job.newest<kept::ParkedFiles>(); parked && (*parked)->descriptors[1] >= 0)
+    parked_files = descriptor((*parked)->descriptors[1]);
   for (const auto& process : job.all<kept::Process>()) {
     const auto agent = process.newest<kept::Agent>();
     if (agent) agents.push_back(descriptor((*agent)->descriptors[0]));
@@ -60,7 +63,12 @@ void KeptJob::refuse(std::string_view reason) const {
   send_parcel(keeper, {.kind = job::Kind::refused}, reason);
 }
 
-void KeptJob::kill_readers() const {
+void KeptJob::end() const {
+  shutdown(keeper, SHUT_RDWR);
+  ucred peer{};
+  socklen_t bytes = sizeof peer;
+  if (getsockopt(keeper, SOL_SOCKET, SO_PEERCRED, &peer, &bytes) == 0)
+    halt_job(parked_files, peer.uid);
   if (!leased_files.empty()) std::ranges::for_each(agents, kill_peer);
 }
 

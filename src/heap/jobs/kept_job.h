@@ -31,11 +31,12 @@ struct KeptJob {
   /// command's own status stands.
   void release_if_finished() const;
   void refuse(std::string_view reason) const;
-  /// Kills its processes if it has leases, for when nobody will see to those any more. A keeper
-  /// that has been stopped would do so only after they had run on for a moment.
-  void kill_readers() const;
+  /// Gives it up, and halts its processes. A keeper that has been stopped would do so only after
+  /// they had run on for a moment, with nobody to see to their leases.
+  void end() const;
 
   int keeper;
+  int parked_files = -1;
   job::Token token;
   bool has_process_without_agent = false;
   /// Their connections.

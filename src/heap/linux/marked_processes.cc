@@ -6,6 +6,7 @@
 #include "heap/linux/datagrams.h"
 #include "os/hung_processes.h"
 #include "os/process_handle.h"
+#include "os/stopped_processes.h"
 
 namespace pagelend::pager {
 namespace {
@@ -26,20 +27,15 @@ bool is_marked(const ProcessHandle& process, const std::string& mark) {
 
 }  // namespace
 
-bool kill_marked_once(const job::Token& token, uid_t user) {
-  const std::string mark = fmt::format("{}={}", job::kTokenVariable, to_text(token));
-  const auto kill_if_marked = [mark, user](pid_t pid) {
-    const ProcessHandle process(open_process(pid), pid, user);
-    if (!process.is_users(pid) || !is_marked(process, mark)) return false;
-    process.kill();
-    return true;
-  };
-  return !select_unless_hung(all_processes(), kill_if_marked).empty();
-}
-
 void kill_all_marked(const job::Token& token, uid_t user) {
-  kill_marked_once(token, user);
-  for (int round = 1; round < kMaxRounds && kill_marked_once(token, user);) ++round;
+  const std::string mark = fmt::format("{}={}", job::kTokenVariable, to_text(token));
+  const auto is_jobs = [mark, user](pid_t pid) {
+    const ProcessHandle process(open_process(pid), pid, user);
+    return process.is_users(pid) && is_marked(process, mark);
+  };
+  StoppedProcesses job(user);
+  job.stop([&] { return select_unless_hung(all_processes(), is_jobs); });
+  job.kill();
 }
 
 }  // namespace pagelend::pager

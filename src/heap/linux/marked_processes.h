@@ -9,9 +9,7 @@
 
 namespace pagelend::pager {
 
-/// Kills the user's processes that have the token. False if it has found none.
-bool kill_marked_once(const job::Token& token, uid_t user);
-/// The same, and then what they have forked meanwhile.
+/// Kills the user's processes that have the token, and their descendants.
 void kill_all_marked(const job::Token& token, uid_t user);
 
 }  // namespace pagelend::pager

@@ -125,8 +125,7 @@ Held find_jobs(int records_file) {
 void give_up(const Held& jobs) {
   for (const pager::KeptJob& job : jobs.all) {
     job.release_if_finished();
-    shutdown(job.keeper, SHUT_RDWR);
-    job.kill_readers();
+    job.end();
   }
 }
 

@@ -37,9 +37,8 @@ void start_hunt(int keeper, const job::Token& token) try {
 void end(const pager::KeptJob& job) {
   job.release_if_finished();
   job.refuse("a file that it has mapped is about to be written, and its node has no daemon");
-  job.kill_readers();
+  job.end();
   if (job.has_process_without_agent) start_hunt(job.keeper, job.token);
-  shutdown(job.keeper, SHUT_RDWR);
 }
 
 }  // namespace

@@ -1,0 +1,21 @@
+#pragma once
+
+// A node knows only those processes of a job that have an agent, but all descend from its keeper.
+// The keeper is noted as the owner of the socket of the job's ParkedFiles. So each daemon and
+// holder finds it, in its own PID namespace, and finds none once it has gone.
+
+#include <sys/types.h>
+
+namespace pagelend::pager {
+
+/// The keeper's child that lasts as long as the command.
+inline constexpr const char* kRelayName = "page-relay";
+
+void mark_keeper(int parked_files, pid_t keeper);
+
+/// Call it once the keeper has been told, and before anything that would kill one of the job's
+/// processes. Afterwards none of the keeper's descendants runs again, as far as they are the
+/// user's.
+void halt_job(int parked_files, uid_t user);
+
+}  // namespace pagelend::pager

@@ -1,0 +1,60 @@
+"""Whoever ends a job, no process of it sees another die and takes that for the end of its input."""
+
+import contextlib
+import os
+import signal
+import subprocess
+
+import pytest
+from pager_kit import TIMEOUT, is_gone, parent_of
+
+from pagelend.cluster import holder_of, wait_for
+
+# The command has the agent, and writes to a pipe. Far below it, a small shell with its own session
+# needs no new process to commit the result. The sleepers slow down whoever goes through the job.
+PRODUCER = """
+import os, subprocess, sys
+stage = subprocess.Popen(["setsid", "sh", "stage", "20"], stdin=subprocess.PIPE)
+heap = bytearray(os.urandom(1 << 20)) * int(sys.argv[1])
+print(os.getpid(), flush=True)
+input()
+heap.count(0)
+"""
+STAGE = """
+if [ $1 != 0 ]; then sleep 1000 & sh stage $(($1 - 1)); exit; fi
+echo $$ >stage.new; mv stage.new stage.pid
+read line; : >committed
+"""
+
+
+def fail_the_disk(cluster, job):
+    cluster.fault(0, corrupt_reads=True)
+    print(file=job.stdin, flush=True)
+
+
+@pytest.mark.parametrize(
+    "victims", ["disk", "run", "keeper", "relay", "daemon", "run keeper", "holder daemon"]
+)
+def test_no_stage_commits_half_a_result(start_cluster, work, victims):
+    cluster = start_cluster(1, memory="16M", disk="none", restart_wait="0")
+    (work / "stage").write_text(STAGE)
+    command = cluster.job(
+        0, ["/usr/bin/python3", "-c", PRODUCER, "24" if victims == "disk" else "5"]
+    )
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    with subprocess.Popen(command, cwd=work, text=True, **pipes) as job:
+        relay = parent_of(int(job.stdout.readline()))
+        wait_for((work / "stage.pid").exists, "the stage", TIMEOUT)
+        stage = int((work / "stage.pid").read_text())
+        pids = {"run": job.pid, "keeper": parent_of(relay), "relay": relay}
+        pids |= {"daemon": cluster.daemon(0), "holder": holder_of(cluster.daemon(0))}
+        if victims == "disk":
+            fail_the_disk(cluster, job)
+        else:
+            for number in (signal.SIGSTOP, signal.SIGKILL):
+                for name in victims.split():
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pids[name], number)
+        assert job.wait(TIMEOUT) == (-signal.SIGKILL if "run" in victims else 125)
+    wait_for(lambda: is_gone(stage), "the stage to be ended", TIMEOUT)
+    assert not (work / "committed").exists(), "the stage saw its producer die"
