@@ -66,7 +66,8 @@ end
 
 local function with_licences(others, ours)
   local all = {}
-  for licence in (others or ""):gmatch("[^,;]+") do
+  -- Slurm takes no choice of licences beside another, so the job gets its first choice.
+  for licence in (others or ""):match("^[^|]*"):gmatch("[^,;]+") do
     if licence:match("^[^:=*]*") ~= "pagelend" then all[#all + 1] = licence end
   end
   all[#all + 1] = "pagelend:" .. ours
@@ -86,8 +87,11 @@ function pagelend.submit(job, partitions, site)
   if (memory or 0) > node then
     borrow = (borrow or 0) + memory - resident
     job.min_mem_per_node = node
-    -- Their memory no longer keeps the other tasks off this node.
-    if tasks and tasks < (all_tasks or 1) then job.ntasks_per_node = tasks end
+    -- Their memory no longer keeps the other tasks off this node. Slurm would round a remainder up.
+    if tasks and tasks < (all_tasks or 1) and all_tasks % tasks == 0 and tasks * (nodes or 1) <= all_tasks then
+      job.ntasks_per_node = tasks
+    end
+    if tasks and job.script then job.environment.PAGELEND_SLURM_PER_CPU = "1" end
   end
   nodes = fewest_nodes(job, all_tasks, nodes, node_cpus)
 
@@ -96,16 +100,26 @@ function pagelend.submit(job, partitions, site)
   -- For a script that starts while the controller is down. No other job's variables can be reached.
   if job.script then job.environment.PAGELEND_SLURM_BORROW = whole(borrow) .. "M" end
   if site.licences ~= false and borrow > 0 then
+    -- Of a range of nodes, it gets no more than it has licences for.
+    if count(job.max_nodes, slurm.NO_VAL) then job.max_nodes = nodes end
     job.licenses = with_licences(job.licenses, whole(math.min((here + borrow) * nodes, MOST_LICENCES)))
   end
   return slurm.SUCCESS
 end
 
+local function may_outgrow_grant(change, job)
+  local nodes = math.max(count(change.min_nodes, slurm.NO_VAL) or 0, count(change.max_nodes, slurm.NO_VAL) or 0)
+  return change.min_mem_per_node or change.min_mem_per_cpu or nodes > (job.min_nodes or 1)
+    or (change.req_nodes or ""):find("[,%[ ]") or count(change.min_cpus, slurm.NO_VAL)
+    or count(change.num_tasks, slurm.NO_VAL) or count(change.cpus_per_task, slurm.NO_VAL16)
+    or count(change.ntasks_per_node, slurm.NO_VAL16)
+end
+
 -- A user cannot jump the queue by taking the licences off a job, nor change what they were counted from.
 function pagelend.modify(change, job, uid)
-  if uid == 0 or not (job.admin_comment or ""):find("pagelend(may_borrow=", 1, true) then return slurm.SUCCESS end
-  if change.min_mem_per_node or change.min_mem_per_cpu or (change.partition or job.partition) ~= job.partition
-    or (count(change.min_nodes, slurm.NO_VAL) or 0) > (job.min_nodes or 1) then
+  local is_granted = (job.admin_comment or ""):find("pagelend(may_borrow=", 1, true)
+  if uid == 0 or not (is_granted or asked_borrow(job)) then return slurm.SUCCESS end
+  if (change.partition or job.partition) ~= job.partition or is_granted and may_outgrow_grant(change, job) then
     slurm.log_user("pagelend: this job borrows memory. For other memory, nodes or partitions, submit it anew")
     return slurm.ESLURM_ACCESS_DENIED
   end

@@ -26,7 +26,7 @@ MpiDefault=none
 ProctrackType=proctrack/linuxproc
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU_Memory
-SchedulerParameters=batch_sched_delay=0,sched_interval=1,sched_min_interval=0
+SchedulerParameters=batch_sched_delay=0,sched_interval=1,sched_min_interval=0,bf_interval=1
 SlurmdParameters=config_overrides
 JobAcctGatherType=jobacct_gather/linux
 JobAcctGatherFrequency=1
@@ -38,6 +38,7 @@ NodeName=DEFAULT CPUs=2 RealMemory={megabytes}
 {nodes}
 PartitionName=all Nodes=ALL Default=YES
 PartitionName=paged Nodes=ALL
+PartitionName=night Nodes=ALL
 {more}
 """
 
@@ -52,7 +53,7 @@ def running(*command: Word, **how: Any) -> Iterator["subprocess.Popen[Any]"]:
 
 
 class Slurm(contextlib.ExitStack):
-    """Its nodes n0, n1, ... are the site's first. Of its partitions, "paged" has the plugin."""
+    """Its nodes n0, n1, ... are the site's first. Of its partitions, "all" lacks the plugin."""
 
     def __init__(
         self, site: Site, work: Path, nodes: int = 1, megabytes: int = 1000, more: str = ""
@@ -79,9 +80,8 @@ class Slurm(contextlib.ExitStack):
         self.set_plugin("")
 
     def set_plugin(self, settings: str) -> None:
-        """Unless told, it has no scouts: OverMemoryKill could look just as a runner starts."""
         plugin = next(self.site.program.parents[1].rglob("slurm-plugin.so"))
-        line = f"optional {plugin} partitions=night,paged scouts=off {settings}\n"
+        line = f"optional {plugin} partitions=night,paged {settings}\n"
         (self.dir / "plugstack.conf").write_text(line)
 
     def set_filter(self, table: str) -> None:

@@ -335,7 +335,7 @@ void attach_and_serve() {
     const bool is_attached = attach(link, fds);
     if (is_attached && serve(link, fds)) {
       // The keeper stops the whole job first, if it is still there.
-      constexpr timespec kKeepersTime{.tv_sec = 1};
+      constexpr timespec kKeepersTime{.tv_sec = 3};
       sys(SYS_nanosleep, &kKeepersTime, nullptr);
       end_process();
     }

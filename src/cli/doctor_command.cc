@@ -3,6 +3,7 @@
 #include "cli/options.h"
 #include "config/config_file.h"
 #include "config/machine_memory.h"
+#include "config/name_lookups.h"
 #include "config/resolve.h"
 #include "doctor/checks.h"
 
@@ -44,7 +45,7 @@ bool examine(const Arguments& arguments) {
   });
   if (!configured) return false;
   const bool listed = check("address", [&] {
-    resolve_hosts(config);
+    NameLookups(config.hosts).fill(config.hosts);
     config.self = find_self(config, arguments.host);
     return fine(fmt::format("this machine is {}, at {}", config.hosts[config.self].name,
                             dotted(config.address().host)));

@@ -39,7 +39,7 @@ void add_keygen(CLI::App& app) {
   });
 }
 
-/// The command reads the file, because under systemd the node has only a copy made at its start.
+/// The command reads the file, because a node may have been given only a copy, by --key.
 void add_reload(CLI::App& app) {
   CLI::App& reload = *app.add_subcommand("reload", "Give this machine's node the present key file");
   const auto config_file = std::make_shared<std::string>();

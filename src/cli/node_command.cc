@@ -20,7 +20,7 @@ void serve(const Arguments& arguments) {
   Config config = read_config_file(arguments.config_file, MachineMemory().read().total);
   if (!arguments.key_file.empty()) config.key_file = arguments.key_file;
   config.state_dir = arguments.state_dir;
-  const std::vector<std::string> unknown = resolve_hosts(config);
+  const std::vector<std::string> unknown = resolve_hosts(config, arguments.host);
   config.self = find_self(config, arguments.host);
   if (!unknown.empty()) {
     spdlog::warn("hosts with no address: {}, such as {}", unknown.size(), unknown.front());

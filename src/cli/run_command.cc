@@ -72,6 +72,13 @@ std::string terms_of(const RunOptions& options) {
   return {bytes.begin(), bytes.end()};
 }
 
+// A task that has queued for borrowed memory would be killed without it.
+Supervisor::Patience patience_of(const RunOptions& options) {
+  if (!options.or_unpaged) return {};
+  const Duration wait = slurm_step().is_licensed ? options.target.restart_wait() : Duration();
+  return {.for_absent_node = wait, .for_silent_daemon = std::max(wait, kAnswerTimeout)};
+}
+
 int exit_status_of(const Supervisor::Ending& ending) {
   const int status = ending.final_status();
   return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
@@ -161,15 +168,16 @@ int run(const RunOptions& options, bool& has_started) {
   const std::string rules_text = text_of(rules) + '\0' + terms_of(options);
   const std::filesystem::path run_dir = options.target.run_dir();
   name_indexes(options.indexes, options.target.indexes());
-  // A daemon that hangs would otherwise keep the job waiting.
-  if (options.or_unpaged) admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
   const uint64_t cap_bytes = cap_of(options);
   const std::string description =
       fmt::format("{}\n{:.{}}", slurm_step().name, fmt::to_string(fmt::join(options.command, " ")),
                   JobFacts::kMaxCommandBytes);
   const SwapFloor swap(run_dir, asked_bytes(options), description, options.or_unpaged);
   Launch launch(options.command, swap, options.swap);
-  Supervisor supervisor(run_dir, cap_bytes, launch.has_agent(), description + '\0' + rules_text);
+  if (options.or_unpaged && !launch.has_agent())
+    admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
+  Supervisor supervisor(run_dir, cap_bytes, launch.has_agent(), description + '\0' + rules_text,
+                        patience_of(options));
   const Fd file = open_report(options);
   has_started = true;
   launch.take_timers();

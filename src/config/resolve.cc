@@ -2,33 +2,20 @@
 
 #include <fmt/format.h>
 #include <ifaddrs.h>
-#include <netdb.h>
+#include <netinet/in.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
 #include <fstream>
 
-#include "config/host_list.h"
+#include "config/name_lookups.h"
 #include "os/fd.h"
 
 namespace pagelend {
 namespace {
 
-bool is_loopback(uint32_t host) { return host >> 24U == IN_LOOPBACKNET; }
-
-/// Prefers an address that other machines can reach: Debian also gives a machine's own name the
-/// address 127.0.1.1.
-uint32_t look_up(const std::string& name) {
-  const addrinfo wanted{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
-  addrinfo* found = nullptr;
-  if (getaddrinfo(name.c_str(), nullptr, &wanted, &found) != 0) return 0;
-  uint32_t host = 0;
-  for (const addrinfo* at = found; at != nullptr; at = at->ai_next) {
-    if (host != 0 && !is_loopback(host)) break;
-    host = ntohl(reinterpret_cast<const sockaddr_in*>(at->ai_addr)->sin_addr.s_addr);
-  }
-  freeaddrinfo(found);
-  return host;
-}
+/// Jobs may be waiting for the node.
+constexpr Duration kLookupPatience = 1s;
 
 bool is_this_machine(uint32_t host) {
   const Fd probe(must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
@@ -46,22 +33,7 @@ void check_reachable(const Config& config, const Host& self) {
       self.name, dotted(self.address.host)));
 }
 
-}  // namespace
-
-uint32_t look_up(const Host& host) {
-  return look_up(without_leading_zeros(host.name.substr(0, host.name.find(':'))));
-}
-
-std::vector<std::string> resolve_hosts(Config& config) {
-  std::vector<std::string> unknown;
-  for (Host& host : config.hosts) {
-    host.address.host = look_up(host);
-    if (host.address.host == 0) unknown.push_back(host.name);
-  }
-  return unknown;
-}
-
-size_t find_self(const Config& config, const std::string& name) {
+std::vector<size_t> own_hosts(const Config& config, const std::string& name) {
   std::vector<size_t> matches;
   for (size_t number = 0; number < config.hosts.size(); ++number) {
     const Host& host = config.hosts[number];
@@ -69,6 +41,28 @@ size_t find_self(const Config& config, const std::string& name) {
       matches.push_back(number);
     }
   }
+  return matches;
+}
+
+}  // namespace
+
+bool is_loopback(uint32_t host) { return host >> 24U == IN_LOOPBACKNET; }
+
+std::vector<std::string> resolve_hosts(Config& config, const std::string& name) {
+  utsname machine{};
+  uname(&machine);
+  NameLookups lookups(config.hosts, name.empty() ? machine.nodename : name);
+  while (!lookups.fill(config.hosts, kLookupPatience) && own_hosts(config, name).empty()) {
+  }
+  std::vector<std::string> unknown;
+  for (const Host& host : config.hosts) {
+    if (host.address.host == 0) unknown.push_back(host.name);
+  }
+  return unknown;
+}
+
+size_t find_self(const Config& config, const std::string& name) {
+  const std::vector<size_t> matches = own_hosts(config, name);
   if (matches.empty()) {
     throw std::runtime_error(fmt::format(
         "{} has an address of this machine: add the machine to hosts, under a name that resolves "

@@ -4,11 +4,11 @@
 
 namespace pagelend {
 
-/// The host's address, or 0. It blocks.
-uint32_t look_up(const Host& host);
+bool is_loopback(uint32_t host);
 
-/// Looks up each host's address, which blocks. Returns the names that have none.
-std::vector<std::string> resolve_hosts(Config& config);
+/// Looks up the hosts' addresses for a second, or until `find_self` can succeed with this `name`.
+/// Returns the names that have none by then.
+std::vector<std::string> resolve_hosts(Config& config, const std::string& name);
 
 /// The number of the host called `name`, or with no name, of the one host whose address this
 /// machine has. Throws an error that says how to fix the list or the machine.

@@ -90,6 +90,8 @@ class Pager::Lobby {
   void admit(ClientSocket socket, const ucred& peer);
   void reap();
   void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
+  /// The user's innermost job that the process descends from, or null.
+  Job* job_around(const ucred& process) const;
   void start_job(std::unique_ptr<Channel> runner, const Parcel& request);
   Job& add_job(std::unique_ptr<Channel> runner, const kept::Job& start, const kept::Terms& terms,
                std::string_view description, std::string_view rules,
@@ -193,6 +195,19 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
   }
 }
 
+Job* Pager::Lobby::job_around(const ucred& process) const {
+  constexpr int kMaxGenerations = 64;
+  std::map<pid_t, Job*> by_keeper;
+  for (const auto& [token, job] : jobs_) by_keeper[job->keeper()] = job.get();
+  pid_t pid = by_keeper.empty() ? 0 : process.pid;
+  for (int generation = 0; generation < kMaxGenerations && pid > 1; ++generation) {
+    const auto found = by_keeper.find(pid);
+    if (found != by_keeper.end() && found->second->facts().uid == process.uid) return found->second;
+    pid = static_cast<pid_t>(std::strtol(status_line(pid, "PPid:\t").c_str(), nullptr, 10));
+  }
+  return nullptr;
+}
+
 void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& request) {
   kept::Job start{.descriptors = {-1},
                   .protocol = job::kProtocolVersion,
@@ -200,10 +215,19 @@ void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& requ
                   .step_bytes = request.message.process};
   must(getrandom(&start.token, sizeof start.token, 0), "getrandom");
   std::string_view rest = request.text;
-  const std::string_view description = take_part(rest).substr(0, kMaxDescriptionBytes);
+  std::string description(take_part(rest).substr(0, kMaxDescriptionBytes));
   const std::string_view rules = take_part(rest);
   kept::Terms terms{};
   if (rest.size() == sizeof terms) std::memcpy(&terms, rest.data(), sizeof terms);
+  // Whatever its variables say, it is part of the same Slurm job as the one that has started it.
+  if (Job* outer = job_around(runner->peer());
+      outer != nullptr && !outer->facts().slurm_id.empty()) {
+    const std::string& id = outer->facts().slurm_id;
+    description.replace(0, description.find('\n'),
+                        id.find('.') == std::string::npos ? id + '.' : id);
+    description.resize(std::min(description.size(), kMaxDescriptionBytes));
+    terms.borrow_bytes = std::exchange(terms, outer->terms()).borrow_bytes;
+  }
   add_job(std::move(runner), start, terms, description, rules, {});
 }
 

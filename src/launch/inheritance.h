@@ -21,6 +21,10 @@ inline void close_all_but(const std::set<int>& kept) {
   close_range(first, ~0U, 0);
 }
 
+/// Closes what the command has inherited too, but for standard error. Whoever is at the other end
+/// then notices when the command closes it.
+void let_go_of_commands_descriptors();
+
 inline sigset_t all_signals() {
   sigset_t all;
   sigfillset(&all);

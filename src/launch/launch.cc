@@ -137,8 +137,8 @@ uint64_t borrow_bytes_of(const std::string& size) {
 }
 
 SlurmStep slurm_step() {
-  const std::string job = variable("SLURM_JOB_ID");
-  if (job.empty()) return {};
+  const SlurmIdentity task = slurm_identity();
+  if (task.job.empty()) return {};
   const auto number = [](const char* name) {
     return std::strtoull(variable(name).c_str(), nullptr, 10);
   };
@@ -147,11 +147,12 @@ SlurmStep slurm_step() {
   const uint64_t guessed =
       std::max(number("SLURM_MEM_PER_NODE"),
                number("SLURM_MEM_PER_CPU") * number("SLURM_JOB_CPUS_PER_NODE"));
-  return {.name = fmt::format("{:.20}.{:.20}", job, variable("SLURM_STEP_ID")),
+  const std::string grant = variable(slurm::kGrantVariable);
+  return {.name = fmt::format("{:.20}.{:.20}", task.job, task.step),
           .bytes = resident_limit(),
           .job_bytes = (told == 0 && guessed >= resident_limit() >> 20U ? guessed : told) << 20U,
           .borrow_bytes = borrow_bytes_of(variable(slurm::kBorrowVariable)),
-          .is_licensed = variable(slurm::kGrantVariable).ends_with('M')};
+          .is_licensed = grant.ends_with('M') && !grant.ends_with(":0M")};
 }
 
 }  // namespace pagelend

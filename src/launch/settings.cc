@@ -40,6 +40,15 @@ std::string variable(const std::string& name) {
   return value != nullptr ? value : "";
 }
 
+SlurmIdentity slurm_identity() {
+  const bool is_told = !variable(slurm::kJobVariable).empty();
+  const std::string step = variable(is_told ? slurm::kStepVariable : "SLURM_STEP_ID");
+  const std::string restarts = variable(is_told ? slurm::kRestartsVariable : "SLURM_RESTART_COUNT");
+  return {.job = variable(is_told ? slurm::kJobVariable : "SLURM_JOB_ID"),
+          .step = std::strtoul(step.c_str(), nullptr, 10) < slurm::kFirstSpecialStep ? step : "",
+          .restarts = std::strtol(restarts.c_str(), nullptr, 10)};
+}
+
 int ended_status() { return number_setting("ENDED_STATUS", 1, job::kFailureStatus); }
 
 // `srun --export=NONE` and services leave HOME out.
@@ -58,12 +67,11 @@ std::filesystem::path reports_folder() {
 SlurmEnding::SlurmEnding() : requeues_(number_setting("REQUEUE", 0, 0)) { ended_status(); }
 
 void SlurmEnding::keep_report(const std::string& text) const {
-  const std::filesystem::path folder = job_.empty() ? "" : reports_folder();
+  const std::filesystem::path folder = task_.job.empty() ? "" : reports_folder();
   if (folder.empty()) return;
-  const std::string step = variable("SLURM_STEP_ID");
   const std::filesystem::path path =
-      folder /
-      fmt::format("{}.{}.{}.json", job_, step.empty() ? "batch" : step, variable("SLURM_PROCID"));
+      folder / fmt::format("{}.{}.{}.json", task_.job, task_.step.empty() ? "batch" : task_.step,
+                           variable("SLURM_PROCID"));
   std::error_code seen_below;
   create_directories(folder, seen_below);
   // A site's folder is open to all users, so nothing that is there already is written to.
@@ -73,13 +81,13 @@ void SlurmEnding::keep_report(const std::string& text) const {
     agent::say({"cannot write ", path.c_str(), ": ", std::strerror(errno)});
 }
 
-// The id of an array's last task also stands for the whole array.
+// The id of an array's last task also stands for the whole array. A heterogeneous job goes by its
+// first component's.
 void SlurmEnding::requeue() const {
-  if (job_.empty() ||
-      std::strtol(variable("SLURM_RESTART_COUNT").c_str(), nullptr, 10) >= requeues_)
-    return;
+  const std::string job = variable("SLURM_JOB_ID");
+  if (job.empty() || task_.restarts >= requeues_) return;
   const std::string task = variable("SLURM_ARRAY_TASK_ID");
-  const std::string id = variable("SLURM_ARRAY_JOB_ID") == job_ ? job_ + '_' + task : job_;
+  const std::string id = variable("SLURM_ARRAY_JOB_ID") == job ? job + '_' + task : job;
   agent::say({"asking Slurm to requeue job ", id.c_str()});
   std::array<const char*, 4> words{"scontrol", "requeue", id.c_str(), nullptr};
   pid_t child = 0;

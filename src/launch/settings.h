@@ -10,6 +10,16 @@ namespace pagelend {
 /// Empty if it is not set.
 std::string variable(const std::string& name);
 
+/// Of the Slurm job that this process is in, as the plugin has said, or else Slurm's variables.
+struct SlurmIdentity {
+  /// Empty outside Slurm.
+  std::string job;
+  /// Empty for a batch script.
+  std::string step;
+  long restarts = 0;
+};
+SlurmIdentity slurm_identity();
+
 /// The exit status of a job that pagelend has ended.
 int ended_status();
 
@@ -29,7 +39,7 @@ class SlurmEnding {
   void requeue() const;
 
  private:
-  std::string job_ = variable("SLURM_JOB_ID");
+  SlurmIdentity task_ = slurm_identity();
   int requeues_;
 };
 

@@ -6,6 +6,9 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <thread>
+
+#include "admin/protocol.h"
 #include "admin/unix_socket.h"
 #include "heap/linux/keeper_mark.h"
 #include "heap/linux/lease_mark.h"
@@ -23,33 +26,56 @@ namespace {
 
 using job::Kind;
 
-std::optional<pager::Parcel> await_parcel(int socket) {
-  for (;;) {
+constexpr Duration kLookInterval = 250ms;
+
+Fd connect_to_node(const std::filesystem::path& run_dir, Duration patience) {
+  for (const Time give_up = Time::clock::now() + patience;;
+       std::this_thread::sleep_for(kLookInterval)) {
+    try {
+      return connect_unix(run_dir / job::kSocketName, SOCK_SEQPACKET);
+    } catch (const std::system_error& error) {
+      if (Time::clock::now() < give_up) continue;
+      throw RunFailure(job::kFailureStatus,
+                       fmt::format("the node is not running: {}", error.what()));
+    }
+  }
+}
+
+// A holder keeps only the socket for jobs.
+bool has_daemon(const std::filesystem::path& run_dir) try {
+  connect_unix(run_dir / kAdminSocket);
+  return true;
+} catch (const std::system_error& error) {
+  return error.code().value() == EAGAIN;
+}
+
+std::optional<pager::Parcel> await_parcel(int socket, const std::filesystem::path& run_dir,
+                                          Duration patience) {
+  const bool is_limited = patience != Duration::max();
+  for (Duration silent{}; silent < patience;) {
     std::optional<pager::Parcel> parcel = pager::receive_parcel(socket);
     if (parcel || errno != EAGAIN) return parcel;
     pollfd readable{.fd = socket, .events = POLLIN};
-    poll(&readable, 1, -1);
+    if (poll(&readable, 1, is_limited ? kLookInterval / 1ms : -1) == 0)
+      silent = has_daemon(run_dir) ? silent + kLookInterval : Duration();
   }
+  throw RunFailure(job::kFailureStatus,
+                   fmt::format("the node at {} does not answer", run_dir.native()));
 }
 
 }  // namespace
 
 Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool has_agent,
-                       const std::string& description)
+                       const std::string& description, const Patience& patience)
     : run_dir_(std::move(run_dir)) {
   if (!has_agent) return;
   std::optional<pager::Parcel> answer;
   for (int attempt = 0; !answer && attempt < job::kMaxAttempts; ++attempt) {
-    try {
-      node_ = connect_unix(run_dir_ / job::kSocketName, SOCK_SEQPACKET);
-    } catch (const std::system_error& error) {
-      throw RunFailure(job::kFailureStatus,
-                       fmt::format("the node is not running: {}", error.what()));
-    }
+    node_ = connect_to_node(run_dir_, patience.for_absent_node);
     pager::send_parcel(node_.get(),
                        {.kind = Kind::start, .process = slurm_step().bytes, .number = cap_bytes},
                        description);
-    answer = await_parcel(node_.get());
+    answer = await_parcel(node_.get(), run_dir_, patience.for_silent_daemon);
   }
   // A daemon may die after it has recorded the job, and the next one then answers.
   if (!answer || (answer->message.kind != Kind::accepted && answer->message.kind != Kind::resume)) {
@@ -113,7 +139,10 @@ void Supervisor::follow_keeper(int signals, Census& census) {
              std::min<unsigned>(advice.milliseconds_to_next_look(), census.take(keeper_))));
     advice.look_if_due();
     if (ready[2].revents != 0) on_signal(signals);
-    if (ready[3].revents != 0) relay_.hear_greeting();
+    if (ready[3].revents != 0) {
+      relay_.hear_greeting();
+      let_go_of_commands_descriptors();
+    }
     if (const auto parcel = pager::receive_parcel(to_keeper_.get())) {
       on_keeper(*parcel);
     } else if (ready[0].revents != 0) {

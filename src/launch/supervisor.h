@@ -32,10 +32,16 @@ class Supervisor {
     }
   };
 
+  /// How long a new job waits. It always waits while a holder expects the next daemon.
+  struct Patience {
+    Duration for_absent_node{};
+    Duration for_silent_daemon = Duration::max();
+  };
+
   /// Starts a job on the node. `cap_bytes` is zero for none. Throws RunFailure.
   /// A job without the agent needs nothing of the daemon. `description` is the text of Kind::start.
   Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool has_agent,
-             const std::string& description);
+             const std::string& description, const Patience& patience);
 
   /// Returns once the command has exited. Afterwards no signal is blocked.
   Ending run(const Launch& launch);

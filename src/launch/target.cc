@@ -32,6 +32,10 @@ IndexFolders Target::indexes() const {
   return dir.empty() ? site_of(config_file).indexes : ClusterLayout::open(dir).indexes();
 }
 
+Duration Target::restart_wait() const {
+  return (dir.empty() ? site_of(config_file) : ClusterLayout::open(dir).config(node)).restart_wait;
+}
+
 OptionRules Target::programs() const {
   return dir.empty() ? site_of(config_file).programs : OptionRules();
 }

@@ -22,6 +22,7 @@ struct Target {
   /// The entries of the site's configuration. A local cluster has none.
   OptionRules programs() const;
   IndexFolders indexes() const;
+  Duration restart_wait() const;
 
   std::string dir;
   size_t node = 0;

@@ -1,15 +1,12 @@
 #pragma once
 
-#include <string>
-
 #include "core/base/timers.h"
 #include "os/fd.h"
 
 namespace pagelend {
 
 /// Tells systemd that the node is ready, and feeds its watchdog from the serving loop. Does nothing
-/// in a process that systemd did not start. It speaks the protocol of sd_notify(3) itself, because
-/// libsystemd would load five more libraries into every `pagelend run`.
+/// in a process that systemd did not start.
 class ServiceManager {
  public:
   explicit ServiceManager(Timers& timers);
@@ -18,9 +15,6 @@ class ServiceManager {
   void feed() const;
 
  private:
-  void notify(std::string_view state) const;
-
-  std::string socket_name_;
   Fd socket_;
   Duration feed_interval_{};
   Timer feed_;

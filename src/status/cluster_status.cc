@@ -7,6 +7,7 @@
 #include "cluster/layout.h"
 #include "cluster/processes.h"
 #include "config/config_file.h"
+#include "config/name_lookups.h"
 #include "config/resolve.h"
 #include "os/processes.h"
 #include "status/late_names.h"
@@ -218,8 +219,21 @@ StatusSource site_status_source(const std::filesystem::path& config_file) {
   if (access(config.key_file.c_str(), R_OK) != 0) {
     return [config] { return status_through_node(config); };
   }
-  resolve_hosts(config);
-  return network_status_source(config);
+  load_key_file(config.key_file);
+  // While names are slow to resolve, this machine's node may know them already.
+  return [config, lookups = std::make_shared<NameLookups>(config.hosts),
+          network = StatusSource()]() mutable {
+    constexpr Duration kLookupPatience = 250ms;
+    if (!lookups->fill(config.hosts, kLookupPatience)) {
+      try {
+        return status_through_node(config);
+      } catch (const std::runtime_error&) {
+        lookups->fill(config.hosts);
+      }
+    }
+    if (!network) network = network_status_source(config);
+    return network();
+  };
 }
 
 StatusSource network_status_source(const Config& config, size_t padding) {

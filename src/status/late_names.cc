@@ -1,23 +1,20 @@
 #include "status/late_names.h"
 
-#include "config/resolve.h"
+#include <algorithm>
 
 namespace pagelend {
 namespace {
 
 /// Some names never resolve, and every node asks for them.
 constexpr Duration kLongestPause = 30s;
+constexpr Duration kBetweenFills = 500ms;
 
 bool is_unknown(const Host& host) { return host.address.host == 0; }
 
 }  // namespace
 
 LateNames::LateNames(EventLoop& loop, std::vector<Host>& hosts, Found found)
-    : loop_(loop),
-      hosts_(hosts),
-      found_(std::move(found)),
-      look_(loop.timers(), [this] { look(); }),
-      workers_(loop.timers(), 1, "pagelend-names") {
+    : hosts_(hosts), found_(std::move(found)), look_(loop.timers(), [this] { look(); }) {
   look_later();
 }
 
@@ -28,21 +25,13 @@ void LateNames::look_later() {
 }
 
 void LateNames::look() {
-  auto done = lifetime_.guard([this](const std::vector<Host>& hosts) { take(hosts); });
-  workers_.run([this, done, hosts = hosts_]() mutable {
-    for (Host& host : hosts) {
-      if (is_unknown(host) && !ending_) host.address.host = look_up(host);
-    }
-    loop_.post([done, hosts]() mutable { done(hosts); });
-  });
-}
-
-void LateNames::take(const std::vector<Host>& hosts) {
-  const auto unknown = std::ranges::count_if(hosts, is_unknown);
-  if (unknown < std::ranges::count_if(hosts_, is_unknown)) {
-    hosts_ = hosts;
-    found_(static_cast<size_t>(unknown));
-  }
+  if (!lookups_) lookups_ = std::make_unique<NameLookups>(hosts_);
+  const auto before = std::ranges::count_if(hosts_, is_unknown);
+  const bool is_over = lookups_->fill(hosts_, {});
+  const auto unknown = std::ranges::count_if(hosts_, is_unknown);
+  if (unknown < before) found_(static_cast<size_t>(unknown));
+  if (!is_over) return look_.start_in(kBetweenFills);
+  lookups_.reset();
   look_later();
 }
 

@@ -1,6 +1,9 @@
 """A program gets what was set for it before its start."""
 
+import fcntl
+import os
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -59,3 +62,28 @@ def test_an_alarm_from_before_the_job_ends_the_command(cluster):
 def test_the_command_can_cancel_such_an_alarm(cluster):
     done = run(with_alarm(1000, cluster.job(0, ["perl", "-e", "print alarm 0"])))
     assert done.returncode == 0 and 0 < int(done.stdout) <= 1000
+
+
+def test_the_other_end_sees_the_command_close_a_stream(cluster):
+    reader, writer = os.pipe()
+    command = cluster.job(0, ["bash", "-c", f"echo said; exec >&- {writer}>&-; read -t 60 line"])
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    with subprocess.Popen(command, pass_fds=[writer], **pipes) as job, open(reader) as other:
+        os.close(writer)
+        assert (job.stdout.read(), other.read(), job.poll()) == (b"said\n", "", None)
+        job.stdin.write(b"\n")
+    assert job.returncode == 0
+
+
+def test_a_record_lock_from_before_the_exec_lasts_as_long_as_the_command(cluster, work):
+    locks = (
+        "import fcntl, os, sys; fcntl.lockf({}, fcntl.LOCK_EX); os.execv(sys.argv[1], sys.argv[1:])"
+    )
+    command = cluster.job(0, ["bash", "-c", "exec >&-; read -t 60 line"])
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    with open(work / "lock", "w") as file:
+        words = ["/usr/bin/python3", "-c", locks.format(file.fileno()), *command]
+        with subprocess.Popen(words, pass_fds=[file.fileno()], **pipes) as job:
+            job.stdout.read()
+            with pytest.raises(BlockingIOError):
+                fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)

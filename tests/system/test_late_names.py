@@ -4,11 +4,13 @@ import json
 import os
 import re
 import subprocess
+import sys
 import urllib.request
 
 import pytest
 
 from pagelend.cluster import wait_for
+from pagelend.slurm import running
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")
 
@@ -107,3 +109,41 @@ def test_a_node_that_was_added_later_is_shown_as_the_old_ones_coordinator(make_s
         return [node["coordinator"] for node in json.loads(status)["nodes"]]
 
     wait_for(lambda: coordinators() == [1, 1], "both to follow the new node", timeout=60)
+
+
+# It gives lateN the address 127.0.0.N, and never answers for any other name.
+NAME_SERVER = """
+import socket
+server = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+server.bind(("127.0.0.53", 53))
+print(flush=True)
+while True:
+    question, asker = server.recvfrom(512)
+    if question[13:17] == b"late":
+        head = question[:2] + bytes([0x81, 0x80, 0, 1, 0, 1, 0, 0, 0, 0])
+        record = bytes([0xC0, 12, 0, 1, 0, 1, 0, 0, 0, 60, 0, 4, 127, 0, 0, int(question[17:18])])
+        server.sendto(head + question[12 : question.index(0, 12) + 5] + record, asker)
+"""
+
+
+def test_a_node_serves_and_shows_its_status_while_look_ups_hang(make_site):
+    site = make_site(1, started=False, hosts="silent[1-99],late1")
+    site.hosts = ["late1"]
+    (site.dir / "resolv.conf").write_text("nameserver 127.0.0.53\noptions timeout:30 attempts:5\n")
+    (site.dir / "nsswitch.conf").write_text("passwd: files\nhosts: dns\n")
+    script = (
+        "ip link set lo up; for f in resolv nsswitch; do mount --bind $f.conf /etc/$f.conf; done"
+    )
+    command = ["unshare", "-nm", "sh", "-ec", script + '; exec "$0" -c "$1"', sys.executable]
+    with running(*command, NAME_SERVER, cwd=site.dir, stdout=subprocess.PIPE) as server:
+        assert server.stdout.readline()
+        there = ["nsenter", "-n", "-m", f"-t{server.pid}"]
+        site.daemons[0] = subprocess.Popen([*there, *site.command(0, "node")])
+
+        def output(*words):
+            return subprocess.run(
+                [*there, *site.command(0, *words)], capture_output=True, timeout=60
+            ).stdout
+
+        wait_for(lambda: output("run", "--", "echo"), "the node to take a job", 60)
+        wait_for(lambda: json.loads(output("status", "--json"))["nodes"][-1]["up"], "its status")

@@ -269,7 +269,8 @@ def test_names_are_shown_to_those_who_may_see_them_and_a_new_key_loses_nothing(m
 
 def test_a_job_that_starts_after_forget_leaves_the_old_key_to_those_that_run(make_site, index):
     def start_reader():
-        words = site.command(0, "run", "--", sys.executable, "-c", OPEN + WAITS, index)
+        script = f"{OPEN}{READ}; {WAITS}"
+        words = site.command(0, "run", "--", sys.executable, "-c", script, index)
         reader = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         assert reader.stdout.readline() == "ready\n"
         return reader

@@ -3,9 +3,13 @@
 import json
 import os
 import signal
+import subprocess
 
 import pytest
-from pager_kit import run
+from heap_job import heap_command, heap_job
+from pager_kit import TIMEOUT, run, start_job
+
+from pagelend.cluster import wait_for
 
 
 @pytest.fixture(params=["killed", "stopped", "misconfigured"])
@@ -46,3 +50,53 @@ def test_a_job_that_runs_unpaged_leaves_no_earlier_jobs_report(make_site, work):
 
     done = run(site.command(0, "run", "--or-unpaged", "--report", work / "no/such", "--", "true"))
     assert done.returncode == 125 and "cannot write" in done.stderr
+
+
+@pytest.mark.parametrize("reason", ["the node has jobs", "it borrows"])
+def test_a_task_waits_for_the_next_daemon(make_site, work, reason):
+    site = make_site(1)
+    other, _ = start_job(site, ["sh", "-c", "echo ready $$; read line"])
+    grant = (
+        {"SLURM_JOB_ID": "7", "PAGELEND_SLURM_GRANT": "7:100M"} if reason == "it borrows" else {}
+    )
+    if grant:
+        other.communicate("\n", TIMEOUT)
+    site.daemons[0].terminate()
+    site.daemons[0].wait(TIMEOUT)
+    command = site.command(0, "run", "--or-unpaged", "--", "printenv", "PAGELEND_JOB")
+    with other, subprocess.Popen(command, env=os.environ | grant, stdout=subprocess.PIPE) as task:
+        with pytest.raises(subprocess.TimeoutExpired):
+            task.wait(2)
+        site.start(0)
+        assert len(task.communicate(timeout=TIMEOUT)[0].strip()) == 32
+
+
+@pytest.mark.parametrize(
+    ("variables", "slurm_id", "is_licensed"),
+    [
+        ({"SLURM_STEP_ID": "2", "PAGELEND_SLURM_GRANT": "7:10M"}, "7.2", True),
+        ({"SLURM_STEP_ID": "-5", "PAGELEND_SLURM_GRANT": "7:10M"}, "7", True),
+        ({"PAGELEND_SLURM_GRANT": "7:0M"}, "7", False),
+    ],
+)
+def test_what_the_node_knows_of_a_task(make_site, variables, slurm_id, is_licensed):
+    """Slurm 26.05 gives a batch script the step -5."""
+    site = make_site(1)
+    with heap_job(site.job(0, heap_command(8)), env={"SLURM_JOB_ID": "7", **variables}):
+        node = wait_for(lambda: next((it for it in site.nodes() if it["up"]), None), "a status")
+    assert (node["job_list"][0]["slurm_id"], node["licensed_bytes"] > 0) == (slurm_id, is_licensed)
+
+
+def test_a_job_inside_a_task_has_its_limit_without_its_variables(make_site):
+    site = make_site(1)
+    inner = ["env", "-i", *site.command(0, "run", "--report", "/dev/stdout", "--", "true")]
+    done = run(site.job(0, inner), env={"SLURM_JOB_ID": "7", "PAGELEND_SLURM_BORROW": "8M"})
+    assert json.loads(done.stdout)["borrow_limit_bytes"] == 8 << 20
+
+
+def test_a_child_that_is_given_another_jobs_variables_stays_in_its_own(make_site):
+    """The proxies of MPI give their ranks the environment of the batch script."""
+    script = f"printenv PAGELEND_JOB; PAGELEND_JOB={'1' * 32} printenv PAGELEND_JOB"
+    done = run(make_site(1).job(0, ["sh", "-c", script]))
+    own, childs = done.stdout.splitlines()
+    assert (childs, done.stderr) == (own, "")

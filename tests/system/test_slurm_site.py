@@ -5,6 +5,7 @@ import os
 import re
 import shlex
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -132,9 +133,18 @@ def test_tasks_that_each_outgrow_a_node_do_not_share_one(slurm):
 
 def test_a_user_cannot_change_what_the_grant_was_counted_from(slurm):
     job = slurm.submit("--hold", "--mem=200M", "--wrap", "true")
-    for change in ("NumNodes=3", "Partition=all", "MinMemoryNode=300"):
+    for change in (
+        "NumNodes=3",
+        "NumNodes=1-3",
+        "ReqNodeList=n[0-2]",
+        "NumCPUs=6",
+        "Partition=all",
+        "MinMemoryNode=300",
+    ):
         assert "denied" in slurm.call("scontrol", "update", f"job={job}", change).stderr
     assert slurm.call("scontrol", "update", f"job={job}", "TimeLimit=5").returncode == 0
+    job = slurm.submit("--hold", "-p", "all", "--mem=100M", "--borrow=1G", "--wrap", "true")
+    assert "denied" in slurm.call("scontrol", "update", f"job={job}", "Partition=paged").stderr
 
 
 def test_borrow_reaches_a_jobs_steps_and_not_the_jobs_that_it_submits(slurm):
@@ -237,7 +247,7 @@ def test_the_prolog_holds_back_what_the_job_has_asked_for(slurm, options):
     def is_about(megabytes):
         return abs(slurm.site.nodes()[2]["borrowable_bytes"] / MIB - megabytes) < 8
 
-    job = slurm.submit("-p", "all", *shlex.split(options), "--wrap", "exec sleep 600")
+    job = slurm.submit("-p", "all", *shlex.split(options), "--wrap", "exec srun sleep 600")
     wait_for(lambda: is_about(88), "the prolog")
     slurm.call("scancel", job)
     wait_for(lambda: is_about(128), "the epilog")
@@ -270,7 +280,71 @@ def test_only_a_job_that_pagelend_has_ended_is_requeued(slurm):
     await_state(slurm, f"{job}_1", "PENDING")
     assert report(slurm, f"{job}.batch.0")["error"] == "its relay was killed"
 
-    again = "--export=ALL,SLURM_RESTART_COUNT=1"
-    job = slurm.submit("--mem=100M", "--array=1", again, "--wrap", script)
+    of_its_submitter = "--export=ALL,SLURM_RESTART_COUNT=1"
+    job = slurm.submit("--mem=100M", "--array=1", "-w", "n0", of_its_submitter, "--wrap", script)
+    wait_for(lambda: slurm.show(job, "RestartCnt") == "1", "its own first requeue", 60)
+    await_state(slurm, job, "PENDING")
+    # Slurm would wait for two minutes, until the first node takes the job again.
+    again = ["scontrol", "update", f"job={job}", "ReqNodeList=n1", "StartTime=now"]
+    subprocess.run([*slurm.as_root, *again], check=True, timeout=60)
     await_state(slurm, job, "FAILED")
+    assert slurm.show(job, "RestartCnt") == "1"
     assert slurm.show(job, "exit_code") == str(140 << 8)
+
+
+def finished(slurm, options, script):
+    job = slurm.submit(*options.split(), "--wrap", script)
+    wait_for(
+        lambda: set(slurm.show(job, "State").split()) <= {"COMPLETED", "FAILED"}, "its end", 240
+    )
+    return job, output(slurm, job)
+
+
+def test_a_step_has_the_settings_of_the_partition_that_its_job_has_got(slurm):
+    slurm.set_plugin("paged:borrow=8M night:borrow=7M")
+    step = "srun sh -c 'echo ${PAGELEND_JOB:+paged} $PAGELEND_SLURM_BORROW'"
+    job, said = finished(slurm, "-p paged,night --mem=100M", step)
+    assert said == {"paged": "paged 8M\n", "night": "paged 7M\n"}[slurm.show(job, "Partition")]
+
+
+def test_each_component_of_a_step_has_its_own_partition_and_account(slurm, program):
+    shows = "sh -c 'echo ${PAGELEND_JOB:+paged} $SLURMD_NODENAME'"
+    options = "-w n0 --mem=200M : -p paged -w n1 --mem=200M : -p all -w n2 --mem=100M"
+    script = f"srun {shows} : {shows} : {shows}; srun true : sh -c {shlex.quote(heap(120))}"
+    job, said = finished(slurm, options, script)
+    assert {"paged n0", "paged n1", "n2", "right"} <= set(said.splitlines()), said
+    second = slurm.work / f"{int(job) + 1}.account"
+    assert "peak=" in wait_for(lambda: second.exists() and second.read_text(), "its account")
+
+
+def test_a_step_cannot_change_its_grant(slurm):
+    forged = "PAGELEND_SLURM_GRANT=$SLURM_JOB_ID:999M srun printenv PAGELEND_SLURM_BORROW"
+    assert finished(slurm, "--mem=200M", forged)[1] == "144M\n"
+
+
+def test_a_script_does_not_take_its_submitters_step(slurm):
+    job, _ = finished(
+        slurm, "--mem=100M --export=ALL,SLURM_STEP_ID=0", "kill -KILL $PPID; sleep 600"
+    )
+    assert report(slurm, f"{job}.batch.0")["error"] == "its relay was killed"
+
+
+def test_the_steps_of_a_borrower_get_their_cpus_part_of_its_memory(slurm):
+    """Its submitter has asked for memory in the same way."""
+    step = "timeout 60 srun --quiet -n1 --exact"
+    script = f"mkfifo pipe; {step} sh -c 'echo hello >pipe' & {step} cat pipe; wait"
+    options = "-N1 -n2 --mem-per-cpu=100M --export=ALL,SLURM_MEM_PER_CPU=30"
+    assert finished(slurm, options, script)[1] == "hello\n"
+
+
+@pytest.mark.parametrize(
+    ("options", "shape"), [("-N2 -n3 --mem-per-cpu=100M", "2 2,1"), ("-N1-3 --mem=200M", "1 1")]
+)
+def test_a_borrower_gets_no_more_tasks_or_nodes_than_were_counted(slurm, options, shape):
+    script = "echo $SLURM_JOB_NUM_NODES $SLURM_TASKS_PER_NODE"
+    assert finished(slurm, options, script)[1] == f"{shape}\n"
+
+
+def test_a_borrower_with_a_choice_of_licences_gets_the_first(slurm):
+    job = slurm.submit("--hold", "--mem=200M", "-L", "other:2|another", "--wrap", "true")
+    assert slurm.show(job, "Licenses") == "other:2,pagelend:200"

@@ -29,7 +29,8 @@ read line; : >committed
 
 def fail_the_disk(cluster, job):
     cluster.fault(0, corrupt_reads=True)
-    print(file=job.stdin, flush=True)
+    with contextlib.suppress(BrokenPipeError):
+        os.write(job.stdin.fileno(), b"\n")
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 #include <alloca.h>
 #include <fcntl.h>
+#include <sys/prctl.h>
 
 #include "agent/attaching/environment.h"
 #include "agent/attaching/exec_room.h"
@@ -11,6 +12,7 @@
 #include "agent/hooks/hooks.h"
 #include "agent/hooks/libc.h"
 #include "config/config.h"
+#include "heap/linux/keeper_mark.h"
 
 namespace pagelend::agent {
 namespace {
@@ -39,10 +41,17 @@ bool is_ready(char* const* environment, const char* agent) {
          std::strstr(value_of(find_entry(environment, kPreload)), agent) != nullptr;
 }
 
+bool names_our_job(char* const* environment) {
+  return std::strcmp(find_entry(environment, job::kTokenVariable), membership.token_entry) == 0;
+}
+
 // A `pagelend run` inside the job has started a job of its own, with the agent that it has found.
+// Anybody else has been sent another job's variables, as the proxies of MPI are.
 bool is_for_another_job(char* const* environment) {
-  return is_ready(environment, PAGELEND_AGENT_FILE) &&
-         std::strcmp(find_entry(environment, job::kTokenVariable), membership.token_entry) != 0;
+  if (!is_ready(environment, PAGELEND_AGENT_FILE) || names_our_job(environment)) return false;
+  char name[16] = {};
+  sys(SYS_prctl, PR_GET_NAME, name);
+  return std::strcmp(name, pager::kRelayName) == 0;
 }
 
 }  // namespace
@@ -61,7 +70,8 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
     warn_unpaged(path, reason);
   }
   const char* agent = preloadable_agent();
-  if (is_for_another_job(environment) || (is_ready(environment, agent) && !is_named)) {
+  if (is_for_another_job(environment) ||
+      (is_ready(environment, agent) && names_our_job(environment) && !is_named)) {
     return execute(folder, path, arguments, environment, flags);
   }
   if (agent == nullptr && !failed(sys(SYS_faccessat, folder, path, X_OK))) {

@@ -10,6 +10,7 @@
 #include "agent/attaching/passage.h"
 #include "agent/base/system.h"
 #include "config/config.h"
+#include "launch/slurm/command.h"
 
 namespace pagelend::agent {
 namespace {
@@ -64,7 +65,8 @@ std::string_view slurm_job_of_task(char** environment) {
   long process = 0;
   std::from_chars(task.begin(), task.end(), process);
   if (process != sys(SYS_getpid)) return {};
-  const char* job = value_of(find_entry(environment, "SLURM_JOB_ID"));
+  const char* told = find_entry(environment, slurm::kJobVariable);
+  const char* job = value_of(told != nullptr ? told : find_entry(environment, "SLURM_JOB_ID"));
   return {job, strnlen(job, kMaxBytes)};
 }
 

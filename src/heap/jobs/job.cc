@@ -7,7 +7,6 @@
 #include <nlohmann/json.hpp>
 
 #include "heap/jobs/report.h"
-#include "heap/linux/keeper_mark.h"
 #include "heap/linux/lease_mark.h"
 
 namespace pagelend::pager {

@@ -10,6 +10,7 @@
 #include "heap/jobs/node_parts.h"
 #include "heap/jobs/process.h"
 #include "heap/jobs/timeline.h"
+#include "heap/linux/keeper_mark.h"
 #include "os/cpu_meter.h"
 
 namespace pagelend::pager {
@@ -57,6 +58,9 @@ class Job final : Process::Family {
   /// Call it before the job has a page.
   void keep_terms(const kept::Terms& terms, const Allowance& allowed);
   void save_history() { history_.save(); }
+
+  pid_t keeper() const { return marked_keeper(held_userfaults_.parked_files()); }
+  const kept::Terms& terms() const { return *terms_; }
 
   /// Any user can ask, so it looks at each process at most once a second.
   const JobFacts& facts();

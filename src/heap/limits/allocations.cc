@@ -26,6 +26,15 @@ size_t cap_pages(uint64_t limit_bytes, uint64_t others_bytes = 0) {
 
 std::string slurm_job_of(const std::string& step) { return step.substr(0, step.find('.')); }
 
+// From 26.05 on, Slurm names it by an id of its own, which is "s" and 13 digits or capitals.
+bool is_cgroup_of(const std::string& slurm_job, const std::string& name) {
+  const auto is_digit = [](uint8_t letter) {
+    return std::isdigit(letter) != 0 || std::isupper(letter) != 0;
+  };
+  return name == "job_" + slurm_job || (name.size() == 14 && name[0] == 's' &&
+                                        std::all_of(name.begin() + 1, name.end(), is_digit));
+}
+
 // A user can make cgroups too, below one that has been delegated to them.
 bool is_administrators(const MemoryCgroup& cgroup) {
   struct stat limit = {};
@@ -103,7 +112,7 @@ std::vector<std::shared_ptr<Allocation>> Allocations::around(const Origin& origi
   const std::string job = slurm_job_of(step);
   const auto enforces = [&](const MemoryCgroup& cgroup) {
     return cgroup.limit() <= step_bytes ||
-           (cgroup.limit() < installed_ && cgroup.path.filename() == "job_" + job);
+           (cgroup.limit() < installed_ && is_cgroup_of(job, cgroup.path.filename()));
   };
   if (step_bytes == 0 || std::ranges::any_of(origin.cgroups, enforces)) return found;
   if (job_bytes != 0 && job_bytes < installed_) found.push_back(join_step(origin, job, job_bytes));

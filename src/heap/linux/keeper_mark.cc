@@ -21,10 +21,12 @@ pid_t relay_of(pid_t keeper) {
 
 void mark_keeper(int parked_files, pid_t keeper) { fcntl(parked_files, F_SETOWN, keeper); }
 
+pid_t marked_keeper(int parked_files) { return std::max(fcntl(parked_files, F_GETOWN), 0); }
+
 void halt_job(int parked_files, uid_t user) {
-  const pid_t pid = fcntl(parked_files, F_GETOWN);
+  const pid_t pid = marked_keeper(parked_files);
   const ProcessHandle keeper({}, pid, user);
-  if (pid <= 0 || !keeper.is_users(pid)) return;
+  if (pid == 0 || !keeper.is_users(pid)) return;
   // The keeper would take the relay's death for the reason.
   const pid_t relay = relay_of(pid);
   StoppedProcesses job([&](pid_t each) { return each != relay && keeper.is_users(each); });

@@ -12,6 +12,8 @@ namespace pagelend::pager {
 inline constexpr const char* kRelayName = "page-relay";
 
 void mark_keeper(int parked_files, pid_t keeper);
+/// Zero if there is none.
+pid_t marked_keeper(int parked_files);
 
 /// Call it once the keeper has been told, and before anything that would kill one of the job's
 /// processes. Afterwards none of the keeper's descendants runs again, as far as they are the

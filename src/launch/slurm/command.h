@@ -10,6 +10,16 @@ namespace pagelend::slurm {
 /// `slurm-task` there, and the word that it has replaced in this variable.
 inline constexpr const char* kCommandVariable = "PAGELEND_SLURM_COMMAND";
 
+/// The task's own job, its step unless it is a batch script, and how often that job has been
+/// restarted. Slurm's own variables may be another component's, or the submitting job's.
+inline constexpr const char* kJobVariable = "PAGELEND_SLURM_JOB";
+inline constexpr const char* kStepVariable = "PAGELEND_SLURM_STEP";
+inline constexpr const char* kRestartsVariable = "PAGELEND_SLURM_RESTARTS";
+/// The numbers from here on stand for the batch script and Slurm's other own steps.
+inline constexpr unsigned kFirstSpecialStep = 0xfffffff0;
+
+/// The submit filter sets it if it has made memory for each CPU into memory for each node.
+inline constexpr const char* kPerCpuVariable = "PAGELEND_SLURM_PER_CPU";
 /// What the task's whole job has on this node, in megabytes.
 inline constexpr const char* kMemoryVariable = "PAGELEND_SLURM_MEMORY";
 /// The size that this job may keep on lenders, if it has a limit.

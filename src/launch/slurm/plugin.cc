@@ -15,7 +15,9 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <sstream>
 #include <string>
+#include <vector>
 
 #include "agent/protocol.h"
 #include "launch/slurm/command.h"
@@ -42,6 +44,8 @@ struct Step {
   std::string asked;
   /// None if the controller has not answered.
   std::optional<std::string> granted = "";
+  std::string partition;
+  std::string restarts;
   bool is_paged = false;
   uint32_t exited_tasks = 0;
 };
@@ -64,6 +68,13 @@ std::string job_variable(spank_t spank, const char* name) {
                                                                                  : "";
 }
 
+std::vector<std::string> split(const std::string& list) {
+  std::vector<std::string> all;
+  std::istringstream text(list);
+  for (std::string each; std::getline(text, each, ',');) all.push_back(each);
+  return all;
+}
+
 // A job inherits the variables of the job that has submitted it, so an empty value removes one.
 void tell_task(spank_t spank, const std::string& name, const std::string& value) {
   value.empty() ? spank_unsetenv(spank, name.c_str())
@@ -72,8 +83,8 @@ void tell_task(spank_t spank, const std::string& name, const std::string& value)
 
 /// Those that hold for the job's partition, by their names in capitals. One that is written
 /// PARTITION:NAME=VALUE wins over NAME=VALUE.
-std::map<std::string, std::string> settings_for(spank_t spank, Settings settings) {
-  const std::string partition = job_variable(spank, "SLURM_JOB_PARTITION") + ':';
+std::map<std::string, std::string> settings_for(Settings settings) {
+  const std::string partition = step().partition + ':';
   std::map<std::string, std::string> all;
   std::map<std::string, std::string> own;
   for (const std::string_view setting : settings) {
@@ -114,7 +125,7 @@ std::optional<std::string> ask_controller(spank_t spank, const char* verb) {
   close(ends[1]);
   int status = -1;
   if (child > 0) TEMP_FAILURE_RETRY(waitpid(child, &status, 0));
-  std::array<char, 32> answer{};
+  std::array<char, 1024> answer{};
   const bool has_answered = status == 0 && read(ends[0], answer.data(), answer.size() - 1) >= 0;
   close(ends[0]);
   if (has_answered) return answer.data();
@@ -144,7 +155,7 @@ int on_borrow(int /*value*/, const char* text, int /*is_remote*/) {
 }
 
 void pass_settings(spank_t spank, Settings all) {
-  std::map<std::string, std::string> settings = settings_for(spank, all);
+  std::map<std::string, std::string> settings = settings_for(all);
   settings.erase("PARTITIONS");
   if (!step().asked.empty()) settings["BORROW"] = step().asked;
   const std::optional<std::string>& granted = step().granted;
@@ -163,6 +174,27 @@ void pass_settings(spank_t spank, Settings all) {
   tell_task(spank, slurm::kMemoryVariable, std::to_string(item<uint64_t>(spank, S_JOB_ALLOC_MEM)));
   if (const char* config = std::getenv("PAGELEND_CONFIG"))
     tell_task(spank, "PAGELEND_CONFIG", config);
+}
+
+void pass_identity(spank_t spank) {
+  const auto number = item<uint32_t>(spank, S_JOB_STEPID);
+  tell_task(spank, slurm::kJobVariable, std::to_string(item<uint32_t>(spank, S_JOB_ID)));
+  tell_task(spank, slurm::kStepVariable,
+            number < slurm::kFirstSpecialStep ? std::to_string(number) : "");
+  tell_task(spank, slurm::kRestartsVariable, step().restarts);
+}
+
+// By this variable, each `srun` of the script takes its CPUs' part of the memory, and not all of
+// it. The filter cannot ask for that, since it does not know how many CPUs Slurm will give the job.
+void divide_memory_among_cpus(spank_t spank) {
+  if (job_variable(spank, slurm::kPerCpuVariable).empty()) return;
+  tell_task(spank, slurm::kPerCpuVariable, "");
+  uint64_t cpus = 1;
+  for (const std::string& each : split(job_variable(spank, "SLURM_JOB_CPUS_PER_NODE")))
+    cpus = std::max<uint64_t>(cpus, std::strtoull(each.c_str(), nullptr, 10));
+  tell_task(spank, "SLURM_MEM_PER_NODE", "");
+  tell_task(spank, "SLURM_MEM_PER_CPU",
+            std::to_string(item<uint64_t>(spank, S_JOB_ALLOC_MEM) / cpus));
 }
 
 const char* why_out_of_reach(spank_t spank, std::string_view first_word) {
@@ -202,16 +234,27 @@ int slurm_spank_init_post_opt(spank_t spank, int setting_count, char** settings)
       spank_job_control_setenv(spank, "PAGELEND_BORROW", step().asked.c_str(), 1);
     return ESPANK_SUCCESS;
   }
-  const std::string listed = settings_for(spank, Settings(settings, setting_count))["PARTITIONS"];
-  const std::string partition = ',' + job_variable(spank, "SLURM_JOB_PARTITION") + ',';
-  step().is_paged = listed.empty() || listed.find(partition) != std::string::npos;
+  const std::string listed = settings_for(Settings(settings, setting_count))["PARTITIONS"];
+  const auto is_listed = [&](const std::string& partition) {
+    return listed.empty() || listed.find(',' + partition + ',') != std::string::npos;
+  };
+  // The variables only spare the controller the steps of other partitions, and stand in for it if
+  // it is silent. They have each partition that was asked for, or those of the last component.
+  const std::vector<std::string> named = split(job_variable(spank, "SLURM_JOB_PARTITION"));
   const std::string known = job_variable(spank, slurm::kGrantVariable);
   const bool is_known = known.starts_with(grant_prefix(spank));
-  if (is_known) {
-    step().granted = known.substr(known.find(':') + 1);
-  } else if (step().is_paged) {
-    step().granted = ask_controller(spank, "grant");
+  if (!named.empty()) step().partition = named.front();
+  step().restarts = job_variable(spank, "SLURM_RESTART_COUNT");
+  if (is_known) step().granted = known.substr(known.find(':') + 1);
+  if (named.empty() || std::ranges::any_of(named, is_listed) ||
+      !job_variable(spank, "SLURM_HET_SIZE").empty()) {
+    if (const std::optional<std::string> facts = ask_controller(spank, "facts")) {
+      std::istringstream(*facts) >> step().partition >> step().restarts >> step().granted.emplace();
+    } else if (!is_known) {
+      step().granted.reset();
+    }
   }
+  step().is_paged = is_listed(step().partition);
   const std::string inherited = job_variable(spank, slurm::kBorrowVariable);
   if ((is_known || !step().granted) && !inherited.empty()) step().asked = inherited;
   return ESPANK_SUCCESS;
@@ -222,6 +265,8 @@ int slurm_spank_task_init(spank_t spank, int setting_count, char** settings) {
   // A step inherits the environment of its batch script, but is no part of that script's job.
   spank_unsetenv(spank, pagelend::job::kTokenVariable);
   pass_settings(spank, Settings(settings, setting_count));
+  pass_identity(spank);
+  divide_memory_among_cpus(spank);
   int count = 0;
   char** words = nullptr;
   if (!step().is_paged || job_variable(spank, "PAGELEND_SLURM") == "off" ||

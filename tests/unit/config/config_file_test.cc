@@ -137,7 +137,7 @@ TEST(ConfigFile, AMistakeGetsItsLineAndItsFix) {
 
 size_t self_in(const std::string& hosts, const std::string& name = "") {
   Config config = read("hosts = '" + hosts + "'");
-  resolve_hosts(config);
+  resolve_hosts(config, "");
   return find_self(config, name);
 }
 

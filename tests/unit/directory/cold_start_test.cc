@@ -84,17 +84,18 @@ TEST_F(ColdStart, WithNoIdleMemoryReadersServeEachOtherAndLeaveTheirSharesBehind
 // It would otherwise take them for victims in transit, and stop evicting.
 TEST_F(ColdStart, TheResidentSetKnowsThatASharesPagesStay) {
   start(5, 0);
-  const auto claimed = [this] {
-    return sum([](const Node& node) { return node.cache.resident.claimed_beside(0); });
-  };
-  const uint64_t idle = claimed();
+  Cache& cache = nodes[0]->cache;
+  Tenant job(cache.resident, kMemoryPages);
+  job.charged = 1;
+  const size_t idle = cache.resident.claimed_beside(0);
   read_on(5);
   world.run_for(8 * kEpoch);
-  EXPECT_GT(reported(&SharedSetReport::kept), 5 * kMemoryPages / 16);
-  EXPECT_GE(claimed(), idle + reported(&SharedSetReport::kept));
+  const uint64_t kept = cache.directory.report()[kSet].kept;
+  EXPECT_GT(kept, kMemoryPages / 16);
+  EXPECT_GE(cache.resident.claimed_beside(0), idle + kept - job.charged);
   for (const auto& node : nodes) node->stop();
   world.run_for(kEpoch);
-  EXPECT_EQ(claimed(), idle);
+  EXPECT_EQ(cache.resident.claimed_beside(0), idle);
 }
 
 TEST_F(ColdStart, ADrainedNodeDoesNotHostTheShareOfAReaderThatEnds) {

@@ -318,15 +318,18 @@ TEST_F(QuotaTest, TheStepsOfASlurmJobShareItsLimitToo) {
 }
 
 TEST_F(QuotaTest, SlurmsCgroupEnforcesAStepEvenIfItAllowsMore) {
-  const FakeMachine machine;
-  machine.set_available(900);
-  machine.write("proc/7/cgroup", "4:memory:/slurm/job_42/step_0\n");
-  machine.set_bytes("memory/slurm/job_42/memory.limit_in_bytes", 320);
-  Allocations allocations(timers, kLimit, machine.path());
-  const auto caps = allocations.around(allocations.origin_of({.pid = 7, .uid = 1}), "42.0",
-                                       200 * kMiB, 200 * kMiB);
-  EXPECT_TRUE(std::ranges::none_of(caps, &Allocation::counts_mappings));
-  EXPECT_EQ(std::ranges::min(caps, {}, &Allocation::cap)->cap() * kPageBytes, 286 * kMiB);
+  // The second name is as Slurm 26.05 makes them.
+  for (const std::string job : {"job_42", "s5K1KKYAYG5D00"}) {
+    const FakeMachine machine;
+    machine.set_available(900);
+    machine.write("proc/7/cgroup", "4:memory:/slurm/" + job + "/step_0\n");
+    machine.set_bytes("memory/slurm/" + job + "/memory.limit_in_bytes", 320);
+    Allocations allocations(timers, kLimit, machine.path());
+    const auto caps = allocations.around(allocations.origin_of({.pid = 7, .uid = 1}), "42.0",
+                                         200 * kMiB, 200 * kMiB);
+    EXPECT_TRUE(std::ranges::none_of(caps, &Allocation::counts_mappings));
+    EXPECT_EQ(std::ranges::min(caps, {}, &Allocation::cap)->cap() * kPageBytes, 286 * kMiB);
+  }
 }
 
 TEST_F(QuotaTest, TablesEndTheLargestJobOfTheUserWhoIsPastTheirLimit) {
