@@ -12,3 +12,4 @@ Comparing numbers alone would fail a program whose automount has expired, or who
 **Cost.** A file system below the source is busy once the mount has entered it, as under a bind mount.
 
 **What is left.** The mount's top stands for the source's path. If that folder itself is replaced, a program in the top gets the new files: the kernel asks alike for relative and absolute names.
+Holding the top too would give every new open the old release. `test_nor_does_a_program_in_the_top_get_the_next_releases_files` shows that this is open.

@@ -8,4 +8,4 @@
 
 **Test.** `test_sendfile_gives_no_old_bytes_and_a_mapping_no_new_ones`.
 
-**What is left.** That tenth of a second. [mount-contents.md](mount-contents.md) has the ways that would close it, and why they were not taken.
+**What is left.** That tenth of a second is open: `test_sendfile_gives_no_old_bytes_just_after_a_write`. [mount-contents.md](mount-contents.md) has the ways that would close it, and why they were not taken.

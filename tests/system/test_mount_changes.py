@@ -374,3 +374,24 @@ def test_a_sources_enosys_does_not_end_the_checks_of_rights(source, on_server, u
         os.close(named)
     assert (unsealed / "private").read_text() == "secret\n"
     assert "Permission denied" in run(["cat", unsealed / "private"], **USER).stderr
+
+
+@pytest.mark.open_bug("mount-sends-old-bytes", symptom="sent the old bytes", race=True)
+def test_sendfile_gives_no_old_bytes_just_after_a_write(source, target, work):
+    with open(target / "index", "rb", 0) as file, open(work / "copy", "wb") as copy:
+        assert file.read() == CONTENT
+        overwrite(source / "index")
+        try:
+            os.sendfile(copy.fileno(), file.fileno(), 0, 9)
+        except OSError as error:
+            assert error.errno == errno.EIO
+    assert (work / "copy").read_bytes() != CONTENT[:9], "it has sent the old bytes"
+    assert (work / "copy").read_bytes() == b""
+
+
+@pytest.mark.open_bug("mount-mixes-two-releases", symptom="got the next release")
+def test_nor_does_a_program_in_the_top_get_the_next_releases_files(source, unsealed, work):
+    shell("mkdir new; echo 1 >source/names; echo 2 >new/names", work)
+    seen = shell(f"cat names; (cd {work}; mv source old; mv new source); cat names || :", unsealed)
+    assert seen != "1\n2\n", "it has got the next release"
+    assert seen in ("1\n", "1\n1\n")

@@ -203,3 +203,17 @@ def test_a_lender_that_misses_an_unpinning_hears_of_it_later(start_cluster, inde
         time.sleep(0.5)
         cluster.heal()
     wait_for(lambda: pinned() == 0, "the lender to let go")
+
+
+def test_a_pin_is_loaded_again_after_a_bad_read(start_cluster, index):
+    def hosted():
+        return sum(node.get("hosted_bytes", 0) for node in cluster.nodes())
+
+    cluster = start_cluster(4, memory="64M", disk="none")
+    cluster.call("preload", *cluster.target(0), "--pin", index)
+    cluster.call("cluster", "fault", "--dir", cluster.dir, "--corrupt-reads", 0)
+    cluster.kill(max(LENDERS, key=lambda node: cluster.nodes()[node]["hosted_bytes"]))
+    wait_for(lambda: str(index) in cluster.log(0), "the bad read")
+    cluster.call("cluster", "fault", "--dir", cluster.dir, 0)
+    assert hosted() < SIZE
+    wait_for(lambda: hosted() >= SIZE, "all to be in memory", 60)

@@ -62,8 +62,6 @@ std::filesystem::path follow_links(const std::string& given) {
   return error ? "" : plain_path(start.native() + given.substr(end));
 }
 
-SetId set_of(Index& index) { return index.shared()->layout().set(); }
-
 }  // namespace
 
 PinnedIndexes::PinnedIndexes(Cache& cache, FileDisk& disk, BlockingPool& blocking, Indexes& indexes)
@@ -117,10 +115,11 @@ void PinnedIndexes::review() {
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 // Where the daemon may not open the file, it keeps the descriptor that it was shown.
 void PinnedIndexes::look_at(const std::string& path, Pin& pin) {
-  const auto find = [given = pin.given_path, before = pin.opened_as] {
+  const auto find = [given = pin.given_path, before = pin.opened_as,
+                     is_open = pin.index != nullptr] {
     const std::filesystem::path real = follow_links(given);
     const Look look = real.empty() ? Look{} : Look{identity_at(real), identity_at(seal_path(real))};
-    return std::tuple(real, look, look != before ? open_regular_file(real) : Fd());
+    return std::tuple(real, look, look != before || !is_open ? open_regular_file(real) : Fd());
   };
   const auto found = [this, path, user = pin.user, before = pin.opened_as](auto& result) {
     auto& [real, seen, file] = result;
@@ -146,10 +145,11 @@ void PinnedIndexes::looked(const std::string& path, std::optional<Look> look,
   pin.is_looking = false;
   if (!look) return;
   pin.opened_as = *look;
+  const auto set = index ? std::optional(index->shared()->layout().set()) : std::nullopt;
+  if (std::exchange(pin.set, set) != set && set)
+    pin.has_fitted = !std::exchange(pin.has_had_index, true);
   if (pin.index == index) return;
   pin.preload.reset();
-  const bool is_same = index && pin.index && set_of(*index) == set_of(*pin.index);
-  if (index && !is_same) pin.has_fitted = !std::exchange(pin.has_had_index, true);
   pin.index = std::move(index);
   pin.is_whole = false;
 }
@@ -162,6 +162,8 @@ void PinnedIndexes::keep_whole(Pin& pin) {
     pin.has_fitted |= pin.is_whole;
     pin.pause = pin.is_whole ? 0s : std::clamp(2 * pin.pause, kBetweenReviews, kLongestPause);
     pin.next_try = cache_.context.now() + pin.pause;
+    // An index loads nothing more after one bad read.
+    if (!pin.is_whole && set.has_failed_to_load() && pin.opened_as != Look{}) pin.index.reset();
   } else if (cache_.context.now() >= pin.next_try &&
              (cache_.directory.pins().take_doubt(set.layout().set()) || !pin.is_whole)) {
     pin.preload = set.preload();
@@ -171,7 +173,7 @@ void PinnedIndexes::keep_whole(Pin& pin) {
 void PinnedIndexes::tell_holders() {
   std::vector<SetId> sets;
   for (const auto& [path, pin] : pins_) {
-    if (pin.index && pin.has_fitted) sets.push_back(set_of(*pin.index));
+    if (pin.set && pin.has_fitted) sets.push_back(*pin.set);
   }
   cache_.directory.pins().set_own(std::move(sets));
 }

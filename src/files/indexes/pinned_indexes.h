@@ -32,6 +32,8 @@ class PinnedIndexes {
     Look opened_as{};
     bool is_looking = false;
     std::shared_ptr<Index> index;
+    /// The index's, also while that is opened anew.
+    std::optional<SetId> set;
     bool is_whole = false;
     /// A file that has taken the path is pinned only once it has been seen to fit.
     bool has_had_index = false;
