@@ -4,6 +4,7 @@ It says "ready" once mounted. When pagelend asks for OPERATION, which may end in
 "hung" and never answers.
 If SQUASH_ROOT is set, root can open nothing, and attributes are cached for an hour, much as on NFS.
 If DIRECT_IO is set, reads bypass the kernel's cache.
+If MISREADS_ONCE is an offset, the first read of it gives a question mark.
 If NO_CTIME is set, the mtime stands for the ctime, as on sshfs.
 If NFS4_LISTS is set, NAME.acl is the NFSv4 access list of NAME, and inherited.acl that of others.
 If NAME.errno exists, looking at NAME fails with the number that it has.
@@ -68,7 +69,12 @@ class Mirror(fusepy.Operations):
         os.close(handle)
 
     def read(self, path, size, offset, handle):
-        return os.pread(handle, size, offset)
+        data = os.pread(handle, size, offset)
+        at = int(os.environ.get("MISREADS_ONCE", -1)) - offset
+        if 0 <= at < len(data):
+            os.environ["MISREADS_ONCE"] = "-1"
+            return data[:at] + b"?" + data[at + 1 :]
+        return data
 
     def write(self, path, data, offset, handle):
         return os.pwrite(handle, data, offset)

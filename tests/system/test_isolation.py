@@ -1,12 +1,13 @@
 """What a user or a sandbox still gains through pagelend. Each is an open bug."""
 
 import os
+import shutil
 import sys
 from pathlib import Path
 
 import pytest
 from heap_job import heap_job
-from pager_kit import MIB, open_files, run_job
+from pager_kit import MIB, copy_job_program, open_files, run, run_job
 from reads_kit import uncache
 from test_file_servers import WAYS
 
@@ -58,3 +59,49 @@ def test_a_sandbox_inside_a_job_starts_no_other_job(cluster, work, ordinary_user
     done, _ = run_job(cluster, work, [*sandbox, *inner], **ordinary_user)
     assert cluster.nodes()[0]["jobs_started"] == 1, "the sandbox has started a job"
     assert done.stderr.startswith("pagelend: ")
+
+
+@bug("locked-secrets-reach-the-store", "the secret is in the store", race=True)
+def test_locked_memory_stays_out_of_the_store(cluster):
+    script = """
+import ctypes, mmap, os
+heap = mmap.mmap(-1, 32 << 20, mmap.MAP_PRIVATE)
+if ctypes.CDLL(None).mlock(ctypes.byref(ctypes.c_char.from_buffer(heap)), len(heap)) == 0:
+    for _ in range(4096):
+        heap.write(b"terces a"[::-1] + os.urandom(8184))
+print("ready", os.getpid(), flush=True)
+os.read(0, 1)
+"""
+    with heap_job(cluster.job(0, [sys.executable, "-c", script])):
+        store, files = str(cluster.store_dir(0)), open_files(f"/proc/{cluster.daemon(0)}")
+        kept = [link for link, name, _ in files if name.startswith(store) and link.is_file()]
+        copies = sum(link.read_bytes().count(b"a secret") for link in kept)
+    # The interpreter has a few copies outside the lock.
+    assert copies < 100, "the secret is in the store"
+
+
+@bug("thread-keeps-root", "a thread is still root")
+def test_no_thread_stays_root_after_a_raw_setuid(cluster, built_program, work):
+    script = """
+import ctypes, os
+heap = b"x" * (32 << 20)
+assert ctypes.CDLL("./job_raw_library").raw_call(105, 65534) == 0
+print("ready", os.getpid(), flush=True)
+os.read(0, 1)
+"""
+    copy_job_program(built_program, work, "raw_library")
+    with heap_job(cluster.job(0, [sys.executable, "-c", script]), cwd=work) as job:
+        threads = [path.read_text() for path in Path(f"/proc/{job.pid}/task").glob("*/status")]
+    assert not any("Uid:\t0\t" in each for each in threads), "a thread is still root"
+
+
+@bug("leaked-key-opens-indexes", "the indexes are still under the old key")
+def test_a_change_of_key_retires_the_old_one(program, work):
+    """The indexes' key must not follow from the old file alone."""
+    run([program, "keygen", work / "key"], check=True)
+    files = [work / "key", Path(shutil.copy(work / "key", work / "copy"))]
+    for file in files:
+        for step in ("add", "use", "drop"):
+            run([program, "keygen", "--step", step, file], check=True)
+    one, other = (set(file.read_text().splitlines()) for file in files)
+    assert one.isdisjoint(other), "the indexes are still under the old key"

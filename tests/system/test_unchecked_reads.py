@@ -1,0 +1,104 @@
+"""Ways in which a job still gets an index's wrong bytes and status 0. Each is an open bug."""
+
+import os
+import sys
+
+import pytest
+from pager_kit import TIMEOUT, run, start_job
+from reads_kit import CONTENT, damage, overwrite, served, uncache
+from test_file_servers import mirror, pytestmark  # noqa: F401
+from test_unseen_changes import change_unseen, start_peeker
+
+bug = pytest.mark.open_bug
+PLACE = 5 << 20
+SCRIPT = """
+import mmap, os, sys
+fd, at = os.open(sys.argv[1], os.O_RDONLY), %d
+%s
+print("ready", os.getpid(), flush=True)
+input()
+print((%s).hex(), flush=True)
+"""
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(2, memory="96M", disk="none", net_delay=0)
+
+
+@pytest.fixture
+def index(cluster, work):
+    (work / "index").write_bytes(CONTENT)
+    cluster.call("seal", work / "index")
+    uncache(work / "index")
+    return work / "index"
+
+
+def start(cluster, path, first="os.read(fd, 5000)", then="os.pread(fd, 9, at)"):
+    script = SCRIPT % (PLACE, first, then)
+    return start_job(cluster, [sys.executable, "-c", script, path])[0]
+
+
+def assert_never_succeeds_with(wrong, job):
+    output, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, output) != (0, f"{wrong.hex()}\n"), "it took wrong bytes"
+    assert job.returncode in (0, 125), errors
+
+
+@bug("fitting-index-shows-changes", "it took wrong bytes")
+def test_a_mapped_index_that_fits_is_written_to(cluster, index):
+    job = start(cluster, index, "data = mmap.mmap(fd, 0, prot=mmap.PROT_READ)", "data[at : at + 9]")
+    overwrite(index, PLACE)
+    assert_never_succeeds_with(b"new bytes", job)
+
+
+@bug("reads-pass-the-seal", "it took wrong bytes")
+def test_a_damaged_index_is_read_by_sendfile(cluster, index):
+    damage(cluster, index, PLACE)
+    job = start(cluster, index, "r, w = os.pipe()", "os.read(r, os.sendfile(w, fd, at, 9))")
+    assert_never_succeeds_with(CONTENT[PLACE : PLACE + 9], job)
+
+
+@bug("cached-attributes-hide-a-change", "it took wrong bytes", race=True)
+def test_an_open_index_changes_on_its_server(cluster, mirror, work, monkeypatch):  # noqa: F811
+    monkeypatch.setenv("SQUASH_ROOT", "1")
+    (work / "index").write_bytes(CONTENT)
+    os.utime(work / "index", (10**9, 10**9))
+    server, _ = mirror()
+    enter = ["nsenter", "--mount", f"--target={server.pid}", "--setuid=65534", "--setgid=65534"]
+    run([*enter, cluster.program, "seal", work / "mount/index"], check=True)
+    plain_job = cluster.job
+    cluster.job = lambda *words: [*enter, *plain_job(*words)]
+    job = start(cluster, work / "mount/index", "os.pread(fd, 9, at)")
+    assert served(cluster) > 0
+    overwrite(work / "index", PLACE)
+    assert_never_succeeds_with(CONTENT[PLACE : PLACE + 9], job)
+
+
+def name_on_a_server(cluster, mirror, work):  # noqa: F811
+    """Gives an index without a seal, which the cluster's jobs see through FUSE and name."""
+    (work / "index").write_bytes(CONTENT)
+    os.utime(work / "index", (10**9, 10**9))
+    server, _ = mirror()
+    enter, seen = ["nsenter", "--mount", f"--target={server.pid}"], work / "mount/index"
+    words = [*enter, cluster.program, "run", "--index", seen]
+    cluster.job = lambda node, command: [*words, *cluster.target(node), "--", *command]
+    return seen
+
+
+@bug("first-read-is-believed", "it took wrong bytes", race=True)
+def test_a_server_gives_wrong_bytes_once(cluster, mirror, work, monkeypatch):  # noqa: F811
+    monkeypatch.setenv("MISREADS_ONCE", str(PLACE))
+    seen = name_on_a_server(cluster, mirror, work)
+    with start(cluster, seen, "os.read(fd, 8 << 20)"):
+        assert_never_succeeds_with(b"?" + CONTENT[PLACE + 1 : PLACE + 9], start(cluster, seen))
+
+
+@bug("late-process-reads-old-bytes", "it printed the old byte", race=True)
+def test_a_process_that_outlives_its_command_prints_no_old_byte(start_cluster, work):
+    small = start_cluster(1, memory="16M", disk="none")
+    (work / "file").write_bytes(b"a" * (32 << 20))
+    job, _ = start_peeker(small, work / "file", ["sh", "-c", 'exec 3<&0; "$@" <&3 &', "sh"])
+    assert job.wait(TIMEOUT) == 0
+    change_unseen(small.daemon(0), work / "file")
+    assert job.communicate("None\n", TIMEOUT)[0] != "97\n", "it printed the old byte"
