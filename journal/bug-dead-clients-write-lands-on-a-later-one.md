@@ -6,4 +6,4 @@
 
 **Fix.** A connection takes its place among the departed when the loop sees its hang-up.
 
-**Test.** `test_so_it_does_if_the_later_client_leaves_too` fails without the fix.
+**Test.** `test_a_dead_clients_write_does_not_land_on_that_of_one_that_dies_later` fails without the fix.

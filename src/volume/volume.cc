@@ -162,14 +162,16 @@ void Volume::begin_erasing_part(bool frees_space, ReadDone done) {
   });
 }
 
+// NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of the std::function.
 void Volume::give_frame(const ReadDone& done) {
   log_.expect_writes(1);
-  await_frame(memory_, lifetime_.guard([this, done](const Frame& frame) {
+  auto give = lifetime_.guard([this, done](const Frame& frame) {
     log_.expect_writes(-1);
     done({}, frame);
-  }),
-              kNodesOverPage + kTablePagesOfLeaf);
+  });
+  await_frame(memory_, std::move(give), kNodesOverPage + kTablePagesOfLeaf);
 }
+// NOLINTEND(*NewDeleteLeaks)
 
 void Volume::write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone done) {
   if (from == 0 && (to == kPageBytes || page * kPageBytes + to == log_.size_bytes())) {

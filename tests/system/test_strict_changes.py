@@ -1,8 +1,10 @@
 """Strict volumes that move, or lose witnesses, or wait for them."""
 
 import json
+import os
 import shutil
 import signal
+import struct
 import subprocess
 
 import nbd
@@ -10,9 +12,11 @@ import pytest
 from test_strict_volumes import completes, create, nodes, witnesses, write_while_cut_off
 from test_volume_reserve import leave_free, move_store
 from test_volume_witnesses import read, save, wait_for_state
-from test_volumes import MIB, connect, restart
+from test_volumes import MIB, connect, listing, restart
 
 from pagelend.cluster import wait_for
+
+REGIONS = range(0, 1024 * MIB, 8 * MIB)
 
 
 def volume(cluster, node, verb, *words):
@@ -121,21 +125,39 @@ def test_volumes_outlive_their_local_cluster(start_cluster):
     assert read(uri) == b"old"
 
 
-def test_a_delete_that_fails_drops_no_write_of_a_client_that_has_gone(start_cluster):
-    cluster = nodes(start_cluster, 4)
-    uri = volume(cluster, 0, "create", "--strict", "v", "1G").strip()
-    client, places = nbd.NBD(), range(0, 1024 * MIB, 8 * MIB)
+def leave_writes_waiting(cluster, uri):
+    """A client writes to more regions than may wait for one commit, and dies during a cut."""
+    client = nbd.NBD()
     client.connect_uri(uri)
     cluster.partition([0], [1, 2, 3])
     write_while_cut_off(cluster, client, bytearray(b"one"))
-    for at in places:  # These are more regions than may wait for one commit.
-        client.aio_pwrite(b"new", at)
-    del client
+    writes = (struct.pack(">IHHQQI3s", 0x25609513, 0, 1, 0, at, 3, b"new") for at in REGIONS)
+    os.write(client.aio_get_fd(), b"".join(writes))
+    volume(cluster, 0, "list")  # The node has read them by now.
+
+
+def test_a_delete_that_fails_drops_no_write_of_a_client_that_has_gone(start_cluster):
+    cluster = nodes(start_cluster, 4)
+    uri = volume(cluster, 0, "create", "--strict", "v", "1G").strip()
+    leave_writes_waiting(cluster, uri)
     with pytest.raises(subprocess.CalledProcessError):
         volume(cluster, 0, "delete", "v")
     cluster.heal()
     with connect(uri) as client:
-        assert {bytes(client.pread(3, at)) for at in places} == {b"new"}
+        assert {bytes(client.pread(3, at)) for at in REGIONS} == {b"new"}
+
+
+def test_a_dead_clients_write_does_not_land_on_that_of_one_that_dies_later(start_cluster):
+    cluster = nodes(start_cluster, 4)
+    uri, later = volume(cluster, 0, "create", "--strict", "v", "1G").strip(), nbd.NBD()
+    later.connect_uri(uri)
+    leave_writes_waiting(cluster, uri)
+    assert listing(cluster)["v"]["clients"] == 1
+    later.aio_pwrite(b"end", REGIONS[-1])
+    del later
+    cluster.heal()
+    with connect(uri) as client:
+        assert [client.pread(3, at) for at in REGIONS[-2:]] == [b"new", b"end"]
 
 
 def test_a_long_simple_read_goes_on_while_a_flush_waits(start_cluster):

@@ -97,8 +97,9 @@ def test_changes_outlive_several_daemons_on_a_full_disk(cluster):
 def test_no_answered_change_is_lost_wherever_the_daemon_is_killed(start_cluster, disk):
     cluster = start_cluster(1, memory="16M", disk=disk)
     uri, model, rng = cluster.create_volume(0, "v", "20M"), bytearray(20 * MIB), random.Random(1)
-    kills_with_unsaved = 0
-    while kills_with_unsaved < 6:
+    left_unsaved = []
+    while sum(left_unsaved) < 6:
+        assert len(left_unsaved) < 200
         kill = threading.Timer(rng.uniform(0, 0.4), cluster.kill_daemon, [0])
         with connect(uri) as client, pytest.raises(nbd.Error):
             kill.start()
@@ -112,7 +113,7 @@ def test_no_answered_change_is_lost_wherever_the_daemon_is_killed(start_cluster,
                     client.trim(len(data := bytes(length)), at, flags)
                 model[at : at + length] = data
         kill.join()
-        kills_with_unsaved += bool(kept_files(cluster))
+        left_unsaved.append(bool(kept_files(cluster)))
         cluster.restart(0)
         with connect(uri) as client:
             model[at : at + length] = client.pread(length, at)  # It had no answer.

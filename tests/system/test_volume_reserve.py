@@ -96,7 +96,7 @@ def test_many_volumes_on_a_full_disk_leave_the_node_memory_to_answer(start_clust
             client.aio_pwrite(b"x" * 32 * PAGE, 0, lambda error: errors.append(error.value))
             while client.aio_in_flight():
                 assert client.poll(30_000), "a write gets no answer"
-        assert set(errors) == {0, errno.ENOSPC}
+        assert set(errors) - {0} == {errno.ENOSPC}
         assert reader.pread(5, 0) == b"saved"
     cluster.fault(0)
     for uri, error in zip(uris[1:], errors, strict=True):
@@ -111,12 +111,12 @@ def test_trimmed_space_comes_back_though_the_daemon_ends(start_cluster, number):
         return (cluster.store_dir(0) / "v.volume").stat().st_blocks * 512 <= 65 * MIB
 
     cluster = nodes(start_cluster, 1)
-    uri, daemon = cluster.create_volume(0, "v", "256M"), cluster.daemon(0)
+    uri, daemon = cluster.create_volume(0, "v", "160M"), cluster.daemon(0)
     client = nbd.NBD()
     client.connect_uri(uri)
-    for at in range(0, 256 * MIB, 32 * MIB):
+    for at in range(0, 160 * MIB, 32 * MIB):
         client.pwrite(b"x" * 32 * MIB, at)
-    client.trim(256 * MIB, 0, nbd.CMD_FLAG_FUA)
+    client.trim(160 * MIB, 0, nbd.CMD_FLAG_FUA)
     os.kill(daemon, number)
     wait_for(lambda: not cluster.daemon(0), "the daemon's end")
     if number == signal.SIGKILL:

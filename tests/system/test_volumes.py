@@ -217,29 +217,6 @@ def test_what_a_dead_client_had_sent_comes_before_later_writes(cluster, last_act
         assert client.pread(3, 0) == b"new"
 
 
-def test_so_it_does_if_the_later_client_leaves_too(start_cluster):
-    cluster = start_cluster(1, memory="16M", disk="hdd")
-    uri, places = cluster.create_volume(0, "v", "32M"), range(0, 32 * MIB, 40 * PAGE)
-    with connect(uri) as client:
-        client.pwrite(b"." * 32 * MIB, 0, nbd.CMD_FLAG_FUA)
-    restart(cluster)
-    later, dead = nbd.NBD(), nbd.NBD()
-    later.connect_uri(uri)
-    dead.connect_uri(uri)
-    cluster.pause(0)
-    for at in places:  # Each waits for the rest of its page.
-        dead.aio_pwrite(b"old", at)
-    del dead
-    cluster.resume(0)
-    assert listing(cluster)["v"]["clients"] == 1
-    cluster.pause(0)
-    later.aio_pwrite(b"new".ljust(PAGE), places[-1])
-    del later
-    cluster.resume(0)
-    with connect(uri) as client:
-        assert client.pread(3, places[-2]) + client.pread(3, places[-1]) == b"oldnew"
-
-
 def test_nothing_more_is_read_for_a_dead_client_that_others_wait_for(start_cluster):
     cluster = start_cluster(1, memory="16M", disk="none")
     uri = cluster.create_volume(0, "v", "32M")

@@ -42,6 +42,7 @@ class VolumeModel:
         self.recovered = set()  # Cells not changed since a crash.
         self.pending = {}
         self.writes = {}
+        self.unanswered = set()  # The writes of clients that did not wait for the reply.
         self.copy = None
         self.newest = None  # What the copy has replaced.
         self.saved_since_copy = False
@@ -86,7 +87,8 @@ class VolumeModel:
     def disk_changed(self, how):
         self.verdict.counts["volume crashes"] += how == "crash"
         if how == "daemon killed":
-            self.owed = {cell: self.now[cell] for cell in self.unsaved} | self.owed
+            answered = (cell for cell in self.unsaved if self.now[cell].isdisjoint(self.unanswered))
+            self.owed = {cell: self.now[cell] for cell in answered} | self.owed
         elif how != "daemon stopped":
             self.owed = {}
         if how == "daemon stopped":
@@ -125,6 +127,7 @@ class VolumeModel:
     def change_sent(self, request):
         value = {value_of(request)}
         self.writes[request["id"]] = cells(request)
+        self.unanswered |= value if "left" in request else set()
         reads = self.under_way("read")
         for cell in cells(request):
             self.owed.pop(cell, None)
