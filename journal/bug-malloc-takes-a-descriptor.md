@@ -21,6 +21,6 @@ A round trip and a thread's start for each large mapping of a file.
 
 **What is left.** Reads of an index still take a low number for a moment when they open it at the node or connect, since their socket must stay in the program's table.
 So do a note, a request that the kernel refuses for its size, and a new signal handler while lines are in use.
-So does the rarer work where no thread can be started, `pidfd_getfd` is refused, or the program has a seccomp filter of its own.
+So does the rarer work where no thread can be started, or the program has a seccomp filter, as in most containers.
 
 **Test.** `test_a_thread_gets_the_lowest_descriptor_beside_anothers_hooks`, whose two cases fail on 0.4.0.

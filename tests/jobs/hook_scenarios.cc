@@ -639,19 +639,19 @@ SCENARIO(huge_pages_that_a_fork_has_shared_leave) {
   constexpr size_t kHuge = 2 * kMiB;
   std::vector<char*> arenas;
   for (uint64_t tag = 1; tag <= 20; ++tag) {
-    char* room = map(2 * kHuge, PROT_NONE);
-    char* arena = arenas.emplace_back(room + (-reinterpret_cast<uintptr_t>(room)) % kHuge);
-    EXPECT(mprotect(arena, kHuge, kReadWrite) == 0);
+    char* arena = arenas.emplace_back(map(kHuge));
     madvise(arena, kHuge, MADV_HUGEPAGE);
     fill(arena, kHuge, tag);
     if (tag % 4 != 0) continue;
     const pid_t child = start_child([] { pause(); });
     for (size_t i = tag - 4; i < tag; ++i) fill(arenas[i], 8, i + 1);
     EXPECT(kill(child, SIGKILL) == 0 && status_of(child) == SIGKILL);
+    // The child's reservation must be free for the next, or the parent would lose its huge pages.
+    usleep(300'000);
   }
   const auto stays = [](char* arena) { return is_present(arena + kMiB); };
   char* rival = map(4 * kOverflow);
-  for (uint64_t pass = 1; is_job() && std::ranges::count_if(arenas, stays) > 10; ++pass) {
+  for (uint64_t pass = 1; is_job() && std::ranges::any_of(arenas, stays); ++pass) {
     EXPECT(pass < 20);
     fill(rival, 4 * kOverflow, pass);
   }

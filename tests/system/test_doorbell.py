@@ -20,7 +20,8 @@ for line in open(f"/proc/{pid}/maps").readlines():
     start, end = (int(part, 16) for part in line.split()[0].split("-"))
     for at in range(start, end, len(room)) if " rw-p " in line else ():
         size = min(len(room), end - at)
-        got = libc.process_vm_readv(pid, Span(ctypes.addressof(room), size), 1, Span(at, size), 1, 0)
+        to = Span(ctypes.addressof(room), size)
+        got = libc.process_vm_readv(pid, to, 1, Span(at, size), 1, 0)
         found += room.raw[: max(got, 0)].count(7)
 print(found)
 """

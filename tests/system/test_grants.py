@@ -188,6 +188,26 @@ def test_a_pool_that_writes_what_it_shares_stays_within_the_node(start_cluster, 
     assert 128 * MIB < peak <= (256 + 9) * MIB
 
 
+HALF_PAGES = """
+import ctypes
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_long
+for number in range(11000):
+    place = ctypes.c_long((1 << 44) + number * 16384)
+    ctypes.memset(libc.mmap(place, 4096, 3, 0x32, -1, ctypes.c_long(0)), 1, 4096)
+ballast = b"x" * (64 << 20)
+"""
+
+
+def test_a_takeover_makes_room_for_what_its_reservation_lacks(start_cluster, work):
+    """Each of these mappings is reserved as half a page, and paged as a whole one."""
+    cluster = start_cluster(1, memory="64M", disk="none")
+    done, report = run_job(cluster, work, ["/usr/bin/python3", "-c", HALF_PAGES])
+    assert done.returncode == 0 and sum(report["evictions"].values()) > 0
+    assert report["peak_resident_bytes"] <= report["limit_bytes"]
+    assert report["peak_excess_bytes"] == 0
+
+
 def test_memory_that_was_emptied_after_a_fork_is_paged_later(start_cluster, work, sizes):
     """The daemon shares a core with the job, and loses it as soon as it has read an event."""
     cluster = start_cluster(1, memory="128M", disk="none", net_delay=0)

@@ -135,7 +135,6 @@ int main(int count, char** words) {
 """
 
 
-@pytest.mark.open_bug("errand-meets-an-inherited-filter", r"assert \(-31, ")
 def test_a_thread_maps_a_file_under_a_filter_against_debuggers(cluster, work):
     (work / "table").write_bytes(b"\7" * 32 * MIB)
     done, _ = run_job(cluster, work, [build(work, INHERITS_A_FILTER)])
@@ -161,7 +160,6 @@ int main(int count, char** words) {
 
 
 @needs_guards_in_files
-@pytest.mark.open_bug("guards-split-a-paged-file", "each guard took mappings")
 def test_guards_in_a_paged_file_take_no_mappings(cluster, work):
     (work / "table").write_bytes(b"\7" * 32 * MIB)
     done, report = run_job(cluster, work, [build(work, GUARDS), "many"])

@@ -18,6 +18,7 @@ namespace {
 
 constexpr const char* kOurs = "/proc/self/status";
 constexpr std::string_view kTracer = "\nTracerPid:\t";
+constexpr std::string_view kFilters = "\nSeccomp_filters:\t";
 
 bool is_traced = false;
 bool is_hiding = false;
@@ -67,7 +68,6 @@ bool is_stopped_at_each_call() {
 // A filter that the tracer lacks may be the one by which it chooses calls, as under strace's
 // --seccomp-bpf. A thread without a tracer would get ENOSYS for those.
 void look_at_tracer() {
-  constexpr std::string_view kFilters = "\nSeccomp_filters:\t";
   const int tracer = number_in(kOurs, kTracer);
   is_traced = tracer > 0;
   if (!is_traced) return;
@@ -78,6 +78,10 @@ void look_at_tracer() {
 }
 
 bool has_tracer() { return is_traced; }
+
+bool may_have_foreign_filter() {
+  return number_in("/proc/thread-self/status", kFilters) != count_filters();
+}
 
 bool sees_tracers_thread() {
   constexpr std::string_view kProcess = "\nTgid:\t";

@@ -6,6 +6,8 @@ namespace pagelend::agent {
 void look_at_tracer();
 
 bool has_tracer();
+/// Whether this thread may have a seccomp filter that is not the agent's.
+bool may_have_foreign_filter();
 
 /// Whether the tracer rewrites paths so that /proc/thread-self is its own, as PRoot does.
 bool sees_tracers_thread();

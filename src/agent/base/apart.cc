@@ -14,9 +14,10 @@ namespace {
 constinit Found<char, find_libc_variable> has_one_thread("__libc_single_threaded");
 constinit Found<decltype(clone), find_in_libc> libc_clone("clone");
 
-// It gets the number that it has in the program's table.
+// It gets the number that it has in the program's table. A filter may kill for the call.
 bool borrow(int fd) {
   if (fd < 0) return true;
+  if (may_have_foreign_filter()) return false;
   const long self = sys(SYS_pidfd_open, process->pid, 0);
   const long taken = take_descriptor(self, fd);
   sys(SYS_close, self);

@@ -85,8 +85,11 @@ long discard(const Session& session, Range range, int advice) {
   if (advice == MADV_FREE) show_true_kind(session, range);
   // An image takes no guard, and neither lines nor a later replacement would keep one.
   if (advice == kInstallGuard && may_hold_paged_file(range) && has_anchor_in(range)) {
+    // Each takes two mappings, so later ones take all of theirs along.
+    constexpr size_t kMostSplits = 256;
+    static size_t splits = 0;
     note_split();
-    session.call(Kind::give_back, range, 1);
+    session.call(Kind::give_back, range, ++splits <= kMostSplits ? 1 : 0);
   }
   reserve_for_discard(session, range);
   job::Grant& grant = own_grant();

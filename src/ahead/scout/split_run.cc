@@ -87,7 +87,8 @@ std::optional<Time> SplitRun::step(Time now) {
     end_strand(running_);
   } else if (chosen->lacking == 0 || has_come(*chosen, now)) {
     run(now);
-    const bool is_due = ++turns_ % kTurnsBetweenLooks == 0 || turns_ < kTurnsBetweenLooks;
+    ++turns_;
+    const bool is_due = turns_ % kTurnsBetweenLooks == 0 || turns_ < kTurnsBetweenLooks;
     if (is_due && phase_ == Phase::leads) fit_stacks();
   }
   return std::nullopt;

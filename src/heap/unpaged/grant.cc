@@ -142,7 +142,7 @@ void Grant::publish(size_t pages) {
 
 bool Grant::prepay(uintptr_t address) {
   shared_blocks_.give_up_to(address, reservation_);
-  if (shared_blocks_.holds(address) || (has_lapsed_ && pages() == 0)) return false;
+  if (shared_blocks_.holds(address) || ((has_lapsed_ || is_open()) && pages() == 0)) return false;
   spend(1);
   return true;
 }

@@ -30,7 +30,7 @@ class Grant {
   /// What is reserved for it, alone or with its relatives.
   size_t covered_pages() const { return pages() + shared_blocks_.pages(); }
   /// Gives up the reservation for one page that is being adopted, in the order of addresses. False
-  /// if room must be made first: the process shares the page, or its reservation has lapsed.
+  /// if room must be made first: the process shares the page, or its reservation is used up.
   bool prepay(uintptr_t address);
 
   /// For the next daemon. It counts once it has been given an owner.
