@@ -175,7 +175,8 @@ inline void protect_during_eviction(const std::function<long(char*, size_t, int)
     for (int tries = 0; tries < 20'000 && is_present(memory);) ++tries;
     EXPECT(protect(memory, kBytes, kReadWrite) == 0);
     usleep(3000);
-    EXPECT(holds(memory, kBytes, round) && read(zeros, memory, kBytes) == kBytes);
+    EXPECT(holds(memory, kBytes, round));
+    EXPECT(read(zeros, memory, kBytes) == kBytes);
   }
   EXPECT(holds(others, kOverflow, 1));
 }

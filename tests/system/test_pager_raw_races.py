@@ -136,7 +136,7 @@ def test_without_io_uring_such_a_child_ends_the_job(
 
 @pytest.mark.open_bug(
     "raw-mprotect-undone",
-    r"\(errno 14\)|assert \(-11, |the job was ended: .*(raw|protect)",
+    r"read\(zeros|assert \(-11, |the job was ended: .*(raw|protect)",
     race=True,
 )
 def test_a_librarys_raw_mprotect_is_not_undone(run_scenario, work):

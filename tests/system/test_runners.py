@@ -80,7 +80,7 @@ def test_a_raw_mapping_over_its_memory_is_the_programs_own(cluster, runner_job, 
     assert done.stdout == UNDISTURBED, "the mapping got stores"
 
 
-@pytest.mark.open_bug("runners-are-noticed", "assert .'0 signals 0 children 0", race=True)
+@pytest.mark.open_bug("runners-are-noticed", "assert .'0 signals", race=True)
 def test_no_mapping_goes_with_it(start):
     job, _, _ = start("scan")
     assert job.stdout.readline() == "listed\n"
