@@ -7,3 +7,5 @@
 **Fix.** Content decides. See [mount-contents.md](mount-contents.md).
 
 **Test.** `test_a_mounts_reader_outlasts_a_replacement`, in the guest.
+
+The same test has the mount's half of `review/nfs-replacement-stops-readers`. An NFSv3 server gives ESTALE for a file that another machine has replaced. The mount now takes that for a removal, and goes on with the cluster's pages.
