@@ -25,6 +25,7 @@ if [ $1 != 0 ]; then sleep 1000 & sh stage $(($1 - 1)); exit; fi
 echo $$ >stage.new; mv stage.new stage.pid
 read line; : >committed
 """
+VICTIMS = ["disk", "run", "keeper", "relay", "daemon", "run keeper", "holder daemon"]
 
 
 def fail_the_disk(cluster, job):
@@ -34,9 +35,10 @@ def fail_the_disk(cluster, job):
 
 
 @pytest.mark.parametrize(
-    "victims", ["disk", "run", "keeper", "relay", "daemon", "run keeper", "holder daemon"]
+    ("victims", "is_keeper_stopped"),
+    [(each, False) for each in VICTIMS] + [("disk", True), ("daemon", True)],
 )
-def test_no_stage_commits_half_a_result(start_cluster, work, victims):
+def test_no_stage_commits_half_a_result(start_cluster, work, victims, is_keeper_stopped):
     cluster = start_cluster(1, memory="16M", disk="none", restart_wait="0")
     (work / "stage").write_text(STAGE)
     command = cluster.job(
@@ -49,6 +51,8 @@ def test_no_stage_commits_half_a_result(start_cluster, work, victims):
         stage = int((work / "stage.pid").read_text())
         pids = {"run": job.pid, "keeper": parent_of(relay), "relay": relay}
         pids |= {"daemon": cluster.daemon(0), "holder": holder_of(cluster.daemon(0))}
+        if is_keeper_stopped:
+            os.kill(pids["keeper"], signal.SIGSTOP)
         if victims == "disk":
             fail_the_disk(cluster, job)
         else:
@@ -56,6 +60,11 @@ def test_no_stage_commits_half_a_result(start_cluster, work, victims):
                 for name in victims.split():
                     with contextlib.suppress(ProcessLookupError):
                         os.kill(pids[name], number)
+        if is_keeper_stopped:
+            try:
+                wait_for(lambda: is_gone(stage), "the stage's end without the keeper", TIMEOUT / 4)
+            finally:
+                os.kill(pids["keeper"], signal.SIGCONT)
         assert job.wait(TIMEOUT) == (-signal.SIGKILL if "run" in victims else 125)
     wait_for(lambda: is_gone(stage), "the stage to be ended", TIMEOUT)
     assert not (work / "committed").exists(), "the stage saw its producer die"
