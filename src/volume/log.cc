@@ -207,7 +207,9 @@ void Log::changed() {
 // Changed nodes and the root will need frames, which a commit cannot wait for. So they are charged
 // for now.
 void Log::account() {
-  const size_t nodes = image_->map.changed_nodes() + (commit_due_ == kNever ? 0 : 1);
+  size_t nodes = image_->map.changed_nodes() + (commit_due_ == kNever ? 0 : 1);
+  // A larger node may have changed more than this one holds, and no commit can come between.
+  if (restoring_) nodes = std::min(nodes, most_changed_nodes(resources_.memory));
   if (nodes > charged_) resources_.memory.force_charge(nodes - charged_);
   if (nodes < charged_) resources_.memory.release(charged_ - nodes);
   if (image_->root.strict) resources_.strict_nodes += nodes - charged_;
@@ -247,6 +249,7 @@ size_t Log::slots_for(size_t pages) const {
 // What the next commit and the changes under way can take, and what such a change must leave.
 // Writes stop where the cleaner could not go on either.
 size_t Log::least_reserve(Need need) const {
+  if (leaves() == 0 && (need == Need::erasure || need == Need::large_erasure)) return 0;
   const size_t pages =
       expected_writes_ + cleaner_.pages_to_move() + (need == Need::write ? Cleaner::kMostMoved : 2);
   return image_->map.changed_nodes() + slots_for(pages) +
@@ -363,7 +366,9 @@ void Log::advance() {
   if (is_writable() && is_for_writing_) {
     // A tight disk gives nothing while space awaits a commit, however long that takes.
     const size_t ahead = tight ? 0 : Segments::kSlots + 2 * resources_.memory.tuning().write_batch;
-    reserve_.fill(least_reserve(Need::write) + ahead, !tight || retired() == 0 || restoring_);
+    const bool is_needed = leaves() > 0 || !awaiting_admission_.empty();
+    reserve_.fill(least_reserve(Need::write) + ahead,
+                  !tight || (retired() == 0 && is_needed) || restoring_);
   }
   commit_if_due(tight);
   if (!is_writable()) return;

@@ -125,6 +125,10 @@ class Log : Backing {
   bool has_empty_leaf() const { return image_->map.has_empty_leaf(); }
   /// The disk is tight, and `admit` waits for space that is on its way back.
   bool awaits_room() const { return is_freeing() && disk_is_tight(); }
+  /// A write would take a reserve from the disk, only to be refused.
+  bool is_empty_on_tight_disk() const {
+    return leaves() == 0 && !has_slots_for(Need::write) && !is_freeing() && disk_is_tight();
+  }
   /// The disk is full, and a commit would give much of it back.
   bool holds_dead_slots() const;
   /// The caller keeps the page until it calls `evicted`.

@@ -150,6 +150,7 @@ void Quorum::hear(const Peer& from, const StrictAnswer& answer) {
   if (phase_ == Phase::telling && note != request_.note) return refuse(note);
   answers_[from.address] = note;
   advance();
+  review_enrolment();
 }
 
 bool Quorum::has_quorum(const std::vector<Address>& witnesses) const {
@@ -165,8 +166,6 @@ bool Quorum::has_quorum(const std::vector<Address>& witnesses) const {
 void Quorum::advance() {
   if (complete_ || !has_quorum(root_.witnesses) || !has_quorum(root_.former)) return;
   if (phase_ != Phase::telling) return judge();
-  if (!std::ranges::all_of(joining_, [this](const auto& each) { return answers_.contains(each); }))
-    return;
   complete_ = true;
   noted_ = request_.note.mark;
   release([round = request_.round](const Waiter& waiter) { return waiter.round < round; }, "");
@@ -232,18 +231,36 @@ void Quorum::choose() {
   }
   joining_ = chosen;
   // Excuses last only during a change. So one that is forced on an old copy awaits its `overrule`.
-  confirm([this, chosen, force = survey.force,
-           done = std::move(survey.done)](const std::string& trouble) {
-    joining_.clear();
+  enrolled_ = [this, chosen, force = survey.force,
+               done = std::move(survey.done)](const std::string& trouble) {
     if (trouble.empty() || force) joined_ = chosen;
     done(trouble);
+  };
+  confirm([this, until = context_.now() + kPatience](const std::string& trouble) {
+    if (!trouble.empty()) return end_enrolment(trouble);
+    enrolling_until_ = until;
   });
+}
+
+// No commit and no connection waits for those who join.
+void Quorum::review_enrolment() {
+  if (!enrolling_until_) return;
+  if (std::ranges::all_of(joining_, std::bind_front(&Quorum::hears, this)))
+    return end_enrolment("");
+  if (context_.now() >= *enrolling_until_) end_enrolment(waiting());
+}
+
+void Quorum::end_enrolment(const std::string& trouble) {
+  joining_.clear();
+  enrolling_until_.reset();
+  std::exchange(enrolled_, {})(trouble);
 }
 
 void Quorum::tick() {
   if (complete_ && context_.now() >= began_ + kRepeatEvery) begin(Phase::telling);
-  tick_.start_at(complete_ && !survey_ ? began_ + kRepeatEvery : context_.now() + kSendAgainAfter);
-  if (phase_ != Phase::outdated && !complete_) {
+  tick_.start_at(complete_ && !is_recruiting() ? began_ + kRepeatEvery
+                                               : context_.now() + kSendAgainAfter);
+  if (phase_ != Phase::outdated && (!complete_ || enrolled_)) {
     send();
     advance();
   }
@@ -254,6 +271,7 @@ void Quorum::tick() {
     }
     choose();
   }
+  review_enrolment();
   const auto is_late = [now = context_.now()](const Waiter& waiter) { return waiter.until <= now; };
   if (std::ranges::any_of(waiters_, is_late)) release(is_late, waiting());
 }
@@ -263,7 +281,7 @@ bool Quorum::is_waiting() const {
 }
 
 bool Quorum::is_awaited() const {
-  return survey_ ||
+  return is_recruiting() ||
          std::ranges::any_of(waiters_, [](const Waiter& waiter) { return waiter.until != kNever; });
 }
 

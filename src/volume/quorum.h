@@ -53,7 +53,7 @@ class Quorum {
   bool is_waiting() const;
   /// Some `Done` is still to be called.
   bool is_awaited() const;
-  bool is_recruiting() const { return survey_ || !joining_.empty(); }
+  bool is_recruiting() const { return survey_ || enrolled_; }
   bool hears(const Address& witness) const;
   /// "ok", or a word and the reason for it.
   std::string state() const;
@@ -91,6 +91,8 @@ class Quorum {
   void judge();
   void refuse(const Note& newest);
   void choose();
+  void end_enrolment(const std::string& trouble);
+  void review_enrolment();
   void tick();
   bool is_own_witness() const;
   std::string waiting() const;
@@ -121,6 +123,9 @@ class Quorum {
   /// The next witnesses: while they are being enrolled, and then until a commit names them.
   std::vector<Address> joining_;
   std::optional<std::vector<Address>> joined_;
+  /// Waits for the file to be confirmed, and then until that time for all who join.
+  Done enrolled_;
+  std::optional<Time> enrolling_until_;
   /// The user has said that these are gone for good.
   std::set<Address> excused_;
   Timer tick_;

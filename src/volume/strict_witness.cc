@@ -28,8 +28,6 @@ void StrictWitness::hear(const Peer& from, const StrictRequest& request) {
     }
     reply.knows = true;
     reply.pledge = pledge;
-  } else if (request.kind == StrictRequest::Kind::ask) {
-    store_.try_room();  // Whoever answers this may be chosen as a witness.
   }
   answer();
 }
@@ -47,6 +45,10 @@ void StrictWitness::make_room() {
 void StrictWitness::answer() {
   if (syncing_ || unsent_.empty()) return;
   syncing_ = true;
+  for (const auto& [key, reply] : unsent_) {
+    // Whoever answers this may be chosen as a witness.
+    if (!reply.knows && reply.request.kind == StrictRequest::Kind::ask) store_.try_room();
+  }
   store_.sync([this, answers = std::exchange(unsent_, {})](std::error_code error) {
     syncing_ = false;
     for (const auto& [key, reply] : answers) {

@@ -26,9 +26,12 @@ struct VolumeNews {
   /// If there is one, the volume has gone on here after it.
   Move move;
 
+  /// A testimony has fields after these, so none may be added here.
+  static auto echoed_fields(auto& self) {
+    return std::tie(self.name, self.run, self.found, self.tells, self.saved, self.wants_answer);
+  }
   static auto fields(auto& self) {
-    return std::tie(self.name, self.run, self.found, self.tells, self.saved, self.wants_answer,
-                    self.move);
+    return std::tuple_cat(echoed_fields(self), std::tie(self.move));
   }
 };
 
@@ -45,7 +48,8 @@ struct VolumeTestimony {
   bool has_moved = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.news, self.knows, self.known, self.has_moved);
+    return std::tuple_cat(VolumeNews::echoed_fields(self.news),
+                          std::tie(self.knows, self.known, self.has_moved));
   }
 };
 

@@ -230,7 +230,7 @@ void WitnessClient::hear(const Peer& from, const VolumeTestimony& testimony) {
 
 // A witness cannot tell that it lags, so none counts alone where there are more.
 void WitnessClient::judge(const std::string& name, Run& run) {
-  if (run.clues.is_copy && run.has_moved && run.standing != Standing::outdated)
+  if (run.clues.is_copy && run.has_moved && run.standing < Standing::unverified)
     return settle(name, run, Standing::unconfirmed);
   if (run.standing >= Standing::current) return;
   const std::vector<Peer> all = witnesses(kWitnesses);

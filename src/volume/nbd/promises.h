@@ -15,9 +15,13 @@ class Promises {
 
   /// The zero id stands for no promise.
   void make(const std::string& name, volume::CommitId id) {
-    if (id != promised(name)) file_.put(name, Promise{id, is_broken(name)});
+    if (id != promised(name)) file_.put(name, KeptPromise{{id, is_broken(name)}});
   }
   volume::CommitId promised(const std::string& name) const { return of(name).id; }
+  /// The daemon that made the promise has left the writes too.
+  bool has_writes(const std::string& name) const {
+    return file_.get<KeptPromise>(name).has_value();
+  }
   /// Answered writes were lost. That holds until `forget`, whatever is promised meanwhile.
   void note_broken(const std::string& name) { file_.put(name, Promise{{}, true}); }
   bool is_broken(const std::string& name) const { return of(name).broken; }
@@ -30,6 +34,14 @@ class Promises {
     bool broken = false;
 
     static auto fields(auto& self) { return std::tie(self.id, self.broken); }
+  };
+
+  /// 0.4.0 reads its first part, and writes no more than that.
+  struct KeptPromise {
+    Promise promise;
+    bool has_writes = true;
+
+    static auto fields(auto& self) { return std::tie(self.promise, self.has_writes); }
   };
 
   Promise of(const std::string& name) const { return file_.get<Promise>(name).value_or(Promise{}); }

@@ -85,7 +85,6 @@ enum class Error : uint32_t {
   invalid = 22,
   no_space = 28,
   not_supported = 95,
-  shutting_down = 108,
 };
 // NOLINTEND(performance-enum-size)
 

@@ -117,6 +117,8 @@ void RecordFile::write() {
 
 void RecordFile::written(Places places, std::error_code error) {
   writing_ = false;
+  // A trial of room that was repeated would fail every later write.
+  places.erase(records_.size() + free_places_.size());
   if (error) changed_.merge(places);
   has_written_ |= !error;
   if (!std::exchange(failing_, static_cast<bool>(error)) && error) {

@@ -61,12 +61,16 @@ bool Session::has_window() {
 }
 
 bool Session::take_request() {
+  // QEMU repeats an unanswered request on its next connection, but passes ESHUTDOWN on as an error.
+  if (stops_ && !skips_reads_) {
+    state_ = State::draining;
+    return true;
+  }
   if (exclusive_ || requests_.size() >= kMaxRequests) return false;
   const std::optional<Bytes> header = stream_.peek(Request::kHeaderBytes);
   if (!header) {
-    const bool ends = stream_.exhausted() || (stops_ && requests_.empty());
-    if (ends) state_ = State::draining;
-    return ends;
+    if (stream_.exhausted()) state_ = State::draining;
+    return stream_.exhausted();
   }
   if (!is_turn_()) return false;
   std::optional<Request> parsed = parse_request(*header, terms_);
@@ -75,7 +79,6 @@ bool Session::take_request() {
     state_ = State::draining;
     return true;
   }
-  if (stops_ && !skips_reads_) parsed->error = Error::shutting_down;
   const auto request = requests_.insert(requests_.end(), std::move(*parsed));
   current_ = request;
   const bool valid = request->error == Error::none;

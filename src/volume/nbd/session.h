@@ -36,7 +36,7 @@ class Session {
   bool ended() const { return state_ == State::ended; }
   /// The client has gone, so nothing more is read for it.
   void skip_reads() { skips_reads_ = true; }
-  /// It refuses further requests, and ends once all that have come are answered.
+  /// It takes no further request of a client that is still there, and ends once all are answered.
   void stop() { stops_ = true; }
   /// It may yet change the volume.
   bool may_write() const;

@@ -64,7 +64,8 @@ void UnsavedWrites::restore(Name name, volume::Volume& volume, const DiskDone& d
     if (error && !is_read_only && track.lacks_any()) return done(error);
     CommitId reached = track.saved;
     for (const Part& part : track.parts) {
-      if (track.lacks(part)) reached = std::max(reached, part.label.begun.next());
+      if (track.lacks(part) && promises_.has_writes(name))
+        reached = std::max(reached, part.label.begun.next());
     }
     if (promises_.promised(name) > reached) note_loss(name, "an earlier daemon has not left them");
     // The note of a loss must be written before a commit can hide it.

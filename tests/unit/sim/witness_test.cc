@@ -242,5 +242,20 @@ TEST_F(Witnesses, JudgeEveryReturnRightlyUnderChurnAndLoss) {
   }
 }
 
+TEST(WitnessMessages, BeginWithAllThatTheLastReleaseSends) {
+  const auto bytes_of = [](const auto&... parts) {
+    std::vector<std::byte> bytes;
+    (encode(parts, bytes), ...);
+    return bytes;
+  };
+  const volume::CommitId found{1, 2};
+  const volume::CommitId saved{3, 4};
+  const volume::CommitId known{5, 6};
+  const volume::VolumeNews news{"v", 7, found, true, saved, true};
+  EXPECT_EQ(bytes_of(news), bytes_of(news.name, news.run, found, true, saved, true, news.move));
+  EXPECT_EQ(bytes_of(volume::VolumeTestimony{news, true, known}),
+            bytes_of(news.name, news.run, found, true, saved, true, true, known, false));
+}
+
 }  // namespace
 }  // namespace pagelend::sim
