@@ -1,0 +1,52 @@
+"""A mount whose two processes are killed at once."""
+
+import ctypes
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+import test_mount
+from test_mount import both_servers
+
+from pagelend.cluster import wait_for
+
+cluster, source, target = test_mount.cluster, test_mount.source, test_mount.target
+
+MNT_FORCE = 1
+HANGS = pytest.mark.open_bug("killed-mount-hangs", "the mount hangs", race=True)
+
+
+def waits_for_a_page(process):
+    places = Path(f"/proc/{process}/task").glob("*/wchan")
+    try:
+        return any("folio" in place.read_text() for place in places)
+    except OSError:
+        return False
+
+
+@pytest.mark.parametrize("is_touched", [pytest.param(True, marks=HANGS), False])
+def test_its_readers_get_an_error(cluster, source, target, is_touched):
+    servers = both_servers(source)
+    daemon = cluster.daemon(0)
+    os.kill(daemon, signal.SIGSTOP)
+    with subprocess.Popen(["cat", target / "index"], stdout=subprocess.DEVNULL) as reader:
+        try:
+            wait_for(lambda: waits_for_a_page(reader.pid), "a read to be under way")
+            if is_touched:
+                os.utime(source / "index")
+                try:
+                    wait_for(lambda: waits_for_a_page(servers[0]), "the cache to be emptied", 2)
+                except TimeoutError:
+                    pass
+            for each in signal.SIGSTOP, signal.SIGKILL:
+                for server in reversed(servers):
+                    os.kill(server, each)
+            os.kill(daemon, signal.SIGCONT)
+            assert reader.wait(12 if is_touched else 120) == 1
+        except subprocess.TimeoutExpired:
+            pytest.fail(f"the mount hangs; its server waits: {waits_for_a_page(servers[0])}")
+        finally:
+            os.kill(daemon, signal.SIGCONT)
+            ctypes.CDLL(None).umount2(bytes(target), MNT_FORCE)
