@@ -6,6 +6,6 @@
 
 **Fix.** It notes nothing if the ordinary witnesses vouch that it is the last that this node saved, since the newer copy is then on another. Never noting was rejected: a volume that is deleted on a snapshot must not return with the newest disk.
 
-**What remains.** If the old node has a still older backup, or its ordinary witnesses are silent, the deletion counts for all as before. `accept-loss` then brings the live volume back whole.
+**What remains.** If the moved volume has saved nothing yet, or the old node's ordinary witnesses are silent, the deletion counts for all as before. `accept-loss` then brings the live volume back whole.
 
 **Test.** `test_deleting_what_a_move_has_left_does_not_stop_the_moved_volume` fails without the fix.

@@ -8,4 +8,4 @@ This was `fourth-witness-stalls-flushes`.
 
 **Fix.** Only the change of witnesses waits for those who join. The tester's mixed cluster then passed.
 
-**Test.** None in the suite, since it needs the program of 0.4.0 too.
+**Test.** `Quorum.HoldsUpNoFlushForANodeThatIsChosenAndDoesNotEnrol`.

@@ -8,4 +8,4 @@ This was `kept-writes-hide-an-older-daemons-loss`.
 
 **Fix.** A promise whose writes were kept has a further field, which 0.4.0 drops when it makes its own. The tester's case then passed.
 
-**Test.** None in the suite, since it needs the program of 0.4.0 too.
+**Test.** The case `of 0.4.0` of `test_every_connection_is_told_of_lost_writes_until_the_loss_is_accepted`.

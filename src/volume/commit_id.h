@@ -1,6 +1,8 @@
 #pragma once
 
-#include "core/base/types.h"
+#include <string_view>
+
+#include "store/checksum.h"
 
 namespace pagelend::volume {
 
@@ -20,12 +22,25 @@ struct CommitId {
   static auto fields(auto& self) { return std::tie(self.generation, self.commit); }
 };
 
-/// A volume's file was taken from the node at this address when it had this commit.
+/// A hash of a volume's name, and its node's address.
+struct Origin {
+  uint64_t name = 0;
+  Address address;
+
+  static Origin of(std::string_view name, const Address& address) {
+    return {checksum(std::as_bytes(std::span(name))) | 1U, address};
+  }
+  explicit operator bool() const { return name != 0; }
+  bool operator==(const Origin&) const = default;
+  static auto fields(auto& self) { return std::tie(self.name, self.address); }
+};
+
+/// A volume's file was taken from another node when it had this commit.
 struct Move {
-  Address from;
+  Origin from;
   CommitId id;
 
-  explicit operator bool() const { return from != Address{}; }
+  explicit operator bool() const { return static_cast<bool>(from); }
   bool operator==(const Move&) const = default;
   static auto fields(auto& self) { return std::tie(self.from, self.id); }
 };

@@ -70,16 +70,6 @@ struct Strict {
   }
 };
 
-/// A hash of a volume's name, and its node's address.
-struct Origin {
-  uint64_t name = 0;
-  Address address;
-
-  explicit operator bool() const { return name != 0; }
-  bool operator==(const Origin&) const = default;
-  static auto fields(auto& self) { return std::tie(self.name, self.address); }
-};
-
 struct Root {
   uint32_t owner_uid = 0;
   uint64_t size_bytes = 0;

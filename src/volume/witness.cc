@@ -4,8 +4,8 @@ namespace pagelend::volume {
 namespace {
 
 // A move is a record like any other, under a name that no volume can have.
-Witness::Key key_of_move(const Address& from, const std::string& name) {
-  return {from, name + '@'};
+Witness::Key key_of_move(const Origin& from) {
+  return {from.address, "moved@" + std::to_string(from.name)};
 }
 
 }  // namespace
@@ -27,9 +27,9 @@ void Witness::hear(const Peer& from, const VolumeNews& news) {
     remember(std::move(key),
              {contradicted ? found->second.run : news.run, std::max(known, news.saved)});
   }
-  if (news.move) remember(key_of_move(news.move.from, news.name), {.id = news.move.id});
+  if (news.move) remember(key_of_move(news.move.from), {.id = news.move.id});
   if (!news.wants_answer) return;
-  const auto move = records_.find(key_of_move(from.address, news.name));
+  const auto move = records_.find(key_of_move(Origin::of(news.name, from.address)));
   const bool has_moved = move != records_.end() &&
                          move->second.id.generation == news.found.generation &&
                          move->second.id >= news.found;

@@ -230,7 +230,8 @@ void WitnessClient::hear(const Peer& from, const VolumeTestimony& testimony) {
 
 // A witness cannot tell that it lags, so none counts alone where there are more.
 void WitnessClient::judge(const std::string& name, Run& run) {
-  if (run.clues.is_copy && run.has_moved && run.standing < Standing::unverified)
+  if ((run.clues.is_copy || run.clues.was_away) && run.has_moved &&
+      run.standing < Standing::unverified)
     return settle(name, run, Standing::unconfirmed);
   if (run.standing >= Standing::current) return;
   const std::vector<Peer> all = witnesses(kWitnesses);
@@ -274,7 +275,8 @@ void WitnessClient::review() {
     }
     if (run.move_due <= context_.now() && members_.size() > 1) {
       run.move_due = context_.now() + kTellMoveEvery;
-      for (const Peer& witness : next_on_ring(members_, {.address = run.move.from}, kWitnesses))
+      for (const Peer& witness :
+           next_on_ring(members_, {.address = run.move.from.address}, kWitnesses))
         context_.router.send(witness, VolumeNews{.name = name, .move = run.move});
     }
     review_.no_later_than(context_.now() +

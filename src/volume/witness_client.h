@@ -35,6 +35,8 @@ class WitnessClient {
     CommitId noted;
     /// Its generation began under another name or on another node, so it has replaced nothing here.
     bool is_stranger = false;
+    /// The node has run without it since.
+    bool was_away = false;
   };
   /// Is called when a volume's standing has changed, or `needs_generation` has become true.
   using Changed = std::function<void(const std::string& name)>;
@@ -67,6 +69,7 @@ class WitnessClient {
 
   /// The functions below need a name that was found or begun.
   Standing standing(const std::string& name) const { return volumes_.at(name).standing; }
+  bool has_moved(const std::string& name) const { return volumes_.at(name).has_moved; }
   /// The newest id that a witness or a clue has given, or the zero id.
   CommitId newest_known(const std::string& name) const { return volumes_.at(name).newest_known; }
   /// The id that any later file of this name must have reached, once that is settled.

@@ -48,7 +48,7 @@ def test_a_volume_goes_on_though_a_copy_was_accepted_on_another_node(make_site):
         shutil.copy(site.dir / "store0/v.volume", site.dir / "store1")
     volume(site, 1, "accept-loss", "v")
     notes = site.dir / "store2/witnessed"
-    wait_for(lambda: notes.exists() and b"v@" in notes.read_bytes(), "a witness of the move")
+    wait_for(lambda: notes.exists() and b"moved@" in notes.read_bytes(), "a witness of the move")
     with stopped(site, 0):
         pass
     assert read(uri) == b"old"

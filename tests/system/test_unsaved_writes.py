@@ -1,5 +1,6 @@
 """Writes that were answered, and not yet saved when their daemon ended."""
 
+import ctypes
 import errno
 import os
 import random
@@ -43,6 +44,16 @@ def lose_a_write(cluster, uri):
         file.unlink()
     cluster.fault(0)
     cluster.restart(0)
+
+
+def promise_as_0_4_0(file):
+    """Rewrites the note of volume v, as if such a daemon had answered a further write."""
+    record = file.read_bytes()
+    assert record[8:13] == b"\x01\0v\x12\0"
+    body = (b"\x01\0v\x11\0" + record[13:30]).ljust(len(record) - 8, b"\0")
+    checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    checksum.restype = ctypes.c_uint64
+    file.write_bytes(checksum(body, ctypes.c_size_t(len(body))).to_bytes(8, "little") + body)
 
 
 def accept_loss(cluster):
@@ -188,19 +199,22 @@ def test_so_do_the_writes_of_a_strict_volume_whose_witnesses_stopped_first(start
     assert read(uri) == b"two"
 
 
-@pytest.mark.parametrize("how", ["missing", "damaged"])
+@pytest.mark.parametrize("how", ["missing", "damaged", "of 0.4.0"])
 def test_every_connection_is_told_of_lost_writes_until_the_loss_is_accepted(cluster, how):
     uri = cluster.create_volume(0, "v", "1M")
     if how == "missing":
         lose_a_write(cluster, uri)
     else:
         leave_unsaved(cluster, uri)
-        for file in kept_files(cluster):
+        (file,) = kept_files(cluster)
+        if how == "damaged":
             file.write_bytes(file.read_bytes().replace(b"new", b"bad"))
+        else:
+            promise_as_0_4_0(file.parents[1] / "promises")
         cluster.fault(0)
         cluster.restart(0)
     with connect(uri) as client:
-        assert client.pread(3, 0) == bytes(3)
+        assert client.pread(3, 0) == (b"new" if how == "of 0.4.0" else bytes(3))
         client.pwrite(b"later", PAGE, nbd.CMD_FLAG_FUA)
     restart_daemon(cluster)
     for _ in range(3):

@@ -66,7 +66,7 @@ def test_a_restored_volume_goes_on_though_its_backup_was_accepted_elsewhere(make
         shutil.copy(work / "backup", file_on(site, 1))
     volume(site, 1, "accept-loss", "v")
     notes = site.dir / "store2/witnessed"
-    wait_for(lambda: notes.exists() and b"v@" in notes.read_bytes(), "a witness of the clone")
+    wait_for(lambda: notes.exists() and b"moved@" in notes.read_bytes(), "a witness of the clone")
     client = nbd.NBD()
     client.connect_uri(uri)
     client.pwrite(b"end", 0, nbd.CMD_FLAG_FUA)
@@ -110,7 +110,6 @@ def test_a_smaller_node_takes_over_scattered_writes(make_site):
         assert all(client.pread(3, at) == b"new" for at in places)
 
 
-@pytest.mark.open_bug("renamed-backup-from-before-a-move-is-served", "old data is served")
 @pytest.mark.parametrize(("name", "put_back"), [("v", os.rename), ("w", shutil.copy)])
 def test_a_backup_from_before_a_move_is_refused_despite_renaming(make_site, work, name, put_back):
     site = make_site(5)
@@ -132,7 +131,6 @@ def test_a_backup_from_before_a_move_is_refused_despite_renaming(make_site, work
         pytest.fail(f"{read(uri).decode()} data is served as {listed(site, 0)['state']}")
 
 
-@pytest.mark.open_bug("deleting-older-copy-stops-moved-strict-volume", "moved volume is outdated")
 def test_deleting_an_older_backup_leaves_the_moved_strict_volume(make_site, work):
     site = make_site(6)
     uri = volume(site, 0, "create", "--strict", "v", "1M").strip()

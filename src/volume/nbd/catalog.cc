@@ -4,7 +4,6 @@
 
 #include "admin/server.h"
 #include "config/units.h"
-#include "store/checksum.h"
 
 namespace pagelend::nbd {
 namespace {
@@ -112,6 +111,7 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
     if (!file.root) spdlog::error("volume {} cannot be used: {}", file.name, file.error);
     adopt(file);
   }
+  last_commits_.note_absences([this](const std::string& name) { return entries_.contains(name); });
   context_.router.on<volume::StrictAnswer>(
       [this](const Peer& from, const volume::StrictAnswer& answer, Bytes) {
         std::vector<std::shared_ptr<volume::Quorum>> quorums;
@@ -195,16 +195,16 @@ void Catalog::found(const std::string& name, const volume::Root& root, bool sync
   clues.is_stranger = !root.strict && root.origin && root.origin != origin_of(name) &&
                       clues.noted.generation != root.id.generation;
   if (root.strict) {
-    clues.is_copy = false;  // Its quorum decides whether a copy is the newest.
+    clues.is_copy = clues.was_away = false;  // Its quorum decides whether it is the newest.
     entry.quorum ? entry.quorum->found(root.strict) : start_quorum(name, root.strict);
   }
   witnesses_.found(name, root.id, clues);
-  if (root.origin.name == origin_of(name).name) witnesses_.moved(name, root.move);
+  witnesses_.moved(name, root.move);
   if (synced) saved(name, root.id);
 }
 
 volume::Origin Catalog::origin_of(const std::string& name) const {
-  return {checksum(std::as_bytes(std::span(name))) | 1U, context_.self.address};
+  return volume::Origin::of(name, context_.self.address);
 }
 
 void Catalog::start_quorum(const std::string& name, const volume::Strict& root) {
@@ -235,10 +235,8 @@ void Catalog::number_commit(const std::string& name, volume::Root& root) {
   if (const Entry* entry = entry_of(name, root)) {
     root.file_id = entry->file_id;
     const volume::Origin here = origin_of(name);
-    if (root.origin.name == here.name && root.origin != here &&
-        root.origin.address != root.move.from && !root.strict)
-      root.move = {root.origin.address, entry->found};
-    if (root.origin.name != here.name) root.move = {};
+    if (root.origin && root.origin.address != here.address && root.origin != root.move.from)
+      root.move = {root.origin, entry->found};
     if (entry->awaits_generation || (!root.origin && stands(name, Standing::current)))
       root.origin = here;
     witnesses_.number_commit(name, root);
@@ -700,12 +698,13 @@ void Catalog::remove(const std::string& name, uid_t user, const Done& done) {
     entries_.at(name).hidden = false;
     done(error);
   };
-  // If it is the last that this node has saved, any newer copy lives on another, and must go on.
+  // A newer copy that lives on another node must go on.
   when_settled(name, [=, this] {
-    with_quorum(
-        name,
-        stands(name, Standing::current) ? &volume::Quorum::end_if_newest : &volume::Quorum::end,
-        failed, [=, this] { remove_file(name, done); });
+    const bool any_newer_is_elsewhere = stands(name, Standing::current) ||
+                                        (entries_.at(name).witnessed && witnesses_.has_moved(name));
+    with_quorum(name,
+                any_newer_is_elsewhere ? &volume::Quorum::end_if_newest : &volume::Quorum::end,
+                failed, [=, this] { remove_file(name, done); });
   });
 }
 

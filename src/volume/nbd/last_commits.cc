@@ -4,6 +4,8 @@ namespace pagelend::nbd {
 namespace {
 
 constexpr size_t kMaxDeletions = 1024;
+/// In place of a file's id, which is odd.
+constexpr uint64_t kNoFile = 2;
 
 }  // namespace
 
@@ -24,9 +26,18 @@ volume::WitnessClient::Clues LastCommits::clues(const std::string& name, const v
   volume::WitnessClient::Clues clues{
       .past = root.past,
       .is_copy = is_known && file_id != root.file_id && file_id != note.file_id,
-      .noted = note.id};
+      .noted = note.id,
+      .was_away = note.file_id == kNoFile};
   if (note.verified && note.id == root.id) clues.past.unverified = false;
   return clues;
+}
+
+void LastCommits::note_absences(const std::function<bool(const std::string&)>& is_there) {
+  for (const std::string& name : file_.keys()) {
+    const Note last = of(name);
+    if (!last.id.deleted() && !is_there(name))
+      file_.put(name, Note{last.id, kNoFile, last.verified});
+  }
 }
 
 void LastCommits::note(const std::string& name, volume::CommitId id, uint64_t file_id,

@@ -19,6 +19,8 @@ class LastCommits {
   volume::CommitId commit_of(const std::string& name) const { return of(name).id; }
   void note(const std::string& name, volume::CommitId id, uint64_t file_id,
             volume::Standing standing);
+  /// Notes for each volume that `is_there` denies that its file was away.
+  void note_absences(const std::function<bool(const std::string&)>& is_there);
   void when_written(DiskDone done) { file_.when_written(std::move(done)); }
 
  private:

@@ -184,6 +184,27 @@ TEST(Quorum, NeedsTheFormerWitnessesToNoteThatTheyAreReplaced) {
   EXPECT_TRUE(cluster.flush());
 }
 
+TEST(Quorum, HoldsUpNoFlushForANodeThatIsChosenAndDoesNotEnrol) {
+  Cluster cluster(1, 3);
+  cluster.create();
+  Host fourth(cluster.world, 4);
+  Router& router = fourth.context().router;
+  router.on<volume::StrictRequest>([&](const Peer& from, const auto& request, Bytes) {
+    if (request.kind == volume::StrictRequest::Kind::ask)
+      router.send(from, volume::StrictAnswer{request});
+  });
+  std::optional<std::string> trouble;
+  cluster.owner->host.turn([&] {
+    cluster.owner->quorum->recruit(Cluster::nodes(), false,
+                                   [&](const auto& got) { trouble = got; });
+  });
+  cluster.world.run_for(1s);
+  ASSERT_TRUE(cluster.flush());
+  EXPECT_FALSE(trouble);
+  cluster.world.run_for(Quorum::kPatience);
+  EXPECT_THAT(trouble.value_or(""), StartsWith("waiting"));
+}
+
 TEST(Quorum, CountsAWipedWitnessOnlyOnceTheNewestCopyHasEnrolledIt) {
   Cluster cluster(1, 4);
   const File file = cluster.create();
