@@ -1,4 +1,4 @@
-# A new job stalls under a daemon of 0.4.0 (open)
+# A new job stalls under a daemon of 0.4.0
 
 `new-job-stalls-on-old-daemon` was found by the tester of the fixes to reads. It breaks R6 and I2, between a package's upgrade and the daemon's restart.
 
@@ -9,3 +9,5 @@ the new bytes and has status 0, where 0.4.0 gives EIO.
 the agent takes a sealed file for an unsealed one.
 
 **Test.** None, since it needs both builds: start a cluster with 0.4.0, and a job with this `pagelend run`.
+
+**Fix.** The node says whether it knows the new verbs. If not, the agent sends none, and reads the seal's tag itself. This was tried by a script, and the project has no test of it.

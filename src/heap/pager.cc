@@ -157,11 +157,13 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
   if (message.kind == Kind::preload) return preloads_.add(std::move(channel), parcel);
   const auto found = jobs_.find(message.token);
   if (message.kind == Kind::want_reads) {
-    pager::Reader reader{Rights::of_peer(channel->fd()),
-                         found != jobs_.end() ? found->second->runner() : channel->peer().pid};
+    pager::Reader reader{Rights::of_peer(channel->fd())};
+    if (found != jobs_.end()) reader.runner = found->second->runner();
     const Fd stream =
         reads_.add_stream(std::move(reader), std::bind_front(&Listener::adopt, &listener_));
-    return channel->send({.kind = stream ? Kind::accepted : Kind::refused}, {}, stream.get());
+    return channel->send(
+        {.kind = stream ? Kind::accepted : Kind::refused, .number = reads::kKnowsAllVerbs}, {},
+        stream.get());
   }
   if (found == jobs_.end()) return channel->refuse("its job is over");
   Job& job = *found->second;

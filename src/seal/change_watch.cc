@@ -34,8 +34,8 @@ class ChangeWatch::Events {
   void add(ChangeWatch& watch, int file) {
     if (!events_) events_ = Fd(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
     read_all();
-    watch.watch_ = inotify_add_watch(events_.get(), name_in_proc(file).c_str(),
-                                     IN_MODIFY | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVE_SELF);
+    watch.watch_ =
+        inotify_add_watch(events_.get(), name_in_proc(file).c_str(), IN_MODIFY | IN_CLOSE_WRITE);
     if (watch.watch_ >= 0) watches_.emplace(watch.watch_, &watch);
   }
 
@@ -46,7 +46,6 @@ class ChangeWatch::Events {
   void remove(ChangeWatch& watch) {
     std::erase_if(watches_, [&](const auto& each) { return each.second == &watch; });
     stirred_.erase(&watch);
-    settling_.erase(&watch);
     if (!watches_.contains(watch.watch_)) inotify_rm_watch(events_.get(), watch.watch_);
   }
 
@@ -67,32 +66,21 @@ class ChangeWatch::Events {
     }
   }
 
-  /// A look may read the events of other files.
+  /// It takes no lease, which would refuse a writer that does not wait.
   void look_at_stirred() {
-    for (ChangeWatch* watch : std::exchange(stirred_, {})) {
-      watch->look(watch->followed_);
-      settling_.insert(watch);
-    }
+    for (ChangeWatch* watch : std::exchange(stirred_, {})) watch->has_same_ctime(watch->followed_);
   }
 
   /// Whoever calls another member holds it.
   std::mutex mutex;
 
  private:
-  // A new ctime counts only once its tick is over, so each file gets a second look.
   [[noreturn]] void run() {
-    constexpr int kPastTickMs = 25;
     pthread_setname_np(pthread_self(), "pagelend-watch");
-    for (int wait_ms = -1;;) {
-      pollfd ready{.fd = events_.get(), .events = POLLIN};
-      const bool is_quiet = poll(&ready, 1, wait_ms) == 0;
+    for (pollfd ready{.fd = events_.get(), .events = POLLIN};; poll(&ready, 1, -1)) {
       const std::scoped_lock lock(mutex);
-      if (is_quiet) {
-        for (ChangeWatch* watch : std::exchange(settling_, {})) watch->look(watch->followed_);
-      }
       read_all();
       look_at_stirred();
-      wait_ms = stirred_.empty() && settling_.empty() ? -1 : kPastTickMs;
     }
   }
 
@@ -100,7 +88,6 @@ class ChangeWatch::Events {
   bool has_thread_ = false;
   std::multimap<int, ChangeWatch*> watches_;
   std::set<ChangeWatch*> stirred_;
-  std::set<ChangeWatch*> settling_;
 };
 
 ChangeWatch::ChangeWatch(int file, const Version& version, std::chrono::nanoseconds seen_for)
@@ -136,14 +123,19 @@ ChangeWatch::Verdict ChangeWatch::judge(int file) {
   return verdict;
 }
 
+bool ChangeWatch::has_same_ctime(int file) try {
+  if (!FileSystem(file).has_true_ctime() || !still_has(file, version_)) return false;
+  may_have_had_writer_ = false;
+  return true;
+} catch (const std::system_error&) {
+  return false;
+}
+
 // A writer is either still there, or has had its event as it left. So that is the order of the
 // looks.
 ChangeWatch::Verdict ChangeWatch::look(int file) try {
+  if (has_same_ctime(file)) return Verdict::unchanged;
   const Version now = present_version(file);
-  if (now == version_ && FileSystem(file).has_true_ctime()) {
-    may_have_had_writer_ = false;
-    return Verdict::unchanged;
-  }
   const bool is_past_tick = now.file.rest_of_tick().count() < 0;
   const bool has_writer = may_have_writer(file);
   Events::all().read_all();

@@ -37,6 +37,8 @@ class ChangeWatch {
 
   /// For a local file, under the lock of Events.
   Verdict look(int file);
+  /// If so, no earlier opener has written to it.
+  bool has_same_ctime(int file);
 
   Version version_;
   int followed_ = -1;

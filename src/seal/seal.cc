@@ -183,6 +183,7 @@ const std::vector<Sha256>& Seal::groups() const {
 
 std::vector<Sha256> Seal::page_digests(uint64_t group) const try {
   const SealLayout layout{file_bytes()};
+  if (!has_digests() || group >= layout.groups()) return {};
   std::vector<Sha256> digests(layout.pages_in(group));
   const uint64_t offset = layout.offset_of_page_digest(group * SealLayout::kGroupPages);
   if (groups().empty() || !read_all(seal_.get(), offset, std::span(digests))) return {};

@@ -89,6 +89,8 @@ class Seal {
   /// The same for pages that are not in frames.
   std::vector<Verdict> check_bytes(std::span<const std::pair<uint64_t, Bytes>> pages) const;
   bool is_whole() const;
+  /// Empty if there are none, or they are damaged.
+  std::vector<Sha256> page_digests(uint64_t group) const;
 
  private:
   struct Groups {
@@ -103,8 +105,6 @@ class Seal {
   void read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes);
   /// Reads them once. Throws std::system_error.
   const std::vector<Sha256>& groups() const;
-  /// Empty if they are damaged.
-  std::vector<Sha256> page_digests(uint64_t group) const;
   /// Empty unless the file has the group's sealed content.
   std::vector<Sha256> digests_from_content(uint64_t group) const;
 

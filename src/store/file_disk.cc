@@ -141,6 +141,8 @@ class FileDisk::File : public DiskFile {
 
   void use(ShortReads& short_reads) { short_reads_ = &short_reads; }
 
+  void keep(std::shared_ptr<FileDisk> other_disk) { other_disk_ = std::move(other_disk); }
+
   void count_space(DiskSpace::File& own) { own_ = &own; }
   uint64_t stored_bytes() const override { return own_ != nullptr ? own_->stored_bytes() : 0; }
 
@@ -201,6 +203,7 @@ class FileDisk::File : public DiskFile {
   EventLoop& loop_;
   std::weak_ptr<Workers> workers_;
   std::shared_ptr<const Fd> fd_;
+  std::shared_ptr<FileDisk> other_disk_;
   /// Only a durable file has one.
   std::filesystem::path path_;
   /// `fd_` keeps this alive.
@@ -267,11 +270,21 @@ FileDisk::FileDisk(EventLoop& loop)
       loop_(loop),
       users_workers_(std::make_shared<Workers>(loop.timers(), kMaxThreads, kUsersFilesThread)) {}
 
-FileDisk& FileDisk::disk_of(dev_t device) {
-  if (device == device_) return *this;
-  auto& other = others_[others_.contains(device) || others_.size() < kMaxOtherDevices ? device : 0];
-  if (!other) other.reset(new FileDisk(loop_));
-  return *other;
+// A new device takes over the queue and threads of one that has no open file.
+std::shared_ptr<FileDisk> FileDisk::other_disk_of(dev_t device) {
+  if (device == device_) return nullptr;
+  std::erase_if(in_use_, [](const auto& each) { return each.second.expired(); });
+  if (!in_use_.contains(device) && in_use_.size() >= kMaxOtherDevices) device = 0;
+  if (in_use_.contains(device)) return in_use_[device].lock();
+  const auto is_unused = [this](const std::unique_ptr<FileDisk>& disk) {
+    return std::ranges::none_of(
+        in_use_, [&](const auto& each) { return each.second.lock().get() == disk.get(); });
+  };
+  auto unused = std::ranges::find_if(others_, is_unused);
+  if (unused == others_.end()) unused = others_.emplace(unused, new FileDisk(loop_));
+  std::shared_ptr<FileDisk> use(unused->get(), [](FileDisk* /*stays*/) {});
+  in_use_[device] = use;
+  return use;
 }
 
 FileDisk::~FileDisk() {
@@ -363,9 +376,11 @@ Fd FileDisk::reopen(int file) const {
 std::shared_ptr<DiskFile> FileDisk::open_for_reading(std::shared_ptr<const Fd> file,
                                                      std::optional<dev_t> device) {
   const bool cached = (fcntl(file->get(), F_GETFL) & direct_flag()) != direct_flag();
-  FileDisk& disk = disk_of(device.value_or(device_));
+  const std::shared_ptr<FileDisk> other = other_disk_of(device.value_or(device_));
+  FileDisk& disk = other ? *other : *this;
   auto opened = std::make_shared<File>(loop_, device ? disk.users_workers_ : workers_,
                                        std::move(file), cached);
+  opened->keep(other);
   // Even where it pays for a simulated disk, a server that hangs takes only threads of its own.
   opened->elsewhere = serves(device.value_or(device_)) ? this : &disk;
   opened->may_wait_for_job = device && opened->elsewhere == this;
@@ -375,7 +390,7 @@ std::shared_ptr<DiskFile> FileDisk::open_for_reading(std::shared_ptr<const Fd> f
 
 bool FileDisk::hold_users_reads(bool held) {
   bool any_runs = users_workers_->hold(held);
-  for (const auto& [device, other] : others_) any_runs |= other->users_workers_->hold(held);
+  for (const auto& other : others_) any_runs |= other->users_workers_->hold(held);
   return any_runs;
 }
 

@@ -69,11 +69,12 @@ class FileDisk : public Disk {
   class Temporary;
   using OwnOpened = std::function<void(std::error_code, std::shared_ptr<File>)>;
 
-  /// Further devices share one queue.
+  /// While so many have open files, further devices share one queue.
   static constexpr size_t kMaxOtherDevices = 32;
 
   explicit FileDisk(EventLoop& loop);
-  FileDisk& disk_of(dev_t device);
+  /// Null for this one. Each of its open files keeps the pointer.
+  std::shared_ptr<FileDisk> other_disk_of(dev_t device);
 
   void open_own(std::function<Fd()> open, bool temporary, OwnOpened done);
   std::shared_ptr<File> use_own(const std::shared_ptr<std::optional<DiskSpace::File>>& own);
@@ -85,7 +86,8 @@ class FileDisk : public Disk {
   std::shared_ptr<DiskSpace> space_;
   /// This is kNever while `free_bytes` has a measurement under way.
   mutable Time measure_after_{};
-  std::map<dev_t, std::unique_ptr<FileDisk>> others_;
+  std::vector<std::unique_ptr<FileDisk>> others_;
+  std::map<dev_t, std::weak_ptr<FileDisk>> in_use_;
   std::vector<std::weak_ptr<File>> durable_files_;
   /// Expires with the disk. Files and posted results may outlive it.
   std::shared_ptr<Workers> workers_;

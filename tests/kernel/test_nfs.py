@@ -1,6 +1,7 @@
 """Jobs whose files are on NFS. The server is this machine's kernel, and squashes root."""
 
 import json
+import mmap
 import pwd
 import shutil
 import subprocess
@@ -177,3 +178,72 @@ def test_a_later_job_sees_a_change_on_the_server(nfs, start_cluster, work):
     second = Reader(cluster, work, "map", nfs / "index", OWNER)
     assert second.digest() == digest(EXPORT / "index") != old
     assert second.finish()["exit_status"] == 0
+
+
+def read_as_named_index(cluster, nfs, node):
+    before = cluster.nodes()[node]["index_read_bytes"]
+    job = cluster.job(node, ["md5sum", nfs / "index"])
+    job[2:2] = ["--index", nfs]
+    got = subprocess.check_output(job, text=True, timeout=300, **user(OWNER)).split()[0]
+    assert cluster.nodes()[node]["index_read_bytes"] > before
+    return got
+
+
+def test_a_clients_stale_cache_reaches_no_job(nfs, start_cluster):
+    """Linux keeps a file's old pages under its new times while it is open for writing."""
+    shell(f"head -c 2M /dev/urandom >{EXPORT}/index; chown {OWNER}:{GROUP} {EXPORT}/index")
+    cluster = start_cluster(3, "32M")
+    holds = f"exec 3<>{nfs}/index; md5sum <&3; read -r _"
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    with subprocess.Popen(["bash", "-c", holds], text=True, **pipes, **user(OWNER)) as holder:
+        old = holder.stdout.readline().split()[0]
+        shell(f"dd if=/dev/urandom of={EXPORT}/index bs=1M count=2 conv=notrunc,fsync")
+        shell(f"sleep 0.1; chmod 640 {EXPORT}/index")
+        for node in (0, 1):
+            assert read_as_named_index(cluster, nfs, node) == digest(EXPORT / "index") != old
+    assert len(cluster.status()["shared"]) == 1
+
+
+def test_no_job_gets_what_an_earlier_one_read_of_a_half_built_index(nfs, start_cluster):
+    """A second store to a page moves no time."""
+    cluster = start_cluster(3, "32M")
+    with open(EXPORT / "index", "w+b") as file:
+        file.truncate(2 << 20)
+        with mmap.mmap(file.fileno(), 0) as index:
+            for node, fill in enumerate([b"1", b"2"]):
+                index[:] = fill * len(index)
+                assert read_as_named_index(cluster, nfs, node) == digest(EXPORT / "index")
+
+
+def test_its_owners_job_goes_on_when_others_may_no_longer_read_an_index(nfs, start_cluster):
+    right = make_sealed_index(nfs, 644)
+    cluster = start_cluster(3, "32M")
+    waits = READ_INDEX.replace("for _", "print(flush=True)\nfor _")
+    job = cluster.job(0, ["/usr/bin/python3", "-c", waits, "map", nfs / "index"])
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    with subprocess.Popen(job, text=True, **pipes, **user(OWNER)) as reader:
+        assert reader.stdout.readline() == "\n"
+        shell(f"chmod o-r {EXPORT}/index; echo 1 >/proc/sys/vm/drop_caches")
+        assert reader.communicate("\n", 300)[0].strip() == right
+    assert cluster.nodes()[0]["directory"]["from_disk"] > 0
+
+
+LOCKS = """
+import fcntl, os, sys, tempfile
+fcntl.lockf(tempfile.TemporaryFile(), fcntl.LOCK_EX)
+first, second = open(sys.argv[1], "rb"), open(sys.argv[1], "rb")
+fcntl.flock(first, fcntl.LOCK_SH)
+for act in (second.read, first.close):
+    act()
+    locks = [line for line in open("/proc/locks") if "FLOCK" in line]
+    print(f":{os.stat(sys.argv[1]).st_ino} " in "".join(locks))
+"""
+
+
+def test_the_node_keeps_no_lock_of_a_file_that_root_cannot_open(nfs, start_cluster):
+    shell(f"cd {EXPORT}; head -c 1M /dev/urandom >index; chown {OWNER} index; chmod 600 index")
+    cluster = start_cluster(1, "32M")
+    job = cluster.job(0, ["/usr/bin/python3", "-c", LOCKS, nfs / "index"])
+    job[2:2] = ["--index", nfs]
+    assert subprocess.check_output(job, timeout=300, **user(OWNER)) == b"True\nFalse\n"
+    assert cluster.nodes()[0]["index_read_bytes"] > 0

@@ -306,7 +306,9 @@ def test_the_heap_keeps_what_it_read_whatever_the_seal_says(run, work, damaged):
     digests = (work / ".other.pagelend-seal").read_bytes()[48:]
     sound = seal.read_bytes()
     seal.write_bytes(sound[:48] + digests if damaged == "file" else sound[:-999] + bytes(999))
-    run_shared(run, READ_ALL, "check(16, 0, size)")
+    # Only a process that has had the file open for writing gets bytes that differ from the seal.
+    unchecked = "os.close(os.open(path, os.O_WRONLY))\n" if damaged == "file" else ""
+    run_shared(run, unchecked + READ_ALL, "check(16, 0, size)")
 
 
 def test_a_job_can_turn_imports_off(run, monkeypatch):

@@ -89,7 +89,6 @@ def test_threads_may_read_into_one_buffer(file, start):
     check_that_it_goes_on(job)
 
 
-@pytest.mark.open_bug("late-o-direct-gives-einval", symptom="it has printed EINVAL")
 def test_a_descriptor_may_be_made_direct_later(start):
     direct = """
 fcntl.fcntl(fd, fcntl.F_SETFL, os.O_DIRECT)
@@ -101,9 +100,7 @@ except OSError as error:
     check_that_it_goes_on(start(START + PAUSE + direct, is_named=True))
 
 
-@pytest.mark.parametrize(
-    "is_away", [False, pytest.param(True, marks=ends_it("plain-file-is-taken-for-an-index"))]
-)
+@pytest.mark.parametrize("is_away", [False, True])
 def test_a_file_with_an_outdated_seal_may_grow(cluster, file, start, is_away):
     cluster.call("seal", file)
     os.utime(file)
@@ -119,7 +116,6 @@ def test_a_file_with_an_outdated_seal_may_grow(cluster, file, start, is_away):
     check_that_it_goes_on(job)
 
 
-@pytest.mark.open_bug("watch-refuses-a-writer", symptom="BlockingIOError", race=True)
 def test_a_writer_that_does_not_wait_can_open_an_index(file, start):
     job = start(START + REST, is_named=True)
     for _ in range(20000):

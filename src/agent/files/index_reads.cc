@@ -59,6 +59,7 @@ bool open_index(int fd, const struct stat& file, HandlersWait& waiter) {
       opening.open_at_node(lane, waiter) == reads::Client::Status::lost) {
     lane.disconnect();
     opening.seal = lane.seal_check().tag_beside(fd, opening.version.file);
+    if (opening.seal == 0 && !is_named_index(fd)) return false;
     if (opening.seal == 0) outlast_tick(opening.version);
     opening.handle = kNoHandleYet;
   }
@@ -80,6 +81,12 @@ void examine(int fd, const struct stat& file) {
   struct stat file{};
   look_at(fd, AT_STATX_DONT_SYNC, file);
   examine(fd, file);
+}
+
+bool is_index(int fd) {
+  if (!may_serve(fd)) return false;
+  if (known[fd] == Known::nothing) examine(fd);
+  return known[fd] == Known::index;
 }
 
 /// Other threads' seeks and reads of that file wait for it. A forked child's is free.
@@ -184,13 +191,16 @@ void forget_index(int fd) {
 }
 
 bool is_index_of_silent_node(int fd) {
-  if (!may_serve(fd) || known[fd] != Known::index) return false;
+  if (!is_index(fd)) return false;
   HandlersWait waiter;
   return waiter.on_own_stack([&waiter] {
     if (!has_own_streams()) return false;
     ReadLane lane(0, 0, waiter);
     reads::Client* client = lane.client();
-    if (client != nullptr && client->judge(0, &waiter) != reads::Client::Status::lost) return false;
+    std::byte none{};
+    if (client != nullptr &&
+        client->read(0, 0, {&none, 1}, 0, &waiter) != reads::Client::Status::lost)
+      return false;
     lane.disconnect();
     return true;
   }) != 0;
@@ -208,9 +218,7 @@ std::optional<long> seek_index(int fd, off_t offset, int whence) {
 
 std::optional<ssize_t> read_index(int fd, std::span<const iovec> parts,
                                   std::optional<off_t> offset) {
-  if (!may_serve(fd)) return std::nullopt;
-  if (known[fd] == Known::nothing) examine(fd);
-  if (known[fd] != Known::index) return std::nullopt;
+  if (!is_index(fd)) return std::nullopt;
   be_cancellation_point();
   // It may wait for a server, so signals are still open.
   const std::optional<Version> now = cached_version(fd);

@@ -39,8 +39,10 @@ long OneRead::read(std::span<const iovec> parts, size_t bytes, uint64_t offset) 
     for (size_t done = 0; done < part.iov_len && next < end;) {
       const size_t wanted =
           std::min({part.iov_len - done, end - next, kPieceBytes - next % kPageBytes});
-      const long count = read_piece(
-          {{static_cast<std::byte*>(part.iov_base) + done, wanted}, next, end - next - wanted});
+      const long count = read_piece({{static_cast<std::byte*>(part.iov_base) + done, wanted},
+                                     next,
+                                     end - next - wanted,
+                                     part.iov_len - done});
       if (count < 0) return next > offset ? static_cast<long>(next - offset) : count;
       done += count;
       next += count;
@@ -82,16 +84,9 @@ long OneRead::fetch(Piece& piece) {
 
   const long count = from_file(piece);
   if (count == 0) return fail(kChanged);
-  Verdict verdict = Verdict::unknown;
-  if (is_sealed && count > 0) {
-    verdict =
-        lane(piece.offset)
-            .seal_check()
-            .check(opening_.fd, opening_.version.file, opening_.seal, piece.bytes, piece.offset);
-    lane().ended_at(opening_.handle, piece.offset + count);
-    if (verdict == Verdict::matches) return count;
-  }
-  // The node has kept the seal open, and may have a page that this disk has damaged.
+  const Verdict verdict = is_sealed && count > 0 ? check_seal(piece) : Verdict::unknown;
+  if (verdict == Verdict::matches) return count;
+  // The node can do without a damaged seal, and may have a page that this disk has damaged.
   if (is_sealed && file_is_first) status = from_node(nodes);
   if (status == Status::ok) {
     const bool differs = count > 0 && digest_of(piece.bytes, piece.offset) != piece.digest;
@@ -100,6 +95,17 @@ long OneRead::fetch(Piece& piece) {
   if (status == Status::damaged || verdict == Verdict::differs) return fail(kDamaged);
   if (count < 0) return count == -EIO ? fail(kDamaged) : count;
   return still_has_version() ? count : kMoved;
+}
+
+Verdict OneRead::check_seal(const Piece& piece) {
+  ReadLane& way = lane(piece.offset);
+  SealCheck::Node node{opening_.handle != 0 ? way.client() : nullptr, opening_.handle, &waiter_};
+  const Verdict verdict = way.seal_check().check(opening_.fd, opening_.version.file, opening_.seal,
+                                                 piece.bytes, piece.offset, node);
+  if (node.status == Status::refused) node.status = opening_.open_again(way, waiter_);
+  if (node.status == Status::lost) way.disconnect();
+  way.ended_at(opening_.handle, piece.offset + piece.bytes.size());
+  return verdict;
 }
 
 OneRead::Status OneRead::from_node(Piece& piece) {
@@ -132,7 +138,9 @@ OneRead::Status OneRead::from_node(Piece& piece) {
 // The buffer of a direct read goes on past the file's end.
 long OneRead::from_file(Piece& piece) {
   if (may_have_server(opening_.version.device)) waiter_.may_wait();
-  const size_t room = round_up(piece.bytes.size(), opening_.is_direct ? kOsPageBytes : 1);
+  const bool is_last = piece.offset + piece.bytes.size() == opening_.version.file.size;
+  const size_t room =
+      std::min(round_up(piece.bytes.size(), is_last ? kOsPageBytes : 1), piece.room);
   const long got = sys(SYS_pread64, opening_.fd, piece.bytes.data(), room, piece.offset);
   if (failed(got)) return got;
   piece.bytes = piece.bytes.first(std::min<size_t>(got, piece.bytes.size()));
@@ -209,7 +217,7 @@ Digest OneRead::digest_of_range(uint64_t start, uint64_t end) {
   Digest sum = 0;
   while (start < end) {
     const size_t bytes = std::min(end - start, kPageBytes);
-    Piece piece{lane().seal_check().room().first(bytes), start, end - start - bytes};
+    Piece piece{lane().seal_check().room().first(bytes), start, end - start - bytes, kPageBytes};
     const bool is_read =
         (!opening_.is_cached && from_node(piece) == Status::ok) || from_file(piece) > 0;
     // Another thread may have had the lane while it connected.

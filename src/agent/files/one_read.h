@@ -31,6 +31,8 @@ class OneRead {
     uint64_t offset = 0;
     /// So many follow in the same read.
     uint64_t more = 0;
+    /// What the buffer has from there on.
+    size_t room = 0;
     Digest digest = 0;
   };
 
@@ -42,6 +44,7 @@ class OneRead {
   long fetch(Piece& piece);
   Status from_node(Piece& piece);
   long from_file(Piece& piece);
+  SealCheck::Verdict check_seal(const Piece& piece);
   /// False if the opening has got another version meanwhile.
   bool remember(const Piece& piece);
 

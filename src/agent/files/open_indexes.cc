@@ -70,7 +70,10 @@ Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter) {
   if (client == nullptr) return is_worth_it ? Status::lost : Status::refused;
   const Status status = client->opened(handle, version.file.size, &waiter);
   if (status != Status::ok) return status;
-  if (seal == 0) seal = client->seal_tag();
+  if (seal == 0) {
+    seal = client->knows_all_verbs() ? client->seal_tag()
+                                     : lane.seal_check().tag_beside(fd, version.file);
+  }
   if (has_version()) return status;
   client->close(std::exchange(handle, 0));
   return Status::refused;

@@ -139,7 +139,7 @@ reads::Client* ReadLane::client() {
     away_until = began + reads::kAwayFactor * (nanoseconds_now() - began);
     return nullptr;
   }
-  state_.client = reads::Client(state_.socket);
+  state_.client = reads::Client(state_.socket, answer.message.number >= reads::kKnowsAllVerbs);
   return &state_.client;
 }
 

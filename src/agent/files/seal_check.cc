@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "agent/base/sha256.h"
-#include "files/reads/protocol.h"
 
 namespace pagelend::agent {
 namespace {
@@ -41,9 +40,8 @@ uint32_t SealCheck::tag_beside(int fd, const pagelend::FileIdentity& file) {
   return header.file == file ? reads::tag_of(header.fingerprint.data()) : 0;
 }
 
-SealCheck::Verdict SealCheck::load_group(int fd, const pagelend::FileIdentity& file, uint32_t tag,
+SealCheck::Verdict SealCheck::read_group(int fd, const pagelend::FileIdentity& file, uint32_t tag,
                                          uint64_t group) {
-  if (group_name_ == name_of(tag, group)) return Verdict::matches;
   SealHeader header;
   const long seal = open_with_header(fd, header);
   if (failed(seal)) return Verdict::unknown;
@@ -58,15 +56,13 @@ SealCheck::Verdict SealCheck::load_group(int fd, const pagelend::FileIdentity& f
     const bool is_sealed_anew = header.file.inode == file.inode && header.file != file;
     return is_sealed_anew ? Verdict::differs : Verdict::unknown;
   }
-  if (!is_read || own_sha256(std::as_bytes(digests)) != of_group) return Verdict::unknown;
-  for (size_t i = 0; i < digests.size(); ++i)
-    std::copy_n(digests[i].begin(), digests_[i].size(), digests_[i].begin());
-  group_name_ = name_of(tag, group);
-  return Verdict::matches;
+  return is_read && own_sha256(std::as_bytes(digests)) == of_group ? Verdict::matches
+                                                                   : Verdict::unknown;
 }
 
 SealCheck::Verdict SealCheck::check(int fd, const pagelend::FileIdentity& file, uint32_t tag,
-                                    std::span<std::byte> bytes, uint64_t offset) {
+                                    std::span<std::byte> bytes, uint64_t offset, Node& node) {
+  using Status = reads::Client::Status;
   while (!bytes.empty()) {
     const uint64_t page = offset / kPageBytes;
     const std::span part = bytes.first(std::min(bytes.size(), kPageBytes - offset % kPageBytes));
@@ -74,8 +70,19 @@ SealCheck::Verdict SealCheck::check(int fd, const pagelend::FileIdentity& file, 
     bytes = bytes.subspan(part.size());
     offset += part.size();
     if (page_name_ == name_of(tag, page) && std::ranges::equal(part, ours)) continue;
-    const Verdict loaded = load_group(fd, file, tag, page / SealLayout::kGroupPages);
-    if (loaded != Verdict::matches) return loaded;
+    const uint64_t group = page / SealLayout::kGroupPages;
+    if (group_name_ != name_of(tag, group)) {
+      const std::span whole = room().first(SealLayout{file.size}.pages_in(group) * sizeof(Sha256));
+      if (node.client != nullptr && node.status == Status::ok)
+        node.status = node.client->digests(node.handle, group, whole, node.waiter);
+      if (node.client == nullptr || node.status != Status::ok) {
+        if (const Verdict read = read_group(fd, file, tag, group); read != Verdict::matches)
+          return read;
+      }
+      for (size_t i = 0; i < whole.size() / sizeof(Sha256); ++i)
+        __builtin_memcpy(digests_[i].data(), &whole[i * sizeof(Sha256)], sizeof digests_[i]);
+      group_name_ = name_of(tag, group);
+    }
     const auto is_sealed = [&digest = digests_[page % SealLayout::kGroupPages]](Bytes whole) {
       return std::equal(digest.begin(), digest.end(), own_sha256(whole).begin());
     };

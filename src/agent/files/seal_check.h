@@ -4,6 +4,7 @@
 #include <span>
 
 #include "agent/files/offer.h"
+#include "files/reads/client.h"
 #include "seal/format.h"
 
 namespace pagelend::agent {
@@ -20,11 +21,22 @@ class SealCheck {
     unknown,
   };
 
+  /// It is asked for digests first, since opening the seal takes a descriptor's number for a
+  /// moment.
+  struct Node {
+    /// It may be null.
+    reads::Client* client;
+    reads::Handle handle;
+    reads::Client::Waiter* waiter;
+    /// After any other it is not asked again.
+    reads::Client::Status status = reads::Client::Status::ok;
+  };
+
   /// The tag of a seal of that version, or zero. It stands in for the word of a silent node.
   uint32_t tag_beside(int fd, const pagelend::FileIdentity& file);
   /// `bytes` are what a read at `offset` has given. It puts right what was only read wrongly.
   Verdict check(int fd, const pagelend::FileIdentity& file, uint32_t tag,
-                std::span<std::byte> bytes, uint64_t offset);
+                std::span<std::byte> bytes, uint64_t offset, Node& node);
 
   /// A thread's stack may be small. Each of these is the caller's until it calls another member.
   std::span<std::byte, kPageBytes> room();
@@ -33,7 +45,8 @@ class SealCheck {
  private:
   /// Gives its descriptor, or a negative errno.
   long open_with_header(int fd, SealHeader& header);
-  Verdict load_group(int fd, const pagelend::FileIdentity& file, uint32_t tag, uint64_t group);
+  /// Leaves its digests in `page_`.
+  Verdict read_group(int fd, const pagelend::FileIdentity& file, uint32_t tag, uint64_t group);
 
   /// The file may be open for direct I/O.
   alignas(kOsPageBytes) std::array<std::byte, kPageBytes> page_{};

@@ -11,8 +11,9 @@ namespace {
 // A container may have any file at a path that has been named. Only its user may be able to follow
 // a path on a server.
 bool has_its_path_outside(int file, const struct stat& status, const Reader& reader) {
+  if (!reader.runner) return true;
   const std::filesystem::path path = std::filesystem::read_symlink(name_in_proc(file));
-  const Fd root(open(fmt::format("/proc/{}/root", reader.runner).c_str(), O_PATH | O_CLOEXEC));
+  const Fd root(open(fmt::format("/proc/{}/root", *reader.runner).c_str(), O_PATH | O_CLOEXEC));
   const auto is_there = [&] {
     return std::ranges::any_of(std::array{root.get(), AT_FDCWD}, [&](int view) {
       struct stat found{};
@@ -85,13 +86,6 @@ void Indexes::open(Request request, Opened done) {
         const auto index = share(user, caller, files, false);
         done(index, index ? "" : "the user has too many files open on this node");
       }));
-}
-
-void Indexes::judge(const std::shared_ptr<Index>& index, uid_t user,
-                    std::function<void(ChangeWatch::Verdict)> done) {
-  blocking_.fetch(
-      user, [&seal = index->seal()] { return seal.judge_file(); },
-      [seal = index->keep_seal(), done = std::move(done)](auto verdict) { done(verdict); });
 }
 
 std::shared_ptr<Index> Indexes::inherit(const kept::Found<kept::File>& earlier, uid_t user) {

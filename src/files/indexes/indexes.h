@@ -6,11 +6,12 @@
 
 namespace pagelend::pager {
 
-/// A process of a job that shows the node one of its own descriptors.
+/// A process that shows the node one of its own descriptors.
 struct Reader {
   Rights rights;
   /// The job's `pagelend run`, in whose view of the file systems the indexes were named.
-  pid_t runner = 0;
+  /// Without a job, the reader has named the file itself.
+  std::optional<pid_t> runner;
 };
 
 /// Replaces a program's descriptor, which has its flags and locks, with one of the node's. It waits
@@ -40,9 +41,13 @@ class Indexes {
   /// Asks the file's server, on one of the user's threads, and calls `done` later. A user who has
   /// the same file open already, unchanged, gets the same index.
   void open(Request request, Opened done);
-  /// As Seal::judge_file, on one of the user's threads.
-  void judge(const std::shared_ptr<Index>& index, uid_t user,
-             std::function<void(ChangeWatch::Verdict)> done);
+  /// Gives `use` what `ask(seal)` has found on one of the user's threads.
+  template <class Ask, class Use>
+  void consult(const Index& index, uid_t user, Ask ask, Use use) {
+    blocking_.fetch(
+        user, [&seal = index.seal(), ask] { return ask(seal); },
+        [seal = index.keep_seal(), use](const auto& found) mutable { use(found); });
+  }
   /// For a record of Index::keep. Throws std::runtime_error.
   std::shared_ptr<Index> inherit(const kept::Found<kept::File>& earlier, uid_t user);
 

@@ -15,7 +15,8 @@ constexpr int kWaitsASecond = 10;
 
 }  // namespace
 
-Client::Client(int socket) : socket_(socket) {
+Client::Client(int socket, bool knows_all_verbs)
+    : socket_(socket), knows_all_verbs_(knows_all_verbs) {
   const timeval wait{.tv_usec = 1'000'000 / kWaitsASecond};
   sys(SYS_setsockopt, socket_, SOL_SOCKET, SO_RCVTIMEO, &wait, sizeof wait);
 }
@@ -94,9 +95,20 @@ void Client::show_for(uint32_t user, int file, int seal) {
 }
 
 Status Client::judge(Handle handle, Waiter* waiter) {
+  if (!knows_all_verbs_) return Status::refused;
   send({Request::Verb::judge, handle});
   Answer answer;
   return skip_unread(waiter) == Status::ok ? receive(answer, waiter) : Status::lost;
+}
+
+Status Client::digests(Handle handle, uint64_t group, std::span<std::byte> buffer, Waiter* waiter) {
+  if (!knows_all_verbs_) return Status::damaged;
+  if (skip_unread(waiter) != Status::ok) return Status::lost;
+  send({Request::Verb::digests, handle, group});
+  Answer answer;
+  if (const Status status = receive(answer, waiter); status != Status::ok) return status;
+  if (answer.bytes == 0) return Status::damaged;
+  return answer.bytes == buffer.size() ? receive(buffer, waiter) : Status::lost;
 }
 
 Status Client::opened(Handle& handle, uint64_t file_bytes, Waiter* waiter) {

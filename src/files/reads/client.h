@@ -36,7 +36,8 @@ class Client {
 
   Client() = default;
   /// The caller keeps the socket.
-  explicit Client(int socket);
+  explicit Client(int socket, bool knows_all_verbs = true);
+  bool knows_all_verbs() const { return knows_all_verbs_; }
   /// It begins no further call on the socket, and its stream is lost. Any thread may call it.
   void revoke() { __atomic_store_n(&socket_, -1, __ATOMIC_SEQ_CST); }
 
@@ -49,6 +50,8 @@ class Client {
   uint32_t seal_tag() const { return seal_tag_; }
   /// As Request::Verb::judge.
   Status judge(Handle handle, Waiter* waiter = nullptr);
+  /// Fills `buffer`, as Request::Verb::digests. It is `damaged` if there are none.
+  Status digests(Handle handle, uint64_t group, std::span<std::byte> buffer, Waiter* waiter);
   void close(Handle handle) { send({Request::Verb::close, handle}); }
 
   /// Fills `buffer`, which ends within the file. If it has
@@ -70,6 +73,7 @@ class Client {
   Status skip_unread(Waiter* waiter);
 
   int socket_ = 0;
+  bool knows_all_verbs_ = false;
   uint32_t seal_tag_ = 0;
   Handle handle_ = 0;
   uint64_t first_ = 0;

@@ -10,6 +10,10 @@ namespace pagelend::reads {
 /// Smaller files are not worth asking the node about.
 inline constexpr int64_t kMinIndexBytes = 256 << 10;
 
+/// The `number` with which a node accepts `want_reads`. Release 0.4.0 gives 0: it knows no verb
+/// after `close`, and tells no seal's tag.
+inline constexpr uint64_t kKnowsAllVerbs = 1;
+
 /// An open index. It serves all of its user's streams, until the one that opened it ends.
 using Handle = uint64_t;
 
@@ -39,6 +43,9 @@ struct Request {
     /// What has become of a file without a seal? Answered by `opened` if the node has seen that
     /// nobody has written it, by `damaged` if somebody has, and otherwise by `refused`.
     judge,
+    /// Asks for those of the seal's group `offset`, once no answer is unread. Answered by one
+    /// `data`, which is empty if the seal cannot give them, or by `refused`.
+    digests,
   };
 
   Verb verb = Verb::close;

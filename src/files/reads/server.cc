@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/random.h>
-#include <sys/sysmacros.h>
 
 #include "agent/protocol.h"
 
@@ -33,12 +32,10 @@ PageIndex pages_before(uint64_t end) { return page_of(end + kPageBytes - 1); }
 struct Server::Opening {
   const Stream* opener;
   uid_t user;
-  uint64_t bytes;
-  /// A hurried page of a server's file would not wait for the node that is loading it.
-  bool is_on_own_disk;
   pager::DescriptorBudget::Ticket ticket;
-  std::unique_ptr<StagedPages> pages;
   std::shared_ptr<pager::Index> index;
+  /// Null until the first read.
+  std::unique_ptr<StagedPages> pages;
 };
 
 struct Server::Stream {
@@ -189,9 +186,13 @@ bool Server::take_request(Stream& stream) {
     if (verb == Verb::read) {
       stream.reading = is_users ? found->second : nullptr;
       start_read(stream, whole.request);
+    } else if (!is_users) {
+      if (verb != Verb::close) stream.finish(Answer{Kind::refused});
     } else if (verb == Verb::judge) {
-      judge(stream, is_users ? found->second.get() : nullptr);
-    } else if (is_users) {
+      judge(stream, *found->second);
+    } else if (verb == Verb::digests) {
+      send_digests(stream, *found->second, whole.request.offset);
+    } else {
       openings_.erase(found);
     }
   }
@@ -206,12 +207,8 @@ void Server::open(Stream& stream, Fd file, const Request& request) {
     // A handle of an earlier daemon must not name another file here.
     Handle handle = 0;
     must(getrandom(&handle, sizeof handle, 0), "getrandom");
-    auto pages =
-        std::make_unique<StagedPages>(memory_, std::shared_ptr<PageSet>(index, &index->pages()),
-                                      staged_, [this] { pages_arrived_.soon(); });
-    openings_[handle] = std::make_shared<Opening>(
-        Opening{&stream, stream.user, index->bytes(), major(index->seal().device()) != 0,
-                std::move(ticket), std::move(pages), index});
+    openings_[handle] =
+        std::make_shared<Opening>(Opening{&stream, stream.user, std::move(ticket), index});
     const Seal& seal = index->seal();
     const uint32_t tag = seal.has_digests() ? tag_of(seal.fingerprint().data()) : 0;
     stream.finish(Answer{Kind::opened, tag, handle, index->bytes()});
@@ -228,21 +225,41 @@ void Server::open(Stream& stream, Fd file, const Request& request) {
   indexes_.open(std::move(shown), stream.lifetime.guard(opened));
 }
 
-void Server::judge(Stream& stream, const Opening* opening) {
-  if (opening == nullptr) return stream.finish(Answer{Kind::refused});
+void Server::judge(Stream& stream, const Opening& opening) {
+  const auto answer = [&stream](ChangeWatch::Verdict verdict) {
+    using enum ChangeWatch::Verdict;
+    if (verdict == unknown) return stream.finish(Answer{Kind::refused});
+    stream.finish(Answer{verdict == unchanged ? Kind::opened : Kind::damaged});
+  };
   stream.wait();
-  indexes_.judge(opening->index, stream.user,
-                 stream.lifetime.guard([&stream](ChangeWatch::Verdict verdict) {
-                   using enum ChangeWatch::Verdict;
-                   if (verdict == unknown) return stream.finish(Answer{Kind::refused});
-                   stream.finish(Answer{verdict == unchanged ? Kind::opened : Kind::damaged});
-                 }));
+  indexes_.consult(*opening.index, stream.user, std::mem_fn(&Seal::judge_file),
+                   stream.lifetime.guard(answer));
+}
+
+void Server::send_digests(Stream& stream, const Opening& opening, uint64_t group) {
+  const auto answer = [&stream](const std::vector<Sha256>& digests) {
+    const Bytes bytes = std::as_bytes(std::span(digests));
+    if (!stream.say({Kind::data, static_cast<uint32_t>(bytes.size())}) ||
+        send(stream.socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) != std::ssize(bytes)) {
+      shutdown(stream.socket.get(), SHUT_RDWR);
+    }
+    stream.finish();
+  };
+  stream.wait();
+  indexes_.consult(
+      *opening.index, stream.user, [group](const Seal& seal) { return seal.page_digests(group); },
+      stream.lifetime.guard(answer));
 }
 
 void Server::start_read(Stream& stream, const Request& request) {
-  const uint64_t size = stream.reading ? stream.reading->bytes : 0;
+  const uint64_t size = stream.reading ? stream.reading->index->bytes() : 0;
   if (request.offset >= size || request.bytes > size - request.offset)
     return stream.finish(Answer{Kind::refused});
+  if (Opening& opening = *stream.reading; !opening.pages) {
+    opening.pages = std::make_unique<StagedPages>(
+        memory_, std::shared_ptr<PageSet>(opening.index, &opening.index->pages()), staged_,
+        [this] { pages_arrived_.soon(); });
+  }
   stream.request = request;
   stream.next = stream.answered = request.offset;
   stream.expected_bytes = 8 * passes_.note(request, loop_.timers().now());
@@ -262,7 +279,7 @@ void Server::ask_for_pages(const Stream& stream) {
   const bool is_long = wanted - page_of(stream.request.offset) >= kSpanPages;
   const PageIndex end =
       std::min({(first + lead) / unit * unit, is_long ? (wanted + unit - 1) / unit * unit : wanted,
-                pages_before(stream.reading->bytes)});
+                pages_before(stream.reading->index->bytes())});
   StagedPages& pages = *stream.reading->pages;
   pages.ask(first, stream.end_of_pages(), is_long ? Urgency::ahead : Urgency::fault);
   // A later request may have taken its pages already.
@@ -295,13 +312,17 @@ void Server::tick() {
     if (!stream->is_waiting) continue;
     has_work = true;
     if (is_due) stream->say({});
-    if (++stream->ticks_waited < 2 || !stream->reading || !stream->reading->is_on_own_disk)
+    // A hurried page of a server's file would not wait for the node that is loading it.
+    if (++stream->ticks_waited < 2 || !stream->reading ||
+        stream->reading->index->seal().is_on_server())
       continue;
     const PageIndex first = page_of(stream->next);
     stream->reading->pages->hurry(first, (first / kSpanPages + 1) * kSpanPages);
   }
   if (is_due) {
-    for (const auto& [handle, opening] : openings_) opening->pages->drop_unwanted();
+    for (const auto& [handle, opening] : openings_) {
+      if (opening->pages) opening->pages->drop_unwanted();
+    }
   }
   if (has_work) tick_.start_in(kTick);
 }

@@ -30,7 +30,8 @@ class Server {
   bool take_request(Stream& stream);
   void end(const Stream& stream);
   void open(Stream& stream, Fd file, const Request& request);
-  void judge(Stream& stream, const Opening* opening);
+  void judge(Stream& stream, const Opening& opening);
+  void send_digests(Stream& stream, const Opening& opening, uint64_t group);
   void start_read(Stream& stream, const Request& request);
   void ask_for_pages(const Stream& stream);
   /// Sends what has arrived, and then waits for pages, for room or for the next request.

@@ -71,6 +71,22 @@ struct FileDiskTest : testing::TestWithParam<const char*> {
   FileDisk disk{loop, folder, *DiskModel::named(GetParam())};
 };
 
+TEST_P(FileDiskTest, LaterDevicesGetQueuesOfTheirOwn) {
+  FileDisk real(loop, folder, {});
+  const auto open_on = [&](dev_t device) {
+    return real.open_for_reading(std::make_shared<Fd>(real.open_temporary()),
+                                 real.device() + device);
+  };
+  const auto hung = open_on(1);
+  for (dev_t device = 2; device < 100; device += 2) {
+    const auto first = open_on(device);
+    const auto second = open_on(device + 1);
+    ASSERT_NE(first->elsewhere, second->elsewhere);
+    ASSERT_NE(first->elsewhere, hung->elsewhere);
+    ASSERT_EQ(first->elsewhere, open_on(device)->elsewhere);
+  }
+}
+
 bool all_zero(Bytes bytes) {
   return std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{}; });
 }
