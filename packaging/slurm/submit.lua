@@ -57,6 +57,16 @@ local function fewest_nodes(job, all_tasks, nodes, node_cpus)
   return math.max(nodes or 1, needed)
 end
 
+-- Enough nodes of a range. The filter sees only a node's threads, so it allows for a task's CPU taking two,
+-- and cannot tell what sockets or GPUs need. `tasks` are those whose memory was counted for one node.
+local function enough_of_range(job, all_tasks, nodes, node_cpus, tasks)
+  if job.tres_per_job or (job.tres_per_task or ""):find("gres") or count(job.ntasks_per_socket, slurm.NO_VAL16) then
+    nodes = math.max(nodes, math.min(all_tasks or math.huge, job.max_nodes))
+  end
+  if tasks and all_tasks then nodes = math.max(nodes, math.min(math.ceil(all_tasks / tasks), job.max_nodes)) end
+  return fewest_nodes(job, all_tasks, nodes, node_cpus / 2)
+end
+
 local function asked_borrow(job)
   for _, entry in pairs(job.spank_job_env or {}) do
     local size = entry:match("PAGELEND_BORROW=(%d+[KMGT])$")
@@ -101,7 +111,10 @@ function pagelend.submit(job, partitions, site)
   if job.script then job.environment.PAGELEND_SLURM_BORROW = whole(borrow) .. "M" end
   if site.licences ~= false and borrow > 0 then
     -- Of a range of nodes, it gets no more than it has licences for.
-    if count(job.max_nodes, slurm.NO_VAL) then job.max_nodes = nodes end
+    if count(job.max_nodes, slurm.NO_VAL) then
+      nodes = enough_of_range(job, all_tasks, nodes, node_cpus, tasks)
+      job.max_nodes = nodes
+    end
     job.licenses = with_licences(job.licenses, whole(math.min((here + borrow) * nodes, MOST_LICENCES)))
   end
   return slurm.SUCCESS

@@ -43,14 +43,7 @@ def slurm(shared_slurm):
     wait_for(shared_slurm.is_idle, "Slurm's nodes to be idle", 90)
 
 
-def open_case(*values, name, symptom):
-    return pytest.param(*values, marks=pytest.mark.open_bug(name, symptom=symptom))
-
-
-@pytest.mark.parametrize(
-    "size",
-    ["1000M", open_case("1G", name="prolog-misses-whole-gigabytes", symptom="lends nothing")],
-)
+@pytest.mark.parametrize("size", ["1000M", "1G"])
 def test_the_prolog_leaves_the_rest_of_the_node_to_lend(slurm, size):
     def lendable(is_wanted):
         node = slurm.site.nodes()[1]
@@ -64,10 +57,11 @@ def test_the_prolog_leaves_the_rest_of_the_node_to_lend(slurm, size):
 
 @pytest.mark.parametrize(
     ("first", "second"),
-    [("500M", "500M")]
-    + [
-        open_case("1G", size, name="srun-fails-in-a-heterogeneous-borrower", symptom="mutually")
-        for size in ("1G", "500M")
+    [
+        ("500M", "500M"),
+        ("1G", "1G"),
+        ("1G", "500M"),
+        ("500M", "1G"),
     ],
 )
 def test_a_heterogeneous_job_with_memory_for_each_cpu_starts_a_step(slurm, first, second):
@@ -76,14 +70,11 @@ def test_a_heterogeneous_job_with_memory_for_each_cpu_starts_a_step(slurm, first
     assert {"a", "b"} <= set(said.splitlines()), said
 
 
-@pytest.mark.parametrize(
-    "size", ["1G", open_case("2G", name="range-of-nodes-is-cut-too-far", symptom="not available")]
-)
+@pytest.mark.parametrize("size", ["1G", "2G"])
 def test_a_job_with_a_task_on_each_core_gets_enough_nodes_of_its_range(slurm, size):
     slurm.submit("-N1-2", "-n4", "--hint=nomultithread", f"--mem={size}", "--wrap", "true")
 
 
-@pytest.mark.open_bug("range-of-nodes-is-cut-too-far", symptom="too few licences")
 def test_a_range_of_nodes_has_licences_for_every_task(slurm):
     job = slurm.submit("--hold", "-N1-2", "-n3", "--mem-per-cpu=1000M", "--wrap", "true")
     assert int(slurm.show(job, "Licenses").partition(":")[2]) >= 3000, "too few licences"

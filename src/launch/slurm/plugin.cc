@@ -184,17 +184,36 @@ void pass_identity(spank_t spank) {
   tell_task(spank, slurm::kRestartsVariable, step().restarts);
 }
 
+/// `suffix` names a component of a heterogeneous job, or is empty.
+void tell_memory_per_cpu(spank_t spank, uint64_t node_megabytes, const std::string& suffix) {
+  uint64_t cpus = 1;
+  const std::string counts = job_variable(spank, ("SLURM_JOB_CPUS_PER_NODE" + suffix).c_str());
+  for (const std::string& each : split(counts))
+    cpus = std::max<uint64_t>(cpus, std::strtoull(each.c_str(), nullptr, 10));
+  tell_task(spank, "SLURM_MEM_PER_NODE" + suffix, "");
+  tell_task(spank, "SLURM_MEM_PER_CPU" + suffix, std::to_string(node_megabytes / cpus));
+}
+
 // By this variable, each `srun` of the script takes its CPUs' part of the memory, and not all of
 // it. The filter cannot ask for that, since it does not know how many CPUs Slurm will give the job.
 void divide_memory_among_cpus(spank_t spank) {
-  if (job_variable(spank, slurm::kPerCpuVariable).empty()) return;
-  tell_task(spank, slurm::kPerCpuVariable, "");
-  uint64_t cpus = 1;
-  for (const std::string& each : split(job_variable(spank, "SLURM_JOB_CPUS_PER_NODE")))
-    cpus = std::max<uint64_t>(cpus, std::strtoull(each.c_str(), nullptr, 10));
-  tell_task(spank, "SLURM_MEM_PER_NODE", "");
-  tell_task(spank, "SLURM_MEM_PER_CPU",
-            std::to_string(item<uint64_t>(spank, S_JOB_ALLOC_MEM) / cpus));
+  const auto number = [&](const std::string& name) {
+    return std::strtoull(job_variable(spank, name.c_str()).c_str(), nullptr, 10);
+  };
+  if (number(slurm::kPerCpuVariable) != 0) {
+    tell_task(spank, slurm::kPerCpuVariable, "");
+    tell_memory_per_cpu(spank, item<uint64_t>(spank, S_JOB_ALLOC_MEM), "");
+  } else if (number("SLURM_MEM_PER_CPU_HET_GROUP_0") == 0) {
+    return;
+  }
+  // `srun` refuses components of both kinds, and only the first one's mark reaches the script.
+  for (const std::string group : {"_HET_GROUP_", "_PACK_GROUP_"}) {
+    for (int index = 0; number("SLURM_JOB_ID" + group + std::to_string(index)) != 0; ++index) {
+      const std::string suffix = group + std::to_string(index);
+      if (const uint64_t megabytes = number("SLURM_MEM_PER_NODE" + suffix); megabytes != 0)
+        tell_memory_per_cpu(spank, megabytes, suffix);
+    }
+  }
 }
 
 const char* why_out_of_reach(spank_t spank, std::string_view first_word) {
