@@ -168,7 +168,8 @@ TEST_F(VolumeTest, ErasuresOnAFullNodeStayWithinItsMemory) {
   lose_power();
   for (PageIndex page = 2; page < 2 * kFanout; ++page)
     ASSERT_EQ(rig->read(kLeaves * kFanout + page), 1);
-  ASSERT_LT(rig->memory.room(), kLeaves / 2);
+  ASSERT_FALSE(rig->write(1, 2));
+  rig->memory.force_charge(rig->memory.room());
   size_t erased = 0;
   for (PageIndex leaf = 0; leaf < kLeaves; ++leaf) {
     rig->volume->erase(leaf * kFanout, leaf * kFanout + 1,
