@@ -28,8 +28,8 @@ void tell(pid_t process, const std::string& reason) {
 
 }  // namespace
 
-void end_descendants_of(pid_t ancestor, const std::string& reason) {
-  StoppedProcesses job([](pid_t) { return true; });
+void end_descendants_of(pid_t ancestor, const std::string& reason, pid_t relay) {
+  StoppedProcesses job([relay](pid_t each) { return each != relay; });
   job.stop([ancestor] { return listed_children_of(ancestor); });
   for (const pid_t process : job.all()) {
     if (!reason.empty()) tell(process, reason);
@@ -38,8 +38,8 @@ void end_descendants_of(pid_t ancestor, const std::string& reason) {
 }
 
 // Orphans become our children, so this also reaches those that the kernel's lists have left out.
-void kill_descendants(const std::string& reason) {
-  for (end_descendants_of(getpid(), reason);; end_descendants_of(getpid())) {
+void kill_descendants(const std::string& reason, pid_t relay) {
+  for (end_descendants_of(getpid(), reason, relay);; end_descendants_of(getpid())) {
     std::vector<pid_t> children = children_of(getpid());
     std::erase_if(children, [](pid_t child) { return kill(child, SIGKILL) != 0; });
     if (children.empty()) return;

@@ -178,7 +178,9 @@ void Keeper::fail(const std::string& reason) {
   failure_ = reason;
   send_parcel(links_.run, {.kind = Kind::refused}, reason);
   // Without `pagelend run`, `stay` does this, and says why.
-  if (links_.run >= 0) end_descendants_of(getpid());
+  if (links_.run < 0) return;
+  end_descendants_of(getpid(), {}, started_.relay);
+  if (started_.relay != 0) kill(started_.relay, SIGKILL);
 }
 
 void Keeper::reap() {

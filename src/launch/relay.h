@@ -37,6 +37,8 @@ class Relay {
   int greeting() const { return is_ready() ? -1 : ours_.get(); }
   void hear_greeting();
   bool is_ready() const { return !theirs_; }
+  /// Zero before the greeting.
+  pid_t pid() const { return relay_; }
   /// Returns once the command has had the signal, or the relay has gone.
   void pass_on(const signalfd_siginfo& signal) const;
 

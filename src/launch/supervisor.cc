@@ -147,7 +147,7 @@ void Supervisor::follow_keeper(int signals, Census& census) {
       on_keeper(*parcel);
     } else if (ready[0].revents != 0) {
       on_keeper({.message = {.kind = Kind::refused}, .text = "its keeper was killed"});
-      return kill_descendants();
+      return kill_descendants({}, relay_.pid());
     }
   }
 }

@@ -67,7 +67,6 @@ def test_a_job_ends_as_a_whole_though_the_script_that_started_it_exits(start_clu
         assert not (work / "committed").exists(), "the script went on"
 
 
-@pytest.mark.open_bug("relay-is-left-stopped", symptom="the relay stays", race=True)
 def test_no_relay_stays_if_the_keeper_is_killed_as_it_ends_the_job(start_cluster, work):
     cluster = start_cluster(1, memory="32M", disk="none")
     with script_job(cluster, work, READS_ITS_CHILD, ["setsid", "-w"]) as (run, keeper, relay):
