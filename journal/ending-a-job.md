@@ -4,6 +4,7 @@ A program takes the death of the stage before it for the end of its input. So a 
 
 `StoppedProcesses` is the one way to end a job. It stops each thread, from the top of the tree, and waits for those that still run, since a fork that has begun will finish.
 Then it kills from the bottom: when a process group loses its parent, the kernel continues its stopped members.
+The relay is [not stopped](bug-relay-is-left-stopped.md), and [keeps the group from being orphaned](bug-orphaned-group-goes-on.md) by the exit of the job's caller.
 
 | Who ends it | What it starts from |
 |---|---|
