@@ -208,6 +208,16 @@ def test_a_read_at_the_end_leaves_another_threads_seek_alone(cluster, index, wor
     assert served(cluster) > 0
 
 
+def test_no_file_is_taken_for_cached_because_its_disk_is_quick(cluster, named, work):
+    files = [work / str(number) for number in range(100)]
+    for file in files:
+        file.write_bytes(CONTENT[:MIB])
+        uncache(file)
+    script = "import os, sys; [os.read(os.open(file, 0), 1) for file in sys.argv[1:]]"
+    done, _ = run_job(cluster, work, [sys.executable, "-c", script, *files])
+    assert (done.returncode, served(cluster)) == (0, len(files))
+
+
 def test_a_process_reads_what_it_has_written_through_creat(cluster, index):
     then = "os.write(ctypes.CDLL(None).creat(path.encode(), 0), b'new'); print(os.pread(fd, 9, 0))"
     assert finish(reader(cluster, index, then=then)) == "b'new'"

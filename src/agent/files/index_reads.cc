@@ -1,6 +1,7 @@
 #include "agent/files/index_reads.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -34,16 +35,24 @@ bool may_serve(int fd) {
 }
 
 // Only local file systems take the flag. A miss makes the kernel read that place, so the places
-// differ each time.
+// differ each time. A quick disk can answer before the call
+// returns, which only the count of blocks shows.
 bool is_in_page_cache(int fd, off_t size) {
   constexpr int kProbes = 16;
   timespec now{};
   sys(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
+  const auto blocks_read = [] {
+    rusage used{};
+    sys(SYS_getrusage, RUSAGE_THREAD, &used);
+    return used.ru_inblock;
+  };
+  const long before = blocks_read();
   const off_t stride = size / kProbes;
   for (off_t at = now.tv_nsec * 4099 % stride; at < size; at += stride) {
     char byte = 0;
     const iovec one{&byte, 1};
-    if (sys(SYS_preadv2, fd, &one, 1, at, 0, RWF_NOWAIT) != 1) return false;
+    if (sys(SYS_preadv2, fd, &one, 1, at, 0, RWF_NOWAIT) != 1 || blocks_read() != before)
+      return false;
   }
   return true;
 }
