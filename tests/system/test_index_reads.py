@@ -160,7 +160,7 @@ def test_other_files_are_the_kernels_to_read(cluster, index, work, case):
     assert (done.stdout, served(cluster)) == ("True\n", 0)
 
 
-def test_an_open_index_that_has_changed_ends_its_job_and_a_new_open_gets_its_new_bytes(cluster, index):
+def test_a_changed_index_ends_its_job_and_a_new_open_gets_its_new_bytes(cluster, index):
     then = "print(open(path, 'rb').read(9), flush=True); print(rest())"
     job, _ = paused_reader(cluster, index, then)
     overwrite(index)
