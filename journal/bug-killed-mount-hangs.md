@@ -4,6 +4,11 @@
 
 **Cause.** A thread of the server is in `FuseConnection::drop_cache`, where the kernel waits for the page that is being read, and takes no signal. That thread keeps `/dev/fuse` open, so the kernel never ends the connection, and so never that read.
 
-**Fix.** None yet.
+**Fix.** `Content::drop_cache` first waits, where a kill ends it, for the reads that the server has in hand.
+
+**Cost.** Emptying the cache begins only after those reads.
+
+**What is left.** By reading, the hang can still come if a read begins while the kernel is emptying the cache, and both processes are killed before that read is answered. No test reaches that. `umount -f` ends it.
+Two other ways were weighed and not built. A thread with a table of descriptors and a clone of `/dev/fuse` of its own would still wait for reads that no server has taken. A third process that aborts the connection would be killed with the others.
 
 **Test.** `test_its_readers_get_an_error`.

@@ -4,6 +4,8 @@
 
 **Cause.** A bound file gets no look-up, and `sendfile` asks for no attributes. `FuseConnection::extend` is to tell the kernel the new size by a store of no bytes, but that does not move it.
 
-**Fix.** None yet.
+**Fix.** The kernel moves the size only for a store of at least one byte. So one is stored at the file's end, before the inode's first opening, when nobody reads its cache. The cache is emptied before, since a pipe may hold an old page, and after, since that byte is not the file's.
+
+**Cost.** Three more system calls for a first opening that keeps no cache. Not timed.
 
 **Test.** `test_sendfile_gives_all_of_a_file_that_has_grown`.

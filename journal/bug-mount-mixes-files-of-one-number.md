@@ -4,6 +4,8 @@
 
 **Cause.** `is_up_to_date` compares only the device and number of what the open has found with the open content's, and asks that content's own descriptor for its cached status. To the NFS client these are two inodes, and the old one's status is unchanged until it expires. So the opener joins the old file's cache, and fills it from the new file.
 
-**Fix.** None yet.
+**Fix.** If the version that a look-up or an opening finds is not the content's cached one, `is_up_to_date` asks the server about the content's own descriptor. The server says that it is stale, so the new opener gets a twin.
+
+**Cost.** One more request to the server in that case.
 
 **Test.** `test_a_reader_gets_nothing_of_the_file_that_has_taken_its_name`.

@@ -4,6 +4,10 @@
 
 **Cause.** `Content::inherit` rules out any proof for as long as that content is open, and later openers join it. The new server has emptied the kernel's cache, and has the checksums of all that they were given.
 
-**Fix.** None yet.
+**Fix.** A look-up gives later openers a twin inode, with a content of their own. Allowing a proof in the shared one was rejected: the earlier reader could then map pages that do not fit those which the dead server gave it.
+
+**Cost.** Such a file may be cached twice until the earlier reader closes it.
+
+**What is left.** A file that is bound elsewhere, or has a mount on top, gets no twin. Its later openers still share the earlier reader's EIO.
 
 **Test.** `test_an_opening_from_after_a_take_over_outlasts_a_new_mode`.

@@ -19,9 +19,15 @@ void FuseConnection::drop_cache(uint64_t node) const {
   reply(0, -FUSE_NOTIFY_INVAL_INODE, std::as_bytes(std::span(&all, 1)));
 }
 
+// Only a store of some byte moves the size. It must reach no old page, which a pipe may still hold.
 void FuseConnection::extend(uint64_t node, uint64_t bytes) const {
-  const fuse_notify_store_out nothing{.nodeid = node, .offset = bytes};
-  reply(0, -FUSE_NOTIFY_STORE, std::as_bytes(std::span(&nothing, 1)));
+  if (bytes == 0) return;
+  const fuse_notify_store_out last{.nodeid = node, .offset = bytes - 1, .size = 1};
+  std::array<std::byte, sizeof last + 1> notice{};
+  std::memcpy(notice.data(), &last, sizeof last);
+  drop_cache(node);
+  reply(0, -FUSE_NOTIFY_STORE, notice);
+  drop_cache(node);
 }
 
 }  // namespace pagelend

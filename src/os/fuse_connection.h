@@ -45,7 +45,8 @@ class FuseConnection {
 
   /// Takes an inode's cached pages away, also from its mappings. It waits for reads of them.
   void drop_cache(uint64_t node) const;
-  /// Tells the kernel that the file has at least that size.
+  /// Tells the kernel that the file has at least that size, and empties its cache. Nobody may be
+  /// reading through that.
   void extend(uint64_t node, uint64_t bytes) const;
 
  private:

@@ -15,7 +15,6 @@ from pagelend.cluster import wait_for
 cluster, source, target = test_mount.cluster, test_mount.source, test_mount.target
 
 MNT_FORCE = 1
-HANGS = pytest.mark.open_bug("killed-mount-hangs", "the mount hangs", race=True)
 
 
 def waits_for_a_page(process):
@@ -26,7 +25,7 @@ def waits_for_a_page(process):
         return False
 
 
-@pytest.mark.parametrize("is_touched", [pytest.param(True, marks=HANGS), False])
+@pytest.mark.parametrize("is_touched", [True, False])
 def test_its_readers_get_an_error(cluster, source, target, is_touched):
     servers = both_servers(source)
     daemon = cluster.daemon(0)

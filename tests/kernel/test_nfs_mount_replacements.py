@@ -11,12 +11,10 @@ from test_nfs import EXPORT
 
 server, nfs, cluster, mount = kit.server, kit.nfs, kit.cluster, kit.mount
 
-MIXES = pytest.mark.open_bug("mount-mixes-files-of-one-number", "has the next file's", race=True)
-
 
 # Linux comes to cache an unchanged file's attributes for that long by itself.
 @kit.only("3,acregmin=60")
-@pytest.mark.parametrize("reuses_number", [pytest.param(True, marks=MIXES), False])
+@pytest.mark.parametrize("reuses_number", [True, False])
 def test_a_reader_gets_nothing_of_the_file_that_has_taken_its_name(nfs, mount, reuses_number):
     index = EXPORT / "release/index"
     index.parent.mkdir()

@@ -17,11 +17,6 @@ cluster, source = test_mount.cluster, test_mount.source
 unsealed, on_server, site = changes.unsealed, changes.on_server, pins.site
 
 
-def with_and_without(word, *bug, **how):
-    marked = pytest.param(True, marks=pytest.mark.open_bug(*bug, **how))
-    return pytest.mark.parametrize(word, [marked, False])
-
-
 def sent_from(path):
     """As busybox's `cat` does it, with no look at the size."""
     file = os.open(path, os.O_RDONLY)
@@ -35,22 +30,24 @@ def sent_from(path):
         return copy.read()
 
 
-@with_and_without("is_bound", "mount-cuts-a-grown-file-short", symptom="it is cut short")
-def test_sendfile_gives_all_of_a_file_that_has_grown(source, unsealed, work, is_bound):
+@pytest.mark.parametrize("is_bound", [True, False])
+@pytest.mark.parametrize("size", [9000, 8193, 1])
+def test_sendfile_gives_all_of_a_file_that_has_grown(source, unsealed, work, is_bound, size):
+    """The kernel takes a page that has only the last byte for whole once that is stored."""
     (source / "list").write_bytes(CONTENT[:5000])
     path = work / "bound" if is_bound else unsealed / "list"
     (work / "bound").touch()
     subprocess.run(["mount", "--bind", unsealed / "list", work / "bound"], check=True)
     try:
-        (source / "list").write_bytes(CONTENT[:9000])
+        (source / "list").write_bytes(CONTENT[:size])
         got = sent_from(path)
-        assert len(got) == 9000, "it is cut short"
-        assert got == CONTENT[:9000]
+        assert len(got) == size, "it is cut short"
+        assert got == CONTENT[:size]
     finally:
         subprocess.run(["umount", "--lazy", work / "bound"], check=True)
 
 
-@with_and_without("is_killed", "takeover-spoils-later-openings", symptom="Errno 5")
+@pytest.mark.parametrize("is_killed", [True, False])
 def test_an_opening_from_after_a_take_over_outlasts_a_new_mode(
     source, on_server, unsealed, is_killed
 ):
@@ -65,7 +62,7 @@ def test_an_opening_from_after_a_take_over_outlasts_a_new_mode(
             assert later.read() == 4 * CONTENT
 
 
-@with_and_without("is_at_once", "unpin-takes-a-moved-links-pin", symptom="2 pins", race=True)
+@pytest.mark.parametrize("is_at_once", [True, False])
 def test_a_links_pin_outlasts_that_of_its_old_target(site, work, is_at_once):
     def await_pinned(size):
         wait_for(lambda: pins.total(site, "pinned_bytes") == size, "the pin to follow")

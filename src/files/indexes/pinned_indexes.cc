@@ -73,7 +73,8 @@ PinnedIndexes::PinnedIndexes(Cache& cache, FileDisk& disk, BlockingPool& blockin
       ask_(cache.context.timers, [this] { ask_for_removals(); }) {
   Router& router = cache.context.router;
   router.on<Unpin>([this, &router](const Peer& from, const Unpin& order, Bytes) {
-    router.send(from, Unpinned{order.id, remove_own(order.id, order.path)});
+    const Taken taken = remove_own(order.id, order.path);
+    if (taken.undecided == 0) router.send(from, Unpinned{order.id, taken.pins});
   });
   router.on<Unpinned>([this](const Peer& from, const Unpinned& answer, Bytes) {
     const auto removal = std::ranges::find(removals_, answer.id, &Removal::id);
@@ -178,19 +179,39 @@ void PinnedIndexes::tell_holders() {
   cache_.directory.pins().set_own(std::move(sets));
 }
 
-uint64_t PinnedIndexes::remove_own(uint64_t id, const std::string& path) {
-  const auto earlier = std::ranges::find(removed_, id, [](const auto& each) { return each.first; });
-  if (earlier != removed_.end()) return earlier->second;
-  const size_t pins = std::erase_if(pins_, [&](auto& pin) {
-    return lies_in({path}, pin.first) || lies_in({path}, pin.second.real_path);
-  });
+PinnedIndexes::Taken PinnedIndexes::remove_own(uint64_t id, const std::string& path) {
+  const auto earlier = std::ranges::find(removed_, id, &Taken::id);
+  if (earlier != removed_.end()) return **earlier;
   if (removed_.size() == kRememberedRemovals) removed_.pop_front();
-  removed_.emplace_back(id, pins);
-  if (pins == 0) return 0;
+  const auto& taken = removed_.emplace_back(std::make_shared<Taken>(Taken{id}));
+  taken->pins = std::erase_if(pins_, [&](auto& pin) { return lies_in({path}, pin.first); });
+  if (taken->pins > 0) tell_of_removal();
+  for (const auto& [name, pin] : pins_) {
+    if (lies_in({path}, pin.real_path)) remove_if_it_leads_to(path, pin, taken);
+  }
+  return *taken;
+}
+
+// NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
+// A link may have been moved since the last review. One that is out of reach counts as it last led.
+void PinnedIndexes::remove_if_it_leads_to(const std::string& path, const Pin& pin,
+                                          const std::shared_ptr<Taken>& taken) {
+  const auto follow = [given = pin.given_path] { return follow_links(given); };
+  const auto decide = [this, path, taken, name = plain_path(pin.given_path)](const auto& real) {
+    --taken->undecided;
+    if (!real.empty() && !lies_in({path}, real.native())) return;
+    taken->pins += pins_.erase(name);
+    tell_of_removal();
+  };
+  ++taken->undecided;
+  blocking_.fetch(pin.user, follow, lifetime_.guard(decide));
+}
+// NOLINTEND(*NewDeleteLeaks)
+
+void PinnedIndexes::tell_of_removal() {
   tell_holders();
   cache_.directory.pins().tell_anew();
   save();
-  return pins;
 }
 
 void PinnedIndexes::remove(const std::string& path, Removed done) {

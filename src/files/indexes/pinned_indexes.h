@@ -51,6 +51,12 @@ class PinnedIndexes {
     uint64_t pins = 0;
     int rounds = 0;
   };
+  /// What a removal has taken here, and for how many pins it is still following links.
+  struct Taken {
+    uint64_t id = 0;
+    uint64_t pins = 0;
+    size_t undecided = 0;
+  };
 
   void review();
   void look_at(const std::string& path, Pin& pin);
@@ -58,7 +64,10 @@ class PinnedIndexes {
   void looked(const std::string& path, std::optional<Look> look, std::shared_ptr<Index> index);
   void keep_whole(Pin& pin);
   void tell_holders();
-  uint64_t remove_own(uint64_t id, const std::string& path);
+  Taken remove_own(uint64_t id, const std::string& path);
+  void remove_if_it_leads_to(const std::string& path, const Pin& pin,
+                             const std::shared_ptr<Taken>& taken);
+  void tell_of_removal();
   void ask_for_removals();
   /// The list has changed.
   void save();
@@ -70,8 +79,8 @@ class PinnedIndexes {
   Indexes& indexes_;
   std::map<std::string, Pin> pins_;
   std::list<Removal> removals_;
-  /// The latest removals, with the pins that each took here. An answer may be lost.
-  std::list<std::pair<uint64_t, uint64_t>> removed_;
+  /// The latest removals. An answer may be lost.
+  std::list<std::shared_ptr<Taken>> removed_;
   bool is_saving_ = false;
   bool is_unsaved_ = false;
   std::error_code last_error_;

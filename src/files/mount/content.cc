@@ -74,6 +74,11 @@ void Content::inherit(const Version& earlier) {
   settled_name_.reset();
 }
 
+// A cache that is kept has this version, and so its size.
+void Content::tell_size() const {
+  if (cached_era_ == 0) kernel_.extend(node_, version_.file.size);
+}
+
 Time Content::settles_at() const {
   return since_ + time_to_settle(system_, Version::of(state_.status));
 }
@@ -142,10 +147,29 @@ Content::State Content::look(const Rights& caller, Look how) {
   return state_;
 }
 
-// The kernel waits for the reads that are under way, and then drops their pages too.
+Content::Reading::Reading(Content& content) : content_(content), number_(content.reads_begun_++) {
+  const std::scoped_lock lock(content_.mutex_);
+  content_.reads_in_hand_.insert(number_);
+}
+
+Content::Reading::~Reading() {
+  const std::scoped_lock lock(content_.mutex_);
+  content_.reads_in_hand_.erase(number_);
+  content_.read_ended_.notify_all();
+}
+
+// The kernel waits for the reads that are under way, and then drops their pages too. No signal ends
+// that wait, which would keep a killed server's connection open. So those in hand are awaited here.
 void Content::drop_cache(uint64_t era) {
   const WaitForOthers waiting(EIO);
-  if (node_ != 0) kernel_.drop_cache(node_);
+  if (node_ != 0) {
+    std::unique_lock lock(mutex_);
+    read_ended_.wait(lock, [this, begun = reads_begun_.load()] {
+      return reads_in_hand_.empty() || *reads_in_hand_.begin() >= begun;
+    });
+    lock.unlock();
+    kernel_.drop_cache(node_);
+  }
   cached_era_ = era;
 }
 
@@ -167,8 +191,6 @@ std::shared_ptr<const Seal> Content::join(const Rights& caller, std::shared_ptr<
         seal ? std::exchange(checked_by_, seal->fingerprint()) != seal->fingerprint() : is_young_;
   }
   if (is_unchecked) drop_cache(era);
-  // `sendfile` and a mapping do not ask for the size, which may have grown since the look-up.
-  if (node_ != 0) kernel_.extend(node_, version_.file.size);
   return seal;
 }
 

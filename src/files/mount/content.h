@@ -1,6 +1,8 @@
 #pragma once
 
+#include <condition_variable>
 #include <map>
+#include <set>
 
 #include "files/mount/ledger.h"
 #include "files/mount/rights.h"
@@ -54,6 +56,19 @@ class Content {
   /// Whether to believe what this machine has cached of a server's attributes, as `read` does.
   enum class Look : uint8_t { cached, fresh };
 
+  /// A read holds this while the kernel waits for its pages.
+  class Reading {
+   public:
+    explicit Reading(Content& content);
+    Reading(const Reading&) = delete;
+    Reading& operator=(const Reading&) = delete;
+    ~Reading();
+
+   private:
+    Content& content_;
+    uint64_t number_;
+  };
+
   /// `node` is zero for a reader who goes past the kernel's cache.
   Content(const FuseConnection& kernel, NodeId node, int file, const Rights& caller,
           const Legacy& legacy);
@@ -66,6 +81,11 @@ class Content {
   Legacy legacy() const;
   /// For a file that had this version under an earlier server.
   void inherit(const Version& earlier);
+  /// Whether even a new mode would end it, since that needs a proof, and none can be given.
+  bool is_fragile() const { return is_inherited_ && !system_.shows_every_writer(); }
+  /// Before the inode's first opening. `sendfile` and a mapping do not ask for the size, which may
+  /// have grown since the look-up.
+  void tell_size() const;
 
   State look(const Rights& caller, Look how);
   /// The same, and it empties the kernel's cache if the file has changed. `before_read` does so
@@ -121,6 +141,9 @@ class Content {
   uint64_t named_era_ = 0;
   std::optional<Sha256> checked_by_;
   std::shared_ptr<const Seal> common_seal_;
+  std::atomic<uint64_t> reads_begun_ = 0;
+  std::set<uint64_t> reads_in_hand_;
+  std::condition_variable read_ended_;
 };
 
 }  // namespace pagelend::mount

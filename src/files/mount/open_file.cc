@@ -99,6 +99,7 @@ bool OpenFile::check_seal(const PageRun& pages) const {
 
 // What the node gives is a settled version's. Only a fresh look shows that of the source's bytes.
 void OpenFile::read(const PageRun& pages) {
+  const Content::Reading reading(*content_);
   for (bool is_admitted = false; !is_admitted;) {
     const Content::State state = content_->look(opener_, Content::Look::cached);
     require(state.doubt != Content::Doubt::resized, EIO);

@@ -19,8 +19,10 @@ Fd open_past_cache(int found) {
   return file;
 }
 
+// A server may have given a removed file's number to the next, which only it can tell.
 bool is_up_to_date(Content& content, const Version& found, const Rights& caller) {
-  const Content::State state = content.look(caller, Look::cached);
+  Content::State state = content.look(caller, Look::cached);
+  if (Version::of(state.status) != found) state = content.look(caller, Look::fresh);
   return state.doubt == Doubt::none && !state.is_removed &&
          found.is_of_same_file(content.version());
 }
@@ -172,6 +174,7 @@ void OpenFiles::open(Ledger::Opening& opening, uint32_t thread) {
     content = std::make_shared<Content>(kernel_, 0, source.get(), caller, Content::Legacy{});
   } else if (!content) {
     content = std::make_shared<Content>(kernel_, node, source.get(), caller, take_legacy(*inode));
+    content->tell_size();
   }
   auto [seal, is_for_all] = find_seal(node, *content, caller);
   seal = content->join(caller, std::move(seal), is_for_all);
