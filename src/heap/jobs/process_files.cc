@@ -26,6 +26,7 @@ void ProcessFiles::accept_offer(Channel& channel, MappedFiles::Answer file) {
     accept(job::Mapping::kernels, -1);
     return kernel_mappings_.offer(std::move(file.left));
   }
+  file.paged->pages();  // From now on the status lists an index, though no page has been touched.
   accept(file.image ? job::Mapping::image : job::Mapping::own_pages, file.paged->fd());
   if (file.image) options_.tell(Option::images, OptionOutcome::used);
   offered_image_ = std::move(file.image);
