@@ -249,7 +249,8 @@ void enter_job(int count, char** arguments, char** environment) {
   if (failed(advise({}, MADV_WIPEONFORK)))
     return warn_unpaged(program, "its seccomp filter refuses madvise");
   if (has_tracer() && meets_breakpoint(others)) return warn_unpaged(program, kBreakpoint);
-  attach_program();
+  if (!attach_program())
+    return warn_unpaged(program, "it has no address space left; see ulimit -v and -d");
   look_at_preload(environment);
   // Attaching says what is wrong, and the program must not have done anything by then.
   if (!is_pageable) attach_now();

@@ -130,10 +130,10 @@ void give_up(const char* reason) {
   for (;;) sys(SYS_exit_group, job::kFailureStatus);
 }
 
-void attach_program() {
+bool attach_program() {
   const long memory =
       sys(SYS_mmap, 0, sizeof(Process), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (failed(memory)) give_up("it has no address space left");
+  if (failed(memory)) return false;
   advise(pages_at(memory, sizeof(Process)), MADV_WIPEONFORK);
   advise(pages_at(memory, sizeof(Process)), MADV_NOHUGEPAGE);
   process = reinterpret_cast<Process*>(memory);
@@ -160,6 +160,7 @@ void attach_program() {
   // The agent's thread would keep a program such as `unshare` from entering a user namespace.
   const bool enters_namespaces = is_used_by_program("unshare") || is_used_by_program("setns");
   if (makes_raw_calls || (stack.rlim_cur > kUsualStackBytes && !enters_namespaces)) attach_now();
+  return true;
 }
 
 void attach_now() {

@@ -49,6 +49,8 @@ struct Errand {
   void* storage;
   bool is_done;
   std::atomic<bool> is_wanted;
+  /// Its caller is still in the call that starts it, and there is room for only one call.
+  std::atomic<uint32_t> waits;
   /// The kernel clears it when the thread ends.
   std::atomic<uint32_t> runs;
 };
@@ -137,7 +139,8 @@ extern constinit bool makes_raw_remaps;  // NOLINT(*-dynamic-static-initializers
 
 /// Makes a new program part of its job, or exits with a message. Most programs are short and small,
 /// so each is attached to the node only when it grows, starts a thread or needs the node otherwise.
-void attach_program();
+/// False if its limits leave no room for Process. Nothing has then been changed.
+bool attach_program();
 /// Call it before anything that could keep the process from attaching later, or hide its growth.
 void attach_now();
 /// This library's zeroed data.

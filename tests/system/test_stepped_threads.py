@@ -22,10 +22,8 @@ int main(int count, char** words) {
 }
 """
 
-RACES = pytest.mark.open_bug("errand-races-its-caller", "no longer reach its node", race=True)
 
-
-@pytest.mark.parametrize("threads", [1, pytest.param(2, marks=RACES)])
+@pytest.mark.parametrize("threads", [1, 2])
 def test_a_stepped_thread_locks_all_memory(cluster, work, threads):
     status, output = run_briefly(cluster.job(0, [build(work, STEPPED), threads]), 120)
     assert status == 0, output

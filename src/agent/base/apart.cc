@@ -33,6 +33,7 @@ int run_errand(void* /*unused*/) {
   Errand& errand = process->errand;
   errand.is_done = !failed(sys(SYS_close_range, 0, ~0U, 0)) && borrow(errand.kept) &&
                    identity_of(errand.kept) == errand.file && borrow(passage_to_node());
+  while (errand.waits != 0) sys(SYS_futex, &errand.waits, FUTEX_WAIT_PRIVATE, 1, nullptr);
   if (errand.is_done) errand.work(errand.argument);
   sys(SYS_close_range, 0, ~0U, 0);
   return 0;
@@ -56,8 +57,11 @@ void run_apart(const Session& session, void (*work)(const void*), const void* ar
   errand.storage = __builtin_thread_pointer();
   errand.is_done = false;
   errand.runs = 1;
+  errand.waits = 1;
   errand.is_wanted = true;
   session.call(job::Call::Kind::wake_agent, {});
+  errand.waits = 0;
+  sys(SYS_futex, &errand.waits, FUTEX_WAKE_PRIVATE, 1);
   while (errand.runs != 0) sys(SYS_futex, &errand.runs, FUTEX_WAIT, 1, nullptr);
   if (!errand.is_done) work(argument);
 }

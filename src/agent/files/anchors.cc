@@ -20,6 +20,7 @@ struct Part {
 long reservation = 0;
 /// Of each anchor.
 uint16_t uses[kMaxAnchors];
+bool are_shared[kMaxAnchors];
 bool are_writable[kMaxAnchors];
 /// An empty one is unused.
 Part parts[2 * kMaxAnchors];
@@ -53,7 +54,7 @@ void reserve_anchors() {
 
 // Each has the offset that suits its place, so the kernel makes one mapping of neighbours that keep
 // the same open file.
-bool anchor(Range mapping, int fd, bool is_writable) {
+bool anchor(Range mapping, int fd, bool is_shared, bool is_writable) {
   const size_t free = std::ranges::find(uses, 0) - uses;
   if (failed(reservation) || free == kMaxAnchors ||
       failed(sys(SYS_mmap, address_of(free), kOsPageBytes, PROT_NONE, MAP_PRIVATE | MAP_FIXED, fd,
@@ -61,6 +62,7 @@ bool anchor(Range mapping, int fd, bool is_writable) {
     return false;
   }
   add(mapping, free);
+  are_shared[free] = is_shared;
   are_writable[free] = is_writable;
   return true;
 }
@@ -68,6 +70,12 @@ bool anchor(Range mapping, int fd, bool is_writable) {
 bool has_anchor_in(Range range) {
   return std::ranges::any_of(all_parts(),
                              [=](const Part& part) { return part.range.overlaps(range); });
+}
+
+void mark_anchors_writable(const Session& /*session*/, Range range) {
+  for (const Part& part : all_parts()) {
+    if (part.range.overlaps(range) && !are_shared[part.anchor]) are_writable[part.anchor] = true;
+  }
 }
 
 Range first_writable_anchored(const Session& /*session*/, Range range) {

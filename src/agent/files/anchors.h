@@ -12,10 +12,12 @@ namespace pagelend::agent {
 void reserve_anchors();
 
 /// Keeps the open file as long as any of `mapping` is mapped. False if the process has too many.
-bool anchor(Range mapping, int fd, bool is_writable);
+bool anchor(Range mapping, int fd, bool is_shared, bool is_writable);
 
 bool has_anchor_in(Range range);
-/// The lowest part of the range that was mapped as writable, or else the empty one at its end.
+void mark_anchors_writable(const Session& session, Range range);
+/// The lowest part of the range whose mapping is private and has been writable anywhere, or else
+/// the empty one at its end.
 Range first_writable_anchored(const Session& session, Range range);
 
 /// What was mapped in the range has gone. False if none of it had an anchor.

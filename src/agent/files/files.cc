@@ -122,7 +122,7 @@ void page_file(const Session& session, const FileMapping& file) {
   if (range != mapping && is_locked(fd)) {
     return note("a locked file that is mapped past its end could not be paged");
   }
-  if (!anchor(mapping, fd, writable))
+  if (!anchor(mapping, fd, shared, writable))
     return note("a process has mapped too many files to page them all");
   const auto page = [&] {
     for (int attempt = 0; attempt < job::kMaxAttempts; ++attempt) {

@@ -19,6 +19,8 @@ namespace {
 /// The process that has asked for MCL_FUTURE, which its children do not inherit.
 constinit std::atomic<long> future_locker = 0;
 constinit std::atomic<bool> has_locked = false;
+/// And not only on fault, which is all that the kernel is told there.
+constinit std::atomic<bool> has_locked_a_file = false;
 
 // The kernel moves no page back into a mapping that has been locked during its eviction.
 long lock_between_evictions(uintptr_t address, size_t bytes, unsigned flags = 0) {
@@ -35,16 +37,16 @@ bool may_lock(const Session& session, Range range) {
 }
 
 // The kernel's own call would lock the agent's staging area, into which no page could then be
-// moved.
+// moved. The agent's data is never paged, and would use up most of what a small job may lock.
 long lock_current() {
   const Session session;
   session.attach();
   const Range own = pages_at(reinterpret_cast<uintptr_t>(process), sizeof *process);
   long result = -ENOMEM;
   const auto lock = [&](const OwnMapping& mapping) {
-    const bool may_be_paged = mapping.is_readable && !mapping.has_file &&
-                              mapping.range.overlaps(job::kEverywhere) &&
-                              !mapping.range.overlaps(own);
+    const bool may_be_paged =
+        mapping.is_readable && !mapping.has_file && mapping.range.overlaps(job::kEverywhere) &&
+        !mapping.range.overlaps(own) && mapping.range.within(own_data()) != mapping.range;
     result = may_be_paged ? lock_on_fault(session, mapping.range) : 0;
     return !failed(result);
   };
@@ -52,7 +54,38 @@ long lock_current() {
   return result;
 }
 
+void for_each_half(Range range, void (*visit)(Range)) {
+  const uintptr_t middle = range.start + round_down(range.bytes() / 2, kOsPageBytes);
+  if (middle == range.start) return;
+  visit({range.start, middle});
+  visit({middle, range.end});
+}
+
+// The kernel stops at the first page that is read-only.
+void copy_writable(Range range) {
+  if (advise(range, MADV_POPULATE_WRITE) == -EINVAL) for_each_half(range, copy_writable);
+}
+
+void copy_locked(Range range) {
+  if (!is_any_locked(range)) return;
+  range.bytes() == kOsPageBytes ? copy_writable(range) : for_each_half(range, copy_locked);
+}
+
+void for_each_writable_file(Range range, void (*visit)(Range)) {
+  while (!range.empty()) {
+    const Range part = first_writable_anchored(Session(), range);
+    if (!part.empty()) visit(part);
+    range.start = part.end;
+  }
+}
+
 }  // namespace
+
+void after_write_access(Range range) {
+  if (!may_hold_paged_file(range)) return;
+  mark_anchors_writable(Session(), range);
+  if (has_locked_a_file) for_each_writable_file(range, copy_locked);
+}
 
 bool locks_future() { return future_locker != 0 && future_locker == sys(SYS_getpid); }
 
@@ -92,11 +125,8 @@ long on_mlock2(uintptr_t address, size_t bytes, unsigned flags) {
   // The kernel would fill a paged file's stand-in by writing to it, even a read-only mapping's.
   if (may_hold_paged_file(range)) {
     advise(range, MADV_POPULATE_READ);
-    for (Range rest = range; !rest.empty();) {
-      const Range part = first_writable_anchored(Session(), rest);
-      if (!part.empty()) advise(part, MADV_POPULATE_WRITE);
-      rest.start = part.end;
-    }
+    has_locked_a_file = true;
+    for_each_writable_file(range, copy_writable);
     return result;
   }
   result = sys(SYS_mlock2, address, bytes, flags);

@@ -23,5 +23,7 @@ void lock_new_memory(const Session& session, Range range);
 void before_growth(const Session& session, Range mapping);
 /// Call it for what mremap has added to a mapping, since the lock of its last page has grown too.
 void review_lock(const Session& session, Range added);
+/// Call it once mprotect has made the range writable. It copies the locked pages of private files.
+void after_write_access(Range range);
 
 }  // namespace pagelend::agent

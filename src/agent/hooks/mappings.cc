@@ -247,6 +247,8 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
 
 long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) {
   const long result = protect_memory(address, bytes, protection, key);
+  if (!failed(result) && (protection & PROT_WRITE) != 0)
+    after_write_access(pages_at(address, bytes));
   if ((protection & PROT_EXEC) != 0) before_new_code(false);
   return result;
 }
