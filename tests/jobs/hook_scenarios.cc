@@ -574,7 +574,7 @@ SCENARIO(moves_a_mapping_that_may_not_grow) {
 }
 
 // Nothing is mapped between the table and the line of input.
-SCENARIO(maps_more_when_told) {
+SCENARIO(wait_and_map_more) {
   churn();
   char* table = map(kOverflow);
   std::memset(table, 7, kOverflow);
@@ -605,7 +605,7 @@ SCENARIO(hooks_take_no_descriptor) {
   }
 }
 
-SCENARIO(guards_in_a_mapped_file_stay) {
+SCENARIO(keep_guards_in_a_mapped_file) {
   const int file = open("table", O_RDONLY);
   char* table = map(kOverflow, PROT_READ, MAP_PRIVATE, file);
   int ends[2];

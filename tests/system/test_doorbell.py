@@ -32,7 +32,7 @@ def test_a_job_that_was_stopped_as_it_began_a_call_is_dumped_whole(
     start_cluster, scenarios, is_replaced
 ):
     cluster = start_cluster(4, memory="16M", disk="none", restart_wait="5m")
-    job, pid = start_job(cluster, [scenarios, "maps_more_when_told"])
+    job, pid = start_job(cluster, [scenarios, "wait_and_map_more"])
     cluster.kill_daemon(0) if is_replaced else os.kill(cluster.daemon(0), signal.SIGSTOP)
     print(file=job.stdin, flush=True)
     call = Path(f"/proc/{pid}/syscall")

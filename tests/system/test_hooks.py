@@ -337,6 +337,6 @@ def test_a_guard_in_a_paged_file_is_placed_and_stays(cluster, work, scenarios, i
     (work / "table").write_bytes(b"\7" * (32 << 20))
     if is_sealed:
         cluster.call("seal", work / "table")
-    done, report = run_job(cluster, work, [scenarios, "guards_in_a_mapped_file_stay"])
+    done, report = run_job(cluster, work, [scenarios, "keep_guards_in_a_mapped_file"])
     assert passes(done), done
     assert was_paged(report)
