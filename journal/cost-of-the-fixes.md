@@ -1,0 +1,29 @@
+# What the fixes to 0.4.0 cost
+
+fd1fbe3e and b6a93b94 ran alternately, three times each, on 32 cores of an AMD EPYC that did nothing else. Later fixes are not in these figures.
+The command was `bench/run micro --seconds 1 latency kraken2 index-reads volume-loads`. The last row is `dd bs=128k` as a job, on a sealed file of 1 GiB.
+
+| Measure | 0.4.0 | With the fixes | Change of the median |
+|---|---|---|---|
+| A remote fault, median µs | 212, 219, 193 | 183, 203, 199 | Within the noise |
+| kraken2, s | 2.67, 2.95, 2.50 | 2.45, 2.62, 2.63 | Within the noise |
+| A cold index in a job, MB/s | 198, 199, 199 | 200, 199, 200 | None |
+| Warm, by 1 MiB | 1,153, 1,119, 1,114 | 1,163, 1,101, 1,148 | Within the noise |
+| Warm, by 4 KiB | 567, 624, 632 | 436, 421, 394 | **-33%** |
+| Warm through a mount, by 1 MiB | 1,092, 921, 899 | 339, 717, 810 | **-22%** |
+| The same with 8 readers | 987, 807, 952 | 588, 878, 777 | **-18%** |
+| The same by 4 KiB | 122, 117, 120 | 133, 117, 118 | Within the noise |
+| `nbdcopy` into a volume, MB/s | 181, 181, 181 | 147, 144, 145 | **-20%** |
+| Writes of 1 MiB at depth 1, MB/s | 193, 195, 194 | 49, 49, 49 | **-75%** |
+| At depth 32 | 163, 162, 163 | 126, 126, 126 | **-23%** |
+| Writes of 4 KiB at depth 1, a second | 4,482, 4,683, 4,758 | 2,990, 3,239, 2,940 | **-36%** |
+| At depth 32 | 19,289, 19,360, 19,246 | 6,132, 5,908, 5,833 | **-69%** |
+| 70% reads at depth 32 | 62,127, 62,299, 63,335 | 15,337, 16,422, 14,734 | **-75%** |
+| Writes that are each flushed | 20, 20, 20 | 20, 20, 20 | None |
+| Reads of 4 KiB at depth 32 | 86,689, 89,721, 110,869 | 93,785, 101,578, 99,824 | Within the noise |
+| A sealed local index that the machine has cached, GB/s | 6.7, 5.7, 5.9 | 0.90, 0.97, 0.86 | **-85%** |
+
+Writers now wait when [the kept writes](unsaved-writes.md) have no room, so a commit's time bounds them. A cached sealed file used to be read unchecked.
+Both fixes stay, and nothing was tuned.
+
+Not measured: the nights, a cold index on 50 nodes, jobs that fit, and the start of a Slurm step, which now asks the controller.

@@ -1,0 +1,19 @@
+# How open bugs are tested
+
+**The problem.** An audit of 0.4.0 found that 60 of 61 expected failures took any failure for their bug, and that CI counted them as skips, of which it allowed any number.
+
+**The choice.** One mark, `open_bug`, names the bug's file here and a regular expression for its symptom. Any other failure fails CI, and so does a pass, unless the bug is a race.
+
+| Option that lost | Why |
+|---|---|
+| `xfail(raises=...)` | Nearly every symptom is an `AssertionError`, and so is a wrong byte. |
+| Rewriting each tester's script as a system test | Most have never passed with their trigger, so a rewrite could lose the mechanism unnoticed. They lie in `tests/bugs` until their fix brings a test of its own. |
+
+Each script runs in PID and mount namespaces of its own, so that a hang leaves nothing behind. That broke those of kernel swap, which need systemd. They run without, in the guest.
+A script whose trigger did not come about is skipped, and one whose set-up or job failed is a failure.
+
+**Wrong guesses.** Three symptoms were too narrow at first, and each failed a later run: a refused `read` can be short and leave errno 0,
+a job can end before it is warned of unpaged memory, and Slurm shows a job as running if the kernel has killed `slurmstepd` too.
+
+**Not done.** The quick rounds whose jobs map files still take any `no-excess` for [one bug](bug-kernels-mappings-pass-the-limit.md). In one run on a busy machine, only `emptied` showed it.
+Of the loosened tests that the audit lists, only the Slurm tests' default options and the checker's refusal of ESTALE are restored.
