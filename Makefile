@@ -1,5 +1,6 @@
 # Every target installs the Debian packages that it lacks, through sudo if you are not root.
 PYTHON := /usr/bin/python3 -B
+PYTEST := $(PYTHON) -m pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --durations 10
 NEED := scripts/install-packages.sh
 
 # The agent needs Linux 6.8. On an older kernel, such as Debian 12's own, whatever runs jobs does so
@@ -40,8 +41,9 @@ test: everything
 ifeq ($(IN_GUEST),yes)
 	$(MAKE) test-kernel
 else
-	$(PYTHON) -m pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --durations 10 \
-	    --junitxml build/pytest.xml
+	$(PYTEST) --junitxml build/pytest.xml --ignore tests/bugs
+	@# Apart, since their mount namespaces would keep other tests' file systems busy.
+	$(PYTEST) --junitxml build/bugs.xml tests/bugs
 endif
 
 sanitize:

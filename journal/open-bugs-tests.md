@@ -10,6 +10,7 @@
 | Rewriting each tester's script as a system test | Most have never passed with their trigger, so a rewrite could lose the mechanism unnoticed. They lie in `tests/bugs` until their fix brings a test of its own. |
 
 Each script runs in PID and mount namespaces of its own, so that a hang leaves nothing behind. That broke those of kernel swap, which need systemd. They run without, in the guest.
+Such a namespace also keeps a copy of every other test's mounts, so these scripts run after the rest.
 A script whose trigger did not come about is skipped, and one whose set-up or job failed is a failure.
 
 **Wrong guesses.** Three symptoms were too narrow at first, and each failed a later run: a refused `read` can be short and leave errno 0,

@@ -80,14 +80,16 @@ def test_a_raw_mapping_over_its_memory_is_the_programs_own(cluster, runner_job, 
     assert done.stdout == UNDISTURBED, "the mapping got stores"
 
 
-@pytest.mark.open_bug("runners-are-noticed", "assert .'0 signals", race=True)
+@pytest.mark.open_bug("runners-are-noticed", "its mapping has gone", race=True)
 def test_no_mapping_goes_with_it(start):
     job, _, _ = start("scan")
     assert job.stdout.readline() == "listed\n"
     for runner, _ in runners_below(job.pid):
         with contextlib.suppress(ProcessLookupError):
             os.kill(runner, signal.SIGKILL)
-    finish(job)
+    output = job.communicate(timeout=120)[0]
+    assert (output[1:], job.returncode) == (UNDISTURBED[1:], 0)
+    assert output == UNDISTURBED, "its mapping has gone"
 
 
 def test_a_raw_mapping_over_its_memory_ends_the_job(cluster, runner_job, work):

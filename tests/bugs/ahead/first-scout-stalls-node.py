@@ -4,7 +4,7 @@ node wait.
 What happens: with default options, a job maps a (sparse) file of 600 GB and begins to miss
 pages. The daemon's loop then works for hundreds of milliseconds in one turn, and another job's
 fault waits as long. The time grows with the file. What should: a fault ends within 50 ms plus
-disk time (B4), and run-ahead changes nothing else (S1). The control has `--scouts off`.
+disk time, and run-ahead changes nothing else. The control has `--scouts off`.
 """
 from pathlib import Path
 

@@ -3,8 +3,8 @@
 What happens: with default options, a program forks one worker, calls
 prctl(PR_SET_CHILD_SUBREAPER) and waits. `wait` returns processes that it never started, killed
 by SIGKILL, before its worker. So it takes a wrong status for the worker's, and gets stray
-SIGCHLDs. What should: a runner is not the job's child and sends it no signal (S1). The control
-calls prctl before the fork.
+SIGCHLDs. What should: a runner is not the job's child and sends it no signal. The control calls
+prctl before the fork.
 """
 import job_kit
 import kit

@@ -4,7 +4,7 @@ jobs all but hang.
 What happens: 22 small jobs update tables at random on one node of 48 MB. Each gets a cache of a
 24th of the whole node, and 2.2 times that for its stores. Together they leave no room for a
 page, and the node admits about ten a second. Jobs of 12 s have not ended after a minute. What
-should: the jobs are slow, but each ends (J1, J2, M4, S8). The control has `--lines off`.
+should: the jobs are slow, but each ends. The control has `--lines off`.
 """
 import time
 

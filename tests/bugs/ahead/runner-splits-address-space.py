@@ -2,7 +2,7 @@
 
 What happens: with default options, a program probes a table and then maps 64 TiB with PROT_NONE,
 as arenas and runtimes with a reserved heap do. The call fails with ENOMEM. What should: it
-succeeds, since run-ahead changes only speed (S1, J1). The control has `--scouts off`.
+succeeds, since run-ahead changes only speed. The control has `--scouts off`.
 """
 import job_kit
 import kit

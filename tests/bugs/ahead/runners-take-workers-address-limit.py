@@ -3,8 +3,8 @@ malloc fail.
 
 What happens: with default options, a worker of under 300 MB probes a table. Its parent, in the
 same job, gives it an RLIMIT_AS of 2 GB. Each runner holds over 4 GiB of the worker's addresses,
-so a malloc of 1 MB fails, also a second later. What should: it succeeds (S1, J1). A process with
-any `ulimit -v` gets no scouts (docs/run-ahead.md). The control has `--scouts off`.
+so a malloc of 1 MB fails, also a second later. What should: it succeeds. A process with any
+`ulimit -v` gets no scouts (docs/run-ahead.md). The control has `--scouts off`.
 """
 import job_kit
 import kit

@@ -5,8 +5,8 @@ The cut-off node makes plans of its own. In them no memory is free, and both job
 the younger must wait for its turn, and forgets where its pages are. When the link is back it
 tells the lenders to free them, and reads them from its disk.
 
-An owner's silence should free none of its pages, and it should use them again within a second
-(C4). In the control the older job rests.
+An owner's silence should free none of its pages, and it should use them again within a second.
+In the control the older job rests.
 """
 import time
 

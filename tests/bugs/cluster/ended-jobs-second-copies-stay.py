@@ -5,8 +5,8 @@ A lender drops a job's pages for a job of its own, and the first job ends before
 all of them. The same happens if the lender dies. The owner ends its leases only at lenders, and
 no lender answers for those copies any more.
 
-Lenders should keep none of an ended job's private pages (C5). In the control the lender has no
-job of its own.
+Lenders should keep none of an ended job's private pages. In the control the lender has no job of
+its own.
 """
 import time
 

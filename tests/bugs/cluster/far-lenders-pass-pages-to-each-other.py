@@ -5,8 +5,8 @@ The one near lender is full, and five others are 1.5 ms away. The job has about 
 second. The owner asks each lender that it finds far to pass its pages on to "nearer" ones, and
 takes every lender that it has not timed in the last moment for such a one.
 
-Pages should move only to nearer lenders, and a far one should count as far for a minute (C10).
-In the control no lender is far.
+Pages should move only to nearer lenders, and a far one should count as far for a minute. In the
+control no lender is far.
 """
 import time
 

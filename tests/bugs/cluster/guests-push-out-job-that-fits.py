@@ -7,7 +7,7 @@ pages for idle. When another node's job makes memory short, it evicts them for t
 its own job faults on them. A miss makes the node wait twice as long, so a busy job loses only a
 few.
 
-A job that fits should never lose a page to a guest (B5). In the control the other job rests.
+A job that fits should never lose a page to a guest. In the control the other job rests.
 """
 import time
 

@@ -6,8 +6,8 @@ only in answer to a fetch or a push, and it has none until half a second after i
 the owner never hears of them. It also forgets those that it knows after one to two minutes
 without traffic (QUIET=125 shows that), and does not hear when they change.
 
-Second copies should hide the death, with no disk read (C3). In the control the job reads its
-heap once before the death.
+Second copies should hide the death, with no disk read. In the control the job reads its heap
+once before the death.
 """
 import os
 import time

@@ -7,7 +7,7 @@ s. That starves it for a moment, so it must give up all its lent pages and wait 
 stays starved for as long as the first job runs, and nobody uses the lenders.
 
 Evictions should go to disk only when no memory is idle, and the plan should admit as many jobs
-as fit (B6, C6). In the control the second job is small.
+as fit. In the control the second job is small.
 """
 import time
 

@@ -4,8 +4,8 @@ a shortage. All stay at the disk's speed.
 Two jobs start together on one node. The lender has room for either, but not for both. Each keeps
 half of it for good.
 
-One should get places for all its pages and run at full speed, and then the other (C6). In the
-control they start two epochs apart.
+One should get places for all its pages and run at full speed, and then the other. In the control
+they start two epochs apart.
 """
 import time
 

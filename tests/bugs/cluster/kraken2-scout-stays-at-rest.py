@@ -6,7 +6,7 @@ its first 12 seconds, as daemons that restart would. The scout's first trials fa
 Afterwards the core is idle, but the job gets no scout and no lines, and takes one fault for each
 probe. That fits the 26 late jobs of journal/bug-kraken2-hangs-in-rolling-restart.md.
 
-A scout should rest only while it does not pay (S3, R1). In the control nothing else runs.
+A scout should rest only while it does not pay. In the control nothing else runs.
 """
 import os
 import random

@@ -5,8 +5,8 @@ A lender tells its mirror twice to forget a page, and never checks. The mirror's
 only when the lender hosts nothing at all, so they stay for as long as it has a page of an index
 or of any other job. Here a fifth of the packets is lost for a second.
 
-Lenders should keep none of an ended job's private pages, "whatever failed before" (C5). The
-control loses no packet.
+Lenders should keep none of an ended job's private pages, "whatever failed before". The control
+loses no packet.
 """
 import time
 

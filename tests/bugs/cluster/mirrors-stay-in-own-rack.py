@@ -5,8 +5,8 @@ They replace the mirrors that they have lost with nodes of their own rack, as a 
 never go back. When that rack is lost later, however much later, its pages and their second
 copies go together, and the owner reads them all from its disk.
 
-Second copies should hide a rack's loss, with no disk read (C3). The control leaves out the
-earlier cut.
+Second copies should hide a rack's loss, with no disk read. The control leaves out the earlier
+cut.
 """
 import time
 

@@ -5,8 +5,8 @@ The index was preloaded. Only a node that was fetching from the dead holder know
 its mirrors. The homes forget the holder, the mirrors tell nobody what they have, and after 30 s
 they drop it.
 
-Second copies should hide a lender's death, with no disk read (C3, I1). In the control the job
-has read the index once before the death.
+Second copies should hide a lender's death, with no disk read. In the control the job has read
+the index once before the death.
 """
 import time
 

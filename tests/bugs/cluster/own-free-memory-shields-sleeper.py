@@ -5,8 +5,8 @@ A sleeping job has filled the lenders. A busy job starts with an allocation that
 its node, as under Slurm. The plan counts the rest of that node as free, finds that this covers
 the job's need, and so calls no page stale. But a node never lends to itself.
 
-Within ten epochs the busy job should have 80% of its speed (C7). In the control its node is
-drained, and so reports nothing free.
+Within ten epochs the busy job should have 80% of its speed. In the control its node is drained,
+and so reports nothing free.
 """
 import time
 

@@ -4,8 +4,8 @@ whose turn it was loses all its lent pages.
 Two jobs are each too large for the one lender. The older has the lender, and the younger waits.
 The younger's daemon is restarted.
 
-Jobs should take turns by age (C6), and a restart should not change it. The control leaves the
-restart out.
+Jobs should take turns by age, and a restart should not change it. The control leaves the restart
+out.
 """
 import time
 

@@ -6,7 +6,7 @@ takes no second copies for three epochs, and all must then be sent again. A lend
 meanwhile costs its owners a disk read for each page.
 
 Second copies should go only when a job or a hosted page needs their memory, and hide a death
-while memory is spare (C3). The control runs no small job.
+while memory is spare. The control runs no small job.
 """
 import time
 

@@ -5,7 +5,7 @@ Owners prefer their own rack, so its lenders fill to the brim, and have no room 
 stripes then lie in two racks, are at most two pages wide, and do not fit. A lender that finds no
 room in the other rack takes mirrors in its own.
 
-Stripes should hide a rack's loss up to 80% in use (C3). In the control about 40% is in use.
+Stripes should hide a rack's loss up to 80% in use. In the control about 40% is in use.
 """
 import time
 

@@ -5,8 +5,8 @@ A lender is drained, or makes room for a job, during a cut of half an epoch. It 
 once where each run went. When the link is back, the owner takes the pages on the new lenders for
 strays and has them freed. Their second copies have gone with the move.
 
-An owner's silence should free none of its pages on lenders with room (C4, C8). The control
-leaves the cut out.
+An owner's silence should free none of its pages on lenders with room. The control leaves the cut
+out.
 """
 import time
 

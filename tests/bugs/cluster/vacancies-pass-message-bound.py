@@ -4,8 +4,8 @@ epochs' messages in an epoch.
 Each job that ends, or stops growing, makes the node tell eight others of its vacancy. Nothing
 limits how often it does.
 
-No node should handle over 64 messages in an epoch (B9). In the control the same jobs run without
-a shortage.
+No node should handle over 64 messages in an epoch. In the control the same jobs run without a
+shortage.
 """
 import time
 

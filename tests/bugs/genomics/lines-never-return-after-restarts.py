@@ -4,8 +4,8 @@ and bwa next to none.
 Its results stay right, but every miss takes a whole page from then on. On a quick network that
 cost bwa about a seventh of its speed, and minimap2 nothing.
 
-Lines start afresh under the next daemon, and the job is slower only for a moment (R1,
-docs/restarts.md). In the control the daemon is restarted once.
+Lines start afresh under the next daemon, and the job is slower only for a moment
+(docs/restarts.md). In the control the daemon is restarted once.
 """
 import signal
 import time

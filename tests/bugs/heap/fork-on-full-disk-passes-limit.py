@@ -5,7 +5,7 @@ What happens: a process of 44 MB on a node of 64 MB forks four workers while the
 full. The node keeps evicting each worker's share of the pages into its own frames, where they
 wait for the disk, while the other processes still hold the originals. The job and the daemon
 then have about 135 MB, for as long as the disk stays full. What should: the job waits for room,
-within the limit (J13, M1, M2). The control's disk is not full.
+within the limit. The control's disk is not full.
 """
 import contextlib
 import json

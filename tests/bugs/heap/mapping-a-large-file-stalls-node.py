@@ -2,7 +2,7 @@
 
 What happens: a job calls mmap on a (sparse, unsealed) file of 600 GB. The daemon's loop then
 works for well over 100 ms in one turn, and another job's fault waits as long. What should: a
-fault ends within 50 ms plus disk time (B4). The control maps a file of 10 GB.
+fault ends within 50 ms plus disk time. The control maps a file of 10 GB.
 """
 from pathlib import Path
 

@@ -2,8 +2,8 @@
 
 What happens: two jobs run on a node of 64 MB, so each has a share of about 32. One keeps 26 MB.
 The other looks at 20,000 pages of a sparse table of 20 GB, and the first loses about 9 MB. What
-should: a job within its share keeps its pages, whatever its neighbours do (M4). The control's
-table is dense.
+should: a job within its share keeps its pages, whatever its neighbours do. The control's table
+is dense.
 """
 from pathlib import Path
 

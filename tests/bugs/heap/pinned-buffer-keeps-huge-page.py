@@ -2,8 +2,8 @@
 
 What happens: a process fills 40 MB of transparent huge pages while it fits, and registers 4 KB
 of each with io_uring. When the node needs the memory none of it can leave, and the job is ended:
-"over half of its memory is locked or pinned". What should: only the pinned pages stay (J2, J10).
-The same program runs if it has no huge pages, as in the control, or is paged from its start.
+"over half of its memory is locked or pinned". What should: only the pinned pages stay. The same
+program runs if it has no huge pages, as in the control, or is paged from its start.
 """
 import job_kit
 import kit

@@ -4,7 +4,7 @@ memory cannot be preloaded, or loses a quarter within seconds.
 Eight lenders have 496 MiB free, and the index has 420. `preload` says that they "have room for
 only" about 370. A quicker load exits with 0, and is cut down just afterwards.
 
-It fits, so it should load (I11), and "an index that nobody uses stays while the cluster has free
+It fits, so it should load, and "an index that nobody uses stays while the cluster has free
 memory" (docs/indexes.md).
 """
 import time

@@ -5,7 +5,7 @@ Hosted pages are marked MADV_FREE, so the kernel takes them if a program needs m
 daemon is late (docs/site.md). Here MADV_PAGEOUT has it do so. The next job reads that part from
 its disk.
 
-It should be loaded again (I12), and `preload` should return only when all is in memory (I11).
+It should be loaded again, and `preload` should return only when all is in memory.
 """
 import ctypes
 import os

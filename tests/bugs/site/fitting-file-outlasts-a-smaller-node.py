@@ -4,7 +4,7 @@ over its limit until the job ends.
 The node goes from 400M to 64M. The job keeps all 200 MB of its sealed index resident, and
 `status` shows the excess for good.
 
-A node stays within its limit (M1), and the next daemon takes over a job's mapped files (R1).
+A node stays within its limit, and the next daemon takes over a job's mapped files.
 docs/restarts.md allows a daemon with less memory. The known excess in that case is of patches,
 and passes.
 """

@@ -5,7 +5,7 @@ Two static programs run in one cgroup with a limit, as two commands of one Slurm
 fit, and nothing is swapped. After 20 s the small one ends with status 125: "it is over its
 share, and no more of it can be swapped out".
 
-Both should finish. Only a job that is over its share may be ended (K4, J2, M4).
+Both should finish. Only a job that is over its share may be ended.
 """
 from site_kit import as_user, site, swap_on
 from kit import CONTROL, PAGELEND, Verdict, build, main, only_in_guest, sh

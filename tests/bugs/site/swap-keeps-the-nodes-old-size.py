@@ -5,9 +5,9 @@ The node goes from 256M to 64M. A static program that starts afterwards keeps al
 resident. Its report gives a limit of 240 MiB, and `status` shows 62 MiB own and no excess. After
 a raise, such jobs likewise swap at the old size.
 
-A job alone may have its node, and no more (M1, K5). An excess shows in `status` (M2).
-docs/site.md asks to stop pagelend-swap only for a change of `store_dir`, and the unit is made to
-outlive the node's restarts.
+A job alone may have its node, and no more. An excess shows in `status`. docs/site.md asks to
+stop pagelend-swap only for a change of `store_dir`, and the unit is made to outlive the node's
+restarts.
 """
 import json
 from pathlib import Path

@@ -5,7 +5,7 @@ A static program wants 120 MB, with a share of 24M and a device of 32M. A second
 one byte a second, as a timer or a runtime's thread does. The job gets no further than about 55
 MB. It is still there 80 s later, with no message, and keeps the device full for all others.
 
-"A job over its share that cannot swap for 20 s is ended" (K4). Without the second thread it is.
+"A job over its share that cannot swap for 20 s is ended". Without the second thread it is.
 """
 import time
 

@@ -6,7 +6,7 @@ None of them is paged. The job borrows nothing, and at 250M the kernel kills the
 processes, such as `pagelend run`. Where it may kill `slurmstepd` too, Slurm goes on showing the
 job as running. The same memory in processes of 5 MiB is paged, and the job ends well.
 
-Use beyond the node should be slowed and not killed (L1, M3).
+Use beyond the node should be slowed and not killed.
 """
 
 from kit import CONTROL, Verdict, build, main
