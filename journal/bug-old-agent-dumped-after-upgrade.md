@@ -1,0 +1,8 @@
+# A job of 0.4.0 that is dumped after the upgrade can end
+
+**Open.** Found by the tester of the heap's fixes. A job of 0.4.0 is stopped just as it begins a call, its daemon is replaced by a newer one, and another program dumps its memory.
+The job then exits with 125, or the dumper hangs.
+
+**Cause.** The job still has its old agent, and so only the daemon's half of [the fix](bug-old-call-is-repeated-after-restart.md). Nothing was tried.
+
+**Test.** None, since it needs both builds.
