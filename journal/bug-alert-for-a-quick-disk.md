@@ -15,3 +15,5 @@ Pages are not pushed while the disk is the quicker, but `Fetches` asks whether i
 
 No fix was built. It needs a mark on each page that tells why it was not lent.
 `test_pages_kept_by_choice_count_so_when_the_choice_changes` stalls the daemon to change the choice, and is expected to fail. It counted 519 to 1,789 such faults in one pass over a heap of 48 MiB.
+
+**KP84, open.** `PagelendGoingToDisk` fires with no failure on a crowded node with a quick disk. Mark why each page was not lent. Expected to fail: `test_pages_kept_by_choice_count_so_when_the_choice_changes`.

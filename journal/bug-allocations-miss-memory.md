@@ -17,3 +17,7 @@ for each task, so that `sleep` is killed in 10 MB, and eight of them in 100. No 
 
 A limit that is set later does not
 become the job's share of the node. And if it is set below what the job already has, the kernel acts before the node can.
+
+**KE19, open.** Slurm's `OverMemoryKill` kills small tasks, since it counts 17 MB each for pagelend. Try leaving tasks under 50 MB unpaged. Expected to fail: `test_a_small_task_fits_a_small_allocation`.
+
+**KP35, open.** A cgroup limit that is set after a job's start is not its share. A low one gets the job killed. The kernel acts first. It has no test yet.

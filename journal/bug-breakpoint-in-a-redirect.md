@@ -17,3 +17,5 @@ The case `breakpoint` of `test_a_heap_is_paged_under` is expected to fail.
 | Put the jump behind the first instruction | The agent would have to decode and undo whatever that is in each C library. |
 
 **What is left, by reading.** A later breakpoint in the other 11 bytes of a jump would damage it. So would a kernel's probe (uprobe) on such a function, which runs the first instruction from the file.
+
+**KH27, open.** A late breakpoint or a uprobe in a redirected C library function damages its jump. By reading. The jump takes 12 bytes. Expected to fail: `test_a_late_breakpoint_inside_mmap_harms_nothing`.

@@ -37,3 +37,5 @@ Eviction works without `/proc`, so only the connection is missing. None of these
 | A connection from before the `chroot`, on which a child passes a new socket to the node | A program that then gives up root would keep a connection that counts as root's. The node takes a process's pid from its socket, and that could be anybody's. |
 | A second, abstract address | No file's permissions guard it. Anybody can take that name while no daemon has it, and in a user namespace the agent cannot tell who has. |
 | A private mount of `/proc` | It needs `CAP_SYS_ADMIN`, and other processes' `root` links lead out of the new root. |
+
+**KE16, open.** A child forked at a `ulimit`, without `/proc` or by a raw call cannot evict. If it touches much, or forks, the job ends. It gets no agent's thread. Expected to fail: `test_a_child_evicts_in_a_root_without_proc`, `test_one_at_a_ulimit_reads_more_than_fits`.

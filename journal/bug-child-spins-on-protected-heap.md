@@ -10,3 +10,5 @@ A write fault outside every area now lifts the protection of its half. The excep
 be a file's. `test_a_child_without_an_agent_writes_what_it_shares` hung before.
 
 Such a child takes a fault for each 4 KB. What it writes is not charged until it gets an agent, and the child of a raw `fork` may never get one.
+
+**KP31, open.** What a child without an agent writes or maps is uncharged. It may never get an agent. Expected to fail: `test_an_odd_program[has_a_raw_child_that_maps_much]`.

@@ -19,3 +19,5 @@ and the sandbox would then still enter a root [without `/proc`](bug-child-in-chr
 
 Chromium was run again as an ordinary user: it says "No usable sandbox" after its first try of `unshare`. `test_the_child_of_a_paged_process_enters_a_user_namespace` does the same, and is expected to fail.
 Ending the agent's thread for that one call was not built. Its descriptors are its own, and the node knows the process by that thread.
+
+**KE15, open.** A paged process cannot enter a user namespace, so Chromium aborts. It has two threads. Ending ours for the call was not built. Expected to fail: `test_the_child_of_a_paged_process_enters_a_user_namespace`.

@@ -16,3 +16,5 @@ there is swap. Before, its job went on evicting that way.
 
 The cost: in such a container, a job whose heap overflows only with what it has read from sealed files used to run, and is now ended. It needs
 `--cap-add SYS_NICE`, as the manual has always said.
+
+**KE29, open.** A container that forbids `mbind`, as Docker does, ends its job on a machine with swap, Lustre, GPFS or ZFS. No other check sees references there. Try refusing at the start. Expected to fail: `test_a_job_is_paged_beside_swap_where_mbind_is_refused`.

@@ -16,3 +16,5 @@ and one `fstat` for each program that starts in it.
 | A descriptor of the installed file | Root's container could open it again for writing. |
 | The node makes the copy | It needs a new request. Each copy would be the daemon's memory for as long as a user kept it, and root's container could change the mode of one that all share. It was not built. |
 | Fill the copy through a mapping | `ftruncate` and `fallocate` obey the same limit. |
+
+**KP70, open.** A container runs unpaged under a `ulimit -f` below 256 KiB. The node could make the agent's copy. Expected to fail: `test_a_container_is_paged_under_a_small_limit_of_file_size`.

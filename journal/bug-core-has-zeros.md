@@ -140,3 +140,7 @@ program's pipe would still hear of the end at once.
 and 80 runs without one did not show it. The second case of `test_the_core_of_the_next_program_is_not_taken_for_its_own` is expected to fail.
 A pidfd of the agent's thread would tell the two apart: in a program of its own, that thread's status was the signal after a crash, and 0 after an `exec`. It was not built, since it takes one more of the daemon's descriptors
 for every process, and so lowers how many a user may have.
+
+**KW14, open.** A core has zeros, unreported, after a crash in `exec`, or in an early child of `vfork` or raw `fork`. Only being undumpable stops it. That was rejected, to keep `gdb -p`. Expected to fail: `test_an_early_child_of_vfork_leaves_a_whole_core_or_none`.
+
+**KW15, open.** A core has zeros if a raw call or an outsider raises the limit within 1 s of the crash. The same choice. Expected to fail: `test_a_core_that_gets_out_before_that_is_said_to_be_incomplete`.

@@ -63,3 +63,9 @@ Setting the atime first, by a read at the file's end, was not built: it is set a
 
 Having `mmap` set no atime at all was tried by mounting with `noatime`. The tester's job and three variants of it then ended rightly in 7 runs of 7. With one more thread that forks, the daemon still hung in 1 run of 2: a write
 to the mapping waited for the journal, to set the file's mtime, and `fork` queued behind it with the lock. So the hook does not set `O_NOATIME` around its call. That would leave this route and other users' files, and could undo another thread's change of the flags.
+
+**KS1, open.** One user stops the daemon for all, by a file system that hangs under a job's `mmap`. The cause of KH1, done on purpose. Expected to fail: `test_a_disk_that_hangs_under_mmap_stops_no_daemon`.
+
+**KH2, open.** A FUSE server that runs as a job deadlocks the node. The same, in `UFFDIO_UNREGISTER`. Raw unmaps and replacements are open too. Expected to fail: `test_nor_does_a_touch_beside_such_an_unmap`.
+
+**KP7, open.** A huge raw memory call or `fork` holds up the node's other jobs. Those are not sliced. Expected to fail: `test_the_daemon_never_sleeps_on_a_jobs_mapping_lock`.

@@ -7,3 +7,5 @@
 No fix was built. The agent's patches replace a function whole, as it can do for a system call's wrapper, but here it would have to call the original too.
 
 **Test.** `test_a_robust_mutex_that_is_locked_past_the_agent_reports_its_dead_owner` is expected to fail.
+
+**KH15, open.** A robust mutex that is locked through `RTLD_DEEPBIND` or `dlsym` never tells of its owner's death. Its page is evicted. Patch the C library's own function. Expected to fail: `test_a_robust_mutex_that_is_locked_past_the_agent_reports_its_dead_owner`.

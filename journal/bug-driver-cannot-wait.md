@@ -9,3 +9,5 @@ The node never hears of it. GPU drivers may pin host buffers in the same way, wh
 
 **The way round** is to `mlock` the buffer and write to it first, which works for up to an eighth of the job's memory.
 `test_a_driver_pins_a_fresh_buffer` shows that, and its case without the lock is expected to fail.
+
+**KE44, open.** A driver that pins a buffer, as AF_XDP does, gets EFAULT. GPU drivers are untried. The kernel cannot wait there. Raw PI futexes fail alike. Expected to fail: `test_a_driver_pins_a_fresh_buffer`.

@@ -160,3 +160,7 @@ We had taken one unexplained hole for proof of a success. Now an end of the rang
 That costs up to two more probes for a raw unmap of memory that has bytes elsewhere.
 
 Looking at every page would cost a call for each. So unreported unmaps of both ends in that moment still deceive the node, and so does one where raw growth could explain the other end. Each takes two failures of the kernel on one range at once.
+
+**KW17, open.** A failed raw unmap gives zeros if unreported unmaps take both ends of its range. Only the ends are probed. Try every page. Seen only in the simulator. It has no test yet.
+
+**KE33, open.** A failed raw unmap of evicted memory ends an interpreter, or a process that had threads or children. Without the filter it looks like growth. Expected to fail: `test_a_program[overflow_fail_join_and_lift_the_limit_without_the_filter]`.

@@ -15,3 +15,5 @@ the last has ended, or for 3 s.
 **What is left.** A daemon that crashes in such a wait keeps that thread until the next one has served the job. The holder does not wait for it. But a service manager that starts the next daemon only
 when the last has gone will wait, and the job may then be ended. The thread cannot be killed, so only reading from another process would cure that. It was not built.
 `test_a_daemon_that_crashes_beside_such_a_job_goes_away` is expected to fail.
+
+**KH3, open.** In 0.4.0: A crashed daemon cannot exit while it reads from a hung server or a locked file. Under systemd its jobs may be ended. The thread cannot be killed. Read in another process. Expected to fail: `test_a_daemon_that_crashes_beside_such_a_job_goes_away`. See [bug-hung-server-hangs-restart](bug-hung-server-hangs-restart.md), [bug-crash-beside-hung-server-ends-all-jobs](bug-crash-beside-hung-server-ends-all-jobs.md).

@@ -15,3 +15,5 @@ After the thaw, each page is adopted only when there is room for it.
 By reading, the charge for memory outside the pager stays for up to 0.1 s after the thaw, while the same pages are adopted, so the report can count them twice. That is not fixed.
 A single process of 283 MiB on a node of 400 was charged 396, and 289 if it had not been frozen. `test_so_is_one_that_was_frozen_meanwhile` is expected to fail.
 Four that shared 70 MiB on a node of 128 reported an excess of over 60, but [the restart alone](bug-restart-unshares-forked-heap.md) overstates theirs too.
+
+**KP37, open.** A job that was frozen in a restart is charged twice after its thaw. The unpaged charge outlasts adoption by 0.1 s. Expected to fail: `test_so_is_one_that_was_frozen_meanwhile`.

@@ -31,3 +31,5 @@ The same job then got 0.8 MB there in each of three runs, of its wrong guesses a
 **Rejected.** Asking the kernel for the protection, by `PROCMAP_QUERY` or the scout's reading of `maps`. The first can [wait for the mapping lock](bug-daemon-waits-for-mapping-lock.md), and the second is up to a second old.
 
 **What is left.** The bound holds for each such call. A program that hides many freshly used mappings by raw calls, and keeps them, could collect more.
+
+**KE24, open.** Guesses and `MADV_WILLNEED` fill hidden memory, until the job ends. The bound holds only for each call. Expected to fail: `test_an_odd_program[prefetches_what_it_has_hidden]`.

@@ -10,3 +10,5 @@ Found by a tester of the clients. Both ended with status 125 although they fitte
 Standard error says why in both cases, and neither fix costs anything. Writing to the code through `/proc/self/mem` was not tried, since the user has asked that no code be changed.
 
 Neither is paged, so the cases `MemoryDenyWriteExecute` and `unshare` of `test_a_heap_is_paged_under` are expected to fail.
+
+**KP69, open.** Nor under `MemoryDenyWriteExecute`, after `unshare` for PIDs, with `madvise` filtered, or with a breakpoint in `mmap`. The agent cannot start. The job is told. Expected to fail: `test_a_heap_is_paged_under`.

@@ -23,3 +23,7 @@ The kernel clears a thread's id at the top of its stack, and cannot wait for tha
 filled a node of 64 MiB after 8,000 tasks. `test_the_stacks_of_finished_threads_leave` is expected to fail.
 
 No fix was built. An attribute can serve many threads, so the pin would have to begin in `pthread_create` and end in each kind of join. The agent stands before none of those, and a detached thread would still keep its page.
+
+**KE25, open.** Finished threads' own stacks stay pinned. 8,000 ended a job of 64 MiB. Pin in `pthread_create`, and unpin in each join. Expected to fail: `test_the_stacks_of_finished_threads_leave`.
+
+**KE26, open.** A dead owner's robust mutex that nobody locks again stays pinned. Many end the job. Only the next locker frees the hold. Expected to fail: `test_a_script[leaves_robust_mutexes_of_dead_owners]`.

@@ -34,3 +34,11 @@ No hook sees a raw `mprotect`, and under a program's own seccomp filter the hook
 
 **The cut has a bug of its own,** which a tester of it found. A guard that moves page by page with the data leaves every page cut, so the memory counts twice, and a job was ended at 3.4 GB on a node of 64 MiB.
 The cut was kept, since pools of stacks with guards are more common. That case has no test.
+
+**KE21, open.** A job under 512 MiB with many 4 KB guards is ended. 0.2.0 ran some of them. A page with a hidden half cannot leave. Expected to fail: `test_every_second_half_of_a_reserve_is_opened`.
+
+**KE22, open.** A guard that moves with the data ended a job at 3.4 GB. Cut pages count twice. Try joining them again. It has no test yet. An attempt did not show it: A guard that moved page by page through 256 MiB did not end a job on a node of 16 MiB, and 1 GiB took over 25 s, which is too long for a test.
+
+**KE23, open.** Memory that a raw `mprotect`, or one under an own filter, has hidden cannot leave, and ends the job. Pages without access cannot be moved. Expected to fail: `test_a_script[hides_its_heap_by_raw_calls]`.
+
+**KP20, open.** A page beside a `MADV_GUARD_INSTALL` guard stays resident, outside the limit. Only whole pages are evicted. Expected to fail: `test_memory_between_guard_regions_is_paged`.

@@ -22,3 +22,7 @@ with threads that had died inside them. Such a child has actions of its own, so 
 **What is left.** Hooks still block everything before glibc 2.34, under a program's own seccomp filter, and while another thread is inside `sigaction`.
 `test_nor_does_it_under_the_programs_own_filter` is expected to fail.
 A raw `rt_sigaction` waits for no hook, nor does a child that `CLONE_SIGHAND` has made without `CLONE_THREAD`, so its handler could run in one that began earlier.
+
+**KW34, open.** A handler that a raw call or a `CLONE_SIGHAND` child sets can run inside a hook. Those wait for no hook. It has no test yet. An attempt did not show it: A raw `rt_sigaction` switched a signal between ignored and a handler with memory calls for 2 s, beside a thread that made memory calls, and nothing hung.
+
+**KE54, open.** An ignored signal gives a stray EINTR before glibc 2.34, or under an own filter. Hooks block every signal there. Expected to fail: `test_nor_does_it_under_the_programs_own_filter`.

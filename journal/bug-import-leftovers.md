@@ -4,3 +4,5 @@
 - The rounds `imports` and `restarts-imports` of the long check read 101% of a node's memory in four runs of five, since [reads became one call](bug-long-read-is-many-calls.md). Only their jobs of 64 threads do.
   Imports are not the cause. The top 64 KiB of each thread's stack are left to the kernel, and not charged. By `smaps` these threads use 36, and 64 of them pass the 2 MB that the check allows a process.
   The same job had 18.2 MiB on a node of 16 with imports, 17.9 without, and 16.1 with four threads. The check stands as it is. `test_a_process_with_many_threads_stays_within_its_limit` is expected to fail.
+
+**KP18, open.** The top 64 KiB of each thread's stack are neither paged nor charged. Try pinning one page, and charging it. Expected to fail: `test_a_process_with_many_threads_stays_within_its_limit`.

@@ -10,3 +10,5 @@ Four cases were found by reading the code, and each has a test that failed.
 | In a mount: a write, the mtime put back, and `chmod` | The node said that the page was damaged. The mount took the new mode for the reason, and read the source: old bytes and then new ones, even under a seal. | It falls back only where the node cannot tell `chmod` from a write, which is without a seal on a server. |
 
 `touch` of an index without a seal stays a change. It opens the file for writing and sets its times, and so does a writer that uses a mapping and `utimes`. inotify shows both alike.
+
+**KE4, open.** In 0.4.0: `touch` ends the mappers of an unsealed index, and gives its readers EIO. Times cannot tell it from a write. It has no test yet. See [one-version-for-each-opening](one-version-for-each-opening.md).

@@ -21,3 +21,5 @@ All pins still stay after a raw discard, before glibc 2.32, once over 1,024 attr
 
 **Still open.** A tester found that `pthread_join` can hang if a thread is started with attributes from `pthread_getattr_np`, after the first ones were destroyed and its stack was discarded. That came with
 ending the pin at a discard, which was kept, since allocators that discard stacks are more common. It has no test.
+
+**KH17, open.** `pthread_join` hangs on a discarded own stack that is used again through `pthread_getattr_np`. The pin has ended. Pin in `pthread_create`. Expected to fail: `test_an_odd_program[uses_a_discarded_stack_again]`.

@@ -21,3 +21,5 @@ The same job, unsealed, ran once each way on a local cluster with no restarts.
 | 2.4 ms | Off | 22,000 of its 59,000 misses in 60 s, so about 160 s in all, and no lines |
 
 So a kraken2 whose scouts rest, or [idle](bug-scouts-idle-on-a-quick-disk.md), would have passed the 90 s. That does not explain why nearly all began during the restarts, and a hang is not ruled out.
+
+**KH4, open.** 26 kraken2 jobs did not end in a rolling restart of 1,224 daemons. Untraced. `kraken2-scout-stays-at-rest` is the likely cause. Expected to fail: `test_the_product_is_right[cluster/kraken2-scout-stays-at-rest]`.

@@ -24,3 +24,5 @@ The agent now calls libc's. `test_the_agent_passes_by_a_programs_own_dl_iterate_
 
 **What is left.** Arrays stay with the kernel after `dlmopen`, and if a debugger had its breakpoint in that function at the start. In a process that still fits,
 so do those that come under its own seccomp filter, or that a resolver of symbols has used.
+
+**KP21, open.** A library's raw mappings, what a raw `MADV_FREE` leaves, and arrays from `dlmopen` are never paged. No hook sees them. Expected to fail: `test_a_script[maps_its_heap_by_a_librarys_raw_call]`.

@@ -28,3 +28,5 @@ A program that runs the later bytes of a redirected instruction as another one, 
 
 A jump that changed only the first byte, and took the next four as its distance, would mend that. It was not built: its one target is often inside the program itself,
 as it is for every load with a small four-byte offset, and [a program that reads its code](lines-off-by-default.md) would still see the change.
+
+**KH26, open.** With lines, a far jump into the middle of a redirected instruction crashes. A jump that changes one byte was not built. Expected to fail: `test_a_program_may_run_the_end_of_a_load_as_another`.

@@ -8,3 +8,5 @@ The message blamed a stopped process, and now names this case too.
 No fix was built. The parent could give its files back before such a fork, but it cannot foresee every obstacle, nor a raw fork. The same tester saw a job ended at a writer's open after it had set its limit of addresses below its size.
 
 **Test.** `test_a_file_that_it_has_mapped_gets_a_writer` is expected to fail.
+
+**KE17, open.** Such a child holds up a paged file's writer for 20 s, and the job ends. Give files back before such a fork. Expected to fail: `test_a_file_that_it_has_mapped_gets_a_writer`.

@@ -37,3 +37,5 @@ and `test_a_job_gives_way_to_its_own_shared_memory` are expected to fail.
 ## Cost
 
 Under v2, jobs keep that much less of their allocation. If the daemon is killed and none follows it, the cgroup keeps the lower `memory.high`.
+
+**KE1, open.** Under cgroup v1, the kernel kills a paged job whose stack, shared memory or neighbour grows quickly (22 of 24). v1 has no brake. Polling and `oom_kill_disable` failed. Expected to fail: `test_a_job_gives_way_to_a_program_that_comes_later`, `test_a_job_gives_way_to_its_own_shared_memory`.

@@ -21,3 +21,5 @@ goes down only as holes are read, or to nothing once a whole search has found no
 Each epoch in which a quarter of idle memory is free earns the debt anew. With less, a busy job's misses earn its refill, and a sleeping job's would only take room from others.
 
 `Repair.ARefillThatFindsNoRoomForAWhileGoesOnAfterwards` closes all lenders in the middle of a refill, and the system test has lost its mark.
+
+**KP56, open.** Pages that are dropped early in a cut are never told of. `lent_bytes` counts lost copies. The owner finds each by a miss. It has no test yet. See [lapsed-leases](lapsed-leases.md).

@@ -13,3 +13,7 @@ less often, down to every 30 s. What it finds goes to the membership, the witnes
 
 **A late network.** A tester of operations cut a restarted node off for its first four epochs. It had greeted all hosts by then, and was still alone 80 epochs later. A node that is alone now does that
 again every six epochs (`ANodeWhoseNetworkComesUpLateFindsTheFewThatAreOn`). It costs a lone node a message for each host each time. Two small groups among many hosts that are off still meet slowly.
+
+**KP61, open.** A partition's sides take 12 to 30 epochs to settle. Two small groups among dead hosts meet slowly. Only a lone node greets all hosts again. It has no test yet.
+
+**KP62, open.** A host whose address changes is lost until daemons restart. A name that has resolved is not looked up again. Expected to fail: `test_nodes_meet_after_their_addresses_have_changed`.

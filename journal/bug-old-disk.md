@@ -48,3 +48,9 @@ decided which was higher. Each lacks saved writes of the other. So a run that ha
 A run that has made none cannot tell its file from a true ancestor of the other disk, which must stay good. So chance still decided if the node restarted between its last write and the first answer.
 The other disk could tell, but a witness keeps only the highest number. A skip now ends at a number that grows with the date, so the snapshot's writes, which came later, are the highest.
 The same test has that restart as a second case. A clock that is behind falls back on a random skip, and then on chance.
+
+**KW6, open.** An ordinary volume on a snapshot of its machine serves old data while witnesses are silent. Shown impossible unless the start waits for witnesses. Expected to fail: `test_a_snapshot_of_the_machine_is_refused_without_witnesses`.
+
+**KW7, open.** If no witness heard of the later writes, that snapshot is served for good, as `ok`. Shown impossible unless a flush waits for other nodes. Expected to fail: `test_a_snapshot_is_refused_though_no_witness_heard_of_the_later_write`. See [strict-volumes](strict-volumes.md).
+
+**KW27, open.** After a written snapshot with a clock that is behind, chance picks the disk that counts as newest. A witness keeps only the highest number. It has no test yet.

@@ -75,3 +75,5 @@ has no write access yet. It must then be kept from running until the job has a p
 | inotify sends the job SIGKILL | It was tried in a small program, and the signal is sent within the open. But `touch -cm` sends it too, and it ends a job that would never have read the file again. |
 | A delegation | Linux 7.3, as built for the trial, refused `F_SETDELEG` with EINVAL. By its source the open would fail, and not wait. |
 | No file is paged without a gate | That would close it only for such nodes, which could then page no mapped index. The opens that a gate misses would remain. |
+
+**KE53, open.** Outside a job, a signal fails `truncate` on a paged file. Without the gate, opens fail too. A lease has that effect. Expected to fail: `test_no_signal_ends_a_writers_wait`, `test_an_open_for_writing_that_does_not_block_succeeds`.

@@ -21,3 +21,5 @@ Its fixer found by reading that a later call got the result of an earlier one. A
 | A timeout for every wait | After a stop the kernel would go on by `restart_syscall`, which a seccomp filter may forbid. |
 
 **What is left.** Under a program's own seccomp filter the agent does not ask for `getpid`. So a wait that began before the parent's end lasts.
+
+**KH25, open.** Under its own seccomp filter, a child of `vfork` waits for ever on its dead parent's lock. The agent dares not call `getpid`. It has no test yet.

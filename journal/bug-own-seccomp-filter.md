@@ -60,3 +60,7 @@ The agent could add a rule that allows its own `syscall` instruction. That was n
 filter would then protect nothing.
 
 A later filter cannot allow what an earlier one forbids, so the agent has no other way than to change the program's. Nor can hooks do without those calls: a signal handler would run under their locks, and each call to the node begins with `madvise`.
+
+**KE27, open.** A program's own seccomp filter kills it for the agent's calls, or for `msync` in `realloc`. Hooks run under the filter. The `msync` case is new since 0.2.0. Expected to fail: `test_a_program_overflows_its_node_under_a_filter_against`.
+
+**KE28, open.** Under a filter that fails `madvise`, a forked child cannot evict. The message blames locked memory. Evicting by migration was not built. Expected to fail: `test_a_child_is_paged_under_a_filter_that_fails_madvise`.

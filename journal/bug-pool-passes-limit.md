@@ -15,3 +15,5 @@
 **Cost.** One round trip for each such call, while the process fits. A takeover on a node that really has nothing to evict pauses for a second.
 
 **What is left.** A raw call still ends the sharing first.
+
+**KP30, open.** A worker's raw `mremap` or discard unshares a forked heap before there is room. Only hooks reserve first. It has no test yet.

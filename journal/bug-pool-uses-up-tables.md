@@ -17,3 +17,5 @@ A take-over leaves such chunks folded. So do the child's own forks and a scout's
 
 **Rejected.** Sharing chunks between relatives until one changes them. Reading a page changes its entry, so workers that read everything would gain nothing from that either. It needs
 records that several processes own, and slots that a table holds for others.
+
+**KE55, open.** A pool is ended for its tables once workers times memory passes 100 to 230 times the node. Each child has a copy. Sharing chunks was rejected. Expected to fail: `test_a_pool_of_idle_workers_shares_a_sparse_heap`.

@@ -13,3 +13,5 @@ The first fix did that for whichever program came next. A tester then saw QEMU's
 **Not chosen.** Always hiding the agent: a program that starts another by a raw call passes no hook, and that one would not be paged.
 
 **Still open.** For the same reason, a program that starts itself anew until the variable is unset still loops: every `env -i` looks the same. `test_a_program_starts_anew_until_it_has_no_preload` is expected to fail.
+
+**KH22, open.** A program that starts itself anew until `LD_PRELOAD` is unset loops. The hook puts the variable back. Expected to fail: `test_a_program_starts_anew_until_it_has_no_preload`.

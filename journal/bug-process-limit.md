@@ -13,3 +13,5 @@ A thread that exists only while it evicts could not be started when the program 
 The daemon could raise that, but it would override what the administrator has set. None of these was built.
 
 **Test.** `test_a_job_has_as_many_processes_as_its_limit_allows` in `test_hooks.py`, expected to fail.
+
+**KE14, open.** The agent's threads count against `ulimit -u`, so `fork` fails early. The daemon could raise the limit. Not built. Expected to fail: `test_a_job_has_as_many_processes_as_its_limit_allows`.

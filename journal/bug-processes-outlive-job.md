@@ -21,3 +21,5 @@ pages that are waited for (`Orphans`).
 
 **Cost.** A holder stays for as long as such an orphan does, with no other descriptor. If it is killed as well, the orphan waits until it is killed, since closing its userfaultfd would give it zeros.
 `test_an_orphan_ends_although_the_holder_is_killed_too` is expected to fail.
+
+**KH20, open.** A child without an agent waits for ever if `run`, keeper, daemon and holder are all killed. Nobody is left to end it. Expected to fail: `test_an_orphan_ends_although_the_holder_is_killed_too`.

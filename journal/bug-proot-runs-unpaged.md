@@ -13,3 +13,5 @@ for an evicted page, [as `strace` does](bug-strace-deadlocks.md).
 
 **What was tried.** With both checks taken out, a Python program of 40 MiB was paged and right in four runs of four, with and without `PROOT_NO_SECCOMP`. That was not kept.
 The agent also asks `pagemap` whether a library's array is untouched and whether a victim has gone, so PRoot's answers could cost bytes. `test_a_job_under_proot_is_paged` is expected to fail.
+
+**KP68, open.** Nothing is paged under PRoot. The agent would read PRoot's `pagemap`. Expected to fail: `test_a_job_under_proot_is_paged`.

@@ -9,3 +9,5 @@ same events can both be possible and leave different pages there. Evicted pages 
 **Not built.** Serialising raw calls by a seccomp filter that reports them. Every child would inherit it, and it needs `no_new_privs`.
 
 **Test.** `test_threads_that_take_each_others_addresses_are_not_ended`, expected to fail. The other cases of that list are unchanged.
+
+**KE32, open.** Threads that mix raw `mremap`, `munmap` and `madvise` are ended (39 of 86). Events have no order. A reporting filter was not built. Expected to fail: `test_threads_that_take_each_others_addresses_are_not_ended`.

@@ -17,3 +17,7 @@ The map of present pages is sealed against writing, and the kernel registers no 
 **What is left.** The kernel reports nothing for a raw `shmat` with `SHM_REMAP`. A raw mapping that is made there in the moment while a span is being set up or taken down is itself replaced or unmapped.
 
 **Test.** `test_a_raw_mapping_over_its_memory_ends_the_job` in `tests/system/test_runners.py`.
+
+**KW18, open.** A raw `shmat(SHM_REMAP)` over a runner gets its stores. So does a raw `MAP_FIXED` as it starts. No event tells of it. A filter was not built. Expected to fail: `test_a_raw_mapping_over_its_memory_is_the_programs_own[raw-attach]`.
+
+**KE39, open.** A raw unmap or `MAP_FIXED` over a runner's addresses ends the job. The runner may have stored there. Expected to fail: `test_a_raw_mapping_over_its_memory_is_the_programs_own[raw-map]`.

@@ -19,3 +19,5 @@ their access, which a tester found to end jobs. They now leave then: see `raw_pr
 
 **Also open.** A tester found that the guard is lifted for all read-only pages while another thread takes the access from a large range, and that the search misses a call whose number
 the compiler has put in another register.
+
+**KH18, open.** Eviction undoes a raw `mprotect`, and a lawful write gets SIGSEGV. No event tells of it. No way was found but to keep such pages. Expected to fail: `test_a_librarys_raw_mprotect_is_not_undone`. See [pins](pins.md).

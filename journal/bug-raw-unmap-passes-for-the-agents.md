@@ -19,3 +19,5 @@ The mark is in the control memory, so it also serves the next daemon.
 **Limit.** A daemon that may not inspect the agent, or a kernel without symbols, shows no `wchan`. The node then takes an uninterruptible sleep after 100 ms for that wait, so as not to hang.
 
 **Test.** `test_a_raw_unmap_that_meets_a_replacement_ends_the_job` has lost its expected failure. Its case in which the agent has begun now needs a mapping that advice has divided, since one call replaces all of any other.
+
+**KW30, open.** Without `wchan`, a raw unmap can pass for the agent's, and fresh memory shows a file's bytes. A sleep of 100 ms is taken for proof. Try ending the job. It has no test yet.

@@ -9,3 +9,5 @@ searched only writable or resident mappings for pages that were there already.
 reading 2 GB took 11 s instead of 0.7, and a job that read 100 GB was ended. That is worse than an excess of which the job is told.
 
 **Test.** `test_memory_that_was_read_before_it_became_writable_is_paged` is expected to fail.
+
+**KP19, open.** Memory that was read before it became writable is never paged: 300 MiB on a node of 64. Zero pages go unseen. Try a search at that `mprotect`. Expected to fail: `test_memory_that_was_read_before_it_became_writable_is_paged`.

@@ -15,3 +15,5 @@ CIFS and 9p have not been tried.
 duplicated, or opened by a raw call or under the program's own seccomp filter is not paged there. Nor is a file that has changed within the time for which the kernel caches attributes.
 
 **What is left.** The note could be the new file's if another program refreshes the kernel's cache between the open and that call, just as the file is replaced.
+
+**KW31, open.** In 0.4.0: On FUSE, a job can read the file that took its file's name just after `open`. Another program refreshes the cached status in between. It has no test yet. See [one-version-for-each-opening](one-version-for-each-opening.md).

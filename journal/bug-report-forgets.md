@@ -11,3 +11,5 @@ Found by the review of 0.2.0.
 **Test.** `test_a_report_covers_what_came_before_a_restart`.
 
 **Cost.** 13 KB a job. A crash loses the last 0.25 s. The list of jobs forgets the processor time of processes that had ended.
+
+**KP42, open.** A restart loses 0.25 s of counts, ended processes' CPU time, and the reason for advice to seal. They are not in the records. It has no test yet.

@@ -8,3 +8,5 @@ With lazy binding it works, and with `-z now` and a PLT it crashes without pagel
 No fix was built.
 
 **Test.** `test_a_librarys_resolver_calls_a_function_that_has_a_hook` is expected to fail.
+
+**KH24, open.** An IFUNC resolver that calls `open` crashes, if built with `-z now -fno-plt`. The agent is not yet relocated. Try a raw call until it is. Expected to fail: `test_a_librarys_resolver_calls_a_function_that_has_a_hook`.

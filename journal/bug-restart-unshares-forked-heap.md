@@ -8,3 +8,5 @@
 The tester's job then stayed at 193 MiB through two restarts. It was not kept: it adds to the format that every later release must read, and no search for faults had been run on it. It would also cost each fork one record for every 2 MiB.
 
 **Test.** `test_a_forked_heap_that_fits_is_charged_once_after_a_restart` is expected to fail.
+
+**KP36, open.** A restart charges a forked heap once for each worker: 750 MiB for 150. A job that fitted is then paged. A record of shared blocks worked, and was not kept. Expected to fail: `test_a_forked_heap_that_fits_is_charged_once_after_a_restart`.

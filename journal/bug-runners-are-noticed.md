@@ -21,3 +21,9 @@ peak, and a program that reads every mapping in `/proc/self/maps` crashes if a r
 
 **Tests.** `test_it_has_gone_when_its_process_is_seen_to_exit` and `test_a_process_that_it_could_disturb_gets_none` in `tests/system/test_runners.py`. The race with `fork` has none, since it
 showed in only one of 1,646 forks.
+
+**KH19, open.** A program that reads all mappings in `/proc/self/maps` crashes when a runner's goes. Try leaving the span mapped. Expected to fail: `test_no_mapping_goes_with_it`.
+
+**KE20, open.** `OverMemoryKill` can count a job twice as a runner starts. Seen in 0.23% of a job's own looks. No kill in 36 jobs. It has no test yet. See [scheduler](scheduler.md).
+
+**KP80, open.** A program notices runners: in `getrusage`, or as a container's first process that inherits one. A runner is an orphan in the job's memory. It has no test yet.

@@ -24,3 +24,5 @@ So a scout now reads a page that is not anonymous only in a mapping that it has 
 
 Shared memory that takes such a file's addresses within that second can still meet the race. The program reads the same zeros either way,
 unless it serves that hole by a userfaultfd on another mapping. No test has shown that.
+
+**KW33, open.** A scout can fill a hole in new shared memory, or read a device, that a raw call has just mapped. Its view of the mappings is up to 100 ms old. It has no test yet.

@@ -32,3 +32,5 @@ With both halves of the first or second page, all 6 hung. Why the fix above miss
 A program that never asks keeps the page, as before. Nothing prevents the late read itself.
 
 **Test.** `mapping_is_read_early_and_never_faults`.
+
+**KP81, open.** A scout's late read leaves a page of zeros in a new mapping, which stays resident. Nothing prevents the read. It may be a huge page. It has no test yet.

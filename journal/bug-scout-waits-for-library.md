@@ -12,3 +12,5 @@ the server was back. A newer kernel let the job go on, without run-ahead.
 **Cost.** A forked child starts with none of its libraries' pages mapped, so its scouts do not find its allocator, and their runs may end in `malloc`. That was not measured.
 
 **What is left.** By reading, a page that the job has mapped can leave in the microsecond between the question and the read. The scout then waits for its server, as the job would at its next use of that page.
+
+**KH30, open.** A scout can wait for a hung server if a mapped page leaves just before its read. By reading. Linux 6.12 holds the job's mapping lock meanwhile. It has no test yet.

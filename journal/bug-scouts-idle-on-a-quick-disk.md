@@ -12,3 +12,5 @@ A survey now ends if its thread stalls 256 times during one wait. Six at a time,
 ## Still open
 
 We took that for the whole cause, and were wrong. At 8bd957d8, with sixteen tests at a time beside a build, 2 runs of 16 again fetched about 6%. So the count is an expected failure once more. Those runs' reports were not kept.
+
+**KP82, open.** Scouts sometimes fetch next to nothing (2 of 16). With no idle core they slow a job by a tenth. One cause is fixed. The other is untraced. Expected to fail: `test_works_from_the_disk_too`.

@@ -5,3 +5,5 @@
 **Cause.** Nothing says which copies a mirror lacks, so a lender fills it anew only when an eighth is missing. A missing copy costs one disk read. The test's set-up waited for all of them.
 
 **Fix.** The set-up also goes on if 97% have been made and nothing has changed for 5 s. What it then demands of the job is as before. Filling a mirror anew for one lost packet would keep large lenders copying for ever.
+
+**KP53, open.** A full mirror is not replaced, and up to an eighth of the copies may be missing. Nothing says which copies a mirror lacks. It has no test yet. See [bug-one-node-mirrored-a-lender-twice](bug-one-node-mirrored-a-lender-twice.md).

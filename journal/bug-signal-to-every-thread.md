@@ -8,3 +8,5 @@ No fix was built. That thread has no storage of its own for the C library, so it
 Leaving it out of the listing would take a hook in each way to read a folder, and that thread would then keep what the program has dropped.
 
 **Test.** `test_each_listed_thread_takes_a_signal` is expected to fail.
+
+**KH14, open.** libcap's `psx_syscall` waits for ever. The agent's thread blocks every signal. Expected to fail: `test_each_listed_thread_takes_a_signal`.

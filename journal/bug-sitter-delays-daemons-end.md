@@ -25,3 +25,5 @@ No job was ended in those runs. The default wait is 10 s, and a real node has a 
 **Test.** `TheLastThreadOfADaemonGetsAnyCoreAndItsShareOfIt`.
 
 **What is left.** In a local cluster of an ordinary user, the kernel lets the holder change only the cores.
+
+**KH29, open.** In an ordinary user's cluster, a sitter keeps a dead daemon alive for seconds. The holder may not raise its priority. It has no test yet.

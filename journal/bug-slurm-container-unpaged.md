@@ -8,3 +8,5 @@
 Paging such a task would need a wrapper in `oci.conf`, which was not tried.
 
 **Test.** `test_a_container_is_paged_or_told_that_it_is_not`. A script stands in for the runtime.
+
+**KP72, open.** `srun --container` runs unpaged. So does `--multi-prog` before Slurm 23.11, in silence. A wrapper in `oci.conf` is untried. Expected to fail: `test_slurms_container_is_paged`.

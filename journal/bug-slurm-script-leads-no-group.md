@@ -26,3 +26,5 @@ A second tester found two more.
 
 The kernel would ignore Ctrl-Z for the new group too if the relay were in it, since the keeper has another session. That was not built: the relay must stay in the old group, to pass on what Slurm sends there.
 A shell with job control makes a group of its own, so `srun --pty bash` is not affected.
+
+**KE68, open.** Under `srun --pty`, `kill -- -$$` fails. A group of its own would hang on Ctrl-Z. Expected to fail: `test_slurms_task_leads_its_group_on_a_terminal_too`.

@@ -9,3 +9,5 @@ Found by the review of 0.2.0.
 **Test.** `test_a_smaller_node_writes_out_the_patches_that_it_cannot_keep`.
 
 **Cost.** The node is over its new limit until the disk has taken them.
+
+**KP41, open.** A next daemon with less memory is over its limit until patches are written. It cannot wait for room. It has no test yet.

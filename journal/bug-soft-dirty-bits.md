@@ -32,3 +32,5 @@ That costs one more call for each run of dirty victims, on every kernel that has
 No job has been timed with it, since the kernel on which the figures are measured has no such bits.
 
 **What is left.** Such a process is ended even if only the outside tool cared for the bits. `test_such_a_process_goes_on` is expected to fail.
+
+**KE46, open.** A process is ended once a raw call or a tool such as CRIU clears its soft-dirty bits. An evicted page has no place for its bit. Expected to fail: `test_such_a_process_goes_on`.

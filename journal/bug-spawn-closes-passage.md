@@ -11,3 +11,5 @@
 **Rejected.** Rewriting the list of actions in a wrapper. It takes a thousand single closes to spare two numbers.
 
 **What is left.** The child may not look at a parent that is not dumpable, or whose first thread has ended.
+
+**KP71, open.** In a container, what an undumpable parent starts by `posix_spawn` can run unpaged. It cannot take the two descriptors back. Expected to fail: `test_an_undumpable_parent_in_a_container_spawns_a_paged_program`.

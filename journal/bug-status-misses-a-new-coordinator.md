@@ -10,3 +10,5 @@
 
 **A tester of this fix** found that it named the wrong node if one host's name was another's address. A name now goes first, which has no test.
 An ordinary user on a new node still sees no coordinator until the old nodes are restarted. That is open, and has no test.
+
+**KP83, open.** After nodes are added, an ordinary user's `status` misses them, and can show no coordinator. `hosts` is read only at the start. Expected to fail: `test_an_ordinary_user_sees_a_node_that_was_added`.

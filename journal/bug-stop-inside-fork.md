@@ -13,3 +13,5 @@ That fix kept one flag at first. A tester of the core forked in a signal handler
 
 **Still open.** The case with two threads is expected to fail, and `_Fork` and `clone` are not covered either. A signal that one thread has blocked wakes another, whose wait can then end with EINTR.
 Continuing the child instead would first have to tell it from one that somebody means to keep stopped.
+
+**KH16, open.** A threaded job that is stopped and continued while `fork` waits for a daemon leaves its child stopped. The kernel drops the SIGCONT. `_Fork` and `clone` too. Expected to fail: `test_a_job_is_stopped_and_continued_while_its_fork_waits_for_a_daemon`.

@@ -40,3 +40,5 @@ that stack, and runs it from one system call to the next until it has left. At t
 **Cost.** Such a process's first eviction waits about 40 ms. A job that was started under 0.2.0 does not tell where that stack is, and is treated as frozen.
 
 **Rejected.** Letting the agent go on without the lock, since the thread may be continued at any moment. Single steps, whose SIGTRAP would reset the program's handler while signals are blocked.
+
+**KP17, open.** A debugged or frozen job keeps its pages, and the node goes over. Its agent cannot run. Expected to fail: `test_a_debugged_job_keeps_its_node_within_the_limit`. See [excess](excess.md).

@@ -16,3 +16,5 @@
 **Cost.** Two digests and two system calls for each read-only page that is put back.
 
 **Still open.** A store in the microseconds between the two calls ends the job. `test_the_job_goes_on` shows that in some runs, and is expected to fail.
+
+**KE38, open.** A store to a read-only page that is in a pipe can end the job. No call both moves and protects. Expected to fail: `test_the_job_goes_on`.

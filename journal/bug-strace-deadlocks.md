@@ -47,3 +47,9 @@ The job goes on once `strace` is killed. `test_strace_attaches_in_the_middle_of_
 | Fail that fault, by poisoning the page | The program's own threads would get SIGBUS. |
 | Be the thread's tracer ourselves | A debugger could then not attach. |
 | Evict from a process, which `strace` would not find | It would outlive a kill of the job's process, with its pages in hand. |
+
+**KH5, open.** `strace -f -p` hangs a job that is evicting as it attaches (10 of 50 with four threads). That batch stays traced. Tracers in another PID namespace go unnoticed too. Expected to fail: `test_strace_attaches_in_the_middle_of_an_eviction`.
+
+**KH6, open.** `strace -f -p` hangs as it leaves (10 of 10). The untraced thread could wait for orders. Not built. Expected to fail: `test_strace_leaves_while_a_call_needs_evictions`.
+
+**KH7, open.** `strace -f --seccomp-bpf` hangs a paged job. An untraced thread would get ENOSYS. Expected to fail: `test_a_job_goes_on_under_a_strace_that_chooses_calls_by_a_filter`.

@@ -37,3 +37,5 @@ where `/proc` does not show the threads. Before glibc has `__libc_sigaction`, a 
 `RTLD_DEEPBIND`, is noticed only within 50 ms.
 
 A first version left no room for stubs between the libraries and the stack. Half of all short loads in libraries need it.
+
+**KW23, open.** A new handler can run inside a stub: the hook waits 10 s at most, or 200 ms without `/proc`. Try waiting without a bound. It has no test yet.

@@ -22,3 +22,5 @@ Kernel swap took that empty variable for a job with the agent, and so refused a 
 Nothing of it had been paged, so it now goes on unpaged. `test_a_small_task_with_a_jobs_environment_grows_after_that_job` failed before.
 
 **What is left.** Such a task that grows earlier is part of the job. If the submitted job's first program is static, the programs that it starts still join.
+
+**KP77, open.** A task that another queue starts with a job's environment joins that job, and dies with it. The token is in the environment. Expected to fail: `test_a_task_with_a_jobs_environment_outlives_that_job`.

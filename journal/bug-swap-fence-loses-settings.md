@@ -7,3 +7,5 @@ The fence now records every cgroup that it closes, with the value that it wrote.
 looks like ours, so the fence also watches the file with inotify. Under v1, a zero without a record below a cgroup with one is inherited.
 
 `SwapFence` tests both, on plain folders. Kernel swap under v1 itself is still untested. The cost is one inotify watch for each closed cgroup.
+
+**KE58, open.** Under cgroup v1, the kernel kills a swapping job that cannot be swapped out. Its share is a hard limit. Swap is untested under v1. It has no test yet.

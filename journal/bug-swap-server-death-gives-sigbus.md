@@ -11,3 +11,5 @@ A script whose child had died so could have exited with 0.
 Its first two forms passed without the fix. They let the service go on while the job was still exiting, so that the job was not yet over.
 
 **Cost.** A job that finishes within 50 ms before the server's death gets 125 too.
+
+**KE57, open.** A full disk, or the swap server's death, ends every job under kernel swap. One that had just finished gets 125 too. The server has no standby, and does not wait for room. Expected to fail: `test_a_job_outlives_the_death_of_the_server`.

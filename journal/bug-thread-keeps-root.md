@@ -17,3 +17,5 @@ the agent's thread has the same. The node wakes that thread.
 afterwards, would have left the thread with group 0.
 
 **What is left.** A raw call changes only its own thread, as it does in any process with several.
+
+**KS9, open.** After a raw `setuid`, the agent's thread stays root, with a stack that the program can write. Only the C library's calls are followed. Expected to fail: `test_no_thread_stays_root_after_a_raw_setuid`.

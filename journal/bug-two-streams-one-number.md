@@ -28,3 +28,5 @@ They wait for at most 2 s, since a reader whose buffer has the program's userfau
 The same holds for those calls through `syscall`, which libuv uses for `close`. Raw calls still pass. So would a reader that is kept from running for those 2 s between loading the number and its call.
 
 The test holds one thread in the middle of an answer with a userfaultfd on its buffer.
+
+**KW19, open.** A socket loses bytes if it takes an index stream's number after a raw `close`, or beside a reader stalled for 2 s. Streams lie in the program's table of descriptors. Try shared memory. It has no test yet. An attempt did not show it: A raw `dup2` put a socket on a stream's number while a userfaultfd held the reader in mid-answer, and the socket kept its bytes.

@@ -15,3 +15,5 @@ The pool's own excess did not come again in 42 runs. A trace of them showed such
 
 **Rejected.** Keeping discarded pages charged until the kernel has emptied them, which is the stricter account. The node would evict other pages for memory that is about to come back.
 So for as long as a discard takes, its pages are resident and uncharged.
+
+**KP33, open.** Discarded pages, stray halves and up to 6 MB of a read staging area are resident and uncharged. The simulator allows six halves. It has no test yet. See [bug-zeros-from-the-staging-area](bug-zeros-from-the-staging-area.md).

@@ -17,3 +17,5 @@ Each serves an old disk that is refused today, and a refusal is the lesser harm.
 
 `test_a_volume_is_not_taken_for_a_namesake_that_had_its_address` shows the bug, and is expected to fail. `test_a_refusal_says_that_a_namesake_may_be_its_cause` checks the text and the way out.
 `test_a_snapshot_from_before_a_change_of_address_is_refused` guards what these ideas would lose.
+
+**KE60, open.** A node at another's former address refuses its own volume of the same name. Witnesses go by address. An alias served old data, and was undone. Expected to fail: `test_a_volume_is_not_taken_for_a_namesake_that_had_its_address`.

@@ -18,3 +18,5 @@ a large job that needed no more of it can be ended for a small one.
 It now asks the node to end its job, every 50 ms until it is heard. `test_a_stage_whose_connection_is_refused_ends_its_job` failed before.
 
 The limits in `jobs.md` were wrong too: a process takes 7 descriptors, which allows a user 4,680 and not 8,192.
+
+**KE56, open.** If other programs fill the disk, a large job that needs no more of it is ended for a small one. The largest job always goes. Expected to fail: `test_a_full_disk_ends_no_job_that_needs_no_more_of_it`.

@@ -50,9 +50,6 @@ def test_a_client_that_reconnects_gets_no_error_from_a_restart(make_site):
             qemu.kill()
 
 
-@pytest.mark.open_bug(
-    "accepted-clone-stops-the-live-volume", "the live volume is unconfirmed", race=True
-)
 def test_a_restored_volume_goes_on_though_its_backup_was_accepted_elsewhere(make_site, work):
     site = make_site(5)
     uri = volume(site, 0, "create", "v", "1M").strip()
@@ -154,9 +151,6 @@ def test_deleting_an_older_backup_leaves_the_moved_strict_volume(make_site, work
         pytest.fail(f"the moved volume is {listed(site, 1)['state']}")
 
 
-@pytest.mark.open_bug(
-    "failed-create-silences-full-witnesses", "an earlier volume is .*silent", race=True
-)
 def test_a_failed_create_leaves_other_strict_volumes_their_witnesses(small_disk, make_site):
     site = make_site(5, started=False)
     start_with_stores_on(small_disk, site, 3, 4)

@@ -3,7 +3,7 @@
 What happens: a program's entry has `lines = "auto"` and `ends_on = ["SIGTERM"]`. Its handler
 forks a child that runs `rm`, waits for it and exits. If the signal meets the thread inside a
 stub, the child crashes, and the file stays. What should: a handler that only tidies up and ends
-the process works (docs/options.md, S6, J3). The control has `--lines off`.
+the process works (docs/options.md). The control has `--lines off`.
 """
 from pathlib import Path
 

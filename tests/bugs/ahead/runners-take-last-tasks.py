@@ -3,7 +3,7 @@
 What happens: with default options, a job whose cgroup has room for all of its threads, for
 pagelend's own tasks and for three more, probes a table with four threads and then starts 20
 others. Each runner has taken two tasks, so some fail. What should: a job whose cgroup has room
-for fewer than 1,024 more tasks gets no scouts (docs/run-ahead.md, S1). The control has `--scouts
+for fewer than 1,024 more tasks gets no scouts (docs/run-ahead.md). The control has `--scouts
 off`.
 """
 import job_kit

@@ -6,7 +6,7 @@ from its mirrors takes memory for scarce, and drops a quarter of each index that
 reading. Nobody wants that memory, and nothing loads the runs again.
 
 An index that nobody reads should stay while the cluster has free memory
-(src/core/directory/README.md; I1, C7). The control runs no small jobs.
+(src/core/directory/README.md). The control runs no small jobs.
 """
 import time
 

@@ -6,7 +6,7 @@ between two daemons. The next daemon runs, and the node has no job. A plain prog
 that cgroup, which fits the limit, is then throttled by the kernel.
 
 The node lowers memory.high only "meanwhile" (docs/jobs.md), and programs that it did not start
-"need no protection from it" (docs/site.md; M6, R4).
+"need no protection from it" (docs/site.md).
 """
 import os
 import signal

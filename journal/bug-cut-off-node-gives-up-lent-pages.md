@@ -1,0 +1,15 @@
+# Cut off node gives up lent pages
+
+**Open.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+
+**How it showed.** A node with two jobs that is cut off for some seconds throws away all lent pages of the younger one, though the lenders have room.
+
+The cut-off node makes plans of its own. In them no memory is free, and both jobs are starved. So the younger must wait for its turn, and forgets where its pages are. When the link is back it tells the lenders to free them, and reads them from its disk.
+
+An owner's silence should free none of its pages, and it should use them again within a second. In the control the older job rests.
+
+**Cause,** from reading the code of 0.4.0: src/core/epochs/planning.cc:30 admits jobs by a plan that has lost sight of their lenders, and src/core/owner/owned_set.cc:121 then releases every copy, also on lenders that are out of reach and so can take nobody else's pages.
+
+**A possible fix,** not yet tried: a waiting set gives up only the copies on lenders that answer and are members, and only those count as room.
+
+**Test.** `tests/bugs/cluster/cut-off-node-gives-up-lent-pages.py` is expected to fail.

@@ -1,0 +1,5 @@
+# Death in an eviction ends job
+
+Found by reading the manual and journal of 0.4.0 against its promises.
+
+**KE50, open.** A process that dies in an eviction ends the job, if a new or `CLONE_VM` child needs those pages. The pages die in its staging area. It has no test yet.

@@ -1,0 +1,5 @@
+# Excess in a take over
+
+Found by reading the manual and journal of 0.4.0 against its promises.
+
+**KP38, open.** Around a restart, a job is up to 6 MB over its limit for seconds. Untraced. Tables and patches exist twice meanwhile. It has no test yet. See [earlier-figures/faults-before-0.4.0](earlier-figures/faults-before-0.4.0.md).

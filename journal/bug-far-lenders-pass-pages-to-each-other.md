@@ -1,0 +1,15 @@
+# Far lenders pass pages to each other
+
+**Open.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+
+**How it showed.** Lenders that are equally far away pass a job's pages to each other without end: four to twenty times as many as the job fetches.
+
+The one near lender is full, and five others are 1.5 ms away. The job has about 50 faults a second. The owner asks each lender that it finds far to pass its pages on to "nearer" ones, and takes every lender that it has not timed in the last moment for such a one.
+
+Pages should move only to nearer lenders, and a far one should count as far for a minute. In the control no lender is far.
+
+**Cause,** from reading the code of 0.4.0: src/core/owner/distances.cc:31 forgets all far lenders after 50 ms without an answer, line 24 forgets one that was the only one timed, and line 33 takes all that are not listed for near. Budget::draw_among ignores Account::far.
+
+**A possible fix,** not yet tried: name only lenders whose shortest round trip is known and is under half of the far one's.
+
+**Test.** `tests/bugs/cluster/far-lenders-pass-pages-to-each-other.py` is expected to fail.

@@ -1,0 +1,15 @@
+# First scout stalls node
+
+**Open.** Found by the tester of scouts and lines. Runs that showed it: 3 of 3, control 0 of 1.
+
+**How it showed.** When a process with a large mapped file gets its first scout, every other job's faults on the node wait.
+
+What happens: with default options, a job maps a (sparse) file of 600 GB and begins to miss pages. The daemon's loop then works for hundreds of milliseconds in one turn, and another job's fault waits as long. The time grows with the file.
+
+What should: a fault ends within 50 ms plus disk time, and run-ahead changes nothing else. The control has `--scouts off`.
+
+**Cause,** from reading the code of 0.4.0: PresenceMarks::mark_some (src/heap/prefetch/presence_marks.cc:65-68) limits a slice by chunks, and an untouched part of a file has none. `set` (:45-59) then marks the whole mapping, 4 KB at a time.
+
+**A possible fix,** not yet tried: limit the slice by bytes too, and fill whole bytes of the map at once. AbsenceMarks::mark has the same loop by words.
+
+**Test.** `tests/bugs/ahead/first-scout-stalls-node.py` is expected to fail.

@@ -1,0 +1,13 @@
+# Kernels mappings pass the limit
+
+Found by reading the manual and journal of 0.4.0 against its promises.
+
+**KP2, open.** An unsealed file is outside the limit for a program with raw calls, and on NFS, FUSE or an overlay. It is left to the kernel, and nothing trims it. Expected to fail: `test_a_script[reads_a_file_beside_raw_calls]`.
+
+**KP3, open.** Written parts of a private file mapping, or a writable one with `MAP_POPULATE`, pass the limit: 21 MiB over 16. Such pages cannot be moved out. Expected to fail: `test_a_script[writes_to_a_private_mapping]`. See [checking-indexes](checking-indexes.md).
+
+**KP4, open.** `mprotect`, `mremap`, `mseal`, `MADV_FREE` or a raw `mlock` sends a paged file out of the limit for good. A file never comes back. Expected to fail: `test_a_script[protects_a_mapped_file]`. See [bug-file-takes-advice-for-heap](bug-file-takes-advice-for-heap.md), [bug-lock-unpages-file](bug-lock-unpages-file.md).
+
+**KP5, open.** A file that fitted, and is first read late, is an excess: 67 MiB on a node of 128. Its charge falls after 10 s. It has no test yet. An attempt did not show it: A file of 32 MiB that was first read 11 s after the heap had filled a node of 64 MiB left the process under 80 MiB. See [decide-in-mmap](decide-in-mmap.md).
+
+**KP28, open.** In `restarts-meddlers`, a node of 24 MiB was 17 MB over. Probably an index that had gone back. It has no test yet.

@@ -1,0 +1,5 @@
+# Late process reads old bytes
+
+Found by reading the manual and journal of 0.4.0 against its promises.
+
+**KW11, open.** A process that outlives `pagelend run` can read old bytes after the job's status 0. It is killed later, and nobody sees its status. Expected to fail: `test_a_process_that_outlives_its_command_prints_no_old_byte`. See [unseen-changes](unseen-changes.md).

@@ -1,0 +1,5 @@
+# Lenders keep swapped pages
+
+Found by reading the manual and journal of 0.4.0 against its promises.
+
+**KP79, open.** Lenders keep some megabytes of a swapped job that has ended. Cores hold freed slots back. It has no test yet. See [full-swap-device](full-swap-device.md).

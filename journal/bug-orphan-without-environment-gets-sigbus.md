@@ -1,0 +1,5 @@
+# Orphan without environment gets sigbus
+
+Found by reading the manual and journal of 0.4.0 against its promises.
+
+**KH21, open.** Such a child that has overwritten its environment gets SIGBUS, and no message. It is known only by `PAGELEND_JOB`. Expected to fail: `test_an_orphan_without_environment_is_killed`.

@@ -1,0 +1,15 @@
+# Pinned buffer keeps huge page
+
+**Open.** Found by the tester of heaps. Runs that showed it: 2 of 2, control 0 of 1.
+
+**How it showed.** 80 KB of io_uring buffers keep 40 MB of huge pages in memory, and the job is ended.
+
+What happens: a process fills 40 MB of transparent huge pages while it fits, and registers 4 KB of each with io_uring. When the node needs the memory none of it can leave, and the job is ended: "over half of its memory is locked or pinned".
+
+What should: only the pinned pages stay. The same program runs if it has no huge pages, as in the control, or is paged from its start.
+
+**Cause,** from reading the code of 0.4.0: a process that fits keeps its huge pages (follow_takeover, src/agent/hooks/grant.cc:136-140, only prevents new ones). UFFDIO_MOVE must split one to move a part, and the kernel cannot split one that has a pin.
+
+**A possible fix,** not yet tried: split the huge pages under a buffer before the hook of `syscall` or liburing registers it. Pins that no hook sees need a word in docs/compatibility.md, and in the message.
+
+**Test.** `tests/bugs/heap/pinned-buffer-keeps-huge-page.py` is expected to fail.

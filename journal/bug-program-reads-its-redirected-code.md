@@ -1,0 +1,5 @@
+# Program reads its redirected code
+
+Found by reading the manual and journal of 0.4.0 against its promises.
+
+**KW20, open.** With `--lines`, a program that reads its own code gets wrong bytes. A copy of that code crashes. Shown impossible for any design that patches code. Expected to fail: `test_a_program_that_reads_its_own_code_finds_it_unchanged`. See [lines-off-by-default](lines-off-by-default.md).

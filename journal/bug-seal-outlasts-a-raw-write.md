@@ -1,0 +1,5 @@
+# Seal outlasts a raw write
+
+Found by reading the manual and journal of 0.4.0 against its promises.
+
+**KW32, open.** A changed file keeps its seal after a clock is set back, or a write to the raw device. Seals go by the ctime. Expected to fail: `test_a_job_sees_a_write_to_the_device_below_a_sealed_file`.

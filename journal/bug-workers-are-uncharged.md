@@ -1,0 +1,5 @@
+# Workers are uncharged
+
+Found by reading the manual and journal of 0.4.0 against its promises.
+
+**KP26, open.** Workers and freed read-ahead take some megabytes beyond the limit. They are uncharged. It has no test yet. See [pages-land-on-workers](pages-land-on-workers.md).

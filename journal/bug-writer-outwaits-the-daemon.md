@@ -1,0 +1,5 @@
+# Writer outwaits the daemon
+
+Found by reading the manual and journal of 0.4.0 against its promises.
+
+**KE11, open.** A job is ended if a writer of its paged file waits 30 to 40 s while the daemon is away. The lease is shorter than `restart_wait`. It has no test yet.
