@@ -102,7 +102,7 @@ def test_a_smaller_node_takes_over_scattered_writes(make_site):
     site.configure(0, memory="32M")
     site.start(0)
     site.wait_until_joined()
-    subprocess.run(["qemu-io", "-f", "raw", "-c", "read 0 4k", uri], check=True, timeout=120)
+    subprocess.run(["qemu-io", "-f", "raw", "-c", "read 0 4k", uri], check=True, timeout=12)
     with connect(uri) as client:
         assert all(client.pread(3, at) == b"new" for at in places)
 
