@@ -1,4 +1,4 @@
-# A script commits half a result if its caller exits as the job is ended
+# A script commits half a result if its caller exits as the job is ended (open)
 
 `orphaned-group-goes-on` was found by the tester of the fixes to launching. This way to half a result is not in 0.4.0, which killed parents first.
 
@@ -6,12 +6,8 @@
 
 **Cause.** The script leads the job's process group, and exits while the keeper [stops the job](ending-a-job.md). The kernel then continues the orphaned group: another member gets a SIGCONT with `SI_KERNEL`. `StoppedProcesses` stops nobody twice, and kills children before their parents.
 
-**Fix.** When `pagelend run` or the keeper dies, the relay leaves the command's group. The command then has a parent elsewhere in the session, so the group cannot be orphaned before the command dies, which is last. The keeper waits for that before it stops anybody.
-
-Two other ways were weighed and not built. Stopping everybody again leaves the time between the first kill and the last. Killing parents first fails a stage that reads from its parent.
-
-**Cost.** The job runs on until the relay gets a core, and for at most 1 s.
-
-**Left, from the code.** The group can still be orphaned if the relay is stopped or dead, or if the caller happens to exit just as the job is ended for another reason.
-
 **Test.** `test_a_job_ends_as_a_whole_though_the_script_that_started_it_exits` in `test_interrupted_endings.py`.
+
+**A fix that was undone.** In a6f2eb4a the relay left the command's group before the job was stopped, so that the group could not be orphaned. That passed this test.
+But where the caller's group was orphaned already, as under `setsid`, it ceased to be so, and became so again when the command died. The kernel then sends SIGHUP to the whole group.
+Other jobs of that caller died of it, in four tests of a run of the whole suite. Its fixer had seen three of those once, and blamed the shell. Killing bystanders is worse, so the bug is open.

@@ -25,8 +25,6 @@ constexpr int kForEver = -1;
 constexpr int kLookMilliseconds = 100;
 /// For processes that end just after the command, such as a `tee` of its output.
 constexpr auto kGrace = std::chrono::milliseconds(100);
-constexpr Duration kAnchorPatience = 1s;
-constexpr timespec kAnchorInterval{.tv_nsec = 100'000};
 
 bool are_runners(const std::vector<pid_t>& processes) {
   return std::ranges::all_of(
@@ -156,21 +154,8 @@ void Keeper::on_run_killed() {
   awaits_report_ = false;
   links_.run_process = -1;
   if (exit_seen_) return;
-  await_anchor();
   fail("pagelend run was killed");
   shutdown(links_.node, SHUT_WR);
-}
-
-// The relay now leaves the command's group, so that the kernel will not continue what we stop.
-void Keeper::await_anchor() const {
-  const auto [relay, command] = started_;
-  if (relay == 0 || command == 0) return;
-  const Time give_up = Time::clock::now() + kAnchorPatience;
-  while (getpgid(relay) == getpgid(command) && Time::clock::now() < give_up) {
-    if (const ProcessStat stat = stat_of(relay); stat.is_stopped() || stat.is_exiting()) return;
-    pollfd asked{links_.questions, POLLIN};
-    if (ppoll(&asked, 1, &kAnchorInterval, nullptr) == 1) SignalCopies::answer(links_.questions);
-  }
 }
 
 void Keeper::fail(const std::string& reason) {

@@ -47,7 +47,6 @@ class Keeper {
   void on_run();
   void on_signal();
   void on_run_killed();
-  void await_anchor() const;
   void fail(const std::string& reason);
   void reap();
   void follow_relay(bool is_stopped);

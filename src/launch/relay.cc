@@ -100,18 +100,10 @@ class Relay::Process {
     const Fd command = open_process(command_);
     close_all_but({socket_, copies_.answers(), terminal.fd(), command.get(), keeper.get(),
                    lifeline[0].get(), lifeline[1].get()});
-    Fd run = open_process(run_);
-    if (!run && errno == ESRCH) anchor_group();
     for (;;) {
-      std::array<pollfd, 4> ready{{{command.get(), POLLIN},
-                                   {socket_, POLLIN},
-                                   {keeper.get(), POLLIN},
-                                   {run.get(), POLLIN}}};
+      std::array<pollfd, 3> ready{
+          {{command.get(), POLLIN}, {socket_, POLLIN}, {keeper.get(), POLLIN}}};
       poll(ready.data(), ready.size(), terminal.fd() >= 0 ? kLookMilliseconds : -1);
-      if (ready[2].revents != 0 || ready[3].revents != 0) {
-        run = Fd();
-        anchor_group();
-      }
       // A small program has no agent that would end it, and nobody else may be left to.
       if (ready[2].revents != 0) {
         prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -125,12 +117,6 @@ class Relay::Process {
   }
 
  private:
-  // The job is about to be stopped, and the kernel would continue it if its group were orphaned by
-  // the caller's exit. No group is, while a member has a parent elsewhere in the session.
-  void anchor_group() const {
-    if (getpgid(command_) == getpgrp()) setpgid(0, 0);
-  }
-
   void answer(TerminalLoan& terminal) {
     Question question{};
     if (recv(socket_, &question, sizeof question, 0) != sizeof question) {

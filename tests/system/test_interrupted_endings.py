@@ -58,6 +58,7 @@ def is_stopped(pid):
         return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
 
 
+@pytest.mark.open_bug("orphaned-group-goes-on", symptom="the script went on", race=True)
 def test_a_job_ends_as_a_whole_though_the_script_that_started_it_exits(start_cluster, work):
     cluster = start_cluster(1, memory="32M", disk="none")
     wrapper = ["env", "--ignore-signal=HUP", "bash", "-c", '"$@"; exit', "wrapper"]
