@@ -97,7 +97,8 @@ def test_a_paged_program_starts_a_setuid_one(cluster, work, ordinary_user):
     assert done.stdout == plain.stdout, done.stderr
 
 
-@bug("submitted-job-joins-its-submitter", "assert (-9|125) == 0")
+# It gets SIGBUS if it needs a page between the job's end and its own killing.
+@bug("submitted-job-joins-its-submitter", "assert (-7|-9|125) == 0")
 def test_a_task_with_a_jobs_environment_outlives_that_job(cluster):
     """Another queue may start a task with the environment of whoever submitted it."""
     job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read line"])
