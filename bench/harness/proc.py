@@ -6,7 +6,7 @@ import glob
 import os
 import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 CODE_AND_TABLES = 10_000_000  # What a process may hold beside page data, in bytes.
@@ -28,6 +28,14 @@ def family(pid: int) -> list[int]:
         return []
     children = " ".join(read(Path(f"/proc/{pid}/task/{thread}/children")) for thread in threads)
     return [pid, *(member for child in children.split() for member in family(int(child)))]
+
+
+def signal_all(pids: Sequence[int], *numbers: int) -> None:
+    """Each signal in turn, to those that are left: one's death or waking can end the others."""
+    for number in numbers:
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
 
 
 def share_memory(one: int, other: int) -> bool:

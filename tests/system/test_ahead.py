@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
+from harness import proc
 from pager_kit import open_files, run_job
 
 from pagelend.cluster import gate_of, holder_of, wait_for
@@ -320,8 +321,7 @@ def test_a_scout_ends_while_the_node_can_start_no_thread(start, work):
         wait_for(run.scouts, "a scout")
         (group / "cgroup.procs").write_text(str(run.node))
         (group / "pids.max").write_text("0")
-        for scout in run.scouts():
-            os.kill(scout, signal.SIGKILL)
+        proc.signal_all(run.scouts(), signal.SIGKILL)
         wait_for(lambda: not run.scouts(), "the scouts to be reaped")
         (group / "pids.max").write_text("max")
         assert run.finish()["takeovers"] == 0

@@ -185,15 +185,12 @@ def test_a_containers_first_process_ends_itself_with_its_daemon(cluster, inside,
     with subprocess.Popen(cluster.job(0, command), **pipes, **user) as job:
         assert job.stdout.readline() == "ready\n"
         *companions, first = proc.family(job.pid)
-        for pid in companions:
-            os.kill(pid, signal.SIGSTOP)
+        proc.signal_all(companions, signal.SIGSTOP)
         try:
-            for pid in daemons(cluster)[0]:
-                os.kill(pid, signal.SIGKILL)
+            proc.signal_all(daemons(cluster)[0], signal.SIGKILL)
             wait_for(lambda: is_gone(first), "the container to end")
         finally:
-            for pid in companions:
-                os.kill(pid, signal.SIGCONT)
+            proc.signal_all(companions, signal.SIGCONT)
         assert (job.wait(TIMEOUT), job.stdout.read()) == (125, "")
 
 

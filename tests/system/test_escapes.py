@@ -68,9 +68,8 @@ def test_a_starting_command_dies_with_its_companions(cluster, work):
         wait_for(is_starting, "the command to start")
         command = companions.pop()
         try:
-            for sign in (signal.SIGSTOP, signal.SIGKILL):
-                for pid in [daemon] * (sign == signal.SIGSTOP) + companions[::-1]:
-                    os.kill(pid, sign)
+            os.kill(daemon, signal.SIGSTOP)
+            proc.signal_all(companions[::-1], signal.SIGSTOP, signal.SIGKILL)
             wait_for(lambda: is_gone(command), "the command to die")
         finally:
             os.kill(daemon, signal.SIGCONT)

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
+from harness import proc
 from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, run_job, start_job, was_paged
 
 
@@ -321,9 +322,7 @@ def test_programs_that_never_attached_end_with_their_keeper(cluster, ordinary_us
     job, sleeper = start_job(cluster, ["sh", "-c", script], **ordinary_user)
     keeper = int(Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()[0])
     victims = [job.pid, keeper] + [cluster.nodes()[0]["pid"]] * daemon_too
-    for sent in (signal.SIGSTOP, signal.SIGKILL):
-        for pid in victims:
-            os.kill(pid, sent)
+    proc.signal_all(victims, signal.SIGSTOP, signal.SIGKILL)
     eventually(lambda: is_gone(sleeper))
     job.communicate(timeout=TIMEOUT)
 

@@ -1,6 +1,5 @@
 """A child without the agent's thread is ended with its job, whoever else dies."""
 
-import itertools
 import os
 import resource
 import signal
@@ -12,6 +11,7 @@ from pathlib import Path
 from select import select
 
 import pytest
+from harness import proc
 from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
 
 from pagelend.cluster import holder_of, wait_for
@@ -82,9 +82,7 @@ def test_any_survivor_ends_the_job(cluster, leave_child, victims):
     # The child has time to read zeros before anybody can end it.
     job.stdin.close()
     time.sleep(0.2)
-    for pid in pids.values():
-        if not is_gone(pid):
-            os.kill(pid, signal.SIGCONT)
+    proc.signal_all(list(pids.values()), signal.SIGCONT)
     errors = errors_of_ended(job, child)
     assert job.wait(TIMEOUT) == (125 if "run" in pids else -signal.SIGKILL)
     assert ("its keeper was killed" in errors) == ("run" in pids)
@@ -107,10 +105,7 @@ def test_a_hung_stranger_keeps_no_job_alive(cluster, work):
         hide = ["mount", "--bind", work / "environ", f"/proc/{stranger.pid}/environ"]
         assert run(["nsenter", "--mount", "--target", cluster.daemon(0), *hide]).returncode == 0
         job, pid = start_job(cluster, ["sh", "-c", "sleep 1000 & echo ready $!; wait"])
-        for number, victim in itertools.product(
-            (signal.SIGSTOP, signal.SIGKILL), (parent_of(parent_of(parent_of(pid))), job.pid)
-        ):
-            os.kill(victim, number)
+        kill_at_once([parent_of(parent_of(parent_of(pid))), job.pid])
         wait_for(lambda: is_gone(pid) and cluster.nodes()[0]["jobs"] == 0, "its end", TIMEOUT)
         job.communicate(timeout=TIMEOUT)
         wait_for(lambda: not select([environ], [], [], 0)[0], "the node to read the pipe", TIMEOUT)
@@ -177,9 +172,7 @@ def test_killing_the_process_group_ends_what_has_left_the_group(cluster):
 
 
 def kill_at_once(pids):
-    for number in (signal.SIGSTOP, signal.SIGKILL):
-        for pid in pids:
-            os.kill(pid, number)
+    proc.signal_all(pids, signal.SIGSTOP, signal.SIGKILL)
 
 
 @pytest.mark.parametrize("with_daemon", [False, True])

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
+from harness import proc
 from pager_kit import TIMEOUT, is_gone, parent_of, run, run_job, start_job, was_paged
 
 from pagelend.cluster import wait_for
@@ -40,16 +41,12 @@ def test_a_busy_process_dies_with_all_who_watch_it(cluster, scenarios, ordinary_
     daemon = cluster.nodes()[0]["pid"]
     watchers = [job.pid, parent_of(relay), relay, daemon]
     stop_while_the_agent_is_at_work(daemon, pid)
-    for number in (signal.SIGSTOP, signal.SIGKILL):
-        for watcher in watchers:
-            os.kill(watcher, number)
+    proc.signal_all(watchers, signal.SIGSTOP, signal.SIGKILL)
     job.wait(TIMEOUT)
     try:
         wait_for(lambda: is_gone(pid) and is_gone(child), "the job to end itself")
     finally:
-        for left in (pid, child):
-            if not is_gone(left):
-                os.kill(left, signal.SIGKILL)
+        proc.signal_all([pid, child], signal.SIGKILL)
     assert "does not hold" not in job.stderr.read()
 
 

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
+from harness import proc
 from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
 from test_leased_files import is_the_kernels
 
@@ -105,9 +106,7 @@ def test_a_child_without_an_agent_waits_when_nobody_is_left(
     job, child = start_job(cluster, ["sh", "-c", script], **ordinary_user)
     wait_for((work / "left").exists, "the child's parent to exit")
     everybody = [job.pid, parent_of(child), cluster.nodes()[0]["pid"]]
-    for sent in [signal.SIGSTOP, signal.SIGKILL]:
-        for pid in everybody:
-            os.kill(pid, sent)
+    proc.signal_all(everybody, signal.SIGSTOP, signal.SIGKILL)
     wait_for(lambda: all(map(is_gone, everybody)), "everybody to die")
     # The child now reads its evicted pages, and exits if they are wrong.
     job.stdin.close()

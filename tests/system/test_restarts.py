@@ -16,6 +16,7 @@ from select import select
 from subprocess import PIPE
 
 import pytest
+from harness import proc
 from pager_kit import (
     MIB,
     PROTOCOL_VERSION,
@@ -468,9 +469,7 @@ def suspended(job, pid):
     try:
         yield
     finally:
-        for each in processes:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(each, signal.SIGCONT)
+        proc.signal_all(processes, signal.SIGCONT)
 
 
 def start_writer(path, pid):
@@ -592,9 +591,7 @@ def test_so_does_one_that_has_outlived_its_command(cluster, index):
         kill_daemon_and_holder(cluster)
         wait_for(lambda: is_gone(pid), "the process's end", 30)
     finally:
-        for each in [keeper, pid]:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(each, signal.SIGCONT)
+        proc.signal_all([keeper, pid], signal.SIGCONT)
 
 
 def test_a_suspended_child_without_an_agent_fails_the_job_when_both_are_killed(cluster, index):
@@ -622,8 +619,7 @@ def test_a_suspended_job_fails_if_a_writer_has_outwaited_the_daemon_and_the_hold
         print(file=job.stdin, flush=True)
         wait_for(lambda: has_said_finish(job, keeper), "the command's end to be told", TIMEOUT)
     finally:
-        for each in stopped:
-            os.kill(each, signal.SIGCONT)
+        proc.signal_all(stopped, signal.SIGCONT)
     assert job.wait(TIMEOUT) == 125 and str(index) in job.stderr.read()
 
 
