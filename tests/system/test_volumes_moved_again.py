@@ -1,0 +1,94 @@
+"""Moves of volumes that their witnesses miss, forget or tell too late."""
+
+import shutil
+
+import nbd
+import pytest
+from test_moved_volumes import volume
+from test_pins import stopped, wait_for_epochs
+from test_volume_upkeep import file_on, listed
+from test_volume_witnesses import read, save
+
+from pagelend.cluster import wait_for
+
+
+def move_and_write(site, backup):
+    """Takes the volume from node 0 to node 1, and leaves its old file at `backup`."""
+    wait_for_epochs(site, 3)
+    with stopped(site, 0):
+        file_on(site, 0).rename(backup)
+    with stopped(site, 1):
+        shutil.copy(backup, file_on(site, 1))
+    volume(site, 1, "accept-loss", "v")
+    save(listed(site, 1)["uri"], b"new")
+    wait_for_epochs(site, 6)
+
+
+def assert_refused(site, uri):
+    with pytest.raises(nbd.Error):
+        pytest.fail(f"{read(uri).decode()} data is served as {listed(site, 0)['state']}")
+
+
+@pytest.mark.open_bug("second-move-goes-unnoted", r"is outdated: it was deleted", race=True)
+def test_deleting_what_a_second_move_has_left_spares_the_strict_volume(make_site, work):
+    site = make_site(6)
+    uri = volume(site, 0, "create", "--strict", "v", "1M").strip()
+    save(uri, b"one")
+    witnesses = {each["address"].split(":")[0] for each in listed(site, 0)["witnesses"]}
+    spare = max(node for node, host in enumerate(site.hosts) if host not in witnesses)
+    for old, new, data in ((0, spare, b"two"), (spare, 0, b"new")):
+        with stopped(site, old):
+            file_on(site, old).rename(work / "left")
+        with stopped(site, new):
+            shutil.copy(work / "left", file_on(site, new))
+        wait_for(lambda: listed(site, new)["state"] == "ok", "the moved volume")
+        save(listed(site, new)["uri"], data)
+    wait_for_epochs(site, 6)
+    with stopped(site, spare):
+        (work / "left").rename(file_on(site, spare))
+    wait_for(lambda: listed(site, spare)["state"].startswith("outdated"), "the old file's refusal")
+    volume(site, spare, "delete", "v")
+    try:
+        assert read(uri) == b"new"
+    except nbd.Error:
+        pytest.fail(f"the moved volume is {listed(site, 0)['state']}")
+
+
+@pytest.mark.open_bug("late-word-of-a-move-is-ignored", r"old data is served", race=True)
+def test_a_file_from_before_a_move_is_refused_once_its_witnesses_start(make_site, work):
+    site = make_site(5)
+    uri = volume(site, 0, "create", "v", "1M").strip()
+    save(uri, b"old")
+    move_and_write(site, work / "backup")
+    for daemon in site.daemons.values():
+        daemon.terminate()
+        daemon.wait(timeout=60)
+    file_on(site, 1).unlink()
+    (work / "backup").rename(file_on(site, 0))
+    site.start(0)
+    wait_for_epochs(site, 6)
+    for node in range(1, 5):
+        site.start(node)
+    site.wait_until_joined()
+    wait_for_epochs(site, 4)
+    assert_refused(site, uri)
+
+
+@pytest.mark.open_bug("older-clone-hides-a-move", r"old data is served", race=True)
+def test_a_backup_from_before_a_move_is_refused_beside_an_older_clone(make_site, work):
+    site = make_site(5)
+    uri = volume(site, 0, "create", "v", "1M").strip()
+    save(uri, b"one")
+    with stopped(site, 0):
+        shutil.copy(file_on(site, 0), work / "first")
+    with stopped(site, 2):
+        shutil.copy(work / "first", file_on(site, 2, "trial"))
+    volume(site, 2, "accept-loss", "trial")
+    save(uri, b"old")
+    move_and_write(site, work / "backup")
+    with stopped(site, 1):
+        file_on(site, 1).unlink()
+    wait_for_epochs(site, 6)
+    with stopped(site, 0):
+        shutil.copy(work / "backup", file_on(site, 0))
+    assert_refused(site, uri)
