@@ -1,0 +1,84 @@
+"""Volumes with unsaved writes whose store moves, or whose run_dir is tidied."""
+
+import os
+import shutil
+import subprocess
+
+import nbd
+import pytest
+from test_moved_volumes import volume
+from test_volume_upkeep import listed
+from test_volume_witnesses import read, save
+
+from pagelend.cluster import wait_for
+
+WITNESSES = range(1, 5)
+
+
+@pytest.fixture
+def site(make_site):
+    return make_site(5)
+
+
+@pytest.fixture
+def uri(site):
+    """A strict volume with an answered write that it cannot save, as its witnesses have stopped."""
+    uri = volume(site, 0, "create", "--strict", "v", "1M").strip()
+    save(uri, b"one")
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    for node in WITNESSES:
+        site.daemons[node].terminate()
+        site.daemons[node].wait(timeout=60)
+    client.pwrite(b"old", 0)
+    wait_for(lambda: not unsaved_files(site), "a commit that awaits the witnesses")
+    client.pwrite(b"new", 0)
+    assert unsaved_files(site)
+    return uri
+
+
+def unsaved_files(site):
+    return list(site.dir.glob("run0/*/*.unsaved"))
+
+
+def start_all(site):
+    log = site.dir / "log"
+    with log.open("w") as file:
+        site.start(0, stderr=file)
+    for node in WITNESSES:
+        site.start(node)
+    ask = [site.program, "volume", "list", "--config", site.config(0)]
+    wait_for(lambda: site.daemons[0].poll() or subprocess.call(ask) == 0, "the node to start")
+    assert site.daemons[0].poll() is None, log.read_text()
+    site.wait_until_joined()
+
+
+@pytest.mark.open_bug("new-store-refuses-unsaved-files", r"holds other files", race=True)
+def test_a_new_store_takes_a_volume_with_its_unsaved_writes(site, uri):
+    site.daemons[0].terminate()
+    site.daemons[0].wait(timeout=60)
+    store = site.dir / "new"
+    store.mkdir()
+    for file in (site.dir / "store0/v.volume", *site.dir.glob("store0/*.unsaved")):
+        shutil.copy(file, store)
+    site.configure(0, store_dir=str(store))
+    start_all(site)
+    assert read(uri) == b"new"
+
+
+@pytest.mark.open_bug("emptied-run-dir-hides-lost-writes", r"FLUSH has confirmed old data")
+@pytest.mark.parametrize("emptied", ["file", "folder"])
+def test_no_flush_confirms_writes_that_run_dir_has_lost(site, uri, emptied):
+    site.daemons[0].kill()
+    site.daemons[0].wait()
+    if emptied == "file":
+        os.truncate(*unsaved_files(site), 0)
+    else:
+        (site.dir / "run0").rename(site.dir / "gone")
+    start_all(site)
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    if (data := client.pread(3, 0)) != b"new":
+        with pytest.raises(nbd.Error):
+            client.flush()
+            pytest.fail(f"FLUSH has confirmed {data.decode()} data as {listed(site, 0)['state']}")
