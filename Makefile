@@ -42,7 +42,7 @@ ifeq ($(IN_GUEST),yes)
 	$(MAKE) test-kernel
 else
 	$(PYTEST) --junitxml build/pytest.xml --ignore tests/bugs
-	@# Apart, since their mount namespaces would keep other tests' file systems busy.
+	@# Apart, since some of them fill every core.
 	$(PYTEST) --junitxml build/bugs.xml tests/bugs
 endif
 

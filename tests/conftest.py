@@ -2,6 +2,7 @@
 
 import os
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -9,6 +10,14 @@ import pytest
 from open_bugs import pytest_configure, pytest_runtest_makereport  # noqa: F401
 
 REPOSITORY = Path(__file__).resolve().parents[1]
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_setupnodes(specs):
+    """One test's container would copy the others' mounts, and keep those file systems alive."""
+    if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode == 0:
+        for spec in specs:
+            spec.python = f"unshare --mount {sys.executable} -B"
 
 
 @pytest.fixture(scope="session")
