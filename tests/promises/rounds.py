@@ -993,6 +993,9 @@ ROUNDS |= {
     for name in ("reclaims", "stripes")
     for plan in [ROUNDS[name]]
 }
+ROUNDS["server"] = replace(
+    ROUNDS["server"], reaches=(*ROUNDS["server"].reaches, "processes stopped")
+)  # Not before `restarts-server` is made of it, which stops none.
 ROUNDS["storm-calls"] = replace(ROUNDS["storm-users"], style=CALLERS, variants=DEFAULTS)
 ROUNDS["scheduled"] = replace(
     ROUNDS["restarts-calls"],

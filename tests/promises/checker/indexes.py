@@ -5,7 +5,7 @@ import itertools
 import json
 import math
 
-from ..schedule import MOUNT
+from ..schedule import MOUNT, PRELOAD
 from .jobs import GARBLED, NAMES
 from .verdict import CLEAR_END, INDEX, ONLY_SPEED, RIGHTS
 
@@ -109,6 +109,15 @@ class Opening:
                 )
 
 
+def may_refuse(call, excuses):
+    """Without a fault anywhere, only the want of room keeps an index out."""
+    return "have room for only" in call["said"] or any(
+        fault["began"] <= call["t"] and call["began"] <= fault["t"]
+        for fault in excuses.faults
+        if fault["kind"] != PRELOAD
+    )
+
+
 def check_indexes(record, excuses, verdict):
     versions = Versions(record.events("version"))
     mounted = record.events("mount reader")
@@ -124,7 +133,7 @@ def check_indexes(record, excuses, verdict):
             openings[line["opening"]].take(line)
     for call in record.events("preload"):
         verdict.counts["preloads"] += call["status"] == 0 and call["options"] != ["--unpin"]
-        told = call["status"] == 1 and call["said"]
+        told = call["status"] == 1 and call["said"] and may_refuse(call, excuses)
         verdict.counts["preloads refused"] += bool(told)
         verdict.require(call["status"] == 0 or told, CLEAR_END, f"a preload failed: {call}")
     verdict.counts["servers of a mount killed"] = len(record.events("server"))

@@ -649,7 +649,7 @@ class Job {
     const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
     while (now_us() < end) {
       start_threads(changing_cells(), 0);
-      note({.stamp = 1, .act = Act::share});
+      note({.stamp = is_shared(heap()), .act = Act::share});
       const uint64_t change = random_() % 16;
       if (change < 3) write_few();
       if (change == 3) discard();

@@ -106,11 +106,11 @@ enum class Act : uint8_t {
 struct alignas(32) Entry {
   uint64_t began_us = 0;
   // For discard and free, the number of cells. For fork and kill, the child's number. For inherit,
-  // the lock's result. For grow, whether the heap was paged only afterwards.
-  // For call, the result of the call that `cell` names. For ask and map, whether
-  // the region's file is paged. For wake, how often the sleeping thread has run.
-  // For code, how many of its bytes are changed. For crash, whether there is a core file.
-  // For trace, how many there are of the kind that `cell` names.
+  // the lock's result. For grow, whether the heap was paged only afterwards. For share, whether
+  // another process has pages of it too. For call, the result of the call that `cell` names. For
+  // ask and map, whether the region's file is paged. For wake, how often the sleeping thread has
+  // run. For code, how many of its bytes are changed. For crash, whether there is a core file. For
+  // trace, how many there are of the kind that `cell` names.
   uint64_t stamp = 0;
   uint32_t cell = 0;
   uint32_t wait_us = 0;

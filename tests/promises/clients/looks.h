@@ -49,6 +49,22 @@ inline uint64_t read_by_kernel(const Cell& cell, uint32_t number) {
   return exists ? stamp_of(seen, number) : kMissing;
 }
 
+// Whether another process maps any of the cells' resident pages too.
+inline bool is_shared(std::span<const Cell> cells) {
+  constexpr uint64_t kPage = 4096, kPresent = 1ULL << 63, kExclusive = 1ULL << 56;
+  const uint64_t first = reinterpret_cast<uintptr_t>(cells.data()) / kPage;
+  std::ifstream pages;
+  pages.rdbuf()->pubsetbuf(nullptr, 0);  // The kernel gives only whole entries.
+  pages.open("/proc/self/pagemap");
+  uint64_t entry = 0;
+  pages.seekg(static_cast<std::streamoff>(first * sizeof entry));
+  for (uint64_t left = cells.size_bytes() / kPage; left > 0; --left) {
+    if (!pages.read(reinterpret_cast<char*>(&entry), sizeof entry)) break;
+    if ((entry & (kPresent | kExclusive)) == kPresent) return true;
+  }
+  return false;
+}
+
 // Whether a userfaultfd serves the cell's missing pages.
 inline bool is_paged(const Cell& cell) {
   const auto address = reinterpret_cast<uintptr_t>(&cell);
