@@ -82,3 +82,16 @@ def test_no_flush_confirms_writes_that_run_dir_has_lost(site, uri, emptied):
         with pytest.raises(nbd.Error):
             client.flush()
             pytest.fail(f"FLUSH has confirmed {data.decode()} data as {listed(site, 0)['state']}")
+
+
+@pytest.mark.open_bug("removed-run-dir-stops-the-next-daemon", r"holds other files", race=True)
+def test_a_node_starts_although_run_dir_was_removed_under_a_writer(site):
+    uri, client = volume(site, 0, "create", "v", "1M").strip(), nbd.NBD()
+    client.connect_uri(uri)
+    (site.dir / "run0").rename(site.dir / "gone")
+    client.pwrite(b"new", 0)
+    for daemon in site.daemons.values():
+        daemon.terminate()
+        daemon.wait(timeout=60)
+    start_all(site)
+    assert read(uri) == b"new"

@@ -24,6 +24,12 @@ def move_and_write(site, backup):
     wait_for_epochs(site, 6)
 
 
+def bystander(site):
+    """The one of six nodes that neither has nor witnesses the strict volume."""
+    witnesses = {each["address"].split(":")[0] for each in listed(site, 0)["witnesses"]}
+    return max(node for node, host in enumerate(site.hosts) if host not in witnesses)
+
+
 def assert_refused(site, uri):
     with pytest.raises(nbd.Error):
         pytest.fail(f"{read(uri).decode()} data is served as {listed(site, 0)['state']}")
@@ -34,8 +40,7 @@ def test_deleting_what_a_second_move_has_left_spares_the_strict_volume(make_site
     site = make_site(6)
     uri = volume(site, 0, "create", "--strict", "v", "1M").strip()
     save(uri, b"one")
-    witnesses = {each["address"].split(":")[0] for each in listed(site, 0)["witnesses"]}
-    spare = max(node for node, host in enumerate(site.hosts) if host not in witnesses)
+    spare = bystander(site)
     for old, new, data in ((0, spare, b"two"), (spare, 0, b"new")):
         with stopped(site, old):
             file_on(site, old).rename(work / "left")
@@ -92,3 +97,22 @@ def test_a_backup_from_before_a_move_is_refused_beside_an_older_clone(make_site,
     with stopped(site, 0):
         shutil.copy(work / "backup", file_on(site, 0))
     assert_refused(site, uri)
+
+
+@pytest.mark.open_bug("deleting-a-tried-backup-stops-the-volume", r"it was deleted", race=True)
+def test_deleting_a_backup_on_another_node_spares_the_strict_volume(make_site, work):
+    site = make_site(6)
+    uri = volume(site, 0, "create", "--strict", "v", "1M").strip()
+    save(uri, b"old")
+    spare = bystander(site)
+    with stopped(site, 0):
+        shutil.copy(file_on(site, 0), work / "backup")
+    save(uri, b"new")
+    with stopped(site, spare):
+        shutil.copy(work / "backup", file_on(site, spare))
+    wait_for(lambda: listed(site, spare)["state"].startswith("outdated"), "the backup's refusal")
+    volume(site, spare, "delete", "v")
+    try:
+        assert read(uri) == b"new"
+    except nbd.Error:
+        pytest.fail(f"the live volume is {listed(site, 0)['state']}")
