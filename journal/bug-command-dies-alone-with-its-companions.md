@@ -1,4 +1,4 @@
-# A stage commits half a result if run, keeper and relay are killed together (open)
+# A stage commits half a result if run, keeper and relay are killed together
 
 `command-dies-alone-with-its-companions` was found by the tester of the fixes to launching. It is in 0.4.0 too.
 
@@ -8,6 +8,10 @@
 
 **Tried.** The pipe sent SIGSTOP instead, and left the killing to the node. This bug's test then passed, in one run. But `test_an_orphan_that_nobody_can_find_does_not_wait_for_ever`, with the daemon killed too, hung for over a minute. A stopped command needs somebody to kill it, and the pipe is there for when nobody is left.
 
-**Not built.** The node could hold the pipe open until it has stopped the job. It needs both ends, since the kernel signals when either closes, so the message that starts a job and the records of a take-over would change.
+**Fix.** The node holds the pipe too, until it has stopped the job. The kernel signals when either end closes, so both lie in flight in one socket, which the keeper sends to each daemon. No record changed, and a daemon of 0.4.0 ignores the message.
+
+**Cost.** One more descriptor for each job. If all three die while the node is paused, the job runs on until it wakes.
+
+**Left, from the code.** The command still dies alone if the three are killed while there is no daemon, or under kernel swap.
 
 **Test.** `test_a_job_ends_as_a_whole_if_run_keeper_and_relay_are_killed` in `test_interrupted_endings.py`.

@@ -1,4 +1,4 @@
-# Ending a job of many processes holds up other jobs' faults (open)
+# Ending a job of many processes holds up other jobs' faults
 
 `ending-a-job-stalls-the-node` was found by the tester of the fixes to launching. It is not in 0.4.0.
 
@@ -6,6 +6,9 @@
 
 **Cause, from the code.** `Job::fail` calls `halt_job` on the node's loop. Its 2 ms bound only the waiting, and not the reading of `/proc` for each process and thread.
 
-**No fix was tried.** `halt_job` could move to the blocking pool. But the node must then hold back whatever kills one of the job's processes or fails its faults until that has finished, or a stage could again [commit half a result](ending-a-job.md).
+**Fix.** The loop breaks off after 64 processes. It then stops those that have an agent, serves them no more, and leaves the rest to the user's threads in the blocking pool. Nothing is killed or removed until those have finished.
+Smaller jobs are ended as before, since callers of `Job::fail` are safest if the processes are dead when it returns.
 
-**Test.** `test_other_jobs_go_on_while_one_of_many_processes_is_ended` in `test_interrupted_endings.py`. A busy machine can give its symptom too.
+**Left, from the code.** The loop still lists the threads of each process that has an agent.
+
+**Test.** `test_the_nodes_loop_does_not_go_through_a_job_of_many_processes` in `test_interrupted_endings.py` counts the loop's reads. It replaces a test that timed another job's faults, which a busy machine could fail.

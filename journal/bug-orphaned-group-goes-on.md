@@ -1,4 +1,4 @@
-# A script commits half a result if its caller exits as the job is ended (open)
+# A script commits half a result if its caller exits as the job is ended
 
 `orphaned-group-goes-on` was found by the tester of the fixes to launching. This way to half a result is not in 0.4.0, which killed parents first.
 
@@ -10,4 +10,14 @@
 
 **A fix that was undone.** In a6f2eb4a the relay left the command's group before the job was stopped, so that the group could not be orphaned. That passed this test.
 But where the caller's group was orphaned already, as under `setsid`, it ceased to be so, and became so again when the command died. The kernel then sends SIGHUP to the whole group.
-Other jobs of that caller died of it, in four tests of a run of the whole suite. Its fixer had seen three of those once, and blamed the shell. Killing bystanders is worse, so the bug is open.
+Other jobs of that caller died of it, in four tests of a run of the whole suite. Its fixer had seen three of those once, and blamed the shell.
+
+**Fix.** The same, but only for a group that is not orphaned yet. When `pagelend run` or the keeper dies, the relay leaves the command's group, and the keeper waits for that before it stops anybody.
+The command then has a parent elsewhere in the session, so the group is not orphaned before the command dies, which is last. An orphaned group needs nothing, since the kernel acts only on the change.
+`test_ending_a_job_hangs_up_on_nobody_in_an_orphaned_group` has the bystander.
+
+**Not built.** Holding all pipes open and killing parents first would itself orphan the groups below. `ptrace` stops a process for good, but attaching waits for one that is in `exec`.
+
+**Cost.** The job runs on until the relay has looked at each process's group, and for at most 1 s.
+
+**Left, from the code.** A SIGCONT from outside, or a caller that exits by chance, in the milliseconds in which a job is ended for another reason.

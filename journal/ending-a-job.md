@@ -13,7 +13,7 @@ The relay is [not stopped](bug-relay-is-left-stopped.md), and [keeps the group f
 | The same, once the keeper has gone | The processes with the job's token. Those with an agent are killed only afterwards. |
 | The swap service | The job's cgroup |
 
-An agent that has lost its node leaves the keeper 3 s. The command no longer has a parent-death signal, which killed it alone. A pipe kills it once all three of its companions have gone.
+An agent that has lost its node leaves the keeper 3 s. The command no longer has a parent-death signal, which killed it alone. A pipe kills it once all three of its companions have gone, and [the node has stopped the rest](bug-command-dies-alone-with-its-companions.md).
 
 **What lost.**
 - A cgroup's freezer, since most jobs have no cgroup of their own.
@@ -21,7 +21,7 @@ An agent that has lost its node leaves the keeper 3 s. The command no longer has
 - Letting the node stop all and kill only those with an agent. If one of them leads the group, the kernel continues the rest.
 - Finding the keeper among a process's ancestors. A process can have one job's token below another's keeper.
 
-**Cost.** The node's loop reads a few files in `/proc` for each process of a job that it ends, and waits up to 2 ms for them to stop.
+**Cost.** The node's loop reads a few files in `/proc` for [up to 64 processes](bug-ending-a-job-stalls-the-node.md) of a job that it ends, and waits up to 2 ms for them to stop.
 
 **Left.** If the daemon and its holder are killed together, the kernel at once kills a process that is evicting or has paged a file, and the keeper's stop races with that.
 A job that was started by 0.4.0 has no such note, and its keeper ends it in the old way.

@@ -25,6 +25,8 @@ constexpr int kForEver = -1;
 constexpr int kLookMilliseconds = 100;
 /// For processes that end just after the command, such as a `tee` of its output.
 constexpr auto kGrace = std::chrono::milliseconds(100);
+constexpr Duration kAnchorPatience = 1s;
+constexpr timespec kAnchorInterval{.tv_nsec = 1'000'000};
 
 bool are_runners(const std::vector<pid_t>& processes) {
   return std::ranges::all_of(
@@ -35,6 +37,7 @@ bool are_runners(const std::vector<pid_t>& processes) {
 
 void Keeper::live(const std::function<Relay::Started()>& start) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
+  lend_lifeline();
   try {
     started_ = start();
   } catch (const std::system_error& error) {
@@ -72,6 +75,11 @@ void Keeper::follow_command() {
   while (failure_.empty() && has_processes() && std::chrono::steady_clock::now() < end) wait(1);
   if (!failure_.empty()) kill_descendants();
   reap();
+}
+
+// If we die with `pagelend run` and the relay, the node stops the job before the command dies.
+void Keeper::lend_lifeline() const {
+  send_parcel(links_.node, {.kind = Kind::hold}, {}, links_.lifeline);
 }
 
 // A daemon answers the first before it reads the second. If it dies in between, the holder finds
@@ -127,6 +135,7 @@ void Keeper::on_node() {
   if (message.kind == Kind::refused) fail(parcel->text);
   if (message.kind == Kind::warning) send_parcel(links_.run, message, parcel->text);
   if (message.kind == Kind::resume && finish_) tell_finish();
+  if (message.kind == Kind::resume && !finish_) lend_lifeline();
   if (message.kind == Kind::report && awaits_report_) {
     awaits_report_ = false;
     send_parcel(links_.run, message, parcel->text);
@@ -154,8 +163,22 @@ void Keeper::on_run_killed() {
   awaits_report_ = false;
   links_.run_process = -1;
   if (exit_seen_) return;
+  await_anchor();
   fail("pagelend run was killed");
   shutdown(links_.node, SHUT_WR);
+}
+
+// The relay now leaves the command's group, so that the kernel will not continue what we stop.
+void Keeper::await_anchor() const {
+  const auto [relay, command] = started_;
+  if (relay == 0 || command == 0) return;
+  const Time give_up = Time::clock::now() + kAnchorPatience;
+  while (getpgid(relay) == getpgid(command) && Time::clock::now() < give_up) {
+    if (const ProcessStat stat = stat_of(relay); stat.is_stopped() || stat.is_exiting()) return;
+    if (is_orphaned(getpgid(command))) return;
+    pollfd asked{links_.questions, POLLIN};
+    if (ppoll(&asked, 1, &kAnchorInterval, nullptr) == 1) SignalCopies::answer(links_.questions);
+  }
 }
 
 void Keeper::fail(const std::string& reason) {

@@ -29,6 +29,8 @@ class Keeper {
     int questions;
     /// The socket in which the node parks all the job's userfaultfds. It may be negative.
     int parked_files;
+    /// The relay's.
+    int lifeline;
   };
 
   explicit Keeper(Links links) : links_(links) {}
@@ -47,6 +49,8 @@ class Keeper {
   void on_run();
   void on_signal();
   void on_run_killed();
+  void await_anchor() const;
+  void lend_lifeline() const;
   void fail(const std::string& reason);
   void reap();
   void follow_relay(bool is_stopped);

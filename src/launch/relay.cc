@@ -10,6 +10,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "heap/linux/datagrams.h"
 #include "heap/linux/keeper_mark.h"
 #include "launch/descendants.h"
 #include "launch/inheritance.h"
@@ -70,6 +71,13 @@ void die_when_closed(const std::array<Fd, 2>& pipe) {
   }
 }
 
+// The kernel signals as soon as either end closes, so whoever holds the pipe must hold both.
+Fd socket_with(const std::array<Fd, 2>& pipe) {
+  auto [sender, receiver] = make_socket_pair();
+  for (const Fd& end : pipe) pager::send_parcel(sender.get(), {}, {}, end.get());
+  return std::move(receiver);
+}
+
 bool is_slurms_task(pid_t run) {
   const char* task = std::getenv("SLURM_TASK_PID");
   return task != nullptr && task == std::to_string(run) && getpgrp() == run;
@@ -100,10 +108,18 @@ class Relay::Process {
     const Fd command = open_process(command_);
     close_all_but({socket_, copies_.answers(), terminal.fd(), command.get(), keeper.get(),
                    lifeline[0].get(), lifeline[1].get()});
+    Fd run = open_process(run_);
+    if (!run && errno == ESRCH) anchor_group();
     for (;;) {
-      std::array<pollfd, 3> ready{
-          {{command.get(), POLLIN}, {socket_, POLLIN}, {keeper.get(), POLLIN}}};
+      std::array<pollfd, 4> ready{{{command.get(), POLLIN},
+                                   {socket_, POLLIN},
+                                   {keeper.get(), POLLIN},
+                                   {run.get(), POLLIN}}};
       poll(ready.data(), ready.size(), terminal.fd() >= 0 ? kLookMilliseconds : -1);
+      if (ready[2].revents != 0 || ready[3].revents != 0) {
+        run = Fd();
+        anchor_group();
+      }
       // A small program has no agent that would end it, and nobody else may be left to.
       if (ready[2].revents != 0) {
         prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -117,6 +133,13 @@ class Relay::Process {
   }
 
  private:
+  // The job is about to be stopped, and the kernel would continue it if its group were orphaned by
+  // the caller's exit. No group is, while a member has a parent elsewhere in the session. One that
+  // is orphaned already must stay so, or the command's death would hang up on its other members.
+  void anchor_group() const {
+    if (getpgid(command_) == getpgrp() && !is_orphaned(getpgrp())) setpgid(0, 0);
+  }
+
   void answer(TerminalLoan& terminal) {
     Question question{};
     if (recv(socket_, &question, sizeof question, 0) != sizeof question) {
@@ -156,7 +179,8 @@ class Relay::Process {
   bool run_leads_;
 };
 
-Relay::Relay() : lifeline_(make_pipe()), run_(getpid()) {
+Relay::Relay()
+    : lifeline_(make_pipe()), lifeline_in_flight_(socket_with(lifeline_)), run_(getpid()) {
   std::tie(ours_, theirs_) = make_socket_pair();
 }
 

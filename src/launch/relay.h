@@ -31,6 +31,8 @@ class Relay {
   Started start(const std::function<void()>& become_command) const;
 
   const SignalCopies& copies() const { return copies_; }
+  /// The kernel kills the command once nobody has this socket any more.
+  int lifeline() const { return lifeline_in_flight_.get(); }
 
   /// These are for `pagelend run`. Once `greeting` is readable, call `hear_greeting`. After that,
   /// `is_ready` holds and `pass_on` may be called.
@@ -51,8 +53,9 @@ class Relay {
   Fd ours_;
   Fd theirs_;
   SignalCopies copies_;
-  /// A pipe that closes once `pagelend run`, the keeper and the relay have all gone.
+  /// A pipe that closes once `pagelend run`, the keeper, the relay and the node have all let go.
   std::array<Fd, 2> lifeline_;
+  Fd lifeline_in_flight_;
   pid_t run_;
   pid_t relay_ = 0;
 };

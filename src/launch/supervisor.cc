@@ -111,7 +111,7 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
       launch.become(run_dir_, token_);
     };
     Keeper({node_.get(), to_run.get(), self.get(), children.get(), relay_.copies().questions(),
-            parked_files_.get()})
+            parked_files_.get(), relay_.lifeline()})
         .live([&] { return relay_.start(become_command); });
   }
   Census census(launch.has_agent());

@@ -72,6 +72,10 @@ bool is_stopped(pid_t pid) {
   return ProcessStat{.state = status_line(pid, "State:\t")[0]}.is_stopped();
 }
 
+pid_t parent_of(pid_t pid) {
+  return static_cast<pid_t>(std::strtol(status_line(pid, "PPid:\t").c_str(), nullptr, 10));
+}
+
 pid_t own_id_of(pid_t thread) {
   const std::string ids = "\t" + status_line(thread, "NSpid:\t");
   return static_cast<pid_t>(std::strtol(ids.c_str() + ids.rfind('\t'), nullptr, 10));
@@ -100,6 +104,14 @@ bool has_variable(pid_t pid, std::string_view entry) {
 }
 
 Fd open_process(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
+
+bool is_orphaned(pid_t group) {
+  return std::ranges::none_of(all_processes(), [group](pid_t each) {
+    if (getpgid(each) != group || status_line(each, "State:\t").starts_with('Z')) return false;
+    const pid_t parent = parent_of(each);
+    return parent != 0 && getpgid(parent) != group && getsid(parent) == getsid(each);
+  });
+}
 
 std::vector<pid_t> all_processes() { return tasks_in("/proc"); }
 

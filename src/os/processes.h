@@ -38,6 +38,8 @@ ProcessStat stat_of_thread(pid_t thread);
 std::string status_line(pid_t pid, std::string_view name);
 /// Unlike `stat_of`, this never waits for a process that is in exec.
 bool is_stopped(pid_t pid);
+/// Nor does this. Zero if the process has gone.
+pid_t parent_of(pid_t pid);
 /// The id by which the thread knows itself, in its own PID namespace.
 pid_t own_id_of(pid_t thread);
 /// Whether `user` may look into the process. A pid can pass to another user, by reuse or by setuid.
@@ -47,6 +49,9 @@ std::vector<std::string> environment_of(pid_t pid);
 bool has_variable(pid_t pid, std::string_view entry);
 /// A pidfd.
 Fd open_process(pid_t pid);
+
+/// No member has a parent elsewhere in its session. It looks at every process of the machine.
+bool is_orphaned(pid_t group);
 
 std::vector<pid_t> all_processes();
 std::vector<pid_t> threads_of(pid_t process);

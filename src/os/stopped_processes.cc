@@ -23,36 +23,43 @@ bool is_running(pid_t process) {
 
 }  // namespace
 
+void stop_threads_of(pid_t process) {
+  for (const pid_t thread : threads_of(process)) syscall(SYS_tgkill, process, thread, SIGSTOP);
+}
+
 StoppedProcesses::StoppedProcesses(uid_t user)
     : admits_([user](pid_t pid) { return ProcessHandle({}, pid, user).is_users(pid); }) {}
 
-void StoppedProcesses::add(std::vector<pid_t> processes) {
+bool StoppedProcesses::add(std::vector<pid_t> processes, size_t most) {
   std::ranges::reverse(processes);
   while (!processes.empty()) {
     const pid_t process = processes.back();
     processes.pop_back();
     if (!seen_.insert(process).second) continue;
+    if (seen_.size() > most) return false;
     if (signal(process, SIGSTOP)) {
       stopped_.push_back(process);
-      // The others would go on until the thread that the kernel has picked gets a core.
-      for (const pid_t thread : threads_of(process)) syscall(SYS_tgkill, process, thread, SIGSTOP);
+      stop_threads_of(process);
     }
     const std::vector<pid_t> children = listed_children_of(process);
     processes.insert(processes.end(), children.rbegin(), children.rend());
   }
+  return true;
 }
 
-void StoppedProcesses::stop(const std::function<std::vector<pid_t>()>& list, Duration patience) {
-  add(list());
+bool StoppedProcesses::stop(const std::function<std::vector<pid_t>()>& list, Duration patience,
+                            size_t most) {
+  if (!add(list(), most)) return false;
   const Time give_up = Time::clock::now() + patience;
   for (size_t round = 0, next = 0; round < kMaxRounds && next < stopped_.size(); ++round) {
     for (const size_t end = stopped_.size(); next < end; ++next) {
       while (Time::clock::now() < give_up && is_running(stopped_[next]))
         std::this_thread::sleep_for(kLookInterval);
-      add(listed_children_of(stopped_[next]));
+      if (!add(listed_children_of(stopped_[next]), most)) return false;
     }
-    add(list());
+    if (!add(list(), most)) return false;
   }
+  return true;
 }
 
 // Children go first, since the kernel continues a process group that has lost its parent.

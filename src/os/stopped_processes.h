@@ -7,6 +7,10 @@
 
 namespace pagelend {
 
+/// After a SIGSTOP to their process, they go on until the one that the kernel has picked gets a
+/// core.
+void stop_threads_of(pid_t process);
+
 /// How every job is ended. A program takes the death of the stage before it for the end of its
 /// input, so all are stopped before any dies. Nothing here waits for a process's locks.
 class StoppedProcesses {
@@ -19,13 +23,15 @@ class StoppedProcesses {
 
   /// Stops what `list` gives and all its descendants, from the top, until no more turn up. A thread
   /// finishes its fork or exit first, so it waits for those that run, within `patience`.
-  void stop(const std::function<std::vector<pid_t>()>& list, Duration patience = 1s);
+  /// False if it has broken off, since there are more than `most`.
+  bool stop(const std::function<std::vector<pid_t>()>& list, Duration patience = 1s,
+            size_t most = SIZE_MAX);
   /// Parents come before their children.
   const std::vector<pid_t>& all() const { return stopped_; }
   void kill() const;
 
  private:
-  void add(std::vector<pid_t> processes);
+  bool add(std::vector<pid_t> processes, size_t most);
   bool signal(pid_t process, int number) const;
 
   std::function<bool(pid_t)> admits_;

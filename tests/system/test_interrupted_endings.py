@@ -10,23 +10,12 @@ from pathlib import Path
 import pytest
 from pager_kit import MIB, TIMEOUT, is_gone, parent_of
 
+from pagelend.cluster import wait_for
+
 SLEEPERS = "for each in $(seq {}); do sleep 600 >&- & done; "
 READS_ITS_CHILD = SLEEPERS.format(64) + "x=$(echo $$ >&3; exec sleep 600); : >committed"
 FEEDS_ITS_CHILD = "exec 4> >(echo $$ >&3; read x; : >committed); exec sleep 600"
 
-FAULTS = """
-import os, select, time
-heap = bytearray(os.urandom(1 << 20)) * 24
-print(flush=True)
-input()
-longest = place = 0
-while not select.select([0], [], [], 0)[0]:
-    place = (place + 8192 * 613) % len(heap)
-    start = time.monotonic()
-    heap[place]
-    longest = max(longest, time.monotonic() - start)
-print(longest)
-"""
 REWRITES_ITS_INDEX = """
 import mmap, os
 print(flush=True)
@@ -58,7 +47,6 @@ def is_stopped(pid):
         return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
 
 
-@pytest.mark.open_bug("orphaned-group-goes-on", symptom="the script went on", race=True)
 def test_a_job_ends_as_a_whole_though_the_script_that_started_it_exits(start_cluster, work):
     cluster = start_cluster(1, memory="32M", disk="none")
     wrapper = ["env", "--ignore-signal=HUP", "bash", "-c", '"$@"; exit', "wrapper"]
@@ -66,6 +54,17 @@ def test_a_job_ends_as_a_whole_though_the_script_that_started_it_exits(start_clu
         with script_job(cluster, work, READS_ITS_CHILD, wrapper) as (run, _, _):
             os.kill(run, signal.SIGKILL)
         assert not (work / "committed").exists(), "the script went on"
+
+
+def test_ending_a_job_hangs_up_on_nobody_in_an_orphaned_group(start_cluster, work):
+    """The kernel does that if the group is orphaned anew, and has a stopped member."""
+    cluster = start_cluster(1, memory="32M", disk="none")
+    caller = """sleep 600 >&- & other=$!; kill -STOP $other
+        "$@" | cat; kill -KILL $other; : >survived"""
+    wrapper = ["setsid", "-w", "bash", "-c", caller, "caller"]
+    with script_job(cluster, work, READS_ITS_CHILD, wrapper) as (run, _, _):
+        os.kill(run, signal.SIGKILL)
+    assert (work / "survived").exists() and not (work / "committed").exists()
 
 
 def test_no_relay_stays_if_the_keeper_is_killed_as_it_ends_the_job(start_cluster, work):
@@ -85,34 +84,64 @@ def test_no_relay_stays_if_the_keeper_is_killed_as_it_ends_the_job(start_cluster
         pytest.fail("the relay stays")
 
 
-@pytest.mark.open_bug("command-dies-alone-with-its-companions", symptom="went on", race=True)
-def test_a_job_ends_as_a_whole_if_run_keeper_and_relay_are_killed(start_cluster, work):
-    cluster = start_cluster(1, memory="32M", disk="none")
+def holds_lifeline(daemon):
+    """That is a socket with both ends of a pipe in it."""
+    for info in Path(f"/proc/{daemon}/fdinfo").iterdir():
+        with contextlib.suppress(OSError):
+            if "scm_fds: 2\n" in info.read_text():
+                return True
+
+
+@pytest.mark.parametrize("is_taken_over", [False, True])
+def test_a_job_ends_as_a_whole_if_run_keeper_and_relay_are_killed(
+    start_cluster, work, is_taken_over
+):
+    cluster = start_cluster(1, memory="32M", disk="none", restart_wait="5m")
     with script_job(cluster, work, FEEDS_ITS_CHILD, ["setsid", "-w"]) as companions:
-        for pid in companions:
-            with contextlib.suppress(ProcessLookupError):
+        if is_taken_over:
+            cluster.kill_daemon(0)
+            cluster.restart(0)
+            wait_for(lambda: holds_lifeline(cluster.daemon(0)), "the keeper's answer", 30)
+        daemon = cluster.daemon(0)
+        os.kill(daemon, signal.SIGSTOP)  # The node is as late as it can be.
+        try:
+            for pid in companions:
+                os.kill(pid, signal.SIGSTOP)
+            wait_for(lambda: all(map(is_stopped, companions)), "the three to stop", TIMEOUT)
+            for pid in reversed(companions):
                 os.kill(pid, signal.SIGKILL)
+            wait_for(lambda: all(map(is_gone, companions)), "the three to die", TIMEOUT)
+            time.sleep(0.3)
+        finally:
+            os.kill(daemon, signal.SIGCONT)
     assert not (work / "committed").exists(), "the stage went on"
 
 
-@pytest.mark.open_bug("ending-a-job-stalls-the-node", symptom="a fault took", race=True)
-def test_other_jobs_go_on_while_one_of_many_processes_is_ended(start_cluster, work):
-    def start(options, script, code):
-        command = cluster.job(0, ["sh", "-c", script + '/usr/bin/python3 -c "$0"', code])
-        command[2:2] = options.split()
-        pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
-        job = subprocess.Popen(command, cwd=work, bufsize=0, **pipes)
-        assert job.stdout.readline()
-        return job
+def test_the_nodes_loop_does_not_go_through_a_job_of_many_processes(start_cluster, work):
+    """No fault is served while it reads /proc, which takes some calls for each process."""
 
-    cluster = start_cluster(2, memory="128M", disk="none")
+    def reads_of_loop():
+        return int(Path(f"/proc/{daemon}/task/{daemon}/io").read_text().split()[5])
+
+    cluster = start_cluster(1, memory="128M", disk="none")
+    daemon = cluster.daemon(0)
     (work / "index").write_bytes(os.urandom(32 * MIB))
-    with (
-        start("--memory 8M", "", FAULTS) as other,
-        start("--memory 24M --index index", SLEEPERS.format(1000), REWRITES_ITS_INDEX) as ended,
-    ):
-        for job in (other, ended):
+    stages = 'echo $$; /usr/bin/python3 -c "$0" | { cat; : >committed; }'
+    command = cluster.job(0, ["sh", "-c", SLEEPERS.format(1000) + stages, REWRITES_ITS_INDEX])
+    command[2:2] = ["--memory", "24M", "--index", "index"]
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    with subprocess.Popen(command, cwd=work, bufsize=0, **pipes) as job:
+        shell = int(job.stdout.readline())
+        keeper = parent_of(parent_of(shell))
+        assert job.stdout.readline()
+        before = reads_of_loop()
+        os.kill(keeper, signal.SIGSTOP)
+        try:
             job.stdin.write(b"\n")
-        assert ended.wait(TIMEOUT) == 125
-        longest = float(other.communicate(b"\n", TIMEOUT)[0])
-    assert longest < 0.05, f"a fault took {longest} s"
+            wait_for(lambda: is_gone(shell), "the node to end the job", TIMEOUT)
+            reads = reads_of_loop() - before
+        finally:
+            os.kill(keeper, signal.SIGCONT)
+        assert job.wait(TIMEOUT) == 125
+    assert 0 < reads < 1000
+    assert not (work / "committed").exists()

@@ -1,5 +1,6 @@
 #include "heap/jobs/job.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
 
@@ -18,6 +19,8 @@ using job::Kind;
 /// and a handle to kill it by. HeldUserfaults counts the userfaultfd itself.
 constexpr size_t kDescriptorsAProcess = 5;
 constexpr size_t kMaxProcesses = 8192;
+/// Stopping one takes about 0.1 ms.
+constexpr size_t kMostStoppedByLoop = 64;
 
 uint64_t secret_number() {
   uint64_t number = 0;
@@ -58,7 +61,7 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
       }) {
   ++node.counters.jobs_started;
   ++node.counters.jobs_running;
-  runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
+  runner_->set_handler([this](Parcel* parcel) { on_runner(parcel); });
   parts_.status.warn = [this](const std::string& sentence) {
     if (runner_) runner_->send({.kind = Kind::warning}, sentence);
   };
@@ -257,7 +260,7 @@ void Job::attach(Process& process, std::unique_ptr<Channel> channel) {
   }
 }
 
-void Job::on_runner(const Parcel* parcel) {
+void Job::on_runner(Parcel* parcel) {
   if (parcel == nullptr) {
     record_.set_owner(kept::kNobody);
     runner_.reset();
@@ -265,10 +268,13 @@ void Job::on_runner(const Parcel* parcel) {
     const auto kill_the_rest = [this] {
       held_userfaults_.hunt();
       kill_all();
+      commands_lifeline_.reset();
     };
     if (reported_ && !left_others_) return kill_the_rest();
     keep_leases();
     held_userfaults_.kill_unattached(kill_the_rest);
+  } else if (parcel->message.kind == Kind::hold) {
+    commands_lifeline_ = parts_.blocking.keep(std::move(parcel->fd));
   } else if (parcel->message.kind == Kind::finish && !reported_) {
     left_others_ = parcel->message.number != 0;
     for (const auto& [number, process] : processes_) {
@@ -317,8 +323,22 @@ void Job::fail(const std::string& reason) {
     send_report();
   }
   keep_leases();
-  halt_job(held_userfaults_.parked_files(), parts_.blocking.user());
-  kill_all();
+  halt_job(held_userfaults_.parked_files(), parts_.blocking.user(), kMostStoppedByLoop)
+      ? kill_all()
+      : halt_beside_loop();
+}
+
+// Those that could read a wrong byte stop at once. None dies before all have stopped.
+void Job::halt_beside_loop() {
+  killed_ = is_halting_ = true;
+  for (const auto& [number, process] : processes_) process->halt();
+  const auto parked =
+      parts_.blocking.keep(Fd(fcntl(held_userfaults_.parked_files(), F_DUPFD_CLOEXEC, 0)));
+  parts_.blocking.run([parked, user = parts_.blocking.user()] { halt_job(parked->get(), user); },
+                      lifetime_.guard([this] {
+                        is_halting_ = false;
+                        kill_all();
+                      }));
 }
 
 void Job::keep_leases() {
@@ -350,7 +370,7 @@ void Job::reap() {
     runner_->send({.kind = Kind::let_go, .process = number});
   }
   finish_if_due();
-  if (killed_) processes_.clear();
+  if (killed_ && !is_halting_) processes_.clear();
   if (!runner_ && reaper_.empty() && held_userfaults_.empty()) over_();
 }
 

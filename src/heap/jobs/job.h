@@ -74,12 +74,13 @@ class Job final : Process::Family {
   void ended(const Process& process) override;
   void attach(Process& process, std::unique_ptr<Channel> channel);
   Offer with_seal(uint64_t process, Fd file);
-  void on_runner(const Parcel* parcel);
+  void on_runner(Parcel* parcel);
   std::vector<pid_t> pids() const;
   Timeline::Phase progress();
   void finish_if_due();
   void send_report();
   void keep_leases();
+  void halt_beside_loop();
   void kill_all();
   void reap();
 
@@ -118,8 +119,15 @@ class Job final : Process::Family {
   /// The command has exited, and what it has left running goes on.
   bool left_others_ = false;
   bool killed_ = false;
+  /// A thread is stopping its processes, which die afterwards.
+  bool is_halting_ = false;
+  /// While it is open, the command outlives its companions. See launch/relay.h.
+  std::shared_ptr<Fd> commands_lifeline_;
+  DescriptorBudget::Ticket lifelines_ticket_ =
+      node_.descriptors.overdraw(parts_.blocking.user(), 1);
   Timer reap_;
   Timer shed_patches_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

@@ -5,6 +5,7 @@
 #include "heap/jobs/cores.h"
 #include "heap/linux/proc_threads.h"
 #include "os/inherit_descriptor.h"
+#include "os/stopped_processes.h"
 
 namespace pagelend::pager {
 
@@ -80,6 +81,14 @@ void Process::kill() {
   if (!has_latch) return;
   Fd copy(fcntl(forks_.latch_fd(), F_DUPFD_CLOEXEC, 0));
   last_to_close_ = blocking_.keep(std::move(copy));
+}
+
+void Process::halt() {
+  if (agent_ && agent_->process().is_users(pid()) &&
+      agent_->process().life() != ProcessHandle::Life::gone)
+    stop_threads_of(pid());
+  life_.kill();
+  watch_.reset();
 }
 
 void Process::set_reading(bool wanted) {

@@ -78,6 +78,8 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void tell_unsupervised();
   /// Kills it if it is attached, and serves it no more.
   void kill();
+  /// The same, but only stops it. `kill` follows.
+  void halt();
 
   /// If it has died, this notes what has become of its core.
   void note_core();

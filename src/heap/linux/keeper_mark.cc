@@ -23,16 +23,17 @@ void mark_keeper(int parked_files, pid_t keeper) { fcntl(parked_files, F_SETOWN,
 
 pid_t marked_keeper(int parked_files) { return std::max(fcntl(parked_files, F_GETOWN), 0); }
 
-void halt_job(int parked_files, uid_t user) {
+bool halt_job(int parked_files, uid_t user, size_t most) {
   const pid_t pid = marked_keeper(parked_files);
   const ProcessHandle keeper({}, pid, user);
-  if (pid == 0 || !keeper.is_users(pid)) return;
+  if (pid == 0 || !keeper.is_users(pid)) return true;
   // The keeper would take the relay's death for the reason.
   const pid_t relay = relay_of(pid);
   StoppedProcesses job([&](pid_t each) { return each != relay && keeper.is_users(each); });
-  job.stop([pid] { return listed_children_of(pid); }, kPatience);
+  if (!job.stop([pid] { return listed_children_of(pid); }, kPatience, most)) return false;
   // Once the command has gone, the keeper gives its reason through each process, and then kills it.
   if (relay != 0) job.kill();
+  return true;
 }
 
 }  // namespace pagelend::pager

@@ -6,6 +6,8 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
+
 namespace pagelend::pager {
 
 /// The keeper's child that lasts as long as the command.
@@ -17,7 +19,7 @@ pid_t marked_keeper(int parked_files);
 
 /// Call it once the keeper has been told, and before anything that would kill one of the job's
 /// processes. Afterwards none of the keeper's descendants runs again, as far as they are the
-/// user's.
-void halt_job(int parked_files, uid_t user);
+/// user's. If there are more than `most`, it kills none and gives false.
+bool halt_job(int parked_files, uid_t user, size_t most = SIZE_MAX);
 
 }  // namespace pagelend::pager
