@@ -137,7 +137,9 @@ def replay(job, accesses, verdict):
         elif act == GROW:
             verdict.counts["jobs taken over as they grew"] += stamp
         elif act == SHARE:
-            verdict.counts["rounds of reads in a shared forked heap"] += stamp * (not job["stamps"][0])
+            verdict.counts["rounds of reads in a shared forked heap"] += stamp * (
+                not job["stamps"][0]
+            )
         elif act == MOVE:
             verdict.counts["heaps grown by mremap"] += 1
         elif act == KILL:
