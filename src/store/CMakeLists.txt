@@ -1,1 +1,1 @@
-pagelend_library(pagelend_store pagelend_os lz4 xxhash)
+pagelend_library(pagelend_store pagelend_os pagelend_wire lz4 xxhash)

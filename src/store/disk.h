@@ -43,6 +43,7 @@ struct Transfer {
 
 inline constexpr size_t kSectorBytes = 4096;
 
+using DiskKey = std::array<std::byte, 32>;
 using DiskDone = std::function<void(std::error_code)>;
 
 /// An open file. Its users pass it to Disk::submit; only the disk calls `start`.
@@ -59,6 +60,8 @@ class DiskFile {
   /// real.
   virtual int descriptor() const { return -1; }
 
+  /// What it is encrypted under on the disk. Its users read and write plain bytes.
+  std::optional<DiskKey> key;
   /// The queue for its requests, if it is not on the disk that they are submitted to.
   class Disk* elsewhere = nullptr;
   /// A job can hold a lock on it while it waits for one of the disk's other requests.
@@ -121,7 +124,8 @@ class Disk {
   virtual std::shared_ptr<DiskFile> create_temporary() = 0;
   /// Such a file of an earlier daemon's. The caller keeps the descriptor. Throws
   /// std::runtime_error.
-  virtual std::shared_ptr<DiskFile> inherit_temporary(int /*descriptor*/) {
+  virtual std::shared_ptr<DiskFile> inherit_temporary(int /*descriptor*/,
+                                                      const std::optional<DiskKey>& /*key*/) {
     throw std::runtime_error("the disk keeps no files");
   }
 

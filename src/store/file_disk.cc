@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/uio.h>
@@ -9,6 +10,8 @@
 #include <algorithm>
 
 #include "core/base/check.h"
+#include "store/sector_cipher.h"
+#include "wire/crypto.h"
 
 namespace pagelend {
 namespace {
@@ -92,6 +95,42 @@ std::error_code move_bytes(int fd, const Transfer& transfer) {
   return {};
 }
 
+// Others read the pieces meanwhile, so they are encrypted into a buffer. It is mapped, since each
+// worker's part of the heap would keep one for good.
+std::error_code write_encrypted(int fd, const Transfer& transfer, const DiskKey& key) {
+  constexpr size_t kMostBytes = size_t{256} << 10U;
+  const size_t room = std::min(transfer.bytes(), kMostBytes);
+  void* const mapped = mmap(nullptr, room, PROT_READ | PROT_WRITE,
+                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+  if (mapped == MAP_FAILED) return error_of(-1);
+  auto* const buffer = static_cast<std::byte*>(mapped);
+  SectorCipher cipher(key, Kind::write);
+  const uint64_t end = transfer.offset + transfer.bytes();
+  uint64_t offset = transfer.offset;
+  size_t used = 0;
+  std::error_code error;
+  for (const iovec& piece : vectors_of(transfer)) {
+    const Bytes plain(static_cast<const std::byte*>(piece.iov_base), piece.iov_len);
+    for (size_t at = 0; at < plain.size() && !error; at += kSectorBytes) {
+      cipher.apply(offset + used, plain.subspan(at, kSectorBytes), buffer + used);
+      used += kSectorBytes;
+      if (used < room && offset + used < end) continue;
+      error = move_bytes(fd, {Kind::write, offset, {{buffer, used}}});
+      offset += std::exchange(used, 0);
+    }
+  }
+  munmap(mapped, room);
+  return error;
+}
+
+void decrypt(const Transfer& transfer, const DiskKey& key) {
+  SectorCipher cipher(key, Kind::read);
+  for (uint64_t offset = transfer.offset; const Transfer::Piece& piece : transfer.pieces) {
+    if (piece.data != nullptr) cipher.apply(offset, {piece.data, piece.bytes}, piece.data);
+    offset += piece.bytes;
+  }
+}
+
 std::error_code discard(int fd, uint64_t offset, size_t bytes) {
   return error_of(fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                             static_cast<off_t>(offset), static_cast<off_t>(bytes)));
@@ -108,14 +147,17 @@ std::error_code check_place(int fd, const std::filesystem::path& path) {
   return {same ? 0 : ESTALE, std::generic_category()};
 }
 
-std::error_code perform(int fd, const Transfer& transfer) {
+std::error_code perform(int fd, const Transfer& transfer, const std::optional<DiskKey>& key) {
   if (transfer.kind == Kind::sync) return error_of(fdatasync(fd));
   if (transfer.kind == Kind::discard) return discard(fd, transfer.offset, transfer.bytes());
   if (transfer.kind == Kind::allot) {
     return error_of(fallocate(fd, 0, static_cast<off_t>(transfer.offset),
                               static_cast<off_t>(transfer.bytes())));
   }
-  return move_bytes(fd, transfer);
+  if (key && transfer.kind == Kind::write) return write_encrypted(fd, transfer, *key);
+  const std::error_code error = move_bytes(fd, transfer);
+  if (key && !error) decrypt(transfer, *key);
+  return error;
 }
 
 }  // namespace
@@ -133,6 +175,7 @@ class FileDisk::File : public DiskFile {
     }
     short_reads_->start(fd_->get(), transfer,
                         [this, &transfer, done = std::move(done)](bool whole) {
+                          if (whole && key) decrypt(transfer, *key);
                           whole ? done({}) : start_on_worker(transfer, done);
                         });
   }
@@ -171,7 +214,7 @@ class FileDisk::File : public DiskFile {
 
   void start_on_worker(const Transfer& transfer, DiskDone done) {
     workers_.lock()->run([this, &transfer, done = std::move(done)] {
-      std::error_code error = perform(fd_->get(), transfer);
+      std::error_code error = perform(fd_->get(), transfer, key);
       if (!error && transfer.kind == Kind::sync && !path_.empty())
         error = check_place(fd_->get(), path_);
       if (own_ != nullptr && transfer.kind != Kind::read) own_->measure();
@@ -218,7 +261,7 @@ class FileDisk::File : public DiskFile {
 /// A temporary file that a worker creates for the first request.
 class FileDisk::Temporary : public DiskFile {
  public:
-  explicit Temporary(FileDisk& disk) : disk_(disk) {}
+  explicit Temporary(FileDisk& disk) : disk_(disk) { key = random_key(); }
 
   void start(const Transfer& transfer, DiskDone done) override {
     if (file_) return file_->start(transfer, std::move(done));
@@ -227,6 +270,7 @@ class FileDisk::Temporary : public DiskFile {
     disk_.open_own([&disk = disk_] { return disk.open_temporary(); }, true,
                    [this](std::error_code error, std::shared_ptr<File> file) {
                      file_ = std::move(file);
+                     if (file_) file_->key = key;
                      for (auto& [waiting, then] : std::exchange(waiting_, {})) {
                        error ? then(error) : file_->start(*waiting, std::move(then));
                      }
@@ -343,10 +387,13 @@ std::shared_ptr<FileDisk::File> FileDisk::use_own(
   return file;
 }
 
-std::shared_ptr<DiskFile> FileDisk::inherit_temporary(int descriptor) {
+std::shared_ptr<DiskFile> FileDisk::inherit_temporary(int descriptor,
+                                                      const std::optional<DiskKey>& key) {
   Fd copy(must(fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "the node has no descriptor left"));
-  return use_own(std::make_shared<std::optional<DiskSpace::File>>(std::in_place, space_,
-                                                                  std::move(copy), true));
+  auto file = use_own(std::make_shared<std::optional<DiskSpace::File>>(std::in_place, space_,
+                                                                       std::move(copy), true));
+  file->key = key;
+  return file;
 }
 
 Fd FileDisk::open_temporary() const {

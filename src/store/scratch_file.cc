@@ -21,12 +21,20 @@ ScratchFile::ScratchFile(Disk& disk, size_t page_bytes, const kept::Place& place
   earlier_ = earlier;
   checksums_.inherit(earlier);
   if (earlier->descriptors[0] < 0) return;
-  file_ = disk_.inherit_temporary(earlier.estate().descriptor(earlier->descriptors[0]));
+  // The file of a job that began under 0.4.0 has no key.
+  const auto key = earlier.newest<kept::Key>();
+  use(disk_.inherit_temporary(earlier.estate().descriptor(earlier->descriptors[0]),
+                              key ? std::optional((*key)->key) : std::nullopt));
   record_->descriptors[0] = file_->descriptor();
 }
 
+void ScratchFile::use(std::shared_ptr<DiskFile> file) {
+  file_ = std::move(file);
+  if (const auto& key = file_->key) key_ = {record_.id(), {.key = *key}};
+}
+
 void ScratchFile::write(PageIndex first, std::vector<Frame> frames, DiskDone done) {
-  if (!file_) file_ = disk_.create_temporary();
+  if (!file_) use(disk_.create_temporary());
   Transfer transfer{Transfer::Kind::write, first * page_bytes_};
   for (PageIndex slot = first; const Frame& frame : frames) {
     if (frame) {

@@ -32,12 +32,15 @@ class ScratchFile : public Backing {
             ReadDone done) override;
 
  private:
+  void use(std::shared_ptr<DiskFile> file);
+
   Disk& disk_;
   size_t page_bytes_;
   Allowance* allowance_;
   std::shared_ptr<DiskFile> file_;
   std::optional<kept::Estate::Node> earlier_;
   kept::Record<kept::Scratch> record_;
+  kept::Record<kept::Key> key_;
   kept::NumberArray<kept::Kind::checksums> checksums_{record_.id()};
   std::shared_ptr<Precedence> writes_ = std::make_shared<Precedence>();
   Lifetime lifetime_;

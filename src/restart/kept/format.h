@@ -101,6 +101,7 @@ struct Listener {
 };
 
 /// The key of the private pages that were lent in one generation, which is one daemon's life.
+/// One that a Scratch owns is the key of its file.
 struct Key {
   static constexpr Kind kKind = Kind::key;
   uint32_t generation;
