@@ -12,6 +12,7 @@ The first fix did that for whichever program came next. A tester then saw QEMU's
 
 **Not chosen.** Always hiding the agent: a program that starts another by a raw call passes no hook, and that one would not be paged.
 
-**Still open.** For the same reason, a program that starts itself anew until the variable is unset still loops: every `env -i` looks the same. `test_a_program_starts_anew_until_it_has_no_preload` is expected to fail.
+**KH22, partly fixed.** A program that started itself anew until `LD_PRELOAD` was unset or empty looped too. It differs from `env -i` in that it keeps the job's other variables, and then it is now named in the same way.
+`test_a_program_starts_anew_until_it_has_no_preload[LD_PRELOAD= exec]` and `test_such_a_program_and_its_children_are_still_paged` failed before.
 
-**KH22, open.** A program that starts itself anew until `LD_PRELOAD` is unset loops. The hook puts the variable back. Expected to fail: `test_a_program_starts_anew_until_it_has_no_preload`.
+It still loops if `env` removes the variable for it, since that names `env`, or if it empties its whole environment. Hiding the agent from whichever program comes next is what lost QEMU's children. The test's case with `env -u` is expected to fail.

@@ -43,11 +43,33 @@ int main(int count, char** words, char** environment) {
     assert "pagelend-agent" in done.stdout and "libm.so" in done.stdout
 
 
-@pytest.mark.open_bug("preload-loop", "assert 1 == 0")
-def test_a_program_starts_anew_until_it_has_no_preload(cluster, work):
-    script = '[ -z "$LD_PRELOAD" ] || { [ $1 -lt 9 ] && LD_PRELOAD= exec sh again $(($1 + 1)); }'
+LOOPS = pytest.mark.open_bug("preload-loop", "assert 1 == 0")
+
+
+@pytest.mark.parametrize(
+    "again", ["LD_PRELOAD= exec", pytest.param("exec env -u LD_PRELOAD", marks=LOOPS)]
+)
+def test_a_program_starts_anew_until_it_has_no_preload(cluster, work, again):
+    script = '[ -z "$LD_PRELOAD" ] || { [ $1 -lt 9 ] && %s sh again $(($1 + 1)); }' % again
     (work / "again").write_text(script)
     assert run_job(cluster, work, ["sh", "again", 0])[0].returncode == 0
+
+
+@pytest.mark.parametrize("wanted", [None, ""])
+def test_such_a_program_and_its_children_are_still_paged(cluster, work, wanted):
+    script = f"""
+import os, subprocess, sys
+assert len(sys.argv) < 10
+if os.environ.pop("LD_PRELOAD", None) != {wanted!r}:
+    if {wanted is not None}:
+        os.environ["LD_PRELOAD"] = ""
+    os.execv(sys.executable, [sys.executable, *sys.argv, "again"])
+assert "pagelend-agent" in open("/proc/self/maps").read()
+subprocess.check_call(["cat", "/proc/self/maps"])
+"""
+    (work / "again.py").write_text(script)
+    done, _ = run_job(cluster, work, [sys.executable, "again.py"])
+    assert done.returncode == 0 and "pagelend-agent" in done.stdout, done.stderr
 
 
 def with_alarm(seconds, command):

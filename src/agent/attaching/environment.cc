@@ -86,14 +86,21 @@ void look_at_preload(char** environment) {
   char* end = value + others.size();
   others.remove_prefix(std::strlen(agent_path()));
   other_libraries = digest_of(others);
-  const std::string_view program = value_of(find_entry(environment, kUnseenVariable));
-  if (other_libraries == 0 || program.empty() || program != own_program().data()) return;
-  others.remove_prefix(1);
+  char* const unseen = find_entry(environment, kUnseenVariable);
+  const std::string_view program = value_of(unseen);
+  if (program.empty() || program != own_program().data()) return;
+  // The table keeps its length, since some runtimes look for the auxiliary vector behind it.
+  if (others.empty()) {
+    return std::replace(environment, environment + count_of(environment),
+                        find_entry(environment, kPreload), unseen);
+  }
+  others.remove_prefix(other_libraries == 0 ? others.size() : 1);
   std::fill(std::ranges::copy(others, value).out, end, '\0');
 }
 
+// A program that has emptied the whole environment has nothing against the agent.
 bool preloads_the_same_again(char* const* environment) {
-  return other_libraries != 0 &&
+  return (other_libraries != 0 || find_entry(environment, job::kTokenVariable) != nullptr) &&
          digest_of(value_of(find_entry(environment, kPreload))) == other_libraries;
 }
 
@@ -128,8 +135,9 @@ void JobEnvironment::join(const char* agent, const char* others, const char* pre
     set(prefix, kIndexesVariable, {named_indexes()});
 }
 
-void JobEnvironment::join_unseen(const char* agent, const char* others) {
-  join(agent, others);
+void JobEnvironment::join_unseen(const char* agent, const char* preload) {
+  // A second colon tells an empty variable from none.
+  join(agent, preload != nullptr && *value_of(preload) == '\0' ? ":" : value_of(preload));
   set("", kUnseenVariable, {own_program().data()});
 }
 

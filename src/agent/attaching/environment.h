@@ -35,8 +35,9 @@ class JobEnvironment {
   /// Sets the variables that make a program load `agent` and then `others`, and join the job.
   /// Their names start with `prefix`, of at most 16 letters. Call it once at most.
   void join(const char* agent, const char* others, const char* prefix = "");
-  /// The same, but whenever this very program starts again, it sees only `others` there.
-  void join_unseen(const char* agent, const char* others);
+  /// The same, but whenever this very program starts again, it has just the entry `preload`, which
+  /// may be null.
+  void join_unseen(const char* agent, const char* preload);
   void mark_as_named();
   char* const* entries() const { return table_; }
 

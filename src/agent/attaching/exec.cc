@@ -89,7 +89,7 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
 
   JobEnvironment changed(environment, reinterpret_cast<void*>(memory));
   if (agent != nullptr && preloads_the_same_again(environment)) {
-    changed.join_unseen(agent, value_of(find_entry(environment, kPreload)));
+    changed.join_unseen(agent, find_entry(environment, kPreload));
   } else if (agent != nullptr) {
     changed.join(agent, value_of(find_entry(changed.entries(), kPreload)));
   }
