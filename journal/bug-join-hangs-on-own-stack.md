@@ -19,7 +19,7 @@ All pins still stay after a raw discard, before glibc 2.32, once over 1,024 attr
 
 **Cost.** A program that has given a thread a stack makes one more call to the node for each discard.
 
-**Still open.** A tester found that `pthread_join` can hang if a thread is started with attributes from `pthread_getattr_np`, after the first ones were destroyed and its stack was discarded. That came with
-ending the pin at a discard, which was kept, since allocators that discard stacks are more common. It has no test.
+**A third case.** A tester found that `pthread_join` could hang if a thread is started with attributes from `pthread_getattr_np`, after the first ones were destroyed and its stack was discarded. That came with
+ending the pin at a discard, which was kept, since allocators that discard stacks are more common.
 
-**KH17, open.** `pthread_join` hangs on a discarded own stack that is used again through `pthread_getattr_np`. The pin has ended. Pin in `pthread_create`. Expected to fail: `test_an_odd_program[uses_a_discarded_stack_again]`.
+**KH17, fixed.** Attributes from `pthread_getattr_np` now name their stack too, so a discard leaves its pin. They get at most 256 of the 1,024 places, since programs often never destroy them, and beyond that the hang is still possible. `test_an_odd_program[uses_a_discarded_stack_again]` failed before.

@@ -127,7 +127,7 @@ int main(int count, char** arguments) {
 @pytest.mark.parametrize(
     "name",
     [
-        case("uses_a_discarded_stack_again", "join-hangs-on-own-stack", "join hangs", race=True),
+        "uses_a_discarded_stack_again",
         case(
             "prefetches_what_it_has_hidden",
             "guesses-fill-hidden-memory",

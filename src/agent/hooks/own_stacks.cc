@@ -24,18 +24,32 @@ Range pages_below(uintptr_t top) {
   return {round_down(top - kOsPageBytes, kOsPageBytes), round_up(top, kOsPageBytes)};
 }
 
+bool name(std::span<Named> places, uintptr_t attributes, uintptr_t top) {
+  const auto place =
+      std::ranges::find_if(places, [](const Named& each) { return each.attributes == 0; });
+  if (place == places.end()) return false;
+  place->top = top;
+  place->attributes = attributes;
+  most_named = std::max<size_t>(most_named, place - places.begin() + 1);
+  return true;
+}
+
 }  // namespace
 
 void on_thread_stack(uintptr_t attributes, uintptr_t top) {
   if (process == nullptr) return;
   const Session session;
-  Named* place =
-      std::ranges::find_if(named, [](const Named& each) { return each.attributes == 0; });
-  if (place == std::end(named)) return pin_for_good(session, pages_below(top));
-  place->top = top;
-  place->attributes = attributes;
-  most_named = std::max<size_t>(most_named, place - named + 1);
+  if (!name(named, attributes, top)) return pin_for_good(session, pages_below(top));
   session.call(job::Call::Kind::pin, pages_below(top));
+}
+
+// Such attributes are often never destroyed, so they leave most places to the others.
+void on_attributes_of_thread(uintptr_t attributes) {
+  const uintptr_t top = stack_named_by(attributes);
+  if (top == 0) return;
+  const Session session;
+  forget_stack(attributes, top);
+  name(std::span(named).first(std::size(named) / 4), attributes, top);
 }
 
 uintptr_t stack_named_by(uintptr_t attributes) {

@@ -10,6 +10,8 @@ namespace pagelend::agent {
 
 /// These attributes now name a stack that ends at `top`.
 void on_thread_stack(uintptr_t attributes, uintptr_t top);
+/// The attributes have been filled from a running thread, whose stack so keeps any pin.
+void on_attributes_of_thread(uintptr_t attributes);
 /// The top of the stack that they name, or zero. Give it to `forget_stack` once they have changed.
 uintptr_t stack_named_by(uintptr_t attributes);
 void forget_stack(uintptr_t attributes, uintptr_t top);

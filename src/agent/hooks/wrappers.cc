@@ -184,6 +184,12 @@ SETS_STACK(pthread_attr_destroy, 0)
 SETS_STACK(pthread_attr_setstack, a + b)
 SETS_STACK(pthread_attr_setstackaddr, a)
 
+WRAPPER(pthread_getattr_np, (long thread, long attributes)) {
+  const int error = NEXT(pthread_getattr_np, thread, attributes);
+  if (error == 0) on_attributes_of_thread(attributes);
+  return error;
+}
+
 WRAPPER(sigaction, (int number, const struct sigaction* action, long before)) {
   if (action != nullptr) prepare_lines_for_signal(number, action->sa_handler);
   return NEXT(sigaction, number, reinterpret_cast<long>(action), before);
