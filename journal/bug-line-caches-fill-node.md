@@ -1,6 +1,6 @@
 # Line caches fill node
 
-**Open.** Found by the tester of scouts and lines. Runs that showed it: 2 of 2, control 0 of 1.
+**Fixed.** Found by the tester of scouts and lines. Runs that showed it: 2 of 2, control 0 of 1.
 
 **How it showed.** With `--lines always`, the caches of lines of some jobs take all of a node's memory, and its jobs all but hang.
 
@@ -10,6 +10,8 @@ What should: the jobs are slow, but each ends. The control has `--lines off`.
 
 **Cause,** from reading the code of 0.4.0: lines_for (src/ahead/lines/process_lines.cc:31-35) takes the job's limit, which is the node's memory unless the job has its own. The charge is fixed (`charge`, add_fixed), and nothing bounds the sum over jobs or takes a cache back.
 
-**A possible fix,** not yet tried: size a cache by the job's share, bound all caches to a part of the node, and end lines when charges starve.
+**Fix.** All caches and their edits get at most a third of the node, counted from before they are charged. A new cache takes at most a quarter of what is left. A process for which nothing is left takes ordinary faults, and its report says why.
 
-**Test.** `tests/bugs/ahead/line-caches-fill-node.py` is expected to fail.
+**Cost.** From about the fourth job with lines on a node, a cache is smaller until its lines start anew.
+
+**Test.** `test_caches_get_smaller_before_they_fill_their_node` failed before. The reproducer is `line-caches-fill-node`.

@@ -38,4 +38,7 @@ where `/proc` does not show the threads. Before glibc has `__libc_sigaction`, a 
 
 A first version left no room for stubs between the libraries and the stack. Half of all short loads in libraries need it.
 
-**KW23, open.** A new handler can run inside a stub: the hook waits 10 s at most, or 200 ms without `/proc`. Try waiting without a bound. It has no test yet.
+**KW23, open.** A new handler can run inside a stub: the hook waits 10 s at most, or 200 ms without `/proc`. It has no test yet.
+
+A wait without a bound cannot work. A thread can sleep in a stub's ordinary load, on a page that the program's own userfaultfd or FUSE server will supply once its `sigaction` has returned. Without `/proc` there is nothing to wait for.
+The patches are out by then, so the handler enters no stub, and the saved registers stay right. What remains is a handler that unwinds or inspects the interrupted thread.

@@ -36,7 +36,7 @@ class RunAhead {
   /// and is null if there are none.
   void use_lines(JobLines* sink, std::vector<PatchedLoad> loads);
 
-  size_t scouts_on_node() const { return pool_.scouts(); }
+  ScoutPool& pool() const { return pool_; }
   /// How much of the process's own memory may be its runners' code, or is charged for them already.
   size_t bytes() const;
   const Counters& counters() const { return counters_; }

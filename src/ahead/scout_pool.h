@@ -24,6 +24,13 @@ class ScoutPool {
   size_t scouts() const { return scouts_; }
   bool full() const;
 
+  /// What all caches of lines take. They cannot be evicted, so they get at most a third of the
+  /// node.
+  size_t line_pages = 0;
+  size_t room_for_lines() const {
+    return memory_.limit() / 3 - std::min(memory_.limit() / 3, line_pages);
+  }
+
   /// One scout's share, for as long as this exists.
   class Seat {
    public:

@@ -18,6 +18,7 @@
 #include <csetjmp>
 #include <csignal>
 #include <random>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -222,6 +223,26 @@ SCENARIO(probes_until_told) {
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
   std::ignore = getchar();
   probers.run_for(1000);
+}
+
+/// For each line of input, it waits for a patch, and prints how many of its stubs are mapped.
+SCENARIO(counts_its_stubs) {
+  const Probers probers(filled(kTableBytes, kTableTag),
+                        reinterpret_cast<Probers::Probe>(+many_probes));
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  std::set<uintptr_t> stubs;
+  while (getchar() != EOF) {
+    wait_until([&] {
+      const uint64_t code = *reinterpret_cast<volatile uint64_t*>(many_probes);
+      const uintptr_t stub =
+          reinterpret_cast<uintptr_t>(many_probes) + 5 + static_cast<int32_t>(code >> 8U);
+      if ((code & 0xffU) == 0xe9) stubs.insert(stub / kHalf * kHalf);
+      return (code & 0xffU) == 0xe9;
+    });
+    dprintf(STDOUT_FILENO, "%td\n", std::ranges::count_if(stubs, [](uintptr_t stub) {
+              return msync(reinterpret_cast<void*>(stub), kHalf, MS_ASYNC) == 0;
+            }));
+  }
 }
 
 SCENARIO(writes) {
@@ -525,13 +546,15 @@ SCENARIO(handles_a_signal_only_at_first) {
 }
 
 // Its threads are nearly always in stubs. Those that the signal finds elsewhere go on.
-SCENARIO(tidies_up_and_ends_on_a_signal) {
+template <bool kForks>
+void tidy_up_on_a_signal() {
   signal(SIGTERM, [](int /*signal*/) {
     // A thread's descriptor lies at the top of its own stack.
     const auto depth = pthread_self() - reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
     if (is_job() && depth < (size_t{1} << 20U)) return;
     static std::atomic<bool> is_ending = false;
     if (is_ending.exchange(true)) return;
+    if (const pid_t child = kForks ? fork() : 0) _exit(status_of(child) == 0 ? 0 : 1);
     dprintf(STDOUT_FILENO, "tidied up %s\n", "everything");  // NOLINT(*-signal-handler)
     _exit(0);
   });
@@ -542,6 +565,9 @@ SCENARIO(tidies_up_and_ends_on_a_signal) {
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
   wait_until([] { return kill(getpid(), SIGTERM) != 0; });
 }
+
+SCENARIO(tidies_up_and_ends_on_a_signal) { tidy_up_on_a_signal<false>(); }
+SCENARIO(has_a_child_tidy_up_on_a_signal) { tidy_up_on_a_signal<true>(); }
 
 // The call waits until each thread has run. If it waited for one after another, all would run for
 // at least a millisecond each time. Their processor time shows that, however busy the machine is.

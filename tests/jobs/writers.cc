@@ -13,6 +13,7 @@
 #include <thread>
 #include <utility>
 
+#include "ahead/stubs/window.h"
 #include "kit.h"
 
 // Each function starts with its one access.
@@ -172,6 +173,25 @@ SCENARIO(counts_until_told) {
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
   std::ignore = getchar();
   writers.run_for(1000).stop().check();
+}
+
+/// It says how many lines its first cache with edits has, and goes on until it is told.
+SCENARIO(tells_its_caches_size) {
+  using namespace pagelend::lines;  // NOLINT(google-build-using-namespace)
+  char* table = filled(kOverflow, kTag);
+  const std::jthread counter([table](const std::stop_token& stop) {
+    for (size_t i = 0; !stop.stop_requested(); ++i)
+      fetch_add(table + (word_of(kTag, i) * i >> 32U) % (kOverflow / 8) * 8, 1);
+  });
+  const auto* window = reinterpret_cast<const Window*>(Layout::kBase + Layout::kWindow);
+  size_t lines = 0;
+  wait_until([&] {
+    if (msync(const_cast<Window*>(window), kHalf, MS_ASYNC) != 0) return false;
+    lines = window->cache.lines;
+    return lines != 0 && window->cache.takes_edits != 0;
+  });
+  dprintf(STDOUT_FILENO, "ready %zu\n", lines);
+  std::ignore = getchar();
 }
 
 SCENARIO(counts_in_neighbouring_bytes) {

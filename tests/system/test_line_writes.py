@@ -68,3 +68,14 @@ def test_no_write_is_lost_or_made_twice_when_the_daemon_is_killed(lending, job):
         lending.kill_daemon(0)
         lending.restart(0)
     assert running.communicate("\n", TIMEOUT) == ("passed\n", "")
+
+
+def test_caches_get_smaller_before_they_fill_their_node(start_cluster, job, monkeypatch):
+    monkeypatch.setenv("PAGELEND_LINES", "always")
+    cluster = start_cluster(9, memory="24M", disk="none")
+    jobs = [start_job(cluster, [job, "tells_its_caches_size"])]
+    while len(jobs) < 8 and jobs[-1][1] >= jobs[0][1]:
+        jobs.append(start_job(cluster, [job, "tells_its_caches_size"]))
+    for running, _ in jobs:
+        assert running.communicate("\n", TIMEOUT) == ("passed\n", "")
+    assert jobs[-1][1] < jobs[0][1]

@@ -6,6 +6,8 @@ import subprocess
 import pytest
 from pager_kit import TIMEOUT, copy_job_program, needs_guards_in_files, run, run_job, start_job
 
+from pagelend.cluster import wait_for
+
 
 @pytest.fixture
 def job(built_program, work):
@@ -90,7 +92,12 @@ def test_a_patched_program_that(lending, job, scenario):
 
 
 @pytest.mark.parametrize(
-    "scenario", ["tidies_up_and_ends_on_a_signal", "handles_a_signal_only_at_first"]
+    "scenario",
+    [
+        "tidies_up_and_ends_on_a_signal",
+        "has_a_child_tidy_up_on_a_signal",
+        "handles_a_signal_only_at_first",
+    ],
 )
 def test_an_entry_allows_just_the_handlers_that_it_names(lending, job, work, monkeypatch, scenario):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(work))
@@ -190,3 +197,19 @@ def test_a_debugger_can_break_at_the_load_and_on_the_bytes_that_its_jump_borrows
     shown = run(gdb, stdin=subprocess.DEVNULL).stdout
     assert "mov    (%rdi),%rdx" in shown and "mov    %rdx,%rax" in shown
     assert running.communicate("\n", TIMEOUT) == ("passed\n", "")
+
+
+def test_the_stubs_of_earlier_daemons_do_not_pile_up(start_cluster, job, monkeypatch):
+    """A process has room for only 512. On a busy machine the agent may put their removal off."""
+    monkeypatch.setenv("PAGELEND_LINES", "always")
+    cluster = start_cluster(9, memory="32M", disk="none", restart_wait="5m")
+    running, _ = start_job(cluster, [job, "counts_its_stubs"])
+    for daemons in range(1, 13):
+        wait_for(lambda: cluster.nodes()[0].get("owner", {}).get("fetched_lines"), "lines", TIMEOUT)
+        print(file=running.stdin, flush=True)
+        if (stubs := int(running.stdout.readline())) < daemons:
+            break
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+    assert running.communicate("", TIMEOUT) == ("passed\n", "")
+    assert stubs < daemons

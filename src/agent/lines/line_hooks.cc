@@ -41,7 +41,7 @@ long on_shmat(int segment, uintptr_t address, int flags) {
   const WithoutLines cleared(address != 0 ? Range{address, job::kEverywhere.end} : Range{});
   const WithoutScouts no_reader;
   const SignalsBlocked signals;
-  return past_barrier([=] { return sys(SYS_shmat, segment, address, flags); });
+  return past_barrier([=] { return pass_filter(SYS_shmat, segment, address, flags); });
 }
 
 long on_arch_prctl(int option, uintptr_t address) {

@@ -4,6 +4,7 @@
 
 #include <span>
 #include <string_view>
+#include <utility>
 
 #include "agent/base/folder.h"
 #include "agent/process.h"
@@ -16,11 +17,16 @@ constexpr uint64_t kMillisecond = 1'000'000;
 /// A pass through a stub takes microseconds of a processor.
 constexpr uint64_t kRunOfExit = kMillisecond;
 constexpr uint64_t kLongestWait = 10'000 * kMillisecond;
+/// Nothing is evicted while the agent's thread waits.
+constexpr uint64_t kAgentsWait = 100 * kMillisecond;
 /// Where /proc does not show a thread. It is twice the longest wait for a line.
 constexpr uint64_t kBlindWait = 200 * kMillisecond;
 
 constinit std::array<AtomicRange, 4 * lines::Window::kMaxPatches> mapped{};
 constinit std::atomic<size_t> mapped_count = 0;
+/// Daemons are counted. Each range has the number of its own.
+constinit uint32_t last_daemon = 0;
+constinit std::array<uint32_t, mapped.size()> daemons{};
 
 bool any_overlaps(std::span<const AtomicRange> ranges, Range range) {
   return std::ranges::any_of(ranges, [&](const AtomicRange& each) { return each.overlaps(range); });
@@ -96,8 +102,8 @@ struct Watched {
 constinit std::array<Watched, 1024> watched{};
 
 // Each thread must get a turn on a core. One after another, each would wait for all the others'.
-bool wait_for_exits(std::span<Watched> threads, uint64_t start) {
-  for (const uint64_t end = now() + kLongestWait; now() < end; rest()) {
+bool wait_for_exits(std::span<Watched> threads, uint64_t start, uint64_t longest) {
+  for (const uint64_t end = now() + longest; now() < end; rest()) {
     size_t staying = 0;
     for (Watched& each : threads) {
       if (!each.has_left(start)) threads[staying++] = each;
@@ -108,18 +114,46 @@ bool wait_for_exits(std::span<Watched> threads, uint64_t start) {
   return false;
 }
 
+bool are_stubs_left_within(uint64_t longest) {
+  const uint64_t start = now();
+  bool is_blind = true;
+  bool are_left = true;
+  size_t count = 0;
+  const auto wait = [&] {
+    are_left = are_left && wait_for_exits(std::span(watched).first(count), start, longest);
+    count = 0;
+  };
+  for_each_number("/proc/self/task", [&](long /*folder*/, const char* /*name*/, int thread) {
+    is_blind = false;
+    watched[count++] = {.thread = thread};
+    if (count == watched.size()) wait();
+  });
+  wait();
+  while (is_blind && now() < start + kBlindWait) rest();
+  return are_left;
+}
+
+// A hook that finds its range free goes on at once, so each is forgotten only when it has gone.
+void unmap(AtomicRange& range) {
+  if (range.end != 0) sys(SYS_munmap, range.start.load(), range.end - range.start);
+  range.end = 0;
+}
+
 }  // namespace
 
 // A hook lists its range before it looks at these, so one of the two sees the other.
 bool map_for_lines(Range range, int protection) {
   constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
-  if (mapped_count == mapped.size()) return false;
-  mapped[mapped_count].start = range.start;
-  mapped[mapped_count].end = range.end;
-  ++mapped_count;
+  size_t place = 0;
+  while (place < mapped_count && mapped[place].end != 0) ++place;
+  if (place == mapped.size()) return false;
+  daemons[place] = last_daemon;
+  mapped[place].start = range.start;
+  mapped[place].end = range.end;
+  if (place == mapped_count) ++mapped_count;
   if (process->lines.unlisted != 0 || any_overlaps(process->lines.changing, range) ||
       failed(sys(SYS_mmap, range.start, range.bytes(), protection, kFlags, -1, 0))) {
-    --mapped_count;
+    mapped[place].end = 0;
     return false;
   }
   advise(range, job::kNeverPagedAdvice);
@@ -130,12 +164,8 @@ bool is_for_lines(Range range) {
   return any_overlaps(std::span(mapped).first(mapped_count), range);
 }
 
-// A hook that finds its range free goes on at once, so each is forgotten only when it has gone.
 void unmap_all_for_lines() {
-  for (; mapped_count > 0; --mapped_count) {
-    const AtomicRange& last = mapped[mapped_count - 1];
-    sys(SYS_munmap, last.start.load(), last.end - last.start);
-  }
+  for (; mapped_count > 0; --mapped_count) unmap(mapped[mapped_count - 1]);
 }
 
 KeptFree::KeptFree(Range range) {
@@ -158,23 +188,20 @@ KeptFree::~KeptFree() {
   }
 }
 
-bool wait_until_stubs_are_left() {
-  const uint64_t start = now();
-  bool is_blind = true;
-  bool are_left = true;
-  size_t count = 0;
-  const auto wait = [&] {
-    are_left = are_left && wait_for_exits(std::span(watched).first(count), start);
-    count = 0;
-  };
-  for_each_number("/proc/self/task", [&](long /*folder*/, const char* /*name*/, int thread) {
-    is_blind = false;
-    watched[count++] = {.thread = thread};
-    if (count == watched.size()) wait();
-  });
-  wait();
-  while (is_blind && now() < start + kBlindWait) rest();
-  return are_left;
+bool wait_until_stubs_are_left() { return are_stubs_left_within(kLongestWait); }
+
+void count_new_daemon() { ++last_daemon; }
+
+bool retire_stubs(uint32_t age) {
+  bool are_left = false;
+  for (size_t i = 0; i < mapped_count; ++i) {
+    AtomicRange& stub = mapped[i];
+    if (stub.end == 0 || stub.start == lines::Layout::kBase || daemons[i] + age > last_daemon)
+      continue;
+    if (!std::exchange(are_left, true) && !are_stubs_left_within(kAgentsWait)) return false;
+    unmap(stub);
+  }
+  return true;
 }
 
 }  // namespace pagelend::agent

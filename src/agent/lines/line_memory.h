@@ -30,4 +30,10 @@ class KeptFree {
 /// its fault may be waiting for the caller. Only one thread at a time may call it.
 bool wait_until_stubs_are_left();
 
+void count_new_daemon();
+/// Unmaps the stubs that are at least `age` daemons old. False if a thread may be inside any stub.
+/// A thread's time on a core only suggests that it has left, so let their patches be long gone.
+/// The agent's thread calls it, and never during a call of `wait_until_stubs_are_left`.
+bool retire_stubs(uint32_t age);
+
 }  // namespace pagelend::agent

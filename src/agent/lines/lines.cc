@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
+#include "agent/base/clock.h"
 #include "agent/base/libraries.h"
 #include "agent/hooks/libc.h"
 #include "agent/lines/code_patches.h"
@@ -31,6 +32,11 @@ constinit std::atomic<bool> has_window = false;
 /// stubs.
 constinit std::atomic<uint64_t> removals = 0;
 constinit std::atomic<uint64_t> left_after = 0;
+
+/// How often the stubs of earlier daemons are still to be looked at, and from which second on.
+constinit std::atomic<int> looks_left = 0;
+constinit std::atomic<long> next_look = 0;
+constexpr long kSecondsForLook = 3;
 
 constinit uintptr_t stack_top = 0;
 
@@ -123,7 +129,7 @@ bool reserve() {
   const Range own = pages_at(kBase, Layout::kOwnBytes);
   if (!map_for_lines(pages_at(kBase, Layout::kBytes), PROT_READ) ||
       failed(sys(SYS_mprotect, own.start, own.bytes(), PROT_READ | PROT_WRITE)) ||
-      failed(advise(own, MADV_WIPEONFORK))) {
+      failed(advise(pages_at(kBase, Layout::kStacks), MADV_WIPEONFORK))) {
     return false;
   }
   advise(own, MADV_NOHUGEPAGE);
@@ -131,11 +137,17 @@ bool reserve() {
   return true;
 }
 
+bool try_to_retire_stubs(uint32_t age) {
+  const std::unique_lock lock(process->lines.ending, std::try_to_lock);
+  return lock && retire_stubs(age);
+}
+
 // It gives the address that the answer has in `process`.
 bool carry_out(const Link::Received& request, uintptr_t& address) {
   const uint64_t number = request.message.number;
   switch (request.message.kind) {
     case Kind::map_seats:
+      try_to_retire_stubs(2);
       address = reinterpret_cast<uintptr_t>(&scratch) -
                 reinterpret_cast<uintptr_t>(__builtin_thread_pointer());
       if (number != Layout::kVersion || !reserve() || !map_seats(request.fd)) return false;
@@ -184,7 +196,23 @@ bool serve_lines(const Link& link, const Link::Received& request) {
   return true;
 }
 
-void give_up_lines() { serve(unmap_window); }
+void give_up_lines() {
+  serve(unmap_window);
+  if (line_reader.base == 0 || has_ended) return;
+  count_new_daemon();
+  next_look = seconds() + kSecondsForLook;
+  looks_left = 8;
+}
+
+// A short load has few places for a stub, and a daemon that finds them all taken asks for nothing.
+void review_stubs() {
+  if (looks_left == 0 || has_window || !is_allowed() || seconds() < next_look) return;
+  next_look = seconds() + kSecondsForLook;
+  --looks_left;
+  serve([] {
+    if (is_allowed() && try_to_retire_stubs(1)) looks_left = 0;
+  });
+}
 
 void forget_inherited_lines() {
   forget_parents_window();

@@ -46,5 +46,7 @@ class WithoutLines {
 void forget_inherited_lines();
 /// For the agent's thread, when the daemon that served them has gone.
 void give_up_lines();
+/// The agent's thread calls it at each message.
+void review_stubs();
 
 }  // namespace pagelend::agent

@@ -139,7 +139,7 @@ void ProcessLines::review() {
   const PagingCounters& counters = status_.counters();
   activity.remote_pages = counters.remote - std::exchange(remote_before_, counters.remote);
   activity.has_room = quota_.spare() > quota_.limit() / kHeadroomDivisor;
-  activity.node_threads = run_ahead_.scouts_on_node();
+  activity.node_threads = run_ahead_.pool().scouts();
   activity.disk_pages = counters.disk - std::exchange(disk_before_, counters.disk);
   activity.borrowable_pages =
       counters.borrowable - std::exchange(borrowable_before_, counters.borrowable);
@@ -216,8 +216,12 @@ void ProcessLines::use(const Survey& survey) {
     return rest(options_.is_on(Option::lines) ? OptionOutcome::hot_loads_in_library
                                               : OptionOutcome::would_help);
   }
-  const size_t lines = lines_for(quota_, missing_processes_);
-  charge(pages_for(lines), [this, lines, loads = survey.loads] { open(lines, loads); });
+  // It leaves room for its own edits, and for the next process.
+  const size_t room = run_ahead_.pool().room_for_lines();
+  size_t lines = lines_for(quota_, missing_processes_);
+  while (lines > kMinLines && pages_for(lines) > room / 4) lines /= 2;
+  if (pages_for(lines) > room) return rest(OptionOutcome::no_seat);
+  take_room(pages_for(lines), [this, lines, loads = survey.loads] { open(lines, loads); });
 }
 
 void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
@@ -259,11 +263,12 @@ void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
 // A fork that the agent does not see would let later stores reach the child.
 void ProcessLines::take_edits(std::vector<HotLoad> loads) {
   patcher_.search_code(lines::Calls::forking, [this, loads](bool lacks_them) mutable {
-    if (!lacks_them) {
+    const size_t pages = pages_for_edits(server_->window().lines());
+    if (!lacks_them || pages > run_ahead_.pool().room_for_lines()) {
       std::erase_if(loads, is_store);
       return patch(loads);
     }
-    charge(pages_for_edits(server_->window().lines()), [this, loads] {
+    take_room(pages, [this, loads] {
       server_->edits().begin();
       patch(loads);
     });
@@ -356,6 +361,12 @@ size_t ProcessLines::prefetch(uint64_t address, size_t pages) {
   return asked;
 }
 
+void ProcessLines::take_room(size_t pages, std::function<void()> done) {
+  room_ += pages;
+  run_ahead_.pool().line_pages += pages;
+  charge(pages, std::move(done));
+}
+
 // The pieces take turns with faults. Behind them it would starve, and all at once it would hold
 // them up for as long as the victims take to be written.
 void ProcessLines::charge(size_t pages, std::function<void()> done) {
@@ -373,6 +384,7 @@ void ProcessLines::charge(size_t pages, std::function<void()> done) {
 void ProcessLines::release_charges() {
   resident_.add_fixed(-static_cast<ptrdiff_t>(std::exchange(charged_, 0)));
   charges_.clear();
+  run_ahead_.pool().line_pages -= std::exchange(room_, 0);
 }
 
 }  // namespace pagelend::pager

@@ -55,6 +55,7 @@ class ProcessLines final : public Predictor, private PageObserver {
   void tell_scouts();
   void on_stall(pid_t thread, const ahead::Stall& stall);
   size_t prefetch(uint64_t address, size_t pages);
+  void take_room(size_t pages, std::function<void()> done);
   void charge(size_t pages, std::function<void()> done);
   void release_charges();
 
@@ -74,6 +75,8 @@ class ProcessLines final : public Predictor, private PageObserver {
   /// For the window.
   std::vector<Charge> charges_;
   size_t charged_ = 0;
+  /// Its part of the node's `line_pages`, which counts from before it is charged.
+  size_t room_ = 0;
   std::optional<LineServer> server_;
   Patcher patcher_;
   std::vector<ahead::PatchedLoad> loads_;

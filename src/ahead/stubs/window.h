@@ -208,8 +208,8 @@ struct Layout {
   /// program means to map.
   static constexpr uintptr_t kBase = uintptr_t{0x2a5d} << 32U;
 
-  /// The agent's own memory comes first. Fork leaves the child zeros there. Most of it is stacks,
-  /// which have room for the C library's own signals.
+  /// The agent's own memory comes first. Fork leaves the child zeros in its first page. The rest is
+  /// stacks, on which a handler that ends the process may run, and fork.
   static constexpr size_t kStacks = 4096;
   static constexpr size_t kStackCount = 256;
   static constexpr size_t kStackBytes = size_t{32} << 10U;

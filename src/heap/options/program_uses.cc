@@ -60,7 +60,9 @@ const char* clause_of(Option option, OptionOutcome outcome) {
     case OptionOutcome::few_tasks:
       return "its cgroup has room for too few more tasks";
     case OptionOutcome::no_seat:
-      return "the node has all the scouts that its cores and memory allow";
+      return option == Option::lines
+                 ? "the node has all the caches that its memory allows"
+                 : "the node has all the scouts that its cores and memory allow";
     case OptionOutcome::no_spare_core:
       return "the machine has no spare core";
     case OptionOutcome::no_gain:
