@@ -14,10 +14,11 @@ The C library's calls end the runners first. No program that we know maps by a r
 The runner may have stored there before anybody knows, so the job cannot go on. It costs a descriptor in the agent's own table, and one `poll` a message while runners exist.
 The map of present pages is sealed against writing, and the kernel registers no shared mapping of such a file. It is now mapped privately, and shows the same pages.
 
-**What is left.** The kernel reports nothing for a raw `shmat` with `SHM_REMAP`. A raw mapping that is made there in the moment while a span is being set up or taken down is itself replaced or unmapped.
+**What is left.** A raw mapping that is made there in the moment while a span is being set up or taken down is itself replaced or unmapped.
 
 **Test.** `test_a_raw_mapping_over_its_memory_ends_the_job` in `tests/system/test_runners.py`.
 
-**KW18, open.** A raw `shmat(SHM_REMAP)` over a runner gets its stores. So does a raw `MAP_FIXED` as it starts. No event tells of it. A filter was not built. Expected to fail: `test_a_raw_mapping_over_its_memory_is_the_programs_own[raw-attach]`.
+**KW18, partly fixed.** A raw `shmat(SHM_REMAP)` over a runner got its stores. The filter of an attached process now gives such a call EINVAL, at the runners' addresses and in the terabyte below. No program is known to attach segments at random addresses, as V8 maps them.
+`test_a_raw_segment_gets_none_of_its_stores` shows it. A plain run has no such error, so `test_a_raw_mapping_over_its_memory_is_the_programs_own[raw-attach]` is still expected to fail. A raw `MAP_FIXED` as a runner starts or ends stays open, for the reasons in the table.
 
 **KE39, open.** A raw unmap or `MAP_FIXED` over a runner's addresses ends the job. The runner may have stored there. Expected to fail: `test_a_raw_mapping_over_its_memory_is_the_programs_own[raw-map]`.

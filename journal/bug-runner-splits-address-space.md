@@ -1,6 +1,6 @@
 # Runner splits address space
 
-**Open.** Found by the tester of scouts and lines. Runs that showed it: 3 of 3, control 0 of 1.
+**Fixed.** Found by the tester of scouts and lines. Runs that showed it: 3 of 3, control 0 of 1.
 
 **How it showed.** While a process has a runner, it cannot reserve 64 TiB of addresses, as it can in a plain run.
 
@@ -10,6 +10,8 @@ What should: it succeeds, since run-ahead changes only speed. The control has `-
 
 **Cause,** from reading the code of 0.4.0: runners lie from 0x280000000000 on (Runner::kAddresses in src/agent/scouts/runner.h), in the middle of the 85 TiB that are free below a position-independent program. That leaves no gap of over 45 TiB. map_memory clears runners away only for a fixed address (src/agent/hooks/mappings.cc:98-99).
 
-**A possible fix,** not yet tried: put the spans at an end of that gap, or end the runners and try again when a mapping fails with ENOMEM.
+**Fix.** If `mmap` or a moving `mremap` gives ENOMEM while there are runners, the hook ends them and tries again.
 
-**Test.** `tests/bugs/ahead/runner-splits-address-space.py` is expected to fail.
+**What is left,** by reading: the cache of a process with lines lies in the same gap, and stays.
+
+**Test.** `test_the_program_acts_as_without_it[reserve]` failed before. The reproducer is `runner-splits-address-space`.

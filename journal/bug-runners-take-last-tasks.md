@@ -1,6 +1,6 @@
 # Runners take last tasks
 
-**Open.** Found by the tester of scouts and lines. Runs that showed it: 3 of 3, control 0 of 1.
+**Fixed.** Found by the tester of scouts and lines. Runs that showed it: 3 of 3, control 0 of 1.
 
 **How it showed.** Under cgroup v1, runners use up a job's pids.max, so the program's own pthread_create fails.
 
@@ -10,6 +10,8 @@ What should: a job whose cgroup has room for fewer than 1,024 more tasks gets no
 
 **Cause,** from reading the code of 0.4.0: share_cpu_cgroups (src/ahead/scout/cgroups.cc:33-38) looks for pids.max only in the cgroups of the processor controllers, and only in those that the daemon is not in itself. Under v1 `pids` is another hierarchy.
 
-**A possible fix,** not yet tried: ask has_plenty_of_tasks (src/os/task_limits.h:27) before a runner is started, as is done for evicting threads.
+**Fix.** A scout asks the process's `pids` cgroups by the same code as evicting threads do.
 
-**Test.** `tests/bugs/ahead/runners-take-last-tasks.py` is expected to fail.
+**Cost.** A job that shares a nearly full cgroup with its daemon now goes without scouts too.
+
+**Test.** `test_it_takes_none_of_a_cgroups_last_tasks` failed before. The reproducer is `runners-take-last-tasks`.

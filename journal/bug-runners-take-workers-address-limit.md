@@ -1,6 +1,6 @@
 # Runners take workers address limit
 
-**Open.** Found by the tester of scouts and lines. Runs that showed it: 3 of 3, control 0 of 1.
+**Fixed.** Found by the tester of scouts and lines. Runs that showed it: 3 of 3, control 0 of 1.
 
 **How it showed.** After a parent has limited its worker's addresses by prlimit, the worker's runners make every malloc fail.
 
@@ -10,6 +10,8 @@ What should: it succeeds. A process with any `ulimit -v` gets no scouts (docs/ru
 
 **Cause,** from reading the code of 0.4.0: the limit is looked at only when a runner starts (src/agent/scouts/scouts.cc, may_have_runner), and on_prlimit (src/agent/lines/line_hooks.cc) ends the caller's runners, whichever process the call is for.
 
-**A possible fix,** not yet tried: when a mapping fails with ENOMEM, end the runners and lines, and try once more. That also cures runner-splits-address-space.
+**Fix.** If `mmap` or a moving `mremap` gives ENOMEM while there are runners, the hook ends them and tries again. The agent's thread also ends them when it finds a limit, within a second, which serves `brk` and the stack.
 
-**Test.** `tests/bugs/ahead/runners-take-workers-address-limit.py` is expected to fail.
+**Cost.** One more system call for each of its messages while there are runners.
+
+**Test.** `test_the_program_acts_as_without_it[outside-limit]` failed before. The reproducer is `runners-take-workers-address-limit`.

@@ -19,6 +19,8 @@ struct Stall {
   bool under_way = false;
   /// Given if the thread waits without a page fault, which leaves the kernel no sample of them.
   std::optional<Registers> registers;
+  /// How long its job's faults take, or zero.
+  Duration usual_wait{};
 };
 
 /// A process's pages, as the pager lends them to run-ahead. Any address may be passed.

@@ -72,8 +72,14 @@ double Payoff::urgency() const {
   return std::min(waiting * waiting, 1.0) * std::min(running, 1.0);
 }
 
-void Payoff::stalled() {
+// A scout that rests times no fetch and waits for no core, so it must learn of both from elsewhere.
+void Payoff::stalled(Duration usual_wait) {
   ++stalls_;
+  if (is_resting_ && usual_wait > wait_) timed_fetch(usual_wait);
+  if (is_resting_ && delayed_ > busy_ && !is_crowded()) {
+    delayed_ = busy_;
+    trial_divisor_ = kMinTrialDivisor;
+  }
   earn(std::chrono::duration_cast<Duration>(wait_ * (urgency() / trial_divisor_)));
 }
 

@@ -35,7 +35,7 @@ class Payoff {
   /// The thread has stalled, or a guess has spared it that.
   void missed(Time now);
   /// Every stall earns a little, which keeps trying run-ahead on a program that may change.
-  void stalled();
+  void stalled(Duration usual_wait = {});
   void renew_trial() { earn(std::max(kTrialCredit - credit_, Duration::zero())); }
   void started_run();
   /// `delayed` is how long the scout waited for a core meanwhile.

@@ -92,7 +92,7 @@ std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
   if (stall.under_way || (audited ? running_ || in_flight_ > 0 : on_path)) return go_deeper();
   payoff_.set_load(allowance_.load);
   payoff_.ignores_time = commons_.ignores_time;
-  payoff_.stalled();
+  payoff_.stalled(stall.usual_wait);
   guesses_.clear();
   path_.clear();
   late_.clear();

@@ -23,7 +23,7 @@ inline bool is_short_of_tasks(std::filesystem::path cgroup) {
 }
 
 // A line of the file is "number:controllers:path", and names no controller under cgroup v2.
-inline bool has_plenty_of_tasks(pid_t process) {
+inline bool cgroups_have_plenty_of_tasks(pid_t process) {
   std::ifstream lines("/proc/" + std::to_string(process) + "/cgroup");
   for (std::string number, controllers, path; std::getline(lines, number, ':') &&
                                               std::getline(lines, controllers, ':') &&
@@ -31,6 +31,11 @@ inline bool has_plenty_of_tasks(pid_t process) {
     if (!controllers.empty() && controllers != "pids") continue;
     if (is_short_of_tasks(("/sys/fs/cgroup/" + controllers).append(path))) return false;
   }
+  return true;
+}
+
+inline bool has_plenty_of_tasks(pid_t process) {
+  if (!cgroups_have_plenty_of_tasks(process)) return false;
   // Unlike prlimit, this needs no capability for another user's process.
   constexpr std::string_view kName = "Max processes";
   std::ifstream limits("/proc/" + std::to_string(process) + "/limits");

@@ -114,17 +114,19 @@ bool maps_over_its_span_by_a_raw_call() {
 }
 
 bool attaches_over_its_span_by_a_raw_call() {
+  constexpr size_t kBytes = size_t{4} << 20U;
+  const long segment = shmget(IPC_PRIVATE, kBytes, 0600);
+  const auto* view = static_cast<const char*>(shmat(segment, nullptr, SHM_RDONLY));
+  shmctl(segment, IPC_RMID, nullptr);
   for (int round = 0; round < 5; ++round) {
-    const long segment = shmget(IPC_PRIVATE, kPage, 0600);
-    const auto* view = static_cast<const char*>(shmat(segment, nullptr, SHM_RDONLY));
-    shmctl(segment, IPC_RMID, nullptr);
     long result = SYS_shmat;
     asm volatile("syscall"
                  : "+a"(result)
                  : "D"(segment), "S"(await_runner()), "d"(SHM_REMAP)
                  : "rcx", "r11", "memory");
+    if (result < 0) std::cerr << "the segment was refused\n";
     await_probes(1000);
-    if (std::count(view, view + kPage, 0) != kPage) return false;
+    if (std::count(view, view + kBytes, 0) != kBytes) return false;
   }
   return true;
 }
@@ -147,6 +149,21 @@ bool has_all_of_its_limit() {
   setrlimit(RLIMIT_AS, &limit);
   await_probes(3000);
   return span() == 0 && mmap(nullptr, kBytes / 2, PROT_NONE, kAnonymous, -1, 0) != MAP_FAILED;
+}
+
+// A raw call passes no hook of this process, just as another process's prlimit.
+bool has_all_of_a_limit_from_outside() {
+  constexpr rlim_t kBytes = rlim_t{3} << 30U;
+  await_runner();
+  const rlimit limit{kBytes, kBytes};
+  long result = SYS_setrlimit;
+  asm volatile("syscall" : "+a"(result) : "D"(RLIMIT_AS), "S"(&limit) : "rcx", "r11", "memory");
+  return result == 0 && mmap(nullptr, kBytes / 2, PROT_NONE, kAnonymous, -1, 0) != MAP_FAILED;
+}
+
+bool reserves_half_of_all_addresses() {
+  await_runner();
+  return mmap(nullptr, size_t{64} << 40U, PROT_NONE, kAnonymous, -1, 0) != MAP_FAILED;
 }
 
 // The runner has just read the page, and so does not ask again.
@@ -184,9 +201,14 @@ bool gets_none() {
   return span() == 0;
 }
 
-int run_as_only_child(char** command) {
+int run_as_only_child(char** command, bool reaps_late) {
+  std::array<int, 2> cue{};
+  char go = 0;
+  if (pipe(cue.data()) != 0) return 1;
   const pid_t child = fork();
-  if (child == 0) _exit(execv(*command, command));
+  if (child == 0) _exit(read(cue[0], &go, 1) == 1 ? execv(*command, command) : 1);
+  if (reaps_late) prctl(PR_SET_CHILD_SUBREAPER, 1);
+  if (write(cue[1], &go, 1) != 1) return 1;
   int status = 0;
   return wait(&status) == child && status == 0 && !has_children() ? 0 : 1;
 }
@@ -213,7 +235,8 @@ int main(int /*argc*/, char** argv) {
   }
   const std::string act = argv[1];
   if (act == "reap" || act == "reaper-of") prctl(PR_SET_CHILD_SUBREAPER, 1);
-  if (act == "parent-of" || act == "reaper-of") return run_as_only_child(argv + 2);
+  if (act == "parent-of" || act.ends_with("reaper-of"))
+    return run_as_only_child(argv + 2, act == "late-reaper-of");
   if (act == "sandbox-of") return run_with_threads_only(argv + 2);
   std::thread(miss_for_ever).detach();
   const std::map<std::string, std::function<bool()>> acts{
@@ -224,6 +247,8 @@ int main(int /*argc*/, char** argv) {
       {"raw-attach", attaches_over_its_span_by_a_raw_call},
       {"scan", finds_what_its_maps_had_shown},
       {"limit", has_all_of_its_limit},
+      {"outside-limit", has_all_of_a_limit_from_outside},
+      {"reserve", reserves_half_of_all_addresses},
       {"discard", keeps_a_discarded_page_empty},
       {"unmap", outlives_loads_of_unmapped_memory},
       {"none", gets_none},

@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from pager_kit import copy_job_program, run_job
+from pager_kit import TIMEOUT, copy_job_program, run_job
 from test_ahead import children, read, status_of
 
 from pagelend.cluster import wait_for
@@ -60,7 +60,7 @@ def await_end(thread):
 
 
 @pytest.mark.parametrize(
-    "act", ["wait", "fork", "exec", "map", "limit", "lock", "discard", "unmap"]
+    "act", "wait fork exec map limit outside-limit reserve lock discard unmap".split()
 )
 def test_the_program_acts_as_without_it(cluster, runner_job, work, act):
     done, report = run_job(cluster, work, [runner_job, act])
@@ -70,7 +70,7 @@ def test_the_program_acts_as_without_it(cluster, runner_job, work, act):
 
 @pytest.mark.open_bug(
     "raw-mapping-over-a-runner",
-    "replaced a scout's memory|no longer reach its node|got stores",
+    "replaced a scout's memory|no longer reach its node|the segment was refused",
     race=True,
 )
 @pytest.mark.parametrize("act", ["raw-map", "raw-attach"])
@@ -78,6 +78,13 @@ def test_a_raw_mapping_over_its_memory_is_the_programs_own(cluster, runner_job, 
     done, _ = run_job(cluster, work, [runner_job, act])
     assert done.returncode == 0, done.stderr
     assert done.stdout == UNDISTURBED, "the mapping got stores"
+    assert done.stderr == "", done.stderr
+
+
+def test_a_raw_segment_gets_none_of_its_stores(cluster, runner_job, work):
+    done, report = run_job(cluster, work, [runner_job, "raw-attach"])
+    assert (done.returncode, done.stdout) == (0, UNDISTURBED), done.stderr
+    assert report["run_ahead"]["runners"] > 0
 
 
 @pytest.mark.open_bug("runners-are-noticed", "its mapping has gone", race=True)
@@ -103,6 +110,7 @@ def test_a_raw_mapping_over_its_memory_ends_the_job(cluster, runner_job, work):
     [
         "exec $0 reap",
         "exec $0 reaper-of $0 none",
+        "exec $0 late-reaper-of $0 none",
         "exec unshare -rpf --mount-proc $0 parent-of $0 none",
         "exec $0 sandbox-of $0 none",
         "ulimit -u 4000; exec $0 none",
@@ -111,6 +119,36 @@ def test_a_raw_mapping_over_its_memory_ends_the_job(cluster, runner_job, work):
 )
 def test_a_process_that_it_could_disturb_gets_none(cluster, runner_job, work, script):
     done, report = run_job(cluster, work, ["bash", "-c", script, runner_job])
+    assert (done.returncode, done.stdout) == (0, UNDISTURBED), done.stderr
+    assert report["run_ahead"]["runners"] == 0 and report["faults"]["remote"] > 100
+
+
+@pytest.fixture
+def few_tasks(work):
+    """A cgroup with room for 100."""
+    own = dict(line.split(":")[1:] for line in Path("/proc/self/cgroup").read_text().split())
+    group = Path("/sys/fs/cgroup" + ("/pids" + own["pids"] if "pids" in own else "")) / work.name
+    if not os.access(group.parent, os.W_OK):
+        pytest.skip("needs a cgroup of its own")
+
+    def is_removed():
+        with contextlib.suppress(OSError):
+            group.rmdir()
+        return not group.exists()
+
+    group.mkdir()
+    try:
+        if not (group / "pids.max").exists():
+            pytest.skip("needs the pids controller")
+        (group / "pids.max").write_text("100")
+        yield group
+    finally:
+        wait_for(is_removed, "the cgroup to be empty", TIMEOUT)
+
+
+def test_it_takes_none_of_a_cgroups_last_tasks(few_tasks, cluster, runner_job, work):
+    join = ["sh", "-c", f'echo $$ >{few_tasks}/cgroup.procs && exec "$@"', "sh"]
+    done, report = run_job(cluster, work, [runner_job, "none"], prefix=join)
     assert (done.returncode, done.stdout) == (0, UNDISTURBED), done.stderr
     assert report["run_ahead"]["runners"] == 0 and report["faults"]["remote"] > 100
 

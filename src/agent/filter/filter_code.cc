@@ -3,9 +3,11 @@
 #include <linux/audit.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sys/shm.h>
 
 #include "agent/base/system.h"
 #include "agent/filter/rings.h"
+#include "agent/scouts/runner.h"
 
 namespace pagelend::agent {
 namespace {
@@ -103,6 +105,23 @@ void refuse_rings(Code& code) {
   });
 }
 
+// The kernel reports no such replacement, and a runner would go on storing there. A segment that
+// starts further below would need more than a terabyte.
+void refuse_segments_over_runners(Code& code) {
+  constexpr uint32_t kLowest = (Runner::kAddresses.start - (uintptr_t{1} << 40U)) >> 32U;
+  code.load_number();
+  code.when_equal(SYS_shmat, [&] {
+    code.load(low_of(3));
+    code.answer_if(kPassword, kAllow);
+    code.load(low_of(2));
+    code.when(BPF_JSET | BPF_K, SHM_REMAP, [&] {
+      code.load(high_of(1));
+      code.when(BPF_JGE | BPF_K, Runner::kAddresses.end >> 32U, [&] { code.answer(kAllow); });
+      code.when(BPF_JGE | BPF_K, kLowest, [&] { code.answer(refuse(EINVAL)); });
+    });
+  });
+}
+
 // musl measures the main stack by trying to make one page after another into two, for as long as
 // that gives ENOMEM. It gets the kernel's answer where stacks are, and one that stops it elsewhere.
 void spare_probe_of_stack(Code& code) {
@@ -149,6 +168,7 @@ bool install(Filter filter) {
       break;
     case Filter::fork_advice:
       refuse_advice(code, {MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK, MADV_KEEPONFORK});
+      refuse_segments_over_runners(code);
       break;
     case Filter::growth:
       refuse_growth(code);

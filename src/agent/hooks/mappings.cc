@@ -188,36 +188,7 @@ long protect_memory(uintptr_t address, size_t bytes, int protection, int key) {
   return protect();
 }
 
-}  // namespace
-
-long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
-             bool is_thread_stack) {
-  const long start = map_memory(address, bytes, protection, flags, fd, offset, is_thread_stack);
-  if (!failed(start) && populates_in_slices(bytes, protection, flags))
-    populate(pages_at(start, bytes), protection, flags);
-  if (!failed(start) && (protection & PROT_EXEC) != 0)
-    before_new_code((flags & MAP_ANONYMOUS) == 0);
-  return start;
-}
-
-// A paged process can get no page until the node has followed its unmap, so it needs slices too.
-// Each takes round trips, so those in which it has nothing go with the next.
-long on_munmap(uintptr_t address, size_t bytes) {
-  const Range range = pages_at(address, bytes);
-  uintptr_t rest = address;
-  uintptr_t touched = address;
-  take_slices(address, bytes, [&](uintptr_t at, size_t part) {
-    if (may_be_sealed(range)) return false;
-    if (at == rest) touched = skip_untouched({at, range.end});
-    if (at + part <= touched) return true;
-    if (failed(unmap_memory(rest, at + part - rest))) return false;
-    rest = at + part;
-    return true;
-  });
-  return unmap_memory(rest, bytes - (rest - address));
-}
-
-long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+long remap_memory(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
   const bool stays = (flags & MREMAP_MAYMOVE) == 0;
   const WithoutLines cleared(pages_at(address, stays ? std::max(bytes, new_bytes) : bytes));
   const WithoutLines cleared_target(pages_at(target, (flags & MREMAP_FIXED) != 0 ? new_bytes : 0));
@@ -243,6 +214,54 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   forget_growth();
   if (!added.empty()) review_lock(session, added);
   return start;
+}
+
+// Each runner takes gigabytes of a limit that another process has just set, and divides the longest
+// free range.
+long with_all_addresses(const auto& map) {
+  const bool had_runners = process->scouts.taken != 0;
+  const long result = map();
+  if (result != -ENOMEM || (!had_runners && process->scouts.taken == 0)) return result;
+  const WithoutScouts out_of_the_way;
+  return map();
+}
+
+}  // namespace
+
+long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
+             bool is_thread_stack) {
+  const auto map = [=] {
+    return map_memory(address, bytes, protection, flags, fd, offset, is_thread_stack);
+  };
+  // Allocators try huge pages again and again on machines that have none.
+  const long start = (flags & MAP_HUGETLB) != 0 ? map() : with_all_addresses(map);
+  if (!failed(start) && populates_in_slices(bytes, protection, flags))
+    populate(pages_at(start, bytes), protection, flags);
+  if (!failed(start) && (protection & PROT_EXEC) != 0)
+    before_new_code((flags & MAP_ANONYMOUS) == 0);
+  return start;
+}
+
+// A paged process can get no page until the node has followed its unmap, so it needs slices too.
+// Each takes round trips, so those in which it has nothing go with the next.
+long on_munmap(uintptr_t address, size_t bytes) {
+  const Range range = pages_at(address, bytes);
+  uintptr_t rest = address;
+  uintptr_t touched = address;
+  take_slices(address, bytes, [&](uintptr_t at, size_t part) {
+    if (may_be_sealed(range)) return false;
+    if (at == rest) touched = skip_untouched({at, range.end});
+    if (at + part <= touched) return true;
+    if (failed(unmap_memory(rest, at + part - rest))) return false;
+    rest = at + part;
+    return true;
+  });
+  return unmap_memory(rest, bytes - (rest - address));
+}
+
+long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+  const auto move = [=] { return remap_memory(address, bytes, new_bytes, flags, target); };
+  return flags == MREMAP_MAYMOVE ? with_all_addresses(move) : move();
 }
 
 long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) {

@@ -7,9 +7,11 @@
 #include <sys/wait.h>
 
 #include "agent/attaching/launchers.h"
+#include "agent/base/clock.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/grant.h"
 #include "agent/process.h"
+#include "agent/scouts/late_heir.h"
 #include "agent/scouts/tripwire.h"
 
 namespace pagelend::agent {
@@ -29,12 +31,6 @@ bool inherits_orphans() {
   int is_reaper = 1;
   sys(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_reaper);
   return is_reaper != 0 || sys(SYS_getpid) == 1;
-}
-
-long seconds() {
-  timespec time{};
-  sys(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
-  return time.tv_sec;
 }
 
 // A container's first process may never wait for orphans, which would then pile up.
@@ -78,8 +74,11 @@ void start_runner(uint32_t number, int socket) {
 // A runner is gone a moment after it is killed. Only a thread of the program waits for that.
 void review(const job::Message& message) {
   Scouts& scouts = process->scouts;
-  if (scouts.taken != 0) end_job_if_tripped();
-  const bool ends_all = scouts.bars != 0 || message.kind == Kind::resume;
+  if (scouts.taken == 0) return;
+  end_job_if_tripped();
+  // Another process may have set the limit.
+  const bool ends_all =
+      scouts.bars != 0 || message.kind == Kind::resume || has_limit_below(RLIMIT_AS, RLIM_INFINITY);
   for (size_t seat = 0, left = scouts.taken; left > 0; ++seat) {
     Runner& runner = scouts.runners[seat];
     if (!runner.is_taken) continue;
@@ -113,6 +112,8 @@ bool serve_scouts(const Link::Received& request) {
   return true;
 }
 
+void end_runners() { review({.kind = Kind::resume}); }
+
 // The runners of an orphan have been killed with the agent's thread.
 WithoutScouts::WithoutScouts(bool is_needed) : is_needed_(is_needed && process != nullptr) {
   if (!is_needed_) return;
@@ -144,6 +145,16 @@ WaitForChild::~WaitForChild() {
 // A shell or wrapper knows its own children from others.
 void spare_heir_of_orphans() {
   if (!are_runners_barred() && inherits_orphans() && !is_launcher()) bar_runners();
+}
+
+// Only later children inherit the filter.
+void before_inheriting_orphans() {
+  const bool were_barred = are_runners_barred();
+  bar_runners();
+  siginfo_t unused{};
+  if (!were_barred && may_open_files() &&
+      sys(SYS_waitid, P_ALL, 0, &unused, WEXITED | WNOHANG | WNOWAIT, 0) == 0)
+    note(job::kLateHeirNote);
 }
 
 // It needs neither the agent's thread nor the node, which may be away.

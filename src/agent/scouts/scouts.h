@@ -31,6 +31,9 @@ bool has_descriptors_for_runners(size_t count);
 /// The agent's thread shows it each message. False unless that is a request about scouts.
 bool serve_scouts(const Link::Received& request);
 
+/// For the agent's thread.
+void end_runners();
+
 /// The process has no runner while one of these `is_needed`. Make it with no lock held.
 class WithoutScouts {
  public:
@@ -59,6 +62,7 @@ class WaitForChild {
 /// Call it as a program starts. If that inherits orphans, its `wait` would return a runner in place
 /// of its child, so no descendant gets one.
 void spare_heir_of_orphans();
+void before_inheriting_orphans();
 
 /// libc's `_exit`. The runners go first, or the process's memory would outlive it, and with that
 /// the locks on its mapped files and the ban on writing its program.

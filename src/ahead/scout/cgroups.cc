@@ -29,11 +29,11 @@ std::set<std::string> cpu_cgroups_of(const std::string& process) {
 }  // namespace
 
 bool share_cpu_cgroups(pid_t process) {
+  if (!cgroups_have_plenty_of_tasks(process)) return false;
   const std::set<std::string> own = cpu_cgroups_of("self");
   for (const std::string& folder : cpu_cgroups_of(std::to_string(process))) {
     // A path that goes up leaves the cgroups that this process can see.
     if (own.contains(folder) || (folder + "/").find("/../") != std::string::npos) continue;
-    if (is_short_of_tasks(folder)) return false;
     const std::string members = folder + "/cgroup.procs";
     const Fd file(must(open(members.c_str(), O_WRONLY | O_CLOEXEC), "cannot open {}", members));
     must(write(file.get(), "0", 1), "cannot join {}", folder);

@@ -1,11 +1,5 @@
 """What the cases of scouts, runners and lines share."""
-import contextlib
 import json
-import os
-import signal
-import tempfile
-import time
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -29,30 +23,3 @@ def job(
 def need_lines(report: dict[str, Any]) -> None:
     if report["lines"]["patched_loads"] == 0:
         raise kit.Missed("the job got no lines")
-
-
-@contextlib.contextmanager
-def cgroup(controller: str, settings: dict[str, Any]) -> Iterator[Path]:
-    """A new cgroup v1 below this process's own."""
-    own = [
-        line.split(":", 2)[2]
-        for line in Path("/proc/self/cgroup").read_text().splitlines()
-        if controller in line.split(":")[1].split(",")
-    ]
-    if not own:
-        raise RuntimeError(f"this needs the controller {controller} of cgroup v1")
-    folder = Path(tempfile.mkdtemp(prefix="bug", dir=f"/sys/fs/cgroup/{controller}{own[0]}"))
-    try:
-        folder.chmod(0o755)
-        for name, value in settings.items():
-            (folder / name).write_text(str(value))
-        yield folder
-    finally:
-        for _ in range(200):
-            for pid in (folder / "cgroup.procs").read_text().split():
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(int(pid), signal.SIGKILL)
-            with contextlib.suppress(OSError):
-                folder.rmdir()
-                break
-            time.sleep(0.05)

@@ -25,5 +25,23 @@ TEST(PayoffTest, AScoutThatMustWarmUpRecoversFromABadStart) {
   EXPECT_GT(runs, 10'000);
 }
 
+// Its trials fail while others have its core. Then the core is idle, and each miss takes 2.4 ms.
+TEST(PayoffTest, AScoutThatHadNoCoreIsSoonTriedAgainOnASlowNetwork) {
+  constexpr Duration kWait = 2400us;
+  Payoff payoff(1);
+  payoff.set_load(1);
+  for (int trial = 0; trial < 4; ++trial) {
+    payoff.renew_trial();
+    payoff.worked(10ms, 30ms);
+  }
+  payoff.set_load(0.1);
+  Time now = Time() + 1h;
+  for (int stall = 0; stall < 1000; ++stall) {
+    payoff.missed(now += kWait);
+    payoff.stalled(kWait);
+  }
+  EXPECT_TRUE(payoff.affordable());
+}
+
 }  // namespace
 }  // namespace pagelend::ahead
