@@ -144,3 +144,5 @@ for every process, and so lowers how many a user may have.
 **KW14, open.** A core has zeros, unreported, after a crash in `exec`, or in an early child of `vfork` or raw `fork`. Only being undumpable stops it. That was rejected, to keep `gdb -p`. Expected to fail: `test_an_early_child_of_vfork_leaves_a_whole_core_or_none`.
 
 **KW15, open.** A core has zeros if a raw call or an outsider raises the limit within 1 s of the crash. The same choice. Expected to fail: `test_a_core_that_gets_out_before_that_is_said_to_be_incomplete`.
+
+The search by `kcmp` would find an early child of `vfork` too, if it ran for every process. That was weighed for KW14, and not built: such a child is nearly always about to `exec`, and a limit of one byte that arrives then stays with the next program, which would lose its cores in silence.

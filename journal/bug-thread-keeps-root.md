@@ -16,6 +16,13 @@ the agent's thread has the same. The node wakes that thread.
 **Rejected.** Repeating the same system call in that thread. A program that keeps its capabilities through `setuid`, and changes its group
 afterwards, would have left the thread with group 0.
 
-**What is left.** A raw call changes only its own thread, as it does in any process with several.
+**KS9, partly fixed.** After a raw `setuid`, the agent's thread stayed root for good, with a stack that the program can write. While it has any capability, it now looks once a second whether a thread of the program still has all of them.
+If none has, it ends its helpers and runners, and takes the ids and capabilities of the first. `test_no_thread_stays_root_after_a_raw_setuid[False]` shows that.
 
-**KS9, open.** After a raw `setuid`, the agent's thread stays root, with a stack that the program can write. Only the C library's calls are followed. Expected to fail: `test_no_thread_stays_root_after_a_raw_setuid`.
+It stays root for that second, and for good without `/proc` or under the program's own filter. `test_no_thread_stays_root_after_a_raw_setuid[True]` is expected to fail. These ways to close it were weighed, and not built:
+
+| Way | Why not |
+|---|---|
+| The thread gives root up at its start | A change of user makes the whole process undumpable, and lets that other user signal it. Without capabilities, user 0 still owns the system's files. |
+| A filter refuses the raw call | Static children inherit it, and a program that ignores the error stays root altogether. |
+| A filter reports the call to the agent | A thread can have one listener, which runners and container runtimes need. A static child would get ENOSYS once the agent has gone. |

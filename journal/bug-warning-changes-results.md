@@ -21,3 +21,7 @@ Both write with SIGPIPE and SIGXFSZ blocked, take back a signal that they have c
 `test_a_process_that_gives_up_writes_nothing_into_its_own_files` failed before.
 
 **What is left.** A first program whose environment names a job that is over says so on descriptor 2, before its own code runs. It has no job whose standard error could be asked for.
+
+**Why that stays open.** The manual promises this warning to a batch script that a paged job has submitted, and `test_a_job_that_a_paged_job_submits_is_no_part_of_it` looks for it in Slurm's output file.
+There descriptor 2 is a regular file that somebody opened before the first program started. So it is in `test_a_former_jobs_environment_puts_no_message_in_a_data_file`, which is expected to fail.
+The process has the same state in both, so no rule can write to one and spare the other. Warning only at a terminal would leave batch jobs unpaged in silence.

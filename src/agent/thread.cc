@@ -265,6 +265,8 @@ bool serve(const Link& link, const Userfaultfds& fds) {
     const Kind kind = request.message.kind;
     if (request.is_lost && !is_recorded) return false;
     is_recorded |= !is_preliminary(kind);
+    follow_raw_identity();
+    review_stubs();
     if (serve_scouts(request)) continue;
     switch (kind) {
       case Kind::resume:

@@ -1,4 +1,4 @@
-"""What a user or a sandbox still gains through pagelend. Each is an open bug."""
+"""What a user or a sandbox must not gain through pagelend."""
 
 import os
 import shutil
@@ -7,9 +7,12 @@ from pathlib import Path
 
 import pytest
 from heap_job import heap_job
-from pager_kit import MIB, copy_job_program, open_files, run, run_job
+from pager_kit import MIB, TIMEOUT, copy_job_program, open_files, run, run_job
 from reads_kit import uncache
+from test_ahead import status_of
 from test_file_servers import WAYS
+
+from pagelend.cluster import wait_for
 
 bug = pytest.mark.open_bug
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
@@ -61,7 +64,6 @@ def test_a_sandbox_inside_a_job_starts_no_other_job(cluster, work, ordinary_user
     assert done.stderr.startswith("pagelend: ")
 
 
-@bug("locked-secrets-reach-the-store", "the secret is in the store", race=True)
 def test_locked_memory_stays_out_of_the_store(cluster):
     script = """
 import ctypes, mmap, os
@@ -75,24 +77,35 @@ os.read(0, 1)
     with heap_job(cluster.job(0, [sys.executable, "-c", script])):
         store, files = str(cluster.store_dir(0)), open_files(f"/proc/{cluster.daemon(0)}")
         kept = [link for link, name, _ in files if name.startswith(store) and link.is_file()]
-        copies = sum(link.read_bytes().count(b"a secret") for link in kept)
-    # The interpreter has a few copies outside the lock.
-    assert copies < 100, "the secret is in the store"
+        stored = b"".join(link.read_bytes() for link in kept)
+    assert len(stored) - stored.count(0) > 8 * MIB
+    assert stored.count(b"a secret") == 0
 
 
-@bug("thread-keeps-root", "a thread is still root")
-def test_no_thread_stays_root_after_a_raw_setuid(cluster, built_program, work):
+@pytest.mark.parametrize(
+    "at_once",
+    [False, pytest.param(True, marks=bug("thread-keeps-root", "is still root", race=True))],
+)
+def test_no_thread_stays_root_after_a_raw_setuid(cluster, built_program, work, at_once):
     script = """
 import ctypes, os
 heap = b"x" * (32 << 20)
 assert ctypes.CDLL("./job_raw_library").raw_call(105, 65534) == 0
 print("ready", os.getpid(), flush=True)
 os.read(0, 1)
+assert heap.count(b"x") == len(heap)
 """
     copy_job_program(built_program, work, "raw_library")
     with heap_job(cluster.job(0, [sys.executable, "-c", script]), cwd=work) as job:
-        threads = [path.read_text() for path in Path(f"/proc/{job.pid}/task").glob("*/status")]
-    assert not any("Uid:\t0\t" in each for each in threads), "a thread is still root"
+
+        def has_no_root():
+            tasks = os.listdir(f"/proc/{job.pid}/task")
+            return all(status_of(task).get("Uid") == ["65534"] * 4 for task in tasks)
+
+        assert len(os.listdir(f"/proc/{job.pid}/task")) > 1
+        assert not at_once or has_no_root(), "a thread is still root"
+        wait_for(has_no_root, "the agent's thread to follow", TIMEOUT)
+    assert job.process.returncode == 0
 
 
 @bug("leaked-key-opens-indexes", "the indexes are still under the old key")

@@ -4,6 +4,13 @@
 #include <linux/limits.h>
 #include <sys/prctl.h>
 
+#include <string_view>
+#include <utility>
+
+#include "agent/base/clock.h"
+#include "agent/base/folder.h"
+#include "agent/evicting/crew.h"
+#include "agent/hooks/grant.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -39,6 +46,77 @@ void use_all_capabilities() {
   own.apply();
 }
 
+// A step fails only where this thread has less already.
+void take_wanted() {
+  sys(SYS_prctl, PR_SET_KEEPCAPS, 1);
+  use_all_capabilities();
+  sys(SYS_setgroups, wanted.group_count, wanted.groups);
+  sys(SYS_setresgid, wanted.group_ids[0], wanted.group_ids[1], wanted.group_ids[2]);
+  sys(SYS_setresuid, wanted.user_ids[0], wanted.user_ids[1], wanted.user_ids[2]);
+  wanted.capabilities.apply();
+}
+
+/// What /proc says of a thread.
+class Status {
+ public:
+  Status(long folder, const char* thread) {
+    char path[40];
+    stpcpy(stpcpy(path, thread), "/status");
+    const long file = sys(SYS_openat, folder, path, O_RDONLY | O_CLOEXEC);
+    sys(SYS_read, file, text_, sizeof text_ - 1);
+    sys(SYS_close, file);
+  }
+
+  bool is_whole() const { return !field("\nCapBnd:").empty(); }
+  bool is_of_program() const {
+    return is_whole() && !field("Name:\t").starts_with("pagelend") &&
+           !field("\nState:\t").starts_with('Z');
+  }
+  uint64_t capabilities(const char* name = "\nCapPrm:") const {
+    uint64_t bits[1] = {};
+    read(name, bits, 16);
+    return bits[0];
+  }
+
+  void copy_to(Identity& identity) const {
+    read("\nUid:", identity.user_ids);
+    read("\nGid:", identity.group_ids);
+    identity.group_count = read("\nGroups:", identity.groups);
+    using Word = __user_cap_data_struct;
+    for (const auto& [name, set] :
+         {std::pair("\nCapInh:", &Word::inheritable), std::pair("\nCapPrm:", &Word::permitted),
+          std::pair("\nCapEff:", &Word::effective)}) {
+      identity.capabilities.words[0].*set = static_cast<uint32_t>(capabilities(name));
+      identity.capabilities.words[1].*set = static_cast<uint32_t>(capabilities(name) >> 32U);
+    }
+  }
+
+ private:
+  std::string_view field(const char* name) const {
+    const char* start = std::strstr(text_, name);
+    if (start == nullptr) return "";
+    start += std::strlen(name);
+    return {start, std::strcspn(start, "\n")};
+  }
+
+  // One blank comes before each number.
+  long read(const char* name, auto& numbers, int base = 10) const {
+    const std::string_view line = field(name);
+    long count = 0;
+    for (const char* at = line.begin(); at + 1 < line.end() && count < std::ssize(numbers); ++count)
+      at = std::from_chars(at + 1, line.end(), numbers[count], base).ptr;
+    return count;
+  }
+
+  char text_[4096] = {};
+};
+
+bool has_capabilities() {
+  Capabilities own{};
+  own.read();
+  return own.words[0].permitted != 0 || own.words[1].permitted != 0;
+}
+
 }  // namespace
 
 // A child of vfork has no thread of the agent's. Nor has a process that is not attached, and the
@@ -58,17 +136,37 @@ long after_identity_change(long result) {
   return result;
 }
 
-// A step fails only where this thread has less than the caller already.
 void follow_identity() {
   if (!process->identity.is_locked() || is_wanted == 0) return;
-  sys(SYS_prctl, PR_SET_KEEPCAPS, 1);
-  use_all_capabilities();
-  sys(SYS_setgroups, wanted.group_count, wanted.groups);
-  sys(SYS_setresgid, wanted.group_ids[0], wanted.group_ids[1], wanted.group_ids[2]);
-  sys(SYS_setresuid, wanted.user_ids[0], wanted.user_ids[1], wanted.user_ids[2]);
-  wanted.capabilities.apply();
+  take_wanted();
   is_wanted = 0;
   sys(SYS_futex, &is_wanted, FUTEX_WAKE_PRIVATE, 1);
+}
+
+// A thread loses its capabilities with the last of its ids of root. Mostly the first has them all.
+void follow_raw_identity() {
+  static constinit long looked_at = 0;
+  static constinit bool is_past_capabilities = false;
+  if (!may_open_files() || is_past_capabilities) return;
+  if (const long now = seconds(); std::exchange(looked_at, now) == now) return;
+  is_past_capabilities = !has_capabilities();
+  const Status own(AT_FDCWD, "/proc/thread-self");
+  if (!own.is_whole() || !process->identity.try_lock()) return;
+  bool has_seen_any = false;
+  bool are_kept = false;
+  for_each_number("/proc/self/task", [&](long folder, const char* name, int /*thread*/) {
+    if (are_kept) return;
+    const Status other(folder, name);
+    if (!other.is_of_program()) return;
+    are_kept = (own.capabilities() & ~other.capabilities()) == 0;
+    if (!are_kept && !std::exchange(has_seen_any, true)) other.copy_to(wanted);
+  });
+  if (has_seen_any && !are_kept) {
+    dismiss_crew();
+    end_runners();
+    take_wanted();
+  }
+  process->identity.unlock();
 }
 
 }  // namespace pagelend::agent

@@ -12,4 +12,8 @@ long after_identity_change(long result);
 /// The agent's thread calls it whenever it has nothing else to do.
 void follow_identity();
 
+/// It calls this at each message. Once a second, that looks whether all of the program's threads
+/// have dropped rights by raw calls.
+void follow_raw_identity();
+
 }  // namespace pagelend::agent
