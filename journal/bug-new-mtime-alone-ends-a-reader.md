@@ -1,0 +1,9 @@
+# `touch -m` ends the readers of an unsealed local index
+
+`new-mtime-alone-ends-a-reader` was found by the tester of clients, and is open. It breaks J7. 0.4.0 gives EIO after any `touch`.
+
+**How it shows.** A job reads a file that `--index` names. After `touch` it goes on, but after `touch -m` it is ended: the file "has changed".
+
+**Cause.** By the code: the kernel reports a new mtime without a new atime as `IN_MODIFY`, which `src/seal/change_watch.cc` takes for a write. The reader then does not compare what it has read.
+
+**Test.** `test_a_reader_outlasts_touch`.
