@@ -1,5 +1,6 @@
 """Volumes with unsaved writes whose store moves, or whose run_dir is tidied."""
 
+import fcntl
 import os
 import shutil
 import subprocess
@@ -71,6 +72,8 @@ def test_a_new_store_takes_a_volume_with_its_unsaved_writes(site, uri):
 def test_no_flush_confirms_writes_that_run_dir_has_lost(site, uri, emptied):
     site.daemons[0].kill()
     site.daemons[0].wait()
+    with open(site.dir / "run0/node.lock", "a") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)  # The holder keeps it until the port is free.
     if emptied == "file":
         os.truncate(*unsaved_files(site), 0)
     else:
