@@ -15,6 +15,9 @@ namespace pagelend::agent {
 /// PR_SET_MEMORY_MERGE, of Linux 6.4: MADV_MERGEABLE for everything, which a program inherits.
 inline constexpr int kSetMemoryMerge = 67;
 
+/// So much of an index is read and checked at a time.
+inline constexpr size_t kReadPieceBytes = 32 << 10;
+
 /// See crew.h.
 struct Crew {
   struct Helper {
@@ -124,6 +127,7 @@ struct Process {
   std::byte hook_stack[4 * kOsPageBytes];
   /// For reads of indexes.
   struct {
+    alignas(kOsPageBytes) std::byte buffer[kReadPieceBytes];
     alignas(16) std::byte bytes[4 * kOsPageBytes - 16];
     Lock user;
   } read_stacks[32];

@@ -7,6 +7,7 @@
 
 #include "seal/file_system.h"
 #include "seal/nfs4_list.h"
+#include "seal/page_run.h"
 #include "seal/same_file.h"
 
 namespace pagelend {
@@ -19,6 +20,21 @@ constexpr const char* kNone = "it has no seal";
 template <class T>
 bool read_all(int file, uint64_t offset, std::span<T> out) {
   return read_at(file, offset, std::as_writable_bytes(out)) == out.size_bytes();
+}
+
+bool can_read_all(int file, uint64_t offset, std::span<Sha256> out) try {
+  return read_all(file, offset, out);
+} catch (const std::system_error&) {
+  return false;
+}
+
+/// Empty if the file has become shorter. Throws std::system_error.
+std::vector<Sha256> hash_pages(int file, uint64_t file_bytes, uint64_t group) {
+  const PageRun run(group * SealLayout::kGroupPages, SealLayout::kGroupPages, file_bytes);
+  std::vector<Sha256> digests;
+  if (!run.read_from(file)) return digests;
+  while (digests.size() < run.count()) digests.push_back(sha256(run.page(digests.size())));
+  return digests;
 }
 
 void require(bool condition, const char* otherwise) {
@@ -176,9 +192,12 @@ const std::vector<Sha256>& Seal::groups() const {
   const std::scoped_lock lock(groups_->reading);
   if (groups_->digests) return *groups_->digests;
   std::vector<Sha256> digests(SealLayout{file_bytes()}.groups());
-  const bool is_sound = read_all(seal_.get(), sizeof header_, std::span(digests)) &&
-                        fingerprint_of(file_bytes(), digests) == header_.fingerprint;
-  return groups_->digests.emplace(is_sound ? std::move(digests) : std::vector<Sha256>{});
+  const auto is_sound = [&] { return fingerprint_of(file_bytes(), digests) == header_.fingerprint; };
+  if (!can_read_all(seal_.get(), sizeof header_, digests) || !is_sound()) {
+    for (uint64_t group = 0; content_ >= 0 && group < digests.size(); ++group)
+      digests[group] = digest_of_group(hash_pages(content_, file_bytes(), group));
+  }
+  return groups_->digests.emplace(is_sound() ? std::move(digests) : std::vector<Sha256>{});
 }
 
 std::vector<Sha256> Seal::page_digests(uint64_t group) const try {
@@ -193,17 +212,8 @@ std::vector<Sha256> Seal::page_digests(uint64_t group) const try {
 }
 
 std::vector<Sha256> Seal::digests_from_content(uint64_t group) const try {
-  // The file may be open for direct I/O.
-  struct alignas(kPageBytes) Page {
-    std::array<std::byte, kPageBytes> bytes;
-  };
   if (content_ < 0 || groups().empty()) return {};
-  std::vector<Page> pages(SealLayout{file_bytes()}.pages_in(group));
-  read_at(content_, group * SealLayout::kGroupPages * kPageBytes,
-          std::as_writable_bytes(std::span(pages)));
-  std::vector<Sha256> digests(pages.size());
-  std::ranges::transform(pages, digests.begin(),
-                         [](const Page& page) { return sha256(page.bytes); });
+  const std::vector<Sha256> digests = hash_pages(content_, file_bytes(), group);
   return digest_of_group(digests) == groups().at(group) ? digests : std::vector<Sha256>{};
 } catch (const std::system_error&) {
   return {};

@@ -17,7 +17,6 @@ def beside(process):
     return ["nsenter", "--mount", f"--target={process.pid}"]
 
 
-@bug("replaced-seal-ends-job", "the job was ended: .*could not be read", race=True)
 def test_a_mapper_outlives_a_lost_seal_and_a_restart(start_cluster, server):  # noqa: F811
     cluster = start_cluster(1, memory="16M", disk="none", restart_wait="5m")
     server.seal()

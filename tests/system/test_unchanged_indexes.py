@@ -31,10 +31,6 @@ threads = [threading.Thread(target=warm, args=[first]) for first in range(4)]
 REST = PAUSE + "print(rest())"
 
 
-def ends_it(name, **options):
-    return pytest.mark.open_bug(name, symptom="has changed while the job was reading", **options)
-
-
 @pytest.fixture
 def file(work):
     (work / "index").write_bytes(CONTENT)
@@ -65,11 +61,7 @@ def check_that_it_goes_on(job):
 
 
 @pytest.mark.parametrize("event", ["restart", "fork"])
-@pytest.mark.parametrize(
-    "before",
-    ["", pytest.param(SCATTERED, marks=ends_it("scattered-reader-is-ended"))],
-    ids=["in_order", "scattered"],
-)
+@pytest.mark.parametrize("before", ["", SCATTERED], ids=["in_order", "scattered"])
 def test_a_reader_outlasts_a_new_release_of_a_sealed_index(cluster, file, start, before, event):
     cluster.call("seal", file)
     job = start(START + before + (CHILD_GOES_ON if event == "fork" else "") + REST)
@@ -82,7 +74,20 @@ def test_a_reader_outlasts_a_new_release_of_a_sealed_index(cluster, file, start,
     check_that_it_goes_on(job)
 
 
-@ends_it("shared-buffer-spoils-history", race=True)
+def test_a_scattered_reader_outlasts_touch(file, start):
+    job = start(START + SCATTERED + REST, is_named=True)
+    os.utime(file)
+    check_that_it_goes_on(job)
+
+
+def test_but_not_a_change_to_what_it_has_read_last(cluster, file, start):
+    job = start(START + SCATTERED + REST, is_named=True)
+    cluster.kill_daemon(0)
+    overwrite(file, 19999 * 300)
+    cluster.restart(0)
+    assert reads.ended(job) == ""
+
+
 def test_threads_may_read_into_one_buffer(file, start):
     job = start(START + INTO_ONE_BUFFER + REST, is_named=True)
     os.utime(file)

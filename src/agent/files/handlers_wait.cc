@@ -37,6 +37,7 @@ long HandlersWait::on_own_stack(long (*work)(const void*), const void* argument)
     stack->user.lock();
   }
   const std::scoped_lock lock(std::adopt_lock, stack->user);
+  buffer_ = stack->buffer;
   return call_on_stack(new (std::end(stack->bytes) - sizeof(Call)) Call{work, argument},
                        [](void* top) {
                          const Call& call = *static_cast<Call*>(top);

@@ -19,6 +19,8 @@ class HandlersWait final : public reads::Client::Waiter {
     return on_own_stack(
         [](const void* same) -> long { return (*static_cast<const Work*>(same))(); }, &work);
   }
+  /// It comes with that stack, and suits direct I/O.
+  std::span<std::byte> buffer() const { return buffer_; }
 
  private:
   void open_unhandled(uint64_t signals);
@@ -26,6 +28,7 @@ class HandlersWait final : public reads::Client::Waiter {
 
   SignalsBlocked blocked_;
   uint64_t examined_ = 0;
+  std::span<std::byte> buffer_;
 };
 
 }  // namespace pagelend::agent

@@ -1,5 +1,6 @@
 #include "agent/files/one_read.h"
 
+#include <sys/mman.h>
 #include <algorithm>
 #include <utility>
 
@@ -11,14 +12,17 @@ namespace {
 
 using Verdict = SealCheck::Verdict;
 
-/// A piece is checked while the processor's cache has it, and long before it can be evicted.
-constexpr size_t kPieceBytes = 256 << 10;
 /// A file that gets this many new versions during one read is being written.
 constexpr int kMostVersions = 16;
 
 constexpr const char* kChanged = " has changed while the job was reading it as an index";
 constexpr const char* kDamaged =
     " could not be read: the file has changed, or its disk failed or returned other bytes";
+
+bool is_writable(std::span<std::byte> bytes) {
+  const size_t skew = reinterpret_cast<uintptr_t>(bytes.data()) % kOsPageBytes;
+  return !failed(sys(SYS_madvise, bytes.data() - skew, bytes.size() + skew, MADV_POPULATE_WRITE));
+}
 
 }  // namespace
 
@@ -34,12 +38,13 @@ long OneRead::read(std::span<const iovec> parts, size_t bytes, uint64_t offset) 
   if (now_.file.size != size) return fail(kChanged);
   const uint64_t end = std::min(offset + bytes, size);
   if (end > offset + (16 << 20)) waiter_.waits();
+  is_short_ = end <= offset + RepeatedRead::kMaxBytes;
   uint64_t next = offset;
   for (const iovec& part : parts) {
     for (size_t done = 0; done < part.iov_len && next < end;) {
       const size_t wanted =
-          std::min({part.iov_len - done, end - next, kPieceBytes - next % kPageBytes});
-      const long count = read_piece({{static_cast<std::byte*>(part.iov_base) + done, wanted},
+          std::min({part.iov_len - done, end - next, kReadPieceBytes - next % kPageBytes});
+      const long count = deliver({{static_cast<std::byte*>(part.iov_base) + done, wanted},
                                      next,
                                      end - next - wanted,
                                      part.iov_len - done});
@@ -51,6 +56,17 @@ long OneRead::read(std::span<const iovec> parts, size_t bytes, uint64_t offset) 
   return static_cast<long>(next - offset);
 }
 
+// Another thread may overwrite the program's buffer, so bytes are checked before they go there.
+// Only the kernel can deal with a buffer that is bad, or a device's.
+long OneRead::deliver(const Piece& wanted) {
+  if (!is_writable(wanted.bytes)) return read_piece(wanted);
+  const std::span own = waiter_.buffer();
+  const long count =
+      read_piece({own.first(wanted.bytes.size()), wanted.offset, wanted.more, own.size()});
+  if (count > 0) __builtin_memcpy(wanted.bytes.data(), own.data(), count);
+  return count;
+}
+
 long OneRead::read_piece(const Piece wanted) {
   bool has_moved = opening_.seal == 0 && now_ != opening_.version;
   for (int versions = 0; versions < kMostVersions; ++versions) {
@@ -60,7 +76,7 @@ long OneRead::read_piece(const Piece wanted) {
     long count = range.is_frequent() && !opening_.is_direct ? from_file(piece) : 0;
     if (std::cmp_not_equal(count, wanted.bytes.size()) || !range.matches(piece.digest)) {
       count = fetch(piece = wanted);
-      if (count > 0) range.was_checked(piece.digest);
+      if (count > 0 && is_short_) range.was_checked(piece.digest);
     }
     has_moved = count == kMoved;
     if (!has_moved && (count < 0 || remember(piece))) return count;
@@ -155,8 +171,25 @@ bool OneRead::remember(const Piece& piece) {
     now_ = (opening_ = *kept).version;
     return false;
   }
-  if (kept) held.history().add(piece.offset, piece.offset + piece.bytes.size(), piece.digest);
+  if (kept && !held.history().add(piece.offset, piece.offset + piece.bytes.size(), piece.digest))
+    add_blocks(piece, held.history());
   return true;
+}
+
+// The bytes that the program gets count as they are, since the file may have changed since.
+void OneRead::add_blocks(const Piece& piece, ReadHistory& history) {
+  constexpr uint64_t kBytes = ReadHistory::kBlockBytes;
+  const uint64_t size = opening_.version.file.size;
+  const uint64_t end = piece.offset + piece.bytes.size();
+  for (uint64_t start = piece.offset / kBytes * kBytes; start < end; start += kBytes) {
+    if (!history.lacks_block(start / kBytes, size)) continue;
+    const uint64_t from = std::max(start, piece.offset);
+    const uint64_t to = std::min(start + kBytes, end);
+    const Digest given = digest_of(piece.bytes.subspan(from - piece.offset, to - from), from);
+    const Digest before = digest_of_range(start, from);
+    const Digest after = digest_of_range(to, std::min(start + kBytes, size));
+    history.add_block(start / kBytes, before + given + after);
+  }
 }
 
 bool OneRead::follow_change() {

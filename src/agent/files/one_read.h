@@ -40,6 +40,7 @@ class OneRead {
   /// moved.
   static constexpr long kMoved = INT64_MIN;
 
+  long deliver(const Piece& wanted);
   long read_piece(Piece piece);
   long fetch(Piece& piece);
   Status from_node(Piece& piece);
@@ -48,6 +49,7 @@ class OneRead {
   /// False if the opening has got another version meanwhile.
   bool remember(const Piece& piece);
 
+  void add_blocks(const Piece& piece, ReadHistory& history);
   /// Goes on with the file's new version. False if the program has closed the descriptor.
   bool follow_change();
   /// False if that version may lack what the program has got.
@@ -63,6 +65,8 @@ class OneRead {
   Version now_;
   HandlersWait& waiter_;
   std::optional<ReadLane> lane_;
+  /// Its pieces may be RepeatedReads.
+  bool is_short_ = false;
 };
 
 }  // namespace pagelend::agent

@@ -100,7 +100,7 @@ bool has_own_streams() {
   table.unlock();
   for (OpenIndex& index : indexes) {
     index.parents_handle = index.opening.handle;
-    index.history.inherit(index.holder.is_locked());
+    index.history.inherit();
     index.holder.unlock();
   }
   ReadLane::forget_parents();

@@ -1,24 +1,37 @@
 #include "agent/files/read_history.h"
 
 #include <algorithm>
+#include <sys/mman.h>
+
 #include <array>
 #include <mutex>
+#include <utility>
 
 #include "agent/base/system.h"
 
 namespace pagelend::agent {
 namespace {
 
-constexpr uint16_t kRuns = 16384;
+constexpr uint64_t kRuns = 16384;
 /// A range is joined only with so many of the latest.
 constexpr int kRecentRuns = 64;
 
 constinit Lock pool;
-constinit uint16_t first_free = 0;
-constinit uint16_t last_used = 0;
+constinit uint64_t first_free = 0;
+constinit uint64_t last_used = 0;
 
 /// It is never zero, so a change to any one word shows.
 uint64_t weight_of(uint64_t offset) { return mixed(0xd6e8feb86659fd93U, offset / 8) | 1U; }
+
+/// Another thread may fork between any two stores.
+void order_for_fork() { std::atomic_signal_fence(std::memory_order_seq_cst); }
+
+// The kernel would choose a gap that the program has just made, and may have plans for.
+long map_far_away(size_t bytes) {
+  static constinit std::atomic<uintptr_t> next = 0x4a7e'0000'0000;
+  return sys(SYS_mmap, next.fetch_add(round_up(bytes, kOsPageBytes)), bytes, PROT_READ | PROT_WRITE,
+             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+}
 
 }  // namespace
 
@@ -40,65 +53,87 @@ Digest digest_of(std::span<const std::byte> bytes, uint64_t offset) {
   return sum;
 }
 
-ReadHistory::Run* ReadHistory::at(uint16_t number) {
+ReadHistory::Run* ReadHistory::at(uint64_t number) {
   static constinit std::array<Run, kRuns> runs{};
   return number == 0 ? nullptr : &runs[number];
 }
 
-uint16_t ReadHistory::take_run() {
+uint64_t ReadHistory::take_run() {
   const std::scoped_lock lock(pool);
   if (first_free == 0) return last_used + 1 < kRuns ? ++last_used : 0;
-  const uint16_t number = first_free;
+  const uint64_t number = first_free;
   first_free = at(number)->next;
   return number;
 }
 
-uint16_t ReadHistory::free_run(uint16_t number) {
+uint64_t ReadHistory::free_run(uint64_t number) {
   const std::scoped_lock lock(pool);
-  const uint16_t next = at(number)->next;
+  const uint64_t next = at(number)->next;
   at(number)->next = first_free;
-  // Another thread may fork in between.
-  std::atomic_signal_fence(std::memory_order_seq_cst);
+  order_for_fork();
   first_free = number;
   return next;
 }
 
+void ReadHistory::change(uint64_t& word, uint64_t value, Digest digest) {
+  change_ = {nullptr, value, sum_ + digest};
+  order_for_fork();
+  change_.word = &word;
+  finish_change();
+}
+
+void ReadHistory::finish_change() {
+  order_for_fork();
+  *change_.word = change_.value;
+  sum_ = change_.sum;
+  order_for_fork();
+  change_.word = nullptr;
+}
+
 // Ranges that only overlap stay apart, and their common bytes count twice.
-void ReadHistory::add(uint64_t start, uint64_t end, Digest digest) {
-  if (has_gaps_) return;
+bool ReadHistory::add(uint64_t start, uint64_t end, Digest digest) {
+  Run* neighbour = nullptr;
   int left = kRecentRuns;
-  for (const Run* run = at(newest_); run != nullptr && left-- > 0; run = at(run->next)) {
-    if (run->start <= start && end <= run->end) return;
+  for (Run* run = at(newest_); run != nullptr && left-- > 0; run = at(run->next)) {
+    if (run->start <= start && end <= run->end) return true;
+    if (run->end == start || run->start == end) neighbour = run;
   }
-  sum_ += digest;
-  Run whole{start, newest_, end};
-  left = kRecentRuns;
-  for (Run* before = &whole; before->next != 0 && left-- > 0;) {
-    Run& run = *at(before->next);
-    if (run.end != whole.start && run.start != whole.end) {
-      before = &run;
-      continue;
-    }
-    whole.start = std::min<uint64_t>(whole.start, run.start);
-    whole.end = std::max(whole.end, run.end);
-    before->next = free_run(before->next);
+  if (neighbour != nullptr) {
+    neighbour->end == start ? change(neighbour->end, end, digest)
+                            : change(neighbour->start, start, digest);
+    return true;
   }
-  if (newest_ = take_run(); newest_ != 0) return void(*at(newest_) = whole);
-  newest_ = whole.next;
-  clear();
-  has_gaps_ = true;
+  const uint64_t number = take_run();
+  if (number == 0) return false;
+  *at(number) = {start, end, newest_};
+  change(newest_, number, digest);
+  return true;
+}
+
+bool ReadHistory::lacks_block(uint64_t block, uint64_t file_bytes) {
+  if (blocks_ == nullptr && !has_gaps_) {
+    file_bytes_ = file_bytes;
+    const long address = map_far_away(bytes_of_blocks());
+    has_gaps_ = failed(address);
+    if (!has_gaps_) blocks_ = reinterpret_cast<uint64_t*>(address);
+  }
+  return blocks_ != nullptr && !has_block(block);
+}
+
+void ReadHistory::add_block(uint64_t block, Digest digest) {
+  change(blocks_[block / 64], blocks_[block / 64] | uint64_t{1} << block % 64, digest);
 }
 
 void ReadHistory::clear() {
-  while (newest_ != 0) newest_ = free_run(newest_);
-  *this = {};
+  ReadHistory old = std::exchange(*this, {});
+  order_for_fork();
+  while (old.newest_ != 0) old.newest_ = free_run(old.newest_);
+  if (old.blocks_ != nullptr) sys(SYS_munmap, old.blocks_, old.bytes_of_blocks());
 }
 
-void ReadHistory::inherit(bool was_in_use) {
+void ReadHistory::inherit() {
   pool.unlock();
-  if (!was_in_use) return;
-  newest_ = 0;
-  has_gaps_ = true;
+  if (change_.word != nullptr) finish_change();
 }
 
 }  // namespace pagelend::agent

@@ -22,8 +22,7 @@ uint64_t name_of(const Version& version, uint64_t offset, size_t bytes) {
 }  // namespace
 
 RepeatedRead::RepeatedRead(const Version& version, uint64_t offset, size_t bytes)
-    : bytes_(bytes),
-      name_(name_of(version, offset, bytes)),
+    : name_(name_of(version, offset, bytes)),
       place_(&entries[name_ % entries.size()]),
       entry_(*place_) {}
 
@@ -43,7 +42,6 @@ bool RepeatedRead::matches(Digest digest) const {
 
 // Most ranges are read once, and cost no digest.
 void RepeatedRead::was_checked(Digest digest) const {
-  if (bytes_ > kMaxBytes) return;
   *place_ = is_known() ? entry_for(digest) | kGivenTwice : name_ & kNameBits;
 }
 

@@ -27,7 +27,6 @@ class RepeatedRead {
   bool is_known() const;
   uint64_t entry_for(Digest digest) const;
 
-  size_t bytes_;
   uint64_t name_;
   std::atomic<uint64_t>* place_;
   uint64_t entry_;
