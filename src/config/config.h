@@ -84,6 +84,8 @@ struct Config {
   uint32_t sealer = 0;
   /// The files in these are indexes for all users, and need no seal.
   IndexFolders indexes;
+  /// These, and those in /etc/fstab, tell a seal's true owner even where they are mounted nosuid.
+  std::vector<std::string> file_servers;
   /// The longest that an epoch lasts. The same on all nodes.
   Duration epoch{};
   /// How long jobs wait for the next daemon when theirs has gone. With zero they end at once.

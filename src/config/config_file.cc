@@ -114,6 +114,14 @@ IndexFolders indexes_of(const toml::node& value) {
   return folders;
 }
 
+std::vector<std::string> servers_of(const toml::node& value) {
+  const toml::array* list = value.as_array();
+  if (list == nullptr) return {text_of(value, "nfs1")};
+  std::vector<std::string> servers;
+  for (const toml::node& item : *list) servers.push_back(text_of(item, "nfs1"));
+  return servers;
+}
+
 std::vector<std::string> racks_of(const toml::node& value) {
   const toml::array* lists = value.as_array();
   if (lists == nullptr) return read_topology(path_of(value, "/etc/slurm/topology.conf"));
@@ -154,6 +162,7 @@ Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, 
       {"lend_when_busy", [&](Value value) { config.lend_when_busy = switch_of(value); }},
       {"borrow", [&](Value value) { config.borrow_bytes = parse_borrow(text_of(value, "8G")); }},
       {"sealer", [&](Value value) { config.sealer = is_node ? sealer_of(value) : 0; }},
+      {"file_servers", [&](Value value) { config.file_servers = servers_of(value); }},
       {"indexes", [&](Value value) { config.indexes = indexes_of(value); }},
       {"epoch", [&](Value value) { config.epoch = parse_epoch(text_of(value, "5s")); }},
       {"restart_wait",

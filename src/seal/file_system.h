@@ -34,9 +34,9 @@ class FileSystem {
   /// sealed. Any user can mount one, without nosuid, whose layers claim anything.
   bool is_overlay() const;
   /// Whether a file that claims to be root's is. Whatever a user may mount, such as a disk image or
-  /// FUSE, is mounted nosuid, since it can claim anything. A file server's word is taken all the
-  /// same.
-  bool has_true_owners() const { return !is_nosuid_ || is_file_server(); }
+  /// FUSE, is mounted nosuid, since it can claim anything. So is a server that autofs mounts under
+  /// /net.
+  bool has_true_owners() const { return !is_nosuid_; }
 
  private:
   uint32_t type_;

@@ -5,6 +5,8 @@
 #include <sys/statvfs.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
+#include <fstream>
 #include <sstream>
 
 #include "config/text_file.h"
@@ -64,6 +66,18 @@ std::string source_of_mount(const std::string& mountinfo, dev_t device) {
     return word.starts_with("nfs") ? source.substr(0, source.find(":/")) : source;
   }
   return {};
+}
+
+bool is_sites_server(dev_t device, std::vector<std::string> servers) {
+  std::ifstream table("/etc/fstab");
+  for (std::string source, rest; table >> source && std::getline(table, rest);) {
+    if (!source.starts_with('#')) servers.push_back(source);
+  }
+  const auto host_of = [](const std::string& source) {
+    return source.substr(0, source.find(":/"));
+  };
+  const std::string host = host_of(source_of_mount(read_text_file("/proc/self/mountinfo"), device));
+  return !host.empty() && std::ranges::count(servers, host, host_of) > 0;
 }
 
 std::optional<Sha256> fingerprint_of_identity(int file, const struct stat& status,

@@ -19,4 +19,7 @@ std::optional<Sha256> fingerprint_of_identity(int file, const struct stat& statu
 /// NFS it is only the server, whose handles tell its exports apart. Empty if it is not listed.
 std::string source_of_mount(const std::string& mountinfo, dev_t device);
 
+/// Whether that device was mounted from one of `servers`, or from one that /etc/fstab names.
+bool is_sites_server(dev_t device, std::vector<std::string> servers);
+
 }  // namespace pagelend

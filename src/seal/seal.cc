@@ -131,7 +131,9 @@ void Seal::take_word(int file, const FileSystem& system, const struct stat& stat
   is_shared_ = fingerprint.has_value();
   header_.fingerprint = fingerprint.value_or(random_key());
   maker_ = lies_in(trust.folders, file_path_) ? 0 : trust.user;
-  if (!system.has_true_owners() && !has_true_owners(file_path_, status)) maker_ = alone(trust);
+  // The fingerprint of a server's file has that server's name.
+  if (!system.is_file_server() && !system.has_true_owners() && !has_true_owners(file_path_, status))
+    maker_ = alone(trust);
 }
 
 void Seal::find(const FileSystem& system, const struct stat& status, const Trust& trust, Fd shown) {
@@ -148,7 +150,11 @@ void Seal::find(const FileSystem& system, const struct stat& status, const Trust
   require((seal.st_mode & (S_IWGRP | S_IWOTH)) == 0, "others can write its seal");
 
   // The daemon or the job may have a view of its own, in which every mount is nosuid.
-  const bool has_true_owner = system.has_true_owners() || FileSystem(seal_.get()).has_true_owners();
+  const bool is_sites =
+      system.is_file_server() && (is_sites_server(status.st_dev, trust.servers) ||
+                                  (!is_shown && lies_in(trust.folders, file_path_)));
+  const bool has_true_owner =
+      is_sites || system.has_true_owners() || FileSystem(seal_.get()).has_true_owners();
   if (is_for_all && !has_true_owner) maker_ = alone(trust);
   require(!system.is_in_memory(), "it is on a file system in memory, where no seal counts");
   require(!system.is_overlay(), "it is on an overlay, where no seal counts");
@@ -192,7 +198,9 @@ const std::vector<Sha256>& Seal::groups() const {
   const std::scoped_lock lock(groups_->reading);
   if (groups_->digests) return *groups_->digests;
   std::vector<Sha256> digests(SealLayout{file_bytes()}.groups());
-  const auto is_sound = [&] { return fingerprint_of(file_bytes(), digests) == header_.fingerprint; };
+  const auto is_sound = [&] {
+    return fingerprint_of(file_bytes(), digests) == header_.fingerprint;
+  };
   if (!can_read_all(seal_.get(), sizeof header_, digests) || !is_sound()) {
     for (uint64_t group = 0; content_ >= 0 && group < digests.size(); ++group)
       digests[group] = digest_of_group(hash_pages(content_, file_bytes(), group));

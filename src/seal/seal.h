@@ -38,6 +38,8 @@ class Seal {
     bool is_named = false;
     /// The administrator has named the files in these, for all users.
     IndexFolders folders;
+    /// As Config::file_servers.
+    std::vector<std::string> servers;
     /// Root reads for this user, as in a mount. That user's seal checks the file's pages too, but
     /// could be forged, and so brings none of another file's.
     std::optional<uid_t> caller;

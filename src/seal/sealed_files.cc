@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "seal/shifted_content.h"
+#include "seal/unsealed_cipher.h"
 #include "wire/key_file.h"
 
 namespace pagelend {
@@ -14,9 +15,7 @@ constexpr uint64_t kMaxMemories = 256;
 // Without digests, a page's first read is its seal.
 std::unique_ptr<Backing> pages_of(Disk& disk, const SealOpener::File& file) {
   if (file.seal->has_digests()) return std::make_unique<FileBacking>(disk, file.content);
-  using enum UnsealedFile::FirstRead;
-  return std::make_unique<UnsealedFile>(
-      disk, file.content, [] { return true; }, file.seal->is_on_server() ? once : twice);
+  return std::make_unique<UnsealedFile>(disk, file.content);
 }
 
 /// A file whose pages are checked against its seal as they are read.
@@ -127,13 +126,15 @@ SealedFiles::SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Direct
       lend_(config.lend),
       sealer_(config.sealer),
       folders_(config.indexes),
+      servers_(config.file_servers),
       checker_(std::make_shared<Checker>(loop, memory.limit())) {}
 
 Seal::Trust SealedFiles::trust_of(uid_t user) const {
   return {.user = user,
           .sealer = sealer_,
           .max_file_bytes = kMaxMemories * memory_.limit() * kPageBytes,
-          .folders = folders_};
+          .folders = folders_,
+          .servers = servers_};
 }
 
 std::unique_ptr<SharedContent> SealedFiles::read(const File& file, size_t shift) {
@@ -151,10 +152,12 @@ std::unique_ptr<PageSet> SealedFiles::open(const Seal& seal, size_t shift,
   encode(seal.fingerprint(), subject);
   encode(seal.maker(), subject);
   encode(static_cast<uint32_t>(shift), subject);
-  const Key key = derive_key(key_, "shared pages", subject);
+  const Key key = derive_key(key_, seal.has_digests() ? "shared pages" : "unsealed pages", subject);
   const SetId name = std::bit_cast<std::array<SetId, 2>>(derive_key(key, "set id")).front();
-  return directory_.open(Layout::id_of(name, pages), std::make_unique<AesPageCipher>(key),
-                         std::move(content), label_of(seal));
+  std::unique_ptr<PageCipher> cipher = std::make_unique<AesPageCipher>(key);
+  if (!seal.has_digests()) cipher = std::make_unique<UnsealedCipher>(key);
+  return directory_.open(Layout::id_of(name, pages), std::move(cipher), std::move(content),
+                         label_of(seal));
 }
 
 }  // namespace pagelend

@@ -35,6 +35,7 @@ class SealedFiles final : public SealOpener {
   bool lend_;
   uid_t sealer_;
   IndexFolders folders_;
+  std::vector<std::string> servers_;
   std::shared_ptr<Checker> checker_;
 };
 

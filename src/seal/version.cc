@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <csignal>
+#include <map>
+#include <mutex>
 #include <thread>
 
 #include "seal/file_system.h"
@@ -17,6 +19,18 @@ using std::chrono::nanoseconds;
 /// A ctime that is this old is not the present tick, even by a server's clock that is badly set.
 constexpr nanoseconds kLongPast = 24h;
 constexpr nanoseconds kLongestWriteBack = 1min;
+
+/// By this process, and never too long.
+nanoseconds time_since_first_seen(const Version& version) {
+  constexpr size_t kMostVersions = 4096;
+  static std::mutex mutex;
+  // Threads may outlast `exit`.
+  static auto& seen = *new std::map<Version, std::chrono::steady_clock::time_point>;
+  const std::scoped_lock lock(mutex);
+  if (seen.size() == kMostVersions) seen.clear();
+  const auto now = std::chrono::steady_clock::now();
+  return now - seen.try_emplace(version, now).first->second;
+}
 
 }  // namespace
 
@@ -56,7 +70,8 @@ nanoseconds time_to_settle(const FileSystem& system, const Version& version) {
 // A writer that has it mapped already could change it later without changing its ctime.
 void settle(int file, const Version& version, nanoseconds seen_for) {
   const FileSystem system(file);
-  std::this_thread::sleep_for(time_to_settle(system, version) - seen_for);
+  if (const nanoseconds tick = time_to_settle(system, version); tick > seen_for)
+    std::this_thread::sleep_for(tick - std::max(seen_for, time_since_first_seen(version)));
   if (system.shows_every_writer()) require_no_writer(file);
   if (!still_has(file, version)) throw std::runtime_error("it has just changed");
 }

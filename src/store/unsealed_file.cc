@@ -20,12 +20,10 @@ Sum sum_of(const PageRead& page, Halves halves) {
 struct UnsealedFile::State : std::enable_shared_from_this<State> {
   using Sums = tsl::robin_map<PageIndex, Sum, Hash>;
 
-  State(Disk& disk, const std::shared_ptr<DiskFile>& file, IsUnchanged is_unchanged,
-        FirstRead first)
+  State(Disk& disk, const std::shared_ptr<DiskFile>& file, IsUnchanged is_unchanged)
       : in_order(disk, file),
         swapped(disk, file, Halves::swapped),
-        is_unchanged(std::move(is_unchanged)),
-        reads_twice(first == FirstRead::twice) {}
+        is_unchanged(std::move(is_unchanged)) {}
 
   Sum known(PageIndex index) const {
     const Sum* sum = sums.find(index);
@@ -39,8 +37,6 @@ struct UnsealedFile::State : std::enable_shared_from_this<State> {
                   done = std::move(done)](std::vector<PageRead> read) {
       const bool unchanged = self->is_unchanged();
       for (PageRead& page : read) {
-        if (!self->reads_twice && page.intact && self->known(page.index) == 0)
-          self->sums[page.index] = sum_of(page, Halves::in_order);
         const auto first = first_reads.find(page.index);
         Sum expected = self->known(page.index);
         if (expected == 0 && first != first_reads.end()) expected = first->second;
@@ -55,13 +51,12 @@ struct UnsealedFile::State : std::enable_shared_from_this<State> {
   FileBacking in_order;
   FileBacking swapped;
   IsUnchanged is_unchanged;
-  bool reads_twice;
   SparseArray<Sum> sums;
 };
 
 UnsealedFile::UnsealedFile(Disk& disk, const std::shared_ptr<DiskFile>& file,
-                           IsUnchanged is_unchanged, FirstRead first)
-    : state_(std::make_shared<State>(disk, file, std::move(is_unchanged), first)) {}
+                           IsUnchanged is_unchanged)
+    : state_(std::make_shared<State>(disk, file, std::move(is_unchanged))) {}
 
 // Both reads use the same frames, so they take no more memory than one. The first swaps the halves
 // of each. Otherwise a fault that belongs to a place in the buffer would spoil both alike, and a
@@ -71,7 +66,7 @@ void UnsealedFile::read(std::vector<PageRead> pages, std::shared_ptr<const Prece
   std::vector<PageRead> fresh;
   std::ranges::copy_if(pages, std::back_inserter(fresh),
                        [this](const PageRead& page) { return state_->known(page.index) == 0; });
-  if (fresh.empty() || !state_->reads_twice) {
+  if (fresh.empty()) {
     return state_->read_and_check(std::move(pages), {}, std::move(precedence), std::move(done));
   }
   auto read_again = [state = state_, pages = std::move(pages), precedence,

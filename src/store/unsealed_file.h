@@ -15,12 +15,9 @@ class UnsealedFile : public Backing {
   /// reads as zeros every time.
   using IsUnchanged = std::function<bool()>;
 
-  /// A server's file may be read once at first, since its protocol has checksums.
-  enum class FirstRead : uint8_t { twice, once };
-
   UnsealedFile(
       Disk& disk, const std::shared_ptr<DiskFile>& file,
-      IsUnchanged is_unchanged = [] { return true; }, FirstRead first = FirstRead::twice);
+      IsUnchanged is_unchanged = [] { return true; });
 
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;

@@ -2,7 +2,9 @@
 
 import mmap
 import os
+import shutil
 import struct
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -11,6 +13,7 @@ from guest import MB, attempt, shell
 from test_nfs import EXPORT, GROUP, OWNER, READER, digest, user
 
 from pagelend.cluster import wait_for
+from pagelend.site import Site
 
 server, nfs = test_nfs.server, test_nfs.nfs
 
@@ -161,3 +164,26 @@ def test_root_unpins_a_path_that_it_cannot_follow(nfs, cluster):
     (EXPORT / "group").chmod(0o700)
     shell(f"stat --cached=never {nfs}/group; ! stat {nfs}/group/index")
     cluster.call("preload", *cluster.target(0), "--unpin", nfs / "group/index")
+
+
+@only("3")
+@pytest.mark.parametrize("named_in", ["nothing", "fstab", "configuration"])
+def test_all_users_share_a_seal_on_a_nosuid_server_that_is(nfs, work, named_in):
+    """A user may have chosen any other server, and with it the seal's owner and content."""
+    write_index(EXPORT / "index")
+    shell(f"pagelend seal {EXPORT}/index; mount -o remount,bind,nosuid {nfs}")
+    settings = {"file_servers": ["127.0.0.1" if named_in == "configuration" else "nfs1"]}
+    site = Site(Path(shutil.which("pagelend")), work / "site", 2, **settings)
+    try:
+        if named_in == "fstab":
+            shell("echo 127.0.0.1:/home /mnt/home nfs noauto 0 0 >>/etc/fstab")
+        site.start(0)
+        site.start(1)
+        site.wait_until_joined()
+        for uid in OWNER, READER:
+            subprocess.run(site.command(0, "preload", nfs / "index"), check=True, **user(uid))
+        copies = 2 if named_in == "nothing" else 1
+        wait_for(lambda: len(site.nodes()[1]["shared"]) == copies, f"{copies} copies")
+    finally:
+        site.kill()
+        attempt("sed -i /^127.0.0.1:/d /etc/fstab")

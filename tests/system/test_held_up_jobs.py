@@ -41,7 +41,6 @@ def test_a_job_prints_nothing_of_a_file_that_has_changed_unseen(cluster, index):
     assert printed != "97\n", "it printed the old byte"
 
 
-@bug("cut-past-a-lease", "may have changed unseen", race=True)
 def test_a_new_date_ends_no_job_whose_file_ends_in_zeros(cluster, index):
     index.write_bytes(b"a" * 30 * MIB + bytes(2 * MIB))
     job, _ = start_peeker(cluster, index)

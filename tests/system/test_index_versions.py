@@ -414,3 +414,22 @@ def test_no_job_gets_the_index_of_an_earlier_file_system_on_its_device(cluster, 
     finally:
         run(["/sbin/losetup", "--detach", device])
     assert served(cluster) == 2 * MIB
+
+
+def test_only_the_first_opening_waits_out_a_tick_of_whole_seconds(
+    cluster, named, mirror, work, monkeypatch
+):
+    monkeypatch.setenv("NO_CTIME", "1")
+    os.utime(named, (int(named.stat().st_mtime),) * 2)
+    beside = ["nsenter", "--mount", f"--target={mirror()[0].pid}"]
+    script = """
+import sys, time
+def seconds_to_open():
+    began = time.monotonic()
+    open(sys.argv[1], "rb", 0).read(1)
+    return time.monotonic() - began
+print(seconds_to_open(), sum(seconds_to_open() for _ in range(10)))
+"""
+    command = [sys.executable, "-c", script, work / "mount/index"]
+    first, others = map(float, run_job(cluster, work, command, prefix=beside)[0].stdout.split())
+    assert served(cluster) > 0 and first >= 2 and others < 20

@@ -511,3 +511,15 @@ check(0, 0, 2**22)
 assert not any(heap[2**23 : 2**23 + 2**16])
 """
     )
+
+
+def test_an_index_is_shared_after_many_other_inputs(run, work):
+    for number in range(70):
+        (work / f"index{number}").write_bytes(b"x" * 2**20)
+    inputs = """
+buffer = bytearray(2**20)
+for number in range(70):
+    open(f"{path}{number}", "rb", 0).readinto(buffer)
+"""
+    with sharing(run, inputs + READ_ALL, "check(16, 0, size)"):
+        pass

@@ -52,11 +52,29 @@ def test_a_mapped_index_that_fits_is_written_to(cluster, index):
     assert_never_succeeds_with(b"new bytes", job)
 
 
-@bug("reads-pass-the-seal", "it took wrong bytes")
-def test_a_damaged_index_is_read_by_sendfile(cluster, index):
+COPIES = {
+    "sendfile": "os.read(r, os.sendfile(w, fd, at, 9))",
+    "splice": "os.lseek(fd, at, 0) and os.read(r, os.splice(fd, w, 9))",
+    "copy_file_range": "os.pread(copy, os.copy_file_range(fd, copy, 9, at), 0)",
+}
+TARGETS = "r, w = os.pipe(); copy = os.open(sys.argv[1] + '.copy', os.O_RDWR | os.O_CREAT)"
+
+
+@pytest.mark.parametrize("call", COPIES)
+def test_a_copy_of_an_index_is_checked(cluster, index, call):
+    job = start(cluster, index, TARGETS, COPIES[call])
+    assert job.communicate("\n", TIMEOUT) == (f"{CONTENT[PLACE : PLACE + 9].hex()}\n", "")
     damage(cluster, index, PLACE)
-    job = start(cluster, index, "r, w = os.pipe()", "os.read(r, os.sendfile(w, fd, at, 9))")
-    assert_never_succeeds_with(CONTENT[PLACE : PLACE + 9], job)
+    job = start(cluster, index, TARGETS, COPIES[call])
+    assert (job.communicate("\n", TIMEOUT)[0], job.returncode) == ("", 125)
+
+
+@bug("reads-pass-the-seal", "it took wrong bytes")
+def test_a_damaged_index_is_read_by_a_raw_call(cluster, index):
+    damage(cluster, index, PLACE)
+    first = "from ctypes import *; room = create_string_buffer(9)"
+    then = "room[: CDLL(None).syscall(17, fd, room, c_long(9), c_long(at))]"
+    assert_never_succeeds_with(CONTENT[PLACE : PLACE + 9], start(cluster, index, first, then))
 
 
 @bug("cached-attributes-hide-a-change", "it took wrong bytes", race=True)
@@ -86,7 +104,6 @@ def name_on_a_server(cluster, mirror, work):  # noqa: F811
     return seen
 
 
-@bug("first-read-is-believed", "it took wrong bytes", race=True)
 def test_a_server_gives_wrong_bytes_once(cluster, mirror, work, monkeypatch):  # noqa: F811
     monkeypatch.setenv("MISREADS_ONCE", str(PLACE))
     seen = name_on_a_server(cluster, mirror, work)

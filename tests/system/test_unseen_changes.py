@@ -180,6 +180,8 @@ def test_a_file_that_is_emptied_past_a_dead_gate_ends_the_job(cluster, index):
         (30 * MIB, MIB // 2, 20 * MIB, False),
         (30 * MIB, MIB // 2, 30 * MIB, False),
         (30 * MIB, 2 * MIB, 20 * MIB, False),
+        (20 * MIB, 12 * MIB, 20 * MIB - 1, False),
+        (20 * MIB, 12 * MIB, 20 * MIB, False),
     ],
 )
 def test_a_file_that_is_cut_and_regrown_past_its_lease_ends_the_job_if_it_has_lost_data(

@@ -72,6 +72,12 @@ bool has_anchor_in(Range range) {
                              [=](const Part& part) { return part.range.overlaps(range); });
 }
 
+void for_each_read_only_anchored(Range range, void (*visit)(Range)) {
+  for (const Part& part : all_parts()) {
+    if (part.range.overlaps(range) && !are_writable[part.anchor]) visit(part.range.within(range));
+  }
+}
+
 void mark_anchors_writable(const Session& /*session*/, Range range) {
   for (const Part& part : all_parts()) {
     if (part.range.overlaps(range) && !are_shared[part.anchor]) are_writable[part.anchor] = true;

@@ -15,6 +15,8 @@ void reserve_anchors();
 bool anchor(Range mapping, int fd, bool is_shared, bool is_writable);
 
 bool has_anchor_in(Range range);
+/// Visits the parts of the range whose mappings are shared, or have never been writable.
+void for_each_read_only_anchored(Range range, void (*visit)(Range));
 void mark_anchors_writable(const Session& session, Range range);
 /// The lowest part of the range whose mapping is private and has been writable anywhere, or else
 /// the empty one at its end.

@@ -92,12 +92,6 @@ void examine(int fd, const struct stat& file) {
   examine(fd, file);
 }
 
-bool is_index(int fd) {
-  if (!may_serve(fd)) return false;
-  if (known[fd] == Known::nothing) examine(fd);
-  return known[fd] == Known::index;
-}
-
 /// Other threads' seeks and reads of that file wait for it. A forked child's is free.
 Lock& position_of(const Opening& opening) {
   return process->positions[opening.version.file.inode % std::size(process->positions)];
@@ -197,6 +191,23 @@ void forget_index(int fd) {
   if (known[fd] == Known::plain) return known[fd].store(Known::nothing);
   HandlersWait waiter;
   if (has_own_streams()) forget_opening(fd, waiter);
+}
+
+bool is_index(int fd) {
+  if (!may_serve(fd)) return false;
+  if (known[fd] == Known::nothing) examine(fd);
+  return known[fd] == Known::index;
+}
+
+void check_copied(int fd, uint64_t offset, size_t bytes) {
+  const std::optional<Version> now = cached_version(fd);
+  HandlersWait waiter;
+  waiter.on_own_stack([&] {
+    const std::optional<Opening> opening = has_own_streams() ? find_opening(fd) : std::nullopt;
+    if (now && opening && opening->version.is_of_same_file(*now))
+      OneRead(*opening, *now, waiter).check_file(offset, offset + bytes);
+    return 0;
+  });
 }
 
 bool is_index_of_silent_node(int fd) {

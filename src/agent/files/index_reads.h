@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <cstdint>
 #include <optional>
 #include <span>
 
@@ -25,6 +26,10 @@ bool is_index_of_silent_node(int fd);
 /// Gives what the kernel's `lseek` does, or nothing if the descriptor is no index's. A read moves
 /// the position in two steps, and no seek of the process comes between them.
 std::optional<long> seek_index(int fd, off_t offset, int whence);
+
+/// Call it before the kernel copies from the descriptor to another, and `check_copied` afterwards.
+bool is_index(int fd);
+void check_copied(int fd, uint64_t offset, size_t bytes);
 
 /// Gives what libc's `readv` or `preadv` would, or nothing if the read is the kernel's to do.
 std::optional<ssize_t> read_index(int fd, std::span<const iovec> parts,

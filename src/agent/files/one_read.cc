@@ -45,15 +45,31 @@ long OneRead::read(std::span<const iovec> parts, size_t bytes, uint64_t offset) 
       const size_t wanted =
           std::min({part.iov_len - done, end - next, kReadPieceBytes - next % kPageBytes});
       const long count = deliver({{static_cast<std::byte*>(part.iov_base) + done, wanted},
-                                     next,
-                                     end - next - wanted,
-                                     part.iov_len - done});
+                                  next,
+                                  end - next - wanted,
+                                  part.iov_len - done});
       if (count < 0) return next > offset ? static_cast<long>(next - offset) : count;
       done += count;
       next += count;
     }
   }
   return static_cast<long>(next - offset);
+}
+
+// The file is read just as the kernel has read it, and must give what a checked read does.
+void OneRead::check_file(uint64_t offset, uint64_t end) {
+  if (now_.file.size != opening_.version.file.size) return void(fail(kChanged));
+  if (end > offset + (16 << 20)) waiter_.waits();
+  opening_.is_cached = true;
+  const std::span own = waiter_.buffer();
+  end = std::min(round_up(end, kPageBytes), now_.file.size);
+  for (offset -= offset % kPageBytes; offset < end;) {
+    Piece sent{own.first(std::min(end - offset, own.size())), offset, 0, own.size()};
+    if (from_file(sent) <= 0) return void(fail(kDamaged));
+    if (read_piece(sent) < 0) return;
+    if (digest_of(sent.bytes, offset) != sent.digest) return void(fail(kDamaged));
+    offset += sent.bytes.size();
+  }
 }
 
 // Another thread may overwrite the program's buffer, so bytes are checked before they go there.

@@ -1,7 +1,7 @@
 #include "agent/files/read_history.h"
 
-#include <algorithm>
 #include <sys/mman.h>
+#include <algorithm>
 
 #include <array>
 #include <mutex>

@@ -8,4 +8,7 @@ namespace pagelend::agent {
 /// else anonymous memory. Gives 0 or a negative errno, and what has not been replaced then stays.
 long place_stand_in(const Session& session, const FileMapping& file, bool has_image);
 
+/// Call it when a limit on data has been set. Stand-ins of read-only mappings then stop counting.
+void fit_stand_ins_to_limit();
+
 }  // namespace pagelend::agent

@@ -4,6 +4,7 @@
 #include <sys/shm.h>
 
 #include "agent/files/files.h"
+#include "agent/files/stand_in.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/lines/lines.h"
 #include "agent/process.h"
@@ -71,6 +72,7 @@ long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
       limit != nullptr &&
       (resource == RLIMIT_AS || resource == RLIMIT_NPROC || resource == RLIMIT_NOFILE));
   const long result = set();
+  if (limit != nullptr && resource == RLIMIT_DATA) fit_stand_ins_to_limit();
   if (limit != nullptr) fit_lines_to_limits();
   return result;
 }

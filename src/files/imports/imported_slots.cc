@@ -31,7 +31,17 @@ ImportedSlots::~ImportedSlots() {
 }
 
 std::optional<uint8_t> ImportedSlots::add(std::unique_ptr<Import> import) {
-  if (sources_.size() == kMaxImports) return std::nullopt;
+  if (sources_.size() == kMaxImports) {
+    // No slot depends on a file before it is known to be an index. Indexes are the larger files.
+    const auto worth = [](const Source& source) -> uint64_t {
+      if (source.import->pages() != nullptr) return UINT64_MAX;
+      return source.import->is_lost() ? 0 : source.import->file().bytes();
+    };
+    const auto least = std::ranges::min_element(sources_, {}, worth);
+    if (least->import->pages() != nullptr) return std::nullopt;
+    *least = {std::move(import)};
+    return static_cast<uint8_t>(least - sources_.begin());
+  }
   if (!sketcher_) sketcher_ = std::make_unique<Sketcher>();
   sources_.push_back({std::move(import)});
   return static_cast<uint8_t>(sources_.size() - 1);

@@ -60,6 +60,7 @@ void Imports::add(const OfferedFile& file, const Read& read) {
   if (!import) {
     import =
         slots_->add(std::make_unique<Import>(timers_, access_, seals_, file, read.is_named, shift));
+    std::erase_if(notes_, [&](const auto& note) { return note.second.import == import; });
   }
   if (!import) return;
   used_[*import] = read.used;

@@ -4,9 +4,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <numeric>
-#include <string_view>
+#include <string>
+#include <utility>
 
 #include "seal/seal.h"
 
@@ -14,7 +14,7 @@ namespace pagelend::pager {
 namespace {
 
 constexpr off_t kBlockBytes = 8192;
-constexpr off_t kMostBytesSearched = 1 << 20;
+constexpr off_t kLongestRead = 1 << 20;
 
 /// Only a hole follows it.
 off_t end_of_data(int file, off_t bytes) {
@@ -30,13 +30,14 @@ off_t end_of_data(int file, off_t bytes) {
 }
 
 /// Past the file's end if it cannot be found.
-off_t end_of_last_byte(int file, off_t bytes) {
-  std::array<char, kBlockBytes> buffer{};
-  const off_t data = end_of_data(file, bytes);
-  for (off_t end = data; end > 0; end -= kBlockBytes) {
-    const off_t start = std::max<off_t>(end - kBlockBytes, 0);
+off_t end_of_last_byte(int file, off_t bytes, int leased) {
+  std::string buffer;
+  for (off_t end = end_of_data(file, bytes); end > 0; end -= std::ssize(buffer)) {
+    buffer.resize(std::clamp(2 * std::ssize(buffer), kBlockBytes, kLongestRead));
+    const off_t start = std::max<off_t>(end - std::ssize(buffer), 0);
     const ssize_t got = pread(file, buffer.data(), buffer.size(), start);
-    if (got <= 0 || data - end >= kMostBytesSearched) return bytes + 1;
+    // A writer must not wait for a long search.
+    if (got <= 0 || (got == kLongestRead && fcntl(leased, F_GETLEASE) != F_RDLCK)) return bytes + 1;
     const size_t last = std::string_view(buffer.data(), got).find_last_not_of('\0');
     if (last != std::string_view::npos) return start + static_cast<off_t>(last) + 1;
   }
@@ -45,8 +46,9 @@ off_t end_of_last_byte(int file, off_t bytes) {
 
 }  // namespace
 
-void note_last_data(int file, uint64_t bytes) {
-  lseek(file, end_of_last_byte(file, static_cast<off_t>(bytes)), SEEK_SET);
+bool note_last_data(int file, uint64_t bytes, int leased) {
+  const off_t end = end_of_last_byte(file, static_cast<off_t>(bytes), leased);
+  return std::cmp_less_equal(end, bytes) && lseek(file, end, SEEK_SET) == end;
 }
 
 bool has_been_cut(int file, int64_t ctime_ns) {

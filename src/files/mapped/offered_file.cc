@@ -61,7 +61,8 @@ void OfferedFile::secure(const FileDisk& disk) {
   }
   Fd ours = with_lease(disk.reopen(open_anew(shown).get()), getpid());
   Fd jobs = open_anew(shown);
-  note_last_data(jobs.get(), bytes());
+  require(note_last_data(jobs.get(), bytes(), ours.get()),
+          "it has got a writer, or its end cannot be read");
   require(FileIdentity::of(fresh_status(ours.get())) == FileIdentity::of(status), kJustChanged);
   has_true_ctime = system.has_true_ctime();
   content = std::move(ours);
