@@ -104,6 +104,18 @@ def name_on_a_server(cluster, mirror, work):  # noqa: F811
     return seen
 
 
+def test_a_servers_page_is_read_twice(cluster, mirror, work, monkeypatch):  # noqa: F811
+    """As on NFS, the node reads past the kernel's cache."""
+    monkeypatch.setenv("MISREADS_ONCE", str(PLACE))
+    monkeypatch.setenv("DIRECT_IO", "1")
+    seen = name_on_a_server(cluster, mirror, work)
+    job = start(cluster, seen, "")
+    output, errors = job.communicate("\n", TIMEOUT)
+    right = f"{CONTENT[PLACE : PLACE + 9].hex()}\n"
+    assert (job.returncode, output) in [(125, ""), (0, right)], errors
+
+
+@bug("first-read-is-believed", "it took wrong bytes", race=True)
 def test_a_server_gives_wrong_bytes_once(cluster, mirror, work, monkeypatch):  # noqa: F811
     monkeypatch.setenv("MISREADS_ONCE", str(PLACE))
     seen = name_on_a_server(cluster, mirror, work)
