@@ -28,4 +28,5 @@ Only the first option's fact was known from a trial. The others were judged by r
 If that is all zeros too, any later mtime counts as a cut, so `touch` ends the job. Searching further would read a preallocated file whole inside `mmap`. Three new cases of the test had status 0 before.
 A file that was dated in the future then looked cut after any change of its ctime, so `rm` ended its job. An mtime past the new ctime no longer counts.
 
-**KE6, open.** `touch` ends a job whose paged file ends in a MiB of written zeros. The search for a last byte stops there. Try going on off the `mmap` path. Expected to fail: `test_a_new_date_ends_no_job_whose_file_ends_in_zeros`.
+**KE6, fixed.** `touch` ended a job whose paged file ends in a MiB of written zeros. The search now goes on to the last byte, a MiB at a time, so `mmap` reads all of such a tail.
+If a writer comes meanwhile, the file stays with the kernel. A search after `mmap` was not built, since a cut could overtake it. Test: `test_a_new_date_ends_no_job_whose_file_ends_in_zeros`.

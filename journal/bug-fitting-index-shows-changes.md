@@ -2,4 +2,15 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KW2, open.** In 0.4.0: A mapped local index that fits shows a writer's changes. So does a part that went back to the kernel. The page cache serves it. Try a look at the seal before status 0. Expected to fail: `test_a_mapped_index_that_fits_is_written_to`. See [images-and-imports-by-default](images-and-imports-by-default.md), [one-version-for-each-opening](one-version-for-each-opening.md).
+**KW2, partly fixed.** In 0.4.0 a mapped local index that fits showed a writer's changes, with status 0, since the page cache serves it.
+
+**Fix.** The node keeps a sealed one open (`LeftIndexes`). If its version has moved when a mapping ends, or the command, the node hashes the file, and ends the job unless it matches. The status waits for that.
+
+[An image](images-and-imports-by-default.md) for every such index would keep the whole promise, but has the heap of each job that fits paged. Ending the job on inotify's word lost, since `touch -m` looks the same.
+
+**Cost.** Two descriptors and a look at the seal for each such file. After `touch` or a replacement, the job's end waits for one pass over it.
+
+**What remains.** The job may act on new bytes before it is ended. It keeps status 0 if the index has no seal, if the daemon was replaced since `mmap`, if the old content is put back, for a mapping that is too small to be told to the node, and for a part that went back to the kernel.
+A write just after the last mapper has exited can end the job, if the node has not yet heard of the exit.
+
+**Test.** `test_a_mapped_index_that_fits_is_written_to`, whose cases with a restart are expected to fail, and `test_or_keeps_its_content`.

@@ -11,4 +11,4 @@ Four cases were found by reading the code, and each has a test that failed.
 
 `touch` of an index without a seal stays a change. It opens the file for writing and sets its times, and so does a writer that uses a mapping and `utimes`. inotify shows both alike.
 
-**KE4, open.** In 0.4.0: `touch` ends the mappers of an unsealed index, and gives its readers EIO. Times cannot tell it from a write. It has no test yet. See [one-version-for-each-opening](one-version-for-each-opening.md).
+**KE4, partly fixed.** [Readers](one-version-for-each-opening.md) outlast `touch`. It still ends the mappers of an unsealed index, for [the reason of KE3](bug-new-ctime-ends-mappers.md). Expected to fail: `test_a_mapper_of_a_servers_index_outlasts`.

@@ -3,3 +3,6 @@
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KW1, open.** A job acts on a changed file's old bytes, and may print them, before status 125. A lease lapses after 45 s, or misses a cut. Prevention was judged impossible. Expected to fail: `test_a_job_prints_nothing_of_a_file_that_has_changed_unseen`. See [unseen-changes](unseen-changes.md).
+
+**Proof.** A load from a resident page of a stand-in runs no code of ours, and the kernel ties that page to no file. So only a process of ours that runs can take it away. The kernel lets a writer in after 45 s, and a cut by nfsd at once, whether or not one has run.
+The job can run in between. Only never paging such a file avoids that.

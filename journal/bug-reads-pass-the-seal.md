@@ -2,4 +2,13 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KW4, open.** In 0.4.0: Many reads of a sealed index pass its seal: a cached local file, `sendfile`, async and raw reads, the 129th index. They go to the file itself. Try a look at the seal at close and exit. Expected to fail: `test_a_damaged_index_is_read_by_sendfile`. See [one-version-for-each-opening](one-version-for-each-opening.md).
+**KW4, partly fixed.** In 0.4.0 many reads of a sealed index went to the file itself, unchecked. A [cached file](one-version-for-each-opening.md) is now checked, and so are `sendfile`, `splice` and `copy_file_range`:
+the kernel copies, and before the call returns the agent reads that range again, and ends the job unless it passes.
+
+Making them reads and writes was not built, since each has its own rules on partial results, pipes and reflinks.
+
+**Cost.** A copy of an index is read and hashed, even where a server or a reflink made it.
+
+**What remains.** Asynchronous and raw reads, and the 129th index. A look at the seal at exit would not see damage, which moves no time. Wrong bytes of a copy have reached its target when the job is ended.
+
+**Test.** `test_a_copy_of_an_index_is_checked`. Expected to fail: `test_a_damaged_index_is_read_by_a_raw_call`.

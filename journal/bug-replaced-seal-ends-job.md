@@ -10,6 +10,5 @@ again. An import changes over to [its copy](bug-heap-depends-on-file.md).
 
 **Cost.** From then on, each page from disk takes reading and hashing a megabyte.
 
-**What is left.** A daemon that takes the job over reads the groups' digests from the old seal too, and ends the job if that has gone.
-
-**KE9, open.** A restart ends a job whose seal was made anew on a file server, or whose seal's head is lost. The groups' digests are not in the records. Expected to fail: `test_a_mapper_outlives_a_lost_seal_and_a_restart`.
+**KE9, fixed.** A daemon that took the job over read the groups' digests from the old seal too, and ended the job if that had gone. It now makes them from the file, and believes them if they give the fingerprint in its records.
+The first page from disk waits for that pass over the whole file. Test: `test_a_mapper_outlives_a_lost_seal_and_a_restart`.

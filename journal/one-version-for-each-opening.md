@@ -36,7 +36,8 @@ One run each on a busy machine, of a sealed local file of 200 MiB in the page ca
 
 | Id | State |
 |---|---|
-| KW4 | Fixed for a cached file. `sendfile`, asynchronous and raw reads and the 129th index still pass the seal by. |
+| KW4 | [Partly fixed](bug-reads-pass-the-seal.md) |
 | KE3, KE4 | Fixed for readers. A mapper goes on with pages that its node has read from the file before, and is ended at any other. |
-| KW8 | Not tried. A second read would double a server's load. |
-| KW2, KW9, KW10, KW31, KS4 | Not tried. |
+| KW8 | [Partly fixed](bug-first-read-is-believed.md) |
+| KW2 | [Partly fixed](bug-fitting-index-shows-changes.md) |
+| KW9, KW10, KW31 | Open |

@@ -171,6 +171,7 @@ def test_root_unpins_a_path_that_it_cannot_follow(nfs, cluster):
 def test_all_users_share_a_seal_on_a_nosuid_server_that_is(nfs, work, named_in):
     """A user may have chosen any other server, and with it the seal's owner and content."""
     write_index(EXPORT / "index")
+    os.truncate(EXPORT / "index", MB // 4)
     shell(f"pagelend seal {EXPORT}/index; mount -o remount,bind,nosuid {nfs}")
     settings = {"file_servers": ["127.0.0.1" if named_in == "configuration" else "nfs1"]}
     site = Site(Path(shutil.which("pagelend")), work / "site", 2, **settings)
@@ -180,10 +181,9 @@ def test_all_users_share_a_seal_on_a_nosuid_server_that_is(nfs, work, named_in):
         site.start(0)
         site.start(1)
         site.wait_until_joined()
-        for uid in OWNER, READER:
-            subprocess.run(site.command(0, "preload", nfs / "index"), check=True, **user(uid))
-        copies = 2 if named_in == "nothing" else 1
-        wait_for(lambda: len(site.nodes()[1]["shared"]) == copies, f"{copies} copies")
+        preload = site.command(0, "preload", nfs / "index")
+        said = subprocess.check_output(preload, text=True, **user(READER))
+        assert ("for your jobs" in said) == (named_in == "nothing"), said
     finally:
         site.kill()
         attempt("sed -i /^127.0.0.1:/d /etc/fstab")

@@ -1,4 +1,4 @@
-"""Ways in which a job still gets an index's wrong bytes and status 0. Each is an open bug."""
+"""Ways in which a job could get an index's wrong bytes and status 0."""
 
 import os
 import sys
@@ -45,11 +45,28 @@ def assert_never_succeeds_with(wrong, job):
     assert job.returncode in (0, 125), errors
 
 
-@bug("fitting-index-shows-changes", "it took wrong bytes")
-def test_a_mapped_index_that_fits_is_written_to(cluster, index):
-    job = start(cluster, index, "data = mmap.mmap(fd, 0, prot=mmap.PROT_READ)", "data[at : at + 9]")
+MAPS = "data = mmap.mmap(fd, 0, prot=mmap.PROT_READ)"
+FITS = bug("fitting-index-shows-changes", "it took wrong bytes")
+
+
+@pytest.mark.parametrize("then", ["data[at : at + 9]", "[data[at : at + 9], data.close()][0]"])
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=FITS)])
+def test_a_mapped_index_that_fits_is_written_to(cluster, index, then, restarts):
+    job = start(cluster, index, MAPS, then)
+    if restarts:
+        cluster.kill_daemon(0)
+        cluster.restart(0)
     overwrite(index, PLACE)
     assert_never_succeeds_with(b"new bytes", job)
+
+
+@pytest.mark.parametrize("change", ["touch -m index", "rm index .index.*", "date >a; mv a index"])
+def test_or_keeps_its_content(cluster, index, work, change):
+    job = start(cluster, index, MAPS, "data[at : at + 9]")
+    run(["sh", "-c", change], cwd=work, check=True)
+    output, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
+    assert cluster.nodes()[0]["disk"]["read_bytes"] == 0
 
 
 COPIES = {
@@ -131,3 +148,19 @@ def test_a_process_that_outlives_its_command_prints_no_old_byte(start_cluster, w
     assert job.wait(TIMEOUT) == 0
     change_unseen(small.daemon(0), work / "file")
     assert job.communicate("None\n", TIMEOUT)[0] != "97\n", "it printed the old byte"
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        pytest.param(
+            "chmod 600", marks=bug("new-ctime-ends-mappers", "could not be read", race=True)
+        ),
+        pytest.param("touch", marks=bug("index-reads-and-times", "could not be read", race=True)),
+    ],
+)
+def test_a_mapper_of_a_servers_index_outlasts(cluster, mirror, work, change):  # noqa: F811
+    job = start(cluster, name_on_a_server(cluster, mirror, work), MAPS, "data[at : at + 9]")
+    run([*change.split(), work / "index"], check=True)
+    output, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors

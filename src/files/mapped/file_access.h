@@ -69,6 +69,7 @@ class FileAccess {
   }
   FileLeases& leases() { return leases_; }
   Allowance& allowance() { return allowance_; }
+  Indexes& indexes() { return indexes_; }
   FileDisk& disk() { return disk_; }
 
  private:

@@ -138,8 +138,14 @@ bool MappedFiles::try_to_leave(const Wish& wish) {
   const auto left = wish.bytes > 0 ? leave(*wish.file, wish.bytes) : nullptr;
   if (!left) return false;
   // The program's descriptor has its locks, which must go as soon as the program closes it.
-  access_.close_after_use(wish.file,
-                          lifetime_.guard([done = wish.done, left] { done({.left = left}); }));
+  auto answer = lifetime_.guard([this, wish, left](const std::shared_ptr<Index>& index) {
+    const auto mapping =
+        index && index->seal().has_digests() ? left_indexes_.watch(left, index) : left;
+    access_.close_after_use(
+        wish.file, lifetime_.guard([done = wish.done, mapping] { done({.left = mapping}); }));
+  });
+  wish.file->shown_seal && !wish.file->is_on_server ? access_.open_index(wish.file, false, answer)
+                                                    : answer(nullptr);
   return true;
 }
 // NOLINTEND(*NewDeleteLeaks)

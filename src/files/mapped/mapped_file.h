@@ -5,6 +5,7 @@
 #include "files/images/image_catalog.h"
 #include "files/mapped/cut_files.h"
 #include "files/mapped/file_access.h"
+#include "files/mapped/left_indexes.h"
 #include "files/mapped/unsealed_pages.h"
 #include "heap/limits/quota.h"
 #include "heap/limits/table_budget.h"
@@ -24,6 +25,8 @@ struct FileHooks {
   std::function<void()> writer_appeared;
   /// Called for each file that is leased, before any process can read it.
   std::function<void()> leased;
+  /// MappedFiles::is_checking may have become false.
+  std::function<void()> checked;
 };
 
 /// A file that a job has mapped to read it. It is an index, whose content never changes, or else a
@@ -110,6 +113,11 @@ class MappedFiles {
   /// Ends the job if a file that it has, or has had, may have changed while it was paged. Call it
   /// after the command has exited, and before its status is confirmed.
   void end_job_if_changed();
+  /// Call it next. If so, the status has to wait.
+  bool is_checking() {
+    left_indexes_.check_all();
+    return left_indexes_.is_checking();
+  }
   /// All of the job's processes are dead, and whatever follows the job must find no lease.
   void drop_leases();
   void note_unsealed() const;
@@ -145,6 +153,7 @@ class MappedFiles {
   KernelFileUsers& users_;
   ImageCatalog& images_;
   FileHooks hooks_;
+  LeftIndexes left_indexes_{access_, status_, hooks_.checked};
   RecentFiles& recent_;
   std::map<std::pair<OfferedFile::Id, const Index*>, std::weak_ptr<MappedFile>> files_;
   size_t sweep_at_ = 64;

@@ -49,7 +49,8 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
                     for (const auto& [number, process] : processes_)
                       process->files().give_back_wanted();
                   },
-              .leased = [this] { mark_as_leasing(held_userfaults_.parked_files()); }}),
+              .leased = [this] { mark_as_leasing(held_userfaults_.parked_files()); },
+              .checked = [this] { finish_if_due(); }}),
       reaper_(node.slicer, [this] { reap_.soon(); }),
       held_userfaults_(node.loop.timers(), parts_.blocking, node.descriptors, parts_.status,
                        {start.token[0], start.token[1]}, [this] { reap_.soon(); },
@@ -290,7 +291,7 @@ void Job::finish_if_due() {
   if (!is_finishing_ || reported_ || killed_) return;
   for (const auto& [number, process] : processes_) process->note_core();
   files_.end_job_if_changed();
-  if (killed_) return;
+  if (killed_ || files_.is_checking()) return;
   if (std::ranges::all_of(processes_, [](const auto& each) { return each.second->is_dead(); }) &&
       !left_others_) {
     files_.drop_leases();
