@@ -100,8 +100,11 @@ def test_it_stays_and_is_charged_when_the_heap_overflows(cluster, index, sealed)
     mapper = Mapper(cluster, index)
     assert_heap_has_made_room(mapper, cluster)
     with open(index, "r+b") as file:
-        file.write(b"new")
-    assert mapper.ask("data[:3]") == "b'new'"
+        old = file.read(3)
+        os.pwrite(file.fileno(), b"new", 0)
+        assert mapper.ask("data[:3]") == "b'new'"
+        if sealed:  # The job would be ended otherwise.
+            os.pwrite(file.fileno(), old, 0)
     assert mapper.ask("libc.munmap(at, size), heap.count(0) > 0") == "(0, True)"
     assert resident_mib(mapper.pid) > 56, "the heap has not got the file's room"
     mapper.finish()
