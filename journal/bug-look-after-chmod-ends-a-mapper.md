@@ -8,3 +8,5 @@ The job is ended at the next page that its node has not read before. No daemon r
 **Cause.** By the code: `ChangeWatch` does not ask for `IN_ATTRIB`, so it has not accepted the new ctime when `IN_CLOSE_WRITE` comes. It can then no longer tell who moved that.
 
 **Test.** `test_a_mapper_outlasts_a_new_mode_and_a_later_open`.
+
+**Why it stays.** To accept the ctime at `IN_ATTRIB`, the node must know that no writer has the file mapped and has put its mtime back. Only a lease tells, and that [fails a writer](bug-look-at-index-fails-a-writer.md) who comes just after `chmod`. Nothing was built.

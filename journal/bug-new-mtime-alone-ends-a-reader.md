@@ -7,3 +7,5 @@
 **Cause.** By the code: the kernel reports a new mtime without a new atime as `IN_MODIFY`, which `src/seal/change_watch.cc` takes for a write. The reader then does not compare what it has read.
 
 **Test.** `test_a_reader_outlasts_touch`.
+
+**Why it stays.** A write gives the same event and the same times. Comparing what has been read would let a job go on through a file that is half rewritten, which the node's word now prevents. Nothing was built.
