@@ -9,3 +9,5 @@ On the source it says `db.old` at once. In 0.4.0 [all names gave the new files](
 **Cause.** The kernel answers `getcwd` from its cached names, and nothing tells it of the renaming.
 
 **Test.** `test_a_working_folders_path_leads_to_it`.
+
+**Another way.** On Linux 6.12, `realpath` of a relative name also failed with ENOENT after a look-up had failed during the outage of a `soft` NFS source, although the server was back. That was seen once, and has no test.
