@@ -1,6 +1,6 @@
 # Small swap job ended for its neighbour
 
-**Open.** Found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 1.
+`small-swap-job-ended-for-its-neighbour` was found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 1.
 
 **How it showed.** A job under kernel swap that uses 4 MB of its `--memory 32M` is ended, because another job in its cgroup uses 120 MB.
 
@@ -10,8 +10,6 @@ Both should finish. Only a job that is over its share may be ended.
 
 **Cause,** from reading the code of 0.4.0: in a borrowed cgroup each job counts for an equal part of the whole usage (src/swap/job_cgroup.cc:32), but src/swap/job.cc:72 compares that part with the job's own limit. Half of 124 MB is over 32 MB, though the cgroup is far below its memory.high, which is the sum. So the kernel swaps nothing, and that passes for a stall.
 
-**A possible fix,** not yet tried: in a shared cgroup, see a stall only while the cgroup's usage is over the sum of its jobs' limits.
+**Fix.** In a shared cgroup, a job stalls only while the cgroup is also over the sum of its jobs' limits.
 
-It runs in the guest of tests/kernel/boot.sh. With CONTROL=1 the neighbour uses 4 MB too.
-
-**Test.** `tests/bugs/site/small-swap-job-ended-for-its-neighbour.py` is expected to fail.
+**Test.** `test_a_small_job_is_not_ended_for_its_neighbours_memory` in the guest.

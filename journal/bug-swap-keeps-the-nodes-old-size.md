@@ -1,6 +1,6 @@
 # Swap keeps the nodes old size
 
-**Open.** Found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 2.
+`swap-keeps-the-nodes-old-size` was found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** After `memory` is lowered and the node restarted, jobs under kernel swap still get the old size, and `status` hides it.
 
@@ -10,8 +10,6 @@ A job alone may have its node, and no more. An excess shows in `status`. docs/si
 
 **Cause,** from reading the code of 0.4.0: the swap service asks for the node's memory once, at its start (src/swap/service.cc:154), and src/swap/jobs.cc:132 divides that for good. The daemon cuts the charge down to its own limit (src/swap/node_share.cc:43), so it counts no excess.
 
-**A possible fix,** not yet tried: put `memory_bytes` in the answer to `swap_charge`, which comes every 50 ms, and share that out.
+**Fix.** The answer to each `swap_charge` has the node's memory, and the service shares that out.
 
-It runs in the guest of tests/kernel/boot.sh. With CONTROL=1 the node has 64M before its restart too.
-
-**Test.** `tests/bugs/site/swap-keeps-the-nodes-old-size.py` is expected to fail.
+**Test.** `test_a_job_gets_the_nodes_present_size` in the guest.

@@ -1,6 +1,6 @@
 # Ticking job hangs on a full swap device
 
-**Open.** Found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 2.
+`ticking-job-hangs-on-a-full-swap-device` was found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A job that has filled the swap device hangs instead of being ended, if another of its threads wakes now and then.
 
@@ -10,8 +10,8 @@ A static program wants 120 MB, with a share of 24M and a device of 32M. A second
 
 **Cause,** from reading the code of 0.4.0: src/swap/job.cc:72 takes any change of memory.swap.current for progress, also a fall. The thread reads a page back, which frees a slot, and the kernel fills that again. Meanwhile the kernel throttles the job for being over memory.high.
 
-**A possible fix,** not yet tried: count only net growth of the swapped bytes over the 20 s, by some least amount, as progress.
+**Fix.** While the device has less than 1 MiB free, swapping is no progress. Counting only net growth was not built: a job that thrashes on a device with room swaps as much in as out, and must go on.
 
-It runs in the guest of tests/kernel/boot.sh. With CONTROL=1 there is no second thread.
+**Left, from the code.** Such a job still hangs if it is its cgroup's `memory.swap.max` that is used up.
 
-**Test.** `tests/bugs/site/ticking-job-hangs-on-a-full-swap-device.py` is expected to fail.
+**Test.** `test_a_full_device_ends_a_job_whose_other_thread_wakes_now_and_then` in the guest.

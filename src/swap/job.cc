@@ -1,6 +1,7 @@
 #include "swap/job.h"
 
 #include <fmt/core.h>
+#include <sys/sysinfo.h>
 
 #include "os/descendants.h"
 #include "swap/cgroup_files.h"
@@ -15,6 +16,14 @@ constexpr uint64_t kMaxCutBytes = uint64_t{32} << 20U;
 /// The kernel would slow a job that it cannot bring within its limit ever further, for ever.
 constexpr Duration kMaxStall = 20s;
 constexpr size_t kMaxEscapes = 16;
+
+// The device is the machine's only one.
+bool is_swap_full() {
+  constexpr uint64_t kLeastRoomBytes = uint64_t{1} << 20U;
+  struct sysinfo machine = {};
+  sysinfo(&machine);
+  return machine.freeswap * machine.mem_unit < kLeastRoomBytes;
+}
 
 Json waits_since(const WaitHistogram& before, const WaitHistogram& now) {
   Json buckets = Json::array();
@@ -69,7 +78,9 @@ void Job::look(Time now, const Device& device) {
   needed_ = cgroup_->needed();
   major_faults_ = cgroup_->major_faults();
   const uint64_t swapped = cgroup_->swapped();
-  if (std::exchange(swapped_, swapped) != swapped || charged_ <= limit_) last_progress_ = now;
+  // On a full device, a page that a thread reads back only makes way for another.
+  const bool has_swapped = std::exchange(swapped_, swapped) != swapped && !is_swap_full();
+  if (has_swapped || charged_ <= limit_ || cgroup_->has_common_room()) last_progress_ = now;
   if (now - last_progress_ > kMaxStall) {
     end("it is over its share, and no more of it can be swapped out: its memory is locked, the "
         "swap device is full, or its cgroup may not swap");

@@ -59,7 +59,7 @@ class Job {
   uint64_t major_faults_ = 0;
   Time started_ = Time::clock::now();
   Time last_seen_{};
-  /// When it last fitted its limit, or swapped something in or out.
+  /// When it last fitted its limit, or swapped something while the device had room.
   Time last_progress_{};
   uint64_t charged_ = 0;
   uint64_t needed_ = 0;

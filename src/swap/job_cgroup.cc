@@ -124,15 +124,19 @@ bool BorrowedCgroup::is_over() {
   return has_exited(keeper_handle_) || (killed_ && processes().empty());
 }
 
+std::optional<uint64_t> BorrowedCgroup::sum() const {
+  uint64_t bytes = 0;
+  for (const auto& [job, limit] : *limits_) {
+    if (!limit) return {};
+    bytes += *limit;
+  }
+  return std::min(bytes, cgroup().limit());
+}
+
 void BorrowedCgroup::set_limit(uint64_t bytes) {
   limits_->at(this) = bytes;
-  uint64_t sum = 0;
-  for (const auto& [job, limit] : *limits_) {
-    if (!limit) return;
-    sum += *limit;
-  }
-  sum = std::min(sum, cgroup().limit());
-  Override(path(), "memory.high").set(std::to_string(sum / kBlockBytes * kBlockBytes));
+  if (const std::optional<uint64_t> all = sum())
+    Override(path(), "memory.high").set(std::to_string(*all / kBlockBytes * kBlockBytes));
 }
 
 }  // namespace pagelend::swap

@@ -29,6 +29,8 @@ class JobCgroup {
 
   /// Returns when the kernel has swapped out the excess, or has given up.
   virtual void set_limit(uint64_t bytes) = 0;
+  /// Whether it is shared, and its jobs together are within their limits.
+  virtual bool has_common_room() const { return false; }
   /// With the file pages that nobody has mapped, and without.
   uint64_t charged() const;
   uint64_t needed() const { return cgroup_.needed() / jobs(); }
@@ -81,9 +83,12 @@ class BorrowedCgroup : public JobCgroup {
   void kill() override;
   bool is_over() override;
   void set_limit(uint64_t bytes) override;
+  bool has_common_room() const override { return cgroup().usage() <= sum().value_or(UINT64_MAX); }
 
  private:
   size_t jobs() const override { return limits_->size(); }
+  /// Of the limits, once all are known.
+  std::optional<uint64_t> sum() const;
 
   std::shared_ptr<Limits> limits_;
   pid_t keeper_;

@@ -155,7 +155,9 @@ void Jobs::charge_node(uint64_t bytes, size_t jobs) {
   const Json use{{"bytes", bytes}, {"jobs", jobs}};
   const Json answer =
       admin_call_all({{node_.run_dir, kChargeVerb, use}}, kBalanceInterval)[0].result;
-  if (answer.is_object()) others_bytes_ = answer.value("others_bytes", uint64_t{0});
+  if (!answer.is_object()) return;
+  others_bytes_ = answer.value("others_bytes", uint64_t{0});
+  node_.memory_bytes = answer.value("memory_bytes", node_.memory_bytes);
 }
 
 void Jobs::list_jobs() {

@@ -43,7 +43,8 @@ NodeShare::NodeShare(EventLoop& loop, Cache& cache, const FileDisk& disk, AdminS
     charge(std::min(pages, (memory_bytes - transit_bytes(memory_bytes) / 2) / kPageBytes),
            request.value("jobs", size_t{0}));
     lapse_.start_in(kLapse);
-    return Json{{"others_bytes", resident_.claimed_beside(charged_) * kPageBytes}};
+    return Json{{"others_bytes", resident_.claimed_beside(charged_) * kPageBytes},
+                {"memory_bytes", memory_bytes}};
   });
 }
 

@@ -4,3 +4,7 @@ foreach(name holder holder_static)
   target_link_libraries(job_${name} PRIVATE Threads::Threads)
 endforeach()
 target_link_options(job_holder_static PRIVATE -static)
+
+add_executable(job_ticker ticker.c)
+target_link_libraries(job_ticker PRIVATE Threads::Threads)
+target_link_options(job_ticker PRIVATE -static)
