@@ -1,4 +1,4 @@
-# A cancelled job runs again (open)
+# A cancelled job runs again
 
 `cancelled-job-is-requeued` was found by the tester of jobs and connectors.
 
@@ -9,5 +9,9 @@ It takes a command that outlasts Slurm's SIGTERM, as a script that tidies up doe
 
 **Cause.** `SlurmEnding::requeue` (`src/launch/settings.cc`) does not look at the job's state, and `scontrol requeue` also takes a job that has been cancelled.
 By reading, one that has reached its time limit comes back too.
+
+**Fix.** It asks for the job's state first, and requeues only one that is running.
+
+**Left.** A `scancel` in the milliseconds between the two calls. `scontrol requeue` takes no condition.
 
 **Test.** `test_but_not_if_it_has_been_cancelled` in `test_slurm_requeues.py`.

@@ -9,4 +9,4 @@ All were raised by the review of 0.2.0.
 | One write waited 11 s as paging began on a node of 24 GiB. | The wait is real, and grows with the process. A write to an untouched block waits until the node has adopted every page, a slice at a time. In one run each, at a load of about 80 on 32 cores, it was 0.5 s for 6 GiB and 1.3 s for 24 GiB. We did not see 11 s, and changed nothing. |
 | `pagelend run` waits for ever on a paused node. | It waits for as long as the node is paused, as running jobs do, and then starts the command. SIGTERM ends that wait. Both were tried by hand. `--or-unpaged` waits too. Under systemd the watchdog replaces such a daemon after a minute. |
 
-**KH9, open.** In 0.4.0: `pagelend run` waits for as long as its node is paused, even with `--or-unpaged`. Only systemd's watchdog ends it. Try a deadline. It has no test yet. See [bug-step-at-a-restart-is-killed](bug-step-at-a-restart-is-killed.md).
+**KH9, fixed.** In 0.4.0, `pagelend run` waited for as long as its node was paused, even [with `--or-unpaged`](bug-step-at-a-restart-is-killed.md). It now gives 125 after `restart_wait`, and at least 10 s. On a local cluster, whose nodes are paused on purpose, it waits at least two minutes. The test is `test_a_job_does_not_wait_for_ever_for_a_paused_node`.

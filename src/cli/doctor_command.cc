@@ -28,6 +28,7 @@ bool examine(const Arguments& arguments) {
     constexpr std::array kLabels{"ok", "WARNING", "PROBLEM"};
     fmt::print("{:<8}{:<16}{}\n", kLabels.at(static_cast<size_t>(finding.level)), subject,
                finding.text);
+    (void)std::fflush(stdout);
     const bool passed = finding.level != Finding::Level::problem;
     healthy &= passed;
     return passed;

@@ -25,6 +25,7 @@ namespace {
 
 constexpr uint64_t kMinCapBytes = uint64_t{2} << 20U;
 constexpr Duration kAnswerTimeout = 10s;
+constexpr Duration kLocalAnswerTimeout = 2min;
 
 struct RunOptions {
   Target target;
@@ -74,7 +75,12 @@ std::string terms_of(const RunOptions& options) {
 
 // A task that has queued for borrowed memory would be killed without it.
 Supervisor::Patience patience_of(const RunOptions& options) {
-  if (!options.or_unpaged) return {};
+  // On one machine, nodes are paused on purpose, and wait less for a restart than a site's.
+  if (!options.or_unpaged) {
+    return {.for_silent_daemon =
+                std::max(options.target.restart_wait(),
+                         options.target.dir.empty() ? kAnswerTimeout : kLocalAnswerTimeout)};
+  }
   const Duration wait = slurm_step().is_licensed ? options.target.restart_wait() : Duration();
   return {.for_absent_node = wait, .for_silent_daemon = std::max(wait, kAnswerTimeout)};
 }

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <poll.h>
 #include <sys/utsname.h>
 #include <sys/vfs.h>
 
@@ -10,6 +11,7 @@
 #include "config/units.h"
 #include "doctor/checks.h"
 #include "os/kernel_features.h"
+#include "os/socket_pair.h"
 #include "store/file_disk.h"
 #include "swap/client.h"
 #include "wire/key_file.h"
@@ -23,6 +25,33 @@ constexpr const char* kFaultDevice = "/dev/userfaultfd";
 std::filesystem::path nearest_existing(std::filesystem::path folder) {
   while (!exists(folder)) folder = folder.parent_path();
   return folder;
+}
+
+Finding look_at_store(const Config& config) try {
+  const std::filesystem::path folder = nearest_existing(config.store_dir);
+  struct statfs system{};
+  must(statfs(folder.c_str(), &system), "cannot look at {}", folder.native());
+  if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) {
+    return problem(
+        fmt::format("{} is in memory: set store_dir to a folder on a local disk", folder.native()));
+  }
+  try {
+    EventLoop loop;
+    FileDisk(loop, folder, {}).open_temporary();
+  } catch (const std::system_error& error) {
+    return problem(
+        fmt::format("{}: set store_dir to a folder of root's on ext4 or XFS", error.what()));
+  }
+  const uint64_t free = system.f_bavail * system.f_frsize;
+  const std::string room =
+      fmt::format("{} has {} free", config.store_dir.native(), format_size(free));
+  if (free >= 2 * config.memory_bytes) return fine(room);
+  return warning(
+      fmt::format("{}, and a job that fills it is ended: make room for twice the largest "
+                  "job's heap, at least {}",
+                  room, format_size(2 * config.memory_bytes)));
+} catch (const std::exception& error) {
+  return problem(error.what());
 }
 
 }  // namespace
@@ -85,29 +114,25 @@ Finding check_key(const Config& config) {
   return fine(config.key_file);
 }
 
+// Nothing ends a process that waits for a frozen file system, so a child does, without our output.
 Finding check_store(const Config& config) {
-  const std::filesystem::path folder = nearest_existing(config.store_dir);
-  struct statfs system{};
-  must(statfs(folder.c_str(), &system), "cannot look at {}", folder.native());
-  if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) {
-    return problem(
-        fmt::format("{} is in memory: set store_dir to a folder on a local disk", folder.native()));
+  constexpr std::chrono::seconds kPatience{10};
+  auto [ours, theirs] = make_socket_pair();
+  if (must(fork(), "cannot start a process") == 0) {
+    for (const int each : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) close(each);
+    const Finding found = look_at_store(config);
+    const std::string text = static_cast<char>(found.level) + found.text;
+    _exit(write(theirs.get(), text.data(), text.size()) < 0 ? 1 : 0);
   }
-  try {
-    EventLoop loop;
-    FileDisk(loop, folder, {}).open_temporary();
-  } catch (const std::system_error& error) {
-    return problem(
-        fmt::format("{}: set store_dir to a folder of root's on ext4 or XFS", error.what()));
-  }
-  const uint64_t free = system.f_bavail * system.f_frsize;
-  const std::string room =
-      fmt::format("{} has {} free", config.store_dir.native(), format_size(free));
-  if (free >= 2 * config.memory_bytes) return fine(room);
-  return warning(
-      fmt::format("{}, and a job that fills it is ended: make room for twice the largest "
-                  "job's heap, at least {}",
-                  room, format_size(2 * config.memory_bytes)));
+  theirs = Fd();
+  pollfd answered{ours.get(), POLLIN};
+  std::array<char, 8192> text{};
+  if (poll(&answered, 1, kPatience / 1ms) == 1 &&
+      read(ours.get(), text.data(), text.size() - 1) > 0)
+    return {static_cast<Finding::Level>(text[0]), &text[1]};
+  return problem(
+      fmt::format("{} has not answered within {} s: thaw its file system, or see 'dmesg'",
+                  config.store_dir.native(), kPatience.count()));
 }
 
 Finding check_node(const Config& config) {

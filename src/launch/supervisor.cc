@@ -51,12 +51,11 @@ bool has_daemon(const std::filesystem::path& run_dir) try {
 
 std::optional<pager::Parcel> await_parcel(int socket, const std::filesystem::path& run_dir,
                                           Duration patience) {
-  const bool is_limited = patience != Duration::max();
   for (Duration silent{}; silent < patience;) {
     std::optional<pager::Parcel> parcel = pager::receive_parcel(socket);
     if (parcel || errno != EAGAIN) return parcel;
     pollfd readable{.fd = socket, .events = POLLIN};
-    if (poll(&readable, 1, is_limited ? kLookInterval / 1ms : -1) == 0)
+    if (poll(&readable, 1, kLookInterval / 1ms) == 0)
       silent = has_daemon(run_dir) ? silent + kLookInterval : Duration();
   }
   throw RunFailure(job::kFailureStatus,

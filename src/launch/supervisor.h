@@ -35,7 +35,7 @@ class Supervisor {
   /// How long a new job waits. It always waits while a holder expects the next daemon.
   struct Patience {
     Duration for_absent_node{};
-    Duration for_silent_daemon = Duration::max();
+    Duration for_silent_daemon{};
   };
 
   /// Starts a job on the node. `cap_bytes` is zero for none. Throws RunFailure.

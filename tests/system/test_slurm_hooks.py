@@ -41,6 +41,14 @@ def test_a_task_runs_once_and_unpaged(troubled):
     assert "this job runs unpaged" in done.stderr
 
 
+def test_a_job_does_not_wait_for_ever_for_a_paused_node(make_site):
+    site = make_site(1, restart_wait="1s")
+    site.daemons[0].send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, site.daemons[0].pid, os.WSTOPPED)
+    done = run(["timeout", "60", *site.job(0, ["echo", "ran"])])
+    assert (done.returncode, done.stdout) == (125, "") and "does not answer" in done.stderr
+
+
 def test_a_job_that_runs_unpaged_leaves_no_earlier_jobs_report(make_site, work):
     site = make_site(1, started=False)
     report = work / "report.json"

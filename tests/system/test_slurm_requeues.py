@@ -52,7 +52,6 @@ def test_a_job_that_has_lost_its_daemon_is_requeued(slurm):
     assert restarts_after_its_end(slurm, job) == 1
 
 
-@pytest.mark.open_bug("cancelled-job-is-requeued", symptom="will run again", race=True)
 def test_but_not_if_it_has_been_cancelled(slurm):
     job = start_job(slurm)
     assert slurm.call("scancel", job).returncode == 0
@@ -62,7 +61,6 @@ def test_but_not_if_it_has_been_cancelled(slurm):
     assert restarts == 0, "the cancelled job will run again"
 
 
-@pytest.mark.open_bug("requeue-lost-without-controller", symptom="was not requeued", race=True)
 def test_it_is_requeued_when_the_controller_is_back(slurm):
     job = start_job(slurm)
     controller = int((slurm.dir / "slurmctld.pid").read_text())
