@@ -1,6 +1,6 @@
 # One user keeps others from status
 
-**Open.** Found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 2.
+`one-user-keeps-others-from-status` was found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** While one user runs a dozen `pagelend status` at a time, other users' `status` and `jobs` fail.
 
@@ -10,8 +10,6 @@ They exit with 1: "too many users ask at once". Nine commands within a survey's 
 
 **Cause,** from reading the code of 0.4.0: src/status/survey.cc:28 has eight places for all users together, and refuses the ninth caller. One user may have 32 connections.
 
-**A possible fix,** not yet tried: count places by user, since one user's callers can share one answer, and let further users wait for the next survey.
+**Fix.** Requests are counted for each user, up to the 32 connections that they may have. An answer for 800 nodes has megabytes, so `SurveyCallers` gives them in turns by user, and leaves the loop as much time as each has taken.
 
-With CONTROL=1 the first user runs two at a time.
-
-**Test.** `tests/bugs/site/one-user-keeps-others-from-status.py` is expected to fail.
+**Test.** `test_one_users_requests_shut_nobody_out`.

@@ -36,6 +36,11 @@ void JobFacts::log_as_finished(std::string_view ending) const {
       ending, command);
 }
 
+std::string public_part_of(std::string_view command) {
+  const std::string_view program = command.substr(0, command.find(' '));
+  return std::string(program.substr(program.rfind('/') + 1));
+}
+
 // In UTF-8, 0xc2 starts the second range of control characters.
 std::string printable(std::string text) {
   for (size_t at = 0; at < text.size(); ++at) {

@@ -59,6 +59,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFacts, pid, uid, command, slurm_id, way, w
                                    wait_us, resident_bytes, touched_bytes, lent_bytes,
                                    remote_faults, disk_faults, first_reads, wants_seal)
 
+/// What other users see of a command: its program's name, without the folder.
+std::string public_part_of(std::string_view command);
+
 /// Users' text, made safe for a terminal.
 std::string printable(std::string text);
 

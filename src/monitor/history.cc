@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "admin/job_facts.h"
 #include "status/job_list.h"
 #include "status/totals.h"
 #include "status/waits.h"
@@ -46,6 +47,8 @@ void History::add(Json status, Time now) {
   if (!latest_.is_null()) samples_.push_back(sample_between(latest_, status, now - latest_time_));
   if (samples_.size() > kMaxSamples) samples_.pop_front();
   jobs_ = job_list(status);
+  // The page has no login.
+  for (Json& job : jobs_) job["command"] = public_part_of(job["command"].get<std::string>());
   latest_ = std::move(status);
   latest_time_ = now;
 }

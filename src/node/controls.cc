@@ -18,7 +18,7 @@ Controls::Controls(Node& node, const swap::NodeShare& swap)
   });
   node.admin.on("status", [this](const Json&, const Caller& caller) {
     return caller.is_admin() ? status()
-                             : Json::parse(without_others_labels(to_text(status()), caller.uid));
+                             : Json::parse(status_for_user(to_text(status()), caller.uid));
   });
   node.admin.on(kOwnJobVerb, [this](const Json&, const Caller& caller) {
     const std::vector<JobFacts> all = jobs();
@@ -33,8 +33,10 @@ Controls::Controls(Node& node, const swap::NodeShare& swap)
     }
     return Json::object();
   });
-  node.admin.on_slow("survey", [this](const Json&, const Caller& caller,
-                                      const AdminServer::Reply& reply) { survey(caller, reply); });
+  node.admin.on_slow("survey",
+                     [this](const Json&, const Caller& caller, const AdminServer::Reply& reply) {
+                       callers_.add(caller, reply);
+                     });
 
   const auto on_order = [&node](const char* verb, std::function<void(const Json&)> obey) {
     node.admin.on(verb, [obey = std::move(obey)](const Json& request, const Caller& caller) {
@@ -99,15 +101,6 @@ std::string Controls::status_for_survey() const {
     text = to_text(status);
   }
   return text;
-}
-
-void Controls::survey(const Caller& caller, const AdminServer::Reply& reply) {
-  survey_.start([this, caller, reply](Survey::Statuses statuses) {
-    for (std::string& each : statuses) {
-      if (!caller.is_admin()) each = without_others_labels(std::move(each), caller.uid);
-    }
-    reply.ok({{"names", node_.config.names()}, {"statuses", statuses}});
-  });
 }
 
 }  // namespace pagelend

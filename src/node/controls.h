@@ -2,7 +2,7 @@
 
 #include "node/expected_jobs.h"
 #include "node/node.h"
-#include "status/survey.h"
+#include "node/survey_callers.h"
 #include "swap/node_share.h"
 
 namespace pagelend {
@@ -18,12 +18,12 @@ class Controls {
   std::vector<JobFacts> jobs() const;
   Json status() const;
   std::string status_for_survey() const;
-  void survey(const Caller& caller, const AdminServer::Reply& reply);
 
   Node& node_;
   const swap::NodeShare& swap_;
   ExpectedJobs expected_;
   Survey survey_;
+  SurveyCallers callers_{node_.loop.timers(), survey_, node_.config};
 };
 
 }  // namespace pagelend

@@ -1,6 +1,7 @@
 #include "node/sharing_status.h"
 
 #include <fmt/core.h>
+#include "admin/job_facts.h"
 
 namespace pagelend {
 
@@ -14,12 +15,19 @@ namespace {
 constexpr size_t kMaxSets = 24;
 
 /// A file's name is its user's text, and need not even be UTF-8.
-std::string printable(std::string name) {
+std::string plain_text(std::string name) {
   std::ranges::replace_if(
       name,
       [](char letter) { return letter < ' ' || letter > '~' || letter == '"' || letter == '\\'; },
       '?');
   return name;
+}
+
+// What is left of a JSON string, as it is written.
+std::string_view string_at(std::string_view text, size_t start) {
+  size_t end = start;
+  while (end < text.size() && text[end] != '"') end += text[end] == '\\' ? 2 : 1;
+  return text.substr(start, end - start);
 }
 
 }  // namespace
@@ -34,13 +42,24 @@ Json directory_status(const Directory& directory, const Epochs& epochs) {
   return status;
 }
 
-// A survey has hundreds of statuses, which would take long to parse. No string has a bare quote.
-std::string without_others_labels(std::string status, uid_t user) {
-  constexpr std::string_view kKey = R"("label":")";
-  for (size_t at = 0; (at = status.find(kKey, at)) != std::string::npos;) {
-    at += kKey.size();
+// A survey has hundreds of statuses, which would take long to parse. No string has a bare quote,
+// and keys are sorted, so a job's user follows its command.
+std::string status_for_user(std::string status, uid_t user) {
+  constexpr std::string_view kLabel = R"("label":")";
+  for (size_t at = 0; (at = status.find(kLabel, at)) != std::string::npos;) {
+    at += kLabel.size();
     const uint64_t owner = std::strtoull(&status[at], nullptr, 10);
-    if (owner != user && owner != Label::kAllUsers) status.erase(at, status.find('"', at) - at);
+    if (owner != user && owner != Label::kAllUsers) status.erase(at, string_at(status, at).size());
+  }
+  constexpr std::string_view kCommand = R"("command":")";
+  constexpr std::string_view kUser = R"("uid":)";
+  for (size_t at = 0; (at = status.find(kCommand, at)) != std::string::npos;) {
+    at += kCommand.size();
+    const std::string_view command = string_at(status, at);
+    const size_t owner = status.find(kUser, at + command.size());
+    if (owner == std::string::npos ||
+        std::strtoull(&status[owner + kUser.size()], nullptr, 10) != user)
+      status.replace(at, command.size(), public_part_of(command));
   }
   return status;
 }
@@ -56,7 +75,7 @@ Json shared_status(const Directory& directory) {
     const SharedSetReport& report = reports.at(id);
     sets.push_back(
         {{"id", fmt::format("{:016x}", id.high)},
-         {"label", fmt::format("{}:{}", report.label.user, printable(report.label.path))},
+         {"label", fmt::format("{}:{}", report.label.user, plain_text(report.label.path))},
          {"bytes", Layout(id).pages() * kPageBytes},
          {"readers", report.readers},
          {"in_memory_bytes", report.in_memory * kPageBytes},

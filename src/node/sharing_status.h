@@ -12,7 +12,7 @@ Json directory_status(const Directory& directory, const Epochs& epochs);
 /// This node's part in each of the largest shared sets. The parts of all nodes add up.
 Json shared_status(const Directory& directory);
 
-/// Takes the names of the sets that this user may not see out of a status's text.
-std::string without_others_labels(std::string status, uid_t user);
+/// Takes what this user may not see out of a status's text: names of sets, and others' commands.
+std::string status_for_user(std::string status, uid_t user);
 
 }  // namespace pagelend

@@ -1,6 +1,5 @@
 #include "status/survey.h"
 
-#include <stdexcept>
 #include <utility>
 
 namespace pagelend {
@@ -25,7 +24,6 @@ Survey::Survey(Timers& timers, Router& router, std::vector<Host> hosts, size_t p
 }
 
 void Survey::start(Done done) {
-  if (waiting_.size() == kMaxCallers) throw std::runtime_error("too many users ask at once");
   waiting_.push_back(std::move(done));
   if (give_up_.running()) return;
   ++number_;

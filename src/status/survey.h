@@ -36,9 +36,8 @@ class Survey {
   using Done = std::function<void(const Statuses&)>;
 
   static constexpr Duration kTimeout = 700ms;
-  /// Any user can ask for a survey, which takes the daemon's time, so these bound that.
+  /// Any user can ask for a survey, which takes the daemon's time, so this bounds that.
   static constexpr Duration kLeastInterval = 400ms;
-  static constexpr size_t kMaxCallers = 8;
 
   /// Requests carry `padding` bytes more, to try whether large messages get through.
   Survey(Timers& timers, Router& router, std::vector<Host> hosts, size_t padding = 0);
@@ -47,7 +46,7 @@ class Survey {
   void set_hosts(std::vector<Host> hosts) { hosts_ = std::move(hosts); }
 
   /// Calls `done` once, within kTimeout of the survey's start. Callers share a survey that is under
-  /// way. Throws if it has kMaxCallers.
+  /// way.
   void start(Done done);
 
  private:

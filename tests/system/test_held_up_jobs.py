@@ -5,7 +5,7 @@ import sys
 from select import select
 
 import pytest
-from heap_job import heap_command, heap_job
+from heap_job import heap_command
 from pager_kit import MIB, TIMEOUT, run, start_job
 from test_leased_files import peek
 from test_restarts import kill_daemon_and_holder
@@ -82,14 +82,3 @@ def test_a_job_that_waits_for_a_full_disk_holds_up_no_reader(start_cluster, inde
     assert_goes_on(reader, "", "97\n")
     assert_goes_on(writer, "", "")
     assert has_read, "the reader was held up"
-
-
-@bug("users-see-each-others-commands", "it shows another user's command")
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
-def test_a_user_sees_no_other_users_command(make_site, ordinary_user):
-    site = make_site(1)
-    config = ["--config", site.config(0)]
-    with heap_job([site.program, "run", *config, "--", "env", "PATIENT=17", *heap_command(4)]):
-        done = run([site.program, "jobs", "--json", *config], **ordinary_user)
-    assert done.returncode == 0
-    assert "PATIENT" not in done.stdout, "it shows another user's command"

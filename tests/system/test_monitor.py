@@ -86,13 +86,15 @@ def test_each_alert_fires_for_its_failure_only():
     )
 
 
-def test_the_live_page_lists_jobs_and_their_commands_stay_text(start_cluster, browser):
+def test_the_live_page_lists_jobs_and_their_commands_stay_text(start_cluster, browser, work):
     cluster = start_cluster(3, memory="32M", disk="none")
-    marked = ["env", "A=<img src=x><b>", *heap_command(48)]
+    (work / "<img><b>").symlink_to("/usr/bin/env")
+    marked = [work / "<img><b>", "PATIENT=17", *heap_command(48)]
     with heap_job(cluster.job(1, marked)), monitor(cluster) as url:
         browser.get(url)
         jobs = browser.find_element(By.ID, "job-list")
-        wait_for(lambda: "A=<img src=x><b>" in jobs.text, "the job's row")
+        wait_for(lambda: "<img><b>" in jobs.text, "the job's row")
+        assert "PATIENT" not in jobs.text
         assert "MiB" in jobs.text and not jobs.find_elements(By.CSS_SELECTOR, "img, b")
 
 
