@@ -23,7 +23,8 @@ bool is_ours(const std::filesystem::path& folder) {
   if (status.st_uid != geteuid() || (status.st_mode & S_ISVTX) != 0) return false;
   return exists(folder / kLockFile) ||
          std::ranges::all_of(std::filesystem::directory_iterator(folder), [](const auto& entry) {
-           return entry.path().filename() == "lost+found" || entry.path().extension() == ".volume";
+           return entry.path().filename() == "lost+found" ||
+                  entry.path().extension() == ".volume" || entry.path().extension() == ".unsaved";
          });
 }
 

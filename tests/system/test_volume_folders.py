@@ -54,7 +54,6 @@ def start_all(site):
     site.wait_until_joined()
 
 
-@pytest.mark.open_bug("new-store-refuses-unsaved-files", r"holds other files", race=True)
 def test_a_new_store_takes_a_volume_with_its_unsaved_writes(site, uri):
     site.daemons[0].terminate()
     site.daemons[0].wait(timeout=60)
