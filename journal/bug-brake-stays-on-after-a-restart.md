@@ -1,6 +1,6 @@
 # Brake stays on after a restart
 
-**Open.** Found by the tester of the site's tools. Runs that showed it: 4 of 5, control 0 of 3. The one pass ran beside a `swap off`, which resets every cgroup..
+`brake-stays-on-after-a-restart` was found by the tester of the site's tools. Runs that showed it: 4 of 5, control 0 of 3. The one pass ran beside a `swap off`, which resets every cgroup..
 
 **How it showed.** A job that is cancelled while the daemon restarts leaves its cgroup's memory.high lowered for good.
 
@@ -10,8 +10,6 @@ The node lowers memory.high only "meanwhile" (docs/jobs.md), and programs that i
 
 **Cause,** from reading the code of 0.4.0: only Brake's destructor restores the setting (src/heap/limits/brake.cc:20), and a daemon that leaves jobs behind runs none. The holder exits when its last job has gone (src/restart/holder/holder.cc:264), so the next daemon never hears of the cgroup. The same follows when `restart_wait` passes.
 
-**A possible fix,** not yet tried: let the holder restore the brakes of the jobs that it gives up, since the records have their cgroups. Or sweep the cgroups for the mark at each start.
+**Fix.** `ChangedCgroups` notes each cgroup as a link in `run_dir` before it is changed. The last holder restores them all, and each daemon those in which it has no job. Sweeping all cgroups for the mark would also undo the work of another node on the same machine.
 
-It runs in the guest of tests/kernel/boot.sh. With CONTROL=1 the job is killed before the restart.
-
-**Test.** `tests/bugs/site/brake-stays-on-after-a-restart.py` is expected to fail.
+**Test.** `test_a_job_that_is_killed_between_two_daemons_leaves_no_brake` in the guest, and `test_the_limit_is_put_back`.

@@ -2,4 +2,16 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KS14, open.** In 0.4.0: `env -i pagelend run`, or changed `SLURM_` variables, escape the job's `--borrow`. Limits come from the environment. Expected to fail: `test_an_empty_environment_keeps_the_jobs_limit`. See [bug-variables-escape-the-grant](bug-variables-escape-the-grant.md).
+**KS14, fixed.** In 0.4.0, `env -i pagelend run`, or changed `SLURM_` variables, escaped the job's `--borrow`. [The first fix](bug-variables-escape-the-grant.md) left that open in a task with `PAGELEND_SLURM=off`.
+
+**Cause.** Such a task has no keeper, so its limits came from the environment.
+
+**Fix.** The plugin keeps a memfd open in `slurmstepd`, whose name has the step's job and limits (`StepMark`). The node looks for it among a new job's ancestors, and in an orphan's session. Asking the session's leader failed, since `slurmstepd` forks again after `setsid`.
+
+**Not built.** A message from the plugin would be lost with the daemon, and a file would outlast a killed step.
+
+**Cost.** Reading two files in `/proc` for each ancestor as a job starts.
+
+**Left, from the code.** A process that has left both its ancestors and its session is known only by its variables, as is any job of a node that is not root's.
+
+**Test.** `test_a_task_that_is_not_paged_keeps_its_jobs_limit_without_its_variables`.

@@ -2,7 +2,7 @@
 
 Found by the review of 0.2.0.
 
-**This is fixed under cgroup v2, and open under v1.**
+**This is fixed under cgroup v2, and under v1 for Slurm's jobs and the cgroups that a site names.**
 
 ## How it showed
 
@@ -29,13 +29,19 @@ give nothing for 5 s, so that a program that only just fits is not slowed for ev
 | Have `mmap` of shared memory wait for room | Not built. It would cover neither the stack nor another program. |
 | Leave mapped files to the kernel | A job that runs without pagelend would then run with it, but no index would be paged at a site with v1. |
 
+What works under v1 is `Lift`: the kernel's limit stays above the owner's by what the jobs could evict, and the node goes on steering to the owner's. The kernel then kills only where the rest does not fit by itself.
+It raises an administrator's limit, so it touches only the cgroups of a job that [the plugin vouches for](bug-environment-escapes-borrow.md), and those in `lift_cgroups`. [`ChangedCgroups`](bug-brake-stays-on-after-a-restart.md) puts the limit back.
+Jobs that give nothing for 5 s while the cgroup is over the owner's limit are ended.
+
 ## Tests
 
-`test_a_program_waits_until_the_job_has_made_room` in `tests/kernel/test_cgroups.py`. For v1, `test_a_job_gives_way_to_a_program_that_comes_later`
-and `test_a_job_gives_way_to_its_own_shared_memory` are expected to fail.
+`test_a_program_waits_until_the_job_has_made_room` in `tests/kernel/test_cgroups.py`. For v1, `test_a_job_gives_way_to_a_program_that_comes_later`,
+`test_a_job_gives_way_to_its_own_shared_memory` and `test_lifted_limits.py`.
 
 ## Cost
 
-Under v2, jobs keep that much less of their allocation. If the daemon is killed and none follows it, the cgroup keeps the lower `memory.high`.
+Under v2, jobs keep that much less of their allocation.
 
-**KE1, open.** Under cgroup v1, the kernel kills a paged job whose stack, shared memory or neighbour grows quickly (22 of 24). v1 has no brake. Polling and `oom_kill_disable` failed. Expected to fail: `test_a_job_gives_way_to_a_program_that_comes_later`, `test_a_job_gives_way_to_its_own_shared_memory`.
+Under v1, a cgroup can be over its owner's limit while the jobs make room, and the kernel's file cache can stay in the lifted part. A program that sizes itself by the limit, as Java does, sees the higher one.
+
+**KE1, partly fixed.** Under cgroup v1, the kernel killed a paged job whose stack, shared memory or neighbour grew quickly (22 of 24). It still can in a cgroup that is neither a Slurm job's nor named in `lift_cgroups`.

@@ -24,4 +24,6 @@ With `UCX_MEM_EVENTS=no` it passed, and UCX 1.22, which calls the C library's `s
 Treating a process with UCX like a program whose own file makes raw calls was built. The node then looks for new mappings about every 10 ms, and the program was still killed, in 3 runs of 3.
 Setting that variable for the user was not built: it would take UCX's cache of registrations from every job, on networks that we could not try.
 
-**KE2, open.** An MPI job with UCX 1.13 has its small blocks unpaged, and is killed under v1. A raw `brk`. Setting `UCX_MEM_EVENTS=no` was not built. Expected to fail: `test_a_heap_that_a_raw_call_has_grown_is_paged`.
+[A lifted limit](bug-neighbour-gets-job-killed.md) treats such growth like a neighbour's, so by the code the kernel now kills only if the small blocks alone pass the limit. That was not run with UCX.
+
+**KE2, open.** An MPI job with UCX 1.13 has its small blocks unpaged, and is killed under v1 if those do not fit. A raw `brk`. Setting `UCX_MEM_EVENTS=no` was not built. Expected to fail: `test_a_heap_that_a_raw_call_has_grown_is_paged`.

@@ -6,6 +6,7 @@
 #include <array>
 #include <fstream>
 #include <sstream>
+#include <utility>
 
 #include "os/fd.h"
 
@@ -49,9 +50,15 @@ bool Override::has_other_holder() const {
   return found && found->holder != holder_;
 }
 
+// Another thread may set or restore it meanwhile.
 std::string Override::owners() const {
-  const std::optional<Record> found = record();
-  return found ? found->owners : read_word(file_);
+  std::string present = read_word(file_);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    if (const std::optional<Record> found = record()) return found->owners;
+    const std::string before = std::exchange(present, read_word(file_));
+    if (present == before) break;
+  }
+  return present;
 }
 
 void Override::set(const std::string& value, const std::string& owners) const {
@@ -62,8 +69,8 @@ void Override::set(const std::string& value, const std::string& owners) const {
 }
 
 void Override::restore() const {
-  if (const std::optional<Record> found = record()) write_word(file_, found->owners);
-  removexattr(cgroup_.c_str(), attribute_.c_str());
+  const std::optional<Record> found = record();
+  if (!found || write_word(file_, found->owners)) removexattr(cgroup_.c_str(), attribute_.c_str());
 }
 
 }  // namespace pagelend

@@ -36,6 +36,7 @@ class Override {
   /// `value` must be as the kernel will show it.
   void set(const std::string& value) const { set(value, owners()); }
   void set(const std::string& value, const std::string& owners) const;
+  /// It stays in force if the kernel refuses the owner's value.
   void restore() const;
 
  private:

@@ -92,6 +92,8 @@ struct Config {
   Duration restart_wait{};
   /// How long jobs wait for room in a full backing store, before one of them is ended.
   Duration full_disk_wait{};
+  /// The cgroups of v1 whose limits the node may lift: patterns of paths, or "slurm".
+  std::vector<std::string> lift_cgroups;
 
   /// The most Gb/s of pages that the node fetches, and that it pushes. Zero for no cap.
   double max_gbps = 0;

@@ -130,6 +130,17 @@ std::vector<std::string> racks_of(const toml::node& value) {
   return racks;
 }
 
+std::vector<std::string> cgroups_of(const toml::node& value) {
+  constexpr std::string_view kExample = "/sys/fs/cgroup/memory/jobs/*";
+  if (!value.is_array()) reject(R"(write a list, like ["slurm", "{}"], or [] for none)", kExample);
+  std::vector<std::string> names;
+  for (const toml::node& item : *value.as_array()) {
+    const bool is_slurm = text_of(item, kExample) == "slurm";
+    names.push_back(is_slurm ? "slurm" : (path_of(item, kExample) / "").parent_path().native());
+  }
+  return names;
+}
+
 std::filesystem::path run_dir_of(const toml::node& value) {
   std::filesystem::path path = path_of(value, kDefaultRunDir);
   if (path.native().size() > kMaxRunDirBytes) {
@@ -143,7 +154,8 @@ Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, 
                 .keep_free_bytes = machine_bytes / 100 * kDefaultKeepFreePercent,
                 .epoch = default_epoch(kUsualMachineBytes),
                 .restart_wait = kDefaultRestartWait,
-                .full_disk_wait = kDefaultFullDiskWait};
+                .full_disk_wait = kDefaultFullDiskWait,
+                .lift_cgroups = {"slurm"}};
   uint16_t port = kDefaultPort;
   using Value = const toml::node&;
   const std::map<std::string_view, std::function<void(Value)>> settings{
@@ -169,6 +181,7 @@ Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, 
        [&](Value value) { config.restart_wait = parse_duration(text_of(value, "2m")); }},
       {"full_disk_wait",
        [&](Value value) { config.full_disk_wait = parse_duration(text_of(value, "5m")); }},
+      {"lift_cgroups", [&](Value value) { config.lift_cgroups = cgroups_of(value); }},
       {"run_dir", [&](Value value) { config.run_dir = run_dir_of(value); }},
       {"store_dir", [&](Value value) { config.store_dir = path_of(value, kDefaultStoreDir); }},
       {"key_file", [&](Value value) { config.key_file = path_of(value, kDefaultKeyFile); }},

@@ -47,7 +47,13 @@ uint64_t MemoryCgroup::limit() const {
   return std::min(hard_limit(), high);
 }
 
-uint64_t MemoryCgroup::hard_limit() const { return read_number(limit_file(), kNoLimit); }
+uint64_t MemoryCgroup::hard_limit() const {
+  // Under v1, no limit shows as nearly 2^63.
+  uint64_t bytes = read_number(limit_file(), kNoLimit);
+  if (v1 && bytes < kNoLimit / 4)
+    std::istringstream(Override(path, limit_file().filename()).owners()) >> bytes;
+  return bytes;
+}
 
 uint64_t MemoryCgroup::usage() const {
   return read_number(path / (v1 ? "memory.usage_in_bytes" : "memory.current"), 0);

@@ -11,7 +11,7 @@ namespace pagelend {
 /// One cgroup of the memory controller. Each call reads the kernel's files afresh.
 struct MemoryCgroup {
   std::filesystem::path limit_file() const;
-  /// Each is the largest number if there is none. For root, `limit` leaves out what pagelend has
+  /// Each is the largest number if there is none. For root, they leave out what pagelend has
   /// set.
   uint64_t limit() const;
   uint64_t hard_limit() const;

@@ -12,6 +12,7 @@
 #include "heap/jobs/kept_job.h"
 #include "heap/jobs/node_parts.h"
 #include "heap/limits/allocations.h"
+#include "heap/limits/slurm_step.h"
 #include "os/inherit_descriptor.h"
 
 namespace pagelend {
@@ -73,7 +74,15 @@ class Pager::Lobby {
                                 preloads_.has_clients();
                        }},
                   inherit_listener(earlier)),
-        reap_(loop.timers(), [this] { reap(); }) {}
+        reap_(loop.timers(), [this] { reap(); }) {
+    allocations_.keep_notes_in(run_dir);
+    allocations_.end_members = [this](const pager::Allocation& allocation) {
+      for (const auto& [token, job] : jobs_) {
+        if (job->is_in(allocation))
+          job->fail("its cgroup is over its memory limit, and no more of it can be evicted");
+      }
+    };
+  }
 
   const PagerCounters& counters() const { return node_.counters; }
   pager::OpenGate& open_gate() { return node_.leases.gate(); }
@@ -205,7 +214,7 @@ Job* Pager::Lobby::job_around(const ucred& process) const {
   for (int generation = 0; generation < kMaxGenerations && pid > 1; ++generation) {
     const auto found = by_keeper.find(pid);
     if (found != by_keeper.end() && found->second->facts().uid == process.uid) return found->second;
-    pid = static_cast<pid_t>(std::strtol(status_line(pid, "PPid:\t").c_str(), nullptr, 10));
+    pid = parent_of(pid);
   }
   return nullptr;
 }
@@ -221,15 +230,18 @@ void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& requ
   const std::string_view rules = take_part(rest);
   kept::Terms terms{};
   if (rest.size() == sizeof terms) std::memcpy(&terms, rest.data(), sizeof terms);
-  // Whatever its variables say, it is part of the same Slurm job as the one that has started it.
-  if (Job* outer = job_around(runner->peer());
-      outer != nullptr && !outer->facts().slurm_id.empty()) {
+  // Whatever its variables say, it is part of the Slurm job whose step or task has started it.
+  if (const auto step = pager::step_around(runner->peer().pid)) {
+    description.replace(0, description.find('\n'), step->name);
+    terms = pager::terms_in(*step, terms);
+  } else if (Job* outer = job_around(runner->peer());
+             outer != nullptr && !outer->facts().slurm_id.empty()) {
     const std::string& id = outer->facts().slurm_id;
     description.replace(0, description.find('\n'),
                         id.find('.') == std::string::npos ? id + '.' : id);
-    description.resize(std::min(description.size(), kMaxDescriptionBytes));
     terms.borrow_bytes = std::exchange(terms, outer->terms()).borrow_bytes;
   }
+  description.resize(std::min(description.size(), kMaxDescriptionBytes));
   add_job(std::move(runner), start, terms, description, rules, {});
 }
 
@@ -329,6 +341,10 @@ void Pager::set_full_disk_wait(Duration wait) { lobby_->rivals().full_disk_wait 
 
 void Pager::set_default_borrow(uint64_t bytes) {
   lobby_->allocations().default_borrow_pages = bytes / kPageBytes;
+}
+
+void Pager::set_lift_cgroups(std::vector<std::string> names) {
+  lobby_->allocations().lift_cgroups = std::move(names);
 }
 
 Pager::~Pager() = default;

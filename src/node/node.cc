@@ -59,6 +59,7 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
   loop.buffers().limit_to(cache.memory.tuning().page_buffers);
   cache.owner.borrowing().fetches.land_at(transport.landing());
   cache.owner.borrowing().lines.land_at(transport.landing());
+  pager.set_lift_cgroups(config.lift_cgroups);
   pager.set_full_disk_wait(config.full_disk_wait);
   cache.owner.borrowing().links.inward.cap(config.max_gbps * 1e9);
   cache.owner.borrowing().links.outward.cap(config.max_gbps * 1e9);

@@ -1,6 +1,7 @@
 """Jobs under a limit of cgroup v2, as Slurm and systemd set one."""
 
 import json
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -69,6 +70,18 @@ def test_a_program_that_fits_only_just_is_not_held_back_for_ever(start_cluster, 
     with holder_in(limited, start_cluster(1, "400M"), 2):
         wait_for(lambda: (limited / "memory.high").read_text() != "max\n", "the brake")
         shell(f"({take}); grep -qx max {limited}/memory.high; rm /dev/shm/{limited.name}")
+
+
+def test_a_job_that_is_killed_between_two_daemons_leaves_no_brake(start_cluster, limited):
+    cluster = start_cluster(1, "400M")
+    enter = ["sh", "-c", f'echo 0 >{limited}/cgroup.procs && exec "$@"', "sh"]
+    with subprocess.Popen([*enter, *cluster.job(0, ["sleep", "600"])]) as job:
+        try:
+            wait_for(lambda: (limited / "memory.high").read_text() != "max\n", "the brake", 120)
+            cluster.kill_daemon(0)
+        finally:
+            job.kill()
+    wait_for(lambda: (limited / "memory.high").read_text() == "max\n", "the brake to go", 120)
 
 
 PROBER = """

@@ -90,24 +90,27 @@ def test_a_job_that_fits_its_cgroup_loses_no_page_to_a_restart(in_cgroup, roomy,
     assert report["takeovers"] == 1 and sum(report["evictions"].values()) == 0
 
 
-no_brake = pytest.mark.open_bug(
-    "neighbour-gets-job-killed", r"assert (-9|\((-9, 0|0, -9|-9, -9)\)) ==", race=True
-)
-if ":memory:" not in Path("/proc/self/cgroup").read_text():
-    no_brake = pytest.mark.usefixtures()  # Only cgroup v1 has that bug.
+def v1_cgroup(work):
+    """That of `in_cgroup`."""
+    own = dict(line.split(":")[1:] for line in Path("/proc/self/cgroup").read_text().split())
+    return Path("/sys/fs/cgroup/memory" + own.get("memory", "")) / work.name
 
 
-@no_brake
-def test_a_job_gives_way_to_a_program_that_comes_later(in_cgroup, roomy):
-    with start([*in_cgroup, *roomy.job(0, heap(200))]) as job:
+@pytest.fixture
+def lifting(make_site, work):
+    """A node that may lift the limit of the test's cgroup, if that is of v1."""
+    return make_site(2, memory="512M", lift_cgroups=[str(v1_cgroup(work))])
+
+
+def test_a_job_gives_way_to_a_program_that_comes_later(in_cgroup, lifting):
+    with start([*in_cgroup, *lifting.job(0, heap(200))]) as job:
         assert job.stdout.readline() == "ready\n"
         other = subprocess.run([*in_cgroup, sys.executable, "-c", "bytes([1]) * (70 << 20)"])
         job.communicate(timeout=TIMEOUT)
     assert (job.returncode, other.returncode) == (0, 0)
 
 
-@no_brake
-def test_a_job_gives_way_to_its_own_shared_memory(in_cgroup, roomy, work):
+def test_a_job_gives_way_to_its_own_shared_memory(in_cgroup, lifting, work):
     """In a plain run the kernel drops the index's pages to make room."""
     script = """
 import mmap, zlib
@@ -119,7 +122,7 @@ mmap.mmap(-1, 96 << 20, flags=mmap.MAP_SHARED | mmap.MAP_POPULATE)
     with open(work / "index", "wb") as index:
         index.writelines([os.urandom(MIB)] * 260)
         os.fsync(index.fileno())
-    command = [*in_cgroup, *roomy.job(0, [sys.executable, "-c", script])]
+    command = [*in_cgroup, *lifting.job(0, [sys.executable, "-c", script])]
     assert subprocess.run(command, cwd=work, timeout=TIMEOUT).returncode == 0
 
 

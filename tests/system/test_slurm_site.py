@@ -348,3 +348,36 @@ def test_a_borrower_gets_no_more_tasks_or_nodes_than_were_counted(slurm, options
 def test_a_borrower_with_a_choice_of_licences_gets_the_first(slurm):
     job = slurm.submit("--hold", "--mem=200M", "-L", "other:2|another", "--wrap", "true")
     assert slurm.show(job, "Licenses") == "other:2,pagelend:200"
+
+
+def limit_in(slurm, report):
+    return json.loads((slurm.work / report).read_text())["borrow_limit_bytes"]
+
+
+def test_a_step_borrows_less_than_its_job(slurm):
+    def step(name, *options):
+        inner = slurm.site.command(0, "run", "--report", name, "--", "true")
+        return shlex.join(["srun", *options, *inner])
+
+    script = f"{step('less.json', '--borrow=7M')}; {step('all.json')}"
+    job = slurm.submit("-w", "n0", "--mem=100M", "--borrow=30M", "--wrap", script)
+    await_state(slurm, job, "COMPLETED")
+    assert [limit_in(slurm, name) for name in ("less.json", "all.json")] == [7 * MIB, 30 * MIB]
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        'env -i "$@"',
+        'PAGELEND_SLURM_JOB=9999 PAGELEND_SLURM_BORROW=1G "$@"',
+        '(sh -c \'sleep 0.5; exec env -i "$@"\' sh "$@" &) | cat',
+    ],
+    ids=["emptied", "changed", "in an orphan"],
+)
+def test_a_task_that_is_not_paged_keeps_its_jobs_limit_without_its_variables(slurm, way):
+    inner = slurm.site.command(0, "run", "--report", "limit.json", "--", "/bin/true")
+    step = ["srun", "-p", "paged", "-w", "n0", "--mem=100M", "--borrow=1M", "sh", "-c", way, "sh"]
+    (slurm.work / "limit.json").unlink(missing_ok=True)
+    done = slurm.call("env", "PAGELEND_SLURM=off", *step, *inner)
+    assert done.returncode == 0, done.stderr
+    assert limit_in(slurm, "limit.json") == MIB

@@ -62,6 +62,21 @@ size_t Allocation::occupied() const {
   return pages;
 }
 
+size_t Allocation::evictable() const {
+  size_t pages = 0;
+  for (const Quota* member : members_) {
+    const Tenant& tenant = member->tenant_;
+    pages += tenant.staying() + tenant.leaving();
+    if (tenant.reserved > 0)
+      pages += tenant.reserved - std::min(tenant.reserved, member->unused_reserved());
+  }
+  return pages;
+}
+
+bool Allocation::has_member(const Quota& quota) const {
+  return std::ranges::count(members_, &quota) > 0;
+}
+
 // Other members may hold it all in ways that cannot be evicted, and each must still get on.
 size_t Allocation::floor() const { return members_.size() > 1 ? kEnoughToRun : 0; }
 

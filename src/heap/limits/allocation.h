@@ -20,6 +20,9 @@ class Allocation {
   size_t held() const { return held_; }
   /// What is held, but for reservations that no anonymous memory takes up.
   size_t occupied() const;
+  /// What the members have in memory, and could evict.
+  size_t evictable() const;
+  bool has_member(const Quota& quota) const;
   /// Also divides it anew among the members.
   void set_cap(size_t pages);
   /// Each process is charged for what it has outside the pager, even if others share that. So this

@@ -1,11 +1,13 @@
 #include "heap/limits/allocations.h"
 
+#include <fnmatch.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <fstream>
 
 #include "core/base/types.h"
+#include "heap/limits/slurm_step.h"
 #include "os/descendants.h"
 
 namespace pagelend::pager {
@@ -83,6 +85,17 @@ Allocations::Allocations(Timers& timers, size_t node_pages, std::filesystem::pat
       update_(timers, [this] { update_all(); }),
       update_steps_(timers, [this] { update_steps(); }) {}
 
+Allocations::~Allocations() {
+  writer_.stop();
+  changed_.restore_all_but({});
+}
+
+void Allocations::keep_notes_in(const std::filesystem::path& run_dir) {
+  changed_ = ChangedCgroups(run_dir);
+  must_restore_ = true;
+  update_.soon();
+}
+
 Allocations::Origin Allocations::origin_of(const ucred& process) const {
   return {process.uid, process.pid, MachineMemory(root_, std::to_string(process.pid)).cgroups()};
 }
@@ -103,9 +116,12 @@ std::vector<std::shared_ptr<Allocation>> Allocations::around(const Origin& origi
           std::make_shared<Allocation>(timers_, cap_pages(limit), entitles);
       watched.cgroup = cgroup;
     }
-    if (!origin.is_inherited) update(watched);
     found.push_back(std::move(allocation));
     update_.soon();
+  }
+  allow_lifts(origin);
+  for (const MemoryCgroup& cgroup : origin.cgroups) {
+    if (!origin.is_inherited) update(cgroups_[cgroup.path]);
   }
   // Slurm does not add up the processes of a step that it keeps in a cgroup. With an
   // AllowedRAMSpace of over 100, that cgroup's limit is higher than the step's.
@@ -154,9 +170,26 @@ Allowance Allocations::allowance_for(uid_t user, const std::string& step,
   return own;
 }
 
+// A Slurm job's own cgroups are the one that is named after it, and those of its steps and tasks.
+void Allocations::allow_lifts(const Origin& origin) {
+  if (origin.cgroups.empty() || !origin.cgroups.front().v1) return;
+  const auto step =
+      std::ranges::count(lift_cgroups, "slurm") > 0 ? step_around(origin.process) : std::nullopt;
+  bool is_jobs = false;
+  for (const MemoryCgroup& cgroup : origin.cgroups) {
+    const std::string name = cgroup.path.filename();
+    is_jobs = is_jobs ? name.starts_with("step_") || name.starts_with("task_")
+                      : step && step->is_paged && name == "job_" + slurm_job_of(step->name);
+    const bool is_named = std::ranges::any_of(lift_cgroups, [&](const std::string& pattern) {
+      return fnmatch(pattern.c_str(), cgroup.path.c_str(), FNM_PATHNAME) == 0;
+    });
+    if (is_jobs || is_named) cgroups_[cgroup.path].may_lift = can_change(cgroup);
+  }
+}
+
 // A node must not be slowed down while it makes room.
-bool Allocations::can_brake(const MemoryCgroup& cgroup) const {
-  return !cgroup.v1 && geteuid() == 0 && !read_word(cgroup.path / "memory.high").empty() &&
+bool Allocations::can_change(const MemoryCgroup& cgroup) const {
+  return geteuid() == 0 &&
          std::ranges::count(MachineMemory(root_).cgroups(), cgroup.path, &MemoryCgroup::path) == 0;
 }
 
@@ -166,23 +199,48 @@ void Allocations::update(Watched& watched) {
   const bool had_limit = watched.limit < installed_;
   uint64_t limit = watched.limit = cgroup.limit();
   if (limit >= installed_) {
+    if (watched.brake || watched.lift) must_restore_ = true;
     watched.brake.reset();
+    watched.lift.reset();
     return allocation->set_cap(cap_pages(UINT64_MAX));
   }
-  if (!had_limit && can_brake(cgroup)) watched.brake.emplace(cgroup, writer_);
+  if (!had_limit && !cgroup.v1 && !read_word(cgroup.path / "memory.high").empty() &&
+      can_change(cgroup))
+    watched.brake.emplace(cgroup, writer_, changed_);
+  if (watched.may_lift && !watched.lift) watched.lift.emplace(cgroup, writer_, changed_);
   const uint64_t used = cgroup.unreclaimable() + (cgroup.v1 ? watched.tables.bytes(cgroup) : 0);
   if (watched.brake) limit = watched.brake->update(timers_.now(), limit, used, allocation->held());
   follow(*allocation, limit, used, watched.others_bytes);
+  if (watched.lift && !watched.lift->update(limit, used, allocation->evictable() * kPageBytes))
+    end_members(*allocation);
+}
+
+void Allocations::restore_unused() {
+  if (!is_restoring_ && !must_restore_) return;
+  update_.no_later_than(timers_.now() + kIdleInterval);
+  if (is_restoring_.exchange(true)) return;
+  must_restore_ = false;
+  std::set<std::filesystem::path> kept;
+  for (const auto& [path, watched] : cgroups_) {
+    if (watched.brake || watched.lift) kept.insert(path);
+  }
+  writer_.run([this, kept] {
+    if (!changed_.restore_all_but(kept)) must_restore_ = true;
+    is_restoring_ = false;
+  });
 }
 
 // An inner cgroup's path comes later, so its division among the members is the one that stays.
 void Allocations::update_all() {
-  std::erase_if(cgroups_, [](const auto& known) { return known.second.allocation.expired(); });
+  if (std::erase_if(cgroups_, [](const auto& known) { return known.second.allocation.expired(); }) >
+      0)
+    must_restore_ = true;
   for (auto& [path, watched] : cgroups_) {
     update(watched);
     update_.no_later_than(timers_.now() +
                           (watched.limit < installed_ ? kUpdateInterval : kIdleInterval));
   }
+  restore_unused();
 }
 
 void Allocations::update_steps() {

@@ -11,6 +11,7 @@
 #include "heap/limits/allocation.h"
 #include "heap/limits/brake.h"
 #include "heap/limits/kernel_tables.h"
+#include "heap/limits/lift.h"
 #include "restart/kept/format.h"
 
 namespace pagelend::pager {
@@ -21,6 +22,12 @@ class Allocations {
  public:
   /// `root` holds proc and sys.
   Allocations(Timers& timers, size_t node_pages, std::filesystem::path root = "/");
+  Allocations(const Allocations&) = delete;
+  Allocations& operator=(const Allocations&) = delete;
+  ~Allocations();
+
+  /// Notes the cgroups that it changes there, and soon puts back what earlier daemons have left.
+  void keep_notes_in(const std::filesystem::path& run_dir);
 
   /// Where a job has started.
   struct Origin {
@@ -43,6 +50,10 @@ class Allocations {
 
   /// For a job that asks for no amount.
   size_t default_borrow_pages = Allowance::kUnlimited;
+  /// As Config::lift_cgroups.
+  std::vector<std::string> lift_cgroups;
+  /// Ends the jobs of a lifted cgroup that stays over its owner's limit.
+  std::function<void(const Allocation&)> end_members;
 
  private:
   struct Watched {
@@ -54,6 +65,8 @@ class Allocations {
     uint64_t limit = UINT64_MAX;
     KernelTables tables;
     std::optional<Brake> brake;
+    bool may_lift = false;
+    std::optional<Lift> lift;
   };
   /// Or all steps of a Slurm job.
   struct Step {
@@ -66,7 +79,9 @@ class Allocations {
 
   std::shared_ptr<Allocation> join_step(const Origin& origin, const std::string& name,
                                         uint64_t bytes);
-  bool can_brake(const MemoryCgroup& cgroup) const;
+  void allow_lifts(const Origin& origin);
+  bool can_change(const MemoryCgroup& cgroup) const;
+  void restore_unused();
   void update(Watched& watched);
   void update_all();
   void update_steps();
@@ -76,6 +91,10 @@ class Allocations {
   std::filesystem::path root_;
   uint64_t installed_ = MachineMemory(root_).installed();
   Workers writer_{timers_, 1};
+  ChangedCgroups changed_;
+  /// Some cgroup may have our settings and no Brake or Lift, and the writer is seeing to that.
+  std::atomic<bool> must_restore_ = false;
+  std::atomic<bool> is_restoring_ = false;
   std::map<std::filesystem::path, Watched> cgroups_;
   std::map<std::pair<uid_t, std::string>, Step> steps_;
   /// By Slurm job.

@@ -14,8 +14,11 @@ uint64_t high_for(uint64_t limit) {
 
 }  // namespace
 
-Brake::Brake(MemoryCgroup cgroup, Workers& writer)
-    : cgroup_(std::move(cgroup)), writer_(writer), high_(cgroup_.path, "memory.high", "brake") {}
+Brake::Brake(MemoryCgroup cgroup, Workers& writer, ChangedCgroups changed)
+    : cgroup_(std::move(cgroup)),
+      writer_(writer),
+      changed_(std::move(changed)),
+      high_(HeldSettings(cgroup_.path).high) {}
 
 Brake::~Brake() {
   shared_->released = true;
@@ -43,8 +46,8 @@ void Brake::put(std::optional<uint64_t> bytes) {
   const std::string value = bytes ? std::to_string(*bytes) : "";
   const bool is_there = bytes ? read_word(high_.file()) == value : !high_.is_in_force();
   if (is_there || high_.has_other_holder() || shared_->writing.exchange(true)) return;
-  writer_.run([high = high_, value, shared = shared_] {
-    if (!value.empty()) high.set(value);
+  writer_.run([high = high_, changed = changed_, path = cgroup_.path, value, shared = shared_] {
+    if (!value.empty()) changed.change(path, [&](bool /*is_noted*/) { high.set(value); });
     if (value.empty() || shared->released) high.restore();
     shared->writing = false;
   });

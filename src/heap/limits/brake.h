@@ -2,9 +2,9 @@
 
 #include <atomic>
 
-#include "config/cgroup_settings.h"
 #include "config/machine_memory.h"
 #include "core/base/types.h"
+#include "heap/limits/changed_cgroups.h"
 #include "store/workers.h"
 
 namespace pagelend::pager {
@@ -15,7 +15,7 @@ namespace pagelend::pager {
 class Brake {
  public:
   /// Lowering memory.high waits for the kernel to drop cached files, so `writer` does it.
-  Brake(MemoryCgroup cgroup, Workers& writer);
+  Brake(MemoryCgroup cgroup, Workers& writer, ChangedCgroups changed);
   Brake(const Brake&) = delete;
   Brake& operator=(const Brake&) = delete;
   ~Brake();
@@ -34,6 +34,7 @@ class Brake {
 
   MemoryCgroup cgroup_;
   Workers& writer_;
+  ChangedCgroups changed_;
   Override high_;
   /// While the brake acts: the least that the jobs have held, and when they came down to that.
   size_t least_held_ = SIZE_MAX;

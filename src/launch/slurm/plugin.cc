@@ -3,6 +3,7 @@
 
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -21,6 +22,7 @@
 
 #include "agent/protocol.h"
 #include "launch/slurm/command.h"
+#include "launch/slurm/step_mark.h"
 
 extern "C" {
 #include <slurm/spank.h>
@@ -133,6 +135,11 @@ std::optional<std::string> ask_controller(spank_t spank, const char* verb) {
   return {};
 }
 
+std::string step_number(spank_t spank) {
+  const auto number = item<uint32_t>(spank, S_JOB_STEPID);
+  return number < slurm::kFirstSpecialStep ? std::to_string(number) : "";
+}
+
 std::string grant_prefix(spank_t spank) {
   return std::to_string(item<uint32_t>(spank, S_JOB_ID)) + ':';
 }
@@ -154,18 +161,42 @@ int on_borrow(int /*value*/, const char* text, int /*is_remote*/) {
   return 0;
 }
 
+/// What the job may keep on lenders, or empty.
+std::string jobs_borrow(Settings all) {
+  std::string granted = step().granted.value_or("");
+  if (!granted.empty()) return granted;
+  return step().asked.empty() ? settings_for(all)["BORROW"] : step().asked;
+}
+
+/// `own` is the step's own --borrow, or empty.
+void leave_mark(spank_t spank, Settings all, const std::string& own) {
+  const auto size = [](const std::string& text) {
+    return text.empty() ? slurm::StepMark::kNone : text;
+  };
+  const std::string granted = step().granted.value_or("");
+  const slurm::StepMark mark{
+      .name = std::to_string(item<uint32_t>(spank, S_JOB_ID)) + '.' + step_number(spank),
+      .is_paged = step().is_paged,
+      .is_licensed = !granted.empty() && granted != "0M",
+      .job_megabytes = item<uint64_t>(spank, S_JOB_ALLOC_MEM),
+      .job_borrow = size(jobs_borrow(all)),
+      .step_borrow = size(own),
+      .tasks = item<uint32_t>(spank, S_JOB_LOCAL_TASK_COUNT)};
+  if (memfd_create(mark.text().c_str(), MFD_CLOEXEC) < 0)
+    slurm_info("pagelend: the node will know this step only by its variables: %m");
+}
+
 void pass_settings(spank_t spank, Settings all) {
   std::map<std::string, std::string> settings = settings_for(all);
   settings.erase("PARTITIONS");
-  if (!step().asked.empty()) settings["BORROW"] = step().asked;
-  const std::optional<std::string>& granted = step().granted;
-  if (granted && !granted->empty()) settings["BORROW"] = *granted;
+  settings["BORROW"] = jobs_borrow(all);
   for (const std::string name : slurm::kSettings) {
     tell_task(spank, slurm::kSettingPrefix + name, settings[name]);
     settings.erase(name);
   }
   for (const auto& [name, value] : settings)
     slurm_error("pagelend: plugstack.conf has no such setting: %s", name.c_str());
+  const std::optional<std::string>& granted = step().granted;
   tell_task(spank, slurm::kGrantVariable, granted ? grant_prefix(spank) + *granted : "");
   // By these, Slurm would give this job's --borrow to every job that it submits.
   for (const char* name : {"SLURM_SPANK_PAGELEND_BORROW", "_SLURM_SPANK_OPTION_pagelend_borrow",
@@ -177,10 +208,8 @@ void pass_settings(spank_t spank, Settings all) {
 }
 
 void pass_identity(spank_t spank) {
-  const auto number = item<uint32_t>(spank, S_JOB_STEPID);
   tell_task(spank, slurm::kJobVariable, std::to_string(item<uint32_t>(spank, S_JOB_ID)));
-  tell_task(spank, slurm::kStepVariable,
-            number < slurm::kFirstSpecialStep ? std::to_string(number) : "");
+  tell_task(spank, slurm::kStepVariable, step_number(spank));
   tell_task(spank, slurm::kRestartsVariable, step().restarts);
 }
 
@@ -275,7 +304,10 @@ int slurm_spank_init_post_opt(spank_t spank, int setting_count, char** settings)
   }
   step().is_paged = is_listed(step().partition);
   const std::string inherited = job_variable(spank, slurm::kBorrowVariable);
+  // Only inside a task is the option the step's own, and not its job's.
+  const std::string own = is_known && !inherited.empty() ? step().asked : "";
   if ((is_known || !step().granted) && !inherited.empty()) step().asked = inherited;
+  leave_mark(spank, Settings(settings, setting_count), own);
   return ESPANK_SUCCESS;
 }
 

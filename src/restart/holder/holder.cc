@@ -18,6 +18,7 @@
 #include <set>
 
 #include "admin/unix_socket.h"
+#include "heap/limits/changed_cgroups.h"
 #include "os/processes.h"
 #include "os/thread_names.h"
 #include "restart/holder/closing.h"
@@ -127,6 +128,13 @@ void give_up(const Held& jobs) {
     job.release_if_finished();
     job.end();
   }
+}
+
+// A limit can come down only when the jobs' memory has been freed.
+void restore_cgroups(const std::filesystem::path& run_dir) {
+  constexpr int kMostSeconds = 10;
+  const pager::ChangedCgroups changed(run_dir);
+  for (int waited = 0; !changed.restore_all_but({}) && waited < kMostSeconds; ++waited) sleep(1);
 }
 
 /// False if the time is up, or all jobs have ended, as they do when the machine shuts down.
@@ -250,7 +258,10 @@ void Holder::hold(pid_t daemon) const {
   Held jobs = is_in_office() ? find_jobs(records_.get()) : Held();
   auto& [held, all, writers, orphans] = jobs;
   // The locks stay with the daemon's threads, so no other daemon can have the jobs.
-  if (!has_stopped) return give_up(jobs);
+  if (!has_stopped) {
+    give_up(jobs);
+    return restore_cgroups(path_.parent_path());
+  }
   writers.look(last_look);
   const std::vector<int> descriptors(held.begin(), held.end());
   // The lock goes last, so that the next daemon finds the node's port free.
@@ -274,6 +285,7 @@ void Holder::hold(pid_t daemon) const {
   // A thread that hangs would keep the table open.
   close_all_but(userfaultfds);
   orphans.end(userfaultfds);
+  if (is_in_office()) restore_cgroups(path_.parent_path());
 }
 
 bool Holder::hand_over(int socket, std::span<const int> descriptors) const {

@@ -112,12 +112,3 @@ def site(count: int = 3, start: bool = True, **settings: Any) -> Iterator[Site]:
             job.wait(0)
         for number in list(nodes.daemons):
             nodes.stop(number)
-
-
-@contextlib.contextmanager
-def swap_on(options: str = "") -> Iterator[None]:
-    must(f"{PAGELEND} swap on {options}")
-    try:
-        yield
-    finally:
-        sh(f"{PAGELEND} swap off --force", 120)

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <atomic>
+
+#include "config/machine_memory.h"
+#include "heap/limits/changed_cgroups.h"
+#include "store/workers.h"
+
+namespace pagelend::pager {
+
+/// Keeps the limit of a cgroup of v1 above its owner's, by what its jobs could evict. So the kernel
+/// kills nobody while they make room. The node goes on steering to the owner's limit, and
+/// ChangedCgroups puts that back. It needs root.
+class Lift {
+ public:
+  /// Lowering a limit waits for the kernel to drop cached files, so `writer` does it.
+  Lift(MemoryCgroup cgroup, Workers& writer, ChangedCgroups changed)
+      : cgroup_(std::move(cgroup)), writer_(writer), changed_(std::move(changed)) {}
+
+  /// Takes the owner's limit, what the kernel cannot reclaim, and the part of that which can be
+  /// evicted. False if the cgroup stays over that limit, so that its jobs must end.
+  bool update(uint64_t limit, uint64_t used, uint64_t evictable);
+
+ private:
+  MemoryCgroup cgroup_;
+  Workers& writer_;
+  ChangedCgroups changed_;
+  /// While it is over: the least that could be evicted, and the updates since that was reached.
+  uint64_t least_evictable_ = UINT64_MAX;
+  size_t idle_updates_ = 0;
+  std::shared_ptr<std::atomic<bool>> is_writing_ = std::make_shared<std::atomic<bool>>();
+};
+
+}  // namespace pagelend::pager
