@@ -41,12 +41,14 @@ end
 
 -- The memory that the job asks for on each node, and its tasks there if that depends on them.
 -- Tasks count only as far as the job makes them share a node. Slurm spreads the others.
-local function asked_memory(job, all_tasks, nodes)
+local function asked_memory(job, all_tasks, nodes, node_cpus)
   if not job.min_mem_per_cpu then return job.min_mem_per_node end
   local tasks = count(job.ntasks_per_node, slurm.NO_VAL16)
     or math.ceil((all_tasks or 1) / (count(job.max_nodes, slurm.NO_VAL) or nodes or math.huge))
   tasks = math.max(math.min(tasks, all_tasks or tasks), 1)
   local cpus = (count(job.cpus_per_task, slurm.NO_VAL16) or 1) * tasks
+  local is_exclusive = job.shared == 0
+  if is_exclusive and (node_cpus or math.huge) < math.huge then cpus = math.max(cpus, math.floor(node_cpus)) end
   return job.min_mem_per_cpu * math.max(cpus, count(job.pn_min_cpus, slurm.NO_VAL16) or 1), tasks
 end
 
@@ -55,6 +57,13 @@ local function fewest_nodes(job, all_tasks, nodes, node_cpus)
     or math.max(math.floor(node_cpus / (count(job.cpus_per_task, slurm.NO_VAL16) or 1)), 1)
   local needed = math.min(math.ceil((all_tasks or 1) / tasks), count(job.max_nodes, slurm.NO_VAL) or math.huge)
   return math.max(nodes or 1, needed)
+end
+
+-- The CPUs of a node that the job's tasks can surely use. A core may have two threads, and a node one socket.
+local function usable_cpus(job, node_cpus)
+  local on_socket = count(job.ntasks_per_socket, slurm.NO_VAL16) or math.huge
+  local spares_threads = job.threads_per_core == 1 or job.ntasks_per_core == 1
+  return math.min(spares_threads and node_cpus / 2 or node_cpus, on_socket * (count(job.cpus_per_task, slurm.NO_VAL16) or 1))
 end
 
 -- Enough nodes of a range. The filter sees only a node's threads, so it allows for a task's CPU taking two,
@@ -84,26 +93,42 @@ local function with_licences(others, ours)
   return table.concat(all, ",")
 end
 
+-- Whether each node can be held to `tasks`. Slurm would round a remainder up.
+local function divides(tasks, all_tasks, nodes)
+  return tasks < (all_tasks or 1) and all_tasks % tasks == 0 and tasks * (nodes or 1) <= all_tasks
+end
+
+local function ask_for_each_node(job, memory, tasks, all_tasks, nodes)
+  job.min_mem_per_node = memory
+  -- Their memory no longer keeps the other tasks off this node.
+  if tasks and divides(tasks, all_tasks, nodes) then job.ntasks_per_node = tasks end
+  if tasks and job.script then job.environment.PAGELEND_SLURM_PER_CPU = "1" end
+end
+
+-- It fits a node, but not if Slurm gives it the other thread of its last core, and memory for that.
+local function fits_only_unrounded(job, memory, node)
+  return memory <= node and memory + job.min_mem_per_cpu > node and memory / job.min_mem_per_cpu % 2 == 1
+end
+
 function pagelend.submit(job, partitions, site)
   local node, node_cpus = node_size(job, partitions, site.nodes)
   local all_tasks, nodes = count(job.num_tasks, slurm.NO_VAL), count(job.min_nodes, slurm.NO_VAL)
-  local memory, tasks = asked_memory(job, all_tasks, nodes)
+  local memory, tasks = asked_memory(job, all_tasks, nodes, node_cpus)
   local borrow = asked_borrow(job)
-  if not node or (not borrow and (memory or 0) <= node) then return slurm.SUCCESS end
+  if not node then return slurm.SUCCESS end
+  if tasks and fits_only_unrounded(job, memory, node) and (tasks >= (all_tasks or 1) or divides(tasks, all_tasks, nodes)) then
+    ask_for_each_node(job, memory, tasks, all_tasks, nodes)
+  end
+  if not borrow and (memory or 0) <= node then return slurm.SUCCESS end
 
   -- The node's `memory` setting, the job's code and pagelend's own processes leave about this much.
   local resident = math.floor(math.max(math.min(node * (site.resident or 0.8), node - 64), 0))
   local here = math.min(memory and memory > 0 and memory or node, resident)
   if (memory or 0) > node then
     borrow = (borrow or 0) + memory - resident
-    job.min_mem_per_node = node
-    -- Their memory no longer keeps the other tasks off this node. Slurm would round a remainder up.
-    if tasks and tasks < (all_tasks or 1) and all_tasks % tasks == 0 and tasks * (nodes or 1) <= all_tasks then
-      job.ntasks_per_node = tasks
-    end
-    if tasks and job.script then job.environment.PAGELEND_SLURM_PER_CPU = "1" end
+    ask_for_each_node(job, node, tasks, all_tasks, nodes)
   end
-  nodes = fewest_nodes(job, all_tasks, nodes, node_cpus)
+  nodes = fewest_nodes(job, all_tasks, nodes, usable_cpus(job, node_cpus))
 
   local grant = "pagelend(may_borrow=" .. whole(borrow) .. "M)"
   job.admin_comment = job.admin_comment and job.admin_comment .. " " .. grant or grant

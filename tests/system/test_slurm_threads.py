@@ -8,24 +8,21 @@ from pagelend.cluster import wait_for
 pytestmark = shapes.pytestmark
 shared_slurm, slurm = shapes.shared_slurm, shapes.slurm
 
-REFUSED = pytest.mark.open_bug("whole-cores-are-refused", symptom="configuration is not available")
-UNCOUNTED = pytest.mark.open_bug("licences-miss-nodes-of-whole-cores", symptom="too few licences")
-
 
 @pytest.mark.parametrize(
     "options",
     [
         "--mem-per-cpu=700M",
-        pytest.param("--mem-per-cpu=1G", marks=REFUSED),
+        "--mem-per-cpu=1G",
         "--mem-per-cpu=2G",
-        pytest.param("--mem-per-cpu=500M --exclusive", marks=REFUSED),
+        "--mem-per-cpu=500M --exclusive",
     ],
 )
 def test_a_job_of_one_task_is_taken_whatever_its_memory(slurm, options):
     slurm.submit(*options.split(), "--wrap", "true")
 
 
-@pytest.mark.parametrize("layout", ["-N2", pytest.param("--hint=nomultithread", marks=UNCOUNTED)])
+@pytest.mark.parametrize("layout", ["-N2", "--hint=nomultithread"])
 def test_a_borrower_has_licences_for_each_of_its_nodes(slurm, layout):
     job = slurm.submit("-n4", layout, "--mem=2000M", "--wrap", "true")
     wait_for(lambda: slurm.show(job, "State") == "COMPLETED", "the job's end", 240)
