@@ -8,9 +8,9 @@
 
 **Tried.** The pipe sent SIGSTOP instead, and left the killing to the node. This bug's test then passed, in one run. But `test_an_orphan_that_nobody_can_find_does_not_wait_for_ever`, with the daemon killed too, hung for over a minute. A stopped command needs somebody to kill it, and the pipe is there for when nobody is left.
 
-**Fix.** The node holds the pipe too, until it has stopped the job. The kernel signals when either end closes, so both lie in flight in one socket, which the keeper sends to each daemon. No record changed, and a daemon of 0.4.0 ignores the message.
+**Fix.** The node holds the pipe too, until it has stopped the job. The kernel signals when either end closes, so the keeper sends both to each daemon. No record changed, and a daemon of 0.4.0 ignores the message.
 
-**Cost.** One more descriptor for each job. If all three die while the node is paused, the job runs on until it wakes.
+**Cost.** Two more of the node's descriptors for each job. If all three die while the node is paused, the job runs on until it wakes.
 
 **Left, from the code.** The command still dies alone if the three are killed while there is no daemon, or under kernel swap.
 

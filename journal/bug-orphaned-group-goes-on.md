@@ -18,6 +18,7 @@ The command then has a parent elsewhere in the session, so the group is not orph
 
 **Not built.** Holding all pipes open and killing parents first would itself orphan the groups below. `ptrace` stops a process for good, but attaching waits for one that is in `exec`.
 
-**Cost.** The job runs on until the relay has looked at each process's group, and for at most 1 s.
+**Cost.** The job runs on until the relay has left, and for at most 1 s. If the group's leader does not settle whether it is orphaned, the relay looks at every process first.
+At first it always did. `test_no_stage_commits_half_a_result` then failed once: it closed the command's input as soon as `pagelend run` was dead, and the command could exit by itself. It now keeps that open until the stage has gone.
 
 **Left, from the code.** A SIGCONT from outside, or a caller that exits by chance, in the milliseconds in which a job is ended for another reason.

@@ -26,7 +26,7 @@ constexpr int kLookMilliseconds = 100;
 /// For processes that end just after the command, such as a `tee` of its output.
 constexpr auto kGrace = std::chrono::milliseconds(100);
 constexpr Duration kAnchorPatience = 1s;
-constexpr timespec kAnchorInterval{.tv_nsec = 1'000'000};
+constexpr timespec kAnchorInterval{.tv_nsec = 100'000};
 
 bool are_runners(const std::vector<pid_t>& processes) {
   return std::ranges::all_of(
@@ -79,7 +79,8 @@ void Keeper::follow_command() {
 
 // If we die with `pagelend run` and the relay, the node stops the job before the command dies.
 void Keeper::lend_lifeline() const {
-  send_parcel(links_.node, {.kind = Kind::hold}, {}, links_.lifeline);
+  for (const size_t end : {0, 1})
+    send_parcel(links_.node, {.kind = Kind::hold, .number = end}, {}, links_.lifeline.at(end));
 }
 
 // A daemon answers the first before it reads the second. If it dies in between, the holder finds

@@ -30,7 +30,7 @@ class Keeper {
     /// The socket in which the node parks all the job's userfaultfds. It may be negative.
     int parked_files;
     /// The relay's.
-    int lifeline;
+    std::array<int, 2> lifeline;
   };
 
   explicit Keeper(Links links) : links_(links) {}

@@ -10,7 +10,6 @@
 #include <cstring>
 #include <fstream>
 
-#include "heap/linux/datagrams.h"
 #include "heap/linux/keeper_mark.h"
 #include "launch/descendants.h"
 #include "launch/inheritance.h"
@@ -71,13 +70,6 @@ void die_when_closed(const std::array<Fd, 2>& pipe) {
   }
 }
 
-// The kernel signals as soon as either end closes, so whoever holds the pipe must hold both.
-Fd socket_with(const std::array<Fd, 2>& pipe) {
-  auto [sender, receiver] = make_socket_pair();
-  for (const Fd& end : pipe) pager::send_parcel(sender.get(), {}, {}, end.get());
-  return std::move(receiver);
-}
-
 bool is_slurms_task(pid_t run) {
   const char* task = std::getenv("SLURM_TASK_PID");
   return task != nullptr && task == std::to_string(run) && getpgrp() == run;
@@ -105,9 +97,10 @@ class Relay::Process {
 
   void follow_command(const Fd& keeper, const std::array<Fd, 2>& lifeline) {
     TerminalLoan terminal(command_, run_leads_);
+    close_all_but({socket_, copies_.answers(), terminal.fd(), keeper.get(), lifeline[0].get(),
+                   lifeline[1].get()});
+    // Only now is there surely room for these.
     const Fd command = open_process(command_);
-    close_all_but({socket_, copies_.answers(), terminal.fd(), command.get(), keeper.get(),
-                   lifeline[0].get(), lifeline[1].get()});
     Fd run = open_process(run_);
     if (!run && errno == ESRCH) anchor_group();
     for (;;) {
@@ -179,14 +172,14 @@ class Relay::Process {
   bool run_leads_;
 };
 
-Relay::Relay()
-    : lifeline_(make_pipe()), lifeline_in_flight_(socket_with(lifeline_)), run_(getpid()) {
+Relay::Relay() : lifeline_(make_pipe()), run_(getpid()) {
   std::tie(ours_, theirs_) = make_socket_pair();
 }
 
 Relay::Started Relay::start(const std::function<void()>& become_command) const {
   auto [reader, writer] = make_pipe();
   const Fd keeper = open_process(getpid());
+  must(keeper.get(), "pidfd_open");
   const pid_t relay = must(fork(), "cannot start a process");
   // A negative errno, if it could not be started.
   pid_t command = -ESRCH;

@@ -31,8 +31,8 @@ class Relay {
   Started start(const std::function<void()>& become_command) const;
 
   const SignalCopies& copies() const { return copies_; }
-  /// The kernel kills the command once nobody has this socket any more.
-  int lifeline() const { return lifeline_in_flight_.get(); }
+  /// The kernel kills the command once nobody has one of these ends any more.
+  std::array<int, 2> lifeline() const { return {lifeline_[0].get(), lifeline_[1].get()}; }
 
   /// These are for `pagelend run`. Once `greeting` is readable, call `hear_greeting`. After that,
   /// `is_ready` holds and `pass_on` may be called.
@@ -55,7 +55,6 @@ class Relay {
   SignalCopies copies_;
   /// A pipe that closes once `pagelend run`, the keeper, the relay and the node have all let go.
   std::array<Fd, 2> lifeline_;
-  Fd lifeline_in_flight_;
   pid_t run_;
   pid_t relay_ = 0;
 };

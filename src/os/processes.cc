@@ -105,12 +105,15 @@ bool has_variable(pid_t pid, std::string_view entry) {
 
 Fd open_process(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
 
+// Mostly the leader settles it. A session's first group is taken to be orphaned.
 bool is_orphaned(pid_t group) {
-  return std::ranges::none_of(all_processes(), [group](pid_t each) {
+  const auto anchors = [group](pid_t each) {
     if (getpgid(each) != group || status_line(each, "State:\t").starts_with('Z')) return false;
     const pid_t parent = parent_of(each);
     return parent != 0 && getpgid(parent) != group && getsid(parent) == getsid(each);
-  });
+  };
+  return getsid(group) == group ||
+         (!anchors(group) && std::ranges::none_of(all_processes(), anchors));
 }
 
 std::vector<pid_t> all_processes() { return tasks_in("/proc"); }

@@ -84,12 +84,12 @@ def test_no_relay_stays_if_the_keeper_is_killed_as_it_ends_the_job(start_cluster
         pytest.fail("the relay stays")
 
 
-def holds_lifeline(daemon):
-    """That is a socket with both ends of a pipe in it."""
-    for info in Path(f"/proc/{daemon}/fdinfo").iterdir():
+def pipes_of(pid):
+    names = set()
+    for link in Path(f"/proc/{pid}/fd").iterdir():
         with contextlib.suppress(OSError):
-            if "scm_fds: 2\n" in info.read_text():
-                return True
+            names |= {os.readlink(link)} if int(link.name) > 2 else set()
+    return {name for name in names if name.startswith("pipe:")}
 
 
 @pytest.mark.parametrize("is_taken_over", [False, True])
@@ -101,7 +101,11 @@ def test_a_job_ends_as_a_whole_if_run_keeper_and_relay_are_killed(
         if is_taken_over:
             cluster.kill_daemon(0)
             cluster.restart(0)
-            wait_for(lambda: holds_lifeline(cluster.daemon(0)), "the keeper's answer", 30)
+            wait_for(
+                lambda: pipes_of(cluster.daemon(0)) & pipes_of(companions[2]),
+                "the keeper's answer",
+                30,
+            )
         daemon = cluster.daemon(0)
         os.kill(daemon, signal.SIGSTOP)  # The node is as late as it can be.
         try:

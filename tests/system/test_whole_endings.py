@@ -66,5 +66,6 @@ def test_no_stage_commits_half_a_result(start_cluster, work, victims, is_keeper_
             finally:
                 os.kill(pids["keeper"], signal.SIGCONT)
         assert job.wait(TIMEOUT) == (-signal.SIGKILL if "run" in victims else 125)
-    wait_for(lambda: is_gone(stage), "the stage to be ended", TIMEOUT)
+        # The command would exit by itself if its input were closed.
+        wait_for(lambda: is_gone(stage), "the stage to be ended", TIMEOUT)
     assert not (work / "committed").exists(), "the stage saw its producer die"

@@ -269,13 +269,13 @@ void Job::on_runner(Parcel* parcel) {
     const auto kill_the_rest = [this] {
       held_userfaults_.hunt();
       kill_all();
-      commands_lifeline_.reset();
+      commands_lifeline_ = {};
     };
     if (reported_ && !left_others_) return kill_the_rest();
     keep_leases();
     held_userfaults_.kill_unattached(kill_the_rest);
   } else if (parcel->message.kind == Kind::hold) {
-    commands_lifeline_ = parts_.blocking.keep(std::move(parcel->fd));
+    commands_lifeline_.at(parcel->message.number % 2) = parts_.blocking.keep(std::move(parcel->fd));
   } else if (parcel->message.kind == Kind::finish && !reported_) {
     left_others_ = parcel->message.number != 0;
     for (const auto& [number, process] : processes_) {

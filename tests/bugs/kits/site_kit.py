@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from kit import PAGELEND, Started, must, sh, wait_for
+from kit import PAGELEND, Started, must, wait_for
 
 
 def as_user(number: int) -> str:
