@@ -7,12 +7,11 @@ import subprocess
 import pytest
 from pager_kit import run
 
-BUG = pytest.mark.open_bug("lifelines-use-up-descriptors", r"the last job: .*cannot be reached")
 DESCRIPTORS = 64
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it takes a user of its own")
-@pytest.mark.parametrize("sleepers", [2, pytest.param(DESCRIPTORS // 2 + 2, marks=BUG)])
+@pytest.mark.parametrize("sleepers", [2, DESCRIPTORS // 2 + 2])
 def test_a_job_is_paged_beside_its_users_sleeping_jobs(cluster, sleepers):
     # The kernel counts descriptors in flight for each user, so no other test may have this one.
     user = 20_000 + os.getpid() % 40_000

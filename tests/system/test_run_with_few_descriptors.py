@@ -4,10 +4,8 @@ import subprocess
 
 import pytest
 
-BUG = pytest.mark.open_bug("relay-misses-its-commands-end", symptom="never ends")
 
-
-@pytest.mark.parametrize("limits", [[64], pytest.param(range(32, 11, -1), marks=BUG)])
+@pytest.mark.parametrize("limits", [[64], range(32, 11, -1)])
 def test_it_runs_the_command_or_says_that_it_cannot(cluster, limits):
     for limit in limits:
         with subprocess.Popen(["prlimit", f"--nofile={limit}", *cluster.job(0, ["true"])]) as job:

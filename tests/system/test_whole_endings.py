@@ -69,3 +69,32 @@ def test_no_stage_commits_half_a_result(start_cluster, work, victims, is_keeper_
         # The command would exit by itself if its input were closed.
         wait_for(lambda: is_gone(stage), "the stage to be ended", TIMEOUT)
     assert not (work / "committed").exists(), "the stage saw its producer die"
+
+
+@pytest.mark.open_bug(
+    "ended-script-commits-half-a-result", "the stage saw its producer die", race=True
+)
+def test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder(start_cluster, work):
+    """The keeper is stopped, and so as late as it can be."""
+    cluster = start_cluster(1, memory="16M", disk="none", restart_wait="5m")
+    (work / "stage").write_text(STAGE)
+    (work / "index").write_bytes(os.urandom(32 << 20))
+    mapper = "import mmap, os; index = mmap.mmap(os.open('index', 0), 0, prot=1); index[0]"
+    command = cluster.job(0, ["/usr/bin/python3", "-c", mapper + PRODUCER, "5"])
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    with subprocess.Popen(command, cwd=work, text=True, **pipes) as job:
+        keeper = parent_of(parent_of(int(job.stdout.readline())))
+        wait_for((work / "stage.pid").exists, "the stage", TIMEOUT)
+        daemon = cluster.daemon(0)
+        holder = holder_of(daemon)
+        try:
+            for pid in (keeper, daemon):
+                os.kill(pid, signal.SIGSTOP)
+            for pid in (holder, daemon):
+                os.kill(pid, signal.SIGKILL)
+            with contextlib.suppress(TimeoutError):
+                wait_for((work / "committed").exists, "the symptom", 2)
+        finally:
+            os.kill(keeper, signal.SIGCONT)
+        assert job.wait(TIMEOUT) == 125
+    assert not (work / "committed").exists(), "the stage saw its producer die"
