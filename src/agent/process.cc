@@ -131,9 +131,13 @@ void give_up(const char* reason) {
 }
 
 bool attach_program() {
-  const long memory =
-      sys(SYS_mmap, 0, sizeof(Process), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (failed(memory)) return false;
+  // libc's code counts against the limit of data while it is patched, which comes next.
+  constexpr long kSpareBytes = 2L << 20U;
+  const long spare = sys(SYS_mmap, 0, kSpareBytes + sizeof(Process), PROT_READ | PROT_WRITE,
+                         MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (failed(spare)) return false;
+  sys(SYS_munmap, spare, kSpareBytes);
+  const long memory = spare + kSpareBytes;
   advise(pages_at(memory, sizeof(Process)), MADV_WIPEONFORK);
   advise(pages_at(memory, sizeof(Process)), MADV_NOHUGEPAGE);
   process = reinterpret_cast<Process*>(memory);

@@ -3,10 +3,8 @@
 import pytest
 from pager_kit import run, run_job
 
-BUG = pytest.mark.open_bug("data-limit-stops-the-patching", symptom="library cannot be patched")
 
-
-@pytest.mark.parametrize("is_job", [False, pytest.param(True, marks=BUG)])
+@pytest.mark.parametrize("is_job", [False, True])
 def test_no_limit_of_data_on_a_small_program_ends_its_script(cluster, work, is_job):
     script = "for size in $(seq 8000 250 20000); do (ulimit -d $size; /bin/true); done; echo end"
     command = ["sh", "-c", script]
