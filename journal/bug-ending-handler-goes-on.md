@@ -2,7 +2,7 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KW22, open.** An `ends_on` handler that goes on with the work computes wrong values. Rolling the thread out of its stub was not built. It has no test yet. An attempt did not show it: An `ends_on` handler that ran the redirected load itself and returned was signalled every 50 microseconds for 2 s, and no value was wrong; one that jumps back was not tried.
+**KW22, open.** An `ends_on` handler that goes on with the work computes wrong values. Rolling the thread out of its stub was not built. Expected to fail: `test_an_entry_allows_just_the_handlers_that_it_names[goes_on_after_its_last_signal]`. An earlier attempt showed no wrong value. It takes a load across which one of the saved registers is in use.
 
 **Ways that were weighed,** by reading. None was built. A stub keeps four registers in its thread's storage, and a handler that enters a stub overwrites them.
 

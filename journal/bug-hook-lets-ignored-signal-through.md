@@ -23,6 +23,8 @@ with threads that had died inside them. Such a child has actions of its own, so 
 `test_nor_does_it_under_the_programs_own_filter` is expected to fail.
 A raw `rt_sigaction` waits for no hook, nor does a child that `CLONE_SIGHAND` has made without `CLONE_THREAD`, so its handler could run in one that began earlier.
 
-**KW34, open.** A handler that a raw call or a `CLONE_SIGHAND` child sets can run inside a hook. Those wait for no hook. It has no test yet. An attempt did not show it: A raw `rt_sigaction` switched a signal between ignored and a handler with memory calls for 2 s, beside a thread that made memory calls, and nothing hung.
+**KW34, open.** A handler that a raw call or a `CLONE_SIGHAND` child sets can run inside a hook. Those wait for no hook. Expected to fail: `test_a_handler_that_a_raw_call_sets_runs_in_no_hook`, which holds a hook up by stopping the daemon. Racing for it had shown nothing. With `dprintf` in the handler, the job hung on the hook's lock.
+
+A hook can only block an ignored signal or leave it open, and nothing tells it of a raw call. Blocking was the first design, and gave plain programs the EINTR above. So this stays.
 
 **KE54, open.** An ignored signal gives a stray EINTR before glibc 2.34, or under an own filter. Hooks block every signal there. Expected to fail: `test_nor_does_it_under_the_programs_own_filter`.

@@ -1,6 +1,6 @@
 # kraken2 hangs while many daemons restart
 
-**Open.** In [the run of 1,224 daemons](../docs/figures/fleet.md), 26 jobs had not ended 90 s after the last job began. A job took about 25 s.
+In [the run of 1,224 daemons](../docs/figures/fleet.md), 26 jobs had not ended 90 s after the last job began. A job took about 25 s.
 
 - All were kraken2 on a sealed index, loaded or mapped. No bwa or minimap2 was among them.
 - 25 began during or just after the 80 s in which every daemon was restarted. The other began a minute before.
@@ -22,4 +22,13 @@ The same job, unsealed, ran once each way on a local cluster with no restarts.
 
 So a kraken2 whose scouts rest, or [idle](bug-scouts-idle-on-a-quick-disk.md), would have passed the 90 s. That does not explain why nearly all began during the restarts, and a hang is not ruled out.
 
-**KH4, open.** 26 kraken2 jobs did not end in a rolling restart of 1,224 daemons. Untraced. `kraken2-scout-stays-at-rest` is the likely cause. Expected to fail: `test_the_product_is_right[cluster/kraken2-scout-stays-at-rest]`.
+## A rolling restart on one machine
+
+48 nodes ran on 6 cores of a busy machine, with round trips of 2.4 ms. Six kraken2 jobs at a time read one sealed index, loaded or mapped, while every daemon was restarted twice. Each build ran once.
+
+| Build | Jobs, all with the right result | Median | Slowest |
+|---|---|---|---|
+| Before [the fix of resting scouts](bug-kraken2-scout-stays-at-rest.md) | 45 | 8 s | 21 s |
+| With it | 48 | 7 s | 12 s |
+
+**KH4, probably fixed.** Its likely cause, `kraken2-scout-stays-at-rest`, is fixed and has a test. No job hung in either build here, so the cause is not proved, and the run of 1,224 daemons has not been repeated.

@@ -72,6 +72,18 @@ prefixed_probe:
   ret
 )");
 
+// The addend waits in one of the registers that a stub saves.
+extern "C" uint64_t probe_and_add(const void* cell, uint64_t addend);
+asm(R"(
+  .text
+  .balign 32
+  .globl probe_and_add
+probe_and_add:
+  {disp32} mov (%rdi), %rax
+  add %rsi, %rax
+  ret
+)");
+
 // Each of these functions has 16 bytes, and starts with a load.
 extern "C" uint8_t many_probes[];
 asm(R"(
@@ -564,6 +576,20 @@ void tidy_up_on_a_signal() {
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
   wait_until([] { return kill(getpid(), SIGTERM) != 0; });
+}
+
+SCENARIO(goes_on_after_its_last_signal) {
+  static constexpr uint64_t kZero = 0;
+  signal(SIGTERM, [](int /*signal*/) { probe_and_add(&kZero, 1); });  // NOLINT(*-signal-handler)
+  const Probers probers(filled(kTableBytes, kTableTag),
+                        [](const void* cell) { return probe_and_add(cell, 0); });
+  wait_until(
+      [] { return !is_job() || *reinterpret_cast<volatile uint8_t*>(probe_and_add) != 0x48; });
+  std::jthread adder([](const std::stop_token& stop) {
+    while (!stop.stop_requested()) EXPECT(probe_and_add(&kZero, 7) == 7);
+  });
+  for (int round = 0; round < 2000; ++round, usleep(100))
+    pthread_kill(adder.native_handle(), SIGTERM);  // NOLINT(*-kill-thread,cert-pos44-c)
 }
 
 SCENARIO(tidies_up_and_ends_on_a_signal) { tidy_up_on_a_signal<false>(); }

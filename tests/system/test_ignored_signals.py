@@ -1,9 +1,12 @@
 """A signal that a program ignores interrupts none of its calls."""
 
+import os
+import select
+import signal
 import sys
 
 import pytest
-from pager_kit import run, run_briefly
+from pager_kit import TIMEOUT, run, run_briefly, start_job
 
 # Python's own epoll would try again.
 WAITER = """
@@ -96,3 +99,54 @@ def test_such_a_child_sets_its_limit_of_addresses(start_cluster, work):
     command = ["sh", "-c", f"for _ in 1 2 3; do {work}/orphan | cat; done"]
     assert run_briefly(command, 60) == (0, "reset\n" * 3)
     assert run_briefly(cluster.job(0, command), 60) == (0, "reset\n" * 3)
+
+
+SETS_A_HANDLER_BY_A_RAW_CALL = r"""
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+static void* map(void* unused) { return mmap(0, 32 << 20, 3, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); }
+static void look(int number) {
+  sigset_t blocked;
+  sigprocmask(SIG_BLOCK, 0, &blocked);
+  if (sigismember(&blocked, SIGTERM)) write(1, "inside a hook", 13);
+}
+int main(void) {
+  long action[4], number = 13;
+  pthread_t thread;
+  signal(SIGUSR1, look);
+  syscall(number, SIGUSR1, 0, action, 8);
+  signal(SIGUSR1, SIG_IGN);
+  memset(map(0), 1, 32 << 20);
+  pthread_create(&thread, 0, map, 0);
+  pthread_join(thread, 0);
+  dprintf(1, "ready %d\n", getpid());
+  read(0, &number, 1);
+  pthread_create(&thread, 0, map, 0);
+  usleep(300000);
+  asm volatile("mov $13, %%eax; mov $8, %%r10d; syscall" : : "D"(SIGUSR1), "S"(action), "d"(0L)
+               : "rax", "rcx", "r10", "r11", "memory");
+  pthread_kill(thread, SIGUSR1);
+  return pthread_join(thread, 0);
+}
+"""
+
+
+@pytest.mark.open_bug("hook-lets-ignored-signal-through", "inside a hook", race=True)
+def test_a_handler_that_a_raw_call_sets_runs_in_no_hook(cluster, work):
+    """A hook waits for the stopped daemon, with its locks held and SIGTERM blocked."""
+    build = ["cc", "-w", "-pthread", "-xc", "-", "-o", work / "raw"]
+    run(build, input=SETS_A_HANDLER_BY_A_RAW_CALL, check=True)
+    job, _ = start_job(cluster, [work / "raw"])
+    os.kill(daemon := cluster.daemon(0), signal.SIGSTOP)
+    try:
+        print(file=job.stdin, flush=True)
+        select.select([job.stdout], [], [], 2)
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+    output, errors = job.communicate(timeout=TIMEOUT)
+    assert (job.returncode, errors) == (0, "")
+    assert output == "", output

@@ -96,6 +96,10 @@ def test_a_patched_program_that(lending, job, scenario):
     [
         "tidies_up_and_ends_on_a_signal",
         "has_a_child_tidy_up_on_a_signal",
+        pytest.param(
+            "goes_on_after_its_last_signal",
+            marks=pytest.mark.open_bug("ending-handler-goes-on", "== 7 does not hold", race=True),
+        ),
         "handles_a_signal_only_at_first",
     ],
 )
