@@ -5,7 +5,7 @@ import sys
 
 import pytest
 from pager_kit import TIMEOUT, run, start_job
-from reads_kit import CONTENT, damage, overwrite, served, uncache
+from reads_kit import CONTENT, damage, overwrite, overwrite_behind_old_mtime, served, uncache
 from test_file_servers import mirror, pytestmark  # noqa: F401
 from test_unseen_changes import change_unseen, start_peeker
 
@@ -164,3 +164,13 @@ def test_a_mapper_of_a_servers_index_outlasts(cluster, mirror, work, change):  #
     run([*change.split(), work / "index"], check=True)
     output, errors = job.communicate("\n", TIMEOUT)
     assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
+
+
+@bug("change-without-a-ctime", "it took wrong bytes", race=True)
+def test_a_mapped_index_changes_where_there_is_no_ctime(
+    cluster, mirror, work, monkeypatch  # noqa: F811
+):
+    monkeypatch.setenv("NO_CTIME", "1")
+    job = start(cluster, name_on_a_server(cluster, mirror, work), MAPS, "data[at : at + 9]")
+    overwrite_behind_old_mtime(work / "index", PLACE)
+    assert_never_succeeds_with(b"new bytes", job)
