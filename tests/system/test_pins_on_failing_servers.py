@@ -5,6 +5,7 @@ import errno
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -45,6 +46,7 @@ def test_an_index_stays_pinned_while_its_server_fails(served, start_cluster, wor
     os.utime(work / "export/index", (1000.5, 1000.5))
     cluster.call("preload", "--pin", *cluster.target(0), served / "index")
     wait_for(lambda: any(s["pinned_bytes"] for s in cluster.status()["shared"]), "the pin", 240)
+    time.sleep(3)  # The node first looks at the file 2 s after the pinning.
     (work / "error").write_text(str(errno.EIO))
     (work / "error").rename(work / f"export/{failing}.errno")
     with contextlib.suppress(TimeoutError):
