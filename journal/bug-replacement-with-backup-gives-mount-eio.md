@@ -8,4 +8,7 @@
 
 **Test.** `test_a_reader_goes_on_while_the_content_stays`, `test_a_sealed_files_reader_outlasts_a_touch_and_a_kill` and `test_pages_that_were_read_outlast_a_touch_without_a_seal`.
 
-**What is left.** After `touch` of an unsealed file, a page that was never read gives EIO. There is nothing to compare it with.
+**`touch` without a seal.** At first a page that was never read gave EIO, since there is nothing to compare it with. But if the file is at rest and still has all that was given, its readers have seen only the present version, and go on. Jobs have the same rule.
+By reading, a page that was fetched just before a write could join the version that such a proof then accepted. It is now read again after the proof. No test reaches that moment.
+
+**What is left.** An unsealed file that is touched while it is open for writing, or again and again, still gives EIO.

@@ -2,4 +2,4 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KE5, open.** In 0.4.0: `touch` gives EIO to a mount's readers, and so does renaming the open file. A sealed index's get it after a restart. Try judging by the seal's digests. It has no test yet. See [bug-replacement-with-backup-gives-mount-eio](bug-replacement-with-backup-gives-mount-eio.md).
+**KE5, fixed.** In 0.4.0, `touch` gave EIO to a mount's readers, and so did renaming the open file. Content now decides, with or without a seal. See [bug-replacement-with-backup-gives-mount-eio](bug-replacement-with-backup-gives-mount-eio.md).

@@ -220,11 +220,8 @@ def on_server(source, work):
     run(["umount", "--lazy", at])
 
 
-@pytest.mark.parametrize(
-    "change, is_sealed",
-    [(change, True) for change in ("ln index old; mv new index", "mv index old", "touch index")]
-    + [(change, False) for change in ("ln index old; mv new index", "mv index old")],
-)
+@pytest.mark.parametrize("is_sealed", [True, False])
+@pytest.mark.parametrize("change", ["ln index old; mv new index", "mv index old", "touch index"])
 def test_a_reader_goes_on_while_the_content_stays(cluster, source, unsealed, change, is_sealed):
     (source / "index").write_bytes(2 * CONTENT)
     (source / "new").touch()

@@ -14,6 +14,9 @@ namespace pagelend::mount {
 namespace {
 
 constexpr size_t kRun = Content::Given::kRun;
+/// `touch` has the file open for writing for a moment.
+constexpr int kTriesToSettle = 5;
+constexpr Duration kBetweenTries = 50ms;
 
 /// Zero stands for a page that has not been given.
 uint64_t sum_of(Bytes page) { return checksum(page) | 1U; }
@@ -211,8 +214,8 @@ void Content::note_as_given(uint64_t first, std::span<const uint64_t> sums, bool
   }
 }
 
-// A proof that follows the read covers these pages too: either they are from before a write, like
-// the others, or that write has left all the others as they were.
+// These pages may be from before a write that has left all the others as they were. So they are
+// read again if the proof ends the doubt, and otherwise the next proof covers them.
 bool Content::admit(const Rights& caller, const PageRun& pages, bool are_sealed, uint64_t era) {
   const std::vector<uint64_t> sums = sums_of(pages);
   {
@@ -225,11 +228,29 @@ bool Content::admit(const Rights& caller, const PageRun& pages, bool are_sealed,
     }
   }
   const std::scoped_lock lock(proving_);
-  const Doubt doubt = look(caller, Look::cached).doubt;
-  if (doubt == Doubt::none) return false;
-  require(doubt == Doubt::unexplained && prove(caller), EIO);
+  State state = look(caller, Look::cached);
+  if (state.doubt == Doubt::none) return false;
+  if (state.doubt == Doubt::written) state = await_settling(caller);
+  // A file that is still being written is of no version, and `touch` hides behind no old mtime.
+  const bool may_be_touched =
+      state.doubt == Doubt::written && state.is_settled &&
+      FileIdentity::of(state.status).mtime_ns != latest_version().file.mtime_ns;
+  require((state.doubt == Doubt::unexplained || may_be_touched) && prove(caller), EIO);
+  const std::scoped_lock looking(looking_);
+  if (state_.doubt == Doubt::none) return false;
   note_as_given(pages.first(), sums, false);
   return true;
+}
+
+Content::State Content::await_settling(const Rights& caller) {
+  for (int tries_left = kTriesToSettle;; --tries_left) {
+    const State state = look(caller, Look::fresh);
+    if (state.is_settled || state.doubt != Doubt::written || tries_left == 0) return state;
+    std::unique_lock lock(looking_);
+    const Time until = std::max(settles_at(), Time::clock::now() + kBetweenTries);
+    lock.unlock();
+    std::this_thread::sleep_until(until);
+  }
 }
 
 bool Content::prove(const Rights& caller) {
@@ -251,7 +272,7 @@ bool Content::prove(const Rights& caller) {
   }
   look(caller, Look::fresh);
   const std::scoped_lock lock(looking_, mutex_);
-  if (!has_all) state_.doubt = std::max(state_.doubt, Doubt::written);
+  if (!has_all) state_.doubt = std::max(state_.doubt, Doubt::disproved);
   if (has_all && state_.era == before.era) {
     state_.doubt = Doubt::none;
     common_seal_ = nullptr;

@@ -41,6 +41,8 @@ class Content {
     unexplained,
     /// As by a write, or by `touch`.
     written,
+    /// A proof has failed.
+    disproved,
     resized,
   };
   struct State {
@@ -108,6 +110,8 @@ class Content {
   void judge(const struct stat& status);
   void try_to_settle();
   Time settles_at() const;
+  /// For a file that has been written. It gives up soon.
+  State await_settling(const Rights& caller);
   bool were_given(uint64_t first, std::span<const uint64_t> sums) const;
   void note_as_given(uint64_t first, std::span<const uint64_t> sums, bool are_sealed);
   void drop_cache(uint64_t era);
