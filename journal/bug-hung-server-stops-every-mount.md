@@ -1,6 +1,6 @@
 # Hung server stops every mount
 
-**Open.** Found by the tester of indexes. Runs that showed it: 3 of 3, control 0 of 3.
+`hung-server-stops-every-mount` was found by the tester of indexes. Runs that showed it: 3 of 3, control 0 of 3.
 
 **How it showed.** One mount's hung server stops the readers of all other mounts of the node, whoever they are, even those of a local disk.
 
@@ -10,6 +10,8 @@ Only the hung server's readers should wait.
 
 **Cause,** from reading the code of 0.4.0: each opening at the node takes one of its user's 16 threads (src/heap/linux/blocking_pool.h:57, src/files/indexes/indexes.cc:37), and every mount is root to the node. The node keeps saying `waiting` (src/files/reads/server.cc:270), so no mount falls back on its source.
 
-**A possible fix,** not yet tried: give the pool a lane for each user and device, or one for each mount.
+**Fix.** At most 16 of a user's threads wait for one file system, and other threads stand in for them. See [waits-for-file-systems.md](waits-for-file-systems.md).
 
-**Test.** `tests/bugs/indexes/hung-server-stops-every-mount.py` is expected to fail.
+**Cost.** The first call that finds all threads hung waits for 0.1 s.
+
+**Test.** `test_its_mounts_readers_stop_no_other_mount` and `test_its_jobs_stop_no_other_job_of_their_user`.

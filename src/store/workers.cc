@@ -7,6 +7,7 @@ namespace pagelend {
 namespace {
 
 constexpr Duration kTryAgainAfter = 10ms;
+constexpr Duration kHungAfter = 50ms;
 
 }  // namespace
 
@@ -15,9 +16,20 @@ void Workers::run(std::function<void()> task) {
   if (stopped_) return;
   tasks_.push_back(std::move(task));
   const bool short_handed = is_short_handed();
+  const bool may_wait = tasks_.size() > idle_ && !short_handed && max_threads_ < most_threads_;
   lock.unlock();
   wake_.notify_one();
   if (short_handed) hire();
+  if (may_wait) look_for_hang_.no_later_than(timers_.now() + kHungAfter);
+}
+
+void Workers::look_for_hang() {
+  const std::scoped_lock lock(mutex_);
+  if (tasks_.empty() || max_threads_ == most_threads_) return;
+  look_for_hang_.start_in(kHungAfter);
+  if (std::exchange(has_started_task_, false) || threads_.size() < max_threads_) return;
+  max_threads_ = std::min(2 * max_threads_, most_threads_);
+  try_again_.soon();
 }
 
 void Workers::hire() {
@@ -72,6 +84,7 @@ void Workers::work() {
     if (stopped_) return;
     std::function<void()> task = std::move(tasks_.front());
     tasks_.pop_front();
+    has_started_task_ = true;
     lock.unlock();
     task();
     task = nullptr;

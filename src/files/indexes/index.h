@@ -18,6 +18,7 @@ class Index {
   /// Closing these may wait for the file's server.
   struct Files {
     static size_t descriptors() { return 2; }
+    const Fd& any() const { return content; }
     Fd content;
     std::optional<Seal> seal;
   };

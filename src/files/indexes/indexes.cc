@@ -85,7 +85,8 @@ void Indexes::open(Request request, Opened done) {
         if (!why_not.empty()) return done(nullptr, why_not);
         const auto index = share(user, caller, files, false);
         done(index, index ? "" : "the user has too many files open on this node");
-      }));
+      }),
+      BlockingPool::Place::of(shown->file));
 }
 
 std::shared_ptr<Index> Indexes::inherit(const kept::Found<kept::File>& earlier, uid_t user) {

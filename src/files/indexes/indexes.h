@@ -46,7 +46,8 @@ class Indexes {
   void consult(const Index& index, uid_t user, Ask ask, Use use) {
     blocking_.fetch(
         user, [&seal = index.seal(), ask] { return ask(seal); },
-        [seal = index.keep_seal(), use](const auto& found) mutable { use(found); });
+        [seal = index.keep_seal(), use](const auto& found) mutable { use(found); },
+        BlockingPool::Place::on(index.seal().device()));
   }
   /// For a record of Index::keep. Throws std::runtime_error.
   std::shared_ptr<Index> inherit(const kept::Found<kept::File>& earlier, uid_t user);

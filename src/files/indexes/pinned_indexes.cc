@@ -126,7 +126,10 @@ void PinnedIndexes::look_at(const std::string& path, Pin& pin) {
     auto& [real, seen, file] = result;
     const Look look = seen;
     if (!real.empty() && pins_.contains(path)) pins_[path].real_path = real;
-    if (look[0] == FileIdentity{} && before[0] != look[0]) return looked(path, look, nullptr);
+    if (look[0] == FileIdentity{} && before[0] != look[0]) {
+      blocking_.close(user, std::move(file));
+      return looked(path, look, nullptr);
+    }
     if (!file) return looked(path, {}, nullptr);
     indexes_.open({.file = std::move(file), .user = user, .is_named = true},
                   lifetime_.guard([this, path, look](const auto& index, const std::string&) {
@@ -134,7 +137,7 @@ void PinnedIndexes::look_at(const std::string& path, Pin& pin) {
                     looked(path, serves ? std::optional(look) : std::nullopt, index);
                   }));
   };
-  blocking_.fetch(pin.user, find, lifetime_.guard(found));
+  blocking_.fetch(pin.user, find, lifetime_.guard(found), BlockingPool::Place::on(pin.device));
 }
 // NOLINTEND(*NewDeleteLeaks)
 
@@ -146,6 +149,7 @@ void PinnedIndexes::looked(const std::string& path, std::optional<Look> look,
   pin.is_looking = false;
   if (!look) return;
   pin.opened_as = *look;
+  if (index) pin.device = index->seal().device();
   const auto set = index ? std::optional(index->shared()->layout().set()) : std::nullopt;
   if (std::exchange(pin.set, set) != set && set)
     pin.has_fitted = !std::exchange(pin.has_had_index, true);
@@ -204,7 +208,7 @@ void PinnedIndexes::remove_if_it_leads_to(const std::string& path, const Pin& pi
     tell_of_removal();
   };
   ++taken->undecided;
-  blocking_.fetch(pin.user, follow, lifetime_.guard(decide));
+  blocking_.fetch(pin.user, follow, lifetime_.guard(decide), BlockingPool::Place::on(pin.device));
 }
 // NOLINTEND(*NewDeleteLeaks)
 

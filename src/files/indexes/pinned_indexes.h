@@ -29,6 +29,8 @@ class PinnedIndexes {
     /// Its path as `add` got it, and where that last led.
     std::string given_path;
     std::string real_path;
+    /// That of its last index.
+    dev_t device = 0;
     Look opened_as{};
     bool is_looking = false;
     std::shared_ptr<Index> index;

@@ -17,7 +17,8 @@ void FileAccess::prepare(const std::shared_ptr<OfferedFile>& file,
     // The program's descriptor has its locks, which must go as soon as the program closes it.
     if (!offered.why_not.empty()) offered.shown = {};
   };
-  blocking_.run(work, [file, done = std::move(done)] { done(file); });
+  blocking_.run(
+      work, [file, done = std::move(done)] { done(file); }, BlockingPool::Place::of(file->any()));
 }
 
 void FileAccess::examine(Offer offer, Prepared done) {
@@ -53,7 +54,7 @@ void FileAccess::open_index(const std::shared_ptr<OfferedFile>& file, bool is_na
     file->for_job = std::move(file->shown);
     if (!reader) return done(index);
     blocking.run([&shown = file->for_job, rights = reader->rights] { open_anew(shown, rights); },
-                 [file, index, done] { done(index); });
+                 [file, index, done] { done(index); }, BlockingPool::Place::of(file->for_job));
   };
   indexes_.open({.file = Fd(fcntl(file->shown.get(), F_DUPFD_CLOEXEC, 0)),
                  .seal = std::move(file->shown_seal),

@@ -28,6 +28,8 @@ struct OfferedFile {
   bool is_unchanged() const;
   /// How many it has open, once it has been prepared.
   size_t descriptors() const { return is_leased ? 2 : 1; }
+  /// One of them.
+  const Fd& any() const { return shown ? shown : for_job; }
   /// Why a job is ended that needs a page which has failed its check.
   std::string damage() const;
   Id id() const { return {status.st_dev, FileIdentity::of(status)}; }

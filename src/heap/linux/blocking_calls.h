@@ -10,8 +10,9 @@ class BlockingCalls {
   BlockingCalls(BlockingPool& pool, uid_t user) : pool_(&pool), user_(user) {}
 
   uid_t user() const { return user_; }
-  void run(std::function<void()> work, std::function<void()> done = {}) const {
-    pool_->run(user_, std::move(work), std::move(done));
+  void run(std::function<void()> work, std::function<void()> done = {},
+           BlockingPool::Place place = BlockingPool::Place::unknown()) const {
+    pool_->run(user_, std::move(work), std::move(done), place);
   }
   template <class Work, class Use>
   void fetch(Work work, Use use) const {
