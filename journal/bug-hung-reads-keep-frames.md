@@ -2,4 +2,4 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KH13, open.** Reads from a hung server keep the node's frames until it answers. The read cannot be withdrawn. It has no test yet. An attempt did not show it: A job was killed while its reads hung on a FUSE server, but the node's `own_bytes` stayed above the test's bound with a sound server too, so that showed nothing. See [hung-file-servers](hung-file-servers.md).
+**KH13, partly fixed.** Reads from a hung server kept the node's frames until it answered. Those that wait in the queue and are no longer wanted now go within a second: `DiskTest.WithdrawnReadsDoNotWaitBehindThoseThatHang`. Those that are inside the kernel keep theirs, since the server may still fill them. Their number is bounded for each device. That part has no test: in an attempt, `own_bytes` stayed above its bound with a sound server too. See [waits-for-file-systems.md](waits-for-file-systems.md).

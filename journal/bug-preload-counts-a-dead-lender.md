@@ -1,6 +1,6 @@
 # Preload counts a dead lender
 
-**Open.** Found by the tester of indexes. Runs that showed it: 3 of 3, control 0 of 3.
+`preload-counts-a-dead-lender` was found by the tester of indexes. Runs that showed it: 3 of 3, control 0 of 3.
 
 **How it showed.** `preload` exits with 0 while a part of the index is in no memory, if a lender has died during the load.
 
@@ -10,6 +10,10 @@ It should return when all is in memory.
 
 **Cause,** from reading the code of 0.4.0: the last pass (src/core/directory/preload.cc:30-38) asks only the homes and the list of members, and both keep a dead lender for over two epochs.
 
-**A possible fix,** not yet tried: in the counting pass, count only holders that have answered since it began.
+**Fix.** The counting pass probes each holder, and counts only those that have answered since it began. It waits for a silent one until that is no member, and then loads its part again. Taking 50 ms of silence for a death would fail preloads on a busy machine.
 
-**Test.** `tests/bugs/indexes/preload-counts-a-dead-lender.py` is expected to fail.
+**Cost.** One probe for each holder in a count. After a death, the preload takes some epochs longer.
+
+**What is left.** If a holder stays a member and is out of this node's reach, the preload fails after 12 epochs, and its message blames a lack of room.
+
+**Test.** `test_a_dead_lenders_part_is_loaded_again`.

@@ -1,6 +1,6 @@
 # Preload gives up behind a slower link
 
-**Open.** Found by the tester of the promises. Runs that showed it: 3 of 3, control 0 of 2.
+`preload-gives-up-behind-a-slower-link` was found by the tester of the promises. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** Where the disk is quicker than the link, `preload` often stops after 3 s, and says falsely that the other nodes have no room.
 
@@ -8,8 +8,6 @@ No node fails, and nothing else runs. An index of 700 MiB is preloaded from an N
 
 **Cause,** from reading the code of 0.4.0: pages wait for the link in order of their index, and src/core/owner/push_queue.cc:38 goes on from the last one that it sent. A run whose read ends after a later one's lies behind that cursor, and is passed over for as long as further runs keep coming. The preload advances only over runs in order (src/core/directory/preload.cc:37), so line 45 takes that one run for a stall, although the link is busy all the while.
 
-**A possible fix,** not yet tried: send the page that has waited longest, or at least the lowest index of a shared set. Count any placed run as a preload's progress.
+**Fix.** A shared set sends the run that has waited longest. Sending the lowest index would starve one of two readers.
 
-The order of reads is a matter of chance, so this makes up to ten trials. CONTROL=1 has the default hard disk and link, which is the quicker.
-
-**Test.** `tests/bugs/promises/preload-gives-up-behind-a-slower-link.py` is expected to fail.
+**Test.** `Unused.APreloadOutlastsALinkThatIsSlowerThanItsDisk`.

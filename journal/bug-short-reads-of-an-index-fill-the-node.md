@@ -1,6 +1,6 @@
 # Short reads of an index fill the node
 
-**Open.** Found by the tester of the promises. Runs that showed it: 3 of 3, control 0 of 2.
+`short-reads-of-an-index-fill-the-node` was found by the tester of the promises. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** Short reads at random places of an index fill all of the node's memory within a second, and each read then waits for up to 1.5 s.
 
@@ -8,8 +8,8 @@ No node fails, the index is in the cluster's memory, and all options are the def
 
 **Cause,** from reading the code of 0.4.0: src/files/reads/server.cc:112 drops only the pages that a read has passed, so each read that ends inside a page leaves that page staged. Nothing bounds these: line 256 only makes the next answer shorter, and they are not evicted when memory is awaited. They go when nobody has touched their run for one to two seconds (line 277). Meanwhile each charge of memory (src/files/reads/staged_pages.cc:39) waits. By reading, a larger node loses 8 to 16 KB for each read a second.
 
-**A possible fix,** not yet tried: keep a read's last page only if the read continues a pass, and only one for each pass. Drop staged pages that no stream needs whenever memory is awaited.
+**Fix.** A read's last page is dropped at once if staged pages take over a thirty-second of the node, or over a quarter if the read continues a pass.
 
-CONTROL=1 reads blocks of 8 KiB, which end with their page.
+**Cost.** Under that pressure, two reads of one page fetch it twice.
 
-**Test.** `tests/bugs/promises/short-reads-of-an-index-fill-the-node.py` is expected to fail.
+**Test.** `test_short_reads_at_random_places_do_not_fill_the_node`.

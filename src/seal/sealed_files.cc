@@ -23,11 +23,13 @@ class SealedContent final : public SharedContent {
  public:
   SealedContent(Disk& disk, const SealOpener::File& file, const std::shared_ptr<Checker>& checker)
       : file_(pages_of(disk, file)),
+        device_(file.content->other_device),
         state_(std::make_shared<State>(
             State{file.seal, checker, {disk, file.content, file.is_unchanged}})) {}
 
   bool vouched() const override { return state_->vouched; }
   bool is_on_server() const override { return state_->seal->is_on_server(); }
+  uint64_t device() const override { return device_; }
 
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override {
@@ -85,6 +87,7 @@ class SealedContent final : public SharedContent {
   };
 
   std::unique_ptr<Backing> file_;
+  uint64_t device_;
   std::shared_ptr<State> state_;
 };
 

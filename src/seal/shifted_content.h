@@ -14,6 +14,7 @@ class ShiftedContent final : public SharedContent {
   ~ShiftedContent() override { queue_->content = nullptr; }
 
   bool vouched() const override { return file_->vouched(); }
+  uint64_t device() const override { return file_->device(); }
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;
 

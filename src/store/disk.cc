@@ -75,8 +75,10 @@ void Disk::start_waiting() {
         })) {
       look_for_promoted_.no_later_than(timers_.now() + kPromotionPoll);
     }
-    return;
+    break;
   }
+  if (!waiting_.empty() || !faults_waiting_.empty())
+    look_for_overdue_.no_later_than(timers_.now() + kOverdue);
 }
 
 bool Disk::start_next() {
@@ -199,6 +201,13 @@ void Disk::look_for_overdue() {
     request.overdue = true;
     ++overdue_;
     free_slot(request);
+  }
+  // Behind requests that hang, those that nobody wants would keep their frames and files.
+  for (Queue* queue : {&waiting_, &faults_waiting_}) {
+    for (auto next = queue->begin(); next != queue->end();) {
+      const auto request = next++;
+      if (request->precedence && request->precedence->withdrawn) start(*queue, request);
+    }
   }
   start_waiting();
 }

@@ -64,6 +64,8 @@ class DiskFile {
   std::optional<DiskKey> key;
   /// The queue for its requests, if it is not on the disk that they are submitted to.
   class Disk* elsewhere = nullptr;
+  /// As Backing::device.
+  uint64_t other_device = 0;
   /// A job can hold a lock on it while it waits for one of the disk's other requests.
   bool may_wait_for_job = false;
 };

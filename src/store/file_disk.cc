@@ -428,6 +428,7 @@ std::shared_ptr<DiskFile> FileDisk::open_for_reading(std::shared_ptr<const Fd> f
   auto opened = std::make_shared<File>(loop_, device ? disk.users_workers_ : workers_,
                                        std::move(file), cached);
   opened->keep(other);
+  opened->other_device = other ? device.value_or(0) : 0;
   // Even where it pays for a simulated disk, a server that hangs takes only threads of its own.
   opened->elsewhere = serves(device.value_or(device_)) ? this : &disk;
   opened->may_wait_for_job = device && opened->elsewhere == this;

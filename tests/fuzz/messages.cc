@@ -19,8 +19,8 @@ using AllMessages =
                RenewLease, LeaseRenewed, MovedPages, PassOn, Probe, Probed, AskRoom, RoomGranted,
                Poll, Working, Report, Plan, AskPlan, AskRoster, RosterPart, Hello, Join, Announce,
                AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun, StillLoading, Noted,
-               PinnedSets, PinnedSetShrank, Vacancy, FetchLines, FetchedLines, Mirrors, MirrorState,
-               EndMirror, LeaseLapsed, OrphanReplicas, ReplicaChanges, WithdrawnPages,
+               PinnedSets, PinnedSetShrank, MakeWay, Vacancy, FetchLines, FetchedLines, Mirrors,
+               MirrorState, EndMirror, LeaseLapsed, OrphanReplicas, ReplicaChanges, WithdrawnPages,
                WithdrawReplicas, LostReplicas, AdoptReplicas, AdoptedReplicas>;
 
 constexpr size_t kBytes = 32;

@@ -1,4 +1,4 @@
-"""What a file server that hangs or forgets still costs other jobs. Each is an open bug."""
+"""What a file server that hangs or forgets costs other jobs."""
 
 import os
 import subprocess
@@ -31,7 +31,6 @@ def test_a_mapper_outlives_a_lost_seal_and_a_restart(start_cluster, server):  # 
     assert (job.returncode, output) == (0, f"{zlib.crc32(content(1))}\n"), errors
 
 
-@bug("hung-mount-delays-other-nodes", "the other node's reader was held up", race=True)
 def test_one_nodes_hung_mount_holds_up_no_reader_on_another(cluster, mirror, work):  # noqa: F811
     (work / "big").write_bytes(data := os.urandom(4 * MIB))
     cluster.call("seal", work / "big")

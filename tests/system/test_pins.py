@@ -134,7 +134,6 @@ def test_a_pin_belongs_to_a_path_that_is_a_link(site, index, work):
     unpin(site, current)
 
 
-@pytest.mark.open_bug("idle-index-keeps-preloads-out", symptom="the small one .*room", race=True)
 def test_what_a_failed_preload_has_left_gives_way_to_the_next(make_site, work):
     site = make_site(3, memory="32M", lend_when_busy=True)
     (work / "large").write_bytes(os.urandom(80 * MIB))

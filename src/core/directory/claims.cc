@@ -10,6 +10,10 @@ constexpr int kMaxTries = 8;
 constexpr size_t kMaxRunsWhileCopying = 12;
 /// A claim outlasts three of these.
 constexpr Duration kBetweenRenewals = 300ms;
+/// A load that takes this long, and so many times as long as this node's reads, is in no queue.
+constexpr Duration kLeastPatience = 2s;
+constexpr Duration kLeastPatienceWhenWary = 50ms;
+constexpr int kTimesOwnRead = 4;
 
 }  // namespace
 
@@ -24,7 +28,7 @@ Claims::Claims(Timers& timers, Memory& memory, Needs* needs, Refill& refill,
       share_(share),
       content_(content),
       need_(needs, [this] { return Need::Pages{.holes = layout_.pages()}; }),
-      loader_(refill, fetches, *this),
+      loader_(refill, fetches, *this, content.device()),
       ask_again_(timers, [this] { ask_again(); }),
       renew_(timers, [this] { renew(); }) {}
 
@@ -148,6 +152,22 @@ void Claims::renew() {
   if (busy()) renew_.start_in(kBetweenRenewals);
 }
 
+void Claims::note_read(Duration taken) {
+  if (taken < slowest_read_ && timers_.now() < slowest_read_ended_ + kLongestServerRead) return;
+  slowest_read_ = taken;
+  slowest_read_ended_ = timers_.now();
+}
+
+bool Claims::gives_up_on_load(Duration waited) {
+  const bool is_wary = timers_.now() < is_wary_until_;
+  if (waited < (is_wary ? kLeastPatienceWhenWary : kLeastPatience)) return false;
+  Duration slowest = slowest_read_;
+  for (const auto& [run, read] : reads_) slowest = std::max(slowest, timers_.now() - read.began);
+  if (waited < kTimesOwnRead * slowest) return false;
+  if (!is_wary) is_wary_until_ = timers_.now() + kLongestServerRead;
+  return true;
+}
+
 void Claims::loaded(PageIndex index, const Fetched& fetched) {
   const Run run = index / kRunPages;
   Read& read = reads_.at(run);
@@ -156,6 +176,7 @@ void Claims::loaded(PageIndex index, const Fetched& fetched) {
         fetched.frame != nullptr ? *fetched.frame : memory_.copy_to_frame(fetched.bytes);
   }
   if (--read.awaited > 0) return;
+  if (fetched.outcome == Outcome::disk) note_read(timers_.now() - read.began);
   std::vector<Frame> frames = std::move(reads_.extract(run).mapped().frames);
   has_failed_ = !std::ranges::all_of(frames, &Frame::operator bool);
   if (has_failed()) return share_.give_up(run);

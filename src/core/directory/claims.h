@@ -35,6 +35,11 @@ class Claims : BulkLoader::Source {
   /// Whether it is loading any run.
   bool busy() const { return !reads_.empty(); }
 
+  /// Whether to stop waiting for another node's load from a server. That node's mount may hang.
+  bool gives_up_on_load(Duration waited);
+  /// This node has read the file.
+  void note_read(Duration taken);
+
   /// A job needs a page of a run without a holder.
   void missed(Run run, bool fault);
   /// A preload lacks the run. It takes only memory that is free or stale, and `presses` as one
@@ -87,6 +92,11 @@ class Claims : BulkLoader::Source {
   /// Claims without an answer, by their first page.
   std::map<PageIndex, Claim> claims_;
   std::map<Run, Read> reads_;
+  /// Of the file, lately.
+  Duration slowest_read_{};
+  Time slowest_read_ended_{};
+  /// Until then, some loader is thought to hang.
+  Time is_wary_until_ = Time::min();
   bool has_failed_ = false;
   /// A reader does not know how many runs have no holder, so all count as its holes.
   Need need_;

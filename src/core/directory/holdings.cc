@@ -11,6 +11,10 @@ constexpr Duration kRepeatAfter = 50ms;
 constexpr Duration kToTouchRun = 2us;
 constexpr Duration kToDropRun = 50us;
 constexpr Duration kToPinRun = 4us;
+/// The kernel tells nobody when it takes pages. It takes many at once, so a sample finds that out.
+constexpr size_t kRunsInLook = 128;
+constexpr Duration kBetweenLooks = 1s;
+constexpr Duration kBetweenLooksAfterLoss = 2ms;
 
 }  // namespace
 
@@ -34,6 +38,7 @@ Holdings::Holdings(Context& context, const Homes& homes, Placement& placement,
                 for (const ShardId& id : std::exchange(grown_, {})) changed(id);
               }),
       drop_retired_(context.timers, [this] { drop_retired(); }),
+      look_for_wiped_(context.timers, [this] { look_for_wiped(); }),
       end_epoch_(context.timers, [this] { end_epoch(); }) {
   lender.set_sharing(*this);
   Router& router = context.router;
@@ -46,6 +51,7 @@ Holdings::Holdings(Context& context, const Homes& homes, Placement& placement,
   router.on<DropRun>([this](const Peer&, const DropRun& order, Bytes) {
     if (holds(order.set, order.run)) drop(order.set, order.run);
   });
+  router.on<MakeWay>([this](const Peer&, const MakeWay& plea, Bytes) { make_way_for(plea.set); });
   router.on<RetireRun>([this](const Peer&, auto& order, Bytes) { retire(order.set, order.run); });
 }
 
@@ -103,6 +109,7 @@ void Holdings::add(const SetId& set, Run run) {
     changed(id);
     grown_.insert(id);
     repeat_.no_later_than(context_.now() + kRepeatAfter);
+    look_for_wiped_.no_later_than(context_.now() + kBetweenLooks);
   }
   end_epoch_.no_later_than(context_.now() + epoch_);
 }
@@ -252,6 +259,46 @@ void Holdings::make_way(const SetId& set, const HeldSet& held) {
   for (const Run run : std::span(runs).last((runs.size() + 3) / 4)) {
     drops_.add(kToDropRun, [this, set, run] { drop(set, run); });
   }
+}
+
+void Holdings::make_way_for(const SetId& wanted) {
+  if (!drops_.empty() || lender_.free_room() >= Backing::kMaxReadPages) return;
+  for (const auto& [set, held] : sets_) {
+    if (set != wanted && held.idle_epochs >= kEpochsToUnused) make_way(set, held);
+  }
+}
+
+void Holdings::look_for_wiped() {
+  size_t shards = 0;
+  for (const auto& [set, held] : sets_) shards += held.shards.size();
+  if (shards == 0) return;
+  std::vector<RunName> wiped;
+  for (size_t runs = 0, left = shards; runs < kRunsInLook && left > 0;) {
+    auto set = sets_.lower_bound(looked_at_.set);
+    if (set != sets_.end() && set->first == looked_at_.set &&
+        set->second.shards.rbegin()->first <= looked_at_.number)
+      ++set;
+    const bool goes_on = set != sets_.end() && set->first == looked_at_.set;
+    if (set == sets_.end()) set = sets_.begin();
+    const auto& [number, shard] =
+        *set->second.shards.lower_bound(goes_on ? looked_at_.number + 1 : 0);
+    looked_at_ = {set->first, number};
+    for (const auto& [run, served] : shard.runs) {
+      if (pages_.is_wiped(set->first, run)) wiped.emplace_back(set->first, run);
+    }
+    runs += shard.runs.size() + 1;
+    --left;
+    suspect_shards_ -= std::min<size_t>(suspect_shards_, 1);
+  }
+  for (const RunName& name : wiped) {
+    drops_.add(kToDropRun, [this, name] {
+      if (pages_.is_wiped(name.first, name.second)) drop(name.first, name.second);
+    });
+  }
+  if (!wiped.empty()) suspect_shards_ = shards;
+  look_for_wiped_.start_in(suspect_shards_ > 0
+                               ? kBetweenLooksAfterLoss + std::ssize(wiped) * 2 * kToDropRun
+                               : kBetweenLooks);
 }
 
 // A run goes with its oldest page, so the use of one page counts for them all.

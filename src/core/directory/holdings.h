@@ -92,6 +92,9 @@ class Holdings final : Lender::Sharing {
   void apply_pin(const ShardId& id);
   void drop_retired();
   void make_way(const SetId& set, const HeldSet& held);
+  void make_way_for(const SetId& wanted);
+  /// Goes on through the shards, and drops the runs of which the kernel has taken some.
+  void look_for_wiped();
   void end_epoch();
   void end_epoch(const ShardId& id);
 
@@ -112,12 +115,16 @@ class Holdings final : Lender::Sharing {
   std::set<SetId> shrunk_;
   uint32_t last_serial_ = 0;
   std::set<ShardId> changed_;
+  /// The last shard that was looked at, and how many more follow at once, since one was wiped.
+  ShardId looked_at_;
+  size_t suspect_shards_ = 0;
   Backlog tending_;
   Backlog drops_;
   Timer announce_;
   std::set<ShardId> grown_;
   Timer repeat_;
   Timer drop_retired_;
+  Timer look_for_wiped_;
   Timer end_epoch_;
 };
 

@@ -9,36 +9,56 @@ constexpr Run kRunsAtOnce = 128;
 /// Lenders offer more room with each epoch, and stale pages give way after a few.
 constexpr int kEpochsOfPatience = 4;
 constexpr int kMaxPasses = 6;
+/// In a larger cluster, one node's free memory cannot hide that the others are full.
+constexpr size_t kMostAskedForRoom = 32;
 
 }  // namespace
 
-Preload::Preload(Timers& timers, const Homes& homes, Hints& hints, Claims& claims,
+Preload::Preload(Borrowing& borrowing, const Homes& homes, Hints& hints, Claims& claims,
                  const Layout& layout, Duration epoch)
-    : timers_(timers),
+    : borrowing_(borrowing),
+      timers_(borrowing.context.timers),
       homes_(homes),
+      links_(borrowing.links),
       hints_(hints),
       claims_(claims),
       layout_(layout),
       members_(homes.members()),
+      epoch_(epoch),
       patience_(std::max<Duration>(kEpochsOfPatience * epoch, 3s)),
-      pass_began_(timers.now()),
-      advanced_(timers.now()),
-      step_(timers, [this] { step(); }) {
+      pass_began_(timers_.now()),
+      advanced_(timers_.now()),
+      step_(timers_, [this] { step(); }) {
   step_.soon();
 }
 
 void Preload::only_count() { pass_ = kMaxPasses - 1; }
 
-// A home that has forgotten an empty shard answers like a new one.
+// A home that has forgotten an empty shard answers like a new one. Homes and the list of members
+// keep a dead holder for epochs, so only one that has answered is counted.
 bool Preload::is_held(Run run) {
   hints_.drop_guesses(run);
-  return std::ranges::any_of(hints_.holders(run),
-                             [this](const Peer& holder) { return homes_.is_member(holder); });
+  return std::ranges::any_of(hints_.holders(run), [this](const Peer& holder) {
+    return homes_.is_member(holder) && (loads() || links_.heard_since(holder, pass_began_));
+  });
+}
+
+bool Preload::awaits_holder(Run run) {
+  bool awaits = false;
+  for (const Peer& holder : hints_.holders(run)) {
+    if (!homes_.is_member(holder)) continue;
+    links_.asked(holder);
+    asked_.insert(holder);
+    awaits = true;
+  }
+  return awaits;
 }
 
 void Preload::step() {
-  const bool loads = pass_ % 2 == 0;
-  for (; next_ < layout_.runs() && is_known(next_) && (!loads || is_held(next_)); ++next_) {
+  const auto is_settled = [this](Run run) {
+    return is_known(run) && (is_held(run) || (!loads() && !awaits_holder(run)));
+  };
+  for (; next_ < layout_.runs() && is_settled(next_); ++next_) {
     found_ += is_held(next_) ? layout_.pages_in(next_) : 0;
     advanced_ = timers_.now();
   }
@@ -46,23 +66,40 @@ void Preload::step() {
   step_.start_in(kBetweenSteps);
   if (next_ == layout_.runs()) return end_pass();
   const bool awaits_read = !claims_.has_failed() && (claims_.busy() || hints_.loading(next_));
-  if (timers_.now() > advanced_ + patience_ && !awaits_read) {
+  // A dead coordinator stays a member until another has taken over.
+  const Duration patience = !loads() && is_known(next_) ? 3 * patience_ : patience_;
+  if (timers_.now() > advanced_ + patience && !awaits_read) {
     has_stalled_ = true;
     return end_pass();
   }
   for (Run run = next_; run < std::min(next_ + kRunsAtOnce, layout_.runs()); ++run) {
-    if (is_known(run) && (!loads || is_held(run))) continue;
+    if (is_settled(run) || (is_known(run) && !loads())) continue;
     hints_.inquire(run);
     if (is_known(run)) claims_.lacked(run, run == next_);
   }
+  if (loads() && !awaits_read && !claims_.has_failed()) ask_for_room();
+}
+
+void Preload::ask_for_room() {
+  if (timers_.now() < std::max(advanced_, asked_for_room_) + epoch_ ||
+      borrowing_.placement.scarce() || borrowing_.placement.would_place(kAgeBuckets - 1) ||
+      homes_.members().size() > kMostAskedForRoom) {
+    return;
+  }
+  asked_for_room_ = timers_.now();
+  for (const Peer& member : homes_.members())
+    borrowing_.context.router.send(member, MakeWay{layout_.set()});
 }
 
 void Preload::end_pass() {
   if (++pass_ % 2 == 0) {
     pages_ = found_;
     // Where much is gone and no node is, the set's end has displaced its beginning.
+    const bool all_answer = std::ranges::all_of(
+        std::exchange(asked_, {}),
+        [this](const Peer& holder) { return links_.heard_since(holder, pass_began_); });
     const bool is_too_big = std::exchange(members_, homes_.members()) == homes_.members() &&
-                            pages_ < layout_.pages() / 8 * 7;
+                            all_answer && pages_ < layout_.pages() / 8 * 7;
     is_over_ = pages_ == layout_.pages() || is_too_big || has_stalled_ || pass_ == kMaxPasses;
   }
   if (is_over_) step_.cancel();

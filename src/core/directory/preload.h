@@ -6,11 +6,11 @@ namespace pagelend {
 
 /// Brings all of a set into the cluster's memory, as a job would that missed every run. It fetches
 /// nothing that is there already. At the end it counts what is, since loads may displace each
-/// other.
+/// other, and lenders may die.
 class Preload {
  public:
-  Preload(Timers& timers, const Homes& homes, Hints& hints, Claims& claims, const Layout& layout,
-          Duration epoch);
+  Preload(Borrowing& borrowing, const Homes& homes, Hints& hints, Claims& claims,
+          const Layout& layout, Duration epoch);
 
   /// For a new one: it loads nothing.
   void only_count();
@@ -22,24 +22,34 @@ class Preload {
 
  private:
   void step();
+  void ask_for_room();
   void end_pass();
   bool is_known(Run run) const { return hints_.answered(run) > pass_began_; }
+  bool loads() const { return pass_ % 2 == 0; }
   bool is_held(Run run);
+  /// Asks the run's holders for a sign of life, and says whether any is still a member.
+  bool awaits_holder(Run run);
 
+  Borrowing& borrowing_;
   Timers& timers_;
   const Homes& homes_;
+  Links& links_;
   Hints& hints_;
   Claims& claims_;
   Layout layout_;
   std::vector<Peer> members_;
+  Duration epoch_;
   Duration patience_;
   /// Even passes load, and odd ones count.
   int pass_ = 0;
   Time pass_began_;
   Run next_ = 0;
   Time advanced_;
+  Time asked_for_room_ = Time::min();
   PageIndex found_ = 0;
   PageIndex pages_ = 0;
+  /// Those that this pass has asked.
+  std::set<Peer> asked_;
   bool has_stalled_ = false;
   bool is_over_ = false;
   Timer step_;

@@ -10,8 +10,9 @@ constexpr size_t kMaxFailedPages = 2 * kMaxPagesInMessage;
 }  // namespace
 
 void RunPushes::push(Run run, std::vector<Frame> frames, std::vector<Peer> holders) {
-  const auto [place, is_new] =
-      runs_.try_emplace(run, Transit{.frames = std::move(frames), .avoided = std::move(holders)});
+  const auto [place, is_new] = runs_.try_emplace(run, Transit{.frames = std::move(frames),
+                                                              .avoided = std::move(holders),
+                                                              .number = runs_pushed_++});
   if (is_new) start_over(run, place->second);
 }
 
@@ -27,6 +28,14 @@ void RunPushes::start_over(Run run, Transit& transit) {
     withdraw(index);
     queue(index++, frame, 0);
   }
+}
+
+// Reads end in any order, and readers wait for each run.
+std::optional<PageIndex> RunPushes::most_overdue() const {
+  const auto first = std::ranges::min_element(runs_, {}, [this](const auto& each) {
+    return std::pair(!waits_in_run(each.first * kRunPages), each.second.number);
+  });
+  return first == runs_.end() ? std::nullopt : std::optional(first->first * kRunPages);
 }
 
 std::optional<Peer> RunPushes::choose_lender(PageIndex index, Age age) {

@@ -29,8 +29,10 @@ class RunPushes : PushQueue {
     size_t taken = 0;
     size_t failures = 0;
     uint8_t draws = 0;
+    uint64_t number = 0;
   };
 
+  std::optional<PageIndex> most_overdue() const override;
   std::optional<Peer> choose_lender(PageIndex index, Age age) override;
   bool may_follow(const Peer& /*lender*/, Age /*age*/) override { return true; }
   uint64_t next_version(PageIndex /*index*/, const Peer& /*lender*/) override { return 0; }
@@ -43,6 +45,7 @@ class RunPushes : PushQueue {
 
   Done done_;
   std::map<Run, Transit> runs_;
+  uint64_t runs_pushed_ = 0;
 };
 
 }  // namespace pagelend

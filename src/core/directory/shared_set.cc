@@ -111,6 +111,10 @@ bool SharedSet::worth_sparing_server(PageIndex index, Urgency urgency) {
   if (is_known && !hints_.loading(run)) {
     claims_.missed(run, urgency == Urgency::fault && !std::exchange(way.counted, true));
   }
+  if (hints_.loading(run)) {
+    way.saw_load = std::min(way.saw_load, now);
+    if (claims_.gives_up_on_load(now - way.saw_load)) return false;
+  }
   if (hints_.loading(run) || claims_.busy()) {
     way.until = std::min(now + kServerPatience, way.began + Claims::kLongestServerRead);
   } else if (is_known && !claims_.can_load()) {
@@ -143,6 +147,14 @@ bool SharedSet::worth_waiting(PageIndex index, Urgency urgency) {
          home_answers;
 }
 
+bool SharedSet::may_await_the_dead(PageIndex index) const {
+  const Run run = index / kRunPages;
+  if (claims_.reading(run) || hints_.loading(run)) return false;
+  const std::optional<Peer> holder = hints_.holder(run);
+  return holder ? borrowing_.links.health(*holder) != Health::answering
+                : hints_.former_holder(run).has_value();
+}
+
 void SharedSet::hasten_span(Run run) {
   const PageIndex first = run / Layout::kSpanRuns * Backing::kMaxReadPages;
   for (auto each = detours_.lower_bound(first);
@@ -173,6 +185,9 @@ void SharedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Fail
 }
 
 void SharedSet::arrived(PageIndex index, const Fetched& fetched, Urgency /*urgency*/) {
+  if (const auto way = detours_.find(index);
+      way != detours_.end() && fetched.outcome == Outcome::disk)
+    claims_.note_read(borrowing_.context.now() - way->second.began - fetched.before_disk);
   const size_t detoured = detours_.erase(index);
   if (fetched.outcome == Outcome::disk) ++counters_.from_disk;
   if (fetched.outcome != Outcome::remote) return;
@@ -189,8 +204,7 @@ void SharedSet::receive(const Peer& from, Entries& entries) {
 }
 
 std::unique_ptr<Preload> SharedSet::preload() {
-  return std::make_unique<Preload>(borrowing_.context.timers, homes_, hints_, claims_, layout_,
-                                   epoch_);
+  return std::make_unique<Preload>(borrowing_, homes_, hints_, claims_, layout_, epoch_);
 }
 
 void SharedSet::look_again(std::optional<ShardId> only) {

@@ -29,6 +29,8 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   /// It goes before the set does.
   std::unique_ptr<Preload> preload();
   const Layout& layout() const { return layout_; }
+  /// Whether a fetch of the page may be waiting for a node that has fallen silent.
+  bool may_await_the_dead(PageIndex index) const;
   bool has_failed_to_load() const { return claims_.has_failed(); }
 
  private:
@@ -37,6 +39,8 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
     /// It waits for other nodes until then at most.
     Time until;
     Time began;
+    /// When it first heard that another node is loading the run.
+    Time saw_load = kNever;
     bool rejected = false;
     bool waits_ahead = false;
     /// As a fault that has missed.

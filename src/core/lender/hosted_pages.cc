@@ -57,6 +57,16 @@ std::array<Bytes, 3> HostedPages::as_stored(const Key& key) const {
   return {arena_.bytes(cell), pages_[cell].tag, arena_.line_tags(cell)};
 }
 
+bool HostedPages::is_wiped(const SetId& set, uint32_t run) const {
+  const std::optional<RunId> id = find_run(set, run);
+  if (!id) return false;
+  const Run& held = runs_[*id];
+  for (uint32_t left = held.mask.pages; left != 0; left &= left - 1) {
+    if (arena_.is_wiped(held.cells.at(static_cast<size_t>(std::countr_zero(left))))) return true;
+  }
+  return false;
+}
+
 void HostedPages::copy(const Key& key, std::vector<std::byte>& page) const {
   page.clear();
   for (const Bytes piece : as_stored(key)) page.insert(page.end(), piece.begin(), piece.end());

@@ -67,6 +67,8 @@ class HostedPages {
   size_t size(const SetId& set) const;
   /// Which pages of the run are here, as in RunMask.
   uint32_t mask(const SetId& set, uint32_t run) const;
+  /// Whether the kernel has taken any of them.
+  bool is_wiped(const SetId& set, uint32_t run) const;
   /// Up to `limit` of the set's runs, in no order, after skipping some and wrapping around.
   std::vector<RunMask> runs(const SetId& set, size_t limit, size_t skip = 0) const;
   AgeHistogram ages() const { return queues_.histogram(timers_.now()); }

@@ -80,6 +80,8 @@ class Lender final : private Memory::Guest {
   void shed(size_t pages, size_t doomed);
   /// How many more pages it takes now.
   size_t room() const;
+  /// How many it could host without displacing any.
+  size_t free_room() const { return spare(); }
   bool lends() const { return terms_.lends; }
   /// Hosted pages whose owner has fallen silent. They give way to anything.
   size_t lapsed() const { return leases_.lapsed(); }

@@ -79,6 +79,15 @@ void DenseArena::wipe_last(size_t cells) {
   release(round_up(taken_.size() - std::min(cells, taken_.size()), extent_), touched_);
 }
 
+// `mincore` would miss a page that has been read or moved since.
+bool DenseArena::is_wiped(Cell cell) const {
+  constexpr std::array<std::byte, 16> kZeros{};
+  const auto is_zero = [&](size_t at) {
+    return std::memcmp(address(cell) + at, kZeros.data(), kZeros.size()) == 0;
+  };
+  return cell_bytes_ == kPageBytes && (is_zero(0) || is_zero(kPageBytes / 2));
+}
+
 void DenseArena::write(Cell cell, Bytes bytes, Bytes line_tags) {
   std::copy(line_tags.begin(), line_tags.end(), line_tags_of(cell).begin());
   std::memcpy(address(cell), bytes.data(), cell_bytes_);

@@ -33,6 +33,8 @@ class DenseArena {
   void wipe_last(size_t cells);
 
   Bytes bytes(Cell cell) const { return {address(cell), cell_bytes_}; }
+  /// Whether the kernel has taken any of a cell that was given ciphertext.
+  bool is_wiped(Cell cell) const;
   /// The kernel cannot take these by itself.
   Bytes line_tags(Cell cell) const { return line_tags_of(cell); }
   /// `line_tags` may be empty.

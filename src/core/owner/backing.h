@@ -47,6 +47,8 @@ class Backing {
   virtual Allowance* allowance() const { return nullptr; }
   /// Whether other nodes read from it too. It is then spared, however quick it is for one.
   virtual bool is_on_server() const { return false; }
+  /// Tells apart the disks and servers that may hang by themselves. The node's own disk is zero.
+  virtual uint64_t device() const { return 0; }
   /// Where the set records its lent copies, and finds those that it takes over.
   virtual kept::Place place() const { return {}; }
 

@@ -46,7 +46,7 @@ bool BulkLoader::want(PageIndex index) {
 bool BulkLoader::widen(PageIndex index) {
   if (earned_ == 0 || fetches_.choice().disk_is_quick() || source_.room() != Room::free)
     return false;
-  const size_t others = refill_.faults_on_disk();
+  const size_t others = refill_.faults_on_disk(device_);
   const PageIndex count =
       std::max(refill_.buffer_pages() / (others >= kFaultsThatFillDisk ? 2 : 1), kRunPages);
   return others > 0 && may_begin() && begin(index & ~(count - 1), count, false);
@@ -63,7 +63,7 @@ bool BulkLoader::has_work() {
 // After a rest, one load at a time tries whether lenders take pages again.
 bool BulkLoader::may_begin() const {
   const bool trying = source_.needs_lenders() && refill_.recently_rested();
-  return refill_.has_buffer() && !rests() && (!trying || loads_.empty()) &&
+  return refill_.has_buffer(device_) && !rests() && (!trying || loads_.empty()) &&
          source_.backlog() < kMaxBacklogBuffers * refill_.buffer_pages();
 }
 
@@ -76,7 +76,7 @@ bool BulkLoader::take_turn() {
     if (loads_.contains(first)) wanted_.push_back(first);
     if (begin(first, step, true)) return true;
   }
-  if (refill_.faults_on_disk() >= kFaultsThatFillDisk) return false;
+  if (refill_.faults_on_disk(device_) >= kFaultsThatFillDisk) return false;
   for (size_t left = kMaxSearchedInTurn; left > 0 && earned_ > 0 && unsearched_ > 0 && may_begin();
        left -= step) {
     unsearched_ -= std::min<size_t>(unsearched_, step);
@@ -91,13 +91,13 @@ bool BulkLoader::take_turn() {
 bool BulkLoader::begin(PageIndex first, PageIndex count, bool background) {
   if (!loads_.try_emplace(stretch_of(first), Load{background, refill_.buffer_pages()}).second)
     return false;
-  refill_.begin_load(background);
+  refill_.begin_load(device_, background);
   if (source_.claim(first, first + std::min(count, source_.pages() - first))) {
     if (source_.needs_lenders()) refill_.watch_placement();
     return true;
   }
   loads_.erase(stretch_of(first));
-  refill_.cancel_load(background);
+  refill_.cancel_load(device_, background);
   return false;
 }
 
@@ -122,7 +122,7 @@ void BulkLoader::release(PageIndex first, size_t pages) {
   const auto load = loads_.find(first);
   load->second.charged_pages -= pages;
   if (load->second.charged_pages > 0) return;
-  refill_.end_load(load->second.background);
+  refill_.end_load(device_, load->second.background);
   loads_.erase(load);
 }
 

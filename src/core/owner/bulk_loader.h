@@ -36,8 +36,9 @@ class BulkLoader {
     virtual bool needs_lenders() const { return true; }
   };
 
-  BulkLoader(Refill& refill, Fetches& fetches, Source& source)
-      : refill_(refill), fetches_(fetches), source_(source) {}
+  /// `device` is that of the set's Backing.
+  BulkLoader(Refill& refill, Fetches& fetches, Source& source, uint64_t device = 0)
+      : refill_(refill), fetches_(fetches), source_(source), device_(device) {}
   BulkLoader(const BulkLoader&) = delete;
   BulkLoader& operator=(const BulkLoader&) = delete;
   ~BulkLoader();
@@ -64,6 +65,7 @@ class BulkLoader {
   void read(PageIndex first, const std::vector<PageIndex>& pages);
 
   /// These are for Refill.
+  uint64_t device() const { return device_; }
   bool has_work();
   bool rests() const { return source_.needs_lenders() && refill_.rests(); }
   /// True if it began a load in the background.
@@ -84,6 +86,7 @@ class BulkLoader {
   Refill& refill_;
   Fetches& fetches_;
   Source& source_;
+  uint64_t device_;
   std::map<PageIndex, Load> loads_;
   std::deque<PageIndex> wanted_;
   /// Holes that may still be read, where the search for them stands, and how far it may still go.

@@ -34,8 +34,13 @@ size_t PushQueue::waiting_in_run(PageIndex index) const {
       std::distance(waiting_.lower_bound(index), waiting_.upper_bound(index | (kRunPages - 1))));
 }
 
+bool PushQueue::waits_in_run(PageIndex index) const {
+  const auto next = waiting_.lower_bound(index);
+  return next != waiting_.end() && next->first / kRunPages == index / kRunPages;
+}
+
 bool PushQueue::push_some() {
-  for (PageIndex from = cursor_; !waiting_.empty();) {
+  for (PageIndex from = most_overdue().value_or(cursor_); !waiting_.empty();) {
     auto next = waiting_.lower_bound(from);
     if (next == waiting_.end()) next = waiting_.begin();
     from = next->first;

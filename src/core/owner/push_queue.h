@@ -30,10 +30,14 @@ class PushQueue : PushClient::Pusher {
   std::optional<Peer> withdraw(PageIndex index);
   /// The waiting pages from this one to the end of its run.
   size_t waiting_in_run(PageIndex index) const;
+  /// Whether there are any.
+  bool waits_in_run(PageIndex index) const;
   Borrowing& borrowing() const { return borrowing_; }
   const SetId& set() const { return set_; }
 
  private:
+  /// Where to look for the next page to send, if not after the last.
+  virtual std::optional<PageIndex> most_overdue() const { return {}; }
   /// Finds a lender for a message's first page, and spends budget on it.
   virtual std::optional<Peer> choose_lender(PageIndex index, Age age) = 0;
   /// Whether a further page of the same run may go in that message.

@@ -17,8 +17,8 @@ constexpr Duration kLongestRest = 3200ms;
 
 }  // namespace
 
-// Loads in the background take under a sixteenth of the node. Those that faults wait for may take
-// a quarter of a small one, since each of up to 32 threads needs a buffer.
+// A device's loads in the background take under a sixteenth of the node. Those that faults wait for
+// may take a quarter of a small one, since each of up to 32 threads needs a buffer.
 Refill::Refill(Timers& timers, Memory& memory, OwnerCounters& counters, ResidentSet& resident)
     : timers_(timers),
       memory_(memory),
@@ -35,9 +35,28 @@ void Refill::wake(BulkLoader& loader) {
   turns_.soon();
 }
 
-void Refill::begin_load(bool background) {
+bool Refill::has_buffer(uint64_t device) const {
+  return spare_pages_ >= buffer_pages_ &&
+         (charged_pages_ - spare_pages_ + buffer_pages_ <= most_pages_ || !loads_.contains(device));
+}
+
+bool Refill::has_turn(const BulkLoader* loader) const {
+  const auto loads = loads_.find(loader->device());
+  return has_buffer(loader->device()) &&
+         (loads == loads_.end() || loads->second.in_background < most_background_loads_);
+}
+
+void Refill::begin_load(uint64_t device, bool background) {
   spare_pages_ -= buffer_pages_;
-  background_loads_ += background ? 1 : 0;
+  Loads& loads = loads_[device];
+  ++loads.all;
+  loads.in_background += background ? 1 : 0;
+}
+
+void Refill::forget_load(uint64_t device, bool background) {
+  Loads& loads = loads_.at(device);
+  loads.in_background -= background ? 1 : 0;
+  if (--loads.all == 0) loads_.erase(device);
 }
 
 void Refill::release(size_t pages) {
@@ -46,14 +65,14 @@ void Refill::release(size_t pages) {
   resident_.add_fixed(-static_cast<ptrdiff_t>(pages));
 }
 
-void Refill::end_load(bool background) {
-  background_loads_ -= background ? 1 : 0;
+void Refill::end_load(uint64_t device, bool background) {
+  forget_load(device, background);
   turns_.soon();
 }
 
-void Refill::cancel_load(bool background) {
+void Refill::cancel_load(uint64_t device, bool background) {
   spare_pages_ += buffer_pages_;
-  background_loads_ -= background ? 1 : 0;
+  forget_load(device, background);
 }
 
 void Refill::loaded_from_memory() {
@@ -66,18 +85,20 @@ void Refill::missed() {
   hurried_until_ = timers_.now() + kHurryAfterMiss;
 }
 
-size_t Refill::faults_on_disk() const {
+size_t Refill::faults_on_disk(std::optional<uint64_t> device) const {
   size_t faults = 0;
-  for (const BulkLoader* loader : waiting_) faults += loader->faults_on_disk();
+  for (const BulkLoader* loader : waiting_) {
+    if (!device || loader->device() == device) faults += loader->faults_on_disk();
+  }
   return faults;
 }
 
 void Refill::give_turns() {
   review_placement();
   std::erase_if(waiting_, [](BulkLoader* loader) { return !loader->has_work(); });
-  if (!waiting_.empty() && timers_.now() >= paced_until_ && has_buffer() &&
-      background_loads_ < most_background_loads_) {
-    std::rotate(waiting_.begin(), waiting_.begin() + 1, waiting_.end());
+  const auto next = std::ranges::find_if(waiting_, std::bind_front(&Refill::has_turn, this));
+  if (next != waiting_.end() && timers_.now() >= paced_until_) {
+    std::rotate(next, next + 1, waiting_.end());
     if (waiting_.back()->take_turn()) turns_.next_turn();
   }
   const bool all_rest = std::ranges::all_of(waiting_, &BulkLoader::rests);
@@ -101,10 +122,12 @@ bool Refill::recently_rested() const {
 // One buffer is awaited at a time, so a fault waits for memory behind one at most.
 void Refill::keep_buffers(size_t wanted) {
   if (wanted == 0) return release(std::exchange(spare_pages_, 0));
-  if (awaited_pages_ > 0 || spare_pages_ >= wanted * buffer_pages_ ||
-      charged_pages_ + buffer_pages_ > most_pages_) {
+  if (awaited_pages_ > 0 || spare_pages_ >= wanted * buffer_pages_) return;
+  const auto lacks_first = [this](const BulkLoader* loader) {
+    return spare_pages_ < buffer_pages_ && !loads_.contains(loader->device());
+  };
+  if (charged_pages_ + buffer_pages_ > most_pages_ && std::ranges::none_of(waiting_, lacks_first))
     return;
-  }
   Memory& memory = memory_;
   const auto charged = [this] {
     awaited_pages_ -= kRunPages;

@@ -14,6 +14,10 @@ class Import::Content final : public SharedContent {
 
   bool vouched() const override { return import_.open_ && import_.open_->vouched(); }
   bool is_on_server() const override { return true; }
+  uint64_t device() const override {
+    const dev_t device = import_.file_.status.st_dev;
+    return device == import_.access_.disk().device() ? 0 : device;
+  }
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override {
     if (import_.open_ && !(precedence && precedence->urgent && pages.size() == 1))

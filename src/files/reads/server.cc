@@ -13,6 +13,8 @@ using Verb = Request::Verb;
 
 /// Read-ahead yields to faults on the disk, until its reader has waited for a tick or two.
 constexpr Duration kTick = 100ms;
+/// It does not wait so long for a holder that has fallen silent.
+constexpr Duration kBetweenHurries = 10ms;
 /// Pages that nobody comes for stay once or twice this long.
 constexpr uint64_t kTicksUnwanted = 10;
 /// Enough for a hard disk's queue. Fetches that wait for longer would not wait for their load.
@@ -131,6 +133,7 @@ Server::Server(EventLoop& loop, Memory& memory, pager::Indexes& indexes,
                          if (stream->reading && stream->is_waiting) go_on(*stream);
                        }
                      }),
+      hurry_(loop.timers(), [this] { hurry_past_deaths(); }),
       tick_(loop.timers(), [this] { tick(); }) {}
 
 Server::~Server() = default;
@@ -290,7 +293,10 @@ void Server::ask_for_pages(const Stream& stream) {
 
 void Server::go_on(Stream& stream) {
   do {
-    if (stream.next == stream.end()) return stream.finish();
+    if (stream.next == stream.end()) {
+      drop_last_page(stream);
+      return stream.finish();
+    }
     const PageIndex first = page_of(stream.next);
     if (stream.next < stream.answered) {
       // Another reader may have taken them.
@@ -301,6 +307,26 @@ void Server::go_on(Stream& stream) {
     stream.answered = std::min(stream.end(), uint64_t{first / unit + 1} * unit * kPageBytes);
     ask_for_pages(stream);
   } while (stream.send_pages(sent_bytes_));
+  if (stream.is_waiting) hurry_.no_later_than(loop_.timers().now() + kBetweenHurries);
+}
+
+// A read that ends inside a page leaves it for the next, which may never come.
+void Server::drop_last_page(const Stream& stream) {
+  const size_t most = memory_.limit() / (stream.expected_bytes > 0 ? 4 : 32);
+  StagedPages& pages = *stream.reading->pages;
+  if (staged_ > most && pages.find(page_of(stream.next)) != nullptr)
+    pages.drop(page_of(stream.next));
+}
+
+void Server::hurry_past_deaths() {
+  for (const auto& stream : streams_) {
+    if (!stream->is_waiting || !stream->reading || stream->ticks_waited >= 2) continue;
+    hurry_.no_later_than(loop_.timers().now() + kBetweenHurries);
+    const PageIndex first = page_of(stream->next);
+    const SharedSet* set = stream->reading->index->shared();
+    if (set != nullptr && set->may_await_the_dead(first))
+      stream->reading->pages->hurry(first, stream->end_of_pages());
+  }
 }
 
 void Server::tick() {

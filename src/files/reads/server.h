@@ -36,6 +36,9 @@ class Server {
   void ask_for_pages(const Stream& stream);
   /// Sends what has arrived, and then waits for pages, for room or for the next request.
   void go_on(Stream& stream);
+  /// Call it when a read has been answered.
+  void drop_last_page(const Stream& stream);
+  void hurry_past_deaths();
   void tick();
 
   EventLoop& loop_;
@@ -48,6 +51,7 @@ class Server {
   size_t staged_ = 0;
   uint64_t ticks_ = 0;
   Timer pages_arrived_;
+  Timer hurry_;
   Timer tick_;
   std::map<Handle, std::shared_ptr<Opening>> openings_;
   std::vector<std::unique_ptr<Stream>> streams_;

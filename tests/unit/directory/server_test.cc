@@ -89,6 +89,16 @@ TEST_F(Server, ALoaderWhoseMountHangsStopsNobodyForGood) {
   EXPECT_TRUE(all_finish_within(2s + 2 * kOneRead));
 }
 
+TEST_F(Server, NorDoesItHoldUpAReaderForLong) {
+  start(2, 4);
+  FakeServer hung{world, 1h};
+  nodes[1]->open(&hung);
+  nodes[1]->fetch(0, Urgency::ahead, [] {});
+  world.run_for(100ms);
+  stream_on(1);
+  EXPECT_TRUE(all_finish_within(5s + 2 * kOneRead));
+}
+
 TEST_F(Server, ASecondWaveTenMinutesLaterReadsNothing) {
   start(4, 4);
   stream_on(4);

@@ -38,6 +38,19 @@ TEST_F(Unused, APreloadThatDoesNotFitEndsAndSaysHowMuchIsThere) {
   EXPECT_LT(pages_read(), 2 * kSetPages);
 }
 
+TEST_F(Unused, APreloadOutlastsALinkThatIsSlowerThanItsDisk) {
+  start(1, 4);
+  world.network.conditions.bits_a_second = 1.5e8;
+  sim::FakeDisk& disk = nodes[0]->disk;
+  disk.model = {.latency = 20ms, .at_once = 64, .bytes_a_second = 2e9};
+  nodes[0]->open();
+  const auto load = nodes[0]->set->preload();
+  ASSERT_TRUE(world.run_until([&] { return disk.counters().reads > 0; }, 1s));
+  disk.model.latency = 100us;  // Later reads overtake the first.
+  EXPECT_TRUE(world.run_until([&] { return load->is_over(); }, 1min));
+  EXPECT_EQ(load->pages(), kSetPages);
+}
+
 TEST_F(Unused, AHolderAnnouncesOneShardAnEpoch) {
   rest(4);
   size_t announced = 0;

@@ -55,13 +55,24 @@ TEST_F(DiskTest, WithdrawnReadsThatHaveNotStartedCostNothing) {
   EXPECT_EQ(disk.counters().errors, 0);
 }
 
+struct LockedFile : DiskFile {
+  void start(const Transfer& /*transfer*/, DiskDone done) override {
+    held.push_back(std::move(done));
+  }
+  std::vector<DiskDone> held;
+};
+
+TEST_F(DiskTest, WithdrawnReadsDoNotWaitBehindThoseThatHang) {
+  const auto hung = std::make_shared<LockedFile>();
+  for (size_t i = 0; i < disk.model().at_once; ++i)
+    disk.submit(hung, {Kind::read}, urgent, [](std::error_code) {});
+  for (int i = 0; i < 100; ++i) submit(Kind::read, kPageBytes, urgent);
+  urgent->withdrawn = true;
+  EXPECT_LT(drain(), 1100ms);
+  EXPECT_EQ(last_error, std::errc::operation_canceled);
+}
+
 TEST_F(DiskTest, ReadsThatWaitForAJobLeaveTheirSlotsToOthers) {
-  struct LockedFile : DiskFile {
-    void start(const Transfer& /*transfer*/, DiskDone done) override {
-      held.push_back(std::move(done));
-    }
-    std::vector<DiskDone> held;
-  };
   const auto locked = std::make_shared<LockedFile>();
   locked->may_wait_for_job = true;
   for (int i = 0; i < 100; ++i) disk.submit(locked, {Kind::read}, urgent, [](std::error_code) {});

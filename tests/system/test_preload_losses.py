@@ -1,0 +1,92 @@
+"""Status 0 of `preload` means that all is in memory, and its readers keep the node usable."""
+
+import ctypes
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from pager_kit import MIB, TIMEOUT
+
+from pagelend.cluster import wait_for
+
+SHORT_READS = """
+import os, random, sys
+file = os.open(sys.argv[1], os.O_RDONLY)
+pages = list(range(os.fstat(file).st_size // 8192))
+random.Random(1).shuffle(pages)
+for page in pages:
+    assert os.pread(file, 8, 8192 * page) == page.to_bytes(8, "little")
+"""
+
+
+def sealed_index(cluster, work, size):
+    index = work / "index"
+    with open(index, "wb", 0) as file:
+        file.writelines(1024 * page.to_bytes(8, "little") for page in range(size // 8192))
+        os.fsync(file)
+    cluster.call("seal", index)
+    return index
+
+
+def total(cluster, field):
+    return sum(each[field] for each in cluster.status()["shared"])
+
+
+def test_a_dead_lenders_part_is_loaded_again(start_cluster, work):
+    cluster = start_cluster(6, memory="64M", disk="none", epoch="1s")
+    index = sealed_index(cluster, work, 24 * MIB)
+    cluster.call("preload", *cluster.target(0), index)
+    status = cluster.status()
+    lenders = [node for node in status["nodes"] if node["id"] not in (0, status["coordinator"])]
+    cluster.kill(max(lenders, key=lambda node: node["hosted_bytes"])["id"])
+    cluster.call("preload", *cluster.target(0), index)
+    assert cluster.nodes()[0]["directory"]["loaded"] * 8192 > 24 * MIB, "it has loaded nothing"
+    wait_for(lambda: total(cluster, "hosted_bytes") >= 24 * MIB, "the others to show all of it")
+
+
+def reclaim(pid):
+    process_madvise, madv_pageout = 440, 21
+    process = os.pidfd_open(pid)
+    for words in map(str.split, Path(f"/proc/{pid}/maps").read_text().splitlines()):
+        if len(words) == 5 and words[1] == "rw-p":
+            start, end = (int(address, 16) for address in words[0].split("-"))
+            area = (ctypes.c_size_t * 2)(start, end - start)
+            ctypes.CDLL(None).syscall(process_madvise, process, area, 1, madv_pageout, 0)
+    os.close(process)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root pins")
+def test_pinned_pages_that_a_kernel_takes_are_loaded_again(start_cluster, work):
+    def has_loaded_again():
+        reclaim(cluster.daemon(1))
+        return cluster.nodes()[0]["directory"]["loaded"] * 8192 > 72 * MIB
+
+    cluster = start_cluster(2, memory="128M", disk="none")
+    cluster.call("preload", *cluster.target(0), "--pin", sealed_index(cluster, work, 48 * MIB))
+    wait_for(has_loaded_again, "the loss to be mended")
+    wait_for(lambda: total(cluster, "pinned_bytes") == 48 * MIB, "all of it to be pinned")
+
+
+def test_short_reads_at_random_places_do_not_fill_the_node(start_cluster, work):
+    cluster = start_cluster(5, memory="32M", disk="none")
+    index = sealed_index(cluster, work, 32 * MIB)
+    cluster.call("preload", *cluster.target(0), index)
+    with open(index, "rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    most = 0
+    with subprocess.Popen(cluster.job(0, [sys.executable, "-c", SHORT_READS, index])) as job:
+
+        def has_ended():
+            nonlocal most
+            most = max(most, cluster.nodes()[0].get("own_bytes") or 0)
+            return job.poll() is not None or most > 22 * MIB
+
+        try:
+            wait_for(has_ended, "the job's end", TIMEOUT)
+        finally:
+            job.kill()
+    assert most <= 22 * MIB, "its pages have filled the node"
+    assert job.returncode == 0
+    assert cluster.nodes()[0]["index_read_bytes"] > 0
