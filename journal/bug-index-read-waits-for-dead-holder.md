@@ -8,7 +8,7 @@ A job reads a sealed local index in order. Half of its eight holders are killed,
 
 **Cause,** from reading the code of 0.4.0: once a pass is long, src/files/reads/server.cc:240 asks even for the pages that the reader is waiting for as `Urgency::ahead`. Those have no deadline, and are hurried only at the second tick of 100 ms (line 271). src/core/directory/shared_set.cc:142 lets them wait `kLoadPatience` for a load, which the home does not grant while it still gives the dead holder 200 ms to speak up.
 
-**Fix, in part.** Every 10 ms, the pages that a reader waits for become faults if their holder is silent or gone and nobody is loading them. Hurrying all waits would make a cold start read the disk twice.
+**Fix, in part.** Every 10 ms, the pages that a reader waits for become faults if their holder is silent or gone. Hurrying all waits would make a cold start read the disk twice.
 
 CONTROL=1 kills nobody.
 

@@ -11,4 +11,4 @@
 **`touch` without a seal.** At first a page that was never read gave EIO, since there is nothing to compare it with. But if the file is at rest and still has all that was given, its readers have seen only the present version, and go on. Jobs have the same rule.
 By reading, a page that was fetched just before a write could join the version that such a proof then accepted. It is now read again after the proof. No test reaches that moment.
 
-**What is left.** An unsealed file that is touched while it is open for writing, or again and again, still gives EIO.
+**What is left.** An unsealed file that is touched while it is open for writing, or again and again, still gives EIO. So does one that is touched before any of it has been read: the checker of promises holds an opening to its content, and nothing would tell a whole rewrite.

@@ -253,6 +253,13 @@ def test_pages_that_were_read_outlast_a_touch_without_a_seal(source, unsealed):
         assert os.pread(file.fileno(), len(CONTENT), 0) == CONTENT
 
 
+@pytest.mark.open_bug("touch-fails-a-mounts-readers", symptom="OSError.*Input/output error")
+def test_a_touch_before_the_first_read_fails_nothing(source, unsealed):
+    with open(unsealed / "index", "rb", 0) as file:
+        shell("touch --date=2001-01-01 index", source)
+        assert file.read() == CONTENT
+
+
 @pytest.mark.parametrize("is_rewritten", [False, True])
 def test_a_servers_new_ctime_is_judged_by_content(
     cluster, source, on_server, unsealed, is_rewritten

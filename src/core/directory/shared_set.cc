@@ -149,7 +149,6 @@ bool SharedSet::worth_waiting(PageIndex index, Urgency urgency) {
 
 bool SharedSet::may_await_the_dead(PageIndex index) const {
   const Run run = index / kRunPages;
-  if (claims_.reading(run) || hints_.loading(run)) return false;
   const std::optional<Peer> holder = hints_.holder(run);
   return holder ? borrowing_.links.health(*holder) != Health::answering
                 : hints_.former_holder(run).has_value();

@@ -230,7 +230,11 @@ bool Content::admit(const Rights& caller, const PageRun& pages, bool are_sealed,
   const std::scoped_lock lock(proving_);
   State state = look(caller, Look::cached);
   if (state.doubt == Doubt::none) return false;
-  if (state.doubt == Doubt::written) state = await_settling(caller);
+  if (state.doubt == Doubt::written) {
+    // With nothing to compare, any rewrite would pass for `touch`.
+    if (const std::scoped_lock given(given_->mutex); given_->runs.empty()) require(false, EIO);
+    state = await_settling(caller);
+  }
   // A file that is still being written is of no version, and `touch` hides behind no old mtime.
   const bool may_be_touched =
       state.doubt == Doubt::written && state.is_settled &&
