@@ -9,6 +9,7 @@ A job reads a sealed local index in order. Half of its eight holders are killed,
 **Cause,** from reading the code of 0.4.0: once a pass is long, src/files/reads/server.cc:240 asks even for the pages that the reader is waiting for as `Urgency::ahead`. Those have no deadline, and are hurried only at the second tick of 100 ms (line 271). src/core/directory/shared_set.cc:142 lets them wait `kLoadPatience` for a load, which the home does not grant while it still gives the dead holder 200 ms to speak up.
 
 **Fix, in part.** Every 10 ms, the pages that a reader waits for become faults if their holder is silent or gone. Hurrying all waits would make a cold start read the disk twice.
+On a busy machine, the median of the longest reads fell from 130 ms to 79 and 85 ms, which is still too long. By reading, a run whose mirror has also failed is taken for one that was never loaded, and one read can meet several deaths in turn.
 
 CONTROL=1 kills nobody.
 

@@ -13,3 +13,7 @@ Comparing numbers alone would fail a program whose automount has expired, or who
 
 **What is left.** The mount's top stands for the source's path. If that folder itself is replaced, a program in the top gets the new files: the kernel asks alike for relative and absolute names.
 Holding the top too would give every new open the old release. `test_nor_does_a_program_in_the_top_get_the_next_releases_files` shows that this is open.
+
+**Why no answer of the server is right.** Take a program that entered the top before the replacement, and one that entered after it. The first must get the old files, and the second the new.
+The kernel has one root inode for a FUSE mount, and never looks it up again, so both have the same working folder and send the same request. Their children inherit it with no request at all.
+A second mount on top of the first would tell them apart. It was not built: `umount` would then uncover the old release, and a container that has bound the top would never get the new one.

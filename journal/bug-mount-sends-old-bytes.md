@@ -9,3 +9,15 @@
 **Test.** `test_sendfile_gives_no_old_bytes_and_a_mapping_no_new_ones`.
 
 **What is left.** That tenth of a second is open: `test_sendfile_gives_no_old_bytes_just_after_a_write`. [mount-contents.md](mount-contents.md) has the ways that would close it, and why they were not taken.
+
+**An attempt.** With `FOPEN_DIRECT_IO` for every opening, and `FUSE_DIRECT_IO_ALLOW_MMAP`, that test passed. It was taken out, since it ends the kernel's cache, which the manual promises.
+One run on a busy machine, with a file of 48 MiB that had been read before:
+
+| | As it is | The attempt |
+|---|---|---|
+| Another read | 0.07 s, nothing from the node | 0.27 to 0.36 s, all of it |
+| Another mapping | 0.07 to 0.09 s, nothing | 0.17 to 0.19 s, all of it |
+
+Each `mmap` empties the cache, so one job's start would take the whole index from those that run. Without lenders, each of those reads goes to the file server. It also needs Linux 6.6, and leaves the lag of mappings.
+
+**Why a cache always has it.** `sendfile` and a load from a mapping take a cached page with no request. So the page must be gone before the write returns, and the writer must wait for the mount. A writer on another machine cannot be made to.
