@@ -33,18 +33,17 @@ The node had begun to page the program, had given its hook half a second, and wa
 It now waits for as long as a thread sleeps in that `munmap`, and the process's [reservation lapses](bug-frozen-fork-fills-node.md) meanwhile. It cannot wait for every slow hook, since one may be stopped, or in a fault that the take-over holds.
 `test_an_unmap_that_waits_for_its_server_holds_up_no_other_job` hung before. It costs 50 ms when a process that is stopped inside a hook is first paged. A raw `munmap`, or an `mmap` or `mremap` that replaces such a mapping, is not waited for.
 
-**A second route is open,** as a tester of that fix found. Another thread touches a large mapping that is reserved only as it is touched, and the loop waits for the lock in `UFFDIO_UNREGISTER`. If the server is a job of the node, that is a deadlock
-until the server is killed. `test_nor_does_a_touch_beside_such_an_unmap` is expected to fail. No fix was built: putting the touch off during every hook would hang a hook that touches such memory itself, and an unmap can begin just after any look.
+**A second route stayed open,** as a tester of that fix found. Another thread touches a large mapping that is reserved only as it is touched, and the loop waits for the lock in `UFFDIO_UNREGISTER`. If the server is a job of the node, that is a deadlock
+until the server is killed. No fix was built then: putting the touch off during every hook would hang a hook that touches such memory itself, and an unmap can begin just after any look.
 
-## Still open
+## What slices left
 
 A raw system call is not sliced, and neither is a `fork`, which the loop can meet as it reads `pagemap` for lines.
-`test_the_daemon_never_sleeps_on_a_jobs_mapping_lock` is expected to fail.
 
 Moving the calls off the loop would cure all of it. But some twenty places act on the kernel's answer at once, and rely on no event being read in between. Each would
 have to wait as an install does, and every fault would pay for waking another thread.
 
-## Still open: a file system that hangs under the lock
+## A file system that hangs under the lock
 
 A tester of operations mounted ext4 on a volume, and ran a paged job of the same node that mapped its output there while another thread synced a log. In 4 runs of 4
 the daemon stopped for good within 12 s. `mmap` held the lock and waited for the journal, to set the file's atime. The journal waited for the volume, and the loop that
@@ -64,8 +63,13 @@ Setting the atime first, by a read at the file's end, was not built: it is set a
 Having `mmap` set no atime at all was tried by mounting with `noatime`. The tester's job and three variants of it then ended rightly in 7 runs of 7. With one more thread that forks, the daemon still hung in 1 run of 2: a write
 to the mapping waited for the journal, to set the file's mtime, and `fork` queued behind it with the lock. So the hook does not set `O_NOATIME` around its call. That would leave this route and other users' files, and could undo another thread's change of the flags.
 
-**KS1, open.** One user stops the daemon for all, by a file system that hangs under a job's `mmap`. The cause of KH1, done on purpose. Expected to fail: `test_a_disk_that_hangs_under_mmap_stops_no_daemon`.
+## The fix of the whole kind
 
-**KH2, open.** A FUSE server that runs as a job deadlocks the node. The same, in `UFFDIO_UNREGISTER`. Raw unmaps and replacements are open too. Expected to fail: `test_nor_does_a_touch_beside_such_an_unmap`.
+The loop no longer makes these calls itself, and one that meets the lock [stalls only its process](stalls.md). The wait for `munmap` above has gone.
+Listing the loop's calls showed one more route: any process of the machine that hung in `exec` stopped the daemon in `kcmp`.
 
-**KP7, open.** A huge raw memory call or `fork` holds up the node's other jobs. Those are not sliced. Expected to fail: `test_the_daemon_never_sleeps_on_a_jobs_mapping_lock`.
+**KH1 and KS1, fixed.** A file system that hung under a job's `mmap` stopped the daemon for all. `test_a_disk_that_hangs_under_mmap_stops_no_daemon` shows it, and `test_stalls.py` pages other jobs and replaces the daemon beside such a job.
+
+**KH2, fixed.** A FUSE server that ran as a job deadlocked the node, in `UFFDIO_UNREGISTER`. The test is `test_nor_does_a_touch_beside_such_an_unmap`.
+
+**KP7, fixed.** A huge raw memory call or `fork` held up the node's other jobs. It now costs them 1 ms, or 6 ms if the kernel spins for the lock. The test is `test_the_daemon_never_sleeps_on_a_jobs_mapping_lock`.

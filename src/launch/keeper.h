@@ -3,8 +3,8 @@
 #include <functional>
 #include <map>
 
+#include "heap/linux/blocking_userfault.h"
 #include "heap/linux/datagrams.h"
-#include "heap/linux/userfault.h"
 #include "launch/launch.h"
 #include "launch/relay.h"
 
@@ -59,7 +59,7 @@ class Keeper {
   bool has_processes() const;
 
   Links links_;
-  std::map<uint64_t, pager::Userfault> userfaults_;
+  std::map<uint64_t, pager::BlockingUserfault> userfaults_;
   /// Each is zero once it has exited.
   Relay::Started started_;
   /// `pagelend run` has outlived the command, so it was not killed together with that.

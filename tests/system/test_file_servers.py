@@ -355,7 +355,6 @@ toucher = threading.Thread(target=touch)
 """
 
 
-@pytest.mark.open_bug("daemon-waits-for-mapping-lock", "assert 10 < 10", race=True)
 def test_nor_does_a_touch_beside_such_an_unmap(start_cluster, mirror):
     cluster = start_cluster(1, memory="1G", disk="none")
     place = Path(f"/proc/{cluster.daemon(0)}/wchan")

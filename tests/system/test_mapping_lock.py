@@ -9,7 +9,6 @@ import sys
 import time
 from pathlib import Path
 
-import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job
 from test_backing_disk import frozen, own_disk  # noqa: F401
 
@@ -76,7 +75,6 @@ def test_a_paged_process_unmaps_in_slices_only_what_it_has_touched(start_cluster
     assert slices <= 8
 
 
-@pytest.mark.open_bug("daemon-waits-for-mapping-lock", r"assert not \['", race=True)
 def test_the_daemon_never_sleeps_on_a_jobs_mapping_lock(start_cluster, built_program, work):
     cluster = start_cluster(1, memory="24M", disk="none")
     copy_job_program(built_program, work, "raw_library")
@@ -114,7 +112,6 @@ for at in range(0, len(heap), 1 << 16):
 """
 
 
-@pytest.mark.open_bug("daemon-waits-for-mapping-lock", "assert 10 < 10", race=True)
 def test_a_disk_that_hangs_under_mmap_stops_no_daemon(own_disk, start_cluster, work):  # noqa: F811
     """Were that disk a volume of the same node, neither would ever go on."""
     cluster = start_cluster(1, memory="64M", disk="none")

@@ -8,15 +8,28 @@ namespace {
 /// Beyond this, reviewing everything is no more work.
 constexpr size_t kMaxUnreviewed = 65536;
 
+std::shared_ptr<Fd> open_unless_hung(const ProcessHandle& process) {
+  const auto open = [process] { return std::make_shared<Fd>(open_pagemap(process)); };
+  return MappingLock(MappingLock::kLongPatience).attempt(open).now.value_or(std::make_shared<Fd>());
+}
+
+std::vector<uint64_t> read_entries(const Fd& pagemap, Range range) {
+  std::vector<uint64_t> entries(range.bytes() / kOsPageBytes);
+  const size_t bytes = entries.size() * sizeof(uint64_t);
+  const auto offset = static_cast<off_t>(range.start / kOsPageBytes * sizeof(uint64_t));
+  if (std::cmp_not_equal(pread(pagemap.get(), entries.data(), bytes, offset), bytes)) return {};
+  return entries;
+}
+
 }  // namespace
 
 AbsenceMarks::AbsenceMarks(Slicer& slicer, const ProcessHandle& process, AddressSpace& space,
                            lines::SharedWindow& window)
-    : pagemap_(open_pagemap(process)),
+    : pagemap_(open_unless_hung(process)),
       space_(space),
       window_(window),
       mark_some_(slicer, [this] { mark_some(); }) {
-  must(pagemap_.get(), "cannot open a job's pagemap");
+  must(pagemap_->get(), "cannot open a job's pagemap");
   review(job::kEverywhere);
 }
 
@@ -60,23 +73,19 @@ void AbsenceMarks::mark(const Area& area) {
 
 // Half of a page may have stayed behind its eviction, or have come before its load was given up.
 // That half is newer than the stored copy, so the kernel is asked. What it lacks now can come only
-// by a load.
+// by a load. What the kernel cannot tell of in time stays unmarked, and faults as usual.
 void AbsenceMarks::mark(Chunk& chunk, Range part) {
   constexpr uint64_t kPresentOrSwapped = uint64_t{3} << 62U;
-  std::array<uint64_t, Chunk::kMaxBytes / kOsPageBytes> room;  // NOLINT(*-member-init)
-  const std::span entries = std::span(room).first(part.bytes() / kOsPageBytes);
   const bool is_read_only = PageRef{&chunk}.is_read_only();
-  bool has_asked = false;
-  for (size_t i = 0; i < entries.size(); ++i) {
+  std::optional<std::vector<uint64_t>> entries;
+  for (size_t i = 0; i < part.bytes() / kOsPageBytes; ++i) {
     const Range half{part.start + i * kOsPageBytes, part.start + (i + 1) * kOsPageBytes};
     if (!is_stored_only({&chunk, (half.start - chunk.origin) / kPageBytes})) continue;
-    if (!is_read_only && !std::exchange(has_asked, true) &&
-        pread(pagemap_.get(), entries.data(), entries.size_bytes(),
-              static_cast<off_t>(part.start / kOsPageBytes * sizeof(uint64_t))) !=
-            static_cast<ssize_t>(entries.size_bytes())) {
-      return;
+    if (!is_read_only && !entries) {
+      entries = lock_.attempt([file = pagemap_, part] { return read_entries(*file, part); }).now;
+      if (!entries || entries->empty()) return;
     }
-    if (is_read_only || (entries[i] & kPresentOrSwapped) == 0) window_.mark_absent(half);
+    if (!entries || ((*entries)[i] & kPresentOrSwapped) == 0) window_.mark_absent(half);
   }
 }
 

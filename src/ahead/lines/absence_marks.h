@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "ahead/stubs/shared_window.h"
+#include "heap/linux/mapping_lock.h"
 #include "heap/paging/address_space.h"
 #include "os/process_handle.h"
 
@@ -29,7 +30,8 @@ class AbsenceMarks {
   void mark(const Area& area);
   void mark(Chunk& chunk, Range part);
 
-  Fd pagemap_;
+  std::shared_ptr<const Fd> pagemap_;
+  MappingLock lock_;
   AddressSpace& space_;
   lines::SharedWindow& window_;
   std::deque<Range> unreviewed_;

@@ -151,6 +151,21 @@ void Image::mapped(PageIndex index) {
   if (state.holders == 0) look_at(index);
 }
 
+void Image::keep_while(PageIndex index, const std::weak_ptr<const void>& call) {
+  if (call.expired()) return;
+  ++pages_[index].claims;
+  set_spare(pages_[index], false);
+  kept_.emplace_back(index, call);
+  release_kept_.no_later_than(loop_.timers().now() + kLongestRetryDelay);
+}
+
+void Image::release_kept() {
+  for (const auto& [index, call] : std::exchange(kept_, {})) {
+    keep_while(index, call);
+    if (--pages_[index].claims == 0) look_at(index);
+  }
+}
+
 void Image::settle() {
   const size_t spares_before = spares_;
   for (const PageIndex index : std::exchange(changed_, {})) {

@@ -100,6 +100,8 @@ class Image {
   size_t drop_spares(size_t pages);
   /// For a page that it has, which a process has just mapped on the loop's thread.
   void mapped(PageIndex index);
+  /// A page that it has is not punched while a late call may still map it.
+  void keep_while(PageIndex index, const std::weak_ptr<const void>& call);
   /// How many pages have been fetched into it.
   size_t arrivals() const { return arrivals_; }
 
@@ -130,6 +132,7 @@ class Image {
   void punch(std::vector<PageIndex> pages);
   void punched(const std::vector<PageIndex>& pages);
   void end_long_waits();
+  void release_kept();
 
   EventLoop& loop_;
   Workers& punchers_;
@@ -148,6 +151,8 @@ class Image {
   size_t arrivals_ = 0;
   Timer settle_;
   Timer end_long_waits_;
+  std::vector<std::pair<PageIndex, std::weak_ptr<const void>>> kept_;
+  Timer release_kept_{loop_.timers(), [this] { release_kept(); }};
   Lifetime lifetime_;
 };
 

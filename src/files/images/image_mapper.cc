@@ -73,7 +73,11 @@ uintptr_t ImageMapper::map_run(Range range) {
     run.end = loader_.expect_mapping(page).range.end;
     image_->mapped(page.file_page());
   }
-  if (!run.empty()) memory_.map_image(run);
+  if (const auto late = run.empty() ? nullptr : memory_.map_image(run).late) {
+    for (PageRef page = space_.page_at(run.start); page && page.range().start < run.end;
+         page = page.next())
+      image_->keep_while(page.file_page(), late);
+  }
   return run.end;
 }
 

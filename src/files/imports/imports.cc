@@ -36,14 +36,18 @@ void Imports::pass_deadlines() {
 
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 void Imports::note(const ProcessHandle& process, const Read& read, std::function<void()> done) {
-  Fd shown = examining_ < kMaxExamined ? process.descriptor(read.fd) : Fd();
-  if (!shown) return done();
+  const auto copy = [process, fd = read.fd] {
+    return std::make_shared<Fd>(process.descriptor(fd));
+  };
+  const auto shown =
+      examining_ < kMaxExamined ? copying_.attempt(copy).now.value_or(nullptr) : nullptr;
+  if (!shown || !*shown) return done();
   ++examining_;
   const auto closed = lifetime_.guard([this, done = at_the_latest(std::move(done))] {
     --examining_;
     done();
   });
-  access_.examine({std::move(shown)}, lifetime_.guard([this, read, closed](const auto& file) {
+  access_.examine({std::move(*shown)}, lifetime_.guard([this, read, closed](const auto& file) {
     if (file->why_not.empty() && !is_closed_) add(*file, read);
     access_.close_after_use(file, closed);
   }));

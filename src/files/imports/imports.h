@@ -3,6 +3,7 @@
 #include <map>
 
 #include "files/imports/imported_slots.h"
+#include "heap/linux/mapping_lock.h"
 #include "heap/paging/job_status.h"
 #include "heap/paging/process_memory.h"
 #include "heap/paging/slots.h"
@@ -78,6 +79,8 @@ class Imports final : public SetOpener, public Slots::Reads {
   /// By import.
   std::map<uint8_t, std::function<void()>> used_;
   size_t examining_ = 0;
+  /// Copying a descriptor waits for a process that is in exec.
+  MappingLock copying_{MappingLock::kLongPatience};
   bool is_closed_ = false;
   std::multimap<Time, std::function<void()>> deadlines_;
   Timer pass_deadlines_{timers_, [this] { pass_deadlines(); }};

@@ -27,6 +27,8 @@ constexpr Duration kPauseBetweenTries = 50ms;
 /// Many times kRetryDelay, so that the pages which the kernel has refused get in.
 constexpr Duration kCalmTime = 1ms;
 
+constexpr const char* kBrokenLatch = "its userfaultfd does not work";
+
 Fd inherited(const kept::Found<kept::Agent>* earlier, size_t place) {
   return earlier != nullptr ? inherit_descriptor(*earlier, (*earlier)->descriptors.at(place))
                             : Fd();
@@ -73,7 +75,8 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
               lone_agent_.reset();
               lone_hook_.reset();
             }),
-      await_replacement_(loop.timers(), [this] { await_replacement(); }) {
+      await_replacement_(loop.timers(), [this] { await_replacement(); }),
+      open_fork_latch_(loop.timers(), [this] { open_fork_latch(); }) {
   channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
   space_.residency().charge_inherited(0, hold_program());
   if (earlier != nullptr) {
@@ -95,6 +98,17 @@ void AgentLink::resume(int parked_files) {
   look_for_stop_.start_in(next_look_ = kFirstLook);
   driver().await_batch();
   finish_attaching(parked_files);
+}
+
+void AgentLink::open_fork_latch() {
+  if (!new_latch_) return;
+  auto [latch, page] = *new_latch_;
+  const std::optional<bool> is_watched = latch.watch({page, page + kOsPageBytes});
+  if (!is_watched)
+    return open_fork_latch_.start_in(next_glance_ = std::min(2 * next_glance_, kLongestRetryDelay));
+  new_latch_.reset();
+  *is_watched ? finish_attaching(listener_.open_fork_latch(latch))
+              : fail_unless_dying(kBrokenLatch);
 }
 
 // Until now the agent would start again if the daemon died, so it has been given no work.
@@ -151,8 +165,9 @@ void AgentLink::on_message(Parcel* parcel) {
     if (!is_userfaultfd(parcel->fd.get())) return status_.fail("no userfaultfd reached the node");
     thread_ = static_cast<pid_t>(parcel->message.process);
     process_.set_agent_thread(thread_);
-    return finish_attaching(
-        listener_.open_fork_latch(std::move(parcel->fd), parcel->message.number));
+    new_latch_.emplace(std::move(parcel->fd), parcel->message.number);
+    next_glance_ = kRetryDelay;
+    return new_latch_->first.enable() ? open_fork_latch() : status_.fail(kBrokenLatch);
   }
   if (resuming_ != 0 && parcel->message.kind != job::Kind::read_events) {
     if (parcel->message.kind != job::Kind::resume || parcel->message.number != resuming_) return;
@@ -277,9 +292,12 @@ bool AgentLink::post_give_back() {
   }
   if (try_again_.running()) return false;
   if (!are_hooks_still(Need::may_pass)) return true;
-  if (!std::ranges::all_of(batch,
-                           [&](const auto& order) { return userfault_.watches(order.range); })) {
-    fail_unless_dying("a mapped file was replaced unseen, and could not go back to the kernel");
+  for (const Orders::Entry& order : batch) {
+    const std::optional<bool> is_watched = userfault_.watches(order.range);
+    if (is_watched == true) continue;
+    is_watched ? fail_unless_dying(
+                     "a mapped file was replaced unseen, and could not go back to the kernel")
+               : driver().wake_in(kRetryDelay);
     return true;
   }
   const auto settle = [this](const Orders::Entry& /*order*/, Orders::State state) {

@@ -21,7 +21,7 @@ class AgentLink final : AgentDriver::Thread {
     /// The process has exited or run another program. `whole` is false if that lost pages.
     virtual void agent_gone(bool whole) = 0;
     /// Gives the descriptor that goes with the answer.
-    virtual int open_fork_latch(Fd userfault, uintptr_t page) = 0;
+    virtual int open_fork_latch(Userfault latch) = 0;
     /// The kernel is to serve the file that is paged here.
     virtual void giving_back(Range range) = 0;
     /// Gives the record of the process, and the descriptor of its fork latch if it has one.
@@ -68,6 +68,7 @@ class AgentLink final : AgentDriver::Thread {
  private:
   void on_message(Parcel* parcel);
   void send_lifeline();
+  void open_fork_latch();
   void finish_attaching(int parked_files);
   void let_program_start();
   AgentDriver& driver() { return *paging_.agent(); }
@@ -137,6 +138,9 @@ class AgentLink final : AgentDriver::Thread {
   Timer rest_;
   Duration next_glance_{};
   Timer await_replacement_;
+  /// The fork latch and its page, until that is watched.
+  std::optional<std::pair<Userfault, uintptr_t>> new_latch_;
+  Timer open_fork_latch_;
   Lifetime lifetime_;
 };
 

@@ -6,7 +6,7 @@ namespace pagelend::pager {
 
 using Kind = job::Call::Kind;
 
-int64_t Calls::carry_out(const Call& call) {
+std::optional<int64_t> Calls::carry_out(const Call& call) {
   const Range range = call.range;
   if (!call.has_valid_range() && !(call.kind == Kind::hide && range.empty())) return -EINVAL;
   switch (call.kind) {

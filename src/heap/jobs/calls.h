@@ -22,8 +22,8 @@ class Calls {
   Calls& operator=(const Calls&) = delete;
   ~Calls() { count_hidden(0); }
 
-  /// Gives the call's result. Anything may be in the call.
-  int64_t carry_out(const Call& call);
+  /// Gives what Paging::answer takes. Anything may be in the call.
+  std::optional<int64_t> carry_out(const Call& call);
 
   pid_t pid = 0;
 

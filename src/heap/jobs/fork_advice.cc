@@ -6,8 +6,8 @@ namespace pagelend::pager {
 
 using Status = ProcessMemory::Status;
 
-void ForkAdvice::follow(const std::vector<KernelMapping>& parents,
-                        std::span<const Range> replaced) {
+void ForkAdvice::follow(const std::vector<KernelMapping>& parents, std::span<const Range> replaced,
+                        const std::function<void()>& done) {
   std::vector<Area> unchanged;
   for (const Range range : replaced)
     std::ranges::copy(space_.areas().within(range), std::back_inserter(unchanged));
@@ -16,39 +16,56 @@ void ForkAdvice::follow(const std::vector<KernelMapping>& parents,
     take_fork_advice(space_, mapping);
     for (const Area& area : areas) {
       const auto overlaps = [&](Range range) { return range.overlaps(area.range); };
-      if (std::ranges::none_of(replaced, overlaps)) compare_with_child(area, mapping);
+      if (std::ranges::none_of(replaced, overlaps)) uncompared_.emplace_back(area, mapping);
     }
   }
   for (const Area& area : unchanged) {
     space_.set_fork_advice(area.range, area.wiped_on_fork ? MADV_WIPEONFORK : MADV_KEEPONFORK);
     space_.set_fork_advice(area.range, area.omitted_on_fork ? MADV_DONTFORK : MADV_DOFORK);
   }
+  compare_rest(done);
+}
+
+void ForkAdvice::compare_rest(const std::function<void()>& done) {
+  for (; !uncompared_.empty(); uncompared_.pop_back()) {
+    const auto& [area, mapping] = uncompared_.back();
+    if (!compare_with_child(area, mapping))
+      return paging_.loader().after_stall([this, done] { compare_rest(done); });
+  }
   apply();
+  done();
 }
 
 // Advice that the tables lacked may have come before the copy or after it.
-void ForkAdvice::compare_with_child(const Area& before, const KernelMapping& parents) {
+bool ForkAdvice::compare_with_child(const Area& before, const KernelMapping& parents) {
+  const auto is_put_off = [this](Status status) {
+    return status == Status::late || (status == Status::busy && !memory_.has_event());
+  };
   if (before.omitted_on_fork || parents.has_flag("dc")) {
-    const Range half{before.range.start, before.range.start + kOsPageBytes};
-    const bool is_omitted = memory_.status_at(half) == Status::unmapped;
-    space_.set_fork_advice(before.range, is_omitted ? MADV_DONTFORK : MADV_DOFORK);
-    if (is_omitted) return;
+    const Status status =
+        memory_.status_at({before.range.start, before.range.start + kOsPageBytes});
+    if (is_put_off(status)) return false;
+    space_.set_fork_advice(before.range, status == Status::unmapped ? MADV_DONTFORK : MADV_DOFORK);
+    if (status == Status::unmapped) return true;
   }
-  if (before.file || before.wiped_on_fork == parents.has_flag("wf")) return;
-  if (const std::optional<bool> is_wiped = is_wiped_in_child(before.range))
-    space_.set_fork_advice(before.range, *is_wiped ? MADV_WIPEONFORK : MADV_KEEPONFORK);
+  if (before.file || before.wiped_on_fork == parents.has_flag("wf")) return true;
+  // What is missing of a resident page reads as zeros, whether it has been wiped or not.
+  const PageRef page = resident_page_in(before.range);
+  if (!page && !late_) return true;
+  const ProcessMemory::Filled filled = late_ ? *late_ : memory_.zero(page.range());
+  late_ = filled.late;
+  if (filled.status == Status::done)
+    space_.set_fork_advice(before.range, filled.overlap ? MADV_KEEPONFORK : MADV_WIPEONFORK);
+  return !is_put_off(filled.status);
 }
 
-// What is missing of a resident page reads as zeros, whether it has been wiped or not.
-std::optional<bool> ForkAdvice::is_wiped_in_child(Range range) {
+PageRef ForkAdvice::resident_page_in(Range range) {
   for (Chunk* chunk : space_.table().overlapping_as_they_are(range)) {
     for (PageRef page{chunk->is_folded() ? nullptr : chunk}; page; page = page.next()) {
-      if (!page->resident() || page.range().within(range) != page.range()) continue;
-      const ProcessMemory::Filled filled = memory_.zero(page.range());
-      return filled.status == Status::done ? std::optional(!filled.overlap) : std::nullopt;
+      if (page->resident() && page.range().within(range) == page.range()) return page;
     }
   }
-  return std::nullopt;
+  return {};
 }
 
 void ForkAdvice::give_up() {

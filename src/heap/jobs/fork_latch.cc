@@ -4,25 +4,14 @@
 #include "heap/paging/loader.h"
 
 namespace pagelend::pager {
-namespace {
-
-Userfault watching(Fd fresh, Range page) {
-  Userfault userfault(std::move(fresh));
-  if (page.start == 0) return userfault;
-  const bool works = userfault.enable() && (userfault.watch(page) || userfault.is_dead());
-  must(works ? 0 : -1, "its userfaultfd does not work");
-  return userfault;
-}
-
-}  // namespace
 
 ForkLatch::ForkLatch(EventLoop& loop, BlockingCalls blocking, JobStatus& status,
-                     ProcessHandle process, Fd userfault, uintptr_t page, Userfault& pages,
+                     ProcessHandle process, Userfault userfault, Userfault& pages,
                      InheritedLatches& children)
     : blocking_(blocking),
       status_(status),
       process_(std::move(process)),
-      userfault_(watching(std::move(userfault), {page, page + kOsPageBytes})),
+      userfault_(std::move(userfault)),
       pages_(pages),
       children_(children),
       finish_inspections_(loop.timers(), [this] { finish_inspections(); }),
@@ -76,7 +65,7 @@ void ForkLatch::hold() {
 
 bool ForkLatch::has_one_thread() const {
   return process_.look([pid = process_.pid()](pid_t agent) {
-    return has_one_thread_beside(pid, agent) && memory_sharers(pid, agent).empty();
+    return has_one_thread_beside(pid, agent) && !shares_memory(pid, agent);
   });
 }
 

@@ -15,11 +15,10 @@ namespace pagelend::pager {
 /// The latch is a second one, on a page above the doorbell, whose event is left unread meanwhile.
 class ForkLatch {
  public:
-  /// Throws std::system_error if `userfault` is not new, or the page cannot be watched. With a
-  /// `page` of 0 it is an earlier daemon's, which watches its page already. `pages` is the
-  /// process's first userfaultfd.
+  /// `userfault` watches its page already, and `pages` is the process's first userfaultfd. Throws
+  /// std::system_error.
   ForkLatch(EventLoop& loop, BlockingCalls blocking, JobStatus& status, ProcessHandle process,
-            Fd userfault, uintptr_t page, Userfault& pages, InheritedLatches& children);
+            Userfault userfault, Userfault& pages, InheritedLatches& children);
 
   int fd() const { return userfault_.fd(); }
 

@@ -58,8 +58,8 @@ void Process::end_job_if_exposed() {
       "where the job may use io_uring");
 }
 
-int Process::open_fork_latch(Fd userfault, uintptr_t page) try {
-  forks_.add_latch(agent_->process(), std::move(userfault), page);
+int Process::open_fork_latch(Userfault latch) try {
+  forks_.add_latch(agent_->process(), std::move(latch));
   forks_.require_known_pages();
   return held_userfaults_.parked_files();
 } catch (const std::system_error& error) {
@@ -173,7 +173,7 @@ void Process::carry_out(const Call& call) {
     case Kind::announce:
       return forks_.announce(call.range);
     case Kind::on_fork:
-      return forks_.answer_between_forks(calls_.carry_out(call));
+      return forks_.answer_between_forks(calls_.carry_out(call).value_or(0));
     case Kind::map_file:
       return files_.map_file(call);
     case Kind::note_read:
@@ -186,8 +186,7 @@ void Process::carry_out(const Call& call) {
       return answer(0);
     default:
       if (!call.adopts_range()) return answer(calls_.carry_out(call));
-      adopter_.adopt(call.range);
-      return answer(0);
+      return adopter_.try_to_adopt(call.range).has_value() ? answer(0) : answer(std::nullopt);
   }
 }
 
@@ -269,6 +268,7 @@ void Process::go_on_without_agent() {
 
 void Process::inherit_tables(const Earlier& earlier,
                              const AddressSpace::FindContent& find_content) {
+  userfault_.lock().await_earlier_daemons();
   record_->is_anchored = earlier->is_anchored;
   record_->lacks_raw_growth = earlier->lacks_raw_growth;
   record_->forking_parent = earlier->forking_parent;
@@ -285,8 +285,8 @@ void Process::inherit_tables(const Earlier& earlier,
 }
 
 void Process::resume_agent(const kept::Estate::Node& job, const kept::Found<kept::Agent>& earlier) {
-  ForkLatch& latch =
-      forks_.add_latch(agent_->process(), inherit_descriptor(earlier, earlier->descriptors[3]), 0);
+  ForkLatch& latch = forks_.add_latch(
+      agent_->process(), Userfault(inherit_descriptor(earlier, earlier->descriptors[3])));
   latch.inherit_doubts(job, earlier->descriptors[3]);
   latch.order().announce({record_->announced[0], record_->announced[1]});
   agent_->resume(held_userfaults_.parked_files());

@@ -124,14 +124,14 @@ class Process final : Paging::Listener, AgentLink::Listener {
 
   // These are what AgentLink tells.
   void agent_gone(bool whole) override;
-  int open_fork_latch(Fd userfault, uintptr_t page) override;
+  int open_fork_latch(Userfault latch) override;
   void giving_back(Range range) override { files_.kernel_mappings().add_unpaid(range); }
   std::pair<kept::Id, int> kept_parts() const override { return {record_.id(), forks_.latch_fd()}; }
   void lines_mapped(const job::Message& answer) override { lines_->answered(answer); }
 
   Changes& changes() { return paging_.changes(); }
   Faults& faults() { return paging_.faults(); }
-  void answer(int64_t result) { paging_.answer(result); }
+  void answer(std::optional<int64_t> result) { paging_.answer(result); }
   ProcessLife::Facts facts() { return {userfault_.is_dead(), changes().has_forks()}; }
   /// Ends the job, unless the agent has gone and no other process shares the memory.
   void fail_if_in_use(const char* reason);

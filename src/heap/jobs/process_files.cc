@@ -34,15 +34,20 @@ void ProcessFiles::accept_offer(Channel& channel, MappedFiles::Answer file) {
   paging_.faults().suspect_files();
 }
 
-int64_t ProcessFiles::map_offered(const Call& call) {
+void ProcessFiles::map_file(const Call& call) {
+  const std::optional<int64_t> result = map_offered(call);
+  if (result && (call.value & job::Call::kMoreFollows) == 0) {
+    offered_.reset();
+    offered_image_.reset();
+  }
+  paging_.answer(result);
+}
+
+std::optional<int64_t> ProcessFiles::map_offered(const Call& call) {
   if (!call.has_valid_range()) return -EINVAL;
   const auto has = [&](uint64_t flag) { return (call.value & flag) != 0; };
   std::shared_ptr<MappedFile> file = offered_;
   std::shared_ptr<Image> image = has(job::Call::kInImage) ? offered_image_ : nullptr;
-  if (!has(job::Call::kMoreFollows)) {
-    offered_.reset();
-    offered_image_.reset();
-  }
   if (!file || file->is_wanted() || (has(job::Call::kInImage) && !image)) return -EAGAIN;
   const uint64_t offset = round_down(call.value, kOsPageBytes);
   const uint64_t end = round_up(file->bytes(), kOsPageBytes);

@@ -27,7 +27,7 @@ class ProcessFiles {
   KernelMappings& kernel_mappings() { return kernel_mappings_; }
 
   /// These answer the agent's calls of their names. The second needs the options to be known.
-  void map_file(const Call& call) { paging_.answer(map_offered(call)); }
+  void map_file(const Call& call);
   void note_read(const Call& call);
 
   /// A writer waits for one of the job's files.
@@ -37,7 +37,7 @@ class ProcessFiles {
 
  private:
   void accept_offer(Channel& channel, MappedFiles::Answer file);
-  int64_t map_offered(const Call& call);
+  std::optional<int64_t> map_offered(const Call& call);
 
   JobStatus& status_;
   Imports& imports_;

@@ -20,9 +20,9 @@ ProcessForks::ProcessForks(EventLoop& loop, BlockingCalls blocking, Quota& quota
       flush_(loop.timers(), quota, space.residency(), paging.evictor()),
       room_(loop.timers(), quota, fork_pages, space.residency()) {}
 
-ForkLatch& ProcessForks::add_latch(const ProcessHandle& process, Fd userfault, uintptr_t page) {
+ForkLatch& ProcessForks::add_latch(const ProcessHandle& process, Userfault latch) {
   if (latch_) return *latch_;
-  return latch_.emplace(loop_, blocking_, status_, process, std::move(userfault), page, userfault_,
+  return latch_.emplace(loop_, blocking_, status_, process, std::move(latch), userfault_,
                         inherited_);
 }
 
@@ -59,8 +59,9 @@ void ProcessForks::answer_between_forks(int64_t result) {
 
 void ProcessForks::inspect(ProcessForks* parent, bool is_paged) {
   advice_.await();
-  if (parent == nullptr || !parent->latch_) return follow({}, {});
-  parent->latch_->inspect(is_paged, lifetime_.guard(std::bind_front(&ProcessForks::follow, this)));
+  if (parent == nullptr || !parent->latch_) return follow({}, {}, {});
+  parent->latch_->inspect(
+      is_paged, lifetime_.guard(std::bind_front(&ProcessForks::follow, this, parent->pause())));
 }
 
 void ProcessForks::resume(ProcessForks* parent, bool is_paged) {
@@ -69,7 +70,8 @@ void ProcessForks::resume(ProcessForks* parent, bool is_paged) {
 }
 
 // Without the parent's mappings, all that is safe is to leave what the child has with the kernel.
-void ProcessForks::follow(const std::vector<KernelMapping>& parents, const ForkDoubts& doubts) {
+void ProcessForks::follow(const std::shared_ptr<void>& pause,
+                          const std::vector<KernelMapping>& parents, const ForkDoubts& doubts) {
   doubts.settle(paging_, space_.areas());
   if (parents.empty()) {
     if (userfault_.is_dead()) return;
@@ -77,9 +79,10 @@ void ProcessForks::follow(const std::vector<KernelMapping>& parents, const ForkD
     if (space_.has_scratch_pages()) return advice_.give_up();
     paging_.changes().add(Changes::Discarded{job::kEverywhere});
   }
-  advice_.follow(parents, doubts.replaced);
-  record_.forking_parent = 0;
-  paging_.changes().apply();
+  advice_.follow(parents, doubts.replaced, [this, pause] {
+    record_.forking_parent = 0;
+    paging_.changes().apply();
+  });
 }
 
 bool ProcessForks::require_known_pages() {

@@ -20,7 +20,7 @@ class ProcessForks {
   ForkRoom& room() { return room_; }
 
   /// The arguments are as in ForkLatch, and it throws as that does. Only the first call counts.
-  ForkLatch& add_latch(const ProcessHandle& process, Fd userfault, uintptr_t page);
+  ForkLatch& add_latch(const ProcessHandle& process, Userfault latch);
   /// Negative unless the process has an agent that has sent its latch.
   int latch_fd() const { return latch_ ? latch_->fd() : -1; }
   /// Gives a copy of it to InheritedLatches, for when the agent has gone.
@@ -49,7 +49,8 @@ class ProcessForks {
   bool require_known_pages();
 
  private:
-  void follow(const std::vector<KernelMapping>& parents, const ForkDoubts& doubts);
+  void follow(const std::shared_ptr<void>& pause, const std::vector<KernelMapping>& parents,
+              const ForkDoubts& doubts);
 
   EventLoop& loop_;
   BlockingCalls blocking_;

@@ -52,7 +52,14 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
 void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel,
                      const kept::Found<kept::Agent>* earlier) {
   calls_.pid = channel->peer().pid;
-  channel->process().pass_to(job.blocking.user());
+  if (const uid_t user = job.blocking.user(); channel->process().user() != user) {
+    const auto pass = [process = channel->process(), user]() mutable {
+      process.pass_to(user);
+      return process;
+    };
+    channel->process() =
+        MappingLock(MappingLock::kLongPatience).attempt(pass).now.value_or(channel->process());
+  }
   agent_.emplace(node.loop, node.blocking, job.status, space_, paging_, userfault_,
                  std::move(channel), number_, static_cast<AgentLink::Listener&>(*this), earlier);
   prepare_core_limit(*agent_);

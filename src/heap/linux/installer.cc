@@ -29,7 +29,7 @@ Userfault::Filled copy(Userfault& userfault, const Install& install, Bytes page)
   if (install.image != nullptr) {
     if (!page.empty() && !install.image->write(install.image_page, page))
       return {.status = Status::failed};
-    for (const auto& other : install.also) other.memory->map_image(other.range);
+    for (const auto& other : install.also) other.late = other.memory->map_image(other.range).late;
     return userfault.map_image(install.range);
   }
   return userfault.fill(install.range, &page[install.offset], install.writable, false);
@@ -89,7 +89,6 @@ std::span<uffd_msg> Installer::read(Client& client, Userfault& userfault,
   if (!close_turnstile(now() + kLongestWaitToRead)) return {};
   report(&client);
   const std::span<uffd_msg> messages = userfault.read(room);
-  const auto is_event = [](const uffd_msg& each) { return each.event != UFFD_EVENT_PAGEFAULT; };
   if (std::ranges::any_of(messages, is_event)) refuse_waiting(client);
   open_turnstile();
   next_read_ = now() + kBetweenReads;
@@ -119,7 +118,8 @@ bool Installer::pass_turnstile() {
   }
 }
 
-// Neighbours in neighbouring buffers take one call. What that leaves out goes by itself.
+// Neighbours in neighbouring buffers take one call. What that leaves out goes by itself. If it is
+// late, each may have come, and the next try finds out.
 void Installer::copy_all(std::span<Task* const> tasks) {
   const auto is_plain = [](const Task* task) {
     return task->install.image == nullptr && task->install.range.bytes() == kPageBytes;
@@ -142,8 +142,9 @@ void Installer::copy_all(std::span<Task* const> tasks) {
     constexpr uint64_t kBoth = 3;
     for (Task* task : run) {
       const uint64_t halves = std::exchange(whole.halves, whole.halves >> 2U) & kBoth;
-      task->filled =
-          halves == kBoth ? Userfault::Filled{} : copy(*task->userfault, task->install, task->page);
+      task->filled = whole.late        ? Userfault::Filled{.status = Status::busy, .progress = true}
+                     : halves == kBoth ? Userfault::Filled{}
+                                       : copy(*task->userfault, task->install, task->page);
       task->filled.halves |= halves;
       task->filled.progress |= halves != 0;
     }

@@ -153,8 +153,8 @@ void LocalWakers::expect(const Userfault& userfault, pid_t process, const Fault&
   Thread& thread = threads_->at(static_cast<size_t>(fault.thread) % kPlaces);
   if (time >= thread.next_look && thread.may_have_moved && thread.may_have_moved.exchange(false)) {
     thread.next_look = time + kBetweenLooks;
-    loop_.waker().run([kept = threads_, &thread, process, id = fault.thread] {
-      thread.core = last_core_of(process, id);
+    loop_.waker().run([kept = threads_, &thread, process, id = fault.thread, lock = looks_] {
+      thread.core = lock.attempt([=] { return last_core_of(process, id); }).now.value_or(-1);
     });
   }
   const int core = thread.core;

@@ -75,6 +75,8 @@ class LocalWakers {
   std::vector<Wait> waits_;
   std::vector<std::unique_ptr<Sitter>> sitters_;
   std::deque<Handed> handed_;
+  /// A look for a thread's core waits for a process that is in exec.
+  MappingLock looks_{MappingLock::kLongPatience};
   Timer follow_up_;
 };
 

@@ -7,17 +7,36 @@
 #include <algorithm>
 #include <fstream>
 #include <iterator>
+#include <map>
 
 #include "agent/control.h"
+#include "heap/linux/mapping_lock.h"
 
 namespace pagelend::pager {
 
-std::vector<pid_t> memory_sharers(pid_t process, pid_t thread) {
-  std::vector<pid_t> others = all_processes();
-  std::erase_if(others, [&](pid_t other) {
-    return other == process || syscall(SYS_kcmp, thread, other, KCMP_VM, 0, 0) != 0;
+// The kernel compares nothing with a process that hangs in exec. Such a one is asked only once, and
+// counts if it runs a program of the same size.
+bool shares_memory(pid_t process, pid_t thread) {
+  thread_local std::map<pid_t, MappingLock> hung;
+  std::erase_if(hung, [](const auto& each) { return !each.second.is_stalled(); });
+  for (std::vector<pid_t> others = all_processes();;) {
+    std::erase_if(others, [&](pid_t other) { return other == process || hung.contains(other); });
+    const auto asked = std::make_shared<std::atomic<pid_t>>();
+    const MappingLock lock(MappingLock::kLongPatience);
+    const std::optional<bool> shares =
+        lock.attempt([=] {
+              return std::ranges::any_of(others, [&](pid_t other) {
+                return syscall(SYS_kcmp, thread, *asked = other, KCMP_VM, 0, 0) == 0;
+              });
+            })
+            .now;
+    if (shares == true || has_exited(thread)) return true;
+    if (shares) break;
+    hung.emplace(*asked, lock);
+  }
+  return std::ranges::any_of(hung, [thread](const auto& each) {
+    return status_line(each.first, "VmExe:") == status_line(thread, "VmExe:");
   });
-  return others;
 }
 
 pid_t tracer_of(pid_t thread) {

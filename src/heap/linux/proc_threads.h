@@ -12,8 +12,8 @@
 
 namespace pagelend::pager {
 
-/// The processes other than `process` that share the memory of its thread `thread`.
-std::vector<pid_t> memory_sharers(pid_t process, pid_t thread);
+/// Whether another process may share the memory of this thread, which is not its process's first.
+bool shares_memory(pid_t process, pid_t thread);
 
 pid_t tracer_of(pid_t thread);
 /// Whether it has a tracer other than the daemon.

@@ -1,212 +1,135 @@
 #include "heap/linux/userfault.h"
 
-#include <poll.h>
-#include <sys/ioctl.h>
-#include <sys/mman.h>
+#include <sys/stat.h>
 
-#include <filesystem>
+#include <algorithm>
 
 namespace pagelend::pager {
 namespace {
 
 using Status = Userfault::Status;
 
-/// The lowest address that can be mapped, to the highest without five-level page tables.
-constexpr Range kAllMappable{Userfault::kProbed, 0x7ffffffff000};
+/// Whoever has asked does so again within this time after the stall, or no longer wants to know.
+constexpr Duration kLifeOfAnswers = 5 * kLongestRetryDelay;
+constexpr size_t kMostAnswers = 4096;
 
-/// Nothing of the daemon's is mapped here. Lower addresses are refused before the range is looked
-/// at.
-constexpr uintptr_t kNeverMapped = 0x10000;
-
-Status status_of(int error) {
-  switch (error) {
-    case EAGAIN:
-      return Status::busy;
-    case ENOENT:
-      return Status::unmapped;
-    case ESRCH:
-      return Status::dead;
-    default:
-      return Status::failed;
-  }
-}
-
-uffdio_range kernel_range(Range range) { return {range.start, range.bytes()}; }
-
-// UFFDIO_CONTINUE does nothing to anonymous memory, but first looks whether an event is on its way,
-// and whether the process is there.
-Status probe(int userfaultfd,
-             Range range = {kAllMappable.start, kAllMappable.start + kOsPageBytes}) {
-  uffdio_continue request{.range = kernel_range(range)};
-  return ioctl(userfaultfd, UFFDIO_CONTINUE, &request) == 0 ? Status::done : status_of(errno);
-}
-
-// Where it may be an image, UFFDIO_CONTINUE would map whatever that holds. This copy cannot be
-// made.
-Status probe_any(int userfaultfd, Range range) {
-  uffdio_copy request{.dst = range.start, .src = kNeverMapped, .len = range.bytes()};
-  ioctl(userfaultfd, UFFDIO_COPY, &request);
-  return status_of(errno);
+uint32_t inode_of(int fd) {
+  struct stat status{};
+  fstat(fd, &status);
+  return static_cast<uint32_t>(status.st_ino);
 }
 
 }  // namespace
 
-bool is_userfaultfd(int fd) {
-  std::error_code unknown;
-  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), unknown) ==
-         "anon_inode:[userfaultfd]";
+Userfault::Shared::Shared(Fd fd, Duration patience)
+    : blocking(std::move(fd)),
+      lock(patience, inode_of(blocking.fd()), [userfault = blocking] { userfault.wake_all(); }) {}
+
+// The last close takes the lock too.
+Userfault::Shared::~Shared() {
+  if (blocking.fd() < 0) return;
+  MappingLock().attempt([last = std::pair(std::move(blocking), std::move(lock))] { return true; });
 }
 
-bool Userfault::enable() {
-  uffdio_api api{.api = UFFD_API,
-                 .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
-                             UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_EVENT_REMOVE |
-                             UFFD_FEATURE_THREAD_ID | UFFD_FEATURE_EXACT_ADDRESS |
-                             UFFD_FEATURE_PAGEFAULT_FLAG_WP};
-  return ioctl(fd(), UFFDIO_API, &api) == 0;
+// A process may keep its lock so busy that every call is late. It must get on all the same.
+template <class Call>
+std::optional<Status> Userfault::ask(Question question, Range range, Call call) {
+  if (lock().is_stalled()) return std::nullopt;
+  auto& answers = shared_->answers;
+  if (answers.size() > kMostAnswers ||
+      (!answers.empty() && Time::clock::now() > shared_->newest->given + kLifeOfAnswers)) {
+    answers.clear();
+  }
+  const std::tuple key{question, range.start, range.end};
+  const auto known = answers.find(key);
+  const auto answer = known != answers.end() ? known->second : nullptr;
+  if (question == Question::watch) answers.clear();
+  if (answer && answer->status != Status::busy && (question == Question::watch || !has_event()))
+    return answer->status;
+  const Attempt<Answer> attempt = lock().attempt([userfault = blocking(), range, call] {
+    return Answer{std::invoke(call, userfault, range), Time::clock::now()};
+  });
+  if (attempt.late) answers[key] = shared_->newest = attempt.late;
+  return attempt.now ? std::optional(attempt.now->status) : std::nullopt;
+}
+
+template <class Call>
+Userfault::Filled Userfault::change(Call call) {
+  const Attempt<Filled> attempt = lock().attempt(std::bind_front(std::move(call), blocking()));
+  return attempt.now.value_or(
+      Filled{.status = attempt.late ? Status::late : Status::busy, .late = attempt.late});
 }
 
 std::span<uffd_msg> Userfault::read(std::span<uffd_msg> room) {
-  const ssize_t bytes = ::read(fd(), room.data(), room.size_bytes());
-  return room.first(static_cast<size_t>(std::max<ssize_t>(bytes, 0)) / sizeof(uffd_msg));
+  if (lock().is_stalled()) return {};
+  const std::span<uffd_msg> messages = blocking().read(room);
+  if (std::ranges::any_of(messages, is_event)) shared_->answers.clear();
+  return messages;
 }
 
-bool Userfault::watch_writes(Range range) {
-  uffdio_register request{.range = kernel_range(range), .mode = UFFDIO_REGISTER_MODE_WP};
-  return ioctl(fd(), UFFDIO_REGISTER, &request) == 0;
+std::optional<bool> Userfault::watch(Range range, uint64_t more_modes) {
+  const auto status =
+      ask(Question::watch, range, [more_modes](const BlockingUserfault& userfault, Range all) {
+        return userfault.watch(all, more_modes) ? Status::done : Status::failed;
+      });
+  return status ? std::optional(status == Status::done) : std::nullopt;
 }
 
-bool Userfault::write_protect(Range range) {
-  uffdio_writeprotect request{.range = kernel_range(range), .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-  return ioctl(fd(), UFFDIO_WRITEPROTECT, &request) == 0;
-}
-
-bool Userfault::watch(Range range, uint64_t more_modes) {
-  uffdio_register request{
-      .range = kernel_range(range),
-      .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP | more_modes};
-  return ioctl(fd(), UFFDIO_REGISTER, &request) == 0;
-}
-
-void Userfault::unwatch(Range range) {
-  uffdio_range request = kernel_range(range);
-  ioctl(fd(), UFFDIO_UNREGISTER, &request);
-}
-
-// The kernel fills within one mapping at a time, and mprotect splits mappings without an event.
-template <class Request>
-Userfault::Filled Userfault::fill_by(Range range, Request request) {
-  Filled filled;
-  size_t step = range.bytes();
-  for (uintptr_t at = range.start; at < range.end && filled.status == Status::done;) {
-    const size_t asked = std::min(step, range.end - at);
-    const int64_t done = request(Range{at, at + asked});
-    if (done > 0) {
-      filled.progress = true;
-      for (const uintptr_t end = at + static_cast<size_t>(done); at < end; at += kOsPageBytes) {
-        const size_t half = (at - range.start) / kOsPageBytes;
-        if (half < 64) filled.halves |= uint64_t{1} << half;
-      }
-      step = range.bytes();
-    } else if (errno == EEXIST) {
-      filled.overlap = true;
-      at += kOsPageBytes;
-    } else if (errno == ENOENT && asked > kOsPageBytes) {
-      step = round_up(asked / 2, kOsPageBytes);
-    } else {
-      filled.status = status_of(errno);
-    }
-  }
-  if (filled.overlap || filled.status == Status::unmapped) wake(range);
-  return filled;
+bool Userfault::unwatch(Range range) {
+  shared_->answers.clear();
+  const auto call = [range](const BlockingUserfault& userfault) {
+    userfault.unwatch(range);
+    return Filled{};
+  };
+  return change(call).status != Status::busy;
 }
 
 Userfault::Filled Userfault::fill(Range range, const std::byte* bytes, bool writable, bool wakes) {
-  return fill_by(range, [&](Range part) {
-    uffdio_copy copy{
-        .dst = part.start,
-        .src = reinterpret_cast<uintptr_t>(bytes + (part.start - range.start)),
-        .len = part.bytes(),
-        .mode = (writable ? 0 : UFFDIO_COPY_MODE_WP) | (wakes ? 0 : UFFDIO_COPY_MODE_DONTWAKE)};
-    ioctl(fd(), UFFDIO_COPY, &copy);
-    return copy.copy;
+  return change([=, kept = std::vector(bytes, bytes + range.bytes())](const auto& userfault) {
+    return userfault.fill(range, kept.data(), writable, wakes);
   });
 }
 
 Userfault::Filled Userfault::map_image(Range range) {
-  /// UFFDIO_CONTINUE_MODE_WP, of Linux 6.3.
-  constexpr uint64_t kWriteProtected = 2;
-  return fill_by(range, [&](Range part) {
-    uffdio_continue request{.range = kernel_range(part),
-                            .mode = UFFDIO_CONTINUE_MODE_DONTWAKE | kWriteProtected};
-    ioctl(fd(), UFFDIO_CONTINUE, &request);
-    return request.mapped;
-  });
+  return change([range](const auto& userfault) { return userfault.map_image(range); });
 }
 
-Userfault::Filled Userfault::fill_with_zeros(Range range, bool wakes) {
-  alignas(kOsPageBytes) static std::byte zeros[kMaxZeroBytes];
-  return fill(range, zeros, true, wakes);
+Userfault::Filled Userfault::fill_with_zeros(Range range) {
+  return change([range](const auto& userfault) { return userfault.fill_with_zeros(range); });
 }
 
 Status Userfault::make_writable(Range range) {
-  uffdio_writeprotect request{.range = kernel_range(range)};
-  if (ioctl(fd(), UFFDIO_WRITEPROTECT, &request) == 0) return Status::done;
-  const Status status = status_of(errno);
-  if (status != Status::unmapped) return status;
-  if (range.bytes() == kOsPageBytes) {
-    wake(range);
-    return status;
-  }
-  const uintptr_t middle = round_down(range.start + range.bytes() / 2, kOsPageBytes);
-  const Status first = make_writable({range.start, middle});
-  return first == Status::busy ? first : make_writable({middle, range.end});
+  return change([range](const auto& userfault) { return Filled{userfault.make_writable(range)}; })
+      .status;
 }
 
-// UFFDIO_POISON, of Linux 6.6, has the layout of UFFDIO_CONTINUE.
-void Userfault::poison(uintptr_t half) {
-  uffdio_continue request{.range = {half, kOsPageBytes}};
-  ioctl(fd(), _IOWR(UFFDIO, 8, uffdio_continue), &request);
-}
-
-// A fault that has been read before comes again once its thread is woken.
 std::vector<Fd> Userfault::refuse_faults() {
-  std::vector<Fd> children;
-  pollfd readable{.fd = fd(), .events = POLLIN};
-  std::array<uffd_msg, 64> room{};
-  const bool has_some = poll(&readable, 1, 0) == 1 && readable.revents == POLLIN;
-  for (const uffd_msg& message : has_some ? read(room) : std::span<uffd_msg>()) {
-    if (message.event == UFFD_EVENT_FORK)
-      children.emplace_back(static_cast<int>(message.arg.fork.ufd));
-    if (message.event != UFFD_EVENT_PAGEFAULT) continue;
-    const uintptr_t half = round_down(message.arg.pagefault.address, kOsPageBytes);
-    const bool is_missing = (message.arg.pagefault.flags & UFFD_PAGEFAULT_FLAG_WP) == 0;
-    is_missing ? poison(half) : void(make_writable({half, half + kOsPageBytes}));
-  }
-  wake_all();
-  return children;
+  return blocking().refuse_faults([this](const std::function<void()>& refuse) {
+    lock().attempt([refuse] {
+      refuse();
+      return true;
+    });
+  });
 }
 
-void Userfault::wake(Range range) {
-  uffdio_range request = kernel_range(range);
-  ioctl(fd(), UFFDIO_WAKE, &request);
+bool Userfault::is_dead() const {
+  return lock().attempt(std::bind_front(&BlockingUserfault::is_dead, blocking())).now == true;
 }
 
-void Userfault::wake_all() { wake(kAllMappable); }
+std::optional<bool> Userfault::watches(Range range) {
+  const auto status = ask(Question::watches, range, &BlockingUserfault::status_of_all);
+  return status ? std::optional(status != Status::unmapped) : std::nullopt;
+}
 
-bool Userfault::is_dead() const { return probe(fd()) == Status::dead; }
+Status Userfault::status_at(Range range) {
+  return ask(Question::status_at, range, &BlockingUserfault::status_at).value_or(Status::busy);
+}
 
-bool Userfault::has_event() { return probe(fd()) == Status::busy; }
-
-Status Userfault::status_at(Range range) { return probe_any(fd(), range); }
-
-bool Userfault::watches_as_one(Range range) { return probe(fd(), range) != Status::unmapped; }
-
-bool Userfault::watches(Range range) {
-  if (status_at(range) != Status::unmapped) return true;
-  if (range.bytes() == kOsPageBytes) return false;
-  const uintptr_t middle = round_down(range.start + range.bytes() / 2, kOsPageBytes);
-  return watches({range.start, middle}) && watches({middle, range.end});
+std::optional<bool> Userfault::watches_as_one(Range range) {
+  const Status status =
+      ask(Question::watches_as_one, range, &BlockingUserfault::status_of_anonymous)
+          .value_or(Status::busy);
+  return status != Status::busy ? std::optional(status != Status::unmapped) : std::nullopt;
 }
 
 }  // namespace pagelend::pager

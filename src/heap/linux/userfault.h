@@ -1,74 +1,80 @@
 #pragma once
 
-#include <linux/userfaultfd.h>
+#include <map>
 
-#include <memory>
-#include <span>
-#include <vector>
-
-#include "heap/paging/process_memory.h"
-#include "os/fd.h"
+#include "heap/linux/blocking_userfault.h"
+#include "heap/linux/mapping_lock.h"
 
 namespace pagelend::pager {
 
 inline constexpr const char* kTampered = "it tampered with its userfaultfd";
 
-/// One process's userfaultfd. No call throws, since the process can change or die at any time.
+/// One process's userfaultfd, for a thread that serves others too. No call waits for the process,
+/// which is stalled instead, as ProcessMemory describes. BlockingUserfault describes the calls.
+/// Those that can give nothing do so for a stall, and are to be repeated after it.
+/// Workers may fill, map and wake, and all else is for one thread.
 class Userfault {
  public:
   using Status = ProcessMemory::Status;
   using Filled = ProcessMemory::Filled;
 
-  explicit Userfault(Fd fd) : fd_(std::make_shared<Fd>(std::move(fd))) {}
-  int fd() const { return fd_->get(); }
+  explicit Userfault(Fd fd, Duration patience = MappingLock::kPatience)
+      : shared_(std::make_shared<Shared>(std::move(fd), patience)) {}
+  int fd() const { return blocking().fd(); }
+  /// For the blocking pool.
+  const BlockingUserfault& blocking() const { return shared_->blocking; }
+  /// For other calls that take the process's mapping lock.
+  const MappingLock& lock() const { return shared_->lock; }
 
-  /// Sets up a descriptor that a job has sent. False if it is no new userfaultfd.
-  bool enable();
-
-  /// The messages that are waiting, as many as fit.
+  bool enable() { return blocking().enable(); }
+  /// Gives nothing while the process is stalled.
   std::span<uffd_msg> read(std::span<uffd_msg> room);
 
-  bool watch(Range range, uint64_t more_modes = 0);
-  /// The same for writes to what `write_protect` covers, and for no missing page.
-  bool watch_writes(Range range);
-  bool write_protect(Range range);
-  void unwatch(Range range);
-  /// Fills what is missing, and wakes the threads that wait for it.
-  /// Without `wakes`, that is left to the caller.
+  std::optional<bool> watch(Range range, uint64_t more_modes = 0);
+  /// False if the process is stalled already. Otherwise it is done before the next message is read.
+  bool unwatch(Range range);
   Filled fill(Range range, const std::byte* bytes, bool writable, bool wakes = true);
-  /// Maps pages that an image has, write-protected, and wakes nobody.
   Filled map_image(Range range);
-  /// At most kMaxZeroBytes, writable.
-  Filled fill_with_zeros(Range range, bool wakes = true);
+  Filled fill_with_zeros(Range range);
   Status make_writable(Range range);
-  /// For memory that nobody serves any more. Whoever waits for a page gets SIGBUS, or EFAULT in a
-  /// system call. Call it again and again. Gives the userfaultfds of children forked meanwhile.
   std::vector<Fd> refuse_faults();
-  void wake(Range range);
-  void wake_all();
+  void wake(Range range) { blocking().wake(range); }
+  void wake_all() { blocking().wake_all(); }
+  /// False while it is stalled.
   bool is_dead() const;
-  /// A thread has changed the mappings, and its event is unread or has only just been read.
-  bool has_event();
-  /// False if the kernel has unmapped some of it, which it does not always report.
-  bool watches(Range range);
-  /// Does nothing, and gives `failed` or `done` if one watched mapping has the whole range.
+  bool has_event() { return blocking().has_event(); }
+  /// False if the kernel has unmapped some of it, which it does not always report. It is true while
+  /// `has_event`.
+  std::optional<bool> watches(Range range);
   Status status_at(Range range);
-  /// One of the kernel's mappings has all of it, and is watched. Also true while `has_event`.
-  bool watches_as_one(Range range);
-
-  /// The address that `has_event` and `is_dead` ask about, which must never map an image.
-  static constexpr uintptr_t kProbed = 0x10000;
-  static constexpr size_t kMaxZeroBytes = 64 * kOsPageBytes;
+  /// As in ProcessMemory.
+  std::optional<bool> watches_as_one(Range range);
 
  private:
-  void poison(uintptr_t half);
-  /// `request` fills part of the range, and gives the bytes that it has, or 0 with errno set.
-  template <class Request>
-  Filled fill_by(Range range, Request request);
+  enum class Question : uint8_t { watch, watches, status_at, watches_as_one };
+  struct Answer {
+    Status status{};
+    Time given;
+  };
+  struct Shared {
+    Shared(Fd fd, Duration patience);
+    Shared(const Shared&) = delete;
+    Shared& operator=(const Shared&) = delete;
+    ~Shared();
 
-  std::shared_ptr<Fd> fd_;
+    BlockingUserfault blocking;
+    MappingLock lock;
+    /// What has come too late for whoever asked, and the newest of those.
+    std::map<std::tuple<Question, uintptr_t, uintptr_t>, std::shared_ptr<const Answer>> answers;
+    std::shared_ptr<const Answer> newest;
+  };
+
+  template <class Call>
+  std::optional<Status> ask(Question question, Range range, Call call);
+  template <class Call>
+  Filled change(Call call);
+
+  std::shared_ptr<Shared> shared_;
 };
-
-bool is_userfaultfd(int fd);
 
 }  // namespace pagelend::pager

@@ -21,6 +21,7 @@ class UserfaultMemory final : public ProcessMemory {
   std::span<const KernelMessage> read(Client& client) override;
   void hearing(const KernelMessage* event) override;
   bool has_event() override { return userfault_.has_event(); }
+  bool is_stalled() const override { return userfault_.lock().is_stalled(); }
 
   void install(Client& client, const Install& install, Bytes page) override {
     installer_.install(client, userfault_, install, page);
@@ -30,7 +31,7 @@ class UserfaultMemory final : public ProcessMemory {
     return userfault_.fill(range, bytes.data(), true);
   }
   Filled zero(Range range) override { return userfault_.fill_with_zeros(range); }
-  bool watch_image(Range range) override {
+  std::optional<bool> watch_image(Range range) override {
     return userfault_.watch(range, UFFDIO_REGISTER_MODE_MINOR);
   }
   Filled map_image(Range range) override { return userfault_.map_image(range); }
@@ -41,9 +42,11 @@ class UserfaultMemory final : public ProcessMemory {
   }
   void wake_all() override { userfault_.wake_all(); }
 
-  bool watch(Range range) override { return userfault_.watch(range); }
+  std::optional<bool> watch(Range range) override { return userfault_.watch(range); }
   Status status_at(Range range) override { return userfault_.status_at(range); }
-  bool watches_as_one(Range range) override { return userfault_.watches_as_one(range); }
+  std::optional<bool> watches_as_one(Range range) override {
+    return userfault_.watches_as_one(range);
+  }
 
   Time clock() const override { return Time::clock::now(); }
   Time polled_until() const override { return loop_.polling().until(); }

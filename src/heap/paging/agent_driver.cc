@@ -60,14 +60,23 @@ void AgentDriver::await_batch() {
   silence_.start_in(kLookInterval);
 }
 
-void AgentDriver::batch_done() {
-  if (!orders_.busy()) return;
-  worked_ += timers_.now() - posted_;
+void AgentDriver::set_stalled(bool is_stalled) {
+  if (is_stalled && !is_silent_ && !silence_.running()) await_batch();
+  if (std::exchange(is_stalled_, is_stalled) && !is_stalled && !orders_.busy()) end_silence();
+}
+
+void AgentDriver::end_silence() {
   silence_.cancel();
   follow_tracer_.cancel();
   set_frozen(false);
   count_overlooked(0);
   if (std::exchange(is_silent_, false)) residency_.unpark();
+}
+
+void AgentDriver::batch_done() {
+  if (!orders_.busy()) return;
+  worked_ += timers_.now() - posted_;
+  end_silence();
   orders_.finish_batch();
   if (orders_.busy()) await_batch();
   changes_.apply();
@@ -75,7 +84,7 @@ void AgentDriver::batch_done() {
 }
 
 void AgentDriver::work() {
-  if (held_) return;
+  if (changes_.is_stalled() || held_) return;
   if (orders_.busy()) return queue_batch();
   queued_ = 0;
   if (evictor_.is_fruitless()) rest();

@@ -35,6 +35,8 @@ class AgentDriver {
   void wake_in(Duration delay) { work_.start_in(delay); }
   /// While held, our tables lag behind the kernel's, so no order is posted.
   void hold(bool held);
+  /// A stalled process can evict nothing, like one whose agent is silent.
+  void set_stalled(bool is_stalled);
 
   /// Call it after posting orders other than evictions.
   void await_batch();
@@ -49,6 +51,7 @@ class AgentDriver {
   size_t threads_wanted();
   bool is_spared() const;
   void on_silence();
+  void end_silence();
   void follow_tracer();
   void set_frozen(bool is_frozen);
   void count_overlooked(size_t pages);
@@ -66,6 +69,7 @@ class AgentDriver {
   Thread& thread_;
   Orders orders_;
   bool held_ = false;
+  bool is_stalled_ = false;
   /// The process is parked until the agent has finished its batch.
   bool is_silent_ = false;
   /// As in Quota.

@@ -142,7 +142,8 @@ bool Changes::needs_calm() const { return events_since_calm_ >= kEventsUntilCalm
 bool Changes::is_restless() const { return events_since_calm_ >= 2 * kEventsUntilCalmIsNeeded; }
 
 void Changes::await_calm() {
-  queue_.empty() && !memory_.has_event() ? forget_late_events() : await_calm_.start_in(kRetryDelay);
+  queue_.empty() && !memory_.has_event() ? forget_late_events()
+                                         : await_calm_.start_in(loader_.retry_delay());
 }
 
 void Changes::drop_calls() {
@@ -178,17 +179,19 @@ bool Changes::has_moves_to(Range range) const {
 
 void Changes::apply() {
   const auto apply_any = [this](auto& change) { return apply(change); };
+  loader_.end_stall();
   for (size_t left = kMaxChangesAtOnce; !queue_.empty() && !given_up_; --left) {
     if (left == 0) apply_more_.ask();
     loader_.withdraw();
-    if (left == 0 || !std::visit(apply_any, queue_.front())) break;
+    if (left == 0 || is_stalled() || !std::visit(apply_any, queue_.front())) break;
     queue_.pop_front();
     loader_.forget_stale();
   }
   if (queue_.size() > kMaxChanges) {
     status_.fail("its agent has stopped in the middle of an eviction");
   }
-  queue_.empty() ? loader_.resume() : loader_.pause();
+  queue_.empty() && !is_stalled() ? loader_.resume() : loader_.pause();
+  if (is_stalled()) ask_again_.start_in(loader_.retry_delay());
   listener_.applied();
 }
 
@@ -346,7 +349,8 @@ bool Changes::apply(const Call& call) {
   forget_late_events();
   if (call.changes_pages() && !recall_near(call.range.within(job::kEverywhere))) return false;
   listener_.carry_out(call);
-  return true;
+  if (repeats_call_) ask_again_.start_in(kRetryDelay);
+  return !std::exchange(repeats_call_, false);
 }
 
 // The change stays for ever, so that no fault is served from tables which have missed it.

@@ -90,6 +90,10 @@ class Changes {
   void cut_later(uintptr_t address);
 
   bool empty() const { return queue_.empty(); }
+  /// As in Loader. None is applied meanwhile.
+  bool is_stalled() { return loader_.is_stalled(); }
+  /// The call that is being carried out has met a stall, and is to be carried out again after it.
+  void repeat_call() { repeats_call_ = true; }
   /// Many events have come without a moment in which none was on its way. Late ones cannot be told
   /// apart for much longer, and the kernel installs no page meanwhile.
   bool needs_calm() const;
@@ -140,6 +144,7 @@ class Changes {
   kept::Record<kept::Doubt> doubt_;
   size_t events_since_calm_ = 0;
   bool given_up_ = false;
+  bool repeats_call_ = false;
   SlicedTask apply_more_;
   Timer await_calm_;
   Timer ask_again_;

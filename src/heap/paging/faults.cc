@@ -52,7 +52,7 @@ Faults::Faults(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& sp
 
 void Faults::serve(const Fault& fault, Charge charge) {
   if (waiting_.contains(fault) && !is_exempt(fault)) return;
-  if (loader_.paused()) return hold(fault);
+  if (loader_.is_stalled() || loader_.paused()) return hold(fault);
   if (staging_.contains(fault.address)) return serve_staging(fault);
   const PageRef page = space_.page_at(fault.address);
   if (!page) return serve_unknown(fault);
@@ -128,7 +128,10 @@ void Faults::serve_unknown(const Fault& fault) {
     if (memory_.unprotect(half) == Status::busy) hold_briefly(fault);
     return;
   }
-  if (suspicion() != Suspicion::none && !is_anonymous_growth(half)) {
+  const std::optional<bool> is_fresh =
+      suspicion() == Suspicion::none ? true : is_anonymous_growth(half);
+  if (!is_fresh) return hold_briefly(fault);
+  if (!*is_fresh) {
     const Status status = memory_.status_at(half);
     if (status == Status::busy) return hold_briefly(fault);
     if (status == Status::unmapped || status == Status::dead) return memory_.wake(half);
@@ -139,10 +142,10 @@ void Faults::serve_unknown(const Fault& fault) {
   if (filled.progress) listener_.unknown_memory(fault.address);
 }
 
-bool Faults::is_anonymous_growth(Range half) {
+std::optional<bool> Faults::is_anonymous_growth(Range half) {
   const Area* below = space_.areas().below(half.start);
-  return suspicion() == Suspicion::file && below != nullptr && !below->file &&
-         memory_.watches_as_one({below->range.end - kOsPageBytes, half.end});
+  if (suspicion() != Suspicion::file || below == nullptr || below->file) return false;
+  return memory_.watches_as_one({below->range.end - kOsPageBytes, half.end});
 }
 
 void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
@@ -192,11 +195,16 @@ void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge)
   Streaks::Due due{charge.pages(), first_touches_.due(faulted.range(), 1).down};
   Streaks::Run pages = Streaks::run_from(faulted, due, is_untouched);
   // The next mapping may be a reserve without access, from which no page could be evicted.
-  while (due.pages > 1 && !memory_.watches_as_one(pages.range())) {
+  while (due.pages > 1) {
+    const std::optional<bool> is_one = memory_.watches_as_one(pages.range());
+    if (!is_one) return hold_briefly(fault);
+    if (*is_one) break;
     due.pages /= 2;
     pages = Streaks::run_from(faulted, due, is_untouched);
   }
-  if (due.pages == 1 && may_have_guard(faulted.range(), fault.address)) {
+  const auto has_guard = due.pages == 1 ? may_have_guard(faulted.range(), fault.address) : false;
+  if (!has_guard) return hold_briefly(fault);
+  if (*has_guard) {
     needs_cut(faulted.origin() + kOsPageBytes);
     return hold(fault);
   }
@@ -210,20 +218,38 @@ void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge)
 
 // Zeros in a half without access could never leave. But a long reserve may be opened half by half,
 // as malloc does for a thread, and its pages must stay whole.
-bool Faults::may_have_guard(Range page, uintptr_t touched) {
+std::optional<bool> Faults::may_have_guard(Range page, uintptr_t touched) {
   constexpr size_t kBeyondGuard = 17 * kOsPageBytes;
-  if (page.bytes() != kPageBytes || memory_.watches_as_one(page)) return false;
+  if (page.bytes() != kPageBytes) return false;
   const uintptr_t middle = page.start + kOsPageBytes;
-  return !memory_.watches_as_one(touched < middle ? Range{middle, middle + kBeyondGuard}
-                                                  : Range{middle - kBeyondGuard, middle});
+  std::optional<bool> is_one = memory_.watches_as_one(page);
+  if (is_one == false) {
+    is_one = memory_.watches_as_one(touched < middle ? Range{middle, middle + kBeyondGuard}
+                                                     : Range{middle - kBeyondGuard, middle});
+  }
+  return is_one ? std::optional(!*is_one) : std::nullopt;
 }
 
 Status Faults::fill_run(Streaks::Run pages, PageRef faulted, Charge& charge) {
   const Range run = pages.range();
   const auto filled = memory_.zero(run);
+  count_filled(run, faulted.origin(), filled, charge);
+  if (filled.late) {
+    loader_.after_stall([this, run, origin = faulted.origin(), result = filled.late,
+                         kept = std::make_shared<Charge>(std::exchange(charge, {}))] {
+      count_filled(run, origin, *result, *kept);
+    });
+  }
+  return filled.status;
+}
+
+void Faults::count_filled(Range run, uintptr_t faulted, const ProcessMemory::Filled& filled,
+                          Charge& charge) {
   if (filled.status == Status::failed) status_.fail(kNoMemoryForPage);
-  if (!filled.progress) return filled.status;
-  for (PageRef page = pages.first; page && page.index <= pages.last.index; page = page.next()) {
+  if (!filled.progress) return;
+  size_t pages = 0;
+  for (PageRef page = space_.page_at(run.start); page && page.range().start < run.end;
+       page = page.next(), ++pages) {
     const uint64_t halves = page.range().bytes() == kPageBytes ? 3 : 1;
     const size_t half = (page.range().start - run.start) / kOsPageBytes;
     const uint64_t new_halves = filled.halves >> half & halves;
@@ -232,15 +258,12 @@ Status Faults::fill_run(Streaks::Run pages, PageRef faulted, Charge& charge) {
         (filled.status != Status::done || page->touched || !fresh_mappings_.have(page.range()))) {
       continue;
     }
-    const bool demanded = page.index == faulted.index;
+    const bool demanded = page.origin() == faulted;
     space_.residency().arrive(
         page, State::dirty,
         demanded ? Residency::Arrival::demanded : Residency::Arrival::prefetched, charge);
   }
-  status_.count([&](PagingCounters& counters) {
-    counters.local += pages.last.index - pages.first.index + 1;
-  });
-  return filled.status;
+  status_.count([&](PagingCounters& counters) { counters.local += pages; });
 }
 
 // While the node has room, a table that is being filled in no order gets a run for each fault.
@@ -249,7 +272,7 @@ void Faults::fill_around(PageRef faulted) {
   Chunk& chunk = *faulted.chunk;
   const auto touched =
       std::ranges::count_if(chunk.pages, [](const Page& page) { return page.touched; });
-  if (touched < kScatteredTouches || !memory_.watches_as_one(chunk.range)) return;
+  if (touched < kScatteredTouches || memory_.watches_as_one(chunk.range) != true) return;
   const size_t start = round_down(faulted.index, kRunPages);
   for (PageRef page{&chunk, start}; page && page.index < start + kRunPages; page = page.next()) {
     if (!is_untouched(page)) continue;
@@ -283,8 +306,10 @@ void Faults::serve_surprise(const Fault& fault, PageRef page) {
   if (const auto& image = page.chunk->image) {
     if (!image->has(page.file_page())) {
       space_.residency().leave(page);
-    } else if (memory_.map_image(page.range()).status == Status::busy) {
-      return hold_briefly(fault);
+    } else {
+      const auto mapped = memory_.map_image(page.range());
+      if (mapped.status == Status::busy) return hold_briefly(fault);
+      image->keep_while(page.file_page(), mapped.late);
     }
     return memory_.wake(page.range());
   }
@@ -295,7 +320,7 @@ void Faults::serve_surprise(const Fault& fault, PageRef page) {
   const auto filled = memory_.zero(half_at(fault.address));
   if (filled.status == Status::busy) hold_briefly(fault);
   if (filled.status == Status::failed) status_.fail(kNoMemoryForPage);
-  if (filled.progress) space_.make_dirty(page);
+  if (filled.progress || filled.late) space_.make_dirty(page);
 }
 
 }  // namespace pagelend::pager

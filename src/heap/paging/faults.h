@@ -61,7 +61,8 @@ class Faults {
   using Suspicion = kept::Space::Suspicion;
 
   Suspicion& suspicion() const { return space_.record()->suspicion; }
-  bool is_anonymous_growth(Range half);
+  /// Nothing while the kernel is busy, as with `may_have_guard`.
+  std::optional<bool> is_anonymous_growth(Range half);
   /// Of faults that wait for memory, and again of those that are held.
   static constexpr size_t kMaxWaiting = 4096;
 
@@ -79,8 +80,10 @@ class Faults {
   void serve_absent(const Fault& fault, PageRef page, Charge charge);
   void wait_for_memory(const Fault& fault, size_t pages);
   void fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge);
-  bool may_have_guard(Range page, uintptr_t touched);
+  std::optional<bool> may_have_guard(Range page, uintptr_t touched);
   ProcessMemory::Status fill_run(Streaks::Run pages, PageRef faulted, Charge& charge);
+  void count_filled(Range run, uintptr_t faulted, const ProcessMemory::Filled& filled,
+                    Charge& charge);
   void fill_around(PageRef faulted);
   void make_writable(const Fault& fault, PageRef faulted);
   void serve_surprise(const Fault& fault, PageRef page);

@@ -47,12 +47,9 @@ void KnownAccess::forget(Range range) {
   halves_.erase(halves_.lower_bound(range.start), halves_.lower_bound(range.end));
 }
 
-// The kernel answers no question while an event is on its way. Only our reading ends that, so
-// it is enough to look before and afterwards.
 bool KnownAccess::covers(Range range) {
   const auto near = proven_.lower_bound(range.end);
   if (near != proven_.end() && near->second <= range.start) return true;
-  if (memory_.has_event()) return false;
   const auto is_joined_to = [&](uintptr_t half) {
     return prove({std::min(range.start, half), std::max(range.end, half + kOsPageBytes)});
   };
@@ -64,10 +61,11 @@ bool KnownAccess::covers(Range range) {
 
 // A heap is usually a few long mappings, so the proof is stretched as far as it goes at once.
 bool KnownAccess::prove(Range range) {
-  if (!memory_.watches_as_one(range)) return false;
+  if (memory_.watches_as_one(range) != true) return false;
   const auto join = [&](auto other) {
     const Range both{std::min(range.start, other->second), std::max(range.end, other->first)};
-    if (!range.overlaps({other->second, other->first}) && !memory_.watches_as_one(both)) return;
+    if (!range.overlaps({other->second, other->first}) && memory_.watches_as_one(both) != true)
+      return;
     range = both;
     proven_.erase(other);
   };

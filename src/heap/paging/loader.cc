@@ -231,6 +231,32 @@ void Loader::resume() {
   complete_marked();
 }
 
+bool Loader::is_stalled() {
+  if (after_stall_.empty() && memory_.is_stalled()) after_stall([] {});
+  return !after_stall_.empty();
+}
+
+void Loader::after_stall(std::function<void()> step) {
+  after_stall_.push_back(std::move(step));
+  if (after_stall_.size() > 1) return;
+  stalled_at_ = timers_.now();
+  paused_ = true;
+  on_stall();
+}
+
+void Loader::end_stall() {
+  while (!after_stall_.empty() && !memory_.is_stalled()) {
+    const auto step = std::move(after_stall_.front());
+    after_stall_.pop_front();
+    step();
+  }
+}
+
+Duration Loader::retry_delay() const {
+  if (after_stall_.empty()) return kRetryDelay;
+  return std::clamp((timers_.now() - stalled_at_) / 8, kRetryDelay, kLongestRetryDelay);
+}
+
 void Loader::forget_stale() {
   bool awaited = false;
   for (auto at = loads_.begin(); at != loads_.end();) {
@@ -301,7 +327,7 @@ void Loader::delay(Load& load, Bytes bytes) {
   }
   if (!load.held && !load.claim) load.held = std::make_unique<HeldPage>(quota_.memory(), bytes);
   delayed_.push_back(load.handle);
-  if (!paused_) retry_.no_later_than(timers_.now() + kRetryDelay);
+  if (!is_stalled() && !paused_) retry_.no_later_than(timers_.now() + kRetryDelay);
 }
 
 void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Filled filled,
@@ -312,7 +338,10 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
   const PageRef page = space_.table().at_key(load.key);
   // A thread may write to the half that has come.
   if (filled.progress && filled.status != ProcessMemory::Status::done) space_.mark_incomplete(page);
-  if (filled.status == ProcessMemory::Status::busy) return delay(load, bytes);
+  for (const ProcessMemory::AlsoMapped& other : install.also)
+    load.claim->image().keep_while(install.image_page, other.late);
+  if (filled.late) await_install(install, filled);
+  if (filled.late || filled.status == ProcessMemory::Status::busy) return delay(load, bytes);
   if (load.claim && filled.status != ProcessMemory::Status::failed) load.claim->publish();
   if (filled.status != ProcessMemory::Status::done) {
     if (filled.status == ProcessMemory::Status::failed) status_.fail(kNoMemoryForPage);
@@ -339,6 +368,15 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
   }
   const OwnedLoad over = take(load.key);
   if (dirty) space_.make_dirty(page);
+}
+
+// The load is among the delayed ones meanwhile.
+void Loader::await_install(const ProcessMemory::Install& install,
+                           const ProcessMemory::Filled& filled) {
+  after_stall([this, install, result = filled.late] {
+    if (result->status != ProcessMemory::Status::busy) return installed(install, *result, {});
+    if (result->progress) space_.mark_incomplete(space_.table().at_key(install.key));
+  });
 }
 
 void Loader::count(const Load& load, PageRef page) {

@@ -70,6 +70,18 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   /// Gives up the loads of pages that are gone. Call it after a change to the address space.
   void forget_stale();
 
+  /// Whether the process is stalled, or `end_stall` has yet to follow. Meanwhile the loader is
+  /// paused, and nothing may happen to the process's pages, so a late call is like a slow one.
+  bool is_stalled();
+  /// Has `step` run at the end of the stall, before anything else does.
+  void after_stall(std::function<void()> step);
+  /// Does nothing unless a stall is over. `resume` must follow.
+  void end_stall();
+  /// Called when one begins. From then on `end_stall` must be called now and then.
+  std::function<void()> on_stall = [] {};
+  /// kRetryDelay, or more during a long stall.
+  Duration retry_delay() const;
+
   /// The kernel has refused to fill this page, since some of it is not watched. `take_unmapped`
   /// gives the last such page once, and else an empty range.
   void note_unmapped(Range page) { unmapped_ = page; }
@@ -114,6 +126,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   void install(Load& load, Bytes bytes);
   void installed(const ProcessMemory::Install& install, ProcessMemory::Filled filled,
                  Bytes bytes) override;
+  void await_install(const ProcessMemory::Install& install, const ProcessMemory::Filled& filled);
   void delay(Load& load, Bytes bytes);
   void count(const Load& load, PageRef page);
   void abandon(const Load& load, PageRef page);
@@ -136,6 +149,9 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   bool paused_ = false;
   bool only_faults_ = false;
   Range unmapped_;
+  /// It is not empty during a stall.
+  std::deque<std::function<void()>> after_stall_;
+  Time stalled_at_;
   Timer retry_;
   EarlyWake early_;
   /// With the times of their faults.

@@ -39,6 +39,10 @@ Paging::Paging(Slicer& slicer, Quota& quota, JobStatus& status, AddressSpace& sp
                  }),
       ring_back_(timers_, [this] { ring_back(); }) {
   faults_.needs_cut = [this](uintptr_t address) { changes_.cut_later(address); };
+  loader_.on_stall = [this] {
+    if (agent_) agent_->hold(true);
+    changes_.apply_later();
+  };
 }
 
 void Paging::attach(job::Control& control, AgentDriver::Thread& thread) {
@@ -59,7 +63,8 @@ void Paging::queue_step(std::function<bool()> advance) {
 
 // The kernel hands out faults before events, but a thread that caused an event has moved on by now.
 void Paging::read_messages() {
-  if (agent_ && !agent_->orders().begin_reading()) return listener_.set_reading(false);
+  if (loader_.is_stalled() || (agent_ && !agent_->orders().begin_reading()))
+    return listener_.set_reading(false);
   listener_.set_current(false);
   const HookNote before = hook_note();
   const std::span<const KernelMessage> messages = loader_.read();
@@ -145,7 +150,7 @@ void Paging::on_fault(Fault fault) {
 // event.
 void Paging::on_doorbell() {
   if (!agent_) return ring_back();
-  if (memory_.has_event()) return hear_call_.start_in(kRetryDelay);
+  if (memory_.has_event()) return hear_call_.start_in(loader_.retry_delay());
   const job::Call& call = agent_->orders().call();
   if (call.result != job::Call::kUnanswered) return ring_back();
   if (std::exchange(call_, CallStage::heard) == CallStage::heard) return;
@@ -179,17 +184,22 @@ void Paging::vacating(Range range) {
 }
 
 void Paging::applied() {
-  listener_.set_reading(true);
-  if (agent_) agent_->hold(!changes_.empty());
+  const bool is_stalled = loader_.is_stalled();
+  listener_.set_reading(!is_stalled);
+  if (agent_) {
+    agent_->hold(!changes_.empty() || is_stalled);
+    agent_->set_stalled(is_stalled);
+  }
   listener_.set_current(changes_.empty());
   listener_.changes_applied();
   faults_.serve_held();
   listener_.held_faults_served();
 }
 
-void Paging::answer(int64_t result) {
+void Paging::answer(std::optional<int64_t> result) {
+  if (!result) return changes_.repeat_call();
   if (agent_) {
-    agent_->orders().call().result = result;
+    agent_->orders().call().result = *result;
     agent_->orders().layout_call().state = job::LayoutCall::State::none;
   }
   call_ = CallStage::answered;
@@ -204,18 +214,21 @@ void Paging::ring_back() {
   }
   const std::array<uint64_t, kOsPageBytes / sizeof(uint64_t)> page{doorbell_.number};
   const auto filled = memory_.fill(doorbell_.page(), std::as_bytes(std::span(page)));
-  if (filled.status == ProcessMemory::Status::busy) ring_back_.start_in(kRetryDelay);
+  if (filled.status == ProcessMemory::Status::busy)
+    ring_back_.start_in(loader_.is_stalled() ? loader_.retry_delay() : kRetryDelay);
   if (filled.status == ProcessMemory::Status::failed) status_.fail(kNoMemoryForPage);
 }
 
-int64_t Paging::map(const Area& area) {
-  if (!(area.image ? memory_.watch_image(area.range) : memory_.watch(area.range))) return -ENOMEM;
+std::optional<int64_t> Paging::map(const Area& area) {
+  const auto is_watched = area.image ? memory_.watch_image(area.range) : memory_.watch(area.range);
+  if (!is_watched) return std::nullopt;
+  if (!*is_watched) return -ENOMEM;
   space_.map(area);
   faults_.fresh_mappings().add(area.range);
   return 0;
 }
 
-int64_t Paging::grow(Range range) {
+std::optional<int64_t> Paging::grow(Range range) {
   const Area* below = space_.areas().find(range.start - 1);
   if (below == nullptr || below->file) return 0;
   Area added = *below;

@@ -83,11 +83,11 @@ class Paging : Changes::Listener {
 
   /// Call it while the kernel has messages.
   void read_messages();
-  /// Ends the call that is being carried out.
-  void answer(int64_t result);
+  /// Ends the call that is being carried out. With nothing, that is repeated after a stall.
+  void answer(std::optional<int64_t> result);
   /// These two carry out the calls of their names, and give the result.
-  int64_t map(const Area& area);
-  int64_t grow(Range range);
+  std::optional<int64_t> map(const Area& area);
+  std::optional<int64_t> grow(Range range);
 
  private:
   /// A copy of the agent's job::LayoutCall.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -19,6 +20,8 @@ class ImageFiles;
 
 /// How soon to try again when the kernel is busy with an event.
 inline constexpr Duration kRetryDelay = 50us;
+/// The same when the process has been stalled for long.
+inline constexpr Duration kLongestRetryDelay = 20ms;
 inline constexpr const char* kNoMemoryForPage =
     "the kernel has no memory for one of its pages: its cgroup's limit is too low";
 
@@ -68,6 +71,10 @@ inline KernelMessage message_of(const kept::Event& event) {
 /// All that paging asks of the kernel about one process. The daemon gives it a userfaultfd, and the
 /// simulator a fake. Only a process's own threads can take its pages away, so eviction is not here:
 /// see Orders. No call throws, since the process can change or die at any time.
+///
+/// Nor does any wait for the process's mapping lock. One that meets it goes on by itself, and until
+/// it has returned the process is stalled: no message is read, and other calls that need the lock
+/// give `busy` or nothing. At the end of a stall all threads are woken.
 class ProcessMemory {
  public:
   enum class Status : uint8_t {
@@ -76,6 +83,7 @@ class ProcessMemory {
     unmapped,  ///< An event will say so.
     dead,
     failed,
+    late,  ///< The call has begun a stall, and may take effect until that ends.
   };
   struct Filled {
     Status status = Status::done;
@@ -85,6 +93,8 @@ class ProcessMemory {
     bool overlap = false;
     /// A bit for each of the range's first 64 halves that this call has filled.
     uint64_t halves = 0;
+    /// Of a call that is `late`, and holds it until it returns: its result, once the stall is over.
+    std::shared_ptr<const Filled> late;
   };
 
   class Client;
@@ -93,6 +103,8 @@ class ProcessMemory {
     const Client* client;
     ProcessMemory* memory;
     Range range;
+    /// The install sets it to Filled::late.
+    mutable std::weak_ptr<const Filled> late;
   };
   struct Install {
     /// For the client.
@@ -125,6 +137,7 @@ class ProcessMemory {
   virtual void hearing(const KernelMessage* /*event*/) {}
   /// A thread has changed the mappings, and its event is unread or has only just been read.
   virtual bool has_event() = 0;
+  virtual bool is_stalled() const = 0;
 
   /// Fills what is missing of a page, perhaps on another thread. The client hears of the result
   /// once, perhaps before this returns.
@@ -138,18 +151,19 @@ class ProcessMemory {
   /// Maps pages that an image has, write-protected, and wakes nobody. Any thread may call it.
   virtual Filled map_image(Range range) = 0;
   /// As `watch`, and also for the pages that the image has and the process does not map.
-  virtual bool watch_image(Range range) = 0;
+  virtual std::optional<bool> watch_image(Range range) = 0;
   /// Also wakes the threads that wait to write.
   virtual Status unprotect(Range range) = 0;
   virtual void wake(Range range) = 0;
   virtual void wake_all() = 0;
 
-  /// From now on, missing and write-protected pages in the range fault.
-  virtual bool watch(Range range) = 0;
+  /// From now on, missing and write-protected pages in the range fault. After a stall that may
+  /// be so or not, until the call has been repeated.
+  virtual std::optional<bool> watch(Range range) = 0;
   /// Does nothing, and gives `failed` or `done` if one watched mapping has the whole range.
   virtual Status status_at(Range range) = 0;
-  /// One of the kernel's mappings has all of it, and is watched. Also true while `has_event`.
-  virtual bool watches_as_one(Range range) = 0;
+  /// One of the kernel's mappings has all of it, and is watched. Nothing while it is `busy`.
+  virtual std::optional<bool> watches_as_one(Range range) = 0;
 
   /// The time now, which is later than the turn's by what the calls above have taken.
   virtual Time clock() const = 0;

@@ -21,7 +21,7 @@ void take_fork_advice(AddressSpace& space, const KernelMapping& mapping) {
 }
 
 Adopter::Adopter(Timers& timers, BlockingCalls blocking, Quota& quota, AddressSpace& space,
-                 Userfault& userfault, const Loader& loader, std::function<bool(uintptr_t)> prepay)
+                 Userfault& userfault, Loader& loader, std::function<bool(uintptr_t)> prepay)
     : timers_(timers),
       blocking_(blocking),
       quota_(quota),
@@ -51,11 +51,19 @@ bool Adopter::suits_raw_programs(const KernelMapping& mapping) {
                               [&](const char* code) { return mapping.has_flag(code); });
 }
 
-bool Adopter::adopt(Range range) {
-  if (!space_.areas().within(range).empty() || !userfault_.watch(range)) return false;
+std::optional<bool> Adopter::try_to_adopt(Range range) {
+  if (!space_.areas().within(range).empty()) return false;
+  const std::optional<bool> is_watched = userfault_.watch(range);
+  if (is_watched != true) return is_watched;
   space_.map({.range = range});
   queue_search(range);
   return true;
+}
+
+bool Adopter::adopt(Range range) {
+  const std::optional<bool> is_adopted = try_to_adopt(range);
+  if (!is_adopted) loader_.after_stall([this, range] { adopt(range); });
+  return is_adopted.value_or(true);
 }
 
 void Adopter::adopt_all(Everything everything, std::function<void()> done) {
@@ -94,6 +102,18 @@ void Adopter::watch_gaps(Range range) {
   if (start < range.end) space_.map({.range = {start, range.end}});
 }
 
+void Adopter::watch_next() {
+  const KernelMapping& mapping = unwatched_.front();
+  const std::optional<bool> is_watched = userfault_.watch(mapping.range);
+  if (!is_watched) return loader_.after_stall([this] { watch_next(); });
+  if (*is_watched) {
+    watch_gaps(mapping.range);
+    take_fork_advice(space_, mapping);
+    if (may_hold_pages(mapping)) queue_search(mapping.range);
+  }
+  unwatched_.pop_front();
+}
+
 // The few pages that faults fill meanwhile are found by the search.
 void Adopter::adopt_growth_at(uintptr_t address) {
   if (process_.pid() == 0 || std::exchange(looking_at_growth_, true)) return;
@@ -125,16 +145,11 @@ void Adopter::queue_search(Range range) {
 
 void Adopter::go_on() {
   if (looking_ > 0) return;
-  if (loader_.paused()) return go_on_.start_in(kRetryDelay);
+  if (loader_.is_stalled() || loader_.paused()) return go_on_.start_in(loader_.retry_delay());
   if (must_read_all_) return read_all();
   if (!take_found()) return;
-  for (size_t left = kMaxWatchedAtOnce; !unwatched_.empty(); unwatched_.pop_front()) {
-    if (left-- == 0) return go_on_.next_turn();
-    const KernelMapping& mapping = unwatched_.front();
-    if (!userfault_.watch(mapping.range)) continue;
-    watch_gaps(mapping.range);
-    take_fork_advice(space_, mapping);
-    if (may_hold_pages(mapping)) queue_search(mapping.range);
+  for (size_t left = kMaxWatchedAtOnce; !unwatched_.empty(); watch_next()) {
+    if (left-- == 0 || loader_.paused()) return go_on_.next_turn();
   }
   if (unsearched_.size() > 0) {
     std::vector<Range> ranges;

@@ -17,7 +17,7 @@ class Adopter {
  public:
   /// `prepay` is called before a page is charged. If it gives false, room is made for that first.
   Adopter(Timers& timers, BlockingCalls blocking, Quota& quota, AddressSpace& space,
-          Userfault& userfault, const Loader& loader, std::function<bool(uintptr_t)> prepay);
+          Userfault& userfault, Loader& loader, std::function<bool(uintptr_t)> prepay);
 
   /// Nothing is adopted before this.
   void attach(const ProcessHandle& process) { process_ = process; }
@@ -27,6 +27,9 @@ class Adopter {
   /// Whether a program that maps memory by its own system calls may have this paged.
   static bool suits_raw_programs(const KernelMapping& mapping);
   /// False if any of it is paged already, or the kernel will not have it watched.
+  /// Nothing if it is to be repeated after a stall.
+  std::optional<bool> try_to_adopt(Range range);
+  /// The same, but it sees to that itself, and gives true meanwhile.
   bool adopt(Range range);
   struct Everything {
     /// What is adopted besides the agent's mappings.
@@ -48,6 +51,7 @@ class Adopter {
 
  private:
   void read_all();
+  void watch_next();
   void watch_gaps(Range range);
   void go_on();
   /// False if some must wait for room.
@@ -61,7 +65,7 @@ class Adopter {
   Quota& quota_;
   AddressSpace& space_;
   Userfault& userfault_;
-  const Loader& loader_;
+  Loader& loader_;
   std::function<bool(uintptr_t)> prepay_;
   ProcessHandle process_;
   size_t looking_ = 0;

@@ -1,11 +1,6 @@
 #include "heap/unpaged/grant.h"
 
-#include <sys/syscall.h>
-
-#include <thread>
-
 #include "agent/hooks/overcommit.h"
-#include "heap/linux/proc_threads.h"
 
 namespace pagelend::pager {
 namespace {
@@ -21,19 +16,6 @@ constexpr Duration kKeepForChild = 2s;
 constexpr Duration kMaxHookTime = 500ms;
 /// A program that has not grown for this long will not soon use the rest of what it has mapped.
 constexpr Duration kSettled = 2s;
-constexpr Duration kUnmapInterval = 100ms;
-
-// Such a thread runs for a moment between two of its waits.
-bool sleeps_in_unmap(pid_t process) {
-  const auto sleeps = [](pid_t thread) {
-    return sleeping_call(thread) == SYS_munmap && !is_stopped(thread);
-  };
-  for (int looks = 0; looks < 8; ++looks) {
-    if (std::ranges::any_of(threads_of(process), sleeps)) return true;
-    std::this_thread::sleep_for(kUnmapInterval / 16);
-  }
-  return false;
-}
 
 }  // namespace
 
@@ -154,23 +136,31 @@ bool Grant::intercept_write(uintptr_t address) {
 }
 
 // Other memory that is watched has been moved by a raw call, or was known to an earlier daemon.
+// A fault that meets a stall comes again after it.
 bool Grant::intercept_touch(uintptr_t address) {
   const uintptr_t page = round_down(address, kOsPageBytes);
   if (!untouched_.holds(address)) {
-    if (shared_ == nullptr || !userfault_.watches({page, page + kOsPageBytes})) return false;
-    take_over();
-    return true;
+    if (shared_ == nullptr) return false;
+    const std::optional<bool> is_watched = userfault_.watches({page, page + kOsPageBytes});
+    if (is_watched == true) take_over();
+    return is_watched.value_or(true);
   }
   if (!is_kernels()) return true;
   using enum UntouchedBlocks::Size;
-  const auto is_walk = [&] {
-    return !populated_halves(open_pagemap(process_), {page - kOsPageBytes, page}, 1).empty();
-  };
   // Each worker of a pool would take a large block.
   const bool has_plenty = pages() < quota_.spare() && !is_forked_;
-  const auto size = has_plenty ? large : is_walk() ? doubled : small;
+  const auto size = has_plenty ? large : is_walk(page) ? doubled : small;
   untouched_.touch(address, size, reservation_) ? publish() : take_over();
   return true;
+}
+
+bool Grant::is_walk(uintptr_t page) {
+  if (userfault_.lock().is_stalled() || std::exchange(has_looked_in_vain_, false)) return false;
+  const Attempt<bool> look = userfault_.lock().attempt([process = process_, page] {
+    return !populated_halves(open_pagemap(process), {page - kOsPageBytes, page}, 1).empty();
+  });
+  has_looked_in_vain_ = !look.now;
+  return look.now == true;
 }
 
 // A hook's discard ends before a takeover starts, and a raw call's may not.
@@ -205,9 +195,7 @@ bool Grant::intercept(const Call& call) {
   } else if (call.kind == Kind::grant_mapping) {
     cover_mapping(call.range.within(job::kEverywhere));
   } else if (call.kind == Kind::reserve) {
-    const Range range = call.range.within(job::kEverywhere);
-    finish(shared_blocks_.make_own(range, reservation_) &&
-           (call.value == 1 || untouched_.open(range, reservation_)));
+    reserve(call.range.within(job::kEverywhere), call.value != 1);
   } else if (call.kind == Kind::fork) {
     prepare_fork(call.value == job::Call::kMayProtect);
   } else if (call.kind == Kind::lock) {
@@ -218,6 +206,13 @@ bool Grant::intercept(const Call& call) {
     return false;
   }
   return true;
+}
+
+void Grant::reserve(Range range, bool opens) {
+  const bool fits = is_kernels() && shared_blocks_.make_own(range, reservation_) &&
+                    (!opens || untouched_.open(range, reservation_));
+  if (!fits || !opens || !untouched_.overlaps(range)) return finish(fits);
+  paging_.loader().after_stall([this, range] { reserve(range, true); });
 }
 
 size_t Grant::pages_for(const ProcessSize& size, size_t more_bytes) const {
@@ -324,9 +319,13 @@ void Grant::lapse() {
 }
 
 void Grant::review(const ProcessSize& size) {
+  // What it waits for may be a look into /proc, which waits for the mapping lock. Any call that
+  // needs the lock makes a stall of that, for which the process is parked.
+  if (holder_ == Holder::changing || paging_.loader().paused() || paging_.agent()->is_silent())
+    std::ignore = userfault_.is_dead();
   // Under a new daemon, a frozen process stays like this.
-  if (holder_ == Holder::changing && paging_.loader().paused() && paging_.agent()->is_silent())
-    lapse();
+  const bool waits = paging_.loader().is_stalled() || paging_.loader().paused();
+  if (holder_ == Holder::changing && waits && paging_.agent()->is_silent()) lapse();
   if (!is_kernels() || call_ || size.writable == 0) return;
   const size_t needed = pages_for(size, 0);
   count_used(std::min(own_pages_in(size), needed));
@@ -376,24 +375,12 @@ void Grant::await_hooks() {
     return await_hooks_.start_in(kRetryDelay + std::min(waited, kMaxHookTime) / 4);
   }
   if (shared_ == nullptr) {
-    untouched_.open_all(adopter_.adopted());
-    return release_all();
+    return untouched_.open_all(adopter_.adopted()) ? release_all()
+                                                   : await_hooks_.start_in(kLongestRetryDelay);
   }
-  if (must_wait && !may_pass_hook_) return await_unmap();
   count_used(0);
   adopter_.adopt_all({arrays_, makes_raw_calls_, shared_blocks_.pages() > 0},
                      [this] { on_taken_over(); });
-}
-
-// The unmap of a file on FUSE waits for its server, which may be waiting for us. It holds the
-// mapping lock meanwhile, for which our loop would wait as it began to watch the process's memory.
-void Grant::await_unmap() {
-  blocking_.fetch(std::bind_front(sleeps_in_unmap, process_.pid()),
-                  lifetime_.guard([this](bool sleeps) {
-                    may_pass_hook_ = !sleeps;
-                    if (sleeps) lapse();
-                    await_hooks_.start_in(sleeps ? kUnmapInterval : Duration{});
-                  }));
 }
 
 void Grant::release_all() {

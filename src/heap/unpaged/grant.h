@@ -80,6 +80,8 @@ class Grant {
   void count_used(size_t pages);
   void publish(size_t pages);
   void publish() { publish(pages()); }
+  bool is_walk(uintptr_t page);
+  void reserve(Range range, bool opens);
   void cover(size_t more_bytes);
   void cover_mapping(Range mapping);
   void prepare_fork(bool may_protect);
@@ -90,7 +92,6 @@ class Grant {
   bool is_wasteful() const;
   void shrink_to_need();
   void await_hooks();
-  void await_unmap();
   void release_all();
   void on_taken_over();
 
@@ -113,8 +114,8 @@ class Grant {
   bool has_lapsed_ = false;
   bool is_forked_ = false;
   bool is_searching_ = false;
-  /// The take-over does not wait for the hook that is under way.
-  bool may_pass_hook_ = false;
+  /// The last look for a walk has met a stall.
+  bool has_looked_in_vain_ = false;
   job::Grant* shared_ = nullptr;
   ProcessHandle process_;
   /// The program's large static arrays, which the kernel has mapped and nothing marks.

@@ -21,7 +21,8 @@ bool is_worth_sharing(const KernelMapping& mapping) {
 }
 
 // Only pages that are there can be protected. The others stay on the process's own account.
-std::vector<Protected> protect_blocks(const ProcessHandle& process, Userfault userfault,
+std::vector<Protected> protect_blocks(const ProcessHandle& process,
+                                      const BlockingUserfault& userfault,
                                       const std::set<uintptr_t>& known) {
   std::vector<Protected> blocks;
   const Fd pagemap = open_pagemap(process);
@@ -85,7 +86,7 @@ void SharedBlocks::protect(BlockingCalls blocking, const ProcessHandle& process,
     userfault_.wake_all();
     done();
   };
-  blocking.fetch(std::bind_front(protect_blocks, process, userfault_, std::move(known)),
+  blocking.fetch(std::bind_front(protect_blocks, process, userfault_.blocking(), std::move(known)),
                  lifetime_.guard(share));
 }
 

@@ -43,9 +43,12 @@ std::vector<Range> UntouchedBlocks::find_in(const ProcessHandle& process) {
   return runs;
 }
 
+// A late call fails only if the mapping has gone, or the process can have no more.
 bool UntouchedBlocks::add(Range mapping) {
   forget(mapping);
-  if (block_bytes_ == 0 || ranges_.size() >= kMaxRanges || !userfault_.watch(mapping)) return false;
+  if (block_bytes_ == 0 || ranges_.size() >= kMaxRanges || userfault_.lock().is_stalled() ||
+      userfault_.watch(mapping) == false)
+    return false;
   ranges_.put({.range = mapping});
   bytes_ += mapping.bytes();
   return true;
@@ -69,9 +72,9 @@ bool UntouchedBlocks::touch(uintptr_t address, Size size, Reservation& own) {
 // The kernel wakes the threads that wait in a range when it is no longer watched.
 bool UntouchedBlocks::open(Range range, Reservation& own) {
   for (const Area& part : ranges_.within(range)) {
-    if (!own.try_grow(round_up(part.range.bytes(), kPageBytes) / kPageBytes)) return false;
-    userfault_.unwatch(part.range);
-    forget(part.range);
+    const size_t pages = round_up(part.range.bytes(), kPageBytes) / kPageBytes;
+    if (!own.try_grow(pages)) return false;
+    userfault_.unwatch(part.range) ? forget(part.range) : own.shrink(pages);
   }
   return true;
 }
@@ -82,10 +85,13 @@ void UntouchedBlocks::forget(Range range) {
 }
 
 // A child that is forked in the middle of a takeover may have evicted pages in these blocks.
-void UntouchedBlocks::open_all(const AreaMap& paged) {
+bool UntouchedBlocks::open_all(const AreaMap& paged) {
   for (const Area& area : paged.within(job::kEverywhere)) forget(area.range);
-  for (const Area& part : ranges_.within(job::kEverywhere)) userfault_.unwatch(part.range);
-  forget(job::kEverywhere);
+  for (const Area& part : ranges_.within(job::kEverywhere)) {
+    if (!userfault_.unwatch(part.range)) return false;
+    forget(part.range);
+  }
+  return true;
 }
 
 }  // namespace pagelend::pager

@@ -27,14 +27,16 @@ class UntouchedBlocks {
   bool add(Range mapping);
   /// A block that is `doubled` is about as large as what is open right below it.
   enum class Size : uint8_t { small, doubled, large };
-  /// Opens a block around the address. False if `own` cannot grow by it.
+  /// Opens a block around the address. False if `own` cannot grow by it. What a stall has kept
+  /// closed is still held afterwards.
   bool touch(uintptr_t address, Size size, Reservation& own);
   /// The same for just this range.
   bool open(Range range, Reservation& own);
   /// The range has been unmapped or moved.
   void forget(Range range);
-  /// Opens all without a reservation, but for what has come to be `paged`.
-  void open_all(const AreaMap& paged);
+  /// Opens all without a reservation, but for what has come to be `paged`. False if it is to be
+  /// repeated after a stall.
+  bool open_all(const AreaMap& paged);
 
  private:
   size_t block_at(uintptr_t address, Size size) const;

@@ -21,11 +21,12 @@ namespace {
 constexpr Duration kPatience = 1s;
 constexpr Duration kSystemdsTime = 5s;
 
-bool has_only_file_threads(pid_t daemon) {
+bool has_only_harmless_threads(pid_t daemon) {
   const std::vector<pid_t> threads = threads_of(daemon);
   return !threads.empty() && std::ranges::all_of(threads, [daemon](pid_t thread) {
+    const std::string name = status_line(thread, "Name:\t");
     return thread == daemon ? stat_of_thread(thread).state == 'Z'
-                            : status_line(thread, "Name:\t") == kUsersFilesThread;
+                            : name == kUsersFilesThread || name.starts_with(kCallingThread);
   });
 }
 
@@ -90,7 +91,7 @@ bool await_last_write(pid_t daemon, int handle, Time deadline, const Look& look)
   for (; !has_exited(handle); look()) {
     std::ranges::for_each(threads_of(daemon), end_idle_time_of);
     if (has_exited(handle, kPatience)) break;
-    if (has_only_file_threads(daemon)) {
+    if (has_only_harmless_threads(daemon)) {
       report_death();
       break;
     }

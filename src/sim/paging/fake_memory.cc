@@ -15,8 +15,34 @@ Status FakeMemory::begin_call() {
   return process_.is_changing() ? Status::busy : Status::done;
 }
 
+FakeMemory::Filled FakeMemory::attempt(const std::function<Filled()>& call) {
+  if (is_stalled_) return {.status = Status::busy};
+  World& world = host_.world();
+  if (!chance(world.random, 0.01)) return call();
+  verdict_.probe("kernel: call met the mapping lock");
+  is_stalled_ = true;
+  const auto result = std::make_shared<Filled>();
+  const Duration wait = pace_.draw(world.random) + (chance(world.random, 0.05) ? 5ms : 0ms);
+  world.scheduler.in(wait, lifetime_.guard([this, call, result] {
+    *result = call();
+    is_stalled_ = false;
+    wake_all();
+  }));
+  return {.status = Status::late, .late = result};
+}
+
+FakeMemory::Filled FakeMemory::fill(Range range, Bytes bytes) {
+  return attempt([this, range, kept = std::vector(bytes.begin(), bytes.end())] {
+    return copy(range, kept.data(), true, true);
+  });
+}
+
+FakeMemory::Filled FakeMemory::zero(Range range) {
+  return attempt([this, range] { return copy(range, nullptr, true, true); });
+}
+
 std::span<const KernelMessage> FakeMemory::read(Client& client) {
-  if (!queue_.empty() && chance(host_.world().random, 0.2)) return {};
+  if (is_stalled_ || (!queue_.empty() && chance(host_.world().random, 0.2))) return {};
   report(client);
   messages_.clear();
   while (const auto message = process_.read()) {
@@ -67,7 +93,9 @@ void FakeMemory::report(Client& client) {
 }
 
 FakeMemory::Filled FakeMemory::carry_out(const Install& install, Bytes page) {
-  const Filled filled = copy(install.range, &page[install.offset], install.writable, false);
+  const Filled filled = attempt([this, install, kept = std::vector(page.begin(), page.end())] {
+    return copy(install.range, &kept[install.offset], install.writable, false);
+  });
   if (install.waiters > 0 && filled.status == Status::done) wake(install.range);
   return filled;
 }
@@ -104,6 +132,10 @@ FakeMemory::Filled FakeMemory::copy(Range range, const std::byte* bytes, bool wr
 }
 
 Status FakeMemory::unprotect(Range range) {
+  return attempt([this, range] { return Filled{lift_protection(range)}; }).status;
+}
+
+Status FakeMemory::lift_protection(Range range) {
   Status status = begin_call();
   if (status != Status::done) return status;
   for (uintptr_t address = range.start; address < range.end; address += kOsPageBytes) {
@@ -116,14 +148,25 @@ Status FakeMemory::unprotect(Range range) {
   return status;
 }
 
-bool FakeMemory::watch(Range range) {
-  if (begin_call() == Status::dead) return false;
-  for (OsPage& page : process_.pages(range)) page.is_watched = page.is_mapped;
-  return true;
+std::optional<bool> FakeMemory::watch(Range range) {
+  const Status status = attempt([this, range] {
+                          if (begin_call() == Status::dead) return Filled{Status::dead};
+                          for (OsPage& page : process_.pages(range))
+                            page.is_watched = page.is_mapped;
+                          return Filled{};
+                        }).status;
+  if (status == Status::late || status == Status::busy) return std::nullopt;
+  return status == Status::done;
+}
+
+std::optional<bool> FakeMemory::watches_as_one(Range range) {
+  const Status status = status_at(range);
+  return status != Status::busy ? std::optional(status != Status::unmapped) : std::nullopt;
 }
 
 Status FakeMemory::status_at(Range range) {
-  const Status status = begin_call();
+  const Status status = attempt([this] { return Filled{begin_call()}; }).status;
+  if (status == Status::late) return Status::busy;
   if (status != Status::done) return status;
   for (uintptr_t address = range.start; address < range.end; address += kOsPageBytes) {
     const OsPage& page = process_.at(address);

@@ -16,17 +16,18 @@ class FakeMemory final : public pager::ProcessMemory {
   std::span<const pager::KernelMessage> read(Client& client) override;
   void install(Client& client, const Install& install, Bytes page) override;
   void withdraw(Client& client) override;
-  Filled fill(Range range, Bytes bytes) override { return copy(range, bytes.data(), true, true); }
-  Filled zero(Range range) override { return copy(range, nullptr, true, true); }
-  bool watch_image(Range /*range*/) override { return false; }
+  Filled fill(Range range, Bytes bytes) override;
+  Filled zero(Range range) override;
+  std::optional<bool> watch_image(Range /*range*/) override { return false; }
   Filled map_image(Range /*range*/) override { return {.status = Status::failed}; }
   Status unprotect(Range range) override;
   void wake(Range range) override { process_.wake(range); }
   void wake_all() override { process_.wake(job::kEverywhere); }
-  bool watch(Range range) override;
+  bool is_stalled() const override { return is_stalled_; }
+  std::optional<bool> watch(Range range) override;
   bool has_event() override { return begin_call() == Status::busy; }
   Status status_at(Range range) override;
-  bool watches_as_one(Range range) override { return status_at(range) != Status::unmapped; }
+  std::optional<bool> watches_as_one(Range range) override;
   Time clock() const override { return host_.context().now(); }
   Time polled_until() const override { return kNever; }
 
@@ -39,6 +40,9 @@ class FakeMemory final : public pager::ProcessMemory {
   };
 
   Status begin_call();
+  /// Now and then the call meets the mapping lock.
+  Filled attempt(const std::function<Filled()>& call);
+  Status lift_protection(Range range);
   /// Null stands for zeros.
   Filled copy(Range range, const std::byte* bytes, bool writable, bool wakes);
   Filled carry_out(const Install& install, Bytes page);
@@ -53,6 +57,7 @@ class FakeMemory final : public pager::ProcessMemory {
   std::list<Queued> queue_;
   std::vector<pager::KernelMessage> messages_;
   uint64_t installs_ = 0;
+  bool is_stalled_ = false;
   Lifetime lifetime_;
 };
 

@@ -38,7 +38,8 @@ void PagedProcess::start() {
 }
 
 bool PagedProcess::is_current() {
-  return !process_.is_changing() && paging_.changes().empty() && !paging_.evictor().is_busy();
+  return !process_.is_changing() && paging_.changes().empty() && !memory_.is_stalled() &&
+         !paging_.loader().paused() && !paging_.evictor().is_busy();
 }
 
 pager::Page PagedProcess::entry_at(uintptr_t address) {
@@ -106,8 +107,10 @@ bool PagedProcess::admit_call(const pager::Call& /*call*/) {
 void PagedProcess::carry_out(const pager::Call& call) {
   if (call.kind == CallKind::fork) return fork_room_.make([this] { paging_.answer(0); });
   if (call.kind == CallKind::announce) fork_order_.announce(call.range);
-  if (call.kind == CallKind::map) paging_.map({.range = call.range});
-  if (call.kind == CallKind::grow && call.has_valid_range()) paging_.grow(call.range);
+  if ((call.kind == CallKind::map && !paging_.map({.range = call.range})) ||
+      (call.kind == CallKind::grow && call.has_valid_range() && !paging_.grow(call.range))) {
+    return paging_.answer(std::nullopt);
+  }
   if (call.kind == CallKind::page_out) advice_.page_out(call.range);
   if (call.kind == CallKind::will_need) advice_.will_need(call.range);
   paging_.answer(0);

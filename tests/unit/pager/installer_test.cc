@@ -4,7 +4,9 @@
 #include <gtest/gtest.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/uio.h>
 
+#include <future>
 #include <map>
 
 #include "heap/linux/local_wakers.h"
@@ -21,7 +23,8 @@ struct InstallerTest : testing::Test, Installer::Client {
 
   void SetUp() override {
     const Fd device(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC));
-    userfault = Userfault(Fd(ioctl(device.get(), USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK)));
+    userfault =
+        Userfault(Fd(ioctl(device.get(), USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK)), 1min);
     if (!userfault.enable()) GTEST_SKIP() << "this user may not have a userfaultfd";
     ASSERT_TRUE(userfault.watch({range_of(0).start, range_of(kPages).start}));
   }
@@ -136,6 +139,17 @@ TEST_F(InstallerTest, AnInstallThatWaitsWhenAnEventIsReadNeverHappens) {
   EXPECT_EQ(results.at(3), Status::busy);
   drain();
   EXPECT_EQ(present_pages(), 0);
+}
+
+TEST_F(InstallerTest, AReadDoesNotWaitThoughTheJobHasMadeItsUserfaultfdBlock) {
+  std::array<uffd_msg, 1> room{};
+  const iovec all{room.data(), sizeof room};
+  if (preadv2(userfault.fd(), &all, 1, -1, RWF_NOWAIT) < 0 && errno == EOPNOTSUPP)
+    GTEST_SKIP() << "it takes Linux 6.10";
+  fcntl(userfault.fd(), F_SETFL, 0);
+  auto read = std::async(std::launch::async, [&] { return userfault.read(room).size(); });
+  if (read.wait_for(10s) == std::future_status::timeout) madvise(memory, kPageBytes, MADV_DONTNEED);
+  EXPECT_EQ(read.get(), 0);
 }
 
 TEST_F(InstallerTest, EachPageOfARunHasItsOwnResult) {

@@ -12,7 +12,7 @@ namespace {
 TEST(UntouchedBlocks, StayWatchedWhereTheyHaveComeToBePaged) {
   constexpr size_t kBytes = 4 * kPageBytes;
   const Fd device(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC));
-  Userfault userfault(Fd(ioctl(device.get(), USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK)));
+  Userfault userfault(Fd(ioctl(device.get(), USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK)), 1min);
   if (!userfault.enable()) GTEST_SKIP() << "this user may not have a userfaultfd";
   void* memory = mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   const auto start = std::bit_cast<uintptr_t>(memory);
@@ -23,8 +23,8 @@ TEST(UntouchedBlocks, StayWatchedWhereTheyHaveComeToBePaged) {
 
   blocks.open_all(paged);
   EXPECT_EQ(blocks.bytes(), 0);
-  EXPECT_TRUE(userfault.watches({start, start + kPageBytes}));
-  EXPECT_FALSE(userfault.watches({start + kPageBytes, start + 2 * kPageBytes}));
+  EXPECT_EQ(userfault.watches({start, start + kPageBytes}), true);
+  EXPECT_EQ(userfault.watches({start + kPageBytes, start + 2 * kPageBytes}), false);
   userfault.unwatch({start, start + kBytes});
   munmap(memory, kBytes);
 }
