@@ -41,9 +41,9 @@ test: everything
 ifeq ($(IN_GUEST),yes)
 	$(MAKE) test-kernel
 else
-	$(PYTEST) --junitxml build/pytest.xml --ignore tests/bugs
-	@# Apart, since some of them fill every core.
-	$(PYTEST) --junitxml build/bugs.xml tests/bugs
+	$(PYTEST) --junitxml build/pytest.xml --ignore tests/bugs --ignore tests/system/test_stalls.py
+	@# Apart, since some of them fill every core, or hold up whoever reads /proc.
+	$(PYTEST) --junitxml build/bugs.xml tests/bugs tests/system/test_stalls.py
 endif
 
 sanitize:

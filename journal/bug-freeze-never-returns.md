@@ -11,6 +11,7 @@ Other faults still wait, or a disk that hangs would let every job outgrow the no
 
 **Cost.** Such a freeze takes 5 s, and then as long as the rest of that one call needs without read-ahead. The excess can be as large as that rest.
 
-**What is left.** The node does not see writes by `io_submit` or `io_uring`, through an overlay, or by a child that has no agent. The test's case with `io_submit` hangs, and is expected to fail. The others were not tried.
+**What is left.** The node does not see writes by a child that has no agent.
 
-**KH28, open.** A freeze of the store's file system hangs while a job writes there by `io_submit`, io_uring or an overlay. `FreezeWatch` knows only plain writes. Expected to fail: `test_a_freeze_of_the_store_ends_though_a_job_is_writing_there`.
+**KH28, fixed.** A freeze hung while a job wrote there by `io_submit`, io_uring or an overlay, since `FreezeWatch` knew only plain writes. A thread that submits requests, or is one of io_uring's, now counts if its process has a file there open for writing.
+An overlay counts if it shows the store's size. Only `io_submit` was tested, by a case of `test_a_freeze_of_the_store_ends_though_a_job_is_writing_there`.

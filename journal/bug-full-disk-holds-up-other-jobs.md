@@ -2,4 +2,9 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KH8, open.** While one job waits on a full disk, the node's other paged jobs wait too, for up to 5 minutes. Its unwritten victims keep their frames. Expected to fail: `test_a_job_that_waits_for_a_full_disk_holds_up_no_reader`. See [written-heaps](written-heaps.md).
+**KH8, fixed.** While one job waited on a full disk, the node's other paged jobs waited too, for up to 5 minutes. The job went on evicting, and its unwritten victims took all of the memory.
+
+Once such victims have a quarter of the node, the jobs that have at least the average number are parked until they can write. Parking every job whose write has failed would stop readers, which have a few dirty pages too.
+The cost is that a parked job gets no page meanwhile. Several jobs that all go on writing can still fill the node between them.
+
+The test is `test_a_job_that_waits_for_a_full_disk_holds_up_no_reader`. See [written-heaps](written-heaps.md).

@@ -1,6 +1,6 @@
 # Mapping a large file stalls node
 
-**Open.** Found by the tester of heaps. Runs that showed it: 2 of 2, control 0 of 1.
+**Fixed.** The reproducer is `mapping-a-large-file-stalls-node`. Found by the tester of heaps. Runs that showed it: 2 of 2, control 0 of 1.
 
 **How it showed.** When a job maps a large file, every other job's faults on the node wait, also without scouts.
 
@@ -10,6 +10,6 @@ What should: a fault ends within 50 ms plus disk time. The control maps a file o
 
 **Cause,** from reading the code of 0.4.0: UnsealedPages (src/files/mapped/unsealed_pages.cc:33) calls OwnedSet::on_disk for the whole file, which sets one bit at a time (src/core/owner/owned_set.cc:107-110). This is by reading, not by a profile.
 
-**A possible fix,** not yet tried: fill and count whole words, or keep untouched ranges as ranges.
+**Fix.** New pages are filled in by whole words, which costs nothing.
 
-**Test.** `tests/bugs/heap/mapping-a-large-file-stalls-node.py` is expected to fail.
+**Test.** `ALargeFileIsNotPutOnDiskBitByBit`.

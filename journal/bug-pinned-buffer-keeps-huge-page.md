@@ -1,6 +1,6 @@
 # Pinned buffer keeps huge page
 
-**Open.** Found by the tester of heaps. Runs that showed it: 2 of 2, control 0 of 1.
+**Fixed in part.** The reproducer is `pinned-buffer-keeps-huge-page`. Found by the tester of heaps. Runs that showed it: 2 of 2, control 0 of 1.
 
 **How it showed.** 80 KB of io_uring buffers keep 40 MB of huge pages in memory, and the job is ended.
 
@@ -10,6 +10,8 @@ What should: only the pinned pages stay. The same program runs if it has no huge
 
 **Cause,** from reading the code of 0.4.0: a process that fits keeps its huge pages (follow_takeover, src/agent/hooks/grant.cc:136-140, only prevents new ones). UFFDIO_MOVE must split one to move a part, and the kernel cannot split one that has a pin.
 
-**A possible fix,** not yet tried: split the huge pages under a buffer before the hook of `syscall` or liburing registers it. Pins that no hook sees need a word in docs/compatibility.md, and in the message.
+**Fix.** The hooks of `syscall` and of liburing's `io_uring_register_buffers` first split the huge pages at the buffers' ends, by `MADV_COLD` on one small page. That costs a few calls for each buffer, and the program those huge pages.
 
-**Test.** `tests/bugs/heap/pinned-buffer-keeps-huge-page.py` is expected to fail.
+**What is left.** Pins that no hook sees, such as RDMA's, a static liburing's or those of its other functions, and huge pages that a fork shares at that moment.
+
+**Test.** `test_a_registered_buffer_keeps_no_huge_page_whole`.

@@ -1,6 +1,6 @@
 # Sparse table ends job
 
-**Open.** Found by the tester of heaps. Runs that showed it: 2 of 2, control 0 of 1.
+**Fixed.** The reproducer is `sparse-table-ends-job`. Found by the tester of heaps. Runs that showed it: 2 of 2, control 0 of 1.
 
 **How it showed.** A job that has touched about 0.5 GB of a sparse table is ended for having touched more than its node can track.
 
@@ -10,6 +10,10 @@ What should: a user may touch at least 50 GiB. docs/jobs.md names no limit on pl
 
 **Cause,** from reading the code of 0.4.0: one touched page makes a whole chunk, with 128 entries of 13 bytes (src/heap/paging/page_table.h:45-53). So the budget of src/heap/limits/table_budget.cc:15 is spent at a hundredth of the promised size.
 
-**A possible fix,** not yet tried: give a chunk with few touched pages a short form. Or else count the limit in touched megabytes of addresses, and say so in docs/jobs.md.
+**Fix.** The first three touched pages of each megabyte get chunks of one page, which take an eighth of the bytes. A user can now touch about 400,000 places on the smallest nodes, and the manual names that limit.
 
-**Test.** `tests/bugs/heap/sparse-table-ends-job.py` is expected to fail.
+**What lost.** Doing so everywhere. A hash table looks sparse while it is being filled, and its tables would end up to three quarters larger. So it is done only in an area that could never be tracked whole, and while the job's tables are mostly empty.
+
+**Cost.** Dense memory in such an area may take that much more, and is fetched in shorter runs.
+
+**Test.** `test_a_table_may_be_touched_in_many_places`.

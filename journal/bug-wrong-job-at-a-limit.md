@@ -19,4 +19,5 @@ It now asks the node to end its job, every 50 ms until it is heard. `test_a_stag
 
 The limits in `jobs.md` were wrong too: a process takes 7 descriptors, which allows a user 4,680 and not 8,192.
 
-**KE56, open.** If other programs fill the disk, a large job that needs no more of it is ended for a small one. The largest job always goes. Expected to fail: `test_a_full_disk_ends_no_job_that_needs_no_more_of_it`.
+**KE56, fixed.** If other programs filled the disk, a large job that needed no more of it was ended for a small one. Each job now notes the room that jobs had when it came. If they hold under half of that when the disk is full, its size does not count. If none is to blame, the job with most unwritten pages goes. Blaming every job that had some ended the large one for its last batch, in 2 runs of 6.
+Sparing every idle job would let one that has filled the disk end all later ones. A quota does not show in the free space, so there the largest still goes, and a take-over notes the room anew. The test is `test_a_full_disk_ends_no_job_that_needs_no_more_of_it`.

@@ -128,6 +128,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_mlockall: return to(on_mlockall);
     case SYS_munlockall: return on_munlockall();
     case SYS_io_uring_setup: return to(on_io_uring_setup);
+    case SYS_io_uring_register: return to(on_io_uring_register);
     case SYS_pidfd_getfd: return to(on_pidfd_getfd);
     case SYS_futex: return to(on_futex);
     case SYS_set_tid_address: return to(on_set_tid_address);

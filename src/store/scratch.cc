@@ -75,6 +75,7 @@ class Scratch::Store {
     if (!find_free(batch, slot + 1)) close_batch();
     ++counters_.stored_pages;
     ++counters_.live_pages;
+    if (counters_.waiting_pages > 0) ++counters_.waiting_pages;
     return slot;
   }
 
@@ -245,13 +246,23 @@ class Scratch::Store {
     if (const auto [first, end] = span_of(batch); first == end) return finish(batch);
     batch.failing_since = std::min(batch.failing_since, timers_.now());
     const Duration waited = timers_.now() - batch.failing_since;
+    counters_.is_over_quota = error.value() == EDQUOT;
+    if (is_full && counters_.waiting_pages == 0) count_waiting();
     if (!is_full || !make_room_ || !make_room_(waited)) return fail(error.message());
     --under_way_;
     closed_.push_front(&batch);
     start_later_.no_later_than(timers_.now() + kPauseWhenFull);
   }
 
+  void count_waiting() {
+    for (const auto& [segment, batch] : batches_) {
+      counters_.waiting_pages +=
+          static_cast<uint64_t>(std::ranges::count_if(batch.staged->frames, std::identity()));
+    }
+  }
+
   void finish(Batch& batch) {
+    if (batch.failing_since != kNever) counters_.waiting_pages = 0;
     const auto [first, end] = span_of(batch);
     batch.staged = {};
     for (Slot slot = first; slot < end; ++slot)

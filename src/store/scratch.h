@@ -14,6 +14,9 @@ struct ScratchCounters {
   uint64_t stored_pages = 0;
   /// Slots that somebody refers to.
   uint64_t live_pages = 0;
+  /// About how many are in memory because the disk has no room, and whether a quota is why.
+  uint64_t waiting_pages = 0;
+  bool is_over_quota = false;
 };
 
 /// The backing store of one job's heap. It gathers dirty pages into large sequential writes, and

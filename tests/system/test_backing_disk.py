@@ -161,10 +161,7 @@ with open("result", "rb") as written:
 """
 
 
-UNSEEN = pytest.mark.open_bug("freeze-never-returns", "TimeoutExpired: .*fsfreeze", race=True)
-
-
-@pytest.mark.parametrize("call", ["write", pytest.param("io_submit", marks=UNSEEN)])
+@pytest.mark.parametrize("call", ["write", "io_submit"])
 def test_a_freeze_of_the_store_ends_though_a_job_is_writing_there(own_disk, make_site, call):
     """The freeze waits for the job's write, that for memory, and the node for the freeze."""
     site = real_node_on(own_disk, make_site)
@@ -177,7 +174,7 @@ def test_a_freeze_of_the_store_ends_though_a_job_is_writing_there(own_disk, make
         time.sleep(0.5)
         has_met_the_write = freeze.poll() is None
         site.daemons[0].send_signal(signal.SIGCONT)
-        assert freeze.wait(TIMEOUT / 2 if call == "write" else 12) == 0
+        assert freeze.wait(TIMEOUT / 2) == 0
     except subprocess.TimeoutExpired:
         job.kill()
         raise

@@ -5,6 +5,7 @@ import os
 import resource
 import signal
 import sys
+import time
 
 import pytest
 from heap_job import heap_command
@@ -73,12 +74,16 @@ def test_a_pool_of_idle_workers_shares_a_sparse_heap(cluster, work):  # noqa: F8
     assert done.returncode == 0, done.stderr
 
 
-@bug("wrong-job-at-a-limit", ENDED + "backing store is full", race=True)
 def test_a_full_disk_ends_no_job_that_needs_no_more_of_it(start_cluster):
     node = start_cluster(1, memory="48M", disk="none", full_disk_wait="1s")
     target = node.target
     node.target = lambda number: [*target(number), "--memory", "12M"]
     large, _ = start_job(node, heap_command(64))
+    seen = []
+    while len(seen) < 10 or len(set(seen[-10:])) > 1 or seen[-1] > 12 * MIB:
+        seen.append(node.nodes()[0]["own_bytes"])  # Its last victims are written within a second.
+        assert len(seen) < 10 * TIMEOUT
+        time.sleep(0.15)
     small, _ = start_job(node, heap_command(1))
     node.fault(0, disk_full=True)
     print("grow 16", file=small.stdin, flush=True)

@@ -1,4 +1,4 @@
-"""Faults and changes of files that a job should outlast, or not act on. Each is an open bug."""
+"""Faults and changes of files that a job should outlast, or not act on."""
 
 import os
 import sys
@@ -68,7 +68,6 @@ def test_a_job_outlives_its_daemon_and_the_holder(cluster):
     assert_goes_on(job, "\n", "right\n")
 
 
-@bug("full-disk-holds-up-other-jobs", "the reader was held up", race=True)
 def test_a_job_that_waits_for_a_full_disk_holds_up_no_reader(start_cluster, index):
     cluster = start_cluster(1, memory="32M", disk="none", full_disk_wait="5m")
     reader, _ = start_peeker(cluster, index)
@@ -77,7 +76,7 @@ def test_a_job_that_waits_for_a_full_disk_holds_up_no_reader(start_cluster, inde
     writer, _ = start_job(cluster, [sys.executable, "-c", script])
     assert "room" in writer.stderr.readline()
     print("data.find(b'b')", file=reader.stdin, flush=True)
-    has_read = select([reader.stdout], [], [], 8)[0]
+    has_read = select([reader.stdout], [], [], TIMEOUT / 4)[0]
     cluster.fault(0)
     assert_goes_on(reader, "", "97\n")
     assert_goes_on(writer, "", "")

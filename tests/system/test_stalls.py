@@ -1,7 +1,9 @@
-"""A process whose file server hangs while it has its mapping lock holds up nobody else."""
+"""A process whose file server hangs while it has its mapping lock holds up nobody else.
+
+Whoever reads that process's files in /proc waits, so `make test` runs these apart from the others.
+"""
 
 import contextlib
-import inspect
 import os
 import signal
 import subprocess
@@ -11,9 +13,14 @@ from pathlib import Path
 import pytest
 from heap_job import heap_command
 from pager_kit import TIMEOUT, is_gone, run, start_job
-from test_file_servers import cluster, mirror, pytestmark  # noqa: F401
+from test_file_servers import cluster, mirror  # noqa: F401
 
 from pagelend.cluster import wait_for
+
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0 or [*map(int, os.uname().release.split(".")[:2])] < [6, 16],
+    reason="needs root, and a FUSE that waits for the pages that it writes back",
+)
 
 # Replacing the mapping writes its page back with the lock held. The first write to a page that has
 # been fetched has the daemon lift its protection.
@@ -51,21 +58,6 @@ print(zlib.crc32(heap) == right)
 """
 
 
-def in_own_pid_namespace(test):
-    """Runs it again in one, since others who read the hung process's files in /proc would wait."""
-
-    def outside(request, **_):
-        again = [sys.executable, "-B", "-m", "pytest", "-p", "no:cacheprovider"]
-        alone = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", '"$@"; exit', "-"]
-        this = f"{__file__}::{request.node.name}"
-        done = run([*alone, *again, this], env={**os.environ, "IS_ALONE": "1"})
-        assert done.returncode == 0 and "1 passed" in done.stdout, done.stdout + done.stderr
-
-    kept = inspect.signature(test).parameters.values()
-    outside.__signature__ = inspect.Signature([p for p in kept if p.name in ("request", "case")])
-    return test if "IS_ALONE" in os.environ else outside
-
-
 @contextlib.contextmanager
 def stopped(server):
     server.send_signal(signal.SIGSTOP)
@@ -93,8 +85,7 @@ def assert_pages_another_job(node):
 
 
 @pytest.mark.parametrize("case", ["fitting", "paged", "fitting-SIGTERM", "paged-SIGKILL"])
-@in_own_pid_namespace
-def test_a_node_goes_on_beside_a_job_that_hangs(request, start_cluster, mirror, case):  # noqa: F811
+def test_a_node_goes_on_beside_a_job_that_hangs(start_cluster, mirror, case):  # noqa: F811
     kind, _, end = case.partition("-")
     node = start_cluster(1, memory="96M", disk="none", restart_wait="5m")
     server, index = mirror()
@@ -126,9 +117,7 @@ os.execv("/bin/true", ["true"])
 """
 
 
-@in_own_pid_namespace
-def test_and_beside_a_stranger_that_hangs_in_exec(request, cluster, mirror):  # noqa: F811
-    scenarios = request.getfixturevalue("scenarios")
+def test_and_beside_a_stranger_that_hangs_in_exec(cluster, mirror, scenarios):  # noqa: F811
     server, index = mirror()
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     with subprocess.Popen([sys.executable, "-c", EXECS, index], **pipes) as stranger:

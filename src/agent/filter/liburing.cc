@@ -60,6 +60,11 @@ int io_uring_queue_init_mem(unsigned entries, LibraryRing* ring, io_uring_params
   return make_ring("io_uring_queue_init_mem", entries, ring, parameters, memory, bytes);
 }
 
+int io_uring_register_buffers(LibraryRing* ring, const iovec* buffers, unsigned count) {
+  split_huge_pages_around(buffers, count);
+  return call_library("io_uring_register_buffers", ring, buffers, count);
+}
+
 // Other libraries define this name too, and may fail in libc's way.
 int io_uring_setup(unsigned entries, io_uring_params* parameters) {
   if (!restricts_rings() || parameters == nullptr || RingRequest::is_one(parameters)) {

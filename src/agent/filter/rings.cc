@@ -1,6 +1,9 @@
 #include "agent/filter/rings.h"
 
+#include <sys/mman.h>
 #include <sys/stat.h>
+
+#include <bit>
 
 #include "agent/filter/filters.h"
 #include "agent/filter/ring_census.h"
@@ -42,6 +45,15 @@ long allow_all_but_advice(int ring, unsigned flags) {
   return result;
 }
 
+// The kernel reads the mask before it refuses the request.
+template <class T>
+bool can_read(const T* object) {
+  const auto* bytes = reinterpret_cast<const char*>(object);
+  return sys(SYS_rt_sigprocmask, -1, bytes, nullptr, sizeof(uint64_t)) == -EINVAL &&
+         sys(SYS_rt_sigprocmask, -1, bytes + sizeof(T) - sizeof(uint64_t), nullptr,
+             sizeof(uint64_t)) == -EINVAL;
+}
+
 }  // namespace
 
 bool restricts_rings() { return process != nullptr; }
@@ -72,6 +84,41 @@ long on_io_uring_setup(unsigned entries, io_uring_params* parameters) {
   if (failed(ring) || request.finish(static_cast<int>(ring))) return ring;
   if ((parameters->flags & kWithoutDescriptor) == 0) sys(SYS_close, ring);
   return -ENOSYS;
+}
+
+// This advice splits a huge page of which it covers only a part.
+void split_huge_pages_around(const iovec* buffers, unsigned count) {
+  constexpr size_t kHugeBytes = size_t{2} << 20U;
+  constexpr unsigned kMostBuffers = 16384;
+  const auto split_at = [](uintptr_t edge) {
+    if (edge % kHugeBytes != 0)
+      sys(SYS_madvise, round_down(edge, kOsPageBytes), kOsPageBytes, MADV_COLD);
+  };
+  if (!restricts_rings() || count > kMostBuffers) return;
+  uintptr_t end = 0;
+  for (; count > 0 && can_read(buffers); --count, ++buffers) {
+    const auto start = reinterpret_cast<uintptr_t>(buffers->iov_base);
+    if (start != end) {
+      split_at(end);
+      split_at(start);
+    }
+    end = start + buffers->iov_len;
+  }
+  split_at(end);
+}
+
+long on_io_uring_register(unsigned ring, unsigned request, const void* argument, unsigned count) {
+  const auto split_listed = [](const auto* list) {
+    if (can_read(list)) split_huge_pages_around(std::bit_cast<const iovec*>(list->data), list->nr);
+  };
+  const unsigned kind = request & ~kByIndex;
+  if (kind == IORING_REGISTER_BUFFERS)
+    split_huge_pages_around(static_cast<const iovec*>(argument), count);
+  if (kind == IORING_REGISTER_BUFFERS2)
+    split_listed(static_cast<const io_uring_rsrc_register*>(argument));
+  if (kind == IORING_REGISTER_BUFFERS_UPDATE)
+    split_listed(static_cast<const io_uring_rsrc_update2*>(argument));
+  return sys(SYS_io_uring_register, ring, request, argument, count);
 }
 
 long on_pidfd_getfd(int pidfd, int fd, unsigned flags) {

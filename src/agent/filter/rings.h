@@ -5,6 +5,7 @@
 // enabled, so a filter of filter_code.h refuses rings that the agent does not make.
 
 #include <linux/io_uring.h>
+#include <sys/uio.h>
 
 #include <cstdint>
 
@@ -40,6 +41,11 @@ class RingRequest {
 };
 
 long on_io_uring_setup(unsigned entries, io_uring_params* parameters);
+
+/// Call it before these are registered. A huge page that has a pin cannot be split, so none of it
+/// could leave.
+void split_huge_pages_around(const iovec* buffers, unsigned count);
+long on_io_uring_register(unsigned ring, unsigned request, const void* argument, unsigned count);
 
 /// Refuses a ring that another process has made, with EPERM.
 long on_pidfd_getfd(int pidfd, int fd, unsigned flags);

@@ -105,8 +105,12 @@ void OwnedSet::push(PageIndex index, Frame frame, Age age) {
 }
 
 void OwnedSet::on_disk(PageIndex first, PageIndex count) {
-  if (away_.size() < size_t{first} + count) away_.resize(size_t{first} + count);
-  for (PageIndex step = 0; step < count; ++step) set_away(first + step, true);
+  const size_t end = size_t{first} + count;
+  if (away_.size() < first) away_.resize(first);
+  for (PageIndex index = first; index < std::min(end, away_.size()); ++index) set_away(index, true);
+  if (away_.size() >= end) return;
+  away_count_ += end - away_.size();
+  away_.resize(end, true);
 }
 
 void OwnedSet::set_away(PageIndex index, bool is_away) {

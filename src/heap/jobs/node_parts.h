@@ -36,7 +36,7 @@ struct NodeParts {
   Slicer slicer{loop.timers()};
   Installer installer{loop};
   TableBudget tables{cache.memory, cache.resident};
-  Rivals rivals{loop.timers(), cache.memory.limit()};
+  Rivals rivals{loop.timers(), disk, cache.memory.limit()};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
   PagerCounters counters;
   CompressedTier compressed{

@@ -5,6 +5,7 @@
 #include <list>
 
 #include "heap/paging/job_status.h"
+#include "store/file_disk.h"
 #include "store/scratch.h"
 
 namespace pagelend::pager {
@@ -25,7 +26,10 @@ class Rivals {
    private:
     friend class Rivals;
 
-    size_t disk_pages() const { return has_lost_ ? 0 : scratch_.counters().live_pages; }
+    /// Those for which it is to blame.
+    size_t disk_pages() const;
+    size_t waiting_pages() const { return scratch_.counters().waiting_pages; }
+    bool must_await_disk() const;
     size_t stuck_pages() const { return status_.stuck_pages(); }
     bool make_room_on_disk(Duration waited);
     bool crowds_node() const;
@@ -38,9 +42,12 @@ class Rivals {
     /// It has been ended for its use of the disk.
     bool has_lost_ = false;
     Time warned_ = kNever;
+    /// What all jobs could have had of the disk when this one came.
+    uint64_t room_bytes_ = rivals_.disk_.free_bytes() + rivals_.disk_.temporary_bytes();
   };
 
-  Rivals(Timers& timers, size_t memory_pages) : timers_(timers), memory_pages_(memory_pages) {}
+  Rivals(Timers& timers, const FileDisk& disk, size_t memory_pages)
+      : timers_(timers), disk_(disk), memory_pages_(memory_pages) {}
 
   /// No job is ended for the disk until one has waited this long for room.
   Duration full_disk_wait{};
@@ -49,6 +56,7 @@ class Rivals {
   Entry& with_most(size_t (Entry::*amount)() const) const;
 
   Timers& timers_;
+  const FileDisk& disk_;
   size_t memory_pages_;
   std::list<Entry*> entries_;
   /// Until then the space of a job that has been ended may still be coming back.

@@ -35,7 +35,23 @@ PageRef AddressSpace::page_at(uintptr_t address) {
   const Area* area = areas_.find(address);
   if (area == nullptr || !has_room()) return {};
   const bool halfway = slots_.reads != nullptr && slots_.reads->starts_pages_halfway(address);
-  return table_.create(*area, address, halfway ? kOsPageBytes : 0);
+  const size_t shift = halfway ? kOsPageBytes : 0;
+  const uintptr_t origin = round_down(address + shift, kPageBytes) - shift;
+  return table_.create(
+      is_sparse(*area, address) ? area->within({origin, origin + kPageBytes}) : *area, address,
+      shift);
+}
+
+// A chunk of one page takes an eighth of a whole one's bytes. A few of them make dense memory
+// dearer, so they are only for areas that could never be tracked whole.
+bool AddressSpace::is_sparse(const Area& area, uintptr_t address) {
+  constexpr size_t kMostLonePages = 3;
+  constexpr size_t kBytesOfSparsePage = 8 * sizeof(Page);
+  const size_t limit = tables_.budget().user_limit();
+  const uintptr_t start = round_down(address, Chunk::kMaxBytes);
+  return !area.file && area.range.bytes() / kPageBytes * sizeof(Page) > limit &&
+         table_bytes_ > std::max(limit / 16, status_.touched_pages() * kBytesOfSparsePage) &&
+         table_.overlapping_as_they_are({start, start + Chunk::kMaxBytes}).size() < kMostLonePages;
 }
 
 Stored AddressSpace::stored(PageRef page) {

@@ -68,6 +68,8 @@ class AddressSpace {
   void count_forked(PageRef page);
 
  private:
+  /// Whether the page there is to have a chunk of its own.
+  bool is_sparse(const Area& area, uintptr_t address);
   using Adopt = void (Residency::*)(PageRef, Page::State);
 
   void put(Area area);

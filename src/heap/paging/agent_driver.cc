@@ -89,8 +89,9 @@ void AgentDriver::work() {
   queued_ = 0;
   if (evictor_.is_fruitless()) rest();
   if (thread_.has_other_work()) return;
-  if (is_spared()) {
+  if (const bool awaits_disk = status_.must_await_disk(); awaits_disk || is_spared()) {
     park();
+    if (awaits_disk) residency_.let_grow_by(0);
     return unpark_.start_in(kRestWhenSpared);
   }
   if (quota_.memory().frames_are_short()) return work_.start_in(kLookInterval);
@@ -102,7 +103,7 @@ void AgentDriver::work() {
 // Whatever needs the agent idle gets its turn after a few.
 void AgentDriver::queue_batch() {
   if (orders_.is_full() || queued_ == kMostQueuedInARow || is_silent_ || !thread_.may_queue() ||
-      quota_.memory().frames_are_short()) {
+      quota_.memory().frames_are_short() || status_.must_await_disk()) {
     return;
   }
   orders_.share_among(threads_wanted());
@@ -190,6 +191,7 @@ void AgentDriver::park() {
 }
 
 void AgentDriver::unpark() {
+  if (status_.must_await_disk()) return unpark_.start_in(kRestWhenSpared);
   count_stuck(0);
   residency_.unpark();
   changes_.apply();

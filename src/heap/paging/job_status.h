@@ -63,6 +63,8 @@ class JobStatus {
   size_t stuck_pages() const { return stuck_pages_; }
   /// Whether the node has too many, and this job is the one to go.
   std::function<bool()> crowds_node = [] { return false; };
+  /// Whether its victims have taken all the memory that they may while the disk is full.
+  std::function<bool()> must_await_disk = [] { return false; };
 
  private:
   PagingCounters& node_counters_;
