@@ -9,8 +9,6 @@ from test_nfs import EXPORT, GROUP, OWNER, READER, digest, user
 
 server, nfs, cluster, mount = kit.server, kit.nfs, kit.cluster, kit.mount
 
-BUG = pytest.mark.open_bug("mount-proves-as-the-first-opener", symptom="Permission denied")
-
 
 def start_reader(path, uid):
     """It has read a little, and prints the digest of all after a line of input."""
@@ -22,7 +20,7 @@ def start_reader(path, uid):
 
 
 @kit.only("4.2")
-@pytest.mark.parametrize("first_user", [OWNER, pytest.param(READER, marks=BUG)])
+@pytest.mark.parametrize("first_user", [OWNER, READER])
 def test_its_owner_reads_on_when_others_may_no_longer_read_a_file(nfs, mount, first_user):
     index = EXPORT / "index"
     shell(f"head -c 12M /dev/urandom >{index}; chown {OWNER}:{GROUP} {index}; chmod 644 {index}")

@@ -216,7 +216,8 @@ void Content::note_as_given(uint64_t first, std::span<const uint64_t> sums, bool
 
 // These pages may be from before a write that has left all the others as they were. So they are
 // read again if the proof ends the doubt, and otherwise the next proof covers them.
-bool Content::admit(const Rights& caller, const PageRun& pages, bool are_sealed, uint64_t era) {
+bool Content::admit(const Rights& caller, int source, const PageRun& pages, bool are_sealed,
+                    uint64_t era) {
   const std::vector<uint64_t> sums = sums_of(pages);
   {
     const std::scoped_lock lock(looking_);
@@ -239,7 +240,7 @@ bool Content::admit(const Rights& caller, const PageRun& pages, bool are_sealed,
   const bool may_be_touched =
       state.doubt == Doubt::written && state.is_settled &&
       FileIdentity::of(state.status).mtime_ns != latest_version().file.mtime_ns;
-  require((state.doubt == Doubt::unexplained || may_be_touched) && prove(caller), EIO);
+  require((state.doubt == Doubt::unexplained || may_be_touched) && prove(caller, source), EIO);
   const std::scoped_lock looking(looking_);
   if (state_.doubt == Doubt::none) return false;
   note_as_given(pages.first(), sums, false);
@@ -257,7 +258,7 @@ Content::State Content::await_settling(const Rights& caller) {
   }
 }
 
-bool Content::prove(const Rights& caller) {
+bool Content::prove(const Rights& caller, int source) {
   const State before = look(caller, Look::fresh);
   const auto is_kept = [](uint64_t given, uint64_t present) {
     return given == 0 || given == present;
@@ -271,7 +272,7 @@ bool Content::prove(const Rights& caller) {
     const std::array<uint64_t, kRun> sums = run->second;
     lock.unlock();
     const PageRun pages(next * kRun, kRun, version_.file.size);
-    has_all = pages.read_from(file()) &&
+    has_all = pages.read_from(source) &&
               std::ranges::equal(std::span(sums).first(pages.count()), sums_of(pages), is_kept);
   }
   look(caller, Look::fresh);

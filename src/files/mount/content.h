@@ -100,10 +100,11 @@ class Content {
 
   /// Says whether pages that have just been read may be given, or must be read again. Otherwise it
   /// throws EIO. `era` is from before the read, and a look has followed it.
-  bool admit(const Rights& caller, const PageRun& pages, bool are_sealed, uint64_t era);
+  bool admit(const Rights& caller, int source, const PageRun& pages, bool are_sealed, uint64_t era);
   /// Reads again all that has been given, and says whether the file still has that. Then no reader
   /// has seen anything but its present content, so the doubt is over, unless it has changed again.
-  bool prove(const Rights& caller);
+  /// `source` is the caller's own descriptor, since a server judges each read by its opener.
+  bool prove(const Rights& caller, int source);
 
  private:
   std::optional<AsCaller> as(const Rights& caller) const;

@@ -107,7 +107,7 @@ void OpenFile::read(const PageRun& pages) {
     const bool are_sealed = origin == Origin::sealed_at_node || (seal_ && check_seal(pages));
     content_->look(opener_,
                    origin == Origin::source ? Content::Look::fresh : Content::Look::cached);
-    is_admitted = content_->admit(opener_, pages, are_sealed, state.era);
+    is_admitted = content_->admit(opener_, file_.get(), pages, are_sealed, state.era);
   }
 }
 

@@ -167,7 +167,7 @@ void OpenFiles::open(Ledger::Opening& opening, uint32_t thread) {
   opening.uses_cache = content ? mount::is_up_to_date(*content, found, caller) : !is_open(node);
   if (!opening.uses_cache) {
     ask_for_new_look_up(node, thread, last_try);
-    opening.uses_cache = last_try == node && content && content->prove(caller) &&
+    opening.uses_cache = last_try == node && content && content->prove(caller, source.get()) &&
                          mount::is_up_to_date(*content, found, caller);
   }
   if (!opening.uses_cache) {
