@@ -15,3 +15,6 @@
 **Left, from the code.** The command still dies alone if the three are killed while there is no daemon, or under kernel swap.
 
 **Test.** `test_a_job_ends_as_a_whole_if_run_keeper_and_relay_are_killed` in `test_interrupted_endings.py`.
+
+`test_a_starting_command_dies_with_its_companions` kept the node paused, to stand for one that has missed the command. That asked for this very bug, so it now resumes the node.
+`test_so_does_a_command_that_the_node_cannot_find` has a command that the node really misses. `test_an_orphan_without_environment_is_killed` now waits until its process is an orphan.

@@ -9,7 +9,7 @@ import time
 
 import pytest
 from heap_job import heap_command
-from pager_kit import MIB, TIMEOUT, copy_job_program, parent_of, run, run_job, start_job
+from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
 from test_corners import ENDED
 from test_leased_files import paused
 from test_pager_keeper import kill_at_once
@@ -107,10 +107,12 @@ def test_an_orphan_without_environment_is_killed(cluster, built_program, work): 
     ptrace_seize = 0x4206
     holds = copy_job_program(built_program, work, "holds")
     job, child = start_job(cluster, [holds, "orphan_without_environment"])
-    relay = parent_of(parent_of(child))
+    command = parent_of(child)
+    relay = parent_of(command)
     assert ctypes.CDLL(None).ptrace(ptrace_seize, child, None, None) == 0
     kill_at_once([job.pid, parent_of(relay), relay])
     try:
+        wait_for(lambda: is_gone(command), "it to be an orphan", TIMEOUT)
         job.stdin.close()
         status = wait_for(lambda: os.waitpid(child, os.WNOHANG)[1], "its end", TIMEOUT)
     except TimeoutError:

@@ -53,8 +53,8 @@ for turn in range(200):
 
 
 def test_a_starting_command_dies_with_its_companions(cluster, work):
-    """It waits at its first library, where the node does not know it. The node is stopped too, as
-    if it had looked for the command a moment too early."""
+    """It waits at its first library, where the node does not know it. The node is stopped while
+    they die. It must then stop the rest of the job before the command may die."""
     os.mkfifo(work / "library")
     companions = []
     daemon = cluster.nodes()[0]["pid"]
@@ -70,10 +70,25 @@ def test_a_starting_command_dies_with_its_companions(cluster, work):
         try:
             os.kill(daemon, signal.SIGSTOP)
             proc.signal_all(companions[::-1], signal.SIGSTOP, signal.SIGKILL)
+            os.kill(daemon, signal.SIGCONT)
             wait_for(lambda: is_gone(command), "the command to die")
         finally:
             os.kill(daemon, signal.SIGCONT)
             os.close(os.open(work / "library", os.O_RDWR))  # This lets a survivor go on and end.
+
+
+def test_so_does_a_command_that_the_node_cannot_find(cluster):
+    """It has no agent, and its new title has overwritten the job's token."""
+    script = '$0 = "x" x 200000; $| = 1; print "$$\\n"; <STDIN>'
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    words = cluster.job(0, ["/usr/bin/perl", "-e", script])
+    with subprocess.Popen(words, env={}, **pipes) as job:
+        command = int(job.stdout.readline())
+        assert b"PAGELEND_JOB" not in Path(f"/proc/{command}/environ").read_bytes()
+        assert len(os.listdir(f"/proc/{command}/task")) == 1
+        companions = [pid for pid in proc.family(job.pid) if pid != command]
+        proc.signal_all(companions[::-1], signal.SIGSTOP, signal.SIGKILL)
+        wait_for(lambda: is_gone(command), "the command to die", 120)
 
 
 @pytest.mark.parametrize("value", ["sometimes", "\x1b[2J"])
