@@ -16,8 +16,6 @@ from pagelend.cluster import wait_for
 
 pytestmark = test_file_servers.pytestmark
 
-BUG = pytest.mark.open_bug("servers-error-lifts-a-pin", symptom="no longer pinned", race=True)
-
 
 @pytest.fixture
 def served(work):
@@ -34,7 +32,7 @@ def served(work):
             server.kill()
 
 
-@pytest.mark.parametrize("failing", ["other", pytest.param("index", marks=BUG)])
+@pytest.mark.parametrize("failing", ["other", "index"])
 def test_an_index_stays_pinned_while_its_server_fails(served, start_cluster, work, failing):
     def is_unpinned():
         status = cluster.status()

@@ -49,6 +49,13 @@ Fd open_regular_file(const std::filesystem::path& path) {
   return Fd(open(name_in_proc(named.get()).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
 }
 
+/// Whether the path's file system gives an error that says nothing of what is there.
+bool is_failing(const std::filesystem::path& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) != 0 && errno != ENOENT && errno != ENOTDIR &&
+         errno != ELOOP && errno != EACCES;
+}
+
 std::string plain_path(const std::string& given) {
   return (std::filesystem::path(given) / "").lexically_normal().parent_path();
 }
@@ -120,6 +127,8 @@ void PinnedIndexes::look_at(const std::string& path, Pin& pin) {
                      is_open = pin.index != nullptr] {
     const std::filesystem::path real = follow_links(given);
     const Look look = real.empty() ? Look{} : Look{identity_at(real), identity_at(seal_path(real))};
+    if (look[0] == FileIdentity{} && is_failing(plain_path(given)))
+      return std::tuple(real, before, Fd());
     return std::tuple(real, look, look != before || !is_open ? open_regular_file(real) : Fd());
   };
   const auto found = [this, path, user = pin.user, before = pin.opened_as](auto& result) {
