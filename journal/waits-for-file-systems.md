@@ -10,7 +10,7 @@
 | Its queue | | Each call counts as four of its user's descriptors, who has a quarter of all | `test_descriptor_limits.py` has the shares, with no hang |
 | `FileDisk`'s threads and queue | `preadv`, `fadvise` | 32 threads for each device. Past 32 devices, the others share one queue. | `test_file_servers.py` |
 | Frames of reads | | Those of the requests that a device has started. Unwanted ones behind them go within 1 s. | `DiskTest.WithdrawnReadsDoNotWaitBehindThoseThatHang` |
-| `Checker`'s threads | Reading digests | 4 for each device | `test_file_servers.py` |
+| `Checker`'s threads | Reading digests | 4 for each device | None |
 | `Refill`'s turns and buffers | Loads | Up to 4 turns for each device. Buffers take a quarter of the node, but each device can get one. | `test_its_reader_stops_no_load_of_another_index` |
 | Staged pages of readers | | Past a quarter of the node, each reader gets 4 pages at a time. So others go on, without read-ahead. | None |
 | Claims at a home | Another node's load | 20 s, and 2 s for a reader | `test_one_nodes_hung_mount_holds_up_no_reader_on_another` |
