@@ -2,7 +2,7 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KH8, fixed.** While one job waited on a full disk, the node's other paged jobs waited too, for up to 5 minutes. The job went on evicting, and its unwritten victims took all of the memory.
+**KH8, fixed in part.** While one job waited on a full disk, the node's other paged jobs waited too, for up to 5 minutes. The job went on evicting, and its unwritten victims took all of the memory.
 
 Once such victims have a quarter of the node, the jobs that have at least the average number are parked until they can write. Parking every job whose write has failed would stop readers, which have a few dirty pages too.
 The cost is that a parked job gets no page meanwhile. Several jobs that all go on writing can still fill the node between them.

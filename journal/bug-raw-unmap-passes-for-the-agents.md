@@ -20,4 +20,5 @@ The mark is in the control memory, so it also serves the next daemon.
 
 **Test.** `test_a_raw_unmap_that_meets_a_replacement_ends_the_job` has lost its expected failure. Its case in which the agent has begun now needs a mapping that advice has divided, since one call replaces all of any other.
 
-**KW30, open.** Without `wchan`, a raw unmap can pass for the agent's, and fresh memory shows a file's bytes. A sleep of 100 ms is taken for proof. Try ending the job. It has no test yet.
+**KW30, open.** Without `wchan`, a raw unmap can pass for the agent's, and fresh memory shows a file's bytes. A sleep of 100 ms is taken for proof. It has no test yet.
+Ending the job was not built: under an ordinary user's daemon it would end every undumpable program whose file goes back. Nor was asking that no other thread sleeps in the same way, since one that faults inside a system call does.

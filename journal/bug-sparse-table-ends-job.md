@@ -1,6 +1,6 @@
 # Sparse table ends job
 
-**Fixed.** The reproducer is `sparse-table-ends-job`. Found by the tester of heaps. Runs that showed it: 2 of 2, control 0 of 1.
+**Fixed in part.** The reproducer is `sparse-table-ends-job`. Found by the tester of heaps. Runs that showed it: 2 of 2, control 0 of 1.
 
 **How it showed.** A job that has touched about 0.5 GB of a sparse table is ended for having touched more than its node can track.
 

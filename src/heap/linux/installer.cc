@@ -35,7 +35,7 @@ Userfault::Filled copy(Userfault& userfault, const Install& install, Bytes page)
   return userfault.fill(install.range, &page[install.offset], install.writable, false);
 }
 
-bool wakes(const Install& install, Userfault::Filled filled) {
+bool wakes(const Install& install, const Userfault::Filled& filled) {
   return install.waiters > 0 && filled.status == Status::done;
 }
 

@@ -1,3 +1,5 @@
+#include <ctime>
+
 #include "unit/owner/small_cluster.h"
 
 namespace pagelend::test {
@@ -205,6 +207,21 @@ TEST_F(Fetch, ASlowNetworkDoesNotReachTheDisk) {
     set->fetch(index, Urgency::ahead, [](auto&) {});
   for (PageIndex index = 0; index < 100; ++index) EXPECT_EQ(read(index), Outcome::remote);
   EXPECT_EQ(disk.counters().reads, 0);
+}
+
+// Pages that the set has already are still looked at one by one.
+TEST_F(Fetch, ALargeFileIsNotPutOnDiskBitByBit) {
+  constexpr PageIndex kPages = 1U << 22U;
+  std::array<clock_t, 2> least{CLOCKS_PER_SEC * 100, CLOCKS_PER_SEC * 100};
+  for (int round = 0; round < 8; ++round) {
+    const auto large = owner.open(backing);
+    for (clock_t& time : least) {
+      const clock_t start = std::clock();
+      large->on_disk(0, kPages);
+      time = std::min(time, std::clock() - start);
+    }
+  }
+  EXPECT_LT(least[0], least[1] / 2);
 }
 
 TEST_F(Fetch, PagesBeingReadAreChargedOnce) {

@@ -1,6 +1,9 @@
 #include "heap/paging/changes.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
 
 #include "heap/jobs/space_reaper.h"
 #include "heap/linux/userfault_memory.h"
@@ -35,7 +38,7 @@ struct LateEventTest : testing::Test, LiveJob, Changes::Listener {
 
   SpaceReaper reaper{node.slicer, [] {}};
   SpaceReaper::Space space = reaper.share(job.make_space(node), {});
-  Userfault userfault{Fd()};
+  Userfault userfault{Fd(), 1min};
   UserfaultMemory memory{userfault, node.installer, live.loop};
   Loader loader{timers, job.quota, job.status, *space, memory};
   Evictor evictor{job.quota, job.status, *space, [] {}};
@@ -51,6 +54,26 @@ TEST_F(LateEventTest, NoFaultIsServedAfterAnUnmapThatMayBeLate) {
   changes.add(Changes::Unmapped{block(2)});
   changes.add(Changes::Moved{block(1), block(2).start});
   expect_end_after(Changes::Unmapped{block(2)});
+}
+
+TEST_F(LateEventTest, AnUnmapHasFailedIfOneEndIsStillWatched) {
+  constexpr size_t kBytes = 4 * kPageBytes;
+  const Fd device(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC));
+  userfault = Userfault(Fd(ioctl(device.get(), USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK)), 1min);
+  if (!userfault.enable()) GTEST_SKIP() << "this user may not have a userfaultfd";
+  void* mapping = mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const auto start = std::bit_cast<uintptr_t>(mapping);
+  const Range range{start + kPageBytes, start + kBytes};
+  space->map({.range = range});
+  space->page_at(range.start)->use.ordered = true;
+  FailedUnmaps unmaps(*space, memory);
+
+  EXPECT_EQ(userfault.watch({range.start, range.end - kPageBytes}), true);
+  EXPECT_EQ(unmaps.judge(range, {}, {}), UnmapOutcome::failed);
+  userfault.unwatch(range);
+  EXPECT_EQ(unmaps.judge(range, {}, {}), UnmapOutcome::done);
+  space->page_at(range.start)->use.ordered = false;
+  munmap(mapping, kBytes);
 }
 
 }  // namespace

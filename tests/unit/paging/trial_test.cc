@@ -26,7 +26,7 @@ TEST(PagingTrials, KeepEveryPromiseAndReachEveryRareBranch) {
   }
 }
 
-TEST(PagingTrials, AFailedUnmapKeepsItsBytesThoughAnUnreportedOneHasCutItsEnd) {
+TEST(PagingTrials, FailedAndUnreportedUnmapsChangeNoByte) {
   spdlog::set_level(spdlog::level::off);
   TrialResult result = run_paging_trial(4003400);
   EXPECT_EQ(result.failure, "");
