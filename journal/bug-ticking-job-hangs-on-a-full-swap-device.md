@@ -15,3 +15,6 @@ A static program wants 120 MB, with a share of 24M and a device of 32M. A second
 **Left, from the code.** Such a job still hangs if it is its cgroup's `memory.swap.max` that is used up.
 
 **Test.** `test_a_full_device_ends_a_job_whose_other_thread_wakes_now_and_then` in the guest.
+
+**Still open, since the fix is not confirmed.** That test passes on 0.4.0 too, also with the reproducer's sizes. The one run of the reproducer with the fix was cut off after 125 s on a busy machine, without a verdict.
+So `tests/bugs/site/ticking-job-hangs-on-a-full-swap-device.py` stays, and may fail.

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from kit import PAGELEND, Started, must, wait_for
+from kit import PAGELEND, Started, must, sh, wait_for
 
 
 def as_user(number: int) -> str:
@@ -112,3 +112,12 @@ def site(count: int = 3, start: bool = True, **settings: Any) -> Iterator[Site]:
             job.wait(0)
         for number in list(nodes.daemons):
             nodes.stop(number)
+
+
+@contextlib.contextmanager
+def swap_on(options: str = "") -> Iterator[None]:
+    must(f"{PAGELEND} swap on {options}")
+    try:
+        yield
+    finally:
+        sh(f"{PAGELEND} swap off --force", 120)
