@@ -102,7 +102,7 @@ std::error_code write_encrypted(int fd, const Transfer& transfer, const DiskKey&
   const size_t room = std::min(transfer.bytes(), kMostBytes);
   void* const mapped = mmap(nullptr, room, PROT_READ | PROT_WRITE,
                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
-  if (mapped == MAP_FAILED) return error_of(-1);
+  if (mapped == MAP_FAILED) throw std::bad_alloc();  // An error would end the job.
   auto* const buffer = static_cast<std::byte*>(mapped);
   SectorCipher cipher(key, Kind::write);
   const uint64_t end = transfer.offset + transfer.bytes();
