@@ -15,4 +15,12 @@ size_t sample_size(size_t nodes);
 /// total. `phase` is in [0, 1); samples at evenly spaced phases cover the lenders evenly.
 std::vector<Pick> resample(std::span<const Pick> picks, size_t size, double phase);
 
+/// At most kMaxHeaderBytes can be sent.
+template <class Message>
+size_t encoded_size(const Message& message) {
+  std::vector<std::byte> bytes;
+  encode(message, bytes);
+  return sizeof Message::kType + bytes.size();
+}
+
 }  // namespace pagelend

@@ -17,13 +17,6 @@ PackedAges ages(std::initializer_list<std::pair<Age, uint64_t>> counts) {
   return PackedAges::of(histogram);
 }
 
-template <class Message>
-size_t encoded_size(const Message& message) {
-  std::vector<std::byte> bytes;
-  encode(message, bytes);
-  return sizeof Message::kType + bytes.size();
-}
-
 TEST(Amount, IsExactWhenSmallAndCloseWhenLarge) {
   EXPECT_EQ(Amount(2047).pages(), 2047);
   for (uint64_t pages = 2048; pages < uint64_t{1} << 41U; pages = pages * 3 + 1) {
