@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "config/config.h"
 #include "core/base/types.h"
 #include "os/processes.h"
 
@@ -14,6 +15,13 @@ namespace pagelend {
 namespace {
 
 constexpr const char* kLockFile = "node.lock";
+
+bool is_of_volumes(const std::filesystem::path& path) {
+  constexpr std::array kNames{kPromisesFile, kUnsavedFolder, kLastCommitsFile, kWitnessedFile,
+                              kPledgesFile};
+  return path.extension() == ".volume" || path.extension() == ".unsaved" ||
+         std::ranges::any_of(kNames, [&](const char* name) { return path.filename() == name; });
+}
 
 /// The node sets the folder's mode, which must never happen to one like /var/lib or /tmp. Volumes
 /// may have been restored to a new one.
@@ -23,8 +31,7 @@ bool is_ours(const std::filesystem::path& folder) {
   if (status.st_uid != geteuid() || (status.st_mode & S_ISVTX) != 0) return false;
   return exists(folder / kLockFile) ||
          std::ranges::all_of(std::filesystem::directory_iterator(folder), [](const auto& entry) {
-           return entry.path().filename() == "lost+found" ||
-                  entry.path().extension() == ".volume" || entry.path().extension() == ".unsaved";
+           return entry.path().filename() == "lost+found" || is_of_volumes(entry.path());
          });
 }
 

@@ -7,6 +7,11 @@
 
 namespace pagelend {
 
+/// A running node makes these again, with their folder, if that has been removed.
+inline constexpr const char* kLastCommitsFile = "last-commits";
+inline constexpr const char* kWitnessedFile = "witnessed";
+inline constexpr const char* kPledgesFile = "witnessed-strictly";
+
 /// Creates a node's folder if need be, and keeps other daemons out of it for as long as the result
 /// is open in this process. Throws if another daemon has it, or it has some other use.
 Fd claim_folder(const std::filesystem::path& folder, mode_t mode);

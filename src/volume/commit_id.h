@@ -35,7 +35,8 @@ struct Origin {
   static auto fields(auto& self) { return std::tie(self.name, self.address); }
 };
 
-/// A volume's file was taken from another node when it had this commit.
+/// A volume's file was taken from another node when it had this commit. If its root had no origin,
+/// `from` has no address.
 struct Move {
   Origin from;
   CommitId id;

@@ -99,12 +99,23 @@ bool Log::has_much_data(PageIndex first, PageIndex end) const {
 }
 
 // What has been reserved for writes to come is no longer free, and they take nothing more.
-bool Log::has_room_for(PageIndex page) const {
+bool Log::disk_has_room_for(PageIndex page) const {
   const size_t reserved = image_->segments.reserved_slots();
   const uint64_t ahead = (reserved - std::min(reserved, least_reserve(Need::write))) * kPageBytes;
   return std::min(resources_.free_disk_bytes(), Resources::kReserveBytes) + ahead >=
-             Resources::kReserveBytes / (is_hole(page) ? 1 : 2) &&
-         has_tables_for(page);
+         Resources::kReserveBytes / (is_hole(page) ? 1 : 2);
+}
+
+bool Log::has_room_for(PageIndex page) const {
+  return disk_has_room_for(page) && has_tables_for(page);
+}
+
+// The free segments of a file that was just opened may be holes, so its size on disk decides.
+bool Log::would_reserve_in_vain(PageIndex page) const {
+  if (has_slots_for(Need::write) || disk_has_room_for(page)) return false;
+  const size_t slots = image_->segments.live_slots() + least_reserve(Need::write);
+  return (leaves() == 0 && !is_freeing()) ||
+         (!is_for_writing_ && image_->file->stored_bytes() < slots * kPageBytes);
 }
 
 bool Log::has_tables_for(PageIndex page) const {
@@ -369,6 +380,8 @@ void Log::advance() {
     const bool is_needed = leaves() > 0 || !awaiting_admission_.empty();
     reserve_.fill(least_reserve(Need::write) + ahead,
                   !tight || (retired() == 0 && is_needed) || restoring_);
+    if (std::ranges::count(awaiting_admission_, Need::large_erasure, &Admission::need) != 0)
+      reserve_.make_do();
   }
   commit_if_due(tight);
   if (!is_writable()) return;

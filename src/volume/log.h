@@ -126,9 +126,7 @@ class Log : Backing {
   /// The disk is tight, and `admit` waits for space that is on its way back.
   bool awaits_room() const { return is_freeing() && disk_is_tight(); }
   /// A write would take a reserve from the disk, only to be refused.
-  bool is_empty_on_tight_disk() const {
-    return leaves() == 0 && !has_slots_for(Need::write) && !is_freeing() && disk_is_tight();
-  }
+  bool would_reserve_in_vain(PageIndex page) const;
   /// The disk is full, and a commit would give much of it back.
   bool holds_dead_slots() const;
   /// The caller keeps the page until it calls `evicted`.
@@ -172,6 +170,7 @@ class Log : Backing {
   size_t retired() const { return image_->segments.retired() + freed_by_commit_.size(); }
   bool is_freeing() const { return retired() > 0 || cleaner_.has_work(); }
   bool disk_is_tight() const { return resources_.free_disk_bytes() < Resources::kReserveBytes; }
+  bool disk_has_room_for(PageIndex page) const;
   ptrdiff_t room_in_file() const;
   size_t slots_for(size_t pages) const;
   size_t least_reserve(Need need) const;

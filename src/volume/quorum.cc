@@ -17,6 +17,8 @@ constexpr Duration kSendAgainAfter = 100ms;
 constexpr Duration kRepeatEvery = 1s;
 /// A node that takes longer counts as silent, in the volume's state and in the choice of witnesses.
 constexpr Duration kSilence = 5s;
+/// These bits of what a term draws stand for the address of the node that has claimed it.
+constexpr uint64_t kClaimantBits = 0xffffff;
 
 }  // namespace
 
@@ -54,17 +56,23 @@ void Quorum::overrule(const Done& done) {
 // An old copy is never noted on the way, or a deletion that is cut short would leave it the newest.
 void Quorum::end(const Done& done) {
   if (phase_ == Phase::outdated) begin(Phase::asking);
-  wait(context_.now() + kPatience, IfOld::discard, [this, done](const std::string& trouble) {
-    if (!trouble.empty() || std::exchange(ending_, true)) return done(trouble);
-    wait(context_.now() + kPatience, IfOld::discard, done);
+  const Done finish = [this, done](const std::string& trouble) {
+    done(phase_ == Phase::outdated && lives_elsewhere_ ? "" : trouble);
+  };
+  wait(context_.now() + kPatience, IfOld::discard, [this, finish](const std::string& trouble) {
+    if (!trouble.empty() || std::exchange(ending_, true)) return finish(trouble);
+    wait(context_.now() + kPatience, IfOld::discard, finish);
   });
 }
 
-void Quorum::end_if_newest(const Done& done) {
-  if (ending_) return end(done);
-  confirm([this, done](const std::string& trouble) {
-    trouble.empty() ? end(done) : done(phase_ == Phase::outdated ? "" : trouble);
-  });
+Term Quorum::next_term() {
+  return {highest_term_ + 1,
+          (draw() & ~kClaimantBits) | (Hash()(context_.self.address) & kClaimantBits)};
+}
+
+bool Quorum::is_from_elsewhere(const Note& note) const {
+  const auto& [number, drawn] = note.term;
+  return number != 0 && ((drawn ^ Hash()(context_.self.address)) & kClaimantBits) != 0;
 }
 
 // The clock tells twins apart: machines that were resumed from one snapshot of their memory.
@@ -106,7 +114,7 @@ void Quorum::begin(Phase phase) {
     const uint64_t mark = ending_ ? Note::kDeleted : root_.mark;
     if (note.serial == 0 || note.mark != mark) note = {note.term, note.serial + 1, mark};
   } else {
-    note = {.term = phase == Phase::claiming ? Term{highest_term_ + 1, draw()} : Term{}};
+    note = {.term = phase == Phase::claiming ? next_term() : Term{}};
     noted_.reset();
   }
   request_.kind = phase == Phase::telling ? Kind::tell : Kind::ask;
@@ -183,7 +191,9 @@ void Quorum::judge() {
     if (is_ours(note) ? note.follows(newest) : !newest.follows(note)) newest = note;
   }
   if (!is_ours(newest) && std::ranges::count(waiters_, IfOld::accept, &Waiter::if_old) == 0) {
-    if (std::ranges::count(waiters_, IfOld::discard, &Waiter::if_old) == 0) return refuse(newest);
+    if (is_from_elsewhere(newest) ||
+        std::ranges::count(waiters_, IfOld::discard, &Waiter::if_old) == 0)
+      return refuse(newest);
     ending_ |= phase_ == Phase::claiming;
   }
   begin(phase_ == Phase::asking ? Phase::claiming : Phase::telling);
@@ -193,6 +203,7 @@ void Quorum::refuse(const Note& newest) {
   phase_ = Phase::outdated;
   complete_ = false;
   was_deleted_ = newest.mark == Note::kDeleted;
+  lives_elsewhere_ = is_from_elsewhere(newest);
   outdated_();
   release([](const Waiter& waiter) { return waiter.until != kNever; }, state());
 }

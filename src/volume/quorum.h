@@ -33,9 +33,8 @@ class Quorum {
   /// The same, whatever they had.
   void overrule(const Done& done);
   /// Has the volume's deletion noted. If too few answer at first, nothing has changed.
+  /// For an old copy of one that has last run on another node, it succeeds without a note.
   void end(const Done& done);
-  /// The same, but for an old copy it succeeds without a note.
-  void end_if_newest(const Done& done);
   /// Chooses the witnesses that answer, and enough of these nodes. The next commit adds them, and
   /// the one after it drops the rest. With `force`, it does without those that have no answer.
   void recruit(const std::vector<Address>& nodes, bool force, Done done);
@@ -82,6 +81,8 @@ class Quorum {
   };
 
   uint64_t draw();
+  Term next_term();
+  bool is_from_elsewhere(const Note& note) const;
   void wait(Time until, IfOld if_old, Done done);
   void release(const std::function<bool(const Waiter&)>& which, const std::string& trouble);
   void begin(Phase phase);
@@ -115,6 +116,7 @@ class Quorum {
   /// The mark that was last noted in this term.
   std::optional<uint64_t> noted_;
   bool was_deleted_ = false;
+  bool lives_elsewhere_ = false;
   bool ending_ = false;
   std::map<Address, Time> heard_;
   std::vector<Waiter> waiters_;

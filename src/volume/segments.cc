@@ -45,8 +45,13 @@ Segments::Segment Segments::take_unused() {
 }
 
 void Segments::open_segment() {
-  open_ = reserved_.empty() ? take_unused() : reserved_.extract(reserved_.begin()).value();
-  next_ = open_ * kSlots;
+  reserve_end(reserved_.empty() ? take_unused() : reserved_.extract(reserved_.begin()).value(),
+              kSlots);
+}
+
+void Segments::reserve_end(Segment segment, Slot slots) {
+  open_ = segment;
+  next_ = (segment + 1) * kSlots - slots;
   ++in_use_;
 }
 

@@ -40,10 +40,13 @@ class Segments {
   size_t reserved_slots() const {
     return reserved_.size() * kSlots + (open_ == 0 ? 0 : kSlots - next_ % kSlots);
   }
+  size_t live_slots() const { return live_; }
   bool has_free() const { return !free_.empty(); }
   /// A free segment, or else one that takes no space yet. Call `reserve` or `discarded` for it.
   Segment take_unused();
   void reserve(Segment segment) { reserved_.insert(segment); }
+  /// Reserves only its last slots. No others may be reserved.
+  void reserve_end(Segment segment, Slot slots);
   /// Makes a reserved segment free.
   void unreserve() { free_.insert(reserved_.extract(std::prev(reserved_.end()))); }
 

@@ -124,10 +124,10 @@ void Volume::install(PageIndex page, Frame frame, Arrival arrival) {
 
 // The disk's free space is as it was last measured, so it is measured again before a refusal.
 void Volume::begin_write(PageIndex page, ReadDone done) {
-  if (!log_.is_empty_on_tight_disk()) return admit_write(page, std::move(done));
+  if (!log_.would_reserve_in_vain(page)) return admit_write(page, std::move(done));
   resources_.measure_disk(lifetime_.guard([this, page, done = std::move(done)] {
-    log_.is_empty_on_tight_disk() ? done(make_error_code(std::errc::no_space_on_device), {})
-                                  : admit_write(page, done);
+    log_.would_reserve_in_vain(page) ? done(make_error_code(std::errc::no_space_on_device), {})
+                                     : admit_write(page, done);
   }));
 }
 

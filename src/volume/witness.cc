@@ -20,20 +20,33 @@ Witness::Witness(Router& router, Keep keep) : router_(router), keep_(std::move(k
 void Witness::hear(const Peer& from, const VolumeNews& news) {
   Key key{from.address, news.name};
   const auto found = records_.find(key);
-  const CommitId known = found == records_.end() ? CommitId{} : found->second.id;
+  const CommitId known = id_of(key);
   const bool of_another_run = found != records_.end() && found->second.run != news.run;
   if (news.tells) {
     const bool contradicted = of_another_run && known > news.found;
     remember(std::move(key),
              {contradicted ? found->second.run : news.run, std::max(known, news.saved)});
   }
-  if (news.move) remember(key_of_move(news.move.from), {.id = news.move.id});
+  if (news.move) hear_of_move(from, news.move);
   if (!news.wants_answer) return;
-  const auto move = records_.find(key_of_move(Origin::of(news.name, from.address)));
-  const bool has_moved = move != records_.end() &&
-                         move->second.id.generation == news.found.generation &&
-                         move->second.id >= news.found;
-  router_.send(from, VolumeTestimony{news, of_another_run, known, has_moved});
+  const Origin asker = Origin::of(news.name, from.address);
+  router_.send(from, VolumeTestimony{news, of_another_run, known, id_of(key_of_move(asker))});
+}
+
+// A volume that does not know where it has come from is known by its generation.
+void Witness::hear_of_move(const Peer& from, const Move& move) {
+  if (move.from.address != Address{}) return raise(key_of_move(move.from), move.id);
+  std::vector<Origin> origins;
+  for (const auto& [key, record] : records_) {
+    if (record.run != 0 && record.id.generation == move.id.generation && key.first != from.address)
+      origins.push_back(Origin::of(key.second, key.first));
+  }
+  for (const Origin& origin : origins) raise(key_of_move(origin), move.id);
+}
+
+CommitId Witness::id_of(const Key& key) const {
+  const auto found = records_.find(key);
+  return found == records_.end() ? CommitId{} : found->second.id;
 }
 
 void Witness::remember(Key key, Word word) {

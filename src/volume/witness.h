@@ -44,12 +44,12 @@ struct VolumeTestimony {
   /// If `knows`, another run has saved `known`.
   bool knows = false;
   CommitId known;
-  /// The volume has gone on on another node, from the commit that was found or a later one.
-  bool has_moved = false;
+  /// The latest commit from which the volume has gone on on another node, or the zero id.
+  CommitId moved;
 
   static auto fields(auto& self) {
     return std::tuple_cat(VolumeNews::echoed_fields(self.news),
-                          std::tie(self.knows, self.known, self.has_moved));
+                          std::tie(self.knows, self.known, self.moved));
   }
 };
 
@@ -85,6 +85,9 @@ class Witness {
   };
 
   void hear(const Peer& from, const VolumeNews& news);
+  void hear_of_move(const Peer& from, const Move& move);
+  CommitId id_of(const Key& key) const;
+  void raise(const Key& key, CommitId id) { remember(key, {.id = std::max(id_of(key), id)}); }
   Queue& queue_of(CommitId id) { return id.deleted() ? deleted_ : live_; }
 
   Router& router_;

@@ -21,6 +21,8 @@ constexpr Duration kPatience = 1s;
 constexpr Duration kAskAgainAfter = 100ms;
 constexpr Duration kReviewEvery = 500ms;
 constexpr Duration kTellMoveEvery = 2s;
+/// Each name server that is down delays a look-up by 5 s.
+constexpr Duration kPatienceForNames = 20s;
 
 uint64_t place_on_ring(const Peer& peer) { return Hash()(peer.address); }
 
@@ -93,6 +95,7 @@ WitnessClient::WitnessClient(Context& context, const std::vector<Peer>& members,
                              const Options& options, Changed changed)
     : context_(context),
       members_(members),
+      hosts_(options.hosts),
       epoch_(options.epoch),
       date_(options.date),
       changed_(std::move(changed)),
@@ -113,7 +116,13 @@ void WitnessClient::set_seeds(const std::vector<Address>& addresses) {
   std::ranges::sort(seeds, {}, place_on_ring);
   next_seeds_ = next_on_ring(seeds, context_.self, kWitnesses);
   std::ranges::sort(next_seeds_, {}, place_on_ring);
-  asks_all_seeds_ = seeds.size() <= kWitnesses + 1;
+  asks_all_seeds_ = std::max(seeds.size(), hosts_) <= kWitnesses + 1;
+  lacks_addresses_ = seeds.size() < hosts_;
+}
+
+// A member has the others' addresses without their names.
+bool WitnessClient::awaits_names() const {
+  return lacks_addresses_ && members_.size() <= 1 && context_.now() < addresses_due_;
 }
 
 WitnessClient::Run& WitnessClient::start_run(const std::string& name, CommitId id) {
@@ -128,7 +137,7 @@ void WitnessClient::found(const std::string& name, CommitId id, const Clues& clu
   run.clues = clues;
   run.newest_known = clues.noted;
   if (!run.follows(clues.noted)) run.standing = Standing::outdated;
-  if (!witnesses(1).empty()) {
+  if (lacks_addresses_ || !witnesses(1).empty()) {
     run.patience = (asks_all_seeds_ ? kEpochsToJoin : kEpochsToSearch) * epoch_;
   }
 }
@@ -215,10 +224,14 @@ void WitnessClient::hear(const Peer& from, const VolumeTestimony& testimony) {
   const auto found = volumes_.find(news.name);
   if (found == volumes_.end() || found->second.number != news.run) return;
   Run& run = found->second;
+  // A move of which a witness learns only while this run is being served is that of a clone.
+  if (run.standing < Standing::unverified || !run.has_heard(from)) {
+    run.has_moved |= testimony.moved != CommitId{} && testimony.moved >= run.base() &&
+                     testimony.moved.generation == run.found.generation;
+  }
   std::erase_if(run.answers, [&](const auto& each) { return each.first.address == from.address; });
   run.answers[from] = news.tells ? std::optional(news.saved) : std::nullopt;
   if (run.found.deleted()) return;
-  run.has_moved |= testimony.has_moved;
   const bool agrees = !testimony.knows || run.weigh(testimony.known);
   if (run.chosen_by_user) {
     if (needs_generation(news.name)) changed_(news.name);
@@ -230,10 +243,9 @@ void WitnessClient::hear(const Peer& from, const VolumeTestimony& testimony) {
 
 // A witness cannot tell that it lags, so none counts alone where there are more.
 void WitnessClient::judge(const std::string& name, Run& run) {
-  if ((run.clues.is_copy || run.clues.was_away) && run.has_moved &&
-      run.standing < Standing::unverified)
-    return settle(name, run, Standing::unconfirmed);
   if (run.standing >= Standing::current) return;
+  if ((run.clues.is_copy || run.clues.was_away) && run.has_moved)
+    return settle(name, run, Standing::unconfirmed);
   const std::vector<Peer> all = witnesses(kWitnesses);
   const auto heard = static_cast<size_t>(
       std::ranges::count_if(all, [&](const Peer& witness) { return run.has_heard(witness); }));
@@ -256,7 +268,18 @@ void WitnessClient::settle(const std::string& name, Run& run, Standing standing)
   changed_(name);
 }
 
+void WitnessClient::tell_move(const std::string& name, Run& run) {
+  run.move_due = context_.now() + kTellMoveEvery;
+  const Address former = run.move.from.address;
+  const Peer after{.address = former == Address{} ? run.move_told : former};
+  for (const Peer& witness : next_on_ring(members_, after, kWitnesses)) {
+    context_.router.send(witness, VolumeNews{.name = name, .move = run.move});
+    run.move_told = witness.address;
+  }
+}
+
 void WitnessClient::review() {
+  addresses_due_ = std::min(addresses_due_, context_.now() + kPatienceForNames);
   std::erase_if(volumes_, [this](const auto& each) {
     return each.second.found.deleted() && context_.now() >= each.second.until;
   });
@@ -265,7 +288,8 @@ void WitnessClient::review() {
     // Time in which the node was starting or stalled, and could neither ask nor hear, does not
     // count.
     const Time last = std::exchange(run.reviewed, context_.now()).value_or(context_.now());
-    run.patience -= std::min({context_.now() - last, 2 * kAskAgainAfter, run.patience});
+    if (!awaits_names())
+      run.patience -= std::min({context_.now() - last, 2 * kAskAgainAfter, run.patience});
     judge(name, run);
     std::erase_if(run.answers, [&](const auto& each) {
       return std::ranges::count(all, each.first.address, &Peer::address) == 0;
@@ -273,12 +297,7 @@ void WitnessClient::review() {
     for (const Peer& witness : all) {
       if (!run.has_answer_of(witness)) send(witness, name, run, true);
     }
-    if (run.move_due <= context_.now() && members_.size() > 1) {
-      run.move_due = context_.now() + kTellMoveEvery;
-      for (const Peer& witness :
-           next_on_ring(members_, {.address = run.move.from.address}, kWitnesses))
-        context_.router.send(witness, VolumeNews{.name = name, .move = run.move});
-    }
+    if (run.move_due <= context_.now() && members_.size() > 1) tell_move(name, run);
     review_.no_later_than(context_.now() +
                           (run.standing == Standing::asking ? kAskAgainAfter : kReviewEvery));
   }

@@ -25,6 +25,8 @@ class WitnessClient {
     Duration epoch{};
     /// The time since 1970.
     std::function<Duration()> date = [] { return Duration{}; };
+    /// How many are configured, with those whose names have not resolved yet.
+    size_t hosts = 0;
   };
   /// What the node can tell of a file without asking.
   struct Clues {
@@ -69,7 +71,6 @@ class WitnessClient {
 
   /// The functions below need a name that was found or begun.
   Standing standing(const std::string& name) const { return volumes_.at(name).standing; }
-  bool has_moved(const std::string& name) const { return volumes_.at(name).has_moved; }
   /// The newest id that a witness or a clue has given, or the zero id.
   CommitId newest_known(const std::string& name) const { return volumes_.at(name).newest_known; }
   /// The id that any later file of this name must have reached, once that is settled.
@@ -99,6 +100,8 @@ class WitnessClient {
     /// The move by which it came here, and when that is told again.
     Move move;
     Time move_due = kNever;
+    /// The member that was told last. A move from an unknown node goes round the whole ring.
+    Address move_told;
     CommitId newest_known;
     /// How much longer the witnesses are waited for, and when that was last worked out.
     Duration patience{};
@@ -127,12 +130,18 @@ class WitnessClient {
   void hear(const Peer& from, const VolumeTestimony& testimony);
   void judge(const std::string& name, Run& run);
   void settle(const std::string& name, Run& run, Standing standing);
+  void tell_move(const std::string& name, Run& run);
+  bool awaits_names() const;
   void review();
 
   Context& context_;
   const std::vector<Peer>& members_;
   std::vector<Peer> next_seeds_;
   bool asks_all_seeds_ = true;
+  size_t hosts_;
+  bool lacks_addresses_ = false;
+  /// Until when those are waited for, counted from the first review.
+  Time addresses_due_ = kNever;
   Duration epoch_;
   std::function<Duration()> date_;
   Changed changed_;

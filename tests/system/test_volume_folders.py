@@ -66,8 +66,19 @@ def test_a_new_store_takes_a_volume_with_its_unsaved_writes(site, uri):
     assert read(uri) == b"new"
 
 
-@pytest.mark.open_bug("emptied-run-dir-hides-lost-writes", r"FLUSH has confirmed old data")
-@pytest.mark.parametrize("emptied", ["file", "folder"])
+def test_a_renamed_volume_keeps_its_unsaved_writes(site, uri):
+    site.daemons[0].terminate()
+    site.daemons[0].wait(timeout=60)
+    (site.dir / "store0/v.volume").rename(site.dir / "store0/w.volume")
+    start_all(site)
+    volume(site, 0, "replace-witnesses", "--force", "w")
+    assert read(listed(site, 0)["uri"]) == b"new"
+
+
+HIDDEN = pytest.mark.open_bug("emptied-run-dir-hides-lost-writes", r"FLUSH has confirmed old data")
+
+
+@pytest.mark.parametrize("emptied", ["file", pytest.param("folder", marks=HIDDEN)])
 def test_no_flush_confirms_writes_that_run_dir_has_lost(site, uri, emptied):
     site.daemons[0].kill()
     site.daemons[0].wait()
@@ -86,7 +97,6 @@ def test_no_flush_confirms_writes_that_run_dir_has_lost(site, uri, emptied):
             pytest.fail(f"FLUSH has confirmed {data.decode()} data as {listed(site, 0)['state']}")
 
 
-@pytest.mark.open_bug("removed-run-dir-stops-the-next-daemon", r"holds other files", race=True)
 def test_a_node_starts_although_run_dir_was_removed_under_a_writer(site):
     uri, client = volume(site, 0, "create", "v", "1M").strip(), nbd.NBD()
     client.connect_uri(uri)

@@ -15,7 +15,6 @@ from pagelend.cluster import wait_for
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")
 
 
-@pytest.mark.open_bug("slow-names-skip-the-witnesses", r"old data is served", race=True)
 def test_a_node_waits_for_witnesses_whose_names_resolve_late(make_site):
     site = make_site(3)
     uri = volume(site, 0, "create", "v", "1M").strip()

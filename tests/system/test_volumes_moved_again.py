@@ -1,5 +1,6 @@
 """Moves of volumes that their witnesses miss, forget or tell too late."""
 
+import gzip
 import shutil
 
 import nbd
@@ -8,6 +9,7 @@ from test_moved_volumes import volume
 from test_pins import stopped, wait_for_epochs
 from test_volume_upkeep import file_on, listed
 from test_volume_witnesses import read, save
+from test_volumes import FIXTURES
 
 from pagelend.cluster import wait_for
 
@@ -21,6 +23,8 @@ def move_and_write(site, backup):
         shutil.copy(backup, file_on(site, 1))
     volume(site, 1, "accept-loss", "v")
     save(listed(site, 1)["uri"], b"new")
+    notes = site.dir / "store3/witnessed"
+    wait_for(lambda: notes.exists() and b"moved@" in notes.read_bytes(), "a witness of the move")
     wait_for_epochs(site, 6)
 
 
@@ -35,7 +39,6 @@ def assert_refused(site, uri):
         pytest.fail(f"{read(uri).decode()} data is served as {listed(site, 0)['state']}")
 
 
-@pytest.mark.open_bug("second-move-goes-unnoted", r"is outdated: it was deleted", race=True)
 def test_deleting_what_a_second_move_has_left_spares_the_strict_volume(make_site, work):
     site = make_site(6)
     uri = volume(site, 0, "create", "--strict", "v", "1M").strip()
@@ -59,8 +62,8 @@ def test_deleting_what_a_second_move_has_left_spares_the_strict_volume(make_site
         pytest.fail(f"the moved volume is {listed(site, 0)['state']}")
 
 
-@pytest.mark.open_bug("late-word-of-a-move-is-ignored", r"old data is served", race=True)
-def test_a_file_from_before_a_move_is_refused_once_its_witnesses_start(make_site, work):
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_file_from_before_a_move_is_refused_once_its_witnesses_start(make_site, work, restarts):
     site = make_site(5)
     uri = volume(site, 0, "create", "v", "1M").strip()
     save(uri, b"old")
@@ -72,14 +75,18 @@ def test_a_file_from_before_a_move_is_refused_once_its_witnesses_start(make_site
     (work / "backup").rename(file_on(site, 0))
     site.start(0)
     wait_for_epochs(site, 6)
+    if restarts:
+        save(uri, b"old")
+        site.daemons[0].terminate()
+        site.daemons[0].wait(timeout=60)
+        site.start(0)
     for node in range(1, 5):
         site.start(node)
     site.wait_until_joined()
-    wait_for_epochs(site, 4)
+    wait_for(lambda: listed(site, 0)["state"].startswith(("ok", "unconfirmed")), "the verdict")
     assert_refused(site, uri)
 
 
-@pytest.mark.open_bug("older-clone-hides-a-move", r"old data is served", race=True)
 def test_a_backup_from_before_a_move_is_refused_beside_an_older_clone(make_site, work):
     site = make_site(5)
     uri = volume(site, 0, "create", "v", "1M").strip()
@@ -99,7 +106,6 @@ def test_a_backup_from_before_a_move_is_refused_beside_an_older_clone(make_site,
     assert_refused(site, uri)
 
 
-@pytest.mark.open_bug("deleting-a-tried-backup-stops-the-volume", r"it was deleted", race=True)
 def test_deleting_a_backup_on_another_node_spares_the_strict_volume(make_site, work):
     site = make_site(6)
     uri = volume(site, 0, "create", "--strict", "v", "1M").strip()
@@ -116,3 +122,32 @@ def test_deleting_a_backup_on_another_node_spares_the_strict_volume(make_site, w
         assert read(uri) == b"new"
     except nbd.Error:
         pytest.fail(f"the live volume is {listed(site, 0)['state']}")
+
+
+def test_a_backup_from_before_a_move_is_refused_though_its_root_had_no_origin(make_site, work):
+    site = make_site(5)
+    with stopped(site, 0):
+        file_on(site, 0).write_bytes(gzip.decompress((FIXTURES / "0.3.0.volume.gz").read_bytes()))
+    save(uri := listed(site, 0)["uri"], b"old")
+    assert listed(site, 0)["state"].startswith("unverified")  # So that commit has added none.
+    move_and_write(site, work / "backup")
+    with stopped(site, 0):
+        shutil.copy(work / "backup", file_on(site, 0))
+    assert_refused(site, uri)
+
+
+def test_deleting_a_backup_spares_a_moved_strict_volume_that_has_saved_nothing(make_site, work):
+    site = make_site(6)
+    uri = volume(site, 0, "create", "--strict", "v", "1M").strip()
+    spare = bystander(site)
+    shutil.copy(file_on(site, 0), work / "backup")
+    save(uri, b"new")
+    with stopped(site, 0):
+        file_on(site, 0).rename(work / "newest")
+        shutil.copy(work / "backup", file_on(site, 0))
+    with stopped(site, spare):
+        shutil.copy(work / "newest", file_on(site, spare))
+    assert read(moved := listed(site, spare)["uri"]) == b"new"
+    assert listed(site, 0)["state"].startswith("outdated")
+    volume(site, 0, "delete", "v")
+    assert read(moved) == b"new"

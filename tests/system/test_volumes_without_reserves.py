@@ -21,7 +21,6 @@ def restore_sparsely(site, small_disk, work):
             subprocess.run(["cp", "--sparse=always", work / "backup", file], check=True)
 
 
-@pytest.mark.open_bug("late-reserves-take-the-jobs-share", r"are left for jobs", race=True)
 def test_refused_writes_to_restored_volumes_leave_jobs_their_share(small_disk, make_site, work):
     site = make_site(1, started=False, memory="16M")
     start_with_stores_on(small_disk, site, 0)
@@ -43,7 +42,6 @@ def test_refused_writes_to_restored_volumes_leave_jobs_their_share(small_disk, m
     assert free >= 48, f"{free} of 64 MiB are left for jobs"
 
 
-@pytest.mark.open_bug("trim-fails-without-a-reserve", r"nbd_trim.*ENOSPC", race=True)
 def test_a_restored_volume_can_be_trimmed_on_a_full_disk(small_disk, make_site, work):
     site = make_site(1, started=False, memory="16M")
     start_with_stores_on(small_disk, site, 0)

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/server.h"
+#include "config/node_lock.h"
 #include "config/units.h"
 
 namespace pagelend::nbd {
@@ -16,8 +17,6 @@ constexpr uint64_t kJobsSharePerMemory = 4;
 constexpr Duration kLongestInspectionPause = 30s;
 constexpr Duration kOpenAgainAfter = 5s;
 constexpr Duration kRecruitAgainAfter = 60s;
-
-constexpr const char* kLastCommitsFile = "last-commits";
 
 bool is_valid_name(std::string_view name) {
   const auto is_plain = [](char c) {
@@ -99,19 +98,25 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
                  std::bind_front(&Catalog::free_tables, this),
                  std::bind_front(&Catalog::witness, this)},
       outdated_(std::move(outdated)),
-      witnesses_(cache.context, cache.epochs.members(), {config.addresses(), config.epoch, date},
+      witnesses_(cache.context, cache.epochs.members(),
+                 {config.addresses(), config.epoch, date, config.hosts.size()},
                  std::bind_front(&Catalog::standing_changed, this)),
       dismantle_(cache.context.timers, [this] { dismantle(); }),
       destroy_abandoned_(cache.context.timers, [this] { abandoned_.clear(); }),
       inspect_again_(cache.context.timers, [this] { inspect_again(); }),
       offer_again_(cache.context.timers, [this] { offer_again(); }),
       tend_(cache.context.timers, [this] { tend(); }) {
-  for (const VolumeFolder::Found& file : folder_.survey()) {
+  const auto files = folder_.survey();
+  const auto is_there = [&](const std::string& name) {
+    return std::ranges::count(files, name, &VolumeFolder::Found::name) != 0;
+  };
+  for (const VolumeFolder::Found& file : files) {
     if (!is_valid_name(file.name)) continue;
     if (!file.root) spdlog::error("volume {} cannot be used: {}", file.name, file.error);
+    if (file.root) unsaved_.follow_renaming(file.name, file.root->id, is_there);
     adopt(file);
   }
-  last_commits_.note_absences([this](const std::string& name) { return entries_.contains(name); });
+  last_commits_.note_absences(is_there);
   context_.router.on<volume::StrictAnswer>(
       [this](const Peer& from, const volume::StrictAnswer& answer, Bytes) {
         std::vector<std::shared_ptr<volume::Quorum>> quorums;
@@ -235,8 +240,11 @@ void Catalog::number_commit(const std::string& name, volume::Root& root) {
   if (const Entry* entry = entry_of(name, root)) {
     root.file_id = entry->file_id;
     const volume::Origin here = origin_of(name);
-    if (root.origin && root.origin.address != here.address && root.origin != root.move.from)
-      root.move = {root.origin, entry->found};
+    const bool may_have_moved =
+        root.origin ? root.origin.address != here.address && root.origin != root.move.from
+                    : entry->awaits_generation && entry->found.generation != 0;
+    if (may_have_moved && !root.strict)
+      root.move = {root.origin ? root.origin : volume::Origin::of(name, {}), entry->found};
     if (entry->awaits_generation || (!root.origin && stands(name, Standing::current)))
       root.origin = here;
     witnesses_.number_commit(name, root);
@@ -698,13 +706,8 @@ void Catalog::remove(const std::string& name, uid_t user, const Done& done) {
     entries_.at(name).hidden = false;
     done(error);
   };
-  // A newer copy that lives on another node must go on.
   when_settled(name, [=, this] {
-    const bool any_newer_is_elsewhere = stands(name, Standing::current) ||
-                                        (entries_.at(name).witnessed && witnesses_.has_moved(name));
-    with_quorum(name,
-                any_newer_is_elsewhere ? &volume::Quorum::end_if_newest : &volume::Quorum::end,
-                failed, [=, this] { remove_file(name, done); });
+    with_quorum(name, &volume::Quorum::end, failed, [=, this] { remove_file(name, done); });
   });
 }
 

@@ -43,6 +43,14 @@ void sync_file(const fs::path& path) {
   must(fsync(Fd(must(open(path.c_str(), O_RDONLY | O_CLOEXEC), "open")).get()), "fsync");
 }
 
+void copy_durably(const fs::path& from, const fs::path& to) {
+  const fs::path unfinished = fs::path(to).replace_extension(kUnfinished);
+  fs::copy_file(from, unfinished, fs::copy_options::overwrite_existing);
+  sync_file(unfinished);
+  fs::rename(unfinished, to);
+  sync_file(to.parent_path());
+}
+
 }  // namespace
 
 std::vector<std::pair<ChangeFiles::Label, uint64_t>> ChangeFiles::survey() const {
@@ -61,6 +69,12 @@ std::vector<std::pair<ChangeFiles::Label, uint64_t>> ChangeFiles::survey() const
   found.reserve(sorted.size());
   for (const auto& [key, each] : sorted) found.push_back(each);
   return found;
+}
+
+void ChangeFiles::copy(const Label& from, const Label& to) const {
+  const fs::path kept = folder_ / name_of(from);
+  copy_durably(fs::exists(kept) ? kept : disk_.folder() / name_of(from),
+               disk_.folder() / name_of(to));
 }
 
 size_t ChangeFiles::bytes_of(const Change& change) {
@@ -133,12 +147,7 @@ void ChangeFiles::preserve(const std::vector<Label>& labels, DiskDone done) {
   const auto work = [labels, from = folder_, to = disk_.folder()] {
     for (const Label& label : labels) {
       const fs::path name = name_of(label);
-      const fs::path unfinished = (to / name).replace_extension(kUnfinished);
-      if (!fs::exists(from / name)) continue;
-      fs::copy_file(from / name, unfinished, fs::copy_options::overwrite_existing);
-      sync_file(unfinished);
-      fs::rename(unfinished, to / name);
-      sync_file(to);
+      if (fs::exists(from / name)) copy_durably(from / name, to / name);
     }
   };
   disk_.offload(work, lifetime_.guard(std::move(done)));

@@ -7,7 +7,7 @@
 namespace pagelend::nbd {
 
 /// The files of volumes' unsaved changes, as docs/volume-format.md describes them. Only `survey`
-/// waits for a disk. Callbacks come later, and are dropped on destruction.
+/// and `copy` wait for a disk. Callbacks come later, and are dropped on destruction.
 class ChangeFiles {
  public:
   /// What a file's name says.
@@ -31,6 +31,8 @@ class ChangeFiles {
 
   /// What earlier daemons have left, in order, with the bytes of memory that each takes.
   std::vector<std::pair<Label, uint64_t>> survey() const;
+  /// The copy is in the store. Throws std::system_error.
+  void copy(const Label& from, const Label& to) const;
 
   static size_t bytes_of(const volume::Change& change);
   static void add(const volume::Change& change, Records& records);

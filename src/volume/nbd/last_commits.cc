@@ -43,8 +43,10 @@ void LastCommits::note_absences(const std::function<bool(const std::string&)>& i
 void LastCommits::note(const std::string& name, volume::CommitId id, uint64_t file_id,
                        Standing standing) {
   const Note last = of(name);
-  file_.put(name, Note{id, standing == Standing::outdated ? last.file_id : file_id,
-                       standing == Standing::current});
+  // Until witnesses vouch for a file that was away, they may yet tell of its move.
+  const bool is_doubted =
+      standing == Standing::outdated || (last.file_id == kNoFile && standing != Standing::current);
+  file_.put(name, Note{id, is_doubted ? last.file_id : file_id, standing == Standing::current});
   if (id.deleted() && !last.id.deleted()) deleted_.push_back(name);
   if (deleted_.size() <= kMaxDeletions) return;
   if (commit_of(deleted_.front()).deleted()) file_.erase(deleted_.front());

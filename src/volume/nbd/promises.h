@@ -13,9 +13,28 @@ class Promises {
   Promises(Timers& timers, FileDisk& disk, std::filesystem::path path)
       : file_(timers, disk, std::move(path), RecordFile::Saving::at_once) {}
 
+  /// The bytes of changes that a volume needs if it is found with the commit `saved`, and if it is
+  /// found with the next.
+  struct Extent {
+    volume::CommitId saved;
+    uint64_t bytes = 0;
+    uint64_t later_bytes = 0;
+
+    static auto fields(auto& self) { return std::tie(self.saved, self.bytes, self.later_bytes); }
+  };
+
   /// The zero id stands for no promise.
-  void make(const std::string& name, volume::CommitId id) {
-    if (id != promised(name)) file_.put(name, KeptPromise{{id, is_broken(name)}});
+  void make(const std::string& name, volume::CommitId id, const Extent& extent) {
+    if (id != promised(name) || id != volume::CommitId{})
+      file_.put(name, KeptPromise{{id, is_broken(name)}, extent});
+  }
+  Extent extent(const std::string& name) const {
+    return file_.get<KeptPromise>(name).value_or(KeptPromise{}).extent;
+  }
+  uint64_t bytes_needed(const std::string& name, volume::CommitId found) const {
+    const auto [saved, bytes, later_bytes] = extent(name);
+    if (promised(name) <= found) return 0;
+    return found == saved ? bytes : later_bytes;
   }
   volume::CommitId promised(const std::string& name) const { return of(name).id; }
   /// The daemon that made the promise has left the writes too.
@@ -39,9 +58,9 @@ class Promises {
   /// 0.4.0 reads its first part, and writes no more than that.
   struct KeptPromise {
     Promise promise;
-    bool has_writes = true;
+    Extent extent;
 
-    static auto fields(auto& self) { return std::tie(self.promise, self.has_writes); }
+    static auto fields(auto& self) { return std::tie(self.promise, self.extent); }
   };
 
   Promise of(const std::string& name) const { return file_.get<Promise>(name).value_or(Promise{}); }

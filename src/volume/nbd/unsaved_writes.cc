@@ -38,6 +38,28 @@ UnsavedWrites::UnsavedWrites(Cache& cache, FileDisk& disk, const std::filesystem
   }
 }
 
+// The files stay under the old name too, since this may be a copy of a volume that will return.
+void UnsavedWrites::follow_renaming(Name name, CommitId found,
+                                    const std::function<bool(Name)>& is_there) {
+  for (const auto& [former, track] : tracks_) {
+    for (const Part& part : track.parts) {
+      if (found.generation == 0 || !part.label.follows(found) || is_there(former)) continue;
+      ChangeFiles::Label label = part.label;
+      label.volume = name;
+      if (find(label) != nullptr) continue;
+      try {
+        files_.copy(part.label, label);
+      } catch (const std::system_error& error) {
+        return note_loss(name, "they cannot be copied to its new name: " + error.code().message());
+      }
+      std::list<Part>& parts = tracks_[name].parts;
+      const auto is_later = [&](const Part& own) { return own.label.number > label.number; };
+      parts.insert(std::ranges::find_if(parts, is_later),
+                   {.label = label, .state = Part::State::inherited, .may_be_preserved = true});
+    }
+  }
+}
+
 bool UnsavedWrites::concerns(Name name, CommitId found) const {
   const auto track = tracks_.find(name);
   return promises_.promised(name) > found ||
@@ -85,13 +107,20 @@ void UnsavedWrites::restore_from(Name name, uint64_t offset, volume::Volume& vol
   std::list<Part>& parts = tracks_.at(name).parts;
   const auto part = std::ranges::find(parts, Part::State::inherited, &Part::state);
   if (part == parts.end()) {
-    volume.end_restoring();
-    return done({});
+    uint64_t restored = 0;
+    for (const Part& each : parts) restored += each.restored_bytes;
+    if (restored < promises_.bytes_needed(name, tracks_.at(name).saved))
+      note_loss(name, "a file of them is missing or cut short");
+    return promises_.when_written([done, &volume](std::error_code) {
+      volume.end_restoring();
+      done({});
+    });
   }
   const auto take = [=, this, &volume](std::error_code error, std::optional<Change> change) {
     if (error) note_loss(name, "their file cannot be read: " + error.message());
     if (!change) {
       part->state = Part::State::restored;
+      part->restored_bytes = offset;
       return restore_from(name, 0, volume, done);
     }
     const uint64_t next = offset + ChangeFiles::bytes_of(*change);
@@ -113,8 +142,9 @@ bool UnsavedWrites::has_lost(Name name) const {
 
 void UnsavedWrites::accept_loss(Name name) {
   const CommitId promised = promises_.promised(name);
+  const Promises::Extent extent = promises_.extent(name);
   promises_.forget(name);
-  promises_.make(name, promised);
+  promises_.make(name, promised, extent);
 }
 
 void UnsavedWrites::forget(Name name) {
@@ -170,7 +200,7 @@ void UnsavedWrites::committed(Name name) {
   track.saved = track.begun;
   drop(name, [](const Part& part) { return part.state == Part::State::committing; });
   if (promises_.promised(name) != track.saved.next() || track.parts.empty())
-    promises_.make(name, {});
+    promises_.make(name, {}, {});
   advance(name);
 }
 
@@ -191,14 +221,18 @@ void UnsavedWrites::advance(Name name) {
   while (!track.waiters.empty()) {
     const bool has_gap = std::ranges::any_of(track.parts, &Part::has_gap);
     CommitId promised;
+    Promises::Extent extent{track.saved};
     for (Part& part : track.parts) {
       if (!has_gap && !part.unwritten.empty() && part.next_change < track.waiters.front().end)
         return write_some(part);
       if (part.written_bytes > 0) promised = part.label.begun.next();
+      const uint64_t bytes = std::max(part.written_bytes, part.restored_bytes);
+      extent.bytes += bytes;
+      if (part.state == Part::State::open) extent.later_bytes += bytes;
     }
     const DiskDone done = std::move(track.waiters.front().done);
     track.waiters.pop_front();
-    if (promised != CommitId{}) promises_.make(name, promised);
+    if (promised != CommitId{}) promises_.make(name, promised, extent);
     has_gap ? done(make_error_code(std::errc::no_buffer_space)) : promises_.when_written(done);
   }
 }

@@ -21,6 +21,10 @@ class UnsavedWrites {
   UnsavedWrites(Cache& cache, FileDisk& disk, const std::filesystem::path& run_dir,
                 std::function<void(Name)> save);
 
+  /// Gives a volume what was left for its commit under a name that `is_there` denies. It waits for
+  /// the disk, so it is only for the node's start.
+  void follow_renaming(Name name, volume::CommitId found,
+                       const std::function<bool(Name)>& is_there);
   /// Whether an earlier daemon has left something to do for a volume with this commit.
   bool concerns(Name name, volume::CommitId found) const;
   /// The volume has been loaded with this commit. Nothing may change it before `restore` is done.
@@ -59,6 +63,7 @@ class UnsavedWrites {
     /// The number of the first of those.
     uint64_t next_change = 0;
     uint64_t written_bytes = 0;
+    uint64_t restored_bytes = 0;
     /// Its share of the room, with the unwritten changes.
     size_t counted_bytes = 0;
     size_t charged_pages = 0;

@@ -1,11 +1,11 @@
 #include "volume/nbd/volumes.h"
 
+#include "config/node_lock.h"
+
 namespace pagelend {
 namespace {
 
 constexpr const char* kSocket = "nbd.sock";
-constexpr const char* kWitnessedFile = "witnessed";
-constexpr const char* kPledgesFile = "witnessed-strictly";
 
 std::string key_of(const auto&... parts) {
   std::vector<std::byte> bytes;

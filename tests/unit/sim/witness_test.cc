@@ -254,7 +254,7 @@ TEST(WitnessMessages, BeginWithAllThatTheLastReleaseSends) {
   const volume::VolumeNews news{"v", 7, found, true, saved, true};
   EXPECT_EQ(bytes_of(news), bytes_of(news.name, news.run, found, true, saved, true, news.move));
   EXPECT_EQ(bytes_of(volume::VolumeTestimony{news, true, known}),
-            bytes_of(news.name, news.run, found, true, saved, true, true, known, false));
+            bytes_of(news.name, news.run, found, true, saved, true, true, known, CommitId{}));
 }
 
 }  // namespace
