@@ -53,4 +53,6 @@ The same test has that restart as a second case. A clock that is behind falls ba
 
 **KW7, open.** If no witness heard of the later writes, that snapshot is served for good, as `ok`. Shown impossible unless a flush waits for other nodes. Expected to fail: `test_a_snapshot_is_refused_though_no_witness_heard_of_the_later_write`. See [strict-volumes](strict-volumes.md).
 
-**KW27, open.** After a written snapshot with a clock that is behind, chance picks the disk that counts as newest. A witness keeps only the highest number. It has no test yet.
+**KW27, fixed.** After a written snapshot with a clock that is behind, chance picked the disk that counts as newest, since a witness keeps only the highest number. An outdated file now also tells its last commit, if that was made unverified.
+Witnesses keep it in a second record, and the other disk is refused if it has skipped that number. Witnesses of 0.4.0 keep none, and a snapshot for which others had vouched still relies on its clock.
+`RefuseADiskThatLacksTheWritesToASnapshotWhoseClockWasBehind` shows it in the simulator.

@@ -9,5 +9,7 @@
 **Cost.** 8 KiB more for each commit, and no further sync.
 
 **What remains.** If the crash leaves nothing of the new root in the torn slot, and the other root is damaged too, the volume is still unusable.
+That file can equal, bit for bit, one that 0.4.0 has trimmed since the draft was written, and whose roots were then both damaged. There the draft has older data, so the file alone cannot decide.
+`test_a_volume_opens_though_nothing_is_left_of_a_torn_and_a_damaged_root` is expected to fail.
 
 **Test.** `ADamagedMainRootLosesNothingBesideASpareThatACrashHasTorn`, and the test above, which failed without the fix.

@@ -102,8 +102,8 @@ bool Log::has_much_data(PageIndex first, PageIndex end) const {
 bool Log::disk_has_room_for(PageIndex page) const {
   const size_t reserved = image_->segments.reserved_slots();
   const uint64_t ahead = (reserved - std::min(reserved, least_reserve(Need::write))) * kPageBytes;
-  return std::min(resources_.free_disk_bytes(), Resources::kReserveBytes) + ahead >=
-         Resources::kReserveBytes / (is_hole(page) ? 1 : 2);
+  const uint64_t to_leave = is_hole(page) ? left_by_new_data() : Resources::kReserveBytes / 2;
+  return std::min(resources_.free_disk_bytes(), to_leave) + ahead >= to_leave;
 }
 
 bool Log::has_room_for(PageIndex page) const {
@@ -372,7 +372,7 @@ void Log::advance() {
   if (sync_failed() || has_stale_root()) return;
   // Workers measure the disk at any time. A write must not wait for work that was not started.
   const uint64_t free_bytes = resources_.free_disk_bytes();
-  const bool tight = free_bytes < Resources::kReserveBytes;
+  const bool tight = free_bytes < left_by_new_data();
   disk_is_full_ = free_bytes < Resources::kReserveBytes / 2;
   if (is_writable() && is_for_writing_) {
     // A tight disk gives nothing while space awaits a commit, however long that takes.

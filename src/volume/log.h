@@ -49,6 +49,11 @@ struct Resources {
   /// then no flush that it covers is answered, and no other commit begins.
   std::function<void(const std::string& name, const Root&, std::function<void()>)> witness =
       [](const auto&, const Root&, const auto& noted) { noted(); };
+  /// For a strict volume, as Quorum::may_read.
+  std::function<bool(const std::string& name, const Root&, std::function<void()>)> may_read =
+      [](const auto&...) { return true; };
+  /// The part of `free_disk_bytes` that this user's new data leaves to other users.
+  std::function<uint64_t(uint32_t user)> others_disk_bytes = [](uint32_t) { return uint64_t{0}; };
   size_t unwritten_pages = 0;
   /// Those of them that are changed nodes of strict volumes.
   size_t strict_nodes = 0;
@@ -99,6 +104,9 @@ class Log : Backing {
   std::error_code failure() const { return failure_; }
   bool has_stale_root() const { return !image_->stale_roots.empty(); }
   bool gives_space_back() const { return cleaner_.discards_segments(); }
+  bool may_read(std::function<void()> confirmed) const {
+    return resources_.may_read(name_, root(), std::move(confirmed));
+  }
   size_t leaves() const { return image_->map.leaves(); }
   /// Whether it is sure to hold zeros and takes no space.
   bool is_hole(PageIndex page) const;
@@ -169,7 +177,10 @@ class Log : Backing {
   bool has_buffer_room() const;
   size_t retired() const { return image_->segments.retired() + freed_by_commit_.size(); }
   bool is_freeing() const { return retired() > 0 || cleaner_.has_work(); }
-  bool disk_is_tight() const { return resources_.free_disk_bytes() < Resources::kReserveBytes; }
+  uint64_t left_by_new_data() const {
+    return Resources::kReserveBytes + resources_.others_disk_bytes(root().owner_uid);
+  }
+  bool disk_is_tight() const { return resources_.free_disk_bytes() < left_by_new_data(); }
   bool disk_has_room_for(PageIndex page) const;
   ptrdiff_t room_in_file() const;
   size_t slots_for(size_t pages) const;

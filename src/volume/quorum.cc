@@ -71,8 +71,8 @@ Term Quorum::next_term() {
 }
 
 bool Quorum::is_from_elsewhere(const Note& note) const {
-  const auto& [number, drawn] = note.term;
-  return number != 0 && ((drawn ^ Hash()(context_.self.address)) & kClaimantBits) != 0;
+  return note.term != Term{} &&
+         ((note.term.holder ^ Hash()(context_.self.address)) & kClaimantBits) != 0;
 }
 
 // The clock tells twins apart: machines that were resumed from one snapshot of their memory.
@@ -91,7 +91,21 @@ void Quorum::stamp(Strict& root) {
 
 void Quorum::saved(const Strict& root, std::function<void()> noted) {
   root_ = root;
-  wait(kNever, IfOld::refuse, [noted = std::move(noted)](const std::string&) { noted(); });
+  wait(kNever, IfOld::refuse, [this, noted = std::move(noted)](const std::string&) {
+    if (context_.now() >= earlier_leases_until_) return noted();
+    held_.push_back(noted);
+    release_held_.start_at(earlier_leases_until_);
+  });
+}
+
+bool Quorum::may_read(std::function<void()> confirmed) {
+  if (context_.now() >= lease_until_) {
+    wait(kNever, IfOld::refuse,
+         [confirmed = std::move(confirmed)](const std::string&) { confirmed(); });
+    return false;
+  }
+  if (complete_ && context_.now() >= began_ + kLease / 2) begin(Phase::telling);
+  return true;
 }
 
 void Quorum::wait(Time until, IfOld if_old, Done done) {
@@ -175,6 +189,7 @@ void Quorum::advance() {
   if (complete_ || !has_quorum(root_.witnesses) || !has_quorum(root_.former)) return;
   if (phase_ != Phase::telling) return judge();
   complete_ = true;
+  lease_until_ = began_ + kLease;
   noted_ = request_.note.mark;
   release([round = request_.round](const Waiter& waiter) { return waiter.round < round; }, "");
   if (complete_ && !waiters_.empty()) begin(Phase::telling);
@@ -196,6 +211,8 @@ void Quorum::judge() {
       return refuse(newest);
     ending_ |= phase_ == Phase::claiming;
   }
+  // Clocks may differ in speed by a tenth.
+  if (newest.term != Term{}) earlier_leases_until_ = context_.now() + kLease + kLease / 10;
   begin(phase_ == Phase::asking ? Phase::claiming : Phase::telling);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <utility>
 
 #include "volume/format.h"
 #include "volume/strict_witness.h"
@@ -17,6 +18,8 @@ class Quorum {
   static constexpr size_t kMostWitnesses = 4;
   /// How long those that take a `Done` wait for witnesses.
   static constexpr Duration kPatience = 10s;
+  /// For so long after a round has begun that witnesses then answer, no other copy saves a write.
+  static constexpr Duration kLease = 500ms;
 
   /// Gets a state for the user, or an empty one for success.
   using Done = std::function<void(const std::string& trouble)>;
@@ -43,6 +46,10 @@ class Quorum {
   void stamp(Strict& root);
   /// That commit has been synced. Calls `noted` when it has been, however long that takes.
   void saved(const Strict& root, std::function<void()> noted);
+
+  /// Whether no other copy can have saved a write. If not, it calls `confirmed` later, once that is
+  /// known for the time of this call.
+  bool may_read(std::function<void()> confirmed);
 
   void hear(const Peer& from, const StrictAnswer& answer);
 
@@ -120,6 +127,13 @@ class Quorum {
   bool ending_ = false;
   std::map<Address, Time> heard_;
   std::vector<Waiter> waiters_;
+  Time lease_until_{};
+  /// Commits that have been noted wait here for the leases of earlier terms to end.
+  Time earlier_leases_until_{};
+  std::vector<std::function<void()>> held_;
+  Timer release_held_{context_.timers, [this] {
+                        for (const auto& noted : std::exchange(held_, {})) noted();
+                      }};
 
   std::optional<Survey> survey_;
   /// The next witnesses: while they are being enrolled, and then until a commit names them.

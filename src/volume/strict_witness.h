@@ -11,7 +11,7 @@ namespace pagelend::volume {
 /// A time in which one copy of a strict volume may make notes. A later term ends the earlier ones.
 struct Term {
   uint64_t number = 0;
-  /// Random, so that no two copies have one term.
+  /// Mostly random, so that no two copies have one term. The rest tells their nodes apart.
   uint64_t holder = 0;
 
   auto operator<=>(const Term&) const = default;

@@ -8,6 +8,10 @@ Witness::Key key_of_move(const Origin& from) {
   return {from.address, "moved@" + std::to_string(from.name)};
 }
 
+Witness::Key key_of_stray(const Origin& at) {
+  return {at.address, "stray@" + std::to_string(at.name)};
+}
+
 }  // namespace
 
 Witness::Witness(Router& router, Keep keep) : router_(router), keep_(std::move(keep)) {
@@ -28,9 +32,11 @@ void Witness::hear(const Peer& from, const VolumeNews& news) {
              {contradicted ? found->second.run : news.run, std::max(known, news.saved)});
   }
   if (news.move) hear_of_move(from, news.move);
+  const Origin owner = Origin::of(news.name, from.address);
+  if (news.stray != CommitId{}) raise(key_of_stray(owner), news.stray);
   if (!news.wants_answer) return;
-  const Origin asker = Origin::of(news.name, from.address);
-  router_.send(from, VolumeTestimony{news, of_another_run, known, id_of(key_of_move(asker))});
+  router_.send(from, VolumeTestimony{news, of_another_run, known, id_of(key_of_move(owner)),
+                                     id_of(key_of_stray(owner))});
 }
 
 // A volume that does not know where it has come from is known by its generation.

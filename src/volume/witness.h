@@ -25,13 +25,15 @@ struct VolumeNews {
   bool wants_answer = false;
   /// If there is one, the volume has gone on here after it.
   Move move;
+  /// A commit of an outdated file, which a newer one may lack though it has counted further.
+  CommitId stray;
 
   /// A testimony has fields after these, so none may be added here.
   static auto echoed_fields(auto& self) {
     return std::tie(self.name, self.run, self.found, self.tells, self.saved, self.wants_answer);
   }
   static auto fields(auto& self) {
-    return std::tuple_cat(echoed_fields(self), std::tie(self.move));
+    return std::tuple_cat(echoed_fields(self), std::tie(self.move, self.stray));
   }
 };
 
@@ -46,10 +48,11 @@ struct VolumeTestimony {
   CommitId known;
   /// The latest commit from which the volume has gone on on another node, or the zero id.
   CommitId moved;
+  CommitId stray;
 
   static auto fields(auto& self) {
     return std::tuple_cat(VolumeNews::echoed_fields(self.news),
-                          std::tie(self.knows, self.known, self.moved));
+                          std::tie(self.knows, self.known, self.moved, self.stray));
   }
 };
 

@@ -55,6 +55,13 @@ std::optional<CommitId> WitnessClient::Run::to_remember() const {
   return standing < Standing::unverified ? std::nullopt : saved;
 }
 
+// Only the other disk can tell whether it is this file's successor, or lacks its writes.
+CommitId WitnessClient::Run::stray() const {
+  const bool counts = standing == Standing::outdated && !clues.is_stranger && !clues.is_strict;
+  const CommitId last = saved.value_or(CommitId{});
+  return counts && last > base() ? last : CommitId{};
+}
+
 // A witness is heard before it is told, which could replace its evidence. And it is not told a
 // commit for which it would then be taken to vouch.
 std::optional<CommitId> WitnessClient::Run::to_tell(const Peer& witness) const {
@@ -209,8 +216,14 @@ std::vector<Address> WitnessClient::addresses() const {
 void WitnessClient::send(const Peer& to, const std::string& name, const Run& run,
                          bool wants_answer) {
   const std::optional<CommitId> told = run.to_tell(to);
-  context_.router.send(to, VolumeNews{name, run.number, run.found, told.has_value(),
-                                      told.value_or(CommitId{}), wants_answer});
+  context_.router.send(to, VolumeNews{name,
+                                      run.number,
+                                      run.found,
+                                      told.has_value(),
+                                      told.value_or(CommitId{}),
+                                      wants_answer,
+                                      {},
+                                      run.stray()});
 }
 
 void WitnessClient::tell_nearest(const std::string& name, const Run& run) {
@@ -232,7 +245,9 @@ void WitnessClient::hear(const Peer& from, const VolumeTestimony& testimony) {
   std::erase_if(run.answers, [&](const auto& each) { return each.first.address == from.address; });
   run.answers[from] = news.tells ? std::optional(news.saved) : std::nullopt;
   if (run.found.deleted()) return;
-  const bool agrees = !testimony.knows || run.weigh(testimony.known);
+  const bool lacks_stray =
+      testimony.stray.generation == run.found.generation && !run.follows(testimony.stray);
+  const bool agrees = (!testimony.knows || run.weigh(testimony.known)) && !lacks_stray;
   if (run.chosen_by_user) {
     if (needs_generation(news.name)) changed_(news.name);
     return;

@@ -39,6 +39,8 @@ class WitnessClient {
     bool is_stranger = false;
     /// The node has run without it since.
     bool was_away = false;
+    /// Its commits count as saved only once a quorum has noted them.
+    bool is_strict = false;
   };
   /// Is called when a volume's standing has changed, or `needs_generation` has become true.
   using Changed = std::function<void(const std::string& name)>;
@@ -114,6 +116,8 @@ class WitnessClient {
     /// The last commit that was not made on an unverified copy.
     CommitId base() const;
     std::optional<CommitId> to_remember() const;
+    /// An outdated file's last commit, if it was made unverified. Else the zero id.
+    CommitId stray() const;
     /// What this witness should remember.
     std::optional<CommitId> to_tell(const Peer& witness) const;
     bool has_heard(const Peer& witness) const;

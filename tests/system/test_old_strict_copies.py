@@ -45,7 +45,6 @@ def test_a_snapshot_has_an_ordinary_volume_of_a_strict_ones_name(cluster, work):
     assert_is_new_or_refused(uri)
 
 
-@bug("clone-of-a-strict-volume", "old data is served", race=True)
 def test_a_node_that_is_cut_off_serves_nothing_that_its_clone_has_overwritten(start_cluster):
     cluster = start_cluster(6, memory="16M", disk="none")
     client = nbd.NBD()

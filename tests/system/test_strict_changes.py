@@ -9,6 +9,7 @@ import subprocess
 
 import nbd
 import pytest
+from test_backing_disk import frozen, own_disk  # noqa: F401
 from test_strict_volumes import completes, create, nodes, witnesses, write_while_cut_off
 from test_volume_reserve import leave_free, move_store
 from test_volume_witnesses import read, save, wait_for_state
@@ -160,15 +161,47 @@ def test_a_dead_clients_write_does_not_land_on_that_of_one_that_dies_later(start
         assert [client.pread(3, at) for at in REGIONS[-2:]] == [b"new", b"end"]
 
 
-def test_a_long_simple_read_goes_on_while_a_flush_waits(start_cluster):
+def test_a_long_simple_read_goes_on_while_a_flush_waits(own_disk, start_cluster):  # noqa: F811
     cluster = nodes(start_cluster, 4)
+    move_store(cluster, 0, own_disk)
     with connect(create(cluster), structured=False) as client:
-        cluster.partition([0], [1, 2, 3])
-        write = write_while_cut_off(cluster, client, bytearray(b"new"))
-        was_read = completes(client, client.aio_pread(data := nbd.Buffer(MIB), 0), 20)
-        cluster.heal()
+        client.pwrite(b"new", 0, nbd.CMD_FLAG_FUA)
+        with frozen(own_disk):
+            write = client.aio_pwrite(b"new", 0, flags=nbd.CMD_FLAG_FUA)
+            was_read = completes(client, client.aio_pread(data := nbd.Buffer(MIB), 0), 20)
+            assert not client.aio_command_completed(write)
         assert was_read and data.to_bytearray() == b"new".ljust(MIB, b"\0")
         assert completes(client, write, 60)
+
+
+def test_a_read_waits_in_a_cut_and_is_answered_after_it(start_cluster):
+    cluster = nodes(start_cluster, 4)
+    client = nbd.NBD()
+    client.connect_uri(create(cluster))
+    cluster.partition([0], [1, 2, 3])
+    write_while_cut_off(cluster, client, bytearray(b"new"))  # That outlasts the lease.
+    cookie = client.aio_pread(data := nbd.Buffer(3), 0)
+    assert not completes(client, cookie, 0.5)
+    cluster.heal()
+    assert completes(client, cookie, 60) and data.to_bytearray() == b"new"
+
+
+def test_a_command_ends_though_its_commit_waits(own_disk, start_cluster):  # noqa: F811
+    cluster = nodes(start_cluster, 4)
+    move_store(cluster, 0, own_disk)
+    uri = create(cluster)
+    words = [cluster.program, "volume", "accept-loss", *cluster.target(0), "v"]
+    with frozen(own_disk):
+        both = [subprocess.Popen(words, stderr=subprocess.PIPE, text=True) for _ in range(2)]
+        wait_for(lambda: any(each.poll() for each in both), "one to find the other at its commit")
+        cluster.partition([0], [1, 2, 3])
+    try:
+        assert "may yet take effect" in "".join(each.communicate(timeout=40)[1] for each in both)
+    finally:
+        for each in both:
+            each.kill()
+        cluster.heal()
+    assert read(uri) == b"old"
 
 
 def test_clients_that_die_while_they_wait_leave_their_connections_to_others(start_cluster):

@@ -49,7 +49,7 @@ def lose_a_write(cluster, uri):
 def promise_as_0_4_0(file):
     """Rewrites the note of volume v, as if such a daemon had answered a further write."""
     record = file.read_bytes()
-    assert record[8:13] == b"\x01\0v\x12\0"
+    assert record[8:13] == b"\x01\0v\x31\0"
     body = (b"\x01\0v\x11\0" + record[13:30]).ljust(len(record) - 8, b"\0")
     checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
     checksum.restype = ctypes.c_uint64

@@ -13,7 +13,6 @@ from test_volumes import MIB, connect, listing
 bug = pytest.mark.open_bug
 
 
-@bug("one-user-takes-all-volume-space", "ENOSPC", race=True)
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
 def test_one_users_volume_leaves_room_for_anothers(small_disk, start_cluster, ordinary_user):
     cluster = start_cluster(1, folder=small_disk / "cluster", memory="16M", disk="none")
@@ -63,3 +62,15 @@ def test_a_copied_volume_is_served_while_its_witnesses_are_silent(cluster, work)
         assert read(uri) == b"new"
     except nbd.Error:
         pytest.fail(f"the newest data is refused as {listing(cluster)['v']['state']}")
+
+
+@bug("torn-root-beside-a-damaged-one", "both copies of its root are damaged")
+def test_a_volume_opens_though_nothing_is_left_of_a_torn_and_a_damaged_root(cluster):
+    save(uri := cluster.create_volume(0, "v", "1M"), b"new")
+    cluster.kill(0)
+    with open(cluster.store_dir(0) / "v.volume", "r+b") as file:
+        for slot in (0, 64):
+            os.pwrite(file.fileno(), b"x" * 8192, slot * 8192)
+    cluster.restart(0)
+    assert not (state := listing(cluster)["v"]["state"]).startswith("unusable"), state
+    assert read(uri) == b"new"

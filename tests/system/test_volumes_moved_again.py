@@ -127,7 +127,7 @@ def test_deleting_a_backup_on_another_node_spares_the_strict_volume(make_site, w
 def test_a_backup_from_before_a_move_is_refused_though_its_root_had_no_origin(make_site, work):
     site = make_site(5)
     with stopped(site, 0):
-        file_on(site, 0).write_bytes(gzip.decompress((FIXTURES / "0.3.0.volume.gz").read_bytes()))
+        file_on(site, 0).write_bytes(gzip.decompress((FIXTURES / "0.2.0.volume.gz").read_bytes()))
     save(uri := listed(site, 0)["uri"], b"old")
     assert listed(site, 0)["state"].startswith("unverified")  # So that commit has added none.
     move_and_write(site, work / "backup")

@@ -13,6 +13,8 @@ using volume::Standing;
 
 /// Jobs' heaps take up to twice their size on disk, so this is room for twice the node's memory.
 constexpr uint64_t kJobsSharePerMemory = 4;
+/// Beside other users' volumes, a user's hold at most this many times the space that is left.
+constexpr uint64_t kUsersSharePerFree = 4;
 
 constexpr Duration kLongestInspectionPause = 30s;
 constexpr Duration kOpenAgainAfter = 5s;
@@ -52,6 +54,17 @@ size_t map_weight(const Catalog::Entry& entry) {
 
 std::string cannot_open(const std::string& name, const Catalog::Entry& entry) {
   return fmt::format("volume {} cannot be opened: {}", name, entry.error);
+}
+
+void answer_late_commands(const std::string& name, Catalog::Entry& entry, Time now) {
+  std::erase_if(entry.commands, [](const auto& command) { return command.second.expired(); });
+  for (const auto& [until, command] : std::vector(entry.commands)) {
+    const auto done = command.lock();
+    if (!done || !*done || now < until || !lacks_quorum(entry) || entry.quorum->is_awaited())
+      continue;
+    std::exchange(*done, {})(fmt::format("volume {} is {}. The command may yet take effect", name,
+                                         entry.quorum->state()));
+  }
 }
 
 Duration date() {
@@ -96,7 +109,16 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
                  },
                  std::bind_front(&UnsavedWrites::keep, &unsaved_),
                  std::bind_front(&Catalog::free_tables, this),
-                 std::bind_front(&Catalog::witness, this)},
+                 std::bind_front(&Catalog::witness, this),
+                 [this](const std::string& name, const volume::Root& root,
+                        std::function<void()> confirmed) {
+                   const Entry* entry = entry_of(name, root);
+                   return entry != nullptr && entry->quorum->may_read(std::move(confirmed));
+                 },
+                 [this](uid_t user) {
+                   work_out_shares();
+                   return others_share_bytes_[user];
+                 }},
       outdated_(std::move(outdated)),
       witnesses_(cache.context, cache.epochs.members(),
                  {config.addresses(), config.epoch, date, config.hosts.size()},
@@ -147,6 +169,17 @@ void Catalog::adopt(const VolumeFolder::Found& file) {
   tend_.soon();
 }
 
+// A commit waits for its witnesses without limit, but the command that has caused it does not.
+Catalog::Done Catalog::with_patience(const std::string& name, Done done) {
+  Entry& entry = entries_.at(name);
+  if (!entry.quorum) return done;
+  const auto once = std::make_shared<Done>(std::move(done));
+  entry.commands.emplace_back(context_.now() + volume::Quorum::kPatience, once);
+  return [once](const std::string& error) {
+    if (*once) std::exchange(*once, {})(error);
+  };
+}
+
 // Witnesses may come at any later time, and a disk may recover.
 void Catalog::tend() {
   using volume::Quorum;
@@ -155,6 +188,7 @@ void Catalog::tend() {
         entry.quorum && entry.quorum->root().witnesses.size() == Quorum::kLeastWitnesses;
     if (entry.opening_due == kNever && !entry.quorum) continue;
     tend_.start_in(1s);
+    answer_late_commands(name, entry, context_.now());
     if (entry.hidden || is_busy(entry) || is_refused(name) || lacks_quorum(entry)) continue;
     if (entry.opening_due <= context_.now()) {
       open_unasked(name);
@@ -200,6 +234,7 @@ void Catalog::found(const std::string& name, const volume::Root& root, bool sync
   clues.is_stranger = !root.strict && root.origin && root.origin != origin_of(name) &&
                       clues.noted.generation != root.id.generation;
   if (root.strict) {
+    clues.is_strict = true;
     clues.is_copy = clues.was_away = false;  // Its quorum decides whether it is the newest.
     entry.quorum ? entry.quorum->found(root.strict) : start_quorum(name, root.strict);
   }
@@ -355,18 +390,26 @@ std::string Catalog::state_of(const std::string& name) const {
   return "ok";
 }
 
+void Catalog::work_out_shares() {
+  if (resources_.timers.now() < share_known_until_) return;
+  share_known_until_ = resources_.timers.now() + 10ms;
+  uint64_t all = disk_.free_bytes() + disk_.temporary_bytes();
+  others_share_bytes_.clear();
+  for (const auto& [name, entry] : entries_) {
+    all += entry.stored_bytes();
+    if (entry.witnessed)
+      others_share_bytes_[entry.owner] += entry.stored_bytes() / kUsersSharePerFree;
+  }
+  if (others_share_bytes_.size() == 1) others_share_bytes_.clear();
+  jobs_share_bytes_ =
+      std::min(kJobsSharePerMemory * resources_.memory.limit() * kPageBytes, all / 2);
+}
+
 // The reserve that volumes leave anyway is part of the jobs' share.
 uint64_t Catalog::free_disk_bytes() {
+  work_out_shares();
   const uint64_t free = disk_.free_bytes();
-  const uint64_t heaps = disk_.temporary_bytes();
-  if (resources_.timers.now() >= share_known_until_) {
-    share_known_until_ = resources_.timers.now() + 10ms;
-    uint64_t all = free + heaps;
-    for (const auto& [name, entry] : entries_) all += entry.stored_bytes();
-    jobs_share_bytes_ =
-        std::min(kJobsSharePerMemory * resources_.memory.limit() * kPageBytes, all / 2);
-  }
-  const uint64_t counted = heaps + volume::Resources::kReserveBytes;
+  const uint64_t counted = disk_.temporary_bytes() + volume::Resources::kReserveBytes;
   return free - std::min(free, jobs_share_bytes_ - std::min(jobs_share_bytes_, counted));
 }
 
@@ -562,8 +605,9 @@ void Catalog::shut_out(const std::string& name) {
   if (entry.volume) outdated_(*entry.volume);
 }
 
-void Catalog::accept_loss(const std::string& name, uid_t user, const Done& done) {
+void Catalog::accept_loss(const std::string& name, uid_t user, const Done& answer) {
   at(name, user);
+  const Done done = with_patience(name, answer);
   const Done renewed = [=, this](const std::string& error) {
     if (!error.empty()) return done(error);
     unsaved_.accept_loss(name);
@@ -576,12 +620,14 @@ void Catalog::accept_loss(const std::string& name, uid_t user, const Done& done)
 }
 
 // A new generation is the commit that any volume can make, even one with a damaged map.
-void Catalog::replace_witnesses(const std::string& name, uid_t user, bool force, const Done& done) {
+void Catalog::replace_witnesses(const std::string& name, uid_t user, bool force,
+                                const Done& answer) {
   const Entry& entry = at(name, user);
   if (!entry.quorum) throw std::runtime_error(fmt::format("volume {} is not strict", name));
   if (entry.quorum->is_recruiting()) {
     throw std::runtime_error(fmt::format("the witnesses of {} are being replaced already", name));
   }
+  const Done done = with_patience(name, answer);
   const Done drop_former = [=, this](const std::string& error) {
     error.empty() ? renew(name, done) : done(error);
   };

@@ -48,6 +48,8 @@ class Catalog : public Exports {
     Time opening_due = kNever;
     /// From when it may look for a strict volume's fourth witness.
     Time recruiting_due{};
+    /// Commands that may still lack an answer, and when they stop waiting for witnesses.
+    std::vector<std::pair<Time, std::weak_ptr<std::function<void(const std::string&)>>>> commands;
     /// Its file, as in volume::Root, and the commit that was found there.
     uint64_t file_id = 0;
     volume::CommitId found;
@@ -84,9 +86,9 @@ class Catalog : public Exports {
               const Done& done);
   void remove(const std::string& name, uid_t user, const Done& done);
   /// Makes the volume's present content its newest.
-  void accept_loss(const std::string& name, uid_t user, const Done& done);
+  void accept_loss(const std::string& name, uid_t user, const Done& answer);
   /// Replaces a strict volume's silent witnesses. `force` is as in Quorum::recruit.
-  void replace_witnesses(const std::string& name, uid_t user, bool force, const Done& done);
+  void replace_witnesses(const std::string& name, uid_t user, bool force, const Done& answer);
 
   void set_seeds(const std::vector<Address>& seeds) { witnesses_.set_seeds(seeds); }
 
@@ -121,6 +123,7 @@ class Catalog : public Exports {
   void load(const std::string& name, Opened done);
   void load_more();
   void restore(const std::string& name, Opened done);
+  Done with_patience(const std::string& name, Done done);
   void tend();
   void open_unasked(const std::string& name);
   void loaded(const std::string& name, std::unique_ptr<volume::Image> image,
@@ -135,6 +138,7 @@ class Catalog : public Exports {
   void standing_changed(const std::string& name);
   void renew(const std::string& name, Done done);
   std::string abandon_generation(const std::string& name, std::error_code failure);
+  void work_out_shares();
   uint64_t free_disk_bytes();
   void dismantle();
 
@@ -165,6 +169,8 @@ class Catalog : public Exports {
   Timer tend_;
   /// What volumes leave of the disk to jobs, and when that is worked out again.
   uint64_t jobs_share_bytes_ = 0;
+  /// The same for what each user leaves to the others. Empty unless several have volumes.
+  std::map<uid_t, uint64_t> others_share_bytes_;
   Time share_known_until_{};
 };
 

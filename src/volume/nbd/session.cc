@@ -74,6 +74,9 @@ bool Session::take_request() {
   }
   if (!is_turn_()) return false;
   std::optional<Request> parsed = parse_request(*header, terms_);
+  const bool reads =
+      parsed && (parsed->command == Command::read || parsed->command == Command::block_status);
+  if (reads && !may_read()) return false;
   stream_.consume(Request::kHeaderBytes);
   if (!parsed || parsed->command == Command::disconnect) {
     state_ = State::draining;
@@ -93,6 +96,18 @@ bool Session::take_request() {
     advance(request, request->length);
   }
   return true;
+}
+
+bool Session::may_read() {
+  const volume::Log& log = terms_.volume->log();
+  if (!log.root().strict || skips_reads_ || std::exchange(is_confirmed_, false)) return true;
+  if (awaits_lease_) return false;
+  awaits_lease_ = !log.may_read(lifetime_.guard([this] {
+    awaits_lease_ = false;
+    is_confirmed_ = true;
+    wake_();
+  }));
+  return !awaits_lease_;
 }
 
 // A client that leaves expects its writes to last, though the protocol does not promise that.

@@ -53,6 +53,7 @@ class Session {
   };
 
   bool take_request();
+  bool may_read();
   bool drain();
   bool has_window();
   bool read_part(Place request);
@@ -79,6 +80,9 @@ class Session {
   /// A simple reply is being sent piece by piece, so no other may come between.
   bool exclusive_ = false;
   std::vector<Place> held_replies_;
+  /// The next request reads a strict volume: its witnesses have been asked, or have answered.
+  bool awaits_lease_ = false;
+  bool is_confirmed_ = false;
   bool took_long_ = false;
   bool skips_reads_ = false;
   bool stops_ = false;

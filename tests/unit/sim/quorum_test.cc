@@ -142,6 +142,22 @@ TEST(Quorum, NeedsThreeOtherNodes) {
   EXPECT_EQ(Cluster(1, 7).create().root.witnesses.size(), 4);
 }
 
+TEST(Quorum, SavesNothingWhileAnotherCopyMayRead) {
+  Cluster cluster(1, 4);
+  const File file = cluster.create();
+  ASSERT_EQ(cluster.open(), "");
+  cluster.world.network.isolate(std::vector<NodeIndex>{0});
+  const auto first = std::exchange(
+      cluster.owner, std::make_unique<OwnerLife>(cluster.world, Cluster::kLastNode, file));
+  first->host.turn([&] { EXPECT_TRUE(first->quorum->may_read([] {})); });
+  ASSERT_EQ(cluster.open(), "");
+  ASSERT_TRUE(cluster.flush());
+  first->host.turn([&] { EXPECT_FALSE(first->quorum->may_read([] { ADD_FAILURE(); })); });
+  cluster.world.network.heal();
+  cluster.world.run_for(2s);
+  EXPECT_TRUE(first->quorum->is_outdated());
+}
+
 TEST(Quorum, RefusesASnapshotThoughAWitnessWasPutBackWithItAndAnotherMissedTheFlush) {
   for (const NodeIndex others : {3U, 4U}) {
     Cluster cluster(1, others);

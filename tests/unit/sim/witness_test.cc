@@ -132,6 +132,20 @@ TEST_F(Witnesses, FindOutAnOldDiskThatHasCountedPastThemAndRestarted) {
   EXPECT_EQ(return_with(root.id, {.past = root.past}), Standing::outdated);
 }
 
+TEST_F(Witnesses, RefuseADiskThatLacksTheWritesToASnapshotWhoseClockWasBehind) {
+  start_all(4);
+  save({1, 9001});
+  const volume::Past newest{.skips = {{5, 9000}}};
+  const volume::Past ancestor{.unverified = true, .unverified_after = 1};
+  const volume::Past snapshot{.unverified = true, .unverified_after = 1, .skips = {{1, 100}}};
+  ASSERT_EQ(return_with({1, 4}, {.past = ancestor}), Standing::outdated);
+  world_.run_for(4 * kEpoch);
+  EXPECT_EQ(return_with({1, 9001}, {.past = newest}), Standing::current);
+  ASSERT_EQ(return_with({1, 101}, {.past = snapshot}), Standing::outdated);
+  world_.run_for(4 * kEpoch);
+  EXPECT_EQ(return_with({1, 9001}, {.past = newest}), Standing::outdated);
+}
+
 TEST_F(Witnesses, VouchLateForTheNewestDiskThoughItHasGoneOnAlone) {
   start_all(4);
   volume::Root root{.id = {1, 5}};
@@ -252,9 +266,11 @@ TEST(WitnessMessages, BeginWithAllThatTheLastReleaseSends) {
   const volume::CommitId saved{3, 4};
   const volume::CommitId known{5, 6};
   const volume::VolumeNews news{"v", 7, found, true, saved, true};
-  EXPECT_EQ(bytes_of(news), bytes_of(news.name, news.run, found, true, saved, true, news.move));
-  EXPECT_EQ(bytes_of(volume::VolumeTestimony{news, true, known}),
-            bytes_of(news.name, news.run, found, true, saved, true, true, known, CommitId{}));
+  EXPECT_EQ(bytes_of(news),
+            bytes_of(news.name, news.run, found, true, saved, true, news.move, news.stray));
+  EXPECT_EQ(
+      bytes_of(volume::VolumeTestimony{news, true, known}),
+      bytes_of(news.name, news.run, found, true, saved, true, true, known, CommitId{}, CommitId{}));
 }
 
 }  // namespace
