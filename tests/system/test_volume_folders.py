@@ -75,10 +75,7 @@ def test_a_renamed_volume_keeps_its_unsaved_writes(site, uri):
     assert read(listed(site, 0)["uri"]) == b"new"
 
 
-HIDDEN = pytest.mark.open_bug("emptied-run-dir-hides-lost-writes", r"FLUSH has confirmed old data")
-
-
-@pytest.mark.parametrize("emptied", ["file", pytest.param("folder", marks=HIDDEN)])
+@pytest.mark.parametrize("emptied", ["file", "folder"])
 def test_no_flush_confirms_writes_that_run_dir_has_lost(site, uri, emptied):
     site.daemons[0].kill()
     site.daemons[0].wait()

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "volume/commit_id.h"
-#include "volume/nbd/record_file.h"
+#include "config/config.h"
+#include "volume/nbd/promise_copies.h"
 
 namespace pagelend::nbd {
 
@@ -10,8 +10,13 @@ namespace pagelend::nbd {
 /// this note, and not the writes.
 class Promises {
  public:
-  Promises(Timers& timers, FileDisk& disk, std::filesystem::path path)
-      : file_(timers, disk, std::move(path), RecordFile::Saving::at_once) {}
+  Promises(Timers& timers, FileDisk& disk, const std::filesystem::path& run_dir)
+      : file_(timers, disk, run_dir / kPromisesFile, RecordFile::Saving::at_once),
+        copies_(timers, disk, run_dir) {
+    for (const auto& [name, id] : copies_.orphans()) {
+      if (!file_.get<Promise>(name)) file_.put(name, KeptPromise{{id}});
+    }
+  }
 
   /// The bytes of changes that a volume needs if it is found with the commit `saved`, and if it is
   /// found with the next.
@@ -25,6 +30,7 @@ class Promises {
 
   /// The zero id stands for no promise.
   void make(const std::string& name, volume::CommitId id, const Extent& extent) {
+    copies_.note(name, id);
     if (id != promised(name) || id != volume::CommitId{})
       file_.put(name, KeptPromise{{id, is_broken(name)}, extent});
   }
@@ -44,8 +50,15 @@ class Promises {
   /// Answered writes were lost. That holds until `forget`, whatever is promised meanwhile.
   void note_broken(const std::string& name) { file_.put(name, Promise{{}, true}); }
   bool is_broken(const std::string& name) const { return of(name).broken; }
-  void forget(const std::string& name) { file_.erase(name); }
-  void when_written(DiskDone done) { file_.when_written(std::move(done)); }
+  void forget(const std::string& name) {
+    file_.erase(name);
+    copies_.note(name, {});
+  }
+  /// A store that cannot take its copy is no error.
+  void when_written(DiskDone done) {
+    copies_.when_written(
+        [this, done = std::move(done)](std::error_code) { file_.when_written(done); });
+  }
 
  private:
   struct Promise {
@@ -66,6 +79,7 @@ class Promises {
   Promise of(const std::string& name) const { return file_.get<Promise>(name).value_or(Promise{}); }
 
   RecordFile file_;
+  PromiseCopies copies_;
 };
 
 }  // namespace pagelend::nbd

@@ -27,7 +27,7 @@ UnsavedWrites::UnsavedWrites(Cache& cache, FileDisk& disk, const std::filesystem
       resident_(cache.resident),
       save_(std::move(save)),
       files_(cache.memory, disk, run_dir / kUnsavedFolder),
-      promises_(cache.context.timers, disk, run_dir / kPromisesFile),
+      promises_(cache.context.timers, disk, run_dir),
       room_bytes_(std::min(memory_.limit() / 8, kMostPages) * kPageBytes) {
   for (const auto& [label, bytes] : files_.survey()) {
     last_number_ = label.number;
