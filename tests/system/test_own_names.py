@@ -170,15 +170,21 @@ def test_they_do_both_with_an_old_c_library(cluster, work, glibc):
 
 RESOLVER = """
 #include <fcntl.h>
+#include <pthread.h>
 #include <unistd.h>
 static int one(void) { return 1; }
-static void* pick(void) { return close(open("/proc/cpuinfo", O_RDONLY)) == 0 ? one : 0; }
+static void* pick(void) {
+  static pthread_mutex_t mutex;
+  char letter;
+  const int file = open("/proc/cpuinfo", O_RDONLY);
+  if (pthread_mutex_lock(&mutex) != 0 || pthread_mutex_unlock(&mutex) != 0) return 0;
+  return read(file, &letter, 1) == 1 && close(file) == 0 ? one : 0;
+}
 int kernel(void) __attribute__((ifunc("pick")));
 int work(void) { return kernel(); }
 """
 
 
-@pytest.mark.open_bug("resolver-enters-hook", r"assert \(-11, ")
 def test_a_librarys_resolver_calls_a_function_that_has_a_hook(cluster, work):
     program = 'int main() { printf("%d", work()); }'
     assert compile_with(work, RESOLVER, program, shared=["-Wl,-z,now", "-fno-plt"]) == "1"

@@ -11,6 +11,8 @@
 #include <cstdint>
 #include <span>
 
+#include "agent/base/relocation.h"
+
 // musl lacks it, and must be able to load the agent.
 #pragma weak _r_debug
 
@@ -59,7 +61,10 @@ class Found {
   constexpr explicit Found(const char* name) : name_(name) {}
 
   Function* get() {
-    if (address_.load(std::memory_order_relaxed) == nullptr) address_ = find(name_);
+    if (address_.load(std::memory_order_relaxed) == nullptr) {
+      relocate_if_early();
+      address_ = find(name_);
+    }
     return reinterpret_cast<Function*>(address_.load(std::memory_order_relaxed));
   }
 
