@@ -38,8 +38,10 @@ It costs a paged process under a filter one call to the node for each growth.
 
 That fix at first gave `MADV_COLD`, which locked memory refuses. Its tester had a filter that allows only `MADV_DONTNEED`, and that killed the program. The case `lists` failed then.
 
-A filter that kills for `msync` still ends a program in `mremap`, as it did not in 0.2.0, in three cases that were run: the process has locked other memory, the filter came through `exec`, or the call moves to a fixed address,
-where `msync` looks for holes. Any other question could be forbidden as well, and the node could tell of one mapping's lock only by reading all of `smaps` at each growth.
+A filter that kills for `msync` still ends a program in `mremap`, as it did not in 0.2.0, in two cases that were run: the process has locked other memory, or the filter came through `exec`.
+Any other question could be forbidden as well, and the node could tell of one mapping's lock only by reading all of `smaps` at each growth.
+
+A move to a fixed address was a third case of KE27, since `msync` looked for holes. Under a filter, `mremap` itself now finds those. The case `places` of the same test failed before.
 
 ## Helpers that were there first
 

@@ -109,6 +109,9 @@ int main(int count, char** arguments) {
     check(mremap(locked, kStep, 4 * kMiB, MREMAP_MAYMOVE), kStep);
   } else if (strcmp(what, "grows") == 0) {
     forbid(SYS_msync, SECCOMP_RET_KILL_PROCESS);
+  } else if (strcmp(what, "places") == 0) {
+    forbid(SYS_msync, SECCOMP_RET_KILL_PROCESS);
+    check(mremap(locked, kStep, kStep, MREMAP_MAYMOVE | MREMAP_FIXED, filled(kStep)), kStep);
   } else if (strcmp(what, "lists") == 0) {
     struct sock_filter rules[] = {{0x20}, {0x15, 0, 3, SYS_madvise}, {0x20, 0, 0, 32},
                                   {0x15, 1, 0, MADV_DONTNEED}, {6, 0, 0, SECCOMP_RET_KILL_PROCESS},
@@ -145,7 +148,7 @@ def filtered(built_program, work):
     return work / "filtered"
 
 
-@pytest.mark.parametrize("what", ["maps", "breaks", "locks", "grows", "lists"])
+@pytest.mark.parametrize("what", ["maps", "breaks", "locks", "grows", "lists", "places"])
 def test_a_paged_program_changes_its_memory_under_a_filter(cluster, work, filtered, what):
     assert run([filtered, what, 32]).returncode == 0
     done, report = run_job(cluster, work, [filtered, what, 32])

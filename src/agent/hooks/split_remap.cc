@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "agent/hooks/grant.h"
 #include "agent/hooks/marks.h"
 #include "agent/process.h"
 
@@ -13,16 +14,24 @@ std::atomic<bool> is_split;
 // Nothing tells where the kernel's mappings end, but it refuses to grow a range that spans two. No
 // other range can grow this much where it is, so nothing changes.
 // It also refuses any part of a mapping that may never grow, such as a ring of perf's.
-bool spans_mappings(Range range) {
+long grow_in_vain(uintptr_t start, size_t bytes) {
   constexpr size_t kAllAddresses = (size_t{1} << 47U) - kOsPageBytes;
-  const auto is_refused = [&](size_t bytes) {
-    return pass_filter(SYS_mremap, range.start, bytes, kAllAddresses, 0) == -EFAULT;
-  };
+  return pass_filter(SYS_mremap, start, bytes, kAllAddresses, 0);
+}
+
+bool spans_mappings(Range range) {
+  const auto is_refused = [&](size_t bytes) { return grow_in_vain(range.start, bytes) == -EFAULT; };
   return range.bytes() > kOsPageBytes && is_refused(range.bytes()) && !is_refused(kOsPageBytes);
 }
 
+// A program's own filter may forbid msync.
 bool has_no_hole(Range range) {
-  return !range.empty() && !failed(sys(SYS_msync, range.start, range.bytes(), MS_ASYNC));
+  if (range.empty()) return false;
+  if (may_open_files()) return !failed(sys(SYS_msync, range.start, range.bytes(), MS_ASYNC));
+  if (const long error = grow_in_vain(range.start, range.bytes()); error != -EFAULT)
+    return error != -EINVAL;
+  const uintptr_t middle = range.start + round_down(range.bytes() / 2, kOsPageBytes);
+  return has_no_hole({range.start, middle}) && has_no_hole({middle, range.end});
 }
 
 // From Linux 6.17 a move of several mappings can fail halfway, and does not say how far it came.
