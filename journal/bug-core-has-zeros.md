@@ -70,7 +70,7 @@ put the limit back. That leaves the dumpable flag, and `ptrace_may_access` reads
 | Case | Why it stays |
 |---|---|
 | A raw call or a program outside the job raises the limit, and the process crashes within a second | Only being undumpable stops that, at the price above. The core is called incomplete. |
-| A crash inside the `exec` of a file that exists, a child of `vfork` or of a raw `fork` that is made just as the first page leaves | The next program may be static, so its limit must be in place before the call. The two children pass no hook. |
+| A crash inside the `exec` of a file that exists, or a child of a raw `fork` that is made just as the first page leaves | The next program may be static, so its limit must be in place before the call. The child passes no hook. |
 | `gcore` | It is no dump of the kernel's. It reads `/proc/PID/mem`, gets EIO, warns and goes on. |
 
 ## The repair of 0.3.0
@@ -141,8 +141,10 @@ and 80 runs without one did not show it. The second case of `test_the_core_of_th
 A pidfd of the agent's thread would tell the two apart: in a program of its own, that thread's status was the signal after a crash, and 0 after an `exec`. It was not built, since it takes one more of the daemon's descriptors
 for every process, and so lowers how many a user may have.
 
-**KW14, open.** A core has zeros, unreported, after a crash in `exec`, or in an early child of `vfork` or raw `fork`. Only being undumpable stops it. That was rejected, to keep `gdb -p`. Expected to fail: `test_an_early_child_of_vfork_leaves_a_whole_core_or_none`.
+**KW14, partly fixed.** A core has zeros, unreported, after a crash in `exec`, or in a child of a raw `fork` that is made just as the first page leaves. Only being undumpable stops it. That was rejected, to keep `gdb -p`. Neither has a test.
 
 **KW15, open.** A core has zeros if a raw call or an outsider raises the limit within 1 s of the crash. The same choice. Expected to fail: `test_a_core_that_gets_out_before_that_is_said_to_be_incomplete`.
 
-The search by `kcmp` would find an early child of `vfork` too, if it ran for every process. That was weighed for KW14, and not built: such a child is nearly always about to `exec`, and a limit of one byte that arrives then stays with the next program, which would lose its cores in silence.
+An early child of `vfork` now leaves no core. A process that has children and could dump makes the search by `kcmp` once, as its first page leaves, unless it has a filter of its own.
+Such a child is nearly always about to `exec`, and the next program must not keep the one byte. So the hook of `exec` notes its pid, and the search passes over that child, or puts its limit back. A child that then makes a raw `exec` does keep the byte.
+`test_an_early_child_of_vfork_leaves_a_whole_core_or_none` failed before, and `test_the_program_that_such_a_child_starts_has_its_limit` guards the other side. It costs one `getpid` for each `exec`.

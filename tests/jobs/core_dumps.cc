@@ -91,7 +91,7 @@ SCENARIO(crash_in_an_earlier_child_that_shares_the_memory) {
   expect_crash(child, false);
 }
 
-SCENARIO(crash_in_an_earlier_child_of_vfork) {
+int status_of_earlier_child_of_vfork(void (*act)()) {
   static std::atomic<bool> has_begun;
   static std::atomic<bool> is_due;
   const std::jthread filler([] {
@@ -103,10 +103,21 @@ SCENARIO(crash_in_an_earlier_child_of_vfork) {
   const pid_t child = vfork();
   if (child == 0) {
     for (has_begun = true; !is_due;) usleep(1000);
+    act();
     __builtin_trap();
   }
   // NOLINTEND(*.vfork,*.Vfork,*-unsafe-functions)
-  EXPECT(WIFSIGNALED(status_of(child)));
+  return status_of(child);
+}
+
+SCENARIO(crash_in_an_earlier_child_of_vfork) {
+  const int status = status_of_earlier_child_of_vfork([] {});
+  EXPECT(WIFSIGNALED(status));
+}
+
+SCENARIO(exec_in_an_earlier_child_of_vfork) {
+  const auto start = [] { execl("/bin/sh", "sh", "-c", "ulimit -c", nullptr); };
+  EXPECT(status_of_earlier_child_of_vfork(start) == 0);
 }
 
 SCENARIO(crash_in_a_child_of_vfork_with_its_own_limit) {

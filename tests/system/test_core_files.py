@@ -216,3 +216,15 @@ def test_nor_does_a_crash_while_no_daemon_is_there(cluster, work, scenarios):
     wait_for(lambda: is_gone(pid), "the crash", TIMEOUT)
     cluster.restart(0)
     assert_is_said_to_be_absent(work, job.communicate("\n", TIMEOUT)[1])
+
+
+def test_an_early_child_of_vfork_leaves_a_whole_core_or_none(cluster, work, scenarios):
+    done = crash_with_pages_out(cluster, work, scenarios, "crash_in_an_earlier_child_of_vfork")
+    assert (done.returncode, done.stdout) == (0, "passed\n")
+    for core in work.glob("core*"):
+        assert_is_whole(core, 32 * MIB)
+
+
+def test_the_program_that_such_a_child_starts_has_its_limit(cluster, work, scenarios):
+    done = crash_with_pages_out(cluster, work, scenarios, "exec_in_an_earlier_child_of_vfork")
+    assert (done.returncode, done.stdout) == (0, "unlimited\npassed\n")

@@ -7,7 +7,6 @@ import sys
 import zlib
 
 import pytest
-import test_core_files as cores
 from pager_kit import MIB, TIMEOUT, run, run_job
 from reads_kit import uncache
 from test_file_servers import WAYS
@@ -17,16 +16,6 @@ from test_listed_programs import CHANGED, align_with  # noqa: F401
 from pagelend.cluster import wait_for
 
 bug = pytest.mark.open_bug
-
-
-@bug("core-has-zeros", "the core has wrong bytes")
-@cores.pytestmark
-def test_an_early_child_of_vfork_leaves_a_whole_core_or_none(cluster, work, scenarios):
-    name = "crash_in_an_earlier_child_of_vfork"
-    done = cores.crash_with_pages_out(cluster, work, scenarios, name)
-    assert (done.returncode, done.stdout) == (0, "passed\n")
-    for core in work.glob("core*"):
-        cores.assert_is_whole(core, 32 * MIB)
 
 
 @bug("changed-build-gets-lines", "it found jumps in its code", race=True)

@@ -3,9 +3,11 @@
 #include <linux/kcmp.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include "agent/attaching/link.h"
 #include "agent/base/folder.h"
+#include "agent/hooks/grant.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -26,6 +28,16 @@ constinit std::atomic<bool> wants_to_be_dumpable = true;
 /// The same for the last child that has chosen a limit while it shared this memory.
 constinit std::atomic<long> borrower = 0;
 constinit std::atomic<rlim_t> borrowers_soft_limit = kNoCore;
+/// Recent children that have begun an exec, each at its remainder.
+constinit std::array<std::atomic<int>, 64> leavers{};
+
+std::atomic<int>& leaver_for(long pid) { return leavers[pid % leavers.size()]; }
+
+void note_leaving(bool leaves) {
+  if (!may_open_files()) return;
+  const auto self = static_cast<int>(sys(SYS_getpid));
+  leaver_for(self) = leaves ? self : 0;
+}
 
 long change_limit(const rlimit* limit, rlimit* before = nullptr) {
   return sys(SYS_prlimit64, 0, RLIMIT_CORE, limit, before);
@@ -83,17 +95,32 @@ bool limit_sharers() {
   const long thread = sys(SYS_gettid);
   bool sees_self = false;
   bool has_failed = false;
+  const auto stays = [&](int pid) {
+    return sys(SYS_kcmp, thread, pid, KCMP_VM, 0, 0) == 0 &&
+           (pid == self || leaver_for(pid) != pid);
+  };
   for_each_number("/proc", [&](long /*folder*/, const char* /*name*/, int pid) {
-    if (sys(SYS_kcmp, thread, pid, KCMP_VM, 0, 0) != 0) return;
+    if (!stays(pid)) return;
     sees_self |= pid == self;
     if (pid == self) return;
     rlimit limit{};
     sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, &limit);
+    const rlimit before = limit;
     limit.rlim_cur = std::min(kNoCore, limit.rlim_max);
-    const long result = sys(SYS_prlimit64, pid, RLIMIT_CORE, &limit, nullptr);
+    const bool changes = limit.rlim_cur != before.rlim_cur;
+    const long result = sys(SYS_prlimit64, pid, RLIMIT_CORE, changes ? &limit : nullptr, nullptr);
+    // The next program must not keep the one byte.
+    if (changes && !stays(pid)) sys(SYS_prlimit64, pid, RLIMIT_CORE, &before, nullptr);
     has_failed |= result != -ESRCH && (failed(result) || !stops_core(limit.rlim_cur));
   });
   return sees_self && !has_failed;
+}
+
+// A child of vfork passes no hook as it is made. The program's filter may forbid the question.
+bool may_have_child() {
+  siginfo_t unused{};
+  return may_open_files() &&
+         sys(SYS_waitid, P_ALL, 0, &unused, WEXITED | WNOHANG | WNOWAIT, nullptr) == 0;
 }
 
 // Any other soft limit than ours is the program's latest choice.
@@ -138,6 +165,8 @@ void withhold_core() {
     must_be_undumpable = true;
   const rlimit real = real_limit();
   if (!was_withheld || process->control == nullptr || process->control->execs == 0) enforce(real);
+  // Any later child inherits the limit.
+  if (!was_withheld && !stops_core(real.rlim_cur) && may_have_child()) limit_sharers();
 }
 
 void withhold_core(const Session& /*session*/) {
@@ -164,6 +193,7 @@ void before_sharing_memory() { has_shared_memory = true; }
 // A signal that comes during a failed exec finds the old memory, and most fail in a search of PATH.
 void release_core_limit(int folder, const char* path, int flags) {
   struct stat program{};
+  note_leaving(true);
   if (!is_withheld || sys(SYS_newfstatat, folder, path, &program, flags) == -ENOENT) return;
   rlimit limit = real_limit();
   if (limit.rlim_cur != kNoCore) return;
@@ -172,6 +202,7 @@ void release_core_limit(int folder, const char* path, int flags) {
 }
 
 void reclaim_core_limit() {
+  note_leaving(false);
   if (!is_withheld) return;
   const rlimit limit{kNoCore, real_limit().rlim_max};
   change_limit(&limit);
