@@ -2,12 +2,18 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KW22, open.** An `ends_on` handler that goes on with the work computes wrong values. Rolling the thread out of its stub was not built. Expected to fail: `test_an_entry_allows_just_the_handlers_that_it_names[goes_on_after_its_last_signal]`. An earlier attempt showed no wrong value. It takes a load across which one of the saved registers is in use.
+**KW22, fixed.** An `ends_on` handler that went on with the work computed wrong values.
 
-**Ways that were weighed,** by reading. None was built. A stub keeps four registers in its thread's storage, and a handler that enters a stub overwrites them.
+**Cause.** A stub keeps four registers in its thread's storage, and a handler that entered a stub overwrote them. A handler could also run on a stub's stack of 20 KB, below which lies another thread's.
 
-| Way | Why not |
+**Fix.** As lines begin, the agent puts a handler of its own in front of each that `ends_on` names (`src/agent/lines/handlers.cc`). That saves the four registers and calls the program's handler on the program's stack. `sigaction` still shows the program's.
+Lines do not begin while a `sigaction` is under way, and that call waits for lines that are beginning.
+
+| Way that lost | Why |
 |---|---|
-| Keep them on the program's stack | That was [the earlier bug](bug-stubs-on-the-programs-stack.md). |
+| Keep the registers on the program's stack | That was [the earlier bug](bug-stubs-on-the-programs-stack.md). |
 | A stack of such places for each thread | Choosing the place takes a free register, which is what is being saved. |
-| A handler of the agent's saves them around the program's | The agent learns of `ends_on` only when lines begin. It would have to wrap every handler of every program, or replace one while the program may be reading or setting it. |
+
+**Tests.** In `test_an_entry_allows_just_the_handlers_that_it_names`, `goes_on_after_its_last_signal` failed before, as did the two cases that tidy up, which check the handler's stack.
+
+**Cost.** Where glibc does not export `__libc_sigaction`, the agent cannot hide its handler, and `ends_on` gives no lines. Such a handler still cannot unwind a stub. One that jumps out may leave one of the 256 stacks taken.

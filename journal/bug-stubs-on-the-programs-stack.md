@@ -38,7 +38,10 @@ where `/proc` does not show the threads. Before glibc has `__libc_sigaction`, a 
 
 A first version left no room for stubs between the libraries and the stack. Half of all short loads in libraries need it.
 
-**KW23, open.** A new handler can run inside a stub: the hook waits 10 s at most, or 200 ms without `/proc`. It has no test yet.
+**KW23, partly fixed.** A new handler can run inside a stub: the hook waits 10 s at most, or 200 ms without `/proc`.
 
-A wait without a bound cannot work. A thread can sleep in a stub's ordinary load, on a page that the program's own userfaultfd or FUSE server will supply once its `sigaction` has returned. Without `/proc` there is nothing to wait for.
-The patches are out by then, so the handler enters no stub, and the saved registers stay right. What remains is a handler that unwinds or inspects the interrupted thread.
+A wait without a bound cannot work. A thread can sleep in a stub's ordinary load, on a page that the program's own userfaultfd or FUSE server will supply once its `sigaction` has returned.
+So after a wait that has run out, the new handler gets [the agent's](bug-ending-handler-goes-on.md) in front of it. That moves such a thread back to the program's own instruction, since all its registers are the program's there.
+`test_a_patched_program_that[throws_out_of_an_endless_fault]` aborted before. `sigaction` also waited twice, and now does so once.
+
+What remains is a thread that gets no processor for the whole wait while it is elsewhere in a stub. A handler cannot unwind that one, and without `/proc` it may run on the stub's stack. That has no test.

@@ -3,7 +3,9 @@
 
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <linux/userfaultfd.h>
 #include <pthread.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
@@ -560,18 +562,24 @@ SCENARIO(handles_a_signal_only_at_first) {
 // Its threads are nearly always in stubs. Those that the signal finds elsewhere go on.
 template <bool kForks>
 void tidy_up_on_a_signal() {
-  signal(SIGTERM, [](int /*signal*/) {
+  struct sigaction action{};
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  action.sa_sigaction = [](int /*signal*/, siginfo_t* /*info*/, void* context) {
     // A thread's descriptor lies at the top of its own stack.
-    const auto depth = pthread_self() - reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
-    if (is_job() && depth < (size_t{1} << 20U)) return;
+    const auto is_own = [](uintptr_t stack) { return pthread_self() - stack < (size_t{1} << 20U); };
+    if (is_job() && is_own(static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RSP])) return;
+    EXPECT(is_own(reinterpret_cast<uintptr_t>(__builtin_frame_address(0))));
     static std::atomic<bool> is_ending = false;
     if (is_ending.exchange(true)) return;
     if (const pid_t child = kForks ? fork() : 0) _exit(status_of(child) == 0 ? 0 : 1);
     dprintf(STDOUT_FILENO, "tidied up %s\n", "everything");  // NOLINT(*-signal-handler)
     _exit(0);
-  });
+  };
+  sigaction(SIGTERM, &action, nullptr);
   const Probers probers;
   probers.patched();
+  struct sigaction shown{};
+  EXPECT(sigaction(SIGTERM, nullptr, &shown) == 0 && shown.sa_sigaction == action.sa_sigaction);
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
@@ -737,6 +745,32 @@ SCENARIO(throws_from_a_handler) {
   for (std::jthread& thread : threads) pthread_kill(thread.native_handle(), SIGUSR1);
   threads.clear();
   EXPECT(unwound == kProbers);
+}
+
+// Its thread sleeps in a stub for longer than `sigaction` waits, on a page that nobody supplies.
+SCENARIO(throws_out_of_an_endless_fault) {
+  void* hole = mmap(nullptr, kHalf, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  const auto faults = static_cast<int>(syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY));
+  uffdio_api api{.api = UFFD_API};
+  uffdio_register watch{.range = {reinterpret_cast<uintptr_t>(hole), kHalf},
+                        .mode = UFFDIO_REGISTER_MODE_MISSING};
+  EXPECT(ioctl(faults, UFFDIO_API, &api) == 0 && ioctl(faults, UFFDIO_REGISTER, &watch) == 0);
+  std::jthread sleeper;
+  {
+    const Probers probers;
+    probers.patched();
+    sleeper = std::jthread([hole] {
+      try {
+        probe(hole);
+        _exit(1);
+      } catch (int) {  // NOLINT(bugprone-empty-catch)
+      }
+    });
+    uffd_msg fault{};
+    EXPECT(read(faults, &fault, sizeof fault) == sizeof fault);
+  }
+  signal(SIGUSR1, [](int number) { throw number; });
+  pthread_kill(sleeper.native_handle(), SIGUSR1);
 }
 
 SCENARIO(is_cancelled_at_any_instruction) {

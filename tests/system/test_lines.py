@@ -66,6 +66,7 @@ def as_plain_run(cluster, job, scenario, **options):
         "has_no_room_on_its_stack",
         "probes_on_a_signal_stack",
         "throws_from_a_handler",
+        "throws_out_of_an_endless_fault",
         "is_cancelled_at_any_instruction",
         "maps_where_a_stub_is",
         "maps_over_a_stub",
@@ -96,10 +97,7 @@ def test_a_patched_program_that(lending, job, scenario):
     [
         "tidies_up_and_ends_on_a_signal",
         "has_a_child_tidy_up_on_a_signal",
-        pytest.param(
-            "goes_on_after_its_last_signal",
-            marks=pytest.mark.open_bug("ending-handler-goes-on", "== 7 does not hold", race=True),
-        ),
+        "goes_on_after_its_last_signal",
         "handles_a_signal_only_at_first",
     ],
 )

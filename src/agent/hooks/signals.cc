@@ -130,4 +130,6 @@ void end_queueing_continues() {
 
 void expect_every_new_action() { sees_new_actions = true; }
 
+bool sees_every_new_action() { return sees_new_actions; }
+
 }  // namespace pagelend::agent

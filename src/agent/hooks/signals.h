@@ -57,5 +57,6 @@ void end_queueing_continues();
 
 /// Call it if each change through libc will have its NewAction. Until then no signal is left open.
 void expect_every_new_action();
+bool sees_every_new_action();
 
 }  // namespace pagelend::agent

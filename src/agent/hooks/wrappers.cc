@@ -191,7 +191,8 @@ WRAPPER(pthread_getattr_np, (long thread, long attributes)) {
 }
 
 WRAPPER(sigaction, (int number, const struct sigaction* action, long before)) {
-  if (action != nullptr) prepare_lines_for_signal(number, action->sa_handler);
+  if (action != nullptr && !sees_every_new_action())
+    prepare_lines_for_signal(number, action->sa_handler);
   return NEXT(sigaction, number, reinterpret_cast<long>(action), before);
 }
 
@@ -200,7 +201,7 @@ WRAPPER(sigaction, (int number, const struct sigaction* action, long before)) {
   __attribute__((visibility("default"))) long wrap_##symbol(int, sighandler_t) __asm__(#symbol); \
   static constinit Found<Function> next_##symbol(#symbol);                                       \
   long wrap_##symbol(int number, sighandler_t handler) {                                         \
-    prepare_lines_for_signal(number, handler);                                                   \
+    if (!sees_every_new_action()) prepare_lines_for_signal(number, handler);                     \
     return call(next_##symbol.get(), number, reinterpret_cast<long>(handler));                   \
   }
 

@@ -112,6 +112,22 @@ bool remove_patches() {
   return had_any;
 }
 
+// A stub has a copy of the instruction, and after it a jump to the program's next one.
+uintptr_t original_place_of(uintptr_t instruction) {
+  constexpr uint8_t kJump = 0xe9;
+  const auto* code = reinterpret_cast<const uint8_t*>(instruction);
+  for (size_t length = 1; length <= Patch::kMaxBytes; ++length) {
+    int32_t distance = 0;
+    std::memcpy(&distance, code + length + 1, sizeof distance);
+    const uintptr_t place = instruction + Patch::kJumpBytes + distance;
+    const auto is_copied = [&](const Patch& patch) {
+      return patch.address == place && std::memcmp(code, patch.original.data(), length) == 0;
+    };
+    if (code[length] == kJump && std::ranges::any_of(placed, is_copied)) return place;
+  }
+  return instruction;
+}
+
 bool has_patch_in(Range range) {
   return std::ranges::any_of(placed, [&](const Patch& patch) {
     return patch.length != 0 && range.overlaps(span_of(patch));

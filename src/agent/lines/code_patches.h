@@ -15,4 +15,7 @@ bool remove_patches();
 /// Any thread may call it.
 bool has_patch_in(Range range);
 
+/// Takes an instruction of a stub. If that is its copy of the program's, this gives the original.
+uintptr_t original_place_of(uintptr_t instruction);
+
 }  // namespace pagelend::agent

@@ -6,6 +6,7 @@
 #include "agent/files/files.h"
 #include "agent/files/stand_in.h"
 #include "agent/hooks/core_limit.h"
+#include "agent/lines/handlers.h"
 #include "agent/lines/lines.h"
 #include "agent/process.h"
 
@@ -20,9 +21,13 @@ int on_sigaction(int number, const struct sigaction* action, struct sigaction* b
     errno = EINVAL;
     return -1;
   }
-  if (action != nullptr) prepare_lines_for_signal(number, action->sa_handler);
   const NewAction change(action != nullptr ? number : 0);
-  return inner_sigaction.get()(number, action, before);
+  if (action != nullptr) prepare_lines_for_signal(number, action->sa_handler);
+  const int result = action != nullptr && may_be_in_stubs() && !borrows_memory()
+                         ? set_wrapped(inner_sigaction.get(), number, *action, before)
+                         : inner_sigaction.get()(number, action, before);
+  if (result == 0 && before != nullptr) unwrap_handler(number, before->sa_handler);
+  return result;
 }
 
 // A file goes back by a descriptor, which the agent's thread must be able to receive.
@@ -53,7 +58,9 @@ long on_arch_prctl(int option, uintptr_t address) {
 long on_rt_sigaction(int number, const void* action, void* before, size_t mask_bytes) {
   if (action != nullptr) end_lines();
   const NewAction change(action != nullptr ? number : 0);
-  return sys(SYS_rt_sigaction, number, action, before, mask_bytes);
+  const long result = sys(SYS_rt_sigaction, number, action, before, mask_bytes);
+  if (result == 0 && before != nullptr) unwrap_handler(number, *static_cast<sighandler_t*>(before));
+  return result;
 }
 
 long on_getrlimit(int resource, rlimit* limit) {

@@ -8,6 +8,7 @@
 #include "agent/base/libraries.h"
 #include "agent/hooks/libc.h"
 #include "agent/lines/code_patches.h"
+#include "agent/lines/handlers.h"
 #include "agent/lines/line_reader.h"
 #include "agent/process.h"
 
@@ -25,7 +26,7 @@ constinit std::atomic<bool> has_ended = false;
 /// A bit for each signal that has a handler.
 constinit std::atomic<uint64_t> handled_signals = 0;
 /// Those whose handlers are known to end the process.
-constinit uint64_t ends_on = 0;
+constinit std::atomic<uint64_t> ends_on = 0;
 /// From the mapping of the seats until the patches are out. A forked child inherits it.
 constinit std::atomic<bool> has_window = false;
 /// How often patches have come out, and after how many of those all threads were seen outside the
@@ -39,10 +40,6 @@ constinit std::atomic<long> next_look = 0;
 constexpr long kSecondsForLook = 3;
 
 constinit uintptr_t stack_top = 0;
-
-[[gnu::tls_model("initial-exec")]] constinit thread_local lines::Scratch scratch{};
-
-bool may_be_in_stubs() { return left_after != removals; }
 
 rlim_t limit_of(int resource) {
   rlimit limit{};
@@ -137,6 +134,15 @@ bool reserve() {
   return true;
 }
 
+// A hook counts its change and then looks at `is_serving`, so one of the two sees the other.
+bool wrap_ending_handlers() {
+  if (ends_on == 0) return true;
+  if (!sees_every_new_action()) return handled_signals == 0;
+  if (process->open_signals.load().changes != 0) return false;
+  wrap_handlers(ends_on);
+  return true;
+}
+
 bool try_to_retire_stubs(uint32_t age) {
   const std::unique_lock lock(process->lines.ending, std::try_to_lock);
   return lock && retire_stubs(age);
@@ -148,9 +154,10 @@ bool carry_out(const Link::Received& request, uintptr_t& address) {
   switch (request.message.kind) {
     case Kind::map_seats:
       try_to_retire_stubs(2);
-      address = reinterpret_cast<uintptr_t>(&scratch) -
-                reinterpret_cast<uintptr_t>(__builtin_thread_pointer());
-      if (number != Layout::kVersion || !reserve() || !map_seats(request.fd)) return false;
+      address = offset_of_scratch();
+      if (number != Layout::kVersion || !reserve() || !wrap_ending_handlers() ||
+          !map_seats(request.fd))
+        return false;
       has_window = true;
       return true;
     case Kind::map_window:
@@ -231,6 +238,8 @@ void prepare_lines_for(Range range, int protection, int key) {
   if ((protection & PROT_EXEC) != 0) end_lines();
 }
 
+bool may_be_in_stubs() { return left_after != removals; }
+
 void pause_lines() {
   if (process != nullptr && (process->lines.is_serving || has_window || may_be_in_stubs())) {
     const Pause pause;
@@ -247,6 +256,7 @@ void prepare_lines_for_signal(int number, sighandler_t handler) {
   const uint64_t bit = uint64_t{1} << static_cast<unsigned>(number - 1);
   if (handler == SIG_DFL || handler == SIG_IGN) {
     handled_signals &= ~bit;
+    if (process != nullptr && process->lines.is_serving && (ends_on & bit) != 0) pause_lines();
   } else {
     handled_signals |= bit;
     pause_lines();

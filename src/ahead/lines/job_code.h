@@ -21,7 +21,7 @@ enum class Hazard : uint8_t {
   /// A handler could enter a stub a second time, unwind from one, or run on the agent's stack.
   catches_signals,
 };
-/// Handlers of the signals in `ends_on` never go back to the thread, and so are none.
+/// Handlers of the signals in `ends_on` are wrapped by the agent, and so are none.
 Hazard hazard_of(const ProcessHandle& process, uint64_t ends_on = 0);
 
 /// A load at which threads often wait for a page, with a free place that a jump from it reaches.
