@@ -1,6 +1,6 @@
 // A job for test_ahead.py: `ahead_job independent|chained|checked|searches MEGABYTES PROBES
-// THREADS` prints checksums, as does `ahead_job mapped FILE PROBES`. `remap`, `holes`, `punches`
-// and `hidden` each try one effect.
+// THREADS` prints checksums, as does `ahead_job mapped FILE PROBES`. `remap`, `holes`, `punches`,
+// `replaces` and `hidden` each try one effect.
 //
 // It probes a table that holds no zero, so only a scout, which reads zeros from missing pages, ever
 // takes the paths that are meant to be seen from outside.
@@ -156,6 +156,38 @@ long count_refilled_holes() {
   return refilled;
 }
 
+/// The same, for a page that raw calls make private and shared by turns.
+long count_filled_replacements() {
+  constexpr size_t kBytes = 4096;
+  table.resize((size_t{48} << 20U) / sizeof(uint64_t));
+  for (size_t i = 0; i < table.size(); ++i) table[i] = content(i);
+  const int file = memfd_create("row", 0);
+  (void)!ftruncate(file, kBytes);
+  alignas(kBytes) static volatile char row[kBytes];
+  const auto map_raw = [file](long flags) {
+    long call = SYS_mmap;
+    asm volatile("mov %4, %%r10; mov %5, %%r8; xor %%r9, %%r9; syscall"
+                 : "+a"(call)
+                 : "D"(row), "S"(sizeof row), "d"(long{PROT_READ | PROT_WRITE}),
+                   "r"(flags | MAP_FIXED), "r"(long{file})
+                 : "rcx", "r8", "r9", "r10", "r11", "memory");
+  };
+  long filled = 0;
+  for (uint64_t next = 0; next < 100'000;) {
+    map_raw(MAP_PRIVATE | MAP_ANONYMOUS);
+    row[0] = 1;
+    for (const bool is_shared : {false, true}) {
+      if (is_shared) map_raw(MAP_SHARED);
+      for (const uint64_t end = next + 2000; next < end; ++next) {
+        if (table[mix(next) % table.size()] == 0) (void)row[mix(~next) % kBytes];
+      }
+    }
+    filled += lseek(file, 0, SEEK_DATA) == 0 ? 1 : 0;
+    fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kBytes);
+  }
+  return filled;
+}
+
 /// The same, for a mapping that it has just used, and whose access a raw call then takes. Returns
 /// how many kilobytes came into it afterwards.
 long count_hidden_kilobytes() {
@@ -213,6 +245,10 @@ int main(int /*argc*/, char** argv) {
   }
   if (mode == "punches") {
     std::cout << "pages " << count_refilled_holes() << '\n';
+    return 0;
+  }
+  if (mode == "replaces") {
+    std::cout << "pages " << count_filled_replacements() << '\n';
     return 0;
   }
   if (mode == "hidden") {

@@ -300,6 +300,14 @@ def test_a_scout_fills_no_hole_of_shared_memory(start_cluster, job_program, work
     assert report["run_ahead"]["runs"] > 0
 
 
+@pytest.mark.open_bug("scout-fills-holes", "a hole was filled", race=True)
+def test_nor_of_shared_memory_that_a_raw_call_has_just_mapped(start_cluster, job_program, work):
+    cluster = start_cluster(4, memory=MEMORY, disk="none")
+    done, report = run_job(cluster, work, [job_program, "replaces"])
+    assert done.returncode == 0 and report["run_ahead"]["runs"] > 0, done.stderr
+    assert done.stdout == "pages 0\n", f"a hole was filled: {done.stdout}"
+
+
 def test_guesses_do_not_fill_memory_that_a_raw_call_has_hidden(start_cluster, job_program, work):
     done, report = run_job(
         start_cluster(7, memory=MEMORY, disk="none"), work, [job_program, "hidden"]
