@@ -25,4 +25,6 @@ So a scout now reads a page that is not anonymous only in a mapping that it has 
 Shared memory that takes such a file's addresses within that second can still meet the race. The program reads the same zeros either way,
 unless it serves that hole by a userfaultfd on another mapping. No test has shown that.
 
-**KW33, open.** A scout can fill a hole in new shared memory, or read a device, that a raw call has just mapped. Its view of the mappings is up to 100 ms old. It has no test yet.
+**KW33, open.** A scout can fill a hole in new shared memory, or read a device, that a raw call has just mapped. Its view of the mappings is up to 100 ms old. Expected to fail: `test_nor_of_shared_memory_that_a_raw_call_has_just_mapped`, in which 14 rounds of 25 filled the hole.
+
+**A built attempt** made the scout forget what was present at every entry of its runner. Two runs still filled the hole 4 and 2 times, so it was taken out. No shorter life can close this: nothing orders a raw `mmap` against a runner that stands between its question and its load.

@@ -25,3 +25,5 @@ Both write with SIGPIPE and SIGXFSZ blocked, take back a signal that they have c
 **Why that stays open.** The manual promises this warning to a batch script that a paged job has submitted, and `test_a_job_that_a_paged_job_submits_is_no_part_of_it` looks for it in Slurm's output file.
 There descriptor 2 is a regular file that somebody opened before the first program started. So it is in `test_a_former_jobs_environment_puts_no_message_in_a_data_file`, which is expected to fail.
 The process has the same state in both, so no rule can write to one and spare the other. Warning only at a terminal would leave batch jobs unpaged in silence.
+
+**A built attempt** kept the warning out of regular files unless `SLURM_JOB_ID` was set. The test of the data file passed. But by that rule `2>log`, and the output file of any other queue, lose the promised warning, while `$(tool 2>&1)` still gets it. It was taken out.
