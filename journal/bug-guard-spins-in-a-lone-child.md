@@ -6,4 +6,6 @@
 
 **Cause.** By reading: `discard` (`src/agent/hooks/advice.cc`) asks for the page to go back to the kernel, which does nothing without the agent's thread. The advice then reaches the write-protected image.
 
+**Not built.** Such a child has no descriptor with which to map the file again. Memory without access in the guard's place would crash a program that later removes the guard.
+
 **Test.** `test_a_child_that_cannot_evict_guards_an_index` in `test_threaded_hooks.py`.

@@ -159,14 +159,27 @@ print("ready", os.getpid(), flush=True)
 with open("result", "rb") as written:
     assert all(written.read(1 << 20) == heap[at << 20 : at + 1 << 20] for at in range(48))
 """
+IN_OVERLAY = """
+mkdir l u w m; mount -t overlay -o lowerdir=l,upperdir=u,workdir=w none m; cd m; exec "$0" "$@"
+"""
 
 
-@pytest.mark.parametrize("call", ["write", "io_submit"])
+@pytest.mark.parametrize("call", ["write", "io_submit", "overlay"])
 def test_a_freeze_of_the_store_ends_though_a_job_is_writing_there(own_disk, make_site, call):
     """The freeze waits for the job's write, that for memory, and the node for the freeze."""
     site = real_node_on(own_disk, make_site)
-    job, _ = start_job(site, [sys.executable, "-c", WRITES_ITS_HEAP, call], cwd=own_disk)
-    while not (own_disk / "result").stat().st_size and job.poll() is None:
+    command, result = [sys.executable, "-c", WRITES_ITS_HEAP, call], own_disk / "result"
+    if call == "overlay":
+        command, result = [
+            "unshare",
+            "-m",
+            "sh",
+            "-ec",
+            IN_OVERLAY,
+            *command,
+        ], own_disk / "u/result"
+    job, _ = start_job(site, command, cwd=own_disk)
+    while not result.stat().st_size and job.poll() is None:
         pass
     site.daemons[0].send_signal(signal.SIGSTOP)
     freeze = subprocess.Popen(["fsfreeze", "--freeze", own_disk])

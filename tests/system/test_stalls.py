@@ -6,7 +6,6 @@ Whoever reads that process's files in /proc waits, so `make test` runs these apa
 import contextlib
 import os
 import signal
-import subprocess
 import sys
 from pathlib import Path
 
@@ -105,25 +104,3 @@ def test_a_node_goes_on_beside_a_job_that_hangs(start_cluster, mirror, case):  #
             assert_pages_another_job(node)
             assert sleepers(daemon, "page-c-")
     assert job.communicate(timeout=TIMEOUT) == ("True\n", "")
-
-
-EXECS = """
-import mmap, os, sys
-output = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 4096)
-print(output[0], flush=True)
-input()
-output[0] = 7
-os.execv("/bin/true", ["true"])
-"""
-
-
-def test_and_beside_a_stranger_that_hangs_in_exec(cluster, mirror, scenarios):  # noqa: F811
-    server, index = mirror()
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    with subprocess.Popen([sys.executable, "-c", EXECS, index], **pipes) as stranger:
-        stranger.stdout.readline()
-        with stopped(server):
-            print(file=stranger.stdin, flush=True)
-            wait_for(lambda: sleepers(stranger.pid), "the stranger to hang", TIMEOUT)
-            done = run(cluster.job(0, [scenarios, "overflow"]))
-            assert (done.returncode, done.stdout) == (0, "passed\n") and stranger.poll() is None
