@@ -145,6 +145,7 @@ for every process, and so lowers how many a user may have.
 
 **KW15, open.** A core has zeros if a raw call or an outsider raises the limit within 1 s of the crash. The same choice. Expected to fail: `test_a_core_that_gets_out_before_that_is_said_to_be_incomplete`.
 
-An early child of `vfork` now leaves no core. A process that has children and could dump makes the search by `kcmp` once, as its first page leaves, unless it has a filter of its own.
+An early child of `vfork` now leaves no core. As its first page leaves, a process that could dump asks `kcmp` about the children of each thread that is inside `vfork` or `clone`, unless it has a filter of its own.
+A first version asked about every process. The tester of this fix saw that a stranger who hangs in `exec` would then hang the job.
 Such a child is nearly always about to `exec`, and the next program must not keep the one byte. So the hook of `exec` notes its pid, and the search passes over that child, or puts its limit back. A child that then makes a raw `exec` does keep the byte.
 `test_an_early_child_of_vfork_leaves_a_whole_core_or_none` failed before, and `test_the_program_that_such_a_child_starts_has_its_limit` guards the other side. It costs one `getpid` for each `exec`.

@@ -3,10 +3,10 @@
 #include <linux/kcmp.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
-#include <sys/wait.h>
 
 #include "agent/attaching/link.h"
 #include "agent/base/folder.h"
+#include "agent/base/proc_file.h"
 #include "agent/hooks/grant.h"
 #include "agent/process.h"
 
@@ -89,38 +89,72 @@ long set_limit(rlimit own) {
   return result;
 }
 
-// Each has the same holes, and a limit of its own. False if one may have been missed.
+bool has_this_memory(int pid) { return sys(SYS_kcmp, sys(SYS_gettid), pid, KCMP_VM, 0, 0) == 0; }
+
+// A process with this memory has the same holes, and a limit of its own. False if it can still
+// dump.
+bool limit_if_sharer(int pid) {
+  const auto stays = [pid] { return leaver_for(pid) != pid && has_this_memory(pid); };
+  if (!stays()) return true;
+  rlimit before{};
+  long result = sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, &before);
+  const rlimit limit{std::min(kNoCore, before.rlim_max), before.rlim_max};
+  if (limit.rlim_cur != before.rlim_cur) {
+    result = sys(SYS_prlimit64, pid, RLIMIT_CORE, &limit, nullptr);
+    // The next program must not keep the one byte.
+    if (!stays()) sys(SYS_prlimit64, pid, RLIMIT_CORE, &before, nullptr);
+  }
+  return result == -ESRCH || (!failed(result) && stops_core(limit.rlim_cur));
+}
+
+// False if one may have been missed.
 bool limit_sharers() {
   const long self = sys(SYS_getpid);
-  const long thread = sys(SYS_gettid);
   bool sees_self = false;
   bool has_failed = false;
-  const auto stays = [&](int pid) {
-    return sys(SYS_kcmp, thread, pid, KCMP_VM, 0, 0) == 0 &&
-           (pid == self || leaver_for(pid) != pid);
-  };
   for_each_number("/proc", [&](long /*folder*/, const char* /*name*/, int pid) {
-    if (!stays(pid)) return;
-    sees_self |= pid == self;
-    if (pid == self) return;
-    rlimit limit{};
-    sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, &limit);
-    const rlimit before = limit;
-    limit.rlim_cur = std::min(kNoCore, limit.rlim_max);
-    const bool changes = limit.rlim_cur != before.rlim_cur;
-    const long result = sys(SYS_prlimit64, pid, RLIMIT_CORE, changes ? &limit : nullptr, nullptr);
-    // The next program must not keep the one byte.
-    if (changes && !stays(pid)) sys(SYS_prlimit64, pid, RLIMIT_CORE, &before, nullptr);
-    has_failed |= result != -ESRCH && (failed(result) || !stops_core(limit.rlim_cur));
+    sees_self |= pid == self && has_this_memory(pid);
+    has_failed |= pid != self && !limit_if_sharer(pid);
   });
   return sees_self && !has_failed;
 }
 
-// A child of vfork passes no hook as it is made. The program's filter may forbid the question.
-bool may_have_child() {
-  siginfo_t unused{};
-  return may_open_files() &&
-         sys(SYS_waitid, P_ALL, 0, &unused, WEXITED | WNOHANG | WNOWAIT, nullptr) == 0;
+/// The numbers with which one of a thread's files begins, until `visit` gives false.
+void read_numbers(int thread, std::string_view name, const auto& visit) {
+  char path[64] = "/proc/self/task/";
+  std::ranges::copy(name, std::to_chars(path + std::strlen(path), std::end(path), thread).ptr);
+  const ProcFile file(path);
+  char room[128];
+  int number = 0;
+  for (size_t position = 0;;) {
+    const std::span text = file.read(std::span<char>(room), position);
+    if (text.empty()) return;
+    position += text.size();
+    for (const char letter : text) {
+      if ('0' <= letter && letter <= '9') {
+        number = 10 * number + (letter - '0');
+      } else if (!visit(std::exchange(number, 0))) {
+        return;
+      }
+    }
+  }
+}
+
+// Such a child passes no hook as it is made, but its parent's thread stays in the call. No other
+// process is asked about: kcmp waits for one that hangs in exec, and a filter may forbid it.
+void limit_children_of_vfork() {
+  for_each_number("/proc/self/task", [](long /*folder*/, const char* /*name*/, int thread) {
+    int call = 0;
+    read_numbers(thread, "/syscall", [&](int first) {
+      call = first;
+      return false;
+    });
+    if (call != SYS_vfork && call != SYS_clone && call != SYS_clone3) return;
+    read_numbers(thread, "/children", [](int child) {
+      limit_if_sharer(child);
+      return true;
+    });
+  });
 }
 
 // Any other soft limit than ours is the program's latest choice.
@@ -166,7 +200,7 @@ void withhold_core() {
   const rlimit real = real_limit();
   if (!was_withheld || process->control == nullptr || process->control->execs == 0) enforce(real);
   // Any later child inherits the limit.
-  if (!was_withheld && !stops_core(real.rlim_cur) && may_have_child()) limit_sharers();
+  if (!was_withheld && !stops_core(real.rlim_cur) && may_open_files()) limit_children_of_vfork();
 }
 
 void withhold_core(const Session& /*session*/) {
