@@ -1,0 +1,104 @@
+"""A job that reads or copies an index sees one version of it, and is ended only if it has not."""
+
+import os
+import select
+import signal
+import subprocess
+
+import pytest
+import test_unchecked_reads as unchecked
+from pager_kit import TIMEOUT
+from reads_kit import CONTENT, overwrite
+from test_file_servers import mirror, pytestmark  # noqa: F401
+from test_unchecked_reads import COPIES, MAPS, PLACE, TARGETS, name_on_a_server
+
+bug = pytest.mark.open_bug
+cluster, index = unchecked.cluster, unchecked.index
+
+OLD = CONTENT[:9] + CONTENT[PLACE : PLACE + 9]
+# The one call of sendfile waits for room in the socket while the file changes.
+SENDS = """
+import socket, threading
+ours, theirs = socket.socketpair()
+sender = threading.Thread(target=os.sendfile, args=(ours.fileno(), fd, 0, at + 9))
+sender.start()
+sent = theirs.makefile("rb")
+first = sent.read(9)
+"""
+REST_OF_IT = "[first + sent.read(at)[-9:], sender.join()][0]"
+
+
+@pytest.fixture
+def start(cluster):
+    jobs = []
+
+    def start_one(*words):
+        jobs.append(unchecked.start(cluster, *words))
+        return jobs[-1]
+
+    yield start_one
+    for job in jobs:
+        job.kill()
+        job.wait()
+
+
+def check_one_version(job, file, change):
+    if change == "write":
+        overwrite(file, 0)
+        overwrite(file, PLACE)
+    else:
+        subprocess.run([*change.split(), file], check=True)
+    output, errors = job.communicate("\n", TIMEOUT)
+    assert job.returncode in ((0, 125) if change == "write" else (0,)), errors
+    assert job.returncode != 0 or output == f"{OLD.hex()}\n", "it has mixed two versions"
+
+
+STALE = bug("fuse-cache-passes-for-the-new-version", "mixed two versions", race=True)
+UNSEEN = bug("copies-miss-a-change", "mixed two versions", race=True)
+
+
+@pytest.mark.parametrize("change", [pytest.param("write", marks=STALE), "touch"])
+def test_a_read_through_the_cache_of_fuse(cluster, mirror, start, work, change):  # noqa: F811
+    seen = name_on_a_server(cluster, mirror, work)
+    job = start(seen, "first = os.pread(fd, 9, 0)", "first + os.pread(fd, 9, at)")
+    check_one_version(job, work / "index", change)
+
+
+@pytest.mark.parametrize("change", [pytest.param("write", marks=UNSEEN), "chmod 600"])
+def test_one_long_copy(cluster, mirror, start, work, monkeypatch, change):  # noqa: F811
+    monkeypatch.setenv("DIRECT_IO", "1")
+    job = start(name_on_a_server(cluster, mirror, work), SENDS, REST_OF_IT)
+    check_one_version(job, work / "index", change)
+
+
+@bug("copies-miss-a-change", "it took the cut for the end")
+@pytest.mark.parametrize("call", COPIES)
+def test_an_index_is_cut_between_two_copies(index, start, call):
+    job = start(index, f"{TARGETS}; {COPIES[call]}", COPIES[call])
+    os.truncate(index, 0)
+    errors = job.communicate("\n", TIMEOUT)[1]
+    assert job.returncode != 0, "it took the cut for the end"
+    assert job.returncode == 125 and "has changed" in errors
+
+
+@bug("write-after-the-mapper-ends-the-job", "had it mapped as an index", race=True)
+def test_an_index_is_written_after_its_mapper_has_exited(cluster, index, start):
+    mapper = f"""
+if os.fork():
+    os.wait()
+    print("gone", flush=True)
+    sys.exit(len(input()))
+{MAPS}
+"""
+    job = start(index, mapper, "os._exit(0)")
+    daemon = cluster.daemon(0)
+    os.kill(daemon, signal.SIGSTOP)
+    try:
+        print(file=job.stdin, flush=True)
+        # The parent may need the daemon before it can say so.
+        if select.select([job.stdout], [], [], 5)[0]:
+            overwrite(index)
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+    errors = job.communicate("\n", TIMEOUT)[1]
+    assert job.returncode == 0, errors
