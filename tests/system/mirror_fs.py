@@ -7,10 +7,12 @@ If DIRECT_IO is set, reads bypass the kernel's cache.
 If MISREADS_ONCE is an offset, the first read of it gives a question mark.
 If NO_CTIME is set, the mtime stands for the ctime, as on sshfs.
 If NFS4_LISTS is set, NAME.acl is the NFSv4 access list of NAME, and inherited.acl that of others.
+If NAME.reads exists, each read of NAME adds its size to that, and waits while it is locked.
 If NAME.errno exists, looking at NAME fails with the number that it has.
 """
 
 import errno
+import fcntl
 import os
 import sys
 import threading
@@ -69,6 +71,10 @@ class Mirror(fusepy.Operations):
         os.close(handle)
 
     def read(self, path, size, offset, handle):
+        if os.path.exists(f"{path}.reads"):
+            with open(f"{path}.reads", "ab", 0) as reads:
+                reads.write(b"%d\n" % size)
+                fcntl.flock(reads, fcntl.LOCK_SH)
         data = os.pread(handle, size, offset)
         at = int(os.environ.get("MISREADS_ONCE", -1)) - offset
         if 0 <= at < len(data):

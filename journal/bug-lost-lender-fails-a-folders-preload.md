@@ -1,0 +1,9 @@
+# A lost lender fails a folder's preload
+
+Found by the tester of the fixes for mounts and preloads.
+
+**How it showed.** While nodes were killed, paused and cut off, 6 of 72 preloads of two files failed with "the other nodes have room for only 18.8 MiB of its 24.0 MiB". Nine tenths of the cluster's memory were free.
+
+**Cause.** At its end, `preload` counts the earlier files again, and takes whatever is missing for displaced.
+
+**Test.** `test_a_preload_outlasts_a_death_between_two_files`.

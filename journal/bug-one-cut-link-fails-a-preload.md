@@ -1,0 +1,9 @@
+# One cut link fails a preload
+
+Found by the tester of the fixes for mounts and preloads. It came with the fix of [preload-counts-a-dead-lender](bug-preload-counts-a-dead-lender.md).
+
+**How it showed.** The preloading node was cut off from one lender, in one direction or both. After 12 s, `preload` said that "the other nodes have room for only 256.0 KiB of its 64.0 MiB", although all of it was in their memory. It used to succeed.
+
+**Cause.** The count stops at the first run of a holder that is silent and stays a member.
+
+**Test.** `test_a_lender_counts_that_only_the_others_can_reach`.
