@@ -31,5 +31,6 @@ There the acceptance lasts only until a restart. The volume is read-only either 
 | In the spare | It may be the only sound root, and a power loss can tear the write. |
 | In the node's notes | A snapshot of the machine would pass for the newest. |
 | In a third root | That is another format. |
+| In the draft root | It counts only while neither root is whole, and may be the last copy of the main one. |
 
 **KE63, open.** With a damaged map and main root, `accept-loss` lasts only until a restart. It needs a third root. Expected to fail: `test_the_loss_of_a_volume_with_a_damaged_map_and_root_is_accepted_for_good`.
