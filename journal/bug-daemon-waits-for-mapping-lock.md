@@ -66,7 +66,7 @@ to the mapping waited for the journal, to set the file's mtime, and `fork` queue
 ## The fix of the whole kind
 
 The loop no longer makes these calls itself, and one that meets the lock [stalls only its process](stalls.md). The wait for `munmap` above has gone.
-Listing the loop's calls showed one more route: any process of the machine that hung in `exec` stopped the daemon in `kcmp`. Linux 7.3 closes files before it takes that lock, so `test_hung_exec.py` runs on 6.12.
+The loop's `kcmp` and some looks at `/proc` take a lock that a process has during `exec`, and now go the same way. That is a precaution, without a test: we had guessed that an `exec` which hangs as it closes a file on FUSE holds that lock, and on 6.12 and 7.3 it does not.
 
 **KH1 and KS1, fixed.** A file system that hung under a job's `mmap` stopped the daemon for all. `test_a_disk_that_hangs_under_mmap_stops_no_daemon` shows it, and `test_stalls.py` pages other jobs and replaces the daemon beside such a job.
 

@@ -25,7 +25,7 @@ A late call must be no different from a slow one. So during a stall no message i
 | Other jobs would wait for its victims or its reservation. | After a second it is parked, as with a silent agent. |
 | `watches_as_one` said yes while the kernel was busy, which relied on that lasting. | It gives nothing then. |
 | A call outlives its daemon, and could land under the next. | Its thread's name has the userfaultfd's inode. The next daemon keeps that process stalled while the thread exists. Having the holder wait for it would end all jobs for one. |
-| `kcmp`, `stat` and others in `/proc` wait for a process that hangs in `exec`, even a stranger. | They go the same way, with 100 ms of patience. |
+| `kcmp`, `stat` and others in `/proc` can, by reading, wait for a process that is in `exec`, even a stranger. | They go the same way, with 100 ms of patience. |
 
 `has_event` needs no caller. With an empty range the kernel looks for an event and then refuses, before it takes any lock.
 

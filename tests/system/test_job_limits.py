@@ -57,7 +57,7 @@ def test_a_job_may_touch_50_gib_on_any_node(node, work):
 
 def test_a_job_that_touches_too_much_is_ended_alone(node, work):
     with heap_job(node.job(0, heap_command(40))) as neighbour:
-        done, report = run_job(node, work, [sys.executable, "-c", TOUCH, 100 * GIB])
+        done, report = run_job(node, work, [sys.executable, "-c", TOUCH, 400 * GIB])
         assert (done.returncode, done.stdout) == (125, "")
         assert "can track" in done.stderr and "can track" in report["error"]
         neighbour.check()
