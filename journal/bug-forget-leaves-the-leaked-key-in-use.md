@@ -8,5 +8,4 @@ Found by the tester of the site's tools: `forget-leaves-the-leaked-key-in-use`. 
 
 **Test.** `test_a_job_that_starts_after_forget_leaves_the_old_key_to_those_that_run`.
 
-**Left: KS5.** Without the step `forget`, the old key file still opens the pages of indexes on the network. Letting `drop` forget is one line, but breaks the promise that indexes stay in memory through a change of key: the pages that stay are the very ciphertext that the old file opens.
-Keeping both needs each holder to encrypt its pages anew, and holders do not know a set's key. That was not built.
+For a change of key without `forget`, see [bug-leaked-key-opens-indexes](bug-leaked-key-opens-indexes.md).

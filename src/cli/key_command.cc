@@ -48,6 +48,7 @@ void add_reload(CLI::App& app) {
     const Config config = read_config_as_client(*config_file);
     admin_call(config.run_dir, "set_keys",
                {{"keys", load_key_file(config.key_file)},
+                {"has_changed", has_changed_key(config.key_file)},
                 {"indexes_key", load_indexes_key(config.key_file)}});
   });
 }

@@ -59,6 +59,7 @@ Controls::Controls(Node& node, const swap::NodeShare& swap)
     const KeyRing keys = request.at("keys");
     if (keys.empty() || keys.size() > kMaxKeys) throw std::runtime_error("wrong number of keys");
     node_.transport.set_keys(keys);
+    node_.transport.cover_payloads(request.value("has_changed", true));
     if (request.contains("indexes_key")) node_.seals.set_key(request["indexes_key"]);
     spdlog::info("reloaded the key file; keys in it: {}", keys.size());
   });

@@ -26,6 +26,9 @@ struct Prefix {
 };
 static_assert(sizeof(Prefix) == 80 && std::has_unique_object_representations_v<Prefix>);
 
+/// Set in every nonce of a node that opens covered messages. Release 0.4.0 takes any nonce.
+constexpr uint64_t kOpensCovered = uint64_t{1} << 63U;
+
 Key header_key(const Key& cluster_key, const BootId& sender) {
   return derive_key(cluster_key, "header", std::as_bytes(std::span(&sender, 1)));
 }
@@ -54,6 +57,11 @@ void Envelope::set_keys(const KeyRing& keys) {
   sending_.set_key(header_key(keys.front(), self_.boot));
 }
 
+std::optional<bool> Envelope::opens_covered(const BootId& boot) {
+  const Correspondent* known = find(boot);
+  return known != nullptr ? known->opens_covered : std::nullopt;
+}
+
 size_t Envelope::size_of(const Outgoing& message) {
   return sizeof(Prefix) + message.header.size() + kTagBytes + payload_size(message);
 }
@@ -69,10 +77,17 @@ void Envelope::wrap(Kind kind, const BootId& to, const Outgoing& message, Mutabl
                       .payload_bytes = static_cast<uint16_t>(payload_size(message)),
                       .from = self_.boot,
                       .to = to,
-                      .nonce = ++sent_,
+                      .nonce = ++sent_ | kOpensCovered,
                       .sequence = sequence,
-                      .labels = message.labels};
+                      .labels = kind == Kind::covered ? Labels{} : message.labels};
   std::memcpy(datagram.data(), &prefix, sizeof prefix);
+  if (kind == Kind::covered) {
+    const MutableBytes body = datagram.subspan(sizeof prefix);
+    auto end = std::ranges::copy(message.header, body.begin()).out;
+    for (const Bytes part : message.payload) end = std::ranges::copy(part, end).out;
+    return sending_.encrypt({.low = prefix.nonce}, datagram.first(sizeof prefix),
+                            {body.begin(), end}, body);
+  }
   const MutableBytes header = datagram.subspan(sizeof prefix, message.header.size() + kTagBytes);
   sending_.encrypt({.low = prefix.nonce}, datagram.first(sizeof prefix), message.header, header);
   auto next = header.end();
@@ -115,22 +130,25 @@ std::optional<Envelope::Opened> Envelope::open(MutableBytes datagram) {
   const Key key = sender != nullptr && sender->sends_with && sender->sends_with->id == prefix.key_id
                       ? sender->sends_with->key
                       : header_key(cluster_key->key, prefix.from);
-  const MutableBytes encrypted = datagram.subspan(sizeof prefix, prefix.header_bytes + kTagBytes);
-  const MutableBytes header = encrypted.first(prefix.header_bytes);
+  const bool is_covered = prefix.kind == Kind::covered;
+  const size_t secret_bytes = size_t{prefix.header_bytes} + (is_covered ? prefix.payload_bytes : 0);
+  const MutableBytes encrypted = datagram.subspan(sizeof prefix, secret_bytes + kTagBytes);
+  const MutableBytes plain = encrypted.first(secret_bytes);
   if (!aead_for(key).decrypt({.low = prefix.nonce}, datagram.first(sizeof prefix), encrypted,
-                             header)) {
+                             plain)) {
     return reject(counters_.damaged);
   }
   if (prefix.kind != Kind::who) {
     if (prefix.to != self_.boot) return reject(counters_.other_boot);
     if (sender == nullptr) sender = &remember(prefix.from);
     sender->sends_with = {prefix.key_id, key};
+    sender->opens_covered = (prefix.nonce & kOpensCovered) != 0;
     if (!sender->received.admit(prefix.sequence)) return reject(counters_.replays);
   }
-  return Opened{.kind = prefix.kind,
+  return Opened{.kind = is_covered ? Kind::message : prefix.kind,
                 .from = {{prefix.from_host, prefix.from_port}, prefix.from},
-                .header = header,
-                .payload = datagram.last(prefix.payload_bytes)};
+                .header = plain.first(prefix.header_bytes),
+                .payload = (is_covered ? plain : datagram).last(prefix.payload_bytes)};
 }
 
 Aead& Envelope::aead_for(const Key& key) {
@@ -148,9 +166,16 @@ Envelope::Correspondent* Envelope::find(const BootId& boot) {
 
 Envelope::Correspondent& Envelope::remember(const BootId& boot) {
   if (Correspondent* known = find(boot)) return *known;
-  if (recent_.size() >= kRememberedBoots) earlier_ = std::exchange(recent_, {});
+  if (recent_.size() >= kRememberedBoots) {
+    for (const auto& [silent, known] : earlier_) {
+      if (known.received.highest() > 0) retired_[silent] = known.received.highest();
+    }
+    earlier_ = std::exchange(recent_, {});
+  }
+  const auto retired = retired_.extract(boot);
   // The boot may still remember this node, so the sequence starts above any that it has seen.
-  return recent_[boot] = {.last_sent = sent_};
+  return recent_[boot] = {.last_sent = sent_,
+                          .received = retired ? ReplayWindow(retired.mapped()) : ReplayWindow()};
 }
 
 }  // namespace pagelend

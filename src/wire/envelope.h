@@ -23,6 +23,8 @@ class Envelope {
     who,
     /// Answers `who`.
     me,
+    /// A message whose payload is encrypted with it. `open` gives it as a `message`.
+    covered,
   };
 
   struct Opened {
@@ -37,11 +39,14 @@ class Envelope {
     MutableBytes payload;
   };
 
-  /// A boot's replay window is forgotten once it has been silent while this many others spoke.
+  /// Once a boot has been silent while this many others spoke, only its last number is kept.
   static constexpr size_t kRememberedBoots = 16384;
 
   Envelope(const Peer& self, const KeyRing& keys, WireCounters& counters);
   void set_keys(const KeyRing& keys);
+
+  /// Release 0.4.0 does not. It is unknown until that boot has been heard.
+  std::optional<bool> opens_covered(const BootId& boot);
 
   static size_t size_of(const Outgoing& message);
   /// `datagram` is `size_of(message)` long.
@@ -63,6 +68,7 @@ class Envelope {
     uint64_t last_sent = 0;
     ReplayWindow received;
     std::optional<ClusterKey> sends_with;
+    std::optional<bool> opens_covered;
   };
   struct Schedule {
     explicit Schedule(const Key& key) : key(key), aead(key) {}
@@ -86,6 +92,8 @@ class Envelope {
   std::array<std::optional<Schedule>, 256> receiving_;
   Correspondents recent_;
   Correspondents earlier_;
+  /// The highest sequence number of each boot that has left those.
+  std::unordered_map<BootId, uint64_t, Hash> retired_;
 };
 
 }  // namespace pagelend

@@ -111,6 +111,8 @@ KeyRing load_key_file(const fs::path& path) { return read_file(path).keys; }
 
 Key load_indexes_key(const fs::path& path) { return read_file(path).indexes_key(); }
 
+bool has_changed_key(const fs::path& path) { return read_file(path).for_indexes.has_value(); }
+
 void generate_key_file(const fs::path& path) { write_file(path, {.keys = {random_key()}}, false); }
 
 void change_key_file(const fs::path& path, KeyStep step) {
@@ -125,7 +127,7 @@ void change_key_file(const fs::path& path, KeyStep step) {
   } else if (step == KeyStep::drop && file.mark == kOldMark) {
     file.keys.pop_back();
   } else if (step == KeyStep::forget && file.mark.empty()) {
-    file.for_indexes.reset();
+    file.for_indexes = derive_key(file.keys.front(), kIndexesMark);
   } else {
     const char* after_add = file.mark == kNewMark ? "use" : "drop";
     throw std::runtime_error(fmt::format("the next step for {} is `{}`", path.string(),

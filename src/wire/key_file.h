@@ -21,6 +21,10 @@ KeyRing load_key_file(const std::filesystem::path& path);
 /// ever, of which it tells nothing, so a change of key loses none of them.
 Key load_indexes_key(const std::filesystem::path& path);
 
+/// Whether the cluster has had another key. That may open indexes which are still in use, so their
+/// pages must travel under the present key too.
+bool has_changed_key(const std::filesystem::path& path);
+
 /// Creates the file with one new key. Never overwrites.
 void generate_key_file(const std::filesystem::path& path);
 

@@ -11,6 +11,12 @@ class ReplayWindow {
  public:
   static constexpr size_t kWidth = 512;
 
+  ReplayWindow() = default;
+  /// It admits nothing up to that number.
+  explicit ReplayWindow(uint64_t highest) : highest_(highest) { seen_.set(); }
+
+  uint64_t highest() const { return highest_; }
+
   [[nodiscard]] bool admit(uint64_t sequence) {
     if (sequence > highest_) {
       seen_ <<= sequence - highest_;

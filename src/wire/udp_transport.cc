@@ -20,16 +20,22 @@ UdpTransport::UdpTransport(EventLoop& loop, const Peer& self, const KeyRing& key
 
 void UdpTransport::set_faults(NetworkFaults faults) {
   if (!local_) throw std::runtime_error("network faults can be injected in a local cluster only");
-  landing_.set_closed(faults.damage > 0);  // Or pages would escape it.
+  damages_ = faults.damage > 0;
+  landing_.set_closed(covers_ || damages_);  // Or pages would escape it.
   local_->set_faults(std::move(faults));
 }
 
+// A page lands before any message vouches for it, so an earlier key could forge it.
+void UdpTransport::cover_payloads(bool covers) {
+  covers_ = covers;
+  landing_.set_closed(covers_ || damages_);
+}
+
 void UdpTransport::send(const Peer& to, const Outgoing& message) {
-  if (to.boot) {
-    transmit(Envelope::Kind::message, to, message);
-  } else {
-    ask_who(to.address, message);
-  }
+  const std::optional<bool> is_covered =
+      covers_ && !message.payload.empty() ? envelope_.opens_covered(to.boot) : false;
+  if (!to.boot || !is_covered.has_value()) return ask_who(to, message);
+  transmit(*is_covered ? Envelope::Kind::covered : Envelope::Kind::message, to, message);
 }
 
 void UdpTransport::transmit(Envelope::Kind kind, const Peer& to, const Outgoing& message) {
@@ -38,7 +44,7 @@ void UdpTransport::transmit(Envelope::Kind kind, const Peer& to, const Outgoing&
   link.send(to.address, message);
 }
 
-void UdpTransport::ask_who(const Address& to, const Outgoing& message) {
+void UdpTransport::ask_who(const Peer& to, const Outgoing& message) {
   while (!unbound_.empty() &&
          (unbound_.size() >= kMaxUnbound || unbound_.begin()->second.expires < timers_.now())) {
     unbound_.erase(unbound_.begin());
@@ -51,7 +57,8 @@ void UdpTransport::ask_who(const Address& to, const Outgoing& message) {
   for (const Bytes part : message.payload) {
     kept.payload.insert(kept.payload.end(), part.begin(), part.end());
   }
-  transmit(Envelope::Kind::who, {to}, {.header = std::as_bytes(std::span(&last_question_, 1))});
+  transmit(Envelope::Kind::who, {to.address},
+           {.header = std::as_bytes(std::span(&last_question_, 1))});
 }
 
 bool UdpTransport::heard_who(const Envelope::Opened& answer) {
@@ -61,8 +68,9 @@ bool UdpTransport::heard_who(const Envelope::Opened& answer) {
   if (entry && entry.mapped().expires >= timers_.now()) {
     const Unbound& kept = entry.mapped();
     const Bytes payload = kept.payload;
-    transmit(Envelope::Kind::message, {kept.to, answer.from.boot},
-             {.header = kept.header, .payload = {&payload, 1}, .is_reply = kept.is_reply});
+    if (kept.to.boot && kept.to.boot != answer.from.boot) return true;
+    send({kept.to.address, answer.from.boot},
+         {.header = kept.header, .payload = {&payload, 1}, .is_reply = kept.is_reply});
   }
   return true;
 }
@@ -78,6 +86,7 @@ void UdpTransport::receive(const Address& from, MutableBytes datagram) {
 bool UdpTransport::dispatch(const Envelope::Opened& opened) {
   switch (opened.kind) {
     case Envelope::Kind::message:
+    case Envelope::Kind::covered:
       return router_ != nullptr && router_->deliver(opened.from, opened.header, opened.payload);
     case Envelope::Kind::who:
       if (opened.header.size() != sizeof last_question_) return false;

@@ -28,6 +28,9 @@ class UdpTransport final : public Transport {
   /// Takes effect at once. No message in flight is lost if the key that it used stays in the ring.
   void set_keys(const KeyRing& keys) { envelope_.set_keys(keys); }
 
+  /// Whether payloads are encrypted and authenticated with their messages: see `has_changed_key`.
+  void cover_payloads(bool covers);
+
   void shape_packets(int dscp, std::optional<int> mtu) { socket_.shape_packets(dscp, mtu); }
 
   /// Replaces the faults. Throws unless this is a node of a local cluster.
@@ -43,7 +46,8 @@ class UdpTransport final : public Transport {
   static constexpr Duration kUnboundLife = 2s;
 
   struct Unbound {
-    Address to;
+    /// A zero boot id stands for any.
+    Peer to;
     Time expires;
     std::vector<std::byte> header;
     std::vector<std::byte> payload;
@@ -51,7 +55,7 @@ class UdpTransport final : public Transport {
   };
 
   void transmit(Envelope::Kind kind, const Peer& to, const Outgoing& message);
-  void ask_who(const Address& to, const Outgoing& message);
+  void ask_who(const Peer& to, const Outgoing& message);
   bool heard_who(const Envelope::Opened& answer);
   void receive(const Address& from, MutableBytes datagram);
   bool dispatch(const Envelope::Opened& opened);
@@ -66,6 +70,8 @@ class UdpTransport final : public Transport {
   Router* router_ = nullptr;
   std::map<uint64_t, Unbound> unbound_;
   uint64_t last_question_ = 0;
+  bool covers_ = false;
+  bool damages_ = false;
 };
 
 }  // namespace pagelend

@@ -1,7 +1,6 @@
 """What a user or a sandbox must not gain through pagelend."""
 
 import os
-import shutil
 import sys
 from pathlib import Path
 
@@ -106,15 +105,3 @@ assert heap.count(b"x") == len(heap)
         assert not at_once or has_no_root(), "a thread is still root"
         wait_for(has_no_root, "the agent's thread to follow", TIMEOUT)
     assert job.process.returncode == 0
-
-
-@bug("leaked-key-opens-indexes", "the indexes are still under the old key")
-def test_a_change_of_key_retires_the_old_one(program, work):
-    """The indexes' key must not follow from the old file alone."""
-    run([program, "keygen", work / "key"], check=True)
-    files = [work / "key", Path(shutil.copy(work / "key", work / "copy"))]
-    for file in files:
-        for step in ("add", "use", "drop"):
-            run([program, "keygen", "--step", step, file], check=True)
-    one, other = (set(file.read_text().splitlines()) for file in files)
-    assert one.isdisjoint(other), "the indexes are still under the old key"

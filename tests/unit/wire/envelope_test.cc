@@ -12,12 +12,12 @@ using Datagram = std::vector<std::byte>;
 struct Node {
   explicit Node(const KeyRing& keys) : envelope(self, keys, counters) {}
 
-  Datagram wrap(const Node& to) {
+  Datagram wrap(const Node& to, Envelope::Kind kind = Envelope::Kind::message) {
     const Bytes payload = std::as_bytes(std::span("page"));
     const Outgoing message{.header = std::as_bytes(std::span("a secret")),
                            .payload = {&payload, 1}};
     Datagram datagram(Envelope::size_of(message));
-    envelope.wrap(Envelope::Kind::message, to.self.boot, message, datagram);
+    envelope.wrap(kind, to.self.boot, message, datagram);
     return datagram;
   }
   bool accepts(Datagram datagram) { return envelope.open(datagram).has_value(); }
@@ -89,6 +89,37 @@ TEST_F(EnvelopeTest, ABootThatWasForgottenIsStillUnderstood) {
     a.wrap(other);
   }
   EXPECT_TRUE(b.accepts(a.wrap(b)));
+}
+
+TEST_F(EnvelopeTest, ABootThatWasLongSilentCannotBeReplayed) {
+  const Datagram early = a.wrap(b);
+  ASSERT_TRUE(b.accepts(early));
+  Node other({key});
+  for (uint64_t i = 1; i <= 2 * Envelope::kRememberedBoots + 1; ++i) {
+    other.self.boot = {i, i};
+    b.wrap(other);
+  }
+  EXPECT_FALSE(b.accepts(early));
+  EXPECT_EQ(b.counters.replays, 1);
+  EXPECT_TRUE(b.accepts(a.wrap(b)));
+}
+
+TEST_F(EnvelopeTest, ACoveredPayloadCanBeNeitherReadNorAltered) {
+  const Bytes page = std::as_bytes(std::span("page"));
+  Datagram datagram = a.wrap(b, Envelope::Kind::covered);
+  EXPECT_TRUE(std::ranges::search(datagram, page).empty());
+  for (size_t at = 0; at < datagram.size(); ++at) {
+    Datagram altered = datagram;
+    altered[at] ^= std::byte{1};
+    EXPECT_FALSE(b.accepts(altered)) << at;
+  }
+  EXPECT_EQ(b.envelope.opens_covered(a.self.boot), std::nullopt);
+  const auto opened = b.envelope.open(datagram);
+  ASSERT_TRUE(opened);
+  EXPECT_EQ(opened->kind, Envelope::Kind::message);
+  EXPECT_TRUE(std::ranges::equal(opened->header, std::as_bytes(std::span("a secret"))));
+  EXPECT_TRUE(std::ranges::equal(opened->payload, page));
+  EXPECT_EQ(b.envelope.opens_covered(a.self.boot), true);
 }
 
 TEST_F(EnvelopeTest, NodesOneStepApartInAChangeOfKeyUnderstandEachOther) {
