@@ -1,6 +1,6 @@
 # Far lenders pass pages to each other
 
-**Open.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** Lenders that are equally far away pass a job's pages to each other without end: four to twenty times as many as the job fetches.
 
@@ -10,6 +10,6 @@ Pages should move only to nearer lenders, and a far one should count as far for 
 
 **Cause,** from reading the code of 0.4.0: src/core/owner/distances.cc:31 forgets all far lenders after 50 ms without an answer, line 24 forgets one that was the only one timed, and line 33 takes all that are not listed for near. Budget::draw_among ignores Account::far.
 
-**A possible fix,** not yet tried: name only lenders whose shortest round trip is known and is under half of the far one's.
+**Fix.** Pages move only to lenders whose last round trip is known, and is under half of the far ones'.
 
-**Test.** `tests/bugs/cluster/far-lenders-pass-pages-to-each-other.py` is expected to fail.
+**Test.** `EquallyFarLendersPassNoPagesToEachOther`. The reproducer was `cluster/far-lenders-pass-pages-to-each-other`.

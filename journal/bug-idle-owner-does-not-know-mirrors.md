@@ -1,6 +1,6 @@
 # Idle owner does not know mirrors
 
-**Open.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A lender's death costs a job a disk read for each of its pages, although all have second copies, if the job was not fetching just then.
 
@@ -8,6 +8,8 @@ A job fills its heap and computes for a few seconds without a fault. A lender na
 
 Second copies should hide the death, with no disk read. In the control the job reads its heap once before the death.
 
-**Cause,** from reading the code of 0.4.0: src/core/lender/lender.cc:184 and :234 are the only callers of Replicator::tell, and src/core/replicas/known_mirrors.cc:12 forgets lenders that still hold pages. **A possible fix,** not yet tried: name the mirrors in answer to each RenewLease too.
+**Cause,** from reading the code of 0.4.0: src/core/lender/lender.cc:184 and :234 are the only callers of Replicator::tell, and src/core/replicas/known_mirrors.cc:12 forgets lenders that still hold pages.
 
-**Test.** `tests/bugs/cluster/idle-owner-does-not-know-mirrors.py` is expected to fail.
+**Fix.** A lender names its mirrors when a lease is renewed too. That costs at most one message a second for each owner.
+
+**Test.** `AnOwnerThatHasLongBeenIdleKnowsTheMirrors`. The reproducer was `cluster/idle-owner-does-not-know-mirrors`.

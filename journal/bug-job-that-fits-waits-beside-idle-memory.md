@@ -1,6 +1,6 @@
 # Job that fits waits beside idle memory
 
-**Open.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A job that would fit in the idle memory is kept on its disk, because an older one that does not fit is waiting. The memory stays empty.
 
@@ -10,6 +10,6 @@ Evictions should go to disk only when no memory is idle, and the plan should adm
 
 **Cause,** from reading the code of 0.4.0: src/core/epochs/admission.cc:56 ends the admission at the first job that does not fit, even when it gives that job nothing. Need::exempt does not help, since src/core/epochs/needs.cc:62 skips needs that the free memory covers.
 
-**A possible fix,** not yet tried: make those needs exempt, or pass over a job that gets nothing.
+**Fix.** A need that the free memory covers, together with all that are as pressing, is exempt from waiting. Passing over the older job was not possible: a plan admits by one last rank, which nodes of 0.4.0 must understand. In a shortage jobs still take turns.
 
-**Test.** `tests/bugs/cluster/job-that-fits-waits-beside-idle-memory.py` is expected to fail.
+**Test.** `ExemptsTheNeedsThatItCovers`. The reproducer was `cluster/job-that-fits-waits-beside-idle-memory`.

@@ -1,6 +1,6 @@
 # Lend false still sends pages
 
-**Open.** Found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A node that is restarted with `lend = false` goes on sending its jobs' pages to other nodes.
 
@@ -10,8 +10,8 @@ With `lend = false` the node "neither hosts pages nor sends any" (docs/site.md).
 
 **Cause,** from reading the code of 0.4.0: the setting only keeps plans and offers from the budget (src/core/epochs/epochs.cc:21 and 50). The take-over renews the old leases, and each lender's answer opens an account with room for it (Budget::heard, src/core/epochs/budget.cc:243), from which pushes are then paid.
 
-**A possible fix,** not yet tried: without `lend`, let Budget::spend and draw refuse always, or give every job an allowance of 0, as `borrow = "0"` does. That also takes the old copies back.
+**Fix.** Without `lend`, the budget opens no account. Copies from before the restart are still fetched.
 
 With CONTROL=1 the job starts after the restart.
 
-**Test.** `tests/bugs/site/lend-false-still-sends-pages.py` is expected to fail.
+**Test.** `GetsNoCreditFromALendersAnswer`. The reproducer was `site/lend-false-still-sends-pages`.

@@ -1,6 +1,6 @@
 # Restart makes job the oldest
 
-**Open.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+**Partly fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** In a shortage, restarting a node's daemon makes its job the oldest of the cluster, and the job whose turn it was loses all its lent pages.
 
@@ -10,6 +10,6 @@ Jobs should take turns by age, and a restart should not change it. The control l
 
 **Cause,** from reading the code of 0.4.0: src/core/epochs/admission.cc:65 ranks a set by the epoch in which this daemon opened it, and a new daemon is at epoch 0.
 
-**A possible fix,** not yet tried: keep the rank in the set's kept record. A job that starts before its node has joined should get its rank with the first common plan.
+**Fix.** The rank is kept in a record of its own, so no earlier record changes. Release 0.4.0 kept none, so its jobs still count as the oldest after the upgrade. So does a job that starts before its node has joined.
 
-**Test.** `tests/bugs/cluster/restart-makes-job-the-oldest.py` is expected to fail.
+**Test.** `AJobThatIsTakenOverKeepsItsRank`. The reproducer was `cluster/restart-makes-job-the-oldest`.

@@ -1,6 +1,6 @@
 # Small job wipes second copies
 
-**Open.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A small job that ends on a nearly empty node makes it throw away all second copies that it keeps for other lenders.
 
@@ -8,6 +8,8 @@ Here a job of 40 MiB runs once on nodes of 1 GiB. On a node of 64 GB, 16 MiB are
 
 Second copies should go only when a job or a hosted page needs their memory, and hide a death while memory is spare. The control runs no small job.
 
-**Cause,** from reading the code of 0.4.0: src/core/epochs/forecast.cc:66 expects a job as large as the node after any has ended, so the offer closes, and src/core/lender/lender.cc:56 then leaves second copies no memory at all. **A possible fix,** not yet tried: they give way at once anyway, so let a closed lender keep those that it has, unless it is drained.
+**Cause,** from reading the code of 0.4.0: src/core/epochs/forecast.cc:66 expects a job as large as the node after any has ended, so the offer closes, and src/core/lender/lender.cc:56 then leaves second copies no memory at all.
 
-**Test.** `tests/bugs/cluster/small-job-wipes-second-copies.py` is expected to fail.
+**Fix.** A forecast now only stops new second copies. Those that are there stay, unless the node is drained or limited, or a job takes or has announced their memory. A job that grows must then drop them as it goes. That was not enough: a lender also ended a closed mirror that had less than its fair part. It now does so only while pages wait for a copy.
+
+**Test.** `AMirrorThatOnlyExpectsAJobKeepsItsReplicas`. The reproducer was `cluster/small-job-wipes-second-copies`.

@@ -1,6 +1,6 @@
 # Small jobs drop idle index
 
-**Open.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A preloaded index loses runs while seven eighths of the cluster's memory are free, if small jobs come and go on the nodes.
 
@@ -10,6 +10,6 @@ An index that nobody reads should stay while the cluster has free memory (src/co
 
 **Cause,** from reading the code of 0.4.0: src/core/directory/holdings.cc:225 goes by Budget::scarce, and src/core/epochs/budget.cc:350 counts a closed lender as used up.
 
-**A possible fix,** not yet tried: make way only if the plan also has demand or needs.
+**Fix.** A holder with over half of its memory free does not make way, since that would give nobody room. The plan's demand was no guide: it leaves out loads of indexes.
 
-**Test.** `tests/bugs/cluster/small-jobs-drop-idle-index.py` is expected to fail.
+**Test.** `ItStaysWhileMemoryOnlySeemsScarce`. The reproducer was `cluster/small-jobs-drop-idle-index`.

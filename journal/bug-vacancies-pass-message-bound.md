@@ -1,6 +1,6 @@
 # Vacancies pass message bound
 
-**Open.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** In a shortage, a node that runs short jobs one after another sends far more than 64 of the epochs' messages in an epoch.
 
@@ -8,6 +8,8 @@ Each job that ends, or stops growing, makes the node tell eight others of its va
 
 No node should handle over 64 messages in an epoch. In the control the same jobs run without a shortage.
 
-**Cause,** from reading the code of 0.4.0: src/core/epochs/vacancies.cc:16 (announce), called from src/core/epochs/offer.cc:110, asks neither ControlLink::spare nor silent_until_. **A possible fix,** not yet tried: announce at most once in a quarter of an epoch, and only while the allowance has room.
+**Cause,** from reading the code of 0.4.0: src/core/epochs/vacancies.cc:16 (announce), called from src/core/epochs/offer.cc:110, asks neither ControlLink::spare nor silent_until_.
 
-**Test.** `tests/bugs/cluster/vacancies-pass-message-bound.py` is expected to fail.
+**Fix.** A node announces a vacancy only while half of its allowance of messages is left. Otherwise the news waits for the next plan.
+
+**Test.** `StayWithinTheAllowanceOfMessages`. The reproducer was `cluster/vacancies-pass-message-bound`.

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from heap_job import heap_job
-from pager_kit import MIB, TIMEOUT, copy_job_program, open_files, run, run_job
+from pager_kit import MIB, TIMEOUT, copy_job_program, open_files, run_job
 from reads_kit import uncache
 from test_ahead import status_of
 from test_file_servers import WAYS

@@ -230,7 +230,8 @@ void Holdings::end_epoch() {
   for (auto& [set, held] : sets_) {
     held.load.before = std::exchange(held.load.now, 0);
     held.idle_epochs = held.load.before == 0 ? held.idle_epochs + 1 : 0;
-    if (held.idle_epochs >= kEpochsToUnused && !dropping && placement_.scarce())
+    if (held.idle_epochs >= kEpochsToUnused && !dropping && placement_.scarce() &&
+        !lender_.is_mostly_free())
       make_way(set, held);
     if (behind) continue;
     const auto next = held.shards.upper_bound(held.last_reminded);

@@ -61,8 +61,11 @@ Rank choose_admitted(const std::vector<StarvedJobs>& starved, uint64_t free_page
   return kLastRank;
 }
 
-void Admission::join(Applicant& applicant) {
-  entries_.push_back({&applicant, epoch_ << 16U | tie_breaker_});
+Rank Admission::join(Applicant& applicant, std::optional<Rank> earlier) {
+  const Rank rank = earlier.value_or(std::max(epoch_ << 16U | tie_breaker_, last_given_ + 1));
+  last_given_ = std::max(last_given_, rank);
+  entries_.push_back({&applicant, rank});
+  return rank;
 }
 
 void Admission::leave(Applicant& applicant) {

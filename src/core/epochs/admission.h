@@ -49,7 +49,8 @@ class Admission {
 
   explicit Admission(const BootId& self) : tie_breaker_(static_cast<uint16_t>(self.low)) {}
 
-  void join(Applicant& applicant);
+  /// Returns its rank, which is `earlier` if an earlier daemon has given it that.
+  Rank join(Applicant& applicant, std::optional<Rank> earlier = std::nullopt);
   void leave(Applicant& applicant);
 
   std::vector<StarvedJobs> report(Time now);
@@ -69,6 +70,7 @@ class Admission {
 
   uint16_t tie_breaker_;
   uint64_t epoch_ = 0;
+  Rank last_given_ = 0;
   Time reported_{};
   std::vector<Entry> entries_;
 };

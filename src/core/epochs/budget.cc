@@ -45,11 +45,12 @@ size_t most_nearness(const auto& accounts, size_t rack_nodes) {
 
 }  // namespace
 
-Budget::Budget(Context& context, Duration epoch, size_t node_pages, const Roster& roster)
+Budget::Budget(Context& context, Duration epoch, size_t node_pages, const Roster& roster, bool lend)
     : context_(context),
       epoch_(epoch),
       bulk_(std::min<size_t>(node_pages / 32, 256)),
       roster_(roster),
+      lend_(lend),
       demand_(context.now(), epoch) {}
 
 AgeHistogram Budget::report() { return reported_ = demand_.take(context_.now()); }
@@ -280,6 +281,11 @@ void Budget::silent(const Peer& lender) {
   silent_.push_back(lender);
 }
 
+// Members come back before the first plan that has heard of them.
+bool Budget::plans_for(const Peer& lender) const {
+  return totals_.nodes > 1 && roster_.contains(lender);
+}
+
 bool Budget::scarce() const { return free_pages() < kScarce * real(totals_.pool); }
 
 double Budget::free_part() const { return free_pages() / std::max(real(totals_.pool), 1.0); }
@@ -300,7 +306,7 @@ Budget::Account* Budget::find(const Peer& lender) {
 }
 
 Budget::Account* Budget::open(const Peer& lender, double share) {
-  if (lender.address == context_.self.address) return nullptr;
+  if (!lend_ || lender.address == context_.self.address) return nullptr;
   Account* account = find(lender);
   if (account == nullptr) {
     if (accounts_.size() == kMaxAccounts) return nullptr;

@@ -22,7 +22,8 @@ namespace pagelend {
 /// their room itself.
 class Budget final : public Placement {
  public:
-  Budget(Context& context, Duration epoch, size_t node_pages, const Roster& roster);
+  /// Without `lend` it never has credit anywhere.
+  Budget(Context& context, Duration epoch, size_t node_pages, const Roster& roster, bool lend);
 
   /// This node's demand for its report. It sets the node's share in the next plan.
   AgeHistogram report();
@@ -42,6 +43,7 @@ class Budget final : public Placement {
   std::optional<Peer> draw_among(const std::function<bool(const Peer&)>& suits) override;
   void set_far(const Peer& lender, bool far) override;
   Racks::Rack rack_of(const Peer& node) const override { return racks_.of(node.address); }
+  bool plans_for(const Peer& lender) const override;
   double free_part() const override;
   bool scarce() const override;
   bool frees_duplicates() const override;
@@ -107,6 +109,7 @@ class Budget final : public Placement {
   /// Reading pages from disk for free memory is worth it from this much credit.
   size_t bulk_;
   const Roster& roster_;
+  bool lend_;
   Admission admission_{context_.self.boot};
   Needs needs_{context_.now(), epoch_};
   Demand demand_;

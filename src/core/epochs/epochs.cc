@@ -15,11 +15,9 @@ Epochs::Epochs(Context& context, Memory& memory, ResidentSet& resident, Lender& 
       roster_(context.self),
       offer_(context.timers, options.epoch, memory, resident, lender, options.lend,
              options.link_gbps, [this](size_t room) { vacancies_.announce(room); }),
-      budget_(context, options.epoch, memory.limit(), roster_),
+      budget_(context, options.epoch, memory.limit(), roster_, options.lend),
       vacancies_(context, link_, pace_, roster_,
-                 [this](const Peer& peer, size_t room) {
-                   if (lend_) budget_.offered(peer, room);
-                 }),
+                 [this](const Peer& peer, size_t room) { budget_.offered(peer, room); }),
       rounds_(context, link_, pace_, roster_, std::move(options.seeds), *this),
       renew_(context.timers, [this] { renew(); }) {
   set_racks(options.racks);

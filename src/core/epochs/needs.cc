@@ -59,7 +59,11 @@ Relief choose_relief(const AgeHistogram& held, const AgeHistogram& fetched,
   uint64_t holes = 0;
   for (Age age = 0; age < kAgeBuckets; ++age) {
     holes += needs.pages.at(age);
-    if (needs.pages.at(age) == 0 || holes <= free) continue;
+    if (needs.pages.at(age) == 0) continue;
+    if (holes <= free) {
+      relief.exempt_below = age + 1;
+      continue;
+    }
     const double worth = 1.0 * 1s / (start_of(age + 1) * kRunPages) / kMargin;
     // Once it has them, a set uses its pages about as often as it now misses in a run.
     const int youngest = std::clamp(age + kTwice, youngest_stale(epoch), kAgeBuckets - 1);

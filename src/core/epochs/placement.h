@@ -28,6 +28,8 @@ class Placement {
   /// Whether its round trips are far longer than others'. The verdict lapses unless it is repeated.
   virtual void set_far(const Peer& /*lender*/, bool /*far*/) {}
   virtual Racks::Rack rack_of(const Peer& node) const { return Hash()(node.address); }
+  /// Whether that lender's memory counts in the plans.
+  virtual bool plans_for(const Peer& /*lender*/) const { return true; }
   /// About what part of all lent memory is free.
   virtual double free_part() const { return 1; }
 

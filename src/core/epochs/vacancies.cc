@@ -13,7 +13,9 @@ Vacancies::Vacancies(Context& context, ControlLink& link, Pace pace, const Roste
   link.on<Vacancy>([this](const Peer&, Vacancy& vacancy) { receive(vacancy); });
 }
 
+// The next plan tells of the room anyway, so half of the allowance is left to the rounds.
 void Vacancies::announce(size_t room) {
+  if (link_.spare(ControlLink::kAllowance / 2) == 0) return;
   const bool pass_on = roster_.size() > kToldByEach;
   tell({context_.self.address, static_cast<uint32_t>(room), pass_on},
        context_.random() % roster_.size(), pass_on ? kToldByEach + 1 : 1);

@@ -64,6 +64,7 @@ void Leases::renew(const Peer& owner, const RenewLease& renewal) {
   LeaseRenewed reply{.set = renewal.set};
   if (known) {
     extend(renewal.set, owner);
+    renewed_by(owner);
     if (renewal.pages == RenewLease::kTakingOver) found.value().end += kTermsToTakeOver * term_;
     if (std::exchange(found.value().asleep, renewal.asleep) != renewal.asleep) {
       redating_.start(renewal.set, renewal.asleep ? kAgeBuckets - 1 : 0);

@@ -16,6 +16,7 @@ class Leases {
 
   /// The member that has an address, or null.
   std::function<const Peer*(const Address&)> find_member;
+  std::function<void(const Peer& owner)> renewed_by;
 
   /// Starts or extends the lease. False if the set is another node's.
   bool extend(const SetId& set, const Peer& owner);

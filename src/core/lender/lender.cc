@@ -17,6 +17,9 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
       pages_(context.timers, memory),
       leases_(context, pages_, epoch, [this](const HostedPages::Key& key) { tell_dropped(key); }),
       notices_(context, 1ms) {
+  leases_.renewed_by = [this](const Peer& owner) {
+    if (used_by) used_by(owner);
+  };
   Router& router = context.router;
   router.on<FetchPages>([this](const Peer& from, auto& fetch, Bytes) { serve(from, fetch); });
   router.on<FetchLines>([this](const Peer& from, auto& fetch, Bytes) { serve(from, fetch); });
@@ -53,7 +56,9 @@ void Lender::shed(size_t pages, size_t doomed) {
 
 void Lender::set_terms(Terms terms) {
   terms_ = terms;
-  replicas_.keep_free(terms.intake > 0 ? terms.keep_free : memory_.limit());
+  // Replicas give way at once, so a mere forecast stops new ones and drops none.
+  const size_t keep_free = terms.intake > 0 ? terms.keep_free : memory_.limit();
+  replicas_.keep_free(keep_free, std::min(keep_free, terms.latecomers_above));
   displaceable_ = ages().at_least(terms.displace_from);
 }
 

@@ -95,7 +95,10 @@ class Lender final : private Memory::Guest {
   AgeHistogram take_fetches() { return pages_.take_fetches(); }
   LenderCounters counters() const;
 
-  /// For the replicator: that node has just fetched or pushed.
+  /// Whatever it offers of that memory at present.
+  bool is_mostly_free() const { return memory_.room_to_host() > memory_.limit() / 2; }
+
+  /// For the replicator: that node has just fetched, pushed or renewed a lease.
   std::function<void(const Peer&)> used_by;
   /// For the replicator too: a page that its owner still wants is about to be dropped.
   std::function<void(const HostedPages::Key&)> orphaning;

@@ -19,18 +19,25 @@ void Distances::review() {
   Duration nearest = Duration::max();
   for (const auto& [lender, round_trip] : timed) nearest = std::min(nearest, round_trip);
   std::vector<Peer> far;
+  Duration least_far = Duration::max();
   for (const auto& [lender, round_trip] : timed) {
+    last_timed_[lender.address] = round_trip;
     if (round_trip <= 2 * nearest + kFurtherBy) {
       far_for_.erase(lender);
       placement.set_far(lender, false);
     } else if (++far_for_[lender] >= kReviewsToFar) {
       placement.set_far(lender, true);
       far.push_back(lender);
+      least_far = std::min(least_far, round_trip);
     }
   }
   timed.empty() ? far_for_.clear() : watch();
   if (far.empty() || placement.scarce()) return;
-  const auto is_near = [this](const Peer& lender) { return !far_for_.contains(lender); };
+  const auto is_near = [&](const Peer& lender) {
+    const auto known = last_timed_.find(lender.address);
+    return known != last_timed_.end() && 2 * known->second + kFurtherBy < least_far &&
+           !far_for_.contains(lender);
+  };
   std::vector<Peer> nearer;
   for (size_t draws = 0; draws < PassOn::kMaxLenders; ++draws) {
     if (const auto lender = placement.draw_among(is_near)) nearer.push_back(*lender);

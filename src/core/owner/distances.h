@@ -27,6 +27,8 @@ class Distances {
   MoveAway move_away_;
   /// The reviews in a row that have found a lender far away.
   std::map<Peer, int> far_for_;
+  /// Each lender's shortest round trip in the last review that timed it.
+  std::map<Address, Duration> last_timed_;
   Timer review_;
 };
 

@@ -29,6 +29,9 @@ class KeptCopies {
   void add(const Copy& copy, uint64_t era);
   void erase(PageIndex index);
   void clear() { blocks_.clear(); }
+  void keep_rank(uint64_t rank) {
+    if (set_) turn_ = {set_.id(), {.rank = rank}};
+  }
 
   /// The lenders of an earlier daemon's set, by their numbers.
   static std::map<uint32_t, Peer> lenders_of(const kept::Found<kept::Set>& set);
@@ -38,6 +41,7 @@ class KeptCopies {
 
  private:
   kept::Record<kept::Set> set_;
+  kept::Record<kept::Turn> turn_;
   tsl::robin_map<uint32_t, kept::Record<kept::Lender>, Hash> lenders_;
   tsl::robin_map<PageIndex, kept::Record<kept::LentBlock>, Hash> blocks_;
 };

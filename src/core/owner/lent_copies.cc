@@ -61,6 +61,13 @@ size_t LentCopies::count_usable() const {
   return pages;
 }
 
+bool LentCopies::takes_up_room() const {
+  return std::ranges::any_of(ids_, [this](const auto& each) {
+    const Holder& holder = holders_[each.second];
+    return holder.pages > 0 && !lost(holder) && borrowing_.placement.plans_for(holder.lender);
+  });
+}
+
 size_t LentCopies::count_at(const Peer& lender) const {
   const auto found = ids_.find(lender);
   return found == ids_.end() ? 0 : holders_[found->second].pages;

@@ -31,6 +31,10 @@ class LentCopies {
   size_t size() const { return size_; }
   /// Those whose lender is not lost.
   size_t count_usable() const;
+  /// Whether giving them up would make room on any member that answers.
+  bool takes_up_room() const;
+  /// For the next daemon.
+  void keep_rank(Rank rank) { kept_.keep_rank(rank); }
   /// How many copies are recorded at the lender.
   size_t count_at(const Peer& lender) const;
 

@@ -22,7 +22,11 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
       loader_(owner.refill(), fetches_, *this) {
   owner_.sets_.emplace(id, this);
   Admission* admission = borrowing_.placement.admission();
-  if (admission != nullptr && backing.belongs_to_job()) admission->join(*this);
+  if (admission == nullptr || !backing.belongs_to_job()) return;
+  const kept::Place place = backing.place();
+  const auto set = place.earlier ? place.earlier->newest<kept::Set>() : std::nullopt;
+  const auto turn = set ? set->newest<kept::Turn>() : std::nullopt;
+  copies_.keep_rank(admission->join(*this, turn ? std::optional((*turn)->rank) : std::nullopt));
 }
 
 OwnedSet::~OwnedSet() {
@@ -122,7 +126,8 @@ void OwnedSet::set_away(PageIndex index, bool is_away) {
 void OwnedSet::set_waiting(bool waiting) {
   waiting_ = waiting && !need_.exempt();
   need_.set_in_turn(!waiting_);
-  if (waiting_) copies_.release_all();
+  // A node that is cut off finds no room in its own plans, though its lenders may have plenty.
+  if (waiting_ && (copies_.size() == 0 || copies_.takes_up_room())) copies_.release_all();
 }
 
 void OwnedSet::forget(PageIndex index) {

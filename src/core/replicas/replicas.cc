@@ -41,14 +41,14 @@ void Replicas::give_way() {
   if (pages_.size() > allowed()) tidy_.soon();
 }
 
-void Replicas::keep_free(size_t pages) {
-  keep_free_ = pages;
+void Replicas::keep_free(size_t from_new, size_t from_all) {
+  keep_free_from_new_ = from_new;
+  keep_free_ = from_all;
   if (pages_.size() > allowed()) tidy_.soon();
 }
 
-size_t Replicas::allowed() const {
-  return memory_.room_to_host() -
-         std::min(keep_free_ + stripes_.table_pages(), memory_.room_to_host());
+size_t Replicas::room_beside(size_t free) const {
+  return memory_.room_to_host() - std::min(free + stripes_.table_pages(), memory_.room_to_host());
 }
 
 HostedPages* Replicas::serve(const SetId& set) {

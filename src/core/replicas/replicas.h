@@ -17,8 +17,8 @@ class Replicas final : private Memory::Guest {
   /// `room` is what the lender tells owners.
   Replicas(Context& context, Memory& memory, std::function<uint32_t()> room);
 
-  /// They leave this much of the free memory alone.
-  void keep_free(size_t pages);
+  /// How much of the free memory new ones leave alone, and how much all do.
+  void keep_free(size_t from_new, size_t from_all);
   /// Null unless the set is one of replicas. Those then stay, even if their lender has died.
   HostedPages* serve(const SetId& set);
   /// True if some of the pages must first be rebuilt. What `answer` returns is then called once
@@ -53,8 +53,11 @@ class Replicas final : private Memory::Guest {
     std::function<void()> answer;
   };
 
-  size_t allowed() const;
-  size_t spare() const { return allowed() - std::min(allowed(), pages_.size()); }
+  size_t room_beside(size_t free) const;
+  size_t allowed() const { return room_beside(keep_free_); }
+  size_t spare() const {
+    return std::max(room_beside(keep_free_from_new_), pages_.size()) - pages_.size();
+  }
   bool enter(Held& held, uint64_t mirror, const HostedPages::Key& key);
   void tell_state(Held& held, uint64_t mirror, size_t takes);
   void take(const Peer& from, const ReplicaChanges& message, Bytes payload);
@@ -71,6 +74,7 @@ class Replicas final : private Memory::Guest {
   Memory& memory_;
   std::function<uint32_t()> room_;
   size_t keep_free_;
+  size_t keep_free_from_new_ = keep_free_;
   HostedPages pages_;
   Stripes stripes_{context_, pages_};
   std::vector<Deferred> deferred_;

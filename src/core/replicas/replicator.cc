@@ -206,6 +206,15 @@ uint32_t Replicator::copy(const RunName& name, uint32_t pages) {
   return pages & ~left.pages;
 }
 
+bool Replicator::can_leave_rack(size_t place) {
+  const auto is_elsewhere = [this](const Peer& node) {
+    return placement_.rack_of(node) != placement_.rack_of(context_.self);
+  };
+  return !is_elsewhere(mirrors_.all.at(place).peer) &&
+         context_.now() >= progress_.at(place).started + kShortestMirror &&
+         placement_.draw_among(is_elsewhere).has_value();
+}
+
 void Replicator::review() {
   told_.clear();
   churns_ = std::exchange(departures_, 0) * kShortestStay > pages_.size();
@@ -216,8 +225,9 @@ void Replicator::review() {
     const Mirror& mirror = mirrors_.all.at(place);
     const bool is_lost = mirror.id != 0 && links_.health(mirror.peer) == Health::lost;
     // Mirrors change their kind one after another, about as fast as they are filled again.
-    const bool changes = mirror.id != 0 && mirror.folds() != folds_ && may_copy(folds_) &&
-                         next_change_ < context_.now() + kBetweenReviews;
+    const bool changes = mirror.id != 0 && may_copy(folds_) &&
+                         next_change_ < context_.now() + kBetweenReviews &&
+                         (mirror.folds() != folds_ || can_leave_rack(place));
     if (changes) next_change_ += static_cast<int64_t>(progress_.at(place).copied) * 100us;
     if (pages_.size() == 0 || is_lost || changes) end(place);
     if (pages_.size() > 0 && mirror.id == 0 && may_copy(folds_)) start(place);
@@ -245,7 +255,7 @@ void Replicator::receive(const Peer& from, const MirrorState& state) {
   const size_t lacking = progress.copied - std::min<size_t>(progress.copied, state.pages);
   const size_t fair = pages_.size() / Mirrors::kCount;
   const bool is_too_small = state.room < (mirror->folds() ? 1 : 4) * fair &&
-                            state.pages < fair * 3 / 4 && may_copy(folds_);
+                            state.pages < fair * 3 / 4 && !queue_.empty() && may_copy(folds_);
   const bool has_failed = lacking > progress.copied / 8 + (awaited_ + 2) * kMaxPagesInMessage ||
                           (state.takes == 0 && (state.pages == 0 || is_too_small));
   if (!has_failed || context_.now() < progress.started + kShortestMirror) return;

@@ -65,6 +65,8 @@ class Replicator {
   void take_turns();
   /// Gives the pages that it has sent.
   uint32_t copy(const RunName& name, uint32_t pages);
+  /// Whether that mirror is in the own rack, though another rack now has room.
+  bool can_leave_rack(size_t place);
   void review();
   void receive(const Peer& from, const MirrorState& state);
   void start(size_t place);

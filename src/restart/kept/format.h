@@ -60,6 +60,7 @@ enum class Kind : uint8_t {
   option_rules = 42,
   program_use,
   terms,
+  turn = 50,
 };
 
 /// The memory is cut into slabs. Each starts with this, and then has cells of one size.
@@ -425,6 +426,12 @@ struct Numbers {
 struct Set {
   static constexpr Kind kKind = Kind::set;
   Wide id;
+};
+
+/// A Set's place in the queue for lent memory. Release 0.4.0 kept none.
+struct Turn {
+  static constexpr Kind kKind = Kind::turn;
+  uint64_t rank;
 };
 
 struct Lender {

@@ -85,6 +85,18 @@ TEST_F(Unused, AHolderThatWasCutOffIsListedAgain) {
   EXPECT_EQ(listed(), kSetPages);
 }
 
+TEST_F(Unused, ItStaysWhileMemoryOnlySeemsScarce) {
+  rest(8);
+  for (int step = 0; step < 400; ++step, world.run_for(10ms)) {
+    for (const auto& node : nodes) {
+      for (const auto& closed : nodes)
+        node->cache.epochs.placement().heard(closed->host.peer(), 0, 0);
+    }
+    ASSERT_TRUE(nodes[0]->cache.epochs.placement().scarce());
+  }
+  EXPECT_EQ(held(), kSetPages);
+}
+
 TEST_F(Unused, ItsNameOutlivesItsReader) {
   rest(4);
   nodes[0].reset();

@@ -65,5 +65,25 @@ TEST(Admission, OnlyAYoungerJobThatTheDiskHoldsBackWaitsAndOnlyUntilItsTurn) {
   EXPECT_FALSE(jobs[1].waiting);
 }
 
+TEST(Admission, JobsOfOneEpochTakeTurns) {
+  Admission admission(BootId{1, 2});
+  std::array<Job, 2> jobs;
+  for (Job& job : jobs) {
+    admission.join(job);
+    job.faults = 100;
+  }
+  admission.adopt(1, choose_admitted(admission.report(Time(1s)), 0));
+  EXPECT_FALSE(jobs[0].waiting);
+  EXPECT_TRUE(jobs[1].waiting);
+}
+
+TEST(Admission, AJobThatIsTakenOverKeepsItsRank) {
+  constexpr Rank kEarlier = 1'000'000;
+  Admission admission(BootId{1, 2});
+  Job job;
+  admission.join(job, kEarlier);
+  EXPECT_EQ(admission.oldest_running(), kEarlier);
+}
+
 }  // namespace
 }  // namespace pagelend

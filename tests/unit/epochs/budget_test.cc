@@ -127,7 +127,8 @@ TEST_F(Budgets, NodesTakeUpAHigherCutoffAtDifferentTimes) {
   const Roster roster(cluster_[0].host.peer());
   std::deque<Budget> budgets;
   for (const NodeIndex node : node_range(1, 200)) {
-    Budget& budget = budgets.emplace_back(cluster_[node].host.context(), kEpoch, 8192, roster);
+    Budget& budget =
+        budgets.emplace_back(cluster_[node].host.context(), kEpoch, 8192, roster, true);
     cluster_[node].host.turn([&] {
       budget.adopt({.cutoff = kOld - 2, .totals = {.pool = 8000}});
       budget.freed(cluster_[0].host.peer(), 4);
@@ -239,6 +240,31 @@ TEST_F(Budgets, ANodeThatDoesNotLendIsOnlyAMember) {
   EXPECT_FALSE(placement(200).would_place(0));
   placement(200).heard(cluster_[0].host.peer(), 8000, 0);
   EXPECT_FALSE(placement(200).draw(1, kYoung));
+}
+
+TEST(NodeThatDoesNotLend, GetsNoCreditFromALendersAnswer) {
+  World world(1, 32);
+  Host host(world, 0);
+  const Host lender(world, 1);
+  const Roster roster(host.peer());
+  for (const bool lend : {true, false}) {
+    Budget budget(host.context(), kEpoch, 8192, roster, lend);
+    budget.heard(lender.peer(), 1000, 0);
+    budget.freed(lender.peer(), 10);
+    EXPECT_EQ(budget.would_place(kYoung), lend);
+    EXPECT_EQ(budget.spend(lender.peer(), kYoung), lend);
+  }
+}
+
+TEST(ManyVacancies, StayWithinTheAllowanceOfMessages) {
+  World world(1, 32);
+  Host host(world, 0);
+  const Roster roster(host.peer());
+  ControlLink link(host.context(), kEpoch);
+  Vacancies vacancies(host.context(), link, {kEpoch}, roster, [](const Peer&, size_t) {});
+  for (int job = 0; job < 100; ++job) vacancies.announce(1000);
+  EXPECT_GT(link.messages(), 0);
+  EXPECT_LE(link.messages(), ControlLink::kAllowance);
 }
 
 }  // namespace

@@ -159,5 +159,13 @@ TEST(Needs, ASetIsReportedWhileItMissesAndServedByTheAgeOfItsNeed) {
   EXPECT_FALSE(need.served());
 }
 
+TEST(FreeMemory, ExemptsTheNeedsThatItCovers) {
+  AgeHistogram needs;
+  needs.pages.at(5) = 100;
+  needs.pages.at(8) = 1000;
+  EXPECT_EQ(choose_relief({}, {}, needs, 200, 1s).exempt_below, 6);
+  EXPECT_EQ(choose_relief({}, {}, needs, 99, 1s).exempt_below, 0);
+}
+
 }  // namespace
 }  // namespace pagelend

@@ -203,5 +203,23 @@ TEST_F(Replication, PagesThatKeepChangingAreNotCopied) {
   }
 }
 
+TEST_F(Replication, AMirrorThatOnlyExpectsAJobKeepsItsReplicas) {
+  for (const size_t mirror : {1, 2})
+    lenders[mirror]->lender.set_terms({.keep_free = kPages, .latecomers_above = 512});
+  world.run_for(3s);
+  EXPECT_EQ(replicas(), kLent);
+  for (const size_t mirror : {1, 2}) lenders[mirror]->lender.set_terms({.lends = false});
+  world.run_for(10ms);
+  EXPECT_EQ(replicas(), 0);
+}
+
+TEST_F(Replication, AnOwnerThatHasLongBeenIdleKnowsTheMirrors) {
+  world.run_for(3min);
+  kill_lender();
+  world.run_for(5s);
+  for (PageIndex index = 1; index < kLent; ++index) read(index);
+  EXPECT_EQ(disk.counters().reads, 0);
+}
+
 }  // namespace
 }  // namespace pagelend::test

@@ -49,6 +49,55 @@ TEST_P(InRacks, SecondCopiesOutliveARack) {
   EXPECT_LT(total(&OwnerCounters::fetched_disk) - read, lost / 50);
 }
 
+TEST_P(InRacks, SecondCopiesLeaveTheirRackOnceItIsBack) {
+  start(12, 1, 4 * kNodePages, {.racks = racks_for(12, 3)});
+  world.network.isolate({9, 10, 11});
+  world.run_for(4s);
+  world.network.heal();
+  world.run_for(10s);
+  size_t in_rack = 0;
+  size_t elsewhere = 0;
+  world.network.filter = [&](const Packet& packet) {
+    if (packet.type() == ReplicaChanges::kType && node_of(packet.from.address) >= 9)
+      ++(node_of(packet.to.address) >= 9 ? in_rack : elsewhere);
+    return true;
+  };
+  world.run_for(1s);
+  world.network.filter = nullptr;
+  EXPECT_GT(elsewhere, 0);
+  EXPECT_EQ(in_rack, 0);
+}
+
+TEST_P(InRacks, EquallyFarLendersPassNoPagesToEachOther) {
+  world.network.filter = [this](const Packet& packet) {
+    if (node_of(packet.to.address) < 2) return true;
+    world.network.admit(packet, world.now() + 1500us);
+    return false;
+  };
+  start(7, 1, 3 * kNodePages);
+  jobs.front().change({.pattern = {.pages = 3 * kNodePages}, .think = 10ms});
+  world.run_for(8s);
+  const uint64_t moved = total(&OwnerCounters::moved);
+  world.run_for(20s);
+  EXPECT_GT(nodes[0]->cache.owner.lent_pages(), 3 * kNodePages / 2);
+  EXPECT_LT(total(&OwnerCounters::moved) - moved, kNodePages / 8);
+}
+
+TEST_P(InRacks, ANodeThatIsCutOffKeepsItsYoungerJobsLentPages) {
+  constexpr PageIndex kHeap = 5 * kNodePages / 4;
+  start(9, 1, kHeap);
+  Node& node = *nodes[0];
+  jobs.emplace_back(node, std::make_unique<Heap>(node, kHeap, node.cache.owner),
+                    Behaviour{.pattern = {.pages = kHeap}, .fills_first = true});
+  world.run_for(5s);
+  const size_t lent = node.cache.owner.lent_pages();
+  ASSERT_GT(lent, kHeap);
+  world.network.isolate({0});
+  world.run_for(5s);
+  ASSERT_EQ(node.cache.epochs.totals().nodes, 1);
+  EXPECT_GT(node.cache.owner.lent_pages(), lent * 3 / 4);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, InRacks, testing::Values(1, 2));
 
 }  // namespace
