@@ -90,8 +90,8 @@ void AgentDriver::work() {
   if (evictor_.is_fruitless()) rest();
   if (thread_.has_other_work()) return;
   if (const bool awaits_disk = status_.must_await_disk(); awaits_disk || is_spared()) {
-    park();
-    if (awaits_disk) residency_.let_grow_by(0);
+    stop_evicting();
+    awaits_disk ? residency_.park_for_disk() : residency_.park();
     return unpark_.start_in(kRestWhenSpared);
   }
   if (quota_.memory().frames_are_short()) return work_.start_in(kLookInterval);
@@ -183,10 +183,14 @@ void AgentDriver::count_stuck(size_t pages) {
   status_.add_stuck(static_cast<ptrdiff_t>(pages - std::exchange(stuck_pages_, pages)));
 }
 
-void AgentDriver::park() {
+void AgentDriver::stop_evicting() {
   unpark_.cancel();
   orders_.recall(job::kEverywhere);
   evictor_.keep_all();
+}
+
+void AgentDriver::park() {
+  stop_evicting();
   residency_.park();
 }
 

@@ -57,6 +57,7 @@ class AgentDriver {
   void count_overlooked(size_t pages);
   void rest();
   void count_stuck(size_t pages);
+  void stop_evicting();
   void park();
   void unpark();
 

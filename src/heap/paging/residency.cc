@@ -179,7 +179,7 @@ void Residency::park() {
   const size_t limit = quota_.memory().limit();
   parked_limit_ = size_ + quota_.limit() / 8;
   const size_t taken = node_parked_.total() + tables_.charged_pages();
-  const size_t allowed = limit / 2 - std::min(limit / 2, taken);
+  const size_t allowed = awaits_disk_ ? size_ : limit / 2 - std::min(limit / 2, taken);
   const size_t surplus = size_ - uncharged_ - std::min(size_ - uncharged_, allowed);
   uncharged_ += surplus;
   quota_.release(surplus);
@@ -187,6 +187,12 @@ void Residency::park() {
   count_parked();
   hand_ = 0;
   settle();
+}
+
+void Residency::park_for_disk() {
+  awaits_disk_ = true;
+  park();
+  let_grow_by(0);
 }
 
 // Looks are counted, since the clock also runs while the daemon is stopped.
@@ -231,6 +237,7 @@ void Residency::end_pauses() {
 }
 
 void Residency::unpark() {
+  awaits_disk_ = false;
   if (!std::exchange(parked_, false)) return;
   count_parked();
   hand_ = 0;

@@ -65,6 +65,9 @@ class Residency : private Residence {
   void keep(PageRef page);
 
   void park();
+  /// It gets no further page, and stays charged for all that it has.
+  void park_for_disk();
+  bool awaits_disk() const { return awaits_disk_; }
   /// For a forked child, whose pages are not charged yet. Charges this many at once, and the rest
   /// as room is made, whether or not it is parked meanwhile. It keeps `pause` until then, or until
   /// it has waited in vain for a while and is parked.
@@ -111,6 +114,7 @@ class Residency : private Residence {
   uintptr_t hand_ = 0;
   size_t leaving_ = 0;
   bool parked_ = false;
+  bool awaits_disk_ = false;
   size_t parked_limit_ = 0;
   /// Resident pages that are not charged.
   size_t uncharged_ = 0;

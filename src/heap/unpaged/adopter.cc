@@ -146,6 +146,8 @@ void Adopter::queue_search(Range range) {
 void Adopter::go_on() {
   if (looking_ > 0) return;
   if (loader_.is_stalled() || loader_.paused()) return go_on_.start_in(loader_.retry_delay());
+  // What a parked process adopts is not charged, so this one keeps its reservation meanwhile.
+  if (space_.residency().awaits_disk()) return go_on_.start_in(kLongestRetryDelay);
   if (must_read_all_) return read_all();
   if (!take_found()) return;
   for (size_t left = kMaxWatchedAtOnce; !unwatched_.empty(); watch_next()) {
