@@ -12,4 +12,4 @@ An owner's silence should free none of its pages, and it should use them again w
 
 **Fix.** A waiting set gives up its copies only if some are on a member that answers, under a plan of more than one node. If a cut leaves it some of its lenders, and those are short of room, it still gives up all.
 
-**Test.** `ANodeThatIsCutOffKeepsItsYoungerJobsLentPages`. The reproducer was `cluster/cut-off-node-gives-up-lent-pages`.
+**Test.** `AWaitingJobKeepsLentPagesThatAreOutOfReach`. The reproducer was `cluster/cut-off-node-gives-up-lent-pages`.

@@ -1,3 +1,4 @@
+#include "core/owner/allowance.h"
 #include "small_cluster.h"
 
 namespace pagelend::test {
@@ -100,6 +101,43 @@ TEST_F(Outage, AnOwnerThatStaysAwayForAnHourIsTakenForDead) {
   EXPECT_EQ(hosted(), kLent + 100);
   world.run_for(1min);
   EXPECT_EQ(hosted(), 100);
+}
+
+TEST_F(SmallCluster, AWaitingJobKeepsLentPagesThatAreOutOfReach) {
+  struct WithTurns : InTurn {
+    Admission* admission() override { return &turns; }
+    Admission turns{BootId{1, 2}};
+  } plan;
+  struct OfJob : Backing {
+    explicit OfJob(Backing& inner) : pages(inner) {}
+    bool belongs_to_job() const override { return true; }
+    void read(std::vector<PageRead> wanted, std::shared_ptr<const Precedence> precedence,
+              ReadDone done) override {
+      pages.read(std::move(wanted), std::move(precedence), std::move(done));
+    }
+    Allowance* allowance() const override { return &allowed; }
+    Backing& pages;
+    mutable Allowance allowed;
+  } heap(backing);
+  plan.lenders = {placement.lenders.front()};
+  sim::Host node(world, 4);
+  Memory frames(node.context().timers, kPages, kBytes);
+  ResidentSet in_use(node.context(), frames);
+  Owner its_owner(node.context(), frames, in_use, plan, cipher, kEpoch);
+  set = its_owner.open(heap);
+  const auto lent_once_it_waits = [&] {
+    plan.turns.adopt(1, kLastRank, {{.user = 0, .last = 0}});
+    return set->lent_pages();
+  };
+  lend(kLent);
+  world.run_for(100ms);
+  world.network.isolate({4});
+  world.run_for(6s);
+  EXPECT_EQ(lent_once_it_waits(), kLent);
+  world.network.heal();
+  world.run_for(2s);
+  EXPECT_EQ(lent_once_it_waits(), 0);
+  set.reset();
 }
 
 }  // namespace

@@ -83,21 +83,6 @@ TEST_P(InRacks, EquallyFarLendersPassNoPagesToEachOther) {
   EXPECT_LT(total(&OwnerCounters::moved) - moved, kNodePages / 8);
 }
 
-TEST_P(InRacks, ANodeThatIsCutOffKeepsItsYoungerJobsLentPages) {
-  constexpr PageIndex kHeap = 5 * kNodePages / 4;
-  start(9, 1, kHeap);
-  Node& node = *nodes[0];
-  jobs.emplace_back(node, std::make_unique<Heap>(node, kHeap, node.cache.owner),
-                    Behaviour{.pattern = {.pages = kHeap}, .fills_first = true});
-  world.run_for(5s);
-  const size_t lent = node.cache.owner.lent_pages();
-  ASSERT_GT(lent, kHeap);
-  world.network.isolate({0});
-  world.run_for(5s);
-  ASSERT_EQ(node.cache.epochs.totals().nodes, 1);
-  EXPECT_GT(node.cache.owner.lent_pages(), lent * 3 / 4);
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, InRacks, testing::Values(1, 2));
 
 }  // namespace
