@@ -15,7 +15,8 @@ Status FakeMemory::begin_call() {
   return process_.is_changing() ? Status::busy : Status::done;
 }
 
-FakeMemory::Filled FakeMemory::attempt(const std::function<Filled()>& call) {
+template <class Call>
+FakeMemory::Filled FakeMemory::attempt(const Call& call) {
   if (is_stalled_) return {.status = Status::busy};
   World& world = host_.world();
   if (!chance(world.random, 0.01)) return call();

@@ -41,7 +41,8 @@ class FakeMemory final : public pager::ProcessMemory {
 
   Status begin_call();
   /// Now and then the call meets the mapping lock.
-  Filled attempt(const std::function<Filled()>& call);
+  template <class Call>
+  Filled attempt(const Call& call);
   Status lift_protection(Range range);
   /// Null stands for zeros.
   Filled copy(Range range, const std::byte* bytes, bool writable, bool wakes);
