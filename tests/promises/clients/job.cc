@@ -648,8 +648,10 @@ class Job {
   [[noreturn]] void work_in_pool() {
     const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
     while (now_us() < end) {
+      // The first round may evict all that the fork has shared.
+      const bool was_shared = is_shared(heap());
       start_threads(changing_cells(), 0);
-      note({.stamp = is_shared(heap()), .act = Act::share});
+      note({.stamp = was_shared || is_shared(heap()), .act = Act::share});
       const uint64_t change = random_() % 16;
       if (change < 3) write_few();
       if (change == 3) discard();

@@ -1,0 +1,7 @@
+# A round of pools can lack its evidence
+
+The tester of the agent's fixes found it. `tests/promises/run faults --rounds pool --faults 8 --seed 71` failed with "no rounds of reads in a shared forked heap". CI's `hidden-pool` needs the same evidence.
+
+**Cause.** A worker asked whether it shared pages only after a round of reads. Paged workers share just what was resident at the fork, and one round can evict all of that: none of 117 rounds counted.
+
+**Fix.** It also asks before the round. The same seed then counts 9.
