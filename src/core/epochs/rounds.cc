@@ -185,7 +185,7 @@ void Rounds::publish(const Report& report) {
 
 void Rounds::receive(const Peer& from, const Plan& plan) {
   // It must be small enough to pass on.
-  if (!fits(plan.roster) || encoded_size(plan) >= kMaxHeaderBytes) return;
+  if (!fits(plan.roster) || encoded_size(plan) > kMaxHeaderBytes) return;
   if (plan.round > poll_.round) {
     // Every poll of this round was lost.
     poll_ = {.round = plan.round};
