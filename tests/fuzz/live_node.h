@@ -1,9 +1,11 @@
 #pragma once
 
 #include <csignal>
+#include <fstream>
 #include <list>
 
 #include "admin/unix_socket.h"
+#include "config/node_lock.h"
 #include "fuzz/surroundings.h"
 #include "node/controls.h"
 #include "node/node.h"
@@ -28,6 +30,7 @@ struct LiveNode {
           unused.emplace_back(loop, kAnyLoopbackPort, counters, landing, nullptr).address();
     }
     generate_key_file(run_dir.path() / "key");
+    std::ofstream(run_dir.path() / kLockFile).close();
     return {.hosts = hosts,
             .memory_bytes = kMinMemoryBytes,
             .epoch = 500ms,
