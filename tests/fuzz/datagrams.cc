@@ -62,11 +62,11 @@ class Wire {
     const Datagram pages(input.number() % 40000);
     const Bytes payload = pages;
     const Outgoing message{.header = header, .payload = {&payload, 1}};
-    const auto kind = static_cast<Envelope::Kind>(input.one_of({0, 0, 0, 1, 2, 3, 255}));
+    const auto kind = static_cast<Envelope::Kind>(input.one_of({0, 0, 0, 1, 2, 3, 4, 255}));
     const BootId to = input.one_in(8) ? input.any<BootId>() : receiver_.self().boot;
     const bool has_key = !input.one_in(8);
-    if (has_key && kind == Envelope::Kind::message && to == receiver_.self().boot &&
-        meant != meanings.end()) {
+    const bool is_message = kind == Envelope::Kind::message || kind == Envelope::Kind::covered;
+    if (has_key && is_message && to == receiver_.self().boot && meant != meanings.end()) {
       undelivered_.insert(meant->second);
     }
     Datagram datagram(Envelope::size_of(message));

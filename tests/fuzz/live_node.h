@@ -1,7 +1,6 @@
 #pragma once
 
 #include <csignal>
-#include <fstream>
 #include <list>
 
 #include "admin/unix_socket.h"
@@ -30,7 +29,7 @@ struct LiveNode {
           unused.emplace_back(loop, kAnyLoopbackPort, counters, landing, nullptr).address();
     }
     generate_key_file(run_dir.path() / "key");
-    std::ofstream(run_dir.path() / kLockFile).close();
+    write_file(run_dir.path() / kLockFile, {});
     return {.hosts = hosts,
             .memory_bytes = kMinMemoryBytes,
             .epoch = 500ms,

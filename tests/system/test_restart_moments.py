@@ -18,7 +18,7 @@ from pagelend.cluster import wait_for
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it traces other processes")
 
 FREEZER = Path("/sys/fs/cgroup/freezer")
-READ, MMAP, MREMAP, SENDMSG, CLONE = 0, 9, 25, 46, 56
+PREADV2, MMAP, MREMAP, SENDMSG, CLONE = 327, 9, 25, 46, 56
 WAITS = {7, 232, 271, 281, 441}
 FORKS = """
 import os
@@ -82,7 +82,9 @@ def test_two_raw_moves_that_the_kernel_tells_out_of_order(cluster, restarts):
         return calls.count(str(MREMAP)) == 2
 
     def reads_events(number, file):
-        return number == READ and "userfaultfd" in os.readlink(f"/proc/{daemon.thread}/fd/{file}")
+        return number == PREADV2 and "userfaultfd" in os.readlink(
+            f"/proc/{daemon.thread}/fd/{file}"
+        )
 
     wait_for(both_wait, "both moves", TIMEOUT)
     daemon.run_to(reads_events)

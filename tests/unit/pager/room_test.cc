@@ -130,6 +130,7 @@ struct SmallFileTest : testing::Test, LiveJob {
     config.self = 1;
     config.memory_bytes *= 8;
     config.run_dir = config.store_dir = lender_dir.path();
+    fuzz::write_file(config.run_dir / kLockFile, {});
     return config;
   }
 
