@@ -10,6 +10,9 @@ namespace pagelend::pager {
 
 /// The settings that a Brake or a Lift replaces.
 struct HeldSettings {
+  /// No Lift changes a cgroup while somebody has a flock on this file, which only root can open.
+  static constexpr const char* kLockFile = "memory.force_empty";
+
   explicit HeldSettings(const std::filesystem::path& cgroup)
       : high(cgroup, "memory.high", "brake"),
         limit(cgroup, "memory.limit_in_bytes", "lift"),

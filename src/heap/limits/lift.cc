@@ -1,5 +1,10 @@
 #include "heap/limits/lift.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "os/fd.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -20,6 +25,8 @@ void put(const Override& setting, uint64_t extra) {
 // The limit with swap must be raised first and lowered last. The kernel refuses the other order,
 // and a limit below what is in use.
 void put(const MemoryCgroup& cgroup, uint64_t extra) {
+  const Fd lock(open((cgroup.path / HeldSettings::kLockFile).c_str(), O_WRONLY | O_CLOEXEC));
+  if (lock && flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return;
   const HeldSettings held(cgroup.path);
   for (const Override& each : {held.limit_with_swap, held.limit, held.limit_with_swap})
     put(each, extra);

@@ -22,6 +22,7 @@
 
 #include "agent/protocol.h"
 #include "launch/slurm/command.h"
+#include "launch/slurm/lift_pause.h"
 #include "launch/slurm/step_mark.h"
 
 extern "C" {
@@ -50,6 +51,7 @@ struct Step {
   std::string restarts;
   bool is_paged = false;
   uint32_t exited_tasks = 0;
+  std::optional<slurm::LiftPause> lift_pause;
 };
 
 Step& step() {
@@ -308,6 +310,15 @@ int slurm_spank_init_post_opt(spank_t spank, int setting_count, char** settings)
   const std::string own = is_known && !inherited.empty() ? step().asked : "";
   if ((is_known || !step().granted) && !inherited.empty()) step().asked = inherited;
   leave_mark(spank, Settings(settings, setting_count), own);
+  // The steps without a number are their job's first.
+  if (step().is_paged && !step_number(spank).empty())
+    step().lift_pause.emplace(item<uid_t>(spank, S_JOB_UID), item<uint32_t>(spank, S_JOB_ID));
+  return ESPANK_SUCCESS;
+}
+
+// Slurm has set up the step's cgroups by now.
+int slurm_spank_user_init(spank_t /*spank*/, int /*setting_count*/, char** /*settings*/) {
+  step().lift_pause.reset();
   return ESPANK_SUCCESS;
 }
 
