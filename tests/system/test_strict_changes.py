@@ -165,7 +165,7 @@ def test_a_long_simple_read_goes_on_while_a_flush_waits(own_disk, start_cluster)
     cluster = nodes(start_cluster, 4)
     move_store(cluster, 0, own_disk)
     with connect(create(cluster), structured=False) as client:
-        client.pwrite(b"new", 0, nbd.CMD_FLAG_FUA)
+        client.pwrite(b"old", 0, nbd.CMD_FLAG_FUA)
         with frozen(own_disk):
             write = client.aio_pwrite(b"new", 0, flags=nbd.CMD_FLAG_FUA)
             was_read = completes(client, client.aio_pread(data := nbd.Buffer(MIB), 0), 20)

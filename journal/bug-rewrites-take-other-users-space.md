@@ -1,0 +1,11 @@
+# One user's rewrites take the space that was left to others
+
+This is `rewrites-take-other-users-space`.
+
+**How it showed.** The tester of the fixes to volumes filled one user's volume until it was refused, and rewrote every third page. Another user's writes to holes then got ENOSPC. Before the rewrites they succeeded. It is what remains of KS12.
+
+**Cause.** Only new data leaves the others' share free. A rewrite goes to a new place too, and the cleaner takes no segment that is over half alive.
+
+**Why it is open.** Holding rewrites to the share would let anybody stop the rewrites of a large volume by creating an empty one. A fix has to give dead slots back earlier, as a full disk does.
+
+**Test.** `test_one_users_rewrites_leave_room_for_anothers` in `tests/system/test_volume_leases_and_shares.py`.
