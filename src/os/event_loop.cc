@@ -25,7 +25,7 @@ EventLoop::EventLoop()
 }
 
 Time EventLoop::refresh_time() {
-  timers_.set_time(std::chrono::steady_clock::now());
+  timers_.work_until(std::chrono::steady_clock::now());
   return timers_.now();
 }
 
@@ -49,7 +49,7 @@ void EventLoop::turn() {
   const int count = await_events(epoll_.get(), events_, deadline == kNever ? nullptr : &timeout);
   // A process that was stopped reads what arrived meanwhile before it lets any deadline pass.
   if (count < 0 && errno == EINTR) return;
-  refresh_time();
+  timers_.set_time(std::chrono::steady_clock::now());
   ready_ = std::span(events_).first(static_cast<size_t>(must(count, "epoll_pwait2")));
   for (; !ready_.empty(); ready_ = ready_.subspan(1)) {
     const epoll_event event = ready_.front();

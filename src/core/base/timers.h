@@ -22,6 +22,12 @@ class Timers {
 
   /// Moves the clock forward and fires nothing. Call it before handing in events.
   void set_time(Time now) { now_ = std::max(now_, now); }
+  /// The same, for time that went into work and not into waiting.
+  void work_until(Time now) {
+    worked_ += std::max(now_, now) - now_;
+    set_time(now);
+  }
+  Duration worked() const { return worked_; }
 
   /// Fires every timer that is due, in order, those that they start included. Call it after each
   /// batch of events.
@@ -32,6 +38,7 @@ class Timers {
   using Queue = std::multimap<Time, Timer*>;
 
   Time now_{};
+  Duration worked_{};
   Queue queue_;
 };
 

@@ -78,11 +78,13 @@ void DiskReads::start_request(std::span<const PageIndex> indexes) {
     request->urgent |= wanted.urgent;
     pages.push_back({.index = index, .frame = memory_.take_prepaid_frame()});
   }
-  auto time = lifetime_.guard([this, request, backlog = reading_ += pages.size(),
-                               start = timers_.now()](const std::vector<PageRead>& read) {
-    reading_ -= read.size();
-    if (!request->withdrawn) choice_.timed(read.size(), backlog, time_since(start, read));
-  });
+  auto time =
+      lifetime_.guard([this, request, backlog = reading_ += pages.size(), start = timers_.now(),
+                       worked = timers_.worked()](const std::vector<PageRead>& read) {
+        reading_ -= read.size();
+        if (!request->withdrawn)
+          choice_.timed(read.size(), backlog, time_since(start, read), timers_.worked() - worked);
+      });
   auto report = lifetime_.guard([this, request](PageRead& page) {
     const auto found = wanted_.find(page.index);
     if (found == wanted_.end() || found->second.request != request) return;

@@ -51,12 +51,14 @@ Duration SourceChoice::allowance(size_t backlog) const {
          static_cast<int64_t>(std::min(backlog, kMaxBacklog)) * kLenderTimeAPage;
 }
 
-void SourceChoice::timed(size_t pages, size_t backlog, Duration took) {
+void SourceChoice::timed(size_t pages, size_t backlog, Duration took, Duration busy) {
   if (must_borrow()) return;
   const Duration allowed = allowance(backlog);
   // That the disk keeps up with lenders in bulk does not show that it would for one fault.
   if (!disk_is_quick() && took > allowance(1) && took <= allowed) return;
   timed_until_ = borrowing_.context.now() + kTimingLasts;
+  // A lender's answer would have waited for the node too.
+  if (took > allowed && took - busy <= allowed) return;
   const int64_t vote = took <= allowed ? 1 : -std::min(took / allowed, kMaxPenalty);
   // A disk that was late only because of its queue is still worth one read at a time.
   const bool queued = disk_is_quick() && took <= static_cast<int64_t>(backlog) * allowance(1);
@@ -74,7 +76,7 @@ bool SourceChoice::start_sample() {
 
 void SourceChoice::sampled(Duration took) {
   const int64_t before = window_;
-  timed(1, 1, took);
+  timed(1, 1, took, {});
   if (took >= kSlowSample) return;
   window_ = std::max(window_, before);
   borrowing_.next_disk_sample = timed_until_;

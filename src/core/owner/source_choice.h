@@ -31,7 +31,8 @@ class SourceChoice {
   void pushed() { pushes_earned_ -= std::min<size_t>(pushes_earned_, 1); }
 
   /// A read of `pages` took this long, and `backlog` pages were being read, its own included.
-  void timed(size_t pages, size_t backlog, Duration took);
+  /// For `busy` of that time, the node had other work.
+  void timed(size_t pages, size_t backlog, Duration took, Duration busy);
 
   /// Whether to read a page only to time the disk, which nothing else has timed lately. If so,
   /// call `sampled` instead of `timed`.
