@@ -4,6 +4,7 @@ import ctypes
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -100,3 +101,15 @@ def test_a_lender_counts_that_only_the_others_can_reach(start_cluster, work):
     lender = max(cluster.nodes()[1:], key=lambda node: node.get("hosted_bytes") or 0)
     cluster.partition([0], [lender["id"]])
     cluster.call("preload", *cluster.target(0), index)
+
+
+@pytest.mark.open_bug("idle-index-keeps-preloads-out", "have room for only", race=True)
+def test_idle_indexes_give_way_on_lenders_that_are_nearly_full(start_cluster, work):
+    def preload(size):
+        (work / str(size)).write_bytes(os.urandom(size * MIB))
+        cluster.call("preload", *cluster.target(0), work / str(size))
+
+    cluster = start_cluster(3, memory="64M", disk="none", epoch="500ms")
+    preload(118)
+    time.sleep(3)  # It is idle after four epochs.
+    preload(16)
