@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 import test_mount
 from pager_kit import TIMEOUT, is_gone, run
-from reads_kit import CONTENT, overwrite, overwrite_behind_old_mtime, served
+from reads_kit import CONTENT, overwrite, overwrite_behind_old_mtime, served, uncache
 from test_mount import both_servers, error_of, mount
 
 from pagelend.cluster import wait_for
@@ -167,11 +167,10 @@ def test_a_damaged_page_of_a_sealed_file_gives_eio(
     index.write_bytes(CONTENT)
     shell("chown -R 1234 .", index.parent)
     shell(f"{cluster.program} seal index", index.parent, **sealer)
-    shell(f"umount {index.parent}", work)
+    uncache(index)  # Unmounting does nothing while another namespace has a copy of the mount.
     with open(work / "image", "r+b") as image:
         image.seek(image.read().index(CONTENT[MIB : MIB + 64]))
         image.write(b"a disk's damage")
-    shell(f"mount -o loop image {index.parent}", work)
     if not has_daemon:
         cluster.kill_daemon(0)
     done = run(["cmp", source / "index", unsealed / "disk/index"], **reader)
