@@ -6,4 +6,6 @@ Found by the tester of the fixes for mounts and preloads. It came with the fix o
 
 **Cause.** Each request waits 250 ms for the writer to leave, and they do so one after the other. Emptying the kernel's cache waits for them all.
 
+**Fix.** All readers together wait once for each writer.
+
 **Test.** `test_not_every_read_of_a_mount_waits_for_the_writer`.

@@ -11,6 +11,8 @@ That counts the preloading node's own free memory, a third here, though a preloa
 
 **Fix.** A preload that has found no place for an epoch, while memory does not count as scarce, sends `MakeWay` to the members. A full lender then gives up a quarter of each other index that is idle and has no pin, as it does in a shortage. That happens only in clusters of up to 32 nodes.
 
+At first, full meant under 1 MiB free. The tester of that fix found that lenders with 3 MiB neither took pages nor made way, since a node's share of that is too small for a load. It now means under 8 MiB.
+
 **Cost.** A lender of 0.4.0 counts that message as `malformed`, and keeps its pages.
 
-**Test.** `test_what_a_failed_preload_has_left_gives_way_to_the_next`.
+**Test.** `test_what_a_failed_preload_has_left_gives_way_to_the_next` and `test_idle_indexes_give_way_on_lenders_that_are_nearly_full`.

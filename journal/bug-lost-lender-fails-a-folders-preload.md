@@ -6,4 +6,8 @@ Found by the tester of the fixes for mounts and preloads.
 
 **Cause.** At its end, `preload` counts the earlier files again, and takes whatever is missing for displaced.
 
+**Fix.** If a part is missing, it loads the files once more, and counts them all again.
+
+**What is left.** A second loss during that last count still fails it. Under the same faults, 1 of 449 preloads of one file failed too. By reading, the homes dropped a paused holder between two passes while it was still a member, which passes for a file that is too big. A preload that has loaded nothing no longer concludes that. No test reaches that moment.
+
 **Test.** `test_a_preload_outlasts_a_death_between_two_files`.

@@ -6,4 +6,6 @@ Found by the tester of the fixes for mounts and preloads. It came with the fix o
 
 **Cause.** `Content::admit` takes a settled file for one whose writer has left. A server's file settles after one tick of its clock, since no writer shows there.
 
+**Fix.** Only a file system that shows every writer gets the rule for `touch`. So on a server, `touch` of an unsealed file gives EIO for its unread parts, as in 0.4.0. Equal atime and mtime would not prove a `touch`, since a read in the tick of a write gives those too.
+
 **Test.** `test_a_mount_gives_no_half_written_file_of_a_server`, and `tests/kernel/test_nfs_mount_rewrites.py`.

@@ -6,4 +6,6 @@ Found by the tester of the fixes for mounts and preloads. It came with the fix o
 
 **Cause.** The count stops at the first run of a holder that is silent and stays a member.
 
+**Fix.** A holder that is still a member after those 12 epochs answers the others. The count then begins again, and believes the homes. The wait remains.
+
 **Test.** `test_a_lender_counts_that_only_the_others_can_reach`.

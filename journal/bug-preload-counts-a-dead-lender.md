@@ -14,6 +14,6 @@ It should return when all is in memory.
 
 **Cost.** One probe for each holder in a count. After a death, the preload takes some epochs longer.
 
-**What is left.** If a holder stays a member and is out of this node's reach, the preload fails after 12 epochs, and its message blames a lack of room.
+**What is left.** If a holder stays a member and is out of this node's reach, the preload [counts it after 12 epochs](bug-one-cut-link-fails-a-preload.md).
 
 **Test.** `test_a_dead_lenders_part_is_loaded_again`.

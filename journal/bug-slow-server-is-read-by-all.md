@@ -6,4 +6,6 @@ Found by the tester of the fixes for mounts and preloads. It came with the fix o
 
 **Cause.** A node that has read nothing itself takes any load of 2 s for a hang, and sends all its read-ahead to the server. All nodes do so at once. The queue then outlasts the claims, and never gets shorter.
 
+**Fix.** A node first reads one page. Only while the server answers it does it read more, and then one run at a time. Pages of one run now share the start of their wait: each used to give up by itself. A reader of a server's file is no longer hurried past a dead holder, which had the lost part read up to 1.6 times.
+
 **Test.** `test_readers_do_not_join_a_queue_that_stands_still`.

@@ -15,8 +15,8 @@ These were judged from the source of Linux 6.12. Only the last was built.
 **A status only ends trust.** `Content` notes a checksum of each page that it gives. When the status moves it empties the kernel's cache, and then admits a page if the seal or its checksum fits.
 For a page that has neither:
 
-- after a new size, while a writer is at work, or after a write that inotify has seen behind the old mtime, it gives EIO;
-- after a new mtime, or a new ctime that nothing explains, as on a server, it reads again all that it has given. If that is the same, no reader has seen anything but the present content, and they go on.
+- after a new size, after a new mtime on a server, while a writer is at work, or after a write that inotify has seen behind the old mtime, it gives EIO;
+- after a local file's new mtime, or a new ctime that nothing explains, as on a server, it reads again all that it has given. If that is the same, no reader has seen anything but the present content, and they go on.
 
 A sample in place of that whole pass would miss a small patch whose mtime was put back. Going on without any would mix two releases that have fixed times.
 

@@ -109,7 +109,7 @@ bool preload_all(const PreloadOptions& options, const std::vector<std::string>& 
                file.shown.string(), error.what());
     found.is_complete = false;
   };
-  std::vector<IndexFiles::File> earlier;
+  std::vector<IndexFiles::File> loaded;
   for (const IndexFiles::File& file : found.files) {
     try {
       const std::string whom =
@@ -120,18 +120,28 @@ bool preload_all(const PreloadOptions& options, const std::vector<std::string>& 
       fmt::print("{:>10}  {}{}\n", format_size(size_of(file.real)), file.shown.string(),
                  whom.empty() ? "" : " (" + whom + ")");
       (void)std::fflush(stdout);
-      if (!options.pin && &file != &found.files.back()) earlier.push_back(file);
+      if (!options.pin && found.files.size() > 1) loaded.push_back(file);
     } catch (const std::runtime_error& error) {
       fail(file, error);
     }
   }
-  // Later files may have displaced those that have no pin.
-  for (const IndexFiles::File& file : earlier) {
+  const auto ask_again = [&](const IndexFiles::File& file,
+                             std::string_view text) -> std::optional<std::runtime_error> {
     try {
-      preload(run_dir, file.real, PreloadStep::load, pager::kOnlyCount, [](uint64_t) {});
+      preload(run_dir, file.real, PreloadStep::load, text, [](uint64_t) {});
+      return std::nullopt;
     } catch (const std::runtime_error& error) {
-      fail(file, error);
+      return error;
     }
+  };
+  const auto count = [&](const auto& file) { return ask_again(file, pager::kOnlyCount); };
+  // A lender may have died since, or later files may have displaced those that have no pin.
+  if (std::ranges::all_of(loaded, std::not_fn(count))) return found.is_complete;
+  for (const IndexFiles::File& file : loaded) {
+    if (ask_again(file, {})) break;
+  }
+  for (const IndexFiles::File& file : loaded) {
+    if (const auto error = count(file)) fail(file, *error);
   }
   return found.is_complete;
 }

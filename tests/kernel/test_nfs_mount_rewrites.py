@@ -3,7 +3,6 @@
 import errno
 import os
 
-import pytest
 import test_nfs_mounts_and_seals as kit
 from guest import MB
 from test_nfs import EXPORT
@@ -11,7 +10,6 @@ from test_nfs import EXPORT
 server, nfs, cluster, mount = kit.server, kit.nfs, kit.cluster, kit.mount
 
 
-@pytest.mark.open_bug("mount-gives-a-half-written-file", "two releases")
 @kit.only("4.2")
 def test_a_reader_gets_no_half_written_file(nfs, mount):
     (EXPORT / "index").write_bytes(4 * MB * b"h" + 2 * MB * b"o")

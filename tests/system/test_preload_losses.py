@@ -93,7 +93,6 @@ def test_short_reads_at_random_places_do_not_fill_the_node(start_cluster, work):
     assert cluster.nodes()[0]["index_read_bytes"] > 0
 
 
-@pytest.mark.open_bug("one-cut-link-fails-a-preload", "have room for only", race=True)
 def test_a_lender_counts_that_only_the_others_can_reach(start_cluster, work):
     cluster = start_cluster(6, memory="64M", disk="none", epoch="500ms")
     index = sealed_index(cluster, work, 8 * MIB)
@@ -103,7 +102,6 @@ def test_a_lender_counts_that_only_the_others_can_reach(start_cluster, work):
     cluster.call("preload", *cluster.target(0), index)
 
 
-@pytest.mark.open_bug("idle-index-keeps-preloads-out", "have room for only", race=True)
 def test_idle_indexes_give_way_on_lenders_that_are_nearly_full(start_cluster, work):
     def preload(size):
         (work / str(size)).write_bytes(os.urandom(size * MIB))

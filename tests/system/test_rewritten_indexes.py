@@ -28,7 +28,6 @@ def write_half(writer):
     os.pwrite(writer.fileno(), MIB * b"n", 4 * MIB)
 
 
-@pytest.mark.open_bug("mount-gives-a-half-written-file", "two releases")
 def test_a_mount_gives_no_half_written_file_of_a_server(source, on_server, unsealed):
     (on_server / "index").write_bytes(OLD)
     with open(unsealed / "served/index", "rb", 0) as reader:
@@ -61,7 +60,6 @@ def test_nor_does_a_job_read_one(cluster, source, on_server):
     assert job.returncode == 125
 
 
-@pytest.mark.open_bug("each-read-waits-for-a-mounts-writer", "each read has waited")
 def test_not_every_read_of_a_mount_waits_for_the_writer(source, unsealed):
     with open(unsealed / "index", "rb", 0) as reader:
         reader.read(9)

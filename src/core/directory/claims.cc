@@ -153,18 +153,22 @@ void Claims::renew() {
 }
 
 void Claims::note_read(Duration taken) {
+  served_until_ = timers_.now() + kLeastPatience / 2;
   if (taken < slowest_read_ && timers_.now() < slowest_read_ended_ + kLongestServerRead) return;
   slowest_read_ = taken;
   slowest_read_ended_ = timers_.now();
 }
 
-bool Claims::gives_up_on_load(Duration waited) {
+// The server may be slow for all, and all may ask this at once. So one page tries it first.
+bool Claims::gives_up_on_load(Duration waited, size_t own_reads) {
+  const bool is_served = timers_.now() < served_until_;
+  if (own_reads >= (is_served ? kRunPages : 1)) return false;
   const bool is_wary = timers_.now() < is_wary_until_;
   if (waited < (is_wary ? kLeastPatienceWhenWary : kLeastPatience)) return false;
   Duration slowest = slowest_read_;
   for (const auto& [run, read] : reads_) slowest = std::max(slowest, timers_.now() - read.began);
   if (waited < kTimesOwnRead * slowest) return false;
-  if (!is_wary) is_wary_until_ = timers_.now() + kLongestServerRead;
+  if (is_served && !is_wary) is_wary_until_ = timers_.now() + kLongestServerRead;
   return true;
 }
 

@@ -36,7 +36,8 @@ class Claims : BulkLoader::Source {
   bool busy() const { return !reads_.empty(); }
 
   /// Whether to stop waiting for another node's load from a server. That node's mount may hang.
-  bool gives_up_on_load(Duration waited);
+  /// `own_reads` are the pages that have stopped, and have not arrived yet.
+  bool gives_up_on_load(Duration waited, size_t own_reads);
   /// This node has read the file.
   void note_read(Duration taken);
 
@@ -95,6 +96,8 @@ class Claims : BulkLoader::Source {
   /// Of the file, lately.
   Duration slowest_read_{};
   Time slowest_read_ended_{};
+  /// Until then, the last read shows that the server answers this node.
+  Time served_until_ = Time::min();
   /// Until then, some loader is thought to hang.
   Time is_wary_until_ = Time::min();
   bool has_failed_ = false;

@@ -11,6 +11,8 @@ constexpr Duration kRepeatAfter = 50ms;
 constexpr Duration kToTouchRun = 2us;
 constexpr Duration kToDropRun = 50us;
 constexpr Duration kToPinRun = 4us;
+/// A node loads only while its share of the free pages is up to half of this.
+constexpr size_t kRoomForPreloads = 1024;
 /// The kernel tells nobody when it takes pages. It takes many at once, so a sample finds that out.
 constexpr size_t kRunsInLook = 128;
 constexpr Duration kBetweenLooks = 1s;
@@ -263,7 +265,7 @@ void Holdings::make_way(const SetId& set, const HeldSet& held) {
 }
 
 void Holdings::make_way_for(const SetId& wanted) {
-  if (!drops_.empty() || lender_.free_room() >= Backing::kMaxReadPages) return;
+  if (!drops_.empty() || lender_.free_room() >= kRoomForPreloads) return;
   for (const auto& [set, held] : sets_) {
     if (set != wanted && held.idle_epochs >= kEpochsToUnused) make_way(set, held);
   }

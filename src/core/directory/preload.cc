@@ -39,7 +39,8 @@ void Preload::only_count() { pass_ = kMaxPasses - 1; }
 bool Preload::is_held(Run run) {
   hints_.drop_guesses(run);
   return std::ranges::any_of(hints_.holders(run), [this](const Peer& holder) {
-    return homes_.is_member(holder) && (loads() || links_.heard_since(holder, pass_began_));
+    return homes_.is_member(holder) &&
+           (loads() || believes_homes_ || links_.heard_since(holder, pass_began_));
   });
 }
 
@@ -69,12 +70,15 @@ void Preload::step() {
   // A dead coordinator stays a member until another has taken over.
   const Duration patience = !loads() && is_known(next_) ? 3 * patience_ : patience_;
   if (timers_.now() > advanced_ + patience && !awaits_read) {
+    // A holder that is still a member answers the others. The count begins again.
+    if (!loads() && is_known(next_) && !std::exchange(believes_homes_, true)) return begin_pass();
     has_stalled_ = true;
     return end_pass();
   }
   for (Run run = next_; run < std::min(next_ + kRunsAtOnce, layout_.runs()); ++run) {
     if (is_settled(run) || (is_known(run) && !loads())) continue;
     hints_.inquire(run);
+    has_lacked_ |= is_known(run);
     if (is_known(run)) claims_.lacked(run, run == next_);
   }
   if (loads() && !awaits_read && !claims_.has_failed()) ask_for_room();
@@ -99,10 +103,15 @@ void Preload::end_pass() {
         std::exchange(asked_, {}),
         [this](const Peer& holder) { return links_.heard_since(holder, pass_began_); });
     const bool is_too_big = std::exchange(members_, homes_.members()) == homes_.members() &&
-                            all_answer && pages_ < layout_.pages() / 8 * 7;
+                            all_answer && has_lacked_ && pages_ < layout_.pages() / 8 * 7;
     is_over_ = pages_ == layout_.pages() || is_too_big || has_stalled_ || pass_ == kMaxPasses;
   }
   if (is_over_) step_.cancel();
+  believes_homes_ = false;
+  begin_pass();
+}
+
+void Preload::begin_pass() {
   next_ = found_ = 0;
   pass_began_ = advanced_ = timers_.now();
 }

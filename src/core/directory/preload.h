@@ -24,6 +24,7 @@ class Preload {
   void step();
   void ask_for_room();
   void end_pass();
+  void begin_pass();
   bool is_known(Run run) const { return hints_.answered(run) > pass_began_; }
   bool loads() const { return pass_ % 2 == 0; }
   bool is_held(Run run);
@@ -50,6 +51,9 @@ class Preload {
   PageIndex pages_ = 0;
   /// Those that this pass has asked.
   std::set<Peer> asked_;
+  /// This pass counts silent members too.
+  bool believes_homes_ = false;
+  bool has_lacked_ = false;
   bool has_stalled_ = false;
   bool is_over_ = false;
   Timer step_;

@@ -113,7 +113,10 @@ bool SharedSet::worth_sparing_server(PageIndex index, Urgency urgency) {
   }
   if (hints_.loading(run)) {
     way.saw_load = std::min(way.saw_load, now);
-    if (claims_.gives_up_on_load(now - way.saw_load)) return false;
+    if (claims_.gives_up_on_load(now - way.saw_load, own_reads_.size())) {
+      own_reads_.insert(index);
+      return false;
+    }
   }
   if (hints_.loading(run) || claims_.busy()) {
     way.until = std::min(now + kServerPatience, way.began + Claims::kLongestServerRead);
@@ -188,6 +191,7 @@ void SharedSet::arrived(PageIndex index, const Fetched& fetched, Urgency /*urgen
       way != detours_.end() && fetched.outcome == Outcome::disk)
     claims_.note_read(borrowing_.context.now() - way->second.began - fetched.before_disk);
   const size_t detoured = detours_.erase(index);
+  own_reads_.erase(index);
   if (fetched.outcome == Outcome::disk) ++counters_.from_disk;
   if (fetched.outcome != Outcome::remote) return;
   ++counters_.arrived;
@@ -208,6 +212,7 @@ std::unique_ptr<Preload> SharedSet::preload() {
 
 void SharedSet::look_again(std::optional<ShardId> only) {
   std::erase_if(detours_, [this](const auto& each) { return !fetches_.pending(each.first); });
+  std::erase_if(own_reads_, [this](PageIndex index) { return !detours_.contains(index); });
   if (detours_.empty()) return;
   look_again_.no_later_than(borrowing_.context.now() + hints_.trust_while_changing());
   std::vector<PageIndex> indexes;
@@ -216,19 +221,20 @@ void SharedSet::look_again(std::optional<ShardId> only) {
     if (!only || layout_.shard_of(index / kRunPages) == *only) indexes.push_back(index);
   }
   // Thousands of pages may be awaited, and all read-ahead in one run gets the same answer.
-  std::pair<Run, Time> still_waits{layout_.runs(), {}};
+  std::pair<Run, Detour> still_waits{layout_.runs(), {}};
   for (const PageIndex index : indexes) {
     auto way = detours_.find(index);
     if (way == detours_.end()) continue;
     if (way->second.waits_ahead && index / kRunPages == still_waits.first) {
-      way->second.until = std::max(way->second.until, still_waits.second);
+      way->second.until = std::max(way->second.until, still_waits.second.until);
+      way->second.saw_load = std::min(way->second.saw_load, still_waits.second.saw_load);
       continue;
     }
     way->second.waits_ahead = false;
     fetches_.look_again(index);
     way = detours_.find(index);
     if (way != detours_.end() && way->second.waits_ahead)
-      still_waits = {index / kRunPages, way->second.until};
+      still_waits = {index / kRunPages, way->second};
   }
 }
 

@@ -77,6 +77,8 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   Fetches fetches_;
   Claims claims_;
   std::map<PageIndex, Detour> detours_;
+  /// Those of them that have given up on another node's load.
+  std::set<PageIndex> own_reads_;
   size_t lines_ = 0;
   Timer look_again_;
 };

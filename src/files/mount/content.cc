@@ -232,6 +232,8 @@ bool Content::admit(const Rights& caller, int source, const PageRun& pages, bool
   State state = look(caller, Look::cached);
   if (state.doubt == Doubt::none) return false;
   if (state.doubt == Doubt::written) {
+    // A server's file may be half written, however long it has been at rest.
+    require(system_.shows_every_writer(), EIO);
     // With nothing to compare, any rewrite would pass for `touch`.
     if (const std::scoped_lock given(given_->mutex); given_->runs.empty()) require(false, EIO);
     state = await_settling(caller);
@@ -248,9 +250,11 @@ bool Content::admit(const Rights& caller, int source, const PageRun& pages, bool
 }
 
 Content::State Content::await_settling(const Rights& caller) {
-  for (int tries_left = kTriesToSettle;; --tries_left) {
+  for (;; ++vain_waits_) {
     const State state = look(caller, Look::fresh);
-    if (state.is_settled || state.doubt != Doubt::written || tries_left == 0) return state;
+    if (state.is_settled) vain_waits_ = 0;
+    if (state.is_settled || state.doubt != Doubt::written || vain_waits_ == kTriesToSettle)
+      return state;
     std::unique_lock lock(looking_);
     const Time until = std::max(settles_at(), Time::clock::now() + kBetweenTries);
     lock.unlock();

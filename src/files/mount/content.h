@@ -126,6 +126,8 @@ class Content {
   /// An earlier server has given pages too, so nothing can be proved.
   bool is_inherited_ = false;
   std::mutex proving_;
+  /// For the present writer, by all readers together. `proving_` guards it.
+  int vain_waits_ = 0;
 
   /// It is held while the source is asked.
   std::mutex looking_;

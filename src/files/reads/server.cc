@@ -321,6 +321,7 @@ void Server::drop_last_page(const Stream& stream) {
 void Server::hurry_past_deaths() {
   for (const auto& stream : streams_) {
     if (!stream->is_waiting || !stream->reading || stream->ticks_waited >= 2) continue;
+    if (stream->reading->index->seal().is_on_server()) continue;  // As in `tick`.
     hurry_.no_later_than(loop_.timers().now() + kBetweenHurries);
     const PageIndex first = page_of(stream->next);
     const SharedSet* set = stream->reading->index->shared();
