@@ -1,6 +1,6 @@
 # One cut link fails a preload
 
-Found by the tester of the fixes for mounts and preloads. It came with the fix of [preload-counts-a-dead-lender](bug-preload-counts-a-dead-lender.md).
+**Partly fixed.** Found by the tester of the fixes for mounts and preloads. It came with the fix of [preload-counts-a-dead-lender](bug-preload-counts-a-dead-lender.md).
 
 **How it showed.** The preloading node was cut off from one lender, in one direction or both. After 12 s, `preload` said that "the other nodes have room for only 256.0 KiB of its 64.0 MiB", although all of it was in their memory. It used to succeed.
 
@@ -8,4 +8,6 @@ Found by the tester of the fixes for mounts and preloads. It came with the fix o
 
 **Fix.** A holder that is still a member after those 12 epochs answers the others. The count then begins again, and believes the homes. The wait remains.
 
-**Test.** `test_a_lender_counts_that_only_the_others_can_reach`.
+**What is left.** In 2 of 10 runs it still fails, with 7.2 or 7.5 of 8 MiB counted. The cause has not been found. The two nodes are also homes, which may disagree with the others.
+
+**Test.** `test_a_lender_counts_that_only_the_others_can_reach` may fail.
