@@ -2,9 +2,13 @@
 
 Found by the tester of reads, whose control for another bug failed too.
 
-**Open.** A job read an unsealed index on FUSE while it was written on the server. `cp` had the old start, the new end and status 0. Release 0.4.0 gives EIO.
+**Partly fixed.** A job read an unsealed index on FUSE while it was written on the server. `cp` had the old start, the new end and status 0. Release 0.4.0 gives EIO.
 
 **Cause.** A reader goes on with a new version if that has all that it has read. On FUSE the node does not open a file again once its times have moved, so the process reads the file itself.
 It got its own old pages from the kernel's cache, which a new mtime drops only if the server has asked for that. With `direct_io` the job was ended.
+
+**Fix.** The process drops the file's cached pages first, as a mount does.
+
+**What remains.** The kernel keeps pages that some process has mapped, so a change to those alone could still pass.
 
 **Test.** `test_a_read_through_the_cache_of_fuse`.

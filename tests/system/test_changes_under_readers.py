@@ -4,10 +4,11 @@ import os
 import select
 import signal
 import subprocess
+import sys
 
 import pytest
 import test_unchecked_reads as unchecked
-from pager_kit import TIMEOUT
+from pager_kit import TIMEOUT, run, run_job
 from reads_kit import CONTENT, overwrite
 from test_file_servers import mirror, pytestmark  # noqa: F401
 from test_unchecked_reads import COPIES, MAPS, PLACE, TARGETS, name_on_a_server
@@ -53,25 +54,20 @@ def check_one_version(job, file, change):
     assert job.returncode != 0 or output == f"{OLD.hex()}\n", "it has mixed two versions"
 
 
-STALE = bug("fuse-cache-passes-for-the-new-version", "mixed two versions", race=True)
-UNSEEN = bug("copies-miss-a-change", "mixed two versions", race=True)
-
-
-@pytest.mark.parametrize("change", [pytest.param("write", marks=STALE), "touch"])
+@pytest.mark.parametrize("change", ["write", "touch"])
 def test_a_read_through_the_cache_of_fuse(cluster, mirror, start, work, change):  # noqa: F811
     seen = name_on_a_server(cluster, mirror, work)
     job = start(seen, "first = os.pread(fd, 9, 0)", "first + os.pread(fd, 9, at)")
     check_one_version(job, work / "index", change)
 
 
-@pytest.mark.parametrize("change", [pytest.param("write", marks=UNSEEN), "chmod 600"])
+@pytest.mark.parametrize("change", ["write", "chmod 600"])
 def test_one_long_copy(cluster, mirror, start, work, monkeypatch, change):  # noqa: F811
     monkeypatch.setenv("DIRECT_IO", "1")
     job = start(name_on_a_server(cluster, mirror, work), SENDS, REST_OF_IT)
     check_one_version(job, work / "index", change)
 
 
-@bug("copies-miss-a-change", "it took the cut for the end")
 @pytest.mark.parametrize("call", COPIES)
 def test_an_index_is_cut_between_two_copies(index, start, call):
     job = start(index, f"{TARGETS}; {COPIES[call]}", COPIES[call])
@@ -102,3 +98,30 @@ if os.fork():
         os.kill(daemon, signal.SIGCONT)
     errors = job.communicate("\n", TIMEOUT)[1]
     assert job.returncode == 0, errors
+
+
+USED_UP = bug("watched-indexes-use-up-descriptors", "it was not paged", race=True)
+
+
+@pytest.mark.parametrize("then", ["os.close(fd)", pytest.param("pass", marks=USED_UP)])
+def test_indexes_that_fit_leave_descriptors_for_one_that_does_not(start_cluster, work, then):
+    node = start_cluster(1, memory="512M", disk="none")
+    node.kill(0)
+    restart = [node.program, "cluster", "restart", "--dir", node.dir, 0]
+    assert run(["prlimit", "--nofile=400", *restart]).returncode == 0
+    files = [work / f"index{number}" for number in range(41)]
+    for file in files:
+        file.write_bytes(b"x")
+        os.truncate(file, 1 << 30 if file == files[-1] else 8 << 20)
+    node.call("seal", *files[:-1])
+    script = f"""
+import mmap, os, sys
+def mapped(name):
+    data = mmap.mmap(fd := os.open(name, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+    {then}
+    return data
+print([mapped(name) for name in sys.argv[1:]][-1][:1])
+"""
+    done, report = run_job(node, work, [sys.executable, "-c", script, *files])
+    assert (done.returncode, done.stdout) == (0, "b'x'\n"), done.stderr
+    assert "could not be paged" not in str(report["notes"]), "it was not paged"

@@ -7,12 +7,19 @@ namespace pagelend::agent {
 namespace {
 
 template <class Copy>
-ssize_t checked(int from, const off_t* position, Copy copy) {
-  if (!is_index(from)) return copy();
-  const ssize_t count = copy();
-  if (count <= 0) return count;
-  const off_t end = position != nullptr ? *position : sys(SYS_lseek, from, 0, SEEK_CUR);
-  if (end >= count) check_copied(from, end - count, count);
+ssize_t checked(int from, const off_t* position, size_t bytes, Copy copy) {
+  if (bytes == 0 || !is_index(from) ||
+      (position != nullptr && !is_readable(reinterpret_cast<const uint64_t*>(position))))
+    return copy(bytes);
+  // `cp` tries a call that fails between file systems, which must not cost a pass over the file.
+  if (copy(0) < 0) return -1;
+  const auto place = [=] {
+    return position != nullptr ? *position : sys(SYS_lseek, from, 0, SEEK_CUR);
+  };
+  if (const off_t start = place(); start >= 0) before_copy(from, start, bytes);
+  const ssize_t count = copy(bytes);
+  if (count < 0) return count;
+  if (const off_t end = place(); end >= count) check_copied(from, end - count, count);
   return count;
 }
 
@@ -24,17 +31,17 @@ ssize_t checked(int from, const off_t* position, Copy copy) {
   __attribute__((visibility("default"))) ssize_t name parameters __asm__(symbol);            \
   ssize_t name parameters {                                                                  \
     static constinit Found<decltype(name)> next(symbol);                                     \
-    return checked(from, position, [=] {                                                     \
+    return checked(from, position, bytes, [=](size_t most) {                                 \
       return next.get() != nullptr ? next.get()(__VA_ARGS__) : syscall(number, __VA_ARGS__); \
     });                                                                                      \
   }
 #define SEND(name, symbol)                                                                      \
   COPY(name, symbol, SYS_sendfile, (int to, int from, off_t* position, size_t bytes), to, from, \
-       position, bytes)
+       position, most)
 #define SPLICE(name, symbol, number)                                                       \
   COPY(name, symbol, number,                                                               \
        (int from, off_t* position, int to, off_t* at, size_t bytes, unsigned flags), from, \
-       position, to, at, bytes, flags)
+       position, to, at, most, flags)
 
 SEND(wrap_sendfile, "sendfile")
 SEND(wrap_sendfile64, "sendfile64")

@@ -152,6 +152,17 @@ std::optional<long> serve(int fd, std::span<const iovec> parts, std::optional<of
   return count;
 }
 
+void for_copy(void (OneRead::*step)(uint64_t, uint64_t), int fd, uint64_t offset, size_t bytes) {
+  const std::optional<Version> now = cached_version(fd);
+  HandlersWait waiter;
+  waiter.on_own_stack([&] {
+    const std::optional<Opening> opening = has_own_streams() ? find_opening(fd) : std::nullopt;
+    if (now && opening && opening->version.is_of_same_file(*now))
+      (OneRead(*opening, *now, waiter).*step)(offset, offset + bytes);
+    return 0;
+  });
+}
+
 void be_cancellation_point() {
   static constinit Found<ssize_t(int, void*, size_t), find_in_libc> libc_read("read");
   const int before = errno;
@@ -199,15 +210,12 @@ bool is_index(int fd) {
   return known[fd] == Known::index;
 }
 
+void before_copy(int fd, uint64_t offset, size_t bytes) {
+  for_copy(&OneRead::add_to_history, fd, offset, std::min<size_t>(bytes, SSIZE_MAX));
+}
+
 void check_copied(int fd, uint64_t offset, size_t bytes) {
-  const std::optional<Version> now = cached_version(fd);
-  HandlersWait waiter;
-  waiter.on_own_stack([&] {
-    const std::optional<Opening> opening = has_own_streams() ? find_opening(fd) : std::nullopt;
-    if (now && opening && opening->version.is_of_same_file(*now))
-      OneRead(*opening, *now, waiter).check_file(offset, offset + bytes);
-    return 0;
-  });
+  for_copy(&OneRead::check_file, fd, offset, bytes);
 }
 
 bool is_index_of_silent_node(int fd) {

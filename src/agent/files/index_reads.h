@@ -27,8 +27,9 @@ bool is_index_of_silent_node(int fd);
 /// the position in two steps, and no seek of the process comes between them.
 std::optional<long> seek_index(int fd, off_t offset, int whence);
 
-/// Call it before the kernel copies from the descriptor to another, and `check_copied` afterwards.
 bool is_index(int fd);
+/// Call these around a call in which the kernel copies from an index to another descriptor.
+void before_copy(int fd, uint64_t offset, size_t bytes);
 void check_copied(int fd, uint64_t offset, size_t bytes);
 
 /// Gives what libc's `readv` or `preadv` would, or nothing if the read is the kernel's to do.

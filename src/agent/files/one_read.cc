@@ -56,6 +56,22 @@ long OneRead::read(std::span<const iovec> parts, size_t bytes, uint64_t offset) 
   return static_cast<long>(next - offset);
 }
 
+// Without a seal, nothing else could tell afterwards what the file had when the copy began.
+void OneRead::add_to_history(uint64_t offset, uint64_t end) {
+  if (opening_.seal != 0) return;
+  end = std::min(end, opening_.version.file.size);
+  if (const HeldOpening held(opening_, lane_, waiter_); held.kept())
+    offset = held.history().end_of_known(offset, end);
+  if (end > offset + (16 << 20)) waiter_.waits();
+  const std::span own = waiter_.buffer();
+  while (offset < end) {
+    const size_t bytes = std::min(end - offset, own.size() - offset % kPageBytes);
+    const long count = read_piece({own.first(bytes), offset, end - offset - bytes, own.size()});
+    if (count < 0) return;
+    offset += count;
+  }
+}
+
 // The file is read just as the kernel has read it, and must give what a checked read does.
 void OneRead::check_file(uint64_t offset, uint64_t end) {
   if (now_.file.size != opening_.version.file.size) return void(fail(kChanged));
@@ -257,6 +273,7 @@ bool OneRead::adopt(const Version& version, const ReadHistory& history) {
     lane().disconnect();
     opening_.handle = kNoHandleYet;
   }
+  drop_stale_pages(opening_.fd, version.device);
   return history.matches(
       [this](uint64_t start, uint64_t end) { return digest_of_range(start, end); });
 }

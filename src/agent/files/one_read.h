@@ -23,6 +23,8 @@ class OneRead {
 
   /// As preadv, of `bytes` at most. Any negative errno is the file's own.
   long read(std::span<const iovec> parts, size_t bytes, uint64_t offset);
+  /// For a range that the kernel is about to take from the file itself.
+  void add_to_history(uint64_t offset, uint64_t end);
   /// For a range that the kernel has taken from the file itself.
   void check_file(uint64_t offset, uint64_t end);
 

@@ -110,6 +110,18 @@ bool ReadHistory::add(uint64_t start, uint64_t end, Digest digest) {
   return true;
 }
 
+uint64_t ReadHistory::end_of_known(uint64_t start, uint64_t end) const {
+  for (uint64_t before = end; start < end && start != std::exchange(before, start);) {
+    int left = kRecentRuns;
+    for (const Run* run = at(newest_); run != nullptr && left-- > 0; run = at(run->next)) {
+      if (run->start <= start) start = std::max(start, run->end);
+    }
+    while (blocks_ != nullptr && start < end && has_block(start / kBlockBytes))
+      start = round_up(start + 1, kBlockBytes);
+  }
+  return start;
+}
+
 bool ReadHistory::lacks_block(uint64_t block, uint64_t file_bytes) {
   if (blocks_ == nullptr && !has_gaps_) {
     file_bytes_ = file_bytes;

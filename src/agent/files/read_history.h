@@ -29,6 +29,8 @@ class ReadHistory {
 
   /// False if there is no room for the range. The caller then adds the blocks that it touches.
   bool add(uint64_t start, uint64_t end, Digest digest);
+  /// It has all from `start` up to the place that this gives, and perhaps more.
+  uint64_t end_of_known(uint64_t start, uint64_t end) const;
   bool lacks_block(uint64_t block, uint64_t file_bytes);
   /// For one that it lacks.
   void add_block(uint64_t block, Digest digest);

@@ -67,6 +67,10 @@ class FileAccess {
   DescriptorBudget::Ticket ticket_for(const OfferedFile& file) {
     return descriptors_.take_for_file(blocking_.user(), file.descriptors(), file.bytes());
   }
+  /// False once the user is down to the descriptors that are kept for paging large files.
+  bool has_descriptors_to_spare() {
+    return descriptors_.take_for_file(user(), Index::Files::descriptors(), 0) != nullptr;
+  }
   FileLeases& leases() { return leases_; }
   Allowance& allowance() { return allowance_; }
   Indexes& indexes() { return indexes_; }

@@ -144,8 +144,9 @@ bool MappedFiles::try_to_leave(const Wish& wish) {
     access_.close_after_use(
         wish.file, lifetime_.guard([done = wish.done, mapping] { done({.left = mapping}); }));
   });
-  wish.file->shown_seal && !wish.file->is_on_server ? access_.open_index(wish.file, false, answer)
-                                                    : answer(nullptr);
+  const bool may_watch =
+      wish.file->shown_seal && !wish.file->is_on_server && access_.has_descriptors_to_spare();
+  may_watch ? access_.open_index(wish.file, false, answer) : answer(nullptr);
   return true;
 }
 // NOLINTEND(*NewDeleteLeaks)
