@@ -11,6 +11,8 @@ constexpr size_t kLeastPages = kScoutDataBytes / kPageBytes;
 constexpr size_t kMostPages = 16 * kLeastPages;
 /// A runner's tables lie in the job's memory, and are charged on top.
 constexpr ptrdiff_t kTablePages = (256 << 10) / kPageBytes;
+/// So is some of the scout's own heap and stack.
+constexpr ptrdiff_t kExtraPages = kTablePages + (256 << 10) / kPageBytes;
 /// All scouts together have at most this part of their node's memory.
 constexpr size_t kShareDivisor = 40;
 /// A thread that waits for pages needs no core, so a job may have more threads than there are
@@ -53,8 +55,8 @@ ScoutPool::Seat::Seat(ScoutPool& pool, size_t threads) : pool_(pool) {
   ++pool_.scouts_;
   pool_.pages_ += pages_;
   pool_.share_out();
-  pool_.resident_.add_fixed(pages_ + kTablePages);
-  pool_.memory_.charge(pages_ + kTablePages, [&memory = pool_.memory_, pages = pages_ + kTablePages,
+  pool_.resident_.add_fixed(pages_ + kExtraPages);
+  pool_.memory_.charge(pages_ + kExtraPages, [&memory = pool_.memory_, pages = pages_ + kExtraPages,
                                               weak = std::weak_ptr(charged_)] {
     const auto charged = weak.lock();
     charged ? void(*charged = true) : memory.release(pages);
@@ -65,8 +67,8 @@ ScoutPool::Seat::~Seat() {
   --pool_.scouts_;
   pool_.pages_ -= pages_;
   pool_.share_out();
-  pool_.resident_.add_fixed(-pages_ - kTablePages);
-  if (ready()) pool_.memory_.release(pages_ + kTablePages);
+  pool_.resident_.add_fixed(-pages_ - kExtraPages);
+  if (ready()) pool_.memory_.release(pages_ + kExtraPages);
 }
 
 size_t ScoutPool::Seat::charged_bytes() const { return (pages_ + kTablePages) * kPageBytes; }
