@@ -11,7 +11,6 @@ from test_own_filters import FORBIDS_STATX
 
 from pagelend.cluster import wait_for
 
-NAME = "look-for-a-raw-setuid-shows"
 DROPS_ROOT = """
 import ctypes, os
 heap = b"x" * (32 << 20)
@@ -27,9 +26,7 @@ print(prctl(get_dumpable) == chosen)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
-@pytest.mark.parametrize(
-    "dumpable", [0, pytest.param(1, marks=pytest.mark.open_bug(NAME, "was undone", race=True))]
-)
+@pytest.mark.parametrize("dumpable", [0, 1])
 def test_a_program_stays_as_dumpable_as_it_has_chosen(cluster, built_program, work, dumpable):
     copy_job_program(built_program, work, "raw_library")
     with heap_job(cluster.job(0, [sys.executable, "-c", DROPS_ROOT % dumpable]), cwd=work) as job:
@@ -44,7 +41,6 @@ def test_a_program_stays_as_dumpable_as_it_has_chosen(cluster, built_program, wo
     assert output == "True\n", "its choice was undone"
 
 
-@pytest.mark.open_bug(NAME, r"assert \(-31, ")
 @pytest.mark.parametrize("number", [125, 228], ids=["capget", "clock_gettime"])
 def test_a_program_starts_under_a_filter_against(cluster, work, number):
     (work / "index").touch()

@@ -9,8 +9,10 @@
 
 #include "agent/base/clock.h"
 #include "agent/base/folder.h"
+#include "agent/base/objects.h"
 #include "agent/evicting/crew.h"
 #include "agent/hooks/grant.h"
+#include "agent/hooks/libc.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -111,10 +113,27 @@ class Status {
   char text_[4096] = {};
 };
 
-bool has_capabilities() {
-  Capabilities own{};
-  own.read();
-  return own.words[0].permitted != 0 || own.words[1].permitted != 0;
+/// Programs read the time without a system call, so an inherited filter may forbid that.
+constinit auto* read_seconds = +[](long* /*unused*/) { return seconds(); };
+
+// The vDSO comes right after the program. The agent's other constructors may start its thread.
+__attribute__((constructor(101))) void find_clock() {
+  const link_map* vdso = has_gnu_libc() ? program_object().l_next : nullptr;
+  if (const Elf64_Sym* time = vdso != nullptr ? find_definition(*vdso, "__vdso_time") : nullptr)
+    read_seconds = reinterpret_cast<decltype(read_seconds)>(address_of(*vdso, *time));
+}
+
+// Any thread's change makes the process undumpable, and the program may have undone that already.
+// False while a hook might be doing so.
+bool take_wanted_late() {
+  dismiss_crew();
+  end_runners();
+  if (!process->layout.try_lock()) return false;
+  const std::scoped_lock lock(std::adopt_lock, process->layout);
+  const long dumpable = sys(SYS_prctl, PR_GET_DUMPABLE);
+  take_wanted();
+  sys(SYS_prctl, PR_SET_DUMPABLE, dumpable);
+  return true;
 }
 
 }  // namespace
@@ -148,10 +167,13 @@ void follow_raw_identity() {
   static constinit long looked_at = 0;
   static constinit bool is_past_capabilities = false;
   if (!may_open_files() || is_past_capabilities) return;
-  if (const long now = seconds(); std::exchange(looked_at, now) == now) return;
-  is_past_capabilities = !has_capabilities();
+  if (const long now = read_seconds(nullptr); std::exchange(looked_at, now) == now) return;
+  if (!process->identity.try_lock()) return;
+  const std::scoped_lock lock(std::adopt_lock, process->identity);
+  if (!may_open_files()) return;
   const Status own(AT_FDCWD, "/proc/thread-self");
-  if (!own.is_whole() || !process->identity.try_lock()) return;
+  is_past_capabilities = own.is_whole() && own.capabilities() == 0;
+  if (!own.is_whole() || is_past_capabilities) return;
   bool has_seen_any = false;
   bool are_kept = false;
   for_each_number("/proc/self/task", [&](long folder, const char* name, int /*thread*/) {
@@ -161,12 +183,12 @@ void follow_raw_identity() {
     are_kept = (own.capabilities() & ~other.capabilities()) == 0;
     if (!are_kept && !std::exchange(has_seen_any, true)) other.copy_to(wanted);
   });
-  if (has_seen_any && !are_kept) {
-    dismiss_crew();
-    end_runners();
-    take_wanted();
-  }
-  process->identity.unlock();
+  if (has_seen_any && !are_kept && !take_wanted_late()) looked_at = 0;
+}
+
+void await_look_at_identity() {
+  const SignalsBlocked signals;
+  const std::scoped_lock lock(process->identity);
 }
 
 }  // namespace pagelend::agent

@@ -15,5 +15,7 @@ void follow_identity();
 /// It calls this at each message. Once a second, that looks whether all of the program's threads
 /// have dropped rights by raw calls.
 void follow_raw_identity();
+/// Returns once such a look has ended.
+void await_look_at_identity();
 
 }  // namespace pagelend::agent

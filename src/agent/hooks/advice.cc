@@ -1,6 +1,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include "agent/attaching/identity.h"
 #include "agent/evicting/crew.h"
 #include "agent/evicting/move_turn.h"
 #include "agent/files/anchors.h"
@@ -159,6 +160,7 @@ void before_own_filter() {
   const WithoutScouts for_good;
   bar_runners();
   leave_counting_to_node(Session());
+  await_look_at_identity();
   await_crews_end();
   end_lines();
 }
