@@ -8,6 +8,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "core/base/check.h"
 #include "store/sector_cipher.h"
@@ -98,8 +99,10 @@ std::error_code move_bytes(int fd, const Transfer& transfer) {
 // Others read the pieces meanwhile, so they are encrypted into a buffer. It is mapped, since each
 // worker's part of the heap would keep one for good.
 std::error_code write_encrypted(int fd, const Transfer& transfer, const DiskKey& key) {
-  constexpr size_t kMostBytes = size_t{256} << 10U;
-  const size_t room = std::min(transfer.bytes(), kMostBytes);
+  // Nobody is charged for the buffers, so only one at a time is large.
+  static std::mutex large;
+  const std::unique_lock is_large(large, std::try_to_lock);
+  const size_t room = std::min(transfer.bytes(), (is_large ? 32 : 8) * kSectorBytes);
   void* const mapped = mmap(nullptr, room, PROT_READ | PROT_WRITE,
                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
   if (mapped == MAP_FAILED) throw std::bad_alloc();  // An error would end the job.
