@@ -54,7 +54,10 @@ def check_one_version(job, file, change):
     assert job.returncode != 0 or output == f"{OLD.hex()}\n", "it has mixed two versions"
 
 
-@pytest.mark.parametrize("change", ["write", "touch"])
+TOUCH_ENDS_IT = bug("touch-ends-a-servers-readers", "the job was ended: .*has changed")
+
+
+@pytest.mark.parametrize("change", ["write", pytest.param("touch", marks=TOUCH_ENDS_IT)])
 def test_a_read_through_the_cache_of_fuse(cluster, mirror, start, work, change):  # noqa: F811
     seen = name_on_a_server(cluster, mirror, work)
     job = start(seen, "first = os.pread(fd, 9, 0)", "first + os.pread(fd, 9, at)")

@@ -42,7 +42,6 @@ def test_a_mount_gives_no_half_written_file_of_a_server(source, on_server, unsea
     assert set(got) != set(b"hno"), "it has bytes of two releases"
 
 
-@pytest.mark.open_bug("job-reads-a-half-written-file", "two releases", race=True)
 def test_nor_does_a_job_read_one(cluster, source, on_server):
     (on_server / "index").write_bytes(OLD)
     index = source / "served/index"

@@ -269,6 +269,9 @@ bool OneRead::adopt(const Version& version, const ReadHistory& history) {
   }
   if (seen == Status::ok || seen == Status::damaged) return seen == Status::ok;
   if (seen == Status::lost) lane().disconnect();
+  // A server's file may be half written, however long it has been at rest.
+  if (may_have_server(version.device) && version.file.mtime_ns != before.file.mtime_ns)
+    return false;
   if (opening_.open_at_node(lane(), waiter_) == Status::lost) {
     lane().disconnect();
     opening_.handle = kNoHandleYet;
