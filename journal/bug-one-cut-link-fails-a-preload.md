@@ -8,6 +8,6 @@
 
 **Fix.** A holder that is still a member after those 12 epochs answers the others. The count then begins again, and believes the homes. The wait remains.
 
-**What is left.** In 2 of 10 runs it still fails, with 7.2 or 7.5 of 8 MiB counted. The cause has not been found. The two nodes are also homes, which may disagree with the others.
+**What is left.** While each count waited anew, 3 of 19 runs still failed, with some 7 of 8 MiB counted. With one wait for each preload, none of 27 did. The two nodes are also homes, and may forget each other during a wait. That cause is unproved, so the test keeps its mark.
 
 **Test.** `test_a_lender_counts_that_only_the_others_can_reach` may fail.

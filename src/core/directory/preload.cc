@@ -107,7 +107,6 @@ void Preload::end_pass() {
     is_over_ = pages_ == layout_.pages() || is_too_big || has_stalled_ || pass_ == kMaxPasses;
   }
   if (is_over_) step_.cancel();
-  believes_homes_ = false;
   begin_pass();
 }
 

@@ -51,7 +51,7 @@ class Preload {
   PageIndex pages_ = 0;
   /// Those that this pass has asked.
   std::set<Peer> asked_;
-  /// This pass counts silent members too.
+  /// Silent members are counted too, once it has waited for one in vain.
   bool believes_homes_ = false;
   bool has_lacked_ = false;
   bool has_stalled_ = false;
