@@ -17,4 +17,14 @@ A script whose trigger did not come about is skipped, and one whose set-up or jo
 a job can end before it is warned of unpaged memory, and Slurm shows a job as running if the kernel has killed `slurmstepd` too.
 
 **Not done.** The quick rounds whose jobs map files still take any `no-excess` for [one bug](bug-kernels-mappings-pass-the-limit.md). In one run on a busy machine, only `emptied` showed it.
-Of the loosened tests that the audit lists, only the Slurm tests' default options and the checker's refusal of ESTALE are restored.
+
+## The audit's rows
+
+| Row | State |
+|---|---|
+| Slurm's tests without scouts, and ESTALE from a mount | Restored |
+| The round `server` need stop nothing | Restored |
+| A pool's evidence was free | A worker must now find a page of its heap that another process maps. |
+| Any failure of `preload` passed | It now needs a fault meanwhile, or the want of room. Status 0 is still not checked, and no quick round has a preload. |
+| A runner's code is uncharged | [Open](bug-runners-code-is-uncharged.md) |
+| All others | Not yet restored |
