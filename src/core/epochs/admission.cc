@@ -64,6 +64,7 @@ Rank choose_admitted(const std::vector<StarvedJobs>& starved, uint64_t free_page
 Rank Admission::join(Applicant& applicant, std::optional<Rank> earlier) {
   const Rank rank = earlier.value_or(std::max(epoch_ << 16U | tie_breaker_, last_given_ + 1));
   last_given_ = std::max(last_given_, rank);
+  if (earlier) inherited_epoch_ = std::max(inherited_epoch_, rank >> 16U);
   entries_.push_back({&applicant, rank});
   return rank;
 }

@@ -52,6 +52,8 @@ class Admission {
   /// Returns its rank, which is `earlier` if an earlier daemon has given it that.
   Rank join(Applicant& applicant, std::optional<Rank> earlier = std::nullopt);
   void leave(Applicant& applicant);
+  /// The last epoch in which an earlier daemon ranked one of them, or 0.
+  uint64_t inherited_epoch() const { return inherited_epoch_; }
 
   std::vector<StarvedJobs> report(Time now);
   /// As of the last report.
@@ -70,6 +72,7 @@ class Admission {
 
   uint16_t tie_breaker_;
   uint64_t epoch_ = 0;
+  uint64_t inherited_epoch_ = 0;
   Rank last_given_ = 0;
   Time reported_{};
   std::vector<Entry> entries_;

@@ -71,6 +71,7 @@ class Epochs final : private Rounds::Listener {
  private:
   std::pair<Summary, size_t> report(Age cutoff) override;
   void planned(const Plan& plan) override;
+  uint64_t inherited_epoch() override { return budget_.admission()->inherited_epoch(); }
   void renew();
 
   Timers& timers_;

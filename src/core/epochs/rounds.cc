@@ -141,7 +141,7 @@ Report Rounds::own_report() {
                 .summary = summary,
                 .present = discovery_.known_joiners(),
                 .absent = discovery_.absent_seed(),
-                .highest = succession_.highest()};
+                .highest = std::max(succession_.highest(), listener_.inherited_epoch())};
   keep_some(report.present, Report::kMaxPresent, context_.random);
   if (weight > 0) report.weights.push_back({self.address, Amount(weight)});
   if (!roster_.contains(self) || roster_.doubts(self.address)) {

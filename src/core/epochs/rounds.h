@@ -23,6 +23,8 @@ class Rounds final : private Discovery::Listener, private RosterSync::Listener {
     virtual std::pair<Summary, size_t> report(Age cutoff) = 0;
     /// The plan, with this node's sample.
     virtual void planned(const Plan& plan) = 0;
+    /// Jobs are ranked by epoch, so the count must go on from here even if all daemons are new.
+    virtual uint64_t inherited_epoch() = 0;
   };
 
   Rounds(Context& context, ControlLink& link, Pace pace, Roster& roster, std::vector<Address> seeds,
