@@ -5,6 +5,9 @@
 **Cause.** A client cannot tell `touch` from a writer that has not yet finished. A seal can, so sealed indexes are spared.
 A local file system without a device of its own, such as Btrfs, counts as a server wherever the node's watch cannot tell, as after a restart.
 
+The tester of reads found three more cases in the code, and ran none. One is a rewrite with the same bytes. One is an inherited descriptor with stale attributes while the daemon is away.
+One is a file of the same size that is renamed over the index, on a FUSE server that has no inode numbers.
+
 **What failed.** Reading again all that the process has read proves nothing about the rest.
 
 **Test.** `test_a_read_through_the_cache_of_fuse[touch]` is expected to fail.
