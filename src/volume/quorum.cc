@@ -188,6 +188,7 @@ bool Quorum::has_quorum(const std::vector<Address>& witnesses) const {
 void Quorum::advance() {
   if (complete_ || !has_quorum(root_.witnesses) || !has_quorum(root_.former)) return;
   if (phase_ != Phase::telling) return judge();
+  if (context_.now() < found_commit_due_) return;
   complete_ = true;
   lease_until_ = began_ + kLease;
   noted_ = request_.note.mark;
@@ -213,6 +214,7 @@ void Quorum::judge() {
   }
   // Clocks may differ in speed by a tenth.
   if (newest.term != Term{}) earlier_leases_until_ = context_.now() + kLease + kLease / 10;
+  if (is_ours(newest) && newest.mark != root_.mark) found_commit_due_ = earlier_leases_until_;
   begin(phase_ == Phase::asking ? Phase::claiming : Phase::telling);
 }
 

@@ -130,6 +130,8 @@ class Quorum {
   Time lease_until_{};
   /// Commits that have been noted wait here for the leases of earlier terms to end.
   Time earlier_leases_until_{};
+  /// The same for one that a claim has found without a note, and for which no flush would wait.
+  Time found_commit_due_{};
   std::vector<std::function<void()>> held_;
   Timer release_held_{context_.timers, [this] {
                         for (const auto& noted : std::exchange(held_, {})) noted();

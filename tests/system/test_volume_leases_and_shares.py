@@ -15,7 +15,6 @@ from test_volume_witnesses import read
 from test_volumes import MIB, PAGE, connect
 
 
-@pytest.mark.open_bug("restart-skips-a-clones-lease", "old data is served", race=True)
 def test_a_flush_after_a_restart_outlasts_a_clones_lease(start_cluster):
     cluster = nodes(start_cluster, 6)
     first = create(cluster)
@@ -41,7 +40,6 @@ def test_a_flush_after_a_restart_outlasts_a_clones_lease(start_cluster):
             pytest.fail(f"{reader.pread(3, 0).decode()} data is served")
 
 
-@pytest.mark.open_bug("slow-witnesses-take-reads-one-by-one", "a round of its own", race=True)
 def test_reads_that_came_together_share_an_answer_of_slow_witnesses(start_cluster):
     cluster = nodes(start_cluster, 4)
     with connect(create(cluster)) as client:
@@ -56,7 +54,6 @@ def test_reads_that_came_together_share_an_answer_of_slow_witnesses(start_cluste
         assert all(each.to_bytearray() == b"new" for each in buffers)
 
 
-@pytest.mark.open_bug("reused-name-drops-unsaved-writes", "answered writes are lost", race=True)
 def test_a_renamed_volume_keeps_its_writes_though_another_has_its_name(site, uri):  # noqa: F811
     volume(site, 0, "create", "next", "1M")
     site.daemons[0].terminate()

@@ -132,10 +132,17 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
   const auto is_there = [&](const std::string& name) {
     return std::ranges::count(files, name, &VolumeFolder::Found::name) != 0;
   };
+  const auto has_owner = [&](const ChangeFiles::Label& label) {
+    const auto file = std::ranges::find(files, label.volume, &VolumeFolder::Found::name);
+    if (file == files.end()) return false;
+    const auto& root = file->root;
+    return !root || label.follows(root->id) ||
+           (root->id.generation == label.begun.generation && root->id > label.begun);
+  };
   for (const VolumeFolder::Found& file : files) {
     if (!is_valid_name(file.name)) continue;
     if (!file.root) spdlog::error("volume {} cannot be used: {}", file.name, file.error);
-    if (file.root) unsaved_.follow_renaming(file.name, file.root->id, is_there);
+    if (file.root) unsaved_.follow_renaming(file.name, file.root->id, has_owner);
     adopt(file);
   }
   last_commits_.note_absences(is_there);

@@ -100,11 +100,11 @@ bool Session::take_request() {
 
 bool Session::may_read() {
   const volume::Log& log = terms_.volume->log();
-  if (!log.root().strict || skips_reads_ || std::exchange(is_confirmed_, false)) return true;
+  if (!log.root().strict || skips_reads_ || confirmed_receipts_ == stream_.receipts()) return true;
   if (awaits_lease_) return false;
-  awaits_lease_ = !log.may_read(lifetime_.guard([this] {
+  awaits_lease_ = !log.may_read(lifetime_.guard([this, receipts = stream_.receipts()] {
     awaits_lease_ = false;
-    is_confirmed_ = true;
+    confirmed_receipts_ = receipts;
     wake_();
   }));
   return !awaits_lease_;

@@ -80,9 +80,10 @@ class Session {
   /// A simple reply is being sent piece by piece, so no other may come between.
   bool exclusive_ = false;
   std::vector<Place> held_replies_;
-  /// The next request reads a strict volume: its witnesses have been asked, or have answered.
+  /// The next request reads a strict volume: its witnesses have been asked.
   bool awaits_lease_ = false;
-  bool is_confirmed_ = false;
+  /// Their answer holds for all requests that had been received when they were asked.
+  uint64_t confirmed_receipts_ = 0;
   bool took_long_ = false;
   bool skips_reads_ = false;
   bool stops_ = false;

@@ -39,11 +39,11 @@ UnsavedWrites::UnsavedWrites(Cache& cache, FileDisk& disk, const std::filesystem
 }
 
 // The files stay under the old name too, since this may be a copy of a volume that will return.
-void UnsavedWrites::follow_renaming(Name name, CommitId found,
-                                    const std::function<bool(Name)>& is_there) {
+void UnsavedWrites::follow_renaming(
+    Name name, CommitId found, const std::function<bool(const ChangeFiles::Label&)>& has_owner) {
   for (const auto& [former, track] : tracks_) {
     for (const Part& part : track.parts) {
-      if (found.generation == 0 || !part.label.follows(found) || is_there(former)) continue;
+      if (found.generation == 0 || !part.label.follows(found) || has_owner(part.label)) continue;
       ChangeFiles::Label label = part.label;
       label.volume = name;
       if (find(label) != nullptr) continue;

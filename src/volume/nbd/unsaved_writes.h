@@ -21,10 +21,10 @@ class UnsavedWrites {
   UnsavedWrites(Cache& cache, FileDisk& disk, const std::filesystem::path& run_dir,
                 std::function<void(Name)> save);
 
-  /// Gives a volume what was left for its commit under a name that `is_there` denies. It waits for
-  /// the disk, so it is only for the node's start.
+  /// Gives a volume what was left for its commit under another name, unless that `has_owner`. It
+  /// waits for the disk, so it is only for the node's start.
   void follow_renaming(Name name, volume::CommitId found,
-                       const std::function<bool(Name)>& is_there);
+                       const std::function<bool(const ChangeFiles::Label&)>& has_owner);
   /// Whether an earlier daemon has left something to do for a volume with this commit.
   bool concerns(Name name, volume::CommitId found) const;
   /// The volume has been loaded with this commit. Nothing may change it before `restore` is done.
