@@ -8,6 +8,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -398,3 +399,17 @@ def test_nor_does_a_program_in_the_top_get_the_next_releases_files(source, unsea
     seen = shell(f"cat names; (cd {work}; mv source old; mv new source); cat names || :", unsealed)
     assert seen != "1\n2\n", "it has got the next release"
     assert seen in ("1\n", "1\n1\n")
+
+
+def test_a_bound_file_can_be_mapped_just_as_it_settles(source, unsealed, work):
+    shell(f"touch bound; mount --bind {unsealed}/index bound", work)
+    try:
+        with open(work / "bound", "rb") as held:
+            assert held.read() == CONTENT
+            for step in range(60):
+                os.utime(source / "index")
+                time.sleep(step / 2000)
+                with open(work / "bound", "rb") as file:
+                    assert mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)[:9] == CONTENT[:9]
+    finally:
+        run(["umount", "--lazy", work / "bound"])

@@ -167,8 +167,12 @@ void OpenFiles::open(Ledger::Opening& opening, uint32_t thread) {
   opening.uses_cache = content ? mount::is_up_to_date(*content, found, caller) : !is_open(node);
   if (!opening.uses_cache) {
     ask_for_new_look_up(node, thread, last_try);
-    opening.uses_cache = last_try == node && content && content->prove(caller, source.get()) &&
-                         mount::is_up_to_date(*content, found, caller);
+    // A proof during which the file settles ends no doubt, but the next one does.
+    for (int proofs = 0; proofs < 2 && !opening.uses_cache && last_try == node && content &&
+                         content->prove(caller, source.get());
+         ++proofs) {
+      opening.uses_cache = mount::is_up_to_date(*content, found, caller);
+    }
   }
   if (!opening.uses_cache) {
     content = std::make_shared<Content>(kernel_, 0, source.get(), caller, Content::Legacy{});
