@@ -71,7 +71,7 @@ ScoutPool::Seat::~Seat() {
   if (ready()) pool_.memory_.release(pages_ + kExtraPages);
 }
 
-size_t ScoutPool::Seat::charged_bytes() const { return (pages_ + kTablePages) * kPageBytes; }
+size_t ScoutPool::Seat::charged_bytes() const { return (pages_ + kExtraPages) * kPageBytes; }
 
 void ScoutPool::share_out() {
   const size_t shares = std::max<size_t>(scouts_, 1);

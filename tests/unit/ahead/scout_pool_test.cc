@@ -14,7 +14,7 @@ class ScoutPoolTest : public testing::Test {
   ScoutPoolTest() { PL_CHECK(memory_.try_charge(memory_.usable())); }
 
   void make_room() {
-    memory_.release(100);
+    memory_.release(200);
     world_.run_for(1ms);
   }
 
@@ -32,7 +32,7 @@ TEST_F(ScoutPoolTest, AScoutWaitsForRoomOnAFullNode) {
   EXPECT_EQ(memory_.own(), memory_.usable());
   make_room();
   EXPECT_TRUE(seat.ready());
-  EXPECT_EQ(memory_.room(), 100 - seat.charged_bytes() / kPageBytes);
+  EXPECT_EQ(memory_.room(), 200 - seat.charged_bytes() / kPageBytes);
 }
 
 TEST_F(ScoutPoolTest, ASeatThatIsGivenUpWhileItWaitsLeavesNoCharge) {
@@ -40,7 +40,7 @@ TEST_F(ScoutPoolTest, ASeatThatIsGivenUpWhileItWaitsLeavesNoCharge) {
     const ScoutPool::Seat seat(pool_);
   }
   make_room();
-  EXPECT_EQ(memory_.room(), 100);
+  EXPECT_EQ(memory_.room(), 200);
 }
 
 TEST_F(ScoutPoolTest, ScoutsOfALargeNodeMayAskForMore) {
