@@ -27,3 +27,25 @@ Writers now wait when [the kept writes](unsaved-writes.md) have no room, so a co
 Both fixes stay, and nothing was tuned.
 
 Not measured: the nights, a cold index on 50 nodes, jobs that fit, and the start of a Slurm step, which now asks the controller.
+
+## With stalls and the encrypted scratch
+
+fd1fbe3e and 72cbc3f2 ran in the same way, with `bench/run micro --seconds 1 faults latency sequential rewrite kraken2 volume-loads`.
+
+| Measure | 0.4.0 | With the fixes | Change of the median |
+|---|---|---|---|
+| Faults a second, 1 thread | 6,578, 6,491, 5,806 | 5,404, 4,447, 4,234 | **-31%** |
+| 4 threads | 23,585, 23,028, 21,049 | 17,032, 17,498, 15,956 | **-26%** |
+| 16 threads | 42,407, 37,558, 35,937 | 33,990, 16,668, 32,330 | **-14%** |
+| A remote fault, median µs | 191, 194, 193 | 210, 200, 224 | **+9%** |
+| Its 99th percentile | 489, 504, 535 | 625, 543, 755 | **+24%** |
+| A scan from lenders, MB/s | 864, 850, 656 | 656, 633, 588 | **-25%** |
+| A rewrite, MB/s | 209, 194, 148 | 149, 150, 125 | **-23%** |
+| kraken2, s | 2.44, 2.51, 2.67 | 2.75, 2.95, 3.28 | **+18%** |
+| `nbdcopy` into a volume, MB/s | 182, 182, 181 | 145, 144, 146 | **-20%** |
+| Writes of 1 MiB at depth 1, MB/s | 193, 196, 195 | 49, 49, 48 | **-75%** |
+| Writes of 4 KiB at depth 1, a second | 4,618, 4,620, 4,406 | 2,374, 2,044, 2,593 | **-49%** |
+| At depth 32 | 19,171, 19,250, 19,261 | 6,006, 5,398, 5,568 | **-71%** |
+| Reads of 4 KiB at depth 32 | 72,066, 97,588, 81,460 | 96,666, 89,041, 97,820 | Within the noise |
+
+Most of the paging's loss is probably the [hand-over of each call](stalls.md), but no fix was timed alone. Reads of indexes, strict volumes and a cluster that has changed its key were not timed.

@@ -44,8 +44,13 @@ def half_dead_volume(cluster, *options):
 
 
 def leave_free(disk, size):
+    """A node may take some of the space after the look at it."""
     with open(disk / "other", "wb") as other:
-        os.posix_fallocate(other.fileno(), 0, shutil.disk_usage(disk).free - size)
+        while (free := shutil.disk_usage(disk).free) > size:
+            try:
+                os.posix_fallocate(other.fileno(), other.seek(0, os.SEEK_END), free - size)
+            except OSError as error:
+                assert error.errno == errno.ENOSPC
 
 
 def test_cleaning_takes_little_of_a_tight_disk_while_a_commit_waits(cluster, small_disk):
