@@ -95,7 +95,7 @@ def test_processes_that_together_keep_more_than_the_cap_end_their_job(
 def test_no_dirty_page_is_reclaimed_beside_swap_where_mbind_is_refused(cluster, work, scenarios):
     """A direct read from NFS could be lost there. A failing sysinfo counts as swap."""
     refusals = ["-e", "trace=mbind,sysinfo", "-e", "inject=mbind,sysinfo:error=EPERM"]
-    trace = ["strace", "-f", "--seccomp-bpf", "-o", work / "calls", *refusals]
+    trace = ["strace", "-Df", "--seccomp-bpf", "-o", work / "calls", *refusals]
     done, report = run_job(cluster, work, [scenarios, "pipe_holds_dirty_pages"], prefix=trace)
     assert done.returncode == 125 and "cannot leave" in done.stderr
     assert report["evictions"]["dirty"] == 0
@@ -104,7 +104,14 @@ def test_no_dirty_page_is_reclaimed_beside_swap_where_mbind_is_refused(cluster, 
 def test_nor_is_a_clean_one(cluster, work, scenarios):
     """A pipe that holds it would miss a later write. Here the swap comes after 1000 batches."""
     refusals = ["-e", "inject=mbind:error=EPERM", "-e", "inject=sysinfo:error=EPERM:when=1000+"]
-    trace = ["strace", "-f", "--seccomp-bpf", "-o", work / "calls", "-etrace=mbind,sysinfo,madvise"]
+    trace = [
+        "strace",
+        "-Df",
+        "--seccomp-bpf",
+        "-o",
+        work / "calls",
+        "-etrace=mbind,sysinfo,madvise",
+    ]
     command = [scenarios, "overflow_with_clean_pages"]
     done, report = run_job(cluster, work, command, prefix=[*trace, *refusals])
     assert done.returncode == 125 and "cannot leave" in done.stderr
