@@ -8,3 +8,6 @@ The first guess was the last loop, where a woken `pagelend run` ends its compani
 **Fix.** `proc.signal_all` passes over a process that has gone. Eight files of tests had such loops, and use it now. No assertion, limit or order of signals has changed.
 
 The same look showed that `tests/bugs` needs `bindfs`, which no list of packages had.
+
+Later `test_no_stage_commits_half_a_result[disk-True]` failed alike, in 4 of 45 runs on a busy machine: the keeper that it had stopped had gone with its job. What ended that keeper was not traced.
+Three such calls use `signal_all` too, and that case then passed 72 of 72 runs.

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
+from harness import proc
 from pager_kit import MIB, TIMEOUT, is_gone, parent_of
 
 from pagelend.cluster import wait_for
@@ -145,7 +146,7 @@ def test_the_nodes_loop_does_not_go_through_a_job_of_many_processes(start_cluste
             wait_for(lambda: is_gone(shell), "the node to end the job", TIMEOUT)
             reads = reads_of_loop() - before
         finally:
-            os.kill(keeper, signal.SIGCONT)
+            proc.signal_all([keeper], signal.SIGCONT)
         assert job.wait(TIMEOUT) == 125
     assert 0 < reads < 1000
     assert not (work / "committed").exists()

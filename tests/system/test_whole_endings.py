@@ -6,6 +6,7 @@ import signal
 import subprocess
 
 import pytest
+from harness import proc
 from pager_kit import TIMEOUT, is_gone, parent_of
 
 from pagelend.cluster import holder_of, wait_for
@@ -64,7 +65,7 @@ def test_no_stage_commits_half_a_result(start_cluster, work, victims, is_keeper_
             try:
                 wait_for(lambda: is_gone(stage), "the stage's end without the keeper", TIMEOUT / 4)
             finally:
-                os.kill(pids["keeper"], signal.SIGCONT)
+                proc.signal_all([pids["keeper"]], signal.SIGCONT)
         assert job.wait(TIMEOUT) == (-signal.SIGKILL if "run" in victims else 125)
         # The command would exit by itself if its input were closed.
         wait_for(lambda: is_gone(stage), "the stage to be ended", TIMEOUT)
@@ -95,6 +96,6 @@ def test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder(start_clust
             with contextlib.suppress(TimeoutError):
                 wait_for((work / "committed").exists, "the symptom", 2)
         finally:
-            os.kill(keeper, signal.SIGCONT)
+            proc.signal_all([keeper], signal.SIGCONT)
         assert job.wait(TIMEOUT) == 125
     assert not (work / "committed").exists(), "the stage saw its producer die"
