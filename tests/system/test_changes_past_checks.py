@@ -1,0 +1,45 @@
+"""Writes to an index that its reader's checks miss."""
+
+import os
+
+import pytest
+import test_unchecked_reads as unchecked
+from reads_kit import CONTENT, overwrite, uncache
+from test_unchecked_reads import PLACE, assert_never_succeeds_with, start
+
+cluster, index = unchecked.cluster, unchecked.index
+
+HALF = pytest.mark.open_bug("half-written-file-after-a-restart", "it took wrong bytes", race=True)
+SENT = pytest.mark.open_bug("sent-pages-change-after-their-check", "it took wrong bytes", race=True)
+PIPE = "r, w = os.pipe()"
+SOCKET = "import socket; r, w = (end.detach() for end in socket.socketpair())"
+
+
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=HALF)])
+def test_a_job_overtakes_the_writer_of_a_local_index(cluster, work, restarts):
+    file = work / "index"
+    file.write_bytes(CONTENT)
+    uncache(file)
+    words = [cluster.program, "run", "--index", file]
+    cluster.job = lambda node, command: [*words, *cluster.target(node), "--", *command]
+    job = start(cluster, file, then="os.pread(fd, 9, 1 << 20) + os.pread(fd, 9, at)")
+    if restarts:
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+    with open(file, "r+b") as writer:
+        os.pwrite(writer.fileno(), b"new bytes", 1 << 20)
+        assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
+
+
+@pytest.mark.parametrize(
+    "sends",
+    [
+        pytest.param(f"{PIPE}; os.write(w, os.pread(fd, 9, at))", id="write"),
+        pytest.param(f"{PIPE}; os.splice(fd, w, 9, at)", id="splice", marks=SENT),
+        pytest.param(f"{SOCKET}; os.sendfile(w, fd, at, 9)", id="sendfile", marks=SENT),
+    ],
+)
+def test_a_sealed_index_is_written_before_its_receiver_reads(cluster, index, sends):
+    job = start(cluster, index, sends, "os.read(r, 9)")
+    overwrite(index, PLACE)
+    assert_never_succeeds_with(b"new bytes", job)
