@@ -5,6 +5,8 @@
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
 
+#include <map>
+
 #include "seal/file_system.h"
 #include "seal/nfs4_list.h"
 #include "seal/page_run.h"
@@ -37,13 +39,31 @@ std::vector<Sha256> hash_pages(int file, uint64_t file_bytes, uint64_t group) {
   return digests;
 }
 
+bool reads_its_server(int file, const FileSystem& system) {
+  return system.is_file_server() && (fcntl(file, F_GETFL) & O_DIRECT) != 0;
+}
+
+/// The digests of a few pages, from the first to the last. They show a builder on the server where
+/// `rest_of_write_back` is misled. They end at one that cannot be read.
+std::map<uint64_t, Sha256> sample(int file, uint64_t file_bytes) {
+  constexpr uint64_t kSteps = 7;
+  std::map<uint64_t, Sha256> digests;
+  for (uint64_t step = 0; step <= kSteps; ++step) try {
+      const PageRun run((SealLayout{file_bytes}.pages() - 1) * step / kSteps, 1, file_bytes);
+      if (run.read_from(file)) digests[run.first()] = sha256(run.page(0));
+    } catch (const std::system_error&) {
+      break;
+    }
+  return digests;
+}
+
 void require(bool condition, const char* otherwise) {
   if (!condition) throw std::runtime_error(otherwise);
 }
 
 // Anybody may have put anything under the seal's name, so it is examined before it is opened.
 Fd open_beside(const std::filesystem::path& file, dev_t device, bool may_fail) {
-  struct stat seal{};
+  struct stat seal {};
   const Fd named = find_regular_file(seal_path(file), seal);
   if (!named || seal.st_dev != device) return {};
   const int opened = open(name_in_proc(named.get()).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
@@ -53,7 +73,7 @@ Fd open_beside(const std::filesystem::path& file, dev_t device, bool may_fail) {
 // Root owns other files whose content a user may have chosen, and a mount can give one any name.
 // Only Linux 5.8 and later show that.
 bool is_named_as_seal_of(int seal, const std::filesystem::path& file, uid_t shown_by) {
-  struct statx status{};
+  struct statx status {};
   return statx(seal, "", AT_EMPTY_PATH, 0, &status) == 0 &&
          (shown_by == 0 || (status.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) != 0) &&
          (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
@@ -67,7 +87,7 @@ uid_t alone(const Seal::Trust& trust) {
 
 // A job may have a view of its own, in which every mount is nosuid.
 bool has_true_owners(const std::filesystem::path& path, const struct stat& file) {
-  struct stat found{};
+  struct stat found {};
   const Fd named = find_regular_file(path, found);
   return named && found.st_dev == file.st_dev && FileSystem(named.get()).has_true_owners();
 }
@@ -75,7 +95,7 @@ bool has_true_owners(const std::filesystem::path& path, const struct stat& file)
 // A group or an access list may have fewer rights than others. A container's path may lead
 // elsewhere here.
 bool anybody_may_read(std::filesystem::path path, const struct stat& file) {
-  struct stat status{};
+  struct stat status {};
   if (stat(path.c_str(), &status) != 0 || status.st_dev != file.st_dev ||
       status.st_ino != file.st_ino) {
     return false;
@@ -107,12 +127,21 @@ Seal::Seal(int file, const Trust& trust, Fd shown)
           fingerprint(), fingerprint_of_identity(file, status, file_path_).value_or(random_key())});
       maker_ = kRootAlone;
     }
+    if (reads_its_server(file, system)) compare_samples(file);
   } catch (const std::runtime_error&) {
     if (!trust.is_named && !lies_in(trust.folders, file_path_)) throw;
     seal_ = {};
     take_word(file, system, status, trust);
   }
   if (!anybody_may_read(file_path_, status)) named_only_to_ = trust.user;
+}
+
+void Seal::compare_samples(int file) {
+  for (const auto& [page, digest] : sample(file, file_bytes())) {
+    const std::vector<Sha256> sealed = page_digests(page / SealLayout::kGroupPages);
+    is_refuted_ |= !sealed.empty() && sealed[page % SealLayout::kGroupPages] != digest;
+  }
+  if (is_refuted_) own_name_ = random_key();
 }
 
 void Seal::take_word(int file, const FileSystem& system, const struct stat& status,
@@ -124,12 +153,16 @@ void Seal::take_word(int file, const FileSystem& system, const struct stat& stat
           "it is on a file system in memory, where a change can go unnoticed");
   require(!system.is_overlay(), "it is on an overlay, where a change can go unnoticed");
   watch_ = std::make_unique<ChangeWatch>(file, version());
-  const bool may_be_stale = system.is_file_server() && ((fcntl(file, F_GETFL) & O_DIRECT) == 0 ||
+  const bool may_be_stale = system.is_file_server() && (!reads_its_server(file, system) ||
                                                         rest_of_write_back(header_.file) > 0s);
   const std::optional<Sha256> fingerprint =
       may_be_stale ? std::nullopt : fingerprint_of_identity(file, status, file_path_);
   is_shared_ = fingerprint.has_value();
   header_.fingerprint = fingerprint.value_or(random_key());
+  if (is_shared_ && system.is_file_server()) {
+    for (const auto& [page, digest] : sample(file, file_bytes()))
+      header_.fingerprint = digest_of_group(std::array{header_.fingerprint, digest});
+  }
   maker_ = lies_in(trust.folders, file_path_) ? 0 : trust.user;
   // The fingerprint of a server's file has that server's name.
   if (!system.is_file_server() && !system.has_true_owners() && !has_true_owners(file_path_, status))

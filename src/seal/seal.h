@@ -65,6 +65,11 @@ class Seal {
   static constexpr uid_t kRootAlone = UINT32_MAX;
   static constexpr uid_t kSealerAlone = UINT32_MAX - 1;
   uid_t maker() const { return maker_; }
+  /// A sample of a server's file has differed from it. The file then gets no page of the cluster's
+  /// copy, and its own are still checked.
+  bool is_refuted() const { return is_refuted_; }
+  const Sha256& sealed_fingerprint() const { return header_.fingerprint; }
+  /// The name of its pages in the cluster.
   const Sha256& fingerprint() const { return own_name_ ? *own_name_ : header_.fingerprint; }
   const FileIdentity& file() const { return header_.file; }
   Version version() const { return {device_, header_.file}; }
@@ -107,6 +112,7 @@ class Seal {
   };
 
   void find(const FileSystem& system, const struct stat& status, const Trust& trust, Fd shown);
+  void compare_samples(int file);
   void take_word(int file, const FileSystem& system, const struct stat& status, const Trust& trust);
   void read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes);
   /// Reads them once. Throws std::system_error.
@@ -122,9 +128,10 @@ class Seal {
   bool is_on_server_ = false;
   bool is_local_ = false;
   bool is_shared_ = true;
+  bool is_refuted_ = false;
   std::optional<uid_t> named_only_to_;
   SealHeader header_;
-  /// See Trust::caller.
+  /// See Trust::caller and `is_refuted`.
   std::optional<Sha256> own_name_;
   std::unique_ptr<ChangeWatch> watch_;
   std::unique_ptr<Groups> groups_ = std::make_unique<Groups>();

@@ -20,8 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// As in `rest_of_write_back`.
-constexpr Duration kWriteBack = 1min;
 constexpr const char* kChanged = "it was opened for writing, or changed, while it was being sealed";
 
 void write_at(int file, uint64_t offset, Bytes bytes) {
@@ -82,17 +80,21 @@ class Source {
                                                          : identity().tick());
   }
 
-  /// From then on, so does a store by a program that has it mapped on its server.
-  void outlast_write_back(const std::function<void(uint64_t)>& progress) const {
+  /// From then on, so does a store by a program that has it mapped on its server. A file that has
+  /// just been made there tells its time.
+  void outlast_write_back(int new_file, const std::function<void(uint64_t)>& progress) const {
     if (!system_.is_file_server()) return;
-    const Time end = Time::clock::now() + std::min(rest_of_write_back(identity()), kWriteBack);
+    const Duration now(FileIdentity::of(fresh_status(new_file)).ctime_ns);
+    const Time end =
+        Time::clock::now() + std::min(rest_of_write_back(identity(), now), kLongestWriteBack);
     for (; Time::clock::now() < end; std::this_thread::sleep_for(100ms)) progress(0);
   }
 
   /// Whether that seal was made so soon after a change that such a store may have followed unseen.
   bool was_sealed_early(const Seal& seal) const {
     const int64_t sealed_at = FileIdentity::of(fresh_status(seal.fd())).ctime_ns;
-    return system_.is_file_server() && Duration(sealed_at - identity().ctime_ns) < kWriteBack;
+    return system_.is_file_server() &&
+           Duration(sealed_at - identity().ctime_ns) < kLongestWriteBack;
   }
 
   void check_unchanged() const {
@@ -216,7 +218,7 @@ std::vector<Sha256> digest_groups(const Source& source, const Draft& draft, size
 
 std::optional<Seal> present_seal(const Source& source) try {
   Seal seal(source.fd(), {.user = geteuid()});
-  return seal.is_whole() ? std::optional(std::move(seal)) : std::nullopt;
+  return seal.is_whole() && !seal.is_refuted() ? std::optional(std::move(seal)) : std::nullopt;
 } catch (const std::runtime_error&) {
   return std::nullopt;
 }
@@ -249,7 +251,7 @@ Sealed seal_file(const fs::path& path, size_t threads,
         owner));
   }
   source.outlast_tick();
-  source.outlast_write_back(progress);
+  source.outlast_write_back(draft.fd(), progress);
   const std::vector<Sha256> groups = digest_groups(source, draft, threads, progress);
   const SealHeader header{.file = source.identity(),
                           .fingerprint = fingerprint_of(source.identity().size, groups)};

@@ -18,7 +18,6 @@ using std::chrono::nanoseconds;
 
 /// A ctime that is this old is not the present tick, even by a server's clock that is badly set.
 constexpr nanoseconds kLongPast = 24h;
-constexpr nanoseconds kLongestWriteBack = 1min;
 
 /// By this process, and never too long.
 nanoseconds time_since_first_seen(const Version& version) {
@@ -40,8 +39,10 @@ nanoseconds FileIdentity::age() const {
 
 nanoseconds FileIdentity::rest_of_tick() const { return std::min(tick() - age(), tick()); }
 
-nanoseconds rest_of_write_back(const FileIdentity& file) {
-  return file.ctime_ns > file.mtime_ns ? 0ns : std::max(kLongestWriteBack - file.age(), 0ns);
+// Its owner may have given it any mtime.
+nanoseconds rest_of_write_back(const FileIdentity& file, nanoseconds now) {
+  const nanoseconds written(std::min(file.ctime_ns, file.mtime_ns));
+  return written < now - kLongestWriteBack ? 0ns : written - now + kLongestWriteBack;
 }
 
 Version present_version(int file) { return Version::of(settled_status(file)); }

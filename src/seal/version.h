@@ -71,9 +71,12 @@ void settle(int file, const Version& version, std::chrono::nanoseconds seen_for 
 void require_no_writer(int file);
 
 /// Nothing shows a program that has a server's file mapped there, and its store to a dirty page
-/// moves no time. Linux cleans a page within 35 s. So for this much longer, by this machine's
-/// clock, such a file may get other content under the same version. One that has been renamed or
-/// given a mode since its last write counts as finished.
-std::chrono::nanoseconds rest_of_write_back(const FileIdentity& file);
+/// moves no time. Linux cleans a page within 35 s.
+inline constexpr std::chrono::nanoseconds kLongestWriteBack = std::chrono::minutes(1);
+/// So for this much longer such a file may get other content under the same version. `now` should
+/// be the server's time, where that can be had.
+std::chrono::nanoseconds rest_of_write_back(
+    const FileIdentity& file,
+    std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch());
 
 }  // namespace pagelend

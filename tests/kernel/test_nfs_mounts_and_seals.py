@@ -5,6 +5,7 @@ import os
 import shutil
 import struct
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -26,7 +27,8 @@ def write_index(path, mode=0o644):
     content = os.urandom(4 * MB)
     path.write_bytes(content)
     os.chown(path, OWNER, GROUP)
-    wait_for(lambda: path.chmod(mode) or path.stat().st_ctime > path.stat().st_mtime, "a tick")
+    path.chmod(mode)
+    os.utime(path, (time.time() - 60,) * 2)
     return content
 
 
@@ -95,6 +97,20 @@ def test_a_group_that_a_list_shuts_out_cannot_read_the_seal(nfs):
     seal(nfs / "index")
     for name in "index", ".index.pagelend-seal":
         assert "Permission denied" in attempt(f"cksum {nfs}/{name}", **user(READER)).stderr
+
+
+UNSEEN = pytest.mark.open_bug("seal-opens-to-a-shut-out-group", "the seal is open")
+
+
+@pytest.mark.parametrize("nfs", ["3", pytest.param("3,noacl", marks=UNSEEN)], indirect=True)
+def test_a_user_whom_a_list_shuts_out_cannot_read_the_seal(nfs):
+    write_index(EXPORT / "index")
+    give_list(EXPORT / "index", 0, 4, 4)
+    seal(nfs / "index")
+    assert "Permission denied" in attempt(f"cksum {nfs}/index", **user(2005)).stderr
+    look = f"cksum {nfs}/.index.pagelend-seal"
+    assert attempt(look, **user(READER)).returncode == 0, "the file's readers have lost its seal"
+    assert attempt(look, **user(2005)).returncode != 0, "the seal is open"
 
 
 @only("4.2")

@@ -213,7 +213,7 @@ void Server::open(Stream& stream, Fd file, const Request& request) {
     openings_[handle] =
         std::make_shared<Opening>(Opening{&stream, stream.user, std::move(ticket), index});
     const Seal& seal = index->seal();
-    const uint32_t tag = seal.has_digests() ? tag_of(seal.fingerprint().data()) : 0;
+    const uint32_t tag = seal.has_digests() ? tag_of(seal.sealed_fingerprint().data()) : 0;
     stream.finish(Answer{Kind::opened, tag, handle, index->bytes()});
   };
   const std::shared_ptr<Fd> seal = std::exchange(stream.seal, nullptr);

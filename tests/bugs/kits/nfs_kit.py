@@ -111,6 +111,7 @@ def write(path: str, mib: int, mode: int = 0o644, owner: int = OWNER) -> bytes:
     Path(path).write_bytes(content)
     os.chown(path, owner, GROUP)
     os.chmod(path, mode)
+    os.utime(path, (os.stat(path).st_mtime - 60,) * 2)
     return content
 
 
