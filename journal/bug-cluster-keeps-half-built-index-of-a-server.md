@@ -4,12 +4,14 @@
 
 **Cause.** A store to a dirty page moves no time, and no client can see the mapping.
 
-**Fix.** Linux cleans a page within about 35 s, after which a store moves the times again. So a server's unsealed file is shared only once its last write is a minute old, or its ctime has moved on without its mtime.
+**Fix.** Linux cleans a page within about 35 s, after which a store moves the times again. So a server's unsealed file is shared only once its last write is a minute old.
+The first fix took a file for finished once its ctime had moved on, so a builder that set the mode or the name between two passes still showed the bug.
 
-Comparing sample pages at each opening was not built, since it misses a second pass that changes few. Comparing all is the same as not sharing.
+That minute can mislead. So each opening also reads eight pages from the server, the first and the last among them, and their digests are part of the copy's name. Comparing all pages is the same as not sharing.
 
-**What remains.** A job that opens the file during the build sees it half built. The old bug still shows if the builder renames the file or changes its mode between two passes, if the server's clock is over 25 s behind, or if it writes back later than a minute.
+**What remains.** A job that opens the file during the build sees it half built. The old bug shows only if the last stores miss all eight pages, and the builder has set its mtime back, the server's clock is over 25 s behind, or it writes back later than a minute.
+No client can rule that out without reading all of the file at each opening, since nothing else that it sees has changed.
 
-**Cost.** Each opening in that minute reads the server itself for as long as it lasts, and `preload` waits.
+**Cost.** Each opening in that minute reads the server itself for as long as it lasts, and `preload` waits. Every later opening takes eight reads of the server.
 
-**Test.** `test_no_job_gets_what_an_earlier_one_read_of_a_half_built_index` in `tests/kernel/test_nfs.py`. It has not been run on 0.4.0.
+**Test.** `test_no_job_gets_what_an_earlier_one_read_of_a_half_built_index` and `test_a_later_job_gets_the_last_store`, in the guest. The latter fails on 0.4.0, and its last case is expected to fail.

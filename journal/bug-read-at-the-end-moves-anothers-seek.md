@@ -6,8 +6,11 @@
 
 **Fix.** It looks first and takes only what the file has, under a lock that `lseek` takes too.
 
-**What remains.** Another process that shares the descriptor can still seek between the look and the step. The read is then short, or the position passes the end for a moment.
+Processes that are related by `fork` share that lock through one page. One that is killed or stopped in its turn loses it after a second.
 
-**Cost.** One more system call for each read, and two for each seek.
+**What remains.** A program that got the descriptor through `exec` or a socket can still seek between the look and the step. The read is then short, or the position passes the end for a moment.
+The kernel has no call that moves a position no further than the end and tells where it was. Its locks do not help: `flock` and those of `F_OFD_SETLK` belong to the shared opening, and record locks would merge with the program's.
 
-**Test.** `test_a_read_at_the_end_leaves_another_threads_seek_alone` in `test_index_versions.py` fails on 0.4.0.
+**Cost.** One more system call for each read, and two for each seek. A process that has opened an index has one shared page more.
+
+**Test.** `test_a_read_at_the_end_leaves_another_threads_seek_alone` fails on 0.4.0. `test_a_read_is_whole_beside_the_seeks_of_a_process_that_was[forked]` fails without the shared page, and `[executed]` is expected to fail.

@@ -14,6 +14,6 @@ CIFS and 9p have not been tried.
 **Cost.** One `newfstatat` through `/proc` for each open for reading, without a round trip, and up to four round trips for each offer on those file systems. A descriptor that was inherited through `exec`,
 duplicated, or opened by a raw call or under the program's own seccomp filter is not paged there. Nor is a file that has changed within the time for which the kernel caches attributes.
 
-**What is left.** The note could be the new file's if another program refreshes the kernel's cache between the open and that call, just as the file is replaced.
-
-**KW31, open.** In 0.4.0: On FUSE, a job can read the file that took its file's name just after `open`. Another program refreshes the cached status in between. It has no test yet. See [one-version-for-each-opening](one-version-for-each-opening.md).
+**KW31, fixed.** The note could be the new file's, if another program refreshed the kernel's cache between the open and the look. On those file systems the agent now opens an index once more after its look, and puts that descriptor in the place of the first.
+Looking before each `open` would do too, but would cost every file a second lookup. This costs one more open of each index there. It is skipped for files under 256 KiB, and where closing the first descriptor could end a record lock.
+`test_or_does_so_just_as_the_job_opens_it` fails without it.

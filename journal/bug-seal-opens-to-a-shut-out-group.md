@@ -8,4 +8,8 @@
 
 **Test.** `test_a_group_that_a_list_shuts_out_cannot_read_the_seal` and `test_status_hides_a_name_that_only_an_nfs4_list_protects`, in the guest.
 
-**What is left.** A client with `noacl` cannot see a list that denies one user a file of mode 644. Making all its seals private would end their sharing.
+**What is left, and why no client can mend it.** A client with `noacl` cannot see a list that denies one user a file of mode 644. Such a file and one without a list give the same answer to every call that the sealing user can make,
+so both get a seal of the same mode. Nor can that client give the seal a list. So either the denied user reads the seal, or no other user reads any seal made there, and their jobs' mappings are then neither checked nor paged.
+Encrypting the digests does not help: the only secret that the file's readers share is its content, which is what is being guessed. Seal such a file on the server, or on a client with lists.
+
+Expected to fail: `test_a_user_whom_a_list_shuts_out_cannot_read_the_seal[3,noacl]`, in the guest.

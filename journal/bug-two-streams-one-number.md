@@ -29,4 +29,7 @@ The same holds for those calls through `syscall`, which libuv uses for `close`. 
 
 The test holds one thread in the middle of an answer with a userfaultfd on its buffer.
 
-**KW19, open.** A socket loses bytes if it takes an index stream's number after a raw `close`, or beside a reader stalled for 2 s. Streams lie in the program's table of descriptors. Try shared memory. It has no test yet. An attempt did not show it: A raw `dup2` put a socket on a stream's number while a userfaultfd held the reader in mid-answer, and the socket kept its bytes.
+**KW19, partly fixed.** A reader that waited for its node called `recv` again every tenth of a second, and so took the bytes of a socket that a raw call had put on its number. An earlier attempt had missed that, since it held the reader inside one call.
+The reader now checks the socket's inode before each call, which costs an `fstat`. `test_a_raw_call_puts_a_socket_on_a_waiting_streams_number` fails without that.
+
+What is left is the moment between the check and the call, since no call takes a descriptor by anything but its number. Only streams in shared memory would close it, and they were not built. No test hits that moment.

@@ -40,4 +40,5 @@ One run each on a busy machine, of a sealed local file of 200 MiB in the page ca
 | KE3, KE4 | Fixed for readers. A mapper goes on with pages that its node has read from the file before, and is ended at any other. |
 | KW8 | [Partly fixed](bug-first-read-is-believed.md) |
 | KW2 | [Partly fixed](bug-fitting-index-shows-changes.md) |
-| KW9, KW10, KW31 | Open |
+| KW31 | [Fixed](bug-replaced-on-fuse.md) |
+| KW9, KW10 | Open |

@@ -8,12 +8,14 @@ If MISREADS_ONCE is an offset, the first read of it gives a question mark.
 If NO_CTIME is set, the mtime stands for the ctime, as on sshfs.
 If NFS4_LISTS is set, NAME.acl is the NFSv4 access list of NAME, and inherited.acl that of others.
 If NAME.reads exists, each read of NAME adds its size to that, and waits while it is locked.
+If NAME.next exists, it replaces NAME as that is opened, and another program looks at it.
 If NAME.errno exists, looking at NAME fails with the number that it has.
 """
 
 import errno
 import fcntl
 import os
+import subprocess
 import sys
 import threading
 from pathlib import Path
@@ -60,7 +62,12 @@ class Mirror(fusepy.Operations):
         return (own if own.exists() else own.with_name("inherited.acl")).read_bytes()
 
     def open(self, path, flags):
-        return os.open(path, flags)
+        handle = os.open(path, flags)
+        if os.path.exists(f"{path}.next"):
+            os.rename(f"{path}.next", path)
+            look = ["stat", "--cached=never", MOUNT + path.removeprefix(FOLDER)]
+            subprocess.run(look, check=True, stdout=subprocess.DEVNULL)
+        return handle
 
     def create(self, path, mode):
         handle = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, mode)

@@ -103,10 +103,7 @@ if os.fork():
     assert job.returncode == 0, errors
 
 
-USED_UP = bug("watched-indexes-use-up-descriptors", "it was not paged", race=True)
-
-
-@pytest.mark.parametrize("then", ["os.close(fd)", pytest.param("pass", marks=USED_UP)])
+@pytest.mark.parametrize("then", ["os.close(fd)", "pass"])
 def test_indexes_that_fit_leave_descriptors_for_one_that_does_not(start_cluster, work, then):
     node = start_cluster(1, memory="512M", disk="none")
     node.kill(0)

@@ -7,8 +7,10 @@ import time
 
 import pytest
 import test_file_servers as servers
-from pager_kit import TIMEOUT
+from pager_kit import TIMEOUT, run
+from reads_kit import served
 from test_file_servers import CONTENT, OPEN, SUM
+from test_unchecked_reads import name_on_a_server
 
 pytestmark, cluster, mirror = servers.pytestmark, servers.cluster, servers.mirror
 
@@ -39,3 +41,18 @@ def test_a_job_keeps_its_file_when_the_server_gives_the_name_to_another(cluster,
     assert job.communicate("\n", TIMEOUT)[0] == SUM
     notes = json.loads((work / "report").read_text())["notes"]
     assert any("replaced" in note for note in notes) == (way == "map")
+
+
+def test_or_does_so_just_as_the_job_opens_it(cluster, mirror, work, monkeypatch):
+    monkeypatch.setenv("DIRECT_IO", "1")
+    seen = name_on_a_server(cluster, mirror, work)
+    (work / "index.next").write_bytes((work / "index").read_bytes()[::-1])
+    script = """
+import ctypes, os, sys
+fd, own = os.open(sys.argv[1], os.O_RDONLY), ctypes.create_string_buffer(9)
+ctypes.CDLL("libc.so.6").pread(fd, own, 9, ctypes.c_long(0))
+print(own.raw == os.pread(fd, 9, 0))
+"""
+    done = run(cluster.job(0, [sys.executable, "-c", script, seen]))
+    assert done.returncode == 0 and served(cluster) == 9, done.stderr
+    assert done.stdout == "True\n", "it has read two files through one descriptor"

@@ -11,6 +11,7 @@
 #include "agent/files/named_indexes.h"
 #include "agent/files/one_read.h"
 #include "agent/files/opened_files.h"
+#include "agent/files/positions.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
 
@@ -58,49 +59,52 @@ bool is_in_page_cache(int fd, off_t size) {
 }
 
 /// Whether it has turned out to be an index.
-bool open_index(int fd, const struct stat& file, HandlersWait& waiter) {
+bool find_index(Opening& opening, bool is_in_open, HandlersWait& waiter) {
+  using enum reads::Client::Status;
+  ReadLane lane(0, 0, waiter);
+  if (const auto status = opening.open_at_node(lane, waiter, is_in_open); status != lost)
+    return status == ok;
+  lane.disconnect();
+  opening.seal = lane.seal_check().tag_beside(opening.fd, opening.version.file);
+  if (opening.seal == 0 && !is_named_index(opening.fd)) return false;
+  if (opening.seal == 0) outlast_tick(opening.version);
+  opening.handle = kNoHandleYet;
+  return true;
+}
+
+bool open_index(int fd, const struct stat& file, bool is_in_open, HandlersWait& waiter) {
   const long flags = sys(SYS_fcntl, fd, F_GETFL);
   if ((flags & (O_ACCMODE | O_PATH)) != O_RDONLY || !has_own_streams()) return false;
   if (may_have_server(file.st_dev)) waiter.waits();
   forget_opening(fd, waiter);
   Opening opening{.fd = fd, .version = Version::of(file), .is_direct = (flags & O_DIRECT) != 0};
-  if (ReadLane lane(0, 0, waiter);
-      opening.open_at_node(lane, waiter) == reads::Client::Status::lost) {
-    lane.disconnect();
-    opening.seal = lane.seal_check().tag_beside(fd, opening.version.file);
-    if (opening.seal == 0 && !is_named_index(fd)) return false;
-    if (opening.seal == 0) outlast_tick(opening.version);
-    opening.handle = kNoHandleYet;
+  if (find_index(opening, is_in_open, waiter)) {
+    opening.is_cached = is_in_page_cache(fd, file.st_size);
+    PositionHeld::share_with_children();
+    if (keep_opening(opening)) return true;
   }
-  opening.is_cached = opening.handle != 0 && is_in_page_cache(fd, file.st_size);
-  if (opening.handle != 0 && keep_opening(opening)) return true;
   close_at_node(opening.handle, waiter);
   return false;
 }
 
-void examine(int fd, const struct stat& file) {
+void examine(int fd, const struct stat& file, bool is_in_open) {
   known[fd] = Known::plain;
   if (!S_ISREG(file.st_mode) || file.st_size < reads::kMinIndexBytes || is_written(file)) return;
   HandlersWait waiter;
-  if (waiter.on_own_stack([&] { return open_index(fd, file, waiter); }) == 0)
+  if (waiter.on_own_stack([&] { return open_index(fd, file, is_in_open, waiter); }) == 0)
     known[fd] = Known::plain;
 }
 
 [[gnu::noinline]] void examine(int fd) {
   struct stat file{};
   look_at(fd, AT_STATX_DONT_SYNC, file);
-  examine(fd, file);
+  examine(fd, file, false);
 }
 
-/// Other threads' seeks and reads of that file wait for it. A forked child's is free.
-Lock& position_of(const Opening& opening) {
-  return process->positions[opening.version.file.inode % std::size(process->positions)];
-}
-
-/// Moves the position as the kernel's read would, and gives where it was. Another process may move
+/// Moves the position as the kernel's read would, and gives where it was. Another program may move
 /// it between the look and the step, which then leaves fewer bytes, or passes the end.
 long take_position(const Opening& opening, size_t& bytes) {
-  const std::scoped_lock lock(position_of(opening));
+  const PositionHeld held(opening.version.file.inode);
   const auto size = static_cast<long>(opening.version.file.size);
   const long seen = sys(SYS_lseek, opening.fd, 0, SEEK_CUR);
   if (failed(seen) || seen >= size) return seen;
@@ -173,7 +177,7 @@ void be_cancellation_point() {
 }  // namespace
 
 void look_for_index(int fd, const struct stat& file) {
-  if (may_serve(fd) && (known[fd] != Known::index || !borrows_memory())) examine(fd, file);
+  if (may_serve(fd) && (known[fd] != Known::index || !borrows_memory())) examine(fd, file, true);
 }
 
 void note_writer(int fd) {
@@ -240,7 +244,7 @@ std::optional<long> seek_index(int fd, off_t offset, int whence) {
   const std::optional<Opening> opening = has_own_streams() ? find_opening(fd) : std::nullopt;
   if (!opening) return std::nullopt;
   if (whence > SEEK_CUR && may_have_server(opening->version.device)) waiter.waits();
-  const std::scoped_lock lock(position_of(*opening));
+  const PositionHeld held(opening->version.file.inode);
   return sys(SYS_lseek, fd, offset, whence);
 }
 

@@ -21,7 +21,13 @@ SealPath seal_path;
 // Closing any descriptor of a file ends the process's record locks on it. So the agent opens no
 // file anew once the program has asked for such a lock, and the first one waits for that close.
 std::atomic<bool> takes_record_locks;
-std::atomic<long> process_that_opens_anew;
+/// Counts LocksKeptOut, below the id of the process that has them.
+std::atomic<long> openers;
+constexpr long kMostOpeners = 1L << 32U;
+
+long own_openers(long all) {
+  return all / kMostOpeners == sys(SYS_getpid) ? all % kMostOpeners : 0;
+}
 
 bool may_offer(int fd) {
   static bool has_noted = false;
@@ -74,13 +80,19 @@ bool is_locked(int fd) {
 void before_record_lock() {
   constexpr timespec kPause{.tv_nsec = 100'000};
   takes_record_locks = true;
-  while (process_that_opens_anew != 0 && process_that_opens_anew == sys(SYS_getpid)) {
+  while (openers % kMostOpeners != 0 && own_openers(openers) != 0) {
     sys(SYS_nanosleep, &kPause, nullptr);
   }
 }
 
-LocksKeptOut::LocksKeptOut() : before_(process_that_opens_anew.exchange(sys(SYS_getpid))) {}
-LocksKeptOut::~LocksKeptOut() { process_that_opens_anew = before_; }
+LocksKeptOut::LocksKeptOut() : counts_(!borrows_memory()) {
+  const long none = sys(SYS_getpid) * kMostOpeners;
+  for (long seen = openers;
+       counts_ && !openers.compare_exchange_weak(seen, none + own_openers(seen) + 1);) {
+  }
+}
+
+LocksKeptOut::~LocksKeptOut() { openers -= counts_ ? 1 : 0; }
 bool LocksKeptOut::may_close_twin_of(int fd) { return !takes_record_locks && !is_locked(fd); }
 
 Link::Received offer(const Session& session, job::Message message, int fd, bool takes_nodes_fd) {

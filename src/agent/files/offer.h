@@ -23,7 +23,7 @@ bool is_locked(int fd);
 /// Call it before the program takes one.
 void before_record_lock();
 
-/// While it lasts, the program's first record lock waits. It needs a Session.
+/// While it lasts, the program's first record lock waits.
 class LocksKeptOut {
  public:
   LocksKeptOut();
@@ -35,7 +35,8 @@ class LocksKeptOut {
   static bool may_close_twin_of(int fd);
 
  private:
-  long before_;
+  /// A child of vfork has locks of its own.
+  bool counts_;
 };
 
 }  // namespace pagelend::agent

@@ -272,7 +272,7 @@ bool OneRead::adopt(const Version& version, const ReadHistory& history) {
   // A server's file may be half written, however long it has been at rest.
   if (may_have_server(version.device) && version.file.mtime_ns != before.file.mtime_ns)
     return false;
-  if (opening_.open_at_node(lane(), waiter_) == Status::lost) {
+  if (opening_.open_at_node(lane(), waiter_, false) == Status::lost) {
     lane().disconnect();
     opening_.handle = kNoHandleYet;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/files/low_numbers.h"
 #include "agent/files/named_indexes.h"
 #include "agent/files/opened_files.h"
 
@@ -58,15 +59,18 @@ constinit std::array<std::atomic<Known>, 65536> known{};
 
 // The node looks at the file between two looks of ours, so it has found the same one. It may be
 // able to open a seal that this process cannot.
-Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter) {
+Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter, bool is_in_open) {
   const auto has_version = [this] { return is_still_named(fd) && cached_version(fd) == version; };
   handle = 0;
+  std::optional<NumbersBorrowed> borrowed;
+  if (!is_in_open) borrowed.emplace();
   const auto shown = static_cast<int>(open_seal(fd, lane.seal_check().room_for_path()));
   const bool is_named = is_named_index(fd);
   const bool is_worth_it = (shown >= 0 || shown == -EACCES || is_named) && has_version();
   reads::Client* client = is_worth_it ? lane.client() : nullptr;
   if (client != nullptr) client->show(fd, shown, is_named);
   if (shown >= 0) sys(SYS_close, shown);
+  borrowed.reset();
   if (client == nullptr) return is_worth_it ? Status::lost : Status::refused;
   const Status status = client->opened(handle, version.file.size, &waiter);
   if (status != Status::ok) return status;
@@ -81,7 +85,7 @@ Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter) {
 
 Status Opening::open_again(ReadLane& lane, HandlersWait& waiter) {
   const Handle forgotten = handle;
-  const Status status = open_at_node(lane, waiter);
+  const Status status = open_at_node(lane, waiter, false);
   if (status == Status::lost) handle = forgotten;
   const std::scoped_lock lock(table);
   Opening& kept = indexes[place].opening;

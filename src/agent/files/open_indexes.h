@@ -24,7 +24,7 @@ struct Opening {
   uint32_t seal;
   /// It has all the bytes that the program has got.
   Version version;
-  /// The node may have forgotten it. Zero once the node has refused the file.
+  /// The node may have forgotten it. Zero if the node does not serve the file.
   reads::Handle handle;
   bool is_direct;
   /// No lender is as quick as this machine's own page cache, which has it.
@@ -33,8 +33,8 @@ struct Opening {
   uint8_t place;
   uint32_t number;
 
-  /// Gets a handle of that version.
-  reads::Client::Status open_at_node(ReadLane& lane, HandlersWait& waiter);
+  /// Gets a handle of that version. The program's own `open` may take numbers freely.
+  reads::Client::Status open_at_node(ReadLane& lane, HandlersWait& waiter, bool is_in_open);
   /// Several threads may find that the node has forgotten the handle. The first one's counts.
   reads::Client::Status open_again(ReadLane& lane, HandlersWait& waiter);
 };

@@ -9,7 +9,9 @@
 #include <algorithm>
 
 #include "agent/files/index_reads.h"
+#include "agent/files/named_indexes.h"
 #include "agent/files/offer.h"
+#include "agent/files/open_indexes.h"
 #include "agent/hooks/grant.h"
 
 namespace pagelend::agent {
@@ -49,6 +51,28 @@ bool may_work_by_name(int fd, uint32_t device) {
   return false;
 }
 
+[[gnu::noinline]] bool has_seal(int fd) {
+  SealPath path;
+  const long seal = open_seal(fd, path);
+  sys(SYS_close, seal);
+  return seal != -ENOENT;
+}
+
+// The cached status may have been fetched since the open, and so be that of a file which has taken
+// the name. After this, the descriptor is as if the program had opened it after the look.
+void open_after_look(int fd) {
+  HandlersWait waiter;
+  waiter.may_wait();
+  if (!is_named_index(fd) && waiter.on_own_stack([fd] { return has_seal(fd); }) == 0) return;
+  const long flags = sys(SYS_fcntl, fd, F_GETFL);
+  if ((flags & O_ACCMODE) != O_RDONLY) return;
+  const LocksKeptOut no_locks;
+  if (waiter.on_own_stack([fd] { return LocksKeptOut::may_close_twin_of(fd); }) == 0) return;
+  const long later = sys(SYS_open, name_in_proc(fd).data(), (flags & ~O_NOFOLLOW) | O_CLOEXEC);
+  sys(SYS_dup3, later, fd, sys(SYS_fcntl, fd, F_GETFD) != 0 ? O_CLOEXEC : 0);
+  sys(SYS_close, later);
+}
+
 }  // namespace
 
 // Seccomp filters often forbid statx, and nothing tells of an inherited one. The older call takes
@@ -80,11 +104,17 @@ void drop_stale_pages(int fd, dev_t device) {
     sys(SYS_fadvise64, fd, 0, 0, POSIX_FADV_DONTNEED);
 }
 
-// What the kernel has cached is from before the open, or else costs only the paging of the file.
+// A status that is out of date costs only the paging of the file.
 void note_opened(int fd) {
   struct stat status{};
   if (!look_at(fd, AT_STATX_DONT_SYNC, status)) return;
-  if (may_be_served(status)) digest_place(fd) = digest_of(fd, status);
+  if (may_be_served(status)) {
+    digest_place(fd) = digest_of(fd, status);
+    if (status.st_size >= reads::kMinIndexBytes && may_work_by_name(fd, minor(status.st_dev)) &&
+        has_own_streams()) {
+      open_after_look(fd);
+    }
+  }
   look_for_index(fd, status);
 }
 

@@ -26,14 +26,14 @@ uint64_t weight_of(uint64_t offset) { return mixed(0xd6e8feb86659fd93U, offset /
 /// Another thread may fork between any two stores.
 void order_for_fork() { std::atomic_signal_fence(std::memory_order_seq_cst); }
 
+}  // namespace
+
 // The kernel would choose a gap that the program has just made, and may have plans for.
-long map_far_away(size_t bytes) {
+long map_far_away(size_t bytes, int sharing) {
   static constinit std::atomic<uintptr_t> next = 0x4a7e'0000'0000;
   return sys(SYS_mmap, next.fetch_add(round_up(bytes, kOsPageBytes)), bytes, PROT_READ | PROT_WRITE,
-             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+             sharing | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
 }
-
-}  // namespace
 
 Digest digest_of(std::span<const std::byte> bytes, uint64_t offset) {
   Digest sum = 0;
@@ -125,7 +125,7 @@ uint64_t ReadHistory::end_of_known(uint64_t start, uint64_t end) const {
 bool ReadHistory::lacks_block(uint64_t block, uint64_t file_bytes) {
   if (blocks_ == nullptr && !has_gaps_) {
     file_bytes_ = file_bytes;
-    const long address = map_far_away(bytes_of_blocks());
+    const long address = map_far_away(bytes_of_blocks(), MAP_PRIVATE);
     has_gaps_ = failed(address);
     if (!has_gaps_) blocks_ = reinterpret_cast<uint64_t*>(address);
   }

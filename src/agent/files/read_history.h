@@ -15,6 +15,9 @@ inline uint64_t mixed(uint64_t digest, uint64_t word) {
   return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64U);
 }
 
+/// Gives new memory, or a negative errno.
+long map_far_away(size_t bytes, int sharing);
+
 /// That of a range of a file is the sum of its parts', however it is divided. It finds accidents,
 /// and not forgeries.
 using Digest = __uint128_t;

@@ -2,14 +2,14 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "agent/attaching/link.h"
 #include "agent/attaching/orphans.h"
-#include "agent/base/system.h"
+#include "agent/base/clock.h"
+#include "agent/files/low_numbers.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -39,11 +39,6 @@ constinit std::atomic<long> away_until = 0;
 /// While a LanesAside lasts, no lane is taken and none connects.
 constinit std::atomic<int> closers = 0;
 
-void pause_briefly() {
-  constexpr timespec kPause{.tv_nsec = 200'000};
-  sys(SYS_nanosleep, &kPause, nullptr);
-}
-
 void await_closers(State& lane) {
   while (closers > 0) {
     lane.lock.unlock();
@@ -52,19 +47,8 @@ void await_closers(State& lane) {
   }
 }
 
-long nanoseconds_now() {
-  timespec now{};
-  sys(SYS_clock_gettime, CLOCK_MONOTONIC, &now);
-  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
-}
-
-ino_t inode_of_socket(int socket) {
-  struct stat status{};
-  return !failed(sys(SYS_fstat, socket, &status)) && S_ISSOCK(status.st_mode) ? status.st_ino : 0;
-}
-
 void check_socket(State& lane) {
-  if (lane.socket != 0 && inode_of_socket(lane.socket) != lane.inode) lane.socket = 0;
+  if (lane.socket != 0 && reads::inode_of_socket(lane.socket) != lane.inode) lane.socket = 0;
 }
 
 void close_socket(State& lane) {
@@ -125,21 +109,23 @@ reads::Client* ReadLane::client() {
     check_socket(state_);
   }
   if (is_connected()) return &state_.client;
-  const long began = nanoseconds_now();
+  const long began = nanoseconds();
   if (began < away_until) return nullptr;
   waiter_.waits();
+  const NumbersBorrowed borrowed;
   const Link::Received answer = ask_node([](const Link& link) {
     link.limit_waits(reads::kSilenceSeconds);
     link.send({.kind = job::Kind::want_reads});
     return link.receive();
   });
-  state_.inode = inode_of_socket(answer.fd);
+  state_.inode = reads::inode_of_socket(answer.fd);
   if (answer.fd >= 0) state_.socket = move_out_of_the_way(answer.fd, &state_ - lanes.data());
   if (!is_connected()) {
-    away_until = began + reads::kAwayFactor * (nanoseconds_now() - began);
+    away_until = began + reads::kAwayFactor * (nanoseconds() - began);
     return nullptr;
   }
-  state_.client = reads::Client(state_.socket, answer.message.number >= reads::kKnowsAllVerbs);
+  state_.client =
+      reads::Client(state_.socket, answer.message.number >= reads::kKnowsAllVerbs, state_.inode);
   return &state_.client;
 }
 
@@ -164,6 +150,7 @@ void ReadLane::disconnect_idle() {
 
 void ReadLane::forget_parents() {
   closers = 0;
+  NumbersBorrowed::forget_parents();
   for (State& lane : lanes) lane.lock.unlock();
   disconnect_idle();
 }
@@ -176,13 +163,13 @@ LanesAside::LanesAside(unsigned first, unsigned last) {
   }
   blocked_.emplace();
   ++closers;
-  const long deadline = nanoseconds_now() + 2'000'000'000;
+  const long deadline = nanoseconds() + 2'000'000'000;
   for (State& lane : lanes) {
     for (; lane.lock.is_locked(); pause_briefly()) {
       const unsigned socket = lane.socket;
       if (socket != 0 && (socket < first || socket > last)) break;
       lane.client.revoke();
-      if (nanoseconds_now() > deadline) break;
+      if (nanoseconds() > deadline) break;
     }
   }
 }

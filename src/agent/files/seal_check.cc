@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "agent/base/sha256.h"
+#include "agent/files/low_numbers.h"
 
 namespace pagelend::agent {
 namespace {
@@ -33,6 +34,7 @@ long SealCheck::open_with_header(int fd, SealHeader& header) {
 }
 
 uint32_t SealCheck::tag_beside(int fd, const pagelend::FileIdentity& file) {
+  const NumbersBorrowed borrowed;
   SealHeader header;
   const long seal = open_with_header(fd, header);
   if (failed(seal)) return 0;
@@ -42,6 +44,7 @@ uint32_t SealCheck::tag_beside(int fd, const pagelend::FileIdentity& file) {
 
 SealCheck::Verdict SealCheck::read_group(int fd, const pagelend::FileIdentity& file, uint32_t tag,
                                          uint64_t group) {
+  const NumbersBorrowed borrowed;
   SealHeader header;
   const long seal = open_with_header(fd, header);
   if (failed(seal)) return Verdict::unknown;

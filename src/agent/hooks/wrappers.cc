@@ -8,6 +8,7 @@
 #include "agent/attaching/namespaces.h"
 #include "agent/attaching/passage.h"
 #include "agent/files/index_reads.h"
+#include "agent/files/low_numbers.h"
 #include "agent/files/offer.h"
 #include "agent/files/opened_files.h"
 #include "agent/files/read_lanes.h"
@@ -106,11 +107,23 @@ WRAPPER(close, (int fd)) {
   WRAPPER(symbol, (int fd, int replaced, int flags)) { \
     if (replaced != fd) forget_index(replaced);        \
     const LanesAside aside(replaced, replaced);        \
+    const NumberTaken taken;                           \
     return NEXT(symbol, fd, replaced, flags);          \
   }
 
 REPLACES(dup2)
 REPLACES(dup3)
+
+#define TAKES_NUMBER(symbol)                  \
+  WRAPPER(symbol, (long a, long b, long c)) { \
+    const NumberTaken taken;                  \
+    return NEXT(symbol, a, b, c);             \
+  }
+
+TAKES_NUMBER(dup)
+TAKES_NUMBER(pipe)
+TAKES_NUMBER(pipe2)
+TAKES_NUMBER(socket)
 
 WRAPPER(close_range, (unsigned first, unsigned last, int flags)) {
   if (has_passage()) return static_cast<int>(libc_syscall(SYS_close_range, first, last, flags));

@@ -1,5 +1,7 @@
 #include "files/reads/client.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 
 #include "agent/base/system.h"
@@ -15,10 +17,20 @@ constexpr int kWaitsASecond = 10;
 
 }  // namespace
 
-Client::Client(int socket, bool knows_all_verbs)
-    : socket_(socket), knows_all_verbs_(knows_all_verbs) {
+uint64_t inode_of_socket(int fd) {
+  struct stat status{};
+  return sys(SYS_fstat, fd, &status) == 0 && S_ISSOCK(status.st_mode) ? status.st_ino : 0;
+}
+
+Client::Client(int socket, bool knows_all_verbs, uint64_t inode)
+    : socket_(socket), inode_(inode), knows_all_verbs_(knows_all_verbs) {
   const timeval wait{.tv_usec = 1'000'000 / kWaitsASecond};
   sys(SYS_setsockopt, socket_, SOL_SOCKET, SO_RCVTIMEO, &wait, sizeof wait);
+}
+
+int Client::socket() const {
+  const int number = __atomic_load_n(&socket_, __ATOMIC_SEQ_CST);
+  return inode_ == 0 || inode_of_socket(number) == inode_ ? number : -1;
 }
 
 // A failure shows in `receive`.

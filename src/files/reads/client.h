@@ -14,6 +14,9 @@ inline constexpr int kAwayFactor = 5;
 /// A new daemon takes three: one finds the stream ended, and the next finds the handle unknown.
 inline constexpr int kAttempts = 4;
 
+/// Zero unless it is one.
+uint64_t inode_of_socket(int fd);
+
 /// The reader's end of a stream. The agent has it too, so it calls no library and sets no errno.
 class Client {
  public:
@@ -35,8 +38,8 @@ class Client {
   };
 
   Client() = default;
-  /// The caller keeps the socket.
-  explicit Client(int socket, bool knows_all_verbs = true);
+  /// The caller keeps the socket. With its `inode`, no call is begun once its number is another's.
+  explicit Client(int socket, bool knows_all_verbs = true, uint64_t inode = 0);
   bool knows_all_verbs() const { return knows_all_verbs_; }
   /// It begins no further call on the socket, and its stream is lost. Any thread may call it.
   void revoke() { __atomic_store_n(&socket_, -1, __ATOMIC_SEQ_CST); }
@@ -64,7 +67,7 @@ class Client {
   uint64_t in_order() const { return next_ - first_; }
 
  private:
-  int socket() const { return __atomic_load_n(&socket_, __ATOMIC_SEQ_CST); }
+  int socket() const;
   void send(Request request, int fd = -1) const;
   Status receive(std::span<std::byte>& buffer, Waiter* waiter) const;
   Status receive(Answer& answer, Waiter* waiter) const;
@@ -73,6 +76,7 @@ class Client {
   Status skip_unread(Waiter* waiter);
 
   int socket_ = 0;
+  uint64_t inode_ = 0;
   bool knows_all_verbs_ = false;
   uint32_t seal_tag_ = 0;
   Handle handle_ = 0;

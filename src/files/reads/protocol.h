@@ -58,7 +58,8 @@ struct Answer {
   enum class Kind : uint32_t {  // NOLINT(performance-enum-size): it leaves no padding.
     /// The node is alive, and the request is not forgotten.
     waiting,
-    /// `bytes` is the `tag_of` its seal, or zero without one.
+    /// `bytes` is the `tag_of` its seal, or zero without one. A handle of zero leaves it to the
+    /// reader.
     opened,
     /// `bytes` follow.
     data,

@@ -203,15 +203,21 @@ bool Server::take_request(Stream& stream) {
 }
 
 void Server::open(Stream& stream, Fd file, const Request& request) {
-  const auto opened = [this, &stream](const std::shared_ptr<pager::Index>& index, const auto&) {
-    // An opening has no descriptor of its own, but counting one bounds their number.
-    auto ticket = index ? descriptors_.take_for_file(stream.user, 1, index->bytes()) : nullptr;
-    if (!ticket) return stream.finish(Answer{Kind::refused});
-    // A handle of an earlier daemon must not name another file here.
+  const auto opened = [this, &stream, is_agents = request.verb != Verb::open_for](
+                          const std::shared_ptr<pager::Index>& index, const auto&) {
+    if (!index) return stream.finish(Answer{Kind::refused});
+    // An opening has no descriptor of its own, but counting one bounds their number. An agent can
+    // read and check a local file alone, so that takes none of those for paging large ones.
+    const bool is_needed = !is_agents || index->seal().is_on_server();
+    auto ticket = descriptors_.take_for_file(stream.user, 1, is_needed ? index->bytes() : 0);
+    if (!ticket && is_needed) return stream.finish(Answer{Kind::refused});
     Handle handle = 0;
-    must(getrandom(&handle, sizeof handle, 0), "getrandom");
-    openings_[handle] =
-        std::make_shared<Opening>(Opening{&stream, stream.user, std::move(ticket), index});
+    if (ticket) {
+      // A handle of an earlier daemon must not name another file here.
+      must(getrandom(&handle, sizeof handle, 0), "getrandom");
+      openings_[handle] =
+          std::make_shared<Opening>(Opening{&stream, stream.user, std::move(ticket), index});
+    }
     const Seal& seal = index->seal();
     const uint32_t tag = seal.has_digests() ? tag_of(seal.sealed_fingerprint().data()) : 0;
     stream.finish(Answer{Kind::opened, tag, handle, index->bytes()});

@@ -1,0 +1,128 @@
+"""Reads of an index leave the program's descriptors and positions as the kernel's would."""
+
+import os
+
+import pytest
+import test_index_reads as reads
+from pager_kit import run, run_job
+from reads_kit import served
+from test_threaded_hooks import build
+from test_unchecked_reads import name_on_a_server
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+cluster, index, mirror = reads.cluster, reads.index, reads.mirror
+bug = pytest.mark.open_bug
+
+REDIRECTS = """
+#include <sys/socket.h>
+static int file;
+static void* read_anew(void* unused) {
+  for (int i = 0; i < 300; ++i) {
+    char byte;
+    if (pread(fcntl(file, F_DUPFD, 100), &byte, 1, i) != 1 || close(100)) exit(1);
+  }
+  is_done = 1;
+  return 0;
+}
+int main(int count, char** words) {
+  int misses = 0, first = open("index", O_RDONLY);
+  file = fcntl(first, F_DUPFD, 50);
+  close(first), close(0);
+  pthread_create(&thread, 0, read_anew, 0);
+  while (!is_done) {
+    const int got = *words[1] == 'o'   ? open("/dev/null", O_RDONLY)
+                    : *words[1] == 'd' ? dup(1)
+                    : *words[1] == 's' ? socket(AF_UNIX, SOCK_STREAM, 0)
+                                       : eventfd(0, 0);
+    misses += got != 0;
+    close(got);
+  }
+  printf("%d", misses);
+}
+"""
+TAKEN = bug("malloc-takes-a-descriptor", "a read had the number", race=True)
+
+
+@pytest.mark.parametrize("call", ["open", "dup", "socket", pytest.param("eventfd", marks=TAKEN)])
+def test_a_thread_gets_the_lowest_number_beside_first_reads(cluster, index, work, call):
+    done, _ = run_job(cluster, work, [build(work, REDIRECTS), call])
+    assert done.returncode == 0 and served(cluster) > 0, done.stderr
+    assert done.stdout == "0", "a read had the number"
+
+
+SHARES_THE_POSITION = """
+#include <signal.h>
+#include <sys/stat.h>
+int main(int count, char** words) {
+  struct stat file;
+  if (count > 1) dup2(open("index", O_RDONLY), 9);
+  fstat(9, &file);
+  char buffer[4096];
+  pread(9, buffer, 1, 0);
+  const int seeker = count > 1 ? fork() : 0;
+  if (seeker == 0 && count > 1 && *words[1] == 'e') execl(*words, *words, NULL);
+  while (seeker == 0) {
+    lseek(9, file.st_size - 8, SEEK_SET);
+    lseek(9, file.st_size - 4096, SEEK_SET);
+  }
+  long last, wrong = 0;
+  pread(9, &last, 8, file.st_size - 8);
+  for (long got, reads = 0; reads < 2000; reads += got > 0) {
+    got = read(9, buffer, sizeof buffer);
+    wrong += got == 8 ? *(long*)buffer != last : got != 0 && got != 4096;
+  }
+  kill(seeker, SIGKILL), wait(0);
+  printf("%ld", wrong);
+}
+"""
+RACES = bug("read-at-the-end-moves-anothers-seek", "a read was short", race=True)
+
+
+@pytest.mark.parametrize("seeker", ["forked", pytest.param("executed", marks=RACES)])
+def test_a_read_is_whole_beside_the_seeks_of_a_process_that_was(cluster, index, work, seeker):
+    done, _ = run_job(cluster, work, [build(work, SHARES_THE_POSITION), seeker])
+    assert done.returncode == 0 and served(cluster) > 0, done.stderr
+    assert done.stdout == "0", "a read was short"
+
+
+REPLACES_THE_STREAM = """
+#include <signal.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+static _Atomic long reader;
+static void* read_on(void* file) {
+  char byte;
+  reader = gettid();
+  return (void*)pread((long)file, &byte, 1, 5 << 20);
+}
+int main(int count, char** words) {
+  const long file = open(words[1], O_RDONLY), held = creat(words[2], 0600);
+  flock(held, LOCK_EX);
+  int ends[2];
+  long stream = 896, call = -1, number = 0;
+  while (fcntl(stream, F_GETFD) < 0) ++stream;
+  socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends);
+  write(ends[1], "its own", 7);
+  pthread_create(&thread, 0, read_on, (void*)file);
+  char text[99] = "", name[99];
+  while (call != SYS_recvfrom || number != stream) {
+    sprintf(name, "/proc/self/task/%ld/syscall", reader);
+    FILE* state = fopen(name, "r");
+    if (state) fscanf(state, "%ld %lx", &call, &number), fclose(state);
+  }
+  call = SYS_dup2;
+  asm volatile("syscall" : "+a"(call) : "D"((long)ends[0]), "S"(stream) : "rcx", "r11", "memory");
+  sleep(1);  // The reader's call lasts a tenth of that.
+  read(stream, text, 98);
+  flock(held, LOCK_UN);
+  void* got;
+  pthread_join(thread, &got);
+  printf("%ld %s", (long)got, text);
+}
+"""
+
+
+def test_a_raw_call_puts_a_socket_on_a_waiting_streams_number(cluster, mirror, work):
+    seen = name_on_a_server(cluster, mirror, work)
+    done = run(cluster.job(0, [build(work, REPLACES_THE_STREAM), seen, work / "index.reads"]))
+    assert (done.returncode, done.stdout) == (0, "1 its own"), done.stderr
