@@ -8,8 +8,18 @@ Found by the tester of Slurm: `ended-script-commits-half-a-result`. In `producer
 
 **Test.** `test_no_stage_commits_half_a_result`, for a failed disk and for each of the job's companions being killed.
 
-**Still open.** If the daemon and its holder are killed together, the agent's `Lifeline` has the kernel kill a process that is evicting or has paged a file, before the keeper has stopped the rest.
-`test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder` showed it in 8 of 8 runs, with the keeper stopped.
+## When the daemon and its holder die together
 
-No fix was built. SIGSTOP in place of SIGKILL would not free a thread that waits for the dead node, and [hung the command's own lifeline](bug-command-dies-alone-with-its-companions.md).
-What is left to try is two lifelines: one that stops the process when the node has gone, and one that kills it when the keeper has gone too.
+The agent's `Lifeline` then had the kernel kill a process that was evicting or had paged a file, before the keeper had stopped the rest.
+
+**Fix.** The keeper holds the node's end of each lifeline too, and closes it once it has stopped the job. Older agents need no change, and older keepers ignore the message.
+`test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder` failed in 8 of 8 runs before.
+
+| Option that lost | Why |
+|---|---|
+| SIGSTOP in place of SIGKILL | It would not free a thread that waits for the dead node, and [hung the command's own lifeline](bug-command-dies-alone-with-its-companions.md). |
+| A second lifeline that stops the process meanwhile | It would matter only if the keeper is stopped with its job, and the SIGCONT that wakes them discards that stop. |
+
+**Cost.** One more of the keeper's descriptors for each attached process. If the keeper is stopped when both die, the job is ended only when it wakes, and [may act on old bytes](bug-job-acts-on-old-bytes.md) until then.
+
+**Left, from the code.** The keeper holds no lifeline past a quarter of its limit of descriptors, nor that of a process which attached while the keeper's socket was full. A job that 0.4.0 has started ends in the old way.

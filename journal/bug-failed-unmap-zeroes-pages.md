@@ -161,8 +161,10 @@ That costs up to two more probes for a raw unmap of memory that has bytes elsewh
 
 Looking at every page would cost a call for each. So unreported unmaps of both ends in that moment still deceive the node, and so does one where raw growth could explain the other end. Each takes two failures of the kernel on one range at once.
 
-**KW17, open.** A failed raw unmap gives zeros if unreported unmaps take both ends of its range. Only the ends are probed. Seen only in the simulator. It has no test yet.
-Probing every page was not built. Each probe now [takes 6 µs](stalls.md), so a raw unmap of an evicted gigabyte would hold the loop for 1.5 s, and any other thread's event would start that again.
-The simulator's stalls have changed what seed 4003400 does, so `AnUnmapHasFailedIfOneEndIsStillWatched` tests the one end directly.
+**KW17, partly fixed.** A failed raw unmap gave zeros if unreported unmaps took both ends of its range. It was seen only in the simulator.
+Probing every page lost: each probe [takes 6 µs](stalls.md), so a raw unmap of an evicted gigabyte would hold the loop for 1.5 s.
+But `UFFDIO_WRITEPROTECT` passes over holes, so one call tells whether anything watched is left. It does not tell what, so the job is ended. That costs one more call for a raw unmap of evicted memory.
+The call stops at a mapping that is not watched. So zeros are still possible if a third thread has also mapped something into one of the holes by then.
+The simulator's stalls have changed what seed 4003400 does, so `AnUnmapHasFailedIfOneEndIsStillWatched` tests one end, and then both, on the real kernel.
 
 **KE33, open.** A failed raw unmap of evicted memory ends an interpreter, or a process that had threads or children. Without the filter it looks like growth. Expected to fail: `test_a_program[overflow_fail_join_and_lift_the_limit_without_the_filter]`.

@@ -1,6 +1,6 @@
 # First scout stalls node
 
-**Open.** Found by the tester of scouts and lines. Runs that showed it: 3 of 3, control 0 of 1.
+Found by the tester of scouts and lines. Runs that showed it: 3 of 3, control 0 of 1.
 
 **How it showed.** When a process with a large mapped file gets its first scout, every other job's faults on the node wait.
 
@@ -10,6 +10,8 @@ What should: a fault ends within 50 ms plus disk time, and run-ahead changes not
 
 **Cause,** from reading the code of 0.4.0: PresenceMarks::mark_some (src/heap/prefetch/presence_marks.cc:65-68) limits a slice by chunks, and an untouched part of a file has none. `set` (:45-59) then marks the whole mapping, 4 KB at a time.
 
-**A possible fix,** not yet tried: limit the slice by bytes too, and fill whole bytes of the map at once. AbsenceMarks::mark has the same loop by words.
+**Fix.** A slice has at most 16 MiB of files, for scouts and for lines. An unmap had the same loop, so a whole gigabyte is now forgotten by giving up its leaf of the map, which is wiped when it is next used.
 
-**Test.** `tests/bugs/ahead/first-scout-stalls-node.py` is expected to fail.
+**Cost.** The work is the same, but is spread over many turns. Until its turn a page counts as unknown, and a runner that faults there is interrupted.
+
+**Test.** `AnUntouchedFileIsMarkedForScoutsInManyTurns`.

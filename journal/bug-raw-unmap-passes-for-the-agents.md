@@ -20,5 +20,7 @@ The mark is in the control memory, so it also serves the next daemon.
 
 **Test.** `test_a_raw_unmap_that_meets_a_replacement_ends_the_job` has lost its expected failure. Its case in which the agent has begun now needs a mapping that advice has divided, since one call replaces all of any other.
 
-**KW30, open.** Without `wchan`, a raw unmap can pass for the agent's, and fresh memory shows a file's bytes. A sleep of 100 ms is taken for proof. It has no test yet.
-Ending the job was not built: under an ordinary user's daemon it would end every undumpable program whose file goes back. Nor was asking that no other thread sleeps in the same way, since one that faults inside a system call does.
+**KW30, fixed.** Without `wchan`, a raw unmap could pass for the agent's, and fresh memory showed a file's bytes. The guess is now checked. Reading an event wakes its thread at once, so if the agent is still in the same sleep after the read, the event was another's, and the job is ended.
+`test_so_it_does_if_nothing_shows_where_the_agent_sleeps` hides `wchan` and freezes the agent before its `mmap`. Its program went on with the wrong memory before.
+By the code, a wrong guess still passes if that other sleep ends between the guess and the check, which are one turn of the loop apart, or if the daemon dies there.
+Ending the job at every guess was not built: under an ordinary user's daemon it would end every undumpable program whose file goes back. Nor was asking that no other thread sleeps in the same way, since one that faults inside a system call does.

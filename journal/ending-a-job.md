@@ -23,5 +23,4 @@ An agent that has lost its node leaves the keeper 3 s. The command no longer has
 
 **Cost.** The node's loop reads a few files in `/proc` for [up to 64 processes](bug-ending-a-job-stalls-the-node.md) of a job that it ends, and waits up to 2 ms for them to stop.
 
-**Left.** If the daemon and its holder are killed together, the kernel at once kills a process that is evicting or has paged a file, and the keeper's stop races with that.
-A job that was started by 0.4.0 has no such note, and its keeper ends it in the old way.
+**Left.** A job that was started by 0.4.0 has no such note, and its keeper ends it in the old way.

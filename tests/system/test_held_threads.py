@@ -5,7 +5,7 @@ import select
 import signal
 import socket
 import subprocess
-from contextlib import suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from threading import Thread
@@ -13,6 +13,7 @@ from threading import Thread
 import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, run, run_job, start_job
 from test_neighbours import JOIN
+from test_restart_moments import FREEZER
 from tracer import WITH_TRACEABLE_AGENT, trace_agent
 
 from pagelend.cluster import wait_for
@@ -288,7 +289,7 @@ def test_a_hook_waits_while_its_mapping_is_replaced(cluster, work, holds):
 
 @pytest.fixture
 def call_during_a_replacement(cluster, work, holds):
-    def play(code, call, has_begun=False, kills_daemon=False):
+    def play(code, call, has_begun=False, kills_daemon=False, delay=nullcontext):
         """The agent stands still just before its first `mmap`, or just after it."""
         (work / "index").write_bytes(b"x" * 32 * MIB)
         job, pid = start_job(cluster, [*WITH_TRACEABLE_AGENT, holds, f"{code}_call"], cwd=work)
@@ -309,10 +310,11 @@ def call_during_a_replacement(cluster, work, holds):
                 cluster.kill_daemon(0)
             print(call[0], end="", file=job.stdin, flush=True)
             wait_for(lambda: has_called() or waits_in_call(), "the raw call", TIMEOUT)
-            try:
-                agent.let_go()
-            except ProcessLookupError:
-                agent.kill()
+            with delay(pid):
+                try:
+                    agent.let_go()
+                except ProcessLookupError:
+                    agent.kill()
             if kills_daemon:
                 cluster.restart(0)
         output, errors = job.communicate("", timeout=TIMEOUT)
@@ -339,6 +341,36 @@ def test_a_raw_unmap_that_meets_a_replacement_ends_the_job(
 ):
     status, output, errors = call_during_a_replacement(code, call, **options)
     assert (status, output) == (125, "") and "just as the node was replacing" in errors
+
+
+@traces
+@pytest.mark.skipif(not os.access(FREEZER, os.W_OK), reason="needs root and cgroup v1")
+def test_so_it_does_if_nothing_shows_where_the_agent_sleeps(call_during_a_replacement, work):
+    @contextmanager
+    def sleep_unseen(pid):
+        threads = Path(f"/proc/{pid}/task").iterdir()
+        agent = next(each.name for each in threads if (each / "comm").read_text() == "pagelend\n")
+        # This mount goes with the thread.
+        assert run(["mount", "--bind", "/dev/null", f"/proc/{agent}/wchan"]).returncode == 0
+        group = FREEZER / f"pagelend-{agent}"
+        group.mkdir()
+        try:
+            (group / "tasks").write_text(agent)
+            (group / "freezer.state").write_text("FROZEN")
+            yield
+            ended = Path(f"/proc/{pid}/exe")
+            wait_for(lambda: (work / "called").exists() or not ended.exists(), "the node", TIMEOUT)
+        finally:
+            (group / "freezer.state").write_text("THAWED")
+            with suppress(ProcessLookupError):
+                (FREEZER / "tasks").write_text(agent)
+            wait_for(lambda: not (group / "tasks").read_text(), "an empty group", TIMEOUT)
+            group.rmdir()
+
+    status, output, errors = call_during_a_replacement(
+        "generated", "fresh zeros", delay=sleep_unseen
+    )
+    assert (status, output) == (125, "") and "just as the node was replacing" in errors, errors
 
 
 @traces

@@ -50,7 +50,7 @@ void AbsenceMarks::mark_some() {
   // A single page counts for more than its size, since it must be searched for.
   for (size_t bytes = 0; bytes < kSliceChunks * Chunk::kMaxBytes && !unreviewed_.empty();) {
     Range& range = unreviewed_.front();
-    const Range slice = space_.first_slice(range);
+    const Range slice = space_.first_slice_of_pages(range);
     for (const Area& area : space_.areas().within(slice)) mark(area);
     bytes += std::max(slice.bytes(), Chunk::kMaxBytes / 8);
     range.start = slice.end;

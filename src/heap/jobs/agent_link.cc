@@ -142,6 +142,7 @@ void AgentLink::send_lifeline() {
   // A job must not be able to queue descriptors that we would have to close.
   shutdown(lifeline_.get(), SHUT_RD);
   channel_->send({.kind = job::Kind::lifeline}, {}, theirs.get());
+  listener_.share_lifeline(lifeline_.get());
 }
 
 void AgentLink::give_back(Range range, std::function<void()> done, bool is_exact) {
@@ -204,17 +205,22 @@ void AgentLink::await_move() {
 // own. A kernel that hides where it sleeps leaves us to go by how long.
 void AgentLink::await_replacement() {
   if (!orders().is_giving_back()) return;
-  const auto waits_for_event = [is_long = next_glance_ >= kFirstPatience](pid_t agent) {
-    const std::string place = sleeping_place(agent);
-    return place.empty() ? is_long && status_line(agent, "State:").find('D') != std::string::npos
-                         : place.starts_with("userfaultfd_");
-  };
-  if (!process_.look(waits_for_event)) {
+  const std::string place = process_.look(sleeping_place);
+  guessed_sleep_.reset();
+  if (place.empty() && next_glance_ >= kFirstPatience) guessed_sleep_ = waits();
+  if (!place.starts_with("userfaultfd_") && !sleeps_on()) {
+    guessed_sleep_.reset();
     next_glance_ = std::min(2 * next_glance_, kFirstPatience);
     return await_replacement_.start_in(next_glance_);
   }
   orders().accept_replacement();
   paging_.changes().apply();
+}
+
+// Reading an event wakes its thread at once. So if the agent sleeps on, the event was another's.
+bool AgentLink::sleeps_on() const {
+  const auto sleeps = [](pid_t agent) { return status_line(agent, "State:\t").starts_with('D'); };
+  return guessed_sleep_ && process_.look(sleeps) && waits() == guessed_sleep_;
 }
 
 void AgentLink::batch_settled() {

@@ -26,6 +26,8 @@ class AgentLink final : AgentDriver::Thread {
     virtual void giving_back(Range range) = 0;
     /// Gives the record of the process, and the descriptor of its fork latch if it has one.
     virtual std::pair<kept::Id, int> kept_parts() const = 0;
+    /// Our end of the agent's Lifeline, which the keeper is to hold too.
+    virtual void share_lifeline(int socket) = 0;
     virtual void lines_mapped(const job::Message& answer) = 0;
   };
 
@@ -76,6 +78,7 @@ class AgentLink final : AgentDriver::Thread {
   void start_batch(job::Kind kind, size_t first, size_t orders, int file) override;
   void await_move() override;
   void await_replacement();
+  bool sleeps_on() const override;
   void batch_settled() override;
   bool has_other_work() override;
   bool may_queue() override { return !giving_back_ && !is_replacing(); }
@@ -138,6 +141,8 @@ class AgentLink final : AgentDriver::Thread {
   Timer rest_;
   Duration next_glance_{};
   Timer await_replacement_;
+  /// The agent's `waits` when its turn was last ended, if that was on a guess.
+  std::optional<uint64_t> guessed_sleep_;
   /// The fork latch and its page, until that is watched.
   std::optional<std::pair<Userfault, uintptr_t>> new_latch_;
   Timer open_fork_latch_;

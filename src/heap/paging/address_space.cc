@@ -80,6 +80,17 @@ Range AddressSpace::first_slice(Range range) const {
   return areas_.first_part(table_.first_part(range, kSliceChunks), kSliceAreas);
 }
 
+Range AddressSpace::first_slice_of_pages(Range range) const {
+  const Range slice = first_slice(range);
+  size_t left = kSliceChunks * Chunk::kMaxBytes;
+  for (const Area& area : areas_.within(slice)) {
+    if (!area.file) continue;
+    if (area.range.bytes() >= left) return {slice.start, area.range.start + left};
+    left -= area.range.bytes();
+  }
+  return slice;
+}
+
 void AddressSpace::map(const Area& area) {
   clear_and_erase(area.range);
   if (has_room()) put(area);

@@ -47,13 +47,16 @@ class AddressSpace {
 
   /// As much of the range's start as can be walked at once. Not empty, unless the range is.
   Range first_slice(Range range) const;
+  /// The same for work on each page of a file, even where it has no chunk.
+  Range first_slice_of_pages(Range range) const;
 
   /// Replaces whatever is there with untouched pages.
   void map(const Area& area);
   void unmap(Range range);
   /// The pages go to `to`, clear of `from`, which stays mapped and is untouched again. It can
   /// be repeated up to the call of `begin`, after which only the chunks' addresses change.
-  void move(Range from, uintptr_t to, const std::function<void()>& begin = [] {});
+  void move(
+      Range from, uintptr_t to, const std::function<void()>& begin = [] {});
   /// No chunk, and so no page, reaches across this address afterwards.
   void split_at(uintptr_t address);
   /// The pages are untouched again.

@@ -45,6 +45,7 @@ class FailedUnmaps {
   bool is_whole(Range part);
   /// The first or the last half of these areas, if it is certain that it was never unmapped.
   std::vector<Range> surviving_end(const std::vector<Area>& areas, const Others& others);
+  bool has_lost_only_ends(Range part, const Others& others);
   /// The parts of the range's areas that were still there after the call, or have grown back.
   std::vector<Range> watched_parts(Range unmapped, const Others& others);
   bool cannot_have_come(Range part, const Others& others);
@@ -54,6 +55,8 @@ class FailedUnmaps {
   AddressSpace& space_;
   ProcessMemory& memory_;
   bool was_busy_ = false;
+  /// Something in the range has survived, but it is not known what.
+  bool has_remains_ = false;
 };
 
 }  // namespace pagelend::pager

@@ -44,27 +44,40 @@ void PresenceMarks::review(Range range) {
 // What lies beyond the last leaf stays unknown.
 void PresenceMarks::set(Range range, Presence presence) {
   range = range.within(kCovered);
-  for (uintptr_t at = range.start; at < range.end; at += kOsPageBytes) {
-    std::atomic<uint16_t>& leaf = map_.directory[PresenceMap::entry_of(at)];
-    if (leaf == 0 && (presence == Presence::unknown || leaves_ == PresenceMap::kLeaves)) {
-      at |= kLeafBytes - kOsPageBytes;
-      continue;
+  for (Range part; !range.empty(); range.start = part.end) {
+    part = range.within({0, round_down(range.start, kLeafBytes) + kLeafBytes});
+    std::atomic<uint16_t>& leaf = map_.directory[PresenceMap::entry_of(part.start)];
+    if (presence == Presence::unknown && leaf != 0 && part.bytes() == kLeafBytes)
+      spare_leaves_.push_back(leaf.exchange(0));
+    if (presence != Presence::unknown && leaf == 0) leaf = new_leaf();
+    if (leaf == 0) continue;
+    auto& bytes = map_.leaves[leaf];
+    for (uintptr_t at = part.start; at < part.end; at += kOsPageBytes) {
+      std::atomic<uint8_t>& byte = bytes[PresenceMap::byte_of(at)];
+      const unsigned shift = PresenceMap::shift_of(at);
+      byte.store((byte & ~(3U << shift)) | static_cast<unsigned>(presence) << shift,
+                 std::memory_order_relaxed);
     }
-    if (leaf == 0) leaf = leaves_++;
-    std::atomic<uint8_t>& byte = map_.leaves[leaf][PresenceMap::byte_of(at)];
-    const unsigned shift = PresenceMap::shift_of(at);
-    byte.store((byte & ~(3U << shift)) | static_cast<unsigned>(presence) << shift,
-               std::memory_order_relaxed);
   }
+}
+
+uint16_t PresenceMarks::new_leaf() {
+  if (spare_leaves_.empty()) return leaves_ < PresenceMap::kLeaves ? leaves_++ : 0;
+  const uint16_t leaf = spare_leaves_.back();
+  spare_leaves_.pop_back();
+  for (std::atomic<uint8_t>& byte : map_.leaves[leaf]) byte.store(0, std::memory_order_relaxed);
+  return leaf;
 }
 
 // Where a file has no chunk, it has never been touched.
 void PresenceMarks::mark_some() {
   for (size_t left = kSliceChunks; left > 0 && !unreviewed_.empty(); --left) {
     Range& range = unreviewed_.front();
-    const Range slice = space_.first_slice(range);
+    const Range slice = space_.first_slice_of_pages(range);
     for (const Area& area : space_.areas().within(slice)) {
-      if (area.file) set(area.range, Presence::absent);
+      if (!area.file) continue;
+      left = 1;
+      set(area.range, Presence::absent);
     }
     for (Chunk* chunk : space_.table().overlapping_as_they_are(slice)) {
       left = 1;

@@ -27,12 +27,16 @@ class PresenceMarks final : PresenceObserver {
   void mark(Range page, bool is_present) override;
   void review(Range range) override;
   void set(Range range, ahead::Presence presence);
+  /// Zero if none is left.
+  uint16_t new_leaf();
   void mark_some();
 
   AddressSpace& space_;
   SharedFile file_;
   ahead::PresenceMap& map_;
   uint16_t leaves_ = 1;
+  /// They are wiped when they are used again, so that forgetting a large mapping takes no time.
+  std::vector<uint16_t> spare_leaves_;
   std::deque<Range> unreviewed_;
   SlicedTask mark_some_;
 };

@@ -1,5 +1,5 @@
 // What these programs share.
-#include "../ahead/probes.h"
+#include "probes.h"
 
 #define MB ((size_t)1 << 20)
 

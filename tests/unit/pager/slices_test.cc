@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "heap/jobs/space_reaper.h"
+#include "heap/prefetch/presence_marks.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {
@@ -38,6 +39,25 @@ TEST_F(SlicesTest, ACopyInSlicesHasEveryPageAndTheSameAreas) {
   }
   EXPECT_EQ(child->residency().size(), kChunks);
   EXPECT_EQ(child->areas().size(), 1);
+}
+
+TEST_F(SlicesTest, AnUntouchedFileIsMarkedForScoutsInManyTurns) {
+  using ahead::Presence;
+  constexpr Range kFile{size_t{64} << 30U, size_t{80} << 30U};
+  // Nothing reads the file.
+  const std::shared_ptr<MappedFile> file(std::shared_ptr<void>(), std::bit_cast<MappedFile*>(this));
+  space->map({.range = kFile, .file = file});
+  const PresenceMarks marks(node.slicer, *space);
+  auto* map = static_cast<ahead::PresenceMap*>(
+      mmap(nullptr, sizeof(ahead::PresenceMap), PROT_READ, MAP_SHARED, marks.fd(), 0));
+  const auto is_marked = [map](uintptr_t address) { return map->at(address) == Presence::absent; };
+
+  ASSERT_TRUE(turn_until(live.loop, [&] { return is_marked(kFile.start); }));
+  EXPECT_FALSE(is_marked(kFile.end - 1));
+  ASSERT_TRUE(turn_until(live.loop, [&] { return is_marked(kFile.end - 1); }));
+  space->unmap(kFile);
+  EXPECT_FALSE(is_marked(kFile.start) || is_marked(kFile.end - 1));
+  munmap(map, sizeof *map);
 }
 
 TEST_F(SlicesTest, AnEndedProcessIsClearedInLaterTurns) {
