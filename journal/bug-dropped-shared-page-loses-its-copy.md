@@ -2,4 +2,4 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KP54, open.** A shared page that its lender drops loses its second copy too. Only private pages become orphans. It has no test yet. See [orphaned-replicas](orphaned-replicas.md).
+**KP54, fixed.** A shared page that its lender dropped lost its second copy too, since only private pages became orphans. Now the whole run does, and its mirror becomes its holder if it has free memory. A run that gives way for its age still goes with its copy. The test is `LostNews.ANewReaderFindsTheRunsThatAHolderHasDropped`. See [comparing-copies](comparing-copies.md).

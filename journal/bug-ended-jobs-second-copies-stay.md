@@ -1,6 +1,6 @@
 # Ended jobs second copies stay
 
-**Open.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** When all jobs have ended, mirrors keep second copies of their private pages for 30 s more, which is 60 epochs of a local cluster.
 
@@ -8,6 +8,8 @@ A lender drops a job's pages for a job of its own, and the first job ends before
 
 Lenders should keep none of an ended job's private pages. In the control the lender has no job of its own.
 
-**Cause,** from reading the code of 0.4.0: src/core/replicas/replicas.cc:31 ignores EndMirror while there are orphans, which then wait for kKeptFor, and src/core/owner/lent_copies.cc:147 tells no mirror. **A possible fix,** not yet tried: release_all also tells the known mirrors of lost lenders and of orphans.
+**Cause,** from reading the code of 0.4.0: src/core/replicas/replicas.cc:31 ignores EndMirror while there are orphans, which then wait for kKeptFor, and src/core/owner/lent_copies.cc:147 tells no mirror.
 
-**Test.** `tests/bugs/cluster/ended-jobs-second-copies-stay.py` is expected to fail.
+**Fix.** A lender names each page's owner to its mirror. The mirror asks that owner each second about copies that no lender answers for. Telling the mirrors at the job's end would have been news that is sent once. See [comparing-copies](comparing-copies.md).
+
+**Test.** `LostNews.AnEndedJobLeavesNoCopiesOfPagesThatWereDroppedOrLost`. The tester's case leaves nothing.

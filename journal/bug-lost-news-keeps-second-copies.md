@@ -1,6 +1,6 @@
 # Lost news keeps second copies
 
-**Open.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** If some packets are lost while a job ends, second copies of its private pages stay on mirrors for good.
 
@@ -8,6 +8,8 @@ A lender tells its mirror twice to forget a page, and never checks. The mirror's
 
 Lenders should keep none of an ended job's private pages, "whatever failed before". The control loses no packet.
 
-**Cause,** from reading the code of 0.4.0: src/core/replicas/change_stream.h:17 repeats a change once, and src/core/replicas/replicator.cc:245 looks only for a mirror that has too few pages. **A possible fix,** not yet tried: also end a mirror whose count stays above `copied` for two reviews.
+**Cause,** from reading the code of 0.4.0: src/core/replicas/change_stream.h:17 repeats a change once, and src/core/replicas/replicator.cc:245 looks only for a mirror that has too few pages.
 
-**Test.** `tests/bugs/cluster/lost-news-keeps-second-copies.py` is expected to fail.
+**Fix.** Lender and mirror compare counts each second, and list their runs if these differ twice. Ending the mirror, which was the first idea, would copy gigabytes for one lost packet. See [comparing-copies](comparing-copies.md).
+
+**Test.** `LostKind.LeavesNothingWrongForGood`, with type 17. The tester's case leaves nothing.

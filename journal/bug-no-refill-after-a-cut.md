@@ -22,4 +22,4 @@ Each epoch in which a quarter of idle memory is free earns the debt anew. With l
 
 `Repair.ARefillThatFindsNoRoomForAWhileGoesOnAfterwards` closes all lenders in the middle of a refill, and the system test has lost its mark.
 
-**KP56, open.** Pages that are dropped early in a cut are never told of. `lent_bytes` counts lost copies. The owner finds each by a miss. It has no test yet. See [lapsed-leases](lapsed-leases.md).
+**KP56, fixed.** Pages that were dropped early in a cut were never told of, and the owner found each by a miss. It now lists its pages to a lender that has too few: see [comparing-copies](comparing-copies.md). A node's `lent_bytes` no longer counts copies that were dropped, or whose lender has left. A job's does, as its `--borrow` does. The tests are `LostNews.AnOwnerLearnsOfDroppedPagesWithoutMissingThem` and `PagesOfLendersThatHaveLeftDoNotCountAsLent`.

@@ -2,4 +2,8 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KP55, open.** The owner loses track of copies after a lost notice of a move, a refused refill or new mirrors. News is sent once. It has no test yet. See [passing-on](passing-on.md), [orphaned-replicas](orphaned-replicas.md).
+**KP55, partly fixed.** The owner lost track of copies in three ways.
+
+- After a lost notice of a move: see [unheard-move-frees-pages](bug-unheard-move-frees-pages.md).
+- A lender that was emptied and filled again named new mirrors. It now keeps them for 30 s after its last orphan. The test is `OrphansAreFoundAfterTheirLenderWasEmptiedAndFilledAgain`.
+- Still open: a refill whose push is refused has given up the orphan's version, so its next try reads the disk. A page has room for one version. This takes a mirror that serves the page but cannot adopt it.

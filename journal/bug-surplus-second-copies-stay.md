@@ -2,4 +2,4 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KP57, open.** Surplus second copies stay after a lender's partition, until the job ends. Untraced. It has no test yet. See [checking-scouts-and-racks](checking-scouts-and-racks.md).
+**KP57, fixed.** Surplus second copies stayed after a lender's partition. The lender ends its mirrors and forgets pages while they cannot hear it. A mirror now asks a silent lender, which repeats the end, and both compare their counts: see [comparing-copies](comparing-copies.md). The test is `LostNews.ALenderThatWasCutOffLeavesNoSurplus`.

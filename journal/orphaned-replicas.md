@@ -33,8 +33,6 @@ A drop now looks to the owner like a death of just those pages, so faults and re
 
 ## What is left
 
-- Shared pages still lose their replica with the drop.
-- A lender that is emptied and soon filled again names new mirrors, and the owner no longer finds the old.
 - A refill whose push is refused has given up the record, so its next try reads the disk. The first test showed this: its lender
   was full but kept its terms, and pages followed the rest of their run there.
 - A line of an orphan is fetched as a whole page.

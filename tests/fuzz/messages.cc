@@ -21,7 +21,8 @@ using AllMessages =
                AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun, StillLoading, Noted,
                PinnedSets, PinnedSetShrank, MakeWay, Vacancy, FetchLines, FetchedLines, Mirrors,
                MirrorState, EndMirror, LeaseLapsed, OrphanReplicas, ReplicaChanges, WithdrawnPages,
-               WithdrawReplicas, LostReplicas, AdoptReplicas, AdoptedReplicas>;
+               WithdrawReplicas, LostReplicas, AdoptReplicas, AdoptedReplicas, ExpectedPages,
+               LendersList, MirrorsList>;
 
 constexpr size_t kBytes = 32;
 constexpr size_t kNodes = 4;

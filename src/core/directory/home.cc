@@ -69,10 +69,12 @@ void Home::sweep() {
 void Home::balance(const ShardId& id) {
   const auto found = shards_.find(id);
   if (found == shards_.end()) return;
-  for (const auto& [run, holder] : found->second.balance(context_.now())) {
+  std::set<Peer> unheard;
+  for (const auto& [run, holder] : found->second.balance(context_.now(), unheard)) {
     context_.router.send(holder, RetireRun{id.set, run});
     counters_.surplus_dropped += Layout(id.set).pages_in(run);
   }
+  for (const Peer& holder : unheard) context_.router.send(holder, AskHolder{id});
 }
 
 void Home::report(SharedSetReports& reports) const {

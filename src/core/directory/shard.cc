@@ -27,7 +27,12 @@ Noted Shard::announced(const Peer& holder, Announce announce, Time now) {
   });
   // One announcement may be lost, and with the wait for a sweep this is under three epochs.
   const Duration term = epoch_ * 9 / 4 * (1 + std::min(announce.rest, Layout(id_.set).shards()));
-  entry = {.announce = std::move(announce), .heard = now, .expires = now + term};
+  const bool grows = !std::ranges::includes(entry.announce.runs, announce.runs, {},
+                                            &Announce::Held::run, &Announce::Held::run);
+  entry = {.announce = std::move(announce),
+           .heard = now,
+           .expires = now + term,
+           .grew = grows ? now : entry.grew};
   if (entry.announce.runs.empty()) holders_.erase(holder);
   return noted;
 }
@@ -180,16 +185,22 @@ void Shard::set_wanted(const Runs& runs) {
   for (const auto& [load, run] : extras) wanted_[run] = wanted(run) + 1;
 }
 
-std::vector<Entries::Copy> Shard::balance(Time now) {
+std::vector<Entries::Copy> Shard::balance(Time now, std::set<Peer>& unheard) {
   if (holders_.empty()) return {};
   Runs runs = by_run();
   set_wanted(runs);
   std::vector<Entries::Copy> surplus;
   for (auto& [run, copies] : runs) {
-    // A copy is never given up in favour of one whose holder may be dead.
+    // A copy is never given up in favour of one whose holder may be dead. That may be the very
+    // reason for a newer copy.
+    if (copies.holders.size() <= wanted(run)) continue;
+    Time newest = Time::min();
+    for (const auto* holder : copies.holders) newest = std::max(newest, holder->second.grew);
     std::erase_if(copies.holders, [&](const auto* holder) {
       const Holder& each = holder->second;
-      return (each.announce.rest == 0 && now - each.heard > epoch_ * 5 / 4) || each.asked != Time{};
+      const bool is_quiet = each.heard < newest || now - each.heard > epoch_ * 5 / 4;
+      if (is_quiet && each.announce.rest != 0) unheard.insert(holder->first);
+      return is_quiet || each.asked != Time{};
     });
     std::ranges::sort(copies.holders, {}, [](const auto* holder) {
       return std::tie(holder->second.announce.reads, holder->second.announce.load, holder->first);

@@ -28,7 +28,8 @@ class Shard {
   /// Forgets what has lapsed. False if nothing is left.
   bool expire(const Homes& homes, Time now);
   /// Once an epoch: sets how many copies each run should have, and returns those that should go.
-  std::vector<Entries::Copy> balance(Time now);
+  /// Adds to `unheard` the holders whose word that has to wait for.
+  std::vector<Entries::Copy> balance(Time now, std::set<Peer>& unheard);
 
   void report(SharedSetReport& report, bool first_home) const;
 
@@ -38,6 +39,8 @@ class Shard {
     Time heard;
     Time expires;
     Time asked;
+    /// When it last announced a new run.
+    Time grew;
   };
   struct Reader {
     Time heard;

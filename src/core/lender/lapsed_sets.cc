@@ -12,7 +12,8 @@ constexpr Duration kBetweenSlices = 200us;
 bool LapsedSets::add(const SetId& set) {
   const auto [entry, is_new] = lapsed_.try_emplace(set);
   if (!is_new) return false;
-  auto& [runs, end] = entry->second;
+  auto& [runs, end, since] = entry->second;
+  since = timers_.now();
   runs = pages_.runs(set, SIZE_MAX);
   std::ranges::sort(runs, {}, &RunMask::run);
   end = runs.size();
@@ -32,14 +33,17 @@ void LapsedSets::forget(const SetId& set) {
   untold_.erase(set);
 }
 
-size_t LapsedSets::pages() const {
+size_t LapsedSets::pages(Duration lapsed_for) const {
   size_t pages = 0;
-  for (const auto& [set, lapsed] : lapsed_) pages += lapsed.end > 0 ? pages_.size(set) : 0;
+  for (const auto& [set, lapsed] : lapsed_) {
+    if (lapsed.end > 0 && lapsed.since + lapsed_for <= timers_.now()) pages += pages_.size(set);
+  }
   return pages;
 }
 
-std::optional<HostedPages::Key> LapsedSets::next_to_go() {
+std::optional<HostedPages::Key> LapsedSets::next_to_go(Duration lapsed_for) {
   for (auto& [set, lapsed] : lapsed_) {
+    if (lapsed.since + lapsed_for > timers_.now()) continue;
     for (; lapsed.end > 0; --lapsed.end) {
       const uint32_t run = lapsed.runs[lapsed.end - 1].run;
       if (const uint32_t left = pages_.mask(set, run); left != 0) {

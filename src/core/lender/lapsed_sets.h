@@ -14,7 +14,8 @@ class LapsedSets {
   using Tell = std::function<void(const HostedPages::Key&)>;
 
   LapsedSets(Timers& timers, HostedPages& pages, Tell tell_dropped)
-      : pages_(pages),
+      : timers_(timers),
+        pages_(pages),
         tell_dropped_(std::move(tell_dropped)),
         timer_(timers, [this] { tell_some(); }) {}
 
@@ -23,9 +24,10 @@ class LapsedSets {
   bool revive(const SetId& set);
   void forget(const SetId& set);
 
-  size_t pages() const;
+  /// Of the sets that have been here for at least that long.
+  size_t pages(Duration lapsed_for) const;
   /// One of those pages. Whole runs go in turn, from the set's end, which suits its owner's disk.
-  std::optional<HostedPages::Key> next_to_go();
+  std::optional<HostedPages::Key> next_to_go(Duration lapsed_for);
 
  private:
   struct Lapsed {
@@ -33,10 +35,12 @@ class LapsedSets {
     std::vector<RunMask> runs;
     /// Nothing is left of the runs from here on.
     size_t end = 0;
+    Time since;
   };
 
   void tell_some();
 
+  Timers& timers_;
   HostedPages& pages_;
   Tell tell_dropped_;
   std::map<SetId, Lapsed> lapsed_;

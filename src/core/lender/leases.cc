@@ -7,8 +7,6 @@ constexpr size_t kPagesErasedAtOnce = 512;
 constexpr Duration kBetweenSlices = 200us;
 /// On top of the usual term. The new owner's first renewal takes them back.
 constexpr int kTermsToTakeOver = 3;
-/// A machine that has been away for so long is taken for dead.
-constexpr Duration kLongestSilence = 1h;
 /// The end of a lease that its owner gave up.
 constexpr Time kGivenUp = Time::min();
 
@@ -41,10 +39,10 @@ const Peer* Leases::owner_of(const SetId& set) const {
   return found == leases_.end() ? nullptr : &found->second.owner;
 }
 
-size_t Leases::abandon(size_t pages) {
+size_t Leases::abandon(size_t pages, Duration lapsed_for) {
   size_t dropped = 0;
   for (; dropped < pages; ++dropped) {
-    const auto key = lapsed_.next_to_go();
+    const auto key = lapsed_.next_to_go(lapsed_for);
     if (!key) break;
     pages_.erase(*key);
   }
@@ -64,7 +62,8 @@ void Leases::renew(const Peer& owner, const RenewLease& renewal) {
   LeaseRenewed reply{.set = renewal.set};
   if (known) {
     extend(renewal.set, owner);
-    renewed_by(owner);
+    renewed_by(owner, renewal.set);
+    reply.compares = true;
     if (renewal.pages == RenewLease::kTakingOver) found.value().end += kTermsToTakeOver * term_;
     if (std::exchange(found.value().asleep, renewal.asleep) != renewal.asleep) {
       redating_.start(renewal.set, renewal.asleep ? kAgeBuckets - 1 : 0);

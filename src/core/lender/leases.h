@@ -12,20 +12,23 @@ namespace pagelend {
 /// set goes when that ends the lease, in slices, so that fetches never wait for it.
 class Leases {
  public:
+  /// A machine that has been away for so long is taken for dead.
+  static constexpr Duration kLongestSilence = 1h;
+
   Leases(Context& context, HostedPages& pages, Duration epoch, LapsedSets::Tell tell_dropped);
 
   /// The member that has an address, or null.
   std::function<const Peer*(const Address&)> find_member;
-  std::function<void(const Peer& owner)> renewed_by;
+  std::function<void(const Peer& owner, const SetId&)> renewed_by;
 
   /// Starts or extends the lease. False if the set is another node's.
   bool extend(const SetId& set, const Peer& owner);
   /// Null for a shared set.
   const Peer* owner_of(const SetId& set) const;
-  /// The pages of lapsed leases. Their memory is as good as free.
-  size_t lapsed() const { return lapsed_.pages(); }
+  /// The pages of leases that lapsed at least that long ago. Their memory is as good as free.
+  size_t lapsed(Duration lapsed_for = {}) const { return lapsed_.pages(lapsed_for); }
   /// Drops up to this many of them, and says how many.
-  size_t abandon(size_t pages);
+  size_t abandon(size_t pages, Duration lapsed_for = {});
   /// Pages dropped because their owner fell silent.
   uint64_t abandoned() const { return abandoned_; }
 

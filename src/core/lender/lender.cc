@@ -3,6 +3,10 @@
 namespace pagelend {
 namespace {
 
+/// An owner that has been away for this much longer than its lease is unlikely to come back soon,
+/// so its pages are worth less than others' second copies.
+constexpr Duration kForsakenAfter = 1min;
+
 /// It must not overtake the news of where its missing pages went.
 struct LackingPages : FetchedPages {
   static constexpr bool kAnyOrder = false;
@@ -17,7 +21,8 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
       pages_(context.timers, memory),
       leases_(context, pages_, epoch, [this](const HostedPages::Key& key) { tell_dropped(key); }),
       notices_(context, 1ms) {
-  leases_.renewed_by = [this](const Peer& owner) {
+  leases_.renewed_by = [this](const Peer& owner, const SetId& set) {
+    notices_.flush(owner, set);  // Or the counts would differ.
     if (used_by) used_by(owner);
   };
   Router& router = context.router;
@@ -26,6 +31,7 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
   router.on<PushPages>(
       [this](const Peer& from, auto& push, Bytes pages) { host(from, push, pages); });
   router.on<ReleasePages>([this](const Peer& from, auto& pages, Bytes) { release(from, pages); });
+  router.on<ExpectedPages>([this](const Peer& from, auto& pages, Bytes) { compare(from, pages); });
   router.on<AdoptReplicas>([this](const Peer& from, auto& ask, Bytes) { adopt(from, ask); });
   router.on<AskRoom>([this](const Peer& from, auto& ask, Bytes) { grant(from, ask); });
   router.on<Probe>([this](const Peer& from, Probe&, Bytes) {
@@ -73,10 +79,47 @@ void Lender::passed(const SetId& set, RunMask pages, const Peer& to) {
   for (const PageIndex index : pages) pages_.erase({set, index});
   counters_.returned += count_of(pages.pages);
   if (const Peer* owner = leases_.owner_of(set)) {
-    context_.router.send(*owner, MovedPages{set, pages, context_.self, to});
+    const MovedPages move{set, pages, context_.self, to};
+    context_.router.send(*owner, move);
+    past_moves_.add(move);
   } else {
     tell_dropped({set, *pages});
   }
+}
+
+RunMask Lender::repeat_moves(const Peer& owner, const SetId& set, RunMask pages) {
+  for (MovedPages& move : past_moves_.of(set, pages)) {
+    move.pages.pages &= pages.pages;
+    context_.router.send(owner, move);
+    pages.pages &= ~move.pages.pages;
+  }
+  return pages;
+}
+
+void Lender::compare(const Peer& from, const ExpectedPages& expected) {
+  const auto& [set, runs] = expected;
+  const Peer* owner = leases_.owner_of(set);
+  if (owner == nullptr || *owner != from || runs.size() > ExpectedPages::kMaxRuns) return;
+  for (const auto [run, pages] : runs) {
+    for (const PageIndex index : repeat_moves(from, set, {run, pages & ~pages_.mask(set, run)}))
+      notices_.add(from, set, index);
+  }
+}
+
+size_t Lender::forsaken() const { return leases_.lapsed(kForsakenAfter); }
+
+void Lender::drop_forsaken() { leases_.abandon(kRunPages, kForsakenAfter); }
+
+// No link carries such pages, so they use none of the intake.
+bool Lender::can_inherit() const {
+  return sharing_ != nullptr && terms_.intake > 0 && memory_.awaited() == 0 &&
+         memory_.room_to_host() >= terms_.keep_free + terms_.slack + kRunPages;
+}
+
+void Lender::inherit(const HostedPages::Key& key, Bytes page) {
+  if (leases_.owner_of(key.set) != nullptr) return;
+  if (!pages_.contains(key)) pages_.put(key, page, 0);
+  sharing_->stored(key);
 }
 
 // Owners draw by room. Showing only a few old pages at a time leads them to free memory first.
@@ -130,7 +173,11 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
     reply.missing.clear();
   };
   for (const auto [ticket, index] : fetch.pages) {
-    if (const auto page = store.get({fetch.set, index}, 1)) {
+    auto page = store.get({fetch.set, index}, 1);
+    // A reader may not have heard yet that the replica is now a hosted page.
+    if (const auto shared = page ? std::nullopt : replicas_.shared_set_of(fetch.set))
+      page = pages_.get({*shared, index}, 1);
+    if (page) {
       reply.found.push_back(ticket);
       for (const Bytes piece : *page) payload.at(pieces++) = piece;
       if (reply.found.size() == kMaxPagesInMessage) send();
@@ -141,6 +188,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
       payload.at(pieces++) = own;
       send();
     } else {
+      if (leased) repeat_moves(from, fetch.set, {index / kRunPages, bit_of(index)});
       reply.missing.push_back(ticket);
       continue;
     }
@@ -182,6 +230,7 @@ void Lender::host(const Peer& from, const PushPages& push, Bytes payload) {
     // What another lender passes on may be older than what the owner has sent.
     if (is_new || owner == from)
       pages_.put(key, payload.subspan(i * each, each), push.pages[i].age);
+    if (is_new) past_moves_.forget(key.set, key.index);
     accepted |= static_cast<uint8_t>(1U << i);
     ++counters_.accepted;
     if (push.shared && sharing_ != nullptr) sharing_->stored(key);
@@ -213,6 +262,7 @@ void Lender::adopt(const Peer& owner, const AdoptReplicas& request) {
       replicas->copy({name, index}, page);
       replicas->erase({name, index});
       pages_.put({request.set, index}, page, 0);
+      past_moves_.forget(request.set, index);
       reply.moved.pages.pages |= bit_of(index);
     }
   }
@@ -256,7 +306,7 @@ bool Lender::make_room(Age newcomer) {
       return false;
     }
     if (oldest->second < newcomer) return false;
-    drop(oldest->first);
+    drop(oldest->first, true);
     displaceable_ -= std::min<size_t>(displaceable_, 1);
     ++counters_.displaced;
   } else if (memory_.room_to_host() <= terms_.keep_free) {
@@ -266,8 +316,14 @@ bool Lender::make_room(Age newcomer) {
   return true;
 }
 
-void Lender::drop(const HostedPages::Key& key) {
-  if (orphaning && leases_.owner_of(key.set) != nullptr) orphaning(key);
+void Lender::drop(const HostedPages::Key& key, bool outdated) {
+  if (orphaning && leases_.owner_of(key.set) != nullptr) {
+    orphaning(key);
+  } else if (orphaning && !outdated) {
+    const uint32_t run = key.index / kRunPages;
+    for (const PageIndex index : RunMask{run, pages_.mask(key.set, run)})
+      orphaning({key.set, index});
+  }
   is_dropping_ = true;
   pages_.erase(key);
   tell_dropped(key);

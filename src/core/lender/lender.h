@@ -6,6 +6,7 @@
 #include "core/lender/line_server.h"
 #include "core/lender/messages.h"
 #include "core/lender/page_lists.h"
+#include "core/lender/past_moves.h"
 #include "core/lender/reservations.h"
 #include "core/memory/memory.h"
 #include "core/replicas/replicas.h"
@@ -44,7 +45,7 @@ struct LenderCounters {
 
 /// Hosts other nodes' encrypted pages. It may refuse or drop any page at any time, and tells the
 /// owner as a courtesy.
-class Lender final : private Memory::Guest {
+class Lender final : private Memory::Guest, Replicas::Host {
  public:
   /// Answers for the pages of shared sets, which have no owner.
   class Sharing {
@@ -100,8 +101,10 @@ class Lender final : private Memory::Guest {
 
   /// For the replicator: that node has just fetched, pushed or renewed a lease.
   std::function<void(const Peer&)> used_by;
-  /// For the replicator too: a page that its owner still wants is about to be dropped.
+  /// For the replicator too: a page that is still wanted is about to be dropped.
   std::function<void(const HostedPages::Key&)> orphaning;
+  /// And this: asks that node for a sign of life, and says whether it is lost.
+  std::function<bool(const Peer&)> probe;
 
   /// Whether the page that is being erased must go without delay.
   bool is_dropping() const { return is_dropping_; }
@@ -118,18 +121,27 @@ class Lender final : private Memory::Guest {
 
  private:
   void give_way() override;
+  uint32_t room_to_tell() const override;
+  size_t forsaken() const override;
+  void drop_forsaken() override;
+  bool is_lost(const Peer& lender) override { return probe && probe(lender); }
+  bool can_inherit() const override;
+  void inherit(const HostedPages::Key& key, Bytes page) override;
   void serve(const Peer& from, const FetchPages& fetch);
   void serve(const Peer& from, const FetchLines& fetch);
   void host(const Peer& from, const PushPages& push, Bytes payload);
   void adopt(const Peer& owner, const AdoptReplicas& request);
   void grant(const Peer& from, const AskRoom& ask);
   void release(const Peer& from, const ReleasePages& release);
+  void compare(const Peer& from, const ExpectedPages& expected);
   HostedPages& store_for(const Peer& user, const SetId& set);
   size_t spare() const;
   bool make_room(Age newcomer);
-  void drop(const HostedPages::Key& key);
+  /// A shared run that is `outdated` is not left to its mirror.
+  void drop(const HostedPages::Key& key, bool outdated = false);
   void tell_dropped(const HostedPages::Key& key);
-  uint32_t room_to_tell() const;
+  /// Tells the owner again of those that were passed on, and gives the others.
+  RunMask repeat_moves(const Peer& owner, const SetId& set, RunMask pages);
 
   Context& context_;
   Memory& memory_;
@@ -142,9 +154,11 @@ class Lender final : private Memory::Guest {
   /// have.
   size_t displaceable_ = 0;
   HostedPages pages_;
-  Replicas replicas_{context_, memory_, [this] { return room_to_tell(); }};
+  Replicas replicas_{context_, memory_, *this};
   LineServer lines_;
   Leases leases_;
+  /// Enough for a drain of whole runs. They take under a thousandth of the memory.
+  PastMoves past_moves_{context_.timers, memory_.limit() * 5 / 4 / kRunPages + 1024};
   Reservations reservations_;
   PageLists<DroppedPages> notices_;
   LenderCounters counters_;

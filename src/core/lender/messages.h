@@ -167,13 +167,17 @@ struct RenewLease {
   static auto fields(auto& self) { return std::tie(self.set, self.pages, self.asleep); }
 };
 
-/// Asks whether the set is still wanted. It is answered by a RenewLease.
+/// Asks whether the set is still wanted. A lender is answered by a RenewLease.
 struct LeaseLapsed {
   static constexpr uint8_t kType = 21;
   static constexpr bool kIsReply = false;
 
   SetId set;
-  static auto fields(auto& self) { return std::tie(self.set); }
+  /// Unless this is zero, that mirror asks about copies which `lender` no longer answers for. It
+  /// gets an EndMirror if they are of no use.
+  uint64_t mirror = 0;
+  Peer lender;
+  static auto fields(auto& self) { return std::tie(self.set, self.mirror, self.lender); }
 };
 
 /// Some of a run's pages: bit i of `pages` stands for page `run * kRunPages + i`.
@@ -205,7 +209,23 @@ struct LeaseRenewed {
   uint32_t pages = 0;
   /// Some of them, if it has more than expected, so that the owner can release the strays.
   std::vector<RunMask> inventory;
-  static auto fields(auto& self) { return std::tie(self.set, self.pages, self.inventory); }
+  /// It has the lease, and would answer ExpectedPages.
+  bool compares = false;
+  static auto fields(auto& self) {
+    return std::tie(self.set, self.pages, self.inventory, self.compares);
+  }
+};
+
+/// From an owner: some of what it has recorded at the lender. For each page that is not there, the
+/// lender says once more that it has dropped it, or where it went.
+struct ExpectedPages {
+  static constexpr uint8_t kType = 31;
+  static constexpr bool kIsReply = false;
+  static constexpr size_t kMaxRuns = 32;
+
+  SetId set;
+  std::vector<RunMask> runs;
+  static auto fields(auto& self) { return std::tie(self.set, self.runs); }
 };
 
 /// From an owner to a lender that is far away. It holds for a tenth of a second.

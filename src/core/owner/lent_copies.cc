@@ -55,6 +55,14 @@ std::optional<Peer> LentCopies::lender_of_run(PageIndex index) const {
   return std::nullopt;
 }
 
+size_t LentCopies::count_held() const {
+  size_t pages = 0;
+  for (const auto& [lender, id] : ids_) {
+    if (!lost(holders_[id]) || borrowing_.placement.plans_for(lender)) pages += holders_[id].pages;
+  }
+  return pages;
+}
+
 size_t LentCopies::count_usable() const {
   size_t pages = 0;
   for (const auto& [lender, id] : ids_) pages += lost(holders_[id]) ? 0 : holders_[id].pages;
@@ -71,6 +79,11 @@ bool LentCopies::takes_up_room() const {
 size_t LentCopies::count_at(const Peer& lender) const {
   const auto found = ids_.find(lender);
   return found == ids_.end() ? 0 : holders_[found->second].pages;
+}
+
+bool LentCopies::names(const Peer& lender) const {
+  return std::ranges::any_of(
+      holders_, [&](const Holder& holder) { return holder.pages > 0 && holder.lender == lender; });
 }
 
 // Slots are written in turn, so a block sees millions of pushes before it loses its copies.

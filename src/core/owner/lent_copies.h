@@ -31,12 +31,16 @@ class LentCopies {
   size_t size() const { return size_; }
   /// Those whose lender is not lost.
   size_t count_usable() const;
+  /// Those too whose lender is lost, but still a member.
+  size_t count_held() const;
   /// Whether giving them up would make room on any member that answers.
   bool takes_up_room() const;
   /// For the next daemon.
   void keep_rank(Rank rank) { kept_.keep_rank(rank); }
   /// How many copies are recorded at the lender.
   size_t count_at(const Peer& lender) const;
+  /// Whether any copy is recorded at it, be it written off or an orphan.
+  bool names(const Peer& lender) const;
 
   /// For a push to that lender. The page's present copy is given up.
   uint64_t next_version(PageIndex index, const Peer& lender);

@@ -11,8 +11,11 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
       activity_(borrowing_.context.now(), owner.epoch_),
       allowed_(backing.allowance()),
       copies_(borrowing_, id, *owner.eras_, backing.place()),
+      recount_(borrowing_.context, id, copies_, owner.epoch_),
       need_(borrowing_.placement.needs(),
-            [this] { return Need::Pages{away_count_, fillable_holes()}; }),
+            [this] {
+              return Need::Pages{away_count_, fillable_holes()};
+            }),
       duplicates_(borrowing_.context.timers,
                   [this](PageIndex index) {
                     if (!away(index) && !fetches_.pending(index)) copies_.release(index);
@@ -176,14 +179,20 @@ void OwnedSet::release_stray(PageIndex index, const Peer& lender) {
 }
 
 void OwnedSet::renewed(const Peer& lender, const LeaseRenewed& reply) {
+  if (reply.compares && reply.pages < copies_.count_at(lender)) recount_.doubt(lender, pages());
   // While pages change hands, a lender's word and the news of them pass each other.
   if (borrowing_.context.now() < moved_at_ + owner_.epoch_ / 16) return;
-  if (reply.pages == 0) {
+  if (reply.pages == 0 && !reply.compares) {
     lender_lost(lender);
     copies_.write_off(lender);
   }
   for (const RunMask run : reply.inventory) {
-    for (const PageIndex index : run) release_stray(index, lender);
+    for (const PageIndex index : run) {
+      if (copies_.is_at(index, lender) ||
+          (copies_.recorded(index) && recount_.may_explain_strays()))
+        continue;
+      release_stray(index, lender);
+    }
   }
 }
 

@@ -6,6 +6,7 @@
 #include "core/owner/duplicates.h"
 #include "core/owner/lent_copies.h"
 #include "core/owner/pushes.h"
+#include "core/owner/recount.h"
 #include "core/replicas/adoptions.h"
 
 namespace pagelend {
@@ -44,6 +45,12 @@ class OwnedSet : public PrivateSet,
   void lender_lost(const Peer& lender);
   /// The answer to a lender whose lease has lapsed.
   RenewLease claim_at(const Peer& lender) const;
+  /// Whether that answer should wait, since the lender's pages may have been passed on to it.
+  bool awaits_news_of(const Peer& lender) {
+    return copies_.size() > 0 && copies_.count_at(lender) == 0 && recount_.may_explain_strays();
+  }
+  size_t held_pages() const { return copies_.count_held(); }
+  bool wants_replicas_of(const Peer& lender) const { return copies_.names(lender); }
 
   /// Once an epoch: renews leases and, if idle memory is short, frees copies of resident pages.
   /// If some is free, it begins the refills that had to wait for that.
@@ -124,6 +131,7 @@ class OwnedSet : public PrivateSet,
   Allowance::Use allowed_;
   LentCopies copies_;
   Adoptions adoptions_{borrowing_, id_, copies_, [this](size_t pages) { lost(pages); }};
+  Recount recount_;
   Need need_;
   Duplicates duplicates_;
   Pushes pushes_;

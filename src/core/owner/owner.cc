@@ -39,15 +39,25 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
     const auto set = sets_.find(reply.set);
     if (set != sets_.end()) set->second->renewed(from, reply);
   });
-  context.router.on<LeaseLapsed>([this](const Peer& from, const LeaseLapsed& lapse, Bytes) {
-    const auto set = sets_.find(lapse.set);
-    borrowing_.context.router.send(
-        from, set != sets_.end() ? set->second->claim_at(from) : RenewLease{lapse.set, 0});
-  });
+  context.router.on<LeaseLapsed>(
+      [this](const Peer& from, const LeaseLapsed& lapse, Bytes) { answer(from, lapse); });
   borrowing_.links.listeners.emplace_back([this](const Peer& lender, Health health) {
     if (health != Health::lost) return;
     for (const auto& [id, set] : sets_) set->lender_lost(lender);
   });
+}
+
+void Owner::answer(const Peer& from, const LeaseLapsed& lapse) {
+  const auto set = sets_.find(lapse.set);
+  Router& router = borrowing_.context.router;
+  if (lapse.mirror != 0) {
+    if (set == sets_.end() || !set->second->wants_replicas_of(lapse.lender))
+      router.send(from, EndMirror{lapse.mirror, {lapse.set}});
+  } else if (set == sets_.end()) {
+    router.send(from, RenewLease{lapse.set, 0});
+  } else if (!set->second->awaits_news_of(from)) {
+    router.send(from, set->second->claim_at(from));
+  }
 }
 
 // Taking a heap of hundreds of gigabytes over lasts seconds, so its leases are renewed first.
@@ -84,7 +94,7 @@ void Owner::move_away(const Peer& far, const std::vector<Peer>& nearer) {
 
 size_t Owner::lent_pages() const {
   size_t pages = 0;
-  for (const auto& [id, set] : sets_) pages += set->lent_pages();
+  for (const auto& [id, set] : sets_) pages += set->held_pages();
   return pages;
 }
 

@@ -33,6 +33,7 @@ class Owner : public SetOpener {
  private:
   friend class OwnedSet;
 
+  void answer(const Peer& from, const LeaseLapsed& lapse);
   void move_away(const Peer& far, const std::vector<Peer>& nearer);
 
   Borrowing borrowing_;

@@ -9,12 +9,16 @@ namespace pagelend {
 class ChangeStream {
  public:
   /// `page` is copied, and has no pieces if it is forgotten. True if the message is now full.
-  bool append(const ReplicaChanges::Change& change, std::span<const Bytes> page) {
+  bool append(const ReplicaChanges::Change& change, const Peer& owner,
+              std::span<const Bytes> page) {
     std::erase_if(repeats_, [&](const auto& each) {
       return each.index == change.index && each.set == change.set;
     });
-    if (change.kind != ReplicaChanges::Kind::add)
+    if (change.kind == ReplicaChanges::Kind::add) {
+      owners_.push_back(owner);
+    } else {
       repeats_.push_back({change.set, change.index, ReplicaChanges::Kind::forget});
+    }
     changes_.push_back(change);
     for (const Bytes piece : page) payload_.insert(payload_.end(), piece.begin(), piece.end());
     pages_ += page.empty() ? 0 : 1;
@@ -25,10 +29,11 @@ class ChangeStream {
 
   /// A page that stayed in its stripe would spoil it, so the next message names those that left.
   template <class Message>
-  void send(Context& context, const Mirror& mirror, uint64_t rack) {
+  void send(Context& context, const Mirror& mirror, uint64_t rack, std::vector<uint32_t> count) {
     const Bytes payload = payload_;
-    const Message message{
-        ReplicaChanges{mirror.id, rack, std::exchange(changes_, std::exchange(repeats_, {}))}};
+    const Message message{ReplicaChanges{mirror.id, rack,
+                                         std::exchange(changes_, std::exchange(repeats_, {})),
+                                         std::exchange(owners_, {}), std::move(count)}};
     context.router.send(mirror.peer, message, {&payload, 1});
     payload_.clear();
     pages_ = 0;
@@ -38,6 +43,7 @@ class ChangeStream {
  private:
   std::vector<ReplicaChanges::Change> changes_;
   std::vector<ReplicaChanges::Change> repeats_;
+  std::vector<Peer> owners_;
   std::vector<std::byte> payload_;
   size_t pages_ = 0;
   bool has_news_ = false;

@@ -27,6 +27,8 @@ struct Mirrors {
   static constexpr bool kIsReply = false;
   /// A lost lender's load falls on this many others.
   static constexpr size_t kCount = 8;
+  /// A mirror hears from its lender at least this often.
+  static constexpr Duration kBetweenReviews = 1s;
 
   std::array<Mirror, kCount> all;
 
@@ -54,7 +56,13 @@ struct ReplicaChanges {
   uint64_t mirror = 0;
   uint64_t rack = 0;
   std::vector<Change> changes;
-  static auto fields(auto& self) { return std::tie(self.mirror, self.rack, self.changes); }
+  /// Of each page that is added. A shared page's is zero.
+  std::vector<Peer> owners;
+  /// Once a second it has one number: the replicas that the mirror should have after these changes.
+  std::vector<uint32_t> count;
+  static auto fields(auto& self) {
+    return std::tie(self.mirror, self.rack, self.changes, self.owners, self.count);
+  }
 };
 
 /// The same, for pages that were withdrawn. It ends a round trip.
@@ -99,12 +107,39 @@ struct MirrorState {
   uint32_t takes = 0;
   /// As in PushedPages.
   uint32_t room = 0;
+  /// The counts differ, so the lender is to list what it has copied.
+  bool wants_list = false;
   static auto fields(auto& self) {
-    return std::tie(self.mirror, self.pages, self.takes, self.room);
+    return std::tie(self.mirror, self.pages, self.takes, self.room, self.wants_list);
   }
 };
 
-/// The lender has dropped these pages, so their owner will ask for the replicas.
+/// Some of the replicas that a lender counts on, or that its mirror has. The other answers with
+/// those of them that it knows nothing of, and the first then gives these up.
+template <uint8_t Type>
+struct ReplicaList {
+  static constexpr uint8_t kType = Type;
+  static constexpr bool kIsReply = false;
+  /// A lender of 64 GB is through in ten seconds.
+  static constexpr size_t kUsualRuns = 48;
+  static constexpr size_t kMaxRuns = 2 * kUsualRuns;
+  static constexpr Duration kInterval = 1ms;
+  struct Run {
+    /// As Mirror::name_of gives it.
+    SetId set;
+    RunMask pages;
+    static auto fields(auto& self) { return std::tie(self.set, self.pages); }
+  };
+
+  uint64_t mirror = 0;
+  bool is_answer = false;
+  std::vector<Run> runs;
+  static auto fields(auto& self) { return std::tie(self.mirror, self.is_answer, self.runs); }
+};
+using LendersList = ReplicaList<29>;
+using MirrorsList = ReplicaList<30>;
+
+/// The lender has dropped these pages, but they are still wanted.
 using OrphanReplicas = PageList<22>;
 
 struct EndMirror {
@@ -112,7 +147,9 @@ struct EndMirror {
   static constexpr bool kIsReply = false;
 
   uint64_t mirror = 0;
-  static auto fields(auto& self) { return std::tie(self.mirror); }
+  /// None from the lender. An owner names its set, and ends only that.
+  std::vector<SetId> sets;
+  static auto fields(auto& self) { return std::tie(self.mirror, self.sets); }
 };
 
 }  // namespace pagelend

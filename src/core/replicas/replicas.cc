@@ -3,19 +3,18 @@
 namespace pagelend {
 namespace {
 
-/// After a lender's last word, or the last use of one of its replicas.
-constexpr Duration kKeptFor = 30s;
+constexpr Duration kUsualSilence = Mirrors::kBetweenReviews * 9 / 8;
 constexpr size_t kDroppedAtOnce = 512;
 constexpr size_t kMaxDeferred = 512;
 constexpr Duration kBetweenSlices = 200us;
 
 }  // namespace
 
-Replicas::Replicas(Context& context, Memory& memory, std::function<uint32_t()> room)
+Replicas::Replicas(Context& context, Memory& memory, Host& host)
     : Guest(memory, Rank::replicas),
       context_(context),
       memory_(memory),
-      room_(std::move(room)),
+      host_(host),
       keep_free_(memory.limit()),
       pages_(context.timers, memory, HostedPages::Kind::replicas),
       tidy_(context.timers, [this] { tidy(); }) {
@@ -24,14 +23,25 @@ Replicas::Replicas(Context& context, Memory& memory, std::function<uint32_t()> r
   router.on<WithdrawnPages>(std::bind_front(&Replicas::take, this));
   stripes_.settled = [this] { answer_deferred(); };
   router.on<OrphanReplicas>([this](const Peer&, auto& news, Bytes) { adopt(news); });
-  router.on<EndMirror>([this](const Peer& from, const EndMirror& end, Bytes) {
-    const auto found = mirrors_.find(end.mirror);
-    if (found == mirrors_.end() || found->second.lender != from) return;
-    const auto has_orphans = [this](const SetId& set) { return orphans_.contains(set); };
-    if (std::ranges::any_of(found->second.sets, has_orphans)) return;
-    found->second.expires = context_.now();
-    tidy_.soon();
-  });
+  router.on<EndMirror>([this](const Peer& from, auto& message, Bytes) { end(from, message); });
+  router.on<LendersList>([this](const Peer& from, auto& list, Bytes) { compare(from, list); });
+}
+
+void Replicas::end(const Peer& from, const EndMirror& message) {
+  const auto found = mirrors_.find(message.mirror);
+  if (found == mirrors_.end()) return;
+  Held& held = found->second;
+  tidy_.soon();
+  for (const SetId& set : message.sets) {
+    const SetId name = Mirror{.id = message.mirror}.name_of(set);
+    if (!held.sets.contains(name) || origins_.at(name).owner != from) continue;
+    orphans_.erase(name);
+    ended_.insert(name);
+  }
+  if (!message.sets.empty() || held.lender != from) return;
+  const auto has_orphans = [this](const SetId& set) { return orphans_.contains(set); };
+  if (std::ranges::any_of(held.sets, has_orphans)) return list(held);  // The others go.
+  held.expires = context_.now();
 }
 
 void Replicas::give_way() {
@@ -47,14 +57,15 @@ void Replicas::keep_free(size_t from_new, size_t from_all) {
   if (pages_.size() > allowed()) tidy_.soon();
 }
 
-size_t Replicas::room_beside(size_t free) const {
-  return memory_.room_to_host() - std::min(free + stripes_.table_pages(), memory_.room_to_host());
+size_t Replicas::room_beside(size_t free, size_t more) const {
+  const size_t room = memory_.room_to_host() + more;
+  return room - std::min(free + stripes_.table_pages(), room);
 }
 
 HostedPages* Replicas::serve(const SetId& set) {
-  const auto found = mirror_of_.find(set);
-  if (found == mirror_of_.end()) return nullptr;
-  mirrors_.at(found->second).expires = context_.now() + kKeptFor;
+  const auto found = origins_.find(set);
+  if (found == origins_.end()) return nullptr;
+  mirrors_.at(found->second.mirror).expires = context_.now() + kKeptFor;
   if (const auto orphans = orphans_.find(set); orphans != orphans_.end()) {
     orphans->second.expires = context_.now() + kKeptFor;
   }
@@ -62,26 +73,31 @@ HostedPages* Replicas::serve(const SetId& set) {
 }
 
 const Peer* Replicas::lender_of(const SetId& set) const {
-  const auto found = mirror_of_.find(set);
-  return found == mirror_of_.end() ? nullptr : &mirrors_.at(found->second).lender;
+  const auto found = origins_.find(set);
+  return found == origins_.end() ? nullptr : &mirrors_.at(found->second.mirror).lender;
+}
+
+std::optional<SetId> Replicas::shared_set_of(const SetId& set) const {
+  const auto found = origins_.find(set);
+  if (found == origins_.end() || found->second.owner != Peer{}) return std::nullopt;
+  return Mirror{.id = found->second.mirror}.name_of(set);
 }
 
 bool Replicas::enter(Held& held, uint64_t mirror, const HostedPages::Key& key) {
-  if (mirror_of_.try_emplace(key.set, mirror).first->second != mirror) return false;
+  if (origins_.try_emplace(key.set, Origin{mirror}).first->second.mirror != mirror) return false;
+  ended_.erase(key.set);
   held.sets.insert(key.set);
   if (const auto orphans = orphans_.find(key.set); orphans != orphans_.end())
     orphans->second.runs[key.index / kRunPages] &= ~bit_of(key.index);
   return true;
 }
 
-void Replicas::tell_state(Held& held, uint64_t mirror, size_t takes) {
-  MirrorState state{.mirror = mirror, .takes = static_cast<uint32_t>(takes), .room = room_()};
-  std::erase_if(held.sets, [&](const SetId& set) {
-    const size_t pages = pages_.size(set) + stripes_.size(set);
-    state.pages += static_cast<uint32_t>(pages);
-    return pages == 0 && mirror_of_.erase(set) > 0;
-  });
-  context_.router.send(held.lender, state);
+MirrorState Replicas::state_of(uint64_t mirror) const {
+  MirrorState state{.mirror = mirror,
+                    .takes = static_cast<uint32_t>(spare(host_.forsaken())),
+                    .room = host_.room_to_tell()};
+  for (const SetId& set : mirrors_.at(mirror).sets) state.pages += static_cast<uint32_t>(size(set));
+  return state;
 }
 
 void Replicas::take(const Peer& from, const ReplicaChanges& message, Bytes payload) {
@@ -89,8 +105,15 @@ void Replicas::take(const Peer& from, const ReplicaChanges& message, Bytes paylo
   if (held.lender != from) return;
   held.expires = context_.now() + kKeptFor;
   tidy_.no_later_than(held.expires);
+  held.next_check = context_.now() + kUsualSilence;
+  held.checks = 0;
+  held.is_lost = false;
+  check_.no_later_than(held.next_check);
   stripes_.heard(from);
-  size_t vacated = 0;
+  if (!payload.empty() && spare() < kMaxPagesInMessage && spare(host_.forsaken()) > 0)
+    host_.drop_forsaken();
+  uint32_t vacated = 0;
+  auto owner = message.owners.begin();
   for (const auto& [set, index, kind] : message.changes) {
     const size_t bytes = kind == ReplicaChanges::Kind::forget ? 0 : memory_.hosted_page_bytes();
     if (payload.size() < bytes || set == Stripes::kSet) return;
@@ -99,15 +122,29 @@ void Replicas::take(const Peer& from, const ReplicaChanges& message, Bytes paylo
     if (kind != ReplicaChanges::Kind::add) {
       stripes_.take_out({set, index}, page);
       vacated += page.empty() ? 0 : 1;
-    } else if (!enter(held, message.mirror, {set, index})) {
-      return;
-    } else if (Mirror{.id = message.mirror}.folds()) {
+      continue;
+    }
+    if (!enter(held, message.mirror, {set, index})) return;
+    if (owner != message.owners.end()) origins_.at(set).owner = *owner++;
+    if (Mirror{.id = message.mirror}.folds()) {
       stripes_.add(from, message.rack, {set, index}, page, spare());
     } else if (spare() > 0) {
       pages_.put({set, index}, page, 0);
     }
   }
-  tell_state(held, message.mirror, spare() + vacated);
+  // Readers may still ask for a shared set's orphans by this name.
+  std::erase_if(held.sets, [&](const SetId& set) {
+    return size(set) == 0 && !orphans_.contains(set) && origins_.erase(set) > 0;
+  });
+  MirrorState state = state_of(message.mirror);
+  state.takes += vacated;
+  // One difference may be news that is on its way.
+  if (!message.count.empty()) {
+    held.differences = message.count.front() == state.pages ? 0 : held.differences + 1;
+    state.wants_list = held.differences > 0 && held.differences % 2 == 0;
+  }
+  if (state.wants_list) list(held);
+  context_.router.send(from, state);
 }
 
 bool Replicas::defer(Deferred deferred) {
@@ -141,16 +178,23 @@ void Replicas::drop_outermost(size_t pages) {
 }
 
 void Replicas::adopt(const OrphanReplicas& news) {
-  if (!mirror_of_.contains(news.set)) return;
-  auto& [expires, runs] = orphans_[news.set];
+  if (!origins_.contains(news.set)) return;
+  auto& [expires, runs, next_check] =
+      orphans_
+          .try_emplace(news.set, Orphans{.next_check = context_.now() + Mirrors::kBetweenReviews})
+          .first->second;
   for (const PageIndex index : news.pages) runs[index / kRunPages] |= 1U << index % kRunPages;
   expires = context_.now() + kKeptFor;
   tidy_.no_later_than(expires);
+  check_.no_later_than(next_check);
+  if (!shared_set_of(news.set)) return;
+  for (const PageIndex index : news.pages) dropped_runs_.emplace(news.set, index / kRunPages);
+  if (!inherit_.running()) inherit_.soon();
 }
 
 bool Replicas::drop_orphans() {
   for (auto each = orphans_.begin(); each != orphans_.end(); ++each) {
-    auto& [expires, runs] = each->second;
+    auto& [expires, runs, next_check] = each->second;
     if (expires > context_.now()) {
       tidy_.no_later_than(expires);
       continue;
@@ -165,23 +209,31 @@ bool Replicas::drop_orphans() {
   return false;
 }
 
+bool Replicas::erase_some(const SetId& set) {
+  return pages_.erase_some(set, kDroppedAtOnce) && stripes_.erase_some(set, kDroppedAtOnce);
+}
+
 void Replicas::tidy() {
   if (drop_orphans()) return tidy_.start_in(kBetweenSlices);
+  if (!ended_.empty()) {
+    if (erase_some(*ended_.begin())) ended_.erase(ended_.begin());
+    return tidy_.start_in(kBetweenSlices);
+  }
   if (pages_.size() > allowed()) {
     drop_outermost(std::min(pages_.size() - allowed(), kDroppedAtOnce));
     return tidy_.start_in(kBetweenSlices);
   }
   for (auto each = mirrors_.begin(); each != mirrors_.end(); ++each) {
-    auto& [lender, expires, sets] = each->second;
+    const Time expires = each->second.expires;
+    std::set<SetId>& sets = each->second.sets;
     if (expires > context_.now()) {
       tidy_.no_later_than(expires);
       continue;
     }
     if (sets.empty()) {
       mirrors_.erase(each);
-    } else if (pages_.erase_some(*sets.begin(), kDroppedAtOnce) &&
-               stripes_.erase_some(*sets.begin(), kDroppedAtOnce)) {
-      mirror_of_.erase(sets.extract(sets.begin()).value());
+    } else if (erase_some(*sets.begin())) {
+      origins_.erase(sets.extract(sets.begin()).value());
     }
     return tidy_.start_in(kBetweenSlices);
   }

@@ -19,7 +19,7 @@ constexpr Duration kBetweenLooks = 500us;
 constexpr int kRestsForRun = 6;
 constexpr Duration kRestWhenStuck = 100ms;
 constexpr size_t kMaxTurnsAtOnce = 256;
-constexpr Duration kBetweenReviews = 1s;
+constexpr Duration kBetweenReviews = Mirrors::kBetweenReviews;
 /// A mirror that has lost replicas is filled anew, but no more often than this.
 constexpr Duration kShortestMirror = 5s;
 constexpr Duration kReleaseDelay = 100ms;
@@ -41,6 +41,7 @@ Replicator::Replicator(Context& context, Lender& lender, Links& links, Placement
       links_(links),
       placement_(placement),
       orphans_(context, kReleaseDelay),
+      list_(context.timers, [this] { list_some(); }),
       turns_(context.timers, [this] { take_turns(); }),
       review_(context.timers, [this] { review(); }),
       send_changes_(context.timers, [this] { send_all_changes(); }) {
@@ -48,13 +49,20 @@ Replicator::Replicator(Context& context, Lender& lender, Links& links, Placement
   lender.orphaning = [this](const HostedPages::Key& key) {
     const auto run = runs_.find({key.set, key.index / kRunPages});
     const Mirror& mirror = mirrors_.all.at(Mirrors::place_of(key.set, key.index));
-    if (run != runs_.end() && part_with(key, run->second))
-      orphans_.add(mirror.peer, mirror.name_of(key.set), key.index);
+    if (run == runs_.end() || !part_with(key, run->second)) return;
+    orphans_.add(mirror.peer, mirror.name_of(key.set), key.index);
+    orphans_until_ = context_.now() + Replicas::kKeptFor;
+  };
+  lender.probe = [this](const Peer& node) {
+    links_.asked(node);
+    return links_.health(node) == Health::lost;
   };
   lender.used_by = std::bind_front(&Replicator::tell, this);
   const auto uncover = [this](const Peer& from, auto& list, Bytes) { this->uncover(from, list); };
   context.router.on<WithdrawReplicas>(uncover);
   context.router.on<LostReplicas>(uncover);
+  context.router.on<MirrorsList>(
+      [this](const Peer& from, auto& list, Bytes) { compare(from, list); });
   context.router.on<MirrorState>(
       [this](const Peer& from, const MirrorState& state, Bytes) { receive(from, state); });
 }
@@ -71,9 +79,11 @@ void Replicator::note(const HostedPages::Key& key, ReplicaChanges::Kind kind) {
   const size_t place = Mirrors::place_of(key.set, key.index);
   const ReplicaChanges::Change change{mirrors_.all.at(place).name_of(key.set), key.index, kind};
   ChangeStream& stream = progress_.at(place).stream;
-  const bool is_full = kind == ReplicaChanges::Kind::forget
-                           ? stream.append(change, {})
-                           : stream.append(change, pages_.as_stored(key));
+  const Peer* owner = lender_.owner_of(key.set);
+  const bool is_full =
+      kind == ReplicaChanges::Kind::forget
+          ? stream.append(change, {}, {})
+          : stream.append(change, owner != nullptr ? *owner : Peer{}, pages_.as_stored(key));
   if (kind != ReplicaChanges::Kind::forget) {
     links_.outward.sent(1);  // It counts against the site's cap on bandwidth.
     links_.outward.finished(1);
@@ -83,9 +93,9 @@ void Replicator::note(const HostedPages::Key& key, ReplicaChanges::Kind kind) {
 }
 
 template <class Message>
-void Replicator::send_changes(size_t place) {
+void Replicator::send_changes(size_t place, std::vector<uint32_t> count) {
   progress_.at(place).stream.send<Message>(context_, mirrors_.all.at(place),
-                                           placement_.rack_of(context_.self));
+                                           placement_.rack_of(context_.self), std::move(count));
   ++awaited_;
 }
 
@@ -221,6 +231,7 @@ void Replicator::review() {
   folds_ = should_fold();
   next_change_ = std::max(next_change_, context_.now());
   if (!is_timed_) awaited_ = 0;
+  const bool is_needed = pages_.size() > 0 || context_.now() < orphans_until_;
   for (size_t place = 0; place < Mirrors::kCount; ++place) {
     const Mirror& mirror = mirrors_.all.at(place);
     const bool is_lost = mirror.id != 0 && links_.health(mirror.peer) == Health::lost;
@@ -229,17 +240,74 @@ void Replicator::review() {
                          next_change_ < context_.now() + kBetweenReviews &&
                          (mirror.folds() != folds_ || can_leave_rack(place));
     if (changes) next_change_ += static_cast<int64_t>(progress_.at(place).copied) * 100us;
-    if (pages_.size() == 0 || is_lost || changes) end(place);
+    if (!is_needed || is_lost || changes) end(place);
     if (pages_.size() > 0 && mirror.id == 0 && may_copy(folds_)) start(place);
     if (mirror.id == 0) continue;
-    send_changes(place);
+    send_changes(place, {static_cast<uint32_t>(progress_.at(place).copied)});
     links_.asked(mirror.peer);
   }
-  if (pages_.size() > 0) review_.start_in(kBetweenReviews);
+  if (is_needed) review_.start_in(kBetweenReviews);
 }
 
-// Nothing says which replicas a mirror has lost, so it is all or nothing. One that is merely full
-// keeps what it has, unless it has little free memory at all.
+std::optional<size_t> Replicator::place_of(const Peer& peer, uint64_t mirror) const {
+  const auto* found = std::ranges::find(mirrors_.all, mirror, &Mirror::id);
+  if (mirror == 0 || found == mirrors_.all.end() || found->peer != peer) return std::nullopt;
+  return static_cast<size_t>(found - mirrors_.all.begin());
+}
+
+// A table that grows meanwhile hides some runs. The counts then still differ.
+void Replicator::list_some() {
+  std::array<LendersList, Mirrors::kCount> lists;
+  size_t buckets = 0;
+  for (size_t runs = 0;
+       runs < LendersList::kUsualRuns && buckets < std::min(kMaxTurnsAtOnce, runs_.bucket_count());
+       ++buckets) {
+    const size_t bucket = next_bucket_++ % runs_.bucket_count();
+    for (auto each = runs_.begin(bucket); each != runs_.end(bucket); ++each) {
+      const auto& [set, run] = each->first;
+      const size_t place = Mirrors::place_of(set, run * kRunPages);
+      if (each->second.copied == 0 || progress_.at(place).unlisted == 0) continue;
+      lists.at(place).runs.push_back(
+          {mirrors_.all.at(place).name_of(set), {run, each->second.copied}});
+      ++runs;
+    }
+  }
+  for (size_t place = 0; place < Mirrors::kCount; ++place) {
+    Progress& progress = progress_.at(place);
+    progress.unlisted -= std::min(progress.unlisted, buckets);
+    if (progress.unlisted > 0) list_.start_in(LendersList::kInterval);
+    if (lists.at(place).runs.empty()) continue;
+    lists.at(place).mirror = mirrors_.all.at(place).id;
+    context_.router.send(mirrors_.all.at(place).peer, lists.at(place));
+  }
+}
+
+void Replicator::compare(const Peer& from, const MirrorsList& list) {
+  if (list.runs.size() > MirrorsList::kMaxRuns) return;
+  const std::optional<size_t> place = place_of(from, list.mirror);
+  LendersList answer{.mirror = list.mirror, .is_answer = true};
+  for (auto [name, pages] : list.runs) {
+    const SetId set = Mirror{.id = list.mirror}.name_of(name);
+    const auto run = place == Mirrors::place_of(set, pages.run * kRunPages)
+                         ? runs_.find({set, pages.run})
+                         : runs_.end();
+    if (!list.is_answer) {
+      if (run != runs_.end()) pages.pages &= ~run->second.copied;
+      if (pages.pages != 0) answer.runs.push_back({name, pages});
+    } else if (run != runs_.end()) {
+      for (const PageIndex index : pages) part_with({set, index}, run->second);
+      queue(run->first, run->second);
+    }
+  }
+  if (answer.runs.empty()) return;
+  // Orphans, and pages that are about to be taken out of their stripes, are not surplus.
+  orphans_.flush();
+  send_all_changes();
+  context_.router.send(from, answer);
+}
+
+// A mirror that has lost many replicas has other uses for its memory. One that is merely full keeps
+// what it has, unless it has little free memory at all.
 void Replicator::receive(const Peer& from, const MirrorState& state) {
   links_.heard(from, state.room, 0);
   if (awaited_ > 0) --awaited_;
@@ -247,11 +315,16 @@ void Replicator::receive(const Peer& from, const MirrorState& state) {
     const Duration rest = std::min(kRestsForRun * (context_.now() - sent_at_), kRestWhenStuck);
     rests_until_ = std::max(rests_until_, context_.now() + rest);
   }
-  const auto* mirror = std::ranges::find(mirrors_.all, state.mirror, &Mirror::id);
-  if (mirror == mirrors_.all.end() || mirror->peer != from) return;
-  const auto place = static_cast<size_t>(mirror - mirrors_.all.begin());
+  const std::optional<size_t> known = place_of(from, state.mirror);
+  if (!known) return context_.router.send(from, EndMirror{state.mirror});
+  const size_t place = *known;
+  const Mirror* mirror = &mirrors_.all.at(place);
   Progress& progress = progress_.at(place);
   progress.takes = state.takes;
+  if (state.wants_list && progress.unlisted == 0 && progress.copied > 0) {
+    progress.unlisted = runs_.bucket_count();
+    list_.no_later_than(context_.now() + LendersList::kInterval);
+  }
   const size_t lacking = progress.copied - std::min<size_t>(progress.copied, state.pages);
   const size_t fair = pages_.size() / Mirrors::kCount;
   const bool is_too_small = state.room < (mirror->folds() ? 1 : 4) * fair &&
@@ -268,7 +341,7 @@ void Replicator::receive(const Peer& from, const MirrorState& state) {
 void Replicator::start(size_t place) {
   std::optional<Peer> peer;
   for (const bool in_rack : {false, true}) {
-    for (ptrdiff_t uses = 0; !peer && std::cmp_less(uses, Mirrors::kCount); ++uses) {
+    for (ptrdiff_t uses = 0; !peer && std::cmp_less_equal(uses, Mirrors::kCount); ++uses) {
       peer = placement_.draw_among([&](const Peer& other) {
         return in_rack == (placement_.rack_of(other) == placement_.rack_of(context_.self)) &&
                std::ranges::count(mirrors_.all, other, &Mirror::peer) <= uses;

@@ -25,6 +25,7 @@ class Replicator {
   ~Replicator() {
     pages_.changed = nullptr;
     lender_.orphaning = nullptr;
+    lender_.probe = nullptr;
   }
 
  private:
@@ -46,6 +47,8 @@ class Replicator {
     size_t takes = 0;
     Time started{};
     ChangeStream stream;
+    /// The buckets of `runs_` that are yet to be listed for it.
+    size_t unlisted = 0;
   };
 
   /// No longer counts on the page's replica. False if it had none.
@@ -53,7 +56,7 @@ class Replicator {
   template <class Message = ReplicaChanges>
   void note(const HostedPages::Key& key, ReplicaChanges::Kind kind);
   template <class Message = ReplicaChanges>
-  void send_changes(size_t place);
+  void send_changes(size_t place, std::vector<uint32_t> count = {});
   void send_all_changes();
   template <uint8_t Type>
   void uncover(const Peer& from, const PageList<Type>& list);
@@ -69,6 +72,10 @@ class Replicator {
   bool can_leave_rack(size_t place);
   void review();
   void receive(const Peer& from, const MirrorState& state);
+  /// None if the mirror has been ended.
+  std::optional<size_t> place_of(const Peer& peer, uint64_t mirror) const;
+  void list_some();
+  void compare(const Peer& from, const MirrorsList& list);
   void start(size_t place);
   void end(size_t place);
   void tell(const Peer& user);
@@ -96,6 +103,10 @@ class Replicator {
   size_t departures_ = 0;
   bool churns_ = false;
   PageLists<OrphanReplicas> orphans_;
+  /// Until then owners may come for orphans, and must find the same mirrors.
+  Time orphans_until_{};
+  size_t next_bucket_ = 0;
+  Timer list_;
   Timer turns_;
   Timer review_;
   Timer send_changes_;

@@ -39,6 +39,7 @@ void Stripes::add(const Peer& lender, uint64_t rack, const Key& key, Bytes page,
   if (!stripe) return losses_.add(lender, key.set, key.index);
   const auto set = sets_.try_emplace(key.set, Set{.lender = lender, .rack_bit = bit}).first;
   set->second.stripe_of[key.index] = *stripe;
+  set->second.runs[key.index / kRunPages] |= bit_of(key.index);
   unlist(*stripe);
   stripes_[*stripe].members.push_back({set, key.index, sum_of(page)});
   stripes_[*stripe].racks |= set->second.rack_bit;
@@ -104,6 +105,9 @@ void Stripes::remove(PageIndex stripe, size_t member) {
   list(stripe);
   --members_;
   set->second.stripe_of.erase(index);
+  uint32_t& run = set->second.runs[index / kRunPages];
+  run &= ~bit_of(index);
+  if (run == 0) set->second.runs.erase(index / kRunPages);
   if (set->second.stripe_of.empty()) sets_.erase(set);
 }
 
@@ -208,6 +212,21 @@ std::optional<PageIndex> Stripes::stripe_of(const Key& key) const {
   if (set == sets_.end()) return std::nullopt;
   const auto found = set->second.stripe_of.find(key.index);
   return found == set->second.stripe_of.end() ? std::nullopt : std::optional(found->second);
+}
+
+uint32_t Stripes::mask(const SetId& set, uint32_t run) const {
+  const auto found = sets_.find(set);
+  if (found == sets_.end()) return 0;
+  const auto pages = found->second.runs.find(run);
+  return pages == found->second.runs.end() ? 0 : pages->second;
+}
+
+std::vector<RunMask> Stripes::runs(const SetId& set) const {
+  std::vector<RunMask> all;
+  if (const auto found = sets_.find(set); found != sets_.end()) {
+    for (const auto& [run, pages] : found->second.runs) all.push_back({run, pages});
+  }
+  return all;
 }
 
 size_t Stripes::size(const SetId& set) const {

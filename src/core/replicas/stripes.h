@@ -40,6 +40,9 @@ class Stripes {
 
   /// Of the pages in stripes.
   size_t size(const SetId& set) const;
+  /// As in HostedPages.
+  uint32_t mask(const SetId& set, uint32_t run) const;
+  std::vector<RunMask> runs(const SetId& set) const;
   /// What their tables take.
   size_t table_pages() const { return members_ / (kPageBytes / 64); }
 
@@ -48,6 +51,8 @@ class Stripes {
     Peer lender;
     uint32_t rack_bit = 0;
     tsl::robin_map<PageIndex, PageIndex, Hash> stripe_of;
+    /// The same pages by run, as in RunMask.
+    tsl::robin_map<uint32_t, uint32_t, Hash> runs;
   };
   using Sets = std::map<SetId, Set>;
   struct Member {

@@ -126,6 +126,14 @@ class ReadingCluster : public testing::Test {
     nodes[node] = std::make_unique<Node>(world, node, tally);
     if (node < busy_) nodes[node]->cache.memory.cap_hosted(0);
   }
+  PageIndex preload() {
+    nodes[0]->open();
+    auto load = nodes[0]->set->preload();
+    EXPECT_TRUE(world.run_until([&] { return load->is_over(); }, 1min));
+    const PageIndex pages = std::exchange(load, nullptr)->pages();
+    nodes[0]->stop();
+    return pages;
+  }
   void read_on(size_t readers, const Keys& keys = uniform) {
     for (size_t node = 0; node < readers; ++node) nodes[node]->read(keys);
   }
@@ -136,10 +144,10 @@ class ReadingCluster : public testing::Test {
     for (const auto& node : nodes) total += node ? of(*node) : 0;
     return total;
   }
-  uint64_t counted(uint64_t DirectoryCounters::* field) const {
+  uint64_t counted(uint64_t DirectoryCounters::*field) const {
     return sum([&](const Node& node) { return node.cache.directory.counters().*field; });
   }
-  uint64_t reported(uint64_t SharedSetReport::* field) const {
+  uint64_t reported(uint64_t SharedSetReport::*field) const {
     return sum([&](const Node& node) { return node.cache.directory.report()[kSet].*field; });
   }
   uint64_t held() const {

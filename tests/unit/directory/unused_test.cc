@@ -5,14 +5,6 @@ namespace {
 
 class Unused : public ReadingCluster {
  protected:
-  PageIndex preload() {
-    nodes[0]->open();
-    auto load = nodes[0]->set->preload();
-    EXPECT_TRUE(world.run_until([&] { return load->is_over(); }, 1min));
-    const PageIndex pages = std::exchange(load, nullptr)->pages();
-    nodes[0]->stop();
-    return pages;
-  }
   void rest(size_t lenders) {
     start(1, lenders);
     ASSERT_EQ(preload(), kSetPages);
@@ -67,6 +59,7 @@ TEST_F(Unused, AHolderAnnouncesOneShardAnEpoch) {
 TEST_F(Unused, EntriesStayTrueThroughLostPackets) {
   rest(4);
   world.network.filter = [this](const sim::Packet& packet) {
+    if (packet.type() == OrphanReplicas::kType) return false;  // Or no run would be lost.
     return (packet.type() != Announce::kType && packet.type() != Noted::kType) ||
            world.random() % 3 != 0;
   };

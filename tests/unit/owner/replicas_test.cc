@@ -188,6 +188,44 @@ TEST_F(Replication, AMirrorThatLosesItsReplicasIsFilledAgain) {
   EXPECT_EQ(replicas(), kLent);
 }
 
+TEST_F(Replication, OrphansAreFoundAfterTheirLenderWasEmptiedAndFilledAgain) {
+  squeeze_lender(0);
+  placement.lenders.clear();
+  world.run_for(3s);
+  lenders[0]->memory.cap_hosted(1);
+  lenders[0]->lender.set_terms({.intake = 1});
+  placement.lenders = {lenders[0]->host.peer()};
+  placement.is_scarce = true;  // So nothing is refilled.
+  evict(kLent);
+  world.run_for(4s);
+  ASSERT_EQ(lenders[0]->memory.hosted(), 1);
+  for (PageIndex index = 1; index < kLent; ++index) read(index);
+  EXPECT_EQ(disk.counters().reads, 0);
+}
+
+TEST_F(SmallCluster, ThePagesOfAnOwnerThatIsLongGoneGiveWayToSecondCopies) {
+  sim::Host dead(world, 4);
+  const std::vector<std::byte> page(memory.hosted_page_bytes());
+  const Bytes payload = page;
+  LenderNode& mirror = *lenders[1];
+  for (PageIndex index = 0; index < kPages; ++index, world.run_for(20us))
+    dead.context().router.send(mirror.host.peer(), PushPages{.set = {1, 2}, .pages = {{index}}},
+                               {&payload, 1});
+  world.run_for(1ms);
+  ASSERT_EQ(mirror.memory.free(), 0);
+  InTurn mirrors;
+  mirrors.lenders = {mirror.host.peer()};
+  const Replicator first(lenders[0]->host.context(), lenders[0]->lender,
+                         lenders[0]->borrowing.links, mirrors);
+  placement.lenders.resize(1);
+  lend(kLent);
+  world.run_for(50s);
+  EXPECT_EQ(mirror.memory.hosted(), kPages);
+  world.run_for(20s);
+  EXPECT_EQ(mirror.memory.replicas(), kLent);
+  EXPECT_GE(mirror.memory.hosted(), kPages - kLent - kRunPages);
+}
+
 TEST_F(Replication, ReplicasGoWithTheirPages) {
   set.reset();
   world.run_for(200ms);
