@@ -9,4 +9,4 @@ So did all 3 on a node of 512 MiB, which can hold the unwritten pages itself.
 **Cause.** `Lift::update` ends the jobs that [give nothing for 5 s](bug-neighbour-gets-job-killed.md) while their cgroup is over its owner's limit. It does not ask whether they are [parked for the disk](bug-full-disk-holds-up-other-jobs.md).
 The kill is untraced.
 
-**Test.** `test_a_job_must_make_room_for_its_shared_memory`.
+**Test.** `test_a_job_must_make_room_for_its_shared_memory`. It showed the bug in 4 of 15 later runs.
