@@ -144,10 +144,10 @@ class ReadingCluster : public testing::Test {
     for (const auto& node : nodes) total += node ? of(*node) : 0;
     return total;
   }
-  uint64_t counted(uint64_t DirectoryCounters::*field) const {
+  uint64_t counted(uint64_t DirectoryCounters::* field) const {
     return sum([&](const Node& node) { return node.cache.directory.counters().*field; });
   }
-  uint64_t reported(uint64_t SharedSetReport::*field) const {
+  uint64_t reported(uint64_t SharedSetReport::* field) const {
     return sum([&](const Node& node) { return node.cache.directory.report()[kSet].*field; });
   }
   uint64_t held() const {
