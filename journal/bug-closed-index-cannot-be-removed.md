@@ -1,6 +1,6 @@
 # Closed index cannot be removed
 
-**Open.** Found by the tester of NFS. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of NFS. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A job that has closed an index on NFS cannot remove its folder: `rmdir` and `rm -r` fail with "Directory not empty".
 
@@ -10,6 +10,9 @@ The folder should go, as it does without `--index`.
 
 **Cause,** from reading the code of 0.4.0: the node still has the file open, so the NFS client renames it to .nfsXXXX in place of removing it. `close` does not wait for the node (src/agent/files/index_reads.cc:115), whose loads and read-ahead keep its descriptor (src/files/indexes/index.cc:19) until they have ended.
 
-**A possible fix,** not yet tried: let the last `close` or `munmap` of a server's index cancel its loads, and wait until the node has closed the file. Imports do that already (imports.cc:78).
+**Fix.** In a job, `rmdir`, `remove` and `unlinkat` wait for up to 2 s if only such files are in their way. That covers `munmap`, and a reader that has exited, at no cost to any call that succeeds.
+Having `close` wait for the node would cover neither, and would slow every close. The first version still failed `shutil.rmtree`, which had listed the file just before it went, so removing one that has gone now succeeds.
 
-**Test.** `tests/bugs/nfs/closed-index-cannot-be-removed.py` is expected to fail.
+**Cost.** Where the program itself keeps a removed file open, the call fails 2 s later, once in 12 s. A program outside the job, or a server that needs over 2 s for the node's last reads, still gets the error.
+
+**Test.** `test_the_folder_of_a_closed_index_can_be_removed`, in the guest, fails on 0.4.0.

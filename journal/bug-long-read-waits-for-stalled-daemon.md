@@ -6,6 +6,8 @@
 
 **Fix.** It asks on its stream first, and makes no note if the node is silent. A daemon that stops between the two still holds it up.
 
-**Cost.** One round trip for each note.
+Of a file that is no index, a process that fits now makes no note at all. One that is paged needs its daemon for the buffer anyway.
 
-**Test.** `test_a_reader_checks_the_seal_itself_while_its_daemon_stands_still` in `test_index_versions.py` fails on 0.4.0.
+**Cost.** One round trip for each note. The report no longer advises sealing a file that was read before its process overflowed.
+
+**Test.** `test_a_reader_checks_the_seal_itself_while_its_daemon_stands_still` in `test_index_versions.py` fails on 0.4.0, and `test_a_long_read_of_another_file_does_not_wait_for_the_daemon` without the second fix.

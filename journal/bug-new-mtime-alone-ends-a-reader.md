@@ -8,4 +8,4 @@
 
 **Test.** `test_a_reader_outlasts_touch`.
 
-**Why it stays.** A write gives the same event and the same times. Comparing what has been read would let a job go on through a file that is half rewritten, which the node's word now prevents. Nothing was built.
+**Why it stays.** A write gives the same event and the same times. Comparing what has been read would let a job go on through a file that is half rewritten, which the node's word now prevents. A reader [goes on](bug-touch-ends-a-servers-readers.md) only where it, or its node, has read the same bytes before.

@@ -1,8 +1,10 @@
 #include "seal/change_watch.h"
 
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/inotify.h>
 
+#include <array>
 #include <map>
 #include <mutex>
 #include <set>
@@ -13,6 +15,12 @@
 
 namespace pagelend {
 namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr uint32_t kNewStatus = IN_ATTRIB | IN_MOVE_SELF;
+/// A little over a tick of the ctime.
+constexpr std::chrono::milliseconds kStatusSettles(25);
 
 bool may_have_writer(int file) try {
   require_no_writer(file);
@@ -34,8 +42,8 @@ class ChangeWatch::Events {
   void add(ChangeWatch& watch, int file) {
     if (!events_) events_ = Fd(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
     read_all();
-    watch.watch_ =
-        inotify_add_watch(events_.get(), name_in_proc(file).c_str(), IN_MODIFY | IN_CLOSE_WRITE);
+    watch.watch_ = inotify_add_watch(events_.get(), name_in_proc(file).c_str(),
+                                     IN_MODIFY | IN_CLOSE_WRITE | kNewStatus);
     if (watch.watch_ >= 0) watches_.emplace(watch.watch_, &watch);
   }
 
@@ -46,6 +54,7 @@ class ChangeWatch::Events {
   void remove(ChangeWatch& watch) {
     std::erase_if(watches_, [&](const auto& each) { return each.second == &watch; });
     stirred_.erase(&watch);
+    settling_.erase(&watch);
     if (!watches_.contains(watch.watch_)) inotify_rm_watch(events_.get(), watch.watch_);
   }
 
@@ -60,6 +69,10 @@ class ChangeWatch::Events {
         watch.may_have_had_writer_ |= is_overflow || (event.mask & IN_CLOSE_WRITE) != 0;
         watch.is_deaf_ |= (event.mask & IN_IGNORED) != 0;
         if (watch.followed_ >= 0) stirred_.insert(&watch);
+        if (watch.followed_ >= 0 && (event.mask & kNewStatus) != 0) {
+          settling_[&watch] = Clock::now() + kStatusSettles;
+          eventfd_write(wake_.get(), 1);
+        }
       }
       // Nothing more can be learnt of that file, and its writer might never let the queue run dry.
       if ((event.mask & IN_MODIFY) != 0) inotify_rm_watch(events_.get(), event.wd);
@@ -77,14 +90,33 @@ class ChangeWatch::Events {
  private:
   [[noreturn]] void run() {
     pthread_setname_np(pthread_self(), "pagelend-watch");
-    for (pollfd ready{.fd = events_.get(), .events = POLLIN};; poll(&ready, 1, -1)) {
+    std::array<pollfd, 2> ready{{{events_.get(), POLLIN}, {wake_.get(), POLLIN}}};
+    for (int wait_ms = 0;; poll(ready.data(), ready.size(), wait_ms)) {
       const std::scoped_lock lock(mutex);
+      eventfd_t ignored = 0;
+      eventfd_read(wake_.get(), &ignored);
       read_all();
+      accept_settled();
       look_at_stirred();
+      wait_ms = settling_.empty() ? -1 : static_cast<int>(kStatusSettles.count());
+    }
+  }
+
+  /// After a later opener, nothing could tell who has moved the ctime.
+  void accept_settled() {
+    for (const auto& [watch, time] : std::exchange(settling_, {})) {
+      if (time > Clock::now()) {
+        settling_.emplace(watch, time);
+      } else if (!watch->may_have_had_writer_ && !watch->was_written_) {
+        watch->look(watch->followed_);
+      }
     }
   }
 
   Fd events_;
+  /// Other threads read events too.
+  Fd wake_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+  std::map<ChangeWatch*, Clock::time_point> settling_;
   bool has_thread_ = false;
   std::multimap<int, ChangeWatch*> watches_;
   std::set<ChangeWatch*> stirred_;

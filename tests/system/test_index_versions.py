@@ -433,3 +433,17 @@ print(seconds_to_open(), sum(seconds_to_open() for _ in range(10)))
     command = [sys.executable, "-c", script, work / "mount/index"]
     first, others = map(float, run_job(cluster, work, command, prefix=beside)[0].stdout.split())
     assert served(cluster) > 0 and first >= 2 and others < 20
+
+
+def test_a_long_read_of_another_file_does_not_wait_for_the_daemon(cluster, work):
+    (work / "plain").write_bytes(CONTENT)
+    then = "print(open(path, 'rb', 0).readinto(buffer), flush=True)"
+    job = reader(cluster, work / "plain", "buffer = bytearray(24 << 20)\n", then)
+    daemon = cluster.daemon(0)
+    os.kill(daemon, signal.SIGSTOP)
+    try:
+        print(file=job.stdin, flush=True)
+        assert select.select([job.stdout], [], [], 30)[0], "the read waits for the daemon"
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+    assert job.communicate(timeout=TIMEOUT)[0] == f"{len(CONTENT)}\n"

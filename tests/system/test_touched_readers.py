@@ -1,14 +1,23 @@
 """A job reads an unsealed index whose times are set."""
 
 import subprocess
+import time
 
 import pytest
 import test_unchanged_indexes as unchanged
+import test_unchecked_reads as unchecked
+from pager_kit import TIMEOUT
+from reads_kit import overwrite, uncache
 from test_index_reads import START
 
 cluster, file, start = unchanged.cluster, unchanged.file, unchanged.start
+mirror = unchecked.mirror
 
-BUG = pytest.mark.open_bug("new-mtime-alone-ends-a-reader", symptom="has changed while the job")
+BUG = pytest.mark.open_bug("new-mtime-alone-ends-a-reader", symptom="was ended: .*has changed")
+EARLIER = {
+    "itself": "os.pread(fd, len(content), 0)\n",
+    "another": "subprocess.run(['md5sum', path], stdout=subprocess.DEVNULL)\n",
+}
 
 
 @pytest.mark.parametrize("times", ["-am", pytest.param("-m", marks=BUG)])
@@ -16,3 +25,23 @@ def test_a_reader_outlasts_touch(file, start, times):
     job = start(START + "os.pread(fd, 100, 0)\n" + unchanged.REST, is_named=True)
     subprocess.run(["touch", "--no-create", times, file], check=True)
     unchanged.check_that_it_goes_on(job)
+
+
+@pytest.mark.parametrize("change", ["touch", "write"])
+@pytest.mark.parametrize(
+    "place, earlier", [("disk", "itself"), ("server", "itself"), ("server", "another")]
+)
+def test_content_tells_touch_from_a_write(
+    cluster, mirror, work, file, start, place, earlier, change
+):
+    """Some process has read all of the index before."""
+    seen = unchecked.name_on_a_server(cluster, mirror, work) if place == "server" else file
+    uncache(file)
+    job = start(START + EARLIER[earlier] + unchanged.REST, place == "disk", seen)
+    if change == "touch":
+        subprocess.run(["touch", "-m", file], check=True)
+    else:
+        overwrite(file, 5 << 20)
+    time.sleep(1.1 * (place == "server"))  # Cached attributes expire.
+    out, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, out) == ((0, "True\n") if change == "touch" else (125, "")), errors

@@ -41,8 +41,8 @@ def file(work):
 def start(cluster, file):
     jobs = []
 
-    def start_one(script, is_named=False):
-        command = cluster.job(0, [sys.executable, "-c", script, file])
+    def start_one(script, is_named=False, path=file):
+        command = cluster.job(0, [sys.executable, "-c", script, path])
         command[2:2] = ["--index", file] if is_named else []
         pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
         jobs.append(subprocess.Popen(command, text=True, **pipes))

@@ -100,7 +100,7 @@ long OneRead::deliver(const Piece& wanted) {
 }
 
 long OneRead::read_piece(const Piece wanted) {
-  bool has_moved = opening_.seal == 0 && now_ != opening_.version;
+  bool has_moved = opening_.seal == 0 && !opening_.is_doubted && now_ != opening_.version;
   for (int versions = 0; versions < kMostVersions; ++versions) {
     if (has_moved && !follow_change()) return -EBADF;
     const RepeatedRead range(opening_.version, wanted.offset, wanted.bytes.size());
@@ -119,7 +119,7 @@ long OneRead::read_piece(const Piece wanted) {
 // No read gives bytes that the file no longer has. So after a change, the file itself comes first.
 long OneRead::fetch(Piece& piece) {
   const bool is_sealed = opening_.seal != 0;
-  const bool has_moved = now_ != opening_.version;
+  const bool has_moved = now_ != opening_.version || opening_.is_doubted;
   const bool file_is_first = has_moved || opening_.is_cached;
   const auto still_has_version = [this] {
     if (may_have_server(opening_.version.device)) waiter_.waits();
@@ -135,7 +135,7 @@ long OneRead::fetch(Piece& piece) {
   const Verdict verdict = is_sealed && count > 0 ? check_seal(piece) : Verdict::unknown;
   if (verdict == Verdict::matches) return count;
   // The node can do without a damaged seal, and may have a page that this disk has damaged.
-  if (is_sealed && file_is_first) status = from_node(nodes);
+  if ((is_sealed || opening_.is_doubted) && file_is_first) status = from_node(nodes);
   if (status == Status::ok) {
     const bool differs = count > 0 && digest_of(piece.bytes, piece.offset) != piece.digest;
     return has_moved && differs ? fail(kChanged) : std::ssize((piece = nodes).bytes);
@@ -229,18 +229,19 @@ bool OneRead::follow_change() {
   const HeldOpening held(opening_, lane_, waiter_);
   const std::optional<Opening> kept = held.kept();
   if (!kept) return false;
-  const bool another_thread_has = kept->version != opening_.version;
+  const bool another_thread_has =
+      kept->version != opening_.version || kept->is_doubted != opening_.is_doubted;
   now_ = (opening_ = *kept).version;
   if (another_thread_has) return true;
   const auto close = [this](reads::Handle handle) {
     if (handle != 0 && lane().is_connected()) lane().client()->close(handle);
   };
   std::optional<Version> version = fresh_version(opening_.fd);
-  for (int versions = 0; version && versions < kMostVersions; ++versions) {
+  for (int versions = 0; version && !kept->is_doubted && versions < kMostVersions; ++versions) {
     const bool has_it_all = adopt(*version, held.history());
     const std::optional<Version> before = std::exchange(version, fresh_version(opening_.fd));
     if (version == before && !has_it_all) break;
-    if (version == before) {
+    if (version == before || opening_.is_doubted) {
       now_ = opening_.version;
       close(held.replace(opening_));
       return true;
@@ -253,7 +254,7 @@ bool OneRead::follow_change() {
 }
 
 // A sealed file gets here only once its seal has gone. What the node has seen, or a new mtime, can
-// end the job. Only the node's watch or the content lets it go on.
+// raise doubt. Only the node's watch or the content lets it go on.
 bool OneRead::adopt(const Version& version, const ReadHistory& history) {
   const Version before = std::exchange(opening_.version, version);
   if (!version.is_of_same_file(before) || version.file.size != before.file.size ||
@@ -267,16 +268,21 @@ bool OneRead::adopt(const Version& version, const ReadHistory& history) {
     reads::Client* client = opening_.handle != 0 ? lane().client() : nullptr;
     seen = client != nullptr ? client->judge(opening_.handle, &waiter_) : Status::refused;
   }
-  if (seen == Status::ok || seen == Status::damaged) return seen == Status::ok;
+  if (seen == Status::ok) return true;
   if (seen == Status::lost) lane().disconnect();
   // A server's file may be half written, however long it has been at rest.
-  if (may_have_server(version.device) && version.file.mtime_ns != before.file.mtime_ns)
-    return false;
+  const bool may_be_half_written =
+      seen == Status::damaged ||
+      (may_have_server(version.device) && version.file.mtime_ns != before.file.mtime_ns);
+  drop_stale_pages(opening_.fd, version.device);
+  if (may_be_half_written && history.end_of_known(0, version.file.size) < version.file.size) {
+    opening_.version = before;
+    return opening_.is_doubted = true;
+  }
   if (opening_.open_at_node(lane(), waiter_, false) == Status::lost) {
     lane().disconnect();
     opening_.handle = kNoHandleYet;
   }
-  drop_stale_pages(opening_.fd, version.device);
   return history.matches(
       [this](uint64_t start, uint64_t end) { return digest_of_range(start, end); });
 }

@@ -56,7 +56,7 @@ class OneRead {
   void add_blocks(const Piece& piece, ReadHistory& history);
   /// Goes on with the file's new version. False if the program has closed the descriptor.
   bool follow_change();
-  /// False if that version may lack what the program has got.
+  /// False if that version may lack what the program has got. In doubt it keeps the old one.
   bool adopt(const Version& version, const ReadHistory& history);
   Digest digest_of_range(uint64_t start, uint64_t end);
 

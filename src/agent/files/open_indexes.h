@@ -29,6 +29,9 @@ struct Opening {
   bool is_direct;
   /// No lender is as quick as this machine's own page cache, which has it.
   bool is_cached;
+  /// It has no seal and may have been written. So it gives only what both the file and the node's
+  /// copy of `version` have.
+  bool is_doubted;
   /// Where it is kept, and a number that no other has had. That is zero until it is kept.
   uint8_t place;
   uint32_t number;

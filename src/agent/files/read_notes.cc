@@ -57,6 +57,8 @@ void note_read(int fd, const void* data, size_t bytes, off_t offset) {
       fd > UINT16_MAX || !may_open_files()) {
     return;
   }
+  // Of any other file the node makes only advice, which is not worth a wait to a job that fits.
+  if (may_be_granted() && !is_index(fd)) return;
   if (offset < 0) offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
   const auto start = reinterpret_cast<uintptr_t>(data);
   const uintptr_t end = start + bytes;

@@ -1,0 +1,91 @@
+// The node closes an index a moment after the job has. Until then an NFS client does not remove it,
+// but renames it to .nfsXXXX, and neither that nor its folder can go. So those removals wait.
+
+#include <string_view>
+
+#include "agent/base/clock.h"
+#include "agent/base/folder.h"
+#include "agent/files/low_numbers.h"
+#include "agent/files/open_indexes.h"
+#include "agent/files/opened_files.h"
+#include "agent/hooks/grant.h"
+#include "agent/hooks/libc.h"
+
+namespace pagelend::agent {
+namespace {
+
+/// The node's last reads of the file take less.
+constexpr long kLongestWaitNs = 2'000'000'000;
+constexpr timespec kPause{.tv_nsec = 10'000'000};
+/// The program itself may keep such files open, so a wait in vain is not soon repeated.
+constinit std::atomic<long> no_wait_until = 0;
+
+bool is_leftover(std::string_view path) {
+  path.remove_prefix(path.rfind('/') + 1);
+  return path.starts_with(".nfs") && path.size() == 28;
+}
+
+bool has_only_leftovers(int parent, const char* path) {
+  HandlersWait waiter;
+  waiter.may_wait();
+  return has_own_streams() && waiter.on_own_stack([=] {
+    const NumbersBorrowed borrowed;
+    bool has_others = false;
+    for_each_name(parent, path, [&](long /*folder*/, std::string_view name) {
+      has_others = name != "." && name != ".." && !is_leftover(name);
+      return !has_others;
+    });
+    return !has_others;
+  }) != 0;
+}
+
+bool is_on_server(int parent, const char* path) {
+  struct stat status{};
+  return !failed(sys(SYS_newfstatat, parent, path, &status, AT_SYMLINK_NOFOLLOW)) &&
+         may_have_server(status.st_dev);
+}
+
+template <class Remove>
+int outwait_node(int parent, const char* path, Remove remove) {
+  const int before = errno;
+  int result = remove();
+  if (result == 0 || process == nullptr || !may_open_files()) return result;
+  const int error = errno;
+  // It may have gone by itself since the program listed it.
+  const bool is_file = (error == EBUSY || error == ENOENT) && is_leftover(path);
+  if (!is_file &&
+      (error != ENOTEMPTY || !is_on_server(parent, path) || !has_only_leftovers(parent, path))) {
+    return result;
+  }
+  const auto is_held = [&] { return result != 0 && (errno == EBUSY || errno == ENOTEMPTY); };
+  if (const long began = nanoseconds(); began >= no_wait_until) {
+    while (is_held() && nanoseconds() < began + kLongestWaitNs) {
+      sys(SYS_nanosleep, &kPause, nullptr);
+      result = remove();
+    }
+    if (is_held()) no_wait_until = nanoseconds() + reads::kAwayFactor * kLongestWaitNs;
+  }
+  if (result != 0 && !(is_file && errno == ENOENT)) return result;
+  errno = before;
+  return 0;
+}
+
+}  // namespace
+
+#define REMOVE(name, symbol)                                                    \
+  __attribute__((visibility("default"))) int name(const char*) __asm__(symbol); \
+  int name(const char* path) {                                                  \
+    static constinit Found<int(const char*)> next(symbol);                      \
+    return outwait_node(AT_FDCWD, path, [=] { return next.get()(path); });      \
+  }
+
+REMOVE(wrap_rmdir, "rmdir")
+REMOVE(wrap_remove, "remove")
+
+__attribute__((visibility("default"))) int wrap_unlinkat(int, const char*, int) __asm__("unlinkat");
+int wrap_unlinkat(int parent, const char* path, int flags) {
+  static constinit Found<int(int, const char*, int)> next("unlinkat");
+  return outwait_node(parent, path, [=] { return next.get()(parent, path, flags); });
+}
+
+}  // namespace pagelend::agent
