@@ -1,6 +1,6 @@
 # Index read waits for dead holder
 
-**Open.** Found by the tester of the promises. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of the promises. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** After a holder's death, a `read` of 128 KiB of an index waits for 100 to 180 ms, on a disk without any delay.
 
@@ -8,9 +8,16 @@ A job reads a sealed local index in order. Half of its eight holders are killed,
 
 **Cause,** from reading the code of 0.4.0: once a pass is long, src/files/reads/server.cc:240 asks even for the pages that the reader is waiting for as `Urgency::ahead`. Those have no deadline, and are hurried only at the second tick of 100 ms (line 271). src/core/directory/shared_set.cc:142 lets them wait `kLoadPatience` for a load, which the home does not grant while it still gives the dead holder 200 ms to speak up.
 
-**Fix, in part.** Every 10 ms, the pages that a reader waits for become faults if their holder is silent or gone. Hurrying all waits would make a cold start read the disk twice.
-On a busy machine, the median of the longest reads fell from 130 ms to 79 and 85 ms, which is still too long. By reading, a run whose mirror has also failed is taken for one that was never loaded, and one read can meet several deaths in turn.
+**Fix.** Every 10 ms, the pages that a reader waits for become faults, unless a load that is under way will bring them. Hurrying those too would make a cold start read the disk twice.
 
-CONTROL=1 kills nobody.
+The first fix hurried only pages whose holder was known to be silent or gone. A trace showed two waits that it missed: a run whose mirror has failed too has no known holder, and a dead holder can count as answering for 40 ms.
 
-**Test.** `tests/bugs/promises/index-read-waits-for-dead-holder.py` is expected to fail.
+| On a busy machine | Median of five longest reads, less the disk's time |
+|---|---|
+| 0.4.0 | 130 ms |
+| The first fix | 79, 85 and 94 ms |
+| Now | 9 and 11 ms |
+
+**Cost.** A reader whose holder is merely slow turns to its own disk, as a fault does.
+
+**Test.** `Streams.NoReadWaitsLongForDeadHolders`, by the simulator's clock.

@@ -150,11 +150,9 @@ bool SharedSet::worth_waiting(PageIndex index, Urgency urgency) {
          home_answers;
 }
 
-bool SharedSet::may_await_the_dead(PageIndex index) const {
+bool SharedSet::awaits_load(PageIndex index) const {
   const Run run = index / kRunPages;
-  const std::optional<Peer> holder = hints_.holder(run);
-  return holder ? borrowing_.links.health(*holder) != Health::answering
-                : hints_.former_holder(run).has_value();
+  return !hints_.former_holder(run) && (hints_.loading(run) || claims_.busy());
 }
 
 void SharedSet::hasten_span(Run run) {

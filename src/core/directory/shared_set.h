@@ -29,8 +29,8 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   /// It goes before the set does.
   std::unique_ptr<Preload> preload();
   const Layout& layout() const { return layout_; }
-  /// Whether a fetch of the page may be waiting for a node that has fallen silent.
-  bool may_await_the_dead(PageIndex index) const;
+  /// Whether the page has had no holder, and a load that is under way will bring it.
+  bool awaits_load(PageIndex index) const;
   bool has_failed_to_load() const { return claims_.has_failed(); }
 
  private:

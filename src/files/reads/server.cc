@@ -13,7 +13,7 @@ using Verb = Request::Verb;
 
 /// Read-ahead yields to faults on the disk, until its reader has waited for a tick or two.
 constexpr Duration kTick = 100ms;
-/// It does not wait so long for a holder that has fallen silent.
+/// It waits so long only for a load, which hurrying would double.
 constexpr Duration kBetweenHurries = 10ms;
 /// Pages that nobody comes for stay once or twice this long.
 constexpr uint64_t kTicksUnwanted = 10;
@@ -133,7 +133,7 @@ Server::Server(EventLoop& loop, Memory& memory, pager::Indexes& indexes,
                          if (stream->reading && stream->is_waiting) go_on(*stream);
                        }
                      }),
-      hurry_(loop.timers(), [this] { hurry_past_deaths(); }),
+      hurry_(loop.timers(), [this] { hurry_awaited(); }),
       tick_(loop.timers(), [this] { tick(); }) {}
 
 Server::~Server() = default;
@@ -324,14 +324,14 @@ void Server::drop_last_page(const Stream& stream) {
     pages.drop(page_of(stream.next));
 }
 
-void Server::hurry_past_deaths() {
+void Server::hurry_awaited() {
   for (const auto& stream : streams_) {
     if (!stream->is_waiting || !stream->reading || stream->ticks_waited >= 2) continue;
     if (stream->reading->index->seal().is_on_server()) continue;  // As in `tick`.
     hurry_.no_later_than(loop_.timers().now() + kBetweenHurries);
     const PageIndex first = page_of(stream->next);
     const SharedSet* set = stream->reading->index->shared();
-    if (set != nullptr && set->may_await_the_dead(first))
+    if (set != nullptr && !set->awaits_load(first))
       stream->reading->pages->hurry(first, stream->end_of_pages());
   }
 }

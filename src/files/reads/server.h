@@ -38,7 +38,7 @@ class Server {
   void go_on(Stream& stream);
   /// Call it when a read has been answered.
   void drop_last_page(const Stream& stream);
-  void hurry_past_deaths();
+  void hurry_awaited();
   void tick();
 
   EventLoop& loop_;
