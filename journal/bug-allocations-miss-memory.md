@@ -15,9 +15,9 @@ A node with jobs reads their cgroups' limits four times a second. Reading `/proc
 A step whose helpers alone pass its limit, as 64 tasks in 200 MB do, is still killed by `OverMemoryKill`. A tester of the connectors found that Slurm counts about 17 MB
 for each task, so that `sleep` is killed in 10 MB, and eight of them in 100. No fix was built. `test_a_small_task_fits_a_small_allocation` is expected to fail.
 
-A limit that is set later does not
-become the job's share of the node. And if it is set below what the job already has, the kernel acts before the node can.
+If a limit is set below what the job already has, the kernel acts before the node can.
 
 **KE19, open.** Slurm's `OverMemoryKill` kills small tasks, since it counts 17 MB each for pagelend. Try leaving tasks under 50 MB unpaged. Expected to fail: `test_a_small_task_fits_a_small_allocation`.
 
-**KP35, open.** A cgroup limit that is set after a job's start is not its share. A low one gets the job killed. The kernel acts first. It has no test yet.
+**KP35, partly fixed.** A cgroup limit that was set after a job's start was not its share, and one that was lifted stayed so: that was decided only at the start. It now follows each change (`AnAdministratorsLimitIsTheJobsShareForAsLongAsItIsSet`).
+A limit below what the job already has still gets it killed, since the kernel acts within the write that sets it.

@@ -1,6 +1,6 @@
 # Cut off node gives up lent pages
 
-**Partly fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A node with two jobs that is cut off for some seconds throws away all lent pages of the younger one, though the lenders have room.
 
@@ -10,6 +10,6 @@ An owner's silence should free none of its pages, and it should use them again w
 
 **Cause,** from reading the code of 0.4.0: src/core/epochs/planning.cc:30 admits jobs by a plan that has lost sight of their lenders, and src/core/owner/owned_set.cc:121 then releases every copy, also on lenders that are out of reach and so can take nobody else's pages.
 
-**Fix.** A waiting set gives up its copies only if some are on a member that answers, under a plan of more than one node. If a cut leaves it some of its lenders, and those are short of room, it still gives up all.
+**Fix.** A waiting set gives up only its copies on members that answer, and only under a plan of more than one node. The first fix still gave up all if a cut left it some of its lenders.
 
 **Test.** `AWaitingJobKeepsLentPagesThatAreOutOfReach`. The reproducer was `cluster/cut-off-node-gives-up-lent-pages`.

@@ -1,6 +1,6 @@
 # Guests push out job that fits
 
-**Open.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A job that fits its node, and uses all its pages all the time, loses pages to other nodes' guests.
 
@@ -10,6 +10,8 @@ A job that fits should never lose a page to a guest. In the control the other jo
 
 **Cause,** from reading the code of 0.4.0: src/core/epochs/idle_pages.cc:29 and :43, called from src/core/epochs/offer.cc:80, go by the time of a page's last fault.
 
-**A possible fix,** not yet tried: give up only pages of processes that have used no CPU time meanwhile, or else say in the promise that this happens.
+**Fix.** Ages now find idle pages only for volumes, whose every use is seen. A job's pages go to guests only while it [sleeps](resident-sleepers.md) and has outgrown its share.
 
-**Test.** `tests/bugs/cluster/guests-push-out-job-that-fits.py` is expected to fail.
+**Cost.** A paged job that fits keeps its pages however long it sleeps, as one that was never paged does.
+
+**Test.** `AJobsPagesAreNotIdleForBeingOld`. The tester's case had no fault in 50 s, beside 15 MiB of guests.

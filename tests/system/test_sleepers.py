@@ -36,3 +36,51 @@ def test_a_sleepers_pages_give_way_to_a_busy_jobs(start_cluster):
             assert cluster.nodes()[0]["lent_bytes"] > 16 * MIB, "the rest stay"
         assert busy.returncode == 0
         sleeper.check()
+
+
+def with_options(command, *options):
+    return [*command[:2], *options, *command[2:]]
+
+
+def run_busy_job_until(cluster, node, done, what, *options):
+    command = with_options(cluster.job(node, ["/usr/bin/python3", "-c", BUSY]), *options)
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as busy:
+        wait_for(done, what)
+    assert busy.returncode == 0
+
+
+def busy_job(cluster, node, field):
+    jobs = cluster.nodes()[node]["job_list"]
+    return sum(job[field] for job in jobs if "import mmap, os, random" in job["command"])
+
+
+def test_sleepers_that_fill_their_nodes_make_room_for_a_busy_job(start_cluster):
+    cluster = start_cluster(2, memory="40M", disk="hdd")
+    with heap_job(cluster.job(0, heap_command(60))) as sleeper:
+        run_busy_job_until(
+            cluster, 1, lambda: busy_job(cluster, 1, "lent_bytes") > 9 * MIB, "pages to be lent"
+        )
+        sleeper.check()
+
+
+def test_a_sleeper_leaves_its_share_to_a_busy_neighbour(start_cluster):
+    cluster = start_cluster(1, memory="64M", disk="hdd")
+    with heap_job(cluster.job(0, heap_command(80))) as sleeper:
+        run_busy_job_until(
+            cluster, 0, lambda: busy_job(cluster, 0, "resident_bytes") > 44 * MIB, "it to fit"
+        )
+        sleeper.check()
+
+
+def test_free_memory_on_the_busy_jobs_own_node_does_not_shield_a_sleeper(start_cluster):
+    cluster = start_cluster(3, memory="64M", disk="hdd")
+    with heap_job(with_options(cluster.job(0, heap_command(140)), "--memory=8M")) as sleeper:
+        wait_for(lambda: cluster.nodes()[0]["lent_bytes"] > 110 * MIB, "the lenders to fill")
+        run_busy_job_until(
+            cluster,
+            0,
+            lambda: busy_job(cluster, 0, "lent_bytes") > 28 * MIB,
+            "pages to be lent",
+            "--memory=12M",
+        )
+        sleeper.check()

@@ -12,6 +12,8 @@ namespace pagelend {
 /// about 1.4 times later than the one before. The last holds everything over four hours.
 using Age = uint8_t;
 inline constexpr Age kAgeBuckets = 48;
+/// The pages of a job that sleeps count as the oldest of all.
+inline constexpr Age kAgeAsleep = kAgeBuckets - 1;
 
 constexpr Age age_of(Duration since_use) {
   const auto ms = static_cast<uint64_t>(std::max<int64_t>(since_use / 1ms, 0));

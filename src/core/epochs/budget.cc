@@ -57,6 +57,9 @@ AgeHistogram Budget::report() { return reported_ = demand_.take(context_.now());
 
 void Budget::adopt(const Plan& plan) {
   totals_ = plan.totals;
+  const uint64_t own = std::min({own_free_, totals_.free, totals_.pool});
+  totals_.free -= own;
+  totals_.pool -= own;
   needs_.adopt(plan.relief);
   admission_.adopt(plan.round.number, plan.admitted, plan.user_limits);
   contested_ = totals_.shortage || totals_.demand > totals_.weight;
@@ -74,6 +77,7 @@ void Budget::adopt(const Plan& plan) {
   const double claim =
       real(reported_.total() - reported_.at_least(cutoff_)) + equal / std::max(totals_.nodes, 1U);
   share_ = std::min(claim / (real(totals_.demand) + equal), 1.0);
+  totals_.weight -= std::min(own_weight_, totals_.weight);
 
   carry_over();
   rack_asked_ = false;
@@ -153,6 +157,8 @@ bool Budget::would_place(Age age) {
         return assured(account) > 0 || (admitted && (due(account) > 0 || obtainable(account) > 0));
       });
   if (!would) demand_.wanted(age);
+  // They have not given way in time, so duplicates must.
+  if (!would && admitted) totals_.unused = 0;
   return would;
 }
 

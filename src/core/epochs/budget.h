@@ -27,6 +27,11 @@ class Budget final : public Placement {
 
   /// This node's demand for its report. It sets the node's share in the next plan.
   AgeHistogram report();
+  /// The next plan counts this free memory and weight of this node, which never lends to itself.
+  void leave_out(size_t free, size_t weight) {
+    own_free_ = free;
+    own_weight_ = weight;
+  }
   void adopt(const Plan& plan);
   void set_racks(Racks racks);
   /// A lender has room that the plan does not know of.
@@ -114,6 +119,9 @@ class Budget final : public Placement {
   Needs needs_{context_.now(), epoch_};
   Demand demand_;
   AgeHistogram reported_;
+  uint64_t own_free_ = 0;
+  uint64_t own_weight_ = 0;
+  /// Without those two.
   Totals totals_;
   Age cutoff_ = kAgeBuckets;
   /// A cutoff that has risen stays at this until then.

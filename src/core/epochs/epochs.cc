@@ -37,6 +37,10 @@ std::pair<Summary, size_t> Epochs::report(Age cutoff) {
     summary.starved = budget_.admission()->report(timers_.now());
     summary.oldest_running = budget_.admission()->oldest_running();
     summary.users = budget_.admission()->users();
+    const bool borrows = summary.demand.unpack().total() + summary.needs.unpack().total() > 0 ||
+                         summary.oldest_running != kLastRank;
+    summary.borrowers_own = borrows ? summary.free : 0;
+    budget_.leave_out(summary.borrowers_own, borrows ? offer_.weight() : 0);
   }
   return {summary, offer_.weight()};
 }
@@ -48,6 +52,10 @@ void Epochs::planned(const Plan& plan) {
   if (lend_) budget_.adopt(plan_);
   if (plan.totals.demand > plan.totals.free)
     offer_.make_room(plan.totals.demand - plan.totals.free);
+  if (plan.totals.stale > 0 || plan.cutoff < kAgeBuckets) {
+    const bool in_bulk = plan.relief.served_in_turn_below > 0;
+    offer_.make_sleepers_give_way(in_bulk ? SIZE_MAX : 2 * plan.totals.demand);
+  }
   renew_.start_in(pace_.renewal());
 }
 

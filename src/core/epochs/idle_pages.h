@@ -4,9 +4,10 @@
 
 namespace pagelend {
 
-/// Finds out which of a node's own pages are idle. Old is not idle: a page counts only once it is
-/// twice as old as any that was used again. Even that can be wrong, and each mistake costs a disk
-/// read, so pages are given up one an epoch at first, and faster only while none is missed.
+/// Finds out which of the pages of a node's volumes are idle. Old is not idle: a page counts only
+/// once it is twice as old as any that was used again. Even that can be wrong, and each mistake
+/// costs a disk read, so pages are given up one an epoch at first, and faster only while none is
+/// missed.
 class IdlePages {
  public:
   IdlePages(Timers& timers, ResidentSet& resident);

@@ -110,7 +110,7 @@ struct Report {
 
   static auto fields(auto& self) {
     return std::tie(self.round, self.summary, self.weights, self.present, self.silent, self.absent,
-                    self.highest);
+                    self.highest, self.summary.borrowers_own);
   }
 };
 

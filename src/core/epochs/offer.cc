@@ -22,6 +22,7 @@ Offer::Offer(Timers& timers, Duration epoch, Memory& memory, ResidentSet& reside
     : timers_(timers),
       epoch_(epoch),
       memory_(memory),
+      resident_(resident),
       lender_(lender),
       lend_(lend),
       intake_(kIntakePagesForGbps * link_gbps * static_cast<size_t>(epoch / 1ms) / 1000),
@@ -36,6 +37,7 @@ Summary Offer::review(Age cutoff) {
   cutoff_ = cutoff;
   forecast_.review();
   idle_.review();
+  resident_.review_sleep(epoch_);
   const AgeHistogram fetched = review_fetches();
 
   set_terms();
@@ -46,12 +48,15 @@ Summary Offer::review(Age cutoff) {
   // What a node that evicts has free is its headroom.
   if (memory_.room() > 2 * lead() && !limit_)
     summary.passing = std::min({forecast_.more(), memory_.room(), memory_.hosted_cap()});
+  AgeHistogram held;
+  held.pages.at(kAgeAsleep) = dormant();
+  summary.held = PackedAges::of(held);
   if (!open()) return summary;
   // Nobody can get the slack, so counting it would keep a full cluster from displacing.
   const size_t free = less(memory_.room_to_host() + lender_.lapsed(), slack_for(memory_.hosted()));
   summary.free = less(free, held_back());
   summary.lasting = less(free, forecast_.more());
-  AgeHistogram held = lender_.ages();
+  held += lender_.ages();
   held += idle_.ages();
   summary.held = PackedAges::of(held);
   summary.fetched = PackedAges::of(fetched);
@@ -78,6 +83,20 @@ size_t Offer::borrowable() const {
 
 void Offer::make_room(size_t pages) {
   if (open() && forecast_.more() == 0) forecast_.gave_up(idle_.give_up(pages, cutoff_));
+}
+
+size_t Offer::dormant() const {
+  if (!lends() || limit_ || forecast_.imminent() > 0) return 0;
+  return std::min(resident_.dormant(), less(coming_cap(), memory_.room()));
+}
+
+void Offer::make_sleepers_give_way(size_t guests) {
+  const size_t wanted =
+      memory_.limit() / kLeastSpare + std::min({guests, intake_, memory_.limit() / 2});
+  const size_t pages = std::min(dormant(), less(wanted, memory_.free()));
+  if (guests == 0 || pages == 0) return;
+  resident_.shed(pages);
+  forecast_.gave_up(pages);
 }
 
 void Offer::expect_growth(size_t pages) {

@@ -30,6 +30,8 @@ class Offer {
   size_t borrowable() const;
   /// Gives up some of its idle own pages, because the cluster is short of this many.
   void make_room(size_t pages);
+  /// Frees its sleeping jobs' memory until it has room for this many guests, or an epoch's intake.
+  void make_sleepers_give_way(size_t guests);
 
   void expect_demand(size_t pages, Duration within) { forecast_.promise(pages, within); }
   void expect_growth(size_t pages);
@@ -55,6 +57,8 @@ class Offer {
   void give_back();
   void reopen();
   size_t held_back() const;
+  /// The pages of sleeping jobs in whose place it could have guests.
+  size_t dormant() const;
   bool lends() const { return lend_ && !draining_; }
   bool open() const;
   void set_terms();
@@ -62,6 +66,7 @@ class Offer {
   Timers& timers_;
   Duration epoch_;
   Memory& memory_;
+  ResidentSet& resident_;
   Lender& lender_;
   bool lend_;
   /// The most that it can serve in an epoch, in pages.

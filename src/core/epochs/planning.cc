@@ -19,21 +19,32 @@ bool next_plan_is_urgent(const Plan& plan, const Summary& cluster) {
           (plan.cutoff == kAgeBuckets && plan.next_cutoff < kAgeBuckets));
 }
 
+/// Whether all admitted jobs would stay at their disks' pace, with the stale pages and with any
+/// others. A job that only pauses would lose its pages to them for nothing.
+bool turns_gain_nothing(const Plan& plan, std::span<const StarvedJobs> starved, uint64_t stale) {
+  return !starved.empty() && std::ranges::all_of(starved, [&](const StarvedJobs& jobs) {
+    return jobs.rank > plan.admitted ||
+           jobs.evicted > std::max(plan.totals.pool, jobs.lent + 2 * stale);
+  });
+}
+
 /// Decides which hosted pages are stale, and which jobs have their turn in the room that they make.
 void relieve(Plan& plan, const Summary& cluster, Duration epoch) {
   const AgeHistogram held = cluster.held.unpack();
   const AgeHistogram fetched = cluster.fetched.unpack();
   // In a shortage the little that is free is too scattered to be refilled.
   plan.relief = choose_relief(held, fetched, cluster.needs.unpack(),
-                              plan.totals.shortage ? 0 : cluster.free, epoch);
+                              plan.totals.shortage ? 0 : cluster.free_for_all(), epoch);
   Age& stale_from = plan.relief.stale_from;
   plan.admitted = choose_admitted(cluster.starved, cluster.free + held.at_least(stale_from),
                                   cluster.oldest_running);
+  if (turns_gain_nothing(plan, cluster.starved, held.at_least(stale_from)))
+    plan.relief.served_in_turn_below = plan.relief.served_below;
   plan.user_limits = choose_limits(cluster.users, cluster.free + held.at_least(stale_from));
   // Or jobs would have to lose pages to their disks again and again, to show that they need room.
   // That begins well before a shortage, since owners who count on them let free memory run out.
-  if (plan.totals.shortage || plan.totals.free < plan.totals.pool / 3 + plan.totals.demand) {
-    const uint64_t wanted = plan.totals.demand + 2 * plan.totals.pool / kStillFree;
+  if (plan.totals.shortage || cluster.free_for_all() < plan.totals.pool / 3 + plan.totals.demand) {
+    const uint64_t wanted = plan.totals.demand + plan.totals.pool / 3;
     stale_from = std::min(stale_from, choose_unused(held, fetched, wanted, epoch));
   }
   plan.totals.stale = held.at_least(stale_from);

@@ -38,6 +38,7 @@ Summary& Summary::operator+=(const Summary& other) {
   demand = sum(demand, other.demand);
   fetched = sum(fetched, other.fetched);
   needs = sum(needs, other.needs);
+  borrowers_own = std::max(borrowers_own, other.borrowers_own);
   merge(starved, other.starved);
   merge(users, other.users);
   oldest_running = std::min(oldest_running, other.oldest_running);
@@ -47,9 +48,9 @@ Summary& Summary::operator+=(const Summary& other) {
 Age choose_cutoff(const Summary& cluster, Duration epoch) {
   const AgeHistogram held = cluster.held.unpack();
   const AgeHistogram demand = cluster.demand.unpack();
-  const auto supply = [&](Age cutoff) { return cluster.free + held.at_least(cutoff); };
+  const auto supply = [&](Age cutoff) { return cluster.free_for_all() + held.at_least(cutoff); };
   const auto wanted = [&](Age cutoff) { return demand.total() - demand.at_least(cutoff); };
-  if (cluster.free > cluster.pool() / kStillFree) return kAgeBuckets;
+  if (cluster.free_for_all() > cluster.pool() / kStillFree) return kAgeBuckets;
   // Replacing pages younger than an epoch, or than twice the usual victim, would only churn the
   // lenders. In a loop it would even drop the pages that are needed next.
   Age usual = 0;

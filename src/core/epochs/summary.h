@@ -58,7 +58,12 @@ struct Summary {
   std::vector<StarvedJobs> starved;
   Rank oldest_running = kLastRank;
   std::vector<UserJobs> users;
+  /// The most of `free` that is on one node which borrows, and so is of no use to that node. It
+  /// travels at the end of the Report.
+  uint64_t borrowers_own = 0;
 
+  /// What every borrower finds free on other nodes.
+  uint64_t free_for_all() const { return free - std::min(free, borrowers_own); }
   /// All memory that is on offer.
   uint64_t pool() const { return free + held.unpack().total(); }
   Summary& operator+=(const Summary& other);

@@ -62,7 +62,8 @@ Tenant::~Tenant() { std::erase(set_.tenants_, this); }
 
 void Tenant::add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival) {
   set_.unblock_.cancel();
-  if (use.stamp != 0 && arrival == Arrival::demanded) set_.count_reuse(use);
+  if (use.stamp != 0 && arrival == Arrival::demanded) count_reuse(use);
+  if (arrival == Arrival::demanded) sleep.count_fault();
   stamp(use);
   policy_.add(residence, key, use);
   ++set_.size_;
@@ -81,15 +82,16 @@ void Tenant::foresee(PageUse& use) {
 }
 
 void Tenant::stamp_again(PageUse& use) {
-  set_.count_reuse(use);
-  set_.ages_.remove(use.stamp, set_.context_.now());
+  count_reuse(use);
+  if (shows_every_use()) set_.ages_.remove(use.stamp, set_.context_.now());
   stamp(use);
 }
 
 void Tenant::remove(PageUse& use) {
   set_.leaving_ -= use.leaving;
   --set_.size_;
-  set_.ages_.remove(use.stamp, set_.context_.now());
+  if (use.leaving == 1) sleep.count_eviction();
+  if (shows_every_use()) set_.ages_.remove(use.stamp, set_.context_.now());
   policy_.remove(use);
   set_.memory_.tell_watchers();
 }
@@ -116,19 +118,36 @@ bool Tenant::is_well_within_share() const {
 void Tenant::stamp(PageUse& use) {
   active_at_ = set_.context_.now();
   use.stamp = stamp_of(active_at_) & kStampMask;
-  set_.ages_.add(use.stamp, active_at_);
+  if (shows_every_use()) set_.ages_.add(use.stamp, active_at_);
 }
 
 // A page may have been in use all the while that it was resident. How long it will go unused is
 // as good a measure, and is known, except of pages that a node with room gives up as idle.
 Age Tenant::age(const PageUse& use) const {
+  if (sleep.asleep()) return kAgeAsleep;
   const bool idle = use.heat == 0 && set_.memory_.room() > set_.memory_.limit() / 8;
   return age_of(idle ? since(use.stamp, set_.context_.now())
                      : policy_.classes().usual_absence(use));
 }
 
-void ResidentSet::count_reuse(const PageUse& use) {
-  ++reuse_.pages.at(age_of(since(use.stamp, context_.now())));
+bool Tenant::shows_every_use() const { return this == &set_.common_; }
+
+void Tenant::count_reuse(const PageUse& use) {
+  if (shows_every_use()) ++set_.reuse_.pages.at(age_of(since(use.stamp, set_.context_.now())));
+}
+
+void ResidentSet::review_sleep(Duration epoch) {
+  const size_t equal = equal_share();
+  for (Tenant* tenant : tenants_) {
+    const bool has_outgrown = tenant->touched && tenant->touched() > share_of(*tenant, equal);
+    tenant->sleep.review(context_.now(), epoch, has_outgrown, tenant->staying());
+  }
+}
+
+size_t ResidentSet::dormant() const {
+  size_t pages = 0;
+  for (const Tenant* tenant : tenants_) pages += tenant->dormant();
+  return pages;
 }
 
 void ResidentSet::shed(size_t pages) {
@@ -216,12 +235,12 @@ size_t ResidentSet::share_of(const Tenant& tenant, size_t equal_share) const {
   return tenant.allocated != 0 ? tenant.allocated : equal_share;
 }
 
-Tenant* ResidentSet::next_to_give(Need need, bool counts_reserved) const {
+Tenant* ResidentSet::next_to_give(bool counts_reserved) const {
   const size_t equal = equal_share();
   const auto claim = [&](const Tenant& tenant) {
-    if (need == Need::guests)
-      return static_cast<double>(tenant.active_at_.time_since_epoch().count());
-    return static_cast<double>(share_of(tenant, equal)) / static_cast<double>(tenant.load());
+    if (tenant.dormant() > 0) return 0.0;
+    return static_cast<double>(share_of(tenant, equal)) /
+           static_cast<double>(tenant.load() + std::min(tenant.tables, tables));
   };
   Tenant* weakest = nullptr;
   for (Tenant* tenant : tenants_) {
@@ -231,10 +250,16 @@ Tenant* ResidentSet::next_to_give(Need need, bool counts_reserved) const {
   return weakest;
 }
 
+Tenant* ResidentSet::next_to_give_to_guests() {
+  Tenant* sleeper = *std::ranges::max_element(tenants_, {}, &Tenant::dormant);
+  if (sleeper->dormant() > 0) return sleeper;
+  return common_.staying() > 0 ? &common_ : nullptr;
+}
+
 // The tenant is chosen anew for each batch, so that none is taken far below its share.
 size_t ResidentSet::take(size_t wanted, Need need, Replacement::Victims& victims) {
   while (wanted > 0) {
-    Tenant* tenant = next_to_give(need, need == Need::own);
+    Tenant* tenant = need == Need::own ? next_to_give(true) : next_to_give_to_guests();
     if (tenant == nullptr) return 0;
     if (need == Need::own && tenant->reserved > 0 && tenant->asked_to_give()) {
       tenant->awaited_until_ = context_.now() + kTakeoverTime;
@@ -243,7 +268,7 @@ size_t ResidentSet::take(size_t wanted, Need need, Replacement::Victims& victims
       evict_.no_later_than(tenant->awaited_until_);
       return 0;
     }
-    if (tenant->staying() == 0) tenant = next_to_give(need, false);
+    if (tenant->staying() == 0) tenant = next_to_give(false);
     if (tenant == nullptr) return 0;
     Replacement& policy = tenant->policy_;
     const size_t most = std::min(wanted, std::max(policy.staying() / 16, batch_));

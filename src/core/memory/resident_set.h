@@ -6,13 +6,15 @@
 #include "core/base/context.h"
 #include "core/memory/memory.h"
 #include "core/memory/replacement.h"
+#include "core/memory/sleep.h"
 
 namespace pagelend {
 
 class ResidentSet;
 
 /// One party to a node's memory, such as a job, with its resident pages. It loses pages to other
-/// tenants only while no other that can evict is further beyond its share.
+/// tenants only while no other that can evict is further beyond its share. A job that has outgrown
+/// its share loses that while it sleeps, to other tenants and to guests.
 class Tenant {
  public:
   enum class Arrival : uint8_t { demanded, prefetched };
@@ -58,10 +60,20 @@ class Tenant {
   /// of that paged.
   size_t reserved = 0;
   std::function<bool()> asked_to_give;
+  /// What the daemon's tables for it take.
+  size_t tables = 0;
+  /// For a job: the pages that would be resident with unlimited memory. It sets `sleep.worked` too.
+  std::function<size_t()> touched;
+  Sleep sleep;
 
  private:
   friend class ResidentSet;
   size_t load() const { return std::max(charged, policy_.size()) - leaving(); }
+  /// The pages that it has no claim to, since it sleeps.
+  size_t dormant() const { return staying() - std::min(staying(), sleep.keeps()); }
+  /// Only then do its pages' ages say that they are idle.
+  bool shows_every_use() const;
+  void count_reuse(const PageUse& use);
   void stamp(PageUse& use);
   void stamp_again(PageUse& use);
 
@@ -83,6 +95,7 @@ class ResidentSet final : private Memory::Watcher {
   ResidentSet(Context& context, Memory& memory);
 
   /// These are for pages that belong to no job, which together are one tenant.
+  Tenant& common() { return common_; }
   ResidenceId attach(Residence& residence) { return common_.attach(residence); }
   void detach(ResidenceId residence) { common_.detach(residence); }
   void add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival) {
@@ -96,12 +109,18 @@ class ResidentSet final : private Memory::Watcher {
   Age age(const PageUse& use) const { return common_.age(use); }
 
   size_t size() const { return size_; }
-  /// Resident pages by the time since they were last known to be used. Costs no scan.
+  /// Resident pages of no job, by the time since they were last used. Costs no scan.
   AgeHistogram ages() const { return ages_.histogram(context_.now()); }
-  /// The ages at which pages, resident or evicted, were used again, counted since the node started.
+  /// The ages at which such pages, resident or evicted, were used again, since the node started.
   const AgeHistogram& reuse() const { return reuse_; }
 
-  /// Evicts about this many more pages than own demand calls for, to make room for guests.
+  /// Call it about once an epoch.
+  void review_sleep(Duration epoch);
+  /// The resident pages that sleeping jobs have no claim to.
+  size_t dormant() const;
+
+  /// Evicts about this many more pages than own demand calls for, to make room for guests. They are
+  /// dormant ones, and then those of no job.
   void shed(size_t pages);
 
   /// This many more charged pages are neither in this set nor on their way out, so that others must
@@ -125,7 +144,6 @@ class ResidentSet final : private Memory::Watcher {
   void demand_grew() override;
   enum class Need : uint8_t { own, guests };
 
-  void count_reuse(const PageUse& use);
   size_t shortfall() const;
   bool disk_lags() const;
   bool pressed() const;
@@ -134,8 +152,9 @@ class ResidentSet final : private Memory::Watcher {
   void unblock();
   size_t equal_share() const;
   size_t share_of(const Tenant& tenant, size_t equal_share) const;
-  /// For own demand it is the one furthest beyond its share, and for guests the longest idle.
-  Tenant* next_to_give(Need need, bool counts_reserved) const;
+  /// The one that is furthest beyond its share.
+  Tenant* next_to_give(bool counts_reserved) const;
+  Tenant* next_to_give_to_guests();
   /// Adds victims, and gives how many more a later turn could find.
   size_t take(size_t wanted, Need need, Replacement::Victims& victims);
   void evict(const Replacement::Victims& victims);

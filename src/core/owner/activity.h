@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/base/types.h"
+#include "core/memory/sleep.h"
 
 namespace pagelend {
 
@@ -21,7 +21,7 @@ class Activity {
   void review(Time now, size_t lent_pages) {
     const Duration passed = now - std::exchange(reviewed_, now);
     if (std::cmp_greater(std::exchange(traffic_, 0), passed / kIdleBetweenUses)) busy_at_ = now;
-    const bool asleep = now - busy_at_ >= std::max(kLeastEpochs * epoch_,
+    const bool asleep = now - busy_at_ >= std::max(kLeastEpochsAsleep * epoch_,
                                                    static_cast<int64_t>(lent_pages) * kToReadPage);
     if (asleep || (asleep_ && !busy())) slept_at_ = now;
     asleep_ = slept_at_ == now;
@@ -31,13 +31,11 @@ class Activity {
   bool busy() const { return busy_at_ == reviewed_; }
   bool asleep() const { return asleep_; }
   /// Whether some lender may not have heard yet how it is.
-  bool slept_lately() const { return slept_at_ >= reviewed_ - kLeastEpochs * epoch_; }
+  bool slept_lately() const { return slept_at_ >= reviewed_ - kLeastEpochsAsleep * epoch_; }
 
  private:
   /// That is eight faults a second, with their evictions. They cost 7% of a thread on a hard disk.
   static constexpr Duration kIdleBetweenUses = 64ms;
-  static constexpr Duration kToReadPage = 40us;
-  static constexpr int kLeastEpochs = 4;
 
   Duration epoch_;
   Time reviewed_;

@@ -69,11 +69,26 @@ size_t LentCopies::count_usable() const {
   return pages;
 }
 
-bool LentCopies::takes_up_room() const {
-  return std::ranges::any_of(ids_, [this](const auto& each) {
-    const Holder& holder = holders_[each.second];
-    return holder.pages > 0 && !lost(holder) && borrowing_.placement.plans_for(holder.lender);
-  });
+size_t LentCopies::count_claimed() const {
+  size_t pages = 0;
+  for (const auto* ids : {&ids_, &orphan_ids_}) {
+    for (const auto& [lender, id] : *ids) pages += holders_[id].pages;
+  }
+  return pages;
+}
+
+// A node that is cut off finds no room in its own plans, though its lenders may have plenty.
+void LentCopies::make_way() {
+  std::vector<Peer> in_the_way;
+  for (const auto& [lender, id] : ids_) {
+    if (holders_[id].pages == 0 || (!lost(holders_[id]) && borrowing_.placement.plans_for(lender)))
+      in_the_way.push_back(lender);
+  }
+  if (in_the_way.size() == ids_.size()) return release_all();
+  for (const Peer& lender : in_the_way) {
+    borrowing_.context.router.send(lender, RenewLease{set_, 0});
+    write_off(lender);
+  }
 }
 
 size_t LentCopies::count_at(const Peer& lender) const {

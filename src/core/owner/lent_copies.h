@@ -33,8 +33,10 @@ class LentCopies {
   size_t count_usable() const;
   /// Those too whose lender is lost, but still a member.
   size_t count_held() const;
-  /// Whether giving them up would make room on any member that answers.
-  bool takes_up_room() const;
+  /// Without those that have been written off.
+  size_t count_claimed() const;
+  /// Gives up the copies whose room the plan could give to another job.
+  void make_way();
   /// For the next daemon.
   void keep_rank(Rank rank) { kept_.keep_rank(rank); }
   /// How many copies are recorded at the lender.

@@ -73,9 +73,10 @@ bool OwnedSet::wants_bytes(PageIndex index) {
 }
 
 void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
-  activity_.count();
+  if (age != kAgeAsleep) activity_.count();
   on_disk(index, 1);
-  if (has_place(index)) return;
+  // Or sleepers would fill the room that other sleepers have made for a busy job.
+  if (has_place(index) || (age == kAgeAsleep && borrowing_.placement.scarce())) return;
   SourceChoice& choice = fetches_.choice();
   if (choice.start_sample()) {
     // A page that has just been written may still be in the drive's cache.
@@ -127,8 +128,7 @@ void OwnedSet::set_away(PageIndex index, bool is_away) {
 void OwnedSet::set_waiting(bool waiting) {
   waiting_ = waiting && !need_.exempt();
   need_.set_in_turn(!waiting_);
-  // A node that is cut off finds no room in its own plans, though its lenders may have plenty.
-  if (waiting_ && (copies_.size() == 0 || copies_.takes_up_room())) copies_.release_all();
+  if (waiting_) copies_.make_way();
 }
 
 void OwnedSet::forget(PageIndex index) {
@@ -318,7 +318,7 @@ void OwnedSet::loaded(PageIndex index, const Fetched& fetched) {
   ++borrowing_.counters.refilled;
   push(index,
        fetched.frame != nullptr ? *fetched.frame : borrowing_.memory.copy_to_frame(fetched.bytes),
-       activity_.asleep() ? kAgeBuckets - 1 : 0);
+       activity_.asleep() ? kAgeAsleep : 0);
 }
 
 }  // namespace pagelend

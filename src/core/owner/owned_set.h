@@ -55,7 +55,7 @@ class OwnedSet : public PrivateSet,
   /// Once an epoch: renews leases and, if idle memory is short, frees copies of resident pages.
   /// If some is free, it begins the refills that had to wait for that.
   void maintain();
-  size_t lent_pages() const override { return copies_.size(); }
+  size_t lent_pages() const override { return copies_.count_claimed(); }
 
  private:
   const SetId& set_id() const override { return id_; }

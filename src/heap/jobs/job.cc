@@ -21,6 +21,8 @@ constexpr size_t kDescriptorsAProcess = 5;
 constexpr size_t kMaxProcesses = 8192;
 /// Stopping one takes about 0.1 ms.
 constexpr size_t kMostStoppedByLoop = 64;
+/// Looking at the time of more processes would hold faults up.
+constexpr size_t kMostTimed = 128;
 
 uint64_t secret_number() {
   uint64_t number = 0;
@@ -66,6 +68,12 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
   parts_.status.warn = [this](const std::string& sentence) {
     if (runner_) runner_->send({.kind = Kind::warning}, sentence);
   };
+  Tenant& tenant = parts_.quota.tenant();
+  tenant.touched = [this] { return parts_.status.touched_pages(); };
+  tenant.sleep.worked = [this]() -> std::optional<Duration> {
+    if (processes_.size() > kMostTimed) return std::nullopt;
+    return cpu_.total(pids()) + parts_.status.counters().waits.sum();
+  };
   facts_.describe(description);
   if (!earlier) parts_.programs.set_rules(rules);
   record_->descriptors = {runner_->fd()};
@@ -109,8 +117,6 @@ std::vector<pid_t> Job::pids() const {
 
 Timeline::Phase Job::progress() {
   const PagingCounters& counters = parts_.status.counters();
-  // Looking at more would hold faults up.
-  constexpr size_t kMostTimed = 128;
   std::vector<pid_t> timed = pids();
   timed.resize(std::min(timed.size(), kMostTimed));
   const Duration computed = user_cpu_.total(timed);

@@ -18,7 +18,8 @@ JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& set
       files(blocking, node.descriptors, node.leases, node.disk, node.indexes, allowance),
       status(node.counters.paging, fail, place.owner),
       quota(node.cache.memory, node.cache.resident, std::move(caps)),
-      tables(node.tables, user, [this] { status.fail(kTooManyTables); }),
+      tables(
+          node.tables, user, [this] { status.fail(kTooManyTables); }, &quota.tenant()),
       imports(node.loop.timers(), node.cache.memory, sets, files, node.seals, tables, status),
       scratch(node.loop.timers(), node.cache.memory, node.disk, imports, fail, place, &allowance),
       rival(node.rivals, user, status, scratch),

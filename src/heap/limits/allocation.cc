@@ -24,6 +24,11 @@ Allocation::Allocation(Timers& timers, size_t cap_pages, bool entitles)
       entitles_(entitles),
       balance_(timers, [this] { balance(); }) {}
 
+void Allocation::set_entitles(bool entitles) {
+  if (!std::exchange(entitles_, entitles)) return;
+  for (Quota* member : members_) member->tenant_.allocated = 0;
+}
+
 // What a small member leaves unused is the larger ones' share.
 void Allocation::set_cap(size_t pages) {
   cap_ = pages;

@@ -25,6 +25,8 @@ class Allocation {
   bool has_member(const Quota& quota) const;
   /// Also divides it anew among the members.
   void set_cap(size_t pages);
+  /// It takes effect with the next `set_cap`.
+  void set_entitles(bool entitles);
   /// Each process is charged for what it has outside the pager, even if others share that. So this
   /// many pages of those charges may be `imaginary`. They stop counting here as far as all take
   /// over three eighths of the cap, and so do any that leave less than `least` to page in.

@@ -111,9 +111,7 @@ std::vector<std::shared_ptr<Allocation>> Allocations::around(const Origin& origi
     Watched& watched = cgroups_[cgroup.path];
     if (!allocation) {
       const uint64_t limit = cgroup.limit() < installed_ ? cgroup.limit() : UINT64_MAX;
-      const bool entitles = limit / kPageBytes < node_pages_ && is_administrators(cgroup);
-      watched.allocation = allocation =
-          std::make_shared<Allocation>(timers_, cap_pages(limit), entitles);
+      watched.allocation = allocation = std::make_shared<Allocation>(timers_, cap_pages(limit));
       watched.cgroup = cgroup;
     }
     found.push_back(std::move(allocation));
@@ -197,7 +195,9 @@ void Allocations::update(Watched& watched) {
   const auto allocation = watched.allocation.lock();
   const MemoryCgroup& cgroup = watched.cgroup;
   const bool had_limit = watched.limit < installed_;
-  uint64_t limit = watched.limit = cgroup.limit();
+  uint64_t limit = cgroup.limit();
+  if (std::exchange(watched.limit, limit) != limit)
+    allocation->set_entitles(limit / kPageBytes < node_pages_ && is_administrators(cgroup));
   if (limit >= installed_) {
     if (watched.brake || watched.lift) must_restore_ = true;
     watched.brake.reset();

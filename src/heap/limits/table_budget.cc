@@ -4,6 +4,12 @@
 #include <utility>
 
 namespace pagelend::pager {
+namespace {
+
+/// The store and the owner keep a third as much again for each page.
+size_t pages_for(size_t bytes) { return bytes / 3 * 4 / kPageBytes; }
+
+}  // namespace
 
 using Account = TableBudget::Account;
 
@@ -14,11 +20,11 @@ TableBudget::TableBudget(Memory& memory, ResidentSet& resident)
       resident_(resident),
       user_limit_(std::max(memory.limit() * kPageBytes * 3 / 16, size_t{96} << 20U)) {}
 
-// The store and the owner keep a third as much again for each page. What a job of twice the node
-// needs comes on top of the node's memory, and so does what a tiny node could not spare.
+// What a job of twice the node needs comes on top of the node's memory, and so does what a tiny
+// node could not spare.
 void TableBudget::charge() {
   const size_t allowance = (size_t{4} << 20U) / kPageBytes + memory_.limit() / 200;
-  const size_t all = allocated_bytes_ / 3 * 4 / kPageBytes;
+  const size_t all = pages_for(allocated_bytes_);
   const size_t limit = memory_.limit();
   // Something must be left to page in, beside firm files and the most that jobs have unpaged.
   const size_t unpageable = std::min(resident_.firm + limit * 3 / 8, limit * 7 / 8);
@@ -31,11 +37,12 @@ void TableBudget::charge() {
   resident_.add_fixed(static_cast<ptrdiff_t>(pages - before));
 }
 
-Account::Account(TableBudget& budget, uid_t user, std::function<void()> end_job)
+Account::Account(TableBudget& budget, uid_t user, std::function<void()> end_job, Tenant* tenant)
     : budget_(budget),
       user_(budget.users_.try_emplace(user).first),
       place_(user_->second.accounts.insert(user_->second.accounts.end(), this)),
-      end_job_(std::move(end_job)) {}
+      end_job_(std::move(end_job)),
+      tenant_(tenant) {}
 
 Account::~Account() {
   remove(allocated_bytes_);
@@ -48,6 +55,7 @@ void Account::add(size_t bytes) {
   if (end_job_) count(bytes);
   allocated_bytes_ += bytes;
   budget_.allocated_bytes_ += bytes;
+  if (tenant_ != nullptr) tenant_->tables = pages_for(allocated_bytes_);
   budget_.charge();
 }
 

@@ -19,8 +19,10 @@ class TableBudget {
   /// One job's part.
   class Account {
    public:
-    /// `end_job` is called at most once, if the job has to make room.
-    Account(TableBudget& budget, uid_t user, std::function<void()> end_job);
+    /// `end_job` is called at most once, if the job has to make room. The tables count against
+    /// the share of `tenant`.
+    Account(TableBudget& budget, uid_t user, std::function<void()> end_job,
+            Tenant* tenant = nullptr);
     Account(const Account&) = delete;
     Account& operator=(const Account&) = delete;
     ~Account();
@@ -41,6 +43,7 @@ class TableBudget {
     std::map<uid_t, User>::iterator user_;
     std::list<Account*>::iterator place_;
     std::function<void()> end_job_;
+    Tenant* tenant_;
     /// Stays zero once the job has been ended, since its tables are about to go.
     size_t bytes_ = 0;
     size_t allocated_bytes_ = 0;

@@ -8,8 +8,8 @@ namespace pagelend::sim {
 /// Anonymous memory, whose dirty pages go to the daemon's own Scratch.
 class Heap final : public Region {
  public:
-  Heap(Node& node, PageIndex pages, SetOpener& opener)
-      : Region(node, pages),
+  Heap(Node& node, PageIndex pages, SetOpener& opener, bool is_jobs = false)
+      : Region(node, pages, is_jobs),
         scratch_(node.cache.context.timers, node.cache.memory, node.disk, opener,
                  [this](const std::string& reason) { fail(reason); }) {}
 

@@ -70,6 +70,7 @@ void Job::go_on(Thread& thread) {
     use(std::exchange(thread.wanted, next_page(thread)));
   } while (++hits < kMaxHitsAtOnce && region_->resident(thread.wanted));
   thread.waiting_since = kNever;
+  region_->worked += hits * behaviour_.think;
   thread.run.start_in(hits * behaviour_.think);
 }
 

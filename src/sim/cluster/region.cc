@@ -6,15 +6,23 @@
 
 namespace pagelend::sim {
 
-Region::Region(Node& node, PageIndex pages)
-    : node_(node), pages_(pages), id_(node.cache.resident.attach(*this)) {}
+Region::Region(Node& node, PageIndex pages, bool is_jobs)
+    : node_(node),
+      pages_(pages),
+      own_tenant_(is_jobs ? std::make_unique<Tenant>(node.cache.resident, SIZE_MAX) : nullptr),
+      tenant_(is_jobs ? *own_tenant_ : node.cache.resident.common()),
+      id_(tenant_.attach(*this)) {
+  if (!is_jobs) return;
+  tenant_.touched = [this] { return pages_.size(); };
+  tenant_.sleep.worked = [this] { return worked; };
+}
 
 Region::~Region() {
   for (Page& page : pages_) {
     if (page.state == State::resident) drop(page);
     if (page.state == State::fetching) node_.cache.memory.release(1);
   }
-  node_.cache.resident.detach(id_);
+  tenant_.detach(id_);
 }
 
 void Region::fault(PageIndex index, Done done) {
@@ -92,8 +100,8 @@ void Region::fetched(PageIndex index, const Fetched& fetched, Urgency urgency) {
 void Region::install(PageIndex index, Urgency urgency) {
   using Arrival = ResidentSet::Arrival;
   pages_[index].state = State::resident;
-  node_.cache.resident.add(id_, index, pages_[index].use,
-                           urgency == Urgency::fault ? Arrival::demanded : Arrival::prefetched);
+  tenant_.add(id_, index, pages_[index].use,
+              urgency == Urgency::fault ? Arrival::demanded : Arrival::prefetched);
   while (resident(index)) {
     const auto waiter = waiters_.extract(index);
     if (waiter.empty()) break;
@@ -102,7 +110,7 @@ void Region::install(PageIndex index, Urgency urgency) {
 }
 
 void Region::drop(Page& page) {
-  node_.cache.resident.remove(page.use);
+  tenant_.remove(page.use);
   node_.cache.memory.release(1);
   page.state = State::away;
 }
@@ -122,11 +130,11 @@ void Region::evict(std::span<const uint64_t> keys) {
   for (const uint64_t key : keys) {
     Page& page = pages_[key];
     if (chance(cache.context.random, keeps_victims)) {
-      cache.resident.keep(id_, key, page.use);
+      tenant_.keep(id_, key, page.use);
       continue;
     }
     ++counters_.evicted;
-    const Age age = cache.resident.age(page.use);
+    const Age age = tenant_.age(page.use);
     drop(page);
     Frame frame;
     if (page.slot == kNoSlot || set().wants_bytes(page.slot)) {

@@ -50,6 +50,8 @@ class Region : private Residence {
 
   /// The chance that a victim cannot be evicted, as when a write races its eviction.
   double keeps_victims = 0;
+  /// The time that its threads have computed.
+  Duration worked{};
 
  protected:
   enum class State : uint8_t { untouched, away, charging, fetching, resident };
@@ -62,7 +64,8 @@ class Region : private Residence {
     State state = State::untouched;
   };
 
-  Region(Node& node, PageIndex pages);
+  /// A job's region is a tenant of its own. Others are one with the node's volumes.
+  Region(Node& node, PageIndex pages, bool is_jobs = false);
 
   virtual PageSet& set() = 0;
   /// Gives an untouched page its first content.
@@ -84,6 +87,8 @@ class Region : private Residence {
   void fetched(PageIndex index, const Fetched& fetched, Urgency urgency);
   void install(PageIndex index, Urgency urgency);
 
+  std::unique_ptr<Tenant> own_tenant_;
+  Tenant& tenant_;
   ResidentSet::ResidenceId id_;
   std::multimap<PageIndex, Done> waiters_;
   RegionCounters counters_;

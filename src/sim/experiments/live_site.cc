@@ -43,9 +43,10 @@ class LiveSite final : public JobSite {
   void start(NodeIndex node, size_t job) override {
     Member& member = *members_[node];
     const Behaviour& behaviour = plan_.jobs[job];
-    member.job.emplace(member.node,
-                       std::make_unique<Heap>(member.node, behaviour.pattern.pages, member.opener),
-                       behaviour);
+    member.job.emplace(
+        member.node,
+        std::make_unique<Heap>(member.node, behaviour.pattern.pages, member.opener, true),
+        behaviour);
   }
 
   void change(NodeIndex node, const Behaviour& behaviour) override {

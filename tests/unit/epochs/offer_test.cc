@@ -23,7 +23,7 @@ class Offers : public testing::Test, private Residence {
     for (size_t page = 0; page < pages; ++page) {
       if (uses_[page].resident == 1) continue;
       node_.memory.force_charge(1);
-      node_.resident.add(residence_, page, uses_[page], ResidentSet::Arrival::demanded);
+      tenant_->add(residence_, page, uses_[page], ResidentSet::Arrival::demanded);
       ++faults;
     }
     return faults;
@@ -41,6 +41,12 @@ class Offers : public testing::Test, private Residence {
     want(20'000);
     while (node_.memory.free() > 0) host_a_page();
     run(1);
+  }
+
+  /// Without this, every use of the pages is taken to be seen, as for a volume.
+  void hide_hits() {
+    tenant_ = &job_;
+    residence_ = job_.attach(*this);
   }
 
   void end_job() {
@@ -62,11 +68,13 @@ class Offers : public testing::Test, private Residence {
  private:
   PageUse* use_of(uint64_t key) override { return &uses_.at(key); }
   void evict(std::span<const uint64_t> keys) override {
-    for (const uint64_t key : keys) node_.resident.remove(uses_.at(key));
+    for (const uint64_t key : keys) tenant_->remove(uses_.at(key));
     node_.memory.release(keys.size());
   }
 
   std::vector<PageUse> uses_{EpochCluster::kPages};
+  Tenant job_{node_.resident, SIZE_MAX};
+  Tenant* tenant_ = &node_.resident.common();
   ResidentSet::ResidenceId residence_ = node_.resident.attach(*this);
   PageIndex guests_ = 0;
 };
@@ -183,6 +191,13 @@ TEST_F(Offers, OwnPagesThatStayUnusedAreGivenUp) {
   use(6000);
   for (int epoch = 0; epoch < 200; ++epoch) press();
   EXPECT_LT(node_.resident.size(), 600);
+}
+
+TEST_F(Offers, AJobsPagesAreNotIdleForBeingOld) {
+  hide_hits();
+  use(6000);
+  for (int epoch = 0; epoch < 200; ++epoch) press();
+  EXPECT_EQ(node_.resident.size(), 6000);
 }
 
 TEST_F(Offers, OldPagesThatAreInUseAreHardlyTouched) {

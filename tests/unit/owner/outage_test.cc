@@ -119,7 +119,7 @@ TEST_F(SmallCluster, AWaitingJobKeepsLentPagesThatAreOutOfReach) {
     Backing& pages;
     mutable Allowance allowed;
   } heap(backing);
-  plan.lenders = {placement.lenders.front()};
+  plan.lenders = {placement.lenders[0], placement.lenders[1]};
   sim::Host node(world, 4);
   Memory frames(node.context().timers, kPages, kBytes);
   ResidentSet in_use(node.context(), frames);
@@ -134,6 +134,14 @@ TEST_F(SmallCluster, AWaitingJobKeepsLentPagesThatAreOutOfReach) {
   world.network.isolate({4});
   world.run_for(6s);
   EXPECT_EQ(lent_once_it_waits(), kLent);
+  const size_t beyond_cut = lenders[1]->memory.hosted();
+  ASSERT_GT(beyond_cut, 0);
+  world.network.heal();
+  world.network.isolate({2});
+  world.run_for(2s);
+  EXPECT_EQ(lent_once_it_waits(), beyond_cut);
+  world.run_for(100ms);
+  EXPECT_EQ(lenders[0]->memory.hosted(), 0);
   world.network.heal();
   world.run_for(2s);
   EXPECT_EQ(lent_once_it_waits(), 0);

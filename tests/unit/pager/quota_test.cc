@@ -290,6 +290,32 @@ TEST_F(QuotaTest, ALimitThatIsSetAfterAJobsStartBindsIt) {
   EXPECT_EQ(caps.back()->cap() * kPageBytes, 286 * kMiB);
 }
 
+TEST_F(QuotaTest, AnAdministratorsLimitIsTheJobsShareForAsLongAsItIsSet) {
+  const FakeMachine machine;
+  machine.set_available(900);
+  machine.write("proc/7/cgroup", "0::/job\n");
+  Allocations allocations(timers, 512 * kMiB / kPageBytes, machine.path());
+  Job job(*this, allocations.around(allocations.origin_of({.pid = 7, .uid = 1}), "", 0));
+  machine.set_bytes("job/memory.max", 320);
+  world.run_for(1s);
+  EXPECT_EQ(job.quota.tenant().allocated * kPageBytes, geteuid() == 0 ? 286 * kMiB : 0);
+  machine.set_bytes("job/memory.max", 1'000'000);
+  world.run_for(1s);
+  EXPECT_EQ(job.quota.tenant().allocated, 0);
+}
+
+TEST_F(QuotaTest, AJobPaysForTheDaemonsTablesOutOfItsOwnShare) {
+  TableBudget budget(memory, resident);
+  Job small(*this);
+  Job sparse(*this);
+  TableBudget::Account tables(budget, 1, [] {}, &sparse.quota.tenant());
+  small.use_first(kLimit * 7 / 16);
+  tables.add(8 * kMiB);
+  ASSERT_EQ(budget.charged_pages(), kLimit / 3);
+  sparse.use_first(2 * kLimit);
+  EXPECT_EQ(small.size(), kLimit * 7 / 16);
+}
+
 TEST_F(QuotaTest, ASlurmStepIsOneAllocationForItsOwnUserAlone) {
   const FakeMachine machine;
   machine.set_available(900);
