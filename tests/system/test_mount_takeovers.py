@@ -6,7 +6,6 @@ import signal
 import subprocess
 import sys
 
-import pytest
 from test_mount import both_servers, mount, pytestmark  # noqa: F401
 
 from pagelend.cluster import wait_for
@@ -58,7 +57,6 @@ def read_beside(start_cluster, work, kills, openers, patience):
             readers.kill()
 
 
-@pytest.mark.open_bug("mount-deadlocks-after-one-kill", r"go on after kill [1-9]", race=True)
 def test_an_open_during_a_take_over_stops_no_reader(start_cluster, work):
     read_beside(start_cluster, work, kills=10, openers=4, patience=15)
 

@@ -215,13 +215,16 @@ std::shared_ptr<OpenFile> OpenFiles::open_anew(uint64_t handle) try {
   const Rights opener = rights_from(records_.at(opening.rights));
   Fd source = as_caller(opener, [&] { return open_past_cache(inodes_.find(node).fd()); });
   const auto inode = inode_of(node);
-  const std::scoped_lock choosing(inode->choosing);
   std::shared_ptr<Content> content;
   if (const std::scoped_lock lock(mutex_); opening.uses_cache) content = inode->content;
   if (!content) {
-    content = std::make_shared<Content>(kernel_, opening.uses_cache ? node : 0, source.get(),
-                                        opener, Content::Legacy{});
-    content->inherit(opening.version);
+    const auto own = std::make_shared<Content>(kernel_, opening.uses_cache ? node : 0, source.get(),
+                                               opener, Content::Legacy{});
+    own->inherit(opening.version);
+    const std::scoped_lock lock(mutex_);
+    const bool is_shared = openings_.at(handle).uses_cache;
+    if (is_shared && !inode->content) inode->content = own;
+    content = is_shared ? inode->content : own;
   }
   std::shared_ptr<Seal> seal;
   if (Fd shown = opening.seal ? open_seal(node, opener) : Fd()) {
@@ -231,7 +234,7 @@ std::shared_ptr<OpenFile> OpenFiles::open_anew(uint64_t handle) try {
   }
   const auto file = std::make_shared<OpenFile>(node_, std::move(source), opener, content, seal);
   const std::scoped_lock lock(mutex_);
-  if (openings_.at(handle).uses_cache) inode->content = content;
+  require(opening.handle == handle, EBADF);
   return files_.emplace(handle, file).first->second;
 } catch (const std::system_error&) {
   throw std::system_error(EIO, std::generic_category());
