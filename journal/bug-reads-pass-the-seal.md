@@ -5,7 +5,7 @@ Found by reading the manual and journal of 0.4.0 against its promises.
 **KW4, partly fixed.** In 0.4.0 many reads of a sealed index went to the file itself, unchecked. A [cached file](one-version-for-each-opening.md) is now checked, and so are `sendfile`, `splice` and `copy_file_range`:
 the kernel copies, and before the call returns the agent reads that range again, and ends the job unless it passes.
 
-Making them reads and writes was not built, since each has its own rules on partial results, pipes and reflinks.
+Making them reads and writes was not built, since each has its own rules on partial results, pipes and reflinks. A pipe or socket [gets an excerpt](bug-sent-pages-change-after-their-check.md).
 
 **Cost.** A copy of an index is read and hashed, even where a server or a reflink made it.
 

@@ -59,7 +59,7 @@ void require_no_writer(int file) {
   const Fd own(must(open(name_in_proc(file).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK),
                     "the node cannot open it"));
   if (fcntl(own.get(), F_SETSIG, SIGURG) == 0 && fcntl(own.get(), F_SETLEASE, F_RDLCK) == 0) return;
-  if (errno == EAGAIN) throw std::runtime_error("it is open for writing");
+  if (errno == EAGAIN) throw std::runtime_error(kOpenForWriting);
   must(-1, "the node cannot tell whether it is being written");
 }
 

@@ -67,6 +67,7 @@ std::chrono::nanoseconds time_to_settle(const FileSystem& system, const Version&
 /// takes up to a tick of its ctime, and on a local disk the right to lease it. Otherwise it throws
 /// std::runtime_error, whose message is a clause about the file.
 void settle(int file, const Version& version, std::chrono::nanoseconds seen_for = {});
+inline constexpr const char* kOpenForWriting = "it is open for writing";
 /// A part of that, for a file system that shows every writer.
 void require_no_writer(int file);
 

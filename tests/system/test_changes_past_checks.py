@@ -9,13 +9,11 @@ from test_unchecked_reads import PLACE, assert_never_succeeds_with, start
 
 cluster, index = unchecked.cluster, unchecked.index
 
-HALF = pytest.mark.open_bug("half-written-file-after-a-restart", "it took wrong bytes", race=True)
-SENT = pytest.mark.open_bug("sent-pages-change-after-their-check", "it took wrong bytes", race=True)
 PIPE = "r, w = os.pipe()"
 SOCKET = "import socket; r, w = (end.detach() for end in socket.socketpair())"
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=HALF)])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_job_overtakes_the_writer_of_a_local_index(cluster, work, restarts):
     file = work / "index"
     file.write_bytes(CONTENT)
@@ -35,8 +33,8 @@ def test_a_job_overtakes_the_writer_of_a_local_index(cluster, work, restarts):
     "sends",
     [
         pytest.param(f"{PIPE}; os.write(w, os.pread(fd, 9, at))", id="write"),
-        pytest.param(f"{PIPE}; os.splice(fd, w, 9, at)", id="splice", marks=SENT),
-        pytest.param(f"{SOCKET}; os.sendfile(w, fd, at, 9)", id="sendfile", marks=SENT),
+        pytest.param(f"{PIPE}; os.splice(fd, w, 9, at)", id="splice"),
+        pytest.param(f"{SOCKET}; os.sendfile(w, fd, at, 9)", id="sendfile"),
     ],
 )
 def test_a_sealed_index_is_written_before_its_receiver_reads(cluster, index, sends):

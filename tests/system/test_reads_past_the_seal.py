@@ -2,12 +2,12 @@
 
 import pytest
 import test_unchecked_reads as unchecked
+from pager_kit import TIMEOUT
 from reads_kit import CONTENT, damage, uncache
 from test_unchecked_reads import PLACE, assert_never_succeeds_with, start
 
 cluster, index = unchecked.cluster, unchecked.index
 
-PASSES = pytest.mark.open_bug("library-reads-pass-the-seal", "it took wrong bytes", race=True)
 WAYS = """
 import ctypes as c
 libc, room = c.CDLL(None), mmap.mmap(-1, 4096)
@@ -44,10 +44,12 @@ PAIRS = [
 ]
 
 
-@pytest.mark.parametrize(
-    "read", [way for good, bad in PAIRS for way in (good, pytest.param(bad, marks=PASSES))]
-)
+@pytest.mark.parametrize("read", [way for pair in PAIRS for way in pair])
 def test_a_damaged_page_is_refused(cluster, index, read):
+    output = start(cluster, index, WAYS, read).communicate("\n", TIMEOUT)[0]
+    if output == bytes(9).hex() + "\n" and read.startswith("vector(512"):
+        return  # The disk has larger sectors.
+    assert output == CONTENT[PLACE : PLACE + 9].hex() + "\n"
     damage(cluster, index, PLACE)
     uncache(index)
     assert_never_succeeds_with(CONTENT[PLACE : PLACE + 9], start(cluster, index, WAYS, read))

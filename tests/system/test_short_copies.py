@@ -7,7 +7,7 @@ import test_unchecked_reads as unchecked
 from pager_kit import MIB, run
 from reads_kit import served, uncache
 
-cluster = unchecked.cluster
+cluster, index = unchecked.cluster, unchecked.index
 
 SENDS = """
 import os, socket, sys
@@ -15,10 +15,9 @@ ours, theirs = socket.socketpair()
 ours.setblocking(False)
 print(os.sendfile(ours.fileno(), os.open(sys.argv[1], os.O_RDONLY), 0, int(sys.argv[2])))
 """
-READS_ALL = pytest.mark.open_bug("short-copy-reads-the-whole-index", "has read it all", race=True)
 
 
-@pytest.mark.parametrize("asked", [MIB, pytest.param(1024 * MIB, marks=READS_ALL)])
+@pytest.mark.parametrize("asked", [MIB, 1024 * MIB])
 def test_a_socket_takes_only_the_start_of_an_index(cluster, work, asked):
     file = work / "index"
     file.write_bytes(b"x" * 128 * MIB)
@@ -27,3 +26,30 @@ def test_a_socket_takes_only_the_start_of_an_index(cluster, work, asked):
     done = run([*job, sys.executable, "-c", SENDS, file, asked])
     assert done.returncode == 0 and int(done.stdout) > 0, done.stderr
     assert served(cluster) < 128 * MIB, "it has read it all"
+
+
+COPIES_ALL = """
+import os, socket, sys, threading
+fd = os.open(sys.argv[1], os.O_RDONLY)
+content = os.pread(fd, 8 << 20, 0)
+r, w = os.pipe()
+got = b""
+while count := os.splice(fd, w, 1 << 30):
+    got += os.read(r, count)
+assert got == content
+ours, theirs = socket.socketpair()
+taken = []
+taker = threading.Thread(target=lambda: taken.append(theirs.makefile("rb").read()))
+taker.start()
+assert os.sendfile(ours.fileno(), fd, 7, 1 << 30) == len(content) - 7
+ours.close(), taker.join()
+assert taken == [content[7:]] and os.lseek(fd, 0, os.SEEK_CUR) == len(content)
+copy = os.open(sys.argv[1] + ".copy", os.O_RDWR | os.O_CREAT)
+assert os.sendfile(copy, fd, 7, 1 << 30) == len(content) - 7
+assert os.pread(copy, len(content), 0) == content[7:]
+"""
+
+
+def test_calls_copy_as_much_as_the_kernel_would(cluster, index):
+    done = run(cluster.job(0, [sys.executable, "-c", COPIES_ALL, index]))
+    assert (done.returncode, done.stderr) == (0, "")

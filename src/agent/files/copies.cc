@@ -1,4 +1,11 @@
-// The kernel copies from an index itself. What it has copied is checked before the call returns.
+// The kernel copies from an index to a file itself, and each part is checked before the call goes
+// on. A pipe or a socket would keep the file's own pages, and show later writes, so it gets those
+// of an excerpt.
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <utility>
+
 #include "agent/base/system.h"
 #include "agent/files/index_reads.h"
 #include "agent/hooks/libc.h"
@@ -6,21 +13,57 @@
 namespace pagelend::agent {
 namespace {
 
+/// What a socket refuses of an excerpt has been read in vain.
+constexpr size_t kExcerptBytes = 256 << 10;
+/// Handlers wait while a part is checked.
+constexpr size_t kPartBytes = 4 << 20;
+
+/// `copy` takes the source, its position and a count.
 template <class Copy>
-ssize_t checked(int from, const off_t* position, size_t bytes, Copy copy) {
-  if (bytes == 0 || !is_index(from) ||
-      (position != nullptr && !is_readable(reinterpret_cast<const uint64_t*>(position))))
-    return copy(bytes);
-  // `cp` tries a call that fails between file systems, which must not cost a pass over the file.
-  if (copy(0) < 0) return -1;
+ssize_t copy_part(int from, off_t* position, size_t bytes, bool keeps_pages, Copy copy) {
   const auto place = [=] {
     return position != nullptr ? *position : sys(SYS_lseek, from, 0, SEEK_CUR);
   };
-  if (const off_t start = place(); start >= 0) before_copy(from, start, bytes);
-  const ssize_t count = copy(bytes);
+  const off_t start = place();
+  if (start < 0) return copy(from, position, bytes);
+  if (const int excerpt = keeps_pages ? excerpt_of(from, start, bytes) : -1; excerpt >= 0) {
+    off_t sent = 0;
+    const ssize_t count = copy(excerpt, &sent, bytes);
+    sys(SYS_close, excerpt);
+    position != nullptr ? * position += sent : sys(SYS_lseek, from, sent, SEEK_CUR);
+    return count;
+  }
+  before_copy(from, start, bytes);
+  const ssize_t count = copy(from, position, bytes);
   if (count < 0) return count;
   if (const off_t end = place(); end >= count) check_copied(from, end - count, count);
   return count;
+}
+
+template <class Copy>
+ssize_t checked(int from, off_t* position, int to, size_t bytes, Copy copy) {
+  if (bytes == 0 || !is_index(from) ||
+      (position != nullptr && !is_readable(reinterpret_cast<const uint64_t*>(position))))
+    return copy(from, position, bytes);
+  // `cp` tries a call that fails between file systems, which must not cost a read of the file.
+  if (copy(from, position, 0) < 0) return -1;
+  struct stat target{};
+  sys(SYS_fstat, to, &target);
+  // The kernel fills a pipe only once.
+  if (S_ISFIFO(target.st_mode)) {
+    constexpr int kGetPipeSize = 1032;
+    bytes = std::min<size_t>(bytes, sys(SYS_fcntl, to, kGetPipeSize));
+    return copy_part(from, position, bytes, true, copy);
+  }
+  const bool is_socket = S_ISSOCK(target.st_mode);
+  bytes = std::min(bytes, kMaxReadBytes);
+  for (ssize_t done = 0;;) {
+    const size_t part = std::min(bytes - done, is_socket ? kExcerptBytes : kPartBytes);
+    const ssize_t count = copy_part(from, position, part, is_socket, copy);
+    if (count < 0) return done > 0 ? done : count;
+    done += count;
+    if (std::cmp_less(count, part) || std::cmp_equal(done, bytes)) return done;
+  }
 }
 
 }  // namespace
@@ -31,17 +74,17 @@ ssize_t checked(int from, const off_t* position, size_t bytes, Copy copy) {
   __attribute__((visibility("default"))) ssize_t name parameters __asm__(symbol);            \
   ssize_t name parameters {                                                                  \
     static constinit Found<decltype(name)> next(symbol);                                     \
-    return checked(from, position, bytes, [=](size_t most) {                                 \
+    return checked(from, position, to, bytes, [=](int source, off_t* place, size_t most) {   \
       return next.get() != nullptr ? next.get()(__VA_ARGS__) : syscall(number, __VA_ARGS__); \
     });                                                                                      \
   }
-#define SEND(name, symbol)                                                                      \
-  COPY(name, symbol, SYS_sendfile, (int to, int from, off_t* position, size_t bytes), to, from, \
-       position, most)
-#define SPLICE(name, symbol, number)                                                       \
-  COPY(name, symbol, number,                                                               \
-       (int from, off_t* position, int to, off_t* at, size_t bytes, unsigned flags), from, \
-       position, to, at, most, flags)
+#define SEND(name, symbol)                                                                        \
+  COPY(name, symbol, SYS_sendfile, (int to, int from, off_t* position, size_t bytes), to, source, \
+       place, most)
+#define SPLICE(name, symbol, number)                                                         \
+  COPY(name, symbol, number,                                                                 \
+       (int from, off_t* position, int to, off_t* at, size_t bytes, unsigned flags), source, \
+       place, to, at, most, flags)
 
 SEND(wrap_sendfile, "sendfile")
 SEND(wrap_sendfile64, "sendfile64")

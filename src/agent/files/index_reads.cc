@@ -1,6 +1,7 @@
 #include "agent/files/index_reads.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 
@@ -8,6 +9,7 @@
 #include <climits>
 #include <utility>
 
+#include "agent/files/low_numbers.h"
 #include "agent/files/named_indexes.h"
 #include "agent/files/one_read.h"
 #include "agent/files/opened_files.h"
@@ -18,18 +20,32 @@
 namespace pagelend::agent {
 namespace {
 
-/// The kernel's limit for one read.
-constexpr size_t kMaxReadBytes = 0x7ffff000;
-constexpr unsigned kWrittenBits = 14;
-constexpr uint64_t kMixer = 0x9e3779b97f4a7c15U;
+/// A file among those that the process has opened for writing. After some thousands, a new one may
+/// take an old one's place.
+class Written {
+ public:
+  explicit Written(const struct stat& file) : hash_(mixed(mixed(1, file.st_dev), file.st_ino)) {}
+  explicit operator bool() const {
+    return std::ranges::any_of(places(), [this](const auto& place) { return place == tag(); });
+  }
+  void note() const {
+    for (std::atomic<uint32_t>& place : places()) {
+      if (uint32_t had = 0; place.compare_exchange_strong(had, tag()) || had == tag()) return;
+    }
+    places()[tag() / 2 % places().size()] = tag();
+  }
 
-/// The files that the process has opened for writing. One that is taken for another loses only the
-/// sharing.
-constinit std::array<std::atomic<bool>, 1U << kWrittenBits> written{};
+ private:
+  uint32_t tag() const { return hash_ >> 32U | 1U; }
+  std::span<std::atomic<uint32_t>> places() const {
+    static constinit std::atomic<uint32_t> all[512][16]{};
+    return all[hash_ % std::size(all)];
+  }
 
-std::atomic<bool>& is_written(const struct stat& file) {
-  return written[(file.st_ino + (file.st_dev << 32U)) * kMixer >> (64 - kWrittenBits)];
-}
+  uint64_t hash_;
+};
+
+constinit std::atomic<int> highest_examined = 0;
 
 bool may_serve(int fd) {
   return process != nullptr && static_cast<size_t>(fd) < known.size() && may_open_files();
@@ -88,8 +104,11 @@ bool open_index(int fd, const struct stat& file, bool is_in_open, HandlersWait& 
 }
 
 void examine(int fd, const struct stat& file, bool is_in_open) {
+  for (int seen = highest_examined;
+       seen < fd && !highest_examined.compare_exchange_weak(seen, fd);) {
+  }
   known[fd] = Known::plain;
-  if (!S_ISREG(file.st_mode) || file.st_size < reads::kMinIndexBytes || is_written(file)) return;
+  if (!S_ISREG(file.st_mode) || file.st_size < reads::kMinIndexBytes || Written(file)) return;
   HandlersWait waiter;
   if (waiter.on_own_stack([&] { return open_index(fd, file, is_in_open, waiter); }) == 0)
     known[fd] = Known::plain;
@@ -134,7 +153,7 @@ size_t bytes_of(std::span<const iovec> parts, off_t offset, bool is_direct) {
 }
 
 std::optional<long> serve(int fd, std::span<const iovec> parts, std::optional<off_t> offset,
-                          const std::optional<Version>& now, HandlersWait& waiter) {
+                          int flags, const std::optional<Version>& now, HandlersWait& waiter) {
   if (!has_own_streams() || !now) return std::nullopt;
   const std::optional<Opening> opening = find_opening(fd);
   if (!opening || !opening->version.is_of_same_file(*now)) {
@@ -144,6 +163,15 @@ std::optional<long> serve(int fd, std::span<const iovec> parts, std::optional<of
   const bool is_direct = opening->is_direct;
   size_t bytes =
       bytes_of(parts, offset.value_or(is_direct ? sys(SYS_lseek, fd, 0, SEEK_CUR) : 0), is_direct);
+  // Only the kernel knows which flags and alignments it takes.
+  if (flags != 0 || (bytes == 0 && is_direct && offset.value_or(0) >= 0)) {
+    waiter.may_wait();
+    const long got =
+        sys(SYS_preadv2, fd, parts.data(), parts.size(), offset.value_or(-1), 0, flags);
+    const long end = offset ? *offset + got : sys(SYS_lseek, fd, 0, SEEK_CUR);
+    if (got > 0 && end >= got) OneRead(*opening, *now, waiter).check_file(end - got, end);
+    return got;
+  }
   if (bytes == 0) return std::nullopt;
   const long start = offset ? *offset : take_position(*opening, bytes);
   if (failed(start)) return start;
@@ -156,13 +184,14 @@ std::optional<long> serve(int fd, std::span<const iovec> parts, std::optional<of
   return count;
 }
 
-void for_copy(void (OneRead::*step)(uint64_t, uint64_t), int fd, uint64_t offset, size_t bytes) {
+template <class Step>
+void for_copy(int fd, Step step) {
   const std::optional<Version> now = cached_version(fd);
   HandlersWait waiter;
   waiter.on_own_stack([&] {
     const std::optional<Opening> opening = has_own_streams() ? find_opening(fd) : std::nullopt;
     if (now && opening && opening->version.is_of_same_file(*now))
-      (OneRead(*opening, *now, waiter).*step)(offset, offset + bytes);
+      step(OneRead(*opening, *now, waiter));
     return 0;
   });
 }
@@ -184,7 +213,7 @@ void note_writer(int fd) {
   struct stat file{};
   if (!look_at(fd, AT_STATX_DONT_SYNC, file)) return;
   // A file that grows has no good seal.
-  if (file.st_size >= reads::kMinIndexBytes || is_named_index(fd)) is_written(file) = true;
+  if (file.st_size >= reads::kMinIndexBytes || is_named_index(fd)) Written(file).note();
   if (!has_open_indexes()) return;
   HandlersWait waiter;
   if (has_own_streams()) forget_openings_of(Version::of(file), waiter);
@@ -208,6 +237,16 @@ void forget_index(int fd) {
   if (has_own_streams()) forget_opening(fd, waiter);
 }
 
+int as_new(int fd) {
+  if (may_serve(fd) && known[fd] == Known::plain) known[fd] = Known::nothing;
+  return fd;
+}
+
+void forget_plain_files(unsigned first, unsigned last) {
+  last = std::min<unsigned>(last, highest_examined);
+  for (unsigned fd = first; fd <= last; ++fd) as_new(static_cast<int>(fd));
+}
+
 bool is_index(int fd) {
   if (!may_serve(fd)) return false;
   if (known[fd] == Known::nothing) examine(fd);
@@ -215,11 +254,28 @@ bool is_index(int fd) {
 }
 
 void before_copy(int fd, uint64_t offset, size_t bytes) {
-  for_copy(&OneRead::add_to_history, fd, offset, std::min<size_t>(bytes, SSIZE_MAX));
+  for_copy(fd, [=](OneRead read) { read.add_to_history(offset, offset + bytes); });
 }
 
 void check_copied(int fd, uint64_t offset, size_t bytes) {
-  for_copy(&OneRead::check_file, fd, offset, bytes);
+  for_copy(fd, [=](OneRead read) { read.check_file(offset, offset + bytes); });
+}
+
+int excerpt_of(int fd, uint64_t offset, size_t bytes) {
+  rlimit most{};
+  if (failed(sys(SYS_getrlimit, RLIMIT_FSIZE, &most)) || most.rlim_cur < bytes) return -1;
+  int excerpt = -1;
+  for_copy(fd, [&](OneRead read) {
+    {
+      const NumbersBorrowed borrowed;
+      const long low = sys(SYS_memfd_create, "pagelend-excerpt", MFD_CLOEXEC);
+      excerpt = static_cast<int>(sys(SYS_fcntl, low, F_DUPFD_CLOEXEC, lowest_own_number()));
+      sys(SYS_close, low);
+    }
+    if (excerpt >= 0 && !read.copy(offset, offset + bytes, excerpt))
+      sys(SYS_close, std::exchange(excerpt, -1));
+  });
+  return excerpt;
 }
 
 bool is_index_of_silent_node(int fd) {
@@ -248,17 +304,17 @@ std::optional<long> seek_index(int fd, off_t offset, int whence) {
   return sys(SYS_lseek, fd, offset, whence);
 }
 
-std::optional<ssize_t> read_index(int fd, std::span<const iovec> parts,
-                                  std::optional<off_t> offset) {
+std::optional<ssize_t> read_index(int fd, std::span<const iovec> parts, std::optional<off_t> offset,
+                                  ReadOptions options) {
   if (!is_index(fd)) return std::nullopt;
-  be_cancellation_point();
+  if (options.may_cancel) be_cancellation_point();
   // It may wait for a server, so signals are still open.
   const std::optional<Version> now = cached_version(fd);
   std::optional<long> count;
   {
     HandlersWait waiter;
     waiter.on_own_stack(
-        [&] { return (count = serve(fd, parts, offset, now, waiter)).has_value(); });
+        [&] { return (count = serve(fd, parts, offset, options.flags, now, waiter)).has_value(); });
   }
   if (!count || !failed(*count)) return count;
   errno = static_cast<int>(-*count);

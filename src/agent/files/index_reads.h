@@ -13,6 +13,9 @@
 
 namespace pagelend::agent {
 
+/// The kernel's limit for one read.
+inline constexpr size_t kMaxReadBytes = 0x7ffff000;
+
 /// Call it when the program has opened a file for reading.
 void look_for_index(int fd, const struct stat& file);
 /// The same for writing. A process reads its own changes, so that file is no index to it any more.
@@ -21,6 +24,9 @@ void note_writer(int fd);
 void before_write_lease(int fd);
 /// Call it before the program closes or replaces a descriptor.
 void forget_index(int fd);
+/// For a call's new descriptor. No hook may have seen the last one of that number go.
+int as_new(int fd);
+void forget_plain_files(unsigned first, unsigned last);
 /// It asks, for as long as a read would wait.
 bool is_index_of_silent_node(int fd);
 /// Gives what the kernel's `lseek` does, or nothing if the descriptor is no index's. A read moves
@@ -31,14 +37,21 @@ bool is_index(int fd);
 /// Call these around a call in which the kernel copies from an index to another descriptor.
 void before_copy(int fd, uint64_t offset, size_t bytes);
 void check_copied(int fd, uint64_t offset, size_t bytes);
+/// A new file in memory with those bytes, for the caller to close, or a negative number.
+int excerpt_of(int fd, uint64_t offset, size_t bytes);
 
+struct ReadOptions {
+  /// As for `preadv2`.
+  int flags = 0;
+  bool may_cancel = true;
+};
 /// Gives what libc's `readv` or `preadv` would, or nothing if the read is the kernel's to do.
-std::optional<ssize_t> read_index(int fd, std::span<const iovec> parts,
-                                  std::optional<off_t> offset);
+std::optional<ssize_t> read_index(int fd, std::span<const iovec> parts, std::optional<off_t> offset,
+                                  ReadOptions options = {});
 inline std::optional<ssize_t> read_index(int fd, void* data, size_t bytes,
-                                         std::optional<off_t> offset) {
+                                         std::optional<off_t> offset, ReadOptions options = {}) {
   const iovec whole{data, bytes};
-  return read_index(fd, {&whole, 1}, offset);
+  return read_index(fd, {&whole, 1}, offset, options);
 }
 
 }  // namespace pagelend::agent

@@ -1,5 +1,7 @@
 #include "agent/files/low_numbers.h"
 
+#include <sys/resource.h>
+
 #include "agent/base/clock.h"
 #include "agent/process.h"
 #include "files/reads/client.h"
@@ -25,6 +27,13 @@ void forget_takers() {
 bool are_borrowed() { return borrowers > 0 && process->has_own_read_lanes; }
 
 }  // namespace
+
+// It is below 1024, since a larger table of descriptors slows every fork.
+int lowest_own_number() {
+  rlimit limit{};
+  sys(SYS_getrlimit, RLIMIT_NOFILE, &limit);
+  return static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 1024) * 7 / 8);
+}
 
 NumbersBorrowed::NumbersBorrowed() {
   ++borrowers;

@@ -7,7 +7,10 @@
 
 namespace pagelend::agent {
 
-/// Lasts while the agent has such numbers. Block signals first.
+/// The descriptors that the agent keeps begin here.
+int lowest_own_number();
+
+/// Lasts while the agent has low numbers. Block signals first.
 class NumbersBorrowed {
  public:
   NumbersBorrowed();

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/base/clock.h"
 #include "agent/files/opened_files.h"
 #include "agent/files/repeated_reads.h"
 
@@ -14,6 +15,9 @@ using Verdict = SealCheck::Verdict;
 
 /// A file that gets this many new versions during one read is being written.
 constexpr int kMostVersions = 16;
+
+/// A node that refuses streams looks like one whose daemon is away.
+constexpr long kLongestRestartSeconds = 150;
 
 constexpr const char* kChanged = " has changed while the job was reading it as an index";
 constexpr const char* kDamaged =
@@ -62,14 +66,20 @@ void OneRead::add_to_history(uint64_t offset, uint64_t end) {
   end = std::min(end, opening_.version.file.size);
   if (const HeldOpening held(opening_, lane_, waiter_); held.kept())
     offset = held.history().end_of_known(offset, end);
-  if (end > offset + (16 << 20)) waiter_.waits();
+  copy(offset, end, -1);
+}
+
+bool OneRead::copy(uint64_t offset, uint64_t end, int to) {
+  if (now_.file.size != opening_.version.file.size) return fail(kChanged) == 0;
+  end = std::min(end, now_.file.size);
   const std::span own = waiter_.buffer();
   while (offset < end) {
     const size_t bytes = std::min(end - offset, own.size() - offset % kPageBytes);
     const long count = read_piece({own.first(bytes), offset, end - offset - bytes, own.size()});
-    if (count < 0) return;
+    if (count < 0 || (to >= 0 && sys(SYS_write, to, own.data(), count) != count)) return false;
     offset += count;
   }
+  return true;
 }
 
 // The file is read just as the kernel has read it, and must give what a checked read does.
@@ -279,12 +289,24 @@ bool OneRead::adopt(const Version& version, const ReadHistory& history) {
     opening_.version = before;
     return opening_.is_doubted = true;
   }
-  if (opening_.open_at_node(lane(), waiter_, false) == Status::lost) {
-    lane().disconnect();
-    opening_.handle = kNoHandleYet;
-  }
+  if (!open_new_version(version.file.mtime_ns != before.file.mtime_ns)) return false;
   return history.matches(
       [this](uint64_t start, uint64_t end) { return digest_of_range(start, end); });
+}
+
+// Only a daemon can tell whether the writer has left, so that waits for one.
+bool OneRead::open_new_version(bool may_be_written) {
+  const long end = seconds() + kLongestRestartSeconds;
+  for (int looks = 0; looks < kMostVersions; outlast_tick(opening_.version)) {
+    const Status status = opening_.open_at_node(lane(), waiter_, false);
+    if (status == Status::lost) {
+      lane().disconnect();
+      opening_.handle = kNoHandleYet;
+    }
+    if (!may_be_written || status == Status::ok || status == Status::refused) return true;
+    if (status != Status::lost || seconds() > end) ++looks;
+  }
+  return false;
 }
 
 // The node reads past this machine's cache, and once for the cluster.

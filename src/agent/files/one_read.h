@@ -23,6 +23,8 @@ class OneRead {
 
   /// As preadv, of `bytes` at most. Any negative errno is the file's own.
   long read(std::span<const iovec> parts, size_t bytes, uint64_t offset);
+  /// Writes the range to `to`, unless that is negative. False if it cannot.
+  bool copy(uint64_t offset, uint64_t end, int to);
   /// For a range that the kernel is about to take from the file itself.
   void add_to_history(uint64_t offset, uint64_t end);
   /// For a range that the kernel has taken from the file itself.
@@ -58,6 +60,8 @@ class OneRead {
   bool follow_change();
   /// False if that version may lack what the program has got. In doubt it keeps the old one.
   bool adopt(const Version& version, const ReadHistory& history);
+  /// False if its writer is still there.
+  bool open_new_version(bool may_be_written);
   Digest digest_of_range(uint64_t start, uint64_t end);
 
   /// Ends the job, or gives -EBADF if the program has closed the descriptor. `why` follows the

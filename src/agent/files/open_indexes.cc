@@ -65,7 +65,7 @@ Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter, bool is_in_op
   std::optional<NumbersBorrowed> borrowed;
   if (!is_in_open) borrowed.emplace();
   const auto shown = static_cast<int>(open_seal(fd, lane.seal_check().room_for_path()));
-  const bool is_named = is_named_index(fd);
+  const bool is_named = (number != 0 && seal == 0) || is_named_index(fd);
   const bool is_worth_it = (shown >= 0 || shown == -EACCES || is_named) && has_version();
   reads::Client* client = is_worth_it ? lane.client() : nullptr;
   if (client != nullptr) client->show(fd, shown, is_named);
@@ -73,7 +73,7 @@ Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter, bool is_in_op
   borrowed.reset();
   if (client == nullptr) return is_worth_it ? Status::lost : Status::refused;
   const Status status = client->opened(handle, version.file.size, &waiter);
-  if (status != Status::ok) return status;
+  if (status != Status::ok) return client->met_writer() ? Status::damaged : status;
   if (seal == 0) {
     seal = client->knows_all_verbs() ? client->seal_tag()
                                      : lane.seal_check().tag_beside(fd, version.file);

@@ -36,7 +36,8 @@ struct Opening {
   uint8_t place;
   uint32_t number;
 
-  /// Gets a handle of that version. The program's own `open` may take numbers freely.
+  /// Gets a handle of that version, or `damaged` if a writer has the file open. The program's own
+  /// `open` may take numbers freely.
   reads::Client::Status open_at_node(ReadLane& lane, HandlersWait& waiter, bool is_in_open);
   /// Several threads may find that the node has forgotten the handle. The first one's counts.
   reads::Client::Status open_again(ReadLane& lane, HandlersWait& waiter);

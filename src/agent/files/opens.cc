@@ -140,7 +140,7 @@ void* find_open(const char* name) {
 long after_open(long fd, const char* path) {
   if (failed(fd)) return fd;
   if (is_memory_file(path)) has_opened_memory_file = true;
-  if (keep_soft_dirty_bits(static_cast<int>(fd), path)) return fd;
+  if (keep_soft_dirty_bits(as_new(static_cast<int>(fd)), path)) return fd;
   sys(SYS_close, fd);
   return -EACCES;
 }
@@ -207,5 +207,12 @@ CREATE(wrap_creat, "creat")
 CREATE(wrap_creat64, "creat64")
 
 // NOLINTEND(*-macro-parentheses)
+
+__attribute__((visibility("default"))) int wrap_pclose(FILE* stream) __asm__("pclose");
+int wrap_pclose(FILE* stream) {
+  static constinit Found<int(FILE*)> next("pclose");
+  if (process != nullptr) forget_opened(stream->_fileno);
+  return next.get()(stream);
+}
 
 }  // namespace pagelend::agent

@@ -1,7 +1,6 @@
 #include "agent/files/read_lanes.h"
 
 #include <fcntl.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <utility>
@@ -9,6 +8,7 @@
 #include "agent/attaching/link.h"
 #include "agent/attaching/orphans.h"
 #include "agent/base/clock.h"
+#include "agent/files/index_reads.h"
 #include "agent/files/low_numbers.h"
 #include "agent/process.h"
 
@@ -71,17 +71,10 @@ State& take_lane(uint64_t place, reads::Client::Waiter& waiter) {
   return any;
 }
 
-// It is below 1024, since a larger table of descriptors slows every fork.
-int lowest_number() {
-  rlimit limit{};
-  sys(SYS_getrlimit, RLIMIT_NOFILE, &limit);
-  return static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 1024) * 7 / 8);
-}
-
 // A raw call may close a socket in the middle of a read, which then goes on with whatever has its
 // number. So no two lanes ever use the same one, and a socket that has had another's is not used.
 int move_out_of_the_way(int fd, size_t lane) {
-  int number = lowest_number();
+  int number = lowest_own_number();
   while (kLanes - 1 - number % kLanes != lane || !failed(sys(SYS_fcntl, number, F_GETFD))) ++number;
   const bool is_anothers =
       fd != 0 && std::ranges::any_of(lanes, [fd](const State& each) { return each.socket == fd; });
@@ -157,7 +150,8 @@ void ReadLane::forget_parents() {
 
 // A read that outlasts the wait is held inside one system call, which has its socket already.
 LanesAside::LanesAside(unsigned first, unsigned last) {
-  if (uses == 0 || std::cmp_less(last, lowest_number()) || borrows_memory() ||
+  forget_plain_files(first, last);
+  if (uses == 0 || std::cmp_less(last, lowest_own_number()) || borrows_memory() ||
       !process->has_own_read_lanes) {
     return;
   }

@@ -65,6 +65,8 @@ ssize_t on_stdio_read(FILE* stream, void* buffer, ssize_t bytes) {
   if ((stream->_flags2 & kNotCancellable) == 0) {
     return read_from_kernel(stream->_fileno, buffer, bytes);
   }
+  if (const auto count = read_index(stream->_fileno, buffer, bytes, {}, {.may_cancel = false}))
+    return *count;
   return as_from_libc(sys(SYS_read, stream->_fileno, buffer, bytes));
 }
 

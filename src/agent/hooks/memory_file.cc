@@ -68,9 +68,9 @@ std::optional<ssize_t> read_vectors_of_index(std::string_view call, int fd,
                                              std::span<const iovec> vectors, off_t offset,
                                              int flags) {
   const bool has_flags = call.ends_with('2');
-  if (has_flags && flags != 0) return std::nullopt;
   const bool is_at_position = call == "readv" || (has_flags && offset == -1);
-  return read_index(fd, vectors, is_at_position ? std::nullopt : std::optional(offset));
+  return read_index(fd, vectors, is_at_position ? std::nullopt : std::optional(offset),
+                    {.flags = has_flags ? flags : 0});
 }
 
 // glibc 2.43's fwrite relies on it after a failed flush. An older stream has padding there.

@@ -37,6 +37,11 @@ bool sets_record_lock(int command) {
   return command == kSetLock || command == kAwaitLock;
 }
 
+bool duplicates(int command) {
+  constexpr int kDuplicateUntilExec = 1030;
+  return command == 0 || command == kDuplicateUntilExec;
+}
+
 bool sets_write_lease(int command, long type) {
   constexpr int kSetLease = 1024;
   constexpr int kForWriting = 1;
@@ -117,7 +122,7 @@ REPLACES(dup3)
 #define TAKES_NUMBER(symbol)                  \
   WRAPPER(symbol, (long a, long b, long c)) { \
     const NumberTaken taken;                  \
-    return NEXT(symbol, a, b, c);             \
+    return as_new(NEXT(symbol, a, b, c));     \
   }
 
 TAKES_NUMBER(dup)
@@ -143,7 +148,8 @@ WRAPPER(closefrom, (int first)) {
     if (condition) before_record_lock();                             \
     if (sets_write_lease(command, argument)) before_write_lease(fd); \
     if (sets_write_lease(command, argument)) before_lease();         \
-    return NEXT(symbol, fd, command, argument);                      \
+    const int result = NEXT(symbol, fd, command, argument);          \
+    return duplicates(command) ? as_new(result) : result;            \
   }
 
 MAY_LOCK(fcntl, sets_record_lock(command))

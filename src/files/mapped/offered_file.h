@@ -17,7 +17,7 @@ namespace pagelend::pager {
 struct OfferedFile {
   /// Without a lease, the same inode may have new content under a new seal.
   using Id = std::pair<dev_t, FileIdentity>;
-  static constexpr const char* kHasWriter = "it is open for writing";
+  static constexpr const char* kHasWriter = kOpenForWriting;
 
   /// Each of these throws an exception whose message is a clause about the file.
   void examine();

@@ -63,7 +63,7 @@ struct Answer {
     opened,
     /// `bytes` follow.
     data,
-    /// The file is no index, or the handle is not known.
+    /// The file is no index, or the handle is not known. `bytes` is 1 if the file has a writer.
     refused,
     /// The file no longer has what it had when it was opened.
     damaged,

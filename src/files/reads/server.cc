@@ -204,8 +204,8 @@ bool Server::take_request(Stream& stream) {
 
 void Server::open(Stream& stream, Fd file, const Request& request) {
   const auto opened = [this, &stream, is_agents = request.verb != Verb::open_for](
-                          const std::shared_ptr<pager::Index>& index, const auto&) {
-    if (!index) return stream.finish(Answer{Kind::refused});
+                          const std::shared_ptr<pager::Index>& index, const auto& why_not) {
+    if (!index) return stream.finish(Answer{Kind::refused, why_not == kOpenForWriting ? 1U : 0U});
     // An opening has no descriptor of its own, but counting one bounds their number. An agent can
     // read and check a local file alone, so that takes none of those for paging large ones.
     const bool is_needed = !is_agents || index->seal().is_on_server();
