@@ -14,7 +14,14 @@ there is swap. Before, its job went on evicting that way.
 | Ask `mincore` just after the advice, and end the job if a page has gone already | Ordinary reclaim looks the same, so jobs would be ended at random. |
 | Page it out to swap, and see whether its frame goes | It costs a write, and the frame stays until the next reclaim. |
 
-The cost: in such a container, a job whose heap overflows only with what it has read from sealed files used to run, and is now ended. It needs
-`--cap-add SYS_NICE`, as the manual has always said.
+## Counting references
 
-**KE29, open.** A container that forbids `mbind`, as Docker does, ends its job on a machine with swap, Lustre, GPFS or ZFS. No other check sees references there. Try refusing at the start. Expected to fail: `test_a_job_is_paged_beside_swap_where_mbind_is_refused`.
+**KE29, fixed.** A container that forbids `mbind`, as Docker does, so ended its job on a machine with swap, Lustre, GPFS or ZFS. No other check both saw references and kept the page.
+
+The kernel refuses to move a page with 1,024 references, which it takes for pinned. [We had dismissed that](pins.md) as a thousand calls a page. But one `vmsplice` of 256 single bytes and three of `tee` add 1,021.
+If the page then moves inside the staging area, and no longer does with one more, nothing else has it. The second move makes this safe on a kernel that counts otherwise, and for a page that has just been unmapped for swapping. Such a page goes back.
+
+**Cost.** Only where `mbind` is refused. A job that only reads evicted 42,000 pages in 15 s, against 225,000 with `mbind`: one run each, on 32 cores at a load of 64. The job's report names the cause.
+The four pipes take a 16th of an ordinary user's quota during a batch. A sandbox that refuses `vmsplice` or `tee` as well still ends the job, and the two older tests now refuse `tee` too.
+
+**Tests.** `test_a_job_is_paged_beside_swap_where_mbind_is_refused`, whose job was ended before, and `test_so_they_do_where_mbind_is_refused` with real swap.

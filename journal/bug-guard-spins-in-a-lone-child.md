@@ -1,4 +1,4 @@
-# A guard in an index hangs a child that cannot evict (open)
+# A guard in an index hangs a child that cannot evict
 
 `guard-spins-in-a-lone-child` was found by the tester of the heap's fixes. It breaks J1, and is what the fix of `guard-in-an-index-spins` has left.
 
@@ -6,6 +6,8 @@
 
 **Cause.** By reading: `discard` (`src/agent/hooks/advice.cc`) asks for the page to go back to the kernel, which does nothing without the agent's thread. The advice then reaches the write-protected image.
 
-**Not built.** Such a child has no descriptor with which to map the file again. Memory without access in the guard's place would crash a program that later removes the guard.
+**Fix.** Such a child has no descriptor with which to map the file again. So a page of a paged file loses its access in place of the guard, and `MADV_GUARD_REMOVE` makes it readable again.
+
+**Cost.** In such a child, `mprotect` also lifts that guard, the signal has `SEGV_ACCERR`, and each guard takes two mappings.
 
 **Test.** `test_a_child_that_cannot_evict_guards_an_index` in `test_threaded_hooks.py`.

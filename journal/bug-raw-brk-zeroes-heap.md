@@ -18,7 +18,7 @@ and takes forty times as much for one that grows by 4 KiB.
 
 ## Still open
 
-No hook sees that growth, so it waits for no room and is never paged. Under cgroup v1 the same tester had an MPICH program killed by the kernel, which read a mapped index of 320 MiB in 256 MiB and then got 80 MB from `malloc` in small blocks.
+No hook sees that growth, so it waits for no room and is never paged. Before the fix for UCX below, under cgroup v1 the same tester had an MPICH program killed by the kernel, which read a mapped index of 320 MiB in 256 MiB and then got 80 MB from `malloc` in small blocks.
 With `UCX_MEM_EVENTS=no` it passed, and UCX 1.22, which calls the C library's `syscall`, was paged. `test_a_heap_that_a_raw_call_has_grown_is_paged` is expected to fail.
 
 Treating a process with UCX like a program whose own file makes raw calls was built. The node then looks for new mappings about every 10 ms, and the program was still killed, in 3 runs of 3.
@@ -26,4 +26,6 @@ Setting that variable for the user was not built: it would take UCX's cache of r
 
 [A lifted limit](bug-neighbour-gets-job-killed.md) treats such growth like a neighbour's, so by the code the kernel now kills only if the small blocks alone pass the limit. That was not run with UCX.
 
-**KE2, open.** An MPI job with UCX 1.13 has its small blocks unpaged, and is killed under v1 if those do not fit. A raw `brk`. Setting `UCX_MEM_EVENTS=no` was not built. Expected to fail: `test_a_heap_that_a_raw_call_has_grown_is_paged`.
+**KE2, fixed for UCX.** All of its growth goes through one exported function, `ucm_brk_syscall`. The agent now redirects that to its hook as the library is loaded, as it does the C library's functions.
+With Debian's UCX 1.13.1, a program that got 80 MB in small blocks had 79 MB resident on a node of 16 MiB, and now has 18. `test_one_that_ucx_has_grown_so_is_paged` uses a stand-in for the library.
+Each growth costs what one through `syscall` does. A raw `brk` in any other library stays open, and we know of none.

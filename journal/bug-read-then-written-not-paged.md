@@ -1,4 +1,4 @@
-# Memory that was read before it became writable is never paged (open)
+# Memory that was read before it became writable was never paged
 
 **How it showed.** A tester of the core mapped 300 MiB read-only, read it, made it writable and filled it. All of it stayed resident on a node of 64 MiB. 0.2.0 does the same.
 
@@ -8,6 +8,9 @@ searched only writable or resident mappings for pages that were there already.
 **A fix was undone.** It searched readable mappings too. A tester of that fix found that memory which was only ever read then counted as dirty and resident:
 reading 2 GB took 11 s instead of 0.7, and a job that read 100 GB was ended. That is worse than an excess of which the job is told.
 
-**Test.** `test_memory_that_was_read_before_it_became_writable_is_paged` is expected to fail.
+**KP19, fixed.** The search now comes when the memory becomes writable, so memory that is only ever read still costs nothing. The agent notes the span of the mappings of 1 MiB or more that were read-only before paging began, and its hook for `mprotect` asks for a search there.
 
-**KP19, open.** Memory that was read before it became writable is never paged: 300 MiB on a node of 64. Zero pages go unseen. Try a search at that `mprotect`. Expected to fail: `test_memory_that_was_read_before_it_became_writable_is_paged`.
+**Cost.** One call to the node for each `mprotect` that opens memory in that span for writing. Pages of zeros then count as resident until they are evicted, as in a mapping that was always writable.
+A raw `mprotect` is [not seen](bug-library-arrays-not-paged.md).
+
+**Test.** `test_memory_that_was_read_before_it_became_writable_is_paged`, which failed before.

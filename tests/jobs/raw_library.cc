@@ -7,3 +7,8 @@ extern "C" __attribute__((visibility("default"), flatten)) long raw_call(long nu
                                                                          long e) {
   return pagelend::agent::system_call(number, a, b, c, d, e);
 }
+
+// As in UCX 1.13.
+extern "C" __attribute__((visibility("default"), flatten)) long ucm_brk_syscall(long address) {
+  return pagelend::agent::system_call(SYS_brk, address);
+}

@@ -151,6 +151,17 @@ SCENARIO(overflow_by_a_librarys_raw_break) {
   expect_within_limit();
 }
 
+SCENARIO(overflow_by_the_raw_break_of_ucx) {
+  void* function = dlsym(dlopen("./libucm.so.0", RTLD_NOW), "ucm_brk_syscall");
+  EXPECT(function != nullptr);
+  churn();
+  char* start = static_cast<char*>(sbrk(0));
+  EXPECT(reinterpret_cast<char* (*)(char*)>(function)(start + kOverflow) == start + kOverflow);
+  fill(start, kOverflow, 1);
+  EXPECT(holds(start, kOverflow, 1));
+  expect_within_limit();
+}
+
 SCENARIO(static_data) {
   static uint64_t data[kOverflow / 8];
   fill(data, sizeof data, 6);

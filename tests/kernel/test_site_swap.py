@@ -35,12 +35,13 @@ def pages_swapped_out():
     return int(dict(map(str.split, Path("/proc/vmstat").read_text().splitlines()))["pswpout"])
 
 
-def run_job(cluster, work, arguments, first="true", meanwhile=lambda: None):
+def run_job(cluster, work, arguments, first="true", meanwhile=lambda: None, prefix=()):
     program, *words = arguments.split()
     for name in (program, "raw_library"):
         shutil.copy(BUILD / f"job_{name}", work)
     command = cluster.job(0, [work / f"job_{program}", *words])
     command.insert(2, "--memory=5M")
+    command[:0] = prefix
     script = f'{first} && echo $$ >{GROUP}/cgroup.procs && exec "$@"'
     before, deadline = pages_swapped_out(), time.monotonic() + SECONDS_TO_HANG
     job = subprocess.Popen(
@@ -63,6 +64,12 @@ def test_held_pages_stay(site_swap, start_cluster, work, name, hidden):
     if name == "keep_swapping":
         name += "_all" if site_swap == "zram0" else "_held_pages"
     run_job(start_cluster(3, "16M"), work, f"scenarios {name}", first=hide)
+
+
+@pytest.mark.parametrize("name", ["pipe_holds_swapped_pages", "keep_swapping_all"])
+def test_so_they_do_where_mbind_is_refused(site_swap, start_cluster, work, name):
+    refusing = "strace -Df --seccomp-bpf -o/dev/null -etrace=mbind -einject=mbind:error=EPERM"
+    run_job(start_cluster(3, "16M"), work, f"scenarios {name}", prefix=refusing.split())
 
 
 def test_the_whole_job_is_swapped_again_and_again(site_swap, start_cluster, work):

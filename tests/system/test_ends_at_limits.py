@@ -39,15 +39,6 @@ def assert_goes_on(job, line, answer):
     assert (job.returncode, output) == (0, answer), errors
 
 
-@bug("clean-page-dropped-beside-swap", ENDED + "cannot leave")
-def test_a_job_is_paged_beside_swap_where_mbind_is_refused(cluster, work, scenarios):  # noqa: F811
-    """Docker refuses it. A failing sysinfo counts as swap."""
-    refusals = ["-e", "trace=mbind,sysinfo", "-e", "inject=mbind,sysinfo:error=EPERM"]
-    trace = ["strace", "-f", "--seccomp-bpf", "-o", work / "calls", *refusals]
-    done, _ = run_job(cluster, work, [scenarios, "overflow"], prefix=trace)
-    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
-
-
 @bug("marks-and-limits-at-a-replacement", ENDED + "could not go back")
 def test_a_file_goes_back_under_an_outsiders_limit_of_descriptors(cluster, index):  # noqa: F811
     job, pid = start_peeker(cluster, index)

@@ -92,9 +92,23 @@ def test_processes_that_together_keep_more_than_the_cap_end_their_job(
     assert done.returncode == 125 and "without access" in done.stderr
 
 
+@pytest.mark.parametrize("name", ["overflow", "pipe_holds_dirty_pages", "pipe_holds_clean_pages"])
+def test_a_job_is_paged_beside_swap_where_mbind_is_refused(
+    cluster, built_program, work, scenarios, name
+):
+    """Docker refuses it. A failing sysinfo counts as swap."""
+    copy_job_program(built_program, work, "raw_library")
+    calls = "mbind,move_pages,sysinfo"
+    refusals = [f"-etrace={calls}", f"-einject={calls}:error=EPERM"]
+    trace = ["strace", "-Df", "--seccomp-bpf", "-o", work / "calls", *refusals]
+    done, report = run_job(cluster, work, [scenarios, name], prefix=trace)
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+    assert report["evictions"]["dirty"] > 1000
+
+
 def test_no_dirty_page_is_reclaimed_beside_swap_where_mbind_is_refused(cluster, work, scenarios):
-    """A direct read from NFS could be lost there. A failing sysinfo counts as swap."""
-    refusals = ["-e", "trace=mbind,sysinfo", "-e", "inject=mbind,sysinfo:error=EPERM"]
+    """A direct read from NFS could be lost there. Without tee, no references can be counted."""
+    refusals = ["-e", "trace=mbind,tee,sysinfo", "-e", "inject=mbind,tee,sysinfo:error=EPERM"]
     trace = ["strace", "-Df", "--seccomp-bpf", "-o", work / "calls", *refusals]
     done, report = run_job(cluster, work, [scenarios, "pipe_holds_dirty_pages"], prefix=trace)
     assert done.returncode == 125 and "cannot leave" in done.stderr
@@ -103,14 +117,14 @@ def test_no_dirty_page_is_reclaimed_beside_swap_where_mbind_is_refused(cluster, 
 
 def test_nor_is_a_clean_one(cluster, work, scenarios):
     """A pipe that holds it would miss a later write. Here the swap comes after 1000 batches."""
-    refusals = ["-e", "inject=mbind:error=EPERM", "-e", "inject=sysinfo:error=EPERM:when=1000+"]
+    refusals = ["-e", "inject=mbind,tee:error=EPERM", "-e", "inject=sysinfo:error=EPERM:when=1000+"]
     trace = [
         "strace",
         "-Df",
         "--seccomp-bpf",
         "-o",
         work / "calls",
-        "-etrace=mbind,sysinfo,madvise",
+        "-etrace=mbind,tee,sysinfo,madvise",
     ]
     command = [scenarios, "overflow_with_clean_pages"]
     done, report = run_job(cluster, work, command, prefix=[*trace, *refusals])

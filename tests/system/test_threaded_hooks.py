@@ -148,7 +148,11 @@ int main(int count, char** words) {
   for (int i = 0; i < 32 << 20; i += 4096) status |= table[i] != 7;
   if (*words[1] == 'c') {
     setrlimit(RLIMIT_AS, &(struct rlimit){0, RLIM_INFINITY});
-    if (fork() == 0) return status || madvise(table + (32 << 20) - 4096, 4096, 102);
+    char* last = table + (32 << 20) - 4096;
+    if (fork() == 0) {
+      status |= madvise(last, 4096, 102) || write(1, last, 1) != -1;
+      return status || madvise(last, 4096, 103) || *last != 7;
+    }
     return wait(&status) < 0 || status != 0;
   }
   for (int i = 0; i < 1000; ++i) status |= madvise(table + i * 8192, 4096, 102);
@@ -168,7 +172,6 @@ def test_guards_in_a_paged_file_take_no_mappings(cluster, work):
 
 
 @needs_guards_in_files
-@pytest.mark.open_bug("guard-spins-in-a-lone-child", "TimeoutExpired: .*'run'", race=True)
 def test_a_child_that_cannot_evict_guards_an_index(cluster, work):
     (work / "table").write_bytes(b"\7" * 32 * MIB)
     cluster.call("seal", work / "table")

@@ -126,7 +126,6 @@ print(int(open("/proc/self/status").read().partition("RssAnon:")[2].split()[0]) 
 """
 
 
-@pytest.mark.open_bug("read-then-written-not-paged", r"outside the node's|\d < \(72 ", race=True)
 def test_memory_that_was_read_before_it_became_writable_is_paged(start_cluster, work):
     cluster = start_cluster(1, memory="64M", disk="none")
     done, report = run_job(cluster, work, [sys.executable, "-c", READS_FIRST])

@@ -8,6 +8,7 @@
 #include "agent/files/files.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
+#include "agent/hooks/program_break.h"
 #include "agent/lines/lines.h"
 #include "agent/process.h"
 
@@ -80,6 +81,7 @@ void on_loader() {
   pause_lines();
   if (_r_debug.r_state != r_debug::RT_CONSISTENT) return;
   before_new_code(true);
+  redirect_break_of_ucx();
   page_new_objects(page_later_array);
 }
 
@@ -107,6 +109,7 @@ bool hook_loader() {
 
 void follow_loader() {
   is_loader_hooked = hook_loader();
+  redirect_break_of_ucx();
   page_new_objects(page_array);
 }
 

@@ -10,6 +10,7 @@
 #include <cstring>
 #include <utility>
 
+#include "agent/attaching/link.h"
 #include "agent/base/userfaultfd.h"
 #include "store/sketch.h"
 
@@ -196,6 +197,12 @@ void Staging::swap_in(Range range, bool from_device) const {
 // A move holds the lock of a page table while it waits for other cores, so shares lie far apart.
 void Staging::begin(std::span<Victim> victims) {
   has_swap_ = machine_has_swap();
+  hole_ = 0;
+  if (lacks_migration_ && victims.size() == kAllHalves) {
+    for (Victim& victim : victims.last(2)) {
+      if (victim.fate == Fate::untried) victim.fate = Fate::busy;
+    }
+  }
   const Shares shares(victims);
   const size_t gap = (kAllHalves - victims.size()) / shares.size() * kOsPageBytes;
   spare_ = all_staging().start - gap;
@@ -264,7 +271,10 @@ void Staging::release(std::span<Victim> victims) {
   }
   littered_ |= any_in(kDirty) || any_in(kClean);
   const auto migrate_zone = [&](Zone zone) {
-    int calls_left = allow_migration() ? kMaxMigrations : 0;
+    if (!allow_migration() && !std::exchange(lacks_migration_, true))
+      note("its pages leave slowly, since its sandbox forbids mbind (Docker: --cap-add SYS_NICE)");
+    if (lacks_migration_) release_by_counting(victims, zone);
+    int calls_left = lacks_migration_ ? 0 : kMaxMigrations;
     release_by_migration(victims, zone, calls_left);
   };
   if (has_swap_ && trusts_clean) migrate_zone(kClean);
@@ -344,6 +354,44 @@ void Staging::release_by_migration(std::span<Victim> victims, Zone zone, int& ca
     const size_t half = (address_of(victim.staged) - range.start) / kOsPageBytes;
     if (alone && !passed_over[half]) victim.fate = Fate::gone;
   }
+}
+
+// This is slower still, since it takes one half at a time. Under the guard, no event fails a move.
+void Staging::release_by_counting(std::span<Victim> victims, Zone zone) {
+  if (hole_ == 0 && spare_ < all_staging().end)
+    hole_ = std::exchange(spare_, spare_ + kOsPageBytes);
+  if (hole_ == 0) return;
+  if (hand_over(userfaultfd_, guard_)) {
+    advise(pages_at(hole_, kOsPageBytes), MADV_DONTNEED);
+    const Ballast ballast;
+    for (Victim& victim : victims) {
+      if (victim.fate != Fate::staged || zone_of(victim) != zone) continue;
+      if (!is_unreferenced(victim, ballast)) continue;
+      if (zone == kDirty) std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
+      victim.fate = Fate::gone;
+    }
+  }
+  hand_over(guard_, userfaultfd_);
+}
+
+// A move that passes proves nothing unless one more reference then fails it: the kernel might count
+// otherwise, and does not look at a page that it has unmapped for swapping, or at its page of
+// zeros.
+bool Staging::is_unreferenced(Victim& victim, const Ballast& ballast) {
+  touch(address_of(victim.staged));
+  // Any such advice empties this processor's queue, in which a page that the touch has made waits.
+  advise(pages_at(hole_, kOsPageBytes), MADV_COLD);
+  const bool is_alone = ballast.load(victim.staged) && !failed(move_to_hole(victim)) &&
+                        ballast.add_one() && move_to_hole(victim) == -EBUSY;
+  ballast.unload();
+  return is_alone;
+}
+
+long Staging::move_to_hole(Victim& victim) {
+  const uintptr_t from = address_of(victim.staged);
+  const long result = move(guard_, pages_at(from, kOsPageBytes), hole_);
+  if (!failed(result)) victim.staged = reinterpret_cast<std::byte*>(std::exchange(hole_, from));
+  return result;
 }
 
 // The kernel moves no page between memory that is locked and memory that is not.

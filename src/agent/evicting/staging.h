@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "agent/evicting/ballast.h"
 #include "agent/evicting/crew.h"
 #include "agent/evicting/kernel_users.h"
 #include "agent/evicting/page_map.h"
@@ -113,6 +114,10 @@ class Staging {
   /// Maps the swapped pages that are still in memory, and the others too if `from_device`.
   void swap_in(Range range, bool from_device) const;
   void release_by_migration(std::span<Victim> victims, Zone zone, int& calls_left) const;
+  void release_by_counting(std::span<Victim> victims, Zone zone);
+  bool is_unreferenced(Victim& victim, const Ballast& ballast);
+  /// Its place becomes the hole. Gives a negative errno on failure.
+  long move_to_hole(Victim& victim);
   void release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean);
   /// Any of the crew may call it. False if the dirty ones could not be copied.
   bool reclaim(std::span<Victim> part, Zone zone) const;
@@ -121,6 +126,8 @@ class Staging {
   int guard_;
   /// From here on, no place is any victim's own.
   uintptr_t spare_ = 0;
+  /// An empty place for `release_by_counting`, or 0 until the batch needs one.
+  uintptr_t hole_ = 0;
   /// Each share's places for pages of files.
   Range of_files_[job::kMostEvictingThreads];
   /// It may hold pages that are neither of files nor freed by the check.
@@ -128,6 +135,8 @@ class Staging {
   bool has_swap_ = false;
   /// A sandbox has refused vmsplice.
   std::atomic<bool> lacks_pipe_ = false;
+  /// Or mbind.
+  bool lacks_migration_ = false;
   KernelUsers kernel_users_;
   PageMap page_map_;
 };

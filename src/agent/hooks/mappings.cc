@@ -22,6 +22,27 @@ using Kind = job::Call::Kind;
 /// wait for a page. So it is not paged.
 constexpr size_t kStackTopBytes = size_t{64} << 10U;
 
+/// Spans the large anonymous mappings that were read-only before paging began. Reads may have left
+/// the kernel's page of zeros there, and the node sees no write to that. It belongs to the Session.
+constinit Range once_read_only{UINTPTR_MAX, 0};
+constinit std::atomic<bool> has_had_read_only = false;
+
+void note_protection(const Session& session, Range range, int protection) {
+  if (!session.is_granted() || (protection & (PROT_READ | PROT_WRITE)) != PROT_READ ||
+      range.bytes() < job::Grant::kUnchargedBytes) {
+    return;
+  }
+  once_read_only = {std::min(once_read_only.start, range.start),
+                    std::max(once_read_only.end, range.end)};
+  has_had_read_only = true;
+}
+
+void find_pages_of_zeros(Range range) {
+  if (!has_had_read_only || may_be_granted()) return;
+  const Session session;
+  if (range.overlaps(once_read_only)) session.call(Kind::search, range.within(once_read_only));
+}
+
 bool is_pageable(int flags) {
   return (flags & MAP_ANONYMOUS) != 0 && (flags & MAP_TYPE) == MAP_PRIVATE &&
          (flags & (MAP_HUGETLB | MAP_GROWSDOWN)) == 0;
@@ -124,6 +145,7 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
                          : add();
   if (failed(start)) return explain_refusal(start);
   forget_files(session, pages_at(start, bytes));
+  if (anonymous) note_protection(session, pages_at(start, bytes), protection);
   if (asks_later) ask_for_mapping(session, pages_at(start, bytes));
   if (adds_memory) count_mapped(session, pages_at(start, bytes));
   if (anonymous &&
@@ -144,8 +166,8 @@ long unmap_memory(uintptr_t address, size_t bytes) {
   const WithoutLines cleared(pages_at(address, bytes));
   const Session session;
   const Range range = pages_at(address, bytes);
-  const long result =
-      session.change_layout(range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
+  const long result = session.change_layout(
+      range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
   if (failed(result)) return result;
   count_unmapped(session, range);
   forget_files(session, range);
@@ -181,6 +203,7 @@ long protect_memory(uintptr_t address, size_t bytes, int protection, int key) {
   if (may_be_granted()) {
     const Session session;
     writable ? ask_for(session, bytes) : count_protected(session, bytes);
+    note_protection(session, range, protection);
     if (session.is_granted()) return protect();
   }
   if (hides) tell_of_hiding(range);
@@ -266,8 +289,10 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
 
 long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) {
   const long result = protect_memory(address, bytes, protection, key);
-  if (!failed(result) && (protection & PROT_WRITE) != 0)
+  if (!failed(result) && (protection & PROT_WRITE) != 0) {
+    find_pages_of_zeros(pages_at(address, bytes));
     after_write_access(pages_at(address, bytes));
+  }
   if ((protection & PROT_EXEC) != 0) before_new_code(false);
   return result;
 }

@@ -2,8 +2,10 @@
 
 #include <sys/mman.h>
 
+#include "agent/base/objects.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/hooks.h"
+#include "agent/hooks/libc.h"
 #include "agent/hooks/locked_memory.h"
 #include "agent/hooks/marks.h"
 #include "agent/hooks/refusals.h"
@@ -95,6 +97,17 @@ long on_brk_of_libc(uintptr_t wanted) {
   const uintptr_t now = change_break(session, wanted, kBreakStepBytes);
   __curbrk = reinterpret_cast<void*>(now);
   return now < wanted ? -ENOMEM : 0;
+}
+
+void redirect_break_of_ucx() {
+  const Jump jump = jump_to(reinterpret_cast<void*>(on_brk));
+  for (const link_map* object = &program_object(); object != nullptr; object = object->l_next) {
+    if (std::strstr(object->l_name, "/libucm") == nullptr) continue;
+    const Elf64_Sym* function = find_definition(*object, "ucm_brk_syscall");
+    if (function == nullptr || function->st_size < jump.size()) continue;
+    auto* code = static_cast<Jump*>(address_of(*object, *function));
+    if (*code != jump) write_code(code, jump.data(), jump.size());
+  }
 }
 
 }  // namespace pagelend::agent
