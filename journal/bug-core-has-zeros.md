@@ -143,7 +143,7 @@ for every process, and so lowers how many a user may have.
 
 **KW14, partly fixed.** A core has zeros, unreported, after a crash in `exec`, or in a child of a raw `fork` that is made just as the first page leaves. Only being undumpable stops it. That was rejected, to keep `gdb -p`. Neither has a test.
 
-**KW15, open.** A core has zeros if a raw call or an outsider raises the limit within 1 s of the crash. The same choice. Expected to fail: `test_a_core_that_gets_out_before_that_is_said_to_be_incomplete`.
+**KW15, open.** A core has zeros if a raw call or an outsider raises the limit within 1 s of the crash. The two tables above have what was tried, and "Why no way is left" shows that any fix takes `gdb -p` from the job's user. Expected to fail: `test_a_core_that_gets_out_before_that_is_said_to_be_incomplete`.
 
 An early child of `vfork` now leaves no core. As its first page leaves, a process that could dump asks `kcmp` about the children of each thread that is inside `vfork` or `clone`, unless it has a filter of its own.
 A first version asked about every process. The tester of this fix saw that a stranger who hangs in `exec` would then hang the job.

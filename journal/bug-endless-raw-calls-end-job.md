@@ -2,6 +2,10 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KE30, open.** Raw moves that go on for seconds end any job (18 of 24). 0.3.0 ran all. A regression from stopping no thread. Untraced. Expected to fail: `test_an_odd_program[moves_memory_by_raw_calls_for_seconds]`. See [calm-without-a-stop](calm-without-a-stop.md).
+**KE30, partly fixed.** Raw moves that went on for seconds ended any job (18 of 24), where 0.3.0 ran all. See [calm-without-a-stop](calm-without-a-stop.md).
+Between two calm moments, `LateEvents` takes any move from addresses that have been unmapped for a late one. So a thread that moved memory back and forth was ended as soon as other threads left no calm.
+That rule is only for memory that a raw `mremap` has added unseen. It is now left out where [a filter rules such growth out](bug-failed-unmap-zeroes-pages.md#ruling-growth-out).
+`test_an_odd_program[moves_memory_by_raw_calls_for_seconds]` failed in 3 of 3 runs, and passes 7 of 7. So do 3 of 3 with moves to ever new addresses, and 500 new seeds of the paging simulator.
+An interpreter, or a process that had threads or children before its first eviction, has no such filter unless the call is in its own file, and is still ended. Expected to fail: `test_an_odd_program[does_so_after_a_child]`.
 
 **KE31, open.** Endless raw memory calls end a job that has no agent, or whose `clear_refs` is closed to the node. The node gets no calm moment. It has no test yet. An attempt did not show it: A raw fork's child read a MiB of evicted memory beside four threads of endless raw discards, and was not ended. See [calm-without-a-stop](calm-without-a-stop.md).

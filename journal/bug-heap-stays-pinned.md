@@ -1,4 +1,4 @@
-# Finished threads left pages pinned, until the job was ended (open for own stacks)
+# Finished threads left pages pinned, until the job was ended
 
 Found by a tester of the core. Both jobs locked nothing, and were ended since "over half of its memory is locked or pinned".
 
@@ -17,13 +17,15 @@ Found by a tester of the core. Both jobs locked nothing, and were ended since "o
 
 **Cost.** Two more atomic steps for each use of a robust or priority-inheriting mutex, and up to 512 KiB for the notes. If tens of thousands are locked at once, some get no note, and keep their page if the owner dies.
 
-## Own stacks (open)
+## Own stacks
 
 The kernel clears a thread's id at the top of its stack, and cannot wait for that page. So `pthread_attr_setstack` pins it, and `free` does not undo that, unless it unmaps or [discards](bug-join-hangs-on-own-stack.md) the page. A thread for each task, each on a stack a little higher in the heap,
-filled a node of 64 MiB after 8,000 tasks. `test_the_stacks_of_finished_threads_leave` is expected to fail.
+filled a node of 64 MiB after 8,000 tasks.
 
-No fix was built. An attribute can serve many threads, so the pin would have to begin in `pthread_create` and end in each kind of join. The agent stands before none of those, and a detached thread would still keep its page.
+An attribute can serve many threads, so an exact pin would have to begin in `pthread_create` and end in each kind of join. The agent stands before none of those, and a detached thread would still keep its page.
 
-**KE25, open.** Finished threads' own stacks stay pinned. 8,000 ended a job of 64 MiB. Pin in `pthread_create`, and unpin in each join. Expected to fail: `test_the_stacks_of_finished_threads_leave`.
+**KE25, fixed.** After each 64 new stacks, the agent asks the kernel for every thread's robust list, which starts beside its id. It ends the pins that are near none, and that no attributes name.
+A thread that is just starting or ending has no list, and puts the review off. `test_the_stacks_of_finished_threads_leave` failed before, and also checks that a running thread keeps its pin.
+A review costs two listings of the threads, with a call for each. Pins still stay under a program's own seccomp filter, without `/proc`, and beyond 4,096 at once.
 
 **KE26, open.** A dead owner's robust mutex that nobody locks again stays pinned. Many end the job. Only the next locker frees the hold. Expected to fail: `test_a_script[leaves_robust_mutexes_of_dead_owners]`.

@@ -35,7 +35,7 @@ It now passes 75 of 75 runs, in 0.9 to 1.5 s. Sparing the look whenever the memo
 ## Not closed: moves that go on for seconds
 
 A tester had one to three threads move memory by raw calls to ever new addresses, for 7 to 9 s. The job was ended in 18 runs of 24, as too late to follow or out of order, and in 7 of the 12 that had no restart. No byte was wrong.
-Release 0.3.0, which stopped the threads, ran all of its 18. The test of such a mover makes only 5,000 moves, and passes. The cause was not traced, and the longer form has no test yet.
+Release 0.3.0, which stopped the threads, ran all of its 18. The test of such a mover makes only 5,000 moves, and passes. The cause was [found later](bug-endless-raw-calls-end-job.md).
 
 ## Not closed: a raw unmap that equals a part of a replacement
 

@@ -44,6 +44,10 @@ inline constexpr Range kWithoutRawGrowth{uintptr_t{2} << 32U, uintptr_t{0x7ffc} 
 /// Marks anonymous memory, on which it has no other effect, that the node must leave alone.
 inline constexpr int kNeverPagedAdvice = MADV_RANDOM;
 
+/// The top of a thread's stack holds its id, which the kernel clears when the thread can no longer
+/// wait for a page. So it is not paged.
+inline constexpr size_t kStackTopBytes = size_t{64} << 10U;
+
 /// A request by one of the program's threads. The thread fills it in and then faults on the
 /// process's doorbell page, which needs no descriptor and keeps it in order with the kernel's
 /// events. The node sets `result` and resolves the fault.

@@ -143,6 +143,9 @@ bool attach(const Link& link, Userfaultfds& fds) {
         "this kernel cannot move pages safely: upgrade to Linux 6.8 or later, or turn kernel swap "
         "on (pagelend swap on)");
   }
+  // It stays a mapping of its own, so that an eviction needs no new one.
+  advise(pages_at(reinterpret_cast<uintptr_t>(process->staging), sizeof process->staging),
+         MADV_SEQUENTIAL);
 
   const long control = map_control(answer.fd);
   sys(SYS_close, answer.fd);

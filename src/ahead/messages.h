@@ -93,6 +93,8 @@ struct Report {
   uint32_t probes = 0;
   /// Not 0 in the last report that a command brings.
   uint32_t paused = 0;
+  /// How much its runner has at present.
+  uint32_t code_bytes = 0;
   SplitSites sites{};
   std::array<Sighting, kMaxSightings> sightings;
 };

@@ -22,14 +22,15 @@ constexpr Duration kOfferInterval = 1ms;
 /// A scout and its policy.
 class RunAhead::Escort {
  public:
-  Escort(RunAhead& parent, const ScoutPool& pool, pid_t thread, size_t data_bytes,
+  Escort(RunAhead& parent, const ScoutPool& pool, pid_t thread, ScoutPool::Seat& seat,
          ScoutProcess::OnLost lost)
       : lines_(parent.commons_.lines),
         policy_(pool.loop().timers(), parent.pages_, pool.allowance(), parent.counters_, thread,
                 parent.commons_),
         scout_(
-            pool.loop(), pool.program(), parent.process_, parent.host_, thread, data_bytes,
-            [this, &parent](const Report& report, std::span<const Sighting> sightings) {
+            pool.loop(), pool.program(), parent.process_, parent.host_, thread, seat.bytes(),
+            [this, &parent, &seat](const Report& report, std::span<const Sighting> sightings) {
+              seat.pay_for_code(std::min<size_t>(report.code_bytes, Span::kCodeBytes));
               parent.reporting_ = this;
               policy_.reported(report, sightings);
               parent.reporting_ = nullptr;
@@ -167,7 +168,7 @@ void RunAhead::start_scout(pid_t id, Thread& thread) {
     thread.lose_scout();
   };
   try {
-    thread.escort = std::make_unique<Escort>(*this, pool_, id, thread.seat->bytes(), lost);
+    thread.escort = std::make_unique<Escort>(*this, pool_, id, *thread.seat, lost);
   } catch (const std::system_error& error) {
     lost(Refusal::cannot_watch);
     spdlog::warn("no run-ahead for process {}: {}", process_.pid(), error.what());

@@ -55,20 +55,29 @@ ScoutPool::Seat::Seat(ScoutPool& pool, size_t threads) : pool_(pool) {
   ++pool_.scouts_;
   pool_.pages_ += pages_;
   pool_.share_out();
-  pool_.resident_.add_fixed(pages_ + kExtraPages);
-  pool_.memory_.charge(pages_ + kExtraPages, [&memory = pool_.memory_, pages = pages_ + kExtraPages,
-                                              weak = std::weak_ptr(charged_)] {
+  charge(pages_ + kExtraPages);
+}
+
+void ScoutPool::Seat::charge(ptrdiff_t pages) {
+  pool_.resident_.add_fixed(pages);
+  pool_.memory_.charge(pages, [&memory = pool_.memory_, pages, weak = std::weak_ptr(charged_)] {
     const auto charged = weak.lock();
-    charged ? void(*charged = true) : memory.release(pages);
+    charged ? void(*charged += pages) : memory.release(pages);
   });
+}
+
+// Code that has been thrown away keeps its memory.
+void ScoutPool::Seat::pay_for_code(size_t bytes) {
+  const auto pages = static_cast<ptrdiff_t>(bytes / kPageBytes);
+  if (pages > code_pages_) charge(pages - std::exchange(code_pages_, pages));
 }
 
 ScoutPool::Seat::~Seat() {
   --pool_.scouts_;
   pool_.pages_ -= pages_;
   pool_.share_out();
-  pool_.resident_.add_fixed(-pages_ - kExtraPages);
-  if (ready()) pool_.memory_.release(pages_ + kExtraPages);
+  pool_.resident_.add_fixed(-pages_ - kExtraPages - code_pages_);
+  if (ready()) pool_.memory_.release(*charged_);
 }
 
 size_t ScoutPool::Seat::charged_bytes() const { return (pages_ + kExtraPages) * kPageBytes; }

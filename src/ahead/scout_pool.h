@@ -41,15 +41,21 @@ class ScoutPool {
     ~Seat();
 
     /// The node has made room for the scout's memory.
-    bool ready() const { return *charged_; }
+    bool ready() const { return *charged_ > 0; }
     /// For copies, and in all.
     size_t bytes() const { return pages_ * kPageBytes; }
     size_t charged_bytes() const;
+    /// Its runner has this much. That is charged on top.
+    void pay_for_code(size_t bytes);
 
    private:
+    void charge(ptrdiff_t pages);
+
     ScoutPool& pool_;
     ptrdiff_t pages_;
-    std::shared_ptr<bool> charged_ = std::make_shared<bool>(false);
+    ptrdiff_t code_pages_ = 0;
+    /// The pages for which room has been made.
+    std::shared_ptr<ptrdiff_t> charged_ = std::make_shared<ptrdiff_t>(0);
   };
 
  private:

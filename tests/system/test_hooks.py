@@ -289,19 +289,25 @@ for thread in os.listdir("/proc/self/task"):
     assert run_briefly(cluster.job(0, [sys.executable, "-c", script]), 3) == (0, "")
 
 
-@pytest.mark.open_bug("heap-stays-pinned", r"TimeoutExpired: .*'run'|assert \(125, ")
-def test_the_stacks_of_finished_threads_leave(cluster):
+def test_the_stacks_of_finished_threads_leave(cluster, work):
     script = """
 import ctypes
 libc, stacks = ctypes.CDLL(None), ctypes.create_string_buffer(33 << 20)
 kind, thread = ctypes.create_string_buffer(64), ctypes.c_void_p()
 libc.pthread_attr_init(kind)
+gate, sleeper = ctypes.create_string_buffer(32), ctypes.c_void_p()
+libc.sem_init(gate, 0, 0)
+libc.pthread_attr_setstack(kind, ctypes.byref(stacks, 65 << 19), ctypes.c_long(1 << 18))
+assert libc.pthread_create(ctypes.byref(sleeper), kind, libc.sem_wait, gate) == 0
 for at in range(0, 32 << 20, 8192):
     assert libc.pthread_attr_setstack(kind, ctypes.byref(stacks, at), ctypes.c_long(1 << 18)) == 0
     assert libc.pthread_create(ctypes.byref(thread), kind, libc.getpid, None) == 0
     assert libc.pthread_join(thread, None) == 0
+assert libc.mincore(ctypes.c_void_p(sleeper.value & -4096), 1, kind) == 0
+assert kind.raw[0] & 1, "a running thread has lost its pin"
 """
-    assert run_briefly(cluster.job(0, [sys.executable, "-c", script]), 12) == (0, "")
+    done, report = run_job(cluster, work, [sys.executable, "-c", script])
+    assert (done.returncode, done.stderr) == (0, "") and report["evictions"]["dirty"] > 1000
 
 
 @pytest.mark.open_bug("deepbind-loses-dead-owner", r"assert \(0, 'False", race=True)

@@ -58,6 +58,14 @@ static void* move_about(void* unused) {
     assert(raw_call(SYS_mremap, here, kMiB, kMiB, flags, there) == (long)there);
   return check(here, kMiB), unused;
 }
+static void move_for_seconds(pthread_t* threads) {
+  char* heap = filled(32 * kMiB);
+  for (int i = 0; i < 4; ++i) assert(pthread_create(threads + i, 0, move_about, 0) == 0);
+  for (long end = time(0) + (getenv("PAGELEND_JOB") ? 6 : 0); time(0) < end;)
+    check(heap + rand() % 32 * kMiB, 16 * kHalf);
+  is_over = 1;
+  for (int i = 0; i < 4; ++i) pthread_join(threads[i], 0);
+}
 static volatile char* volatile file;
 static void* give_files_back(void* unused) {
   for (const int index = open("index", O_RDONLY);; usleep(5000)) {
@@ -93,13 +101,10 @@ int main(int count, char** arguments) {
     for (int at = 0; at < 48; ++at) madvise(heap + at * kMiB, kMiB, MADV_WILLNEED), usleep(20000);
     check(filled(32 * kMiB), 32 * kMiB);
   }
-  PROGRAM("moves_memory_by_raw_calls_for_seconds") {
-    char* heap = filled(32 * kMiB);
-    for (int i = 0; i < 4; ++i) assert(pthread_create(threads + i, 0, move_about, 0) == 0);
-    for (long end = time(0) + (getenv("PAGELEND_JOB") ? 6 : 0); time(0) < end;)
-      check(heap + rand() % 32 * kMiB, 16 * kHalf);
-    is_over = 1;
-    for (int i = 0; i < 4; ++i) pthread_join(threads[i], 0);
+  PROGRAM("moves_memory_by_raw_calls_for_seconds") move_for_seconds(threads);
+  PROGRAM("does_so_after_a_child") {
+    if (fork() == 0) _exit(0);
+    move_for_seconds(threads);
   }
   PROGRAM("forks_by_raw_calls_while_files_go_back") {
     assert(pthread_create(threads, 0, give_files_back, 0) == 0);
@@ -134,12 +139,8 @@ int main(int count, char** arguments) {
             ENDED + "without access",
             race=True,
         ),
-        case(
-            "moves_memory_by_raw_calls_for_seconds",
-            "endless-raw-calls-end-job",
-            ENDED + "raw",
-            race=True,
-        ),
+        "moves_memory_by_raw_calls_for_seconds",
+        case("does_so_after_a_child", "endless-raw-calls-end-job", ENDED + "raw", race=True),
         case(
             "forks_by_raw_calls_while_files_go_back",
             "raw-call-as-a-file-goes-back",

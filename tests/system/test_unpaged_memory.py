@@ -220,13 +220,16 @@ int main() {
 """
 
 
-@pytest.mark.open_bug("import-leftovers", r"assert \(\d+ \* 1024\) <", race=True)
 def test_a_process_with_many_threads_stays_within_its_limit(start_cluster, work):
     """The check of the promises allows each process 2 MB beside its pages."""
     cluster = start_cluster(1, memory="16M", disk="none")
     build = ["gcc", "-pthread", "-xc", "-", "-o", work / "deep"]
     assert run(build, input=DEEP_THREADS).returncode == 0
     job, pid = start_job(cluster, [work / "deep"])
-    resident = Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split()[0]
+
+    def is_within_limit():
+        resident = Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split()[0]
+        return int(resident) * 1024 < 16 * MIB + 2_000_000
+
+    wait_for(is_within_limit, "the node's next look", 20)
     assert job.communicate(timeout=TIMEOUT) == ("", "")
-    assert int(resident) * 1024 < 16 * MIB + 2_000_000

@@ -114,6 +114,15 @@ State outcome_of(const Order& order, std::span<Victim> halves) {
   return State::evicted;
 }
 
+// Read-only memory that is made writable may join its neighbours, and at vm.max_map_count the
+// kernel would not part them again.
+bool can_split_mappings() {
+  const Range page = pages_at(reinterpret_cast<uintptr_t>(process->old_doorbell), kOsPageBytes);
+  const long result = advise(page, MADV_SEQUENTIAL);
+  advise(page, MADV_NORMAL);
+  return result != -EAGAIN;
+}
+
 }  // namespace
 
 // The kernel looks for one before it looks at the request.
@@ -317,7 +326,9 @@ void Eviction::take_protected(Victims victims, int protection) {
   const bool is_risky =
       process->forks > 0 ||
       (makes_raw_protections && process->control->insists == 0 && process->hidings == 0);
-  if ((read_only && is_risky) || !staging_.protect(protection | PROT_WRITE, -1)) return;
+  if ((read_only && (is_risky || !can_split_mappings())) ||
+      !staging_.protect(protection | PROT_WRITE, -1))
+    return;
   for_each_run(victims, is_wanted, [&](Victims run) {
     if (!read_only || make_writable(run)) return;
     const Fate fate =
@@ -359,9 +370,16 @@ void Eviction::restore_protection(Victims victims, int protection) {
   for (;; wait_for_node(link_)) {
     const MoveTurn turn(link_);
     if (!turn.is_held()) continue;
-    for_each_run(victims, is_in_place, [&](Victims run) {
-      damaged_ |= failed(sys(SYS_mprotect, run.front().address, range_of(run).bytes(), protection));
-    });
+    const auto restore = [&] {
+      bool has_failed = false;
+      for_each_run(victims, is_in_place, [&](Victims run) {
+        has_failed |=
+            failed(sys(SYS_mprotect, run.front().address, range_of(run).bytes(), protection));
+      });
+      return !has_failed;
+    };
+    // One run may need the mappings that a later one gives back.
+    if (!restore()) damaged_ |= !restore();
     for (const Victim& victim : victims) {
       const bool has_returned = was_changed(victim) && victim.fate == Fate::put_back;
       damaged_ |= has_returned && victim.order->events == 0 && has_been_written(victim);

@@ -18,10 +18,6 @@ namespace {
 
 using Kind = job::Call::Kind;
 
-/// The top of a thread's stack holds its id, which the kernel clears when the thread can no longer
-/// wait for a page. So it is not paged.
-constexpr size_t kStackTopBytes = size_t{64} << 10U;
-
 /// Spans the large anonymous mappings that were read-only before paging began. Reads may have left
 /// the kernel's page of zeros there, and the node sees no write to that. It belongs to the Session.
 constinit Range once_read_only{UINTPTR_MAX, 0};
@@ -90,7 +86,7 @@ bool page_anonymous(const Session& session, Range mapping, int protection, int f
                     bool is_thread_stack) {
   Range paged = mapping;
   if (is_thread_stack) {
-    paged.end -= std::min(kStackTopBytes, mapping.bytes());
+    paged.end -= std::min(job::kStackTopBytes, mapping.bytes());
     if (session.is_granted()) {
       sys(SYS_mmap, paged.end, mapping.end - paged.end, protection,
           (flags & ~(MAP_NORESERVE | MAP_FIXED_NOREPLACE)) | MAP_FIXED, -1, 0);
@@ -126,7 +122,7 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   if (!anonymous) count_shared(session, bytes);
   // No fork may meet the attaching, so that comes before a second thread. A thread's stack starts
   // without access or is large, unlike the one that posix_spawn maps.
-  if ((flags & MAP_STACK) != 0 && (protection == PROT_NONE || bytes > kStackTopBytes))
+  if ((flags & MAP_STACK) != 0 && (protection == PROT_NONE || bytes > job::kStackTopBytes))
     session.attach();
   const bool adds_memory = (flags & MAP_TYPE) == MAP_PRIVATE && (protection & PROT_WRITE) != 0;
   // No thread can touch such a mapping before this hook returns.

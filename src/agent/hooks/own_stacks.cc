@@ -2,7 +2,11 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
+#include "agent/base/apart.h"
+#include "agent/base/folder.h"
+#include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
 
 namespace pagelend::agent {
@@ -34,6 +38,78 @@ bool name(std::span<Named> places, uintptr_t attributes, uintptr_t top) {
   return true;
 }
 
+/// These belong to the Session.
+struct Pin {
+  uintptr_t top;
+  bool is_needed;
+};
+constinit Pin pins[4096]{};
+constinit size_t pin_count = 0;
+constexpr size_t kPinsBetweenReviews = 64;
+constinit size_t next_review = kPinsBetweenReviews;
+
+/// It has the node's pages whole, however those are aligned.
+Range around(uintptr_t top) {
+  return {pages_below(top).start - kOsPageBytes, pages_below(top).end + kOsPageBytes};
+}
+
+void keep_pins_near(uintptr_t address) {
+  for (Pin& pin : std::span(pins, pin_count))
+    pin.is_needed |= around(pin.top).overlaps(around(address));
+}
+
+bool is_agents(long threads, const char* thread) {
+  constexpr std::string_view kName = "pagelend";
+  char text[32] = {};
+  stpcpy(stpcpy(text, thread), "/comm");
+  const long file = sys(SYS_openat, threads, text, O_RDONLY | O_CLOEXEC);
+  sys(SYS_read, file, text, kName.size());
+  sys(SYS_close, file);
+  return std::string_view(text).starts_with(kName);
+}
+
+// A thread's robust list starts beside its id. One that is just starting or ending has none.
+bool keep_pins_of_threads(long caller) {
+  bool has_seen_caller = false;
+  bool knows_all = true;
+  for_each_number("/proc/self/task", [&](long threads, const char* entry, int thread) {
+    uintptr_t list = 0;
+    size_t bytes = 0;
+    if (sys(SYS_get_robust_list, thread, &list, &bytes) == -ESRCH) return;
+    has_seen_caller |= thread == caller;
+    list != 0 ? keep_pins_near(list) : void(knows_all &= is_agents(threads, entry));
+  });
+  return knows_all && has_seen_caller;
+}
+
+// Attributes come first, since a thread starts while they still name its stack. A listing can skip
+// a thread if another ends meanwhile, so there are two.
+void unpin_finished(const Session& session) {
+  for (Pin& pin : std::span(pins, pin_count)) pin.is_needed = false;
+  for (const Named& each : used()) {
+    if (each.attributes != 0) keep_pins_near(each.top);
+  }
+  const long caller = sys(SYS_gettid);
+  bool is_sure = false;
+  run_apart(session, [&] {
+    is_sure = std::ranges::all_of(std::array{caller, caller}, keep_pins_of_threads);
+  });
+  if (!is_sure) return;
+  for (const Pin& pin : std::span(pins, std::exchange(pin_count, 0))) {
+    pin.is_needed ? void(pins[pin_count++] = pin)
+                  : void(session.call(job::Call::Kind::unpin, around(pin.top)));
+  }
+}
+
+// One that finds no room here stays. No review takes a page from a running thread, known or not.
+void remember_pin(const Session& session, uintptr_t top) {
+  if (has_other_pins || std::ranges::count(std::span(pins, pin_count), top, &Pin::top) > 0) return;
+  if (pin_count < std::size(pins)) pins[pin_count++] = {top};
+  if (--next_review > 0) return;
+  if (may_open_files()) unpin_finished(session);
+  next_review = kPinsBetweenReviews;
+}
+
 }  // namespace
 
 void on_thread_stack(uintptr_t attributes, uintptr_t top) {
@@ -41,6 +117,7 @@ void on_thread_stack(uintptr_t attributes, uintptr_t top) {
   const Session session;
   if (!name(named, attributes, top)) return pin_for_good(session, pages_below(top));
   session.call(job::Call::Kind::pin, pages_below(top));
+  remember_pin(session, top);
 }
 
 // Such attributes are often never destroyed, so they leave most places to the others.

@@ -1,8 +1,9 @@
 #pragma once
 
 // The kernel clears a thread's id at the top of its stack, and cannot wait for that page. If the
-// program has given the stack, the node pins the page. The pin lasts until the page is unmapped, or
-// is discarded when no attributes name it that could start another thread there.
+// program has given the stack, the node pins the page. The pin lasts until the page is unmapped.
+// Once no attributes name it that could start another thread there, a discard ends it too, and so
+// does a review that finds its thread gone.
 
 #include "agent/process.h"
 

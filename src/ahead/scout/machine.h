@@ -28,6 +28,8 @@ class Machine {
   Machine(const JobMemory& job, Runner& runner, std::function<void(Sighting)> sighted,
           size_t data_bytes = kScoutDataBytes);
 
+  size_t code_bytes() const { return code_.here(); }
+
   /// Runs do without the `malloc` and the locks of the program or library that is loaded at
   /// `image`, if it has any. Call it before the first run.
   void stand_in_for(uint64_t image) { stand_ins_.replace_in(job_, image); }

@@ -48,7 +48,8 @@ Scout::Scout(int socket, JobMemory& job, Runner& runner, const Fd& maps,
       runner_(runner),
       maps_(maps),
       sampler_(sampler),
-      machine_(job, runner, [this](Sighting seen) { sight(seen); }, data_bytes) {}
+      machine_(
+          job, runner, [this](Sighting seen) { sight(seen); }, data_bytes) {}
 
 void Scout::serve() {
   if (!job_has_device()) {
@@ -278,6 +279,7 @@ void Scout::send_report(bool paused) {
   report_.busy_ns = as_nanoseconds(busy);
   report_.delayed_ns = as_nanoseconds(time - std::exchange(last_report_, time) - busy);
   has_news_ = false;
+  report_.code_bytes = machine_.code_bytes();
   report_.probes = trail_.tell(std::span(report_.sightings).subspan(sightings_));
   report_.paused = paused && trail_.untold() == 0 ? 1 : 0;
   const size_t count = std::exchange(sightings_, 0) + report_.probes;

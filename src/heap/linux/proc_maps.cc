@@ -109,6 +109,7 @@ ProcessSize size_of(const ProcessHandle& process) {
       if (line.starts_with("RssAnon:")) size.anonymous = bytes();
       if (line.starts_with("VmData:") || line.starts_with("VmStk:")) size.writable += bytes();
       if (line.starts_with("VmPTE:")) size.page_tables = bytes();
+      if (line.starts_with("Threads:")) size.threads = bytes() / 1024;
     }
     return size;
   });

@@ -53,6 +53,7 @@ struct ProcessSize {
   size_t anonymous = 0;
   /// Its private writable mappings and its stack, resident or not.
   size_t writable = 0;
+  size_t threads = 0;
 };
 ProcessSize size_of(const ProcessHandle& process);
 size_t locked_bytes(pid_t thread);

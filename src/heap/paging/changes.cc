@@ -195,15 +195,16 @@ void Changes::apply() {
   listener_.applied();
 }
 
+bool Changes::may_have_grown(Range range) const {
+  return range.within(job::kWithoutRawGrowth) != range || !listener_.rules_out_raw_growth();
+}
+
 // An unmap that has come in its turn has left nothing watched, but for what has moved in since. The
 // mapping below may also have grown by it, which only a program with one thread is trusted to do.
 std::optional<bool> Changes::is_late(Range unmapped) const {
   using Status = ProcessMemory::Status;
   // A look at unmapped addresses takes the mapping lock, and so outlasts the calm that it needs.
-  if (is_restless() && unmapped.within(job::kWithoutRawGrowth) == unmapped &&
-      listener_.rules_out_raw_growth()) {
-    return false;
-  }
+  if (is_restless() && !may_have_grown(unmapped)) return false;
   for (const Area& part : late_events_.filled_unseen(unmapped)) {
     const Range half{part.range.start, part.range.start + kOsPageBytes};
     const Status alone = memory_.status_at(half);
@@ -279,7 +280,7 @@ bool Changes::apply(Unmapped& change) {
   }
   if (*late) return give_up(kTooLate);
   if (!std::exchange(change.admitted, true)) {
-    const auto admitted = late_events_.admit_unmap(change.range);
+    const auto admitted = late_events_.admit_unmap(change.range, may_have_grown(change.range));
     if (!admitted) return give_up(kTooLate);
     const std::vector<Range>& parts = *admitted;
     if (parts.empty()) return finish(change.record);

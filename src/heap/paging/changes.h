@@ -119,6 +119,8 @@ class Changes {
   void forget_late_events();
   /// Nothing while the kernel is busy with an event.
   std::optional<bool> is_late(Range unmapped) const;
+  /// By a raw mremap, of which nothing tells.
+  bool may_have_grown(Range range) const;
   FailedUnmaps::Others others_near(Range unmapped) const;
   UnmapOutcome outcome_of(const Unmapped& change);
   /// For an unmap that has failed. False while it waits.

@@ -30,7 +30,7 @@ bool LateEvents::admit_move(const AreaMap& areas, Range from, Range to) {
   return true;
 }
 
-std::optional<std::vector<Range>> LateEvents::admit_unmap(Range range) {
+std::optional<std::vector<Range>> LateEvents::admit_unmap(Range range, bool may_have_grown) {
   AreaMap due;
   due.put({.range = range});
   for (const Range taken : std::exchange(overtaken_, {})) {
@@ -45,7 +45,8 @@ std::optional<std::vector<Range>> LateEvents::admit_unmap(Range range) {
   std::vector<Range> parts;
   for (const Area& part : due.within(range)) {
     if (!refilled_.within(part.range).empty()) return std::nullopt;
-    unmapped_.put({.range = unmapped_.size() < kMaxRanges ? part.range : job::kEverywhere});
+    if (may_have_grown)
+      unmapped_.put({.range = unmapped_.size() < kMaxRanges ? part.range : job::kEverywhere});
     parts.push_back(part.range);
     vacated_.erase(part.range);
     doubtful_.erase(part.range);

@@ -16,6 +16,7 @@ constexpr size_t kMaxAdoptedAtOnce = 256;
 constexpr size_t kMaxSampledBytes = size_t{256} << 20U;
 /// What code, tables and small stacks usually take.
 constexpr size_t kUsualBytes = size_t{8} << 20U;
+constexpr size_t kUsualThreads = 8;
 constexpr size_t kWorthNotingBytes = size_t{4} << 20U;
 
 std::string describe(const KernelMapping& mapping) {
@@ -87,6 +88,16 @@ size_t UnpagedWatch::bytes_outside(const ProcessSize& size, size_t paid_bytes) c
   return size.page_tables + size.resident - std::min(size.resident, charged);
 }
 
+// Nothing cheap tells them from the process's other anonymous memory outside the pager.
+size_t UnpagedWatch::bytes_of_stack_tops(const ProcessSize& size) const {
+  const size_t others =
+      (space_.residency().size() + space_.residency().shared() + grant_.covered_pages()) *
+          kPageBytes +
+      job::Grant::kUnchargedBytes;
+  const size_t threads = size.threads - std::min(size.threads, kUsualThreads);
+  return std::min(size.anonymous - std::min(size.anonymous, others), threads * job::kStackTopBytes);
+}
+
 void UnpagedWatch::check() {
   // A discard may end while the size is read.
   const size_t in_transit = bytes_in_transit();
@@ -99,7 +110,8 @@ void UnpagedWatch::check() {
   if (!files.has_unpaid || !outside_without_files_) outside_without_files_ = outside;
   const size_t usual = std::min(kUsualBytes, *outside_without_files_);
   const size_t before = part_.charged;
-  charges_.set(part_, (outside - std::min(outside, usual)) / kPageBytes);
+  const size_t unusual = std::max(outside - std::min(outside, usual), bytes_of_stack_tops(size));
+  charges_.set(part_, std::min(unusual, outside) / kPageBytes);
   if (files.has_unpaid || charges_.has_uncharged()) charges_.share_nodes_excess();
   const bool may_grow = makes_raw_calls_ || files.has_unpaid || part_.charged > before + kRunPages;
   next_check_.start_in(may_grow ? kCloseInterval : kInterval);

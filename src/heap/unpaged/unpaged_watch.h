@@ -35,6 +35,7 @@ class UnpagedWatch {
  private:
   size_t bytes_in_transit() const;
   size_t bytes_outside(const ProcessSize& size, size_t paid_bytes) const;
+  size_t bytes_of_stack_tops(const ProcessSize& size) const;
   bool adopts() const { return makes_raw_calls_ && !grant_.is_open(); }
   void check();
   template <class Look, class Use>

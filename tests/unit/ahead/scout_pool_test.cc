@@ -36,10 +36,22 @@ TEST_F(ScoutPoolTest, AScoutWaitsForRoomOnAFullNode) {
 }
 
 TEST_F(ScoutPoolTest, ASeatThatIsGivenUpWhileItWaitsLeavesNoCharge) {
-  {
-    const ScoutPool::Seat seat(pool_);
-  }
+  { const ScoutPool::Seat seat(pool_); }
   make_room();
+  EXPECT_EQ(memory_.room(), 200);
+}
+
+TEST_F(ScoutPoolTest, ARunnersCodeIsChargedAtItsLargest) {
+  std::optional<ScoutPool::Seat> seat(pool_);
+  make_room();
+  const size_t room = memory_.room();
+  for (const size_t pages : {10, 30, 20}) seat->pay_for_code(pages * kPageBytes);
+  world_.run_for(1ms);
+  EXPECT_EQ(memory_.room(), room - 30);
+
+  seat->pay_for_code(180 * kPageBytes);
+  seat.reset();
+  world_.run_for(1ms);
   EXPECT_EQ(memory_.room(), 200);
 }
 
