@@ -20,7 +20,7 @@ and a crowded process counts again sooner. `test_hiding.py` shows both.
 It costs a question to the kernel for each first touch of a single page, and some 300 bytes of tables for each cut.
 
 Cutting at every edge of a mapping was built first. But `malloc` opens a thread's reserve by 4 KB at a time, and each half was then charged as a page: `test_a_reserve_that_is_opened_bit_by_bit_keeps_whole_pages` failed.
-So a job that opens every second 4 KB of a long reserve is still ended: at its first touch such a page looks the same as one of `malloc`'s. `test_every_second_half_of_a_reserve_is_opened` is expected to fail.
+So a job that opens every second 4 KB of a long reserve was still ended. We thought that at its first touch such a page looks the same as one of `malloc`'s.
 The cut also misses pages that were first touched while the process fitted: 5,000 such blocks with guards ended a job of 32 MiB. Reading `smaps` is slow with that many mappings, so 20,000 took over two minutes, against 18 s in 0.2.0.
 Each guard takes two mappings, so under the usual `vm.max_map_count` only a job of under 512 MiB can be ended by them.
 
@@ -35,7 +35,8 @@ No hook sees a raw `mprotect`, and under a program's own seccomp filter the hook
 **The cut has a bug of its own,** which a tester of it found. A guard that moves page by page with the data leaves every page cut, so the memory counts twice, and a job was ended at 3.4 GB on a node of 64 MiB.
 The cut was kept, since pools of stacks with guards are more common. That case has no test.
 
-**KE21, open.** A job under 512 MiB with many 4 KB guards is ended. 0.2.0 ran some of them. A page with a hidden half cannot leave. Expected to fail: `test_every_second_half_of_a_reserve_is_opened`.
+**KE21, partly fixed.** A job under 512 MiB with many 4 KB guards was ended, and 0.2.0 ran some of them. But `malloc`'s page lies between two long mappings. So a fresh page is now cut if either of its halves lies in a short one, for one more question to the kernel at such an edge.
+`test_every_second_half_of_a_reserve_is_opened` failed before. A guard that comes after its page's first touch still keeps that page. Expected to fail: `test_every_second_half_of_touched_memory_is_hidden`.
 
 **KE22, open.** A guard that moves with the data ended a job at 3.4 GB. Cut pages count twice. Try joining them again. It has no test yet. An attempt did not show it: A guard that moved page by page through 256 MiB did not end a job on a node of 16 MiB, and 1 GiB took over 25 s, which is too long for a test.
 

@@ -24,6 +24,6 @@ showed in only one of 1,646 forks.
 
 **KH19, open.** A program that reads all mappings in `/proc/self/maps` crashes when a runner's goes. Try leaving the span mapped. Expected to fail: `test_no_mapping_goes_with_it`.
 
-**KE20, open.** `OverMemoryKill` can count a job twice as a runner starts. Seen in 0.23% of a job's own looks. No kill in 36 jobs. It has no test yet. See [scheduler](scheduler.md).
+**KE20, open.** `OverMemoryKill` can count a job twice as a runner starts. Seen in 0.23% of a job's own looks. No kill in 36 jobs. Each task that shares the memory from outside the process starts as the leader of a process, and shows the whole size until that leader exits. A thread of the job would not, but would share its signal handlers and its exit. Expected to fail: `test_no_child_shows_the_jobs_memory_as_a_runner_starts`. See [scheduler](scheduler.md).
 
 **KP80, open.** A program notices runners: in `getrusage`, or as a container's first process that inherits one. A runner is an orphan in the job's memory. It has no test yet.

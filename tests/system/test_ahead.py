@@ -344,3 +344,15 @@ def test_a_user_can_turn_scouts_off(start, monkeypatch):
     monkeypatch.setenv("PAGELEND_SCOUTS", "off")
     report = start(probes=20_000).finish()
     assert misses(report) > 2000 and report["run_ahead"]["runs"] == 0
+
+
+@pytest.mark.open_bug("runners-are-noticed", "counted twice", race=True)
+def test_no_child_shows_the_jobs_memory_as_a_runner_starts(start):
+    """Slurm without a cgroup adds up the sizes of a job's processes."""
+    run = start(threads=2)
+    job = wait_for(run.job, "the job")
+    largest = 0
+    while run.process.poll() is None and largest == 0:
+        largest = max([0, *(resident(child, "VmRSS") for child in children(job))])
+    assert run.finish()["run_ahead"]["runs"] > 0
+    assert largest < MEMORY / 2, "the job was counted twice"

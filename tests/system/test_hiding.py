@@ -69,14 +69,26 @@ for at in range(0, len(memory), 4096):
     assert 24 << 20 <= report["peak_touched_bytes"] < 36 << 20
 
 
-@pytest.mark.open_bug("hidden-scraps-end-job", r"TimeoutExpired: .*'run'|assert \(125, ", race=True)
-def test_every_second_half_of_a_reserve_is_opened(cluster):
+def test_every_second_half_of_a_reserve_is_opened(cluster, work):
     script = """
 memory, start, size = make(24 << 20)
 assert libc.mprotect(start, size, 0) == 0
 for at in range(-start.value % 8192, len(memory), 8192):
     assert libc.mprotect(c_void_p(start.value + at), c_size_t(4096), 3) == 0
     memory[at] = 1
+"""
+    done, report = run_job(cluster, work, [sys.executable, "-c", PRELUDE + script])
+    assert (done.returncode, done.stderr) == (0, "") and report["evictions"]["dirty"] > 500
+
+
+@pytest.mark.open_bug("hidden-scraps-end-job", r"TimeoutExpired: .*'run'|assert \(125, ", race=True)
+def test_every_second_half_of_touched_memory_is_hidden(cluster):
+    script = """
+memory, start, size = make(24 << 20)
+for at in range(0, len(memory), 8192):
+    memory[at] = 1
+    assert libc.mprotect(c_void_p(start.value + at + 4096), c_size_t(4096), 0) == 0
+    memory[at] = 2
 """
     assert run_briefly(cluster.job(0, [sys.executable, "-c", PRELUDE + script]), 12) == (0, "")
 

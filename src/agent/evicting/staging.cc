@@ -270,15 +270,16 @@ void Staging::release(std::span<Victim> victims) {
     release_by_reclaim(victims, dirty, clean);
   }
   littered_ |= any_in(kDirty) || any_in(kClean);
-  const auto migrate_zone = [&](Zone zone) {
-    if (!allow_migration() && !std::exchange(lacks_migration_, true))
-      note("its pages leave slowly, since its sandbox forbids mbind (Docker: --cap-add SYS_NICE)");
-    if (lacks_migration_) release_by_counting(victims, zone);
-    int calls_left = lacks_migration_ ? 0 : kMaxMigrations;
-    release_by_migration(victims, zone, calls_left);
-  };
-  if (has_swap_ && trusts_clean) migrate_zone(kClean);
-  if ((!reclaims_dirty || lacks_pipe_) && any_in(kDirty)) migrate_zone(kDirty);
+  if (has_swap_ && trusts_clean) release_intact(victims, kClean);
+  if ((!reclaims_dirty || lacks_pipe_) && any_in(kDirty)) release_intact(victims, kDirty);
+}
+
+void Staging::release_intact(std::span<Victim> victims, Zone zone) {
+  if (!allow_migration() && !std::exchange(lacks_migration_, true))
+    note("its pages leave slowly, since its sandbox forbids mbind (Docker: --cap-add SYS_NICE)");
+  if (lacks_migration_) release_by_counting(victims, zone);
+  int calls_left = lacks_migration_ ? 0 : kMaxMigrations;
+  release_by_migration(victims, zone, calls_left);
 }
 
 // MADV_FREE marks a page as clean, and MADV_PAGEOUT then frees it only if it still is and nothing

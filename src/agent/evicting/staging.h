@@ -113,6 +113,8 @@ class Staging {
   static Zone zone_of(const Victim& victim);
   /// Maps the swapped pages that are still in memory, and the others too if `from_device`.
   void swap_in(Range range, bool from_device) const;
+  /// By a check that keeps the page.
+  void release_intact(std::span<Victim> victims, Zone zone);
   void release_by_migration(std::span<Victim> victims, Zone zone, int& calls_left) const;
   void release_by_counting(std::span<Victim> victims, Zone zone);
   bool is_unreferenced(Victim& victim, const Ballast& ballast);

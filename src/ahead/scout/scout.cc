@@ -48,8 +48,7 @@ Scout::Scout(int socket, JobMemory& job, Runner& runner, const Fd& maps,
       runner_(runner),
       maps_(maps),
       sampler_(sampler),
-      machine_(
-          job, runner, [this](Sighting seen) { sight(seen); }, data_bytes) {}
+      machine_(job, runner, [this](Sighting seen) { sight(seen); }, data_bytes) {}
 
 void Scout::serve() {
   if (!job_has_device()) {

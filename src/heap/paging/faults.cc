@@ -202,7 +202,7 @@ void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge)
     due.pages /= 2;
     pages = Streaks::run_from(faulted, due, is_untouched);
   }
-  const auto has_guard = due.pages == 1 ? may_have_guard(faulted.range(), fault.address) : false;
+  const auto has_guard = due.pages == 1 ? may_have_guard(faulted.range()) : false;
   if (!has_guard) return hold_briefly(fault);
   if (*has_guard) {
     needs_cut(faulted.origin() + kOsPageBytes);
@@ -217,15 +217,15 @@ void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge)
 }
 
 // Zeros in a half without access could never leave. But a long reserve may be opened half by half,
-// as malloc does for a thread, and its pages must stay whole.
-std::optional<bool> Faults::may_have_guard(Range page, uintptr_t touched) {
+// as malloc does for a thread, and its pages must stay whole. There both mappings are long.
+std::optional<bool> Faults::may_have_guard(Range page) {
   constexpr size_t kBeyondGuard = 17 * kOsPageBytes;
   if (page.bytes() != kPageBytes) return false;
   const uintptr_t middle = page.start + kOsPageBytes;
   std::optional<bool> is_one = memory_.watches_as_one(page);
   if (is_one == false) {
-    is_one = memory_.watches_as_one(touched < middle ? Range{middle, middle + kBeyondGuard}
-                                                     : Range{middle - kBeyondGuard, middle});
+    is_one = memory_.watches_as_one({middle, middle + kBeyondGuard});
+    if (is_one == true) is_one = memory_.watches_as_one({middle - kBeyondGuard, middle});
   }
   return is_one ? std::optional(!*is_one) : std::nullopt;
 }

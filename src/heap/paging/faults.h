@@ -80,7 +80,7 @@ class Faults {
   void serve_absent(const Fault& fault, PageRef page, Charge charge);
   void wait_for_memory(const Fault& fault, size_t pages);
   void fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge);
-  std::optional<bool> may_have_guard(Range page, uintptr_t touched);
+  std::optional<bool> may_have_guard(Range page);
   ProcessMemory::Status fill_run(Streaks::Run pages, PageRef faulted, Charge& charge);
   void count_filled(Range run, uintptr_t faulted, const ProcessMemory::Filled& filled,
                     Charge& charge);

@@ -36,7 +36,9 @@ TEST_F(ScoutPoolTest, AScoutWaitsForRoomOnAFullNode) {
 }
 
 TEST_F(ScoutPoolTest, ASeatThatIsGivenUpWhileItWaitsLeavesNoCharge) {
-  { const ScoutPool::Seat seat(pool_); }
+  {
+    const ScoutPool::Seat seat(pool_);
+  }
   make_room();
   EXPECT_EQ(memory_.room(), 200);
 }
