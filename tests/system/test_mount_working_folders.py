@@ -1,32 +1,104 @@
 """The path of a program's working folder in a mount, when its release is replaced."""
 
-import shutil
+import os
 import subprocess
+import sys
 
 import pytest
 import test_mount
 import test_mount_changes as changes
+from pager_kit import run
+from test_mount_changes import USER, shell
+
+from pagelend.cluster import wait_for
 
 pytestmark = test_mount.pytestmark
-cluster, source, unsealed = test_mount.cluster, test_mount.source, changes.unsealed
+cluster, source = test_mount.cluster, test_mount.source
+unsealed, mount_on = changes.unsealed, changes.mount_on
 
-BUG = pytest.mark.open_bug("mount-gives-a-wrong-working-folder", symptom="its path gave")
+
+@pytest.fixture
+def work_in():
+    """work_in(folder) starts a program there, and gives what says its `getcwd`."""
+    programs = []
+
+    def start(folder, **who):
+        command = ["sh", "-c", 'cd "$0" && echo && exec sleep infinity', folder]
+        programs.append(program := subprocess.Popen(command, stdout=subprocess.PIPE, **who))
+        assert program.stdout.readline() == b"\n"
+        return lambda: os.readlink(f"/proc/{program.pid}/cwd")
+
+    yield start
+    for program in programs:
+        program.kill()
+        program.communicate()
 
 
-@pytest.mark.parametrize("is_looked_up", [False, True])
-@pytest.mark.parametrize("is_mounted", [False, pytest.param(True, marks=BUG)])
-def test_a_working_folders_path_leads_to_it(source, unsealed, is_mounted, is_looked_up):
-    for folder, text in (("db", "old"), ("db.new", "new")):
-        (source / folder).mkdir()
-        (source / folder / "names").write_text(text)
-    top = unsealed if is_mounted else source
-    script = f"""
-        mv {source}/db {source}/db.old && mv {source}/db.new {source}/db
-        {f"test -d {top}/db" if is_looked_up else ""}
-        cat names "$({shutil.which("realpath")} --no-symlinks --canonicalize-missing names)"
-        """
-    done = subprocess.run(
-        ["sh", "-c", script], cwd=top / "db", capture_output=True, text=True, timeout=240
-    )
-    assert done.stdout.startswith("old"), done.stderr
-    assert done.stdout == "oldold", f"its path gave {done.stdout[3:]!r}: {done.stderr}"
+def await_path(path, wanted):
+    wait_for(lambda: path() == str(wanted), f"its path to be {wanted}")
+
+
+@pytest.mark.parametrize(
+    "update, now_in",
+    [
+        ("mv all/db all/old; mv new all/db", "all/old"),
+        ("mv all/db all/old; mv new all/db; test -d ../target/all/db", "all/old"),
+        ("mv all/db new/old", "new/old"),
+        ("mv all old; mkdir -p all/db", "old/db"),
+        ("mv all/db old; mv all old/all", "old"),
+    ],
+)
+def test_a_working_folders_path_leads_to_it(source, unsealed, work_in, update, now_in):
+    shell("mkdir -p all/db new; echo old >all/db/names; echo new >new/names; chmod 711 all", source)
+    path = work_in(unsealed / "all/db", **USER)
+    shell(update, source)
+    await_path(path, unsealed / now_in)
+    assert shell(f"cat {path()}/names", "/") == "old\n"
+    shell(f"mv {now_in} older", source)
+    await_path(path, unsealed / "older")
+
+
+@pytest.mark.parametrize("update", ["rmdir db", "mv db ../away", "mv ../source ../away"])
+def test_a_folder_that_has_left_the_source_has_no_path(source, unsealed, work_in, update):
+    (source / "db").mkdir()
+    path = work_in(unsealed / "db")
+    shell(f"{update}; mkdir -p {source}/db", source)
+    await_path(path, unsealed / "db (deleted)")
+
+
+def test_the_next_server_follows_it_too(source, unsealed, work_in):
+    (source / "db").mkdir()
+    path = work_in(unsealed / "db")
+    for old, new in ("db", "old"), ("old", "db"):
+        changes.kill_server(source)
+        watches = f"grep -s ^inotify /proc/{test_mount.both_servers(source)[0]}/fdinfo/* || :"
+        wait_for(lambda: shell(watches, "/"), "it to take the folder over")
+        (source / old).rename(source / new)
+        await_path(path, unsealed / new)
+
+
+def test_a_refused_user_takes_nobodys_path_away(source, unsealed, work_in):
+    """Linux 6.12 shows this. A later kernel keeps the name whatever the error."""
+    shell("mkdir -m 700 group; mkdir group/db", source)
+    path = work_in(unsealed / "group/db")
+    assert "Permission denied" in run(["ls", unsealed / "group/db"], **USER).stderr
+    await_path(path, unsealed / "group/db")
+
+
+def test_a_folder_with_several_names_keeps_each(source, unsealed, mount_on, work_in):
+    shell("mkdir db; echo old >db/names", source)
+    names = "db", "latest", "db/itself"
+    for name in names[1:]:
+        mount_on(source / name, "--bind source/db")
+    paths = [work_in(unsealed / name) for name in names]
+    assert [(unsealed / name / "names").read_text() for name in names] == 3 * ["old\n"]
+    assert [path() for path in paths] == [str(unsealed / name) for name in names]
+
+
+@pytest.mark.open_bug("mount-gives-a-wrong-working-folder", symptom="its old path", race=True)
+def test_its_path_is_right_just_after_the_renaming(source, unsealed):
+    (source / "db").mkdir()
+    script = "import os, sys; os.rename(*sys.argv[1:]); print(os.getcwd())"
+    done = run([sys.executable, "-c", script, source / "db", source / "old"], cwd=unsealed / "db")
+    assert done.stdout != f"{unsealed}/db\n", "it still had its old path"
+    assert done.stdout == f"{unsealed}/old\n"

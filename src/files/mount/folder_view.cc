@@ -46,6 +46,7 @@ FolderView::FolderView(const FuseConnection& kernel, Ledger& ledger, const Setti
       records_(ledger),
       openings_(ledger),
       inodes_(ledger, records_, settings.source),
+      working_(kernel, records_, inodes_, settings),
       files_(kernel, openings_, records_, inodes_, settings),
       locks_(ledger, openings_) {
   for (const Ledger::Opening* opening : openings_.all())
@@ -124,8 +125,10 @@ void FolderView::look_up(const FuseRequest& request) {
     inodes_.remember(node, found, 1);
     if (!kernel_.reply_with(request.header().unique, entry)) forget(node, 1);
   } catch (const std::system_error& error) {
-    require(error.code().value() == ENOENT || !is_covered(inodes_.path_of(folder) + '/' + name),
-            ENOMEM);
+    if (error.code().value() == ENOENT) throw;
+    const std::string path = inodes_.path_of(folder) + '/' + name;
+    require(!is_covered(path), ENOMEM);
+    working_.restore(path, request.header().pid);
     throw;
   }
 }
@@ -159,7 +162,9 @@ NodeId FolderView::choose_inode(NodeId folder, const std::string& name, const Fo
 }
 
 void FolderView::forget(NodeId node, uint64_t lookups) {
-  if (inodes_.forget(node, lookups)) files_.forget(node);
+  if (!inodes_.forget(node, lookups)) return;
+  files_.forget(node);
+  working_.forget(node);
 }
 
 // A file may have lost its name since the look-up.
@@ -195,12 +200,15 @@ void FolderView::check_access(FuseRequest& request) {
   require((wanted & W_OK) == 0, EROFS);
   if (wanted != F_OK) {
     const Rights rights = rights_of(request.header());
-    const AsCaller caller(rights);
+    std::optional<AsCaller> caller(rights);
     const Found found = inodes_.find(request.header().nodeid);
     const mode_t mode = found.status.st_mode;
     if ((wanted & R_OK) != 0 && !S_ISLNK(mode)) open_for_reading(found.fd());
     if ((wanted & X_OK) != 0 && S_ISDIR(mode)) {
       const Fd inside(must(openat(found.fd(), ".", O_PATH | O_CLOEXEC), "open"));
+      // This is what `chdir` asks.
+      caller.reset();
+      working_.enter(request.header().nodeid, rights);
     } else if ((wanted & X_OK) != 0 && S_ISREG(mode)) {
       require(may_execute(found.fd(), rights), EACCES);
     }

@@ -3,6 +3,7 @@
 #include "files/mount/locks.h"
 #include "files/mount/open_files.h"
 #include "files/mount/open_folder.h"
+#include "files/mount/working_folders.h"
 
 namespace pagelend::mount {
 
@@ -40,6 +41,8 @@ class FolderView {
   Records records_;
   Openings openings_;
   Inodes inodes_;
+  /// It comes before all that opens the source's files.
+  WorkingFolders working_;
   OpenFiles files_;
   Locks locks_;
   /// An earlier server's openings, by the requests that made them.

@@ -56,16 +56,69 @@ Inodes::Inodes(Ledger& ledger, Records& records, std::filesystem::path source)
       most_held_(std::min<size_t>(raise_descriptor_limit() / 4, 1U << 16U)) {}
 
 std::pair<Inodes::Head, std::string> Inodes::record_of(NodeId node) const {
-  const std::string_view record = records_.at(static_cast<Records::Number>(node));
+  const auto number = static_cast<Records::Number>(node);
+  const Records::Number place = records_.link_of(number);
+  const std::string_view record = records_.at(place != 0 ? place : number);
   Head head{};
   std::memcpy(&head, record.data(), sizeof head);
   return {head, std::string(record.substr(sizeof head))};
 }
 
-NodeId Inodes::node_of(NodeId folder, std::string_view name, const Found& found, uint32_t twin) {
-  const Head head = Head::of(folder, found, twin);
+Records::Number Inodes::number_of(const Head& head, std::string_view name) {
   return records_.number_of(
       std::string(reinterpret_cast<const char*>(&head), sizeof head).append(name));
+}
+
+NodeId Inodes::node_of(NodeId folder, std::string_view name, const Found& found, uint32_t twin) {
+  const Head head = Head::of(folder, found, twin);
+  const Records::Number place = number_of(head, name);
+  return S_ISDIR(head.type) ? node_of_folder(head, place) : place;
+}
+
+// The kernel allows a folder's inode one name, and none below itself. Bind mounts in the source can
+// give a folder more, so those get twins.
+NodeId Inodes::node_of_folder(Head head, Records::Number place) {
+  const Records::Number last = records_.link_of(place);
+  if (last != 0 && records_.link_of(last) == place) return last;
+  const NodeId parent = std::exchange(head.folder, 0);
+  for (;; ++head.twin) {
+    const Records::Number node = number_of(head, "");
+    const bool has_left = has_left_its_name(node);
+    const std::scoped_lock lock(mutex_);
+    const Records::Number present = records_.link_of(node);
+    const bool may_move =
+        has_left && node != parent && std::ranges::count(folders_above(parent), node) == 0;
+    if (present != 0 && present != place && !may_move) continue;
+    records_.link(place, node);
+    records_.link(node, place);
+    return node;
+  }
+}
+
+// The number of one that is not held may have passed to another.
+bool Inodes::has_left_its_name(NodeId folder) try {
+  if (!held_folder(folder)) return false;
+  const auto [head, name] = record_of(folder);
+  return Head::of(head.folder, find_in(head.folder, name), 0) != head;
+} catch (const std::system_error& error) {
+  return is_lost_name(error);
+}
+
+std::vector<NodeId> Inodes::folders_above(NodeId node) const {
+  std::vector<NodeId> folders;
+  while (node != FUSE_ROOT_ID) node = folders.emplace_back(record_of(node).first.folder);
+  return folders;
+}
+
+std::optional<std::string> Inodes::present_path_of(NodeId folder) {
+  const std::scoped_lock lock(mutex_);
+  const auto known = known_.find(folder);
+  if (known == known_.end() || !known->second.found.name) return std::nullopt;
+  std::error_code too_long;
+  const std::string path =
+      std::filesystem::read_symlink(name_in_proc(known->second.found.fd()), too_long);
+  if (!path.starts_with(source_.native() + '/')) return std::nullopt;
+  return path.substr(source_.native().size());
 }
 
 std::string Inodes::path_of(NodeId node) const {

@@ -38,10 +38,14 @@ class Inodes {
   Found find_seal_of(NodeId node);
 
   /// A file has several inodes while programs have several of its contents open, since an inode
-  /// has one cache. `twin` chooses among them.
+  /// has one cache. `twin` chooses among them. A folder keeps its inode under a new name.
   NodeId node_of(NodeId folder, std::string_view name, const Found& found, uint32_t twin);
   /// The path from the mount's top, which begins with a slash unless it is empty.
   std::string path_of(NodeId node) const;
+  /// The same for where this machine now knows a held folder to be, if that is in the source. It
+  /// waits for nothing, and uses no descriptor of its thread's.
+  std::optional<std::string> present_path_of(NodeId folder);
+  std::vector<NodeId> folders_above(NodeId node) const;
   /// What programs get as `st_ino`. Those of the first file system are the source's own.
   uint64_t number_of(dev_t device, uint64_t inode);
 
@@ -53,7 +57,8 @@ class Inodes {
   std::optional<struct stat> last_status(NodeId node);
 
  private:
-  /// A record has this, and then the name.
+  /// A record has this, and then the name. A folder's inode is a record with neither `folder` nor a
+  /// name. It and the record of its present name are linked to each other.
   struct Head {
     NodeId folder;
     uint64_t device;
@@ -74,6 +79,9 @@ class Inodes {
   };
 
   std::pair<Head, std::string> record_of(NodeId node) const;
+  Records::Number number_of(const Head& head, std::string_view name);
+  NodeId node_of_folder(Head head, Records::Number place);
+  bool has_left_its_name(NodeId folder);
   std::shared_ptr<const Fd> folder_of(NodeId node);
   std::shared_ptr<const Fd> held_folder(NodeId node);
 

@@ -60,7 +60,7 @@ struct Ledger {
   std::atomic<uint32_t> used_devices;
   std::array<dev_t, size_t{1} << 15U> devices;
   std::atomic<uint32_t> record_bytes;
-  /// Each follows its length.
+  /// Each follows its link and its length.
   std::array<char, size_t{256} << 20U> records;
 };
 
@@ -75,6 +75,10 @@ class Records {
   /// Equal records have one number, which is over 1. Throws std::system_error if there is no room.
   Number number_of(std::string_view record);
   std::string_view at(Number number) const;
+  std::vector<Number> starting_with(std::string_view start);
+  /// A record never changes, but for its link to another, which is zero at first.
+  Number link_of(Number number);
+  void link(Number from, Number to);
 
  private:
   Ledger& ledger_;

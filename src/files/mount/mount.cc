@@ -56,13 +56,14 @@ void widen_read_ahead(const fs::path& mounted) {
 }  // namespace
 
 std::vector<std::string> serve_arguments(const Settings& settings) {
-  return {kServeCommand, settings.source, fmt::format("--sealer={}", settings.sealer)};
+  return {kServeCommand, settings.source, fmt::format("--sealer={}", settings.sealer),
+          "--target=" + settings.target.native()};
 }
 
-void mount_folder(Settings settings, const fs::path& target) {
+void mount_folder(Settings settings) {
   if (geteuid() != 0) throw std::runtime_error("only root can mount");
   const fs::path& from = settings.source = real_source(settings.source);
-  const fs::path at = real_folder(target);
+  const fs::path& at = settings.target = real_folder(settings.target);
   if (const auto ends = std::ranges::mismatch(from, at);
       ends.in1 == from.end() || ends.in2 == at.end()) {
     throw std::runtime_error("neither of SOURCE and TARGET may lie within the other");
@@ -72,7 +73,7 @@ void mount_folder(Settings settings, const fs::path& target) {
                                           connection.get(), S_IFDIR);
   must(::mount(settings.run_dir.c_str(), at.c_str(), kType, MS_RDONLY | MS_NOSUID | MS_NODEV,
                options.c_str()),
-       "cannot mount on {}", target.native());
+       "cannot mount on {}", at.native());
   try {
     spawn_server(std::exchange(connection, {}), settings);
     struct statfs answer{};
