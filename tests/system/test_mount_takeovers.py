@@ -1,4 +1,4 @@
-"""One of a mount's two processes is killed under busy readers of an index that never changes."""
+"""One of a mount's two processes is killed under its readers."""
 
 import ctypes
 import os
@@ -6,9 +6,18 @@ import signal
 import subprocess
 import sys
 
-from test_mount import both_servers, mount, pytestmark  # noqa: F401
+import pytest
+import test_mount
+import test_mount_changes as changes
+from pager_kit import run
+from reads_kit import CONTENT, overwrite_behind_old_mtime
+from test_mount import both_servers, error_of, mount
 
 from pagelend.cluster import wait_for
+
+pytestmark = test_mount.pytestmark
+cluster, source = test_mount.cluster, test_mount.source
+unsealed, on_server = changes.unsealed, changes.on_server
 
 MNT_FORCE = 1
 # Each thread has the file open by itself, and some keep opening it anew.
@@ -63,3 +72,36 @@ def test_an_open_during_a_take_over_stops_no_reader(start_cluster, work):
 
 def test_readers_who_open_nothing_outlast_take_overs(start_cluster, work):
     read_beside(start_cluster, work, kills=3, openers=0, patience=120)
+
+
+def test_a_bound_files_readers_outlast_a_take_over_and_a_new_mode(
+    source, on_server, unsealed, work
+):
+    (on_server / "index").write_bytes(4 * CONTENT)
+    changes.shell(f"touch bound; mount --bind {unsealed}/served/index bound", work)
+    try:
+        with open(work / "bound", "rb", 0) as earlier:
+            start = earlier.read(1)
+            changes.kill_server(source)
+            with open(work / "bound", "rb", 0) as later:
+                (source / "served/index").chmod(0o664)
+                assert later.read() == start + earlier.read() == 4 * CONTENT
+    finally:
+        run(["umount", "--lazy", work / "bound"])
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_the_next_server_knows_what_a_reader_was_given(source, on_server, unsealed, is_rewritten):
+    index, far = on_server / "index", 3 * len(CONTENT)
+    index.write_bytes(4 * CONTENT)
+    with open(unsealed / "served/index", "rb", 0) as file:
+        assert file.read(9) == CONTENT[:9]
+        for _ in range(2):
+            changes.kill_server(source)
+        for place in [0, far] if is_rewritten else []:
+            overwrite_behind_old_mtime(index, place)
+        (source / "served/index").chmod(0o664)
+        if is_rewritten:
+            assert error_of(lambda: os.pread(file.fileno(), 9, far)) == "EIO"
+        else:
+            assert os.pread(file.fileno(), 9, far) == CONTENT[:9]

@@ -13,7 +13,7 @@
 namespace pagelend::mount {
 namespace {
 
-constexpr size_t kRun = Content::Given::kRun;
+constexpr size_t kRun = Ledger::Run::kPages;
 /// `touch` has the file open for writing for a moment.
 constexpr int kTriesToSettle = 5;
 constexpr Duration kBetweenTries = 50ms;
@@ -35,12 +35,13 @@ FileSystem file_system_of(int file, const Rights& caller) {
 }  // namespace
 
 // An index waits until it can be shared. A small file is read meanwhile, with nothing cached.
-Content::Content(const FuseConnection& kernel, NodeId node, int file, const Rights& caller,
-                 const Legacy& legacy)
+Content::Content(const FuseConnection& kernel, Checksums& checksums, NodeId node, int file,
+                 const Rights& caller, const Legacy& legacy)
     : kernel_(kernel),
       node_(node),
       file_(must(fcntl(file, F_DUPFD_CLOEXEC, 0), "dup")),
-      system_(file_system_of(file, caller)) {
+      system_(file_system_of(file, caller)),
+      given_(checksums.begin()) {
   const auto acting = as(caller);
   state_.status = settled_status(file);
   version_ = latest_ = Version::of(state_.status);
@@ -69,10 +70,14 @@ Version Content::latest_version() const {
   return latest_;
 }
 
-void Content::inherit(const Version& earlier) {
-  is_inherited_ = true;
+void Content::inherit(const Version& earlier, std::shared_ptr<Given> given) {
+  given_ = std::move(given);
   if (earlier == version_) return;
-  state_.doubt = earlier.file.size == version_.file.size ? Doubt::written : Doubt::resized;
+  // That server's watch may have heard of a write behind the old mtime.
+  const bool may_be_written =
+      system_.shows_every_writer() || earlier.file.mtime_ns != version_.file.mtime_ns;
+  state_.doubt = may_be_written ? Doubt::written : Doubt::unexplained;
+  if (earlier.file.size != version_.file.size) state_.doubt = Doubt::resized;
   version_ = latest_ = earlier;
   settled_name_.reset();
 }
@@ -197,21 +202,10 @@ std::shared_ptr<const Seal> Content::join(const Rights& caller, std::shared_ptr<
   return seal;
 }
 
-bool Content::were_given(uint64_t first, std::span<const uint64_t> sums) const {
-  const std::scoped_lock lock(given_->mutex);
-  return std::ranges::all_of(sums, [this, page = first](uint64_t sum) mutable {
-    const auto run = given_->runs.find(page / kRun);
-    return run != given_->runs.end() && run->second.at(page++ % kRun) == sum;
-  });
-}
-
 void Content::note_as_given(uint64_t first, std::span<const uint64_t> sums, bool are_sealed) {
-  const std::scoped_lock lock(mutex_, given_->mutex);
+  const std::scoped_lock lock(mutex_);
   if (!are_sealed) checked_by_.reset();
-  for (uint64_t page = first; const uint64_t sum : sums) {
-    given_->runs[page / kRun].at(page % kRun) = sum;
-    ++page;
-  }
+  given_->add(first, sums);
 }
 
 // These pages may be from before a write that has left all the others as they were. So they are
@@ -223,7 +217,7 @@ bool Content::admit(const Rights& caller, int source, const PageRun& pages, bool
     const std::scoped_lock lock(looking_);
     require(state_.doubt != Doubt::resized, EIO);
     const bool is_steady = state_.doubt == Doubt::none && state_.era == era;
-    if (is_steady || are_sealed || were_given(pages.first(), sums)) {
+    if (is_steady || are_sealed || given_->has(pages.first(), sums)) {
       note_as_given(pages.first(), sums, are_sealed);
       return true;
     }
@@ -235,7 +229,7 @@ bool Content::admit(const Rights& caller, int source, const PageRun& pages, bool
     // A server's file may be half written, however long it has been at rest.
     require(system_.shows_every_writer(), EIO);
     // With nothing to compare, any rewrite would pass for `touch`.
-    if (const std::scoped_lock given(given_->mutex); given_->runs.empty()) require(false, EIO);
+    require(given_->run_from(0).has_value(), EIO);
     state = await_settling(caller);
   }
   // A file that is still being written is of no version, and `touch` hides behind no old mtime.
@@ -267,17 +261,15 @@ bool Content::prove(const Rights& caller, int source) {
   const auto is_kept = [](uint64_t given, uint64_t present) {
     return given == 0 || given == present;
   };
-  bool has_all = before.doubt != Doubt::resized && !before.is_removed && !is_inherited_;
+  bool has_all = before.doubt != Doubt::resized && !before.is_removed;
   for (uint64_t next = 0; has_all; ++next) {
-    std::unique_lock lock(given_->mutex);
-    const auto run = given_->runs.lower_bound(next);
-    if (run == given_->runs.end()) break;
-    next = run->first;
-    const std::array<uint64_t, kRun> sums = run->second;
-    lock.unlock();
+    const auto run = given_->run_from(next);
+    if (!run) break;
+    next = run->number;
     const PageRun pages(next * kRun, kRun, version_.file.size);
-    has_all = pages.read_from(source) &&
-              std::ranges::equal(std::span(sums).first(pages.count()), sums_of(pages), is_kept);
+    has_all =
+        pages.read_from(source) &&
+        std::ranges::equal(std::span(run->sums).first(pages.count()), sums_of(pages), is_kept);
   }
   look(caller, Look::fresh);
   const std::scoped_lock lock(looking_, mutex_);

@@ -1,10 +1,9 @@
 #pragma once
 
 #include <condition_variable>
-#include <map>
 #include <set>
 
-#include "files/mount/ledger.h"
+#include "files/mount/checksums.h"
 #include "files/mount/rights.h"
 #include "os/fuse_connection.h"
 #include "seal/page_run.h"
@@ -20,19 +19,13 @@ namespace pagelend::mount {
 /// process's own rights. `caller` is whom they ask a server as.
 class Content {
  public:
-  /// The checksums of the pages that the kernel has been given.
-  struct Given {
-    static constexpr size_t kRun = 64;
-    std::mutex mutex;
-    std::map<uint64_t, std::array<uint64_t, kRun>> runs;
-  };
   /// What the kernel may still have cached once the file is closed.
   struct Legacy {
     /// Stands for a settled version that has those bytes, if there is one.
     std::optional<Sha256> version;
     /// The seal that has checked them all.
     std::optional<Sha256> seal;
-    std::shared_ptr<Given> given = std::make_shared<Given>();
+    std::shared_ptr<Given> given;
   };
   /// From least to most.
   enum class Doubt : uint8_t {
@@ -72,8 +65,8 @@ class Content {
   };
 
   /// `node` is zero for a reader who goes past the kernel's cache.
-  Content(const FuseConnection& kernel, NodeId node, int file, const Rights& caller,
-          const Legacy& legacy);
+  Content(const FuseConnection& kernel, Checksums& checksums, NodeId node, int file,
+          const Rights& caller, const Legacy& legacy);
 
   int file() const { return file_.get(); }
   /// As it was opened.
@@ -81,10 +74,9 @@ class Content {
   /// The last that is known to have the same content.
   Version latest_version() const;
   Legacy legacy() const;
-  /// For a file that had this version under an earlier server.
-  void inherit(const Version& earlier);
-  /// Whether even a new mode would end it, since that needs a proof, and none can be given.
-  bool is_fragile() const { return is_inherited_ && !system_.shows_every_writer(); }
+  const Given& given() const { return *given_; }
+  /// For a file that had this version under an earlier server, which has given those pages.
+  void inherit(const Version& earlier, std::shared_ptr<Given> given);
   /// Before the inode's first opening. `sendfile` and a mapping do not ask for the size, which may
   /// have grown since the look-up.
   void tell_size() const;
@@ -113,7 +105,6 @@ class Content {
   Time settles_at() const;
   /// For a file that has been written. It gives up soon.
   State await_settling(const Rights& caller);
-  bool were_given(uint64_t first, std::span<const uint64_t> sums) const;
   void note_as_given(uint64_t first, std::span<const uint64_t> sums, bool are_sealed);
   void drop_cache(uint64_t era);
 
@@ -122,9 +113,7 @@ class Content {
   Fd file_;
   FileSystem system_;
   Version version_;
-  std::shared_ptr<Given> given_ = std::make_shared<Given>();
-  /// An earlier server has given pages too, so nothing can be proved.
-  bool is_inherited_ = false;
+  std::shared_ptr<Given> given_;
   std::mutex proving_;
   /// For the present writer, by all readers together. `proving_` guards it.
   int vain_waits_ = 0;

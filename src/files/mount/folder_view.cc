@@ -47,7 +47,7 @@ FolderView::FolderView(const FuseConnection& kernel, Ledger& ledger, const Setti
       openings_(ledger),
       inodes_(ledger, records_, settings.source),
       working_(kernel, records_, inodes_, settings),
-      files_(kernel, openings_, records_, inodes_, settings),
+      files_(kernel, ledger, openings_, records_, inodes_, settings),
       locks_(ledger, openings_) {
   for (const Ledger::Opening* opening : openings_.all())
     inherited_[opening->request] = opening->handle;
@@ -133,18 +133,15 @@ void FolderView::look_up(const FuseRequest& request) {
   }
 }
 
-// A name keeps its inode unless programs have an earlier or a fragile content open there. An open's
-// last try gets one of its own, which nobody else can open first.
+// A name keeps its inode unless programs have an earlier content open there. An open's last try
+// gets one of its own, which nobody else can open first.
 NodeId FolderView::choose_inode(NodeId folder, const std::string& name, const Found& found,
                                 const Rights& caller, uint32_t thread) {
   const NodeId first = inodes_.node_of(folder, name, found, 0);
   if (!S_ISREG(found.status.st_mode)) return first;
   const auto suits = [&](uint32_t twin) {
     const NodeId node = inodes_.node_of(folder, name, found, twin);
-    if (!files_.is_up_to_date(node, Version::of(found.status), caller)) return false;
-    // A twin would remove what is mounted on the name.
-    const auto content = files_.content_of(node);
-    return !content || !content->is_fragile() || is_covered(inodes_.path_of(node));
+    return files_.is_up_to_date(node, Version::of(found.status), caller);
   };
   uint32_t twin = 0;
   if (files_.is_trying_again(thread, first)) {

@@ -20,6 +20,8 @@ Ledger& Ledger::map(int memory) {
   must(ftruncate(memory, sizeof(Ledger)), "ftruncate");
   void* ledger = mmap(nullptr, sizeof(Ledger), PROT_READ | PROT_WRITE, MAP_SHARED, memory, 0);
   must(ledger == MAP_FAILED ? -1 : 0, "mmap");
+  // A core dump would give each of its pages memory.
+  madvise(ledger, sizeof(Ledger), MADV_DONTDUMP);
   return *static_cast<Ledger*>(ledger);
 }
 

@@ -37,12 +37,23 @@ struct Ledger {
     uint32_t rights;
     /// The latest that is known to have the content which it was opened with.
     Version version;
+    /// The owner of its content's runs.
+    uint64_t given;
     /// The fingerprint of its seal.
     std::optional<Sha256> seal;
     /// It is a file that is read through the kernel's cache.
     bool uses_cache;
     /// LOCK_SH, LOCK_EX or zero.
     std::atomic<int> lock;
+  };
+
+  /// The checksums of neighbouring pages that the kernel has been given, and zero for the others.
+  struct Run {
+    static constexpr size_t kPages = 64;
+    uint64_t owner;
+    /// Its place in the file.
+    uint64_t number;
+    std::array<uint64_t, kPages> sums;
   };
 
   /// It lasts for as long as the process. `memory` is a memfd, which is empty for a new mount.
@@ -62,6 +73,10 @@ struct Ledger {
   std::atomic<uint32_t> record_bytes;
   /// Each follows its link and its length.
   std::array<char, size_t{256} << 20U> records;
+  std::atomic<uint64_t> last_given;
+  std::atomic<uint32_t> used_runs;
+  /// For 4 TiB.
+  std::array<Run, size_t{1} << 23U> runs;
 };
 
 /// Numbers the things that the kernel is to remember, so that every server understands them. Any

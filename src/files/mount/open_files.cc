@@ -29,14 +29,16 @@ bool is_up_to_date(Content& content, const Version& found, const Rights& caller)
 
 }  // namespace
 
-OpenFiles::OpenFiles(const FuseConnection& kernel, Openings& openings, Records& records,
-                     Inodes& inodes, const Settings& settings)
+OpenFiles::OpenFiles(const FuseConnection& kernel, Ledger& ledger, Openings& openings,
+                     Records& records, Inodes& inodes, const Settings& settings)
     : kernel_(kernel),
       openings_(openings),
       records_(records),
       inodes_(inodes),
       node_(settings.run_dir),
-      sealer_(settings.sealer) {
+      sealer_(settings.sealer),
+      checksums_(ledger),
+      inherited_(checksums_.take_over(openings)) {
   for (const Ledger::Opening* opening : openings_.all()) {
     if (opening->uses_cache) inode_of(opening->node)->handles.insert(opening->handle);
   }
@@ -175,14 +177,17 @@ void OpenFiles::open(Ledger::Opening& opening, uint32_t thread) {
     }
   }
   if (!opening.uses_cache) {
-    content = std::make_shared<Content>(kernel_, 0, source.get(), caller, Content::Legacy{});
+    content =
+        std::make_shared<Content>(kernel_, checksums_, 0, source.get(), caller, Content::Legacy{});
   } else if (!content) {
-    content = std::make_shared<Content>(kernel_, node, source.get(), caller, take_legacy(*inode));
+    content = std::make_shared<Content>(kernel_, checksums_, node, source.get(), caller,
+                                        take_legacy(*inode));
     content->tell_size();
   }
   auto [seal, is_for_all] = find_seal(node, *content, caller);
   seal = content->join(caller, std::move(seal), is_for_all);
   opening.version = content->latest_version();
+  opening.given = content->given().id();
   if (seal) opening.seal = seal->fingerprint();
   auto file =
       std::make_shared<OpenFile>(node_, std::move(source), caller, content, std::move(seal));
@@ -208,7 +213,6 @@ std::shared_ptr<OpenFile> OpenFiles::at(uint64_t handle) {
   return open_anew(handle);
 }
 
-// The checksums have gone with the earlier server, so after a change only a seal admits pages.
 std::shared_ptr<OpenFile> OpenFiles::open_anew(uint64_t handle) try {
   const Ledger::Opening& opening = openings_.at(handle);
   const NodeId node = opening.node;
@@ -218,11 +222,11 @@ std::shared_ptr<OpenFile> OpenFiles::open_anew(uint64_t handle) try {
   std::shared_ptr<Content> content;
   if (const std::scoped_lock lock(mutex_); opening.uses_cache) content = inode->content;
   if (!content) {
-    const auto own = std::make_shared<Content>(kernel_, opening.uses_cache ? node : 0, source.get(),
-                                               opener, Content::Legacy{});
-    own->inherit(opening.version);
+    const auto own = std::make_shared<Content>(kernel_, checksums_, opening.uses_cache ? node : 0,
+                                               source.get(), opener, Content::Legacy{});
     const std::scoped_lock lock(mutex_);
     const bool is_shared = openings_.at(handle).uses_cache;
+    own->inherit(opening.version, inherited_.at(handle));
     if (is_shared && !inode->content) inode->content = own;
     content = is_shared ? inode->content : own;
   }
@@ -244,6 +248,7 @@ std::shared_ptr<OpenFile> OpenFiles::release(Ledger::Opening& opening) {
   std::shared_ptr<Content> closed;
   const std::scoped_lock lock(mutex_);
   const auto file = files_.extract(opening.handle);
+  inherited_.erase(opening.handle);
   if (opening.uses_cache) {
     const std::shared_ptr<Inode>& inode = cached_.at(opening.node);
     inode->handles.erase(opening.handle);

@@ -15,8 +15,8 @@ namespace pagelend::mount {
 class OpenFiles {
  public:
   /// It takes over an earlier server's openings, and starts a thread that lasts for ever.
-  OpenFiles(const FuseConnection& kernel, Openings& openings, Records& records, Inodes& inodes,
-            const Settings& settings);
+  OpenFiles(const FuseConnection& kernel, Ledger& ledger, Openings& openings, Records& records,
+            Inodes& inodes, const Settings& settings);
 
   /// Fills in a reserved opening, and publishes it. `thread` is the caller, or zero.
   void open(Ledger::Opening& opening, uint32_t thread);
@@ -66,7 +66,10 @@ class OpenFiles {
   Inodes& inodes_;
   NodeStreams node_;
   uid_t sealer_;
+  Checksums checksums_;
   std::mutex mutex_;
+  /// By the handles of an earlier server's openings.
+  std::map<uint64_t, std::shared_ptr<Given>> inherited_;
   std::unordered_map<NodeId, std::shared_ptr<Inode>> cached_;
   std::map<uint64_t, std::shared_ptr<OpenFile>> files_;
   /// The inode for which each thread has last been given ESTALE. All threads outside this process's
