@@ -87,6 +87,7 @@ void Leases::lapse(const SetId& set, Lease& lease) {
 }
 
 void Leases::expire() {
+  const size_t at_first = pages_.size();
   for (auto lease = leases_.begin(); lease != leases_.end();) {
     if (lease->second.end != kGivenUp && lease->second.end <= context_.now() &&
         context_.now() < lease->second.heard + kLongestSilence) {
@@ -100,12 +101,12 @@ void Leases::expire() {
     const size_t before = pages_.size();
     const bool gone = pages_.erase_some(lease->first, kPagesErasedAtOnce);
     if (lease->second.end != kGivenUp) abandoned_ += before - pages_.size();
-    if (!gone) {
-      expire_.no_later_than(context_.now() + kBetweenSlices);
-      return;
+    if (gone) {
+      lapsed_.forget(lease->first);
+      lease = leases_.erase(lease);
     }
-    lapsed_.forget(lease->first);
-    lease = leases_.erase(lease);
+    if (!gone || at_first - pages_.size() >= kPagesErasedAtOnce)
+      return expire_.no_later_than(context_.now() + kBetweenSlices);
   }
 }
 

@@ -16,6 +16,8 @@ constexpr size_t kLeastBytesForHugePages = size_t{2} << 30U;
 constexpr Arena::Cell kSmallExtent = 32;
 /// Faults are served between turns.
 constexpr size_t kMovedInTurn = 256;
+/// A multiple of every extent. The kernel takes up to a millisecond for them.
+constexpr size_t kReleasedInTurn = 1024;
 constexpr size_t kOfferedAtOnce = 32;
 constexpr Duration kOfferDelay = 20ms;
 
@@ -103,10 +105,11 @@ void DenseArena::pack() {
     taken_.pop_back();
     moved_(*from, to);
   }
-  if (left == 0) pack_.next_turn();
   if (taken_.size() == taken_count_) gaps_ = std::vector<Cell>();
   const size_t needed = round_up(taken_.size(), extent_);
-  release(needed, std::exchange(touched_, needed));
+  const size_t kept = std::max(needed, touched_ - std::min(touched_, kReleasedInTurn));
+  release(kept, std::exchange(touched_, kept));
+  if (left == 0 || kept > needed) pack_.next_turn();
 }
 
 void DenseArena::offer_written() {

@@ -77,6 +77,16 @@ TEST_P(Hosting, ScatteredPagesThatLeaveReturnWholeExtents) {
   for (const PageIndex index : by_age) EXPECT_LT(address_of(index), base + 1024 * kPageBytes);
 }
 
+TEST_P(Hosting, MemoryIsReturnedInSlices) {
+  for (PageIndex index = 0; index < 8192; ++index) put(index);
+  std::byte* base = address_of(0);
+  ASSERT_TRUE(pages.erase_some(kSet, 8192));
+  timers.fire_due();
+  EXPECT_GT(resident_pages(base), 4096);
+  settle();
+  EXPECT_EQ(resident_pages(base), 0);
+}
+
 TEST_P(Hosting, WipingReturnsMemoryAtOnceAndSparesThePagesThatStay) {
   for (PageIndex index = 0; index < 4096; ++index) put(index);
   std::byte* base = address_of(0);
