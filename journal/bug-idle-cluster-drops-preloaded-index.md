@@ -1,6 +1,6 @@
 # Idle cluster drops preloaded index
 
-**Open.** Found by the tester of indexes. Runs that showed it: 3 of 3, control 0 of 3.
+**Fixed.** Found by the tester of indexes. Runs that showed it: 3 of 3, control 0 of 3.
 
 **How it showed.** On a cluster with no job at all, an index that takes over three quarters of the lenders' memory cannot be preloaded, or loses a quarter within seconds.
 
@@ -10,6 +10,6 @@ It fits, so it should load, and "an index that nobody uses stays while the clust
 
 **Cause,** from reading the code of 0.4.0: src/core/directory/holdings.cc:225 drops a set that has served nothing for four epochs whenever under a quarter of the pool is free (src/core/epochs/budget.cc:283). It asks neither whether anybody wants the memory, nor whether the set is just being loaded.
 
-**A possible fix,** not yet tried: count an arriving run as use, and make way only while some node reports demand.
+**Fix.** A set makes way only while the plan shows demand, stale pages or no free memory, and not within four epochs of a run's arrival. A preload that finds no room now asks for it in any cluster, 32 members an epoch, since it can no longer count on a free quarter. Any demand at all still cuts an unused index down until a quarter is free.
 
-**Test.** `tests/bugs/indexes/idle-cluster-drops-preloaded-index.py` is expected to fail.
+**Test.** `Unused.ItStaysOnFullLendersWhileNobodyWantsTheirMemory`. In the tester's case all 420 MiB stay.

@@ -8,6 +8,6 @@ Found by the tester of the fixes for mounts and preloads.
 
 **Fix.** If a part is missing, it loads the files once more, and counts them all again.
 
-**What is left.** A second loss during that last count still fails it. Under the same faults, 1 of 449 preloads of one file failed too. By reading, the homes dropped a paused holder between two passes while it was still a member, which passes for a file that is too big. A preload that has loaded nothing no longer concludes that. No test reaches that moment.
+**The second fix.** A second loss during that last count still failed it, and so did 1 of 449 preloads of one file. Each gave up after a fixed number of short counts, and blamed a lack of room. A preload now asks placement. While memory is free, it loads again up to 15 times, for a file and for a folder, and outlasts two stalls. If it gives up then, it says that nodes or links keep failing. With under a quarter of the memory free, a loss still passes for a lack of room.
 
-**Test.** `test_a_preload_outlasts_a_death_between_two_files`.
+**Test.** `test_a_preload_outlasts_a_death_between_two_files` and `Unused.APreloadOutlastsALossBeforeEachOfSeveralCounts`. No test has a second loss in a folder's last count.

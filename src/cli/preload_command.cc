@@ -97,6 +97,35 @@ std::string preload(const fs::path& run_dir, const fs::path& path, PreloadStep s
   }
 }
 
+using Failures = std::vector<std::pair<IndexFiles::File, std::runtime_error>>;
+
+/// A lender may have died since these were loaded, or later ones may have displaced the first.
+Failures make_sure_of(const fs::path& run_dir, const std::vector<IndexFiles::File>& loaded) {
+  constexpr int kMaxReloads = 15;
+  const auto ask_again = [&](std::string_view text) {
+    Failures failures;
+    for (const IndexFiles::File& file : loaded) {
+      try {
+        preload(run_dir, file.real, PreloadStep::load, text, [](uint64_t) {});
+      } catch (const std::runtime_error& error) {
+        failures.emplace_back(file, error);
+        if (text != pager::kOnlyCount) break;
+      }
+    }
+    return failures;
+  };
+  const auto is_loss = [](const auto& failure) {
+    return std::string_view(failure.second.what()).starts_with(pager::kKeptLosing);
+  };
+  Failures missing = ask_again(pager::kOnlyCount);
+  for (int reloads = 0; !missing.empty() && reloads < kMaxReloads; ++reloads) {
+    const bool have_loaded = ask_again({}).empty();
+    missing = ask_again(pager::kOnlyCount);
+    if (!have_loaded || !std::ranges::all_of(missing, is_loss)) break;
+  }
+  return missing;
+}
+
 bool preload_all(const PreloadOptions& options, const std::vector<std::string>& arguments) {
   const fs::path run_dir = options.target.run_dir();
   IndexFiles found = find_index_files(arguments, "preload");
@@ -125,24 +154,7 @@ bool preload_all(const PreloadOptions& options, const std::vector<std::string>& 
       fail(file, error);
     }
   }
-  const auto ask_again = [&](const IndexFiles::File& file,
-                             std::string_view text) -> std::optional<std::runtime_error> {
-    try {
-      preload(run_dir, file.real, PreloadStep::load, text, [](uint64_t) {});
-      return std::nullopt;
-    } catch (const std::runtime_error& error) {
-      return error;
-    }
-  };
-  const auto count = [&](const auto& file) { return ask_again(file, pager::kOnlyCount); };
-  // A lender may have died since, or later files may have displaced those that have no pin.
-  if (std::ranges::all_of(loaded, std::not_fn(count))) return found.is_complete;
-  for (const IndexFiles::File& file : loaded) {
-    if (ask_again(file, {})) break;
-  }
-  for (const IndexFiles::File& file : loaded) {
-    if (const auto error = count(file)) fail(file, *error);
-  }
+  for (const auto& [file, error] : make_sure_of(run_dir, loaded)) fail(file, error);
   return found.is_complete;
 }
 

@@ -84,7 +84,6 @@ def test_a_full_disk_ends_no_job_that_needs_no_more_of_it(start_cluster):
     assert_goes_on(large, "\n", "right\n")
 
 
-@bug("preload-fails-on-a-slow-network", "cannot preload", race=True)
 def test_an_index_is_preloaded_at_round_trips_of_100_ms(start_cluster, index):  # noqa: F811
     far = start_cluster(3, memory="32M", disk="none", net_delay="100ms")
     index.write_bytes(os.urandom(16 * MIB))

@@ -39,7 +39,6 @@ def test_status_lists_sixty_pinned_files(site, work):  # noqa: F811
     assert len(indexes(site)) == 60, "pinned files are missing"
 
 
-@pytest.mark.open_bug("unpin-is-not-saved", "the pin is back", race=True)
 def test_a_confirmed_unpin_on_a_full_disk_outlasts_a_restart(small_disk, site, work):  # noqa: F811
     with stopped(site, 0):
         site.configure(0, store_dir=str(small_disk / "store"))
@@ -56,7 +55,6 @@ def test_a_confirmed_unpin_on_a_full_disk_outlasts_a_restart(small_disk, site, w
     assert figure_of(site, MIB, "pinned_bytes") == 0, "the pin is back"
 
 
-@pytest.mark.open_bug("restart-pins-what-does-not-fit", "too big, and pinned", race=True)
 def test_a_restart_pins_no_replacement_that_did_not_fit(site, work):  # noqa: F811
     pin(site, put_index(site.program, work / "index", MIB))
     put_index(site.program, work / "index", size := 200 * MIB)
@@ -67,7 +65,6 @@ def test_a_restart_pins_no_replacement_that_did_not_fit(site, work):  # noqa: F8
     assert figure_of(site, size, "pinned_bytes") == 0, "it is too big, and pinned"
 
 
-@pytest.mark.open_bug("pin-waits-out-an-old-pause", "nothing is loaded", race=True)
 def test_a_replacement_is_loaded_soon_though_earlier_loads_failed(site, work):  # noqa: F811
     pin(site, put_index(site.program, work / "index", 60 * MIB))
     for lender in LENDERS:

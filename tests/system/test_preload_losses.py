@@ -93,7 +93,6 @@ def test_short_reads_at_random_places_do_not_fill_the_node(start_cluster, work):
     assert cluster.nodes()[0]["index_read_bytes"] > 0
 
 
-@pytest.mark.open_bug("one-cut-link-fails-a-preload", "have room for only", race=True)
 def test_a_lender_counts_that_only_the_others_can_reach(start_cluster, work):
     cluster = start_cluster(6, memory="64M", disk="none", epoch="500ms")
     index = sealed_index(cluster, work, 8 * MIB)

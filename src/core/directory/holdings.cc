@@ -109,6 +109,7 @@ void Holdings::add(const SetId& set, Run run) {
   overdue_.erase({set, run});
   if (sets_[set].shards[id.number].runs.try_emplace(run).second) {
     changed(id);
+    sets_.at(set).grew = context_.now();
     grown_.insert(id);
     repeat_.no_later_than(context_.now() + kRepeatAfter);
     look_for_wiped_.no_later_than(context_.now() + kBetweenLooks);
@@ -233,7 +234,8 @@ void Holdings::end_epoch() {
     held.load.before = std::exchange(held.load.now, 0);
     held.idle_epochs = held.load.before == 0 ? held.idle_epochs + 1 : 0;
     if (held.idle_epochs >= kEpochsToUnused && !dropping && placement_.scarce() &&
-        !lender_.is_mostly_free())
+        (placement_.in_demand() || placement_.full()) &&
+        context_.now() >= held.grew + kEpochsToUnused * epoch_ && !lender_.is_mostly_free())
       make_way(set, held);
     if (behind) continue;
     const auto next = held.shards.upper_bound(held.last_reminded);
@@ -251,7 +253,8 @@ void Holdings::end_epoch() {
 }
 
 // No lease ends a shared set, and owners load nothing in bulk while memory is scarce. So a set that
-// nobody uses gives up a quarter of its runs each epoch until that is over.
+// nobody uses gives up a quarter of its runs each epoch, until that is over, or some memory is free
+// and nobody wants it.
 void Holdings::make_way(const SetId& set, const HeldSet& held) {
   if (store(set) != nullptr || pinned_.contains(set)) return;
   std::vector<Run> runs;

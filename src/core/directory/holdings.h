@@ -75,6 +75,7 @@ class Holdings final : Lender::Sharing {
     std::map<uint32_t, HeldShard> shards;
     Served load;
     uint32_t idle_epochs = 0;
+    Time grew;
     uint32_t last_reminded = 0;
     Label label;
   };

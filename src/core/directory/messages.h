@@ -152,8 +152,8 @@ struct PinnedSetShrank {
   static auto fields(auto& self) { return std::tie(self.set); }
 };
 
-/// From a preload that finds no place, though memory is not scarce: all that is free is its own
-/// node's. A full lender then gives up some of the other sets that nobody uses.
+/// From a preload that finds no place. A full lender then gives up some of the other sets that
+/// nobody uses.
 struct MakeWay {
   static constexpr uint8_t kType = 77;
   static constexpr bool kIsReply = false;

@@ -8,8 +8,11 @@ constexpr Duration kBetweenSteps = 5ms;
 constexpr Run kRunsAtOnce = 128;
 /// Lenders offer more room with each epoch, and stale pages give way after a few.
 constexpr int kEpochsOfPatience = 4;
-constexpr int kMaxPasses = 6;
-/// In a larger cluster, one node's free memory cannot hide that the others are full.
+/// What is lost is loaded again, but less often where there is little hope.
+constexpr int kMaxPasses = 32;
+constexpr int kMaxShortages = 3;
+constexpr int kMaxStalls = 3;
+/// In each epoch.
 constexpr size_t kMostAskedForRoom = 32;
 
 }  // namespace
@@ -40,7 +43,7 @@ bool Preload::is_held(Run run) {
   hints_.drop_guesses(run);
   return std::ranges::any_of(hints_.holders(run), [this](const Peer& holder) {
     return homes_.is_member(holder) &&
-           (loads() || believes_homes_ || links_.heard_since(holder, pass_began_));
+           (loads() || believed_.contains(holder) || links_.heard_since(holder, pass_began_));
   });
 }
 
@@ -53,6 +56,15 @@ bool Preload::awaits_holder(Run run) {
     awaits = true;
   }
   return awaits;
+}
+
+bool Preload::believe_the_silent() {
+  const size_t before = believed_.size();
+  for (const Peer& holder : asked_) {
+    if (homes_.is_member(holder) && !links_.heard_since(holder, pass_began_))
+      believed_.insert(holder);
+  }
+  return believed_.size() > before;
 }
 
 void Preload::step() {
@@ -71,7 +83,7 @@ void Preload::step() {
   const Duration patience = !loads() && is_known(next_) ? 3 * patience_ : patience_;
   if (timers_.now() > advanced_ + patience && !awaits_read) {
     // A holder that is still a member answers the others. The count begins again.
-    if (!loads() && is_known(next_) && !std::exchange(believes_homes_, true)) return begin_pass();
+    if (is_known(next_) && believe_the_silent()) return begin_pass();
     has_stalled_ = true;
     return end_pass();
   }
@@ -86,13 +98,15 @@ void Preload::step() {
 
 void Preload::ask_for_room() {
   if (timers_.now() < std::max(advanced_, asked_for_room_) + epoch_ ||
-      borrowing_.placement.scarce() || borrowing_.placement.would_place(kAgeBuckets - 1) ||
-      homes_.members().size() > kMostAskedForRoom) {
+      borrowing_.placement.would_place(kAgeBuckets - 1)) {
     return;
   }
   asked_for_room_ = timers_.now();
-  for (const Peer& member : homes_.members())
-    borrowing_.context.router.send(member, MakeWay{layout_.set()});
+  const std::vector<Peer>& members = homes_.members();
+  for (size_t left = std::min(members.size(), kMostAskedForRoom); left > 0; --left) {
+    borrowing_.context.router.send(members[next_asked_for_room_++ % members.size()],
+                                   MakeWay{layout_.set()});
+  }
 }
 
 void Preload::end_pass() {
@@ -104,7 +118,11 @@ void Preload::end_pass() {
         [this](const Peer& holder) { return links_.heard_since(holder, pass_began_); });
     const bool is_too_big = std::exchange(members_, homes_.members()) == homes_.members() &&
                             all_answer && has_lacked_ && pages_ < layout_.pages() / 8 * 7;
-    is_over_ = pages_ == layout_.pages() || is_too_big || has_stalled_ || pass_ == kMaxPasses;
+    const bool has_stalled = std::exchange(has_stalled_, false);
+    lacks_room_ = !finds_room(borrowing_.placement);
+    is_over_ = pages_ == layout_.pages() || pass_ == kMaxPasses ||
+               (lacks_room_ && (is_too_big || has_stalled || ++shortages_ == kMaxShortages)) ||
+               (has_stalled && (claims_.has_failed() || ++stalls_ == kMaxStalls));
   }
   if (is_over_) step_.cancel();
   begin_pass();

@@ -19,6 +19,11 @@ class Preload {
   bool is_over() const { return is_over_; }
   /// The pages that have been found in memory.
   PageIndex pages() const { return pages_; }
+  /// Why it has stopped short. If not, nodes or links kept failing.
+  bool lacks_room() const { return lacks_room_; }
+  static bool finds_room(Placement& placement) {
+    return !placement.scarce() && placement.would_place(kAgeBuckets - 1);
+  }
 
  private:
   void step();
@@ -30,6 +35,8 @@ class Preload {
   bool is_held(Run run);
   /// Asks the run's holders for a sign of life, and says whether any is still a member.
   bool awaits_holder(Run run);
+  /// False if it believes them all already.
+  bool believe_the_silent();
 
   Borrowing& borrowing_;
   Timers& timers_;
@@ -51,8 +58,13 @@ class Preload {
   PageIndex pages_ = 0;
   /// Those that this pass has asked.
   std::set<Peer> asked_;
-  /// Silent members are counted too, once it has waited for one in vain.
-  bool believes_homes_ = false;
+  /// Silent members that it has waited for in vain. They count while their homes name them.
+  std::set<Peer> believed_;
+  size_t next_asked_for_room_ = 0;
+  /// The counts that have found memory short, and whether the last did.
+  int shortages_ = 0;
+  bool lacks_room_ = false;
+  int stalls_ = 0;
   bool has_lacked_ = false;
   bool has_stalled_ = false;
   bool is_over_ = false;

@@ -51,6 +51,7 @@ class Budget final : public Placement {
   bool plans_for(const Peer& lender) const override;
   double free_part() const override;
   bool scarce() const override;
+  bool in_demand() const override { return totals_.demand > 0 || totals_.stale > 0; }
   bool frees_duplicates() const override;
   bool full() const override;
   bool fleeting() const override { return fleeting_; }

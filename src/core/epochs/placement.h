@@ -54,6 +54,8 @@ class Placement {
 
   /// Whether idle memory is short, so that nothing should be lent that can do without.
   virtual bool scarce() const = 0;
+  /// Whether any node has lately had pages to lend.
+  virtual bool in_demand() const { return true; }
   /// Whether a fetch should free the lender's copy. Keeping it saves a push, which is worth more
   /// than a page that nobody uses.
   virtual bool frees_duplicates() const { return scarce(); }

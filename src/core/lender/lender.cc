@@ -110,10 +110,11 @@ size_t Lender::forsaken() const { return leases_.lapsed(kForsakenAfter); }
 
 void Lender::drop_forsaken() { leases_.abandon(kRunPages, kForsakenAfter); }
 
-// No link carries such pages, so they use none of the intake.
+// No link carries such pages, so they use none of the intake. Their holder may only be cut off, so
+// they leave an eighth of the memory free.
 bool Lender::can_inherit() const {
   return sharing_ != nullptr && terms_.intake > 0 && memory_.awaited() == 0 &&
-         memory_.room_to_host() >= terms_.keep_free + terms_.slack + kRunPages;
+         memory_.room_to_host() >= terms_.keep_free + pages_.size() / 7 + 2 * kRunPages;
 }
 
 void Lender::inherit(const HostedPages::Key& key, Bytes page) {

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kMinInterval = 3ms;
 constexpr Duration kMaxInterval = 13ms;
 constexpr Duration kMaxPatience = 45ms;
+/// These two grow for a longer path, up to this round trip.
+constexpr Duration kLongestPath = 250ms;
 constexpr uint8_t kProbesToSilent = 3;
 constexpr uint8_t kProbesToLost = 7;
 constexpr uint8_t kProbesToBackOff = 11;
@@ -118,6 +120,12 @@ void Links::answered_after_all(const Peer& peer) {
   link.smoothed = std::max(link.smoothed, waited);
 }
 
+// On a long path every request is given up, so none would ever be timed.
+void Links::timed_after_all(const Peer& peer, Duration round_trip) {
+  if (links_[peer].shortest == Duration::max() && round_trip <= kLongestPath)
+    timed(peer, round_trip);
+}
+
 bool Links::is_slow(const Peer& peer) const {
   const auto found = links_.find(peer);
   return found != links_.end() && found->second.late_in_row == kLateToSlow;
@@ -154,8 +162,13 @@ Duration Links::patience(const Peer& peer) const {
   const auto found = links_.find(peer);
   if (found == links_.end()) return kMinInterval;
   const Link& link = found->second;
-  return std::clamp(2 * link.smoothed + 4 * link.deviation, kMinInterval,
-                    std::clamp(link.smoothed * 3 / 2, kMaxInterval, kMaxPatience));
+  return std::max(path(link) * 5 / 4,
+                  std::clamp(2 * link.smoothed + 4 * link.deviation, kMinInterval,
+                             std::clamp(link.smoothed * 3 / 2, kMaxInterval, kMaxPatience)));
+}
+
+Duration Links::path(const Link& link) {
+  return link.shortest > kLongestPath ? 0ms : link.shortest;
 }
 
 Health Links::health(const Link& link) {
@@ -166,8 +179,7 @@ Health Links::health(const Link& link) {
 // Silence is judged by the path's shortest round trip: a queue delays answers, but lets some
 // through.
 Duration Links::calm_interval(const Link& link) {
-  const Duration path = link.shortest == Duration::max() ? 0ms : link.shortest;
-  return std::clamp(2 * path + 1ms, kMinInterval, kMaxInterval);
+  return std::max(path(link) / 2, std::clamp(2 * path(link) + 1ms, kMinInterval, kMaxInterval));
 }
 
 void Links::note_wait(const Peer& peer, const Link& link) {
@@ -183,7 +195,8 @@ void Links::note_wait(const Peer& peer, const Link& link) {
 }
 
 Duration Links::probe_interval(const Link& link) const {
-  const Duration interval = context_.now() < congested_until_ ? kMaxInterval : calm_interval(link);
+  const Duration interval = std::max(
+      context_.now() < congested_until_ ? kMaxInterval : kMinInterval, calm_interval(link));
   return interval * (1U << static_cast<unsigned>(std::max(link.probes - kProbesToSilent, 0)));
 }
 

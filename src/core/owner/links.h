@@ -42,6 +42,8 @@ class Links {
   void late(const Peer& peer);
   /// It has answered a request that was repeated or given up.
   void answered_after_all(const Peer& peer);
+  /// The round trip of a request that was given up. It counts only if no other is known.
+  void timed_after_all(const Peer& peer, Duration round_trip);
   /// Whether its last few answers have all been late. It is then better to ask a mirror.
   bool is_slow(const Peer& peer) const;
   /// As `is_slow`, but now and then false, so that a request finds out whether it still is.
@@ -83,6 +85,7 @@ class Links {
 
   static Health health(const Link& link);
   static Duration calm_interval(const Link& link);
+  static Duration path(const Link& link);
   Duration probe_interval(const Link& link) const;
   void note_round_trip(Duration round_trip);
   void note_wait(const Peer& peer, const Link& link);

@@ -93,6 +93,8 @@ void PushClient::receive(const Peer& from, const PushedPages& reply) {
   if (push == pushes_.end() || push->second.lender != from) {
     links_.heard(from, reply.room, 0);
     links_.outward.turned_up(kMaxPagesInMessage);
+    const auto* given_up = std::ranges::find(given_up_, reply.ticket, &GivenUp::ticket);
+    if (given_up != given_up_.end()) links_.timed_after_all(from, context_.now() - given_up->sent);
     links_.answered_after_all(from);
     return;
   }
@@ -115,6 +117,7 @@ void PushClient::give_up(const std::function<bool(const Push&)>& hopeless) {
     const auto each = push++;
     if (!hopeless(each->second)) continue;
     window_.answered(each->second.pages, Duration::max());
+    given_up_.at(each->first % given_up_.size()) = {each->first, each->second.sent};
     finish(each, 0);
   }
 }

@@ -65,6 +65,12 @@ class PushClient {
   Ticket last_ticket_ = 0;
   std::deque<Pusher*> waiting_;
   PageLists<ReleasePages> releases_;
+  /// A push whose answer may still come.
+  struct GivenUp {
+    Ticket ticket = 0;
+    Time sent;
+  };
+  std::array<GivenUp, 64> given_up_{};
   Timer turns_;
   Timer expire_;
 };

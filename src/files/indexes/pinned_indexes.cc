@@ -11,7 +11,8 @@
 namespace pagelend::pager {
 namespace {
 
-/// In the store's folder. Each pin is its user's number, its path and a zero byte.
+/// In the store's folder. Each pin is its user's number, its path and a zero byte. The number
+/// has a plus sign if the file has not been seen to fit.
 constexpr const char* kFile = "pins";
 constexpr Duration kBetweenReviews = 2s;
 constexpr Duration kLongestPause = 30min;
@@ -35,7 +36,8 @@ struct Unpinned {
 
   uint64_t id = 0;
   uint64_t pins = 0;
-  static auto fields(auto& self) { return std::tie(self.id, self.pins); }
+  bool is_unsaved = false;
+  static auto fields(auto& self) { return std::tie(self.id, self.pins, self.is_unsaved); }
 };
 
 FileIdentity identity_at(const std::filesystem::path& path) {
@@ -81,16 +83,21 @@ PinnedIndexes::PinnedIndexes(Cache& cache, FileDisk& disk, BlockingPool& blockin
   Router& router = cache.context.router;
   router.on<Unpin>([this, &router](const Peer& from, const Unpin& order, Bytes) {
     const Taken taken = remove_own(order.id, order.path);
-    if (taken.undecided == 0) router.send(from, Unpinned{order.id, taken.pins});
+    if (taken.undecided == 0) router.send(from, Unpinned{order.id, taken.pins, taken.is_unsaved});
   });
   router.on<Unpinned>([this](const Peer& from, const Unpinned& answer, Bytes) {
     const auto removal = std::ranges::find(removals_, answer.id, &Removal::id);
-    if (removal != removals_.end() && removal->silent.erase(from) > 0) removal->pins += answer.pins;
+    if (removal == removals_.end() || removal->silent.erase(from) == 0) return;
+    removal->pins += answer.pins;
+    removal->is_unsaved |= answer.is_unsaved;
   });
   std::ifstream saved(disk.folder() / kFile);
   std::string path;
-  for (uid_t user = 0; pins_.size() < Pins::kMaxSets && std::getline(saved >> user, path, '\0');)
-    pins_[plain_path(path)] = {user, path};
+  for (uid_t user = 0; pins_.size() < Pins::kMaxSets;) {
+    const bool is_doubtful = saved.peek() == '+';
+    if (!std::getline(saved >> user, path, '\0')) break;
+    pins_[plain_path(path)] = {.user = user, .given_path = path, .has_had_index = is_doubtful};
+  }
   if (!pins_.empty()) review_.start_in(kBetweenReviews);
 }
 
@@ -102,7 +109,7 @@ bool PinnedIndexes::add(const std::string& given_path, std::shared_ptr<Index> in
   pin.user = user;
   pin.given_path = given_path;
   pin.real_path = index->name();
-  looked(path, Look{}, std::move(index));
+  looked(path, Look{}, std::move(index), true);
   pin.has_fitted = true;
   tell_holders();
   awaiting_save_.push_back(std::move(saved));
@@ -151,7 +158,7 @@ void PinnedIndexes::look_at(const std::string& path, Pin& pin) {
 // NOLINTEND(*NewDeleteLeaks)
 
 void PinnedIndexes::looked(const std::string& path, std::optional<Look> look,
-                           std::shared_ptr<Index> index) {
+                           std::shared_ptr<Index> index, bool has_fitted) {
   const auto found = pins_.find(path);
   if (found == pins_.end()) return;
   Pin& pin = found->second;
@@ -160,8 +167,12 @@ void PinnedIndexes::looked(const std::string& path, std::optional<Look> look,
   pin.opened_as = *look;
   if (index) pin.device = index->seal().device();
   const auto set = index ? std::optional(index->shared()->layout().set()) : std::nullopt;
-  if (std::exchange(pin.set, set) != set && set)
-    pin.has_fitted = !std::exchange(pin.has_had_index, true);
+  if (std::exchange(pin.set, set) != set && set) {
+    pin.has_fitted = !std::exchange(pin.has_had_index, true) || has_fitted;
+    pin.pause = {};
+    pin.next_try = {};
+    if (!pin.has_fitted) save();
+  }
   if (pin.index == index) return;
   pin.preload.reset();
   pin.index = std::move(index);
@@ -170,15 +181,19 @@ void PinnedIndexes::looked(const std::string& path, std::optional<Look> look,
 
 void PinnedIndexes::keep_whole(Pin& pin) {
   SharedSet& set = *pin.index->shared();
+  // What is pinned stays, so such a try is not wasted.
+  const bool has_new_room =
+      pin.has_fitted && pin.lacked_room && Preload::finds_room(cache_.epochs.placement());
   if (pin.preload) {
     if (!pin.preload->is_over()) return;
+    pin.lacked_room = pin.preload->lacks_room() && !set.has_failed_to_load();
     pin.is_whole = std::exchange(pin.preload, nullptr)->pages() == set.layout().pages();
-    pin.has_fitted |= pin.is_whole;
+    if (pin.is_whole && !std::exchange(pin.has_fitted, true)) save();
     pin.pause = pin.is_whole ? 0s : std::clamp(2 * pin.pause, kBetweenReviews, kLongestPause);
     pin.next_try = cache_.context.now() + pin.pause;
     // An index loads nothing more after one bad read.
     if (!pin.is_whole && set.has_failed_to_load() && pin.opened_as != Look{}) pin.index.reset();
-  } else if (cache_.context.now() >= pin.next_try &&
+  } else if ((has_new_room || cache_.context.now() >= pin.next_try) &&
              (cache_.directory.pins().take_doubt(set.layout().set()) || !pin.is_whole)) {
     pin.preload = set.preload();
   }
@@ -198,7 +213,7 @@ PinnedIndexes::Taken PinnedIndexes::remove_own(uint64_t id, const std::string& p
   if (removed_.size() == kRememberedRemovals) removed_.pop_front();
   const auto& taken = removed_.emplace_back(std::make_shared<Taken>(Taken{id}));
   taken->pins = std::erase_if(pins_, [&](auto& pin) { return lies_in({path}, pin.first); });
-  if (taken->pins > 0) tell_of_removal();
+  if (taken->pins > 0) tell_of_removal(taken);
   for (const auto& [name, pin] : pins_) {
     if (lies_in({path}, pin.real_path)) remove_if_it_leads_to(path, pin, taken);
   }
@@ -214,14 +229,19 @@ void PinnedIndexes::remove_if_it_leads_to(const std::string& path, const Pin& pi
     --taken->undecided;
     if (!real.empty() && !lies_in({path}, real.native())) return;
     taken->pins += pins_.erase(name);
-    tell_of_removal();
+    tell_of_removal(taken);
   };
   ++taken->undecided;
   blocking_.fetch(pin.user, follow, lifetime_.guard(decide), BlockingPool::Place::on(pin.device));
 }
 // NOLINTEND(*NewDeleteLeaks)
 
-void PinnedIndexes::tell_of_removal() {
+void PinnedIndexes::tell_of_removal(const std::shared_ptr<Taken>& taken) {
+  ++taken->undecided;
+  awaiting_save_.emplace_back([taken](std::error_code error) {
+    --taken->undecided;
+    taken->is_unsaved = static_cast<bool>(error);
+  });
   tell_holders();
   cache_.directory.pins().tell_anew();
   save();
@@ -237,7 +257,7 @@ void PinnedIndexes::remove(const std::string& path, Removed done) {
 void PinnedIndexes::ask_for_removals() {
   for (auto removal = removals_.begin(); removal != removals_.end();) {
     if (removal->silent.empty() || removal->rounds++ == kMostAsks) {
-      removal->done(removal->pins);
+      removal->done(removal->pins, removal->is_unsaved);
       removal = removals_.erase(removal);
       continue;
     }
@@ -257,7 +277,10 @@ void PinnedIndexes::write_file() {
   if (is_saving_ || !std::exchange(is_unsaved_, false)) return;
   is_saving_ = true;
   std::string text;
-  for (const auto& [path, pin] : pins_) text += std::to_string(pin.user) + pin.given_path + '\0';
+  for (const auto& [path, pin] : pins_) {
+    if (pin.has_had_index && !pin.has_fitted) text += '+';
+    text += std::to_string(pin.user) + pin.given_path + '\0';
+  }
   const auto done = [this, waiting = std::exchange(awaiting_save_, {})](std::error_code error) {
     if (error && error != last_error_)
       spdlog::warn("the pins could not be saved: {}", error.message());

@@ -17,8 +17,9 @@ class PinnedIndexes {
   /// holds all the same, and is saved once that works.
   using Saved = std::function<void(std::error_code)>;
   bool add(const std::string& given_path, std::shared_ptr<Index> index, uid_t user, Saved saved);
-  /// Removes every node's pins of that file, or in that folder. `done` later gets their number.
-  using Removed = std::function<void(uint64_t)>;
+  /// Removes every node's pins of that file, or in that folder. `done` later gets their number, and
+  /// whether some node could not save its list.
+  using Removed = std::function<void(uint64_t, bool is_unsaved)>;
   void remove(const std::string& path, Removed done);
 
  private:
@@ -43,6 +44,7 @@ class PinnedIndexes {
     /// While it does not fit, each try waits for longer.
     Duration pause{};
     Time next_try{};
+    bool lacked_room = false;
     std::unique_ptr<Preload> preload;
   };
   struct Removal {
@@ -51,25 +53,28 @@ class PinnedIndexes {
     Removed done;
     std::set<Peer> silent;
     uint64_t pins = 0;
+    bool is_unsaved = false;
     int rounds = 0;
   };
-  /// What a removal has taken here, and for how many pins it is still following links.
+  /// What a removal has taken here, and how many links or saves it still waits for.
   struct Taken {
     uint64_t id = 0;
     uint64_t pins = 0;
     size_t undecided = 0;
+    bool is_unsaved = false;
   };
 
   void review();
   void look_at(const std::string& path, Pin& pin);
   /// Without `look`, the pin stays as it is.
-  void looked(const std::string& path, std::optional<Look> look, std::shared_ptr<Index> index);
+  void looked(const std::string& path, std::optional<Look> look, std::shared_ptr<Index> index,
+              bool has_fitted = false);
   void keep_whole(Pin& pin);
   void tell_holders();
   Taken remove_own(uint64_t id, const std::string& path);
   void remove_if_it_leads_to(const std::string& path, const Pin& pin,
                              const std::shared_ptr<Taken>& taken);
-  void tell_of_removal();
+  void tell_of_removal(const std::shared_ptr<Taken>& taken);
   void ask_for_removals();
   /// The list has changed.
   void save();

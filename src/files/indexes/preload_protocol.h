@@ -24,5 +24,7 @@ enum class PreloadStep : uint8_t {
 inline constexpr std::string_view kEndOfLinks = "/./";
 /// As the text of a `load`, it has the node only count what is in memory.
 inline constexpr const char* kOnlyCount = "count";
+/// How a refusal begins after which another try may succeed.
+inline constexpr std::string_view kKeptLosing = "nodes or links keep failing";
 
 }  // namespace pagelend::pager

@@ -68,9 +68,14 @@ void Preloads::opened(uint64_t id, std::shared_ptr<Index> index, const std::stri
 }
 
 void Preloads::unpin(uint64_t id, const std::string& path) {
-  pinned_.remove(path, [this, id](uint64_t removed) {
+  pinned_.remove(path, [this, id](uint64_t removed, bool is_unsaved) {
     if (!clients_.contains(id)) return;
     if (removed == 0) return refuse(id, "no node that is up has a pin there");
+    if (is_unsaved) {
+      return refuse(id,
+                    "the pin is off, but its node cannot save that: until it can, a restart brings "
+                    "the pin back");
+    }
     const Client client = std::move(clients_.extract(id).mapped());
     client.channel->send({.kind = job::Kind::accepted, .number = removed});
   });
@@ -94,12 +99,15 @@ void Preloads::report() {
 
 void Preloads::finish(uint64_t id) {
   Client& client = clients_.at(id);
+  const std::string reason = client.preload->lacks_room()
+                                 ? "the other nodes have room for"
+                                 : fmt::format("{}, so the other nodes have", kKeptLosing);
   const uint64_t bytes = std::exchange(client.preload, nullptr)->pages() * kPageBytes;
   if (bytes < client.index->bytes()) {
     return refuse(id, client.index->shared()->has_failed_to_load()
                           ? "it has changed, or its disk failed or returned other bytes"
-                          : fmt::format("the other nodes have room for only {} of its {}",
-                                        format_size(bytes), format_size(client.index->bytes())));
+                          : fmt::format("{} only {} of its {}", reason, format_size(bytes),
+                                        format_size(client.index->bytes())));
   }
   if (!client.pins) return accept(id);
   const auto saved = [this, id](std::error_code error) {

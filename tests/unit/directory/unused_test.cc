@@ -43,6 +43,38 @@ TEST_F(Unused, APreloadOutlastsALinkThatIsSlowerThanItsDisk) {
   EXPECT_EQ(load->pages(), kSetPages);
 }
 
+TEST_F(Unused, APreloadOutlastsRoundTripsOf100ms) {
+  world.network.conditions.one_way = 50ms;
+  start(1, 4);
+  world.run_for(5s);
+  EXPECT_EQ(preload(), kSetPages);
+}
+
+TEST_F(Unused, APreloadOutlastsALossBeforeEachOfSeveralCounts) {
+  start(1, 10);
+  nodes[0]->open();
+  const auto load = nodes[0]->set->preload();
+  const auto is_whole = [&] { return held() >= kSetPages || load->is_over(); };
+  for (int losses = 0; losses < 12 && world.run_until(is_whole, 1min); ++losses) {
+    Context& context = nodes[0]->host.context();
+    for (const auto& node : nodes)
+      context.router.send(node->host.peer(),
+                          DropRun{kSet, static_cast<pagelend::Run>(12 - losses)});
+    world.run_for(1ms);
+  }
+  EXPECT_TRUE(world.run_until([&] { return load->is_over(); }, 1min));
+  EXPECT_EQ(load->pages(), kSetPages);
+}
+
+TEST_F(Unused, ItStaysOnFullLendersWhileNobodyWantsTheirMemory) {
+  start(1, 2);
+  for (const size_t lender : {1, 2}) nodes[lender]->cache.memory.cap_hosted(kSetPages * 6 / 10);
+  world.run_for(2 * kEpoch);
+  ASSERT_EQ(preload(), kSetPages);
+  world.run_for(20 * kEpoch);
+  EXPECT_EQ(held(), kSetPages);
+}
+
 TEST_F(Unused, AHolderAnnouncesOneShardAnEpoch) {
   rest(4);
   size_t announced = 0;
