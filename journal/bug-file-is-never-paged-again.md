@@ -49,6 +49,16 @@ the three eighths. The cases `mprotect` and `shared_memory` of that test failed 
 Such a file now counts like one that the program has sent back. `test_a_small_program_hides_none_of_a_file_that_a_tracer_keeps_unpaged` was 5.5 MB over without that. The same is not done for a file whose
 replacement the kernel refuses, which keeps the 8 MiB.
 
-**KP1, open.** One `touch` takes a mapped file out of the limit until it is unmapped: 100 MiB on a node of 32. 0.3.0 paged it again. `MADV_PAGEOUT` on it is untried. Expected to fail: `test_a_job_stays_within_its_limit_with[written file]`. See [decide-in-mmap](decide-in-mmap.md), [checking-indexes](checking-indexes.md).
+**KP1, open.** One `touch` takes a mapped file out of the limit until it is unmapped: 100 MiB on a node of 32. 0.3.0 paged it again. Expected to fail: `test_a_job_stays_within_its_limit_with[written file]`. See [decide-in-mmap](decide-in-mmap.md), [checking-indexes](checking-indexes.md).
+
+`MADV_PAGEOUT` does not hold the limit. In a trial outside pagelend, processes hashed a mapping of 64 MiB for 2 s, and another paged it out every 10 ms if they had over 6 MiB of files. Three runs each:
+
+| Readers | Paged out | Peak of a process, MiB | Its passes |
+|---|---|---|---|
+| 1 | No | 67, 67, 67 | 94, 136, 117 |
+| 1 | Yes | 51, 40, 49 | 49, 45, 56 |
+| 4 | Yes | 67, 67, 67 | 108, 112, 134 |
+
+A reader outruns the looks, and the kernel leaves alone what several processes have mapped.
 
 **KP43, open.** The report misses peaks under 10 ms, and the files of all but the largest process. It polls `/proc`. Try a cgroup's own peak. Expected to fail: `test_the_report_has_a_short_peak`, `test_the_report_has_the_files_of_all_processes`.

@@ -11,4 +11,4 @@ Found by the tester of reads, in the [check of sealed indexes that fit](bug-fitt
 **A second cause.** Indexes that a job kept open used up the whole share too, as 100 did under a limit of 1,024. The first reproducer had both causes, and we blamed only the check.
 A local one now takes only from the share of small files. Beyond that, the node names the seal and keeps nothing, and the process reads and checks the file itself.
 
-**Test.** `test_indexes_that_fit_leave_descriptors_for_one_that_does_not`.
+**Test.** `test_indexes_that_fit_leave_descriptors_for_one_that_does_not`, and `test_an_index_that_the_node_has_no_room_for_is_still_checked`, whose job took damaged bytes before.

@@ -2,4 +2,4 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KE11, open.** A job is ended if a writer of its paged file waits 30 to 40 s while the daemon is away. The lease is shorter than `restart_wait`. It has no test yet.
+**KE11, open.** A job is ended if a writer of its paged file waits 30 to 40 s while the daemon is away. The lease is shorter than `restart_wait`. Expected to fail: `test_a_job_outlasts_a_writer_while_its_daemon_is_away`.

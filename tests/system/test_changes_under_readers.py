@@ -9,7 +9,7 @@ import sys
 import pytest
 import test_unchecked_reads as unchecked
 from pager_kit import TIMEOUT, run, run_job
-from reads_kit import CONTENT, overwrite
+from reads_kit import CONTENT, damage, overwrite, served, uncache
 from test_file_servers import mirror, pytestmark  # noqa: F401
 from test_unchecked_reads import COPIES, MAPS, PLACE, TARGETS, name_on_a_server
 
@@ -103,12 +103,29 @@ if os.fork():
     assert job.returncode == 0, errors
 
 
-@pytest.mark.parametrize("then", ["os.close(fd)", "pass"])
-def test_indexes_that_fit_leave_descriptors_for_one_that_does_not(start_cluster, work, then):
+@pytest.fixture
+def node(start_cluster):
+    """It has few descriptors."""
     node = start_cluster(1, memory="512M", disk="none")
     node.kill(0)
     restart = [node.program, "cluster", "restart", "--dir", node.dir, 0]
     assert run(["prlimit", "--nofile=400", *restart]).returncode == 0
+    return node
+
+
+def test_an_index_that_the_node_has_no_room_for_is_still_checked(node, work):
+    (work / "index").write_bytes(CONTENT)
+    node.call("seal", work / "index")
+    damage(node, work / "index", PLACE)
+    uncache(work / "index")
+    first = "fd = [os.open(sys.argv[1], 0) for _ in range(100)][-1]; assert os.read(fd, 9)"
+    job = unchecked.start(node, work / "index", first)
+    assert served(node) == 0
+    unchecked.assert_never_succeeds_with(CONTENT[PLACE : PLACE + 9], job)
+
+
+@pytest.mark.parametrize("then", ["os.close(fd)", "pass"])
+def test_indexes_that_fit_leave_descriptors_for_one_that_does_not(node, work, then):
     files = [work / f"index{number}" for number in range(41)]
     for file in files:
         file.write_bytes(b"x")

@@ -60,6 +60,15 @@ def test_a_debugged_job_holds_up_no_writer_of_its_file(cluster, index):
     assert touch.returncode == 0, "the writer was held up"
 
 
+@bug("writer-outwaits-the-daemon", "about to be written, and its node has no daemon")
+def test_a_job_outlasts_a_writer_while_its_daemon_is_away(cluster, index):
+    job, _ = start_peeker(cluster, index)
+    cluster.kill_daemon(0)
+    os.close(os.open(index, os.O_WRONLY))
+    cluster.restart(0)
+    assert_goes_on(job, "None\n", "97\n")
+
+
 @bug("jobs-end-with-their-holder", "the job was ended: .*daemon has stopped")
 def test_a_job_outlives_its_daemon_and_the_holder(cluster):
     job, _ = start_job(cluster, heap_command(32))
