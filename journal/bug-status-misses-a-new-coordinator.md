@@ -4,11 +4,11 @@
 
 **Cause.** A node names its coordinator by its own list of hosts, and by address if that list lacks it. `status` knew only names.
 
-**Fix.** `status` turns such an address into the name that its own list has. It costs nothing. An ordinary user's `status` and the monitor leave new nodes out until a restart, as the manual says.
+**Fix.** `status` turns such an address into the name that its own list has. It costs nothing.
 
 **Test.** `test_a_node_that_was_added_later_is_shown_as_the_old_ones_coordinator` fails without it.
 
 **A tester of this fix** found that it named the wrong node if one host's name was another's address. A name now goes first, which has no test.
-An ordinary user on a new node still sees no coordinator until the old nodes are restarted. That is open, and has no test.
 
-**KP83, open.** After nodes are added, an ordinary user's `status` misses them, and can show no coordinator. `hosts` is read only at the start. Expected to fail: `test_an_ordinary_user_sees_a_node_that_was_added`.
+**KP83, fixed.** After nodes were added, an ordinary user's `status` missed them, since a node asked only the `hosts` of its start. It now asks its members too, and calls them by address. The command gives them the names of its own list.
+`test_an_ordinary_user_sees_a_node_that_was_added` and the end of the test above fail without that. The monitor still reads `hosts` only at its start.

@@ -26,6 +26,12 @@ void Caller::require_admin() const {
   if (!is_admin()) throw std::runtime_error("only root or the node's own user may do that");
 }
 
+void AdminServer::Reply::ok_in_slices(Slices result) const {
+  result.front().insert(0, R"({"result":)");
+  result.back() += "}\n";
+  (*send_)(std::move(result));
+}
+
 struct AdminServer::Connection {
   enum class State : uint8_t { receiving, handling, transmitting };
 
@@ -34,8 +40,9 @@ struct AdminServer::Connection {
   ClientSocket socket;
   Caller caller;
   State state = State::receiving;
-  /// The request so far, and later what is left of the answer.
+  /// The request so far.
   std::string text;
+  Slices unsent;
   std::optional<Watch> watch;
   std::optional<Timer> timeout;
 };
@@ -113,12 +120,12 @@ void AdminServer::dispatch(const std::shared_ptr<Connection>& connection) {
   const std::string text = std::exchange(connection->text, {});
 
   Reply reply;
-  reply.send_ = std::make_shared<std::function<void(const Json&)>>(
-      [weak = std::weak_ptr(connection)](const Json& answer) {
+  reply.send_ = std::make_shared<std::function<void(Slices)>>(
+      [weak = std::weak_ptr(connection)](Slices answer) {
         const auto waiting = weak.lock();
         if (!waiting || waiting->state != Connection::State::handling) return;
         waiting->state = Connection::State::transmitting;
-        waiting->text = to_text(answer) + '\n';
+        waiting->unsent = std::move(answer);
         waiting->watch->set_events(EPOLLOUT);
         waiting->timeout->start_in(kClientTimeout);
       });
@@ -139,10 +146,12 @@ void AdminServer::dispatch(const std::shared_ptr<Connection>& connection) {
 
 void AdminServer::transmit(Connection& connection) {
   const int fd = connection.socket.get();
-  const ssize_t sent = send(fd, connection.text.data(), connection.text.size(), MSG_NOSIGNAL);
+  std::string& slice = connection.unsent.front();
+  const ssize_t sent = send(fd, slice.data(), slice.size(), MSG_NOSIGNAL);
   if (sent < 0 && errno == EAGAIN) return;
-  if (sent > 0) connection.text.erase(0, sent);
-  if (sent < 0 || connection.text.empty()) connections_.erase(fd);
+  if (sent > 0) slice.erase(0, sent);
+  if (slice.empty()) connection.unsent.pop_front();
+  if (sent < 0 || connection.unsent.empty()) connections_.erase(fd);
 }
 
 }  // namespace pagelend

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <deque>
 #include <filesystem>
 #include <map>
 
@@ -34,16 +35,22 @@ class AdminServer {
   /// For sending a request, and again for reading the answer.
   static constexpr Duration kClientTimeout = 5s;
 
+  using Slices = std::deque<std::string>;
+
   /// Answers one request. Only the first answer counts, and one that comes after the client or the
   /// server has gone is dropped.
   class Reply {
    public:
-    void ok(const Json& result = Json::object()) const { (*send_)({{"result", result}}); }
-    void fail(const std::string& message) const { (*send_)({{"error", message}}); }
+    void ok(const Json& result = Json::object()) const { ok_in_slices({to_text(result)}); }
+    /// For a long result, whose JSON has been written a slice at a time.
+    void ok_in_slices(Slices result) const;
+    void fail(const std::string& message) const {
+      (*send_)({to_text({{"error", message}}) + '\n'});
+    }
 
    private:
     friend class AdminServer;
-    std::shared_ptr<std::function<void(const Json&)>> send_;
+    std::shared_ptr<std::function<void(Slices)>> send_;
   };
 
   /// An exception from a handler becomes the client's error message.

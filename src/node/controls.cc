@@ -8,10 +8,7 @@
 namespace pagelend {
 
 Controls::Controls(Node& node, const swap::NodeShare& swap)
-    : node_(node),
-      swap_(swap),
-      expected_(node.cache),
-      survey_(node.loop.timers(), node.router, node.config.hosts) {
+    : node_(node), swap_(swap), expected_(node.cache) {
   node.router.on<StatusRequest>([this](const Peer& from, StatusRequest& request, Bytes) {
     const StatusReply reply{request, status_for_survey()};
     if (reply.status.size() <= StatusReply::kMaxStatusBytes) node_.router.send(from, reply);

@@ -12,8 +12,6 @@ class Controls {
  public:
   Controls(Node& node, const swap::NodeShare& swap);
 
-  void hosts_changed() { survey_.set_hosts(node_.config.hosts); }
-
  private:
   std::vector<JobFacts> jobs() const;
   Json status() const;
@@ -22,8 +20,8 @@ class Controls {
   Node& node_;
   const swap::NodeShare& swap_;
   ExpectedJobs expected_;
-  Survey survey_;
-  SurveyCallers callers_{node_.loop.timers(), survey_, node_.config};
+  SurveyCallers callers_{node_.loop.timers(), node_.router, node_.config,
+                         node_.cache.epochs.members()};
 };
 
 }  // namespace pagelend

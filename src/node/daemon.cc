@@ -117,7 +117,6 @@ struct Daemon {
                          node.cache.epochs.set_seeds(node.config.addresses());
                          node.cache.epochs.set_racks(node.config.racks());
                          node.volumes.set_seeds(node.config.addresses());
-                         controls.hosts_changed();
                        }};
   OwnCores own_cores{node};
   Watch end_on_signal;

@@ -17,6 +17,7 @@ namespace pagelend {
 namespace {
 
 constexpr Duration kAnswerTimeout = 1s;
+constexpr Duration kLookupPatience = 250ms;
 
 bool is_plain_text(const Json& value) {
   return value.is_string() &&
@@ -182,11 +183,44 @@ class Surveyor {
   LateNames late_names_;
 };
 
+/// A node calls members by their addresses if its own list of hosts has no name for them.
+Json combine_survey(const Json& survey, const Config& config) {
+  std::vector<std::string> names = survey.at("names");
+  Survey::Statuses statuses = survey.at("statuses");
+  statuses.resize(names.size());
+  const auto position_of = [&](const std::string& name) {
+    return static_cast<size_t>(std::ranges::find(names, name) - names.begin());
+  };
+  const std::vector<std::string> own = config.names();
+  const auto is_foreign = [&](const std::string& name) {
+    return std::ranges::count(own, name) == 0;
+  };
+  if (std::ranges::none_of(names, is_foreign)) return combine_statuses(names, statuses);
+  std::vector<Host> missing = config.hosts;
+  std::erase_if(missing, [&](const Host& host) {
+    const size_t at = position_of(host.name);
+    return at < names.size() && !statuses[at].empty();
+  });
+  NameLookups(missing).fill(missing, kLookupPatience);
+  for (const Host& host : missing) {
+    if (position_of(host.name) == names.size()) {
+      names.push_back(host.name);
+      statuses.emplace_back();
+    }
+    const size_t unnamed = position_of(dotted(host.address.host));
+    if (unnamed == names.size() || !is_foreign(names[unnamed])) continue;
+    statuses[position_of(host.name)] = std::move(statuses[unnamed]);
+    names.erase(names.begin() + static_cast<ptrdiff_t>(unnamed));
+    statuses.erase(statuses.begin() + static_cast<ptrdiff_t>(unnamed));
+  }
+  return combine_statuses(names, statuses, missing);
+}
+
 Json status_through_node(const Config& config) {
   try {
     const Json survey = admin_call(config.run_dir, "survey", Json::object(),
                                    Survey::kLeastInterval + kAnswerTimeout);
-    return combine_statuses(survey.at("names"), survey.at("statuses"));
+    return combine_survey(survey, config);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("{}. Without it, only a user who can read {} can ask the cluster", error.what(),
@@ -223,7 +257,6 @@ StatusSource site_status_source(const std::filesystem::path& config_file) {
   // While names are slow to resolve, this machine's node may know them already.
   return [config, lookups = std::make_shared<NameLookups>(config.hosts),
           network = StatusSource()]() mutable {
-    constexpr Duration kLookupPatience = 250ms;
     if (!lookups->fill(config.hosts, kLookupPatience)) {
       try {
         return status_through_node(config);

@@ -24,8 +24,7 @@ Survey::Survey(Timers& timers, Router& router, std::vector<Host> hosts, size_t p
 }
 
 void Survey::start(Done done) {
-  waiting_.push_back(std::move(done));
-  if (give_up_.running()) return;
+  done_ = std::move(done);
   ++number_;
   started_ = std::max(timers_.now(), started_ + kLeastInterval);
   statuses_.resize(hosts_.size());
@@ -64,8 +63,8 @@ void Survey::finish() {
   ask_.cancel();
   give_up_.cancel();
   questions_.clear();
-  const Statuses statuses = std::exchange(statuses_, {});
-  for (const Done& done : std::exchange(waiting_, {})) done(statuses);
+  Statuses statuses = std::exchange(statuses_, {});
+  std::exchange(done_, {})(statuses);
 }
 
 }  // namespace pagelend

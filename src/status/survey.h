@@ -33,7 +33,7 @@ class Survey {
  public:
   /// In the order of the hosts, and empty for a node that did not answer.
   using Statuses = std::vector<std::string>;
-  using Done = std::function<void(const Statuses&)>;
+  using Done = std::function<void(Statuses&)>;
 
   static constexpr Duration kTimeout = 700ms;
   /// Any user can ask for a survey, which takes the daemon's time, so this bounds that.
@@ -42,11 +42,10 @@ class Survey {
   /// Requests carry `padding` bytes more, to try whether large messages get through.
   Survey(Timers& timers, Router& router, std::vector<Host> hosts, size_t padding = 0);
 
-  /// The same hosts, with more addresses.
+  /// During a survey, only their addresses may change.
   void set_hosts(std::vector<Host> hosts) { hosts_ = std::move(hosts); }
 
-  /// Calls `done` once, within kTimeout of the survey's start. Callers share a survey that is under
-  /// way.
+  /// Calls `done` once, within kTimeout of the survey's start. One at a time.
   void start(Done done);
 
  private:
@@ -67,7 +66,7 @@ class Survey {
     uint32_t position;
   };
   std::deque<Question> questions_;
-  std::vector<Done> waiting_;
+  Done done_;
   Timer ask_;
   Timer give_up_;
 };

@@ -109,6 +109,11 @@ def test_a_node_that_was_added_later_is_shown_as_the_old_ones_coordinator(make_s
         return [node["coordinator"] for node in json.loads(status)["nodes"]]
 
     wait_for(lambda: coordinators() == [1, 1], "both to follow the new node", timeout=60)
+    # Without the key, it asks through the old node, as for an ordinary user.
+    late.site.configure(0, key_file=str(late.site.dir / "no-key"))
+    wait_for(lambda: coordinators() == [1, 1], "the old node to tell of the new one")
+    status = subprocess.check_output(late.on(0, "status", "--json"), cwd=late.site.dir)
+    assert [node["name"] for node in json.loads(status)["nodes"]] == ["late0", "late1"]
 
 
 # It gives lateN the address 127.0.0.N, and never answers for any other name.

@@ -41,7 +41,6 @@ def test_slurms_container_is_paged(as_user, work):  # noqa: F811
     assert done.stdout == "ran paged\n", done.stderr
 
 
-@bug("status-misses-a-new-coordinator", "the new node is missing")
 @needs_root
 def test_an_ordinary_user_sees_a_node_that_was_added(make_site, ordinary_user):
     grown = make_site(2, started=False)
