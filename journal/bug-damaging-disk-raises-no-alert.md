@@ -1,6 +1,6 @@
 # Damaging disk raises no alert
 
-**Open.** Found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 2.
+This was `damaging-disk-raises-no-alert`. Found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A backing store that returns wrong bits ends every paged job, and no tool of the operator's shows it.
 
@@ -10,8 +10,6 @@ That alert means "a backing store is full or failing, which ends jobs", and `sta
 
 **Cause,** from reading the code of 0.4.0: src/store/disk.cc:216 counts only requests that the kernel fails. A page that fails its checksum (src/store/scratch_file.cc:63) is counted nowhere.
 
-**A possible fix,** not yet tried: count those among the disk's errors.
+**Fix.** A page of a job or a volume that fails its checksum counts among the disk's errors. One whose slot was freed or rewritten during the read does not, or a sound disk could raise the alert.
 
-With CONTROL=1 the disk fails its reads openly.
-
-**Test.** `tests/bugs/site/damaging-disk-raises-no-alert.py` is expected to fail.
+**Tests.** `test_a_bad_disk_ends_the_job` and `VolumeTest.ADamagedPageIsHealedByWritingIt`.

@@ -11,6 +11,8 @@ The store has a copy of each promise, with the ids of the boot and of `run_dir`.
 
 **Cost.** A write without FUA waits for a second small write to `run_dir`. The first after each commit also waits for one to the store, which is not synced, but does wait while that is frozen.
 
-**What remains.** A store that is too full for the copy does without it. The copy has no length, so files that an earlier stop has left in the store for the same commit pass for all.
+**A store that is too full for the copy** at first did without it, and so hid the loss. Such a write is now saved before it is answered, from the volume's reserve. `test_nor_does_one_on_a_store_that_is_too_full_to_note_them` fails without that.
+
+**What remains.** The copy has no length, so files that an earlier stop has left in the store for the same commit pass for all.
 
 **Test.** `test_no_flush_confirms_writes_that_run_dir_has_lost` in `tests/system/test_volume_folders.py`.

@@ -8,6 +8,7 @@ This was `restart-skips-a-clones-lease`.
 
 **Fix.** A claim that finds its own commit without a note completes no round until the earlier leases have ended. So the first connection after such a restart waits 0.6 s. Doing that for every claim was rejected: two running twins would take the term from each other before either had served.
 
-**What remains.** A node that is killed again and opens the volume within that same 0.55 s finds the note, and does not wait.
+**A second restart** within that same 0.55 s found the note, and did not wait. Now no daemon serves a strict volume in the first 0.55 s after it has found it. A lease from before the note has ended by then. Later claims do not wait, so twins still settle.
+`QuorumTest.ARestartOutlastsTheLeasesThatBeganBeforeItsLastNote` fails without that. Two restarts of real nodes did not show it.
 
 **Test.** `test_a_flush_after_a_restart_outlasts_a_clones_lease` in `tests/system/test_volume_leases_and_shares.py`.

@@ -131,6 +131,9 @@ class Disk {
     throw std::runtime_error("the disk keeps no files");
   }
 
+  /// Counts as an error a read that succeeded, but gave other bytes than were written.
+  void note_damage() { ++counters_.errors; }
+
   /// Calls `done` once, later. Requests may finish in any order. A null `precedence` is background.
   void submit(std::shared_ptr<DiskFile> file, Transfer transfer,
               std::shared_ptr<const Precedence> precedence, DiskDone done);

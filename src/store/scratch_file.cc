@@ -56,6 +56,7 @@ void ScratchFile::write(PageIndex first, std::vector<Frame> frames, DiskDone don
 void ScratchFile::discard(PageIndex first, PageIndex count, DiskDone done) {
   Transfer transfer{Transfer::Kind::discard, first * page_bytes_};
   transfer.add_gap(count * page_bytes_);
+  ++discards_;
   if (file_) disk_.submit(file_, std::move(transfer), nullptr, lifetime_.guard(std::move(done)));
 }
 
@@ -64,11 +65,18 @@ void ScratchFile::read(std::vector<PageRead> pages, std::shared_ptr<const Preced
   std::vector<uint32_t> expected;
   expected.reserve(pages.size());
   for (const PageRead& page : pages) expected.push_back(checksums_[page.index]);
+  // A slot that has been freed during the read may have other bytes on a sound disk.
+  auto differs = lifetime_.guard([this, discards = discards_](PageIndex slot, uint32_t sum) {
+    if (discards_ == discards && checksums_[slot] == sum) disk_.note_damage();
+  });
   FileBacking(disk_, file_)
       .read(std::move(pages), std::move(precedence),
-            [expected = std::move(expected), done = std::move(done)](std::vector<PageRead> read) {
+            [differs, expected = std::move(expected),
+             done = std::move(done)](std::vector<PageRead> read) mutable {
               for (size_t i = 0; i < read.size(); ++i) {
-                read[i].intact = read[i].intact && checksum_of(read[i].frame) == expected[i];
+                if (!read[i].intact || checksum_of(read[i].frame) == expected[i]) continue;
+                read[i].intact = false;
+                differs(read[i].index, expected[i]);
               }
               done(std::move(read));
             });

@@ -43,6 +43,7 @@ class ScratchFile : public Backing {
   kept::Record<kept::Key> key_;
   kept::NumberArray<kept::Kind::checksums> checksums_{record_.id()};
   std::shared_ptr<Precedence> writes_ = std::make_shared<Precedence>();
+  uint64_t discards_ = 0;
   Lifetime lifetime_;
 };
 

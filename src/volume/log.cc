@@ -147,12 +147,18 @@ void Log::read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> pr
     const std::optional<Name> name = image_->segments.name_of(page.index);
     expected.emplace_back(name.value_or(Name{}), name ? image_->map.get(*name) : Pointer{});
   }
+  auto differs = lifetime_.guard([this](Name name, Pointer pointer) {
+    if (pointer && image_->map.get(name) == pointer) resources_.disk.note_damage();
+  });
   file_.read(std::move(pages), std::move(precedence),
-             [expected = std::move(expected), done = std::move(done)](std::vector<PageRead> read) {
+             [differs, expected = std::move(expected),
+              done = std::move(done)](std::vector<PageRead> read) mutable {
                for (size_t i = 0; i < read.size(); ++i) {
                  const auto& [name, pointer] = expected[i];
-                 read[i].intact = read[i].intact && pointer &&
-                                  checksum_of(name, read[i].frame.bytes()) == pointer.checksum;
+                 if (!read[i].intact) continue;
+                 read[i].intact =
+                     pointer && checksum_of(name, read[i].frame.bytes()) == pointer.checksum;
+                 if (!read[i].intact) differs(name, pointer);
                }
                done(std::move(read));
              });

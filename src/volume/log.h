@@ -149,6 +149,8 @@ class Log : Backing {
   /// has been called, that commit is tried until it succeeds, even if `done` gets an error. It is
   /// the only commit that a damaged map allows, and changes nothing but the root's id.
   void begin_generation(uint64_t generation, std::function<void()> begun, DiskDone done);
+  /// For whoever frees its tables after the log's end.
+  std::shared_ptr<Image> image() const { return image_; }
   /// The last commit that was saved, or the one that was loaded.
   CommitId last_commit() const { return last_commit_; }
 
@@ -201,7 +203,7 @@ class Log : Backing {
 
   Resources& resources_;
   std::string name_;
-  std::unique_ptr<Image> image_;
+  std::shared_ptr<Image> image_;
   User user_;
   LogFile file_;
   UnwrittenSlots slots_;

@@ -28,6 +28,9 @@ class PageMap {
   bool has_empty_leaf() const;
   size_t leaves() const { return levels_[0].chunks(); }
 
+  /// For a map that is no longer used. False if there was no such leaf.
+  bool forget_leaf(uint32_t leaf) { return levels_[0].drop_chunk(leaf); }
+
   void mark_changed(Name node);
   size_t changed_nodes() const { return changed_.size(); }
 

@@ -17,6 +17,8 @@ constexpr Duration kSendAgainAfter = 100ms;
 constexpr Duration kRepeatEvery = 1s;
 /// A node that takes longer counts as silent, in the volume's state and in the choice of witnesses.
 constexpr Duration kSilence = 5s;
+/// Clocks may differ in speed by a tenth.
+constexpr Duration kLongestLease = Quorum::kLease + Quorum::kLease / 10;
 /// These bits of what a term draws stand for the address of the node that has claimed it.
 constexpr uint64_t kClaimantBits = 0xffffff;
 
@@ -212,8 +214,11 @@ void Quorum::judge() {
       return refuse(newest);
     ending_ |= phase_ == Phase::claiming;
   }
-  // Clocks may differ in speed by a tenth.
-  if (newest.term != Term{}) earlier_leases_until_ = context_.now() + kLease + kLease / 10;
+  if (newest.term != Term{}) {
+    earlier_leases_until_ = context_.now() + kLongestLease;
+    // The last daemon may have died between a commit's note and the end of those leases.
+    found_commit_due_ = std::max(found_commit_due_, constructed_ + kLongestLease);
+  }
   if (is_ours(newest) && newest.mark != root_.mark) found_commit_due_ = earlier_leases_until_;
   begin(phase_ == Phase::asking ? Phase::claiming : Phase::telling);
 }

@@ -127,6 +127,7 @@ class Quorum {
   bool ending_ = false;
   std::map<Address, Time> heard_;
   std::vector<Waiter> waiters_;
+  Time constructed_ = context_.now();
   Time lease_until_{};
   /// Commits that have been noted wait here for the leases of earlier terms to end.
   Time earlier_leases_until_{};

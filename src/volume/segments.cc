@@ -111,4 +111,13 @@ std::optional<Segments::Segment> Segments::take_for_discarding() {
   return free_.extract(std::prev(free_.end())).value();
 }
 
+bool Segments::forget_some() {
+  for (size_t left = 1024; left > 0 && !usage_.empty(); --left) {
+    usage_.pop_back();
+    if (!sparse_.empty()) sparse_.erase(sparse_.begin());
+    for (auto* list : {&free_, &holes_}) list->erase(static_cast<Segment>(usage_.size()));
+  }
+  return !usage_.empty();
+}
+
 }  // namespace pagelend::volume

@@ -65,6 +65,9 @@ class Segments {
   /// Whether any segment can be cleaned or discarded.
   bool has_waste() const { return !sparse_.empty() || !free_.empty(); }
 
+  /// Frees a little of its memory, once it is no longer used. False when no more is left.
+  bool forget_some();
+
  private:
   struct Usage {
     /// Null unless it is in use.

@@ -19,13 +19,14 @@ Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
       memory_(resources.memory),
       resident_(resident),
       id_(resident.attach(*this)),
-      log_(resources, std::move(name), std::move(image),
-           {.resident = [this](PageIndex page) { return resident_frame(page); },
-            .emptied =
-                [this](uint32_t leaf) {
-                  drop_tables(leaf);
-                  charge_tables();
-                }}),
+      log_(std::make_unique<Log>(
+          resources, std::move(name), std::move(image),
+          Log::User{.resident = [this](PageIndex page) { return resident_frame(page); },
+                    .emptied =
+                        [this](uint32_t leaf) {
+                          drop_tables(leaf);
+                          charge_tables();
+                        }})),
       tables_(resources, resident) {
   charge_tables();
 }
@@ -37,14 +38,25 @@ Volume::~Volume() {
   resident_.detach(id_);
 }
 
+void Volume::close() {
+  if (!log_) return;
+  closed_ = log_->image();
+  lifetime_.reset();
+  loads_.clear();
+  log_.reset();
+  closed_->file.reset();
+}
+
 bool Volume::dismantle_some() {
-  const uint64_t leaves = log_.size_bytes() / kPageBytes / kFanout + 1;
-  for (size_t left = 4096; left > 0 && dismantled_leaves_ < leaves; --left) {
+  const uint64_t leaves =
+      (log_ ? log_->root() : closed_->root).size_bytes / kPageBytes / kFanout + 1;
+  for (size_t left = 4096, forgotten = 0; left > 0 && dismantled_leaves_ < leaves; --left) {
     const bool used = frames_.chunk(dismantled_leaves_) != nullptr;
+    const bool mapped = closed_ && closed_->map.forget_leaf(dismantled_leaves_);
     drop_tables(dismantled_leaves_++);
-    if (used) break;
+    if (used || (mapped && ++forgotten == 64)) break;
   }
-  return dismantled_leaves_ < leaves;
+  return dismantled_leaves_ < leaves || (closed_ && closed_->segments.forget_some());
 }
 
 void Volume::drop_tables(uint32_t leaf) {
@@ -56,7 +68,7 @@ void Volume::drop_tables(uint32_t leaf) {
   uses_.drop_chunk(leaf);
 }
 
-void Volume::charge_tables() { tables_.set(log_.leaves() * kTablePagesOfLeaf); }
+void Volume::charge_tables() { tables_.set(log_->leaves() * kTablePagesOfLeaf); }
 
 Frame Volume::resident_frame(PageIndex page) const {
   const Frame* frame = frames_.find(page);
@@ -73,7 +85,7 @@ void Volume::read(PageIndex page, ReadDone done) {
   const auto [place, is_new] = loads_.try_emplace(page);
   place->second.urgency = Urgency::fault;
   place->second.waiters.push_back(std::move(done));
-  is_new ? load(page) : log_.hurry(page);
+  is_new ? load(page) : log_->hurry(page);
 }
 
 void Volume::read_ahead(PageIndex first, PageIndex end) {
@@ -84,7 +96,7 @@ void Volume::read_ahead(PageIndex first, PageIndex end) {
 }
 
 void Volume::load(PageIndex page) {
-  await_frame(memory_, lifetime_.guard([this, page](const Frame& frame) { fetch(page, frame); }));
+  await_frame(memory_, lifetime_->guard([this, page](const Frame& frame) { fetch(page, frame); }));
 }
 
 // A write, an erasure or the cleaner may overtake a load at any point.
@@ -93,7 +105,7 @@ void Volume::fetch(PageIndex page, const Frame& frame) {
     finish_load(page, {});
     return;
   }
-  log_.fetch(page, loads_.at(page).urgency, [this, page, frame](const Fetched& fetched) {
+  log_->fetch(page, loads_.at(page).urgency, [this, page, frame](const Fetched& fetched) {
     if (fetched.outcome == Outcome::superseded) {
       fetch(page, frame);
     } else if (fetched.bytes.empty()) {
@@ -124,39 +136,39 @@ void Volume::install(PageIndex page, Frame frame, Arrival arrival) {
 
 // The disk's free space is as it was last measured, so it is measured again before a refusal.
 void Volume::begin_write(PageIndex page, ReadDone done) {
-  if (!log_.would_reserve_in_vain(page)) return admit_write(page, std::move(done));
-  resources_.measure_disk(lifetime_.guard([this, page, done = std::move(done)] {
-    log_.would_reserve_in_vain(page) ? done(make_error_code(std::errc::no_space_on_device), {})
-                                     : admit_write(page, done);
+  if (!log_->would_reserve_in_vain(page)) return admit_write(page, std::move(done));
+  resources_.measure_disk(lifetime_->guard([this, page, done = std::move(done)] {
+    log_->would_reserve_in_vain(page) ? done(make_error_code(std::errc::no_space_on_device), {})
+                                      : admit_write(page, done);
   }));
 }
 
 void Volume::admit_write(PageIndex page, ReadDone done) {
-  log_.admit(Need::write, [this, page, done = std::move(done)](std::error_code error) {
+  log_->admit(Need::write, [this, page, done = std::move(done)](std::error_code error) {
     if (error) return done(error, {});
     const auto proceed = [this, page, done] {
-      if (log_.has_room_for(page)) return give_frame(done);
+      if (log_->has_room_for(page)) return give_frame(done);
       // The disk may have become tight just after the write was admitted.
-      if (log_.awaits_room()) return begin_write(page, done);
-      const auto again = lifetime_.guard([this, page, done](std::error_code failure = {}) {
+      if (log_->awaits_room()) return begin_write(page, done);
+      const auto again = lifetime_->guard([this, page, done](std::error_code failure = {}) {
         failure ? done(failure, {}) : begin_write(page, done);
       });
-      if (!log_.has_tables_for(page)) {
-        if (log_.has_empty_leaf()) return log_.flush(again);
+      if (!log_->has_tables_for(page)) {
+        if (log_->has_empty_leaf()) return log_->flush(again);
         if (resources_.free_tables(again)) return;
       }
       done(make_error_code(std::errc::no_space_on_device), {});
     };
-    log_.has_room_for(page) ? proceed() : resources_.measure_disk(lifetime_.guard(proceed));
+    log_->has_room_for(page) ? proceed() : resources_.measure_disk(lifetime_->guard(proceed));
   });
 }
 
 void Volume::begin_erasing_part(bool frees_space, ReadDone done) {
   const Need need = frees_space ? Need::large_erasure : Need::write;
-  log_.admit(need, [this, frees_space, done = std::move(done)](std::error_code error) {
+  log_->admit(need, [this, frees_space, done = std::move(done)](std::error_code error) {
     if (error) return done(error, {});
-    if (log_.holds_dead_slots()) {
-      return log_.flush([this, frees_space, done](std::error_code failure) {
+    if (log_->holds_dead_slots()) {
+      return log_->flush([this, frees_space, done](std::error_code failure) {
         failure ? done(failure, {}) : begin_erasing_part(frees_space, done);
       });
     }
@@ -166,15 +178,15 @@ void Volume::begin_erasing_part(bool frees_space, ReadDone done) {
     const auto proceed = [this, has_room, done] {
       has_room() ? give_frame(done) : done(make_error_code(std::errc::no_space_on_device), {});
     };
-    has_room() ? proceed() : resources_.measure_disk(lifetime_.guard(proceed));
+    has_room() ? proceed() : resources_.measure_disk(lifetime_->guard(proceed));
   });
 }
 
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of the std::function.
 void Volume::give_frame(const ReadDone& done) {
-  log_.expect_writes(1);
-  auto give = lifetime_.guard([this, done](const Frame& frame) {
-    log_.expect_writes(-1);
+  log_->expect_writes(1);
+  auto give = lifetime_->guard([this, done](const Frame& frame) {
+    log_->expect_writes(-1);
     done({}, frame);
   });
   await_frame(memory_, std::move(give), kNodesOverPage + kTablePagesOfLeaf);
@@ -182,16 +194,16 @@ void Volume::give_frame(const ReadDone& done) {
 // NOLINTEND(*NewDeleteLeaks)
 
 void Volume::write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone done) {
-  if (from == 0 && (to == kPageBytes || page * kPageBytes + to == log_.size_bytes())) {
+  if (from == 0 && (to == kPageBytes || page * kPageBytes + to == log_->size_bytes())) {
     std::ranges::fill(frame.bytes().subspan(to), std::byte{});
     if (resident_frame(page)) resident_.touch(uses_[page]);
     put(page, std::move(frame));
     done({});
     return;
   }
-  log_.expect_writes(1);
+  log_->expect_writes(1);
   read(page, [=, this, done = std::move(done)](std::error_code error, const Frame& old) {
-    log_.expect_writes(-1);
+    log_->expect_writes(-1);
     if (!error) {
       for (const auto& [first, end] : {std::pair{size_t{0}, from}, std::pair{to, kPageBytes}}) {
         const MutableBytes rest = frame.bytes().subspan(first, end - first);
@@ -206,13 +218,13 @@ void Volume::write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone
 
 void Volume::put(PageIndex page, Frame frame) {
   install(page, frame, Arrival::demanded);
-  log_.put(page, std::move(frame));
+  log_->put(page, std::move(frame));
   charge_tables();
 }
 
 void Volume::erase(PageIndex first, PageIndex end, DiskDone done) {
   const Need need = end - first >= Cleaner::kMostMoved ? Need::large_erasure : Need::erasure;
-  log_.admit(need, [this, first, end, done = std::move(done)](std::error_code error) {
+  log_->admit(need, [this, first, end, done = std::move(done)](std::error_code error) {
     if (error) return done(error);
     // It needs the memory for the nodes that it changes.
     give_frame([=, this](std::error_code, const Frame&) {
@@ -223,18 +235,18 @@ void Volume::erase(PageIndex first, PageIndex end, DiskDone done) {
 }
 
 void Volume::make_holes(PageIndex first, PageIndex end) {
-  log_.erase(first, end, [this](PageIndex page) {
+  log_->erase(first, end, [this](PageIndex page) {
     if (resident_frame(page)) take_out(page);
   });
 }
 
 void Volume::restore(Change change, std::function<void()> done) {
-  log_.admit(Need::restoration,
-             [this, change = std::move(change), done = std::move(done)](std::error_code) {
-               change.frame ? put(change.first, change.frame)
-                            : make_holes(change.first, change.first + change.erased);
-               done();
-             });
+  log_->admit(Need::restoration,
+              [this, change = std::move(change), done = std::move(done)](std::error_code) {
+                change.frame ? put(change.first, change.frame)
+                             : make_holes(change.first, change.first + change.erased);
+                done();
+              });
 }
 
 Frame Volume::take_out(PageIndex page) {
@@ -246,7 +258,8 @@ void Volume::evict(std::span<const uint64_t> keys) {
   for (const uint64_t key : keys) {
     const auto page = static_cast<PageIndex>(key);
     const Age age = resident_.age(uses_[page]);
-    log_.evicted(page, take_out(page), age);
+    Frame frame = take_out(page);
+    if (log_) log_->evicted(page, std::move(frame), age);
   }
 }
 

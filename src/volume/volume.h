@@ -18,7 +18,7 @@ class Volume : Residence {
          std::unique_ptr<Image> image);
   ~Volume() override;
 
-  const Log& log() const { return log_; }
+  const Log& log() const { return *log_; }
 
   void read(PageIndex page, ReadDone done);
   /// Starts loading pages that will probably be read. It may leave some out.
@@ -34,21 +34,23 @@ class Volume : Residence {
   /// Makes holes of [first, end). It takes time for each page, so keep the range short.
   void erase(PageIndex first, PageIndex end, DiskDone done);
   /// Call it before a write or an erasure is answered, unless it is flushed first.
-  void promise(DiskDone done) { log_.promise(std::move(done)); }
+  void promise(DiskDone done) { log_->promise(std::move(done)); }
   /// Saves every write and erasure that is done.
-  void flush(DiskDone done) { log_.flush(std::move(done)); }
+  void flush(DiskDone done) { log_->flush(std::move(done)); }
   void begin_generation(uint64_t generation, std::function<void()> begun, DiskDone done) {
-    log_.begin_generation(generation, std::move(begun), std::move(done));
+    log_->begin_generation(generation, std::move(begun), std::move(done));
   }
 
-  void mend(DiskDone done) { log_.mend(std::move(done)); }
+  void mend(DiskDone done) { log_->mend(std::move(done)); }
 
   /// Between these two calls, `restore` makes the changes that an earlier daemon had answered. It
   /// must be writable and mended. No limit and no failing disk refuses them.
-  void begin_restoring() { log_.begin_restoring(); }
-  void end_restoring() { log_.end_restoring(); }
+  void begin_restoring() { log_->begin_restoring(); }
+  void end_restoring() { log_->end_restoring(); }
   void restore(Change change, std::function<void()> done);
 
+  /// Ends its use of the file, as destroying it does. Only `dismantle_some` may follow.
+  void close();
   /// Frees a little of its memory, so that destroying a large volume stalls nobody. False once
   /// nothing is left.
   bool dismantle_some();
@@ -63,7 +65,7 @@ class Volume : Residence {
   void evict(std::span<const uint64_t> keys) override;
 
   Frame resident_frame(PageIndex page) const;
-  bool at_hand(PageIndex page) const { return resident_frame(page) || log_.is_hole(page); }
+  bool at_hand(PageIndex page) const { return resident_frame(page) || log_->is_hole(page); }
   void load(PageIndex page);
   void fetch(PageIndex page, const Frame& frame);
   void finish_load(PageIndex page, std::error_code error);
@@ -80,13 +82,15 @@ class Volume : Residence {
   Memory& memory_;
   ResidentSet& resident_;
   ResidentSet::ResidenceId id_;
-  Log log_;
+  std::unique_ptr<Log> log_;
+  /// What `close` has left of the log.
+  std::shared_ptr<Image> closed_;
   SparseArray<Frame> frames_;
   SparseArray<PageUse> uses_;
   std::unordered_map<PageIndex, Load> loads_;
   TableCharge tables_;
   uint32_t dismantled_leaves_ = 0;
-  Lifetime lifetime_;
+  std::unique_ptr<Lifetime> lifetime_ = std::make_unique<Lifetime>();
 };
 
 }  // namespace pagelend::volume

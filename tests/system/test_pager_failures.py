@@ -110,6 +110,7 @@ def test_a_bad_disk_ends_the_job(start_cluster, work, scenarios, fault, cause):
     done, report = run_job(cluster, work, [scenarios, "overflow"])
     assert done.returncode == 125 and cause in report["error"], done.stderr
     assert done.stderr == f"pagelend: the job was ended: {report['error']}\n"
+    assert cluster.status()["nodes"][0]["disk"]["errors"] > 0, "no alert would fire"
     cluster.fault(0)
     assert_node_works(cluster, work, scenarios)
 

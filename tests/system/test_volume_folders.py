@@ -8,6 +8,7 @@ import subprocess
 import nbd
 import pytest
 from test_moved_volumes import volume
+from test_volume_reserve import leave_free
 from test_volume_upkeep import listed
 from test_volume_witnesses import read, save
 
@@ -92,6 +93,28 @@ def test_no_flush_confirms_writes_that_run_dir_has_lost(site, uri, emptied):
         with pytest.raises(nbd.Error):
             client.flush()
             pytest.fail(f"FLUSH has confirmed {data.decode()} data as {listed(site, 0)['state']}")
+
+
+def test_nor_does_one_on_a_store_that_is_too_full_to_note_them(small_disk, make_site):
+    site = make_site(1, started=False)
+    site.configure(0, store_dir=str(small_disk / "store"))
+    ask = [site.program, "volume", "list", "--config", site.config(0)]
+    site.start(0)
+    wait_for(lambda: subprocess.call(ask) == 0, "the node to start")
+    uri, client = volume(site, 0, "create", "v", "1M").strip(), nbd.NBD()
+    client.connect_uri(uri)
+    client.pwrite(b"old", 0, nbd.CMD_FLAG_FUA)
+    leave_free(small_disk, 0)
+    client.zero(1 << 20, 0)
+    site.daemons[0].kill()
+    site.daemons[0].wait()
+    with open(site.dir / "run0/node.lock", "a") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)
+    (site.dir / "run0").rename(site.dir / "gone")
+    (small_disk / "other").unlink()
+    site.start(0)
+    wait_for(lambda: subprocess.call(ask) == 0, "the node to start")
+    assert read(uri) == bytes(3), "an answered write is lost"
 
 
 def test_a_node_starts_although_run_dir_was_removed_under_a_writer(site):

@@ -31,7 +31,7 @@ class SparseArray {
   }
 
   size_t chunks() const { return chunks_.size(); }
-  void drop_chunk(uint32_t number) { chunks_.erase(number); }
+  bool drop_chunk(uint32_t number) { return chunks_.erase(number) != 0; }
 
   /// Calls `visit(index, element)` for every element that exists, in no order.
   template <class Visit>

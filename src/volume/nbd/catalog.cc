@@ -469,7 +469,7 @@ void Catalog::load(const std::string& name, Opened done) {
   Entry& entry = entries_.at(name);
   // What made it read-only as it was loaded may have passed.
   if (is_unused(entry) && entry.volume->log().loaded_read_only() && !entry.awaits_generation)
-    entry.volume.reset();
+    close(entry);
   if (entry.volume) return done(entry.volume, "");
   if (!entry.witnessed) return done(nullptr, cannot_open(name, entry));
   entry.loading.push_back(std::move(done));
@@ -554,7 +554,7 @@ bool Catalog::make_room_for(size_t leaves) {
     others -= entry.volume->log().leaves();
     entry.found = entry.volume->log().last_commit();
     entry.found_bytes = entry.stored_bytes();
-    entry.volume.reset();
+    close(entry);
   }
   return others == 0 || others + leaves <= most + most / 8;
 }
@@ -786,7 +786,14 @@ void Catalog::remove_file(const std::string& name, const Done& done) {
   });
 }
 
+void Catalog::close(Entry& entry) {
+  entry.volume->close();
+  deleted_.push_back(std::move(entry.volume));
+  dismantle_.soon();
+}
+
 void Catalog::dismantle() {
+  if (deleted_.front().use_count() == 1) deleted_.front()->close();
   if (!deleted_.front()->dismantle_some()) deleted_.pop_front();
   if (!deleted_.empty()) dismantle_.start_in(50us);
 }

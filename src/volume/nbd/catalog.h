@@ -140,6 +140,7 @@ class Catalog : public Exports {
   std::string abandon_generation(const std::string& name, std::error_code failure);
   void work_out_shares();
   uint64_t free_disk_bytes();
+  void close(Entry& entry);
   void dismantle();
 
   Context& context_;

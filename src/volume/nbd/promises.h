@@ -54,10 +54,10 @@ class Promises {
     file_.erase(name);
     copies_.note(name, {});
   }
-  /// A store that cannot take its copy is no error.
   void when_written(DiskDone done) {
-    copies_.when_written(
-        [this, done = std::move(done)](std::error_code) { file_.when_written(done); });
+    copies_.when_written([this, done = std::move(done)](std::error_code of_copy) {
+      file_.when_written([=](std::error_code error) { done(error ? error : of_copy); });
+    });
   }
 
  private:

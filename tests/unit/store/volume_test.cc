@@ -101,6 +101,7 @@ TEST_F(VolumeTest, ADamagedPageIsHealedByWritingIt) {
   rig->file->byte_at(kFirstSlot * kPageBytes) ^= std::byte{1};
   restart_on(rig->file);
   EXPECT_EQ(rig->read(7), kError);
+  EXPECT_GT(rig->disk.counters().errors, 0);
   save(7, 2);
   lose_power();
   EXPECT_EQ(rig->read(7), 2);
@@ -465,6 +466,24 @@ TEST_F(VolumeTest, AVolumeOpensWithinTheMemoryOfAFullNode) {
              std::bind_front(&TableCharge::add_page, &*charge));
   EXPECT_TRUE(
       rig->run_until([&] { return rig->resources.table_pages == before + size_t{4} * kLeaves; }));
+}
+
+TEST_F(VolumeTest, AClosedVolumeFreesItsMapInSlices) {
+  restart_on(rig->file, 8192);
+  for (PageIndex leaf = 0; leaf < 300; ++leaf) ASSERT_FALSE(rig->write(leaf * kFanout, 1));
+  const std::shared_ptr<Image> image = rig->volume->log().image();
+  rig->volume->close();
+  ASSERT_EQ(image->map.leaves(), 300);
+  for (bool has_more = true; has_more; rig->run_for(10ms)) {
+    const size_t before = image->map.leaves();
+    has_more = rig->volume->dismantle_some();
+    EXPECT_LT(before - image->map.leaves(), 100);
+  }
+  EXPECT_EQ(image->map.leaves(), 0);
+  EXPECT_EQ(image->segments.end(), 0);
+  rig->volume.reset();
+  rig->run_for(1s);
+  EXPECT_EQ(rig->memory.own(), 0);
 }
 
 TEST_F(VolumeTest, LeavesNoMemoryChargedWhenDestroyedAtWork) {
