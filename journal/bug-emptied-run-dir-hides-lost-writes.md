@@ -7,7 +7,7 @@ This was `emptied-run-dir-hides-lost-writes`.
 **Cause.** `UnsavedWrites::restore` takes a file's name as proof of its writes, since a promise has no length. The promises lie in `run_dir` too, so its removal looks like a reboot, although clients have lived on.
 
 **Fix.** A promise has the number of bytes that were answered. If fewer are restored, the volume is `incomplete` before it can commit.
-The store has a copy of each promise, with the ids of the boot and of `run_dir`. It counts only in the same boot and another `run_dir`, so neither a reboot nor a restored store is taken for a loss.
+The volume's file has a copy of each promise, with the ids of the boot and of `run_dir`. It counts only in the same boot and another `run_dir`, so neither a reboot nor a restored store is taken for a loss.
 
 **Cost.** A write without FUA waits for a second small write to `run_dir`. The first after each commit also waits for one to the store, which is not synced, but does wait while that is frozen.
 

@@ -15,8 +15,8 @@ namespace pagelend {
 namespace {
 
 bool is_of_volumes(const std::filesystem::path& path) {
-  constexpr std::array kNames{kPromisesFile,    kPromiseCopiesFile, kUnsavedFolder,
-                              kLastCommitsFile, kWitnessedFile,     kPledgesFile};
+  constexpr std::array kNames{kPromisesFile, kUnsavedFolder, kLastCommitsFile, kWitnessedFile,
+                              kPledgesFile};
   return path.extension() == ".volume" || path.extension() == ".unsaved" ||
          std::ranges::any_of(kNames, [&](const char* name) { return path.filename() == name; });
 }

@@ -10,7 +10,6 @@ namespace pagelend {
 inline constexpr const char* kLockFile = "node.lock";
 /// A running node makes these again, with their folder, if that has been removed.
 inline constexpr const char* kLastCommitsFile = "last-commits";
-inline constexpr const char* kPromiseCopiesFile = "promised";
 inline constexpr const char* kWitnessedFile = "witnessed";
 inline constexpr const char* kPledgesFile = "witnessed-strictly";
 

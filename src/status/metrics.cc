@@ -80,7 +80,7 @@ const std::vector<Metric>& metrics() {
       {"disk_read_bytes_total", "Bytes read from disk.", "/disk/read_bytes"},
       {"disk_writes_total", "Write requests.", "/disk/writes"},
       {"disk_written_bytes_total", "Bytes written to disk.", "/disk/written_bytes"},
-      {"disk_errors_total", "Disk requests that failed, and pages that came back damaged.",
+      {"disk_errors_total", "Disk requests that failed, gave damaged pages or found no space.",
        "/disk/errors"},
       {"disk_queued_requests", "Disk requests that wait for their turn.", "/disk/queued"},
       {"network_sent_bytes_total", "Bytes sent.", "/wire/sent_bytes"},

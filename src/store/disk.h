@@ -131,8 +131,8 @@ class Disk {
     throw std::runtime_error("the disk keeps no files");
   }
 
-  /// Counts as an error a read that succeeded, but gave other bytes than were written.
-  void note_damage() { ++counters_.errors; }
+  /// For what fails no request: a read of other bytes than were written, or a want of space.
+  void count_error() { ++counters_.errors; }
 
   /// Calls `done` once, later. Requests may finish in any order. A null `precedence` is background.
   void submit(std::shared_ptr<DiskFile> file, Transfer transfer,

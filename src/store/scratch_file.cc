@@ -67,7 +67,7 @@ void ScratchFile::read(std::vector<PageRead> pages, std::shared_ptr<const Preced
   for (const PageRead& page : pages) expected.push_back(checksums_[page.index]);
   // A slot that has been freed during the read may have other bytes on a sound disk.
   auto differs = lifetime_.guard([this, discards = discards_](PageIndex slot, uint32_t sum) {
-    if (discards_ == discards && checksums_[slot] == sum) disk_.note_damage();
+    if (discards_ == discards && checksums_[slot] == sum) disk_.count_error();
   });
   FileBacking(disk_, file_)
       .read(std::move(pages), std::move(precedence),

@@ -18,6 +18,7 @@ using Slot = PageIndex;
 inline constexpr Slot kSpareRootSlot = 0;
 inline constexpr Slot kDraftRootSlot = 32;
 inline constexpr Slot kMainRootSlot = 64;
+inline constexpr Slot kPromiseSlot = 96;
 inline constexpr Slot kFirstSlot = 128;
 
 /// Where a page or a node of the map is, and what it must hold. Slot 0 stands for all zeros.

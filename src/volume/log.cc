@@ -148,7 +148,7 @@ void Log::read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> pr
     expected.emplace_back(name.value_or(Name{}), name ? image_->map.get(*name) : Pointer{});
   }
   auto differs = lifetime_.guard([this](Name name, Pointer pointer) {
-    if (pointer && image_->map.get(name) == pointer) resources_.disk.note_damage();
+    if (pointer && image_->map.get(name) == pointer) resources_.disk.count_error();
   });
   file_.read(std::move(pages), std::move(precedence),
              [differs, expected = std::move(expected),

@@ -138,9 +138,14 @@ void Volume::install(PageIndex page, Frame frame, Arrival arrival) {
 void Volume::begin_write(PageIndex page, ReadDone done) {
   if (!log_->would_reserve_in_vain(page)) return admit_write(page, std::move(done));
   resources_.measure_disk(lifetime_->guard([this, page, done = std::move(done)] {
-    log_->would_reserve_in_vain(page) ? done(make_error_code(std::errc::no_space_on_device), {})
-                                      : admit_write(page, done);
+    log_->would_reserve_in_vain(page) ? refuse_for_space(done) : admit_write(page, done);
   }));
+}
+
+// A limit of tables or of the user's share is no trouble of the disk's.
+void Volume::refuse_for_space(const ReadDone& done) {
+  if (resources_.free_disk_bytes() < 2 * Resources::kReserveBytes) resources_.disk.count_error();
+  done(make_error_code(std::errc::no_space_on_device), {});
 }
 
 void Volume::admit_write(PageIndex page, ReadDone done) {
@@ -157,7 +162,7 @@ void Volume::admit_write(PageIndex page, ReadDone done) {
         if (log_->has_empty_leaf()) return log_->flush(again);
         if (resources_.free_tables(again)) return;
       }
-      done(make_error_code(std::errc::no_space_on_device), {});
+      refuse_for_space(done);
     };
     log_->has_room_for(page) ? proceed() : resources_.measure_disk(lifetime_->guard(proceed));
   });
@@ -176,7 +181,7 @@ void Volume::begin_erasing_part(bool frees_space, ReadDone done) {
       return frees_space || resources_.free_disk_bytes() >= Resources::kReserveBytes / 16;
     };
     const auto proceed = [this, has_room, done] {
-      has_room() ? give_frame(done) : done(make_error_code(std::errc::no_space_on_device), {});
+      has_room() ? give_frame(done) : refuse_for_space(done);
     };
     has_room() ? proceed() : resources_.measure_disk(lifetime_->guard(proceed));
   });

@@ -71,6 +71,7 @@ class Volume : Residence {
   void finish_load(PageIndex page, std::error_code error);
   void install(PageIndex page, Frame frame, ResidentSet::Arrival arrival);
   void admit_write(PageIndex page, ReadDone done);
+  void refuse_for_space(const ReadDone& done);
   void give_frame(const ReadDone& done);
   void put(PageIndex page, Frame frame);
   void make_holes(PageIndex first, PageIndex end);

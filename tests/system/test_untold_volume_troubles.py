@@ -1,4 +1,4 @@
-"""Lost writes and full stores of which neither clients nor administrators are told."""
+"""Lost writes and full stores of which clients and administrators must be told."""
 
 import contextlib
 import fcntl
@@ -54,7 +54,6 @@ def assert_no_flush_hides_the_loss(site, node):
             pytest.fail(f"FLUSH has confirmed {data.decode()} data")
 
 
-@pytest.mark.open_bug("move-after-a-crash-loses-writes", "FLUSH has confirmed old")
 def test_a_strict_volume_that_is_moved_after_a_crash_confirms_no_lost_write(make_site):
     site = make_site(6)
     uri = volume(site, 0, "create", "--strict", "v", "1M").strip()
@@ -66,7 +65,6 @@ def test_a_strict_volume_that_is_moved_after_a_crash_confirms_no_lost_write(make
     assert_no_flush_hides_the_loss(site, spare)
 
 
-@pytest.mark.open_bug("incomplete-is-forgotten", "FLUSH has confirmed old")
 def test_a_volume_stays_incomplete_in_a_new_run_dir(make_site):
     site = make_site(5)
     uri = volume(site, 0, "create", "--strict", "v", "1M").strip()
@@ -80,7 +78,6 @@ def test_a_volume_stays_incomplete_in_a_new_run_dir(make_site):
     assert_no_flush_hides_the_loss(site, 0)
 
 
-@pytest.mark.open_bug("full-store-raises-no-alert", "nothing is counted")
 def test_a_store_that_is_too_full_for_a_volume_counts_for_the_alert(small_disk, make_site):
     site = make_site(2, started=False)
     start_with_stores_on(small_disk, site, 0)

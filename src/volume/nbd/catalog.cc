@@ -162,7 +162,7 @@ Catalog::~Catalog() {
 
 // A volume that no client opens is witnessed too, or its witnesses would forget it on a restart.
 void Catalog::adopt(const VolumeFolder::Found& file) {
-  const auto& [name, stored_bytes, file_id, root, error, sync_error, roots_differ] = file;
+  const auto& [name, stored_bytes, file_id, root, error, sync_error, roots_differ, promise] = file;
   Entry& entry = entries_[name] = {.error = error, .found_bytes = stored_bytes, .file_id = file_id};
   if (!root) return inspect_again_.start_in(inspection_pause_);
   entry.owner = root->owner_uid;
@@ -171,6 +171,7 @@ void Catalog::adopt(const VolumeFolder::Found& file) {
   // A spare root may be of a commit that was never finished.
   found(name, *root, !sync_error && !roots_differ);
   if (stands(name, Standing::outdated)) standing_changed(name);
+  unsaved_.found(name, root->id, promise);
   if (!roots_differ && !unsaved_.concerns(name, root->id)) return;
   entry.opening_due = context_.now();
   tend_.soon();
@@ -523,7 +524,7 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
       spdlog::error("volume {} is read-only: {}", name, image->read_only);
     }
     found(name, image->root, image->synced && !entry.sync_error);
-    unsaved_.loaded(name, image->root.id);
+    unsaved_.loaded(name, image->root.id, image->file);
     entry.is_restored = false;
     entry.map_charge.reset();
     entry.file = image->file;

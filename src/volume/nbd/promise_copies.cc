@@ -2,6 +2,8 @@
 
 #include "config/node_lock.h"
 #include "config/text_file.h"
+#include "core/base/codec.h"
+#include "volume/format.h"
 
 namespace pagelend::nbd {
 namespace {
@@ -11,23 +13,61 @@ uint64_t hash_of(std::string_view text) { return checksum(std::as_bytes(std::spa
 }  // namespace
 
 // Nobody writes to a lock, so its time is that of the folder's first claim.
-PromiseCopies::PromiseCopies(Timers& timers, FileDisk& disk, const std::filesystem::path& run_dir)
-    : file_(timers, disk, disk.folder() / kPromiseCopiesFile, RecordFile::Saving::at_once),
+PromiseCopies::PromiseCopies(FileDisk& disk, const std::filesystem::path& run_dir,
+                             const Address& self)
+    : disk_(disk),
+      self_(self),
       boot_(hash_of(read_text_file("/proc/sys/kernel/random/boot_id"))),
       run_dir_(
           static_cast<uint64_t>(last_write_time(run_dir / kLockFile).time_since_epoch().count())) {}
 
-std::map<std::string, volume::CommitId> PromiseCopies::orphans() const {
-  std::map<std::string, volume::CommitId> orphans;
-  for (const std::string& name : file_.keys()) {
-    const std::optional<Copy> copy = file_.get<Copy>(name);
-    if (copy && copy->boot == boot_ && copy->run_dir != run_dir_) orphans[name] = copy->id;
-  }
-  return orphans;
+volume::CommitId PromiseCopies::orphan(const std::string& name, Bytes slot) const {
+  uint64_t sum = 0;
+  Copy copy;
+  if (!decode(slot, sum) || sum != checksum(slot) || !decode(slot, copy)) return {};
+  const bool has_moved = copy.origin != volume::Origin::of(name, self_);
+  return has_moved || (copy.boot == boot_ && copy.run_dir != run_dir_) ? copy.id
+                                                                       : volume::CommitId{};
+}
+
+void PromiseCopies::loaded(const std::string& name, const std::shared_ptr<DiskFile>& file) {
+  std::erase_if(files_, [](const auto& each) { return each.second->file.expired(); });
+  files_[name] =
+      std::make_shared<File>(File{file, {{}, volume::Origin::of(name, self_), boot_, run_dir_}});
 }
 
 void PromiseCopies::note(const std::string& name, volume::CommitId id) {
-  id == volume::CommitId{} ? file_.erase(name) : file_.put(name, Copy{id, boot_, run_dir_});
+  if (const auto found = files_.find(name); found != files_.end())
+    found->second->wanted.id = std::max(found->second->wanted.id, id);
+}
+
+void PromiseCopies::when_written(const std::string& name, DiskDone done) {
+  const auto found = files_.find(name);
+  if (found == files_.end() || found->second->written == found->second->wanted.id) return done({});
+  found->second->waiters.push_back(std::move(done));
+  if (found->second->waiters.size() == 1) write(found->second);
+}
+
+void PromiseCopies::write(const std::shared_ptr<File>& to) {
+  const std::shared_ptr<DiskFile> file = to->file.lock();
+  const auto work = [copy = to->wanted, fd = file ? file->descriptor() : -1] {
+    std::vector<std::byte> body;
+    encode(copy, body);
+    alignas(kPageBytes) std::array<std::byte, kPageBytes> page{};
+    const MutableBytes content = std::span(page).subspan(sizeof(uint64_t));
+    std::ranges::copy(body, content.begin());
+    const uint64_t sum = checksum(content);
+    std::memcpy(page.data(), &sum, sizeof sum);
+    if (must(pwrite(fd, page.data(), page.size(), volume::kPromiseSlot * kPageBytes), "write") !=
+        std::ssize(page))
+      throw std::system_error(make_error_code(std::errc::no_space_on_device));
+  };
+  // It keeps the file open.
+  disk_.offload(work, lifetime_.guard([this, to, file, id = to->wanted.id](std::error_code error) {
+    if (!error) to->written = id;
+    if (!error && to->wanted.id != id) return write(to);
+    for (const DiskDone& done : std::exchange(to->waiters, {})) done(error);
+  }));
 }
 
 }  // namespace pagelend::nbd

@@ -1,34 +1,56 @@
 #pragma once
 
+#include <map>
+
+#include "core/base/lifetime.h"
+#include "store/file_disk.h"
 #include "volume/commit_id.h"
-#include "volume/nbd/record_file.h"
 
 namespace pagelend::nbd {
 
-/// Repeats each promise in the store, so that a run_dir that has been emptied while clients lived
-/// on does not pass for a reboot.
+/// Repeats each promise in its volume's own file, which takes it along. So neither a move nor a
+/// run_dir that has been emptied passes for a reboot.
 class PromiseCopies {
  public:
-  PromiseCopies(Timers& timers, FileDisk& disk, const std::filesystem::path& run_dir);
+  PromiseCopies(FileDisk& disk, const std::filesystem::path& run_dir, const Address& self);
 
-  /// The promises that were made since the machine's boot, in a run_dir that is gone.
-  std::map<std::string, volume::CommitId> orphans() const;
-  /// The zero id stands for no promise.
+  /// The promise in a file's kPromiseSlot, if it was made under another name or on another node, or
+  /// since the machine's boot in a run_dir that is gone. Otherwise the zero id.
+  volume::CommitId orphan(const std::string& name, Bytes slot) const;
+
+  /// It writes only to files that are loaded.
+  void loaded(const std::string& name, const std::shared_ptr<DiskFile>& file);
+  /// A copy is never taken back: the commit that it names fulfils it.
   void note(const std::string& name, volume::CommitId id);
-  void when_written(DiskDone done) { file_.when_written(std::move(done)); }
+  void when_written(const std::string& name, DiskDone done);
 
  private:
   struct Copy {
     volume::CommitId id;
+    volume::Origin origin;
     uint64_t boot = 0;
     uint64_t run_dir = 0;
 
-    static auto fields(auto& self) { return std::tie(self.id, self.boot, self.run_dir); }
+    static auto fields(auto& self) {
+      return std::tie(self.id, self.origin, self.boot, self.run_dir);
+    }
+  };
+  struct File {
+    std::weak_ptr<DiskFile> file;
+    Copy wanted;
+    volume::CommitId written;
+    /// Not empty while it is being written.
+    std::vector<DiskDone> waiters;
   };
 
-  RecordFile file_;
+  void write(const std::shared_ptr<File>& to);
+
+  FileDisk& disk_;
+  Address self_;
   uint64_t boot_;
   uint64_t run_dir_;
+  std::map<std::string, std::shared_ptr<File>> files_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::nbd

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "config/config.h"
+#include "core/base/context.h"
 #include "volume/nbd/promise_copies.h"
+#include "volume/nbd/record_file.h"
 
 namespace pagelend::nbd {
 
@@ -10,12 +12,22 @@ namespace pagelend::nbd {
 /// this note, and not the writes.
 class Promises {
  public:
-  Promises(Timers& timers, FileDisk& disk, const std::filesystem::path& run_dir)
-      : file_(timers, disk, run_dir / kPromisesFile, RecordFile::Saving::at_once),
-        copies_(timers, disk, run_dir) {
-    for (const auto& [name, id] : copies_.orphans()) {
-      if (!file_.get<Promise>(name)) file_.put(name, KeptPromise{{id}});
-    }
+  Promises(Context& context, FileDisk& disk, const std::filesystem::path& run_dir)
+      : file_(context.timers, disk, run_dir / kPromisesFile, RecordFile::Saving::at_once),
+        copies_(disk, run_dir, context.self.address) {}
+
+  /// A volume's file has this commit and this kPromiseSlot.
+  void found(const std::string& name, volume::CommitId id, Bytes slot) {
+    const volume::CommitId orphan = copies_.orphan(name, slot);
+    if (orphan > std::max(id, promised(name)))
+      file_.put(name, KeptPromise{{orphan, is_broken(name)}});
+  }
+  void loaded(const std::string& name, const std::shared_ptr<DiskFile>& file) {
+    copies_.loaded(name, file);
+  }
+  /// Lets a loss go along with the file too, as a promise that only a new generation fulfils.
+  void copy_loss(const std::string& name, volume::CommitId saved) {
+    if (is_broken(name)) copies_.note(name, {saved.generation, UINT64_MAX});
   }
 
   /// The bytes of changes that a volume needs if it is found with the commit `saved`, and if it is
@@ -50,12 +62,11 @@ class Promises {
   /// Answered writes were lost. That holds until `forget`, whatever is promised meanwhile.
   void note_broken(const std::string& name) { file_.put(name, Promise{{}, true}); }
   bool is_broken(const std::string& name) const { return of(name).broken; }
-  void forget(const std::string& name) {
-    file_.erase(name);
-    copies_.note(name, {});
-  }
-  void when_written(DiskDone done) {
-    copies_.when_written([this, done = std::move(done)](std::error_code of_copy) {
+  void forget(const std::string& name) { file_.erase(name); }
+  void when_written(DiskDone done) { file_.when_written(std::move(done)); }
+  /// The same with this volume's copy.
+  void when_written(const std::string& name, DiskDone done) {
+    copies_.when_written(name, [this, done = std::move(done)](std::error_code of_copy) {
       file_.when_written([=](std::error_code error) { done(error ? error : of_copy); });
     });
   }

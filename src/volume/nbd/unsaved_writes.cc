@@ -27,7 +27,7 @@ UnsavedWrites::UnsavedWrites(Cache& cache, FileDisk& disk, const std::filesystem
       resident_(cache.resident),
       save_(std::move(save)),
       files_(cache.memory, disk, run_dir / kUnsavedFolder),
-      promises_(cache.context.timers, disk, run_dir),
+      promises_(cache.context, disk, run_dir),
       room_bytes_(std::min(memory_.limit() / 8, kMostPages) * kPageBytes) {
   for (const auto& [label, bytes] : files_.survey()) {
     last_number_ = label.number;
@@ -66,7 +66,8 @@ bool UnsavedWrites::concerns(Name name, CommitId found) const {
          (track != tracks_.end() && !track->second.parts.empty());
 }
 
-void UnsavedWrites::loaded(Name name, CommitId id) {
+void UnsavedWrites::loaded(Name name, CommitId id, const std::shared_ptr<DiskFile>& file) {
+  promises_.loaded(name, file);
   drop(name, [](const Part& part) { return part.written_bytes == 0 && !part.may_be_preserved; });
   Track& track = tracks_[name];
   track.saved = track.begun = id;
@@ -91,7 +92,8 @@ void UnsavedWrites::restore(Name name, volume::Volume& volume, const DiskDone& d
     }
     if (promises_.promised(name) > reached) note_loss(name, "an earlier daemon has not left them");
     // The note of a loss must be written before a commit can hide it.
-    promises_.when_written([=, this, &volume, &track](std::error_code) {
+    if (!is_read_only) promises_.copy_loss(name, track.saved);
+    promises_.when_written(name, [=, this, &volume, &track](std::error_code) {
       if (error || is_read_only) return done({});
       drop(name, [&](const Part& part) { return !track.lacks(part); });
       if (track.parts.empty()) return done({});
@@ -111,7 +113,8 @@ void UnsavedWrites::restore_from(Name name, uint64_t offset, volume::Volume& vol
     for (const Part& each : parts) restored += each.restored_bytes;
     if (restored < promises_.bytes_needed(name, tracks_.at(name).saved))
       note_loss(name, "a file of them is missing or cut short");
-    return promises_.when_written([done, &volume](std::error_code) {
+    promises_.copy_loss(name, tracks_.at(name).saved);
+    return promises_.when_written(name, [done, &volume](std::error_code) {
       volume.end_restoring();
       done({});
     });
@@ -233,7 +236,8 @@ void UnsavedWrites::advance(Name name) {
     const DiskDone done = std::move(track.waiters.front().done);
     track.waiters.pop_front();
     if (promised != CommitId{}) promises_.make(name, promised, extent);
-    has_gap ? done(make_error_code(std::errc::no_buffer_space)) : promises_.when_written(done);
+    has_gap ? done(make_error_code(std::errc::no_buffer_space))
+            : promises_.when_written(name, done);
   }
 }
 

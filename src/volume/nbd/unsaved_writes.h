@@ -25,10 +25,12 @@ class UnsavedWrites {
   /// waits for the disk, so it is only for the node's start.
   void follow_renaming(Name name, volume::CommitId found,
                        const std::function<bool(const ChangeFiles::Label&)>& has_owner);
+  /// As in Promises.
+  void found(Name name, volume::CommitId id, Bytes slot) { promises_.found(name, id, slot); }
   /// Whether an earlier daemon has left something to do for a volume with this commit.
   bool concerns(Name name, volume::CommitId found) const;
   /// The volume has been loaded with this commit. Nothing may change it before `restore` is done.
-  void loaded(Name name, volume::CommitId id);
+  void loaded(Name name, volume::CommitId id, const std::shared_ptr<DiskFile>& file);
   /// Mends its root, and makes the changes that it lacks unless it is read-only. It fails if there
   /// are some and the root stays stale. One at a time, and the volume must last until `done`.
   void restore(Name name, volume::Volume& volume, const DiskDone& done);

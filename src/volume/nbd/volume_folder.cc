@@ -55,6 +55,7 @@ VolumeFolder::Found inspect_file(const fs::path& path) {
     const std::vector<std::byte> spare = read(volume::kSpareRootSlot);
     found.root = volume::choose_root(main, spare, read(volume::kDraftRootSlot));
     found.roots_differ = main != spare;
+    found.promise_slot = read(volume::kPromiseSlot);
     if (fdatasync(file.get()) != 0) found.sync_error = {errno, std::generic_category()};
   } catch (const std::runtime_error& error) {
     found.error = error.what();

@@ -22,6 +22,7 @@ class VolumeFolder {
     std::error_code sync_error;
     /// A crash or damage has left it one good root, until it is loaded.
     bool roots_differ = false;
+    std::vector<std::byte> promise_slot;
   };
   using Created = std::function<void(std::error_code, uint64_t file_id)>;
   /// The file may be `gone` in spite of an error, but could then return after a power loss.

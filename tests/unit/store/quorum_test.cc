@@ -27,7 +27,7 @@ struct QuorumTest : testing::Test, Rig, Transport {
   Pledge pledge{{1, 1}, {{1, 1}, 1, 7}};
   std::vector<std::pair<Peer, StrictRequest>> asked;
   Timer answer{timers, [this] { answer_all(); }};
-  Random random{1};  // NOLINT(cert-*): tests are seeded.
+  Random random;
   Router router{*this};
   Context context{{}, timers, random, router};
   Quorum quorum{context, "v", {.id = 1, .mark = 7, .witnesses = {{1, 1}, {2, 1}, {3, 1}}}, [] {}};
