@@ -6,6 +6,6 @@
 
 **Cause.** `BlockingUserfault::enable` asks for `UFFD_FEATURE_EVENT_FORK`, which the kernel gives only with that capability. The right to open the device does not include it.
 
-**A possible fix,** not yet tried. Paging needs that event, so `cluster up` should say what is missing, and the manual should name the capability.
+**Why it is open.** Without that event, the child of a `fork` would read zeros for evicted pages. `cluster up`, `doctor` and the manual now name the capability, which is no fix.
 
 **Test.** `test_a_user_who_can_open_the_device_has_jobs_paged` is expected to fail. `test_a_user_who_may_also_trace_has_jobs_paged` is its control.

@@ -111,7 +111,8 @@ void add_up(CLI::App& cluster, const Shared& arguments) {
     cluster_up(arguments->dir, arguments->up);
     if (check_permissions().level == Finding::Level::fine) return;
     fmt::print(stderr,
-               "pagelend: this user cannot open /dev/userfaultfd, which jobs need. "
+               "pagelend: this user cannot open /dev/userfaultfd or lacks CAP_SYS_PTRACE, which "
+               "jobs need. "
                "Volumes work. For jobs, end this cluster and start it as root.\n");
   });
 }

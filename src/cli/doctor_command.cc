@@ -45,6 +45,7 @@ bool examine(const Arguments& arguments) {
                             format_size(config.memory_bytes)));
   });
   if (!configured) return false;
+  check("users", [&] { return check_users(arguments.config_file, config); });
   const bool listed = check("address", [&] {
     NameLookups(config.hosts).fill(config.hosts);
     config.self = find_self(config, arguments.host);

@@ -23,6 +23,7 @@ inline Finding problem(std::string text) { return {Finding::Level::problem, std:
 
 Finding check_kernel();
 Finding check_permissions();
+Finding check_users(const std::filesystem::path& config_file, const Config& config);
 Finding check_run_ahead();
 Finding check_key(const Config& config);
 Finding check_store(const Config& config);

@@ -1,6 +1,8 @@
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <linux/userfaultfd.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/utsname.h>
 #include <sys/vfs.h>
 
@@ -81,11 +83,30 @@ Finding check_kernel() {
 
 Finding check_permissions() {
   if (kernel::lacks_for_agent() != nullptr && geteuid() == 0) return fine("this user is root");
-  if (!Fd(open(kFaultDevice, O_RDWR | O_CLOEXEC))) {
+  const Fd device(open(kFaultDevice, O_RDWR | O_CLOEXEC));
+  if (!device) {
     return problem(fmt::format("this user cannot open {}: run the node, and this check, as root",
                                kFaultDevice));
   }
+  const Fd faults(ioctl(device.get(), USERFAULTFD_IOC_NEW, O_CLOEXEC));
+  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_EVENT_FORK};
+  if (ioctl(faults.get(), UFFDIO_API, &api) != 0 && errno == EPERM)
+    return problem("this user lacks CAP_SYS_PTRACE: run the node, and this check, as root");
   return fine(fmt::format("this user can open {}", kFaultDevice));
+}
+
+Finding check_users(const std::filesystem::path& config_file, const Config& config) {
+  namespace fs = std::filesystem;
+  for (const fs::path& needed : {config_file, config.run_dir}) {
+    for (fs::path path; const fs::path& part : fs::weakly_canonical(fs::absolute(needed))) {
+      const fs::file_status found = fs::status(path /= part);
+      const fs::perms right = is_directory(found) ? fs::perms::others_exec : fs::perms::others_read;
+      if (exists(found) && (found.permissions() & right) == fs::perms::none)
+        return warning(
+            fmt::format("not all can run jobs, since {} is closed to others", path.native()));
+    }
+  }
+  return fine("all can reach the node");
 }
 
 Finding check_run_ahead() {

@@ -1,6 +1,9 @@
 #include "node/sharing_status.h"
 
 #include <fmt/core.h>
+
+#include <ranges>
+
 #include "admin/job_facts.h"
 
 namespace pagelend {
@@ -69,6 +72,9 @@ Json shared_status(const Directory& directory) {
   std::vector<SetId> largest;
   for (const auto& [id, report] : reports) largest.push_back(id);
   std::ranges::stable_sort(largest, std::greater(), [](auto& id) { return Layout(id).pages(); });
+  uint64_t unlisted_pinned = 0;
+  for (const SetId& id : largest | std::views::drop(kMaxSets))
+    unlisted_pinned += reports.at(id).pinned;
   largest.resize(std::min(largest.size(), kMaxSets));
   Json sets = Json::array();
   for (const SetId& id : largest) {
@@ -85,7 +91,9 @@ Json shared_status(const Directory& directory) {
          {"popular_copy_bytes", report.popular_copies * kPageBytes},
          {"surplus_copy_bytes", report.surplus_copies * kPageBytes}});
   }
-  return sets;
+  return {{"shared", sets},
+          {"unlisted_shared", reports.size() - largest.size()},
+          {"unlisted_pinned_bytes", unlisted_pinned * kPageBytes}};
 }
 
 }  // namespace pagelend

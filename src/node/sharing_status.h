@@ -9,7 +9,8 @@ namespace pagelend {
 /// The directory's counters, and how many of the holders that it names are not live members.
 Json directory_status(const Directory& directory, const Epochs& epochs);
 
-/// This node's part in each of the largest shared sets. The parts of all nodes add up.
+/// This node's part in each of the largest shared sets, and totals of the rest. The parts of all
+/// nodes add up.
 Json shared_status(const Directory& directory);
 
 /// Takes what this user may not see out of a status's text: names of sets, and others' commands.

@@ -11,6 +11,7 @@
 #include "config/resolve.h"
 #include "os/processes.h"
 #include "status/late_names.h"
+#include "status/totals.h"
 #include "wire/udp_transport.h"
 
 namespace pagelend {
@@ -70,7 +71,8 @@ Json entry_of(size_t id, const std::string& name, const Json& answer) {
   return entry;
 }
 
-/// Each node reports its own part of every shared index that it knows.
+/// Each node reports its own part of the largest shared indexes that it knows. An index that one of
+/// them may have left out would get wrong sums, and so is not listed.
 Json shared_indexes(const Json& nodes) {
   std::map<std::string, Json> indexes;
   for (const Json& node : nodes) {
@@ -88,7 +90,17 @@ Json shared_indexes(const Json& nodes) {
     }
   }
   Json list = Json::array();
-  for (auto& [id, index] : indexes) list.push_back(std::move(index));
+  const auto rank = [](const Json& index) {
+    return std::pair(~index.value("bytes", uint64_t{0}), index.value("id", ""));
+  };
+  std::optional<std::pair<uint64_t, std::string>> last;
+  for (const Json& node : nodes) {
+    if (figure(node, "/unlisted_shared") == 0 || node["shared"].empty()) continue;
+    if (const auto own = rank(node["shared"].back()); !last || own < *last) last = own;
+  }
+  for (auto& [id, index] : indexes) {
+    if (!last || rank(index) <= *last) list.push_back(std::move(index));
+  }
   return list;
 }
 

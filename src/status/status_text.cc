@@ -107,6 +107,7 @@ std::string shared_table(const Json& status) {
              size_text(figure(index, "/surplus_copy_bytes")),
              name.empty() ? index.value("id", "") : name);
   }
+  if (total(status, "/unlisted_shared") > 0) text += "and more indexes, none of them larger\n";
   return text + fmt::format("Of {:.0f} fetches of shared pages, {:.0f} were wasted.\n",
                             total(status, "/directory/fetches"),
                             total(status, "/directory/wasted_fetches"));

@@ -35,12 +35,13 @@ double total_growth(const Json& before, const Json& after, const std::string& po
 // quite full, so a part is left out.
 double licensable_bytes(const Json& status) {
   double bytes = total(status, "/borrowable_bytes") + total(status, "/licensed_bytes") -
-                 total(status, "/lent_bytes");
+                 total(status, "/lent_bytes") - total(status, "/unlisted_pinned_bytes");
   for (const Json& node : status.at("nodes")) {
     if (node["state"] == "up")
       bytes += figure(node, "/hosted_bytes") - figure(node, "/lapsed_bytes");
+    for (const Json& part : node.value("shared", Json::array()))
+      bytes -= figure(part, "/pinned_bytes");
   }
-  for (const Json& index : status.at("shared")) bytes -= figure(index, "/pinned_bytes");
   return std::max(bytes, 0.0) / 16 * 15;
 }
 

@@ -6,7 +6,6 @@ import pytest
 from pager_kit import run
 
 
-@pytest.mark.open_bug("doctor-misses-that-users-are-shut-out", "doctor does not name")
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
 def test_doctor_names_a_configuration_that_users_cannot_read(make_site, ordinary_user):
     site = make_site(2)

@@ -30,12 +30,31 @@ def figure_of(site, size, field):  # noqa: F811
     return sum(each[field] for each in indexes(site) if each["bytes"] == size)
 
 
-@pytest.mark.open_bug("status-leaves-out-indexes", "pinned files are missing")
-def test_status_lists_sixty_pinned_files(site, work):  # noqa: F811
+def pin_sixty_files(site, work):  # noqa: F811
     (folder := work / "indexes").mkdir()
     for number in range(60):
         put_index(site.program, folder / f"part{number}", MIB + 8192 * number)
     pin(site, folder)
+
+
+def test_status_is_true_beside_sixty_pinned_files(site, work):  # noqa: F811
+    def licences():
+        return int(subprocess.check_output(site.command(0, "status", "--licences")))
+
+    wait_for_epochs(site, 4)
+    idle = licences()
+    pin_sixty_files(site, work)
+    wait_for(lambda: licences() < idle - 60, "the licences to leave out 74 MiB of pins")
+    wait_for(
+        lambda: all(each["in_memory_bytes"] >= each["bytes"] for each in indexes(site)),
+        "each listed index to be whole",
+    )
+    assert b"and more indexes" in subprocess.check_output(site.command(0, "status"))
+
+
+@pytest.mark.open_bug("status-leaves-out-indexes", "pinned files are missing")
+def test_status_lists_sixty_pinned_files(site, work):  # noqa: F811
+    pin_sixty_files(site, work)
     assert len(indexes(site)) == 60, "pinned files are missing"
 
 

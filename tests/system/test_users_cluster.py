@@ -34,7 +34,7 @@ def check_a_job(program, *rights):
     assert (done.returncode, done.stdout) == (0, f"{2**24}\n"), done.stderr
 
 
-@pytest.mark.open_bug("users-cluster-pages-nothing", r"the node cannot set up its userfaultfd")
+@pytest.mark.open_bug("users-cluster-pages-nothing", r"CAP_SYS_PTRACE.*cannot set up its userfault")
 def test_a_user_who_can_open_the_device_has_jobs_paged(program):
     check_a_job(program)
 
