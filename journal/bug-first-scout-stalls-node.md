@@ -14,4 +14,4 @@ What should: a fault ends within 50 ms plus disk time, and run-ahead changes not
 
 **Cost.** The work is the same, but is spread over many turns. Until its turn a page counts as unknown, and a runner that faults there is interrupted.
 
-**Test.** `AnUntouchedFileIsMarkedForScoutsInManyTurns`.
+**Test.** `AnUntouchedFileIsMarkedForScoutsInManyTurns` fails without the slices. The reproducer, `first-scout-stalls-node`, gave 26 ms in one run on a busy machine.
