@@ -10,7 +10,7 @@ Tests: `ASleeperLeavesItsShareToABusyNeighbourUntilItWakes` and `test_a_sleeper_
 
 **KP46, partly fixed.** Beside a job that uses part of its lent pages, a busy job had 75%. The fix below mends that in the simulator. With large jobs relief can still take hours, since unused pages stand out only once they are older than those that others fetch.
 
-**KP47, fixed but for rare dips.** Busy jobs beside a sleeper slumped to a third. An [earlier fix](global-lru.md#slumps-beside-a-sleeper) was measured only in the tenth epoch, and the slumps came later.
+**KP47, partly fixed.** Busy jobs beside a sleeper slumped to a third. An [earlier fix](global-lru.md#slumps-beside-a-sleeper) was measured only in the tenth epoch, and the slumps came later.
 Owners count all unused pages as room, and so keep their duplicates. But the plan let only a 16th of the pool give way, which those duplicates used up within the epoch. Then victims went to disk.
 
 A third of the pool may now give way, and a node whose victim finds no place stops counting on unused pages until the next plan. The price is that a sleeper's pages are lost to duplicates sooner. The test is `BusyJobsDoNotSlumpAfterwards`.
@@ -22,3 +22,5 @@ A third of the pool may now give way, and a node whose victim finds no place sto
 | Before | 2; 73% | 8; 42% | 4; 5% |
 | Resident pages give way | 0; 97% | 10; 26% | 4; 5% |
 | **And this fix** | 0; 97% | 1; 75% | 0; 94% |
+
+Beside slow jobs the dips are not gone. After changes elsewhere, five of those seeds dipped, the worst to 56%. Expected to fail: `test_busy_jobs_keep_their_speed_beside_slow_ones`.

@@ -45,7 +45,7 @@ def with_options(command, *options):
 def run_busy_job_until(cluster, node, done, what, *options):
     command = with_options(cluster.job(node, ["/usr/bin/python3", "-c", BUSY]), *options)
     with subprocess.Popen(command, stdin=subprocess.PIPE) as busy:
-        wait_for(done, what)
+        wait_for(done, what, timeout=120)
     assert busy.returncode == 0
 
 

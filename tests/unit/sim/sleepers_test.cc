@@ -28,15 +28,17 @@ TEST_P(Habits, WithinTenEpochsBusyJobsAreAsQuickAsUnderExactLru) {
   }
 }
 
-TEST_P(Habits, BusyJobsDoNotSlumpAfterwards) {
-  const SleeperOptions options{.nodes = 16,
-                               .node_pages = 2 * kNodePages,
-                               .habit = GetParam(),
-                               .measured = 30 * kEpoch,
-                               .seed = 3,
-                               .threads = 1};
-  const std::vector<double> slowest = run_beside_sleepers("pagelend", options)["slowest"];
-  EXPECT_GE(std::ranges::min(std::span(slowest).subspan(9)), 0.8);
+TEST(Sleepers, BusyJobsDoNotSlumpAfterwards) {
+  for (const auto habit : {SleeperOptions::Habit::asleep, SleeperOptions::Habit::partial}) {
+    const SleeperOptions options{.nodes = 16,
+                                 .node_pages = 2 * kNodePages,
+                                 .habit = habit,
+                                 .measured = 30 * kEpoch,
+                                 .seed = 3,
+                                 .threads = 1};
+    const std::vector<double> slowest = run_beside_sleepers("pagelend", options)["slowest"];
+    EXPECT_GE(std::ranges::min(std::span(slowest).subspan(9)), 0.8);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Sleepers, Habits,

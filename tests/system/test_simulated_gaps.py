@@ -1,0 +1,46 @@
+"""Open bugs that take the simulator's many nodes, or its steady clock, to show."""
+
+import json
+import subprocess
+
+import pytest
+
+bug = pytest.mark.open_bug
+
+
+@pytest.fixture
+def simulate(built_program):
+    def output(command):
+        program, *words = command.split()
+        return subprocess.check_output([built_program.parent / program, *words], text=True)
+
+    return output
+
+
+@bug("over-64-messages", "a node handled", race=True)
+@pytest.mark.parametrize("trials, trial", [("steady", "start"), ("heal", "apart")])
+def test_no_node_handles_over_64_messages_of_an_epoch(simulate, trials, trial):
+    rows = map(json.loads, simulate(f"sim_coordinator {trials} --rough").splitlines())
+    most = max(row["most_messages"] for row in rows if row["trial"] == trial)
+    assert most <= 64, f"a node handled {most}"
+
+
+@bug("pushes-land-on-memory-that-is-taken-back", "pushes were given up")
+def test_pushes_land_on_memory_that_stays_idle(simulate):
+    said = simulate(
+        "pagelend-sim compare moving --nodes 24 --pages 2048 --demand 1.2 --policies pagelend"
+    )
+    counts = {name: int(count) for name, count in (word.split("=") for word in said.split()[1:])}
+    lost = counts["dropped_within_epoch"] + counts["returned_within_epoch"]
+    assert 100 * lost <= counts["accepted"], f"{lost} pushes were given up within their epoch"
+
+
+@bug("sleepers-keep-their-pages", "a busy job dipped", race=True)
+def test_busy_jobs_keep_their_speed_beside_slow_ones(simulate):
+    for seed in (11, 7, 10):
+        said = simulate(
+            "pagelend-sim sleepers --nodes 16 --pages 4096 --habit slow --seconds 20 --threads 1"
+            f" --seed {seed} --policies pagelend"
+        )
+        lowest = min(json.loads(said.removeprefix("pagelend"))["slowest"][9:])
+        assert lowest >= 0.8, f"a busy job dipped to {lowest:.0%}"
