@@ -30,17 +30,6 @@ class SealedContent final : public SharedContent {
   bool vouched() const override { return state_->vouched; }
   bool is_on_server() const override { return state_->seal->is_on_server(); }
   uint64_t device() const override { return device_; }
-  bool can_check() const override { return state_->seal->has_digests(); }
-
-  void check(std::vector<PageRead> pages, const ReadDone& done) override {
-    const std::shared_ptr<Checker> checker = state_->checker.lock();
-    if (!checker) return;
-    checker->check(state_->seal, std::move(pages), [done](auto checked, const auto& verdicts) {
-      for (size_t i = 0; i < checked.size(); ++i)
-        checked[i].intact = verdicts[i] != Seal::Verdict::differs;
-      done(std::move(checked));
-    });
-  }
 
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override {

@@ -10,9 +10,6 @@ class SharedContent : public Backing {
   /// Whether every page that has been read as intact is known to be the content that the set's id
   /// names. Once it is false, what is read serves this node's job alone.
   virtual bool vouched() const = 0;
-  /// Whether it can judge pages that it has not read. They come back as from `read`.
-  virtual bool can_check() const { return false; }
-  virtual void check(std::vector<PageRead> /*pages*/, const ReadDone& /*done*/) {}
 };
 
 }  // namespace pagelend

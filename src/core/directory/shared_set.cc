@@ -76,31 +76,8 @@ std::optional<Fetches::Copy> SharedSet::lost_copy(PageIndex index) {
 
 void SharedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   const bool joins = fetches_.pending(index);
-  if (content_->can_check())
-    done = [this, index, then = std::move(done)](const Fetched& page) { check(index, page, then); };
   fetches_.fetch(index, urgency, std::move(done));
   if (joins) fetches_.look_again(index);
-}
-
-// Every node has the key, so only the seal vouches for a page that this node has not read.
-void SharedSet::check(PageIndex index, const Fetched& page, const FetchDone& done) {
-  if (page.bytes.empty() || page.outcome == Outcome::disk) return done(page);
-  const auto give = [done](const PageRead& read, Outcome outcome) {
-    done(read.intact
-             ? Fetched{.outcome = outcome, .bytes = read.frame.bytes(), .frame = &read.frame}
-             : Fetched{});
-  };
-  const auto judged = [this, give, outcome = page.outcome](std::vector<PageRead> pages) {
-    if (pages.front().intact) return give(pages.front(), outcome);
-    ++borrowing_.counters.rejected;
-    content_->read(std::move(pages), std::make_shared<Precedence>(Precedence{.urgent = true}),
-                   lifetime_.guard([give](const std::vector<PageRead>& read) {
-                     give(read.front(), Outcome::disk);
-                   }));
-  };
-  const Frame frame = borrowing_.memory.take_prepaid_frame();
-  std::ranges::copy(page.bytes, frame.bytes().begin());
-  content_->check({{index, frame, true}}, lifetime_.guard(judged));
 }
 
 void SharedSet::hurry(PageIndex index) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "core/base/lifetime.h"
 #include "core/directory/preload.h"
 #include "core/directory/report.h"
 
@@ -59,7 +58,6 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   void failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) override;
   void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) override;
 
-  void check(PageIndex index, const Fetched& page, const FetchDone& done);
   Detour& detour(PageIndex index);
   bool worth_waiting(PageIndex index, Urgency urgency);
   bool worth_sparing_server(PageIndex index, Urgency urgency);
@@ -83,7 +81,6 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   std::set<PageIndex> own_reads_;
   size_t lines_ = 0;
   Timer look_again_;
-  Lifetime lifetime_;
 };
 
 }  // namespace pagelend
