@@ -1,6 +1,6 @@
 # New reader ignores second copies
 
-**Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
+**Partly fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A job that maps an index just after one of its holders has died reads all that holder's pages from disk, though each has a second copy.
 
@@ -12,4 +12,4 @@ Second copies should hide a lender's death, with no disk read. In the control th
 
 **Fix.** A mirror that misses its lender's word for 1.1 s probes it. If it is lost, the mirror hosts and announces its shared runs, also from stripes. A reader that starts before then still goes to disk meanwhile. See [comparing-copies](comparing-copies.md).
 
-**Test.** `ANewReaderFindsTheRunsOfADeadHolder`, with whole copies and with stripes. In the tester's case none of 1,024 pages is read.
+**Test.** `ANewReaderFindsTheRunsOfADeadHolder`, with whole copies and with stripes. In the tester's case none of 1,024 pages is read. `test_a_node_that_comes_just_after_a_holders_death_reads_no_disk` is expected to fail.

@@ -10,4 +10,6 @@ Stripes should hide a rack's loss up to 80% in use. In the control about 40% is 
 
 **Cause,** from reading the code of 0.4.0: src/core/epochs/budget.cc:119 fills the own rack with no regard for stripes; src/core/replicas/replicator.cc:186 takes three racks for enough, though a stripe has no page of its mirror's rack and so costs half as much again, not a quarter; line 260 falls back on the own rack. **A possible fix,** not yet tried: stop preferring a rack's lenders once they are fuller than the cluster by some margin, and give the true limit for few racks in the documents.
 
+Even placement would help only up to a point. With *r* racks a stripe has at most *r* − 1 pages, so pages and stripes fit only up to (*r* − 1)/*r* of the memory: 67% for three racks, and 75% for four. The case uses 64%. [Comparing copies](comparing-copies.md) changed nothing there: 20 of 31 MiB came from disk.
+
 **Test.** `tests/bugs/cluster/three-racks-lose-pages-at-60-percent.py` is expected to fail.

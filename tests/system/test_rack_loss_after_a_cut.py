@@ -2,13 +2,11 @@
 
 import time
 
-import pytest
 from heap_job import heap_command, heap_job
 
 RACKS = [range(first, first + 4) for first in range(0, 24, 4)]
 
 
-@pytest.mark.open_bug("cut-leaves-pages-without-copies", r"pages came from disk", race=True)
 def test_second_copies_are_made_again_after_a_cut(start_cluster):
     cluster = start_cluster(24, memory="16M", disk="nvme", always_borrow=True, racks=len(RACKS))
 
