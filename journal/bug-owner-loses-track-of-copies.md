@@ -6,4 +6,4 @@ Found by reading the manual and journal of 0.4.0 against its promises.
 
 - After a lost notice of a move: see [unheard-move-frees-pages](bug-unheard-move-frees-pages.md).
 - A lender that was emptied and filled again named new mirrors. It now keeps them for 30 s after its last orphan. The test is `OrphansAreFoundAfterTheirLenderWasEmptiedAndFilledAgain`.
-- Still open: a refill whose push is refused has given up the orphan's version, so its next try reads the disk. A page has room for one version. This takes a mirror that serves the page but cannot adopt it.
+- Still open: a refill whose push is refused has given up the orphan's version, so its next try reads the disk. A page has room for one version. This takes a mirror that serves the page but cannot adopt it. It has no test yet.

@@ -6,4 +6,4 @@
 
 **Fix.** The set-up also goes on if 97% have been made and nothing has changed for 5 s. What it then demands of the job is as before. Filling a mirror anew for one lost packet would keep large lenders copying for ever.
 
-**KP53, partly fixed.** Up to an eighth of the copies could be missing for good. A mirror now says which it lacks: see [comparing-copies](comparing-copies.md), and `LostNews.AFewLostChangesAreMended`. A full mirror is still replaced only if it has under three quarters of its part. See [bug-one-node-mirrored-a-lender-twice](bug-one-node-mirrored-a-lender-twice.md).
+**KP53, partly fixed.** Up to an eighth of the copies could be missing for good. A mirror now says which it lacks: see [comparing-copies](comparing-copies.md), and `LostNews.AFewLostChangesAreMended`. A full mirror is still replaced only if it has under three quarters of its part. That has no test yet. See [bug-one-node-mirrored-a-lender-twice](bug-one-node-mirrored-a-lender-twice.md).
