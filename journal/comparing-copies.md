@@ -33,4 +33,4 @@ A stray whose page is recorded at another lender stays two epochs longer.
 
 - A lender that is drained during its owner's cut and stops before the cut ends takes the news with it.
 - A reader that starts within 1.4 s of a holder's death still reads from disk. So it does if the mirror had no free memory at that moment.
-- A mirror cannot ask an owner whose daemon has been replaced. Those copies go after 30 s, as before.
+- A mirror asks whichever daemon has the owner's address. One that has yet to take the set over disowns it, which costs disk reads if the lender is lost too.

@@ -105,13 +105,14 @@ void Replicas::check_lender(uint64_t mirror, Held& held) {
   }
 }
 
+// The next daemon at that address answers for it.
 void Replicas::ask_owner(const SetId& set) {
   const auto found = origins_.find(set);
   if (found == origins_.end() || size(set) == 0) return;
   const auto& [mirror, owner] = found->second;
   if (!owner || *owner == Peer{}) return;
-  context_.router.send(
-      *owner, LeaseLapsed{Mirror{.id = mirror}.name_of(set), mirror, mirrors_.at(mirror).lender});
+  context_.router.send({owner->address}, LeaseLapsed{Mirror{.id = mirror}.name_of(set), mirror,
+                                                     mirrors_.at(mirror).lender});
 }
 
 // Whoever waits for a rebuilt page comes first.

@@ -34,7 +34,9 @@ void Replicas::end(const Peer& from, const EndMirror& message) {
   tidy_.soon();
   for (const SetId& set : message.sets) {
     const SetId name = Mirror{.id = message.mirror}.name_of(set);
-    if (!held.sets.contains(name) || origins_.at(name).owner != from) continue;
+    if (!held.sets.contains(name) ||
+        origins_.at(name).owner.value_or(Peer{}).address != from.address)
+      continue;
     orphans_.erase(name);
     ended_.insert(name);
   }

@@ -186,6 +186,15 @@ TEST_F(LostNews, AnEndedJobLeavesNoCopiesOfPagesThatWereDroppedOrLost) {
   expect_order();
 }
 
+TEST_F(LostNews, ARebootedOwnerLeavesNoCopiesOfADeadLendersPages) {
+  nodes[fullest()].reset();
+  nodes[0]->host.cut_off();
+  heaps.clear();
+  restart(0);
+  world.run_for(10s);
+  expect_order();
+}
+
 TEST_F(LostNews, ANewReaderFindsTheRunsOfADeadHolder) {
   nodes[fullest()].reset();
   world.run_for(1500ms);
