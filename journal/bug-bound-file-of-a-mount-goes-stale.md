@@ -8,4 +8,10 @@
 
 **Test.** `test_a_bound_file_follows_its_source` and `test_a_file_that_keeps_changing_can_always_be_opened`.
 
-**What is left.** A bound file whose source has lost its name gives ESTALE, unless somebody has it open. Holding every file open would keep removed ones on the disk, and their folders on NFS.
+**A lost name** still gave ESTALE, unless somebody had the file open. Holding every file would keep removed ones on the disk, and their folders on NFS.
+So `BoundFiles` holds just those that some mount table shows as bound, and lets go when none does. `test_a_bound_file_outlasts_its_name` shows both.
+
+**Cost.** While files are bound, and for 10 s after a file was looked up or opened, a thread searches the tables. That takes about a hundredth of one core.
+
+**What is left.** Binding sends only a look-up, and the search follows it by 0.1 to 3 s. A name that goes before that still gives ESTALE. So does one that goes before the first open after a take-over, or had gone before it.
+`test_a_bound_file_outlasts_its_name_and_a_kill` is expected to fail.

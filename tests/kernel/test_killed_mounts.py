@@ -4,6 +4,7 @@ import ctypes
 import os
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,17 @@ from pagelend.cluster import wait_for
 cluster, source, target = test_mount.cluster, test_mount.source, test_mount.target
 
 MNT_FORCE = 1
+READERS = """
+import os, sys, threading
+def read():
+    file = os.open(sys.argv[1], os.O_RDONLY)
+    for turn in range(10**9):
+        os.pread(file, 4 << 20, 0)
+        if turn == 3:
+            os.write(1, b".")
+for _ in range(8):
+    threading.Thread(target=read).start()
+"""
 
 
 def waits_for_a_page(process):
@@ -49,3 +61,22 @@ def test_its_readers_get_an_error(cluster, source, target, is_touched):
         finally:
             os.kill(daemon, signal.SIGCONT)
             ctypes.CDLL(None).umount2(bytes(target), MNT_FORCE)
+
+
+@pytest.mark.open_bug("killed-mount-hangs", symptom="the readers to get an error", race=True)
+def test_so_do_busy_readers_of_a_file_that_has_a_writer(source, target):
+    """Each of their reads empties the cache."""
+    servers = both_servers(source)
+    command = [sys.executable, "-c", READERS, target / "index"]
+    with open(source / "index", "r+b"), subprocess.Popen(
+        command, stdout=subprocess.PIPE
+    ) as readers:
+        try:
+            assert readers.stdout.read(8) == 8 * b"."
+            os.kill(servers[1], signal.SIGSTOP)
+            for server in servers:
+                os.kill(server, signal.SIGKILL)
+            wait_for(lambda: readers.poll() is not None, "the readers to get an error", 12)
+        finally:
+            ctypes.CDLL(None).umount2(bytes(target), MNT_FORCE)
+            readers.kill()

@@ -1,5 +1,6 @@
 """What a mount's users get while its source changes, and that they get the source's rights."""
 
+import contextlib
 import errno
 import fcntl
 import mmap
@@ -253,10 +254,28 @@ def test_pages_that_were_read_outlast_a_touch_without_a_seal(source, unsealed):
         assert os.pread(file.fileno(), len(CONTENT), 0) == CONTENT
 
 
-@pytest.mark.open_bug("touch-fails-a-mounts-readers", symptom="OSError.*Input/output error")
 def test_a_touch_before_the_first_read_fails_nothing(source, unsealed):
     with open(unsealed / "index", "rb", 0) as file:
         shell("touch --date=2001-01-01 index", source)
+        assert file.read() == CONTENT
+
+
+@pytest.mark.parametrize("is_mapped", [False, True])
+def test_a_rewrite_before_the_first_read_does_not_pass_for_a_touch(source, unsealed, is_mapped):
+    with open(unsealed / "index", "rb", 0) as file:
+        if is_mapped:
+            with open(source / "index", "r+b") as writer, mmap.mmap(writer.fileno(), 0) as mapped:
+                mapped[:3] = b"new"
+        else:
+            shell("touch index; echo new 1<>index; touch index", source)
+        assert error_of(file.read) == "EIO"
+
+
+@pytest.mark.open_bug("touch-fails-a-mounts-readers", symptom="OSError.*Input/output error")
+def test_a_touch_of_a_servers_file_fails_nothing(source, on_server, unsealed):
+    (on_server / "index").write_bytes(CONTENT)
+    with open(unsealed / "served/index", "rb", 0) as file:
+        shell(f"touch -d 2001-01-01 {on_server}/index; stat --cached=never served/index", source)
         assert file.read() == CONTENT
 
 
@@ -296,6 +315,35 @@ def test_a_bound_file_follows_its_source(source, unsealed, mount_on, work, is_he
                 assert bound.read_bytes() == index.read_bytes()
     finally:
         run(["umount", "--lazy", bound])
+
+
+@pytest.mark.parametrize("change", ["mv index old", "rm index", "echo 1 >new; mv new index"])
+def test_a_bound_file_outlasts_its_name(source, unsealed, work, change):
+    def held():
+        return shell(f"stat -Lc %d:%i /proc/{server}/fd/* || :", work).split()
+
+    server = both_servers(source)[0]
+    index, unbound = shell("touch unbound; stat -c %d:%i index unbound", source).split()
+    shell("test -f target/unbound; touch bound; mount --bind target/index bound", work)
+    try:
+        with contextlib.suppress(TimeoutError):
+            wait_for(lambda: index in held(), "the mount to notice")
+        shell(f"{change}; test -f {unsealed}/index || :", source)
+        assert (work / "bound").read_bytes() == CONTENT and unbound not in held()
+    finally:
+        run(["umount", "--lazy", work / "bound"])
+    (work / "bound").unlink()  # That ends the copies in other mount namespaces.
+    wait_for(lambda: index not in held(), "the mount to let go")
+
+
+@pytest.mark.open_bug("bound-file-of-a-mount-goes-stale", symptom="Stale file handle")
+def test_a_bound_file_outlasts_its_name_and_a_kill(source, unsealed, work):
+    shell("touch bound; mount --bind target/index bound; rm source/index", work)
+    try:
+        kill_server(source)
+        assert (work / "bound").read_bytes() == CONTENT
+    finally:
+        run(["umount", "--lazy", work / "bound"])
 
 
 @pytest.mark.parametrize("change", ["echo 1 1<>state", "echo 1 >new; mv new state"])
@@ -399,6 +447,12 @@ def test_nor_does_a_program_in_the_top_get_the_next_releases_files(source, unsea
     seen = shell(f"cat names; (cd {work}; mv source old; mv new source); cat names || :", unsealed)
     assert seen != "1\n2\n", "it has got the next release"
     assert seen in ("1\n", "1\n1\n")
+
+
+def test_a_program_in_the_top_gets_the_next_release_by_its_path(source, unsealed, work):
+    shell("mkdir new; echo 1 >source/names; echo 2 >new/names", work)
+    update = f"(cd {work}; mv source old; mv new source)"
+    assert shell(f"cat names; {update}; cat {unsealed}/names", unsealed) == "1\n2\n"
 
 
 def test_a_bound_file_can_be_mapped_just_as_it_settles(source, unsealed, work):

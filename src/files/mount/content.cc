@@ -95,7 +95,8 @@ void Content::try_to_settle() try {
   const Version seen = Version::of(state_.status);
   const bool is_young = system_.is_file_server() && rest_of_write_back(seen.file) > 0s;
   if (state_.is_settled ? is_young || !is_young_ : Time::clock::now() < settles_at()) return;
-  if (!watch_) watch_.emplace(file(), seen, Time::clock::now() - since_);
+  if (!watch_) watch_ = std::make_shared<ChangeWatch>(file(), seen, Time::clock::now() - since_);
+  if (state_.doubt == Doubt::none) witness_ = watch_;
   state_.is_settled = true;
   is_young_ = is_young;
   ++state_.era;
@@ -228,15 +229,17 @@ bool Content::admit(const Rights& caller, int source, const PageRun& pages, bool
   if (state.doubt == Doubt::written) {
     // A server's file may be half written, however long it has been at rest.
     require(system_.shows_every_writer(), EIO);
-    // With nothing to compare, any rewrite would pass for `touch`.
-    require(given_->run_from(0).has_value(), EIO);
     state = await_settling(caller);
+    // With nothing to compare, only inotify tells a rewrite from `touch`.
+    const std::scoped_lock looking(looking_);
+    require(given_->run_from(0) || (witness_ && witness_->has_heard_no_more_than_touch()), EIO);
   }
   // A file that is still being written is of no version, and `touch` hides behind no old mtime.
   const bool may_be_touched =
       state.doubt == Doubt::written && state.is_settled &&
       FileIdentity::of(state.status).mtime_ns != latest_version().file.mtime_ns;
-  require((state.doubt == Doubt::unexplained || may_be_touched) && prove(caller, source), EIO);
+  require((state.doubt == Doubt::unexplained || may_be_touched) && prove(caller, source, state.era),
+          EIO);
   const std::scoped_lock looking(looking_);
   if (state_.doubt == Doubt::none) return false;
   note_as_given(pages.first(), sums, false);
@@ -256,7 +259,7 @@ Content::State Content::await_settling(const Rights& caller) {
   }
 }
 
-bool Content::prove(const Rights& caller, int source) {
+bool Content::prove(const Rights& caller, int source, uint64_t last_era) {
   const State before = look(caller, Look::fresh);
   const auto is_kept = [](uint64_t given, uint64_t present) {
     return given == 0 || given == present;
@@ -274,7 +277,7 @@ bool Content::prove(const Rights& caller, int source) {
   look(caller, Look::fresh);
   const std::scoped_lock lock(looking_, mutex_);
   if (!has_all) state_.doubt = std::max(state_.doubt, Doubt::disproved);
-  if (has_all && state_.era == before.era) {
+  if (has_all && state_.era == std::min(before.era, last_era)) {
     state_.doubt = Doubt::none;
     common_seal_ = nullptr;
   }

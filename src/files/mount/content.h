@@ -96,7 +96,8 @@ class Content {
   /// Reads again all that has been given, and says whether the file still has that. Then no reader
   /// has seen anything but its present content, so the doubt is over, unless it has changed again.
   /// `source` is the caller's own descriptor, since a server judges each read by its opener.
-  bool prove(const Rights& caller, int source);
+  /// It ends no doubt from after `last_era`.
+  bool prove(const Rights& caller, int source, uint64_t last_era = UINT64_MAX);
 
  private:
   std::optional<AsCaller> as(const Rights& caller) const;
@@ -123,7 +124,9 @@ class Content {
   State state_;
   /// When that status was first seen.
   Time since_;
-  std::optional<ChangeWatch> watch_;
+  std::shared_ptr<ChangeWatch> watch_;
+  /// The last that began while there was no doubt.
+  std::shared_ptr<const ChangeWatch> witness_;
   /// The watch was last asked while a change could still get the same ctime.
   bool is_within_tick_ = false;
   /// Whether a program on its server may still be filling it through a mapping.

@@ -45,17 +45,38 @@ std::string as_in_a_table(std::string_view path) {
   return text + '/';
 }
 
-}  // namespace
-
-bool is_covered(std::string_view path) {
-  const std::string wanted = as_in_a_table(path);
+/// One for each table that may differ from the others.
+std::vector<pid_t> viewers() {
   std::set<std::pair<std::string, std::string>> views;
-  return std::ranges::any_of(all_processes(), [&](pid_t process) {
+  std::vector<pid_t> processes = all_processes();
+  std::erase_if(processes, [&](pid_t process) {
     const auto link = [process](const char* name) {
       std::error_code has_gone;
       return std::filesystem::read_symlink(fmt::format("/proc/{}/{}", process, name), has_gone);
     };
-    if (!views.emplace(link("ns/mnt"), link("root")).second) return false;
+    return !views.emplace(link("ns/mnt"), link("root")).second;
+  });
+  return processes;
+}
+
+}  // namespace
+
+BoundPaths::BoundPaths() {
+  for (const pid_t process : viewers()) {
+    for (const auto& [id, line] : table_of(process)) {
+      if (line.is_ours) roots_.insert(line.root);
+    }
+  }
+}
+
+bool BoundPaths::has(std::string_view path) const {
+  const std::string root = as_in_a_table(path);
+  return roots_.contains(root) || roots_.contains(root + "/deleted/");
+}
+
+bool is_covered(std::string_view path) {
+  const std::string wanted = as_in_a_table(path);
+  return std::ranges::any_of(viewers(), [&](pid_t process) {
     const std::map<int, Line> table = table_of(process);
     return std::ranges::any_of(table, [&](const auto& each) {
       const std::string& place = each.second.place;

@@ -123,6 +123,7 @@ void FolderView::look_up(const FuseRequest& request) {
     const NodeId node = choose_inode(folder, name, found, caller, request.header().pid);
     const fuse_entry_out entry{.nodeid = node, .attr = attributes_of(found.status)};
     inodes_.remember(node, found, 1);
+    if (S_ISREG(found.status.st_mode)) bound_.note_use(node, caller);
     if (!kernel_.reply_with(request.header().unique, entry)) forget(node, 1);
   } catch (const std::system_error& error) {
     if (error.code().value() == ENOENT) throw;
@@ -243,6 +244,7 @@ void FolderView::open(FuseRequest& request) {
   const bool is_for_exec = (request.take<fuse_open_in>().flags & kForExec) != 0;
   const Rights rights =
       is_for_exec && header.opcode == FUSE_OPEN ? rights_to_run(request) : rights_of(header);
+  if (header.opcode == FUSE_OPEN) bound_.note_use(header.nodeid, rights);
   Ledger::Opening& opening = openings_.reserve(header, records_.number_of(text_of(rights)));
   try {
     header.opcode == FUSE_OPEN ? files_.open(opening, header.pid) : open_folder(opening, rights);

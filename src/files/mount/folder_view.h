@@ -1,5 +1,6 @@
 #pragma once
 
+#include "files/mount/bound_files.h"
 #include "files/mount/locks.h"
 #include "files/mount/open_files.h"
 #include "files/mount/open_folder.h"
@@ -43,6 +44,7 @@ class FolderView {
   Inodes inodes_;
   /// It comes before all that opens the source's files.
   WorkingFolders working_;
+  BoundFiles bound_{inodes_};
   OpenFiles files_;
   Locks locks_;
   /// An earlier server's openings, by the requests that made them.

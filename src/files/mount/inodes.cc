@@ -97,7 +97,7 @@ NodeId Inodes::node_of_folder(Head head, Records::Number place) {
 
 // The number of one that is not held may have passed to another.
 bool Inodes::has_left_its_name(NodeId folder) try {
-  if (!held_folder(folder)) return false;
+  if (!held(folder)) return false;
   const auto [head, name] = record_of(folder);
   return Head::of(head.folder, find_in(head.folder, name), 0) != head;
 } catch (const std::system_error& error) {
@@ -149,7 +149,7 @@ uint64_t Inodes::number_of(dev_t device, uint64_t inode) {
   return kOther | records_.number_of(fmt::format("{:x}:{:x}", device, inode));
 }
 
-std::shared_ptr<const Fd> Inodes::held_folder(NodeId node) {
+std::shared_ptr<const Fd> Inodes::held(NodeId node) {
   const std::scoped_lock lock(mutex_);
   const auto known = known_.find(node);
   if (known == known_.end() || !known->second.found.name) return nullptr;
@@ -159,7 +159,7 @@ std::shared_ptr<const Fd> Inodes::held_folder(NodeId node) {
 
 // NOLINTBEGIN(misc-no-recursion): a folder that is not held is found in the one above it.
 std::shared_ptr<const Fd> Inodes::folder_of(NodeId node) {
-  auto folder = held_folder(node);
+  auto folder = held(node);
   return folder ? folder : find(node).name;
 }
 
@@ -186,9 +186,9 @@ Found Inodes::find(NodeId node) {
     require(S_ISDIR(top.status.st_mode), ESTALE);
     return top;
   }
-  if (Found folder{held_folder(node)}; folder.name) {
-    must(fstat(folder.fd(), &folder.status), "fstat");
-    return folder;
+  if (Found found{held(node)}; found.name) {
+    must(fstat(found.fd(), &found.status), "fstat");
+    return found;
   }
   const Head head = record_of(node).first;
   Found found = find_by_name(node);
@@ -205,20 +205,39 @@ Found Inodes::find_seal_of(NodeId node) {
   return found;
 }
 
-// Closing a folder may wait for the source, so that follows the lock.
 void Inodes::remember(NodeId node, const Found& found, uint64_t lookups) {
   std::shared_ptr<const Fd> closed;
   const std::scoped_lock lock(mutex_);
   Known& known = known_[node];
   known.lookups += lookups;
   known.found.status = found.status;
-  if (!S_ISDIR(found.status.st_mode)) return;
-  closed = std::exchange(known.found.name, found.name);
-  if (closed) return;
+  if (S_ISDIR(found.status.st_mode) || known.found.name) closed = keep(node, found);
+}
+
+std::shared_ptr<const Fd> Inodes::keep(NodeId node, const Found& found) {
+  Known& known = known_.at(node);
+  if (auto earlier = std::exchange(known.found.name, found.name)) return earlier;
   known.held = held_.insert(held_.end(), node);
-  if (held_.size() <= most_held_) return;
-  closed = std::move(known_.at(held_.front()).found.name);
+  if (held_.size() <= most_held_) return nullptr;
+  Known& oldest = known_.at(held_.front());
   held_.pop_front();
+  return std::move(oldest.found.name);
+}
+
+void Inodes::hold(NodeId file) {
+  if (held(file)) return;
+  const Found found = find(file);
+  std::shared_ptr<const Fd> closed;
+  const std::scoped_lock lock(mutex_);
+  if (known_.contains(file)) closed = keep(file, found);
+}
+
+void Inodes::let_go(NodeId file) {
+  std::shared_ptr<const Fd> closed;
+  const std::scoped_lock lock(mutex_);
+  const auto known = known_.find(file);
+  if (known != known_.end()) closed = std::move(known->second.found.name);
+  if (closed) held_.erase(known->second.held);
 }
 
 bool Inodes::forget(NodeId node, uint64_t lookups) {

@@ -53,6 +53,9 @@ class Inodes {
   void remember(NodeId node, const Found& found, uint64_t lookups);
   /// Says whether none is left.
   bool forget(NodeId node, uint64_t lookups);
+  /// Holds a regular file as it does folders, until `let_go`.
+  void hold(NodeId file);
+  void let_go(NodeId file);
   /// As it was last found.
   std::optional<struct stat> last_status(NodeId node);
 
@@ -73,7 +76,7 @@ class Inodes {
   };
   struct Known {
     uint64_t lookups = 0;
-    /// Only a folder's has a descriptor.
+    /// It has a descriptor while it is held.
     Found found;
     std::list<NodeId>::iterator held;
   };
@@ -83,7 +86,9 @@ class Inodes {
   NodeId node_of_folder(Head head, Records::Number place);
   bool has_left_its_name(NodeId folder);
   std::shared_ptr<const Fd> folder_of(NodeId node);
-  std::shared_ptr<const Fd> held_folder(NodeId node);
+  std::shared_ptr<const Fd> held(NodeId node);
+  /// Under the lock. It gives a descriptor to close after that, since closing may wait.
+  std::shared_ptr<const Fd> keep(NodeId node, const Found& found);
 
   Ledger& ledger_;
   Records& records_;
