@@ -17,3 +17,7 @@ Holding the top too would give every new open the old release. `test_nor_does_a_
 **Why no answer of the server is right.** Take a program that entered the top before the replacement, and one that entered after it. The first must get the old files, and the second the new.
 The kernel has one root inode for a FUSE mount, and never looks it up again, so both have the same working folder and send the same request. Their children inherit it with no request at all.
 A second mount on top of the first would tell them apart. It was not built: `umount` would then uncover the old release, and a container that has bound the top would never get the new one.
+
+**An attempt.** `chdir` sends `FUSE_ACCESS`. So the server held the top for each process that entered it, and answered its look-ups, and its descendants', from that folder. The test passed.
+But the same program then got the *old* release by its absolute path, which is another wrong answer: `test_a_program_in_the_top_gets_the_next_release_by_its_path` failed. It was taken out.
+ESTALE for such programs would fail all their absolute paths too, and would not reach one that has the top open as a descriptor.

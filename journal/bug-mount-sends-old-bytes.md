@@ -21,3 +21,6 @@ One run on a busy machine, with a file of 48 MiB that had been read before:
 Each `mmap` empties the cache, so one job's start would take the whole index from those that run. Without lenders, each of those reads goes to the file server. It also needs Linux 6.6, and leaves the lag of mappings.
 
 **Why a cache always has it.** `sendfile` and a load from a mapping take a cached page with no request. So the page must be gone before the write returns, and the writer must wait for the mount. A writer on another machine cannot be made to.
+
+**A second attempt** took a read lease on a local source, and emptied the cache before it let a writer in. That test passed, but only because it reads nothing between the writer's `open` and its `write`.
+With a read there, the cache filled again and `sendfile` sent the old bytes. The writer's `open` also took 94 ms, and `truncate` failed with EAGAIN. It was taken out.

@@ -17,11 +17,11 @@ cluster, source, target = test_mount.cluster, test_mount.source, test_mount.targ
 
 MNT_FORCE = 1
 READERS = """
-import os, sys, threading
+import os, random, sys, threading
 def read():
     file = os.open(sys.argv[1], os.O_RDONLY)
     for turn in range(10**9):
-        os.pread(file, 4 << 20, 0)
+        os.pread(file, 4096, random.randrange(6 << 20))
         if turn == 3:
             os.write(1, b".")
 for _ in range(8):
@@ -63,14 +63,10 @@ def test_its_readers_get_an_error(cluster, source, target, is_touched):
             ctypes.CDLL(None).umount2(bytes(target), MNT_FORCE)
 
 
-@pytest.mark.open_bug("killed-mount-hangs", symptom="the readers to get an error", race=True)
-def test_so_do_busy_readers_of_a_file_that_has_a_writer(source, target):
-    """Each of their reads empties the cache."""
+def kill_both_under_readers(source, target):
     servers = both_servers(source)
     command = [sys.executable, "-c", READERS, target / "index"]
-    with open(source / "index", "r+b"), subprocess.Popen(
-        command, stdout=subprocess.PIPE
-    ) as readers:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as readers:
         try:
             assert readers.stdout.read(8) == 8 * b"."
             os.kill(servers[1], signal.SIGSTOP)
@@ -80,3 +76,12 @@ def test_so_do_busy_readers_of_a_file_that_has_a_writer(source, target):
         finally:
             ctypes.CDLL(None).umount2(bytes(target), MNT_FORCE)
             readers.kill()
+
+
+@pytest.mark.open_bug("killed-mount-hangs", symptom="the readers to get an error", race=True)
+def test_so_do_busy_readers_of_a_file_that_has_a_writer(cluster, source, work):
+    """Each of their reads empties the cache."""
+    for attempt in range(10):
+        target = test_mount.mount(cluster, source, work / f"target{attempt}")
+        with open(source / "index", "r+b"):
+            kill_both_under_readers(source, target)

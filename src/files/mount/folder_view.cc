@@ -138,8 +138,9 @@ void FolderView::look_up(const FuseRequest& request) {
 // gets one of its own, which nobody else can open first.
 NodeId FolderView::choose_inode(NodeId folder, const std::string& name, const Found& found,
                                 const Rights& caller, uint32_t thread) {
+  if (!S_ISREG(found.status.st_mode))
+    return as_caller(caller, [&] { return inodes_.node_of(folder, name, found, 0); });
   const NodeId first = inodes_.node_of(folder, name, found, 0);
-  if (!S_ISREG(found.status.st_mode)) return first;
   const auto suits = [&](uint32_t twin) {
     const NodeId node = inodes_.node_of(folder, name, found, twin);
     return files_.is_up_to_date(node, Version::of(found.status), caller);
