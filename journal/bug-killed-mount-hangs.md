@@ -8,7 +8,8 @@
 
 **Cost.** Emptying the cache begins only after those reads.
 
-**What is left.** By reading, the hang can still come if a read begins while the kernel is emptying the cache, and both processes are killed before that read is answered. No test reaches that. `umount -f` ends it.
+**What is left.** The hang can still come if a read begins while the kernel is emptying the cache, and both processes are killed before that read is answered. That is likely for busy readers of a file that has a writer: `test_so_do_busy_readers_of_a_file_that_has_a_writer` is expected to fail. `umount -f` ends it.
 Two other ways were weighed and not built. A thread with a table of descriptors and a clone of `/dev/fuse` of its own would still wait for reads that no server has taken. A third process that aborts the connection would be killed with the others.
+One is left to try: a thread without the connection opens the file through the mount, and is answered without `FOPEN_KEEP_CACHE`. It needs a hidden name for each inode, and a target that can still be reached.
 
 **Test.** `test_its_readers_get_an_error`.

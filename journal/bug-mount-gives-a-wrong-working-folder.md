@@ -10,10 +10,13 @@ On the source it says `db.old` at once. In 0.4.0 [all names gave the new files](
 
 **Fix.** The kernel moves a cached name, even one that it has dropped, when a look-up of another gives the same inode (`d_splice_alias`).
 
-- A held folder keeps its inode under a new name, if the old one no longer leads to it. The ledger has that, for the next server.
-- `chdir` sends `FUSE_ACCESS`, so the mount knows which folders have been entered. `WorkingFolders` has inotify watch the folders above those. When one has moved, it looks the new name up through the mount, as the user who entered, and then the old.
+- A folder that has been entered, or lies above one, keeps its inode under a new name, if the old one no longer leads to it. The ledger has that, for the next server.
+- `chdir` sends `FUSE_ACCESS`, so the mount knows which folders have been entered. `WorkingFolders` has inotify watch the folders above those. When one has moved, it looks the old name up through the mount, as the user who entered, and then the new.
   A folder that is removed, or has left the source, so gives ENOENT in place of the next release's path.
 - Linux 6.12 also drops a name when anybody's look-up of it fails, as a stranger's does. The mount looks that up again too.
+
+At first the new name came first, and any held folder could move. But Linux 6.12 checks a cached name by the letters that it has when the request is read. So a look-up of `db` could be carried along to the old release. That is by reading: its test has not been seen to fail.
+The mount now also refuses a name that does not fit its request's length. By reading, a thread that stalls in the kernel for both look-ups can still be carried along, and so can one that races with another program's look-up of the new name.
 
 Numbering folders by identity alone was rejected: a bind mount in the source gives one folder two names, and the kernel would move its programs between them. Watching all held folders could use up root's watches.
 

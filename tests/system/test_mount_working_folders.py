@@ -95,6 +95,26 @@ def test_a_folder_with_several_names_keeps_each(source, unsealed, mount_on, work
     assert [path() for path in paths] == [str(unsealed / name) for name in names]
 
 
+REPLACER = """
+import os, sys
+source, target, prefix = sys.argv[1:]
+for release in range(100, 300):
+    os.chdir(f"{target}/live")
+    os.makedirs(f"{source}/next/{release}")
+    os.rename(f"{source}/live", f"{source}/{prefix}{release}")
+    os.rename(f"{source}/next", f"{source}/live")
+    assert os.listdir(f"{target}/live") == [str(release)], "it has got the old release"
+"""
+
+
+@pytest.mark.parametrize("prefix", ["", "r", "release"])
+def test_a_look_up_is_not_carried_along_with_the_old_folder(source, unsealed, prefix):
+    """Linux 6.12 sends a cached name as that is when the server reads it."""
+    (source / "live").mkdir()
+    done = run([sys.executable, "-c", REPLACER, source, unsealed, prefix])
+    assert done.returncode == 0, done.stderr
+
+
 @pytest.mark.open_bug("mount-gives-a-wrong-working-folder", symptom="its old path", race=True)
 def test_its_path_is_right_just_after_the_renaming(source, unsealed):
     (source / "db").mkdir()

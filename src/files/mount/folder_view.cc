@@ -114,8 +114,13 @@ void FolderView::dispatch(FuseRequest& request) {
 // and removes what anybody has mounted on or below it. Success would let the caller into that.
 void FolderView::look_up(const FuseRequest& request) {
   const auto* text = reinterpret_cast<const char*>(request.rest().data());
-  const std::string name(text, strnlen(text, request.rest().size()));
+  const std::string name(text, strnlen(text, request.header().len - sizeof(fuse_in_header)));
   const NodeId folder = request.header().nodeid;
+  // Linux 6.12 takes a cached name's length early, and its letters late. It has moved in between.
+  if (request.header().len != sizeof(fuse_in_header) + name.size() + 1) {
+    kernel_.reply(request.header().unique, ESTALE);
+    return working_.restore("", request.header().pid);
+  }
   try {
     const Rights caller = rights_of(request.header());
     const Found found = as_caller(caller, [&] { return inodes_.find_in(folder, name); });

@@ -95,9 +95,18 @@ NodeId Inodes::node_of_folder(Head head, Records::Number place) {
   }
 }
 
+void Inodes::follow(NodeId folder) {
+  const std::scoped_lock lock(mutex_);
+  for (; folder != FUSE_ROOT_ID; folder = record_of(folder).first.folder)
+    known_[folder].is_followed = true;
+}
+
 // The number of one that is not held may have passed to another.
 bool Inodes::has_left_its_name(NodeId folder) try {
-  if (!held(folder)) return false;
+  if (const std::scoped_lock lock(mutex_);
+      !known_.contains(folder) || !known_[folder].is_followed || !known_[folder].found.name) {
+    return false;
+  }
   const auto [head, name] = record_of(folder);
   return Head::of(head.folder, find_in(head.folder, name), 0) != head;
 } catch (const std::system_error& error) {

@@ -38,8 +38,10 @@ class Inodes {
   Found find_seal_of(NodeId node);
 
   /// A file has several inodes while programs have several of its contents open, since an inode
-  /// has one cache. `twin` chooses among them. A folder keeps its inode under a new name.
+  /// has one cache. `twin` chooses among them.
   NodeId node_of(NodeId folder, std::string_view name, const Found& found, uint32_t twin);
+  /// Lets that folder, and those above it, keep their inodes under new names.
+  void follow(NodeId folder);
   /// The path from the mount's top, which begins with a slash unless it is empty.
   std::string path_of(NodeId node) const;
   /// The same for where this machine now knows a held folder to be, if that is in the source. It
@@ -76,6 +78,7 @@ class Inodes {
   };
   struct Known {
     uint64_t lookups = 0;
+    bool is_followed = false;
     /// It has a descriptor while it is held.
     Found found;
     std::list<NodeId>::iterator held;

@@ -6,6 +6,7 @@
 #include <sys/inotify.h>
 
 #include <algorithm>
+#include <functional>
 #include <future>
 #include <thread>
 
@@ -54,6 +55,7 @@ void WorkingFolders::enter(NodeId folder, const Rights& caller) try {
     records_.link(record, records_.number_of(text_of(caller)));
     entered_[folder] = {record, inodes_.path_of(folder)};
   }
+  inodes_.follow(folder);
   for (const NodeId above : inodes_.folders_above(folder)) watch_names_in(above, caller);
   if (inodes_.present_path_of(folder) != inodes_.path_of(folder)) eventfd_write(wake_.get(), 1);
 } catch (const std::system_error&) {
@@ -108,7 +110,7 @@ void WorkingFolders::await_change() const {
   }
 }
 
-// A look-up of the old name leaves the folder without any, so the new names come first.
+// The old names come first. Whoever is looking one up as it moves could be carried along.
 std::vector<WorkingFolders::Visit> WorkingFolders::take_due_visits() {
   std::vector<Visit> visits;
   const std::scoped_lock lock(mutex_);
@@ -119,7 +121,7 @@ std::vector<WorkingFolders::Visit> WorkingFolders::take_due_visits() {
     if (path) visits.push_back({*path, rights, true});
     visits.push_back({inodes_.path_of(folder), rights, false});
   }
-  std::ranges::stable_partition(visits, &Visit::enters);
+  std::ranges::stable_partition(visits, std::not_fn(&Visit::enters));
   return visits;
 }
 
