@@ -1,5 +1,6 @@
 """Writes to an index that its reader's checks miss."""
 
+import mmap
 import os
 
 import pytest
@@ -13,13 +14,18 @@ PIPE = "r, w = os.pipe()"
 SOCKET = "import socket; r, w = (end.detach() for end in socket.socketpair())"
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_job_overtakes_the_writer_of_a_local_index(cluster, work, restarts):
+@pytest.fixture
+def file(cluster, work):
     file = work / "index"
     file.write_bytes(CONTENT)
     uncache(file)
     words = [cluster.program, "run", "--index", file]
     cluster.job = lambda node, command: [*words, *cluster.target(node), "--", *command]
+    return file
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_job_overtakes_the_writer_of_a_local_index(cluster, file, restarts):
     job = start(cluster, file, then="os.pread(fd, 9, 1 << 20) + os.pread(fd, 9, at)")
     if restarts:
         cluster.kill_daemon(0)
@@ -27,6 +33,22 @@ def test_a_job_overtakes_the_writer_of_a_local_index(cluster, work, restarts):
     with open(file, "r+b") as writer:
         os.pwrite(writer.fileno(), b"new bytes", 1 << 20)
         assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_mapper_sets_the_mtime_back_between_its_stores(cluster, file, restarts):
+    read, before = "os.pread(fd, 9, at)", file.stat()
+    job = start(cluster, file, read, f"[{read}, print(flush=True), input(), {read}][-1]")
+    if restarts:
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+    with open(file, "r+b") as writer, mmap.mmap(writer.fileno(), 0) as content:
+        content[PLACE] = CONTENT[PLACE]
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+        print(file=job.stdin, flush=True)
+        job.stdout.readline()
+        content[PLACE : PLACE + 9] = b"new bytes"
+        assert_never_succeeds_with(b"new bytes", job)
 
 
 @pytest.mark.parametrize(

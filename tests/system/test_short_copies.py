@@ -1,5 +1,6 @@
 """A call that does not block must not wait for far more of an index than it sends."""
 
+import os
 import sys
 
 import pytest
@@ -7,7 +8,7 @@ import test_unchecked_reads as unchecked
 from pager_kit import MIB, run
 from reads_kit import served, uncache
 
-cluster, index = unchecked.cluster, unchecked.index
+cluster, index, mirror = unchecked.cluster, unchecked.index, unchecked.mirror
 
 SENDS = """
 import os, socket, sys
@@ -53,3 +54,32 @@ assert os.pread(copy, len(content), 0) == content[7:]
 def test_calls_copy_as_much_as_the_kernel_would(cluster, index):
     done = run(cluster.job(0, [sys.executable, "-c", COPIES_ALL, index]))
     assert (done.returncode, done.stderr) == (0, "")
+
+
+GIVES_UP = """
+import fcntl, os, re, signal, socket, sys, threading, time
+fd, held = os.open(sys.argv[1], os.O_RDONLY), open(sys.argv[2], "w")
+fcntl.flock(held, fcntl.LOCK_EX)
+signal.signal(signal.SIGUSR1, lambda *_: None)
+ours, theirs = socket.socketpair()
+def interrupt():
+    receives_from_a_stream = re.compile("45 0x3[89a-f]. ").match
+    while not receives_from_a_stream(open(f"/proc/self/task/{os.getpid()}/syscall").read()):
+        time.sleep(0.01)
+    signal.pthread_kill(threading.main_thread().ident, signal.Signals[sys.argv[3]])
+    held.close()
+    while theirs.recv(1 << 20):
+        pass
+threading.Thread(target=interrupt).start()
+print(os.sendfile(ours.fileno(), fd, 0, 6 << 20) == 6 << 20)
+ours.close()
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("name, is_whole", [("SIGUSR1", False), ("SIGCHLD", True)])
+def test_only_a_handled_signal_ends_a_copy(cluster, mirror, work, name, is_whole):
+    """It comes while the first part waits for its server."""
+    seen = unchecked.name_on_a_server(cluster, mirror, work)
+    done = run(cluster.job(0, [sys.executable, "-c", GIVES_UP, seen, work / "index.reads", name]))
+    assert (done.returncode, done.stdout) == (0, f"{is_whole}\n"), done.stderr

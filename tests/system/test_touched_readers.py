@@ -45,3 +45,11 @@ def test_content_tells_touch_from_a_write(
     time.sleep(1.1 * (place == "server"))  # Cached attributes expire.
     out, errors = job.communicate("\n", TIMEOUT)
     assert (job.returncode, out) == ((0, "True\n") if change == "touch" else (125, "")), errors
+
+
+@pytest.mark.open_bug("look-after-chmod-ends-a-mapper", symptom="was ended: .*has changed")
+def test_a_reader_outlasts_a_new_mode_beside_an_idle_writer(file, start):
+    job = start(START + "os.pread(fd, 100, 0)\n" + unchanged.REST, is_named=True)
+    with open(file, "r+b"):
+        file.chmod(0o600)
+        unchanged.check_that_it_goes_on(job)

@@ -1,6 +1,7 @@
 // The kernel copies from an index to a file itself, and each part is checked before the call goes
 // on. A pipe or a socket would keep the file's own pages, and show later writes, so it gets those
 // of an excerpt.
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -18,25 +19,34 @@ constexpr size_t kExcerptBytes = 256 << 10;
 /// Handlers wait while a part is checked.
 constexpr size_t kPartBytes = 4 << 20;
 
+/// The kernel's hashes and ciphers take each call for a whole message, of any size.
+bool takes_whole_messages(int socket) {
+  int domain = 0;
+  socklen_t size = sizeof domain;
+  sys(SYS_getsockopt, socket, SOL_SOCKET, SO_DOMAIN, &domain, &size);
+  return domain == AF_ALG;
+}
+
 /// `copy` takes the source, its position and a count.
 template <class Copy>
-ssize_t copy_part(int from, off_t* position, size_t bytes, bool keeps_pages, Copy copy) {
+ssize_t copy_part(IndexCopy& index, off_t* position, size_t bytes, bool keeps_pages, Copy copy) {
+  const int from = index.fd();
   const auto place = [=] {
     return position != nullptr ? *position : sys(SYS_lseek, from, 0, SEEK_CUR);
   };
   const off_t start = place();
   if (start < 0) return copy(from, position, bytes);
-  if (const int excerpt = keeps_pages ? excerpt_of(from, start, bytes) : -1; excerpt >= 0) {
+  if (const int excerpt = keeps_pages ? index.excerpt(start, bytes) : -1; excerpt >= 0) {
     off_t sent = 0;
     const ssize_t count = copy(excerpt, &sent, bytes);
     sys(SYS_close, excerpt);
     position != nullptr ? * position += sent : sys(SYS_lseek, from, sent, SEEK_CUR);
     return count;
   }
-  before_copy(from, start, bytes);
+  index.before_part(start, bytes);
   const ssize_t count = copy(from, position, bytes);
   if (count < 0) return count;
-  if (const off_t end = place(); end >= count) check_copied(from, end - count, count);
+  if (const off_t end = place(); end >= count) index.check_part(end - count, count);
   return count;
 }
 
@@ -49,20 +59,26 @@ ssize_t checked(int from, off_t* position, int to, size_t bytes, Copy copy) {
   if (copy(from, position, 0) < 0) return -1;
   struct stat target{};
   sys(SYS_fstat, to, &target);
+  IndexCopy index(from);
   // The kernel fills a pipe only once.
   if (S_ISFIFO(target.st_mode)) {
     constexpr int kGetPipeSize = 1032;
     bytes = std::min<size_t>(bytes, sys(SYS_fcntl, to, kGetPipeSize));
-    return copy_part(from, position, bytes, true, copy);
+    return copy_part(index, position, bytes, true, copy);
   }
   const bool is_socket = S_ISSOCK(target.st_mode);
   bytes = std::min(bytes, kMaxReadBytes);
+  if (is_socket && takes_whole_messages(to)) return copy_part(index, position, bytes, false, copy);
   for (ssize_t done = 0;;) {
     const size_t part = std::min(bytes - done, is_socket ? kExcerptBytes : kPartBytes);
-    const ssize_t count = copy_part(from, position, part, is_socket, copy);
+    const ssize_t count =
+        copy_part(index, position, part, is_socket, [&](int source, off_t* place, size_t most) {
+          return done > 0 && index.was_interrupted() ? 0 : copy(source, place, most);
+        });
     if (count < 0) return done > 0 ? done : count;
     done += count;
-    if (std::cmp_less(count, part) || std::cmp_equal(done, bytes)) return done;
+    if (std::cmp_less(count, part) || std::cmp_equal(done, bytes) || index.was_interrupted())
+      return done;
   }
 }
 

@@ -23,6 +23,17 @@ void HandlersWait::may_wait() {
   open_unhandled((1U << SIGHUP | 1U << SIGINT | 1U << SIGQUIT | 1U << SIGTERM) / 2);
 }
 
+bool HandlersWait::holds_up_a_handler() {
+  const auto pending = [this] {
+    uint64_t signals = 0;
+    sys(SYS_rt_sigpending, &signals, sizeof signals);
+    return signals & ~blocked_.before();
+  };
+  const uint64_t signals = pending();
+  open_unhandled(signals);
+  return signals != 0 && (signals & pending()) != 0;
+}
+
 long HandlersWait::on_own_stack(long (*work)(const void*), const void* argument) {
   struct alignas(16) Call {
     long (*work)(const void*);

@@ -12,6 +12,8 @@ class HandlersWait final : public reads::Client::Waiter {
   void waits() override { open_unhandled(kEverySignal); }
   /// The same for the signals by which people end a program, at a tenth of the cost.
   void may_wait();
+  /// Whether a handler will run when this ends.
+  bool holds_up_a_handler();
 
   /// Runs `work` on a stack of the agent's, since the thread's own may be tiny.
   template <class Work>

@@ -184,18 +184,6 @@ std::optional<long> serve(int fd, std::span<const iovec> parts, std::optional<of
   return count;
 }
 
-template <class Step>
-void for_copy(int fd, Step step) {
-  const std::optional<Version> now = cached_version(fd);
-  HandlersWait waiter;
-  waiter.on_own_stack([&] {
-    const std::optional<Opening> opening = has_own_streams() ? find_opening(fd) : std::nullopt;
-    if (now && opening && opening->version.is_of_same_file(*now))
-      step(OneRead(*opening, *now, waiter));
-    return 0;
-  });
-}
-
 void be_cancellation_point() {
   static constinit Found<ssize_t(int, void*, size_t), find_in_libc> libc_read("read");
   const int before = errno;
@@ -253,19 +241,32 @@ bool is_index(int fd) {
   return known[fd] == Known::index;
 }
 
-void before_copy(int fd, uint64_t offset, size_t bytes) {
-  for_copy(fd, [=](OneRead read) { read.add_to_history(offset, offset + bytes); });
+template <class Step>
+void IndexCopy::take(Step step) {
+  const std::optional<Version> now = cached_version(fd_);
+  HandlersWait waiter;
+  waiter.on_own_stack([&] {
+    const std::optional<Opening> opening = has_own_streams() ? find_opening(fd_) : std::nullopt;
+    if (now && opening && opening->version.is_of_same_file(*now))
+      step(OneRead(*opening, *now, waiter));
+    return 0;
+  });
+  was_interrupted_ |= waiter.holds_up_a_handler();
 }
 
-void check_copied(int fd, uint64_t offset, size_t bytes) {
-  for_copy(fd, [=](OneRead read) { read.check_file(offset, offset + bytes); });
+void IndexCopy::before_part(uint64_t offset, size_t bytes) {
+  take([=](OneRead read) { read.add_to_history(offset, offset + bytes); });
 }
 
-int excerpt_of(int fd, uint64_t offset, size_t bytes) {
+void IndexCopy::check_part(uint64_t offset, size_t bytes) {
+  take([=](OneRead read) { read.check_file(offset, offset + bytes); });
+}
+
+int IndexCopy::excerpt(uint64_t offset, size_t bytes) {
   rlimit most{};
   if (failed(sys(SYS_getrlimit, RLIMIT_FSIZE, &most)) || most.rlim_cur < bytes) return -1;
   int excerpt = -1;
-  for_copy(fd, [&](OneRead read) {
+  take([&](OneRead read) {
     {
       const NumbersBorrowed borrowed;
       const long low = sys(SYS_memfd_create, "pagelend-excerpt", MFD_CLOEXEC);

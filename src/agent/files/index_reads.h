@@ -34,11 +34,27 @@ bool is_index_of_silent_node(int fd);
 std::optional<long> seek_index(int fd, off_t offset, int whence);
 
 bool is_index(int fd);
-/// Call these around a call in which the kernel copies from an index to another descriptor.
-void before_copy(int fd, uint64_t offset, size_t bytes);
-void check_copied(int fd, uint64_t offset, size_t bytes);
-/// A new file in memory with those bytes, for the caller to close, or a negative number.
-int excerpt_of(int fd, uint64_t offset, size_t bytes);
+
+/// For one call in which the kernel copies from an index to another descriptor.
+class IndexCopy {
+ public:
+  explicit IndexCopy(int fd) : fd_(fd) {}
+
+  int fd() const { return fd_; }
+  void before_part(uint64_t offset, size_t bytes);
+  void check_part(uint64_t offset, size_t bytes);
+  /// A new file in memory with those bytes, for the caller to close, or a negative number.
+  int excerpt(uint64_t offset, size_t bytes);
+  /// Whether a handler has run after one of those, which would have ended the kernel's call.
+  bool was_interrupted() const { return was_interrupted_; }
+
+ private:
+  template <class Step>
+  void take(Step step);
+
+  int fd_;
+  bool was_interrupted_ = false;
+};
 
 struct ReadOptions {
   /// As for `preadv2`.

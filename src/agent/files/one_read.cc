@@ -294,7 +294,8 @@ bool OneRead::adopt(const Version& version, const ReadHistory& history) {
       [this](uint64_t start, uint64_t end) { return digest_of_range(start, end); });
 }
 
-// Only a daemon can tell whether the writer has left, so that waits for one.
+// Only a daemon can tell whether the writer has left, so that waits for one. An old mtime does not
+// clear a writer that is still there: it may have set that back, and its next stores move no time.
 bool OneRead::open_new_version(bool may_be_written) {
   const long end = seconds() + kLongestRestartSeconds;
   for (int looks = 0; looks < kMostVersions; outlast_tick(opening_.version)) {
@@ -303,7 +304,7 @@ bool OneRead::open_new_version(bool may_be_written) {
       lane().disconnect();
       opening_.handle = kNoHandleYet;
     }
-    if (!may_be_written || status == Status::ok || status == Status::refused) return true;
+    if (status == Status::lost ? !may_be_written : status != Status::damaged) return true;
     if (status != Status::lost || seconds() > end) ++looks;
   }
   return false;
