@@ -76,6 +76,11 @@ class Pager::Lobby {
                   inherit_listener(earlier)),
         reap_(loop.timers(), [this] { reap(); }) {
     allocations_.keep_notes_in(run_dir);
+    allocations_.member_awaits_disk = [this](const pager::Allocation& allocation) {
+      return std::ranges::any_of(jobs_, [&](const auto& each) {
+        return each.second->is_in(allocation) && each.second->awaits_disk();
+      });
+    };
     allocations_.end_members = [this](const pager::Allocation& allocation) {
       for (const auto& [token, job] : jobs_) {
         if (job->is_in(allocation))

@@ -24,7 +24,7 @@ input()
 """
 
 
-@pytest.mark.open_bug("full-disk-ends-a-lifted-job", "over its memory limit|assert -9 ", race=True)
+@pytest.mark.open_bug("full-disk-ends-a-lifted-job", "assert -9 ", race=True)
 def test_a_job_must_make_room_for_its_shared_memory(small_disk, in_cgroup, make_site, work):
     cgroup = v1_cgroup(work)
     site = make_site(1, started=False, memory="170M", lift_cgroups=[str(cgroup)])

@@ -211,7 +211,9 @@ void Allocations::update(Watched& watched) {
   const uint64_t used = cgroup.unreclaimable() + (cgroup.v1 ? watched.tables.bytes(cgroup) : 0);
   if (watched.brake) limit = watched.brake->update(timers_.now(), limit, used, allocation->held());
   follow(*allocation, limit, used, watched.others_bytes);
-  if (watched.lift && !watched.lift->update(limit, used, allocation->evictable() * kPageBytes))
+  if (!watched.lift) return;
+  const bool awaits_disk = used > limit && member_awaits_disk(*allocation);
+  if (!watched.lift->update(limit, used, allocation->evictable() * kPageBytes, awaits_disk))
     end_members(*allocation);
 }
 

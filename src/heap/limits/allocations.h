@@ -54,6 +54,8 @@ class Allocations {
   std::vector<std::string> lift_cgroups;
   /// Ends the jobs of a lifted cgroup that stays over its owner's limit.
   std::function<void(const Allocation&)> end_members;
+  /// Whether one of its jobs has pages that a full disk keeps from leaving.
+  std::function<bool(const Allocation&)> member_awaits_disk = [](auto&) { return false; };
 
  private:
   struct Watched {

@@ -34,7 +34,7 @@ void put(const MemoryCgroup& cgroup, uint64_t extra) {
 
 }  // namespace
 
-bool Lift::update(uint64_t limit, uint64_t used, uint64_t evictable) {
+bool Lift::update(uint64_t limit, uint64_t used, uint64_t evictable, bool awaits_disk) {
   const uint64_t extra = std::min({evictable, used, limit}) / kMiB * kMiB;
   if (!is_writing_->exchange(true)) {
     writer_.run([cgroup = cgroup_, changed = changed_, is_writing = is_writing_, extra] {
@@ -45,7 +45,7 @@ bool Lift::update(uint64_t limit, uint64_t used, uint64_t evictable) {
     });
   }
   const bool is_over = used > limit && cgroup_.usage() > limit;
-  if (!is_over || evictable < least_evictable_) {
+  if (!is_over || awaits_disk || evictable < least_evictable_) {
     least_evictable_ = is_over ? evictable : UINT64_MAX;
     idle_updates_ = 0;
   }

@@ -18,8 +18,9 @@ class Lift {
       : cgroup_(std::move(cgroup)), writer_(writer), changed_(std::move(changed)) {}
 
   /// Takes the owner's limit, what the kernel cannot reclaim, and the part of that which can be
-  /// evicted. False if the cgroup stays over that limit, so that its jobs must end.
-  bool update(uint64_t limit, uint64_t used, uint64_t evictable);
+  /// evicted. False if the cgroup stays over that limit, so that its jobs must end. The time in
+  /// which one `awaits_disk` does not count, since that wait has its own limit.
+  bool update(uint64_t limit, uint64_t used, uint64_t evictable, bool awaits_disk);
 
  private:
   MemoryCgroup cgroup_;
