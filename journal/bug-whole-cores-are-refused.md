@@ -9,4 +9,6 @@ So does `--exclusive --mem-per-cpu=500M`.
 
 **Fix.** With `--exclusive` it counts the node's CPUs. It cannot see a core's threads. So a job that fits only if its odd number of CPUs is not rounded up asks for the same memory by the node, which is right on either kind of core.
 
+**Left.** That [broke `salloc`](bug-filter-breaks-jobs-that-fit.md), so only scripts ask by the node. `srun -N1 -n3 --mem-per-cpu=450M` is still refused, and `test_a_job_without_a_script_runs_on_an_odd_number_of_threads` expects that.
+
 **Test.** `test_a_job_of_one_task_is_taken_whatever_its_memory`.

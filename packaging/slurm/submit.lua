@@ -110,15 +110,23 @@ local function fits_only_unrounded(job, memory, node)
   return memory <= node and memory + job.min_mem_per_cpu > node and memory / job.min_mem_per_cpu % 2 == 1
 end
 
+-- Slurm gives no memory for a thread that the job does without. Several CPUs would then take more cores, so they
+-- ask by the node. That takes a script, since no other job's steps can be told their part.
+local function keep_unrounded(job, memory, tasks, all_tasks, nodes)
+  if memory == job.min_mem_per_cpu and (count(job.threads_per_core, slurm.NO_VAL16) or 1) == 1 then
+    job.threads_per_core = 1
+  elseif job.script and (tasks >= (all_tasks or 1) or divides(tasks, all_tasks, nodes)) then
+    ask_for_each_node(job, memory, tasks, all_tasks, nodes)
+  end
+end
+
 function pagelend.submit(job, partitions, site)
   local node, node_cpus = node_size(job, partitions, site.nodes)
   local all_tasks, nodes = count(job.num_tasks, slurm.NO_VAL), count(job.min_nodes, slurm.NO_VAL)
   local memory, tasks = asked_memory(job, all_tasks, nodes, node_cpus)
   local borrow = asked_borrow(job)
   if not node then return slurm.SUCCESS end
-  if tasks and fits_only_unrounded(job, memory, node) and (tasks >= (all_tasks or 1) or divides(tasks, all_tasks, nodes)) then
-    ask_for_each_node(job, memory, tasks, all_tasks, nodes)
-  end
+  if tasks and fits_only_unrounded(job, memory, node) then keep_unrounded(job, memory, tasks, all_tasks, nodes) end
   if not borrow and (memory or 0) <= node then return slurm.SUCCESS end
 
   -- The node's `memory` setting, the job's code and pagelend's own processes leave about this much.

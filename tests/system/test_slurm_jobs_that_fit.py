@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 import test_slurm_shapes as shapes
 
+from pagelend.cluster import wait_for
 from pagelend.site import Site
 from pagelend.slurm import Slurm
 
@@ -32,12 +33,10 @@ def shared_slurm(program):
             yield started
 
 
-def partitions(symptom):
-    bug = pytest.mark.open_bug("filter-breaks-jobs-that-fit", symptom)
-    return pytest.mark.parametrize("partition", ["all", pytest.param("paged", marks=bug)])
+partitions = pytest.mark.parametrize("partition", ["all", "paged"])
 
 
-@partitions("it has taken the whole job's memory")
+@partitions
 def test_a_step_leaves_memory_for_the_others(slurm, partition):
     options = f"-p {partition} -N1 -n3 --mem-per-cpu=300M srun -n1 --exact"
     done = slurm.call("salloc", *options.split(), "sh", "-c", "scontrol show step $SLURM_JOB_ID.0")
@@ -45,14 +44,25 @@ def test_a_step_leaves_memory_for_the_others(slurm, partition):
     assert "mem=300M" in done.stdout, done
 
 
-@partitions("mutually exclusive")
+@partitions
 def test_a_heterogeneous_allocation_starts_a_step(slurm, partition):
     options = f"-p {partition} --mem-per-cpu=600M : -p {partition} --mem-per-cpu=450M"
     done = slurm.call("salloc", *options.split(), "sh", "-c", "srun echo a : echo b")
     assert sorted(done.stdout.split()) == ["a", "b"], done.stderr
 
 
-@partitions("configuration is not available")
+@partitions
 def test_tasks_may_share_a_cpu(slurm, partition):
     options = f"-p {partition} -n3 --overcommit --mem-per-cpu=600M"
     slurm.submit(*options.split(), "--wrap", "true")
+
+
+COUNTED = pytest.mark.open_bug("filter-breaks-jobs-that-fit", "pagelend:4800")
+
+
+@pytest.mark.parametrize("partition", ["all", pytest.param("paged", marks=COUNTED)])
+def test_tasks_that_share_a_cpu_borrow_nothing(slurm, partition):
+    options = f"-p {partition} -N1 -n8 --overcommit --mem-per-cpu=600M"
+    job = slurm.submit(*options.split(), "--wrap", "srun true")
+    assert "pagelend" not in slurm.show(job, "Licenses")
+    wait_for(lambda: slurm.show(job, "State") == "COMPLETED", "the job's end", 120)

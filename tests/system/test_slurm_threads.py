@@ -22,6 +22,22 @@ def test_a_job_of_one_task_is_taken_whatever_its_memory(slurm, options):
     slurm.submit(*options.split(), "--wrap", "true")
 
 
+REFUSED = pytest.mark.open_bug("whole-cores-are-refused", "configuration is not available")
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "srun -p paged --mem-per-cpu=1G",
+        "salloc -p paged --mem-per-cpu=1G srun",
+        pytest.param("srun -p paged -N1 -n3 --mem-per-cpu=450M", marks=REFUSED),
+    ],
+)
+def test_a_job_without_a_script_runs_on_an_odd_number_of_threads(slurm, command):
+    done = slurm.call(*command.split(), "echo", "ran")
+    assert "ran" in done.stdout, done.stderr
+
+
 @pytest.mark.parametrize("layout", ["-N2", "--hint=nomultithread"])
 def test_a_borrower_has_licences_for_each_of_its_nodes(slurm, layout):
     job = slurm.submit("-n4", layout, "--mem=2000M", "--wrap", "true")
