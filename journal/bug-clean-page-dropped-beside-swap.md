@@ -25,3 +25,7 @@ If the page then moves inside the staging area, and no longer does with one more
 The four pipes take a 16th of an ordinary user's quota during a batch. A sandbox that refuses `vmsplice` or `tee` as well still ends the job, and the two older tests now refuse `tee` too.
 
 **Tests.** `test_a_job_is_paged_beside_swap_where_mbind_is_refused`, whose job was ended before, and `test_so_they_do_where_mbind_is_refused` with real swap.
+
+**It made `test_nor_is_a_clean_one` fail in 4 of 6 runs.** Where `tee` was refused, the agent tried it anew for each page. Rounds that evicted nothing took so long under `strace` that the job grew to twice its node, and sometimes finished before it was ended.
+The first failure to add references now ends the batch's counting, and the test's job goes on until it is ended.
+Counting needs eight descriptors, so a job that had set its limit to 16 was still ended (one run).

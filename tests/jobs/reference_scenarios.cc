@@ -530,9 +530,10 @@ SCENARIO(overflow_together_without_access) {
   pause();
 }
 
+// It goes on until it is ended.
 SCENARIO(overflow_with_clean_pages) {
   char* table = filled(kOverflow, 6);
-  for (int pass = 0; pass < 400; ++pass) EXPECT(holds(table, kOverflow, 6));
+  while (getpid() > 0) EXPECT(holds(table, kOverflow, 6));
 }
 
 SCENARIO(overflow_with_merging_asked_for) {

@@ -133,6 +133,15 @@ def test_nor_is_a_clean_one(cluster, work, scenarios):
     assert report["evictions"]["clean"] > 0 and "MADV_FREE" in before and "MADV_FREE" not in after
 
 
+def test_large_requests_are_granted_where_sysinfo_is_refused(cluster, work):
+    source = "#include <unistd.h>\nchar a[1 << 28]; int main() { return (long)sbrk(1 << 28) < 0; }"
+    run(["gcc", "-xc", "-", "-o", work / "large"], input=source, check=True)
+    refusal = ["-etrace=sysinfo", "-einject=sysinfo:error=EPERM"]
+    trace = ["strace", "-Df", "--seccomp-bpf", "-o", work / "calls", *refusal]
+    done, _ = run_job(cluster, work, [work / "large"], prefix=trace)
+    assert (done.returncode, done.stderr) == (0, "")
+
+
 # The socket is never bound. With an argument, the buffer is locked and written first.
 REGISTERS = """
 #include <linux/if_xdp.h>

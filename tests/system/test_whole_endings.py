@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import signal
 import subprocess
 
@@ -96,3 +97,34 @@ def test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder(start_clust
             proc.signal_all([keeper], signal.SIGCONT)
         assert job.wait(TIMEOUT) == 125
     assert not (work / "committed").exists(), "the stage saw its producer die"
+
+
+@pytest.mark.open_bug("job-acts-on-old-bytes", "it printed old bytes", race=True)
+def test_a_suspended_job_prints_no_old_bytes_after_losing_daemon_and_holder(start_cluster, work):
+    cluster = start_cluster(1, memory="16M", disk="none")
+    (work / "table").write_bytes(b"old\n" * (8 << 20))
+    script = """
+import mmap, os
+table = mmap.mmap(os.open("table", 0), 0, prot=1)
+print(table[0] and os.getpid(), flush=True)
+os.read(0, 1)
+os.write(1, table[:4])
+"""
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    command = cluster.job(0, ["/usr/bin/python3", "-c", script])
+    with subprocess.Popen(command, cwd=work, text=True, **pipes) as job:
+        reader = int(job.stdout.readline())
+        companions = [job.pid, parent_of(parent_of(reader)), parent_of(reader)]
+        daemon = cluster.daemon(0)
+        try:
+            proc.signal_all([*companions, reader, daemon], signal.SIGSTOP)
+            proc.signal_all([holder_of(daemon), daemon], signal.SIGKILL)
+            with open(work / "table", "r+") as table:
+                table.write("new\n")
+            job.stdin.close()
+            proc.signal_all([reader], signal.SIGCONT)
+            select.select([job.stdout], [], [], 2)
+        finally:
+            proc.signal_all(companions, signal.SIGCONT)
+        assert job.wait(TIMEOUT) == 125
+        assert job.stdout.read() != "old\n", "it printed old bytes"

@@ -367,7 +367,9 @@ void Staging::release_by_counting(std::span<Victim> victims, Zone zone) {
     const Ballast ballast;
     for (Victim& victim : victims) {
       if (victim.fate != Fate::staged || zone_of(victim) != zone) continue;
-      if (!is_unreferenced(victim, ballast)) continue;
+      const std::optional<bool> is_alone = is_unreferenced(victim, ballast);
+      if (!is_alone) break;
+      if (!*is_alone) continue;
       if (zone == kDirty) std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
       victim.fate = Fate::gone;
     }
@@ -378,12 +380,13 @@ void Staging::release_by_counting(std::span<Victim> victims, Zone zone) {
 // A move that passes proves nothing unless one more reference then fails it: the kernel might count
 // otherwise, and does not look at a page that it has unmapped for swapping, or at its page of
 // zeros.
-bool Staging::is_unreferenced(Victim& victim, const Ballast& ballast) {
+std::optional<bool> Staging::is_unreferenced(Victim& victim, const Ballast& ballast) {
   touch(address_of(victim.staged));
   // Any such advice empties this processor's queue, in which a page that the touch has made waits.
   advise(pages_at(hole_, kOsPageBytes), MADV_COLD);
-  const bool is_alone = ballast.load(victim.staged) && !failed(move_to_hole(victim)) &&
-                        ballast.add_one() && move_to_hole(victim) == -EBUSY;
+  std::optional<bool> is_alone;
+  if (ballast.load(victim.staged))
+    is_alone = !failed(move_to_hole(victim)) && ballast.add_one() && move_to_hole(victim) == -EBUSY;
   ballast.unload();
   return is_alone;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 
 #include "agent/evicting/ballast.h"
@@ -117,7 +118,8 @@ class Staging {
   void release_intact(std::span<Victim> victims, Zone zone);
   void release_by_migration(std::span<Victim> victims, Zone zone, int& calls_left) const;
   void release_by_counting(std::span<Victim> victims, Zone zone);
-  bool is_unreferenced(Victim& victim, const Ballast& ballast);
+  /// Nothing if the ballast cannot be had, as where a sandbox forbids that too.
+  std::optional<bool> is_unreferenced(Victim& victim, const Ballast& ballast);
   /// Its place becomes the hole. Gives a negative errno on failure.
   long move_to_hole(Victim& victim);
   void release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean);

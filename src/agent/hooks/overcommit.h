@@ -21,9 +21,11 @@ inline Overcommit overcommit_policy() {
   return policy;
 }
 
+/// A sandbox may hide it. A guess that is too small would refuse what the kernel grants.
 inline uint64_t ram_and_swap_bytes() {
+  constexpr uint64_t kOfLargeMachine = uint64_t{256} << 30U;
   struct sysinfo machine{};
-  sys(SYS_sysinfo, &machine);
+  if (failed(sys(SYS_sysinfo, &machine))) return kOfLargeMachine;
   return (machine.totalram + machine.totalswap) * machine.mem_unit;
 }
 
