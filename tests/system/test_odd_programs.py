@@ -1,10 +1,13 @@
-"""Correct C programs that still hang, are ended or pass their limit. Each is an open bug."""
+"""Correct C programs that hung, were ended or passed their limit. Most still do."""
 
 import os
+import time
 
 import pytest
-from pager_kit import copy_job_program, run, run_job
+from pager_kit import TIMEOUT, copy_job_program, run, run_job, start_job
 from test_corners import ENDED, OVER, case
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root's userfaultfd hears of forks")
 
 # The argument names a program.
 SOURCE = r"""
@@ -102,6 +105,14 @@ int main(int count, char** arguments) {
     check(filled(32 * kMiB), 32 * kMiB);
   }
   PROGRAM("moves_memory_by_raw_calls_for_seconds") move_for_seconds(threads);
+  PROGRAM("does_so_until_its_input_ends") {
+    char* heap = filled(32 * kMiB);
+    for (int i = 0; i < 4; ++i) assert(pthread_create(threads + i, 0, move_about, 0) == 0);
+    dprintf(1, "ready %d\n", getpid());
+    is_over = getchar();
+    for (int i = 0; i < 4; ++i) pthread_join(threads[i], 0);
+    check(heap, 32 * kMiB);
+  }
   PROGRAM("does_so_after_a_child") {
     if (fork() == 0) _exit(0);
     move_for_seconds(threads);
@@ -129,6 +140,13 @@ int main(int count, char** arguments) {
 """
 
 
+@pytest.fixture(autouse=True)
+def odd_program(built_program, work):
+    library = copy_job_program(built_program, work, "raw_library")
+    build = ["gcc", "-pthread", "-xc", "-", "-xnone", library, "-o", work / "odd"]
+    run(build, input=SOURCE, check=True)
+
+
 @pytest.mark.parametrize(
     "name",
     [
@@ -150,15 +168,21 @@ int main(int count, char** arguments) {
         case("has_a_raw_child_that_maps_much", "child-spins-on-protected-heap", OVER),
     ],
 )
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root's userfaultfd hears of forks")
-def test_an_odd_program(cluster, built_program, work, monkeypatch, name):
+def test_an_odd_program(cluster, work, monkeypatch, name):
     # The kernel would bring back the page of a thread's rseq area whenever the thread wakes.
     monkeypatch.setenv("GLIBC_TUNABLES", "glibc.pthread.rseq=0")
-    library = copy_job_program(built_program, work, "raw_library")
-    build = ["gcc", "-pthread", "-xc", "-", "-xnone", library, "-o", work / "odd"]
-    run(build, input=SOURCE, check=True)
     (work / "index").write_bytes(b"i" * (32 << 20))
     cluster.call("seal", work / "index")
     assert run([work / "odd", name], cwd=work).stdout == "passed\n"
     done, _ = run_job(cluster, work, [work / "odd", name])
     assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+
+
+def test_raw_moves_back_and_forth_outlast_restarts(cluster, work):
+    job, _ = start_job(cluster, [work / "odd", "does_so_until_its_input_ends"])
+    for _ in range(6):
+        time.sleep(0.05)
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+    output, errors = job.communicate("", timeout=TIMEOUT)
+    assert (job.returncode, output) == (0, "passed\n"), errors

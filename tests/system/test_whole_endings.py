@@ -116,9 +116,11 @@ os.write(1, table[:4])
         reader = int(job.stdout.readline())
         companions = [job.pid, parent_of(parent_of(reader)), parent_of(reader)]
         daemon = cluster.daemon(0)
+        holder = holder_of(daemon)
         try:
             proc.signal_all([*companions, reader, daemon], signal.SIGSTOP)
-            proc.signal_all([holder_of(daemon), daemon], signal.SIGKILL)
+            proc.signal_all([holder, daemon], signal.SIGKILL)
+            wait_for(lambda: is_gone(holder) and is_gone(daemon), "their deaths", TIMEOUT)
             with open(work / "table", "r+") as table:
                 table.write("new\n")
             job.stdin.close()

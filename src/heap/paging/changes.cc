@@ -98,7 +98,7 @@ void Changes::inherit(const kept::Found<kept::Event>& earlier) {
   ++events_since_calm_;
   await_calm_.start_in(kRetryDelay);
   if (event.type == Type::unmapped) {
-    late_events_.admit_unmap(range);
+    late_events_.admit_unmap(range, may_have_grown(range));
   } else {
     AreaMap areas;
     for (const auto& area : earlier.all<kept::Overtaken>()) {

@@ -16,7 +16,7 @@ class LateEvents {
   bool admit_move(const AreaMap& areas, Range from, Range to);
   /// The parts of the range that are still to be unmapped. Nothing if it may be late, and would
   /// take what has moved in. It `may_have_grown` if a raw mremap can have added the range.
-  std::optional<std::vector<Range>> admit_unmap(Range range, bool may_have_grown = true);
+  std::optional<std::vector<Range>> admit_unmap(Range range, bool may_have_grown);
   /// The parts of the range that moves have filled where there was no area. What a raw mremap had
   /// added to a mapping may have been there, in which case an unmap of it may be late.
   std::vector<Area> filled_unseen(Range range) const { return filled_unseen_.within(range); }
