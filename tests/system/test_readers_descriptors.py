@@ -1,6 +1,7 @@
 """Reads of an index leave the program's descriptors and positions as the kernel's would."""
 
 import os
+import signal
 
 import pytest
 import test_index_reads as reads
@@ -126,3 +127,35 @@ def test_a_raw_call_puts_a_socket_on_a_waiting_streams_number(cluster, mirror, w
     seen = name_on_a_server(cluster, mirror, work)
     done = run(cluster.job(0, [build(work, REPLACES_THE_STREAM), seen, work / "index.reads"]))
     assert (done.returncode, done.stdout) == (0, "1 its own"), done.stderr
+
+
+OPENS_BESIDE_A_HUNG_READ = """
+#include <signal.h>
+static _Atomic int hangs;
+static void* read_anew(void* file) {
+  while (!hangs) usleep(1000);
+  for (char byte; !is_done; close(100)) pread(fcntl((long)file, F_DUPFD, 100), &byte, 1, 0);
+  return 0;
+}
+int main(int count, char** words) {
+  const long file = open(words[1], O_RDONLY);
+  pthread_create(&thread, 0, read_anew, (void*)file);
+  kill(atoi(words[2]), SIGSTOP);
+  sleep(2);  // Cached names expire.
+  hangs = 1;
+  for (int i = 0; i < 100; ++i) close(open("/dev/null", O_RDONLY)), usleep(10000);
+  is_done = 1;
+  kill(atoi(words[2]), SIGCONT);
+  pthread_join(thread, 0);
+}
+"""
+
+
+def test_a_read_from_a_hung_server_holds_up_only_one_open(cluster, mirror, work):
+    server, _ = mirror()
+    seen = name_on_a_server(cluster, lambda: (server, None), work)
+    try:
+        done = run(cluster.job(0, [build(work, OPENS_BESIDE_A_HUNG_READ), seen, server.pid]))
+    finally:
+        server.send_signal(signal.SIGCONT)
+    assert done.returncode == 0, done.stderr

@@ -83,3 +83,22 @@ def test_only_a_handled_signal_ends_a_copy(cluster, mirror, work, name, is_whole
     seen = unchecked.name_on_a_server(cluster, mirror, work)
     done = run(cluster.job(0, [sys.executable, "-c", GIVES_UP, seen, work / "index.reads", name]))
     assert (done.returncode, done.stdout) == (0, f"{is_whole}\n"), done.stderr
+
+
+TAKES_THE_NUMBER = """
+import os, socket, sys, threading
+(ours, theirs), fd = socket.socketpair(), os.open(sys.argv[1], os.O_RDONLY)
+ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+sender = threading.Thread(target=os.sendfile, args=(ours.fileno(), fd, 0, 1 << 20))
+sender.start()
+theirs.recv(1, socket.MSG_PEEK)
+(number,) = (n for n in range(1024) if "excerpt" in os.path.realpath(f"/proc/self/fd/{n}"))
+os.dup2(1, number)
+theirs.makefile("rb").read(1 << 20), sender.join()
+os.write(number, b"its own")
+"""
+
+
+def test_a_thread_takes_the_number_of_a_waiting_copys_excerpt(cluster, index):
+    done = run(cluster.job(0, [sys.executable, "-c", TAKES_THE_NUMBER, index]))
+    assert (done.returncode, done.stdout) == (0, "its own"), done.stderr

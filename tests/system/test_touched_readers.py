@@ -53,3 +53,16 @@ def test_a_reader_outlasts_a_new_mode_beside_an_idle_writer(file, start):
     with open(file, "r+b"):
         file.chmod(0o600)
         unchanged.check_that_it_goes_on(job)
+
+
+@pytest.mark.open_bug("touch-holds-a-reader-without-a-stream", symptom="it stands still")
+def test_a_reader_with_no_room_for_a_stream_outlasts_touch(file, start):
+    limits = "import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (20, 20))\n"
+    job = start(START + limits + "os.closerange(20, 1024)\n" + unchanged.REST, is_named=True)
+    file.touch()
+    try:
+        out, errors = job.communicate("\n", 15)  # One without a daemon is promised 10 s.
+    except subprocess.TimeoutExpired:
+        job.kill()
+        raise AssertionError("it stands still") from None
+    assert (job.returncode, out) == (0, "True\n"), errors

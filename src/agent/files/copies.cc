@@ -9,6 +9,7 @@
 
 #include "agent/base/system.h"
 #include "agent/files/index_reads.h"
+#include "agent/files/opened_files.h"
 #include "agent/hooks/libc.h"
 
 namespace pagelend::agent {
@@ -37,9 +38,11 @@ ssize_t copy_part(IndexCopy& index, off_t* position, size_t bytes, bool keeps_pa
   const off_t start = place();
   if (start < 0) return copy(from, position, bytes);
   if (const int excerpt = keeps_pages ? index.excerpt(start, bytes) : -1; excerpt >= 0) {
+    const std::optional<Version> made = cached_version(excerpt);
     off_t sent = 0;
     const ssize_t count = copy(excerpt, &sent, bytes);
-    sys(SYS_close, excerpt);
+    // Another thread may have put a file on that number while the call waited.
+    if (cached_version(excerpt) == made) sys(SYS_close, excerpt);
     position != nullptr ? * position += sent : sys(SYS_lseek, from, sent, SEEK_CUR);
     return count;
   }

@@ -14,17 +14,31 @@ constexpr long kLongestTakingNs = 250'000'000;
 /// The program itself may be the server that the borrower waits for.
 constexpr long kLongestLoanSeconds = 3L * reads::kSilenceSeconds;
 
-constexpr uint64_t kRound = uint64_t{1} << 32U;
-/// Counts the present round's NumberTaken, and above that the rounds.
-constinit std::atomic<uint64_t> takers = 0;
-constinit std::atomic<int> borrowers = 0;
-
-void forget_takers() {
-  for (uint64_t seen = takers; !takers.compare_exchange_weak(seen, round_up(seen + 1, kRound));) {
+/// Counts those that have entered since it was last reset.
+class Count {
+ public:
+  /// Gives the round, for `leave`.
+  uint64_t enter() { return word_++ / kRound; }
+  void leave(uint64_t round) {
+    for (uint64_t seen = word_;
+         seen / kRound == round && !word_.compare_exchange_weak(seen, seen - 1);) {
+    }
   }
-}
+  void reset() {
+    for (uint64_t seen = word_; !word_.compare_exchange_weak(seen, round_up(seen + 1, kRound));) {
+    }
+  }
+  bool is_zero() const { return word_ % kRound == 0; }
 
-bool are_borrowed() { return borrowers > 0 && process->has_own_read_lanes; }
+ private:
+  static constexpr uint64_t kRound = uint64_t{1} << 32U;
+  std::atomic<uint64_t> word_ = 0;
+};
+
+constinit Count takers;
+constinit Count borrowers;
+
+bool are_borrowed() { return !borrowers.is_zero() && process->has_own_read_lanes; }
 
 }  // namespace
 
@@ -35,32 +49,27 @@ int lowest_own_number() {
   return static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 1024) * 7 / 8);
 }
 
-NumbersBorrowed::NumbersBorrowed() {
-  ++borrowers;
-  for (const long end = nanoseconds() + kLongestTakingNs; takers % kRound != 0;)
-    nanoseconds() < end ? pause_briefly() : forget_takers();
+NumbersBorrowed::NumbersBorrowed() : round_(borrowers.enter()) {
+  for (const long end = nanoseconds() + kLongestTakingNs; !takers.is_zero();)
+    nanoseconds() < end ? pause_briefly() : takers.reset();
 }
 
-NumbersBorrowed::~NumbersBorrowed() { --borrowers; }
+NumbersBorrowed::~NumbersBorrowed() { borrowers.leave(round_); }
 
 void NumbersBorrowed::forget_parents() {
-  borrowers = 0;
-  forget_takers();
+  borrowers.reset();
+  takers.reset();
 }
 
-NumberTaken::NumberTaken() : round_(takers++ / kRound) {
+NumberTaken::NumberTaken() : round_(takers.enter()) {
   if (!are_borrowed()) return;
-  for (const long end = seconds() + kLongestLoanSeconds; are_borrowed() && seconds() < end;) {
-    leave();
-    pause_briefly();
-    round_ = takers++ / kRound;
+  for (const long end = seconds() + kLongestLoanSeconds; are_borrowed();) {
+    takers.leave(round_);
+    seconds() < end ? pause_briefly() : borrowers.reset();
+    round_ = takers.enter();
   }
 }
 
-void NumberTaken::leave() const {
-  for (uint64_t seen = takers;
-       seen / kRound == round_ && !takers.compare_exchange_weak(seen, seen - 1);) {
-  }
-}
+NumberTaken::~NumberTaken() { takers.leave(round_); }
 
 }  // namespace pagelend::agent

@@ -20,6 +20,9 @@ class NumbersBorrowed {
 
   /// For a forked child, before any of its threads has one.
   static void forget_parents();
+
+ private:
+  uint64_t round_;
 };
 
 /// Lasts while a call of the program's takes one. Cancellation may skip its end.
@@ -28,12 +31,10 @@ class NumberTaken {
   NumberTaken();
   NumberTaken(const NumberTaken&) = delete;
   NumberTaken& operator=(const NumberTaken&) = delete;
-  ~NumberTaken() { leave(); }
+  ~NumberTaken();
 
  private:
-  void leave() const;
-
-  uint64_t round_ = 0;
+  uint64_t round_;
 };
 
 }  // namespace pagelend::agent
