@@ -9,4 +9,4 @@
 **Fix.** The first call that has waited in vain ends that turn. So only it loses 15 s.
 
 **Test.** `test_a_read_from_a_hung_server_holds_up_only_one_open` times out without the fix.
-It starts its thread first: the agent's own thread closes its copies of the descriptors as it starts, which on FUSE waits for the server.
+It starts its thread first, because of [another bug](bug-first-thread-waits-for-a-server.md).

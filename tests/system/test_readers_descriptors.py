@@ -2,10 +2,11 @@
 
 import os
 import signal
+import subprocess
 
 import pytest
 import test_index_reads as reads
-from pager_kit import run, run_job
+from pager_kit import TIMEOUT, run, run_job
 from reads_kit import served
 from test_threaded_hooks import build
 from test_unchecked_reads import name_on_a_server
@@ -159,3 +160,29 @@ def test_a_read_from_a_hung_server_holds_up_only_one_open(cluster, mirror, work)
     finally:
         server.send_signal(signal.SIGCONT)
     assert done.returncode == 0, done.stderr
+
+
+STARTS_A_THREAD = """
+#include <signal.h>
+static void* end(void* unused) { return 0; }
+int main(int count, char** words) {
+  if (open(words[1], O_RDONLY) < 0) return 1;
+  kill(atoi(words[2]), SIGSTOP), sleep(1);
+  pthread_create(&thread, 0, end, 0);
+  return kill(atoi(words[2]), SIGCONT);
+}
+"""
+WAITS = bug("first-thread-waits-for-a-server", "it waits for the server", race=True)
+
+
+@pytest.mark.parametrize("is_job", [False, pytest.param(True, marks=WAITS)])
+def test_a_thread_starts_beside_a_hung_servers_file(cluster, index, mirror, work, is_job):
+    server, seen = mirror()
+    command = [build(work, STARTS_A_THREAD), seen, str(server.pid)]
+    with subprocess.Popen(cluster.job(0, command) if is_job else command) as program:
+        try:
+            assert program.wait(10 if is_job else TIMEOUT) == 0
+        except subprocess.TimeoutExpired:
+            raise AssertionError("it waits for the server") from None
+        finally:
+            server.send_signal(signal.SIGCONT)
