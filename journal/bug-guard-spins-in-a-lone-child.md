@@ -11,3 +11,5 @@
 **Cost.** In such a child, `mprotect` also lifts that guard, the signal has `SEGV_ACCERR`, and each guard takes two mappings.
 
 **Test.** `test_a_child_that_cannot_evict_guards_an_index` in `test_threaded_hooks.py`.
+
+**Open.** A tester showed that lifting: after `mprotect`, the child reads a page that it has guarded. Expected to fail: `test_that_guard_outlasts_mprotect`. No fix was tried.

@@ -151,6 +151,7 @@ int main(int count, char** words) {
     char* last = table + (32 << 20) - 4096;
     if (fork() == 0) {
       status |= madvise(last, 4096, 102) || write(1, last, 1) != -1;
+      if (count > 2 && mprotect(last, 4096, PROT_READ) == 0) write(1, last, 1);
       return status || madvise(last, 4096, 103) || *last != 7;
     }
     return wait(&status) < 0 || status != 0;
@@ -176,3 +177,13 @@ def test_a_child_that_cannot_evict_guards_an_index(cluster, work):
     (work / "table").write_bytes(b"\7" * 32 * MIB)
     cluster.call("seal", work / "table")
     assert run_briefly(cluster.job(0, [build(work, GUARDS), "child"]), cwd=work)[0] == 0
+
+
+@needs_guards_in_files
+@pytest.mark.open_bug("guard-spins-in-a-lone-child", "it read past its guard", race=True)
+def test_that_guard_outlasts_mprotect(cluster, work):
+    (work / "table").write_bytes(b"\7" * 32 * MIB)
+    cluster.call("seal", work / "table")
+    done = run(cluster.job(0, [build(work, GUARDS), "child", "protects"]), cwd=work)
+    assert done.returncode == 0, done.stderr
+    assert done.stdout == "", "it read past its guard"
