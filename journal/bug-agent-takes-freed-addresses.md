@@ -17,4 +17,4 @@ free page, which the kernel chooses again. A stand-in lies elsewhere only while 
 
 **What is left.** The block goes wherever there is room if the daemon dies while the process attaches, or if a child's raw `mmap` has taken the hole first.
 
-**KE51, open.** A `MAP_FIXED` at freed addresses can replace the agent's block, after a daemon's death as it attached. The block then has no reserved place. It has no test yet.
+**KE51, open.** A `MAP_FIXED` at freed addresses can replace the agent's block, after a daemon's death as it attached. The block then has no reserved place. Expected to fail: `test_attaching_leaves_freed_addresses_free[dies]`.

@@ -11,4 +11,4 @@ An interpreter, or a process that had threads or children before its first evict
 **After a restart.** A tester of that fix found such a job ended by its daemon's restart, in 6 runs of 6, and in none of 6 without one. The next daemon heard the recorded unmaps again under the old rule. It now asks about growth as the first did.
 `test_raw_moves_back_and_forth_outlast_restarts` failed in 3 of 3 runs before.
 
-**KE31, open.** Endless raw memory calls end a job that has no agent, or whose `clear_refs` is closed to the node. The node gets no calm moment. It has no test yet. An attempt did not show it: A raw fork's child read a MiB of evicted memory beside four threads of endless raw discards, and was not ended. See [calm-without-a-stop](calm-without-a-stop.md).
+**KE31, open.** Endless raw memory calls end a job that has no agent, or whose `clear_refs` is closed to the node. The node gets no calm moment. Expected to fail: `test_a_rare_program[has_a_raw_child_that_discards_without_a_pause]`, with 48 threads. Twelve were too few on 32 cores. See [calm-without-a-stop](calm-without-a-stop.md).

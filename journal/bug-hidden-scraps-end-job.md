@@ -38,7 +38,7 @@ The cut was kept, since pools of stacks with guards are more common. That case h
 **KE21, partly fixed.** A job under 512 MiB with many 4 KB guards was ended, and 0.2.0 ran some of them. But `malloc`'s page lies between two long mappings. So a fresh page is now cut if either of its halves lies in a short one, for one more question to the kernel at such an edge.
 `test_every_second_half_of_a_reserve_is_opened` failed before. A guard that comes after its page's first touch still keeps that page. Expected to fail: `test_every_second_half_of_touched_memory_is_hidden`.
 
-**KE22, open.** A guard that moves with the data ended a job at 3.4 GB. Cut pages count twice. Try joining them again. It has no test yet. An attempt did not show it: A guard that moved page by page through 256 MiB did not end a job on a node of 16 MiB, and 1 GiB took over 25 s, which is too long for a test.
+**KE22, open.** A guard that moves with the data ended a job at 3.4 GB. Cut pages count twice. Try joining them again. Expected to fail: `test_a_guard_that_moves_with_the_data_takes_no_memory`, which shows the double count. The end itself takes too long for a test.
 
 **KE23, open.** Memory that a raw `mprotect`, or one under an own filter, has hidden cannot leave, and ends the job. Pages without access cannot be moved. Expected to fail: `test_a_script[hides_its_heap_by_raw_calls]`.
 

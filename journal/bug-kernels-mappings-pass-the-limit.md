@@ -8,6 +8,6 @@ Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KP4, open.** `mprotect`, `mremap`, `mseal`, `MADV_FREE` or a raw `mlock` sends a paged file out of the limit for good. A file never comes back. Expected to fail: `test_a_script[protects_a_mapped_file]`. See [bug-file-takes-advice-for-heap](bug-file-takes-advice-for-heap.md), [bug-lock-unpages-file](bug-lock-unpages-file.md).
 
-**KP5, open.** A file that fitted, and is first read late, is an excess: 67 MiB on a node of 128. Its charge falls after 10 s. It has no test yet. An attempt did not show it: A file of 32 MiB that was first read 11 s after the heap had filled a node of 64 MiB left the process under 80 MiB. See [decide-in-mmap](decide-in-mmap.md).
+**KP5, open.** A file that fitted, and is first read late, is an excess: 67 MiB on a node of 128. Its charge falls after 10 s. Expected to fail: `test_a_file_that_fitted_is_first_read_on_a_full_node`. See [decide-in-mmap](decide-in-mmap.md).
 
-**KP28, open.** In `restarts-meddlers`, a node of 24 MiB was 17 MB over. Probably an index that had gone back. It has no test yet.
+**KP28, open.** In `restarts-meddlers`, a node of 24 MiB was 17 MB over. Probably an index that had gone back. It has no test yet. `tests/promises/run faults --rounds restarts-meddlers --seeds 4 --faults 10` had an excess in three of its seeds, of 7 MB in one. Nothing there tells it from KP4.

@@ -16,4 +16,4 @@
 **A raw `mlock` still ended the job,** as another tester found. No hook can wait there, so when a page cannot be put back the agent now locks its place in the staging area too, and tries again.
 `library_locks_pages_in_a_pipe_during_their_eviction` failed without that. If the limit of locked memory has no room for that page, or a raw call unlocks the range between the two tries, the job is ended as before.
 
-**KE37, open.** A raw move, `mprotect`, lock or `fork`, or a failed `mmap`, ends a job while a read-only or busy page is evicted. The page cannot be put back. It has no test yet. An attempt did not show it: Raw locks of pages in a pipe during their eviction did not end the job in one run; the other calls were not tried.
+**KE37, open.** A raw move, `mprotect`, lock or `fork`, or a failed `mmap`, ends a job while a read-only or busy page is evicted. The page cannot be put back. Expected to fail: `test_a_rare_program[protects_pages_in_a_pipe_by_raw_calls]`.

@@ -22,4 +22,4 @@ Its fixer found by reading that a later call got the result of an earlier one. A
 
 **What is left.** Under a program's own seccomp filter the agent does not ask for `getpid`. So a wait that began before the parent's end lasts.
 
-**KH25, open.** Under its own seccomp filter, a child of `vfork` waits for ever on its dead parent's lock. The agent dares not call `getpid`. It has no test yet.
+**KH25, open.** Under its own seccomp filter, a child of `vfork` waits for ever on its dead parent's lock. The agent dares not call `getpid`. Expected to fail: `test_a_rare_program[leaves_an_orphan_under_its_own_filter]`.

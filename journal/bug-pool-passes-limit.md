@@ -16,4 +16,4 @@
 
 **What is left.** A raw call still ends the sharing first.
 
-**KP30, open.** A worker's raw `mremap` or discard unshares a forked heap before there is room. Only hooks reserve first. It has no test yet.
+**KP30, open.** A worker's raw `mremap` or discard unshares a forked heap before there is room. Only hooks reserve first. Expected to fail: `test_a_pool_that_discards_its_heap_by_raw_calls`.

@@ -12,4 +12,4 @@ Found by the review of 0.2.0.
 
 **Cost.** 13 KB a job. A crash loses the last 0.25 s. The list of jobs forgets the processor time of processes that had ended.
 
-**KP42, open.** A restart loses 0.25 s of counts, ended processes' CPU time, and the reason for advice to seal. They are not in the records. It has no test yet.
+**KP42, open.** A restart loses 0.25 s of counts, ended processes' CPU time, and the reason for advice to seal. They are not in the records. Expected to fail: `test_a_job_keeps_the_cpu_time_of_a_child_that_has_ended[dies]`.

@@ -26,4 +26,4 @@ showed in only one of 1,646 forks.
 
 **KE20, open.** `OverMemoryKill` can count a job twice as a runner starts. Seen in 0.23% of a job's own looks. No kill in 36 jobs. Each task that shares the memory from outside the process starts as the leader of a process, and shows the whole size until that leader exits. A thread of the job would not, but would share its signal handlers and its exit. Expected to fail: `test_no_child_shows_the_jobs_memory_as_a_runner_starts`. See [scheduler](scheduler.md).
 
-**KP80, open.** A program notices runners: in `getrusage`, or as a container's first process that inherits one. A runner is an orphan in the job's memory. It has no test yet.
+**KP80, open.** A program notices runners: in `getrusage`, or as a container's first process that inherits one. A runner is an orphan in the job's memory. Expected to fail: `test_a_runner_is_not_in_the_use_of_a_programs_children`.

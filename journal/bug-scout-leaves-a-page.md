@@ -33,4 +33,4 @@ A program that never asks keeps the page, as before. Nothing prevents the late r
 
 **Test.** `mapping_is_read_early_and_never_faults`.
 
-**KP81, open.** A scout's late read leaves a page of zeros in a new mapping, which stays resident. Nothing prevents the read. It may be a huge page. It has no test yet.
+**KP81, open.** A scout's late read leaves a page of zeros in a new mapping, which stays resident. Nothing prevents the read. It may be a huge page. Expected to fail: `test_a_rare_program[has_a_new_mapping_read_as_by_a_scout]`, which makes the scout's read itself.

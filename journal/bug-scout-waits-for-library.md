@@ -13,4 +13,4 @@ the server was back. A newer kernel let the job go on, without run-ahead.
 
 **What is left.** By reading, a page that the job has mapped can leave in the microsecond between the question and the read. The scout then waits for its server, as the job would at its next use of that page.
 
-**KH30, open.** A scout can wait for a hung server if a mapped page leaves just before its read. By reading. Linux 6.12 holds the job's mapping lock meanwhile. It has no test yet.
+**KH30, open.** A scout can wait for a hung server if a mapped page leaves just before its read. Linux 6.12 holds the job's mapping lock meanwhile. Expected to fail: `test_no_scout_waits_for_a_page_that_has_just_left`.

@@ -26,4 +26,4 @@ No job was ended in those runs. The default wait is 10 s, and a real node has a 
 
 **What is left.** In a local cluster of an ordinary user, the kernel lets the holder change only the cores.
 
-**KH29, open.** In an ordinary user's cluster, a sitter keeps a dead daemon alive for seconds. The holder may not raise its priority. It has no test yet.
+**KH29, open.** In an ordinary user's cluster, a sitter keeps a dead daemon alive for seconds. The holder may not raise its priority. Expected to fail: `test_a_dead_daemons_last_thread_needs_no_idle_core[nobody]`, which shows the thread's policy and not the delay.

@@ -13,4 +13,4 @@ Found by the review of 0.2.0.
 **Cost.** There, a job that fits is paged too, and pays a fault for its first touches. What a process has mapped before it is attached is
 still left to the kernel, and is charged to the job if it grows large.
 
-**KP34, open.** Under `vm.overcommit_memory=2`, what a process maps before it attaches is never paged. Large requests fail. The mark of `MAP_NORESERVE` is missing. It has no test yet.
+**KP34, open.** Under `vm.overcommit_memory=2`, what a process maps before it attaches is never paged. Large requests fail. The mark of `MAP_NORESERVE` is missing. Expected to fail: `test_a_job_maps_more_than_a_strict_kernel_commits`, in the guest, for the large request.

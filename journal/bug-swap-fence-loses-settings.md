@@ -8,4 +8,4 @@ looks like ours, so the fence also watches the file with inotify. Under v1, a ze
 
 `SwapFence` tests both, on plain folders. Kernel swap under v1 itself is still untested. The cost is one inotify watch for each closed cgroup.
 
-**KE58, open.** Under cgroup v1, the kernel kills a swapping job that cannot be swapped out. Its share is a hard limit. Swap is untested under v1. It has no test yet.
+**KE58, open.** Under cgroup v1, the kernel kills a swapping job that cannot be swapped out. Its share is a hard limit. Swap is untested under v1. Expected to fail: `test_a_full_device_ends_the_job_with_a_message_under_cgroup_v1`, which runs only by `KERNEL_OPTIONS=systemd.unified_cgroup_hierarchy=0 tests/kernel/run.sh 6.1 tests/kernel -k cgroup_v1`.

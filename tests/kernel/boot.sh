@@ -2,7 +2,7 @@
 # Usage: boot.sh 6.1|6.12 COMMAND...
 # Boots that kernel of Debian's under QEMU, with systemd and cgroup v2, installs the package and
 # runs the command there. PACKAGE names another package than the one in build/, and
-# GUEST_MEMORY another size than 900M.
+# GUEST_MEMORY another size than 900M. KERNEL_OPTIONS adds to its command line.
 # The guest is emulated, so it needs no KVM, and has no network. It reads this machine's /usr and
 # this repository, and writes to neither.
 set -euo pipefail
@@ -75,7 +75,7 @@ for _ in 1 2 3; do
     qemu-system-x86_64 -nodefaults -display none -no-reboot -serial stdio \
     -accel tcg -cpu max,-smap -smp "$(($(nproc) < 4 ? $(nproc) : 4))" -m "${GUEST_MEMORY:-900M}" \
     -kernel "$kernel/boot/vmlinuz-$version" -initrd "$run/initrd.cpio" \
-    -append "console=ttyS0 quiet panic=-1" \
+    -append "console=ttyS0 quiet panic=-1 ${KERNEL_OPTIONS-}" \
     -drive "file=$run/disk,format=raw,if=virtio,cache=unsafe" \
     -virtfs "$(share /usr usr),readonly=on" -virtfs "$(share "$PWD" repository),readonly=on" \
     -virtfs "$(share "$run/results" results)" </dev/null
