@@ -28,3 +28,18 @@ a job can end before it is warned of unpaged memory, and Slurm shows a job as ru
 | Any failure of `preload` passed | It now needs a fault meanwhile, or the want of room. Status 0 is still not checked, and no quick round has a preload. |
 | A runner's code is uncharged | [Open](bug-runners-code-is-uncharged.md) |
 | All others | Not yet restored |
+
+## Changed tests, read by somebody else
+
+A tester read every change of an existing test from 8b77963a to 8bdfe7e3, and four earlier ones. Those that are not listed are as strict as before.
+
+| Change | Finding |
+|---|---|
+| `test_a_process_with_many_threads_stays_within_its_limit` | Weaker: it allows 20 s for a look that should come in 0.1 s. With no wait it passed 6 of 6 runs, but that is a race. |
+| `test_a_working_folders_path_leads_to_it` | Weaker: it waits for the path. The immediate case is an open bug's test. |
+| `BusyJobsDoNotSlumpAfterwards` | Weaker: its case of slow jobs is now an open bug's test, with other seeds. |
+| 66340c93, a pool's evidence | Slightly weaker: pages need only be shared as a round begins. |
+| 840d0e36, a keeper that has gone | As strict. What ends a stopped keeper is still untraced. |
+| `test_a_clients_stale_cache_reaches_no_job` | As strict. Neither form checks that the client's cache is stale. |
+
+Ten of the eleven scripts that left `tests/bugs` were each run once more, and none showed its bug. The other needs the guest.
