@@ -240,6 +240,10 @@ void Patches::hurry(Slot slot) {
   if (base_of(slot) != kZeros) scratch_.pages().hurry(base_of(slot));
 }
 
+void Patches::at_home(Slot slot) {
+  if (base_of(slot) != kZeros) scratch_.pages().at_home(base_of(slot));
+}
+
 bool Patches::wants_bytes(Slot slot) {
   return base_of(slot) != kZeros && scratch_.pages().wants_bytes(base_of(slot));
 }

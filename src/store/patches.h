@@ -103,6 +103,7 @@ class Patches : public PageSet, private Rebuild::Client {
   }
   bool wants_bytes(Slot slot) override;
   void evicted(Slot slot, Frame frame, Age age) override;
+  void at_home(Slot slot) override;
 
  private:
   /// The base of a patch that is alone.

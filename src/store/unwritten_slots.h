@@ -35,6 +35,7 @@ class UnwrittenSlots : public PageSet {
                    const std::shared_ptr<LineReceiver>& receiver) override;
   bool wants_bytes(PageIndex slot) override { return !holds(slot) && set_->wants_bytes(slot); }
   void evicted(PageIndex slot, Frame frame, Age age) override;
+  void at_home(PageIndex slot) override { set_->at_home(slot); }
   size_t lent_pages() const override { return set_->lent_pages(); }
 
  private:

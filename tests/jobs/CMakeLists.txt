@@ -9,7 +9,7 @@ target_sources(job_scenarios PRIVATE file_scenarios.cc hidden_scenarios.cc large
                reference_scenarios.cc raw_races.cc unusual_scenarios.cc)
 target_sources(job_scenarios PRIVATE exit_scenarios.cc futex_scenarios.cc move_races.cc
                hook_scenarios.cc failure_scenarios.cc core_dumps.cc stack_scenarios.cc crew.cc)
-foreach(name discarding_library no_threads slow_reads stuck_holder)
+foreach(name discarding_library no_threads slow_reads stuck_holder turn_meter)
   add_library(job_${name} MODULE ${name}.cc)
   set_target_properties(job_${name} PROPERTIES PREFIX "" SUFFIX "")
 endforeach()

@@ -148,8 +148,8 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
     case MADV_DONTNEED:
     case MADV_DONTNEED_LOCKED:
     case MADV_FREE:
-      return in_slices(address, bytes_below_frames(range, __builtin_frame_address(0)), discard_part,
-                       may_be_granted);
+      return in_slices(address, bytes_below_frames(range, __builtin_frame_address(0)),
+                       discard_part);
     case kInstallGuard:
       return discard_part(address, bytes);
     case kRemoveGuard: {

@@ -34,10 +34,9 @@ size_t take_slices(uintptr_t start, size_t bytes, Take take) {
 
 /// Makes a call that may be repeated. If a slice fails, the whole call says why.
 template <class Call>
-long in_slices(uintptr_t start, size_t bytes, Call call, bool (*goes_on)() = [] { return true; }) {
-  const size_t done = take_slices(start, bytes, [&](uintptr_t at, size_t part) {
-    return goes_on() && !failed(call(at, part));
-  });
+long in_slices(uintptr_t start, size_t bytes, Call call) {
+  const size_t done =
+      take_slices(start, bytes, [&](uintptr_t at, size_t part) { return !failed(call(at, part)); });
   return done > 0 && !failed(call(start + done, bytes - done)) ? 0 : call(start, bytes);
 }
 

@@ -13,7 +13,9 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
       copies_(borrowing_, id, *owner.eras_, backing.place()),
       recount_(borrowing_.context, id, copies_, owner.epoch_),
       need_(borrowing_.placement.needs(),
-            [this] { return Need::Pages{away_count_, fillable_holes()}; }),
+            [this] {
+              return Need::Pages{away_count_, fillable_holes()};
+            }),
       duplicates_(borrowing_.context.timers,
                   [this](PageIndex index) {
                     if (!away(index) && !fetches_.pending(index)) copies_.release(index);
@@ -117,6 +119,11 @@ void OwnedSet::on_disk(PageIndex first, PageIndex count) {
   if (away_.size() >= end) return;
   away_count_ += end - away_.size();
   away_.resize(end, true);
+}
+
+void OwnedSet::at_home(PageIndex index) {
+  set_away(index, false);
+  duplicates_.suspect(index);
 }
 
 void OwnedSet::set_away(PageIndex index, bool is_away) {

@@ -31,6 +31,7 @@ class OwnedSet : public PrivateSet,
                    const std::shared_ptr<LineReceiver>& receiver) override;
   bool wants_bytes(PageIndex index) override;
   void evicted(PageIndex index, Frame frame, Age age) override;
+  void at_home(PageIndex index) override;
   void on_disk(PageIndex first, PageIndex count) override;
   void forget(PageIndex index) override;
 

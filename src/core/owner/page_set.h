@@ -120,6 +120,8 @@ class PageSet {
   /// The front door no longer has the page, which the backing store has, unchanged. `frame` holds
   /// it or is empty. `age` is the time since its last use.
   virtual void evicted(PageIndex index, Frame frame, Age age) = 0;
+  /// The front door has the page from an earlier daemon, as if it had been fetched.
+  virtual void at_home(PageIndex /*index*/) {}
   /// Its private pages that lenders hold.
   virtual size_t lent_pages() const { return 0; }
   /// About how many have it open, here and on other nodes, as far as its fetches have shown.

@@ -5,6 +5,8 @@ namespace {
 
 /// Time enough to find one lender dead and turn to the next, and well within a fault's 50 ms.
 constexpr Duration kLongestStall = 15ms;
+/// A frame takes about 5 µs to go back to the kernel, and thousands may wait.
+constexpr size_t kMostDroppedAtOnce = 64;
 
 }  // namespace
 
@@ -40,7 +42,9 @@ bool PushQueue::waits_in_run(PageIndex index) const {
 }
 
 bool PushQueue::push_some() {
+  size_t dropped = 0;
   for (PageIndex from = most_overdue().value_or(cursor_); !waiting_.empty();) {
+    if (dropped++ == kMostDroppedAtOnce) return true;
     auto next = waiting_.lower_bound(from);
     if (next == waiting_.end()) next = waiting_.begin();
     from = next->first;
@@ -105,9 +109,17 @@ void PushQueue::answered(Ticket ticket, uint8_t accepted) {
 void PushQueue::give_up_if_stalled() {
   if (stalled_since_ > borrowing_.context.now() - kLongestStall) return;
   if (borrowing_.memory.awaited() == 0) return;
-  for (size_t left = waiting_.size(); left > 0 && !waiting_.empty(); --left) {
+  to_give_up_ = waiting_.size();
+  if (!give_up_.running()) give_up_some();
+}
+
+void PushQueue::give_up_some() {
+  const size_t pages = std::min(to_give_up_, kMostDroppedAtOnce);
+  for (size_t left = pages; left > 0 && !waiting_.empty(); --left) {
     unplaced(waiting_.extract(waiting_.begin()).key());
   }
+  to_give_up_ = std::min(to_give_up_ - pages, waiting_.size());
+  if (to_give_up_ > 0) give_up_.next_turn();
 }
 
 }  // namespace pagelend

@@ -38,6 +38,7 @@ class ImportedSlots final : public PrivateSet {
   bool wants_bytes(PageIndex slot) override;
   void evicted(PageIndex slot, Frame frame, Age age) override;
   size_t lent_pages() const override { return behind_->lent_pages(); }
+  void at_home(PageIndex index) override { behind_->at_home(index); }
   void on_disk(PageIndex first, PageIndex count) override { behind_->on_disk(first, count); }
   void forget(PageIndex slot) override;
 

@@ -386,7 +386,9 @@ void Job::reap() {
   }
   finish_if_due();
   if (killed_ && !is_halting_) processes_.clear();
-  if (!runner_ && reaper_.empty() && held_userfaults_.empty()) over_();
+  if (runner_ || !reaper_.empty() || !held_userfaults_.empty()) return;
+  // Its destructor would free all their patches and copies in one turn.
+  parts_.slots.is_releasing() ? reap_.start_in(1ms) : over_();
 }
 
 }  // namespace pagelend::pager

@@ -103,8 +103,9 @@ bool Process::admit_event(const KernelMessage& event) {
   using Kind = KernelMessage::Kind;
   forks_.require_known_pages();
   if (event.kind == Kind::discard) grant_.discarding(event.range);
+  if (event.kind != Kind::fork && event.kind != Kind::discard && grant_.is_open())
+    grant_.unmapped(event.range);
   if (event.kind != Kind::fork && grant_.is_kernels()) {
-    if (event.kind != Kind::discard) grant_.unmapped(event.range);
     grant_.forget(event.range);
     return false;
   }

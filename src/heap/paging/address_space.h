@@ -32,6 +32,8 @@ class AddressSpace {
   /// Makes an empty address space what an earlier daemon's was. A page that was being installed
   /// counts as absent, and may not be. Throws std::runtime_error.
   void inherit(const kept::Found<kept::Space>& earlier, const FindContent& find_content);
+  /// Follows once the sets have been taken over, which take all of their pages for evicted.
+  void tell_sets_of_resident();
 
   /// Empty if the address is not paged, or the job has been ended for the size of its tables.
   PageRef page_at(uintptr_t address);

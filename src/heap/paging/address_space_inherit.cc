@@ -30,6 +30,17 @@ void AddressSpace::inherit(const kept::Found<kept::Space>& earlier,
   if (!has_room()) throw std::runtime_error("its tables are too large for the node");
 }
 
+void AddressSpace::tell_sets_of_resident() {
+  for (Chunk* chunk : table_.overlapping_as_they_are(job::kEverywhere)) {
+    if (chunk->is_folded()) continue;
+    for (PageRef page{chunk}; page; page = page.next()) {
+      if (!page->resident() || page->source == Page::Source::zeros) continue;
+      const auto [set, index] = stored(page);
+      set.at_home(index);
+    }
+  }
+}
+
 // A dirty page's slot only served to find its changes. An image starts empty.
 void AddressSpace::inherit_chunk(const kept::Found<kept::Chunk>& earlier, uintptr_t origin) {
   const Range range{origin + earlier->start, origin + earlier->end};

@@ -18,6 +18,7 @@ class LateReleases {
   LateReleases(Timers& timers, size_t most, std::function<void(Slot)> release);
 
   void add(Slot slot);
+  bool empty() const { return waiting_.empty(); }
 
  private:
   void release_some();

@@ -43,6 +43,8 @@ class Slots {
   void release(Slot slot) { patches_.release(slot); }
   /// For one of very many.
   void release_later(Slot slot) { late_.add(slot); }
+  /// Whether some that no table refers to have still to be released.
+  bool is_releasing() const { return !late_.empty() || !twins_.empty(); }
   /// As in Patches.
   bool follow_changes(Slot slot) { return patches_.follow_changes(slot); }
 

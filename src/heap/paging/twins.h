@@ -19,6 +19,7 @@ class Twins {
   /// Gives a slot with one more reference. Without a twin that comes from `store`, which gives one
   /// of the Scratch's own.
   Patches::Slot find_or(Bytes page, const std::function<Patches::Slot()>& store);
+  bool empty() const { return known_.empty(); }
 
  private:
   /// The start of its SHA-256.

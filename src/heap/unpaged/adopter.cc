@@ -73,6 +73,12 @@ void Adopter::adopt_all(Everything everything, std::function<void()> done) {
   go_on();
 }
 
+bool Adopter::adopt_early(Range range) {
+  if (!done_ || loader_.is_stalled() || loader_.paused()) return false;
+  watch_gaps(range);
+  return true;
+}
+
 void Adopter::read_all() {
   look(
       [process = process_] { return read_mappings(process, "smaps"); },
@@ -112,6 +118,7 @@ void Adopter::watch_next() {
     if (may_hold_pages(mapping)) queue_search(mapping.range);
   }
   unwatched_.pop_front();
+  if (unwatched_.empty()) userfault_.wake_all();
 }
 
 // The few pages that faults fill meanwhile are found by the search.

@@ -39,6 +39,9 @@ class Adopter {
     bool is_shared = false;
   };
   void adopt_all(Everything everything, std::function<void()> done);
+  /// For a part of that which is watched already: its faults are served from now on. False if
+  /// `adopt_all` has not begun, or must wait. It then wakes the threads there later.
+  bool adopt_early(Range range);
   /// A fault has shown that a mapping now reaches this far.
   void adopt_growth_at(uintptr_t address);
   /// Takes on the pages that are present in untouched parts of its areas.

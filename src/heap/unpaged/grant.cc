@@ -145,7 +145,8 @@ bool Grant::intercept_touch(uintptr_t address) {
     if (is_watched == true) take_over();
     return is_watched.value_or(true);
   }
-  if (!is_kernels()) return true;
+  // Finding the process's pages takes seconds on a large node, and these blocks need none of that.
+  if (!is_kernels()) return !adopter_.adopt_early(untouched_.around(address));
   using enum UntouchedBlocks::Size;
   // Each worker of a pool would take a large block.
   const bool has_plenty = pages() < quota_.spare() && !is_forked_;
@@ -381,6 +382,7 @@ void Grant::await_hooks() {
   count_used(0);
   adopter_.adopt_all({arrays_, makes_raw_calls_, shared_blocks_.pages() > 0},
                      [this] { on_taken_over(); });
+  userfault_.wake_all();
 }
 
 void Grant::release_all() {

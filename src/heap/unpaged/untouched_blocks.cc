@@ -57,7 +57,7 @@ bool UntouchedBlocks::add(Range mapping) {
 size_t UntouchedBlocks::block_at(uintptr_t address, Size size) const {
   if (size == Size::large || ranges_.size() >= kMaxRanges) return block_bytes_;
   if (size == Size::small) return kSmallBlockBytes;
-  const Range closed = ranges_.find(address)->range;
+  const Range closed = around(address);
   const Area* below = ranges_.below(closed.start);
   const size_t behind = closed.start - (below != nullptr ? below->range.end : 0);
   return std::clamp(std::bit_floor(behind), kSmallBlockBytes, block_bytes_);
@@ -66,7 +66,7 @@ size_t UntouchedBlocks::block_at(uintptr_t address, Size size) const {
 bool UntouchedBlocks::touch(uintptr_t address, Size size, Reservation& own) {
   const size_t block = block_at(address, size);
   const uintptr_t start = round_down(address, block);
-  return open(ranges_.find(address)->range.within({start, start + block}), own);
+  return open(around(address).within({start, start + block}), own);
 }
 
 // The kernel wakes the threads that wait in a range when it is no longer watched.

@@ -17,6 +17,8 @@ class UntouchedBlocks {
 
   size_t bytes() const { return bytes_; }
   bool holds(uintptr_t address) const { return ranges_.find(address) != nullptr; }
+  /// Of an address that it holds.
+  Range around(uintptr_t address) const { return ranges_.find(address)->range; }
   bool overlaps(Range range) const { return !ranges_.within(range).empty(); }
 
   void inherit(const UntouchedBlocks& parent);

@@ -89,6 +89,7 @@ class CompressedTier::Set : public PrivateSet {
     behind_->evicted(index, std::move(frame), age);
   }
 
+  void at_home(PageIndex index) override { behind_->at_home(index); }
   void on_disk(PageIndex first, PageIndex count) override { behind_->on_disk(first, count); }
 
   void forget(PageIndex index) override {

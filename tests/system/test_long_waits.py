@@ -1,0 +1,67 @@
+"""No fault waits for work that grows with a job. These tests count that work, and time nothing."""
+
+import re
+import sys
+
+import pytest
+from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job
+
+from pagelend.cluster import wait_for
+
+LEAVES_PATCHES = """
+import mmap, os
+heap = mmap.mmap(-1, 700 << 20, mmap.MAP_PRIVATE)
+for at in range(0, len(heap), 8192):
+    heap[at : at + 800] = b"x" * 800
+os._exit(0)
+"""
+
+
+@pytest.fixture
+def cluster(start_cluster, built_program, work, monkeypatch):
+    with monkeypatch.context() as daemon:
+        daemon.setenv("LD_PRELOAD", str(copy_job_program(built_program, work, "turn_meter")))
+        daemon.setenv("HELD_SEARCHES", str(work / "held"))
+        return start_cluster(1, memory="400M", disk="none")
+
+
+def most(cluster, what):
+    return max(map(int, re.findall(rf"{what} (\d+) bytes", cluster.log(0))))
+
+
+def test_an_ended_jobs_patches_are_freed_in_many_turns(cluster, work):
+    done, report = run_job(cluster, work, [sys.executable, "-c", LEAVES_PATCHES])
+    assert done.returncode == 0 and report["evictions"]["dirty"] > 25_000, done.stderr
+    wait_for(lambda: cluster.nodes()[0]["own_bytes"] < MIB, "the job to go", TIMEOUT)
+    cluster.nodes()
+    assert most(cluster, "a turn freed") < 8 * MIB
+
+
+OUTGROWS = """
+import mmap, os
+heap = mmap.mmap(-1, 2000 << 20, mmap.MAP_PRIVATE)
+print("ready", os.getpid(), flush=True)
+for at in range(0, 440 << 20, 4096):
+    heap[at] = 1
+assert heap[: 440 << 20 : 4096] == bytes([1]) * (440 << 8)
+heap.madvise(mmap.MADV_DONTNEED)
+assert not any(heap[: 440 << 20 : 1 << 20])
+"""
+
+
+def test_faults_are_served_while_the_pager_takes_a_process_over(cluster, work):
+    (work / "held").touch()
+    job, _ = start_job(cluster, [sys.executable, "-c", OUTGROWS])
+    try:
+        wait_for(lambda: cluster.nodes()[0]["faults"]["local"] > 100, "faults to be served")
+    finally:
+        (work / "held").unlink()
+        errors = job.communicate(timeout=TIMEOUT)[1]
+    assert job.returncode == 0, errors
+
+
+def test_a_paged_heap_is_discarded_in_slices(cluster, work):
+    """The process gets no page until the node has followed each call."""
+    done, report = run_job(cluster, work, [sys.executable, "-c", OUTGROWS])
+    assert done.returncode == 0 and report["evictions"]["dirty"] > 0, done.stderr
+    assert most(cluster, "a call discarded") == 32 * MIB

@@ -1,0 +1,42 @@
+#include "small_cluster.h"
+
+namespace pagelend::test {
+namespace {
+
+class Turns : public SmallCluster {
+ protected:
+  /// Runs until 4,000 pages have been dropped. Gives the most in one turn of the loop.
+  size_t most_dropped_at_once() {
+    const auto& dropped = owner.borrowing().counters.not_placed;
+    size_t most = 0;
+    size_t before = dropped;
+    const auto look = [&] {
+      most = std::max(most, dropped - std::exchange(before, dropped));
+      return dropped >= 4000;
+    };
+    EXPECT_TRUE(world.run_until(look, 50ms));
+    return most;
+  }
+};
+
+TEST_F(Turns, PagesThatFindNoLenderAreDroppedInSlices) {
+  for (PageIndex index = 0; index < 8000; ++index) evict(index);
+  placement.lenders.clear();
+  EXPECT_LE(most_dropped_at_once(), 1024);
+}
+
+TEST_F(Turns, SoAreThoseOfANodeThatIsCutOff) {
+  for (sim::NodeIndex node = 4; node < 40; ++node) {
+    lenders.push_back(std::make_unique<LenderNode>(world, node));
+    placement.lenders.push_back(lenders.back()->host.peer());
+  }
+  lend(2000);
+  world.network.isolate({0});
+  for (PageIndex index = 0; index < 2000; ++index) set->forget(index);
+  for (PageIndex index = 0; memory.room() > 0; ++index) evict(index);
+  for (int run = 0; run < 16; ++run) memory.charge(kRunPages, [] {});
+  EXPECT_LE(most_dropped_at_once(), 1024);
+}
+
+}  // namespace
+}  // namespace pagelend::test
