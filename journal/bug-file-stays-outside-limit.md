@@ -10,6 +10,6 @@ Nor did the agent learn that a new daemon lacked the offer for its `leave_file`.
 **Fix.** The paged file gets copies of the descriptors, and a mapping's record lasts until it has been replaced. A `leave_file` without
 an offer is answered with EAGAIN, so the agent offers again.
 
-**Test.** `test_it_is_paged_by_the_next_daemon_if_one_dies_midway`. It does not reach the lost offer.
+**Test.** `test_it_is_reserved_by_blocks_if_one_dies_midway`. It does not reach the lost offer.
 
 **Cost.** Up to two more descriptors for a file, while some mappings of it wait to be paged.

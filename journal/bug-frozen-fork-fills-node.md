@@ -12,8 +12,9 @@ After the thaw, each page is adopted only when there is room for it.
 **Test.** `test_a_frozen_job_with_a_forked_heap_leaves_room_after_a_restart` hangs without the fix.
 
 **Cost.** None for a job that runs. A tester of this fix saw such a job of 73 MiB report an excess of 31 MiB under a limit of 100. Its fixer's one try with a neighbour did not repeat that.
-By reading, the charge for memory outside the pager stays for up to 0.1 s after the thaw, while the same pages are adopted, so the report can count them twice. That is not fixed.
-A single process of 283 MiB on a node of 400 was charged 396, and 289 if it had not been frozen. `test_so_is_one_that_was_frozen_meanwhile` is expected to fail.
+By reading, the charge for memory outside the pager stays for up to 0.1 s after the thaw, while the same pages are adopted, so the report can count them twice.
+A single process of 283 MiB on a node of 400 was charged 396, and 289 if it had not been frozen.
 Four that shared 70 MiB on a node of 128 reported an excess of over 60, but [the restart alone](bug-restart-unshares-forked-heap.md) overstates theirs too.
 
-**KP37, open.** A job that was frozen in a restart is charged twice after its thaw. The unpaged charge outlasts adoption by 0.1 s. Expected to fail: `test_so_is_one_that_was_frozen_meanwhile`.
+**KP37, fixed.** Each page that is adopted after a lapse is now taken off the charge for memory outside the pager at once. A process that fits is [no longer paged](bug-restart-unshares-forked-heap.md) for the restart alone.
+The test is `test_so_is_one_that_was_frozen_meanwhile`.

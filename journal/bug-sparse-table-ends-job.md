@@ -17,3 +17,6 @@ What should: a user may touch at least 50 GiB. docs/jobs.md names no limit on pl
 **Cost.** Dense memory in such an area may take that much more, and is fetched in shorter runs.
 
 **Test.** `test_a_table_may_be_touched_in_many_places`.
+
+**Open.** 50 GiB in lone pages are 6.5 million places. The smallest budget has 15 bytes for each, and an entry alone takes 13 without its address. A larger budget would pass the node's memory.
+So keeping the promise at every spacing takes tables that can themselves be evicted. That was not tried. It has no test yet.

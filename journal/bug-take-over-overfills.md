@@ -14,7 +14,7 @@ same for a mapping that the last daemon had reserved only where it was touched.
 **Cost.** None.
 
 **Charged twice.** The long check then reported excesses of 30 to 110 MB on nodes of 512 MB, and once a peak 7% over the limit, in `storm-untouched`. A process whose whole mapping did not fit got no reservation at all.
-So its memory was charged as unpaged, and again as it was adopted. It now gets one for what it has. `test_a_process_that_is_paged_by_the_next_daemon_is_charged_once` fails without that.
+So its memory was charged as unpaged, and again as it was adopted. It now gets one for what it has. `test_a_process_that_is_reserved_by_blocks_is_charged_once` fails without that.
 
 **An excess became resident memory.** The check of the promises restarted the daemon of a job that a debugger had taken over its limit. The report then had a peak of resident bytes above that limit, since inherited pages were charged as if they had
 found room. They now count as an excess where they do not fit. `test_a_restart_keeps_a_debugged_jobs_excess_apart` failed before, and the fix costs nothing.

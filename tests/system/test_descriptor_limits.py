@@ -27,7 +27,10 @@ def test_no_worker_dies_in_silence_at_the_daemons_limit(start_cluster, work, wor
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it takes three users")
-def test_jobs_that_have_over_half_of_the_daemons_descriptors_are_taken_over(start_cluster, workers):
+@pytest.mark.parametrize("has_threads", [True, False], ids=["threads", "no_threads"])
+def test_jobs_that_have_over_half_of_the_daemons_descriptors_are_taken_over(
+    start_cluster, workers, built_program, work, has_threads
+):
     limit = 3200
     cluster = start_cluster(1, memory="64M", disk="none", restart_wait="5m")
     restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
@@ -39,7 +42,14 @@ def test_jobs_that_have_over_half_of_the_daemons_descriptors_are_taken_over(star
     assert all(job.stdout.readline().startswith("ready") for job in jobs)
     assert len(os.listdir(f"/proc/{cluster.daemon(0)}/fd")) > limit / 2
     cluster.kill_daemon(0)
+    flag = work / "no_threads.on"
+    if not has_threads:
+        flag.touch()
+        library = copy_job_program(built_program, work, "no_threads")
+        restart = ["env", f"LD_PRELOAD={library}", f"NO_THREADS={flag}", *restart]
     assert run(["prlimit", f"--nofile={limit}", *restart]).returncode == 0
+    wait_for(lambda: "took over" in cluster.log(0), "the take-over")
+    flag.unlink(missing_ok=True)
     assert [job.communicate(timeout=TIMEOUT) for job in jobs] == [("passed\n", "")] * 3
 
 

@@ -179,8 +179,8 @@ print("passed")
 """
 
 
-def test_a_process_that_is_paged_by_the_next_daemon_is_charged_once(start_cluster, work):
-    """What it has touched fits, but the next daemon does not know which blocks those are."""
+def test_a_process_that_is_reserved_by_blocks_is_charged_once(start_cluster, work):
+    """What it has touched fits the next daemon, and what it has mapped does not."""
     cluster = start_cluster(1, memory="400M", disk="none", restart_wait="5m")
     command = cluster.job(0, [sys.executable, "-c", TOUCHES_A_PART], work / "report")
     pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
@@ -195,8 +195,8 @@ def test_a_process_that_is_paged_by_the_next_daemon_is_charged_once(start_cluste
     assert report["peak_resident_bytes"] < 380 * MIB and report["peak_unpaged_bytes"] < 32 * MIB
 
 
-@pytest.mark.open_bug("frozen-fork-fills-node", r"\) < \(320 ", race=True)
-def test_so_is_one_that_was_frozen_meanwhile(start_cluster, work):
+@pytest.mark.parametrize("has_neighbour", [False, True], ids=["alone", "paged_for_a_neighbour"])
+def test_so_is_one_that_was_frozen_meanwhile(start_cluster, work, has_neighbour):
     cluster = start_cluster(1, memory="400M", disk="none", restart_wait="5m")
     script = TOUCHES_A_PART.replace("340", "280")
     command = cluster.job(0, [sys.executable, "-c", script], work / "report")
@@ -206,6 +206,9 @@ def test_so_is_one_that_was_frozen_meanwhile(start_cluster, work):
     try:
         cluster.kill_daemon(0)
         cluster.restart(0)
+        if has_neighbour:
+            neighbour = cluster.job(0, [sys.executable, "-c", "b'x' * (112 << 20)"])
+            subprocess.run(neighbour, check=True, timeout=TIMEOUT)
         time.sleep(2)  # Its reservation lapses after a second.
     finally:
         for tracer in tracers:
@@ -217,7 +220,6 @@ def test_so_is_one_that_was_frozen_meanwhile(start_cluster, work):
     assert report["peak_resident_bytes"] + report["peak_excess_bytes"] < 320 * MIB
 
 
-@pytest.mark.open_bug("restart-unshares-forked-heap", r"assert \d+ < \(200 ", race=True)
 def test_a_forked_heap_that_fits_is_charged_once_after_a_restart(start_cluster, work):
     script = """
 import os, sys

@@ -20,12 +20,13 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   };
 
   Inherited all;
+  SharedBlocks::Known shared;
   for (const auto& found : earlier.all<kept::Process>()) {
     Process* process =
         add_process(held_userfaults_.inherit(inherit_descriptor(found, found->descriptors[0])),
                     {found->doorbell, found->makes_raw_calls}, found->number);
     if (process == nullptr) return;
-    process->inherit_tables(found, find_content);
+    process->inherit_tables(found, find_content, shared);
     all.emplace_back(process, found);
   }
   record_->processes_started = processes_started;

@@ -67,6 +67,11 @@ int Process::open_fork_latch(Userfault latch) try {
   return -1;
 }
 
+bool Process::prepay(uintptr_t address) {
+  if (grant_.has_lapsed() && unpaged_watch_) unpaged_watch_->lose_page();
+  return grant_.prepay(address);
+}
+
 void Process::tell_unsupervised() {
   if (agent_) agent_->tell_unsupervised();
 }
@@ -267,8 +272,8 @@ void Process::go_on_without_agent() {
   answer(0);
 }
 
-void Process::inherit_tables(const Earlier& earlier,
-                             const AddressSpace::FindContent& find_content) {
+void Process::inherit_tables(const Earlier& earlier, const AddressSpace::FindContent& find_content,
+                             SharedBlocks::Known& shared) {
   userfault_.lock().await_earlier_daemons();
   record_->is_anchored = earlier->is_anchored;
   record_->lacks_raw_growth = earlier->lacks_raw_growth;
@@ -276,7 +281,7 @@ void Process::inherit_tables(const Earlier& earlier,
   record_->announced = earlier->announced;
   if (!earlier.newest<kept::Agent>()) space_.residency().park();
   space_.inherit(earlier.the<kept::Space>(), find_content);
-  grant_.inherit(earlier.the<kept::Grant>(), space_.residency().size());
+  grant_.inherit(earlier.the<kept::Grant>(), space_.residency().size(), shared);
   forks_.room().inherit(earlier);
   images_.follow_areas();
   page_check_.set_due(true);

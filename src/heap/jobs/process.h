@@ -88,7 +88,8 @@ class Process final : Paging::Listener, AgentLink::Listener {
   // These take over an earlier daemon's process, and throw std::runtime_error. All of a job's
   // processes take each step before any takes the next.
   using Earlier = kept::Found<kept::Process>;
-  void inherit_tables(const Earlier& earlier, const AddressSpace::FindContent& find_content);
+  void inherit_tables(const Earlier& earlier, const AddressSpace::FindContent& find_content,
+                      SharedBlocks::Known& shared);
   void resume_agent(const kept::Estate::Node& job, const kept::Found<kept::Agent>& earlier);
   /// Its fork had not been followed to the end. `parent` is null if that has gone.
   void resume_fork(Process* parent);
@@ -102,6 +103,8 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void inherit(Process& parent);
   /// Ends the job if the process has no agent, and could read zeros once the daemon has died.
   void end_job_if_exposed();
+  /// As in Grant.
+  bool prepay(uintptr_t address);
 
   // These are what Paging tells.
   void set_reading(bool wanted) override;

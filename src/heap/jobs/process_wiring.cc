@@ -34,7 +34,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
       forks_(node.loop, job.blocking, job.quota, node.fork_pages, job.status, latches, space_,
              userfault_, memory_, paging_, *record_),
       adopter_(node.loop.timers(), job.blocking, job.quota, space_, userfault_, loader(),
-               [this](uintptr_t at) { return grant_.prepay(at); }),
+               std::bind_front(&Process::prepay, this)),
       grant_(node.loop.timers(), job.blocking, node.cache.memory, job.quota, job.status, adopter_,
              userfault_, program.makes_raw_calls, paging_),
       options_(job.blocking, job.programs),

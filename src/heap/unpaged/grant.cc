@@ -35,8 +35,8 @@ Grant::Grant(Timers& timers, BlockingCalls blocking, Memory& memory, Quota& quot
                    {.revoke = [this] { take_over(); },
                     .anonymous_pages = [this] { return own_pages_in(size_of(process_)); }}),
       for_children_(timers, quota, {.revoke = [this] { take_over(); }}),
-      shared_blocks_(timers, quota, userfault, [this] { take_over(); }),
-      untouched_(userfault, makes_raw_calls ? 0 : quota.tuning().reserved_block),
+      shared_blocks_(timers, quota, userfault, record_.id(), [this] { take_over(); }),
+      untouched_(userfault, makes_raw_calls ? 0 : quota.tuning().reserved_block, record_.id()),
       grew_at_(timers.now()),
       await_hooks_(timers, [this] { await_hooks(); }),
       expire_forks_(timers, [this] {
@@ -55,7 +55,10 @@ void Grant::add_array(Range range) {
   kept_arrays_.emplace_back(record_.id(), kept::Array{range.start, range.end});
 }
 
-void Grant::inherit(const kept::Found<kept::Grant>& earlier, size_t adopted_pages) {
+void Grant::inherit(const kept::Found<kept::Grant>& earlier, size_t adopted_pages,
+                    SharedBlocks::Known& shared) {
+  shared_blocks_.inherit(earlier, shared);
+  untouched_.inherit(earlier);
   adopted_pages_ = adopted_pages;
   for (const auto& array : earlier.all<kept::Array>()) add_array({array->start, array->end});
   is_inherited_ = awaits_other_jobs_ = true;
@@ -65,6 +68,7 @@ void Grant::inherit(const kept::Found<kept::Grant>& earlier, size_t adopted_page
 
 void Grant::reserve_inherited() {
   awaits_other_jobs_ = false;
+  shared_blocks_.reserve_inherited();
   if (shared_ != nullptr) reserve_first();
 }
 
@@ -224,7 +228,8 @@ size_t Grant::pages_for(const ProcessSize& size, size_t more_bytes) const {
 }
 
 size_t Grant::slack_for(size_t pages) const {
-  return std::min(pages / 8 + kLeastSlackPages, quota_.spare() / 16);
+  return std::min(pages / 8 + kLeastSlackPages,
+                  quota_.spare() / std::max<size_t>(16, 8 * shared_blocks_.family_size()));
 }
 
 size_t Grant::own_pages_in(const ProcessSize& size) const {
@@ -255,12 +260,18 @@ void Grant::cover_mapping(Range mapping) {
   cover(0);
 }
 
+// Of what each child would be charged for. One that has many children already may make many more.
+bool Grant::is_worth_a_look(size_t pages, size_t part_of_spare) const {
+  return pages >= kLeastSlackPages / 2 &&
+         pages * shared_blocks_.family_size() >=
+             std::max(quota_.spare() / part_of_spare, 4 * kLeastSlackPages);
+}
+
 // Protection costs a look at every page, and a fault for each block that is written afterwards. A
 // small part of the node's spare memory is cheaper.
 void Grant::prepare_fork(bool may_protect) {
   const size_t own = own_pages_in(size_of(process_));
-  if (!may_protect || own < std::max(quota_.spare() / 32, 4 * kLeastSlackPages))
-    return watch_untouched();
+  if (!may_protect || !is_worth_a_look(own, 32)) return watch_untouched();
   shared_blocks_.protect(blocking_, process_, reservation_, [this] {
     if (is_kernels()) watch_untouched();
   });
@@ -270,8 +281,8 @@ void Grant::prepare_fork(bool may_protect) {
 // The hook that is forking keeps the others out, so the reservation can shrink at once.
 void Grant::watch_untouched() {
   const ProcessSize size = size_of(process_);
-  if (pages_for(size, 0) <
-      own_pages_in(size) + std::max(quota_.spare() / 128, 4 * kLeastSlackPages))
+  const size_t needed = pages_for(size, 0);
+  if (!is_worth_a_look(needed - std::min(needed, own_pages_in(size)), 128))
     return reserve_for_child();
   is_searching_ = true;
   const auto watch = [this](const std::vector<Range>& runs) {
@@ -316,6 +327,7 @@ void Grant::count_used(size_t pages) {
 // memory outside the pager, which leaves them room.
 void Grant::lapse() {
   has_lapsed_ = true;
+  shared_blocks_.forget(job::kEverywhere);
   spend(pages());
 }
 

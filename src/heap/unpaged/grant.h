@@ -27,6 +27,8 @@ class Grant {
   bool is_kernels() const { return holder_ == Holder::kernel; }
   /// The memory is, or is still, the kernel's in part.
   bool is_open() const { return holder_ != Holder::node; }
+  /// What has not been adopted yet is charged as memory outside the pager.
+  bool has_lapsed() const { return has_lapsed_ && is_open(); }
   /// What is reserved for it, alone or with its relatives.
   size_t covered_pages() const { return pages() + shared_blocks_.pages(); }
   /// Gives up the reservation for one page that is being adopted, in the order of addresses. False
@@ -36,7 +38,8 @@ class Grant {
   /// For the next daemon. It counts once it has been given an owner.
   kept::Record<kept::Grant>& record() { return record_; }
   /// Goes on from an earlier daemon's. Nothing is reserved until `reserve_inherited`.
-  void inherit(const kept::Found<kept::Grant>& earlier, size_t adopted_pages);
+  void inherit(const kept::Found<kept::Grant>& earlier, size_t adopted_pages,
+               SharedBlocks::Known& shared);
   void reserve_inherited();
   /// Call it for a forked child. Gives the pages that were reserved for it in vain, and are free.
   size_t inherit(Grant& parent);
@@ -84,6 +87,7 @@ class Grant {
   void reserve(Range range, bool opens);
   void cover(size_t more_bytes);
   void cover_mapping(Range mapping);
+  bool is_worth_a_look(size_t pages, size_t part_of_spare) const;
   void prepare_fork(bool may_protect);
   void watch_untouched();
   void reserve_for_child();

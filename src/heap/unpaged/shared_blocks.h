@@ -7,6 +7,7 @@
 #include "heap/linux/userfault.h"
 #include "heap/unpaged/reservation.h"
 #include "os/process_handle.h"
+#include "restart/kept/record.h"
 
 namespace pagelend::pager {
 
@@ -14,22 +15,36 @@ namespace pagelend::pager {
 /// reserved once for them all, and write-protected, so that a block can be charged to whoever
 /// writes to it before the kernel copies any of it. No content depends on this, only the ledger.
 class SharedBlocks {
+  struct Family;
+  struct Block;
+
  public:
+  /// What a take-over has found so far in a job's processes, by the earlier daemon's names.
+  struct Known {
+    std::map<uint64_t, std::weak_ptr<Family>> families;
+    std::map<uint64_t, std::weak_ptr<Block>> blocks;
+  };
+
   /// `revoked` is called when the family's reservation is.
-  SharedBlocks(Timers& timers, Quota& quota, Userfault userfault, std::function<void()> revoked);
+  SharedBlocks(Timers& timers, Quota& quota, Userfault userfault, kept::Id owner,
+               std::function<void()> revoked);
   SharedBlocks(const SharedBlocks&) = delete;
   SharedBlocks& operator=(const SharedBlocks&) = delete;
   ~SharedBlocks() { clear(); }
 
   size_t pages() const { return pages_; }
+  size_t family_size() const { return family_ ? family_->members.size() : 1; }
   /// Meanwhile nobody else may register the process's memory.
   bool is_protecting() const { return protecting_; }
 
   void inherit(const SharedBlocks& parent);
-  /// Protects the large, well filled mappings, and pays for them out of `own`, which outlives this.
+  /// Nothing is reserved until `reserve_inherited`, which gives up the blocks that do not fit.
+  void inherit(const kept::Estate::Node& earlier, Known& known);
+  void reserve_inherited();
+  /// Protects the well filled blocks, and pays for them out of `own`, which outlives this.
   void protect(BlockingCalls blocking, const ProcessHandle& process, Reservation& own,
                std::function<void()> done);
-  /// A thread waits to write here. False if `own` cannot grow by the block, and it still waits.
+  /// A thread waits to write here. False if `own` cannot grow for that, and it still waits.
   bool unshare(uintptr_t address, Reservation& own);
   /// Passes the blocks in the range to `own`. False if that cannot grow by all of them.
   bool make_own(Range range, Reservation& own);
@@ -48,23 +63,36 @@ class SharedBlocks {
     std::set<SharedBlocks*> members;
   };
   struct Block {
-    Block(Family& family, size_t pages) : family(family), pages(pages) {}
+    Block(Family& family, Range range, size_t pages) : family(family), range(range), pages(pages) {}
     Block(const Block&) = delete;
     Block& operator=(const Block&) = delete;
     ~Block() { family.reservation.shrink(pages); }
     Family& family;
+    Range range;
+    /// Its part of the family's reservation.
     size_t pages;
   };
+  struct Share {
+    std::shared_ptr<Block> block;
+    kept::Record<kept::SharedBlock> record;
+  };
+  /// By the end of their range.
+  using Shares = std::map<uintptr_t, Share>;
 
   void join(std::shared_ptr<Family> family);
+  void add(std::shared_ptr<Block> block, size_t pages, size_t unwritten);
+  Shares::iterator erase(Shares::iterator share);
+  bool is_worth_keeping(const Share& share) const;
 
   Timers& timers_;
   Quota& quota_;
   Userfault userfault_;
+  kept::Id owner_;
   std::function<void()> revoked_;
   std::shared_ptr<Family> family_;
-  /// By their address, which is a multiple of their size.
-  std::map<uintptr_t, std::shared_ptr<Block>> blocks_;
+  Shares blocks_;
+  /// The last pages that it has written in a row.
+  Range walked_;
   size_t pages_ = 0;
   bool protecting_ = false;
   /// What has been emptied while protecting.

@@ -32,6 +32,9 @@ class UnpagedWatch {
   UnpagedWatch& operator=(const UnpagedWatch&) = delete;
   ~UnpagedWatch() { charges_.set(part_, 0); }
 
+  /// A page that it has found outside the pager is being adopted.
+  void lose_page() { charges_.set(part_, part_.wanted - std::min<size_t>(part_.wanted, 1)); }
+
  private:
   size_t bytes_in_transit() const;
   size_t bytes_outside(const ProcessSize& size, size_t paid_bytes) const;

@@ -17,6 +17,19 @@ constexpr size_t kSmallBlockBytes = size_t{256} << 10U;
 void UntouchedBlocks::inherit(const UntouchedBlocks& parent) {
   ranges_ = parent.ranges_;
   bytes_ = parent.bytes_;
+  for (const Area& area : ranges_.within(job::kEverywhere)) kept_.follow(ranges_, area.range);
+}
+
+void UntouchedBlocks::inherit(const kept::Estate::Node& earlier) {
+  if (block_bytes_ == 0) return;
+  for (const auto& area : earlier.all<kept::Area>()) put({area->start, area->end});
+}
+
+void UntouchedBlocks::put(Range range) {
+  forget(range);
+  ranges_.put({.range = range});
+  kept_.follow(ranges_, range);
+  bytes_ += range.bytes();
 }
 
 // A run ends well below the next page, since that may be the stack of a thread that is in a hook.
@@ -49,8 +62,7 @@ bool UntouchedBlocks::add(Range mapping) {
   if (block_bytes_ == 0 || ranges_.size() >= kMaxRanges || userfault_.lock().is_stalled() ||
       userfault_.watch(mapping) == false)
     return false;
-  ranges_.put({.range = mapping});
-  bytes_ += mapping.bytes();
+  put(mapping);
   return true;
 }
 
@@ -82,6 +94,7 @@ bool UntouchedBlocks::open(Range range, Reservation& own) {
 void UntouchedBlocks::forget(Range range) {
   for (const Area& part : ranges_.within(range)) bytes_ -= part.range.bytes();
   ranges_.erase(range);
+  kept_.follow(ranges_, range);
 }
 
 // A child that is forked in the middle of a takeover may have evicted pages in these blocks.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "heap/linux/userfault.h"
-#include "heap/paging/area_map.h"
+#include "heap/paging/kept_areas.h"
 #include "heap/unpaged/reservation.h"
 #include "os/process_handle.h"
 
@@ -12,8 +12,8 @@ namespace pagelend::pager {
 /// it, and leaves it to the kernel from then on. No content depends on this, only the ledger.
 class UntouchedBlocks {
  public:
-  UntouchedBlocks(Userfault userfault, size_t block_pages)
-      : userfault_(std::move(userfault)), block_bytes_(block_pages * kPageBytes) {}
+  UntouchedBlocks(Userfault userfault, size_t block_pages, kept::Id owner)
+      : userfault_(std::move(userfault)), block_bytes_(block_pages * kPageBytes), kept_(owner) {}
 
   size_t bytes() const { return bytes_; }
   bool holds(uintptr_t address) const { return ranges_.find(address) != nullptr; }
@@ -22,6 +22,7 @@ class UntouchedBlocks {
   bool overlaps(Range range) const { return !ranges_.within(range).empty(); }
 
   void inherit(const UntouchedBlocks& parent);
+  void inherit(const kept::Estate::Node& earlier);
   /// The long runs of writable memory that have no page and are not watched. It may block.
   static std::vector<Range> find_in(const ProcessHandle& process);
   /// Pages that the range has already go uncharged until their block is opened. False if it must be
@@ -41,12 +42,14 @@ class UntouchedBlocks {
   bool open_all(const AreaMap& paged);
 
  private:
+  void put(Range range);
   size_t block_at(uintptr_t address, Size size) const;
 
   Userfault userfault_;
   /// Of a large block. It is zero if the job is too small for blocks.
   size_t block_bytes_;
   AreaMap ranges_;
+  KeptAreas kept_;
   size_t bytes_ = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "restart/holder/inheritance.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include <future>
@@ -16,6 +17,13 @@ namespace {
 constexpr long kReceiveSeconds = 10;
 /// Only a file whose server hangs takes longer to close.
 constexpr Duration kClosingPatience = 1s;
+
+bool may_have_server(int descriptor) {
+  std::error_code unknown;
+  const std::string name =
+      std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor), unknown);
+  return unknown || (name.starts_with('/') && fcntl(descriptor, F_GET_SEALS) < 0);
+}
 
 }  // namespace
 
@@ -39,21 +47,23 @@ Inheritance::~Inheritance() {
   if (!all.empty()) close_all(std::move(all));
 }
 
+// The holder has them too, so only a file's server can make closing one wait.
 void Inheritance::let_go_of(kept::Id job) {
-  std::promise<std::vector<int>> given;
-  std::packaged_task closing([all = given.get_future()]() mutable { close_all(all.get()); });
+  std::vector<int> files;
+  for (const int earlier : of_job_[job]) {
+    const int number = estate_.value().take_descriptor(earlier);
+    if (!descriptors_.contains(number)) continue;
+    may_have_server(number) ? files.push_back(number) : void(descriptors_.erase(number));
+  }
+  if (files.empty()) return;
+  std::packaged_task closing([files] { close_all(files); });
   const std::future<void> closed = closing.get_future();
   try {
     std::thread(std::move(closing)).detach();
   } catch (const std::system_error&) {
     return;
   }
-  std::vector<int> all;
-  for (const int earlier : of_job_[job]) {
-    auto found = descriptors_.extract(estate_.value().take_descriptor(earlier));
-    if (!found.empty()) all.push_back(found.mapped().release());
-  }
-  given.set_value(std::move(all));
+  for (const int number : files) descriptors_.extract(number).mapped().release();
   closing_hangs_ = closing_hangs_ || closed.wait_for(kClosingPatience) != std::future_status::ready;
 }
 

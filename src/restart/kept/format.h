@@ -61,6 +61,7 @@ enum class Kind : uint8_t {
   program_use,
   terms,
   turn = 50,
+  shared_block = 54,
 };
 
 /// The memory is cut into slabs. Each starts with this, and then has cells of one size.
@@ -325,6 +326,7 @@ struct ForkDoubt {
   uint64_t end;
 };
 
+/// Its Areas are the blocks that the process has not touched. Release 0.4.0 kept none.
 struct Grant {
   static constexpr Kind kKind = Kind::grant;
   /// A job::Grant::Holder.
@@ -336,6 +338,19 @@ struct Array {
   static constexpr Kind kKind = Kind::array;
   uint64_t start;
   uint64_t end;
+};
+
+/// Memory that a Grant's process shares with its relatives. Release 0.4.0 kept none.
+struct SharedBlock {
+  static constexpr Kind kKind = Kind::shared_block;
+  /// These two are the same in the records of all who have it.
+  uint64_t family;
+  uint64_t name;
+  uint64_t start;
+  uint32_t bytes;
+  /// What is reserved for it, and the part of that which this process has not written.
+  uint16_t pages;
+  uint16_t unwritten;
 };
 
 /// It is made when an agent has been attached completely.

@@ -31,6 +31,7 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<ForkDoubt>(14, 24);
   expect<Grant>(16, 8);
   expect<Array>(17, 16);
+  expect<SharedBlock>(54, 32);
   expect<Agent>(18, 24);
   expect<File>(19, 96);
   expect<UnsealedPages>(20, 8);

@@ -16,7 +16,7 @@ TEST(UntouchedBlocks, StayWatchedWhereTheyHaveComeToBePaged) {
   if (!userfault.enable()) GTEST_SKIP() << "this user may not have a userfaultfd";
   void* memory = mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   const auto start = std::bit_cast<uintptr_t>(memory);
-  UntouchedBlocks blocks(userfault, 1);
+  UntouchedBlocks blocks(userfault, 1, kept::kNobody);
   ASSERT_TRUE(blocks.add({start, start + kBytes}));
   AreaMap paged;
   paged.put({.range = {start, start + kPageBytes}});
