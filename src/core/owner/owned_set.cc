@@ -13,9 +13,7 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
       copies_(borrowing_, id, *owner.eras_, backing.place()),
       recount_(borrowing_.context, id, copies_, owner.epoch_),
       need_(borrowing_.placement.needs(),
-            [this] {
-              return Need::Pages{away_count_, fillable_holes()};
-            }),
+            [this] { return Need::Pages{away_count_, fillable_holes()}; }),
       duplicates_(borrowing_.context.timers,
                   [this](PageIndex index) {
                     if (!away(index) && !fetches_.pending(index)) copies_.release(index);

@@ -57,12 +57,15 @@ void Grant::add_array(Range range) {
 
 void Grant::inherit(const kept::Found<kept::Grant>& earlier, size_t adopted_pages,
                     SharedBlocks::Known& shared) {
-  shared_blocks_.inherit(earlier, shared);
-  untouched_.inherit(earlier);
+  const auto holder = static_cast<Holder>(earlier->holder);
+  // A daemon may have died as it let go of a paged process's blocks. Writes there would never pass.
+  if (holder != Holder::node) {
+    shared_blocks_.inherit(earlier, shared);
+    untouched_.inherit(earlier);
+  }
   adopted_pages_ = adopted_pages;
   for (const auto& array : earlier.all<kept::Array>()) add_array({array->start, array->end});
   is_inherited_ = awaits_other_jobs_ = true;
-  const auto holder = static_cast<Holder>(earlier->holder);
   holder == Holder::changing ? take_over() : set_holder(holder);
 }
 
