@@ -166,6 +166,24 @@ void rack_joins(EpochCluster& cluster) {
   }
 }
 
+/// As at a site, each node knows all hosts. The last `count` start within `spread` of each other.
+void power_on(EpochCluster& cluster, NodeIndex count, Duration spread) {
+  std::vector<NodeIndex> nodes = node_range(cluster.size() - count, cluster.size());
+  for (const NodeIndex node : nodes) cluster.kill(node);
+  count < cluster.size() ? settle(cluster) : cluster.world.run_for(kEpoch);
+  const Start start = start_together(cluster, nodes, spread);
+  print(cluster, {{"trial", spread == 0s ? "power on" : "trickle"},
+                  {"side", count},
+                  {"epochs", start.united},
+                  {"most_messages", start.most_messages}});
+}
+
+void starts(EpochCluster& cluster) {
+  for (const NodeIndex count : {cluster.size(), cluster.size() / 4, 40U}) {
+    for (const Duration spread : {Duration{}, 2 * kEpoch}) power_on(cluster, count, spread);
+  }
+}
+
 int run(int argc, char** argv) {
   const std::map<std::string, std::function<void(EpochCluster&)>> trials{
       {"steady", steady},
@@ -176,6 +194,7 @@ int run(int argc, char** argv) {
       {"slow", slow},
       {"heal", partitions},
       {"join", join},
+      {"starts", starts},
       {"crowd", rack_joins}};
   CLI::App app("Measures the epochs' protocol on simulated nodes.");
   std::string trial;

@@ -34,6 +34,8 @@ class ControlLink {
                       [this](Time at) { return context_.now() - at < epoch_; });
     return kAllowance - std::min(kAllowance, static_cast<size_t>(recent) + reserve);
   }
+  /// Whether what is left is needed for the round.
+  bool is_busy() const { return spare(kAllowance * 3 / 8) == 0; }
   /// All that were sent and received.
   uint64_t messages() const { return messages_; }
 

@@ -18,12 +18,17 @@ constexpr int kPlansToJoin = 3;
 constexpr int kPlansWithSeed = 8;
 /// A sweep of the seeds takes this many steps, which is two epochs.
 constexpr size_t kSweepSteps = 32;
-/// For a node that is still alone, since its network may have been down.
+/// The network may have been down.
 constexpr int kEpochsBetweenSweeps = 4;
 /// The early probes reach this many seeds, and a group of this size is soon found by others'
 /// probes.
 constexpr size_t kTooFewToSweep = 5;
 constexpr size_t kTooManyToSweep = 16;
+/// With more seeds than this, new nodes meet along a tree of them.
+constexpr size_t kFewSeeds = 16;
+/// Each costs the node above it a greeting, an answer and a few Joins.
+constexpr size_t kSeedsBelow = 5;
+constexpr int kStartingEpochs = 4;
 
 }  // namespace
 
@@ -55,20 +60,26 @@ Discovery::Discovery(Context& context, ControlLink& link, Pace pace, const Roste
 void Discovery::set_seeds(std::vector<Address> seeds) {
   seeds_ = std::move(seeds);
   swept_ = 0;
+  has_swept_ = false;
   sweep_.start_in(pace_.epoch);
   probe();
 }
 
 // Where most hosts are off, probes would take dozens of epochs to hit one that is on. So a node
-// that has started and found few others greets each seed once. Nodes begin at different places.
+// that has started and found few others greets each seed once. Nodes begin at different places,
+// and with few. A small group then goes on slowly, since there may be another.
 void Discovery::sweep() {
   if (seeds_.size() <= kTooFewToSweep || roster_.size() >= kTooManyToSweep) return;
+  if (context_.now() < strangers_until_) return sweep_.start_in(pace_.patience());
   if (swept_ == seeds_.size()) {
-    if (roster_.size() > 1) return;
+    if (roster_.size() >= seeds_.size()) return;
     swept_ = 0;
+    has_swept_ = true;
   }
   const size_t first = Hash()(context_.self.address) % seeds_.size();
-  const size_t end = std::min(swept_ + seeds_.size() / kSweepSteps + 1, seeds_.size());
+  const bool is_slow = has_swept_ && roster_.size() > 1;
+  const size_t step = is_slow ? 1 : std::min(swept_, seeds_.size() / kSweepSteps) + 1;
+  const size_t end = std::min(swept_ + step, seeds_.size());
   for (; swept_ < end; ++swept_) {
     const Address& seed = seeds_[(first + swept_) % seeds_.size()];
     if (roster_.find(seed) == nullptr) greet({.address = seed});
@@ -76,16 +87,22 @@ void Discovery::sweep() {
   sweep_.start_in(swept_ < seeds_.size() ? pace_.patience() : kEpochsBetweenSweeps * pace_.epoch);
 }
 
-// The first absent seed draws a starting cluster together at once. Neighbouring addresses are
-// likely to be on this side of a partition, and the latest to leave are likely to be alive.
+// The seed above, or else the first absent one, draws a starting cluster together. Neighbouring
+// addresses are likely to be on this side of a partition, and the latest to leave are likely to be
+// alive.
 void Discovery::probe(std::vector<Address> chosen) {
   const Address self = context_.self.address;
+  const std::optional<Address> above = seed_above();
+  if (is_in_tree() && roster_.size() == 1 && early_probes_ == 0 && probe_early_.running()) {
+    if (above) greet({.address = *above});
+    return;
+  }
   std::vector<Address> absent = seeds_;
   std::erase_if(absent, [&](const Address& at) { return roster_.find(at); });
   for (const Peer& peer : roster_.former()) absent.push_back(peer.address);
   std::erase(absent, self);
   if (!absent.empty()) {
-    chosen.push_back(absent.front());
+    chosen.push_back(above.value_or(absent.front()));
     if (!roster_.former().empty()) chosen.push_back(absent.back());
     std::ranges::sample(absent, std::back_inserter(chosen), kRandomProbes, context_.random);
     std::ranges::sort(absent);
@@ -102,9 +119,35 @@ void Discovery::probe(std::vector<Address> chosen) {
   }
 }
 
+size_t Discovery::place_of(const Address& seed) const {
+  return std::ranges::find(seeds_, seed) - seeds_.begin();
+}
+
+bool Discovery::is_in_tree() const {
+  return seeds_.size() > kFewSeeds && place_of(context_.self.address) < seeds_.size();
+}
+
+// Nodes that list the seeds in different orders might otherwise wait for each other for ever.
+bool Discovery::is_starting() const {
+  return context_.now() < started_ + kStartingEpochs * pace_.epoch && is_in_tree();
+}
+
+bool Discovery::should_invite(const Peer& from, const Hello& hello) const {
+  if (hello.members != listener_.strength()) return hello.members < listener_.strength();
+  return is_starting() && place_of(from.address) > place_of(context_.self.address);
+}
+
+std::optional<Address> Discovery::seed_above() const {
+  if (!is_in_tree()) return std::nullopt;
+  const auto first =
+      std::ranges::find_if(seeds_, [this](const Address& at) { return roster_.find(at); });
+  if (first == seeds_.begin()) return std::nullopt;
+  return seeds_[(first - seeds_.begin() - 1) / kSeedsBelow];
+}
+
 void Discovery::probe_early() {
   if (roster_.size() > 1) return;
-  probe();
+  if (!awaits_contact()) probe();
   if (++early_probes_ < kEarlyProbes) probe_early_.start_in(pace_.hurried());
 }
 
@@ -167,7 +210,10 @@ bool Discovery::in_crowd() {
 void Discovery::greeted(const Peer& from, const Hello& hello) {
   if (from.address == context_.self.address) return;
   const bool known = roster_.contains(from);
+  if (!known) strangers_until_ = context_.now() + pace_.gathering() + pace_.hurried();
   if (!hello.is_answer) {
+    // A member that asks around goes on to another.
+    if (known && link_.is_busy()) return;
     const bool just_started = hello.members == 1 && hello.round.number <= 1;
     if (!just_started || !in_crowd()) return answer(from);
     admit({hello.round.number, {from}});
@@ -175,11 +221,16 @@ void Discovery::greeted(const Peer& from, const Hello& hello) {
     const bool left_behind = !hello.knows_you && hello.round > listener_.round();
     if (left_behind) join(from, {context_.self});
     listener_.heard_of(from, hello);
-  } else if (hello.members < listener_.strength()) {
+  } else if (should_invite(from, hello)) {
     // An answer invites the smaller group to join. One for each group is enough.
     if (std::exchange(invited_, hello.round) != hello.round) answer(from);
   } else if (!hello.knows_you) {
-    join(from, listener_.strength() > 1 ? roster_.trusted() : std::vector{context_.self});
+    std::vector peers = listener_.strength() > 1 ? roster_.trusted() : std::vector{context_.self};
+    if (is_starting() && context_.now() >= next_join_) {
+      std::ranges::copy(known_joiners(), std::back_inserter(peers));
+      std::erase_if(joiners_, [](const Joiner& joiner) { return !joiner.hearsay; });
+    }
+    join(from, peers);
   }
 }
 
@@ -188,6 +239,7 @@ void Discovery::join(const Peer& contact, const std::vector<Peer>& peers) {
   next_join_ = context_.now() + pace_.patience();
   // The request may be lost, and the next probes may be a whole epoch away.
   contact_ = contact;
+  if (is_starting()) passes_on_until_ = context_.now() + pace_.gathering() + 2 * pace_.patience();
   ask_contact_.start_in(pace_.gathering());
   for (std::span members = peers; !members.empty();) {
     const auto some = members.first(std::min(members.size(), Join::kMaxMembers));
@@ -213,9 +265,27 @@ void Discovery::put_forward(std::span<const Peer> peers, bool hearsay) {
   }
 }
 
+bool Discovery::awaits_contact() const {
+  return context_.now() < passes_on_until_ && !roster_.contains(contact_);
+}
+
+void Discovery::pass_joiners_on() {
+  to_pass_on_.resize(std::min(to_pass_on_.size(), Join::kMaxMembers));
+  link_.send(contact_, Join{listener_.round().number, std::exchange(to_pass_on_, {})});
+}
+
 void Discovery::admit(const Join& join) {
+  if (awaits_contact() && !join.hearsay) {
+    to_pass_on_.insert(to_pass_on_.end(), join.members.begin(), join.members.end());
+    // Each batch takes twice as long as the last, so there are few.
+    const Duration wait =
+        std::clamp(context_.now() - started_, pace_.patience() / 16, pace_.hurried());
+    return pass_on_.no_later_than(context_.now() + wait);
+  }
   const size_t before = joiners_.size();
   put_forward(join.members, join.hearsay);
+  // Many small groups would poll each other's members. So it looks for another until its next turn.
+  if (roster_.size() == 1 && is_starting() && seed_above()) return;
   if (joiners_.size() > before) listener_.joiners_wait(joiners_.size() - before, join.number);
 }
 

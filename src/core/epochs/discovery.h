@@ -45,6 +45,8 @@ class Discovery {
   /// Another group has claimed this node, whose trusted members these were. The rest of them would
   /// be left without polls, or the two groups would poll it by turns for ever.
   void bring_along(const std::vector<Peer>& trusted);
+  /// They wait for this node to bring them in.
+  void put_forward(std::span<const Peer> peers, bool hearsay);
   /// The change that brings in the nodes that wait for this one to do so.
   RosterChange joiners() const;
   /// Those of them that are not hearsay.
@@ -57,6 +59,16 @@ class Discovery {
     int plans_left;
   };
 
+  /// The seeds form a tree, by their order. Gives the node above this one's group, if it is in it.
+  std::optional<Address> seed_above() const;
+  size_t place_of(const Address& seed) const;
+  bool is_in_tree() const;
+  /// In its first epochs, such a node hands those who ask it to join up the tree.
+  bool is_starting() const;
+  /// Whether the other group is to join this one.
+  bool should_invite(const Peer& from, const Hello& hello) const;
+  bool awaits_contact() const;
+  void pass_joiners_on();
   void probe_early();
   void sweep();
   Hello hello() const;
@@ -67,7 +79,6 @@ class Discovery {
   void greeted(const Peer& from, const Hello& hello);
   void join(const Peer& contact, const std::vector<Peer>& peers);
   bool is_hearsay(const std::vector<Peer>& trusted) const;
-  void put_forward(std::span<const Peer> peers, bool hearsay);
   void admit(const Join& join);
 
   Context& context_;
@@ -76,6 +87,7 @@ class Discovery {
   const Roster& roster_;
   std::vector<Address> seeds_;
   Listener& listener_;
+  Time started_ = context_.now();
   int plans_with_seed_ = 0;
   /// The round of the group that was last invited, and the time before which no Join is repeated.
   Round invited_;
@@ -87,9 +99,16 @@ class Discovery {
   Timer probe_early_;
   /// How many of the seeds the sweep has passed.
   size_t swept_ = 0;
+  bool has_swept_ = false;
   Timer sweep_;
+  /// Until then, a node that was heard outside the group may make the sweep needless.
+  Time strangers_until_{};
   Peer contact_;
   Timer ask_contact_;
+  /// Until then, nodes that ask this one to join are passed on to the contact.
+  Time passes_on_until_{};
+  std::vector<Peer> to_pass_on_;
+  Timer pass_on_{context_.timers, [this] { pass_joiners_on(); }};
 };
 
 }  // namespace pagelend

@@ -10,9 +10,11 @@ constexpr int kPolls = 3;
 /// A poll, a report, a plan, and word that the child is still working.
 constexpr size_t kMessagesForChild = 4;
 /// For the node's own parent, for silent children, and for the rounds that follow.
-constexpr size_t kReserve = 18;
+constexpr size_t kReserve = 22;
 /// Of that, what replacing silent children leaves.
-constexpr size_t kLastReserve = 4;
+constexpr size_t kLastReserve = 8;
+/// And what repeating a poll leaves.
+constexpr size_t kReserveOfRepeats = 16;
 
 size_t size_of(const Arc& arc) { return arc.count - arc.skipped.size(); }
 
@@ -46,14 +48,16 @@ Gather::Gather(Context& context, ControlLink& link, Pace pace, const Roster& ros
   });
 }
 
-void Gather::start(const Poll& poll, Time began, Report own, size_t extra) {
+void Gather::start(const Poll& poll, Time began, Report own, size_t extra, bool expects_silence) {
   poll_ = poll;
   began_ = began;
   merged_ = std::move(own);
   branches_.clear();
   // One child passes the work on. Where copies make children dear, all would pass it on.
   const size_t least = extra > 1 ? 2 : 1;
-  pieces_ = std::clamp(link_.spare(kReserve) / (kMessagesForChild + extra), least, kFanOut);
+  pieces_ = std::clamp(
+      link_.spare(kReserve) / (kMessagesForChild + extra + (expects_silence ? kPolls : 0)), least,
+      kFanOut);
   branch_out(poll.arc, pieces_, false);
   timer_.start_in({});
 }
@@ -114,7 +118,8 @@ void Gather::poll(Branch& branch) {
   down.due_us =
       microseconds(poll_.due_us * 1us - pace_.level() * std::max<size_t>(pieces_, 3) / kFanOut);
   const bool unanswered = branch.polls++ > 0 && branch.state == State::polled;
-  link_.send(unanswered ? Peer{branch.head.address} : branch.head, down);
+  if (branch.polls == 1 || link_.spare(kReserveOfRepeats) > 0)
+    link_.send(unanswered ? Peer{branch.head.address} : branch.head, down);
   branch.last_poll = context_.now();
   if (branch.polls == 1) branch.first_poll = branch.last_poll;
 }
@@ -157,23 +162,21 @@ Time Gather::next_poll(const Branch& branch) const {
   return std::max(branch.first_poll + 3 * pace_.patience(), branch.last_poll) + pace_.patience();
 }
 
-// While most heads answer, a plan in time for all counts for more than the allowance.
-size_t Gather::affordable_branches() const {
-  if (children().size() * 2 > branches_.size()) return kFanOut;
+size_t Gather::spare() const {
   size_t owed = kLastReserve;
   for (const Branch& branch : branches_) {
     if (branch.state == State::polled) owed += kMessagesForChild - (branch.polls > 0 ? 1 : 0);
     if (branch.state == State::working) owed += 2;
     if (branch.state == State::reported) owed += 1;
   }
-  return link_.spare(owed) / kPolls;
+  return link_.spare(owed);
 }
 
 void Gather::replace_silent() {
   for (size_t i = 0; i < branches_.size(); ++i) {  // NOLINT(modernize-loop-convert)
     Branch& branch = branches_[i];
     if (branch.state != State::silent || size_of(branch.arc) == 0) continue;
-    const size_t pieces = std::min<size_t>(branch.replacing ? 2 : 1, affordable_branches());
+    const size_t pieces = std::min<size_t>(branch.replacing ? 2 : 1, spare() / kMessagesForChild);
     if (pieces > 0) branch_out(std::exchange(branch.arc, {}), pieces, true);
   }
 }

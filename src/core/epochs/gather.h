@@ -22,8 +22,9 @@ class Gather {
          std::function<void(Report&)> done);
 
   /// The roster is the poll's. `own` is this node's report, and `began` the start of the round.
-  /// Each child is expected to cost `extra` messages more than usual.
-  void start(const Poll& poll, Time began, Report own, size_t extra);
+  /// Each child is expected to cost `extra` messages more than usual. With
+  /// `expects_silence`, it can also afford to replace each.
+  void start(const Poll& poll, Time began, Report own, size_t extra, bool expects_silence);
   void stop() { timer_.cancel(); }
   /// A child follows a greater round, as the members below it will. It is neither waited for nor
   /// replaced.
@@ -52,7 +53,8 @@ class Gather {
   Branch* branch_of(const Peer& from, const Round& round);
   void receive(const Peer& from, const Report& report);
   Time next_poll(const Branch& branch) const;
-  size_t affordable_branches() const;
+  /// What the allowance leaves once the branches so far have been served.
+  size_t spare() const;
   void replace_silent();
   void advance();
   void finish();

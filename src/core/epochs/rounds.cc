@@ -1,5 +1,6 @@
 #include "core/epochs/rounds.h"
 
+#include <set>
 #include <utility>
 
 #include "core/epochs/planning.h"
@@ -13,6 +14,9 @@ constexpr uint64_t kJoinersLead = 2;
 /// ring. They are in other branches, and each is asked by one node. A parent would be asked by all
 /// its children, and mostly when it has no plan either.
 constexpr std::array<size_t, 5> kEighthsToAsk{4, 2, 6, 3, 5};
+/// More new members than this may make each node copy the roster. A poll leaves room for that in
+/// its tree, but a plan cannot, so they wait for the next round.
+constexpr size_t kMostWithoutCopies = 128;
 
 template <class T>
 void keep_some(std::vector<T>& all, size_t limit, Random& random) {
@@ -63,13 +67,15 @@ void Rounds::heard_of(const Peer& from, const Hello& answer) {
 void Rounds::joiners_wait(size_t count, uint64_t number) {
   if (!has_recent_plan()) return;
   if (number >= succession_.highest()) succession_.pass(number + kJoinersLead);
-  succession_.hurry(count);
+  // A round that is under way ends first.
+  if (plan_.round == poll_.round) succession_.hurry(count);
 }
 
 void Rounds::coordinate() {
   RosterChange change = discovery_.joiners();
   if (!roster_.contains(context_.self)) change.present.push_back(context_.self);
   const size_t joiners = change.present.size();
+  brings_crowd_ = joiners > kMostWithoutCopies;
   roster_.apply(change);
   if (news_.digest != roster_.digest()) news_ = news_of(roster_, std::move(change));
 
@@ -99,6 +105,7 @@ void Rounds::polled(const Peer& from, Poll poll) {
     return say_working_.soon();
   }
   if (poll.round != poll_.round) {
+    last_round_failed_ = plan_.round != poll_.round;
     own_report_.reset();
     former_parent_.reset();
     began_ = context_.now() - std::min<Duration>(poll.elapsed_us * 1us, pace_.gathering());
@@ -131,7 +138,9 @@ void Rounds::gather() {
   // While the members change, more rounds are likely to follow soon.
   const bool unsettled =
       coordinating() ? poll_.round.rank > kFanOut : !poll_.roster.outline.parts.empty();
-  gather_.start(poll_, began_, *own_report_, sync_.cost() + (unsettled ? 1 : 0));
+  gather_.start(poll_, began_, *own_report_,
+                (coordinating() && brings_crowd_ ? 3 : sync_.cost()) + (unsettled ? 1 : 0),
+                last_round_failed_);
 }
 
 Report Rounds::own_report() {
@@ -172,7 +181,15 @@ void Rounds::publish(const Report& report) {
   Plan plan = make_plan(report, poll_.cutoff, pace_.epoch, context_.random);
   plan.hurry |= std::ranges::any_of(report.present,
                                     [this](const Peer& peer) { return !roster_.contains(peer); });
-  const RosterChange change{roster_.digest(), report.present, report.silent};
+  RosterChange change{roster_.digest(), {}, report.silent};
+  size_t newcomers = 0;
+  for (const Peer& peer : std::set(report.present.begin(), report.present.end())) {
+    if (roster_.contains(peer) || ++newcomers <= kMostWithoutCopies) {
+      change.present.push_back(peer);
+    } else {
+      discovery_.put_forward({&peer, 1}, false);
+    }
+  }
   roster_.apply(change);
   plan.roster = news_of(roster_, change);
   plan.next_number = std::max(report.highest, succession_.highest()) + 1;
@@ -252,6 +269,7 @@ void Rounds::asked_for_plan(const Peer& from, const Round& round) {
   for (const Gather::Child& child : gather_.children()) {
     if (child.peer == from) nodes = child.nodes;
   }
+  if (nodes == 1 && link_.is_busy()) return;
   link_.send(from, plan_for(nodes, std::uniform_real_distribution()(context_.random)));
 }
 

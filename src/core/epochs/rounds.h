@@ -72,6 +72,8 @@ class Rounds final : private Discovery::Listener, private RosterSync::Listener {
   Peer parent_;
   std::optional<Peer> former_parent_;
   Time began_;
+  bool last_round_failed_ = false;
+  bool brings_crowd_ = false;
   bool poll_waits_ = false;
   std::optional<Report> own_report_;
   std::optional<Report> sent_report_;

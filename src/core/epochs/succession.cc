@@ -1,6 +1,7 @@
 #include "core/epochs/succession.h"
 
 #include <cmath>
+#include <utility>
 
 #include "core/epochs/gather.h"
 
@@ -32,7 +33,7 @@ Succession::Succession(Context& context, Pace pace, const Roster& roster,
 
 void Succession::round_began(const Round& round, Time began) {
   pass(round.number);
-  began_ = began;
+  if (began != began_) earlier_began_ = std::exchange(began_, began);
   hurried_turn_ = kNever;
   rank_ = rank_in_ring();
   // A successor began late. If it makes no plan either, that time is not lost twice.
@@ -57,9 +58,11 @@ void Succession::hurry(size_t joiners) {
   const double steps =
       std::log2(1 + static_cast<double>(rank_in_ring() - 1) / static_cast<double>(joiners));
   const auto delay = std::chrono::duration_cast<Duration>(steps * pace_.patience() / 4);
-  const Duration rest =
-      roster_.size() > 1 ? pace_.hurried() - pace_.patience() : pace_.patience() / 2;
-  hurried_turn_ = std::min(hurried_turn_, std::max(began_ + rest, context_.now()) + delay);
+  const Duration rest = roster_.size() > 1 ? pace_.hurried() - pace_.patience() : pace_.patience();
+  // A tree can afford two rounds in an epoch.
+  const Time affordable = roster_.size() > kFanOut ? earlier_began_ + pace_.epoch : Time{};
+  hurried_turn_ =
+      std::min(hurried_turn_, std::max({began_ + rest, context_.now(), affordable}) + delay);
   turn_.no_later_than(hurried_turn_);
 }
 

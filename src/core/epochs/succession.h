@@ -40,6 +40,8 @@ class Succession {
   uint64_t next_number_ = 1;
   uint32_t rank_ = 0;
   Time began_;
+  /// Of the round before.
+  Time earlier_began_{};
   Time hurried_turn_ = kNever;
   Timer turn_;
 };

@@ -110,14 +110,40 @@ Aftermath strike(EpochCluster& cluster, Step step, Victims victims, Harm harm) {
   return aftermath;
 }
 
+Start start_together(EpochCluster& cluster, std::vector<NodeIndex> nodes, Duration spread) {
+  constexpr int kLooks = 50;
+  EpochOptions options;
+  for (const NodeIndex node : node_range(0, cluster.size()))
+    options.seeds.push_back(address_of(node));
+  std::ranges::shuffle(nodes, cluster.world.random);
+  MessageMeter meter(cluster);
+  Start start;
+  size_t started = 0;
+  bool united = false;
+  for (int look = 1; look <= 20 * kLooks; ++look) {
+    const Duration passed = look * kEpoch / kLooks;
+    while (started < nodes.size() && spread * started / nodes.size() < passed)
+      cluster.start(nodes[started++], options);
+    cluster.world.run_for(kEpoch / kLooks);
+    if (!united) start.united = 1.0 * (passed - spread) / kEpoch;
+    united = united || (started == nodes.size() && cluster.united(cluster.running()));
+    if (look % kLooks != 0) continue;
+    start.most_messages = std::max(start.most_messages, meter.most());
+    if (united) break;
+  }
+  return start;
+}
+
+uint64_t MessageMeter::take(NodeIndex node) {
+  Network& network = cluster_.world.network;
+  const uint64_t all =
+      network.sent(node).control_messages + network.received(node).control_messages;
+  return all - std::exchange(before_.at(node), all);
+}
+
 uint64_t MessageMeter::most() {
   uint64_t most = 0;
-  Network& network = cluster_.world.network;
-  for (const NodeIndex node : cluster_.running()) {
-    const uint64_t all =
-        network.sent(node).control_messages + network.received(node).control_messages;
-    most = std::max(most, all - std::exchange(before_.at(node), all));
-  }
+  for (const NodeIndex node : cluster_.running()) most = std::max(most, take(node));
   return most;
 }
 

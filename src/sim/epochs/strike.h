@@ -23,16 +23,28 @@ struct Aftermath {
 /// Runs a united cluster up to the step, harms the victims, and later brings them back.
 Aftermath strike(EpochCluster& cluster, Step step, Victims victims, Harm harm);
 
+struct Start {
+  /// Epochs from the last node's start until the cluster is united.
+  double united = 0;
+  /// Of the busiest node, in one epoch.
+  uint64_t most_messages = 0;
+};
+
+/// Starts these nodes in a random order, evenly over `spread`. Each knows all hosts, as at a site.
+Start start_together(EpochCluster& cluster, std::vector<NodeIndex> nodes, Duration spread);
+
 /// Counts the control messages that each node sends and receives.
 class MessageMeter {
  public:
   explicit MessageMeter(EpochCluster& cluster) : cluster_(cluster), before_(cluster.size()) {
-    most();
+    for (NodeIndex node = 0; node < cluster.size(); ++node) take(node);
   }
   /// The busiest running node's count since the last call.
   uint64_t most();
 
  private:
+  uint64_t take(NodeIndex node);
+
   EpochCluster& cluster_;
   std::vector<uint64_t> before_;
 };

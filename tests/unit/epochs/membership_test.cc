@@ -125,6 +125,53 @@ TEST_P(Membership, AColdStartCostsTheSeedLittleMoreThanOneGreetingFromEach) {
   EXPECT_LE(most_messages_to_unite(cluster), 399 + 64);
 }
 
+TEST_P(Membership, NodesThatKnowAllHostsStartWithin64MessagesANode) {
+  EpochCluster cluster(800, GetParam());
+  for (const auto& [count, spread] : {std::pair{800U, 0 * kEpoch}, {200, 0s}, {200, 2 * kEpoch}}) {
+    const std::vector<NodeIndex> nodes = node_range(800 - count, 800);
+    for (const NodeIndex node : nodes) cluster.kill(node);
+    cluster.world.run_for(8 * kEpoch);
+    const Start start = start_together(cluster, nodes, spread);
+    EXPECT_LE(start.most_messages, 64) << count;
+    EXPECT_LE(start.united, 2) << count;
+  }
+}
+
+TEST_P(Membership, NodesThatListTheHostsInDifferentOrdersUnite) {
+  EpochCluster cluster(0, GetParam());
+  for (const NodeIndex node : node_range(0, 40)) {
+    EpochOptions options;
+    for (const NodeIndex next : node_range(node, node + 40))
+      options.seeds.push_back(address_of(next % 40));
+    cluster.start(node, options);
+  }
+  EXPECT_LE(cluster.epochs_until_united(), 10);
+}
+
+TEST_P(Membership, TwoSmallGroupsFindEachOtherAmongManyThatAreOff) {
+  EpochOptions options;
+  for (const NodeIndex node : node_range(0, 800)) options.seeds.push_back(address_of(node));
+  EpochCluster cluster(0, GetParam());
+  cluster.world.network.isolate({100, 300, 500});
+  for (NodeIndex node = 100; node <= 600; node += 100) cluster.start(node, options);
+  cluster.world.run_for((10 + 5 * GetParam()) * kEpoch);
+  cluster.world.network.heal();
+  EXPECT_LE(cluster.epochs_until_united(), 15);
+}
+
+TEST_P(Membership, TheHalvesOfAPartitionSettleWithin64MessagesANode) {
+  EpochCluster cluster(800, GetParam());
+  cluster.world.run_for(3 * kEpoch + GetParam() * kEpoch / 10);
+  cluster.world.network.isolate(node_range(0, 400));
+  MessageMeter meter(cluster);
+  for (int epoch = 0; epoch < 10; ++epoch) {
+    cluster.world.run_for(kEpoch);
+    EXPECT_LE(meter.most(), 64);
+  }
+  EXPECT_EQ(cluster[0].epochs.members().size(), 400);
+  EXPECT_EQ(cluster[799].epochs.members().size(), 400);
+}
+
 TEST_P(Membership, ARackJoinsWithin64MessagesANode) {
   EpochCluster cluster(760, GetParam());
   cluster.world.run_for(3 * kEpoch + GetParam() * kEpoch / 10);
