@@ -9,11 +9,13 @@ configured host once, over two epochs. That is more than 64 messages an epoch if
 
 **No name service.** Names were looked up once, and a host without an address was dropped for good. Now a thread looks those up again, after 1 s and then ever
 less often, down to every 30 s. What it finds goes to the membership, the witnesses and `status`.
-`test_nodes_that_start_before_their_names_resolve_meet_later` fails without the fix. A name whose address changes still needs a restart.
+`test_nodes_that_start_before_their_names_resolve_meet_later` fails without the fix.
 
 **A late network.** A tester of operations cut a restarted node off for its first four epochs. It had greeted all hosts by then, and was still alone 80 epochs later. A node that is alone now does that
-again every six epochs (`ANodeWhoseNetworkComesUpLateFindsTheFewThatAreOn`). It costs a lone node a message for each host each time. Two small groups among many hosts that are off still meet slowly.
+again every six epochs (`ANodeWhoseNetworkComesUpLateFindsTheFewThatAreOn`). It costs a lone node a message for each host each time.
 
-**KP61, open.** A partition's sides take 12 to 30 epochs to settle. Two small groups among dead hosts meet slowly. Only a lone node greets all hosts again. It has no test yet.
+**KP61, partly fixed.** Two small groups among dead hosts met slowly, since only a lone node greeted all hosts again. Each node of a group of under 16 now goes on greeting 16 absent hosts an epoch (`TwoSmallGroupsFindEachOtherAmongManyThatAreOff`).
+At 800 nodes, a partition's sides settled within 9.8 epochs in 72 trials. Halves of 10,000 have taken 30. That was not measured again, and has no test, since a trial takes minutes and 10 GB.
 
-**KP62, open.** A host whose address changes is lost until daemons restart. A name that has resolved is not looked up again. Expected to fail: `test_nodes_meet_after_their_addresses_have_changed`.
+**KP62, fixed.** A host whose address changed was lost until daemons restarted, since a name that had resolved was not looked up again. A daemon now looks up the hosts that are no members, every 30 s, and keeps an address if the name server gives none.
+The test is `test_nodes_meet_after_their_addresses_have_changed`. The host that has moved still needs its own daemon restarted, and so does a monitor.

@@ -112,11 +112,17 @@ struct Daemon {
   Handover handover{node, holder};
   swap::NodeShare swap_share{loop, node.cache, node.disk, node.admin, node.config.run_dir};
   Controls controls;
-  LateNames late_names{loop, node.config.hosts, [this](size_t unknown) {
+  LateNames late_names{loop, node.config.hosts,
+                       [this](size_t unknown) {
                          spdlog::info("more names resolve now; hosts with no address: {}", unknown);
                          node.cache.epochs.set_seeds(node.config.addresses());
                          node.cache.epochs.set_racks(node.config.racks());
                          node.volumes.set_seeds(node.config.addresses());
+                       },
+                       [this](const Address& address) {
+                         return address != node.config.address() &&
+                                std::ranges::count(node.cache.epochs.members(), address,
+                                                   &Peer::address) == 0;
                        }};
   OwnCores own_cores{node};
   Watch end_on_signal;

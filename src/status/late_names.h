@@ -6,13 +6,15 @@
 namespace pagelend {
 
 /// Goes on looking up the hosts that had no address at the start, as happens when machines
-/// return before their name server does.
+/// return before their name server does. It also looks up those that are absent, since they may
+/// have moved.
 class LateNames {
  public:
   using Found = std::function<void(size_t still_unknown)>;
+  using IsAbsent = std::function<bool(const Address&)>;
 
   /// Fills the addresses into `hosts`, and then calls `found`.
-  LateNames(EventLoop& loop, std::vector<Host>& hosts, Found found);
+  LateNames(EventLoop& loop, std::vector<Host>& hosts, Found found, IsAbsent is_absent = {});
 
  private:
   void look_later();
@@ -20,6 +22,9 @@ class LateNames {
 
   std::vector<Host>& hosts_;
   Found found_;
+  IsAbsent is_absent_;
+  /// The hosts, as far as the present look-ups have found them.
+  std::vector<Host> fresh_;
   Duration pause_ = 1s;
   Timer look_;
   std::unique_ptr<NameLookups> lookups_;

@@ -59,6 +59,18 @@ def test_nodes_that_start_before_their_names_resolve_meet_later(late):
     wait_for(lambda: late.members(0) == [2, 2], "the nodes to meet", timeout=120)
 
 
+def test_nodes_meet_after_their_addresses_have_changed(make_site):
+    late = LateSite(make_site(2, started=False, hosts="late[0-1]"))
+    right = late.lines
+    former = [line.replace(" ", "0 ") for line in right]
+    late.lines = [right[0] + former[1], right[1] + former[0]]
+    for node in range(2):
+        late.start_knowing_only_itself(node)
+    late.lines = right
+    late.resolve_all()
+    wait_for(lambda: late.members(0) == [2, 2], "the nodes to meet", timeout=120)
+
+
 def test_a_monitor_that_starts_before_a_name_resolves_finds_that_node_later(late):
     command = late.on(0, "monitor", "--port", "0")
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))

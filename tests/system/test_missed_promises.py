@@ -7,7 +7,6 @@ import pytest
 import test_core_files as cores
 from heap_job import heap_command, heap_job
 from pager_kit import TIMEOUT, copy_job_program, run, run_job
-from test_late_names import LateSite
 from test_slurm import RUNTIME, as_user, needs_slurm, site, slurm  # noqa: F401
 
 from pagelend.cluster import wait_for
@@ -51,20 +50,6 @@ def test_an_ordinary_user_sees_a_node_that_was_added(make_site, ordinary_user):
     grown.start(1)
     grown.wait_until_joined()
     assert len(grown.nodes(**ordinary_user)) == 2, "the new node is missing"
-
-
-@bug("nodes-never-meet", "for the nodes to meet", race=True)
-@needs_root
-def test_nodes_meet_after_their_addresses_have_changed(make_site):
-    late = LateSite(make_site(2, started=False, hosts="late[0-1]"))
-    right = late.lines
-    former = [line.replace(" ", "0 ") for line in right]
-    late.lines = [right[0] + former[1], right[1] + former[0]]
-    for node in range(2):
-        late.start_knowing_only_itself(node)
-    late.lines = right
-    late.resolve_all()
-    wait_for(lambda: late.members(0) == [2, 2], "the nodes to meet", 10)
 
 
 @bug("spawn-closes-passage", "the program ran unpaged")

@@ -18,7 +18,9 @@ def simulate(built_program):
 
 
 @bug("over-64-messages", "a node handled", race=True)
-@pytest.mark.parametrize("trials, trial", [("steady", "start"), ("heal", "apart")])
+@pytest.mark.parametrize(
+    "trials, trial", [("starts", "trickle"), ("steady", "start"), ("heal", "apart")]
+)
 def test_no_node_handles_over_64_messages_of_an_epoch(simulate, trials, trial):
     rows = map(json.loads, simulate(f"sim_coordinator {trials} --rough").splitlines())
     most = max(row["most_messages"] for row in rows if row["trial"] == trial)

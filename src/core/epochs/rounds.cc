@@ -67,8 +67,8 @@ void Rounds::heard_of(const Peer& from, const Hello& answer) {
 void Rounds::joiners_wait(size_t count, uint64_t number) {
   if (!has_recent_plan()) return;
   if (number >= succession_.highest()) succession_.pass(number + kJoinersLead);
-  // A round that is under way ends first.
-  if (plan_.round == poll_.round) succession_.hurry(count);
+  // A round that is under way ends first, unless rounds are cheap.
+  if (plan_.round == poll_.round || roster_.size() <= kFanOut) succession_.hurry(count);
 }
 
 void Rounds::coordinate() {

@@ -8,10 +8,12 @@ namespace pagelend::sim {
 /// Anonymous memory, whose dirty pages go to the daemon's own Scratch.
 class Heap final : public Region {
  public:
-  Heap(Node& node, PageIndex pages, SetOpener& opener, bool is_jobs = false)
+  Heap(Node& node, PageIndex pages, SetOpener& opener, bool is_jobs = false,
+       Allowance* allowance = nullptr)
       : Region(node, pages, is_jobs),
-        scratch_(node.cache.context.timers, node.cache.memory, node.disk, opener,
-                 [this](const std::string& reason) { fail(reason); }) {}
+        scratch_(
+            node.cache.context.timers, node.cache.memory, node.disk, opener,
+            [this](const std::string& reason) { fail(reason); }, {}, allowance) {}
 
   void write(PageIndex index) override {
     release_slot(pages_[index]);

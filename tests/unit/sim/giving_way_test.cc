@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/owner/allowance.h"
 #include "sim/cluster/heap.h"
 #include "sim/cluster/job.h"
 #include "sim/experiments/comparison.h"
@@ -25,10 +26,12 @@ class GivingWay : public testing::TestWithParam<uint64_t> {
   void run(int epochs) { world.run_for(epochs * kEpoch); }
 
   /// The job then sleeps.
-  Job& fill(NodeIndex index, PageIndex pages) {
+  Job& fill(NodeIndex index, PageIndex pages, uint32_t user = 0) {
     Node& node = nodes[index];
     Job& job = jobs.emplace_back(
-        node, std::make_unique<Heap>(node, pages, node.cache.owner, true),
+        node,
+        std::make_unique<Heap>(node, pages, node.cache.owner, true,
+                               &allowances.emplace_back(Allowance{.user = user})),
         Behaviour{.pattern = {.pages = pages}, .uses = pages, .fills_first = true});
     EXPECT_TRUE(world.run_until([&] { return job.finished(); }, 20s));
     return job;
@@ -64,6 +67,7 @@ class GivingWay : public testing::TestWithParam<uint64_t> {
   World world{GetParam(), kPageBytesInExperiment};
   Verdict verdict{world};
   std::deque<Node> nodes;
+  std::deque<Allowance> allowances;
   std::deque<Job> jobs;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, GivingWay, testing::Range<uint64_t>(1, 4));
@@ -128,6 +132,23 @@ TEST_P(GivingWay, AJobThatPausesKeepsItsLentPagesFromOneThatCanNeverFit) {
     wake(pauser);
   }
   EXPECT_LT(counters.dropped - dropped, kNode / 2);
+}
+
+TEST_P(GivingWay, TwoUsersEachGetOneOfTwoTurnsAndKeepIt) {
+  constexpr PageIndex kHeap = kNode * 15 / 8;
+  start(6);
+  const double alone = speed_alone(kHeap);
+  for (NodeIndex node = 0; node < 4; ++node) wake(fill(node, kHeap, node / 2));
+  run(20);
+  for (int epoch = 0; epoch < 40; ++epoch) {
+    std::vector<uint64_t> uses;
+    uses.reserve(jobs.size());
+    for (const Job& job : jobs) uses.push_back(job.uses());
+    run(1);
+    for (size_t job = 0; job < 4; ++job) uses[job] = jobs[job].uses() - uses[job];
+    ASSERT_GE(std::min(uses[0] + uses[1], uses[2] + uses[3]), 0.5 * alone)
+        << epoch << testing::PrintToString(uses);
+  }
 }
 
 }  // namespace
