@@ -45,6 +45,8 @@ class Discovery {
   /// Another group has claimed this node, whose trusted members these were. The rest of them would
   /// be left without polls, or the two groups would poll it by turns for ever.
   void bring_along(const std::vector<Peer>& trusted);
+  /// In its first epochs, a node with many seeds hands those who ask it to join up their tree.
+  bool is_starting() const;
   /// They wait for this node to bring them in.
   void put_forward(std::span<const Peer> peers, bool hearsay);
   /// The change that brings in the nodes that wait for this one to do so.
@@ -63,8 +65,6 @@ class Discovery {
   std::optional<Address> seed_above() const;
   size_t place_of(const Address& seed) const;
   bool is_in_tree() const;
-  /// In its first epochs, such a node hands those who ask it to join up the tree.
-  bool is_starting() const;
   /// Whether the other group is to join this one.
   bool should_invite(const Peer& from, const Hello& hello) const;
   bool awaits_contact() const;

@@ -68,14 +68,15 @@ void Rounds::joiners_wait(size_t count, uint64_t number) {
   if (!has_recent_plan()) return;
   if (number >= succession_.highest()) succession_.pass(number + kJoinersLead);
   // A round that is under way ends first, unless rounds are cheap.
-  if (plan_.round == poll_.round || roster_.size() <= kFanOut) succession_.hurry(count);
+  if (plan_.round == poll_.round || roster_.size() <= kFanOut)
+    succession_.hurry(count, discovery_.is_starting());
 }
 
 void Rounds::coordinate() {
   RosterChange change = discovery_.joiners();
   if (!roster_.contains(context_.self)) change.present.push_back(context_.self);
   const size_t joiners = change.present.size();
-  brings_crowd_ = joiners > kMostWithoutCopies;
+  brings_crowd_ = discovery_.is_starting() && joiners > kMostWithoutCopies;
   roster_.apply(change);
   if (news_.digest != roster_.digest()) news_ = news_of(roster_, std::move(change));
 
@@ -105,7 +106,8 @@ void Rounds::polled(const Peer& from, Poll poll) {
     return say_working_.soon();
   }
   if (poll.round != poll_.round) {
-    last_round_failed_ = plan_.round != poll_.round;
+    // Rounds that compete for a new node are no sign of silence.
+    last_round_failed_ = plan_.round.number > 1 && plan_.round != poll_.round;
     own_report_.reset();
     former_parent_.reset();
     began_ = context_.now() - std::min<Duration>(poll.elapsed_us * 1us, pace_.gathering());

@@ -54,11 +54,12 @@ void Succession::put_off() {
 
 // Nodes that return together find different contacts, of which one is enough. Each step has twice
 // the ranks of the last, so only a few start before the first one's poll arrives.
-void Succession::hurry(size_t joiners) {
+void Succession::hurry(size_t joiners, bool more_follow) {
   const double steps =
       std::log2(1 + static_cast<double>(rank_in_ring() - 1) / static_cast<double>(joiners));
   const auto delay = std::chrono::duration_cast<Duration>(steps * pace_.patience() / 4);
-  const Duration rest = roster_.size() > 1 ? pace_.hurried() - pace_.patience() : pace_.patience();
+  const Duration rest = roster_.size() > 1 ? pace_.hurried() - pace_.patience()
+                                           : pace_.patience() / (more_follow ? 1 : 2);
   // A tree can afford two rounds in an epoch.
   const Time affordable = roster_.size() > kFanOut ? earlier_began_ + pace_.epoch : Time{};
   hurried_turn_ =

@@ -27,8 +27,8 @@ class Succession {
   /// Takes no turn for an epoch, but for a hurried one.
   void put_off();
   /// Takes a turn soon, unless another round begins first. The more `joiners` have asked this node
-  /// alone, the less its rank counts.
-  void hurry(size_t joiners);
+  /// alone, the less its rank counts. A lone node waits longer if `more_follow`.
+  void hurry(size_t joiners, bool more_follow = false);
 
  private:
   uint32_t rank_in_ring() const;
