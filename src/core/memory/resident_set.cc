@@ -157,7 +157,7 @@ void ResidentSet::shed(size_t pages) {
 
 void ResidentSet::add_fixed(ptrdiff_t pages) {
   fixed_ += static_cast<size_t>(pages);
-  memory_.tell_watchers();
+  if (pages >= 0) memory_.tell_watchers();
 }
 
 size_t ResidentSet::claimed_beside(size_t pages) const {
