@@ -85,7 +85,8 @@ def test_a_full_disk_ends_no_job_that_needs_no_more_of_it(start_cluster):
 
 
 def test_an_index_is_preloaded_at_round_trips_of_100_ms(start_cluster, index):  # noqa: F811
-    far = start_cluster(3, memory="32M", disk="none", net_delay="100ms")
+    # Round trips must stay under a sixteenth of an epoch.
+    far = start_cluster(3, memory="32M", disk="none", net_delay="100ms", epoch="2s")
     index.write_bytes(os.urandom(16 * MIB))
     far.call("seal", index)
     far.call("preload", *far.target(0), index)
