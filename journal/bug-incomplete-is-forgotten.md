@@ -6,7 +6,7 @@ This was `incomplete-is-forgotten`.
 
 **Cause.** `Promises::note_broken` writes only to `run_dir`, and the store's copy of the promise goes with the next commit. `UnsavedWrites::follow_renaming` gives a new name the files of writes, but neither the promise nor the note of a loss.
 
-**Fix.** A loss is copied to [the promise in the volume's file](bug-move-after-a-crash-loses-writes.md), as a commit that only a new generation reaches.
+**Fix.** A loss is copied to [the promise in the volume's file](bug-move-after-a-crash-loses-writes.md), as a commit that [is never reached](bug-new-witnesses-hide-a-loss.md).
 
 **What remains.** A daemon of 0.4.0 writes no such copy. If it dies with an answered write, and the file is renamed or moved before a later daemon has opened it, nothing tells of the loss. That has no test.
 

@@ -99,4 +99,9 @@ std::string dotted(uint32_t host) {
                      host & 255U);
 }
 
+std::string name_by_address(Address address) {
+  const std::string host = dotted(address.host);
+  return address.port == kDefaultPort ? host : fmt::format("{}:{}", host, address.port);
+}
+
 }  // namespace pagelend

@@ -16,6 +16,8 @@ size_t find_self(const Config& config, const std::string& name);
 
 /// "10.0.0.7".
 std::string dotted(uint32_t host);
+/// What a node is called where no list of hosts names it.
+std::string name_by_address(Address address);
 
 /// The speed of this node's link. It is 10 if the kernel does not know, as on many virtual
 /// machines.

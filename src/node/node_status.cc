@@ -50,7 +50,7 @@ Json coordinator_name(const Node& node) {
   if (node.cache.epochs.number() == 0) return nullptr;
   const Address address = node.cache.epochs.coordinator().address;
   const auto number = node.config.number_of(address);
-  return number ? node.config.hosts[*number].name : dotted(address.host);
+  return number ? node.config.hosts[*number].name : name_by_address(address);
 }
 
 }  // namespace

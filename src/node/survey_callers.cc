@@ -21,7 +21,7 @@ void SurveyCallers::start() {
   for (const Peer& member : members_) {
     if (known.insert(member.address).second)
       hosts.push_back(
-          {.name = names.emplace_back(dotted(member.address.host)), .address = member.address});
+          {.name = names.emplace_back(name_by_address(member.address)), .address = member.address});
   }
   survey_.set_hosts(std::move(hosts));
   survey_.start([this, names = to_text(names)](Survey::Statuses& statuses) {

@@ -219,7 +219,7 @@ Json combine_survey(const Json& survey, const Config& config) {
       names.push_back(host.name);
       statuses.emplace_back();
     }
-    const size_t unnamed = position_of(dotted(host.address.host));
+    const size_t unnamed = position_of(name_by_address(host.address));
     if (unnamed == names.size() || !is_foreign(names[unnamed])) continue;
     statuses[position_of(host.name)] = std::move(statuses[unnamed]);
     names.erase(names.begin() + static_cast<ptrdiff_t>(unnamed));
@@ -245,7 +245,10 @@ Json status_through_node(const Config& config) {
 Json combine_statuses(const std::vector<std::string>& names, const Survey::Statuses& statuses,
                       const std::vector<Host>& hosts) {
   std::map<Json, std::string> names_by_address;
-  for (const Host& host : hosts) names_by_address.emplace(dotted(host.address.host), host.name);
+  for (const Host& host : hosts) {
+    names_by_address[name_by_address(host.address)] = host.name;
+    names_by_address.emplace(dotted(host.address.host), host.name);  // 0.4.0 gives no port.
+  }
   for (const Host& host : hosts) names_by_address.erase(Json(host.name));
   Json nodes = Json::array();
   for (size_t id = 0; id < names.size(); ++id) {

@@ -52,6 +52,25 @@ def test_an_ordinary_user_sees_a_node_that_was_added(make_site, ordinary_user):
     assert len(grown.nodes(**ordinary_user)) == 2, "the new node is missing"
 
 
+@needs_root
+def test_a_dead_node_is_not_taken_for_one_that_was_added_at_its_address(make_site, ordinary_user):
+    grown = make_site(3, started=False)
+    grown.hosts = [f"{grown.hosts[0]}:{grown.settings['port'] + node}" for node in range(3)]
+    grown.settings["hosts"] = grown.hosts
+    grown.configure(0, hosts=grown.hosts[:2])
+    grown.start(0)
+    wait_for(lambda: run(grown.job(0, ["true"])).returncode == 0, "the first node", TIMEOUT)
+    for node in (0, 2):
+        grown.configure(node)
+    grown.start(2)
+
+    def shown_as_up():
+        names = [node["name"] for node in grown.nodes(**ordinary_user) if node["up"]]
+        return len(names) > 1 and names
+
+    assert wait_for(shown_as_up, "the new node") == grown.hosts[::2]
+
+
 @bug("spawn-closes-passage", "the program ran unpaged")
 def test_an_undumpable_parent_in_a_container_spawns_a_paged_program(cluster, work, ordinary_user):
     script = """

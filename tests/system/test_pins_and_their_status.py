@@ -6,7 +6,8 @@ import os
 import subprocess
 
 import pytest
-from pager_kit import MIB
+from pager_kit import MIB, run
+from test_backing_disk import frozen, own_disk  # noqa: F401
 from test_pins import LENDERS, pin, site, stopped, wait_for_epochs  # noqa: F401
 
 from pagelend.cluster import wait_for
@@ -72,6 +73,15 @@ def test_a_confirmed_unpin_on_a_full_disk_outlasts_a_restart(small_disk, site, w
         (small_disk / "filler").unlink()
     wait_for_epochs(site, 16)
     assert figure_of(site, MIB, "pinned_bytes") == 0, "the pin is back"
+
+
+def test_an_unpin_on_a_frozen_disk_says_that_it_is_not_saved(own_disk, site, work):  # noqa: F811
+    with stopped(site, 0):
+        site.configure(0, store_dir=str(own_disk / "store"))
+    pin(site, put_index(site.program, work / "index", MIB))
+    with frozen(own_disk):
+        done = run(site.command(1, "preload", "--unpin", work / "index"))
+    assert done.returncode == 1 and "the pin is off, but" in done.stderr, done.stderr
 
 
 def test_a_restart_pins_no_replacement_that_did_not_fit(site, work):  # noqa: F811

@@ -65,7 +65,8 @@ def test_a_strict_volume_that_is_moved_after_a_crash_confirms_no_lost_write(make
     assert_no_flush_hides_the_loss(site, spare)
 
 
-def test_a_volume_stays_incomplete_in_a_new_run_dir(make_site):
+@pytest.mark.parametrize("command", [None, "replace-witnesses", "accept-loss"])
+def test_a_volume_stays_incomplete_in_a_new_run_dir(make_site, command):
     site = make_site(5)
     uri = volume(site, 0, "create", "--strict", "v", "1M").strip()
     others = crash_with_an_answered_write(site, uri)
@@ -73,9 +74,16 @@ def test_a_volume_stays_incomplete_in_a_new_run_dir(make_site):
     start(site, 0, *others)
     wait_for(lambda: listed(site, 0)["state"].startswith("incomplete"), "word of the loss")
     save(uri, b"old")
+    if command:
+        volume(site, 0, command, "v")
     with stopped(site, 0):
         (site.dir / "run0").rename(site.dir / "second")
-    assert_no_flush_hides_the_loss(site, 0)
+    if command == "accept-loss":
+        client = nbd.NBD()
+        client.connect_uri(uri)
+        client.flush()
+    else:
+        assert_no_flush_hides_the_loss(site, 0)
 
 
 def test_a_store_that_is_too_full_for_a_volume_counts_for_the_alert(small_disk, make_site):

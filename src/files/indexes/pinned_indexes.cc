@@ -19,6 +19,7 @@ constexpr Duration kLongestPause = 30min;
 constexpr Duration kBetweenAsks = 200ms;
 /// A member that is silent for so many is taken to be down.
 constexpr int kMostAsks = 50;
+constexpr int kPatientAsks = 40;
 constexpr size_t kRememberedRemovals = 1024;
 
 /// To every member, until it answers.
@@ -28,7 +29,9 @@ struct Unpin {
 
   uint64_t id = 0;
   std::string path;
-  static auto fields(auto& self) { return std::tie(self.id, self.path); }
+  /// A node that has removed pins answers without waiting for its disk any longer.
+  bool is_overdue = false;
+  static auto fields(auto& self) { return std::tie(self.id, self.path, self.is_overdue); }
 };
 struct Unpinned {
   static constexpr uint8_t kType = 76;
@@ -83,7 +86,8 @@ PinnedIndexes::PinnedIndexes(Cache& cache, FileDisk& disk, BlockingPool& blockin
   Router& router = cache.context.router;
   router.on<Unpin>([this, &router](const Peer& from, const Unpin& order, Bytes) {
     const Taken taken = remove_own(order.id, order.path);
-    if (taken.undecided == 0) router.send(from, Unpinned{order.id, taken.pins, taken.is_unsaved});
+    if (taken.undecided == 0 || (order.is_overdue && taken.pins > 0))
+      router.send(from, Unpinned{order.id, taken.pins, taken.is_unsaved || taken.undecided > 0});
   });
   router.on<Unpinned>([this](const Peer& from, const Unpinned& answer, Bytes) {
     const auto removal = std::ranges::find(removals_, answer.id, &Removal::id);
@@ -261,8 +265,8 @@ void PinnedIndexes::ask_for_removals() {
       removal = removals_.erase(removal);
       continue;
     }
-    for (const Peer& member : removal->silent)
-      cache_.context.router.send(member, Unpin{removal->id, removal->path});
+    const Unpin order{removal->id, removal->path, removal->rounds > kPatientAsks};
+    for (const Peer& member : removal->silent) cache_.context.router.send(member, order);
     ++removal;
   }
   if (!removals_.empty()) ask_.start_in(kBetweenAsks);

@@ -618,9 +618,12 @@ void Catalog::accept_loss(const std::string& name, uid_t user, const Done& answe
   const Done done = with_patience(name, answer);
   const Done renewed = [=, this](const std::string& error) {
     if (!error.empty()) return done(error);
-    unsaved_.accept_loss(name);
-    const auto& quorum = entries_.at(name).quorum;
-    quorum && !quorum->root().former.empty() ? renew(name, done) : done("");
+    Entry& entry = entries_.at(name);
+    entry.renewing = true;
+    unsaved_.accept_loss(name, [=, this, &entry] {
+      entry.renewing = false;
+      entry.quorum && !entry.quorum->root().former.empty() ? renew(name, done) : done("");
+    });
   };
   when_settled(name, [=, this] {
     with_quorum(name, &volume::Quorum::overrule, done, [=, this] { renew(name, renewed); });

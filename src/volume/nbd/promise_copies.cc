@@ -41,6 +41,10 @@ void PromiseCopies::note(const std::string& name, volume::CommitId id) {
     found->second->wanted.id = std::max(found->second->wanted.id, id);
 }
 
+void PromiseCopies::take_back(const std::string& name, volume::CommitId saved) {
+  if (const auto found = files_.find(name); found != files_.end()) found->second->wanted.id = saved;
+}
+
 void PromiseCopies::when_written(const std::string& name, DiskDone done) {
   const auto found = files_.find(name);
   if (found == files_.end() || found->second->written == found->second->wanted.id) return done({});

@@ -20,8 +20,9 @@ class PromiseCopies {
 
   /// It writes only to files that are loaded.
   void loaded(const std::string& name, const std::shared_ptr<DiskFile>& file);
-  /// A copy is never taken back: the commit that it names fulfils it.
+  /// A copy stays when the commit that it names has fulfilled it.
   void note(const std::string& name, volume::CommitId id);
+  void take_back(const std::string& name, volume::CommitId saved);
   void when_written(const std::string& name, DiskDone done);
 
  private:

@@ -18,16 +18,24 @@ class Promises {
 
   /// A volume's file has this commit and this kPromiseSlot.
   void found(const std::string& name, volume::CommitId id, Bytes slot) {
-    const volume::CommitId orphan = copies_.orphan(name, slot);
+    volume::CommitId orphan = copies_.orphan(name, slot);
+    // This may be a backup, and the file that replaces it may have had the loss accepted.
+    if (orphan == kLoss) orphan.generation = id.generation;
     if (orphan > std::max(id, promised(name)))
       file_.put(name, KeptPromise{{orphan, is_broken(name)}});
   }
   void loaded(const std::string& name, const std::shared_ptr<DiskFile>& file) {
     copies_.loaded(name, file);
   }
-  /// Lets a loss go along with the file too, as a promise that only a new generation fulfils.
-  void copy_loss(const std::string& name, volume::CommitId saved) {
-    if (is_broken(name)) copies_.note(name, {saved.generation, UINT64_MAX});
+  /// Lets a loss go along with the file too, as a promise that no commit fulfils.
+  void copy_loss(const std::string& name) {
+    if (is_broken(name)) copies_.note(name, kLoss);
+  }
+  void accept_loss(const std::string& name, volume::CommitId saved) {
+    const KeptPromise kept{{promised(name)}, extent(name)};
+    forget(name);
+    copies_.take_back(name, saved);
+    make(name, kept.promise.id, kept.extent);
   }
 
   /// The bytes of changes that a volume needs if it is found with the commit `saved`, and if it is
@@ -59,7 +67,7 @@ class Promises {
   bool has_writes(const std::string& name) const {
     return file_.get<KeptPromise>(name).has_value();
   }
-  /// Answered writes were lost. That holds until `forget`, whatever is promised meanwhile.
+  /// Answered writes were lost. That holds until `accept_loss`, whatever is promised meanwhile.
   void note_broken(const std::string& name) { file_.put(name, Promise{{}, true}); }
   bool is_broken(const std::string& name) const { return of(name).broken; }
   void forget(const std::string& name) { file_.erase(name); }
@@ -72,6 +80,8 @@ class Promises {
   }
 
  private:
+  static constexpr volume::CommitId kLoss{UINT64_MAX, UINT64_MAX};
+
   struct Promise {
     volume::CommitId id;
     bool broken = false;

@@ -92,7 +92,7 @@ void UnsavedWrites::restore(Name name, volume::Volume& volume, const DiskDone& d
     }
     if (promises_.promised(name) > reached) note_loss(name, "an earlier daemon has not left them");
     // The note of a loss must be written before a commit can hide it.
-    if (!is_read_only) promises_.copy_loss(name, track.saved);
+    if (!is_read_only) promises_.copy_loss(name);
     promises_.when_written(name, [=, this, &volume, &track](std::error_code) {
       if (error || is_read_only) return done({});
       drop(name, [&](const Part& part) { return !track.lacks(part); });
@@ -113,7 +113,7 @@ void UnsavedWrites::restore_from(Name name, uint64_t offset, volume::Volume& vol
     for (const Part& each : parts) restored += each.restored_bytes;
     if (restored < promises_.bytes_needed(name, tracks_.at(name).saved))
       note_loss(name, "a file of them is missing or cut short");
-    promises_.copy_loss(name, tracks_.at(name).saved);
+    promises_.copy_loss(name);
     return promises_.when_written(name, [done, &volume](std::error_code) {
       volume.end_restoring();
       done({});
@@ -143,11 +143,10 @@ bool UnsavedWrites::has_lost(Name name) const {
   return promises_.is_broken(name) || (track != tracks_.end() && track->second.lacks_any());
 }
 
-void UnsavedWrites::accept_loss(Name name) {
-  const CommitId promised = promises_.promised(name);
-  const Promises::Extent extent = promises_.extent(name);
-  promises_.forget(name);
-  promises_.make(name, promised, extent);
+// A note that cannot be written only has the loss told once more.
+void UnsavedWrites::accept_loss(Name name, const std::function<void()>& done) {
+  promises_.accept_loss(name, tracks_.at(name).saved);
+  promises_.when_written(name, [done](std::error_code) { done(); });
 }
 
 void UnsavedWrites::forget(Name name) {

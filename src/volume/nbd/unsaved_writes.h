@@ -36,7 +36,7 @@ class UnsavedWrites {
   void restore(Name name, volume::Volume& volume, const DiskDone& done);
   /// It lacks writes that were answered.
   bool has_lost(Name name) const;
-  void accept_loss(Name name);
+  void accept_loss(Name name, const std::function<void()>& done);
   /// For a name whose volume is gone.
   void forget(Name name);
 
