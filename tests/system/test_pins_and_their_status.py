@@ -94,6 +94,15 @@ def test_a_restart_pins_no_replacement_that_did_not_fit(site, work):  # noqa: F8
     assert figure_of(site, size, "pinned_bytes") == 0, "it is too big, and pinned"
 
 
+@pytest.mark.open_bug("restart-pins-what-does-not-fit", "too big, and pinned", race=True)
+def test_nor_one_that_came_while_the_node_was_down(site, work):  # noqa: F811
+    pin(site, put_index(site.program, work / "index", MIB))
+    with stopped(site, 0):
+        put_index(site.program, work / "index", size := 200 * MIB)
+    wait_for_epochs(site, 16)
+    assert figure_of(site, size, "pinned_bytes") == 0, "it is too big, and pinned"
+
+
 def test_a_replacement_is_loaded_soon_though_earlier_loads_failed(site, work):  # noqa: F811
     pin(site, put_index(site.program, work / "index", 60 * MIB))
     for lender in LENDERS:

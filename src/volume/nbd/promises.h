@@ -33,8 +33,8 @@ class Promises {
   }
   void accept_loss(const std::string& name, volume::CommitId saved) {
     const KeptPromise kept{{promised(name)}, extent(name)};
+    if (is_broken(name)) copies_.take_back(name, saved);
     forget(name);
-    copies_.take_back(name, saved);
     make(name, kept.promise.id, kept.extent);
   }
 
