@@ -38,7 +38,10 @@ ssize_t ClientSocket::receive(msghdr& header) {  // NOLINT(*-member-function-con
     return -1;
   }
   const iovec& first = header.msg_iov[0];
-  recv(get(), first.iov_base, std::min(first.iov_len, static_cast<size_t>(bytes)), 0);
+  const size_t length = std::min(first.iov_len, static_cast<size_t>(bytes));
+  // The client may just have died. The kernel says so once, and leaves the message in the queue.
+  if (recv(get(), first.iov_base, length, 0) < 0 && errno == ECONNRESET)
+    recv(get(), first.iov_base, length, 0);
   return bytes;
 }
 
