@@ -16,11 +16,11 @@ On the source it says `db.old` at once. In 0.4.0 [all names gave the new files](
 - Linux 6.12 also drops a name when anybody's look-up of it fails, as a stranger's does. The mount looks that up again too.
 
 At first the new name came first, and any held folder could move. But Linux 6.12 checks a cached name by the letters that it has when the request is read. So a look-up of `db` could be carried along to the old release. That is by reading: its test has not been seen to fail.
-The mount now also refuses a name that does not fit its request's length. By reading, a thread that stalls in the kernel for both look-ups can still be carried along, and so can one that races with another program's look-up of the new name.
+The mount now also refuses a name that does not fit its request's length. That [was not enough](bug-look-up-follows-the-old-release.md).
 
 Numbering folders by identity alone was rejected: a bind mount in the source gives one folder two names, and the kernel would move its programs between them. Watching all held folders could use up root's watches.
 
-**Cost.** A thread, an inotify instance and up to 1,024 watches. A folder takes a second record, and each record 4 more bytes. The mount is busy during those look-ups.
+**Cost.** A thread, an inotify instance and up to 1,024 watches. A folder takes a second record, and each record 4 more bytes.
 
 **Tests.** tests/system/test_mount_working_folders.py. At first the old name was tried as root, whom NFS refused: `test_a_working_folders_path_follows_where_root_cannot_look` showed that.
 

@@ -36,13 +36,17 @@ ProcessStat read_stat(const std::string& path) {
     while (count-- > 0) fields >> line;
   };
   ProcessStat stat;
+  int64_t start_ticks = 0;
   uint64_t end_of_code = 0;
   fields >> stat.state >> stat.parent;
   skip(4);
   fields >> stat.flags;
   skip(10);
   fields >> stat.threads;
-  skip(6);
+  skip(1);
+  fields >> start_ticks;
+  stat.start = start_ticks * (Duration(1s) / sysconf(_SC_CLK_TCK));
+  skip(4);
   fields >> end_of_code;
   skip(24);
   fields >> stat.exit_status;

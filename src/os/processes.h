@@ -20,6 +20,8 @@ struct ProcessStat {
   pid_t parent = 0;
   unsigned flags = 0;
   int threads = 0;
+  /// Since boot, rounded down to a tick.
+  Duration start{};
   /// False while exec is loading it.
   bool has_program = false;
   /// As `waitpid` will give it, once the process is exiting.

@@ -1,6 +1,8 @@
 """The path of a program's working folder in a mount, when its release is replaced."""
 
+import ctypes
 import os
+import signal
 import subprocess
 import sys
 
@@ -113,6 +115,46 @@ def test_a_look_up_is_not_carried_along_with_the_old_folder(source, unsealed, pr
     (source / "live").mkdir()
     done = run([sys.executable, "-c", REPLACER, source, unsealed, prefix])
     assert done.returncode == 0, done.stderr
+
+
+def test_readers_of_the_old_name_take_nobodys_path_away(source, unsealed, work_in):
+    """They share a core, so that some are slow to act on the mount's answer."""
+    (source / "live").mkdir()
+    core = str(max(os.sched_getaffinity(0)))
+    loop = ["taskset", "-c", core, "sh", "-c", 'while :; do test -d "$0"; done', unsealed / "live"]
+    readers = [subprocess.Popen(loop) for _ in range(12)]
+    try:
+        for release in range(40):
+            path = work_in(unsealed / "live")
+            (source / "live").rename(source / f"old{release}")
+            (source / "live").mkdir()
+            await_path(path, unsealed / f"old{release}")
+    finally:
+        for reader in readers:
+            reader.kill()
+            reader.wait()
+
+
+def test_following_a_renaming_does_not_keep_the_mount_busy(source, unsealed):
+    for number in range(1000):
+        (source / f"db/{number}").mkdir(parents=True)
+        assert os.access(unsealed / f"db/{number}", os.X_OK)  # As `chdir` asks.
+    server = test_mount.both_servers(source)[0]
+    threads = f"/proc/{server}/task"
+    names = ["db", "old"]
+
+    def is_following():
+        (source / names[0]).rename(source / names[1])
+        names.reverse()
+        return any(line[-1].isdigit() for line in shell("readlink */cwd || :", threads).split())
+
+    wait_for(is_following, "the mount to follow")
+    os.kill(server, signal.SIGSTOP)
+    try:
+        wait_for(lambda: ctypes.CDLL(None).umount(bytes(unsealed)) == 0, "umount to succeed")
+    finally:
+        os.kill(server, signal.SIGCONT)
+    wait_for(lambda: not test_mount.servers(source), "its processes to end")
 
 
 @pytest.mark.open_bug("mount-gives-a-wrong-working-folder", symptom="its old path", race=True)

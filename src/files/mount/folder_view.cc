@@ -45,7 +45,7 @@ FolderView::FolderView(const FuseConnection& kernel, Ledger& ledger, const Setti
     : kernel_(kernel),
       records_(ledger),
       openings_(ledger),
-      inodes_(ledger, records_, settings.source),
+      inodes_(ledger, records_, moves_, settings.source),
       working_(kernel, records_, inodes_, settings),
       files_(kernel, ledger, openings_, records_, inodes_, settings),
       locks_(ledger, openings_) {
@@ -64,6 +64,7 @@ void FolderView::answer(FuseRequest request) try {
 
 void FolderView::dispatch(FuseRequest& request) {
   const uint64_t id = request.header().unique;
+  moves_.note_request(request.header().nodeid, request.header().pid);
   // clang-format off
   switch (request.header().opcode) {
     case FUSE_LOOKUP: return look_up(request);
@@ -126,6 +127,11 @@ void FolderView::look_up(const FuseRequest& request) {
     const Found found = as_caller(caller, [&] { return inodes_.find_in(folder, name); });
     require(is_shown(name, found.status.st_mode), ENOENT);
     const NodeId node = choose_inode(folder, name, found, caller, request.header().pid);
+    // A refusal would remove what has been mounted there since.
+    require(!moves_.may_have_carried(node, request.header().pid) ||
+                WorkingFolders::is_visitor(request.header().pid) ||
+                is_covered(inodes_.path_of(node)),
+            ESTALE);
     const fuse_entry_out entry{.nodeid = node, .attr = attributes_of(found.status)};
     inodes_.remember(node, found, 1);
     if (S_ISREG(found.status.st_mode)) bound_.note_use(node, caller);
@@ -169,6 +175,7 @@ void FolderView::forget(NodeId node, uint64_t lookups) {
   if (!inodes_.forget(node, lookups)) return;
   files_.forget(node);
   working_.forget(node);
+  moves_.forget(node);
 }
 
 // A file may have lost its name since the look-up.

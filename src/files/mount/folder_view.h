@@ -41,6 +41,7 @@ class FolderView {
   const FuseConnection& kernel_;
   Records records_;
   Openings openings_;
+  Moves moves_;
   Inodes inodes_;
   /// It comes before all that opens the source's files.
   WorkingFolders working_;

@@ -49,9 +49,10 @@ Inodes::Head Inodes::Head::of(NodeId folder, const Found& found, uint32_t twin) 
   return {folder, status.st_dev, status.st_ino, birth, status.st_mode & S_IFMT, twin};
 }
 
-Inodes::Inodes(Ledger& ledger, Records& records, std::filesystem::path source)
+Inodes::Inodes(Ledger& ledger, Records& records, Moves& moves, std::filesystem::path source)
     : ledger_(ledger),
       records_(records),
+      moves_(moves),
       source_(std::move(source)),
       most_held_(std::min<size_t>(raise_descriptor_limit() / 4, 1U << 16U)) {}
 
@@ -88,7 +89,10 @@ NodeId Inodes::node_of_folder(Head head, Records::Number place) {
     const Records::Number present = records_.link_of(node);
     const bool may_move =
         has_left && node != parent && std::ranges::count(folders_above(parent), node) == 0;
-    if (present != 0 && present != place && !may_move) continue;
+    if (present != 0 && present != place) {
+      if (!may_move) continue;
+      moves_.begin(node);
+    }
     records_.link(place, node);
     records_.link(node, place);
     return node;

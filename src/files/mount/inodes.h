@@ -4,7 +4,7 @@
 #include <list>
 #include <memory>
 
-#include "files/mount/ledger.h"
+#include "files/mount/moves.h"
 #include "os/fd.h"
 
 namespace pagelend::mount {
@@ -27,7 +27,7 @@ Fd open_for_reading(int found);
 class Inodes {
  public:
   /// `source` is absolute, and has no link in it.
-  Inodes(Ledger& ledger, Records& records, std::filesystem::path source);
+  Inodes(Ledger& ledger, Records& records, Moves& moves, std::filesystem::path source);
 
   /// What has that name now, with its status as its server has it.
   Found find_in(NodeId folder, const std::string& name);
@@ -95,6 +95,7 @@ class Inodes {
 
   Ledger& ledger_;
   Records& records_;
+  Moves& moves_;
   std::filesystem::path source_;
   size_t most_held_;
   std::mutex mutex_;

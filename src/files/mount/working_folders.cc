@@ -1,9 +1,11 @@
 #include "files/mount/working_folders.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/inotify.h>
+#include <sys/mount.h>
 
 #include <algorithm>
 #include <functional>
@@ -19,6 +21,8 @@ namespace {
 constexpr std::string_view kEntered = "entered ";
 /// An old kernel gives all of root's programs 8,192.
 constexpr size_t kMostWatches = 1024;
+constexpr Duration kFirstPause = 16ms;
+constexpr Duration kLongestPause = 20s;
 
 }  // namespace
 
@@ -53,7 +57,7 @@ void WorkingFolders::enter(NodeId folder, const Rights& caller) try {
   {
     const std::scoped_lock lock(mutex_);
     records_.link(record, records_.number_of(text_of(caller)));
-    entered_[folder] = {record, inodes_.path_of(folder)};
+    entered_.try_emplace(folder, Entered{record, inodes_.path_of(folder)});
   }
   inodes_.follow(folder);
   for (const NodeId above : inodes_.folders_above(folder)) watch_names_in(above, caller);
@@ -79,9 +83,12 @@ void WorkingFolders::watch_names_in(NodeId folder, const Rights& caller) {
   if (watch >= 0) watches_[folder] = watch;
 }
 
+bool WorkingFolders::is_visitor(uint32_t thread) {
+  return access(fmt::format("/proc/self/task/{}", thread).c_str(), F_OK) == 0;
+}
+
 void WorkingFolders::restore(const std::string& path, uint32_t thread) {
-  const bool is_visit = access(fmt::format("/proc/self/task/{}", thread).c_str(), F_OK) == 0;
-  if (is_visit) return;
+  if (is_visitor(thread)) return;
   const std::scoped_lock lock(mutex_);
   for (auto& [folder, entered] : entered_) {
     if (!entered.path || !(*entered.path + '/').starts_with(path + '/')) continue;
@@ -96,10 +103,20 @@ void WorkingFolders::forget(NodeId node) {
   if (const auto watch = watches_.extract(node)) inotify_rm_watch(events_.get(), watch.mapped());
 }
 
-void WorkingFolders::await_change() const {
+int WorkingFolders::ms_until_next_visit() {
+  const std::scoped_lock lock(mutex_);
+  Time next = Time::max();
+  for (const auto& [folder, entered] : entered_) next = std::min(next, entered.next_visit);
+  if (next == Time::max()) return -1;
+  return static_cast<int>(std::max<Duration>(next - Time::clock::now(), 0s) / 1ms) + 1;
+}
+
+void WorkingFolders::await_change() {
   std::array<char, 4096> events{};
   for (std::array<pollfd, 2> ready{{{events_.get(), POLLIN}, {wake_.get(), POLLIN}}};;) {
-    if (poll(ready.data(), ready.size(), -1) < 0) continue;
+    const int count = poll(ready.data(), ready.size(), ms_until_next_visit());
+    if (count < 0) continue;
+    if (count == 0) return;
     if (eventfd_t unused = 0; eventfd_read(wake_.get(), &unused) == 0) return;
     const ssize_t bytes = read(events_.get(), events.data(), events.size());
     inotify_event event{};
@@ -116,7 +133,11 @@ std::vector<WorkingFolders::Visit> WorkingFolders::take_due_visits() {
   const std::scoped_lock lock(mutex_);
   for (auto& [folder, entered] : entered_) {
     const std::optional<std::string> path = inodes_.present_path_of(folder);
-    if (std::exchange(entered.path, path) == path) continue;
+    const bool has_changed = std::exchange(entered.path, path) != path;
+    const Time now = Time::clock::now();
+    if (!has_changed && now < entered.next_visit) continue;
+    entered.pause = has_changed ? kFirstPause : entered.pause * 4;
+    entered.next_visit = path && entered.pause <= kLongestPause ? now + entered.pause : Time::max();
     const Records::Number rights = records_.link_of(entered.record);
     if (path) visits.push_back({*path, rights, true});
     visits.push_back({inodes_.path_of(folder), rights, false});
@@ -130,9 +151,12 @@ void WorkingFolders::make(std::vector<Visit> visits) const try {
   if (visits.empty()) return;
   std::thread([this, visits = std::move(visits)] {
     if (unshare(CLONE_FS) != 0) return;
+    // A copy of the mount has the same names, and does not keep `umount` from succeeding.
+    const Fd copy(open_tree(AT_FDCWD, target_.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+    const std::string top = copy ? fmt::format("/proc/thread-self/fd/{}", copy.get()) : target_;
     for (const Visit& visit : visits) {
       const AsUser visitor(rights_from(records_.at(visit.rights)));
-      const std::string path = target_ + visit.path;
+      const std::string path = top + visit.path;
       struct stat unused{};
       if (visitor) std::ignore = visit.enters ? chdir(path.c_str()) : lstat(path.c_str(), &unused);
     }

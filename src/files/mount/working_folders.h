@@ -20,6 +20,8 @@ class WorkingFolders {
   WorkingFolders(const FuseConnection& kernel, Records& records, Inodes& inodes,
                  const Settings& settings);
 
+  /// Whether it is one of the threads that make those look-ups.
+  static bool is_visitor(uint32_t thread);
   /// It waits for the source. The thread has the process's own rights.
   void enter(NodeId folder, const Rights& caller);
   /// That thread's look-up has failed, so the kernel has taken the name from everybody.
@@ -33,6 +35,10 @@ class WorkingFolders {
     Records::Number record;
     /// From the top, as it was last seen in the source.
     std::optional<std::string> path;
+    /// Whoever was refused the old name drops it when they next run, even if it is the new one by
+    /// then. So a visit is repeated, after ever longer pauses.
+    Duration pause{};
+    Time next_visit = Time::max();
   };
   struct Visit {
     std::string path;
@@ -41,7 +47,9 @@ class WorkingFolders {
   };
 
   void watch_names_in(NodeId folder, const Rights& caller);
-  void await_change() const;
+  /// As `poll` takes it.
+  int ms_until_next_visit();
+  void await_change();
   std::vector<Visit> take_due_visits();
   void make(std::vector<Visit> visits) const;
 
