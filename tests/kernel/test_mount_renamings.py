@@ -18,9 +18,10 @@ READERS = 40
 
 
 def is_stopped(process):
+    """A thread that waits for the mount itself stops only once it has its answer."""
     stats = Path(f"/proc/{process}/task").glob("*/stat")
     try:
-        return all(") T " in stat.read_text() for stat in stats)
+        return all(stat.read_text().rpartition(") ")[2][0] in "TD" for stat in stats)
     except OSError:
         return False
 
