@@ -30,6 +30,11 @@ std::shared_ptr<Given> Checksums::begin() {
   return std::make_shared<Given>(*this, ++ledger_.last_given);
 }
 
+bool Checksums::is_half_full() {
+  const std::scoped_lock lock(mutex_);
+  return ledger_.used_runs - free_.size() >= ledger_.runs.size() / 2;
+}
+
 Run& Checksums::reserve(uint64_t owner, uint64_t number) {
   const std::scoped_lock lock(mutex_);
   if (free_.empty()) {

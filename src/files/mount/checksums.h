@@ -18,6 +18,7 @@ class Checksums {
   /// Before all else. Gives those of an earlier server's openings, by their handles.
   std::map<uint64_t, std::shared_ptr<Given>> take_over(const Openings& openings);
   std::shared_ptr<Given> begin();
+  bool is_half_full();
 
  private:
   friend Given;

@@ -205,6 +205,14 @@ Content::Legacy OpenFiles::take_legacy(Inode& inode) {
   return std::exchange(inode.legacy, {});
 }
 
+void OpenFiles::drop_legacies() {
+  std::vector<Content::Legacy> dropped;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [node, inode] : cached_) {
+    if (inode->legacy.given) dropped.push_back(std::exchange(inode->legacy, {}));
+  }
+}
+
 std::shared_ptr<OpenFile> OpenFiles::at(uint64_t handle) {
   {
     const std::scoped_lock lock(mutex_);
@@ -281,6 +289,7 @@ void OpenFiles::watch() {
   };
   std::map<dev_t, std::future<void>> looks;
   for (;; std::this_thread::sleep_for(kWatchInterval)) {
+    if (checksums_.is_half_full()) drop_legacies();
     std::erase_if(looks, [](const auto& look) {
       return look.second.wait_for(0s) != std::future_status::timeout;
     });

@@ -49,6 +49,8 @@ class OpenFiles {
 
   std::shared_ptr<Inode> inode_of(NodeId node);
   Content::Legacy take_legacy(Inode& inode);
+  /// Frees the checksums of closed files, whose inodes the kernel may keep for months.
+  void drop_legacies();
   /// Fails with ESTALE, so that the kernel looks the name up again, unless it has just done so.
   void ask_for_new_look_up(NodeId node, uint32_t thread, std::optional<NodeId> last_try);
   Fd open_source(NodeId node, const Rights& caller, uint32_t thread,
