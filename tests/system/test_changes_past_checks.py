@@ -35,6 +35,19 @@ def test_a_job_overtakes_the_writer_of_a_local_index(cluster, file, restarts):
         assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
 
 
+BETWEEN_PIECES = pytest.mark.open_bug("half-written-file-after-a-restart", "it took wrong bytes")
+
+
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=BETWEEN_PIECES)])
+def test_a_writer_closes_the_index_between_its_pieces(cluster, file, restarts):
+    job = start(cluster, file, then="os.pread(fd, 9, 1 << 20) + os.pread(fd, 9, at)")
+    if restarts:
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+    overwrite(file, 1 << 20)
+    assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_mapper_sets_the_mtime_back_between_its_stores(cluster, file, restarts):
     read, before = "os.pread(fd, 9, at)", file.stat()
