@@ -10,16 +10,15 @@ Found by the tester of Slurm: `ended-script-commits-half-a-result`. In `producer
 
 ## When the daemon and its holder die together
 
-The agent's `Lifeline` then had the kernel kill a process that was evicting or had paged a file, before the keeper had stopped the rest.
+**Open.** The agent's `Lifeline` then has the kernel kill a process that is evicting or has paged a file, before the keeper has stopped the rest. `test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder` is expected to fail.
 
-**Fix.** The keeper holds the node's end of each lifeline too, and closes it once it has stopped the job. Older agents need no change, and older keepers ignore the message.
-`test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder` failed in 8 of 8 runs before.
+**Built, and undone** (0223ebd9). The keeper held the node's end of each lifeline too, and closed it once it had stopped the job. That test then passed.
 
 | Option that lost | Why |
 |---|---|
 | SIGSTOP in place of SIGKILL | It would not free a thread that waits for the dead node, and [hung the command's own lifeline](bug-command-dies-alone-with-its-companions.md). |
 | A second lifeline that stops the process meanwhile | It would matter only if the keeper is stopped with its job, and the SIGCONT that wakes them discards that stop. |
 
-**Cost.** One more of the keeper's descriptors for each attached process. If the keeper is stopped when both die, the job is ended only when it wakes, and [may act on old bytes](bug-job-acts-on-old-bytes.md) until then.
+But a suspended job, whose keeper is stopped too, no longer died with the daemon and the holder. On waking it printed a rewritten file's old bytes, in 3 of 3 runs by the tester of that fix, and three older tests failed.
 
-**Left, from the code.** The keeper holds no lifeline past a quarter of its limit of descriptors, nor that of a process which attached while the keeper's socket was full. A job that 0.4.0 has started ends in the old way.
+`test_a_suspended_job_prints_no_old_bytes_after_losing_daemon_and_holder` guards against that. A job that 0.4.0 has started ends in the old way.

@@ -85,9 +85,7 @@ enum class Kind : uint32_t {
   fork_latch,
   /// From an agent, with the token: the job must be ended, and the text says why.
   end_job,
-  /// Follows `control`, with the socket of the agent's Lifeline. The keeper gets the node's end,
-  /// and
-  /// holds it until `let_go`.
+  /// Follows `control`, with the socket of the agent's Lifeline.
   lifeline,
   // To an agent's thread, about lines. Each is answered by `lines_mapped`.
   map_seats,

@@ -93,7 +93,6 @@ void Keeper::tell_finish() const {
 void Keeper::let_go_of_run() {
   std::set<int> kept{links_.node, links_.run, links_.signals, links_.parked_files};
   for (const auto& [number, userfault] : userfaults_) kept.insert(userfault.fd());
-  for (const auto& [number, lifeline] : lifelines_) kept.insert(lifeline.get());
   // Containers forbid `unshare`.
   if (close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE) == 0) close_all_but(kept);
   std::ignore = chdir("/");
@@ -103,10 +102,7 @@ void Keeper::stay() {
   close(std::exchange(links_.run, -1));
   while (has_processes()) {
     wait(has_children_ && failure_.empty() ? kForEver : kLookMilliseconds);
-    if (!failure_.empty()) {
-      kill_descendants(failure_);
-      lifelines_.clear();
-    }
+    if (!failure_.empty()) kill_descendants(failure_);
     reap();
     if (links_.node < 0 && !has_children_) refuse_faults();
   }
@@ -136,11 +132,7 @@ void Keeper::on_node() {
   }
   const job::Message& message = parcel->message;
   if (message.kind == Kind::hold) hold(message.process, std::move(parcel->fd));
-  if (message.kind == Kind::lifeline) hold_lifeline(message.process, std::move(parcel->fd));
-  if (message.kind == Kind::let_go) {
-    userfaults_.erase(message.process);
-    lifelines_.erase(message.process);
-  }
+  if (message.kind == Kind::let_go) userfaults_.erase(message.process);
   if (message.kind == Kind::refused) fail(parcel->text);
   if (message.kind == Kind::warning) send_parcel(links_.run, message, parcel->text);
   if (message.kind == Kind::resume && finish_) tell_finish();
@@ -157,12 +149,6 @@ void Keeper::hold(uint64_t process, Fd userfault) {
   const bool has_room = std::cmp_less(userfault.get(), raise_descriptor_limit() / 2);
   if (userfault && (has_room || links_.parked_files < 0))
     userfaults_.emplace(process, std::move(userfault));
-}
-
-// They leave most of the room to the userfaultfds.
-void Keeper::hold_lifeline(uint64_t process, Fd socket) {
-  if (socket && failure_.empty() && std::cmp_less(socket.get(), raise_descriptor_limit() / 4))
-    lifelines_[process] = std::move(socket);
 }
 
 void Keeper::on_run() { exit_seen_ = !pager::receive_parcel(links_.run) && errno != EAGAIN; }
@@ -204,7 +190,6 @@ void Keeper::fail(const std::string& reason) {
   if (links_.run < 0) return;
   end_descendants_of(getpid(), {}, started_.relay);
   if (started_.relay != 0) kill(started_.relay, SIGKILL);
-  lifelines_.clear();
 }
 
 void Keeper::reap() {

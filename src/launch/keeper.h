@@ -46,7 +46,6 @@ class Keeper {
   void wait(int milliseconds);
   void on_node();
   void hold(uint64_t process, Fd userfault);
-  void hold_lifeline(uint64_t process, Fd socket);
   void on_run();
   void on_signal();
   void on_run_killed();
@@ -61,8 +60,6 @@ class Keeper {
 
   Links links_;
   std::map<uint64_t, pager::BlockingUserfault> userfaults_;
-  /// The kernel may kill a process when the last copy of its lifeline closes.
-  std::map<uint64_t, Fd> lifelines_;
   /// Each is zero once it has exited.
   Relay::Started started_;
   /// `pagelend run` has outlived the command, so it was not killed together with that.

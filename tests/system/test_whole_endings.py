@@ -73,6 +73,9 @@ def test_no_stage_commits_half_a_result(start_cluster, work, victims, is_keeper_
     assert not (work / "committed").exists(), "the stage saw its producer die"
 
 
+@pytest.mark.open_bug(
+    "ended-script-commits-half-a-result", "the stage saw its producer die", race=True
+)
 def test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder(start_cluster, work):
     """The keeper is stopped, and so as late as it can be."""
     cluster = start_cluster(1, memory="16M", disk="none", restart_wait="5m")
@@ -99,7 +102,6 @@ def test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder(start_clust
     assert not (work / "committed").exists(), "the stage saw its producer die"
 
 
-@pytest.mark.open_bug("job-acts-on-old-bytes", "it printed old bytes", race=True)
 def test_a_suspended_job_prints_no_old_bytes_after_losing_daemon_and_holder(start_cluster, work):
     cluster = start_cluster(1, memory="16M", disk="none")
     (work / "table").write_bytes(b"old\n" * (8 << 20))

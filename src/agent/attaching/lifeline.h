@@ -3,7 +3,7 @@
 namespace pagelend::agent {
 
 /// A socket to which the node never writes, and which closes when the node dies or drops the
-/// process. The keeper holds it too, until it has stopped the whole job.
+/// process.
 ///
 /// During a batch the agent's thread may wait in the kernel for the node to read an event or serve
 /// a fault, or for a lock whose holder does. It cannot then see its link close, and only SIGKILL

@@ -142,7 +142,6 @@ void AgentLink::send_lifeline() {
   // A job must not be able to queue descriptors that we would have to close.
   shutdown(lifeline_.get(), SHUT_RD);
   channel_->send({.kind = job::Kind::lifeline}, {}, theirs.get());
-  listener_.share_lifeline(lifeline_.get());
 }
 
 void AgentLink::give_back(Range range, std::function<void()> done, bool is_exact) {

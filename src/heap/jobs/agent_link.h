@@ -26,8 +26,6 @@ class AgentLink final : AgentDriver::Thread {
     virtual void giving_back(Range range) = 0;
     /// Gives the record of the process, and the descriptor of its fork latch if it has one.
     virtual std::pair<kept::Id, int> kept_parts() const = 0;
-    /// Our end of the agent's Lifeline, which the keeper is to hold too.
-    virtual void share_lifeline(int socket) = 0;
     virtual void lines_mapped(const job::Message& answer) = 0;
   };
 

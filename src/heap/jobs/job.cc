@@ -234,13 +234,6 @@ void Job::send_image(Channel& channel, uint64_t process, uint64_t position) {
                place.for_jobs);
 }
 
-// If the daemon and its holder die together, the keeper stops the job before the kernel kills any.
-void Job::share_lifeline(const Process& process, int socket) {
-  // Only the first message that waits for a stopped keeper may take a descriptor beyond the budget.
-  if (runner_ && !runner_->has_unsent())
-    runner_->send({.kind = Kind::lifeline, .process = process.number()}, {}, socket);
-}
-
 // The keeper holds each userfaultfd too, so that none closes before its process is dead.
 Process* Job::add_process(Userfault userfault, Process::Program program, uint64_t number) {
   if (runner_) runner_->send({.kind = Kind::hold, .process = number}, {}, userfault.fd());
@@ -380,7 +373,6 @@ void Job::reap() {
       held_userfaults_.let_go(ended.mapped()->userfault_fd());
     }
     seals_.erase(number);
-    if (runner_) runner_->withdraw(Kind::lifeline, number);
     if (!runner_ || killed_ || runner_->withdraw(Kind::hold, number)) continue;
     runner_->send({.kind = Kind::let_go, .process = number});
   }

@@ -73,7 +73,6 @@ class Job final : Process::Family {
   void resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir);
   Process* add_process(Userfault userfault, Process::Program program, uint64_t number);
   Process* add_child(const Process& parent, Userfault userfault) override;
-  void share_lifeline(const Process& process, int socket) override;
   void ended(const Process& process) override;
   void attach(Process& process, std::unique_ptr<Channel> channel);
   Offer with_seal(uint64_t process, Fd file);

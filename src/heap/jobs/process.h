@@ -35,7 +35,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
     /// Gives a new process for the child's userfaultfd, or null. Until it has been started, it is
     /// destroyed only together with its parent.
     virtual Process* add_child(const Process& parent, Userfault userfault) = 0;
-    virtual void share_lifeline(const Process& process, int socket) = 0;
     /// The process may be destroyed, but not before this returns.
     virtual void ended(const Process& process) = 0;
   };
@@ -130,7 +129,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void agent_gone(bool whole) override;
   int open_fork_latch(Userfault latch) override;
   void giving_back(Range range) override { files_.kernel_mappings().add_unpaid(range); }
-  void share_lifeline(int socket) override { family_.share_lifeline(*this, socket); }
   std::pair<kept::Id, int> kept_parts() const override { return {record_.id(), forks_.latch_fd()}; }
   void lines_mapped(const job::Message& answer) override { lines_->answered(answer); }
 
