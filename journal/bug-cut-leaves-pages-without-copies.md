@@ -8,4 +8,4 @@
 
 **Fix.** A mirror asks a silent lender each second, and that repeats the end: see [comparing-copies](comparing-copies.md).
 
-**Test.** `test_second_copies_are_made_again_after_a_cut`.
+**Test.** `SecondCopiesAreMadeAgainAfterACut`. It runs on the simulator's clock, since the bug ends by itself after 30 s, and a busy machine's late answers cost disk reads too. On real nodes, 0% to 2% came from disk in four runs, and 32% and 50% in two without the fix. In the simulator it is under 0.1%, and 4% and 8% if the end is not repeated.

@@ -20,6 +20,6 @@ So it frees an epoch's intake ahead while a need is served, and otherwise twice 
 
 ## Cost
 
-Each sleeper's node frees that much, and a 32nd of its memory, even if one node's would do. A job that has outgrown its share and uses many pages with next to no CPU time loses some, and faults them back. So does a neighbour that shares an index with a sleeper who was charged for it.
+Each sleeper's node frees that much, and a 32nd of its memory, even if one node's would do. A job that has outgrown its share and uses many pages with next to no CPU time loses some, and faults them back, but [ever more rarely](bug-light-job-is-taken-for-a-sleeper.md). Jobs that share an index [sleep only together](bug-sleeper-takes-a-shared-index-along.md).
 
 `pagelend-sim queue --nodes 16 --pages 4096`, in which nobody sleeps, made 1,240 jobs an hour before and 1,223 after at a demand of 120%, and 831 and 842 at 200%. Those are means of three seeds, which differ by a tenth.

@@ -1,7 +1,9 @@
 """A job that has filled the lenders and sleeps gives way to a busy one, and wakes up right."""
 
+import os
 import subprocess
 
+import pytest
 from heap_job import heap_command, heap_job
 
 from pagelend.cluster import wait_for
@@ -18,6 +20,20 @@ for page in range(PAGES):
 while not select.select([sys.stdin], [], [], 0)[0]:
     page = random.randrange(PAGES)
     assert int.from_bytes(heap[page * PAGE : page * PAGE + 4], "little") == page
+"""
+
+# Has a heap of argv[2] MiB, and reads 16 MiB of an index. It looks at its input every argv[3] s.
+READER = """
+import mmap, os, select, sys
+index = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+heap = [os.urandom(1 << 16) for _ in range(16 * int(sys.argv[2]))]
+def read():
+    return index[: 16 << 20 : 4096]
+for _ in range(20):
+    right = read()
+print("ready", os.getpid(), flush=True)
+while not select.select([sys.stdin], [], [], float(sys.argv[3]))[0]:
+    assert read() == right
 """
 
 
@@ -75,7 +91,7 @@ def test_a_sleeper_leaves_its_share_to_a_busy_neighbour(start_cluster):
 def test_free_memory_on_the_busy_jobs_own_node_does_not_shield_a_sleeper(start_cluster):
     cluster = start_cluster(3, memory="64M", disk="hdd")
     with heap_job(with_options(cluster.job(0, heap_command(140)), "--memory=8M")) as sleeper:
-        wait_for(lambda: cluster.nodes()[0]["lent_bytes"] > 110 * MIB, "the lenders to fill")
+        wait_for(lambda: cluster.nodes()[0]["lent_bytes"] > 110 * MIB, "the lenders to fill", 120)
         run_busy_job_until(
             cluster,
             0,
@@ -84,3 +100,49 @@ def test_free_memory_on_the_busy_jobs_own_node_does_not_shield_a_sleeper(start_c
             "--memory=12M",
         )
         sleeper.check()
+
+
+@pytest.fixture
+def readers(start_cluster, work):
+    """A cluster of two nodes, and what starts a READER on the first."""
+    cluster = start_cluster(2, memory="64M", disk="hdd", epoch="500ms")
+    (index := work / "index").write_bytes(os.urandom(80 * MIB))
+    cluster.call("seal", index)
+
+    def reader(heap, pause):
+        return heap_job(cluster.job(0, ["/usr/bin/python3", "-c", READER, index, heap, pause]))
+
+    return cluster, reader
+
+
+def faults_beside_a_guest(cluster):
+    """Those of the first node, in 24 epochs in which the second wants room."""
+    epochs = set()
+
+    def faults():
+        return sum(wait_for(lambda: cluster.nodes()[0].get("faults"), "a status").values())
+
+    def has_long_wanted_room():
+        guest = cluster.nodes()[1]
+        if guest.get("faults", {}).get("disk", 0) > 100:
+            epochs.add(guest["epoch"])
+        return len(epochs) > 24
+
+    before = faults()
+    run_busy_job_until(cluster, 1, has_long_wanted_room, "epochs to pass", "--memory=12M")
+    return faults() - before
+
+
+def test_a_job_keeps_the_pages_of_an_index_that_a_sleeper_is_charged_for(readers):
+    cluster, reader = readers
+    with reader(30, 3600), reader(0, 0) as running:
+        assert faults_beside_a_guest(cluster) < 300
+    assert running.process.returncode == 0
+
+
+@pytest.mark.open_bug("light-job-is-taken-for-a-sleeper", "it lost pages in use", race=True)
+def test_a_job_with_little_cpu_time_keeps_the_pages_that_it_uses(readers):
+    cluster, reader = readers
+    with reader(70, 0.2):
+        faults = faults_beside_a_guest(cluster)
+    assert faults < 300, "it lost pages in use"

@@ -138,9 +138,16 @@ void Tenant::count_reuse(const PageUse& use) {
 
 void ResidentSet::review_sleep(Duration epoch) {
   const size_t equal = equal_share();
+  std::set<const void*> in_use;
   for (Tenant* tenant : tenants_) {
     const bool has_outgrown = tenant->touched && tenant->touched() > share_of(*tenant, equal);
     tenant->sleep.review(context_.now(), epoch, has_outgrown, tenant->staying());
+    if (!tenant->sleep.is_quiet()) in_use.insert(tenant->shared.begin(), tenant->shared.end());
+  }
+  for (Tenant* tenant : tenants_) {
+    if (std::ranges::any_of(tenant->shared,
+                            [&](const void* each) { return in_use.contains(each); }))
+      tenant->sleep.wake(tenant->staying());
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "core/base/age_counter.h"
@@ -65,6 +66,9 @@ class Tenant {
   /// For a job: the pages that would be resident with unlimited memory. It sets `sleep.worked` too.
   std::function<size_t()> touched;
   Sleep sleep;
+  /// Names the memory that it has in common with other tenants. They sleep only together, since
+  /// each uses pages that another is charged for.
+  std::multiset<const void*> shared;
 
  private:
   friend class ResidentSet;

@@ -12,6 +12,13 @@ ImageMapper::ImageMapper(std::shared_ptr<Image> image, const Parts& parts)
       catch_up_(parts.slicer, [this] { catch_up(); }),
       fill_(parts.slicer.timers(), [this] { fill(); }) {
   image_->add(*this);
+  quota_.tenant().shared.insert(image_.get());
+}
+
+ImageMapper::~ImageMapper() {
+  std::multiset<const void*>& shared = quota_.tenant().shared;
+  shared.erase(shared.find(image_.get()));
+  image_->remove(*this);
 }
 
 template <class Visit>

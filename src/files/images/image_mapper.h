@@ -11,7 +11,7 @@ class ImageMapper final : Image::Mapper {
   /// Those of the process and its job.
   struct Parts {
     Slicer& slicer;
-    const Quota& quota;
+    Quota& quota;
     JobStatus& status;
     AddressSpace& space;
     ProcessMemory& memory;
@@ -21,7 +21,7 @@ class ImageMapper final : Image::Mapper {
   ImageMapper(std::shared_ptr<Image> image, const Parts& parts);
   ImageMapper(const ImageMapper&) = delete;
   ImageMapper& operator=(const ImageMapper&) = delete;
-  ~ImageMapper() override { image_->remove(*this); }
+  ~ImageMapper() override;
 
   /// The areas that map the image. While they are out of date, a page only costs a fault more.
   void set_areas(std::span<const Area> areas);
@@ -53,7 +53,7 @@ class ImageMapper final : Image::Mapper {
   bool any_entry(PageIndex index, Visit visit) const;
 
   std::shared_ptr<Image> image_;
-  const Quota& quota_;
+  Quota& quota_;
   ProcessMemory& memory_;
   AddressSpace& space_;
   Loader& loader_;

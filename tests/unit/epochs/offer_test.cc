@@ -210,5 +210,27 @@ TEST_F(Offers, OldPagesThatAreInUseAreHardlyTouched) {
   EXPECT_LT(faults, 10);
 }
 
+/// A job without CPU time loses all that it may, and uses it again after each pause. Gives how
+/// often it has had to fault its pages back in 200 epochs.
+int losses_with_pauses_of(int epochs) {
+  constexpr size_t kPages = 1000;
+  Sleep sleep;
+  sleep.worked = [] { return Duration{}; };
+  size_t pages = kPages;
+  int losses = 0;
+  for (int epoch = 1; epoch <= 200; ++epoch) {
+    sleep.review(Time{} + epoch * 1s, 1s, true, pages);
+    for (; pages > sleep.keeps(); --pages) sleep.count_eviction();
+    if (epoch % epochs != 0) continue;
+    losses += pages < kPages ? 1 : 0;
+    for (; pages < kPages; ++pages) sleep.count_fault();
+  }
+  return losses;
+}
+
+TEST(Sleep, AJobThatMissesItsPagesAtOnceIsSoonLeftAlone) { EXPECT_EQ(losses_with_pauses_of(1), 3); }
+
+TEST(Sleep, ATrueSleeperGivesWayEachTime) { EXPECT_EQ(losses_with_pauses_of(20), 10); }
+
 }  // namespace
 }  // namespace pagelend::sim

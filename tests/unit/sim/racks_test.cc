@@ -49,6 +49,22 @@ TEST_P(InRacks, SecondCopiesOutliveARack) {
   EXPECT_LT(total(&OwnerCounters::fetched_disk) - read, lost / 50);
 }
 
+TEST_P(InRacks, SecondCopiesAreMadeAgainAfterACut) {
+  start(24, 2, kNodePages * 11 / 2, {.racks = racks_for(24, 4)});
+  world.run_for(4s);
+  for (NodeIndex first = 0; first < 24; first += 4)
+    world.network.isolate({first, first + 1, first + 2, first + 3});
+  world.run_for(3s);
+  world.network.heal();
+  world.run_for(10s);
+  const uint64_t read = total(&OwnerCounters::fetched_disk);
+  const size_t lost = hosted(20) + hosted(21) + hosted(22) + hosted(23);
+  ASSERT_GT(lost, kNodePages / 4);
+  for (; nodes.size() > 20; nodes.pop_back()) nodes.back()->host.cut_off();
+  world.run_for(5s);
+  EXPECT_LT(total(&OwnerCounters::fetched_disk) - read, lost / 50);
+}
+
 TEST_P(InRacks, SecondCopiesLeaveTheirRackOnceItIsBack) {
   start(12, 1, 4 * kNodePages, {.racks = racks_for(12, 3)});
   world.network.isolate({9, 10, 11});
