@@ -1,5 +1,7 @@
 # Closed index cannot be removed
 
+Its reproducer was `closed-index-cannot-be-removed`.
+
 **Fixed.** Found by the tester of NFS. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A job that has closed an index on NFS cannot remove its folder: `rmdir` and `rm -r` fail with "Directory not empty".

@@ -1,5 +1,7 @@
 # Ended jobs second copies stay
 
+Its reproducer was `ended-jobs-second-copies-stay`.
+
 **Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** When all jobs have ended, mirrors keep second copies of their private pages for 30 s more, which is 60 epochs of a local cluster.

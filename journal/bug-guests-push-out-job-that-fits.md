@@ -1,5 +1,7 @@
 # Guests push out job that fits
 
+Its reproducer was `guests-push-out-job-that-fits`.
+
 **Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A job that fits its node, and uses all its pages all the time, loses pages to other nodes' guests.

@@ -1,5 +1,7 @@
 # Idle cluster drops preloaded index
 
+Its reproducer was `idle-cluster-drops-preloaded-index`.
+
 **Fixed.** Found by the tester of indexes. Runs that showed it: 3 of 3, control 0 of 3.
 
 **How it showed.** On a cluster with no job at all, an index that takes over three quarters of the lenders' memory cannot be preloaded, or loses a quarter within seconds.

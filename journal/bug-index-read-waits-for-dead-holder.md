@@ -1,5 +1,7 @@
 # Index read waits for dead holder
 
+Its reproducer was `index-read-waits-for-dead-holder`.
+
 **Fixed.** Found by the tester of the promises. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** After a holder's death, a `read` of 128 KiB of an index waits for 100 to 180 ms, on a disk without any delay.

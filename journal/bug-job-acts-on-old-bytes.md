@@ -7,7 +7,6 @@ Found by reading the manual and journal of 0.4.0 against its promises.
 **Proof.** A load from a resident page of a stand-in runs no code of ours, and the kernel ties that page to no file. So only a process of ours that runs can take it away. The kernel lets a writer in after 45 s, and a cut by nfsd at once, whether or not one has run.
 The job can run in between. Only never paging such a file avoids that.
 
-**A suspended job whose daemon and holder die.** A tester found that it prints old bytes when it goes on, if the file was written meanwhile: in 3 runs of 3, and in none of 3 before [the keeper held its lifelines](bug-ended-script-commits-half-a-result.md).
-The keeper is suspended too, so the kernel no longer kills the process. Expected to fail: `test_a_suspended_job_prints_no_old_bytes_after_losing_daemon_and_holder`.
+**A suspended job whose daemon and holder die** printed old bytes on waking while [the keeper held its lifelines](bug-ended-script-commits-half-a-result.md). That was undone.
 
-That fix stays, since half a result needed neither a suspension nor a writer. Having the kernel send the keeper SIGCONT was not built: it does not wake a frozen cgroup, which is how Slurm usually suspends.
+Having the kernel send the keeper SIGCONT instead was not built: it does not wake a frozen cgroup, which is how Slurm usually suspends.

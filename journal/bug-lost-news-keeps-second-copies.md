@@ -1,5 +1,7 @@
 # Lost news keeps second copies
 
+Its reproducer was `lost-news-keeps-second-copies`.
+
 **Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** If some packets are lost while a job ends, second copies of its private pages stay on mirrors for good.

@@ -1,5 +1,7 @@
 # New reader ignores second copies
 
+Its reproducer was `new-reader-ignores-second-copies`.
+
 **Partly fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A job that maps an index just after one of its holders has died reads all that holder's pages from disk, though each has a second copy.

@@ -1,5 +1,7 @@
 # Own free memory shields sleeper
 
+Its reproducer was `own-free-memory-shields-sleeper`.
+
 **Fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 1.
 
 **How it showed.** A busy job gets no page from a sleeping one, and stays at a tenth of its speed, if its own node has free memory that it may not use.

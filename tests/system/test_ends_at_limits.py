@@ -84,9 +84,13 @@ def test_a_full_disk_ends_no_job_that_needs_no_more_of_it(start_cluster):
     assert_goes_on(large, "\n", "right\n")
 
 
-def test_an_index_is_preloaded_at_round_trips_of_100_ms(start_cluster, index):  # noqa: F811
-    # Round trips must stay under a sixteenth of an epoch.
-    far = start_cluster(3, memory="32M", disk="none", net_delay="100ms", epoch="2s")
+# The manual wants round trips under a sixteenth of an epoch.
+SHORT_EPOCHS = bug("preload-fails-on-a-slow-network", "cannot preload", race=True)
+
+
+@pytest.mark.parametrize("epoch", ["2s", pytest.param("500ms", marks=SHORT_EPOCHS)])
+def test_an_index_is_preloaded_at_round_trips_of_100_ms(start_cluster, index, epoch):  # noqa: F811
+    far = start_cluster(3, memory="32M", disk="none", net_delay="100ms", epoch=epoch)
     index.write_bytes(os.urandom(16 * MIB))
     far.call("seal", index)
     far.call("preload", *far.target(0), index)
