@@ -49,3 +49,20 @@ fd1fbe3e and 72cbc3f2 ran in the same way, with `bench/run micro --seconds 1 fau
 | Reads of 4 KiB at depth 32 | 72,066, 97,588, 81,460 | 96,666, 89,041, 97,820 | Within the noise |
 
 Most of the paging's loss is probably the [hand-over of each call](stalls.md), but no fix was timed alone. Reads of indexes, strict volumes and a cluster that has changed its key were not timed.
+
+## With comparisons between nodes, sleepers and checked copies
+
+fd1fbe3e and f89bbc25 ran with the same command. The host was noisy: 0.4.0's own runs differ by up to four times, so only the marked rows show a change.
+
+| Measure | 0.4.0 | With the fixes | Change of the median |
+|---|---|---|---|
+| Faults a second, 1 thread | 6,547, 3,778, 4,006 | 1,818, 5,441, 3,626 | -9% |
+| 4 threads | 22,039, 15,411, 5,653 | 3,954, 19,469, 14,306 | -7% |
+| 16 threads | 38,323, 16,677, 32,131 | 8,869, 39,498, 14,386 | -55% |
+| A scan from lenders, MB/s | 621, 549, 734 | 378, 645, 513 | -17% |
+| A rewrite, MB/s | 245, 150, 188 | 79, 147, 130 | **-31%** |
+| kraken2, s | 2.50, 3.35, 2.30 | 3.70, 2.93, 3.06 | +22% |
+| `nbdcopy` into a volume, MB/s | 180, 179, 182 | 142, 146, 146 | **-19%** |
+| Writes of 1 MiB at depth 1, MB/s | 179, 192, 194 | 47, 49, 47 | **-76%** |
+| Writes of 4 KiB at depth 32, a second | 9,943, 17,203, 19,244 | 5,441, 4,780, 5,351 | **-69%** |
+| Writes that are each flushed | 20, 20, 20 | 20, 20, 20 | None |

@@ -6,6 +6,7 @@
 #include <sys/eventfd.h>
 #include <sys/inotify.h>
 #include <sys/mount.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <functional>
@@ -152,7 +153,8 @@ void WorkingFolders::make(std::vector<Visit> visits) const try {
   std::thread([this, visits = std::move(visits)] {
     if (unshare(CLONE_FS) != 0) return;
     // A copy of the mount has the same names, and does not keep `umount` from succeeding.
-    const Fd copy(open_tree(AT_FDCWD, target_.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC));
+    const Fd copy(static_cast<int>(
+        syscall(SYS_open_tree, AT_FDCWD, target_.c_str(), OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC)));
     const std::string top = copy ? fmt::format("/proc/thread-self/fd/{}", copy.get()) : target_;
     for (const Visit& visit : visits) {
       const AsUser visitor(rights_from(records_.at(visit.rights)));
