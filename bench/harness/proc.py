@@ -20,14 +20,24 @@ def read(path: Path) -> str:
         return ""
 
 
-def family(pid: int) -> list[int]:
-    """A process and all its descendants."""
+def threads(pid: int) -> list[int]:
+    """None if the process has gone."""
     try:
-        threads = os.listdir(f"/proc/{pid}/task")
+        return [int(thread) for thread in os.listdir(f"/proc/{pid}/task")]
     except (FileNotFoundError, ProcessLookupError):
         return []
-    children = " ".join(read(Path(f"/proc/{pid}/task/{thread}/children")) for thread in threads)
-    return [pid, *(member for child in children.split() for member in family(int(child)))]
+
+
+def children(pid: int) -> list[int]:
+    lists = (read(Path(f"/proc/{pid}/task/{thread}/children")) for thread in threads(pid))
+    return [int(child) for child in " ".join(lists).split()]
+
+
+def family(pid: int) -> list[int]:
+    """A process and all its descendants."""
+    if not threads(pid):
+        return []
+    return [pid, *(member for child in children(pid) for member in family(child))]
 
 
 def signal_all(pids: Sequence[int], *numbers: int) -> None:

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from harness import proc
+from harness.proc import children
 from pager_kit import open_files, run_job
 
 from pagelend.cluster import gate_of, holder_of, wait_for
@@ -35,11 +36,6 @@ def job_program(program):
     source = Path(__file__).with_name("ahead_job.cc")
     subprocess.run(["g++", "-std=c++20", "-O2", "-pthread", source, "-o", built], check=True)
     return built
-
-
-def children(pid):
-    tasks = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for task in tasks for child in read(task).split()]
 
 
 def other_children(daemon):

@@ -7,8 +7,9 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from harness.proc import children, threads
 from pager_kit import TIMEOUT, copy_job_program, run_job
-from test_ahead import children, read, status_of
+from test_ahead import read, status_of
 
 from pagelend.cluster import wait_for
 
@@ -31,8 +32,7 @@ def runners_below(pid):
     found = [runner for child in children(pid) for runner in runners_below(child)]
     status = status_of(pid)
     if status.get("Name") == ["pagelend-runner"] and status["State"][0] == "Z":
-        threads = {int(task.name) for task in Path(f"/proc/{pid}/task").glob("*")} - {pid}
-        found += [(pid, thread) for thread in threads]
+        found += [(pid, thread) for thread in threads(pid) if thread != pid]
     return found
 
 
