@@ -4,9 +4,9 @@ import errno
 
 import pytest
 
-from .checker.indexes import check_indexes
+from .checker.indexes import PIN, UNPIN, check_indexes, check_preloads
 from .checker.jobs import GARBLED
-from .checker.verdict import INDEX, ONLY_SPEED, RIGHTS, Excuses, Verdict
+from .checker.verdict import CLEAR_END, INDEX, ONLY_SPEED, RIGHTS, Excuses, Verdict
 from .record import Record, append
 
 OLD, NEW, OWN = 1, 2, 3
@@ -82,3 +82,23 @@ def test_only_a_write_excuses_an_error(change, at, error, broken, tmp_path):
 def test_a_stranger_must_be_refused(error, broken, tmp_path):
     lines = [act("open", BEFORE, error=error)]
     assert broken_by(tmp_path, MOUNT, "pread", RENAMED, lines, stranger=True) == broken
+
+
+def preload(node, options, at, said=""):
+    ending = {"status": int(bool(said)), "said": said}
+    return {"node": node, "options": options, "began": at, "t": at + 1, **ending}
+
+
+@pytest.mark.parametrize(
+    "before, broken",
+    [
+        ([preload(0, PIN, 2)], {CLEAR_END}),
+        ([preload(1, UNPIN, 0), preload(0, PIN, 2)], {CLEAR_END}),
+        ([preload(0, PIN, 2), preload(1, UNPIN, 4)], set()),
+        ([preload(0, PIN, 2, "the nodes have room for only 1 MB")], set()),
+    ],
+)
+def test_a_pin_goes_only_by_an_unpin(before, broken):
+    calls = [*before, preload(0, UNPIN, 6, "no node that is up has a pin there")]
+    check_preloads(calls, Excuses([]), verdict := Verdict())
+    assert set(verdict.broken) == broken

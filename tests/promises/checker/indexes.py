@@ -11,6 +11,7 @@ from .verdict import CLEAR_END, INDEX, ONLY_SPEED, RIGHTS
 
 MAPPINGS = ("map", "private-map", "written-map")
 BAD_READS = {"fail-reads", "corrupt-reads"}
+PIN, UNPIN = ["--pin"], ["--unpin"]
 
 
 class Versions:
@@ -118,6 +119,28 @@ def may_refuse(call, excuses):
     )
 
 
+def had_no_pin(call, calls):
+    """A pin is the path's, so one node's `--unpin` takes every node's."""
+    earlier = [each for each in calls if each["t"] <= call["began"]]
+    pins = [each for each in earlier if (each["node"], each["options"]) == (call["node"], PIN)]
+    if call["options"] != UNPIN or "has a pin there" not in call["said"] or not pins:
+        return False
+    return pins[-1]["status"] != 0 or any(
+        each["began"] <= call["t"] and pins[-1]["began"] <= each["t"]
+        for each in calls
+        if (each["options"], each["status"]) == (UNPIN, 0)
+    )
+
+
+def check_preloads(calls, excuses, verdict):
+    for call in calls:
+        verdict.counts["preloads"] += call["status"] == 0 and call["options"] != UNPIN
+        told = call["status"] == 1 and call["said"]
+        told = told and (may_refuse(call, excuses) or had_no_pin(call, calls))
+        verdict.counts["preloads refused"] += bool(told)
+        verdict.require(call["status"] == 0 or told, CLEAR_END, f"a preload failed: {call}")
+
+
 def check_indexes(record, excuses, verdict):
     versions = Versions(record.events("version"))
     mounted = record.events("mount reader")
@@ -131,9 +154,5 @@ def check_indexes(record, excuses, verdict):
             if line["act"] == "open":
                 openings[line["opening"]] = Opening(reader, line, versions, excuses, verdict)
             openings[line["opening"]].take(line)
-    for call in record.events("preload"):
-        verdict.counts["preloads"] += call["status"] == 0 and call["options"] != ["--unpin"]
-        told = call["status"] == 1 and call["said"] and may_refuse(call, excuses)
-        verdict.counts["preloads refused"] += bool(told)
-        verdict.require(call["status"] == 0 or told, CLEAR_END, f"a preload failed: {call}")
+    check_preloads(record.events("preload"), excuses, verdict)
     verdict.counts["servers of a mount killed"] = len(record.events("server"))
