@@ -7,4 +7,4 @@
 
 **KP18, fixed.** Those tops were charged only beyond the 8 MiB that the node allows for code. Anonymous memory outside the pager is now charged beyond 1 MiB, up to 64 KiB for each thread past the eighth.
 Paging all but the top page lost: every thread's busiest frames could then leave, and [hooks have hung on such stacks](bug-hook-hangs-on-a-deep-stack.md).
-As for all memory outside the pager, the charge comes at the next look, within 0.1 s, and takes at most three eighths of the job's memory. `test_a_process_with_many_threads_stays_within_its_limit` now waits for that look.
+As for all memory outside the pager, the charge comes at the next look, within 0.1 s, and takes at most three eighths of the job's memory. `test_a_process_with_many_threads_stays_within_its_limit` waits for that look. Until then the job [is over](bug-stack-tops-are-charged-late.md).

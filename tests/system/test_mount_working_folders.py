@@ -157,10 +157,29 @@ def test_following_a_renaming_does_not_keep_the_mount_busy(source, unsealed):
     wait_for(lambda: not test_mount.servers(source), "its processes to end")
 
 
-@pytest.mark.open_bug("mount-gives-a-wrong-working-folder", symptom="its old path", race=True)
-def test_its_path_is_right_just_after_the_renaming(source, unsealed):
-    (source / "db").mkdir()
-    script = "import os, sys; os.rename(*sys.argv[1:]); print(os.getcwd())"
-    done = run([sys.executable, "-c", script, source / "db", source / "old"], cwd=unsealed / "db")
-    assert done.stdout != f"{unsealed}/db\n", "it still had its old path"
-    assert done.stdout == f"{unsealed}/old\n"
+# Says what a name gives, and then what the whole path does.
+RENAMES_ITS_FOLDER = """
+import os, sys
+source, top, is_looked_up = sys.argv[1:]
+os.rename(f"{source}/db", f"{source}/old")
+os.rename(f"{source}/new", f"{source}/db")
+assert is_looked_up == "False" or os.path.isdir(f"{top}/db")
+try:
+    by_path = open(os.path.abspath("names")).read()
+except FileNotFoundError:
+    by_path = "nothing"
+print(open("names").read(), by_path, end="")
+"""
+LATE = pytest.mark.open_bug("mount-gives-a-wrong-working-folder", "gave (new|nothing)", race=True)
+
+
+@pytest.mark.parametrize("is_looked_up", [False, True])
+@pytest.mark.parametrize("is_mounted", [False, pytest.param(True, marks=LATE)])
+def test_its_path_is_right_just_after_the_renaming(source, unsealed, is_mounted, is_looked_up):
+    shell("mkdir db new; printf old >db/names; printf new >new/names", source)
+    top = unsealed if is_mounted else source
+    command = [sys.executable, "-c", RENAMES_ITS_FOLDER, source, top, is_looked_up]
+    done = run(command, cwd=top / "db")
+    by_name, _, by_path = done.stdout.partition(" ")
+    assert by_name == "old", done.stderr
+    assert by_path == "old", f"its path gave {by_path}"

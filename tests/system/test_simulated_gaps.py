@@ -38,11 +38,12 @@ def test_pushes_land_on_memory_that_stays_idle(simulate):
 
 
 @bug("sleepers-keep-their-pages", "a busy job dipped", race=True)
-def test_busy_jobs_keep_their_speed_beside_slow_ones(simulate):
-    for seed in (11, 7, 10):
+@pytest.mark.parametrize("seeds, seconds", [((3,), 15), ((11, 7, 10), 20)])
+def test_busy_jobs_keep_their_speed_beside_slow_ones(simulate, seeds, seconds):
+    for seed in seeds:
         said = simulate(
-            "pagelend-sim sleepers --nodes 16 --pages 4096 --habit slow --seconds 20 --threads 1"
-            f" --seed {seed} --policies pagelend"
+            "pagelend-sim sleepers --nodes 16 --pages 4096 --habit slow --threads 1"
+            f" --seconds {seconds} --seed {seed} --policies pagelend"
         )
         lowest = min(json.loads(said.removeprefix("pagelend"))["slowest"][9:])
         assert lowest >= 0.8, f"a busy job dipped to {lowest:.0%}"

@@ -207,29 +207,38 @@ static void* use_stack(void* unused) {
   pthread_barrier_wait(&all);
   for (;;) pause();
 }
-int main() {
+int main(int count, char** arguments) {
   enum { kThreads = 128 };
   pthread_t thread;
+  const int is_heap_first = strcmp(arguments[1], "heap") == 0;
+  if (is_heap_first) memset(malloc(32 << 20), 1, 32 << 20);
   pthread_barrier_init(&all, 0, kThreads + 1);
   for (int left = kThreads; left > 0; --left) pthread_create(&thread, 0, use_stack, 0);
   pthread_barrier_wait(&all);
-  memset(malloc(32 << 20), 1, 32 << 20);
+  if (!is_heap_first) memset(malloc(32 << 20), 1, 32 << 20);
   dprintf(1, "ready %d\\n", getpid());
   getchar();
 }
 """
 
 
-def test_a_process_with_many_threads_stays_within_its_limit(start_cluster, work):
+LATE_CHARGE = pytest.mark.open_bug("stack-tops-are-charged-late", "it was over at first", race=True)
+
+
+@pytest.mark.parametrize("first", ["threads", "heap"])
+@pytest.mark.parametrize("when", ["in the end", pytest.param("at once", marks=LATE_CHARGE)])
+def test_a_process_with_many_threads_stays_within_its_limit(start_cluster, work, first, when):
     """The check of the promises allows each process 2 MB beside its pages."""
     cluster = start_cluster(1, memory="16M", disk="none")
     build = ["gcc", "-pthread", "-xc", "-", "-o", work / "deep"]
     assert run(build, input=DEEP_THREADS).returncode == 0
-    job, pid = start_job(cluster, [work / "deep"])
+    job, pid = start_job(cluster, [work / "deep", first])
 
     def is_within_limit():
         resident = Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split()[0]
         return int(resident) * 1024 < 16 * MIB + 2_000_000
 
+    was_within_limit = is_within_limit()
     wait_for(is_within_limit, "the node's next look", 20)
     assert job.communicate(timeout=TIMEOUT) == ("", "")
+    assert was_within_limit or when == "in the end", "it was over at first"

@@ -644,14 +644,21 @@ class Job {
     for (int step = 0; step < 3; ++step) note(write(random_() % changing_cells(), random_()));
   }
 
+  // It counts if the page is shared both before and after. Zeros may be the kernel's one page.
+  void read_shared() {
+    const auto cell = first_shared(heap());
+    if (!cell) return;
+    const Entry entry = read(0, *cell);
+    note(entry);
+    note({.stamp = entry.stamp != 0 && first_shared(heap().subspan(*cell, 1)), .act = Act::share});
+  }
+
   // It mostly reads the heap that it has inherited, and changes it now and then.
   [[noreturn]] void work_in_pool() {
     const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
     while (now_us() < end) {
-      // The first round may evict all that the fork has shared.
-      const bool was_shared = is_shared(heap());
+      read_shared();
       start_threads(changing_cells(), 0);
-      note({.stamp = was_shared || is_shared(heap()), .act = Act::share});
       const uint64_t change = random_() % 16;
       if (change < 3) write_few();
       if (change == 3) discard();

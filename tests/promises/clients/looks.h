@@ -3,6 +3,7 @@
 // Ways to look at a cell other than by copying it.
 
 #include <fstream>
+#include <optional>
 
 #include "job_record.h"
 
@@ -49,8 +50,8 @@ inline uint64_t read_by_kernel(const Cell& cell, uint32_t number) {
   return exists ? stamp_of(seen, number) : kMissing;
 }
 
-// Whether another process maps any of the cells' resident pages too.
-inline bool is_shared(std::span<const Cell> cells) {
+// The first of these cells whose page is resident, and is mapped by another process too.
+inline std::optional<uint32_t> first_shared(std::span<const Cell> cells) {
   constexpr uint64_t kPage = 4096, kPresent = 1ULL << 63, kExclusive = 1ULL << 56;
   const uint64_t first = reinterpret_cast<uintptr_t>(cells.data()) / kPage;
   std::ifstream pages;
@@ -58,11 +59,11 @@ inline bool is_shared(std::span<const Cell> cells) {
   pages.open("/proc/self/pagemap");
   uint64_t entry = 0;
   pages.seekg(static_cast<std::streamoff>(first * sizeof entry));
-  for (uint64_t left = cells.size_bytes() / kPage; left > 0; --left) {
+  for (uint32_t cell = 0; cell < cells.size(); cell += kPage / sizeof(Cell)) {
     if (!pages.read(reinterpret_cast<char*>(&entry), sizeof entry)) break;
-    if ((entry & (kPresent | kExclusive)) == kPresent) return true;
+    if ((entry & (kPresent | kExclusive)) == kPresent) return cell;
   }
-  return false;
+  return std::nullopt;
 }
 
 // Whether a userfaultfd serves the cell's missing pages.
