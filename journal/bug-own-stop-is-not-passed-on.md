@@ -1,11 +1,21 @@
-# A command that stops itself leaves its shell waiting (open)
+# A command that stopped itself left its shell waiting
 
-`own-stop-is-not-passed-on` was found by the tester of jobs and connectors.
+`own-stop-is-not-passed-on` was found by the tester of jobs and connectors. **Fixed.**
 
-**How it shows.** In `pagelend run -- sh -c 'kill -STOP $$'` the command stops and `pagelend run` does not. So its parent hears of no stop, and a shell gives no prompt.
-After `suspend` in `pagelend run -- bash`, the stopped shell also keeps the terminal, so that neither Ctrl-Z nor Ctrl-C helps.
-The reverse fails too: Ctrl-Z stops `pagelend run` although the command ignores it, and the shell goes on beside the running job (`Supervisor::on_signal`).
+**How it showed.** In `pagelend run -- sh -c 'kill -STOP $$'` the command stopped and `pagelend run` did not. So its parent heard of no stop, and a shell gave no prompt.
+After `suspend` in `pagelend run -- bash`, the stopped shell also kept the terminal. The reverse failed too: Ctrl-Z stopped `pagelend run` although the command ignored it.
 
-**Cause.** `TerminalLoan::follow_command` (`src/launch/terminal.cc`) passes a stop on only if the command has a group of its own, and never SIGSTOP.
+**Cause.** `pagelend run` stopped for its own signals, and not for what became of the command. Only a command with a group and a terminal of its own was watched, and never for SIGSTOP.
 
-**Test.** `test_the_parent_hears_that_the_command_has_stopped_itself` in `test_own_stops.py`. The same command passes outside a job.
+**Fix.** The relay tells `pagelend run` of a stop that has lasted 0.15 s, and continues it when the command goes on or ends. So does the keeper when it ends the job.
+A signal of the terminal stops `pagelend run` at once only if the command neither catches nor ignores it. See `src/launch/stops.cc`.
+
+| Option that lost | Why |
+|---|---|
+| The relay sends SIGSTOP | That discards a SIGCONT which `pagelend run` has yet to pass on, and the job would stay stopped. |
+| `pagelend run` raises SIGSTOP | It cannot be blocked, so the command could go on between the last look and the stop. |
+| No delay | Every ending stops the job first, and a shell would report that. |
+
+**Cost.** The parent hears 0.15 s late, and of SIGTSTP whatever the signal was. In an orphaned group, which no shell watches, it hears nothing.
+
+**Tests.** `test_own_stops.py`.

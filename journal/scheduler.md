@@ -53,7 +53,7 @@ A report of over 512 silent nodes now has neither list, and a plan limits the 16
 - `RequeueExit=125` would requeue for ever, and also for a wrong option or a program's own 125. `pagelend run` knows that it ended the job, so it asks.
 - From 23.11 the plugin uses `spank_prepend_task_argv`. Before that it still writes to `S_JOB_ARGV`, for want of another way. It was compiled with the headers of each release from 23.02 to 26.11.
 
-**Open.** With `proctrack/linuxproc`, a job that is cancelled as it starts can leave its script's first child running: 3 of 84 did, at a load of over 100. That tracker loses any orphan. Presumably `pagelend run` widens the gap, as it passes the signal on only once the script runs.
+With `proctrack/linuxproc`, a job that was cancelled as it started [could leave its script's first child running](bug-cancelled-job-leaves-a-child.md).
 
 ## A site from the docs alone
 

@@ -11,6 +11,7 @@
 #include "heap/linux/datagrams.h"
 #include "launch/descendants.h"
 #include "launch/inheritance.h"
+#include "launch/stops.h"
 #include "os/descriptor_limit.h"
 #include "os/processes.h"
 
@@ -190,6 +191,8 @@ void Keeper::fail(const std::string& reason) {
   if (links_.run < 0) return;
   end_descendants_of(getpid(), {}, started_.relay);
   if (started_.relay != 0) kill(started_.relay, SIGKILL);
+  // It may have stopped with the command.
+  send_signal(links_.run_process, SIGCONT);
 }
 
 void Keeper::reap() {

@@ -13,6 +13,7 @@
 #include "heap/linux/keeper_mark.h"
 #include "launch/descendants.h"
 #include "launch/inheritance.h"
+#include "launch/stops.h"
 #include "launch/terminal.h"
 #include "os/processes.h"
 #include "os/socket_pair.h"
@@ -77,7 +78,8 @@ bool is_slurms_task(pid_t run) {
 
 }  // namespace
 
-/// `pagelend run` has had a signal. The answer is whether the relay has had it too.
+/// `pagelend run` has had a signal. The answer is whether the relay has had it too. The number 0
+/// lets the command start, and has no answer.
 struct Relay::Question {
   int number;
   pid_t sender;
@@ -88,8 +90,9 @@ struct Relay::Question {
 /// The relay's own side.
 class Relay::Process {
  public:
-  Process(int socket, const SignalCopies& copies, pid_t run, pid_t command)
+  Process(int socket, const SignalCopies& copies, pid_t run, pid_t command, Fd gate)
       : socket_(socket),
+        gate_(std::move(gate)),
         copies_(copies),
         run_(run),
         command_(command),
@@ -98,17 +101,20 @@ class Relay::Process {
   void follow_command(const Fd& keeper, const std::array<Fd, 2>& lifeline) {
     TerminalLoan terminal(command_, run_leads_);
     close_all_but({socket_, copies_.answers(), terminal.fd(), keeper.get(), lifeline[0].get(),
-                   lifeline[1].get()});
+                   lifeline[1].get(), gate_.get()});
     // Only now is there surely room for these.
     const Fd command = open_process(command_);
     Fd run = open_process(run_);
     if (!run && errno == ESRCH) anchor_group();
+    StopWatch stops(command_, run_);
     for (;;) {
-      std::array<pollfd, 4> ready{{{command.get(), POLLIN},
+      std::array<pollfd, 5> ready{{{command.get(), POLLIN},
                                    {socket_, POLLIN},
                                    {keeper.get(), POLLIN},
-                                   {run.get(), POLLIN}}};
-      poll(ready.data(), ready.size(), terminal.fd() >= 0 ? kLookMilliseconds : -1);
+                                   {run.get(), POLLIN},
+                                   {stops.fd(), POLLIN}}};
+      poll(ready.data(), ready.size(),
+           terminal.fd() >= 0 || stops.is_undecided() ? kLookMilliseconds : -1);
       if (ready[2].revents != 0 || ready[3].revents != 0) {
         run = Fd();
         anchor_group();
@@ -122,6 +128,7 @@ class Relay::Process {
       if (ready[0].revents != 0) return;
       if (ready[1].revents != 0) answer(terminal);
       terminal.follow_command();
+      stops.follow_command();
     }
   }
 
@@ -139,6 +146,7 @@ class Relay::Process {
       socket_ = -1;
       return;
     }
+    if (question.number == 0) return void(gate_ = Fd());
     const timespec patience = question.is_owed ? kSweepTime : timespec{};
     const bool to_group = take_signal_of(question.number, question.sender, patience);
     // A command in our group has had the signal either way.
@@ -165,6 +173,8 @@ class Relay::Process {
   }
 
   int socket_;
+  /// The command starts once it is closed.
+  Fd gate_;
   const SignalCopies& copies_;
   pid_t keeper_ = getppid();
   pid_t run_;
@@ -178,6 +188,7 @@ Relay::Relay() : lifeline_(make_pipe()), run_(getpid()) {
 
 Relay::Started Relay::start(const std::function<void()>& become_command) const {
   auto [reader, writer] = make_pipe();
+  auto [gate, gate_closer] = make_pipe();
   const Fd keeper = open_process(getpid());
   must(keeper.get(), "pidfd_open");
   const pid_t relay = must(fork(), "cannot start a process");
@@ -185,32 +196,43 @@ Relay::Started Relay::start(const std::function<void()>& become_command) const {
   pid_t command = -ESRCH;
   if (relay != 0) {
     writer = Fd();
+    gate_closer = Fd();
     std::ignore = read(reader.get(), &command, sizeof command);
     if (command > 0) return {relay, command};
     throw std::system_error(-command, std::generic_category(), "cannot start the command");
   }
-  const pid_t self = getpid();
-  send(theirs_.get(), &self, sizeof self, MSG_NOSIGNAL);
   prctl(PR_SET_NAME, pager::kRelayName);
   command = fork();
   if (command < 0) command = -errno;
   if (command == 0) {
     die_when_closed(lifeline_);
+    writer = Fd();
+    gate_closer = Fd();
+    char nothing = 0;
+    std::ignore = read(gate.get(), &nothing, 1);
     become_command();
   }
   // The command has missed what came before its start.
   drop_pending_signals();
+  const Started started{getpid(), std::max(command, 0)};
+  send(theirs_.get(), &started, sizeof started, MSG_NOSIGNAL);
   std::ignore = write(writer.get(), &command, sizeof command);
   if (command < 0) _exit(0);
   replace_arguments();
-  Process(theirs_.get(), copies_, run_, command).follow_command(keeper, lifeline_);
+  Process(theirs_.get(), copies_, run_, command, std::move(gate_closer))
+      .follow_command(keeper, lifeline_);
   if (is_slurms_task(run_)) stand_in_for_group(command);
   _exit(0);
 }
 
 void Relay::hear_greeting() {
-  recv(ours_.get(), &relay_, sizeof relay_, 0);
+  recv(ours_.get(), &started_, sizeof started_, 0);
   theirs_ = Fd();
+}
+
+void Relay::let_command_start() const {
+  const Question start{};
+  send(ours_.get(), &start, sizeof start, MSG_NOSIGNAL);
 }
 
 // The terminal signals the whole group, but for the hangup that it sends to a session's leader.
@@ -229,7 +251,7 @@ void Relay::pass_on(const signalfd_siginfo& signal) const {
 
 bool Relay::ask(const Question& question) const {
   return send(ours_.get(), &question, sizeof question, MSG_NOSIGNAL) > 0 &&
-         await_answer(ours_.get(), relay_);
+         await_answer(ours_.get(), pid());
 }
 
 }  // namespace pagelend

@@ -39,8 +39,11 @@ class Relay {
   int greeting() const { return is_ready() ? -1 : ours_.get(); }
   void hear_greeting();
   bool is_ready() const { return !theirs_; }
-  /// Zero before the greeting.
-  pid_t pid() const { return relay_; }
+  /// Both are zero before the greeting.
+  pid_t pid() const { return started_.relay; }
+  pid_t command() const { return started_.command; }
+  /// Until then it has every signal blocked, so that it can be given those that came before it.
+  void let_command_start() const;
   /// Returns once the command has had the signal, or the relay has gone.
   void pass_on(const signalfd_siginfo& signal) const;
 
@@ -56,7 +59,7 @@ class Relay {
   /// A pipe that closes once `pagelend run`, the keeper, the relay and the node have all let go.
   std::array<Fd, 2> lifeline_;
   pid_t run_;
-  pid_t relay_ = 0;
+  Started started_;
 };
 
 }  // namespace pagelend

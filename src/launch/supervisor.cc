@@ -17,6 +17,7 @@
 #include "launch/inheritance.h"
 #include "launch/keeper.h"
 #include "launch/last_signals.h"
+#include "launch/stops.h"
 #include "os/descriptor_limit.h"
 #include "os/processes.h"
 #include "os/socket_pair.h"
@@ -138,10 +139,7 @@ void Supervisor::follow_keeper(int signals, Census& census) {
              std::min<unsigned>(advice.milliseconds_to_next_look(), census.take(keeper_))));
     advice.look_if_due();
     if (ready[2].revents != 0) on_signal(signals);
-    if (ready[3].revents != 0) {
-      relay_.hear_greeting();
-      let_go_of_commands_descriptors();
-    }
+    if (ready[3].revents != 0) start_command(signals);
     if (const auto parcel = pager::receive_parcel(to_keeper_.get())) {
       on_keeper(*parcel);
     } else if (ready[0].revents != 0) {
@@ -177,24 +175,25 @@ bool Supervisor::is_in_doubt() const {
          pager::is_marked_as_leasing(parked_files_.get());
 }
 
-void Supervisor::on_signal(int signals) {
+// A script that is cancelled as it starts must not get as far as starting a child.
+void Supervisor::start_command(int signals) {
+  relay_.hear_greeting();
+  let_go_of_commands_descriptors();
+  for (int count = 0; count < NSIG && on_signal(signals);) ++count;
+  relay_.let_command_start();
+}
+
+bool Supervisor::on_signal(int signals) {
   signalfd_siginfo signal{};
-  if (read(signals, &signal, sizeof signal) != sizeof signal) return;
+  if (read(signals, &signal, sizeof signal) != sizeof signal) return false;
   const auto number = static_cast<int>(signal.ssi_signo);
-  relay_.pass_on(signal);
+  const bool is_notice = number == stop_notice() && std::cmp_equal(signal.ssi_pid, relay_.pid());
+  if (!is_notice) relay_.pass_on(signal);
   // It may have been stopped with our process group, just as it left that.
   if (number == SIGCONT) kill(keeper_, SIGCONT);
-  sigset_t pending;
-  sigpending(&pending);
-  const bool continued = sigismember(&pending, SIGCONT) != 0;
-  if (!continued && (number == SIGTSTP || number == SIGTTIN || number == SIGTTOU)) {
-    sigset_t stop;
-    sigemptyset(&stop);
-    sigaddset(&stop, number);
-    (void)raise(number);
-    sigprocmask(SIG_UNBLOCK, &stop, nullptr);
-    sigprocmask(SIG_BLOCK, &stop, nullptr);
-  }
+  if (is_notice ? ending_.failure.empty() : number != stop_notice())
+    stop_with(relay_.command(), number);
+  return true;
 }
 
 }  // namespace pagelend

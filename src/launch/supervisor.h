@@ -49,7 +49,9 @@ class Supervisor {
  private:
   void follow_keeper(int signals, Census& census);
   void on_keeper(const pager::Parcel& parcel);
-  void on_signal(int signals);
+  void start_command(int signals);
+  /// False if none is pending.
+  bool on_signal(int signals);
   /// A success that the node has yet to confirm, since a paged file may have changed.
   bool is_in_doubt() const;
 

@@ -45,7 +45,9 @@ void TerminalLoan::follow_command() {
 }
 
 void TerminalLoan::before_continuing() {
-  if (std::exchange(is_stopped_, false)) lend(getpgid(command_));
+  const pid_t group = getpgid(command_);
+  if (std::exchange(is_stopped_, false) || (group != getpgrp() && is_stopped(command_)))
+    lend(group);
 }
 
 bool TerminalLoan::lend(pid_t group) {

@@ -91,6 +91,18 @@ def test_a_command_in_its_own_group_is_not_left_stopped_by_a_short_stop(listen):
         assert set(heard(job)) == {signal.SIGCONT}
 
 
+def test_a_signal_from_before_the_start_is_there_when_the_command_starts(cluster):
+    """Otherwise a script that is cancelled as it starts has the time to start a child."""
+    pends = (
+        "import os, signal, sys; signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM]);"
+        "os.kill(os.getpid(), signal.SIGTERM); os.execv(sys.argv[1], sys.argv[1:])"
+    )
+    command = cluster.job(0, ["grep", "ShdPnd", "/proc/self/status"])
+    for _ in range(5):
+        said = subprocess.check_output(["/usr/bin/python3", "-c", pends, *command], timeout=TIMEOUT)
+        assert int(said.split()[1], 16) == 1 << (signal.SIGTERM - 1)
+
+
 def test_the_job_is_ended_with_its_relay(listen):
     job, pid = listen()
     assert "pagelend" not in Path(f"/proc/{parent_of(pid)}/cmdline").read_text()
