@@ -1,6 +1,6 @@
 # Peak counts one task
 
-**Open.** Found by the tester of Slurm. Runs that showed it: 3 of 3, control 0 of 2.
+**Fixed.** Found by the tester of Slurm. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A job's `peak` is that of one task, if its tasks free their memory before the first of them ends.
 
@@ -10,6 +10,8 @@ Three tasks on one node each hold 120M at the same time, and then do something s
 
 **Cause,** from reading the code of 0.4.0: src/admin/accounts.cc:19 adds to a finished task's peak what the others have at that moment.
 
-**A possible fix,** not yet tried: keep a running sum of touched pages for each Slurm job, and its peak, as Allowance does for borrowed pages. CONTROL=1 lets the tasks end one by one, each with its memory in use.
+**Fix.** The node keeps a running sum of the touched pages of each Slurm job, and its peak. The older estimate stays as a floor, since that peak does not outlast a daemon.
 
-**Test.** `tests/bugs/slurm/peak-counts-one-task.py` is expected to fail.
+**Cost.** One more addition for each page that is first touched.
+
+**Test.** `test_the_peak_has_what_the_tasks_held_together_and_have_freed` had a peak of 96M for two tasks of 90 MiB.

@@ -1,4 +1,4 @@
-# `--mem-per-cpu` is refused where Slurm rounds the CPUs up
+# `--mem-per-cpu` was refused where Slurm rounds the CPUs up
 
 `whole-cores-are-refused` was found by the tester of clients. It broke L1. By the code, 0.4.0 has it too.
 
@@ -9,6 +9,9 @@ So does `--exclusive --mem-per-cpu=500M`.
 
 **Fix.** With `--exclusive` it counts the node's CPUs. It cannot see a core's threads. So a job that fits only if its odd number of CPUs is not rounded up asks for the same memory by the node, which is right on either kind of core.
 
-**Left.** That [broke `salloc`](bug-filter-breaks-jobs-that-fit.md), so only scripts ask by the node. `srun -N1 -n3 --mem-per-cpu=450M` is still refused, and `test_a_job_without_a_script_runs_on_an_odd_number_of_threads` expects that.
+**Without a script.** That [broke `salloc`](bug-filter-breaks-jobs-that-fit.md), so at first only scripts asked by the node. Now [its steps are told their part too](bug-steps-of-a-borrower-wait-for-each-other.md), and the plugin tells the filter so.
+A login node with the plugin of 0.4.0 does not, and its requests are refused as before.
 
-**Test.** `test_a_job_of_one_task_is_taken_whatever_its_memory`.
+**Left.** So is a component of a heterogeneous `srun` or `salloc`. Such an `srun` takes whatever memory comes back as one CPU's, in Slurm 22.05. `test_a_component_runs_on_an_odd_number_of_threads` is expected to fail.
+
+**Tests.** `test_a_job_of_one_task_is_taken_whatever_its_memory` and `test_a_job_without_a_script_runs_on_an_odd_number_of_threads`.

@@ -76,11 +76,30 @@ local function enough_of_range(job, all_tasks, nodes, node_cpus, tasks)
   return fewest_nodes(job, all_tasks, nodes, node_cpus / 2)
 end
 
-local function asked_borrow(job)
+local function said_by_plugin(job, pattern)
   for _, entry in pairs(job.spank_job_env or {}) do
-    local size = entry:match("PAGELEND_BORROW=(%d+[KMGT])$")
-    if size then return megabytes(size) end
+    local value = entry:match(pattern)
+    if value then return value end
   end
+end
+
+local function asked_borrow(job)
+  local size = said_by_plugin(job, "PAGELEND_BORROW=(%d+[KMGT])$")
+  return size and megabytes(size)
+end
+
+-- Whether the plugin can tell the job's steps their CPUs' part of a node's memory. A heterogeneous `srun` would
+-- take the whole for one CPU's.
+local function steps_divide_memory(job)
+  local is_component = (job.het_job_offset or slurm.NO_VAL) < slurm.NO_VAL
+  return job.script or not is_component and said_by_plugin(job, "PAGELEND_DIVIDES=1$")
+end
+
+-- Slurm does not show --overcommit. But such a job asks for one CPU on each node, and gets the memory of one task there.
+local function tasks_with_own_cpus(job, nodes)
+  local all_tasks = count(job.num_tasks, slurm.NO_VAL)
+  local is_overcommitted = all_tasks and job.min_cpus == (nodes or 1) and job.min_cpus < all_tasks
+  if not is_overcommitted or count(job.ntasks_per_node, slurm.NO_VAL16) then return all_tasks end
 end
 
 local function with_licences(others, ours)
@@ -111,18 +130,19 @@ local function fits_only_unrounded(job, memory, node)
 end
 
 -- Slurm gives no memory for a thread that the job does without. Several CPUs would then take more cores, so they
--- ask by the node. That takes a script, since no other job's steps can be told their part.
+-- ask by the node.
 local function keep_unrounded(job, memory, tasks, all_tasks, nodes)
   if memory == job.min_mem_per_cpu and (count(job.threads_per_core, slurm.NO_VAL16) or 1) == 1 then
     job.threads_per_core = 1
-  elseif job.script and (tasks >= (all_tasks or 1) or divides(tasks, all_tasks, nodes)) then
+  elseif steps_divide_memory(job) and (tasks >= (all_tasks or 1) or divides(tasks, all_tasks, nodes)) then
     ask_for_each_node(job, memory, tasks, all_tasks, nodes)
   end
 end
 
 function pagelend.submit(job, partitions, site)
   local node, node_cpus = node_size(job, partitions, site.nodes)
-  local all_tasks, nodes = count(job.num_tasks, slurm.NO_VAL), count(job.min_nodes, slurm.NO_VAL)
+  local nodes = count(job.min_nodes, slurm.NO_VAL)
+  local all_tasks = tasks_with_own_cpus(job, nodes)
   local memory, tasks = asked_memory(job, all_tasks, nodes, node_cpus)
   local borrow = asked_borrow(job)
   if not node then return slurm.SUCCESS end

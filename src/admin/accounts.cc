@@ -15,13 +15,14 @@ bool is_of(const Account& account, const JobFacts& job) {
 
 bool counts(const JobFacts& job) { return !job.slurm_id.empty() && job.has_overflowed; }
 
-// Steps need not have their peaks at the same time, so the others count as they are now.
+// The steps' joint peak does not outlast a daemon, as each one's own does. They need not have
+// those at the same time, so the others count as they are now.
 void add(Account& account, const JobFacts& job, std::span<const JobFacts> running) {
   uint64_t together = job.peak_bytes;
   for (const JobFacts& other : running) {
     if (&other != &job && is_of(account, other)) together += other.touched_bytes;
   }
-  account.peak_bytes = std::max(account.peak_bytes, together);
+  account.peak_bytes = std::max({account.peak_bytes, together, job.slurm_peak_bytes});
   account.borrowed_bytes = std::max(account.borrowed_bytes, job.slurm_borrowed_bytes);
   account.lost_us += job.lost_us;
 }

@@ -34,7 +34,8 @@ struct JobFacts {
   /// The rest is not in its JSON. These are the highest of touched_bytes and lent_bytes.
   uint64_t peak_bytes = 0;
   uint64_t borrowed_bytes = 0;
-  /// The latter, for all steps of its Slurm job.
+  /// The same, for all steps of its Slurm job.
+  uint64_t slurm_peak_bytes = 0;
   uint64_t slurm_borrowed_bytes = 0;
   uint64_t lost_us = 0;
   bool has_overflowed = false;

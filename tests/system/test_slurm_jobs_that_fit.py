@@ -57,12 +57,41 @@ def test_tasks_may_share_a_cpu(slurm, partition):
     slurm.submit(*options.split(), "--wrap", "true")
 
 
-COUNTED = pytest.mark.open_bug("filter-breaks-jobs-that-fit", "pagelend:4800")
-
-
-@pytest.mark.parametrize("partition", ["all", pytest.param("paged", marks=COUNTED)])
+@partitions
 def test_tasks_that_share_a_cpu_borrow_nothing(slurm, partition):
     options = f"-p {partition} -N1 -n8 --overcommit --mem-per-cpu=600M"
     job = slurm.submit(*options.split(), "--wrap", "srun true")
     assert "pagelend" not in slurm.show(job, "Licenses")
     wait_for(lambda: slurm.show(job, "State") == "COMPLETED", "the job's end", 120)
+
+
+@pytest.mark.parametrize(("nodes", "licences"), [("", 1500), ("-N2", 3000)])
+def test_tasks_that_share_a_cpu_borrow_for_one(slurm, nodes, licences):
+    options = f"{nodes} -n8 --overcommit --mem-per-cpu=1500M"
+    job = slurm.submit(*options.split(), "--wrap", "srun true")
+    wait_for(lambda: slurm.show(job, "State") == "COMPLETED", "the job's end", 120)
+    assert slurm.show(job, "Licenses") == f"pagelend:{licences}"
+    assert slurm.show(job, "NumNodes") == str(licences // 1500)
+
+
+@pytest.mark.parametrize(
+    ("memory", "part"), [("--mem-per-cpu=400M", "mem=250M"), ("--mem=1600M", "mem=1000M")]
+)
+def test_a_borrowers_step_under_salloc_takes_what_it_would_in_a_plain_job(slurm, memory, part):
+    options = f"-p paged -N1 -n4 {memory} srun -n1 --exact"
+    done = slurm.call("salloc", *options.split(), "sh", "-c", "scontrol show step $SLURM_JOB_ID.0")
+    assert part in done.stdout, done
+
+
+def test_a_heterogeneous_allocation_that_borrows_starts_a_step(slurm):
+    options = "-p paged --mem-per-cpu=1500M : -p paged --mem-per-cpu=450M"
+    done = slurm.call("salloc", *options.split(), "sh", "-c", "srun echo a : echo b")
+    assert sorted(done.stdout.split()) == ["a", "b"], done.stderr
+
+
+@pytest.mark.open_bug("filter-breaks-jobs-that-fit", "pagelend:2400")
+def test_a_hint_about_threads_costs_no_licences_where_cores_have_one(slurm):
+    job = slurm.submit("-n4", "--hint=nomultithread", "--mem=1200M", "--wrap", "true")
+    wait_for(lambda: slurm.show(job, "State") == "COMPLETED", "the job's end", 120)
+    assert slurm.show(job, "NumNodes") == "1"
+    assert slurm.show(job, "Licenses") == "pagelend:1200"

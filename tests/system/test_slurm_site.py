@@ -381,3 +381,22 @@ def test_a_task_that_is_not_paged_keeps_its_jobs_limit_without_its_variables(slu
     done = slurm.call("env", "PAGELEND_SLURM=off", *step, *inner)
     assert done.returncode == 0, done.stderr
     assert limit_in(slurm, "limit.json") == MIB
+
+
+def test_the_peak_has_what_the_tasks_held_together_and_have_freed(slurm):
+    (slurm.work / "holds.py").write_text(
+        """import glob, os, time
+def meet(name):
+    open(f"{name}.{os.environ['SLURM_PROCID']}", "w").close()
+    while len(glob.glob(f"{name}.*")) < 2:
+        time.sleep(0.05)
+held = os.urandom(90 << 20)
+meet("held")
+del held
+meet("freed")
+"""
+    )
+    job = slurm.submit("-N1", "-n2", "--mem=250M", "--wrap", "srun /usr/bin/python3 holds.py")
+    await_state(slurm, job, "COMPLETED")
+    peak = int(re.search(r"peak=(\d+)M", slurm.show(job, "Admin_Comment"))[1])
+    assert 170 <= peak < 260

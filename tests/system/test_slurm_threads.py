@@ -22,19 +22,24 @@ def test_a_job_of_one_task_is_taken_whatever_its_memory(slurm, options):
     slurm.submit(*options.split(), "--wrap", "true")
 
 
-REFUSED = pytest.mark.open_bug("whole-cores-are-refused", "configuration is not available")
-
-
 @pytest.mark.parametrize(
     "command",
     [
         "srun -p paged --mem-per-cpu=1G",
         "salloc -p paged --mem-per-cpu=1G srun",
-        pytest.param("srun -p paged -N1 -n3 --mem-per-cpu=450M", marks=REFUSED),
+        "srun -p paged -N1 -n3 --mem-per-cpu=450M",
+        "salloc -p paged -N1 -n3 --mem-per-cpu=450M srun",
     ],
 )
 def test_a_job_without_a_script_runs_on_an_odd_number_of_threads(slurm, command):
     done = slurm.call(*command.split(), "echo", "ran")
+    assert "ran" in done.stdout, done.stderr
+
+
+@pytest.mark.open_bug("whole-cores-are-refused", "configuration is not available")
+def test_a_component_runs_on_an_odd_number_of_threads(slurm):
+    options = "-p paged -N1 -n3 --mem-per-cpu=450M : -p paged --mem-per-cpu=100M"
+    done = slurm.call("salloc", *options.split(), "echo", "ran")
     assert "ran" in done.stdout, done.stderr
 
 

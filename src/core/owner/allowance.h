@@ -5,6 +5,8 @@
 #include <memory>
 #include <optional>
 
+#include "core/base/tally.h"
+
 namespace pagelend {
 
 /// The most that some sets may keep on lenders together: those of one job, or of all that belong to
@@ -60,6 +62,8 @@ struct Allowance {
   size_t limit = kUnlimited;
   size_t used = 0;
   size_t peak = 0;
+  /// In that of a Slurm job: the pages that its steps have touched, wherever those are.
+  Tally touched;
   /// It counts the same pages, and others'. Set it before any is counted.
   std::shared_ptr<Allowance> outer;
 };

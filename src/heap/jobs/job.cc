@@ -104,6 +104,7 @@ void Job::keep_terms(const kept::Terms& terms, const Allowance& allowed) {
   terms_ = {record_.id(), terms};
   parts_.allowance.limit = allowed.limit;
   parts_.allowance.outer = allowed.outer;
+  if (allowed.outer) parts_.status.count_touched_in({allowed.outer, &allowed.outer->touched});
   facts_.is_licensed = terms.is_licensed != 0;
 }
 
@@ -157,6 +158,7 @@ const JobFacts& Job::facts() {
   const Allowance& allowance = parts_.allowance;
   facts_.peak_bytes = history_.peaks().touched_pages * kPageBytes;
   facts_.borrowed_bytes = allowance.peak * kPageBytes;
+  facts_.slurm_peak_bytes = allowance.outer ? allowance.outer->touched.peak * kPageBytes : 0;
   facts_.slurm_borrowed_bytes =
       std::max(allowance.peak, allowance.outer ? allowance.outer->peak : 0) * kPageBytes;
   facts_.lost_us = timeline_.lost() / 1us;

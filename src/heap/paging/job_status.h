@@ -1,10 +1,12 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <set>
 #include <string>
 
 #include "agent/protocol.h"
+#include "core/base/tally.h"
 #include "heap/paging/counters.h"
 #include "heap/paging/refaults.h"
 #include "restart/kept/record.h"
@@ -18,6 +20,9 @@ class JobStatus {
   JobStatus(PagingCounters& node_counters, std::function<void(const std::string& reason)> fail,
             kept::Id record = kept::kNobody)
       : node_counters_(node_counters), fail_(std::move(fail)), record_(record) {}
+  JobStatus(const JobStatus&) = delete;
+  JobStatus& operator=(const JobStatus&) = delete;
+  ~JobStatus() { count_touched_in(nullptr); }
 
   void fail(const std::string& reason) const { fail_(reason); }
 
@@ -51,11 +56,18 @@ class JobStatus {
 
   /// Touched pages are those that would be resident with unlimited memory.
   void add_touched(ptrdiff_t pages) {
-    touched_pages_ += static_cast<size_t>(pages);
-    peak_touched_pages_ = std::max(peak_touched_pages_, touched_pages_);
+    touched_.add(pages);
+    if (joint_touched_) joint_touched_->add(pages);
   }
-  size_t touched_pages() const { return touched_pages_; }
-  size_t peak_touched_pages() const { return peak_touched_pages_; }
+  size_t touched_pages() const { return touched_.now; }
+  size_t peak_touched_pages() const { return touched_.peak; }
+  /// They also count in `joint` from now on, unless that is null.
+  void count_touched_in(std::shared_ptr<Tally> joint) {
+    const auto pages = static_cast<ptrdiff_t>(touched_.now);
+    if (joint_touched_) joint_touched_->add(-pages);
+    joint_touched_ = std::move(joint);
+    if (joint_touched_) joint_touched_->add(pages);
+  }
   Refaults refaults;
 
   /// Stuck pages are those of processes that are resting because none could be evicted.
@@ -72,8 +84,8 @@ class JobStatus {
   kept::Id record_;
   PagingCounters counters_;
   std::set<std::string> notes_;
-  size_t touched_pages_ = 0;
-  size_t peak_touched_pages_ = 0;
+  Tally touched_;
+  std::shared_ptr<Tally> joint_touched_;
   size_t stuck_pages_ = 0;
 };
 

@@ -18,7 +18,8 @@ inline constexpr const char* kRestartsVariable = "PAGELEND_SLURM_RESTARTS";
 /// The numbers from here on stand for the batch script and Slurm's other own steps.
 inline constexpr unsigned kFirstSpecialStep = 0xfffffff0;
 
-/// The submit filter sets it if it has made memory for each CPU into memory for each node.
+/// The job has asked for memory for each CPU, and may have got it for each node. The submit filter
+/// sets it for a script, and the plugin for the command of `salloc`.
 inline constexpr const char* kPerCpuVariable = "PAGELEND_SLURM_PER_CPU";
 /// What the task's whole job has on this node, in megabytes.
 inline constexpr const char* kMemoryVariable = "PAGELEND_SLURM_MEMORY";

@@ -13,6 +13,7 @@
 #include <csignal>
 #include <cstring>
 #include <filesystem>
+#include <fstream>
 #include <map>
 #include <optional>
 #include <span>
@@ -66,7 +67,9 @@ Number item(spank_t spank, spank_item_t which) {
   return number;
 }
 
+// Away from the nodes, the job's variables are those of Slurm's command itself.
 std::string job_variable(spank_t spank, const char* name) {
+  if (spank_context() != S_CTX_REMOTE) return std::getenv(name) != nullptr ? std::getenv(name) : "";
   std::array<char, 4096> value{};
   return spank_getenv(spank, name, value.data(), value.size()) == ESPANK_SUCCESS ? value.data()
                                                                                  : "";
@@ -81,6 +84,8 @@ std::vector<std::string> split(const std::string& list) {
 
 // A job inherits the variables of the job that has submitted it, so an empty value removes one.
 void tell_task(spank_t spank, const std::string& name, const std::string& value) {
+  if (spank_context() != S_CTX_REMOTE)
+    return void(value.empty() ? unsetenv(name.c_str()) : setenv(name.c_str(), value.c_str(), 1));
   value.empty() ? spank_unsetenv(spank, name.c_str())
                 : spank_setenv(spank, name.c_str(), value.c_str(), 1);
 }
@@ -225,16 +230,21 @@ void tell_memory_per_cpu(spank_t spank, uint64_t node_megabytes, const std::stri
   tell_task(spank, "SLURM_MEM_PER_CPU" + suffix, std::to_string(node_megabytes / cpus));
 }
 
-// By this variable, each `srun` of the script takes its CPUs' part of the memory, and not all of
+// By this variable, each `srun` of the job takes its CPUs' part of the memory, and not all of
 // it. The filter cannot ask for that, since it does not know how many CPUs Slurm will give the job.
 void divide_memory_among_cpus(spank_t spank) {
   const auto number = [&](const std::string& name) {
     return std::strtoull(job_variable(spank, name.c_str()).c_str(), nullptr, 10);
   };
+  const bool is_script = spank_context() == S_CTX_REMOTE;
   if (number(slurm::kPerCpuVariable) != 0) {
     tell_task(spank, slurm::kPerCpuVariable, "");
-    tell_memory_per_cpu(spank, item<uint64_t>(spank, S_JOB_ALLOC_MEM), "");
-  } else if (number("SLURM_MEM_PER_CPU_HET_GROUP_0") == 0) {
+    if (is_script) {
+      tell_memory_per_cpu(spank, item<uint64_t>(spank, S_JOB_ALLOC_MEM), "");
+    } else if (number("SLURM_MEM_PER_NODE") != 0 && number("SLURM_MEM_PER_CPU") == 0) {
+      tell_memory_per_cpu(spank, number("SLURM_MEM_PER_NODE"), "");
+    }
+  } else if (!is_script || number("SLURM_MEM_PER_CPU_HET_GROUP_0") == 0) {
     return;
   }
   // `srun` refuses components of both kinds, and only the first one's mark reaches the script.
@@ -245,6 +255,27 @@ void divide_memory_among_cpus(spank_t spank) {
         tell_memory_per_cpu(spank, megabytes, suffix);
     }
   }
+}
+
+// Slurm shows a plugin no options but its own. A later one may be the command's.
+bool asks_for_memory_per_cpu() {
+  std::ifstream words("/proc/self/cmdline");
+  for (std::string word; std::getline(words, word, '\0') && word != "--";) {
+    if (word == "--mem" || word.starts_with("--mem=")) return false;
+    if (word.starts_with("--mem-per-c")) return true;
+  }
+  return false;
+}
+
+// The filter cannot reach the variables of `salloc`, so each `srun` there mends its own.
+void prepare_request(spank_t spank) {
+  if (!step().asked.empty())
+    spank_job_control_setenv(spank, "PAGELEND_BORROW", step().asked.c_str(), 1);
+  const bool is_per_cpu = asks_for_memory_per_cpu();
+  const bool is_salloc = std::string_view(program_invocation_short_name) == "salloc";
+  tell_task(spank, slurm::kPerCpuVariable, is_per_cpu && is_salloc ? "1" : "");
+  if (is_per_cpu && (is_salloc || spank_context() == S_CTX_LOCAL))
+    spank_job_control_setenv(spank, "PAGELEND_DIVIDES", "1", 1);
 }
 
 const char* why_out_of_reach(spank_t spank, std::string_view first_word) {
@@ -268,6 +299,8 @@ void put_first(spank_t spank, const char* program, [[maybe_unused]] char** words
 }  // namespace
 
 int slurm_spank_init(spank_t spank, int /*setting_count*/, char** /*settings*/) {
+  // `srun` has yet to read its variables.
+  if (spank_context() == S_CTX_LOCAL) divide_memory_among_cpus(spank);
   spank_option borrow{
       .name = const_cast<char*>("borrow"),
       .arginfo = const_cast<char*>("SIZE"),
@@ -280,8 +313,7 @@ int slurm_spank_init(spank_t spank, int /*setting_count*/, char** /*settings*/) 
 // On a node, Slurm calls this as root, once for each step.
 int slurm_spank_init_post_opt(spank_t spank, int setting_count, char** settings) {
   if (spank_context() != S_CTX_REMOTE) {
-    if (!step().asked.empty())
-      spank_job_control_setenv(spank, "PAGELEND_BORROW", step().asked.c_str(), 1);
+    prepare_request(spank);
     return ESPANK_SUCCESS;
   }
   const std::string listed = settings_for(Settings(settings, setting_count))["PARTITIONS"];
