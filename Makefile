@@ -7,7 +7,7 @@ NEED := scripts/install-packages.sh
 # in an emulated guest, since turning kernel swap on would change this machine.
 IN_GUEST ?= $(shell dpkg --compare-versions $$(uname -r | cut -d- -f1) lt 6.8 && echo yes)
 
-.PHONY: build everything demo bench test sanitize fuzz lint package rpm test-kernel clean
+.PHONY: build everything demo bench test sanitize fuzz lint package rpm test-kernel test-upgrade clean
 
 build: build/build.ninja
 	cmake --build build --target pagelend pagelend-static
@@ -71,6 +71,10 @@ test-kernel: everything package
 	@$(NEED) kernel demo
 	tests/kernel/run.sh 6.12
 	tests/kernel/run.sh 6.1
+
+test-upgrade: build
+	@$(NEED) test
+	scripts/test-upgrade.sh
 
 clean:
 	rm -rf build

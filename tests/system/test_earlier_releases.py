@@ -1,42 +1,36 @@
 """What earlier releases stored opens whole. Each release wrote its own files in fixtures/."""
 
 import gzip
+import json
 import os
-import random
+import shutil
 import struct
+import subprocess
 
 import nbd
 import pytest
+from stored_site import (
+    NODES,
+    VOLUME_BYTES,
+    VOLUMES,
+    fixed_site,
+    unpack,
+    volume_content,
+    write_index,
+)
 from test_sharing import read_on, seal_of, shared
-from test_volumes import FIXTURES, MIB, PAGE, connect, listing
+from test_volumes import FIXTURES, connect, listing
 
 from pagelend.cluster import wait_for
 
-RELEASES = ("0.1.0", "0.2.0", "0.3.0")
-VOLUME_BYTES = 20 * MIB + 512
-
-
-def write_index(path):
-    """It repeats itself, so that its seal packs small."""
-    path.write_bytes(random.Random(1).randbytes(3 * PAGE) * 1000 + b"end")
-    return path
-
-
-def changes():
-    """The offset and the bytes of each write that was saved, before the node lost power.
-    Zeros were trimmed."""
-    draw = random.Random(1)
-    for number in range(300):
-        size = draw.choice((1, 512, PAGE, 3 * PAGE + 7, 100_000))
-        yield draw.randrange(VOLUME_BYTES - size), bytes([number % 16]) * size
-    yield VOLUME_BYTES - 3, b"end"
+RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
+# The first is the commit that brought strict volumes, and with them format version 2.
+SITES = ("cb768de3", "0.4.0")
 
 
 @pytest.mark.parametrize("release", RELEASES)
 def test_a_volume_opens_whole_and_takes_writes(cluster, release):
-    content = bytearray(VOLUME_BYTES)
-    for offset, data in changes():
-        content[offset : offset + len(data)] = data
+    content = volume_content()
     cluster.kill(0)
     stored = gzip.decompress((FIXTURES / f"{release}.volume.gz").read_bytes())
     (cluster.store_dir(0) / "v.volume").write_bytes(stored)
@@ -68,3 +62,74 @@ def test_a_seal_is_used_for_every_page(start_cluster, work, release):
         "all of the index to be shared",
         120,
     )
+
+
+@pytest.fixture
+def site(program, work):
+    with fixed_site(program, work) as site:
+        yield site
+
+
+def wait_for_state(site, name, state):
+    def has_it():
+        return site.listing()[name]["state"].startswith(state)
+
+    wait_for(has_it, f"volume {name} to be {state}", 120)
+
+
+def assert_refused(site, name):
+    wait_for_state(site, name, "outdated")
+    with pytest.raises(nbd.Error), connect(site.listing()[name]["uri"]):
+        pass
+
+
+@pytest.mark.parametrize("release", SITES)
+def test_a_sites_volumes_open_whole_on_the_word_of_their_witnesses(site, release):
+    """The files are copies, so both would be refused if the witnesses' notes were not read."""
+    unpack(site, release)
+    content = volume_content()
+    for word in (b"more", b"last"):
+        site.start_all()
+        for name in VOLUMES:
+            wait_for_state(site, name, "ok")
+            assert site.listing()[name]["strict"] == (name == "strict")
+            with connect(site.listing()[name]["uri"]) as client:
+                assert client.pread(VOLUME_BYTES, 0) == content
+                client.pwrite(word, 0, nbd.CMD_FLAG_FUA)
+        content[:4] = word
+        site.kill()
+
+
+@pytest.mark.parametrize("release", SITES)
+@pytest.mark.parametrize(
+    "name, forgotten",
+    [
+        ("ordinary", ["run0/last-commits"]),
+        ("ordinary", ["store*/witnessed"]),
+        ("strict", ["run0/last-commits", "store*/witnessed"]),
+    ],
+    ids=["witnessed", "last-commits", "witnessed-strictly"],
+)
+def test_each_kind_of_note_alone_has_an_older_copy_refused(site, release, name, forgotten):
+    unpack(site, release)
+    shutil.copy(site.dir / "older" / f"{name}.volume", site.dir / "store0")
+    for notes in [file for pattern in forgotten for file in site.dir.glob(pattern)]:
+        notes.unlink()
+    site.start_all()
+    assert_refused(site, name)
+
+
+def test_a_pin_is_loaded_and_can_be_removed(site, program, work):
+    def pinned_bytes():
+        indexes = json.loads(site.call(0, "status", "--json"))["shared"]
+        return sum(index["pinned_bytes"] for index in indexes)
+
+    index = write_index(work / "index")
+    subprocess.run([program, "seal", index], check=True)
+    unpack(site, "0.4.0")
+    for node in NODES:
+        site.configure(node, lend_when_busy=True)
+    site.start_all()
+    wait_for(lambda: pinned_bytes() >= index.stat().st_size, "all of it to be pinned", 120)
+    site.call(1, "preload", "--unpin", index)
+    assert (site.dir / "store0/pins").read_bytes() == b""
