@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <iostream>
 #include <thread>
 
 #include "config/config.h"
@@ -33,13 +34,21 @@ bool is_ours(const std::filesystem::path& folder) {
          });
 }
 
-/// A dead daemon's lock lasts until its holder has closed it, which takes milliseconds.
-constexpr Duration kMaxWaitForHolder = 10s;
+/// A dead daemon's lock lasts until its holder has closed it, which takes milliseconds. Beside a
+/// frozen store or a hung server it takes any time, and the jobs still need the next daemon.
+constexpr Duration kUsualWaitForHolder = 10s;
 
 // A process in another PID namespace has the number 0. Other threads may hang when the first has
 // gone, and the holder decides whether the lock must wait for those.
 bool is_dead(pid_t pid) {
   return pid > 0 && ((kill(pid, 0) != 0 && errno == ESRCH) || stat_of_thread(pid).state == 'Z');
+}
+
+// A daemon has blocked these signals, and does not read them yet.
+bool is_told_to_stop() {
+  sigset_t pending;
+  return sigpending(&pending) == 0 &&
+         (sigismember(&pending, SIGTERM) == 1 || sigismember(&pending, SIGINT) == 1);
 }
 
 std::optional<pid_t> living_claimant_of(const Fd& file) {
@@ -62,12 +71,19 @@ Fd claim_folder(const std::filesystem::path& folder, mode_t mode) {
   Fd file(must(open((folder / kLockFile).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600),
                "cannot write to {}", folder.native()));
   const struct flock whole{.l_type = F_WRLCK};
-  for (const Time deadline = Time::clock::now() + kMaxWaitForHolder;
-       fcntl(file.get(), F_SETLK, &whole) != 0; std::this_thread::sleep_for(1ms)) {
-    const std::optional<pid_t> claimant = living_claimant_of(file);
-    if (!claimant && Time::clock::now() < deadline) continue;
-    throw std::runtime_error(fmt::format("another node, process {}, is using {}",
-                                         claimant.value_or(0), folder.native()));
+  Time next_word = Time::clock::now() + kUsualWaitForHolder;
+  for (; fcntl(file.get(), F_SETLK, &whole) != 0; std::this_thread::sleep_for(1ms)) {
+    if (errno != EAGAIN && errno != EACCES) must(-1, "cannot lock {}", folder.native());
+    if (const std::optional<pid_t> claimant = living_claimant_of(file)) {
+      throw std::runtime_error(
+          fmt::format("another node, process {}, is using {}", *claimant, folder.native()));
+    }
+    if (is_told_to_stop())
+      throw std::runtime_error(fmt::format("the last daemon still has {}", folder.native()));
+    if (Time::clock::now() < next_word) continue;
+    std::cerr << "pagelend: waiting for the last daemon to let go of " + folder.native() +
+                     ": a disk or a file server holds it up\n";
+    next_word += 6 * kUsualWaitForHolder;
   }
   return file;
 }

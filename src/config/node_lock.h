@@ -14,7 +14,8 @@ inline constexpr const char* kWitnessedFile = "witnessed";
 inline constexpr const char* kPledgesFile = "witnessed-strictly";
 
 /// Creates a node's folder if need be, and keeps other daemons out of it for as long as the result
-/// is open in this process. Throws if another daemon has it, or it has some other use.
+/// is open in this process. Throws if another daemon has it, or it has some other use. Waits
+/// for one that has died.
 Fd claim_folder(const std::filesystem::path& folder, mode_t mode);
 
 /// The process that has claimed the folder, if there is one and the caller may know. Never call it
