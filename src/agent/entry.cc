@@ -7,6 +7,7 @@
 
 #include <utility>
 
+#include "agent/attaching/ancestors.h"
 #include "agent/attaching/apptainer.h"
 #include "agent/attaching/environment.h"
 #include "agent/attaching/identity.h"
@@ -204,6 +205,7 @@ void enter_job(int count, char** arguments, char** environment) {
   if (is_emulated()) return;
   int device = -1;
   if (!confirm_job(environment, device)) {
+    if (has_redirected_errors()) return;
     return say(
         {program, " is not paged: the job that its environment names is over, or elsewhere"});
   }

@@ -6,7 +6,9 @@ import subprocess
 import sys
 
 import pytest
-from pager_kit import TIMEOUT, copy_job_program, run_job
+from pager_kit import TIMEOUT, copy_job_program, run, run_job
+
+from pagelend.cluster import wait_for
 
 
 @pytest.fixture
@@ -31,6 +33,29 @@ os.execv("{static}", ["static"])
     done, _ = run_job(cluster, work, [sys.executable, "-c", script])
     assert (done.stdout, (work / "data").read_text()) == ("", "")
     assert f"{static} runs outside" in done.stderr
+
+
+@pytest.fixture
+def as_in_former_job(cluster, work):
+    """What starts a command with the environment of a job that is over."""
+    variables = run_job(cluster, work, ["env", "-0"])[0].stdout.rstrip("\0").split("\0")
+    wait_for(lambda: cluster.nodes()[0].get("jobs") == 0, "the job to be over", TIMEOUT)
+    return ["env", *variables]
+
+
+@pytest.mark.parametrize("way", ['exec "$@" 2>data', 'printf %s "$("$@" 2>&1)" >data'])
+def test_a_former_jobs_environment_puts_no_message_in_a_data_file(as_in_former_job, work, way):
+    script = "import os; heap = b'x' * (8 << 20); os.write(2, b'result')"
+    command = ["sh", "-c", way, "sh", *as_in_former_job, sys.executable, "-c", script]
+    run(command, cwd=work, check=True)
+    assert (work / "data").read_text() == "result"
+
+
+def test_a_former_jobs_environment_is_named_at_a_terminal(as_in_former_job):
+    screen, terminal = os.openpty()
+    with open(screen, "rb", 0) as shown, open(terminal, "wb") as errors:
+        subprocess.run([*as_in_former_job, "true"], stderr=errors, check=True, timeout=TIMEOUT)
+        assert select.select([shown], [], [], TIMEOUT)[0] and b"is not paged" in shown.read(999)
 
 
 KEEPS_SHARED = """
