@@ -1,6 +1,6 @@
 # An ordinary user's cluster ends every job
 
-**Open.** Found by the tester of the record. It breaks J2 and O7.
+**Open.** Found by the tester of the record. It breaks J2 and O7. 0.4.0 ends the same job with the same message.
 
 **How it showed.** [The manual](../docs/local-cluster.md) lets a user who can open `/dev/userfaultfd` start a local cluster. `cluster up` succeeds for such a user, but each job ends with status 125 and "the node cannot set up its userfaultfd". With `CAP_SYS_PTRACE` as well, the same cluster pages its jobs.
 

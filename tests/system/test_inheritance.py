@@ -43,16 +43,25 @@ int main(int count, char** words, char** environment) {
     assert "pagelend-agent" in done.stdout and "libm.so" in done.stdout
 
 
-LOOPS = pytest.mark.open_bug("preload-loop", "assert 1 == 0")
-
-
 @pytest.mark.parametrize(
-    "again", ["LD_PRELOAD= exec", pytest.param("exec env -u LD_PRELOAD", marks=LOOPS)]
+    "again", ["LD_PRELOAD= exec", "exec env -u LD_PRELOAD", "env LD_PRELOAD=", "exec env -i"]
 )
 def test_a_program_starts_anew_until_it_has_no_preload(cluster, work, again):
     script = '[ -z "$LD_PRELOAD" ] || { [ $1 -lt 9 ] && %s sh again $(($1 + 1)); }' % again
     (work / "again").write_text(script)
     assert run_job(cluster, work, ["sh", "again", 0])[0].returncode == 0
+
+
+@pytest.mark.parametrize("wanted", ["", "libm.so.6"])
+def test_a_script_that_starts_anew_through_env_is_still_paged(cluster, work, wanted):
+    script = f"""
+[ $1 -lt 9 ] || exit 1
+[ "$LD_PRELOAD" = "{wanted}" ] || exec env LD_PRELOAD={wanted} sh again $(($1 + 1))
+grep -c pagelend-agent /proc/$$/maps && grep -c pagelend-agent /proc/self/maps
+"""
+    (work / "again").write_text(script)
+    done, _ = run_job(cluster, work, ["sh", "again", 0])
+    assert (done.returncode, done.stderr) == (0, "")
 
 
 @pytest.mark.parametrize("wanted", [None, ""])

@@ -19,10 +19,14 @@ namespace {
 /// The job's seven, and the table's end.
 constexpr size_t kAddedEntries = 8;
 /// It covers names, prefixes, a passage's path, the run directory and the job's other values.
-constexpr size_t kAddedBytes = 736;
+constexpr size_t kAddedBytes = 760;
 
-/// It holds the identity of the program that is not to see the agent in LD_PRELOAD.
+/// It holds the identity of the program that is not to see the agent in LD_PRELOAD, if any. Then
+/// come a slash and the digest of the path for which the agent was last put back.
 constexpr const char* kUnseenVariable = "PAGELEND_UNSEEN_BY";
+constexpr const char* kAnyProgram = "*";
+/// As this program has inherited it.
+constinit uint64_t put_back_for = 0;
 /// A program may overwrite its environment, so this is a digest. Zero stands for none.
 constinit uint64_t other_libraries = 0;
 
@@ -39,6 +43,12 @@ FileIdentity own_program() {
   const FileIdentity identity = identity_of(static_cast<int>(file));
   sys(SYS_close, file);
   return identity;
+}
+
+// A program that has emptied the whole environment has nothing against the agent.
+bool preloads_the_same_again(char* const* environment) {
+  return (other_libraries != 0 || find_entry(environment, job::kTokenVariable) != nullptr) &&
+         digest_of(value_of(find_entry(environment, kPreload))) == other_libraries;
 }
 
 size_t count_of(char* const* environment) {
@@ -87,8 +97,10 @@ void look_at_preload(char** environment) {
   others.remove_prefix(std::strlen(agent_path()));
   other_libraries = digest_of(others);
   char* const unseen = find_entry(environment, kUnseenVariable);
-  const std::string_view program = value_of(unseen);
-  if (program.empty() || program != own_program().data()) return;
+  const std::string_view mark = value_of(unseen);
+  const std::string_view program(mark.data(), std::strcspn(mark.data(), "/"));
+  if (program != mark) std::from_chars(program.end() + 1, mark.end(), put_back_for, 16);
+  if (program.empty() || (program != kAnyProgram && program != own_program().data())) return;
   // The table keeps its length, since some runtimes look for the auxiliary vector behind it.
   if (others.empty()) {
     return std::replace(environment, environment + count_of(environment),
@@ -96,12 +108,6 @@ void look_at_preload(char** environment) {
   }
   others.remove_prefix(other_libraries == 0 ? others.size() : 1);
   std::fill(std::ranges::copy(others, value).out, end, '\0');
-}
-
-// A program that has emptied the whole environment has nothing against the agent.
-bool preloads_the_same_again(char* const* environment) {
-  return (other_libraries != 0 || find_entry(environment, job::kTokenVariable) != nullptr) &&
-         digest_of(value_of(find_entry(environment, kPreload))) == other_libraries;
 }
 
 size_t JobEnvironment::bytes_for(char* const* environment) {
@@ -135,10 +141,20 @@ void JobEnvironment::join(const char* agent, const char* others, const char* pre
     set(prefix, kIndexesVariable, {named_indexes()});
 }
 
-void JobEnvironment::join_unseen(const char* agent, const char* preload) {
+void JobEnvironment::rejoin(const char* agent, char* const* wanted, const char* path) {
+  const char* preload = find_entry(wanted, kPreload);
+  const char* others = value_of(find_entry(table_, kPreload));
+  if (std::strstr(value_of(preload), agent) != nullptr) return join(agent, others);
+  const uint64_t digest = digest_of(path);
+  const bool has_come_round = digest != 0 && digest == put_back_for;
+  const bool hides = has_come_round || preloads_the_same_again(wanted);
   // A second colon tells an empty variable from none.
-  join(agent, preload != nullptr && *value_of(preload) == '\0' ? ":" : value_of(preload));
-  set("", kUnseenVariable, {own_program().data()});
+  if (hides) others = preload != nullptr && *value_of(preload) == '\0' ? ":" : value_of(preload);
+  join(agent, others);
+  char text[24] = {};
+  std::to_chars(text, std::end(text) - 1, digest, 16);
+  const FileIdentity own = hides && !has_come_round ? own_program() : FileIdentity{};
+  set("", kUnseenVariable, {has_come_round ? kAnyProgram : own.data(), "/", text});
 }
 
 void JobEnvironment::mark_as_named() {

@@ -16,12 +16,12 @@ inline constexpr const char* kNamedVariable = "PAGELEND_UNPAGED";
 
 // Some programs set LD_PRELOAD and start themselves anew, until it has exactly that value. So one
 // that sets it to the libraries that it already has beside the agent gets it as it has asked.
-// Any other program still sees the agent there, since it may start the next by a raw call.
+// So does one that is started without the agent by its own descendant, such as `env -u`, after it
+// was itself started that way. Any other program still sees the agent there, since it may start the
+// next by a raw call.
 
 /// Call it when the program starts.
 void look_at_preload(char** environment);
-/// Whether the variable names just those libraries, and at least one.
-bool preloads_the_same_again(char* const* environment);
 
 /// A copy of an environment, in which the job's variables are set anew. It allocates nothing.
 class JobEnvironment {
@@ -35,9 +35,9 @@ class JobEnvironment {
   /// Sets the variables that make a program load `agent` and then `others`, and join the job.
   /// Their names start with `prefix`, of at most 16 letters. Call it once at most.
   void join(const char* agent, const char* others, const char* prefix = "");
-  /// The same, but whenever this very program starts again, it has just the entry `preload`, which
-  /// may be null.
-  void join_unseen(const char* agent, const char* preload);
+  /// The same for the program at `path`, if this is a copy of `wanted`. It notes which program is
+  /// to see LD_PRELOAD as it is there.
+  void rejoin(const char* agent, char* const* wanted, const char* path);
   void mark_as_named();
   char* const* entries() const { return table_; }
 

@@ -35,6 +35,12 @@ long execute(int folder, const char* path, char* const* arguments, char* const* 
   return result;
 }
 
+// The kernel answers a wild pointer with EFAULT.
+bool is_path(const char* path) {
+  const uintptr_t word = round_down(reinterpret_cast<uintptr_t>(path), sizeof(uint64_t));
+  return is_readable(reinterpret_cast<const uint64_t*>(word));
+}
+
 bool is_ready(char* const* environment, const char* agent) {
   return agent != nullptr && names_job(find_entry(environment, job::kTokenVariable)) &&
          find_entry(environment, kRunDirVariable) != nullptr &&
@@ -88,11 +94,7 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
   if (failed(memory)) return memory;
 
   JobEnvironment changed(environment, reinterpret_cast<void*>(memory));
-  if (agent != nullptr && preloads_the_same_again(environment)) {
-    changed.join_unseen(agent, find_entry(environment, kPreload));
-  } else if (agent != nullptr) {
-    changed.join(agent, value_of(find_entry(changed.entries(), kPreload)));
-  }
+  if (agent != nullptr) changed.rejoin(agent, environment, is_path(path) ? path : "");
   if (is_named) changed.mark_as_named();
   return execute(folder, path, arguments, changed.entries(), flags);
 }
