@@ -98,7 +98,7 @@ void look_at_preload(char** environment) {
   other_libraries = digest_of(others);
   char* const unseen = find_entry(environment, kUnseenVariable);
   const std::string_view mark = value_of(unseen);
-  const std::string_view program(mark.data(), std::strcspn(mark.data(), "/"));
+  const std::string_view program(mark.begin(), std::ranges::find(mark, '/'));
   if (program != mark) std::from_chars(program.end() + 1, mark.end(), put_back_for, 16);
   if (program.empty() || (program != kAnyProgram && program != own_program().data())) return;
   // The table keeps its length, since some runtimes look for the auxiliary vector behind it.
