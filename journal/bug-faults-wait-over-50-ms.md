@@ -2,7 +2,8 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KP6, open.** On the fleet, 2,739 faults waited over 50 ms before their disk read, for up to 320 ms. A late loop, and a deadline of 45 ms for servers' files. Four are unexplained. It has no test yet. See [at-size](at-size.md).
+**KP6, open.** On the fleet, 2,739 faults waited over 50 ms before their disk read, for up to 320 ms. A late loop, and a deadline of 45 ms for servers' files. Four are unexplained. See [at-size](at-size.md).
+Expected to fail: `test_a_fault_turns_to_a_file_server_in_time`. It is a weak detector: its longest waits were 47.8 to 51.3 ms, and one run of six passed 50. That was on a crowded machine, so it may have been a daemon without a core.
 
 **KP11, fixed** as far as it could be repeated. With no failure, a night had waits of 52 to 156 ms. See [large-night-tuning](large-night-tuning.md), [daemons-cpu](daemons-cpu.md).
 

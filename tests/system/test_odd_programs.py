@@ -64,7 +64,7 @@ static void* move_about(void* unused) {
 static void move_for_seconds(pthread_t* threads) {
   char* heap = filled(32 * kMiB);
   for (int i = 0; i < 4; ++i) assert(pthread_create(threads + i, 0, move_about, 0) == 0);
-  for (long end = time(0) + (getenv("PAGELEND_JOB") ? 6 : 0); time(0) < end;)
+  for (long end = time(0) + (getenv("PAGELEND_JOB") ? 10 : 0); time(0) < end;)
     check(heap + rand() % 32 * kMiB, 16 * kHalf);
   is_over = 1;
   for (int i = 0; i < 4; ++i) pthread_join(threads[i], 0);

@@ -6,18 +6,14 @@ from heap_job import heap_command, heap_job
 from pagelend.cluster import wait_for
 
 
-def test_nodes_are_divided_among_racks_and_pages_cross_the_uplinks(start_cluster):
-    """Which lenders get the pages depends on who answers in time. The simulator tests that."""
+def test_nodes_are_divided_among_racks_and_prefer_their_own(start_cluster):
     cluster = start_cluster(7, memory="32M", disk="none", racks=2, uplink=2.5)
     assert [node["rack"] for node in cluster.nodes()] == [0, 0, 0, 0, 1, 1, 1]
     with heap_job(cluster.job(0, heap_command(56))) as job:
         job.check()
-        wait_for(
-            lambda: any(
-                n["hosted_bytes"] + n["replica_bytes"] for n in cluster.nodes()[4:] if n["up"]
-            ),
-            "pages in the other rack",
-        )
+        hosted = [node["hosted_bytes"] for node in cluster.nodes()]
+        assert min(hosted[1:4]) > 0 and sum(hosted[:4]) > sum(hosted[4:]), hosted
+        wait_for(lambda: all(node["replica_bytes"] for node in cluster.nodes()[4:]), "mirrors")
 
 
 @pytest.mark.parametrize("options", [{"racks": 3}, {"uplink": 1}, {"racks": 0}])

@@ -47,3 +47,13 @@ def test_busy_jobs_keep_their_speed_beside_slow_ones(simulate, seeds, seconds):
         )
         lowest = min(json.loads(said.removeprefix("pagelend"))["slowest"][9:])
         assert lowest >= 0.8, f"a busy job dipped to {lowest:.0%}"
+
+
+@bug("pages-lack-protection", "they came from disk", race=True)
+def test_second_copies_outlive_a_rack_soon_after_a_job_has_filled_its_heap(built_program):
+    case = ["--gtest_also_run_disabled_tests", "--gtest_filter=*OutliveARackSoonAfter*/0"]
+    done = subprocess.run(
+        [built_program.parent / "sim_test", *case], capture_output=True, text=True
+    )
+    assert done.stdout.count(": Failure") <= 1, "it has broken another promise"
+    assert "[  PASSED  ] 1 test." in done.stdout, done.stdout

@@ -82,7 +82,7 @@ def report(slurm, name):
 
 
 def test_a_job_larger_than_a_node_borrows_the_rest_and_is_accounted_for(slurm, program):
-    job = slurm.submit("--mem=200M", "-L", "other", "-w", "n1", "--wrap", heap(120))
+    job = slurm.submit("--mem=200M", "-L", "other", "-w", "n1", "--wrap", heap(150))
     await_state(slurm, job, "COMPLETED")
     assert output(slurm, job).endswith("\nright\n")
     assert slurm.show(job, "MinMemory") == "120M"
@@ -90,7 +90,7 @@ def test_a_job_larger_than_a_node_borrows_the_rest_and_is_accounted_for(slurm, p
 
     figures = report(slurm, f"{job}.batch.0")
     peak, borrowed = figures["peak_touched_bytes"], figures["peak_borrowed_bytes"]
-    assert 120 * MIB < peak < 200 * MIB and 4 * MIB < borrowed <= 144 * MIB
+    assert 150 * MIB < peak < 200 * MIB and 4 * MIB < borrowed <= 144 * MIB
     assert figures["borrow_limit_bytes"] == 144 * MIB and figures["lost_s"] > 0
     account = (slurm.work / f"{job}.account").read_text()
     sizes = f"may_borrow=144M peak={peak // MIB}M borrowed={borrowed // MIB}M"
@@ -257,7 +257,7 @@ def test_a_script_and_its_step_share_the_jobs_memory(slurm):
     def resident():
         return [each["resident_bytes"] for each in slurm.site.nodes()[0].get("job_list", [])]
 
-    hold = shlex.join(heap_command(60))
+    hold = shlex.join(heap_command(90))
     inner = f"(until test -e go; do sleep 0.1; done; echo) | srun -u {hold} >step; echo"
     job = slurm.submit("--mem=120M", "--borrow=200M", "-w", "n0", "--wrap", f"({inner}) | {hold}")
     files = [slurm.work / "step", slurm.work / f"slurm-{job}.out"]
@@ -267,7 +267,7 @@ def test_a_script_and_its_step_share_the_jobs_memory(slurm):
     (slurm.work / "go").touch()
     await_state(slurm, job, "COMPLETED")
     assert all(each.endswith("\nright\n") for each in (files[0].read_text(), output(slurm, job)))
-    assert int(re.search(r"peak=(\d+)M", slurm.show(job, "Admin_Comment"))[1]) > 120
+    assert int(re.search(r"peak=(\d+)M", slurm.show(job, "Admin_Comment"))[1]) > 180
 
 
 def test_only_a_job_that_pagelend_has_ended_is_requeued(slurm):

@@ -3,7 +3,18 @@
 namespace pagelend::sim {
 namespace {
 
-using InRacks = Site;
+class InRacks : public Site {
+ protected:
+  void lose_nodes_from(NodeIndex first) {
+    const uint64_t read = total(&OwnerCounters::fetched_disk);
+    size_t lost = 0;
+    for (NodeIndex node = first; node < nodes.size(); ++node) lost += hosted(node);
+    ASSERT_GT(lost, kNodePages / 4);
+    for (; nodes.size() > first; nodes.pop_back()) nodes.back()->host.cut_off();
+    world.run_for(5s);
+    EXPECT_LT(total(&OwnerCounters::fetched_disk) - read, lost / 50) << "they came from disk";
+  }
+};
 
 TEST_P(InRacks, PagesStayInTheirRackThoughTheSampleHasFewOfItsLenders) {
   start(200, 1, 2 * kNodePages, {.racks = racks_for(200, 10)});
@@ -41,12 +52,13 @@ TEST_P(InRacks, PagesLeaveLendersThatAreFarAway) {
 TEST_P(InRacks, SecondCopiesOutliveARack) {
   start(12, 1, 5 * kNodePages, {.racks = racks_for(12, 3)});
   world.run_for(8s);
-  const uint64_t read = total(&OwnerCounters::fetched_disk);
-  const size_t lost = hosted(9) + hosted(10) + hosted(11);
-  ASSERT_GT(lost, kNodePages / 4);
-  for (; nodes.size() > 9; nodes.pop_back()) nodes.back()->host.cut_off();
-  world.run_for(5s);
-  EXPECT_LT(total(&OwnerCounters::fetched_disk) - read, lost / 50);
+  lose_nodes_from(9);
+}
+
+// An open bug, which test_simulated_gaps.py expects.
+TEST_P(InRacks, DISABLED_SecondCopiesOutliveARackSoonAfterTheFilling) {
+  start(12, 1, 5 * kNodePages, {.racks = racks_for(12, 3)});
+  lose_nodes_from(9);
 }
 
 TEST_P(InRacks, SecondCopiesAreMadeAgainAfterACut) {
@@ -57,12 +69,7 @@ TEST_P(InRacks, SecondCopiesAreMadeAgainAfterACut) {
   world.run_for(3s);
   world.network.heal();
   world.run_for(10s);
-  const uint64_t read = total(&OwnerCounters::fetched_disk);
-  const size_t lost = hosted(20) + hosted(21) + hosted(22) + hosted(23);
-  ASSERT_GT(lost, kNodePages / 4);
-  for (; nodes.size() > 20; nodes.pop_back()) nodes.back()->host.cut_off();
-  world.run_for(5s);
-  EXPECT_LT(total(&OwnerCounters::fetched_disk) - read, lost / 50);
+  lose_nodes_from(20);
 }
 
 TEST_P(InRacks, SecondCopiesLeaveTheirRackOnceItIsBack) {
