@@ -163,7 +163,8 @@ bool attach_program() {
   sys(SYS_getrlimit, RLIMIT_STACK, &stack);
   // The agent's thread would keep a program such as `unshare` from entering a user namespace.
   const bool enters_namespaces = is_used_by_program("unshare") || is_used_by_program("setns");
-  if (makes_raw_calls || (stack.rlim_cur > kUsualStackBytes && !enters_namespaces)) attach_now();
+  const bool must_be_seen = stack.rlim_cur > kUsualStackBytes || membership.attaches_at_once;
+  if (makes_raw_calls || (must_be_seen && !enters_namespaces)) attach_now();
   return true;
 }
 

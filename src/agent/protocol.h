@@ -25,6 +25,10 @@ inline constexpr int kFailureStatus = 125;
 /// The `number` of a refusal that says nothing about the job, since the node has not looked at it.
 inline constexpr uint64_t kNodeIsFull = 1;
 
+/// The `number` of the answer to `want_device` if the job has no room for more programs that are
+/// too small to be attached.
+inline constexpr uint64_t kAttachAtOnce = 2;
+
 /// Added to the `number` of an offer if the user has named the file as an index.
 inline constexpr uint64_t kNamedIndex = 1;
 

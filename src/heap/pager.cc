@@ -185,7 +185,9 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
     case Kind::want_device:
       if (!parcel.text.empty() && !(job.facts().slurm_id + '.').starts_with(parcel.text + '.'))
         return channel->refuse("its job is another Slurm job's");
-      return channel->send({.kind = Kind::accepted}, {}, device_.get());
+      return channel->send(
+          {.kind = Kind::accepted, .number = job.is_squeezed() ? job::kAttachAtOnce : 0}, {},
+          device_.get());
     case Kind::join:
     case Kind::join_raw:
       if (!pager::is_userfaultfd(parcel.fd.get()))

@@ -120,6 +120,7 @@ bool confirm_job(char** environment, int& device) {
   });
   const job::Message& answer = received.message;
   device = received.fd;
+  membership.attaches_at_once = answer.number == job::kAttachAtOnce;
   if (answer.kind == job::Kind::accepted || answer.number == job::kNodeIsFull) return true;
   leave_job(environment);
   return false;

@@ -22,6 +22,8 @@ struct Membership {
   /// Of the job's standard error. It is empty if that is not known.
   FileIdentity errors;
   job::Variables variables;
+  /// See job::kAttachAtOnce.
+  bool attaches_at_once;
 };
 extern constinit Membership membership;  // NOLINT(*-dynamic-static-initializers)
 

@@ -61,6 +61,7 @@ class Job final : Process::Family {
 
   pid_t keeper() const { return marked_keeper(held_userfaults_.parked_files()); }
   bool is_in(const Allocation& allocation) const { return allocation.has_member(parts_.quota); }
+  bool is_squeezed() const { return parts_.quota.is_squeezed(); }
   bool awaits_disk() const { return parts_.scratch.counters().waiting_pages > 0; }
   const kept::Terms& terms() const { return *terms_; }
 

@@ -34,6 +34,8 @@ class Allocation {
 
   /// Whoever enforces it adds up what each process has mapped, as Slurm does without a cgroup.
   bool counts_mappings = false;
+  /// Over a quarter of its limit is taken by what is not charged, such as small processes.
+  bool has_large_others = false;
 
  private:
   friend class Quota;

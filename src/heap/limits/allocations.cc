@@ -63,6 +63,7 @@ uint64_t resident_bytes_from(std::set<pid_t>& runners) {
 void follow(Allocation& allocation, uint64_t limit, uint64_t used, uint64_t& others_bytes) {
   const uint64_t occupied = allocation.occupied() * kPageBytes;
   others_bytes = std::max(used - std::min(used, occupied), others_bytes / 16 * 15);
+  allocation.has_large_others = others_bytes > limit / 4;
   allocation.set_cap(cap_pages(limit, others_bytes));
   allocation.discount_unpaged((occupied - std::min(occupied, used + kMarginBytes)) / kPageBytes,
                               cap_pages(limit, limit));

@@ -39,6 +39,12 @@ Quota::Quota(Memory& memory, ResidentSet& resident, Caps caps)
   tenant_.asked_to_give = [this] { return revoke_a_reservation(); };
 }
 
+bool Quota::is_squeezed() const {
+  return std::ranges::any_of(caps_, [this](const auto& cap) {
+    return cap->has_large_others && cap->cap() < memory_.limit();
+  });
+}
+
 Quota::~Quota() {
   for (const auto& cap : caps_) {
     std::erase(cap->members_, this);

@@ -53,6 +53,8 @@ class Quota {
   /// The most that the job can have: its lowest cap when it started, or the node's limit.
   size_t limit() const { return limit_; }
   bool counts_mappings() const { return std::ranges::any_of(caps_, &Allocation::counts_mappings); }
+  /// What is not charged takes much of a cap, and leaves less than the node could give.
+  bool is_squeezed() const;
   const Tuning& tuning() const { return tuning_; }
   /// The most to ask for at once.
   size_t longest_run() const { return tuning_.longest_run; }

@@ -1,0 +1,63 @@
+"""A job whose memory is in many processes, each too small to be attached."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from pager_kit import TIMEOUT, run
+from promises.memory import cgroup, own_cgroups
+
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0 or "memory" not in own_cgroups(), reason="needs root and cgroup v1"
+)
+
+POOL = """
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+enum { kCount = 150, kBytes = 2 << 20, kReady = 20, kGo = 21 };
+static int hold(void) {
+  char* heap = memset(malloc(kBytes), getpid() | 1, kBytes);
+  char word;
+  if (write(kReady, "", 1) != 1 || read(kGo, &word, 1) != 1) return 1;
+  return heap[0] != (char)(getpid() | 1) || memcmp(heap, heap + 1, kBytes - 1) != 0;
+}
+int main(int count, char** words) {
+  if (count == 1) return hold();
+  int ready[2], go[2], right = 0, status;
+  char word;
+  pipe2(ready, O_NONBLOCK), pipe(go), dup2(ready[1], kReady), dup2(go[0], kGo);
+  for (int i = 0; i < kCount; ++i) {
+    if (fork() == 0) {
+      close(go[1]);
+      if (strcmp(words[1], "exec") == 0) execl(words[0], words[0], NULL);
+      _exit(hold());
+    }
+    do {
+      usleep(50000);
+      if (waitpid(-1, NULL, WNOHANG) > 0) return puts("one was killed"), 1;
+    } while (read(ready[0], &word, 1) != 1);
+  }
+  for (int i = 0; i < kCount; ++i) right += write(go[1], "", 1) && wait(&status) && status == 0;
+  printf("%d\\n", right);
+}
+"""
+
+KILLED = pytest.mark.open_bug("small-processes-get-borrower-killed", "the kernel killed")
+
+
+@pytest.mark.parametrize("way", ["exec", pytest.param("fork", marks=KILLED)])
+def test_many_small_processes_may_pass_their_cgroups_limit(start_cluster, work, way):
+    assert run(["cc", "-w", "-xc", "-", "-o", work / "pool"], input=POOL).returncode == 0
+    cluster = start_cluster(1, memory="256M", disk="none")
+    with cgroup(work.name, 256) as prefix:
+        command = [*prefix, *cluster.job(0, [work / "pool", way])]
+        done = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT)
+        counts = Path(f"/sys/fs/cgroup/memory{own_cgroups()['memory']}/{work.name}")
+        assert "oom_kill 0" in (counts / "memory.oom_control").read_text(), "the kernel killed"
+    assert (done.returncode, done.stdout) == (0, "150\n"), done.stderr
