@@ -8,9 +8,11 @@ Found by reading the manual and journal of 0.4.0 against its promises.
 
 [An image](images-and-imports-by-default.md) for every such index would keep the whole promise, but has the heap of each job that fits paged. Ending the job on inotify's word lost, since `touch -m` looks the same.
 
+The index has a record, so the next daemon goes on with it. If none comes, the holder cannot hash the file, and refuses the status after any new ctime.
+
 **Cost.** Two descriptors and a look at the seal for each such file. After `touch` or a replacement, the job's end waits for one pass over it.
 
-**What remains.** The job may act on new bytes before it is ended. It keeps status 0 if the index has no seal, if the daemon was replaced since `mmap`, if the old content is put back, for a mapping that is too small to be told to the node, and for a part that went back to the kernel.
+**What remains.** The job may act on new bytes before it is ended. It keeps status 0 if the index has no seal, if it was mapped under a daemon of 0.4.0, if the old content is put back, for a mapping that is too small to be told to the node, and for a part that went back to the kernel.
 A write just after the last mapper has exited can end the job, if the node has not yet heard of the exit.
 
-**Test.** `test_a_mapped_index_that_fits_is_written_to`, whose cases with a restart are expected to fail, and `test_or_keeps_its_content`.
+**Test.** `test_a_mapped_index_that_fits_is_written_to`, `test_or_its_mapper_exits_while_no_daemon_runs` and `test_or_keeps_its_content`. Expected to fail: `test_or_has_no_seal`.

@@ -1,6 +1,6 @@
 # After a restart, a job reads a half-written local index
 
-**Fixed in part.** Found by the tester of clients, in [the fix for servers](bug-job-reads-a-half-written-file.md).
+**Fixed.** Found by the tester of clients, in [the fix for servers](bug-job-reads-a-half-written-file.md).
 
 **How it shows.** A job has read the start of a local index without a seal, and the daemon restarts. A program then rewrites the index in place, with a release that starts alike.
 The job overtakes the writer, gets new bytes and then old ones, and has status 0. The manual says that it has seen one version. Without the restart it is ended.
@@ -13,5 +13,19 @@ The job overtakes the writer, gets new bytes and then old ones, and has status 0
 
 **Test.** `test_a_job_overtakes_the_writer_of_a_local_index`.
 
-**Open: a writer that closes the file between its pieces.** After a restart, the job then goes on with the file as it is, as a new `open` would. All its bytes are of that one state. `test_a_writer_closes_the_index_between_its_pieces` is expected to fail.
-Doubting each new mtime that no daemon had watched made it pass. But that ended readers after a restart and `touch`, which nothing can tell from a write to an unread part, and so it was undone. A fix has to keep the watch through the restart.
+## A writer that closes the file between its pieces
+
+After a restart, the job then went on with the file as it was, as a new `open` would. So did one that had lost its streams, as by `closefrom`, since the watch went with the handle.
+
+**Fix.** Each version that an agent opens gets a one-shot inotify watch in an instance that passes from daemon to daemon (`WriteMarks`). The kernel removes it at the first write. A node that does not know a reader's handle answers by whether that watch is still there.
+
+| Option that lost | Why |
+|---|---|
+| Doubt each new mtime that no daemon had watched | It was built. It ended readers after a restart and `touch`. |
+| Pass on the instance of `ChangeWatch` | A daemon can die between reading an event and recording it. |
+| Know `touch` by its equal atime and mtime | The next read of the file, by anybody, moves the atime. |
+
+**Cost.** One more inotify instance for a daemon, and a watch for each such file. Up to 512 of a user's stay after their last reader. `touch -m` now [ends a reader](bug-new-mtime-alone-ends-a-reader.md) after a restart, as it does without one.
+A file gets no mark if it is opened while no daemon runs, until its first read from the next one, or if the kernel has no watch left.
+
+**Test.** `test_a_writer_closes_the_index_between_its_pieces`, `test_or_its_reader_has_closed_its_streams` and `test_but_its_reader_outlasts_touch_and_restarts`.

@@ -1,12 +1,15 @@
 # `touch` holds up a reader that can get no stream
 
-**Open.** Found by the tester of [the fix for half-written files](bug-half-written-file-after-a-restart.md), which has caused it.
+**Partly fixed.** Found by the tester of [the fix for half-written files](bug-half-written-file-after-a-restart.md), which has caused it.
 
 **How it shows.** A process reads an index without a seal, and cannot connect to its node: it has changed its root, or has no free descriptor. After `touch`, its next read stands still.
 By the code, the job is ended 150 s later. Before that fix it went on.
 
-**Cause.** `OneRead::open_new_version` takes that for a daemon's restart, and waits to ask whether the writer has left.
+**Cause.** `OneRead` takes that for a daemon's restart, and waits to ask whether the file was written. Under a `ulimit -n` below about 256, a process could get no stream although it had free numbers: each lane has its own, and the first lane's could lie above the limit.
 
-**Why it stays.** Going on without the answer would bring back the wrong bytes. The process cannot look for a writer itself: a lease needs the file's owner, and would be on the program's own descriptor.
+**Fix.** A process takes the lanes whose numbers are below its limit first.
 
-**Test.** `test_a_reader_with_no_room_for_a_stream_outlasts_touch` is expected to fail.
+**What is left.** A process that has lost its streams, and has no `/proc` in its root or no free number in the top eighth of its table. Going on without the answer would bring back the wrong bytes.
+It cannot look for a writer itself: a lease needs the file's owner, would be on the program's own descriptor, and misses a writer that is between its pieces.
+
+**Test.** `test_a_reader_with_no_room_for_a_stream_outlasts_touch`, whose case with a full table is expected to fail.

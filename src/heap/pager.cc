@@ -74,6 +74,8 @@ class Pager::Lobby {
                                 preloads_.has_clients();
                        }},
                   inherit_listener(earlier)),
+        reads_(loop, cache.memory, node_.indexes, node_.blocking, node_.descriptors,
+               node_.counters.index_read_bytes, earlier),
         reap_(loop.timers(), [this] { reap(); }) {
     allocations_.keep_notes_in(run_dir);
     allocations_.member_awaits_disk = [this](const pager::Allocation& allocation) {
@@ -117,8 +119,7 @@ class Pager::Lobby {
   Fd device_;
   Listener listener_;
   kept::Record<kept::Listener> record_{0, {{listener_.fd()}}};
-  reads::Server reads_{node_.loop,     node_.cache.memory, node_.indexes,
-                       node_.blocking, node_.descriptors,  node_.counters.index_read_bytes};
+  reads::Server reads_;
   pager::Preloads preloads_{node_.cache, node_.disk, node_.blocking, node_.indexes, node_.seals};
   std::map<const Channel*, std::unique_ptr<Channel>> visitors_;
   std::map<job::Token, std::unique_ptr<Job>> jobs_;

@@ -86,6 +86,7 @@ class Seal {
   /// made again from the file. That takes reading a group each time. `file` stays open. Without
   /// digests, no page matches before this call.
   void fall_back_on(int file);
+  int content_fd() const { return content_; }
   /// What has become of the file since it was opened. It asks the file's server.
   ChangeWatch::Verdict judge_file() const {
     return watch_ ? watch_->judge(content_) : ChangeWatch::Verdict::unknown;

@@ -5,6 +5,7 @@ import os
 
 import pytest
 import test_unchecked_reads as unchecked
+from pager_kit import TIMEOUT
 from reads_kit import CONTENT, overwrite, uncache
 from test_unchecked_reads import PLACE, assert_never_succeeds_with, start
 
@@ -35,17 +36,35 @@ def test_a_job_overtakes_the_writer_of_a_local_index(cluster, file, restarts):
         assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
 
 
-BETWEEN_PIECES = pytest.mark.open_bug("half-written-file-after-a-restart", "it took wrong bytes")
+def go_through(steps, cluster, write):
+    actions = {"kill": lambda: cluster.kill_daemon(0), "start": lambda: cluster.restart(0)}
+    for step in steps.split():
+        actions.get(step, write)()
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=BETWEEN_PIECES)])
-def test_a_writer_closes_the_index_between_its_pieces(cluster, file, restarts):
+STEPS = ["write", "kill start write", "kill write start", "write kill start kill start"]
+
+
+@pytest.mark.parametrize("steps", STEPS)
+def test_a_writer_closes_the_index_between_its_pieces(cluster, file, steps):
     job = start(cluster, file, then="os.pread(fd, 9, 1 << 20) + os.pread(fd, 9, at)")
-    if restarts:
-        cluster.kill_daemon(0)
-        cluster.restart(0)
+    go_through(steps, cluster, lambda: overwrite(file, 1 << 20))
+    assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
+
+
+def test_or_its_reader_has_closed_its_streams(cluster, file):
+    first = "os.read(fd, 5000); os.closerange(fd + 1, 1024)"
+    job = start(cluster, file, first, "os.pread(fd, 9, 1 << 20) + os.pread(fd, 9, at)")
     overwrite(file, 1 << 20)
     assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
+
+
+@pytest.mark.parametrize("steps", STEPS[1:])
+def test_but_its_reader_outlasts_touch_and_restarts(cluster, file, steps):
+    job = start(cluster, file)
+    go_through(steps, cluster, file.touch)
+    output, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
 
 
 @pytest.mark.parametrize("restarts", [False, True])

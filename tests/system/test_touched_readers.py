@@ -55,9 +55,13 @@ def test_a_reader_outlasts_a_new_mode_beside_an_idle_writer(file, start):
         unchanged.check_that_it_goes_on(job)
 
 
-@pytest.mark.open_bug("touch-holds-a-reader-without-a-stream", symptom="it stands still")
-def test_a_reader_with_no_room_for_a_stream_outlasts_touch(file, start):
+FULL = pytest.mark.open_bug("touch-holds-a-reader-without-a-stream", symptom="it stands still")
+
+
+@pytest.mark.parametrize("is_full", [False, pytest.param(True, marks=FULL)])
+def test_a_reader_with_no_room_for_a_stream_outlasts_touch(file, start, is_full):
     limits = "import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (20, 20))\n"
+    limits += is_full * "for number in range(fd + 1, 20): os.dup2(0, number)\n"
     job = start(START + limits + "os.closerange(20, 1024)\n" + unchanged.REST, is_named=True)
     file.touch()
     try:

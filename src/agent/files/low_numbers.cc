@@ -43,11 +43,13 @@ bool are_borrowed() { return !borrowers.is_zero() && process->has_own_read_lanes
 }  // namespace
 
 // It is below 1024, since a larger table of descriptors slows every fork.
-int lowest_own_number() {
+int end_of_own_numbers() {
   rlimit limit{};
   sys(SYS_getrlimit, RLIMIT_NOFILE, &limit);
-  return static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 1024) * 7 / 8);
+  return static_cast<int>(std::min<rlim_t>(limit.rlim_cur, 1024));
 }
+
+int lowest_own_number() { return end_of_own_numbers() * 7 / 8; }
 
 NumbersBorrowed::NumbersBorrowed() : round_(borrowers.enter()) {
   for (const long end = nanoseconds() + kLongestTakingNs; !takers.is_zero();)

@@ -9,6 +9,7 @@ namespace pagelend::agent {
 
 /// The descriptors that the agent keeps begin here.
 int lowest_own_number();
+int end_of_own_numbers();
 
 /// Lasts while the agent has low numbers. Block signals first.
 class NumbersBorrowed {

@@ -263,6 +263,21 @@ bool OneRead::follow_change() {
   return false;
 }
 
+// `touch` has the file open for writing for a moment. A stream may be an earlier daemon's.
+template <class Ask>
+OneRead::Status OneRead::ask_past_touch(bool awaits_daemon, Ask ask) {
+  const long end = seconds() + kLongestRestartSeconds;
+  for (int looks = 0;; outlast_tick(opening_.version)) {
+    const bool had_stream = lane().is_connected();
+    const Status status = ask();
+    if (status == Status::lost) lane().disconnect();
+    const bool asks_again = status == Status::lost
+                                ? had_stream || (awaits_daemon && seconds() <= end)
+                                : status == Status::damaged && ++looks < kMostVersions;
+    if (!asks_again) return status;
+  }
+}
+
 // A sealed file gets here only once its seal has gone. What the node has seen, or a new mtime, can
 // raise doubt. Only the node's watch or the content lets it go on.
 bool OneRead::adopt(const Version& version, const ReadHistory& history) {
@@ -271,25 +286,24 @@ bool OneRead::adopt(const Version& version, const ReadHistory& history) {
       (opening_.seal != 0 && version.file.mtime_ns != before.file.mtime_ns)) {
     return false;
   }
-  // `touch` has the file open for writing for a moment.
-  Status seen = Status::damaged;
-  for (int looks = 0; seen == Status::damaged && looks < kMostVersions; ++looks) {
-    outlast_tick(version);
-    reads::Client* client = opening_.handle != 0 ? lane().client() : nullptr;
-    seen = client != nullptr ? client->judge(opening_.handle, &waiter_) : Status::refused;
-  }
+  const bool has_new_mtime = version.file.mtime_ns != before.file.mtime_ns;
+  const bool needs_verdict = has_new_mtime && !may_have_server(version.device);
+  outlast_tick(version);
+  const Status seen = ask_past_touch(needs_verdict, [&] {
+    reads::Client* client = lane().client();
+    return client != nullptr ? client->judge(opening_.handle, before, &waiter_) : Status::lost;
+  });
   if (seen == Status::ok) return true;
-  if (seen == Status::lost) lane().disconnect();
+  if (seen == Status::lost && needs_verdict) return false;
   // A server's file may be half written, however long it has been at rest.
   const bool may_be_half_written =
-      seen == Status::damaged ||
-      (may_have_server(version.device) && version.file.mtime_ns != before.file.mtime_ns);
+      seen == Status::damaged || (may_have_server(version.device) && has_new_mtime);
   drop_stale_pages(opening_.fd, version.device);
   if (may_be_half_written && history.end_of_known(0, version.file.size) < version.file.size) {
     opening_.version = before;
     return opening_.is_doubted = true;
   }
-  if (!open_new_version(version.file.mtime_ns != before.file.mtime_ns)) return false;
+  if (!open_new_version(has_new_mtime)) return false;
   return history.matches(
       [this](uint64_t start, uint64_t end) { return digest_of_range(start, end); });
 }
@@ -297,17 +311,10 @@ bool OneRead::adopt(const Version& version, const ReadHistory& history) {
 // Only a daemon can tell whether the writer has left, so that waits for one. An old mtime does not
 // clear a writer that is still there: it may have set that back, and its next stores move no time.
 bool OneRead::open_new_version(bool may_be_written) {
-  const long end = seconds() + kLongestRestartSeconds;
-  for (int looks = 0; looks < kMostVersions; outlast_tick(opening_.version)) {
-    const Status status = opening_.open_at_node(lane(), waiter_, false);
-    if (status == Status::lost) {
-      lane().disconnect();
-      opening_.handle = kNoHandleYet;
-    }
-    if (status == Status::lost ? !may_be_written : status != Status::damaged) return true;
-    if (status != Status::lost || seconds() > end) ++looks;
-  }
-  return false;
+  const Status status = ask_past_touch(
+      may_be_written, [this] { return opening_.open_at_node(lane(), waiter_, false); });
+  if (status == Status::lost) opening_.handle = kNoHandleYet;
+  return status == Status::lost ? !may_be_written : status != Status::damaged;
 }
 
 // The node reads past this machine's cache, and once for the cluster.

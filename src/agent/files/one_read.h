@@ -60,6 +60,9 @@ class OneRead {
   bool follow_change();
   /// False if that version may lack what the program has got. In doubt it keeps the old one.
   bool adopt(const Version& version, const ReadHistory& history);
+  /// Repeats a question to the node while the answer may yet become better.
+  template <class Ask>
+  Status ask_past_touch(bool awaits_daemon, Ask ask);
   /// False if its writer is still there.
   bool open_new_version(bool may_be_written);
   Digest digest_of_range(uint64_t start, uint64_t end);

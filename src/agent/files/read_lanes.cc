@@ -56,6 +56,18 @@ void close_socket(State& lane) {
   if (const int socket = lane.socket.exchange(0); socket != 0) sys(SYS_close, socket);
 }
 
+size_t lane_of(int number) { return kLanes - 1 - number % kLanes; }
+
+// A low limit of descriptors leaves numbers for only some lanes, and those come first.
+State& unconnected_lane(State& fallback) {
+  const int first = lowest_own_number();
+  for (int number = std::min<int>(first + kLanes, end_of_own_numbers()); number-- > first;) {
+    State& lane = lanes[lane_of(number)];
+    if (lane.socket == 0 && !lane.lock.is_locked()) return lane;
+  }
+  return fallback;
+}
+
 State& take_lane(uint64_t place, reads::Client::Waiter& waiter) {
   for (size_t tries = 0; tries < kLanes; ++tries) {
     State& best = *std::ranges::min_element(lanes, {}, [place](const State& lane) {
@@ -63,7 +75,8 @@ State& take_lane(uint64_t place, reads::Client::Waiter& waiter) {
       if (lane.socket == 0) return UINT64_MAX - 1;
       return lane.place == place ? 0 : lane.last_use.load();
     });
-    if (best.lock.try_lock()) return best;
+    State& chosen = best.socket != 0 ? best : unconnected_lane(best);
+    if (chosen.lock.try_lock()) return chosen;
   }
   waiter.waits();
   State& any = lanes[++uses % kLanes];
@@ -75,7 +88,7 @@ State& take_lane(uint64_t place, reads::Client::Waiter& waiter) {
 // number. So no two lanes ever use the same one, and a socket that has had another's is not used.
 int move_out_of_the_way(int fd, size_t lane) {
   int number = lowest_own_number();
-  while (kLanes - 1 - number % kLanes != lane || !failed(sys(SYS_fcntl, number, F_GETFD))) ++number;
+  while (lane_of(number) != lane || !failed(sys(SYS_fcntl, number, F_GETFD))) ++number;
   const bool is_anothers =
       fd != 0 && std::ranges::any_of(lanes, [fd](const State& each) { return each.socket == fd; });
   const long moved = sys(SYS_fcntl, fd, F_DUPFD_CLOEXEC, number);
@@ -170,8 +183,6 @@ LanesAside::LanesAside(unsigned first, unsigned last) {
 
 LanesAside::~LanesAside() { closers -= blocked_ ? 1 : 0; }
 
-bool LanesAside::is_needed_to_close(int fd) {
-  return fd > 0 && lanes[kLanes - 1 - fd % kLanes].socket == fd;
-}
+bool LanesAside::is_needed_to_close(int fd) { return fd > 0 && lanes[lane_of(fd)].socket == fd; }
 
 }  // namespace pagelend::agent

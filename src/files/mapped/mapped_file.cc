@@ -139,8 +139,9 @@ bool MappedFiles::try_to_leave(const Wish& wish) {
   if (!left) return false;
   // The program's descriptor has its locks, which must go as soon as the program closes it.
   auto answer = lifetime_.guard([this, wish, left](const std::shared_ptr<Index>& index) {
-    const auto mapping =
-        index && index->seal().has_digests() ? left_indexes_.watch(left, index) : left;
+    const auto mapping = index && index->seal().has_digests()
+                             ? LeftIndexes::tie(left, left_indexes_.watch(index))
+                             : left;
     access_.close_after_use(
         wish.file, lifetime_.guard([done = wish.done, mapping] { done({.left = mapping}); }));
   });
@@ -167,6 +168,22 @@ std::shared_ptr<KernelFile> MappedFiles::add_left(const kept::File& file, std::s
   }
   auto left = std::make_shared<KernelFile>(timers_, users_, quota_, status_.record(), file, name);
   left_.push_back(left);
+  return left;
+}
+
+// An index whose mappings have all gone meanwhile is compared at once.
+std::map<kept::Id, std::shared_ptr<KernelFile>> MappedFiles::inherit_left(
+    const kept::Estate::Node& job) {
+  std::map<kept::Id, std::shared_ptr<KernelFile>> left;
+  for (const auto& file : job.all<kept::File>()) {
+    if (file->descriptors[0] < 0) left[file.id()] = add_left(*file, file.text());
+  }
+  for (const auto& index : job.all<kept::LeftIndex>()) {
+    const LeftIndexes::Use use = left_indexes_.inherit(index);
+    for (auto& [id, file] : left) {
+      if (file->is(*index.the<kept::File>())) file = LeftIndexes::tie(file, use);
+    }
+  }
   return left;
 }
 

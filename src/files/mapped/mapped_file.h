@@ -124,8 +124,8 @@ class MappedFiles {
   size_t lent_pages() const;
   /// Takes over a file that an earlier daemon was paging. Throws std::runtime_error.
   std::shared_ptr<MappedFile> inherit(const kept::Found<kept::File>& earlier);
-  /// For a file that stays with the kernel, as in KernelFile.
-  std::shared_ptr<KernelFile> add_left(const kept::File& file, std::string_view name);
+  /// The same for all of a job's that it had left with the kernel, by their records.
+  std::map<kept::Id, std::shared_ptr<KernelFile>> inherit_left(const kept::Estate::Node& job);
 
  private:
   struct Wish {
@@ -142,6 +142,8 @@ class MappedFiles {
   std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file,
                                    const std::shared_ptr<Index>& index);
   std::shared_ptr<KernelMappings::Mapping> leave(const OfferedFile& file, size_t bytes);
+  /// For a file that stays with the kernel, as in KernelFile.
+  std::shared_ptr<KernelFile> add_left(const kept::File& file, std::string_view name);
   /// Lets no file go, and with it the evidence, that may have changed.
   std::shared_ptr<MappedFile> share(std::unique_ptr<MappedFile> file);
 

@@ -106,9 +106,10 @@ void Client::show_for(uint32_t user, int file, int seal) {
   send({.verb = Request::Verb::open_for, .bytes = user}, file);
 }
 
-Status Client::judge(Handle handle, Waiter* waiter) {
+Status Client::judge(Handle handle, const Version& known, Waiter* waiter) {
   if (!knows_all_verbs_) return Status::refused;
-  send({Request::Verb::judge, handle});
+  send({Request::Verb::judge, handle, name_for_judging(known),
+        static_cast<uint64_t>(known.file.ctime_ns)});
   Answer answer;
   return skip_unread(waiter) == Status::ok ? receive(answer, waiter) : Status::lost;
 }

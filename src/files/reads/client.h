@@ -54,7 +54,7 @@ class Client {
   /// Whether the last file that was shown has been refused for that.
   bool met_writer() const { return met_writer_; }
   /// As Request::Verb::judge.
-  Status judge(Handle handle, Waiter* waiter = nullptr);
+  Status judge(Handle handle, const Version& known, Waiter* waiter = nullptr);
   /// Fills `buffer`, as Request::Verb::digests. It is `damaged` if there are none.
   Status digests(Handle handle, uint64_t group, std::span<std::byte> buffer, Waiter* waiter);
   void close(Handle handle) { send({Request::Verb::close, handle}); }

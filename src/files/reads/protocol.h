@@ -5,6 +5,8 @@
 
 #include <cstdint>
 
+#include "seal/version.h"
+
 namespace pagelend::reads {
 
 /// Smaller files are not worth asking the node about.
@@ -24,6 +26,12 @@ inline uint32_t tag_of(const void* fingerprint) {
   return start | 1U;
 }
 
+/// Stands for a file and its mtime.
+inline uint64_t name_for_judging(const Version& version) {
+  constexpr uint64_t kOdd = 0x9e3779b97f4a7c15U;
+  return (version.device * kOdd + version.file.inode) * kOdd + version.file.mtime_ns;
+}
+
 /// It is the text of a job::Message.
 struct Request {
   enum class Verb : uint64_t {  // NOLINT(performance-enum-size): it leaves no padding.
@@ -41,7 +49,8 @@ struct Request {
     /// node may keep the descriptor, and set O_DIRECT on it.
     open_for,
     /// What has become of a file without a seal? Answered by `opened` if the node has seen that
-    /// nobody has written it, by `damaged` if somebody has, and otherwise by `refused`.
+    /// nobody has written it, by `damaged` if somebody has, and otherwise by `refused`. In case
+    /// the handle has gone, `offset` is the reader's `name_for_judging`, and `bytes` its ctime.
     judge,
     /// Asks for those of the seal's group `offset`, once no answer is unread. Answered by one
     /// `data`, which is empty if the seal cannot give them, or by `refused`.

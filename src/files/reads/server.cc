@@ -36,6 +36,7 @@ struct Server::Opening {
   uid_t user;
   pager::DescriptorBudget::Ticket ticket;
   std::shared_ptr<pager::Index> index;
+  std::shared_ptr<void> mark;
   /// Null until the first read.
   std::unique_ptr<StagedPages> pages;
 };
@@ -120,13 +121,14 @@ bool Server::Stream::send_pages(uint64_t& sent_bytes) {
 
 Server::Server(EventLoop& loop, Memory& memory, pager::Indexes& indexes,
                pager::BlockingPool& blocking, pager::DescriptorBudget& descriptors,
-               uint64_t& sent_bytes)
+               uint64_t& sent_bytes, const kept::Estate* earlier)
     : loop_(loop),
       memory_(memory),
       indexes_(indexes),
       blocking_(blocking),
       descriptors_(descriptors),
       sent_bytes_(sent_bytes),
+      marks_(earlier),
       pages_arrived_(loop.timers(),
                      [this] {
                        for (const auto& stream : streams_) {
@@ -190,7 +192,10 @@ bool Server::take_request(Stream& stream) {
       stream.reading = is_users ? found->second : nullptr;
       start_read(stream, whole.request);
     } else if (!is_users) {
-      if (verb != Verb::close) stream.finish(Answer{Kind::refused});
+      const bool is_written =
+          verb == Verb::judge && marks_.was_written(stream.user, whole.request.offset,
+                                                    static_cast<int64_t>(whole.request.bytes));
+      if (verb != Verb::close) stream.finish(Answer{is_written ? Kind::damaged : Kind::refused});
     } else if (verb == Verb::judge) {
       judge(stream, *found->second);
     } else if (verb == Verb::digests) {
@@ -211,14 +216,17 @@ void Server::open(Stream& stream, Fd file, const Request& request) {
     const bool is_needed = !is_agents || index->seal().is_on_server();
     auto ticket = descriptors_.take_for_file(stream.user, 1, is_needed ? index->bytes() : 0);
     if (!ticket && is_needed) return stream.finish(Answer{Kind::refused});
+    const Seal& seal = index->seal();
+    const bool needs_mark = is_agents && seal.is_local() && !seal.has_digests();
+    const auto mark =
+        needs_mark ? marks_.add(stream.user, seal.content_fd(), seal.version()) : nullptr;
     Handle handle = 0;
     if (ticket) {
       // A handle of an earlier daemon must not name another file here.
       must(getrandom(&handle, sizeof handle, 0), "getrandom");
       openings_[handle] =
-          std::make_shared<Opening>(Opening{&stream, stream.user, std::move(ticket), index});
+          std::make_shared<Opening>(Opening{&stream, stream.user, std::move(ticket), index, mark});
     }
-    const Seal& seal = index->seal();
     const uint32_t tag = seal.has_digests() ? tag_of(seal.sealed_fingerprint().data()) : 0;
     stream.finish(Answer{Kind::opened, tag, handle, index->bytes()});
   };

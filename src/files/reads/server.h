@@ -4,15 +4,16 @@
 #include "files/indexes/indexes.h"
 #include "files/reads/passes.h"
 #include "files/reads/staged_pages.h"
+#include "files/reads/write_marks.h"
 
 namespace pagelend::reads {
 
-/// Answers `read` calls on indexes, for agents and for `pagelend mount`. It keeps nothing that the
-/// next daemon would need: a reader whose stream has ended opens its file again.
+/// Answers `read` calls on indexes, for agents and for `pagelend mount`. The next daemon gets only
+/// its WriteMarks: a reader whose stream has ended opens its file again.
 class Server {
  public:
   Server(EventLoop& loop, Memory& memory, pager::Indexes& indexes, pager::BlockingPool& blocking,
-         pager::DescriptorBudget& descriptors, uint64_t& sent_bytes);
+         pager::DescriptorBudget& descriptors, uint64_t& sent_bytes, const kept::Estate* earlier);
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
   ~Server();
@@ -47,6 +48,7 @@ class Server {
   pager::BlockingPool& blocking_;
   pager::DescriptorBudget& descriptors_;
   uint64_t& sent_bytes_;
+  WriteMarks marks_;
   Passes passes_;
   size_t staged_ = 0;
   uint64_t ticks_ = 0;

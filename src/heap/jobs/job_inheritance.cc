@@ -30,10 +30,7 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
     all.emplace_back(process, found);
   }
   record_->processes_started = processes_started;
-  std::map<kept::Id, std::shared_ptr<KernelFile>> left;
-  for (const auto& file : earlier.all<kept::File>()) {
-    if (file->descriptors[0] < 0) left[file.id()] = files_.add_left(*file, file.text());
-  }
+  const auto left = files_.inherit_left(earlier);
   for (const auto& [process, found] : all)
     process->files().kernel_mappings().inherit(found.the<kept::Space>(), left);
   parts_.patches.finish_inheriting(earlier);

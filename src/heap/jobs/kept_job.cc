@@ -36,6 +36,11 @@ KeptJob::KeptJob(const kept::Found<kept::Job>& job, const std::function<int(int3
     leased_files.push_back({descriptor(file->descriptors[0]), descriptor(file->descriptors[1]),
                             file->bytes, file->ctime_ns, std::string(file.text())});
   }
+  for (const auto& index : job.all<kept::LeftIndex>()) {
+    if (const auto file = index.newest<kept::File>())
+      left_indexes.push_back(
+          {descriptor((*file)->descriptors[0]), *index, std::string(file->text())});
+  }
 }
 
 std::string KeptJob::unseen_change() const {
@@ -44,6 +49,19 @@ std::string KeptJob::unseen_change() const {
       return unseen_change_of(file.name);
   }
   return {};
+}
+
+// Only a daemon compares a file with its seal. A new ctime alone may hide a write too.
+std::string KeptJob::unchecked_change() const {
+  for (const LeftIndex& index : left_indexes) {
+    struct stat status{};
+    fstat(index.fd, &status);
+    if (FileIdentity::of(status).ctime_ns != index.times.ctime_ns)
+      return index.name +
+             " may have changed while the job had it mapped, and no daemon can compare it with its "
+             "seal";
+  }
+  return unseen_change();
 }
 
 void KeptJob::release_if_finished() const {
@@ -55,7 +73,7 @@ void KeptJob::release_if_finished() const {
     has_finished |= message.kind == job::Kind::finish;
   }
   if (!has_finished) return;
-  const std::string change = unseen_change();
+  const std::string change = unchecked_change();
   change.empty() ? void(send_parcel(keeper, {.kind = job::Kind::report})) : refuse(change);
 }
 

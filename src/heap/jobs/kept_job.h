@@ -20,12 +20,21 @@ struct KeptJob {
     std::string name;
   };
 
+  /// A sealed one that is left with the kernel.
+  struct LeftIndex {
+    int fd;
+    kept::LeftIndex times;
+    std::string name;
+  };
+
   /// `descriptor` gives this process's number for one that a record names.
   explicit KeptJob(const kept::Found<kept::Job>& job,
                    const std::function<int(int32_t)>& descriptor = std::identity());
 
   /// Why the job must be ended, if a file of it may have changed while it was paged. Or empty.
   std::string unseen_change() const;
+  /// The same for a job that no daemon will take over.
+  std::string unchecked_change() const;
   /// Call it before giving the job up. If its keeper has said by now that the command has exited,
   /// that was none of our doing. It gets an empty report, and but for an unseen change the
   /// command's own status stands.
@@ -42,6 +51,7 @@ struct KeptJob {
   /// Their connections.
   std::vector<int> agents;
   std::vector<LeasedFile> leased_files;
+  std::vector<LeftIndex> left_indexes;
 };
 
 }  // namespace pagelend::pager

@@ -62,6 +62,9 @@ enum class Kind : uint8_t {
   terms,
   turn = 50,
   shared_block = 54,
+  write_marks = 60,
+  write_mark,
+  left_index,
 };
 
 /// The memory is cut into slabs. Each starts with this, and then has cells of one size.
@@ -376,6 +379,30 @@ struct File {
   int64_t ctime_ns;
   int64_t mtime_ns;
   std::array<std::byte, 32> fingerprint;
+};
+
+/// It belongs to a Job, and owns the File of a sealed index that is left with the kernel. Release
+/// 0.4.0 kept none.
+struct LeftIndex {
+  static constexpr Kind kKind = Kind::left_index;
+  /// Those of the last version that is known to have the sealed content.
+  int64_t ctime_ns;
+  int64_t mtime_ns;
+};
+
+/// An inotify instance. It owns each WriteMark. Release 0.4.0 kept none.
+struct WriteMarks {
+  static constexpr Kind kKind = Kind::write_marks;
+  Descriptors<1> descriptors;
+};
+
+/// A version of a local file that a user has read as an index. Its watch ends at the first write.
+struct WriteMark {
+  static constexpr Kind kKind = Kind::write_mark;
+  uint64_t name;
+  int64_t ctime_ns;
+  uint32_t user;
+  int32_t watch;
 };
 
 /// It belongs to a File, and owns a Set.
