@@ -20,11 +20,11 @@ The first fix also [hung](bug-errand-end-goes-unheard.md), and [slowed jobs that
 A round trip and a thread's start for each large mapping of a file.
 
 **Reads of an index** open its seal or a socket at times. No thread apart can do that for them: a descriptor enters a table only at its lowest free number, and they must work while the daemon is away.
-So they take turns with the program's `open`, `creat`, `fopen`, `dup`, `dup2`, `pipe` and `socket` (`low_numbers.h`).
+So they take turns with the program's `open`, `creat`, `fopen`, `dup`, `dup2`, `F_DUPFD`, `pipe`, `socket`, `socketpair`, `mkstemp`, `posix_openpt`, and the calls that make an eventfd, epoll, timerfd, signalfd or inotify instance (`low_numbers.h`).
 It costs those calls two atomic steps, and a wait while a read connects, which lasts 5 s if the daemon stands still.
 
-**What is left.** Other calls that make a descriptor, and raw ones, do not take turns with such a read.
+**What is left.** Other calls that make a descriptor, such as `opendir` and `accept`, and raw ones, do not take turns with such a read. Each `accept` that waits would hold one up for 250 ms.
 A note, a request that the kernel refuses for its size, and a new signal handler while lines are in use still take a low number for a moment.
 So does the rarer work where no thread can be started, or the program has a seccomp filter, as in most containers.
 
-**Test.** `test_a_thread_gets_the_lowest_descriptor_beside_anothers_hooks`, whose two cases fail on 0.4.0, and `test_a_thread_gets_the_lowest_number_beside_first_reads`, whose case with `eventfd` is expected to fail.
+**Test.** `test_a_thread_gets_the_lowest_descriptor_beside_anothers_hooks`, whose two cases fail on 0.4.0, and `test_a_thread_gets_the_lowest_number_beside_first_reads`, whose raw case is expected to fail.

@@ -16,8 +16,11 @@ cluster, index, mirror = reads.cluster, reads.index, reads.mirror
 bug = pytest.mark.open_bug
 
 REDIRECTS = """
+#include <sys/epoll.h>
 #include <sys/socket.h>
-static int file;
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
+static int file, ends[2];
 static void* read_anew(void* unused) {
   for (int i = 0; i < 300; ++i) {
     char byte;
@@ -32,22 +35,30 @@ int main(int count, char** words) {
   close(first), close(0);
   pthread_create(&thread, 0, read_anew, 0);
   while (!is_done) {
-    const int got = *words[1] == 'o'   ? open("/dev/null", O_RDONLY)
-                    : *words[1] == 'd' ? dup(1)
-                    : *words[1] == 's' ? socket(AF_UNIX, SOCK_STREAM, 0)
-                                       : eventfd(0, 0);
+    const int got = %s;
     misses += got != 0;
     close(got);
   }
-  printf("%d", misses);
+  printf("%%d", misses);
 }
 """
 TAKEN = bug("malloc-takes-a-descriptor", "a read had the number", race=True)
+CALLS = {
+    "open": 'open("/dev/null", O_RDONLY)',
+    "dup": "dup(1)",
+    "socket": "socket(AF_UNIX, SOCK_STREAM, 0)",
+    "eventfd": "eventfd(0, 0)",
+    "fcntl": "fcntl(1, F_DUPFD, 0)",
+    "epoll": "epoll_create1(0)",
+    "timerfd": "timerfd_create(CLOCK_MONOTONIC, 0)",
+    "socketpair": "(socketpair(AF_UNIX, SOCK_STREAM, 0, ends), close(ends[1]), ends[0])",
+}
 
 
-@pytest.mark.parametrize("call", ["open", "dup", "socket", pytest.param("eventfd", marks=TAKEN)])
+@pytest.mark.parametrize("call", [*CALLS, pytest.param("raw", marks=TAKEN)])
 def test_a_thread_gets_the_lowest_number_beside_first_reads(cluster, index, work, call):
-    done, _ = run_job(cluster, work, [build(work, REDIRECTS), call])
+    source = REDIRECTS % CALLS.get(call, "syscall(SYS_dup, 1)")
+    done, _ = run_job(cluster, work, [build(work, source)])
     assert done.returncode == 0 and served(cluster) > 0, done.stderr
     assert done.stdout == "0", "a read had the number"
 

@@ -113,6 +113,17 @@ def test_a_copy_of_an_index_is_checked(cluster, index, call):
     assert (job.communicate("\n", TIMEOUT)[0], job.returncode) == ("", 125)
 
 
+@pytest.mark.parametrize("forks", [False, True])
+def test_the_last_of_many_open_indexes_is_checked(cluster, index, forks):
+    first = "for _ in range(300): fd = os.open(sys.argv[1], os.O_RDONLY)\n"
+    first += forks * "if os.fork(): sys.exit(os.wait()[1] != 0)"
+    job = start(cluster, index, first)
+    assert job.communicate("\n", TIMEOUT) == (f"{CONTENT[PLACE : PLACE + 9].hex()}\n", "")
+    damage(cluster, index, PLACE)
+    job = start(cluster, index, first)
+    assert (job.communicate("\n", TIMEOUT)[0], job.returncode) == ("", 125)
+
+
 @bug("reads-pass-the-seal", "it took wrong bytes")
 def test_a_damaged_index_is_read_by_a_raw_call(cluster, index):
     damage(cluster, index, PLACE)

@@ -25,14 +25,34 @@ struct OpenIndex {
 };
 
 constinit Lock table;
-constinit std::array<OpenIndex, 128> indexes{};
+constinit std::array<OpenIndex, 128> first_indexes{};
+/// Room for one at each descriptor, which is mapped once those are all in use.
+constinit OpenIndex* more_indexes = nullptr;
+/// No later place has been used.
+constinit std::atomic<size_t> places = 0;
 constinit std::atomic<size_t> index_count = 0;
 constinit uint32_t last_number = 0;
+
+OpenIndex& index_at(size_t place) {
+  return place < first_indexes.size() ? first_indexes[place] : more_indexes[place];
+}
+
+bool add_place() {
+  if (places == first_indexes.size()) {
+    const long address = map_far_away(known.size() * sizeof(OpenIndex), MAP_PRIVATE);
+    if (failed(address)) return false;
+    more_indexes = reinterpret_cast<OpenIndex*>(address);
+  }
+  if (places == known.size()) return false;
+  ++places;
+  return true;
+}
 
 template <class Fits>
 std::optional<Opening> find(Fits fits) {
   const std::scoped_lock lock(table);
-  for (const OpenIndex& index : indexes) {
+  for (size_t place = 0; place < places; ++place) {
+    const OpenIndex& index = index_at(place);
     if (index.opening.number != 0 && fits(index.opening)) return index.opening;
   }
   return std::nullopt;
@@ -88,7 +108,7 @@ Status Opening::open_again(ReadLane& lane, HandlersWait& waiter) {
   const Status status = open_at_node(lane, waiter, false);
   if (status == Status::lost) handle = forgotten;
   const std::scoped_lock lock(table);
-  Opening& kept = indexes[place].opening;
+  Opening& kept = index_at(place).opening;
   if (kept.number != number || kept.version != version) return status;
   if (kept.handle == forgotten) kept.handle = handle;
   if (status == Status::ok && kept.handle != handle)
@@ -102,7 +122,8 @@ bool has_own_streams() {
   const Session one_at_a_time;
   if (process->has_own_read_lanes) return true;
   table.unlock();
-  for (OpenIndex& index : indexes) {
+  for (size_t place = 0; place < places; ++place) {
+    OpenIndex& index = index_at(place);
     index.parents_handle = index.opening.handle;
     index.history.inherit();
     index.holder.unlock();
@@ -115,11 +136,12 @@ bool has_open_indexes() { return index_count > 0; }
 
 bool keep_opening(Opening opening) {
   const std::scoped_lock lock(table);
-  auto* unused = std::ranges::find(indexes, 0, [](auto& each) { return each.opening.number; });
-  if (unused == indexes.end()) return false;
-  opening.place = unused - indexes.data();
+  size_t place = 0;
+  while (place < places && index_at(place).opening.number != 0) ++place;
+  if (place == places && !add_place()) return false;
+  opening.place = place;
   opening.number = last_number = std::max(last_number + 1, 1U);
-  unused->opening = opening;
+  index_at(place).opening = opening;
   ++index_count;
   known[opening.fd] = Known::index;
   return true;
@@ -149,26 +171,26 @@ void close_at_node(Handle handle, HandlersWait& waiter) {
 HeldOpening::HeldOpening(const Opening& opening, std::optional<ReadLane>& lane,
                          HandlersWait& waiter)
     : place_(opening.place), number_(opening.number) {
-  if (indexes[place_].holder.try_lock()) return;
+  if (index_at(place_).holder.try_lock()) return;
   lane.reset();
   waiter.waits();
-  indexes[place_].holder.lock();
+  index_at(place_).holder.lock();
 }
 
-HeldOpening::~HeldOpening() { indexes[place_].holder.unlock(); }
+HeldOpening::~HeldOpening() { index_at(place_).holder.unlock(); }
 
 std::optional<Opening> HeldOpening::kept() const {
   const std::scoped_lock lock(table);
-  const Opening& opening = indexes[place_].opening;
+  const Opening& opening = index_at(place_).opening;
   return opening.number == number_ ? std::optional(opening) : std::nullopt;
 }
 
-ReadHistory& HeldOpening::history() const { return indexes[place_].history; }
+ReadHistory& HeldOpening::history() const { return index_at(place_).history; }
 
 Handle HeldOpening::replace(const Opening& opening) const {
   const std::scoped_lock lock(table);
-  const Handle before = indexes[place_].own_handle();
-  indexes[place_].opening = opening;
+  const Handle before = index_at(place_).own_handle();
+  index_at(place_).opening = opening;
   return before == opening.handle ? 0 : before;
 }
 

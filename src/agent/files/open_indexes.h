@@ -33,7 +33,7 @@ struct Opening {
   /// copy of `version` have.
   bool is_doubted;
   /// Where it is kept, and a number that no other has had. That is zero until it is kept.
-  uint8_t place;
+  uint16_t place;
   uint32_t number;
 
   /// Gets a handle of that version, or `damaged` if a writer has the file open. The program's own
@@ -70,7 +70,7 @@ class HeldOpening {
   reads::Handle replace(const Opening& opening) const;
 
  private:
-  uint8_t place_;
+  uint16_t place_;
   uint32_t number_;
 };
 

@@ -119,16 +119,34 @@ WRAPPER(close, (int fd)) {
 REPLACES(dup2)
 REPLACES(dup3)
 
-#define TAKES_NUMBER(symbol)                  \
-  WRAPPER(symbol, (long a, long b, long c)) { \
-    const NumberTaken taken;                  \
-    return as_new(NEXT(symbol, a, b, c));     \
+/// `accept` and `recvmsg` are left out: each that waits would hold a read up.
+#define TAKES_NUMBER(symbol)                          \
+  WRAPPER(symbol, (long a, long b, long c, long d)) { \
+    const NumberTaken taken;                          \
+    return as_new(NEXT(symbol, a, b, c, d));          \
   }
 
 TAKES_NUMBER(dup)
+TAKES_NUMBER(epoll_create)
+TAKES_NUMBER(epoll_create1)
+TAKES_NUMBER(eventfd)
+TAKES_NUMBER(inotify_init)
+TAKES_NUMBER(inotify_init1)
+TAKES_NUMBER(mkostemp)
+TAKES_NUMBER(mkostemp64)
+TAKES_NUMBER(mkostemps)
+TAKES_NUMBER(mkostemps64)
+TAKES_NUMBER(mkstemp)
+TAKES_NUMBER(mkstemp64)
+TAKES_NUMBER(mkstemps)
+TAKES_NUMBER(mkstemps64)
 TAKES_NUMBER(pipe)
 TAKES_NUMBER(pipe2)
+TAKES_NUMBER(posix_openpt)
+TAKES_NUMBER(signalfd)
 TAKES_NUMBER(socket)
+TAKES_NUMBER(socketpair)
+TAKES_NUMBER(timerfd_create)
 
 WRAPPER(close_range, (unsigned first, unsigned last, int flags)) {
   if (has_passage()) return static_cast<int>(libc_syscall(SYS_close_range, first, last, flags));
@@ -143,13 +161,14 @@ WRAPPER(closefrom, (int first)) {
   return is_done ? 0 : NEXT(closefrom, first);
 }
 
-#define MAY_LOCK(symbol, condition)                                  \
-  WRAPPER(symbol, (int fd, int command, long argument)) {            \
-    if (condition) before_record_lock();                             \
-    if (sets_write_lease(command, argument)) before_write_lease(fd); \
-    if (sets_write_lease(command, argument)) before_lease();         \
-    const int result = NEXT(symbol, fd, command, argument);          \
-    return duplicates(command) ? as_new(result) : result;            \
+#define MAY_LOCK(symbol, condition)                                       \
+  WRAPPER(symbol, (int fd, int command, long argument)) {                 \
+    if (condition) before_record_lock();                                  \
+    if (sets_write_lease(command, argument)) before_write_lease(fd);      \
+    if (sets_write_lease(command, argument)) before_lease();              \
+    if (!duplicates(command)) return NEXT(symbol, fd, command, argument); \
+    const NumberTaken taken;                                              \
+    return as_new(NEXT(symbol, fd, command, argument));                   \
   }
 
 MAY_LOCK(fcntl, sets_record_lock(command))
