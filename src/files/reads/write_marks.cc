@@ -69,7 +69,9 @@ bool WriteMarks::was_written(uid_t user, uint64_t name, int64_t ctime_ns) const 
   const auto marks = marks_.find(user);
   if (marks == marks_.end()) return false;
   auto mark = marks->second.upper_bound({name, ctime_ns});
-  if (mark == marks->second.begin() || (--mark)->first.first != name) return false;
+  if (mark == marks->second.begin()) return false;
+  --mark;
+  if (mark->first.first != name) return false;
   const std::string wanted = fmt::format("inotify wd:{:x} ", (*mark->second)->watch);
   std::ifstream watches(fmt::format("/proc/self/fdinfo/{}", inotify_.get()));
   for (std::string line; std::getline(watches, line);) {
