@@ -8,3 +8,6 @@ Once such victims have a quarter of the node, the jobs that have at least the av
 The cost is that a parked job gets no page meanwhile. Several jobs that all go on writing can still fill the node between them.
 
 The test is `test_a_job_that_waits_for_a_full_disk_holds_up_no_reader`. See [written-heaps](written-heaps.md).
+
+**Open.** Six writers that are parked keep their heaps, and leave a reader nothing. A fix must set room aside for readers before the disk is full.
+`test_many_jobs_that_wait_for_a_full_disk_hold_up_no_reader` is expected to fail, and passes with room on the disk.

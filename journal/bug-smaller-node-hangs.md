@@ -10,4 +10,4 @@ Found by the review of 0.2.0.
 
 **Cost.** The node is over its new limit until the disk has taken them.
 
-**KP41, open.** A next daemon with less memory is over its limit until patches are written. It cannot wait for room. It has no test yet. From 96 MiB to 16, a job with scattered writes had an excess of 75 MiB, which soon went. Nothing there told its patches from its resident heap.
+**KP41, open.** A next daemon with less memory is over its limit until patches are written. It cannot wait for room. Expected to fail: `test_a_smaller_node_has_no_more_patches_than_its_limit`, which found 15 MB of frames on a node of 12 MiB.

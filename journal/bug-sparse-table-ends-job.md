@@ -19,4 +19,6 @@ What should: a user may touch at least 50 GiB. docs/jobs.md names no limit on pl
 **Test.** `test_a_table_may_be_touched_in_many_places`.
 
 **Open.** 50 GiB in lone pages are 6.5 million places. The smallest budget has 15 bytes for each, and an entry alone takes 13 without its address. A larger budget would pass the node's memory.
-So keeping the promise at every spacing takes tables that can themselves be evicted. That was not tried. It has no test yet.
+So keeping the promise at every spacing takes tables that can themselves be evicted. That was not tried.
+Tables that could each be tracked whole still get whole chunks. Judging by all of a process's areas instead would make a large hash table dearer beside any large reservation.
+`test_several_smaller_tables_may_be_touched_in_many_places` is expected to fail.

@@ -16,4 +16,4 @@ The pool's own excess did not come again in 42 runs. A trace of them showed such
 **Rejected.** Keeping discarded pages charged until the kernel has emptied them, which is the stricter account. The node would evict other pages for memory that is about to come back.
 So for as long as a discard takes, its pages are resident and uncharged.
 
-**KP33, open.** Discarded pages, stray halves and up to 6 MB of a read staging area are resident and uncharged. The simulator allows six halves. It has no test yet. See [bug-zeros-from-the-staging-area](bug-zeros-from-the-staging-area.md).
+**KP33, open.** Discarded pages, stray halves and up to 6 MB of a read staging area are resident and uncharged. The simulator allows six halves. Expected to fail, for the staging area: `test_a_staging_area_that_has_been_read_is_charged`. It is charged only as far as it takes the process past its free 8 MiB. See [bug-zeros-from-the-staging-area](bug-zeros-from-the-staging-area.md).

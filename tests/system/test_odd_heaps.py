@@ -25,6 +25,26 @@ def test_a_table_may_be_touched_in_many_places(start_cluster, work):
     assert report["faults"]["local"] >= 60_000
 
 
+SEVERAL_SPARSE = """
+import mmap
+tables = [mmap.mmap(-1, 40 << 30, mmap.MAP_PRIVATE | 0x4000) for _ in range(8)]
+for table in tables[1::2]:
+    table.close()  # The others would be joined.
+tables[0].madvise(21, 0, 4096)
+for table in tables[::2]:
+    for at in range(0, len(table), 1 << 20):
+        assert table[at] == 0
+"""
+
+
+@pytest.mark.open_bug("sparse-table-ends-job", "than a node of this size can track")
+def test_several_smaller_tables_may_be_touched_in_many_places(start_cluster, work):
+    """Their pages come to under 2 GiB, where a user may touch 50."""
+    cluster = start_cluster(1, memory="512M", disk="none")
+    done, _ = run_job(cluster, work, [sys.executable, "-c", SEVERAL_SPARSE])
+    assert done.returncode == 0, done.stderr
+
+
 PINS = """
 import ctypes, mmap, os, struct, zlib
 call, huge = ctypes.CDLL(None).syscall, 2 << 20
