@@ -24,14 +24,17 @@ await grow
 {sys.executable} -c "$share; $hold" grown &
 await end
 """
-KILLS = pytest.mark.open_bug("new-step-gets-its-job-killed", "the kernel has killed", race=True)
+# Slurm opens this step's output while the limit is its own, and waits for a reader.
+SLOW_STEP = "mkfifo out0; srun --label -o out%n true & await lowered"
+KILLS = pytest.mark.open_bug("new-step-gets-its-job-killed", "the kernel has killed")
 
 
 @pytest.mark.parametrize(
     "step",
     [
         pytest.param("", id="none"),
-        pytest.param("srun touch ran & await ran", id="srun", marks=KILLS),
+        pytest.param("srun touch ran & await ran", id="srun"),
+        pytest.param(SLOW_STEP, id="during_the_start", marks=KILLS),
     ],
 )
 def test_shared_memory_grows_before_the_node_has_made_room(site, step):
@@ -50,6 +53,9 @@ def test_shared_memory_grows_before_the_node_has_made_room(site, step):
     try:
         os.waitid(os.P_PID, daemon, os.WSTOPPED)
         (site.home / "grow").touch()
+        if step == SLOW_STEP:
+            wait_for(lambda: limit_of(cgroup) == steps.LIMIT, "Slurm's own limit", 120)
+            (site.home / "lowered").touch()
         wait_for(lambda: (site.home / "grown").exists() or has_killed(), "the growth", 120)
         assert not has_killed(), "the kernel has killed a process"
     finally:

@@ -78,6 +78,12 @@ size_t Allocation::evictable() const {
   return pages;
 }
 
+size_t Allocation::parked() const {
+  size_t pages = 0;
+  for (const Quota* member : members_) pages += member->parked_pages;
+  return pages;
+}
+
 bool Allocation::has_member(const Quota& quota) const {
   return std::ranges::count(members_, &quota) > 0;
 }

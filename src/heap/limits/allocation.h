@@ -22,6 +22,8 @@ class Allocation {
   size_t occupied() const;
   /// What the members have in memory, and could evict.
   size_t evictable() const;
+  /// What they have in memory, and cannot evict at present.
+  size_t parked() const;
   bool has_member(const Quota& quota) const;
   /// Also divides it anew among the members.
   void set_cap(size_t pages);

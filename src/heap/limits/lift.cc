@@ -1,6 +1,5 @@
 #include "heap/limits/lift.h"
 
-#include <fcntl.h>
 #include <sys/file.h>
 
 #include "os/fd.h"
@@ -11,25 +10,10 @@ namespace {
 constexpr uint64_t kMiB = uint64_t{1} << 20U;
 /// That is 5 s, without any time in which the daemon stood still.
 constexpr size_t kMostIdleUpdates = 100;
-constexpr uint64_t kNoLimit = uint64_t{1} << 62U;
 
-uint64_t number(const std::string& word) { return std::strtoull(word.c_str(), nullptr, 10); }
-
-void put(const Override& setting, uint64_t extra) {
-  const std::string owners = setting.owners();
-  if (owners.empty() || number(owners) >= kNoLimit) return;
-  const std::string wanted = std::to_string(number(owners) + extra);
-  if (read_word(setting.file()) != wanted) setting.set(wanted, owners);
-}
-
-// The limit with swap must be raised first and lowered last. The kernel refuses the other order,
-// and a limit below what is in use.
 void put(const MemoryCgroup& cgroup, uint64_t extra) {
-  const Fd lock(open((cgroup.path / HeldSettings::kLockFile).c_str(), O_WRONLY | O_CLOEXEC));
-  if (lock && flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return;
-  const HeldSettings held(cgroup.path);
-  for (const Override& each : {held.limit_with_swap, held.limit, held.limit_with_swap})
-    put(each, extra);
+  const Fd lock = HeldSettings::open_lock(cgroup.path);
+  if (!lock || flock(lock.get(), LOCK_EX | LOCK_NB) == 0) HeldSettings(cgroup.path).lift_by(extra);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <filesystem>
 #include <vector>
 
 #include "os/fd.h"
@@ -17,10 +18,21 @@ class LiftPause {
   LiftPause(uid_t user, uint32_t job);
   LiftPause(const LiftPause&) = delete;
   LiftPause& operator=(const LiftPause&) = delete;
+  /// It lifts the limit again, which takes root, unless another step is starting.
   ~LiftPause();
 
  private:
-  std::vector<Fd> locks_;
+  struct Paused {
+    std::filesystem::path cgroup;
+    Fd lock;
+    /// How far it was lifted.
+    uint64_t extra = 0;
+
+    bool begin();
+    void end();
+  };
+
+  std::vector<Paused> paused_;
 };
 
 }  // namespace pagelend::slurm

@@ -348,8 +348,8 @@ int slurm_spank_init_post_opt(spank_t spank, int setting_count, char** settings)
   return ESPANK_SUCCESS;
 }
 
-// Slurm has set up the step's cgroups by now.
-int slurm_spank_user_init(spank_t /*spank*/, int /*setting_count*/, char** /*settings*/) {
+// Slurm has set up the step's cgroups by now, and is root again.
+int slurm_spank_task_post_fork(spank_t /*spank*/, int /*setting_count*/, char** /*settings*/) {
   step().lift_pause.reset();
   return ESPANK_SUCCESS;
 }
