@@ -10,6 +10,9 @@ The plugin should leave Slurm's accounts right. docs/compatibility.md admits thi
 
 **Cause,** from reading the code of 0.4.0: the keeper reaps the command, and src/launch/supervisor.cc:139 waits for the keeper only if that does not stay.
 
-**A possible fix,** not yet tried: let the process that has reaped the command exit and be waited for, and another stay. CONTROL=1 uses the partition without the plugin.
+**No sound fix was found.** Only a `wait` passes CPU time up, so `pagelend run` would have to reap the command or its reaper. The keeper cannot exit and leave another, since its orphans would go to `pagelend run`.
+It could stop being a subreaper while the relay exits, but any other orphan of that moment would then escape the job's ending.
+
+CONTROL=1 uses the partition without the plugin.
 
 **Test.** `tests/bugs/slurm/cpu-time-is-lost.py` is expected to fail.

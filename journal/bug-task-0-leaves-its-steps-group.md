@@ -10,6 +10,8 @@ The process group should be as without pagelend.
 
 **Cause,** from reading the code of 0.4.0: src/launch/launch.cc:105 gives task 0's command a new group, and the other tasks stay in that of its `pagelend run`.
 
-**A possible fix,** not yet tried: make a new group only if the step has one task on the node, or let the others join the new one. CONTROL=1 uses a partition without the plugin.
+**Fixes that were not built.** Making no new group in a step of several tasks would bring back [the failure of `kill -- -$$`](bug-slurm-script-leads-no-group.md) there. Letting the others join would make each wait for task 0's command, which may have gone, and each relay would pass Slurm's signals to the whole group.
+
+CONTROL=1 uses a partition without the plugin.
 
 **Test.** `tests/bugs/slurm/task-0-leaves-its-steps-group.py` is expected to fail.

@@ -106,6 +106,18 @@ def test_the_other_end_sees_the_command_close_a_stream(cluster):
     assert job.returncode == 0
 
 
+@pytest.mark.open_bug("closed-stream-stays-open", "standard error is still open")
+def test_the_other_end_sees_the_command_close_its_standard_error(cluster):
+    command = cluster.job(0, ["bash", "-c", "exec 2>&-; echo closed; read -t 60 line"])
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    with subprocess.Popen(command, **pipes) as job:
+        assert job.stdout.readline() == b"closed\n"
+        is_readable = select.select([job.stderr], [], [], 2)[0]
+        job.stdin.write(b"\n")
+    assert job.returncode == 0
+    assert is_readable, "standard error is still open"
+
+
 def test_a_record_lock_from_before_the_exec_lasts_as_long_as_the_command(cluster, work):
     locks = (
         "import fcntl, os, sys; fcntl.lockf({}, fcntl.LOCK_EX); os.execv(sys.argv[1], sys.argv[1:])"

@@ -71,16 +71,10 @@ size_t Allocation::evictable() const {
   size_t pages = 0;
   for (const Quota* member : members_) {
     const Tenant& tenant = member->tenant_;
-    pages += tenant.staying() + tenant.leaving();
+    pages += tenant.staying() + tenant.leaving() + member->parked_pages;
     if (tenant.reserved > 0)
       pages += tenant.reserved - std::min(tenant.reserved, member->unused_reserved());
   }
-  return pages;
-}
-
-size_t Allocation::parked() const {
-  size_t pages = 0;
-  for (const Quota* member : members_) pages += member->parked_pages;
   return pages;
 }
 

@@ -20,10 +20,8 @@ class Allocation {
   size_t held() const { return held_; }
   /// What is held, but for reservations that no anonymous memory takes up.
   size_t occupied() const;
-  /// What the members have in memory, and could evict.
+  /// What the members have in memory, and could evict, if only after a freeze or a full disk.
   size_t evictable() const;
-  /// What they have in memory, and cannot evict at present.
-  size_t parked() const;
   bool has_member(const Quota& quota) const;
   /// Also divides it anew among the members.
   void set_cap(size_t pages);

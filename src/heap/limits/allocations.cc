@@ -213,12 +213,8 @@ void Allocations::update(Watched& watched) {
   if (watched.brake) limit = watched.brake->update(timers_.now(), limit, used, allocation->held());
   follow(*allocation, limit, used, watched.others_bytes);
   if (!watched.lift) return;
-  const size_t parked = allocation->parked();
-  const bool awaits_disk = (used > limit || parked > 0) && member_awaits_disk(*allocation);
-  // Such pages stay parked for a moment after the disk has room again.
-  watched.has_parked_for_disk = parked > 0 && (awaits_disk || watched.has_parked_for_disk);
-  const size_t evictable = allocation->evictable() + (watched.has_parked_for_disk ? parked : 0);
-  if (!watched.lift->update(limit, used, evictable * kPageBytes, awaits_disk))
+  const bool awaits_disk = used > limit && member_awaits_disk(*allocation);
+  if (!watched.lift->update(limit, used, allocation->evictable() * kPageBytes, awaits_disk))
     end_members(*allocation);
 }
 

@@ -69,8 +69,6 @@ class Allocations {
     std::optional<Brake> brake;
     bool may_lift = false;
     std::optional<Lift> lift;
-    /// The lift must not fall under a job that can evict again once the disk has room.
-    bool has_parked_for_disk = false;
   };
   /// Or all steps of a Slurm job.
   struct Step {
