@@ -5,7 +5,6 @@ import os
 import signal
 import sys
 
-import pytest
 import test_steps_under_lifted_limits as steps
 from pager_kit import MIB
 from test_lifted_limits import limit_of
@@ -84,7 +83,6 @@ def test_a_job_grows_before_the_node_has_made_room(site):
     job.finish()
 
 
-@pytest.mark.open_bug("suspension-kills-a-lifted-job", "the kernel has killed", race=True)
 def test_it_does_so_just_after_it_is_resumed(site):
     job = Job(site)
     job.control("suspend", "FROZEN")
@@ -95,7 +93,6 @@ def test_it_does_so_just_after_it_is_resumed(site):
     job.finish()
 
 
-@pytest.mark.open_bug("suspension-kills-a-lifted-job", "over its memory limit", race=True)
 def test_it_does_so_just_before_it_is_suspended(site):
     job = Job(site)
     with job.without_room():
