@@ -27,6 +27,6 @@ An attribute can serve many threads, so an exact pin would have to begin in `pth
 **KE25, fixed.** After each 64 new stacks, the agent asks the kernel for every thread's robust list, which starts beside its id. It ends the pins that are near none, and that no attributes name.
 A thread that is just starting or ending has no list, and puts the review off. `test_the_stacks_of_finished_threads_leave` failed before, and also checks that a running thread keeps its pin.
 A review costs two listings of the threads, with a call for each. Pins still stay under a program's own seccomp filter, without `/proc`, and beyond 4,096 at once.
-A tester found that a stack loses its pin if only a copy of the attributes names it during a review. POSIX leaves such copies undefined. The join returned, but by the code it hangs if the page leaves just as the thread ends.
+A stack [loses its pin](bug-copied-attributes-lose-a-pin.md) if only a copy of the attributes names it during a review.
 
 **KE26, open.** A dead owner's robust mutex that nobody locks again stays pinned. Many end the job. Only the next locker frees the hold. Expected to fail: `test_a_script[leaves_robust_mutexes_of_dead_owners]`.
