@@ -15,6 +15,6 @@ The case above then finished all 250 processes, and borrowed 89 MB.
 
 **Cost.** In such an allocation, as beside a large file in `/dev/shm`, every program starts as it does with a large `ulimit -s`: with the agent's thread.
 
-**Open.** A child that a small process forks, and that starts no program, asks nobody. It would have to do so inside `malloc`, and then wait for a daemon that is away.
+**Open.** A child that a small process forks, and that starts no program, asks nobody. It would have to do so inside `malloc`, and then wait for a daemon that is away. That would still miss a child that only writes to what it has inherited.
 
 **Test.** `test_many_small_processes_may_pass_their_cgroups_limit`. Its case `exec` was killed before, and `fork` is expected to fail.

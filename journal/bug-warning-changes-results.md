@@ -26,6 +26,8 @@ The manual promises this warning to a batch script that a paged job has submitte
 Now it warns at a device, such as a terminal, or if all of the user's processes above it have the same descriptor 2. What a queue opens for a script passes, since the queue's process is another user's. `2>data` and `$(tool 2>&1)` do not.
 `test_a_former_jobs_environment_puts_no_message_in_a_data_file` failed before in both ways, and `test_a_job_that_a_paged_job_submits_is_no_part_of_it` still finds the warning.
 
-**Its cost.** A program whose errors a script has redirected runs unpaged without a word. Without `/proc`, or below another user's process, descriptor 2 still counts as standard error.
+That fix left `prog 2>log` unpaged without a word, as a tester showed. So the warning then goes to the controlling terminal, and `test_a_former_jobs_environment_is_named_at_a_terminal` failed without that.
+
+**Its cost.** A program without a terminal, whose errors a script has redirected, runs unpaged without a word. Without `/proc`, or below another user's process, descriptor 2 still counts as standard error.
 
 **An attempt that lost** kept the warning out of regular files unless `SLURM_JOB_ID` was set. By that rule the output file of any other queue lost it, while `$(tool 2>&1)` still got it.

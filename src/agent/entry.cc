@@ -205,8 +205,7 @@ void enter_job(int count, char** arguments, char** environment) {
   if (is_emulated()) return;
   int device = -1;
   if (!confirm_job(environment, device)) {
-    if (has_redirected_errors()) return;
-    return say(
+    return say_to_user(
         {program, " is not paged: the job that its environment names is over, or elsewhere"});
   }
   const bool is_pageable = can_page(device);

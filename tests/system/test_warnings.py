@@ -51,11 +51,13 @@ def test_a_former_jobs_environment_puts_no_message_in_a_data_file(as_in_former_j
     assert (work / "data").read_text() == "result"
 
 
-def test_a_former_jobs_environment_is_named_at_a_terminal(as_in_former_job):
+@pytest.mark.parametrize("way", ['exec "$@"', 'stty tostop; set -m; "$@" 2>log & wait $!'])
+def test_a_former_jobs_environment_is_named_at_a_terminal(as_in_former_job, work, way):
+    command = ["setsid", "--ctty", "--wait", "bash", "-c", way, "sh", *as_in_former_job, "true"]
     screen, terminal = os.openpty()
-    with open(screen, "rb", 0) as shown, open(terminal, "wb") as errors:
-        subprocess.run([*as_in_former_job, "true"], stderr=errors, check=True, timeout=TIMEOUT)
-        assert select.select([shown], [], [], TIMEOUT)[0] and b"is not paged" in shown.read(999)
+    with open(screen, "rb") as shown, open(terminal, "r+b", 0) as errors:
+        subprocess.run(command, stdin=errors, stderr=errors, cwd=work, check=True, timeout=TIMEOUT)
+        assert select.select([shown], [], [], TIMEOUT)[0] and b"is not paged" in shown.readline()
 
 
 KEEPS_SHARED = """

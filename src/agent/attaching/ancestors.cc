@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "agent/base/proc_file.h"
+#include "agent/base/say.h"
 
 namespace pagelend::agent {
 namespace {
@@ -40,8 +41,8 @@ long parent_of(long process) {
   return parent;
 }
 
-}  // namespace
-
+// It is no device, and one of this user's processes above this one has another. What a queue has
+// opened for a script is no program's result.
 bool has_redirected_errors() {
   struct stat file{};
   if (failed(sys(SYS_fstat, 2, &file)) || S_ISCHR(file.st_mode)) return false;
@@ -54,6 +55,21 @@ bool has_redirected_errors() {
     if (theirs != own) return true;
   }
   return false;
+}
+
+}  // namespace
+
+// A terminal can be set to stop a writer in the background, unless that has blocked the signal.
+void say_to_user(std::initializer_list<const char*> parts) {
+  if (!has_redirected_errors()) return say(parts);
+  const long terminal = sys(SYS_open, "/dev/tty", O_WRONLY | O_NONBLOCK | O_CLOEXEC);
+  if (failed(terminal)) return;
+  constexpr uint64_t kStop = uint64_t{1} << (SIGTTOU - 1U);
+  uint64_t before = 0;
+  sys(SYS_rt_sigprocmask, SIG_BLOCK, &kStop, &before, sizeof before);
+  say(parts, terminal);
+  sys(SYS_rt_sigprocmask, SIG_SETMASK, &before, nullptr, sizeof before);
+  sys(SYS_close, terminal);
 }
 
 }  // namespace pagelend::agent

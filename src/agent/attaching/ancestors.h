@@ -1,9 +1,11 @@
 #pragma once
 
+#include <initializer_list>
+
 namespace pagelend::agent {
 
-/// Whether descriptor 2 may hold some program's result: it is no device, and one of this user's
-/// processes above this one has another. What a queue has opened for a script does not.
-bool has_redirected_errors();
+/// For a process that is in no job. It says that on descriptor 2 unless a program has redirected
+/// it, and otherwise at the controlling terminal, if there is one.
+void say_to_user(std::initializer_list<const char*> parts);
 
 }  // namespace pagelend::agent
