@@ -10,4 +10,4 @@
 
 **Cost.** The kernel's cache of such a file is emptied when it is next opened.
 
-**Test.** There is no test yet, since that run takes nine minutes and up to 4.4 GB. A unit test that set `used_runs` before making `OpenFiles` passed without the fix: the take-over frees those runs.
+**Test.** `OpenFiles.AClosedFileLeavesItsRoomForChecksumsToAnother`. The real run takes nine minutes and up to 4.4 GB, so it marks all room but one run as used. It does so after making `OpenFiles`, whose take-over would free those runs.

@@ -13,4 +13,5 @@ Refusing only the requests that were queued before the move was rejected: a thre
 
 **Test.** tests/kernel/test_mount_renamings.py.
 
-**What is left** is by reading, and has no test yet. The same race can still be lost if the server is killed during it, if something is mounted below the folder, or by callers outside the mount's PID namespace, who all count as one thread.
+**What is left** is the same race. It can still be lost if the server is killed during it, if something is mounted below the folder, or by callers outside the mount's PID namespace, who all count as one thread.
+The test's case with a PID namespace is expected to fail. One with a mount below the folder passed in its one run.

@@ -8,6 +8,7 @@ Found by the tester of reads, in the [check of sealed indexes that fit](bug-fitt
 - After `chmod` or `touch`, the comparison starts at `munmap`, and runs while the job goes on. A write during that pass counts too.
 
 **Why it stays.** The kernel tells neither when a process's memory went nor when a file was first written, so the node cannot order the two. Passing over a mapper that is dead would give status 0 to one that read new bytes and exited.
-Having `exit` and `munmap` wait for the node's verdict would hold every such process while the daemon is away, and miss `_exit`. Replace an index by renaming.
+Having `exit` and `munmap` wait for the node's verdict would hold every such process while the daemon is away, and miss `_exit`. A job's own writer could first ask the node to catch up. But a round trip is not enough, since the node finds a dead memory by a timer, and every open for writing would have to look for a seal.
+One epoll set with the mappers' pidfds and an inotify instance would keep the two events in order through a stall. It needs a pidfd for each forked child, and misses stores through a mapping. Neither was built. Replace an index by renaming.
 
 **Test.** Expected to fail: `test_an_index_is_written_after_its_mapper_has_exited`.

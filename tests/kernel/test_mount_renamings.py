@@ -2,17 +2,19 @@
 
 import os
 import signal
+import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 import test_mount
 import test_mount_working_folders as folders
 
 from pagelend.cluster import wait_for
 
 cluster, source = test_mount.cluster, test_mount.source
-unsealed, work_in = folders.unsealed, folders.work_in
+work_in = folders.work_in
 
 READERS = 40
 
@@ -32,6 +34,22 @@ def await_requests(count):
         return sum(place.read_text() == "request_wait_answer" for place in places)
 
     wait_for(lambda: waiting() == count, f"{count} requests")
+
+
+OUTSIDE = pytest.mark.open_bug("look-up-follows-the-old-release", "got the old release", race=True)
+
+
+@pytest.fixture(params=["plain", pytest.param("in a PID namespace", marks=OUTSIDE)])
+def unsealed(request, cluster, source, work):
+    if request.param == "plain":
+        yield test_mount.mount(cluster, source, work / "target")
+        return
+    (work / "target").mkdir()
+    command = ["unshare", "--pid", "--fork", "sh", "-c", '"$@" >&2 && echo && read _', "sh"]
+    command += [cluster.program, "mount", *cluster.target(0), source, work / "target"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as first:
+        assert first.stdout.readline() == b"\n"
+        yield work / "target"
 
 
 def test_a_look_up_after_the_replacement_gets_the_new_release(source, unsealed, work_in):
@@ -54,5 +72,6 @@ def test_a_look_up_after_the_replacement_gets_the_new_release(source, unsealed, 
             finally:
                 os.kill(server, signal.SIGCONT)
         assert old.result() == ["old"]
+        assert ["old"] not in [each.result() for each in new], "it got the old release"
         assert [each.result() for each in new] == READERS * [["new"]]
         folders.await_path(path, unsealed / backup)

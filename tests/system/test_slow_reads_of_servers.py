@@ -19,7 +19,6 @@ file = open(sys.argv[1], "rb", 0)
 sys.stdout.buffer.write(file.read(1000) + file.read(50_000))
 """
 MOST_READS = 6
-STARVES = pytest.mark.open_bug("slow-server-starves-a-reader", "again and again", race=True)
 
 
 @pytest.fixture
@@ -35,7 +34,7 @@ def hold_next_read(path):
     return held
 
 
-@pytest.mark.parametrize("seconds", [0, pytest.param(2.5, marks=STARVES)])
+@pytest.mark.parametrize("seconds", [0, 2.5])
 def test_it_ends_after_a_few_reads(cluster, server, monkeypatch, seconds):
     monkeypatch.setenv("DIRECT_IO", "1")
     (name,) = server.serve(1, MIB)

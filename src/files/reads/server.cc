@@ -348,6 +348,9 @@ void Server::tick() {
   const bool is_due = ++ticks_ % kTicksUnwanted == 0;
   bool has_work = staged_ > 0;
   for (const auto& stream : streams_) {
+    // An answer needs all its pages at once, however long the last of them takes.
+    if (is_due && stream->is_waiting && stream->reading)
+      stream->reading->pages->ask(page_of(stream->next), stream->end_of_pages(), Urgency::fault);
     // Its handle may have been closed.
     if (is_due && stream->reading.use_count() == 1) stream->reading->pages->drop_unwanted();
     if (!stream->is_waiting) continue;

@@ -1,0 +1,1 @@
+pagelend_test(mount_test pagelend_mount)
