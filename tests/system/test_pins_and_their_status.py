@@ -75,6 +75,17 @@ def test_a_confirmed_unpin_on_a_full_disk_outlasts_a_restart(small_disk, site, w
     assert figure_of(site, MIB, "pinned_bytes") == 0, "the pin is back"
 
 
+def test_an_unpin_that_was_not_saved_can_be_repeated(own_disk, site, work):  # noqa: F811
+    with stopped(site, 0):
+        site.configure(0, store_dir=str(own_disk / "store"))
+    pin(site, put_index(site.program, work / "index", MIB))
+    (saved := own_disk / "store" / "pins").unlink()
+    (saved / "in the way").mkdir(parents=True)
+    for _ in range(2):
+        done = run(site.command(1, "preload", "--unpin", work / "index"))
+        assert done.returncode == 1 and "the pin is off, but" in done.stderr, done.stderr
+
+
 def test_an_unpin_on_a_frozen_disk_says_that_it_is_not_saved(own_disk, site, work):  # noqa: F811
     with stopped(site, 0):
         site.configure(0, store_dir=str(own_disk / "store"))
@@ -94,7 +105,6 @@ def test_a_restart_pins_no_replacement_that_did_not_fit(site, work):  # noqa: F8
     assert figure_of(site, size, "pinned_bytes") == 0, "it is too big, and pinned"
 
 
-@pytest.mark.open_bug("restart-pins-what-does-not-fit", "too big, and pinned", race=True)
 def test_nor_one_that_came_while_the_node_was_down(site, work):  # noqa: F811
     pin(site, put_index(site.program, work / "index", MIB))
     with stopped(site, 0):

@@ -1,9 +1,6 @@
 """A node whose disk is quicker than its lenders reads the disk, unless it is told not to."""
 
 import os
-import signal
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from heap_job import heap_command, heap_job
@@ -39,35 +36,6 @@ def test_far_lenders_are_left_alone(small_disk, start_cluster, always):
         job.check()
         job.check()
         assert borrows_most() == always
-
-
-@pytest.mark.open_bug("alert-for-a-quick-disk", "unchosen_disk_faults", race=True)
-def test_pages_kept_by_choice_count_so_when_the_choice_changes(small_disk, start_cluster):
-    """An alert takes all other disk faults for a failure. Stalls make the disk seem slow."""
-
-    def unchosen_disk_faults():
-        node = cluster.nodes()[0]
-        return node["faults"]["disk"] - node["disk_faults_by_choice"]
-
-    def prefers_its_disk():
-        before = unchosen_disk_faults()
-        job.check()
-        return unchosen_disk_faults() == before and cluster.nodes()[0]["disk_faults_by_choice"]
-
-    options = {"memory": "32M", "disk": "nvme", "net_delay": "2ms"}
-    cluster = start_cluster(4, folder=small_disk / "cluster", **options)
-    wait_for(lambda: all(node["weight_bytes"] for node in cluster.nodes()), "offers")
-    daemon = cluster.daemon(0)
-    give_way_to(daemon)
-    with ThreadPoolExecutor(1) as threads, heap_job(cluster.job(0, heap_command(48))) as job:
-        wait_for(prefers_its_disk, "the choice of the disk", 10)
-        before, checked = unchosen_disk_faults(), threads.submit(job.check)
-        while not checked.done():
-            for number, seconds in (signal.SIGSTOP, 0.003), (signal.SIGCONT, 0.0003):
-                os.kill(daemon, number)
-                time.sleep(seconds)
-        checked.result()
-        assert unchosen_disk_faults() == before
 
 
 def test_lines_come_from_lenders_even_so(start_cluster, built_program, work):

@@ -3,13 +3,11 @@
 import signal
 import time
 
-import pytest
 from heap_job import heap_command, heap_job
 
 RACKS = [range(first, first + 6) for first in range(0, 24, 6)]
 
 
-@pytest.mark.open_bug("restarts-leave-pages-without-copies", r"pages came from disk", race=True)
 def test_second_copies_are_made_again_after_a_rolling_restart(start_cluster):
     cluster = start_cluster(
         24, memory="16M", disk="nvme", always_borrow=True, racks=len(RACKS), restart_wait="2m"

@@ -7,6 +7,9 @@ from heap_job import heap_command, heap_job
 
 from pagelend.cluster import wait_for
 
+# On busy cores a lender passes its pages on. Whole copies of 64 MiB must fit with three such.
+PLENTY = 9
+
 
 def total(cluster, field):
     return sum(node.get(field, 0) for node in cluster.nodes())
@@ -26,11 +29,12 @@ def await_second_copies(cluster):
 
 @pytest.mark.parametrize("failure", ["kill", "pause"])
 def test_a_lost_lenders_pages_come_from_its_mirrors(start_cluster, failure):
-    cluster = start_cluster(6, memory="32M", disk="hdd")
+    cluster = start_cluster(PLENTY, memory="32M", disk="hdd")
     with heap_job(cluster.job(0, heap_command(64))) as job:
         job.check()
         await_second_copies(cluster)
         job.check()
+        await_second_copies(cluster)  # Of the pages that have been lent or passed on meanwhile.
         before = cluster.nodes()
         fullest = max(before, key=lambda node: node["hosted_bytes"])
         getattr(cluster, failure)(fullest["id"])
@@ -62,7 +66,7 @@ def test_second_copies_take_no_room_from_hosted_pages(start_cluster):
 
 
 def test_lent_pages_outlast_a_cut_and_are_used_again_when_it_heals(start_cluster):
-    cluster = start_cluster(6, memory="32M", disk="hdd")
+    cluster = start_cluster(PLENTY, memory="32M", disk="hdd")
 
     def leased():
         return sum(node["hosted_bytes"] - node["lapsed_bytes"] for node in cluster.nodes())

@@ -12,11 +12,12 @@ Fetches::Fetches(Borrowing& borrowing, const SetId& set, PageCipher& cipher, Bac
       choice_(borrowing, backing.is_on_server()),
       disk_(borrowing.context.timers, borrowing.memory, backing, choice_,
             [this](PageIndex index, const Frame& frame) {
+              const Pending& pending = *pending_.at(index);
               deliver(index, {.outcome = frame ? Outcome::disk : Outcome::damaged,
                               .bytes = frame ? frame.bytes() : Bytes{},
-                              .before_disk = pending_.at(index)->before_disk,
+                              .before_disk = pending.before_disk,
                               .frame = frame ? &frame : nullptr,
-                              .could_borrow = choice_.could_borrow()});
+                              .could_borrow = pending.by_choice && choice_.lenders_have_room()});
             }) {}
 
 Fetches::~Fetches() {
@@ -167,6 +168,7 @@ void Fetches::fail(PageIndex index, Failure failure) {
 void Fetches::turn_to_disk(PageIndex index, Pending& pending) {
   if (std::exchange(pending.on_disk, true)) return;
   pending.before_disk = borrowing_.context.now() - pending.since;
+  pending.by_choice = choice_.disk_is_quick() || locator_.is_kept_by_choice(index);
   disk_.read(index, pending.urgency == Urgency::fault);
 }
 

@@ -38,6 +38,8 @@ class Fetches : FetchClient::Asker {
     virtual Whereabouts locate(PageIndex index, Urgency urgency) = 0;
     /// A copy whose lender is lost, and may have left a replica.
     virtual std::optional<Copy> lost_copy(PageIndex index) = 0;
+    /// Whether the page was not lent because the disk was the quicker at that time.
+    virtual bool is_kept_by_choice(PageIndex /*index*/) const { return false; }
     virtual void replica_failed(PageIndex /*index*/) {}
     virtual void failed(PageIndex index, const Copy& copy, Failure failure) = 0;
     /// The page has come, and its waiters are about to be told.
@@ -77,6 +79,8 @@ class Fetches : FetchClient::Asker {
     bool looking = false;
     Replica replica = Replica::untried;
     bool on_disk = false;
+    /// The disk is read because it is the quicker, or was at the page's eviction.
+    bool by_choice = false;
     bool delivering = false;
     /// Most have one waiter, which then takes no allocation.
     FetchDone first_waiter;

@@ -66,8 +66,15 @@ bool OwnedSet::is_current(PageIndex index, uint64_t version) const {
   return copy && copy->version == version;
 }
 
+bool OwnedSet::keeps_by_choice(PageIndex index) {
+  if (fetches_.choice().worth_pushing()) return false;
+  if (kept_by_choice_.size() <= index) kept_by_choice_.resize(size_t{index} + 1);
+  kept_by_choice_[index] = true;
+  return true;
+}
+
 bool OwnedSet::wants_bytes(PageIndex index) {
-  return fetches_.choice().worth_pushing() && !has_place(index) &&
+  return !has_place(index) && !keeps_by_choice(index) &&
          (borrowing_.placement.full() ||
           (!waiting_ && is_allowed(index) && borrowing_.placement.would_place(0)));
 }
@@ -83,7 +90,7 @@ void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
     const auto other = static_cast<PageIndex>(borrowing_.context.random() % away_.size());
     fetches_.sample_disk(away(other) ? other : index);
   }
-  if (!choice.worth_pushing()) return;
+  if (keeps_by_choice(index)) return;
   if (frame) choice.pushed();
   // A load's buffer would take the victims' frames, and so make the holes for the next load.
   if (frame && borrowing_.placement.full() && !need_.served())
@@ -103,6 +110,7 @@ void OwnedSet::place(PageIndex index, Frame frame, Age age) {
 }
 
 void OwnedSet::push(PageIndex index, Frame frame, Age age) {
+  unmark(index);
   if (allowed_.room(borrowed()) == 0) copies_.release(index);
   pushes_.push(index, std::move(frame), age);
   const bool was_tight = allowed_.is_tight();
@@ -138,6 +146,7 @@ void OwnedSet::set_waiting(bool waiting) {
 
 void OwnedSet::forget(PageIndex index) {
   borrowing_.lines.changing(index);
+  unmark(index);
   set_away(index, false);
   copies_.release(index);
   pushes_.cancel(index);
@@ -243,6 +252,7 @@ void OwnedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failu
 }
 
 void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency) {
+  unmark(index);
   if (urgency == Urgency::guess) set_away(index, false);
   if (fetched.outcome == Outcome::remote) copies_.served(index, fetched.hosted);
   if (fetched.outcome == Outcome::remote && frees_duplicates()) {

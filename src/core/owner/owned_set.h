@@ -67,6 +67,9 @@ class OwnedSet : public PrivateSet,
   std::optional<Fetches::Copy> lost_copy(PageIndex index) override {
     return copies_.recorded(index);
   }
+  bool is_kept_by_choice(PageIndex index) const override {
+    return index < kept_by_choice_.size() && kept_by_choice_[index];
+  }
   void replica_failed(PageIndex index) override {
     if (copies_.is_orphan(index)) copies_.erase(index);
   }
@@ -98,6 +101,11 @@ class OwnedSet : public PrivateSet,
 
   void release_stray(PageIndex index, const Peer& lender);
   void set_away(PageIndex index, bool is_away);
+  /// Whether the disk is too quick for a push. The page is marked if so.
+  bool keeps_by_choice(PageIndex index);
+  void unmark(PageIndex index) {
+    if (is_kept_by_choice(index)) kept_by_choice_[index] = false;
+  }
   bool away(PageIndex index) const { return index < away_.size() && away_[index]; }
   bool may_have_replica(PageIndex index, const Peer& lender) const;
   bool has_place(PageIndex index) const;
@@ -123,6 +131,7 @@ class OwnedSet : public PrivateSet,
   Borrowing& borrowing_;
   SetId id_;
   std::vector<bool> away_;
+  std::vector<bool> kept_by_choice_;
   size_t away_count_ = 0;
   size_t disk_faults_ = 0;
   Time moved_at_ = Time::min();

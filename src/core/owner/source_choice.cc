@@ -24,12 +24,12 @@ constexpr Duration kBorrowAfterLine = 200ms;
 
 }  // namespace
 
-bool SourceChoice::could_borrow() const {
-  return disk_is_quick() && borrowing_.placement.would_place(kAgeBuckets - 1);
+bool SourceChoice::lenders_have_room() const {
+  return borrowing_.placement.would_place(kAgeBuckets - 1);
 }
 
 void SourceChoice::wants_line() {
-  if (disk_is_quick() && !could_borrow()) return;
+  if (disk_is_quick() && !lenders_have_room()) return;
   window_ = kNarrowest;
   borrows_until_ = borrowing_.context.now() + kBorrowAfterLine;
 }

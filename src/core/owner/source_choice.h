@@ -19,8 +19,7 @@ class SourceChoice {
   /// While this holds, holes are no loss, and even a guess may read them.
   bool disk_is_quick() const { return window_ > 0; }
   bool worth_refilling() const { return window_ == kNarrowest; }
-  /// Whether the disk is preferred although lenders have free memory.
-  bool could_borrow() const;
+  bool lenders_have_room() const;
   /// Call it for each line that is asked for. Only lenders give lines, so the set borrows for as
   /// long as that goes on, whatever the speed of its disk.
   void wants_line();

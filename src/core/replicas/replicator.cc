@@ -137,6 +137,8 @@ void Replicator::changed(const HostedPages::Key& key, bool stored) {
     const bool sends = mirror.folds() && awaited_ < kMaxAwaited && !lender_.is_dropping();
     note(key, sends ? ReplicaChanges::Kind::take_out : ReplicaChanges::Kind::forget);
   }
+  size_t& part = parts_.at(Mirrors::place_of(key.set, key.index));
+  stored ? ++part : --part;
   departures_ += stored ? 0 : 1;
   if (stored) {
     run.fresh |= bit_of(key.index);
@@ -245,6 +247,7 @@ void Replicator::review() {
     if (mirror.id == 0) continue;
     send_changes(place, {static_cast<uint32_t>(progress_.at(place).copied)});
     links_.asked(mirror.peer);
+    if (falls_short(place)) seek_successor(place);
   }
   if (is_needed) review_.start_in(kBetweenReviews);
 }
@@ -315,6 +318,7 @@ void Replicator::receive(const Peer& from, const MirrorState& state) {
     const Duration rest = std::min(kRestsForRun * (context_.now() - sent_at_), kRestWhenStuck);
     rests_until_ = std::max(rests_until_, context_.now() + rest);
   }
+  hand_over(from, state);
   const std::optional<size_t> known = place_of(from, state.mirror);
   if (!known) return context_.router.send(from, EndMirror{state.mirror});
   const size_t place = *known;
@@ -349,9 +353,48 @@ void Replicator::start(size_t place) {
     }
   }
   if (!peer) return;
-  mirrors_.all.at(place) = {
-      peer.value(), (context_.random() & ~Mirror::kFolds) | (folds_ ? Mirror::kFolds : 0) | 1U};
+  mirrors_.all.at(place) = new_mirror(*peer);
   progress_.at(place) = {.started = context_.now()};
+}
+
+Mirror Replicator::new_mirror(const Peer& peer) {
+  return {peer, (context_.random() & ~Mirror::kFolds) | (folds_ ? Mirror::kFolds : 0) | 1U};
+}
+
+// A mirror that ends takes the stripes of other lenders' pages with it.
+bool Replicator::falls_short(size_t place) const {
+  const Progress& progress = progress_.at(place);
+  const size_t part = parts_.at(place);
+  return progress.takes == 0 && progress.started < context_.now() && may_copy(folds_) &&
+         progress.copied + part / (mirrors_.all.at(place).folds() ? 4 : 32) < part;
+}
+
+// Replicas count as free memory, so only a node's own answer tells whether it has room for more.
+void Replicator::seek_successor(size_t place) {
+  const Peer& present = mirrors_.all.at(place).peer;
+  const Racks::Rack rack = placement_.rack_of(context_.self);
+  const auto peer = placement_.draw_among([&](const Peer& other) {
+    return other != present &&
+           (placement_.rack_of(other) != rack || placement_.rack_of(present) == rack);
+  });
+  if (!peer) return;
+  const Mirror& successor = progress_.at(place).successor = new_mirror(*peer);
+  context_.router.send(*peer, ReplicaChanges{.mirror = successor.id, .rack = rack});
+  ++awaited_;
+}
+
+// Other lenders may be told of the same room.
+void Replicator::hand_over(const Peer& from, const MirrorState& state) {
+  for (size_t place = 0; place < Mirrors::kCount; ++place) {
+    const Mirror successor = progress_.at(place).successor;
+    if (successor.id != state.mirror || successor.peer != from) continue;
+    progress_.at(place).successor = {};
+    if (state.takes < 2 * parts_.at(place) || !falls_short(place)) return;
+    end(place);
+    mirrors_.all.at(place) = successor;
+    progress_.at(place) = {.started = context_.now()};
+    told_.clear();
+  }
 }
 
 void Replicator::end(size_t place) {

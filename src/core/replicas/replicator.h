@@ -49,6 +49,8 @@ class Replicator {
     ChangeStream stream;
     /// The buckets of `runs_` that are yet to be listed for it.
     size_t unlisted = 0;
+    /// It has been asked whether it has room to take this mirror's place.
+    Mirror successor;
   };
 
   /// No longer counts on the page's replica. False if it had none.
@@ -76,7 +78,13 @@ class Replicator {
   std::optional<size_t> place_of(const Peer& peer, uint64_t mirror) const;
   void list_some();
   void compare(const Peer& from, const MirrorsList& list);
+  Mirror new_mirror(const Peer& peer);
   void start(size_t place);
+  /// Whether that mirror is full, and lacks so much that another should take its place.
+  bool falls_short(size_t place) const;
+  void seek_successor(size_t place);
+  /// Only if that node has been asked, and has room.
+  void hand_over(const Peer& from, const MirrorState& state);
   void end(size_t place);
   void tell(const Peer& user);
 
@@ -87,6 +95,8 @@ class Replicator {
   Placement& placement_;
   Mirrors mirrors_;
   std::array<Progress, Mirrors::kCount> progress_;
+  /// The hosted pages that belong to each place.
+  std::array<size_t, Mirrors::kCount> parts_{};
   std::unordered_map<RunName, Run, RunHash> runs_;
   /// Runs with pages to copy, each with the time of its turn.
   std::deque<std::pair<Time, RunName>> queue_;

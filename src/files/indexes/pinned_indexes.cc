@@ -11,9 +11,10 @@
 namespace pagelend::pager {
 namespace {
 
-/// In the store's folder. Each pin is its user's number, its path and a zero byte. The number
-/// has a plus sign if the file has not been seen to fit.
+/// In the store's folder. Each pin is its user's number, its path and a zero byte. After kSizes,
+/// where 0.4.0 stops reading, each has the pages of its file, or 0 if that was not seen to fit.
 constexpr const char* kFile = "pins";
+constexpr char kSizes = '#';
 constexpr Duration kBetweenReviews = 2s;
 constexpr Duration kLongestPause = 30min;
 constexpr Duration kBetweenAsks = 200ms;
@@ -97,10 +98,12 @@ PinnedIndexes::PinnedIndexes(Cache& cache, FileDisk& disk, BlockingPool& blockin
   });
   std::ifstream saved(disk.folder() / kFile);
   std::string path;
-  for (uid_t user = 0; pins_.size() < Pins::kMaxSets;) {
-    const bool is_doubtful = saved.peek() == '+';
-    if (!std::getline(saved >> user, path, '\0')) break;
-    pins_[plain_path(path)] = {.user = user, .given_path = path, .has_had_index = is_doubtful};
+  std::vector<Pin*> in_order;
+  for (uid_t user = 0; pins_.size() < Pins::kMaxSets && std::getline(saved >> user, path, '\0');)
+    in_order.push_back(&(pins_[plain_path(path)] = {.user = user, .given_path = path}));
+  saved.clear();
+  if (saved.get() == kSizes) {
+    for (Pin* pin : in_order) saved >> pin->pages;
   }
   if (!pins_.empty()) review_.start_in(kBetweenReviews);
 }
@@ -109,6 +112,7 @@ bool PinnedIndexes::add(const std::string& given_path, std::shared_ptr<Index> in
                         Saved saved) {
   const std::string path = plain_path(given_path);
   if (pins_.size() >= Pins::kMaxSets && !pins_.contains(path)) return false;
+  still_saved_.erase(path);
   Pin& pin = pins_[path];
   pin.user = user;
   pin.given_path = given_path;
@@ -172,10 +176,11 @@ void PinnedIndexes::looked(const std::string& path, std::optional<Look> look,
   if (index) pin.device = index->seal().device();
   const auto set = index ? std::optional(index->shared()->layout().set()) : std::nullopt;
   if (std::exchange(pin.set, set) != set && set) {
-    pin.has_fitted = !std::exchange(pin.has_had_index, true) || has_fitted;
+    const uint64_t pages = index->shared()->layout().pages();
+    pin.has_fitted = (!std::exchange(pin.has_had_index, true) && pages <= pin.pages) || has_fitted;
     pin.pause = {};
     pin.next_try = {};
-    if (!pin.has_fitted) save();
+    if (std::exchange(pin.pages, pages) != pages || !pin.has_fitted) save();
   }
   if (pin.index == index) return;
   pin.preload.reset();
@@ -216,7 +221,14 @@ PinnedIndexes::Taken PinnedIndexes::remove_own(uint64_t id, const std::string& p
   if (earlier != removed_.end()) return **earlier;
   if (removed_.size() == kRememberedRemovals) removed_.pop_front();
   const auto& taken = removed_.emplace_back(std::make_shared<Taken>(Taken{id}));
-  taken->pins = std::erase_if(pins_, [&](auto& pin) { return lies_in({path}, pin.first); });
+  std::erase_if(pins_, [&](const auto& pin) {
+    if (!lies_in({path}, pin.first)) return false;
+    still_saved_[pin.first] = pin.second.real_path;
+    return true;
+  });
+  taken->pins = static_cast<uint64_t>(std::ranges::count_if(still_saved_, [&](const auto& pin) {
+    return lies_in({path}, pin.first) || lies_in({path}, pin.second);
+  }));
   if (taken->pins > 0) tell_of_removal(taken);
   for (const auto& [name, pin] : pins_) {
     if (lies_in({path}, pin.real_path)) remove_if_it_leads_to(path, pin, taken);
@@ -233,6 +245,7 @@ void PinnedIndexes::remove_if_it_leads_to(const std::string& path, const Pin& pi
     --taken->undecided;
     if (!real.empty() && !lies_in({path}, real.native())) return;
     taken->pins += pins_.erase(name);
+    still_saved_[name] = real.empty() ? path : real.native();
     tell_of_removal(taken);
   };
   ++taken->undecided;
@@ -281,14 +294,17 @@ void PinnedIndexes::write_file() {
   if (is_saving_ || !std::exchange(is_unsaved_, false)) return;
   is_saving_ = true;
   std::string text;
+  std::string sizes{kSizes};
   for (const auto& [path, pin] : pins_) {
-    if (pin.has_had_index && !pin.has_fitted) text += '+';
     text += std::to_string(pin.user) + pin.given_path + '\0';
+    sizes += std::to_string(pin.has_had_index && !pin.has_fitted ? 0 : pin.pages) + ' ';
   }
+  if (!pins_.empty()) text += sizes;
   const auto done = [this, waiting = std::exchange(awaiting_save_, {})](std::error_code error) {
     if (error && error != last_error_)
       spdlog::warn("the pins could not be saved: {}", error.message());
     last_error_ = error;
+    if (!error && !is_unsaved_) still_saved_.clear();
     for (const Saved& saved : waiting) saved(error);
     is_saving_ = false;
     write_file();

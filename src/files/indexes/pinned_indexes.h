@@ -41,6 +41,8 @@ class PinnedIndexes {
     /// A file that has taken the path is pinned only once it has been seen to fit.
     bool has_had_index = false;
     bool has_fitted = false;
+    /// The size of its last file. After a restart, one that is no larger is taken to fit.
+    uint64_t pages = UINT64_MAX;
     /// While it does not fit, each try waits for longer.
     Duration pause{};
     Time next_try{};
@@ -85,6 +87,8 @@ class PinnedIndexes {
   BlockingPool& blocking_;
   Indexes& indexes_;
   std::map<std::string, Pin> pins_;
+  /// Pins that are off, but may still be in the saved list, with where they last led.
+  std::map<std::string, std::string> still_saved_;
   std::list<Removal> removals_;
   /// The latest removals. An answer may be lost.
   std::list<std::shared_ptr<Taken>> removed_;

@@ -226,6 +226,24 @@ TEST_F(SmallCluster, ThePagesOfAnOwnerThatIsLongGoneGiveWayToSecondCopies) {
   EXPECT_GE(mirror.memory.hosted(), kPages - kLent - kRunPages);
 }
 
+TEST_F(SmallCluster, AFullMirrorHandsItsPlaceToANodeWithRoom) {
+  InTurn mirrors;
+  mirrors.lenders = {placement.lenders[1]};
+  const Peer roomy = placement.lenders[2];
+  placement.lenders.resize(1);
+  const Replicator first(lenders[0]->host.context(), lenders[0]->lender,
+                         lenders[0]->borrowing.links, mirrors);
+  lend(kLent);
+  world.run_for(3s);
+  Memory& full = lenders[1]->memory;
+  ASSERT_EQ(full.replicas(), kLent);
+  full.force_charge(full.free() - kLent);
+  mirrors.lenders.push_back(roomy);
+  for (PageIndex index = kLent; index < kLent * 5 / 4; ++index) evict(index);
+  world.run_for(10s);
+  EXPECT_EQ(full.replicas() + lenders[2]->memory.replicas(), kLent * 5 / 4);
+}
+
 TEST_F(Replication, ReplicasGoWithTheirPages) {
   set.reset();
   world.run_for(200ms);

@@ -50,6 +50,31 @@ TEST_F(Choice, AQuickDiskServesEveryFaultAndNothingIsPushed) {
   EXPECT_EQ(fetch(kSet - 1, Urgency::guess).outcome, Outcome::disk);
 }
 
+TEST_F(Choice, PagesThatWereKeptByChoiceCountSoAfterTheChoiceHasChanged) {
+  const auto is_read_by_choice = [&](PageIndex index) {
+    std::optional<bool> by_choice;
+    set->fetch(index, Urgency::fault, [&](const Fetched& page) {
+      EXPECT_EQ(page.outcome, Outcome::disk);
+      by_choice = page.could_borrow;
+    });
+    EXPECT_TRUE(world.run_until([&] { return by_choice.has_value(); }, 1s));
+    return by_choice == true;
+  };
+  const sim::FakeDiskModel slow = std::exchange(disk.model, sim::FakeDiskModel::nvme());
+  fault_for(100ms);
+  constexpr PageIndex kFar = 4 * kSet;
+  for (const PageIndex index : {kFar, 2 * kFar}) ASSERT_FALSE(set->wants_bytes(index));
+  evict(kFar);
+  disk.model = slow;
+  placement.is_scarce = true;
+  while (!set->wants_bytes(3 * kFar)) fault_for(1ms);
+  set->evicted(2 * kFar, {}, 0);
+  EXPECT_TRUE(is_read_by_choice(kFar));
+  EXPECT_TRUE(is_read_by_choice(2 * kFar));
+  set->evicted(kFar, {}, 0);
+  EXPECT_FALSE(is_read_by_choice(kFar));
+}
+
 TEST_F(Choice, ASetThatIsOnlyWrittenSoonStopsPushingToo) {
   disk.model = sim::FakeDiskModel::nvme();
   for (PageIndex index = 0; index < kSet; ++index) {
