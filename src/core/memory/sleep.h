@@ -1,9 +1,8 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <functional>
 #include <optional>
-#include <utility>
 
 #include "core/base/types.h"
 
@@ -28,22 +27,7 @@ class Sleep {
   }
 
   /// Call it about once an epoch, with the pages that the job has.
-  void review(Time now, Duration epoch, bool may_sleep, size_t pages) {
-    if (now - reviewed_ < epoch / 2) return;
-    const Duration passed = now - std::exchange(reviewed_, now);
-    const bool has_faults = std::exchange(faults_, 0) > passed / kQuietBetweenFaults;
-    // It has missed its pages as soon as they went, so it uses them with hardly any CPU time.
-    if (asleep() && has_faults && was_giving_) epochs_ = std::min(4 * epochs_, kMostEpochs);
-    was_giving_ = asleep() && evictions_ > 0;
-    const auto before = std::exchange(worked_, may_sleep && !has_faults ? worked() : std::nullopt);
-    const Duration most = passed / kQuietPartOfCore + std::exchange(evictions_, 0) * kToEvictPage;
-    if (!before || !worked_ || *worked_ - *before > most) wake(pages);
-    // So a wrong guess costs no more than the wait for it did.
-    const auto given = static_cast<size_t>((now - awake_at_) / kToReadPage);
-    keeps_ = now - awake_at_ < epochs_ * epoch
-                 ? SIZE_MAX
-                 : std::max(had_ - std::min(had_, given), had_ / kPartKept);
-  }
+  void review(Time now, Duration epoch, bool may_sleep, size_t pages);
 
   /// It counts as awake at the last review.
   void wake(size_t pages) {
@@ -59,17 +43,11 @@ class Sleep {
   size_t keeps() const { return keeps_; }
 
  private:
-  static constexpr Duration kQuietBetweenFaults = 125ms;
-  /// A job that waits for something often looks for it now and then.
-  static constexpr int kQuietPartOfCore = 50;
-  static constexpr size_t kPartKept = 16;
-  static constexpr int kMostEpochs = 1024;
-  /// A thread of the job's own does part of that.
-  static constexpr Duration kToEvictPage = 100us;
-
   Time reviewed_{};
   Time awake_at_{};
   std::optional<Duration> worked_;
+  /// What it has worked in its last two quiet epochs without evictions.
+  std::array<Duration, 2> lately_{};
   int64_t faults_ = 0;
   int64_t evictions_ = 0;
   /// Whether it lost pages in its sleep, just before its next fault.

@@ -230,6 +230,19 @@ int losses_with_pauses_of(int epochs) {
 
 TEST(Sleep, AJobThatMissesItsPagesAtOnceIsSoonLeftAlone) { EXPECT_EQ(losses_with_pauses_of(1), 3); }
 
+TEST(Sleep, AJobKeepsWhatItCouldHaveUsedInItsCpuTime) {
+  Sleep sleep;
+  Duration worked{};
+  sleep.worked = [&] { return worked; };
+  const auto keeps_after = [&, now = Time{}](Duration work) mutable {
+    for (int epoch = 0; epoch < 10; ++epoch, worked += work)
+      sleep.review(now += 1s, 1s, true, 16'000);
+    return sleep.keeps();
+  };
+  EXPECT_EQ(keeps_after(200us), 4000);
+  EXPECT_EQ(keeps_after(0us), 1000);
+}
+
 TEST(Sleep, ATrueSleeperGivesWayEachTime) { EXPECT_EQ(losses_with_pauses_of(20), 10); }
 
 }  // namespace
