@@ -4,6 +4,7 @@ import json
 import subprocess
 
 import pytest
+from pager_kit import run
 
 bug = pytest.mark.open_bug
 
@@ -57,3 +58,19 @@ def test_second_copies_outlive_a_rack_soon_after_a_job_has_filled_its_heap(built
     )
     assert done.stdout.count(": Failure") <= 1, "it has broken another promise"
     assert "[  PASSED  ] 1 test." in done.stdout, done.stdout
+
+
+FROM_DISK = "pages with second copies came from disk"
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param("ARefillThatIsRefused", marks=bug("owner-loses-track-of-copies", FROM_DISK)),
+        pytest.param("AfterASweep", marks=bug("sweep-takes-stripes", FROM_DISK, race=True)),
+    ],
+)
+def test_second_copies_stay(built_program, name):
+    options = ["--gtest_also_run_disabled_tests", f"--gtest_filter=*DISABLED_*{name}*"]
+    said = run([built_program.parent / "owner_test", *options]).stdout
+    assert "[  PASSED  ] 1 test." in said, said

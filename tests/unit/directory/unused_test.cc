@@ -66,6 +66,31 @@ TEST_F(Unused, APreloadOutlastsALossBeforeEachOfSeveralCounts) {
   EXPECT_EQ(load->pages(), kSetPages);
 }
 
+TEST_F(Unused, APreloadWaitsOnceForAHolderThatOnlyTheOthersCanReach) {
+  rest(10);
+  constexpr sim::NodeIndex kCut = 5;
+  ASSERT_GT(nodes[kCut]->cache.memory.hosted(), 0);
+  restart(0);  // So it is not the coordinator, which would remove the holder.
+  world.run_for(12 * kEpoch);
+  world.network.filter = [](const sim::Packet& packet) {
+    return std::set{sim::node_of(packet.from.address), sim::node_of(packet.to.address)} !=
+           std::set<sim::NodeIndex>{0, kCut};
+  };
+  nodes[0]->open();
+  const auto load = nodes[0]->set->preload();
+  constexpr Duration kWait = 9s;
+  world.run_for(kWait * 7 / 8);
+  ASSERT_FALSE(load->is_over());
+  // The first count then falls short.
+  for (const auto& node : nodes) {
+    for (pagelend::Run run = 0; run < kSetPages / kRunPages; run += 16)
+      nodes[0]->host.context().router.send(node->host.peer(), DropRun{kSet, run});
+  }
+  EXPECT_TRUE(world.run_until([&] { return load->is_over(); }, kWait * 3 / 4));
+  EXPECT_EQ(load->pages(), kSetPages);
+  EXPECT_TRUE(nodes[0]->cache.epochs.is_member(nodes[kCut]->host.peer()));
+}
+
 TEST_F(Unused, ItStaysOnFullLendersWhileNobodyWantsTheirMemory) {
   start(1, 2);
   for (const size_t lender : {1, 2}) nodes[lender]->cache.memory.cap_hosted(kSetPages * 6 / 10);

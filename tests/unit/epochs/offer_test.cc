@@ -234,7 +234,7 @@ TEST(Sleep, AJobKeepsWhatItCouldHaveUsedInItsCpuTime) {
   Sleep sleep;
   Duration worked{};
   sleep.worked = [&] { return worked; };
-  const auto keeps_after = [&, now = Time{}](Duration work) mutable {
+  auto keeps_after = [&, now = Time{}](Duration work) mutable {
     for (int epoch = 0; epoch < 10; ++epoch, worked += work)
       sleep.review(now += 1s, 1s, true, 16'000);
     return sleep.keeps();

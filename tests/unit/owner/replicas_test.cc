@@ -84,6 +84,21 @@ TEST_F(Replication, PagesThatMirrorsServeButDoNotAdoptAreLentAnewAtAGentlePace) 
   EXPECT_EQ(hosted() + other.memory.hosted(), kLent - 2);
 }
 
+// tests/system/test_simulated_gaps.py runs it, and expects it to fail.
+TEST_F(Replication, DISABLED_ARefillThatIsRefusedKeepsItsSecondCopies) {
+  LenderNode other(world, 4);
+  kill_lender();
+  placement.lenders.assign(4, other.host.peer());
+  for (LenderNode* each : {lenders[1].get(), lenders[2].get(), &other})
+    each->lender.set_terms({.intake = 1});
+  other.memory.cap_hosted(0);
+  read(1);
+  world.run_for(1s);
+  ASSERT_GT(owner.counters().refused, 0);
+  for (PageIndex index = 2; index < kLent; ++index) read(index);
+  EXPECT_EQ(owner.counters().fetched_disk, 0) << "pages with second copies came from disk";
+}
+
 TEST_F(Replication, PagesThatALenderDropsComeFromItsMirrorsAndGetANewPlace) {
   squeeze_lender(kLent / 2);
   for (PageIndex index = 1; index < 100; ++index) EXPECT_NE(read(index), Outcome::disk) << index;

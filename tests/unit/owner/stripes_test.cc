@@ -1,5 +1,6 @@
 #include "core/replicas/stripes.h"
 
+#include "core/replicas/replicator.h"
 #include "small_cluster.h"
 
 namespace pagelend::test {
@@ -37,6 +38,52 @@ TEST_F(OneStripe, ServesAgainAfterAPausedLenderHasTakenOutThePageThatWasWanted) 
   std::vector<std::byte> rebuilt;
   pages.copy(key(1), rebuilt);
   EXPECT_EQ(rebuilt, page(1));
+}
+
+/// Six lenders, which keep stripes of each other's pages.
+class Striped : public SmallCluster {
+ protected:
+  static constexpr PageIndex kLent = 24'000;
+  struct HalfFull : InTurn {
+    double free_part() const override { return 0.5; }
+  };
+
+  Striped() {
+    for (sim::NodeIndex node = 4; node <= 6; ++node) {
+      lenders.push_back(std::make_unique<LenderNode>(world, node));
+      placement.lenders.push_back(lenders.back()->host.peer());
+    }
+    for (const auto& node : lenders) {
+      HalfFull& others = mirrors.emplace_back();
+      others.lenders = placement.lenders;
+      std::erase(others.lenders, node->host.peer());
+      replicators.emplace_back(node->host.context(), node->lender, node->borrowing.links, others);
+    }
+    for (PageIndex index = 0; index < kLent; ++index, world.run_for(10us)) evict(index);
+    world.run_for(10s);
+  }
+  /// Kills a lender, and gives the disk reads for the pages at even places.
+  uint64_t reads_after_a_death() {
+    replicators.pop_back();
+    lenders.pop_back();
+    for (PageIndex index = 0; index < kLent; index += 2) read(index);
+    return owner.counters().fetched_disk;
+  }
+
+  std::deque<HalfFull> mirrors;
+  std::deque<Replicator> replicators;
+};
+
+TEST_F(Striped, ALendersDeathIsHidden) { EXPECT_LT(reads_after_a_death(), kLent / 100); }
+
+// tests/system/test_simulated_gaps.py runs it, and expects it to fail.
+TEST_F(Striped, DISABLED_ALendersDeathIsHiddenAfterASweepOfDuplicates) {
+  for (PageIndex index = 1; index < kLent; index += 2) set->at_home(index);
+  placement.is_scarce = true;
+  ASSERT_TRUE(world.run_until([&] { return hosted() == kLent / 2; }, 1min));
+  placement.is_scarce = false;
+  world.run_for(20ms);
+  EXPECT_LT(reads_after_a_death(), kLent / 100) << "pages with second copies came from disk";
 }
 
 }  // namespace
