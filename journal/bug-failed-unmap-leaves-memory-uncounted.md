@@ -2,4 +2,9 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KP22, open.** A failed raw `munmap` leaves memory uncounted: paging seeds 4002878, 4007269, 4008356 and 4009759. The seeds are of c72f189. The last was not run on to its end. It has no test yet. An attempt did not show it: All four seeds now hold every promise, but they need not play as they did.
+**KP22, open.** A failed raw `munmap` leaves memory uncounted. The first four paging seeds that showed it no longer play as they did. Seeds 9001675 and 9001938 show it again, as an "unmarked half".
+
+**Cause,** traced in both. A raw `mremap` has just moved the memory there, and the kernel then tells of an unmap that it gives up. That the range is still watched proves nothing, since the unmap might be older than the move.
+None of its bytes are with the node, so `FailedUnmaps::judge` lets the area go rather than end the job. The pages stay right, and are no longer counted or evicted.
+
+**Test.** `test_a_failed_unmap_leaves_no_memory_uncounted` replays both. A change to the pager gives a seed another story, so it may pass with the bug still there.

@@ -10,6 +10,5 @@
 
 **The second fix.** While each count waited anew, 3 of 19 runs still failed, with some 7 of 8 MiB counted. With one wait for each preload, none of 27 did. The two nodes are also homes, and may forget each other during a wait. That cause is unproved: 60 cuts in the simulator did not show it. But a short count [no longer ends a preload](bug-lost-lender-fails-a-folders-preload.md) while memory is free, whatever its cause. And only the holders that were waited for are believed, so one that dies later is not counted.
 
-**Test.** `test_a_lender_counts_that_only_the_others_can_reach`. It does not show the second fix: without that, it passed 32 of 32 runs.
-
-**The fix is unconfirmed.** The tester of this fix ran the test without it, and it passed 32 times of 32.
+**Tests.** `test_a_lender_counts_that_only_the_others_can_reach` shows the first fix. Without the second it passed 32 of 32 runs, since its preload seldom counts twice.
+`APreloadWaitsOnceForAHolderThatOnlyTheOthersCanReach` drops runs during the wait, so that it must. It fails if each count waits anew. `APreloadOutlastsALossBeforeEachOfSeveralCounts` shows that a short count does not end it.

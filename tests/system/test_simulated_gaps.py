@@ -74,3 +74,10 @@ def test_second_copies_stay(built_program, name):
     options = ["--gtest_also_run_disabled_tests", f"--gtest_filter=*DISABLED_*{name}*"]
     said = run([built_program.parent / "owner_test", *options]).stdout
     assert "[  PASSED  ] 1 test." in said, said
+
+
+@bug("failed-unmap-leaves-memory-uncounted", "has an unmarked half", race=True)
+@pytest.mark.parametrize("seed", ["9001675", "9001938"])
+def test_a_failed_unmap_leaves_no_memory_uncounted(built_program, seed):
+    said = run([built_program.parent / "pagelend-sim", "replay", "--paging", seed]).stdout
+    assert said.endswith("every promise held\n"), said.splitlines()[-1]

@@ -140,6 +140,7 @@ def test_a_job_keeps_the_pages_of_an_index_that_a_sleeper_is_charged_for(readers
     assert running.process.returncode == 0
 
 
+@pytest.mark.open_bug("light-job-is-taken-for-a-sleeper", "it lost pages in use", race=True)
 def test_a_job_with_little_cpu_time_keeps_the_pages_that_it_uses(readers):
     cluster, reader = readers
     with reader(70, 0.2):

@@ -15,6 +15,8 @@ constexpr int kMostEpochs = 1024;
 constexpr Duration kToEvictPage = 100us;
 /// A miss of the processor's caches. A job keeps the pages that it may have used in its time.
 constexpr Duration kToTouchPage = 50ns;
+/// Its agent wakes now and then, even if the program never does.
+constexpr int kAgentsPartOfCore = 2500;
 
 }  // namespace
 
@@ -31,7 +33,8 @@ void Sleep::review(Time now, Duration epoch, bool may_sleep, size_t pages) {
   if (!before || !worked_ || *worked_ - *before > most) {
     wake(pages);
   } else if (evictions == 0 && !was_giving) {
-    lately_ = {std::max<Duration>(*worked_ - *before, 0ms), lately_.front()};
+    const Duration own = *worked_ - *before - passed / kAgentsPartOfCore;
+    lately_ = {std::max<Duration>(own, 0ms), lately_.front()};
   }
   // So a wrong guess costs no more than the wait for it did.
   const auto given = static_cast<size_t>((now - awake_at_) / kToReadPage);

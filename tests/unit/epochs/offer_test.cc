@@ -239,8 +239,8 @@ TEST(Sleep, AJobKeepsWhatItCouldHaveUsedInItsCpuTime) {
       sleep.review(now += 1s, 1s, true, 16'000);
     return sleep.keeps();
   };
-  EXPECT_EQ(keeps_after(200us), 4000);
-  EXPECT_EQ(keeps_after(0us), 1000);
+  EXPECT_EQ(keeps_after(600us), 4000);
+  EXPECT_EQ(keeps_after(300us), 1000);
 }
 
 TEST(Sleep, ATrueSleeperGivesWayEachTime) { EXPECT_EQ(losses_with_pauses_of(20), 10); }
