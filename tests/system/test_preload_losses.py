@@ -111,3 +111,20 @@ def test_idle_indexes_give_way_on_lenders_that_are_nearly_full(start_cluster, wo
     preload(118)
     time.sleep(3)  # It is idle after four epochs.
     preload(16)
+
+
+@pytest.mark.open_bug("hopeless-preload-evicts-idle-indexes", "the idle index is gone", race=True)
+def test_a_preload_that_cannot_fit_leaves_an_idle_index_alone(start_cluster, work):
+    def preload(size):
+        (work / str(size)).write_bytes(os.urandom(size * MIB))
+        cluster.call("preload", *cluster.target(0), work / str(size))
+
+    cluster = start_cluster(3, memory="32M", disk="none", epoch="500ms")
+    preload(16)
+    epoch = cluster.status()["epoch"]
+    wait_for(lambda: cluster.status()["epoch"] > epoch + 6, "it to be idle")
+    with pytest.raises(RuntimeError, match="cannot preload"):
+        preload(128)
+    shared = cluster.status()["shared"]
+    left = sum(each["in_memory_bytes"] for each in shared if each["bytes"] == 16 * MIB)
+    assert left >= 16 * MIB, f"the idle index is gone, but for {left} bytes"

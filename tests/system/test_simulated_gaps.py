@@ -76,8 +76,18 @@ def test_second_copies_stay(built_program, name):
     assert "[  PASSED  ] 1 test." in said, said
 
 
+def assert_seed_holds(built_program, *words):
+    said = run([built_program.parent / "pagelend-sim", "replay", *words]).stdout
+    assert said.endswith("every promise held\n"), said.splitlines()[-1]
+
+
 @bug("failed-unmap-leaves-memory-uncounted", "has an unmarked half", race=True)
 @pytest.mark.parametrize("seed", ["9001675", "9001938"])
 def test_a_failed_unmap_leaves_no_memory_uncounted(built_program, seed):
-    said = run([built_program.parent / "pagelend-sim", "replay", "--paging", seed]).stdout
-    assert said.endswith("every promise held\n"), said.splitlines()[-1]
+    assert_seed_holds(built_program, "--paging", seed)
+
+
+@bug("two-rare-seeds", "misses went to disk|a job holds 124 OS pages", race=True)
+@pytest.mark.parametrize("seed", ["9005677", "--paging 9002067"])
+def test_a_rare_seed_keeps_every_promise(built_program, seed):
+    assert_seed_holds(built_program, *seed.split())
