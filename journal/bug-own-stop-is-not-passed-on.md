@@ -16,6 +16,8 @@ A signal of the terminal stops `pagelend run` at once only if the command neithe
 | `pagelend run` raises SIGSTOP | It cannot be blocked, so the command could go on between the last look and the stop. |
 | No delay | Every ending stops the job first, and a shell would report that. |
 
+**A stop that came too late.** Random stops and continues showed an older race, in 4 of 960 tries. A SIGCONT to the group just after its SIGTSTP discards the relay's copy of that. The relay took the stop for one to `pagelend run` alone, and passed it on after the SIGCONT. It now sees the SIGCONT pending, and repeats that too.
+
 **Cost.** The parent hears 0.15 s late, and of SIGTSTP whatever the signal was. In an orphaned group, which no shell watches, it hears nothing.
 
 **Tests.** `test_own_stops.py`.

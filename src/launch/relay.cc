@@ -155,13 +155,16 @@ class Relay::Process {
                                         matters ? patience : timespec{}) &&
                         to_group;
     if (question.number == SIGCONT) terminal.before_continuing();
+    if (question.number == SIGCONT && std::exchange(has_stopped_too_late_, false)) {
+      kill(command_, SIGCONT);
+    }
     if (!to_all && question.sender != command_ && question.sender != getpid()) {
       deliver(question, to_group);
     }
     send(socket_, &to_group, sizeof to_group, MSG_NOSIGNAL);
   }
 
-  void deliver(const Question& question, bool to_group) const {
+  void deliver(const Question& question, bool to_group) {
     const pid_t group = getpgid(command_);
     if (to_group && group == getpgrp()) return;
     // Without `pagelend run`, the command would have led the group that the sender meant.
@@ -169,6 +172,7 @@ class Relay::Process {
       killpg(group, question.number);
     } else if (question.is_owed) {
       kill(command_, question.number);
+      if (is_terminal_stop(question.number)) has_stopped_too_late_ = is_pending(SIGCONT);
     }
   }
 
@@ -180,6 +184,8 @@ class Relay::Process {
   pid_t run_;
   pid_t command_;
   bool run_leads_;
+  /// The group's SIGCONT has taken our copy of a stop away, and we have passed that on after both.
+  bool has_stopped_too_late_ = false;
 };
 
 Relay::Relay() : lifeline_(make_pipe()), run_(getpid()) {

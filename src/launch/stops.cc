@@ -65,9 +65,7 @@ void stop_with(pid_t command, int signal) {
   const auto is_due = [&] {
     return is_suspended(command) || (!is_notice && has_default_action(command, stop));
   };
-  if (command == 0 || (stop != SIGTSTP && stop != SIGTTIN && stop != SIGTTOU) || !is_due()) return;
-  sigset_t pending;
-  if (sigpending(&pending) == 0 && sigismember(&pending, SIGCONT) != 0) return;
+  if (command == 0 || !is_terminal_stop(stop) || !is_due() || is_pending(SIGCONT)) return;
   (void)std::signal(stop, SIG_DFL);
   (void)raise(stop);
   if (!is_due()) return void(take_signal(stop));

@@ -14,6 +14,15 @@ namespace pagelend {
 /// any SIGCONT that is pending too.
 inline int stop_notice() { return SIGRTMAX; }
 
+inline bool is_terminal_stop(int signal) {
+  return signal == SIGTSTP || signal == SIGTTIN || signal == SIGTTOU;
+}
+
+inline bool is_pending(int signal) {
+  sigset_t pending;
+  return sigpending(&pending) == 0 && sigismember(&pending, signal) != 0;
+}
+
 /// The relay's side. Use it in the command's parent, which blocks SIGCHLD.
 class StopWatch {
  public:

@@ -78,6 +78,22 @@ def test_a_command_that_catches_the_stop_goes_on(cluster):
         job.communicate(timeout=TIMEOUT)
 
 
+def test_a_stop_that_is_passed_on_after_the_groups_sigcont_is_taken_back(cluster):
+    """Each process gets what it would of a SIGTSTP to the group, and a SIGCONT just after it."""
+    job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read line; exit 7"], process_group=0)
+    try:
+        for each in pid, parent_of(pid):
+            os.kill(each, signal.SIGCONT)
+        job.send_signal(signal.SIGTSTP)
+        wait_for(lambda: is_stopped(pid) and is_stopped(job.pid), "the stop", 30)
+        job.send_signal(signal.SIGCONT)
+        wait_for(lambda: not is_stopped(pid), "the command to go on", 30)
+        job.communicate("\n", timeout=TIMEOUT)
+        assert job.returncode == 7
+    finally:
+        job.kill()
+
+
 def test_a_shell_in_a_job_can_suspend_itself(cluster, shell):
     shell(f"PS1=in'ner>' {shlex.join(map(str, cluster.job(0, ['bash', '--norc'])))}\n", "inner>")
     shell("suspend\n", "ask>")
