@@ -8,6 +8,8 @@ This was `incomplete-is-forgotten`.
 
 **Fix.** A loss is copied to [the promise in the volume's file](bug-move-after-a-crash-loses-writes.md), as a commit that [is never reached](bug-new-witnesses-hide-a-loss.md).
 
-**What remains.** A daemon of 0.4.0 writes no such copy. If it dies with an answered write, and the file is renamed or moved before a later daemon has opened it, nothing tells of the loss. That has no test.
+**A daemon of 0.4.0 writes no such copy,** so a file that was renamed after its crash hid the loss. A promise whose volume has gone now passes to the file that has the commit just before it. Generations are unique, so that is the same volume.
 
-**Test.** `test_a_volume_stays_incomplete_in_a_new_run_dir` in `tests/system/test_untold_volume_troubles.py`.
+**What remains.** If such a file is moved to another node before a later daemon has opened it, nothing there can tell of the loss. 0.4.0 left it neither in the file nor with witnesses, so no fix is possible. The changelog says to check such volumes.
+
+**Tests.** `test_a_volume_stays_incomplete_in_a_new_run_dir` in `tests/system/test_untold_volume_troubles.py`, and `test_a_renamed_volume_tells_of_writes_that_a_daemon_of_0_4_0_has_lost` in `test_unsaved_writes.py`.

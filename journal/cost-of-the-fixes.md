@@ -66,3 +66,18 @@ fd1fbe3e and f89bbc25 ran with the same command. The host was noisy: 0.4.0's own
 | Writes of 1 MiB at depth 1, MB/s | 179, 192, 194 | 47, 49, 47 | **-76%** |
 | Writes of 4 KiB at depth 32, a second | 9,943, 17,203, 19,244 | 5,441, 4,780, 5,351 | **-69%** |
 | Writes that are each flushed | 20, 20, 20 | 20, 20, 20 | None |
+
+## The nights
+
+fd1fbe3e and 4ab49843 ran alternately, each `bench/run night --large` and then `bench/run night`. Every answer was right. In 0.4.0's first round the machine waited long for its host.
+
+| Measure | 0.4.0 | With the fixes | Change of the median |
+|---|---|---|---|
+| The large night, jobs an hour | 242, 242, 287 | 267, 247, 271 | Within the noise |
+| Its four mapping jobs on one node, s | 12.9, 9.8, 8.6 | 21.4, 21.1, 19.3 | **+115%** |
+| Its page waits, 99th percentile, ms | 5.0, 3.3, 3.1 | 5.5, 4.2, 4.2 | Within the noise |
+| The longest, ms | 57, 73, 57 | 149, 245, 64 | **+160%** |
+| The night, jobs an hour | 604, 1,131, 949 | 976, 1,020, 998 | Within the noise |
+| Its longest page wait, ms | 74, 58, 60 | 43, 38, 165 | Within the noise |
+
+Neither loss was traced. Both builds [wait over 50 ms](bug-faults-wait-over-50-ms.md) in every large night.

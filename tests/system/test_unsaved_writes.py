@@ -49,7 +49,7 @@ def lose_a_write(cluster, uri):
 def promise_as_0_4_0(file):
     """Rewrites the note of volume v, as if such a daemon had answered a further write."""
     record = file.read_bytes()
-    assert record[8:13] == b"\x01\0v\x31\0"
+    assert record[8:11] == b"\x01\0v"
     body = (b"\x01\0v\x11\0" + record[13:30]).ljust(len(record) - 8, b"\0")
     checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
     checksum.restype = ctypes.c_uint64
@@ -174,6 +174,58 @@ def test_a_root_that_is_misread_at_the_start_loses_no_write(cluster):
     with connect(uri) as client:
         client.flush()
         assert client.pread(3, 0) == b"new"
+
+
+CUT = pytest.param(
+    "cut", marks=pytest.mark.open_bug("emptied-run-dir-hides-lost-writes", "NOT RAISE")
+)
+
+
+@pytest.mark.parametrize("missing", [None, 0, 1, CUT])
+def test_some_files_of_writes_do_not_pass_for_all_in_a_new_run_dir(cluster, missing):
+    uri = cluster.create_volume(0, "v", "1M")
+    leave_unsaved(cluster, uri)
+    cluster.restart(0)
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    for page in range(1, 5):
+        client.pwrite(b"later", page * PAGE)
+    cluster.kill_daemon(0, signal.SIGKILL)
+    files = kept_files(cluster)
+    run_dir = files[0].parents[1]
+    (run_dir / "promises").unlink()
+    (run_dir / "node.lock").touch()  # Its time tells one run_dir from another.
+    if missing == "cut":
+        os.truncate(files[1], 2 * PAGE)
+    elif missing is not None:
+        files[missing].unlink()
+    cluster.fault(0)
+    cluster.restart(0)
+    with connect(uri) as client:
+        if missing is None:
+            client.flush()
+            assert client.pread(3, 0) + client.pread(5, 4 * PAGE) == b"newlater"
+        else:
+            assert error_of(client.flush) == errno.EIO
+
+
+def test_a_renamed_volume_tells_of_writes_that_a_daemon_of_0_4_0_has_lost(cluster):
+    uri = cluster.create_volume(0, "v", "1M")
+    leave_unsaved(cluster, uri)
+    (file,) = kept_files(cluster)
+    file.unlink()
+    promise_as_0_4_0(file.parents[1] / "promises")
+    with (cluster.store_dir(0) / "v.volume").open("r+b") as volume:
+        os.pwrite(volume.fileno(), bytes(PAGE), 96 * PAGE)  # It makes no copy of its promise.
+    (cluster.store_dir(0) / "v.volume").rename(cluster.store_dir(0) / "w.volume")
+    cluster.fault(0)
+    cluster.restart(0)
+    with connect(uri.replace("///v?", "///w?")) as client:
+        assert error_of(client.flush) == errno.EIO
+    cluster.call("volume", "accept-loss", *cluster.target(0), "w")
+    restart_daemon(cluster)
+    with connect(uri.replace("///v?", "///w?")) as client:
+        client.flush()
 
 
 def test_what_a_stopping_node_cannot_save_outlives_a_reboot(cluster):

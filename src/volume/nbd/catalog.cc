@@ -142,7 +142,7 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
   for (const VolumeFolder::Found& file : files) {
     if (!is_valid_name(file.name)) continue;
     if (!file.root) spdlog::error("volume {} cannot be used: {}", file.name, file.error);
-    if (file.root) unsaved_.follow_renaming(file.name, file.root->id, has_owner);
+    if (file.root) unsaved_.follow_renaming(file.name, file.root->id, is_there, has_owner);
     adopt(file);
   }
   last_commits_.note_absences(is_there);

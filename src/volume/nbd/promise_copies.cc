@@ -21,13 +21,14 @@ PromiseCopies::PromiseCopies(FileDisk& disk, const std::filesystem::path& run_di
       run_dir_(
           static_cast<uint64_t>(last_write_time(run_dir / kLockFile).time_since_epoch().count())) {}
 
-volume::CommitId PromiseCopies::orphan(const std::string& name, Bytes slot) const {
+std::pair<volume::CommitId, Extent> PromiseCopies::orphan(const std::string& name,
+                                                          Bytes slot) const {
   uint64_t sum = 0;
   Copy copy;
   if (!decode(slot, sum) || sum != checksum(slot) || !decode(slot, copy)) return {};
   const bool has_moved = copy.origin != volume::Origin::of(name, self_);
-  return has_moved || (copy.boot == boot_ && copy.run_dir != run_dir_) ? copy.id
-                                                                       : volume::CommitId{};
+  if (!has_moved && (copy.boot != boot_ || copy.run_dir == run_dir_)) return {};
+  return {copy.id, copy.extent};
 }
 
 void PromiseCopies::loaded(const std::string& name, const std::shared_ptr<DiskFile>& file) {
@@ -36,9 +37,13 @@ void PromiseCopies::loaded(const std::string& name, const std::shared_ptr<DiskFi
       std::make_shared<File>(File{file, {{}, volume::Origin::of(name, self_), boot_, run_dir_}});
 }
 
-void PromiseCopies::note(const std::string& name, volume::CommitId id) {
-  if (const auto found = files_.find(name); found != files_.end())
-    found->second->wanted.id = std::max(found->second->wanted.id, id);
+void PromiseCopies::note(const std::string& name, volume::CommitId id, const Extent& extent) {
+  const auto found = files_.find(name);
+  if (found == files_.end()) return;
+  Copy copy = found->second->wanted;
+  copy.id = id;
+  copy.extent = extent;
+  if (copy.rank() > found->second->wanted.rank()) found->second->wanted = copy;
 }
 
 void PromiseCopies::take_back(const std::string& name, volume::CommitId saved) {
@@ -47,7 +52,8 @@ void PromiseCopies::take_back(const std::string& name, volume::CommitId saved) {
 
 void PromiseCopies::when_written(const std::string& name, DiskDone done) {
   const auto found = files_.find(name);
-  if (found == files_.end() || found->second->written == found->second->wanted.id) return done({});
+  if (found == files_.end() || found->second->written.rank() == found->second->wanted.rank())
+    return done({});
   found->second->waiters.push_back(std::move(done));
   if (found->second->waiters.size() == 1) write(found->second);
 }
@@ -67,9 +73,9 @@ void PromiseCopies::write(const std::shared_ptr<File>& to) {
       throw std::system_error(make_error_code(std::errc::no_space_on_device));
   };
   // It keeps the file open.
-  disk_.offload(work, lifetime_.guard([this, to, file, id = to->wanted.id](std::error_code error) {
-    if (!error) to->written = id;
-    if (!error && to->wanted.id != id) return write(to);
+  disk_.offload(work, lifetime_.guard([this, to, file, copy = to->wanted](std::error_code error) {
+    if (!error) to->written = copy;
+    if (!error && to->wanted.rank() != copy.rank()) return write(to);
     for (const DiskDone& done : std::exchange(to->waiters, {})) done(error);
   }));
 }

@@ -8,6 +8,28 @@
 
 namespace pagelend::nbd {
 
+/// The changes that a volume needs if it is found with the commit `saved`, and if it is found with
+/// the next.
+struct Extent {
+  struct Amount {
+    uint64_t bytes = 0;
+    uint8_t files = 0;
+
+    void add_file(uint64_t its_bytes) {
+      bytes += its_bytes;
+      if (its_bytes > 0 && files < UINT8_MAX) ++files;
+    }
+    bool covers(const Amount& other) const { return bytes >= other.bytes && files >= other.files; }
+    static auto fields(auto& self) { return std::tie(self.bytes, self.files); }
+  };
+
+  volume::CommitId saved;
+  Amount all;
+  Amount later;
+
+  static auto fields(auto& self) { return std::tie(self.saved, self.all, self.later); }
+};
+
 /// Repeats each promise in its volume's own file, which takes it along. So neither a move nor a
 /// run_dir that has been emptied passes for a reboot.
 class PromiseCopies {
@@ -16,12 +38,13 @@ class PromiseCopies {
 
   /// The promise in a file's kPromiseSlot, if it was made under another name or on another node, or
   /// since the machine's boot in a run_dir that is gone. Otherwise the zero id.
-  volume::CommitId orphan(const std::string& name, Bytes slot) const;
+  std::pair<volume::CommitId, Extent> orphan(const std::string& name, Bytes slot) const;
 
   /// It writes only to files that are loaded.
   void loaded(const std::string& name, const std::shared_ptr<DiskFile>& file);
-  /// A copy stays when the commit that it names has fulfilled it.
-  void note(const std::string& name, volume::CommitId id);
+  /// A copy stays when the commit that it names has fulfilled it. It is written for each new
+  /// file of changes, so it has all files, but only the first bytes of the last.
+  void note(const std::string& name, volume::CommitId id, const Extent& extent);
   void take_back(const std::string& name, volume::CommitId saved);
   void when_written(const std::string& name, DiskDone done);
 
@@ -31,15 +54,17 @@ class PromiseCopies {
     volume::Origin origin;
     uint64_t boot = 0;
     uint64_t run_dir = 0;
+    Extent extent;
 
+    auto rank() const { return std::pair(id, extent.all.files); }
     static auto fields(auto& self) {
-      return std::tie(self.id, self.origin, self.boot, self.run_dir);
+      return std::tie(self.id, self.origin, self.boot, self.run_dir, self.extent);
     }
   };
   struct File {
     std::weak_ptr<DiskFile> file;
     Copy wanted;
-    volume::CommitId written;
+    Copy written;
     /// Not empty while it is being written.
     std::vector<DiskDone> waiters;
   };

@@ -18,18 +18,28 @@ class Promises {
 
   /// A volume's file has this commit and this kPromiseSlot.
   void found(const std::string& name, volume::CommitId id, Bytes slot) {
-    volume::CommitId orphan = copies_.orphan(name, slot);
+    auto [orphan, extent] = copies_.orphan(name, slot);
     // This may be a backup, and the file that replaces it may have had the loss accepted.
     if (orphan == kLoss) orphan.generation = id.generation;
     if (orphan > std::max(id, promised(name)))
-      file_.put(name, KeptPromise{{orphan, is_broken(name)}});
+      file_.put(name, KeptPromise{{orphan, is_broken(name)}, extent});
+  }
+  /// A promise of 0.4.0 has no copy, so it goes to the file that has the commit just before it.
+  void follow_renaming(const std::string& name, volume::CommitId found,
+                       const std::function<bool(const std::string&)>& is_there) {
+    for (const std::string& former : file_.keys()) {
+      const volume::CommitId id = promised(former);
+      if (has_writes(former) || is_there(former) || id <= promised(name)) continue;
+      if (id == found.next() || id == found.next().next())
+        file_.put(name, Promise{id, is_broken(name)});
+    }
   }
   void loaded(const std::string& name, const std::shared_ptr<DiskFile>& file) {
     copies_.loaded(name, file);
   }
   /// Lets a loss go along with the file too, as a promise that no commit fulfils.
   void copy_loss(const std::string& name) {
-    if (is_broken(name)) copies_.note(name, kLoss);
+    if (is_broken(name)) copies_.note(name, kLoss, {});
   }
   void accept_loss(const std::string& name, volume::CommitId saved) {
     const KeptPromise kept{{promised(name)}, extent(name)};
@@ -38,29 +48,19 @@ class Promises {
     make(name, kept.promise.id, kept.extent);
   }
 
-  /// The bytes of changes that a volume needs if it is found with the commit `saved`, and if it is
-  /// found with the next.
-  struct Extent {
-    volume::CommitId saved;
-    uint64_t bytes = 0;
-    uint64_t later_bytes = 0;
-
-    static auto fields(auto& self) { return std::tie(self.saved, self.bytes, self.later_bytes); }
-  };
-
   /// The zero id stands for no promise.
   void make(const std::string& name, volume::CommitId id, const Extent& extent) {
-    copies_.note(name, id);
+    copies_.note(name, id, extent);
     if (id != promised(name) || id != volume::CommitId{})
       file_.put(name, KeptPromise{{id, is_broken(name)}, extent});
   }
   Extent extent(const std::string& name) const {
     return file_.get<KeptPromise>(name).value_or(KeptPromise{}).extent;
   }
-  uint64_t bytes_needed(const std::string& name, volume::CommitId found) const {
-    const auto [saved, bytes, later_bytes] = extent(name);
-    if (promised(name) <= found) return 0;
-    return found == saved ? bytes : later_bytes;
+  Extent::Amount needed(const std::string& name, volume::CommitId found) const {
+    const auto [saved, all, later] = extent(name);
+    if (promised(name) <= found) return {};
+    return found == saved ? all : later;
   }
   volume::CommitId promised(const std::string& name) const { return of(name).id; }
   /// The daemon that made the promise has left the writes too.

@@ -40,7 +40,9 @@ UnsavedWrites::UnsavedWrites(Cache& cache, FileDisk& disk, const std::filesystem
 
 // The files stay under the old name too, since this may be a copy of a volume that will return.
 void UnsavedWrites::follow_renaming(
-    Name name, CommitId found, const std::function<bool(const ChangeFiles::Label&)>& has_owner) {
+    Name name, CommitId found, const std::function<bool(Name)>& is_there,
+    const std::function<bool(const ChangeFiles::Label&)>& has_owner) {
+  promises_.follow_renaming(name, found, is_there);
   for (const auto& [former, track] : tracks_) {
     for (const Part& part : track.parts) {
       if (found.generation == 0 || !part.label.follows(found) || has_owner(part.label)) continue;
@@ -109,9 +111,9 @@ void UnsavedWrites::restore_from(Name name, uint64_t offset, volume::Volume& vol
   std::list<Part>& parts = tracks_.at(name).parts;
   const auto part = std::ranges::find(parts, Part::State::inherited, &Part::state);
   if (part == parts.end()) {
-    uint64_t restored = 0;
-    for (const Part& each : parts) restored += each.restored_bytes;
-    if (restored < promises_.bytes_needed(name, tracks_.at(name).saved))
+    Extent::Amount restored;
+    for (const Part& each : parts) restored.add_file(each.restored_bytes);
+    if (!restored.covers(promises_.needed(name, tracks_.at(name).saved)))
       note_loss(name, "a file of them is missing or cut short");
     promises_.copy_loss(name);
     return promises_.when_written(name, [done, &volume](std::error_code) {
@@ -223,14 +225,14 @@ void UnsavedWrites::advance(Name name) {
   while (!track.waiters.empty()) {
     const bool has_gap = std::ranges::any_of(track.parts, &Part::has_gap);
     CommitId promised;
-    Promises::Extent extent{track.saved};
+    Extent extent{track.saved};
     for (Part& part : track.parts) {
       if (!has_gap && !part.unwritten.empty() && part.next_change < track.waiters.front().end)
         return write_some(part);
       if (part.written_bytes > 0) promised = part.label.begun.next();
       const uint64_t bytes = std::max(part.written_bytes, part.restored_bytes);
-      extent.bytes += bytes;
-      if (part.state == Part::State::open) extent.later_bytes += bytes;
+      extent.all.add_file(bytes);
+      if (part.state == Part::State::open) extent.later.add_file(bytes);
     }
     const DiskDone done = std::move(track.waiters.front().done);
     track.waiters.pop_front();

@@ -23,7 +23,7 @@ class UnsavedWrites {
 
   /// Gives a volume what was left for its commit under another name, unless that `has_owner`. It
   /// waits for the disk, so it is only for the node's start.
-  void follow_renaming(Name name, volume::CommitId found,
+  void follow_renaming(Name name, volume::CommitId found, const std::function<bool(Name)>& is_there,
                        const std::function<bool(const ChangeFiles::Label&)>& has_owner);
   /// As in Promises.
   void found(Name name, volume::CommitId id, Bytes slot) { promises_.found(name, id, slot); }
