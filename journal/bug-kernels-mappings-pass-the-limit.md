@@ -10,4 +10,4 @@ Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KP5, open.** A file that fitted, and is first read late, is an excess: 67 MiB on a node of 128. Its charge falls after 10 s. Expected to fail: `test_a_file_that_fitted_is_first_read_on_a_full_node`. See [decide-in-mmap](decide-in-mmap.md).
 
-**KP28, open.** In `restarts-meddlers`, a node of 24 MiB was 17 MB over. Probably an index that had gone back. It has no test yet. `tests/promises/run faults --rounds restarts-meddlers --seeds 4 --faults 10` had an excess in three of its seeds, of 7 MB in one. Nothing there tells it from KP4.
+**KP28, open.** In `restarts-meddlers`, a node of 24 MiB was 17 MB over. It is KP4, and has that test. In the round `meddlers`, a node was 20 MB over while a meddler's report had that excess, and said that its index "went back to the kernel: the program changed its mapping or its limits". It takes no restart.

@@ -332,7 +332,7 @@ Three rounds of the short form failed once a file was no longer taken over late.
 |---|---|
 | Jobs that map their own file use the client without raw calls. | Right. With the other, the file is not paged once its seal is outdated, so `threads`, `damaged` and `unsealed` would have passed without reaching it. `unsealed` now demands a paged file. |
 | The short form expects an excess beside an unsealed file that a program with raw calls maps. | **Weaker.** It is the stated cost of stopping no thread. `raw-calls` and `emptied` showed it at up to 15 MB over a limit of 16. |
-| It also came to expect one beside a file that had fitted. | **Weaker, and it hid a regression.** In `hidden-pool`, 32 MiB of files fitted a node of 32, only five eighths were charged, and the heap then took the job 6.8 MB over in every play. Files now stay with the kernel only as far as they can be charged, and that excuse has gone. |
+| It also came to expect one beside a file that had fitted. | **Weaker, and it hid a regression.** In `hidden-pool`, 32 MiB of files fitted a node of 32, only five eighths were charged, and the heap then took the job 6.8 MB over in every play. Files now stay with the kernel only as far as they can be charged, and that excuse went. It [has come back](open-bugs-tests.md#the-audits-rows). |
 
 ### After the last fixes
 

@@ -24,6 +24,12 @@ else:
     collect_ignore_glob = ["*"]
 
 
+def pytest_runtest_logreport(report):
+    """At once, since a guest that hangs or runs out of time never gets to the summary."""
+    if report.failed and os.environ.get("THROW_AWAY_MACHINE"):
+        print("", report.longreprtext, report.capstdout, report.capstderr, sep="\n", flush=True)
+
+
 @pytest.fixture(scope="session", autouse=True)
 def throw_away_machine():
     """A test that is named on the command line is collected anywhere."""

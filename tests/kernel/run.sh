@@ -4,6 +4,7 @@
 kernel=${1-}
 shift
 if ((!$#)); then
+  export SECONDS_AT_MOST=${SECONDS_AT_MOST:-21600} # They take hours on a busy machine.
   set -- tests/kernel
   [[ $kernel == 6.1 ]] || set -- "$@" tests/bugs
 fi

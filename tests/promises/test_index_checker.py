@@ -78,6 +78,11 @@ def test_only_a_write_excuses_an_error(change, at, error, broken, tmp_path):
     assert broken_by(tmp_path, MOUNT, "pread", change, lines) == broken
 
 
+def test_a_jobs_read_never_fails(tmp_path):
+    lines = [act("open", BEFORE), act("read", AFTER, error=errno.EIO)]
+    assert broken_by(tmp_path, JOB, "pread", WRITTEN, lines) == {ONLY_SPEED}
+
+
 @pytest.mark.parametrize("error, broken", [(errno.EACCES, set()), (0, {RIGHTS})])
 def test_a_stranger_must_be_refused(error, broken, tmp_path):
     lines = [act("open", BEFORE, error=error)]

@@ -1,6 +1,7 @@
 """The quick form of tests/promises/run."""
 
 import shutil
+import tempfile
 from dataclasses import replace
 
 import pytest
@@ -33,9 +34,15 @@ FAULTS = {
     "flushes": 6,
     "silent-witnesses": 12,
     "replaced-files": 4,
+    "readers": 24,
+    "mounts": 8,
+    "strict": 6,
+    "racks": 5,
+    "containers": 5,
+    "workers-patches": 5,
 }
 # Their jobs map no files, so they cannot meet the open bug.
-STRICT = ("crashes", "stale", "ordinary", "flushes", "silent-witnesses", "replaced-files")
+STRICT = "crashes stale ordinary flushes silent-witnesses replaced-files mounts strict".split()
 OPEN_BUG = "memory that is left to the kernel, or goes back to it, can pass the limit"
 
 
@@ -49,14 +56,15 @@ MAY_SHOW_IT = pytest.mark.open_bug("kernels-mappings-pass-the-limit", OPEN_BUG, 
 @pytest.mark.parametrize(
     "name", [name if name in STRICT else pytest.param(name, marks=MAY_SHOW_IT) for name in FAULTS]
 )
-def test_promises_hold_under_faults(name, tmp_path):
-    record = Record(tmp_path)
+def test_promises_hold_under_faults(name):
+    record = Record(tempfile.mkdtemp(prefix=f"promises-{name}-"))  # Where other users can reach it.
     plan = rounds.ROUNDS[name]
     rounds.play(replace(plan, genomics=plan.genomics[:2]), record, seed=1, faults=FAULTS[name])
     verdict = check(record)
     broken = [(promise, case) for promise, cases in verdict.broken.items() for case in cases]
-    assert all(name not in STRICT and shows_open_bug(*each) for each in broken), str(verdict)
-    shutil.rmtree(record.folder, ignore_errors=True)  # pytest would keep them all.
+    is_known = all(name not in STRICT and shows_open_bug(*each) for each in broken)
+    assert is_known, f"{verdict}\nThe record is in {record.folder}"
+    shutil.rmtree(record.folder, ignore_errors=True)
     assert not broken, f"{OPEN_BUG}: {broken[0]}"
 
 

@@ -75,6 +75,8 @@ class Opening:
         since = self.opened[0], line["t"]
         if line["error"] != (errno.EFAULT if line["way"] in MAPPINGS else errno.EIO):
             return False
+        if not self.mounted and line["way"] not in MAPPINGS:
+            return False  # A job is ended instead.
         kinds = self.excuses.kinds(self.reader["node"], *since)
         lost_name = self.mounted and MOUNT in kinds and len(self.versions.during(*since)) > 1
         return self.versions.was_written(*since, self.files) or kinds & BAD_READS or lost_name

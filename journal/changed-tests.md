@@ -1,0 +1,37 @@
+# Changed tests, read by somebody else
+
+When a test is changed, somebody who did not write the change checks that it is as strict as before. These are the verdicts for the time since 0.4.0.
+[open-bugs-tests](open-bugs-tests.md) has those for earlier changes.
+
+## Weaker, and restored
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `test_a_process_with_many_threads_stays_within_its_limit` | It waited up to 20 s for the bound. | It also reads at once. With the heap filled first, that fails: [a bug](bug-stack-tops-are-charged-late.md). |
+| `test_a_working_folders_path_leads_to_it` | It waited for the path. The open bug's test had lost the look-up of the old name, the files' content and the control. | `test_its_path_is_right_just_after_the_renaming` has all three again. In a mount it failed 11 times of 12, by [the open bug](bug-mount-gives-a-wrong-working-folder.md). |
+| `BusyJobsDoNotSlumpAfterwards` | Its slow jobs had moved to an open bug's test, with other seeds. Those three had come to pass, so nothing showed the bug. | That test has the first seed and length too, and dips to 72%. |
+| A pool's evidence (66340c93) | Pages only had to be shared as a round began. The kernel's page of zeros had always counted. | [A read must meet a shared page](bug-pool-round-lacks-evidence.md). |
+
+## The checkers
+
+| Change | Verdict |
+|---|---|
+| bench/harness/proc.py | As strict. `signal_all` passes over a process that has gone, so its callers must judge the ends themselves. |
+| docs/promises.md | `flushes` and `ends_on` promise more. **A strict volume's reads may now wait**, which is a weaker promise, and [an open bug](bug-strict-flush-waits-for-witnesses.md). |
+| The same: a job is ended where it got EIO | The checker still accepted EIO from a job's read. It no longer does: `test_a_jobs_read_never_fails`. |
+| checker/indexes.py | Stricter, about ESTALE and `preload`. The second was [too strict](bug-check-refuses-a-second-unpin.md). |
+| checker/volumes.py, test_checker.py | Stricter: a killed daemon may lose no answered write, and fail no flush. Writes that were never answered are rightly not owed. |
+| checker/jobs.py, the clients | See the pool's evidence, above. |
+| test_promises.py | As strict. The mark accepts just what its `xfail` did. |
+| src/sim/cluster, experiments | As strict. Simulated jobs are now tenants, as real ones are. Those of `Site` and `TwoJobs` are not, so their resident pages never sleep. |
+| src/sim/epochs | As strict. The meter no longer charges a restarted node's first epoch with messages of its earlier life. |
+| src/sim/paging | It judges at fewer moments, since it waits while a call is late or the loader is paused. It has more faults in return. All 14 of its mutants are still caught. |
+
+## Other tests
+
+| Change | Verdict |
+|---|---|
+| `SecondCopiesAreMadeAgainAfterACut` replaces a test on real nodes | As strict: the same cut and waits, and a bound of 2% for 10%. It fails in both seeds if `EndMirror` is not repeated. It loses the last rack, not the fullest. The old test passed 2 runs of 2. |
+| test_sleepers.py waits 120 s for the lenders to fill | As strict. That is its set-up, and what it demands afterwards is unchanged. |
+| `test_an_index_is_preloaded_at_round_trips_of_100_ms` | Its first case stays, as an open bug's. The other is a weak detector, as [its journal](bug-preload-fails-on-a-slow-network.md) says. |
+| All other changes from 8bdfe7e3 to e7764627 | As strict. They add cases, move a test, or remove the mark of a fixed bug. |
