@@ -120,9 +120,11 @@ def test_each_kind_of_note_alone_has_an_older_copy_refused(site, release, name, 
 
 
 def test_a_pin_is_loaded_and_can_be_removed(site, program, work):
-    def pinned_bytes():
+    """Nothing but the pin reads the index."""
+
+    def loaded_bytes():
         indexes = json.loads(site.call(0, "status", "--json"))["shared"]
-        return sum(index["pinned_bytes"] for index in indexes)
+        return sum(index["in_memory_bytes"] for index in indexes)
 
     index = write_index(work / "index")
     subprocess.run([program, "seal", index], check=True)
@@ -130,6 +132,6 @@ def test_a_pin_is_loaded_and_can_be_removed(site, program, work):
     for node in NODES:
         site.configure(node, lend_when_busy=True)
     site.start_all()
-    wait_for(lambda: pinned_bytes() >= index.stat().st_size, "all of it to be pinned", 120)
+    wait_for(lambda: loaded_bytes() >= index.stat().st_size, "all of it to be loaded", 120)
     site.call(1, "preload", "--unpin", index)
     assert (site.dir / "store0/pins").read_bytes() == b""

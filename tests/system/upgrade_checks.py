@@ -188,9 +188,9 @@ def other_loads(site, indexes, work):
         assert digest == indexes[work / "sealed/index"]
         time.sleep(0.1)
 
-    def pinned_bytes():
+    def of_pinned(field):
         shared = json.loads(site.call(0, "status", "--json"))["shared"]
-        return sum(each["pinned_bytes"] for each in shared)
+        return sum(each[field] for each in shared if each["name"].endswith("sealed/index"))
 
     site.call(4, "preload", "--pin", work / "sealed")
     writers = [
@@ -212,9 +212,10 @@ def other_loads(site, indexes, work):
         writer.write_and_flush()
     for node, _ in VOLUMES.values():
         wait_for(lambda: json.loads(site.volume(node, "list", "--json"))[0]["state"] == "ok", "ok")
-    wait_for(lambda: pinned_bytes() >= INDEX_BYTES, "the pinned index to be whole", TIMEOUT)
+    # `pinned_bytes` leaves out what lies on the pinning node itself.
+    wait_for(lambda: of_pinned("in_memory_bytes") >= INDEX_BYTES, "the whole index", TIMEOUT)
     site.call(1, "preload", "--unpin", work / "sealed")
-    wait_for(lambda: pinned_bytes() == 0, "the pin to go")
+    wait_for(lambda: of_pinned("pinned_bytes") == 0, "the pin to go")
 
 
 @pytest.mark.parametrize("order", [NODES, NODES[::-1]], ids=["owners first", "lenders first"])
