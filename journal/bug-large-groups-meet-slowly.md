@@ -1,6 +1,6 @@
 # Two racks among hosts that are off meet slowly
 
-**Open.** Found by the tester of the cluster's core. It breaks the promise of one cluster within ten epochs, and loses no data. Release 0.4.0 has it too.
+**Fixed.** Found by the tester of the cluster's core. It breaks the promise of one cluster within ten epochs, and loses no data. Release 0.4.0 has it too.
 
 **How it shows.** A site lists 800 hosts, of which two racks are on. The second rack is started after the first, or the link between them comes up late.
 They then work as two clusters, so neither borrows the other's memory, and each reads an index for itself.
@@ -16,6 +16,8 @@ They then work as two clusters, so neither borrows the other's memory, and each 
 That leaves each coordinator's two random probes an epoch, which take about `hosts / (4 * rack)` epochs to hit the other rack.
 [Smaller groups](bug-nodes-never-meet.md) go on sweeping.
 
-**Not tried.** The slow sweep could go on while most hosts are absent, with each member taking its share of them.
+**Fix.** While a larger group has under a quarter of the hosts, its members greet hosts at random, 256 to 500 an epoch between them. They begin four epochs after it has grown so large, since a whole cluster that starts has many such groups for a while.
 
-**Test.** Expected to fail: `test_racks_among_idle_hosts.py`. A lucky probe lets it pass at times.
+**Cost.** Such a site sends those small packets for as long as most of its hosts are off.
+
+**Tests.** `TwoRacksFindEachOtherAmongManyThatAreOff`, which failed for 6 of its 10 seeds without the fix, and `test_racks_among_idle_hosts.py`.

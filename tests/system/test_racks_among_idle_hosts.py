@@ -4,14 +4,11 @@ import json
 import shutil
 import subprocess
 
-import pytest
-
 from pagelend.cluster import wait_for
 
 RACK = 18
 
 
-@pytest.mark.open_bug("large-groups-meet-slowly", "still two clusters", race=True)
 def test_they_are_one_cluster_within_ten_epochs(make_site):
     site = make_site(2 * RACK, started=False, memory="16M")
     network = site.hosts[0].rsplit(".", 2)[0]

@@ -20,10 +20,12 @@ constexpr int kPlansWithSeed = 8;
 constexpr size_t kSweepSteps = 32;
 /// The network may have been down.
 constexpr int kEpochsBetweenSweeps = 4;
-/// The early probes reach this many seeds, and a group of this size is soon found by others'
-/// probes.
+/// The early probes reach this many seeds.
 constexpr size_t kTooFewToSweep = 5;
+/// A larger group shares about the greetings that so many would send in a slow sweep.
 constexpr size_t kTooManyToSweep = 16;
+/// A group with this part of the seeds is soon found by others' probes.
+constexpr size_t kPartSoonFound = 4;
 /// With more seeds than this, new nodes meet along a tree of them.
 constexpr size_t kFewSeeds = 16;
 /// Each costs the node above it a greeting, an answer and a few Joins.
@@ -69,7 +71,16 @@ void Discovery::set_seeds(std::vector<Address> seeds) {
 // that has started and found few others greets each seed once. Nodes begin at different places,
 // and with few. A small group then goes on slowly, since there may be another.
 void Discovery::sweep() {
-  if (seeds_.size() <= kTooFewToSweep || roster_.size() >= kTooManyToSweep) return;
+  if (seeds_.size() <= kTooFewToSweep) return;
+  if (const size_t members = roster_.size(); members >= kTooManyToSweep) {
+    if (members >= seeds_.size() / kPartSoonFound) return;
+    // A whole cluster that starts has many such groups for a while.
+    if (!std::exchange(has_swept_, true)) return sweep_.start_in(kStartingEpochs * pace_.epoch);
+    const Address& seed = seeds_[context_.random() % seeds_.size()];
+    if (context_.now() >= strangers_until_ && roster_.find(seed) == nullptr)
+      greet({.address = seed});
+    return sweep_.start_in(pace_.patience() * static_cast<int64_t>(members / kTooManyToSweep));
+  }
   if (context_.now() < strangers_until_) return sweep_.start_in(pace_.patience());
   if (swept_ == seeds_.size()) {
     if (roster_.size() >= seeds_.size()) return;

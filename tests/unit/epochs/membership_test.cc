@@ -159,6 +159,20 @@ TEST_P(Membership, TwoSmallGroupsFindEachOtherAmongManyThatAreOff) {
   EXPECT_LE(cluster.epochs_until_united(), 15);
 }
 
+TEST_P(Membership, TwoRacksFindEachOtherAmongManyThatAreOff) {
+  EpochOptions options;
+  for (const NodeIndex node : node_range(0, 2000)) options.seeds.push_back(address_of(node));
+  EpochCluster cluster(0, GetParam());
+  cluster.world.network.isolate(node_range(500, 518));
+  for (const NodeIndex first : {500U, 1500U}) {
+    for (const NodeIndex node : node_range(first, first + 18)) cluster.start(node, options);
+  }
+  cluster.world.run_for(20 * kEpoch);
+  ASSERT_EQ(cluster[500].epochs.members().size(), 18);
+  cluster.world.network.heal();
+  EXPECT_LE(cluster.epochs_until_united(), 10);
+}
+
 TEST_P(Membership, TheHalvesOfAPartitionSettleWithin64MessagesANode) {
   EpochCluster cluster(800, GetParam());
   cluster.world.run_for(3 * kEpoch + GetParam() * kEpoch / 10);
