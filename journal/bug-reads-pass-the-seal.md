@@ -8,9 +8,10 @@ the kernel copies, and before the call returns the agent reads that range again,
 Making them reads and writes was not built, since each has its own rules on partial results, pipes and reflinks. A pipe or socket [gets an excerpt](bug-sent-pages-change-after-their-check.md).
 
 A process's table had room for 128 open indexes, and any more were read unchecked. It now gets room for one at each descriptor when it opens the 129th.
+An index on a server was also read unchecked once its user had all the descriptors that the node allows. The node now gives that as its reason, and the process reads and checks the file itself.
 
 **Cost.** That takes 14 MB of addresses, and each read searches the table. A copy of an index is read and hashed, even where a server or a reflink made it.
 
 **What remains.** Asynchronous and raw reads. A look at the seal at exit would not see damage, which moves no time. Wrong bytes of a copy have reached its target when the job is ended.
 
-**Test.** `test_a_copy_of_an_index_is_checked` and `test_the_last_of_many_open_indexes_is_checked`. Expected to fail: `test_a_damaged_index_is_read_by_a_raw_call`.
+**Test.** `test_a_copy_of_an_index_is_checked`, `test_so_is_one_on_a_server` and `test_the_last_of_many_open_indexes_is_checked`. Expected to fail: `test_a_damaged_index_is_read_by_a_raw_call`.

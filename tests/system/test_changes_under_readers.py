@@ -124,6 +124,18 @@ def test_an_index_that_the_node_has_no_room_for_is_still_checked(node, work):
     unchecked.assert_never_succeeds_with(CONTENT[PLACE : PLACE + 9], job)
 
 
+@pytest.mark.parametrize("is_written", [False, True])
+def test_so_is_one_on_a_server(node, mirror, work, is_written):  # noqa: F811
+    first = "fd = [os.open(sys.argv[1], 0) for _ in range(100)][-1]; assert os.read(fd, 9)"
+    job = unchecked.start(node, name_on_a_server(node, mirror, work), first)
+    assert served(node) == 0
+    if is_written:
+        overwrite(work / "index", PLACE)
+    output, errors = job.communicate("\n", TIMEOUT)
+    right = (125, "") if is_written else (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n")
+    assert (job.returncode, output) == right, errors
+
+
 @pytest.mark.parametrize("then", ["os.close(fd)", "pass"])
 def test_indexes_that_fit_leave_descriptors_for_one_that_does_not(node, work, then):
     files = [work / f"index{number}" for number in range(41)]

@@ -78,13 +78,14 @@ bool is_in_page_cache(int fd, off_t size) {
 bool find_index(Opening& opening, bool is_in_open, HandlersWait& waiter) {
   using enum reads::Client::Status;
   ReadLane lane(0, 0, waiter);
-  if (const auto status = opening.open_at_node(lane, waiter, is_in_open); status != lost)
-    return status == ok;
-  lane.disconnect();
+  const auto status = opening.open_at_node(lane, waiter, is_in_open);
+  const bool is_node_full = status == refused && lane.is_connected() && lane.client()->met_limit();
+  if (status != lost && !is_node_full) return status == ok;
+  if (status == lost) lane.disconnect();
   opening.seal = lane.seal_check().tag_beside(opening.fd, opening.version.file);
   if (opening.seal == 0 && !is_named_index(opening.fd)) return false;
   if (opening.seal == 0) outlast_tick(opening.version);
-  opening.handle = kNoHandleYet;
+  opening.handle = is_node_full ? 0 : kNoHandleYet;
   return true;
 }
 

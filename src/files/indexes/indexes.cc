@@ -84,7 +84,7 @@ void Indexes::open(Request request, Opened done) {
                        done = std::move(done)](const std::string& why_not) {
         if (!why_not.empty()) return done(nullptr, why_not);
         const auto index = share(user, caller, files, false);
-        done(index, index ? "" : "the user has too many files open on this node");
+        done(index, index ? "" : kNoRoom);
       }),
       BlockingPool::Place::of(shown->file));
 }

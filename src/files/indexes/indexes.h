@@ -32,6 +32,8 @@ class Indexes {
     /// Without one, the file has been opened for the node alone.
     std::optional<Reader> reader;
   };
+  /// It is an index all the same.
+  static constexpr const char* kNoRoom = "the user has too many files open on this node";
   /// Without an index, `why_not` is a clause about the file, such as "it has no seal".
   using Opened = std::function<void(std::shared_ptr<Index>, const std::string& why_not)>;
 

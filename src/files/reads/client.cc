@@ -128,7 +128,7 @@ Status Client::opened(Handle& handle, uint64_t file_bytes, Waiter* waiter) {
   Answer answer;
   Status status = skip_unread(waiter);
   if (status == Status::ok) status = receive(answer, waiter);
-  met_writer_ = status == Status::refused && answer.bytes == 1;
+  refusal_ = status == Status::refused ? answer.bytes : 0;
   if (status != Status::ok) return status;
   if (answer.kind != Answer::Kind::opened) return Status::lost;
   if (answer.offset != file_bytes) {

@@ -52,7 +52,8 @@ class Client {
   /// Of the index that was opened last.
   uint32_t seal_tag() const { return seal_tag_; }
   /// Whether the last file that was shown has been refused for that.
-  bool met_writer() const { return met_writer_; }
+  bool met_writer() const { return refusal_ == Answer::kHasWriter; }
+  bool met_limit() const { return refusal_ == Answer::kNoRoom; }
   /// As Request::Verb::judge.
   Status judge(Handle handle, const Version& known, Waiter* waiter = nullptr);
   /// Fills `buffer`, as Request::Verb::digests. It is `damaged` if there are none.
@@ -80,7 +81,7 @@ class Client {
   int socket_ = 0;
   uint64_t inode_ = 0;
   bool knows_all_verbs_ = false;
-  bool met_writer_ = false;
+  uint32_t refusal_ = 0;
   uint32_t seal_tag_ = 0;
   Handle handle_ = 0;
   uint64_t first_ = 0;

@@ -72,11 +72,15 @@ struct Answer {
     opened,
     /// `bytes` follow.
     data,
-    /// The file is no index, or the handle is not known. `bytes` is 1 if the file has a writer.
+    /// The file is no index, or the handle is not known. `bytes` may give one of the reasons below.
     refused,
     /// The file no longer has what it had when it was opened.
     damaged,
   };
+
+  static constexpr uint32_t kHasWriter = 1;
+  /// It is an index, but the user may keep no more open at the node.
+  static constexpr uint32_t kNoRoom = 2;
 
   Kind kind = Kind::waiting;
   uint32_t bytes = 0;

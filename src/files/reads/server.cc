@@ -210,12 +210,16 @@ bool Server::take_request(Stream& stream) {
 void Server::open(Stream& stream, Fd file, const Request& request) {
   const auto opened = [this, &stream, is_agents = request.verb != Verb::open_for](
                           const std::shared_ptr<pager::Index>& index, const auto& why_not) {
-    if (!index) return stream.finish(Answer{Kind::refused, why_not == kOpenForWriting ? 1U : 0U});
+    const Answer no_room{Kind::refused, Answer::kNoRoom};
+    if (why_not == pager::Indexes::kNoRoom) return stream.finish(no_room);
+    if (!index)
+      return stream.finish(
+          Answer{Kind::refused, why_not == kOpenForWriting ? Answer::kHasWriter : 0});
     // An opening has no descriptor of its own, but counting one bounds their number. An agent can
     // read and check a local file alone, so that takes none of those for paging large ones.
     const bool is_needed = !is_agents || index->seal().is_on_server();
     auto ticket = descriptors_.take_for_file(stream.user, 1, is_needed ? index->bytes() : 0);
-    if (!ticket && is_needed) return stream.finish(Answer{Kind::refused});
+    if (!ticket && is_needed) return stream.finish(no_room);
     const Seal& seal = index->seal();
     const bool needs_mark = is_agents && seal.is_local() && !seal.has_digests();
     const auto mark =
