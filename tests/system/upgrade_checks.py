@@ -190,7 +190,7 @@ def other_loads(site, indexes, work):
 
     def of_pinned(field):
         shared = json.loads(site.call(0, "status", "--json"))["shared"]
-        return sum(each[field] for each in shared if each["name"].endswith("sealed/index"))
+        return sum(each[field] for each in shared if each["folder"].endswith("sealed"))
 
     site.call(4, "preload", "--pin", work / "sealed")
     writers = [
