@@ -128,8 +128,8 @@ def test_three_times_the_node_is_held_within_it(swapping, work, program, kind):
 )
 def test_a_real_program(swapping, work, command):
     lines, width = (25_000, 8) if command.startswith("shfmt") else (2000, 24_000)
-    words = os.urandom(lines * width // 2).hex("\n", width // 2).split()
-    (work / "input").write_text("".join(f"x{w} a b | c d\n" for w in words))
+    with open(work / "input", "w") as file:  # The guest has no room for it in this process too.
+        file.writelines(f"x{os.urandom(width // 2).hex()} a b | c d\n" for _ in range(lines))
     plain = shell(f"{command} | md5sum", cwd=work)
     run = " ".join(swapping.job(0, [], work / "report"))
     if "|" in command:
