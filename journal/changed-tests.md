@@ -11,6 +11,7 @@ When a test is changed, somebody who did not write the change checks that it is 
 | `test_a_working_folders_path_leads_to_it` | It waited for the path. The open bug's test had lost the look-up of the old name, the files' content and the control. | `test_its_path_is_right_just_after_the_renaming` has all three again. In a mount it failed 11 times of 12, by [the open bug](bug-mount-gives-a-wrong-working-folder.md). |
 | `BusyJobsDoNotSlumpAfterwards` | Its slow jobs had moved to an open bug's test, with other seeds. Those three had come to pass, so nothing showed the bug. | That test has the first seed and length too, and dips to 72%. |
 | A pool's evidence (66340c93) | Pages only had to be shared as a round began. The kernel's page of zeros had always counted. | [A read must meet a shared page](bug-pool-round-lacks-evidence.md). |
+| `test_a_lost_lenders_pages_come_from_its_mirrors` | It had [got three more lenders](bug-second-copies-test-wants-all.md), after it had failed with 39% of five in use. Its second wait for copies is sound. | The case of five is back, with the mark of [the bug](bug-pages-lack-protection.md) that it met. It passed 12 runs of 12. |
 
 ## The checkers
 
@@ -35,3 +36,10 @@ When a test is changed, somebody who did not write the change checks that it is 
 | test_sleepers.py waits 120 s for the lenders to fill | As strict. That is its set-up, and what it demands afterwards is unchanged. |
 | `test_an_index_is_preloaded_at_round_trips_of_100_ms` | Its first case stays, as an open bug's. The other is a weak detector, as [its journal](bug-preload-fails-on-a-slow-network.md) says. |
 | All other changes from 8bdfe7e3 to e7764627 | As strict. They add cases, move a test, or remove the mark of a fixed bug. |
+| `test_lent_pages_outlast_a_cut_and_are_used_again_when_it_heals` has three more lenders too | As strict about the cut. Only its set-up waits for second copies. |
+| A unit test replaces `test_pages_kept_by_choice_count_so_when_the_choice_changes` | As strict about the marks, but it does not reach the node's metric. The old test passed 5 runs of 6. In the other it counted one fault, against 519 or more before the fix. |
+| test_small_processes.py replaces a script with Slurm | It has 150 processes of 2 MiB for 250 of 1, and no Slurm. With those sizes it passed 3 runs of 3 too. |
+| A test of two tasks' peak replaces a script with three | As strict: it demands 94% of their sum for 92%, and has an upper bound. |
+| test_own_stops.py waits 30 s for 5 | As strict. Without the fix the parent never hears. |
+| `promise_as_0_4_0` no longer asserts a record's length | As strict. That only guarded its own rewriting, and the new fields lie behind the bytes that it keeps. |
+| All other changes up to 105d7613 | As strict. |

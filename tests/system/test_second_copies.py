@@ -27,9 +27,14 @@ def await_second_copies(cluster):
     wait_for(are_made, "second copies")
 
 
+# So few lenders can change between whole copies and stripes.
+FEW = pytest.mark.open_bug("pages-lack-protection", "for second copies|came from disk", race=True)
+
+
+@pytest.mark.parametrize("nodes", [PLENTY, pytest.param(6, marks=FEW)])
 @pytest.mark.parametrize("failure", ["kill", "pause"])
-def test_a_lost_lenders_pages_come_from_its_mirrors(start_cluster, failure):
-    cluster = start_cluster(PLENTY, memory="32M", disk="hdd")
+def test_a_lost_lenders_pages_come_from_its_mirrors(start_cluster, failure, nodes):
+    cluster = start_cluster(nodes, memory="32M", disk="hdd")
     with heap_job(cluster.job(0, heap_command(64))) as job:
         job.check()
         await_second_copies(cluster)
@@ -40,7 +45,7 @@ def test_a_lost_lenders_pages_come_from_its_mirrors(start_cluster, failure):
         getattr(cluster, failure)(fullest["id"])
         job.check()
         read = cluster.nodes()[0]["owner"]["fetched_disk"] - before[0]["owner"]["fetched_disk"]
-        assert read * 8192 < fullest["hosted_bytes"] / 10
+        assert read * 8192 < fullest["hosted_bytes"] / 10, f"{read} pages came from disk"
     wait_for(lambda: total(cluster, "hosted_bytes") == 0, "the job's pages to go")
 
 
