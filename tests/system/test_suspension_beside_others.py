@@ -21,7 +21,6 @@ def site(program, work, monkeypatch):
         yield site
 
 
-@pytest.mark.open_bug("last-suspended-job-loses-its-lift", "the kernel has killed", race=True)
 def test_the_second_job_grows_just_after_it_is_resumed(site):
     options = "-w n0 --mem=200M --export=ALL,PAGELEND_SLURM=off"
     first = site.submit(options, "mkdir first; cd first" + suspension.SCRIPT)

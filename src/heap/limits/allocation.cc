@@ -71,7 +71,7 @@ size_t Allocation::evictable() const {
   size_t pages = 0;
   for (const Quota* member : members_) {
     const Tenant& tenant = member->tenant_;
-    pages += tenant.staying() + tenant.leaving() + member->parked_pages;
+    pages += tenant.staying() + tenant.leaving() + member->parked_size;
     if (tenant.reserved > 0)
       pages += tenant.reserved - std::min(tenant.reserved, member->unused_reserved());
   }

@@ -107,6 +107,8 @@ class Quota {
   size_t hidden_bytes = 0;
   /// What is charged for those that cannot evict at present.
   size_t parked_pages = 0;
+  /// All that those have, charged or not.
+  size_t parked_size = 0;
 
  private:
   friend class Allocation;

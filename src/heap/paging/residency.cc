@@ -298,6 +298,8 @@ void Residency::settle() {
 
 void Residency::count_parked() {
   const size_t pages = parked_ ? size_ - uncharged_ : 0;
+  const size_t size = parked_ ? size_ : 0;
+  quota_.parked_size += size - std::exchange(counted_parked_size_, size);
   quota_.parked_pages += pages - counted_parked_;
   node_parked_.set(counted_parked_, pages);
 }

@@ -124,6 +124,7 @@ class Residency : private Residence {
   size_t unpaid_halves_ = 0;
   /// Our part of `node_parked_`.
   size_t counted_parked_ = 0;
+  size_t counted_parked_size_ = 0;
   /// Since when the node had waited at the last such call, and how many have seen the same.
   Time awaited_since_ = kNever;
   size_t starved_looks_ = 0;
