@@ -46,6 +46,10 @@ STRICT = "crashes stale ordinary flushes silent-witnesses replaced-files mounts 
 OPEN_BUG = "memory that is left to the kernel, or goes back to it, can pass the limit"
 
 
+def broken_by(verdict):
+    return [(promise, case) for promise, cases in verdict.broken.items() for case in cases]
+
+
 def shows_open_bug(promise, case):
     return promise == NO_EXCESS or (promise == MEMORY and case.endswith(BY_FILE))
 
@@ -61,11 +65,21 @@ def test_promises_hold_under_faults(name):
     plan = rounds.ROUNDS[name]
     rounds.play(replace(plan, genomics=plan.genomics[:2]), record, seed=1, faults=FAULTS[name])
     verdict = check(record)
-    broken = [(promise, case) for promise, cases in verdict.broken.items() for case in cases]
+    broken = broken_by(verdict)
     is_known = all(name not in STRICT and shows_open_bug(*each) for each in broken)
     assert is_known, f"{verdict}\nThe record is in {record.folder}"
     shutil.rmtree(record.folder, ignore_errors=True)
     assert not broken, f"{OPEN_BUG}: {broken[0]}"
+
+
+@pytest.mark.open_bug("untraced-excesses", "it had an excess", race=True)
+def test_a_node_whose_disk_is_full_has_no_excess(tmp_path):
+    plan = replace(rounds.ROUNDS["full-disks"], reaches=())
+    rounds.play(plan, record := Record(tmp_path), seed=2, faults=16)
+    verdict = check(record)
+    assert all(shows_open_bug(*each) for each in broken_by(verdict)), str(verdict)
+    shutil.rmtree(record.folder, ignore_errors=True)
+    assert not verdict.broken, f"it had an excess: {verdict}"
 
 
 def test_a_fault_does_not_wait_for_a_silent_lender():
