@@ -18,11 +18,14 @@ POOL = """
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 enum { kCount = 150, kBytes = 2 << 20, kReady = 20, kGo = 21 };
+// `malloc` would raise the break too, by up to 1 MiB at random, and so get some attached.
 static int hold(void) {
-  char* heap = memset(malloc(kBytes), getpid() | 1, kBytes);
+  char* heap = mmap(NULL, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  memset(heap, getpid() | 1, kBytes);
   char word;
   if (write(kReady, "", 1) != 1 || read(kGo, &word, 1) != 1) return 1;
   return heap[0] != (char)(getpid() | 1) || memcmp(heap, heap + 1, kBytes - 1) != 0;
