@@ -1,5 +1,7 @@
 # Peak counts one task
 
+This was `peak-counts-one-task`.
+
 **Fixed.** Found by the tester of Slurm. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A job's `peak` is that of one task, if its tasks free their memory before the first of them ends.

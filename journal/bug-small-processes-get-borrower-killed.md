@@ -1,5 +1,7 @@
 # Small processes get borrower killed
 
+This is `small-processes-get-borrower-killed`.
+
 **Fixed, but for children that start no program.** Found by the tester of Slurm. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** A borrower whose memory is in many small processes is killed by the kernel, far within what it asked for.
