@@ -157,6 +157,13 @@ def test_a_workflow_starts_it_with_a_large_stack_and_no_environment(
     assert was_paged(report)
 
 
+def test_a_shell_without_an_environment_starts_one_in_a_container(cluster, work, inside, user):
+    inner = [*inside("bwrap"), "/bin/sh", "-c", 'echo "$LD_PRELOAD"']
+    command = ["env", "-i", "PATH=/usr/bin", "/bin/sh", "-c", '"$@"', "sh", *inner]
+    done, _ = run_job(cluster, work, command, **user)
+    assert done.stderr == "" and done.stdout.startswith("/proc/self/fd/")
+
+
 def test_apptainer_keeps_the_users_own_preload(cluster, work, inside, user):
     command = [*inside("apptainer --cleanenv"), "/usr/bin/cat", "/proc/self/maps"]
     done, _ = run_job(cluster, work, command, env={"APPTAINERENV_LD_PRELOAD": "libm.so.6"}, **user)

@@ -144,7 +144,9 @@ void JobEnvironment::join(const char* agent, const char* others, const char* pre
 void JobEnvironment::rejoin(const char* agent, char* const* wanted, const char* path) {
   const char* preload = find_entry(wanted, kPreload);
   const char* others = value_of(find_entry(table_, kPreload));
-  if (std::strstr(value_of(preload), agent) != nullptr) return join(agent, others);
+  // On the way into a container, the agent changes its path without anybody having taken it out.
+  const auto names = [preload](const char* file) { return std::strstr(value_of(preload), file); };
+  if (names(agent) != nullptr || names(agent_path()) != nullptr) return join(agent, others);
   const uint64_t digest = digest_of(path);
   const bool has_come_round = digest != 0 && digest == put_back_for;
   const bool hides = has_come_round || preloads_the_same_again(wanted);
