@@ -30,7 +30,8 @@ def test_a_program_starts_anew_until_it_has_its_own_preload(cluster, work, how):
     assert was_paged(report) and report["peak_touched_bytes"] > 32 << 20
 
 
-def test_another_program_keeps_the_agent_for_a_raw_exec(cluster, work):
+@pytest.fixture
+def raw_exec(work):
     """As QEMU's emulator makes one."""
     source = """
 int main(int count, char** words, char** environment) {
@@ -39,9 +40,23 @@ int main(int count, char** words, char** environment) {
 }
 """
     assert run(["cc", "-xc", "-", "-o", work / "raw"], input=source).returncode == 0
+    return "./raw"
+
+
+def test_another_program_keeps_the_agent_for_a_raw_exec(cluster, work, raw_exec):
     twice = ["env", "LD_PRELOAD=libm.so.6"] * 2
-    done, _ = run_job(cluster, work, [*twice, "./raw", "/bin/cat", "/proc/self/maps"])
+    done, _ = run_job(cluster, work, [*twice, raw_exec, "/bin/cat", "/proc/self/maps"])
     assert "pagelend-agent" in done.stdout and "libm.so" in done.stdout
+
+
+NESTED = pytest.mark.open_bug("nested-raw-exec-loses-the-agent", "it has no agent")
+
+
+@pytest.mark.parametrize("depth", [1, pytest.param(2, marks=NESTED)])
+def test_a_raw_exec_below_emptied_environments_keeps_the_agent(cluster, work, raw_exec, depth):
+    nested = ["/usr/bin/env", "-i", raw_exec] * depth
+    done, _ = run_job(cluster, work, [*nested, "/bin/cat", "/proc/self/maps"], check=True)
+    assert "pagelend-agent" in done.stdout, "it has no agent"
 
 
 @pytest.mark.parametrize(
