@@ -103,6 +103,16 @@ void empty_doorbell() {
 
 void ring_doorbell() { [[maybe_unused]] const uint64_t answered = process->doorbell[0]; }
 
+// A thread for each small program would halve the processes that the user may have. And a
+// program that cannot be attached ends its job.
+bool can_afford_thread() {
+  constexpr rlim_t kPlentyOfTasks = 1024;
+  constexpr rlim_t kPlentyOfAddresses = rlim_t{64} << 20U;
+  return !has_limit_below(RLIMIT_NPROC, kPlentyOfTasks) &&
+         !has_limit_below(RLIMIT_AS, kPlentyOfAddresses) &&
+         !has_limit_below(RLIMIT_NOFILE, kDescriptorsOfAgent);
+}
+
 bool stay_unattached(const char* reason) {
   static bool has_warned = false;
   if (!std::exchange(has_warned, true)) warn_unpaged("a process", reason);
@@ -163,7 +173,8 @@ bool attach_program() {
   sys(SYS_getrlimit, RLIMIT_STACK, &stack);
   // The agent's thread would keep a program such as `unshare` from entering a user namespace.
   const bool enters_namespaces = is_used_by_program("unshare") || is_used_by_program("setns");
-  const bool must_be_seen = stack.rlim_cur > kUsualStackBytes || membership.attaches_at_once;
+  const bool must_be_seen =
+      stack.rlim_cur > kUsualStackBytes || (membership.attaches_at_once && can_afford_thread());
   if (makes_raw_calls || (must_be_seen && !enters_namespaces)) attach_now();
   return true;
 }

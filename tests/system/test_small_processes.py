@@ -64,3 +64,32 @@ def test_many_small_processes_may_pass_their_cgroups_limit(start_cluster, work, 
         counts = Path(f"/sys/fs/cgroup/memory{own_cgroups()['memory']}/{work.name}")
         assert "oom_kill 0" in (counts / "memory.oom_control").read_text(), "the kernel killed"
     assert (done.returncode, done.stdout) == (0, "150\n"), done.stderr
+
+
+# It fills a file in memory, and waits until new programs are attached at once.
+CROWDS = """
+import os, sys
+os.posix_fallocate(os.dup2(os.memfd_create("filler"), 50), 0, 100 << 20)
+wait = "until grep -q 'Threads:.2' /proc/self/status; do sleep 0.1; done; "
+os.execlp("bash", "bash", "-c", wait + sys.argv[1])
+"""
+
+
+@pytest.mark.parametrize(
+    "is_root, script",
+    [
+        (True, "ulimit -n 4; /bin/echo done"),
+        (True, "for n in $(seq 20000 -100 12000); do (ulimit -v $n; /bin/true); done; echo done"),
+        (False, "ulimit -u 60; seq 40 | xargs -P40 -I{} sleep 3 && echo done"),
+    ],
+    ids=["descriptors", "addresses", "tasks"],
+)
+def test_a_crowded_jobs_small_programs_keep_to_their_ulimit(start_cluster, work, is_root, script):
+    cluster = start_cluster(1, memory="256M", disk="none")
+    # The limit counts all of a user's threads, so no other test may have this user.
+    own_user = str(0 if is_root else 1_000_000 + os.getpid())
+    user = ["setpriv", "--reuid", own_user, "--regid", own_user, "--clear-groups"]
+    job = cluster.job(0, [*user, "/usr/bin/python3", "-c", CROWDS, script])
+    with cgroup(work.name, 256) as prefix:
+        done = run([*prefix, "prlimit", f"--stack={8 << 20}", *job], cwd="/")
+    assert (done.returncode, done.stdout) == (0, "done\n"), done.stderr

@@ -4,6 +4,7 @@
 // agent's thread has no errno.
 
 #include <linux/futex.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <atomic>
@@ -72,6 +73,12 @@ inline long advise(Range range, int advice) {
 /// The kernel reads a signal mask before it finds that nothing can be done with it.
 inline bool is_readable(const uint64_t* word) {
   return word != nullptr && sys(SYS_rt_sigprocmask, -1, word, 0, sizeof *word) != -EFAULT;
+}
+
+inline bool has_limit_below(int resource, rlim_t least) {
+  rlimit limit{};
+  sys(SYS_prlimit64, 0, resource, nullptr, &limit);
+  return limit.rlim_cur < least;
 }
 
 /// The whole pages that a system call's address and length stand for.

@@ -21,12 +21,6 @@ using job::Kind;
 
 constexpr timespec kRest{.tv_nsec = 500'000};
 
-bool has_limit_below(int resource, rlim_t least) {
-  rlimit limit{};
-  sys(SYS_prlimit64, 0, resource, nullptr, &limit);
-  return limit.rlim_cur < least;
-}
-
 bool inherits_orphans() {
   int is_reaper = 1;
   sys(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_reaper);
