@@ -37,6 +37,21 @@ def leave_unsaved(cluster, uri, number=signal.SIGKILL):
     cluster.kill_daemon(0, number)
 
 
+def change_under_next_daemon(cluster, uri, change):
+    """On a full disk it takes changes only until its first commit fails, which may come first."""
+    for _ in range(20):
+        cluster.restart(0)
+        client = nbd.NBD()
+        client.connect_uri(uri)
+        try:
+            change(client)
+            return client
+        except nbd.Error as error:
+            assert error.errnum == errno.ENOSPC
+        cluster.kill_daemon(0)
+    raise AssertionError("no daemon took the change")
+
+
 def lose_a_write(cluster, uri):
     """Leaves what a daemon of 0.4.0 does: its note, without the write."""
     leave_unsaved(cluster, uri)
@@ -48,9 +63,13 @@ def lose_a_write(cluster, uri):
 
 def promise_as_0_4_0(file):
     """Rewrites the note of volume v, as if such a daemon had answered a further write."""
+    shorten_promise(file, 17)
+
+
+def shorten_promise(file, size):
     record = file.read_bytes()
     assert record[8:11] == b"\x01\0v"
-    body = (b"\x01\0v\x11\0" + record[13:30]).ljust(len(record) - 8, b"\0")
+    body = (b"\x01\0v" + bytes([size, 0]) + record[13 : 13 + size]).ljust(len(record) - 8, b"\0")
     checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
     checksum.restype = ctypes.c_uint64
     file.write_bytes(checksum(body, ctypes.c_size_t(len(body))).to_bytes(8, "little") + body)
@@ -85,14 +104,14 @@ def test_the_next_daemon_saves_it_without_a_client(cluster):
 
 
 def test_changes_outlive_several_daemons_on_a_full_disk(cluster):
+    def change(client):
+        client.trim(2 * PAGE, 2)
+        client.pwrite(b"later", PAGE)
+
     uri = cluster.create_volume(0, "v", "1M")
     save(uri, b"o" * 4 * PAGE)
     leave_unsaved(cluster, uri)
-    cluster.restart(0)
-    client = nbd.NBD()
-    client.connect_uri(uri)
-    client.trim(2 * PAGE, 2)
-    client.pwrite(b"later", PAGE)
+    client = change_under_next_daemon(cluster, uri, change)
     assert error_of(client.flush) == errno.ENOSPC
     assert state(cluster) == "failing"
     restart_daemon(cluster)
@@ -183,20 +202,20 @@ CUT = pytest.param(
 
 @pytest.mark.parametrize("missing", [None, 0, 1, CUT])
 def test_some_files_of_writes_do_not_pass_for_all_in_a_new_run_dir(cluster, missing):
+    def change(client):
+        for page in range(1, 5):
+            client.pwrite(b"later", page * PAGE)
+
     uri = cluster.create_volume(0, "v", "1M")
     leave_unsaved(cluster, uri)
-    cluster.restart(0)
-    client = nbd.NBD()
-    client.connect_uri(uri)
-    for page in range(1, 5):
-        client.pwrite(b"later", page * PAGE)
+    client = change_under_next_daemon(cluster, uri, change)
     cluster.kill_daemon(0, signal.SIGKILL)
     files = kept_files(cluster)
     run_dir = files[0].parents[1]
     (run_dir / "promises").unlink()
     (run_dir / "node.lock").touch()  # Its time tells one run_dir from another.
     if missing == "cut":
-        os.truncate(files[1], 2 * PAGE)
+        os.truncate(files[-1], 2 * PAGE)
     elif missing is not None:
         files[missing].unlink()
     cluster.fault(0)
@@ -207,6 +226,41 @@ def test_some_files_of_writes_do_not_pass_for_all_in_a_new_run_dir(cluster, miss
             assert client.pread(3, 0) + client.pread(5, 4 * PAGE) == b"newlater"
         else:
             assert error_of(client.flush) == errno.EIO
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+def test_nor_do_they_where_the_volume_has_left_a_promise_before(cluster, is_missing):
+    def rename(old, new):
+        (cluster.store_dir(0) / f"{old}.volume").rename(cluster.store_dir(0) / f"{new}.volume")
+
+    uri = cluster.create_volume(0, "v", "1M")
+    leave_unsaved(cluster, uri)
+    rename("v", "w")
+    renamed = uri.replace("///v?", "///w?")
+    client = change_under_next_daemon(cluster, renamed, lambda each: each.pwrite(b"later", PAGE))
+    cluster.kill_daemon(0)
+    if is_missing:
+        kept_files(cluster)[-1].unlink()
+    rename("w", "v")
+    cluster.fault(0)
+    cluster.restart(0)
+    with connect(uri) as client:
+        if is_missing:
+            assert error_of(client.flush) == errno.EIO
+        else:
+            client.flush()
+            assert client.pread(3, 0) + client.pread(5, PAGE) == b"newlater"
+
+
+def test_a_promise_that_counts_no_files_is_no_loss(cluster):
+    uri = cluster.create_volume(0, "v", "1M")
+    leave_unsaved(cluster, uri)
+    shorten_promise(kept_files(cluster)[0].parents[1] / "promises", 49)
+    cluster.fault(0)
+    cluster.restart(0)
+    with connect(uri) as client:
+        client.flush()
+        assert client.pread(3, 0) == b"new"
 
 
 def test_a_renamed_volume_tells_of_writes_that_a_daemon_of_0_4_0_has_lost(cluster):

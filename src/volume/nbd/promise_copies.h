@@ -27,6 +27,7 @@ struct Extent {
   Amount all;
   Amount later;
 
+  Amount needed(volume::CommitId found) const { return found == saved ? all : later; }
   static auto fields(auto& self) { return std::tie(self.saved, self.all, self.later); }
 };
 

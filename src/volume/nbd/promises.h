@@ -21,8 +21,10 @@ class Promises {
     auto [orphan, extent] = copies_.orphan(name, slot);
     // This may be a backup, and the file that replaces it may have had the loss accepted.
     if (orphan == kLoss) orphan.generation = id.generation;
-    if (orphan > std::max(id, promised(name)))
-      file_.put(name, KeptPromise{{orphan, is_broken(name)}, extent});
+    // It may have been here before with this commit, and have been changed elsewhere since.
+    const bool needs_more = has_writes(name) && extent.needed(id).files > needed(name, id).files;
+    if (orphan > id && (orphan > promised(name) || needs_more))
+      file_.put(name, KeptPromise{{std::max(orphan, promised(name)), is_broken(name)}, extent});
   }
   /// A promise of 0.4.0 has no copy, so it goes to the file that has the commit just before it.
   void follow_renaming(const std::string& name, volume::CommitId found,
@@ -58,14 +60,12 @@ class Promises {
     return file_.get<KeptPromise>(name).value_or(KeptPromise{}).extent;
   }
   Extent::Amount needed(const std::string& name, volume::CommitId found) const {
-    const auto [saved, all, later] = extent(name);
-    if (promised(name) <= found) return {};
-    return found == saved ? all : later;
+    return promised(name) > found ? extent(name).needed(found) : Extent::Amount{};
   }
   volume::CommitId promised(const std::string& name) const { return of(name).id; }
   /// The daemon that made the promise has left the writes too.
   bool has_writes(const std::string& name) const {
-    return file_.get<KeptPromise>(name).has_value();
+    return file_.get<KeptPromiseHead>(name).has_value();
   }
   /// Answered writes were lost. That holds until `accept_loss`, whatever is promised meanwhile.
   void note_broken(const std::string& name) { file_.put(name, Promise{{}, true}); }
@@ -95,6 +95,14 @@ class Promises {
     Extent extent;
 
     static auto fields(auto& self) { return std::tie(self.promise, self.extent); }
+  };
+
+  /// Builds between 0.4.0 and 0.5.0 wrote a shorter extent, which begins alike.
+  struct KeptPromiseHead {
+    Promise promise;
+    volume::CommitId saved;
+
+    static auto fields(auto& self) { return std::tie(self.promise, self.saved); }
   };
 
   Promise of(const std::string& name) const { return file_.get<Promise>(name).value_or(Promise{}); }
