@@ -136,6 +136,51 @@ def test_so_is_one_on_a_server(node, mirror, work, is_written):  # noqa: F811
     assert (job.returncode, output) == right, errors
 
 
+FILLS = "[os.open(sys.argv[1], 0) for _ in range(100)]"
+
+
+@pytest.fixture
+def named(node, work):
+    files = [work / name for name in ("many", "other", "log")]
+    for file in files:
+        file.write_bytes(CONTENT)
+    words = [node.program, "run", "--index", work]
+    node.job = lambda number, command: [*words, *node.target(number), "--", *command]
+    return files
+
+
+def test_a_growing_file_is_no_index_on_a_full_node(node, named):
+    many, other, log = named
+    script = f"""
+import os, sys
+{FILLS}
+for _ in range(50):
+    os.close(os.open(sys.argv[2], 0))
+    os.read(fd := os.open(sys.argv[3], 0), 9), os.close(fd)
+"""
+    appends = "log = open(1, 'wb', 0)\nwhile True: log.write(b'x')"
+    with open(log, "ab") as end:
+        writer = subprocess.Popen([sys.executable, "-c", appends], stdout=end)
+    try:
+        done = run(node.job(0, [sys.executable, "-c", script, many, other, log]))
+    finally:
+        writer.kill()
+        writer.wait()
+    assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize("change", ["touch", "append"])
+def test_open_indexes_leave_another_reader_a_stream(node, named, change):
+    many, other, _ = named
+    first = unchecked.start(node, many, FILLS)
+    with open(other, "ab" if change == "append" else "rb", 0) as held:
+        job = unchecked.start(node, other)
+        held.write(b"more") if change == "append" else other.touch()
+        output, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
+    first.communicate("\n", TIMEOUT)
+
+
 @pytest.mark.parametrize("then", ["os.close(fd)", "pass"])
 def test_indexes_that_fit_leave_descriptors_for_one_that_does_not(node, work, then):
     files = [work / f"index{number}" for number in range(41)]

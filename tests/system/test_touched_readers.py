@@ -1,5 +1,7 @@
 """A job reads an unsealed index whose times are set."""
 
+import os
+import signal
 import subprocess
 import time
 
@@ -70,3 +72,33 @@ def test_a_reader_with_no_room_for_a_stream_outlasts_touch(file, start, is_full)
         job.kill()
         raise AssertionError("it stands still") from None
     assert (job.returncode, out) == (0, "True\n"), errors
+
+
+# The limit leaves numbers for three streams.
+THREADS = """
+import resource
+resource.setrlimit(resource.RLIMIT_NOFILE, (24, 24))
+os.closerange(24, 1024)
+go, right = threading.Event(), []
+def read(own):
+    go.wait()
+    right.append(os.pread(own, 9, 5 << 20) == content[5 << 20 :][:9])
+threads = [threading.Thread(target=read, args=[os.open(path, 0)]) for _ in range(8)]
+[thread.start() for thread in threads]
+print("ready", flush=True), input(), go.set()
+[thread.join() for thread in threads]
+print(right == 8 * [True])
+"""
+
+
+def test_more_threads_than_streams_outlast_touch(cluster, file, start):
+    job = start(START + THREADS, is_named=True)
+    file.touch()
+    daemon = cluster.daemon(0)
+    os.kill(daemon, signal.SIGSTOP)
+    try:
+        print(file=job.stdin, flush=True)
+        time.sleep(1)  # Each thread takes a lane meanwhile.
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+    unchanged.check_that_it_goes_on(job)

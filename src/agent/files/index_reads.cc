@@ -79,7 +79,10 @@ bool find_index(Opening& opening, bool is_in_open, HandlersWait& waiter) {
   using enum reads::Client::Status;
   ReadLane lane(0, 0, waiter);
   const auto status = opening.open_at_node(lane, waiter, is_in_open);
-  const bool is_node_full = status == refused && lane.is_connected() && lane.client()->met_limit();
+  // The node has not been asked about a file that is changing, so that answer is another file's.
+  const bool is_node_full = status == refused && lane.is_connected() &&
+                            lane.client()->met_limit() &&
+                            cached_version(opening.fd) == opening.version;
   if (status != lost && !is_node_full) return status == ok;
   if (status == lost) lane.disconnect();
   opening.seal = lane.seal_check().tag_beside(opening.fd, opening.version.file);

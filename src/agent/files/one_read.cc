@@ -275,6 +275,8 @@ OneRead::Status OneRead::ask_past_touch(bool awaits_daemon, Ask ask) {
                                 ? had_stream || (awaits_daemon && seconds() <= end)
                                 : status == Status::damaged && ++looks < kMostVersions;
     if (!asks_again) return status;
+    // This lane may never get a stream, while another has one.
+    if (status == Status::lost && !had_stream) lane_.reset();
   }
 }
 

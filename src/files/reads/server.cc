@@ -142,7 +142,9 @@ Server::~Server() = default;
 
 Fd Server::add_stream(pager::Reader reader, const std::function<ClientSocket(Fd)>& adopt) {
   const uid_t user = reader.rights.user;
-  pager::DescriptorBudget::Ticket ticket = descriptors_.take_for_file(user, 2, 0);
+  const auto earlier =
+      std::ranges::count_if(streams_, [user](const auto& each) { return each->user == user; });
+  pager::DescriptorBudget::Ticket ticket = descriptors_.take_for_stream(user, earlier);
   std::array<int, 2> ends{};
   if (!ticket || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) return {};
   fcntl(ends[0], F_SETFL, O_NONBLOCK);
