@@ -17,6 +17,7 @@ A signal of the terminal stops `pagelend run` at once only if the command neithe
 | No delay | Every ending stops the job first, and a shell would report that. |
 
 **A stop that came too late.** Random stops and continues showed an older race, in 4 of 960 tries. A SIGCONT to the group just after its SIGTSTP discards the relay's copy of that. The relay took the stop for one to `pagelend run` alone, and passed it on after the SIGCONT. It now sees the SIGCONT pending, and repeats that too.
+The same came of a SIGCONT to every process, which discards the keeper's copy, if the command had a group of its own. The tester of these fixes found that, and [four more](bug-notice-of-a-stop-kills-the-job.md).
 
 **Cost.** The parent hears 0.15 s late, and of SIGTSTP whatever the signal was. In an orphaned group, which no shell watches, it hears nothing.
 

@@ -25,6 +25,8 @@ namespace {
 constexpr timespec kSweepTime{.tv_nsec = 20'000'000};
 /// How often a command that may want the terminal is looked for.
 constexpr int kLookMilliseconds = 50;
+/// In place of a signal's number, it asks whether `pagelend run` may stop.
+constexpr int kMayStop = -1;
 
 // Whoever picks `pagelend run` by its arguments must miss the relay.
 void replace_arguments() {
@@ -126,7 +128,7 @@ class Relay::Process {
         return kill_descendants();
       }
       if (ready[0].revents != 0) return;
-      if (ready[1].revents != 0) answer(terminal);
+      if (ready[1].revents != 0) answer(terminal, stops);
       terminal.follow_command();
       stops.follow_command();
     }
@@ -140,13 +142,17 @@ class Relay::Process {
     if (getpgid(command_) == getpgrp() && !is_orphaned(getpgrp())) setpgid(0, 0);
   }
 
-  void answer(TerminalLoan& terminal) {
+  void answer(TerminalLoan& terminal, StopWatch& stops) {
     Question question{};
     if (recv(socket_, &question, sizeof question, 0) != sizeof question) {
       socket_ = -1;
       return;
     }
     if (question.number == 0) return void(gate_ = Fd());
+    if (question.number == kMayStop) {
+      const bool may_stop = stops.lets_run_stop();
+      return void(send(socket_, &may_stop, sizeof may_stop, MSG_NOSIGNAL));
+    }
     const timespec patience = question.is_owed ? kSweepTime : timespec{};
     const bool to_group = take_signal_of(question.number, question.sender, patience);
     // A command in our group has had the signal either way.
@@ -155,12 +161,12 @@ class Relay::Process {
                                         matters ? patience : timespec{}) &&
                         to_group;
     if (question.number == SIGCONT) terminal.before_continuing();
-    if (question.number == SIGCONT && std::exchange(has_stopped_too_late_, false)) {
-      kill(command_, SIGCONT);
-    }
+    if (question.number == SIGCONT && stopped_too_late_ != 0)
+      kill(std::exchange(stopped_too_late_, 0), SIGCONT);
     if (!to_all && question.sender != command_ && question.sender != getpid()) {
       deliver(question, to_group);
     }
+    if (question.sender != getpid()) stops.hear_of(question.number);
     send(socket_, &to_group, sizeof to_group, MSG_NOSIGNAL);
   }
 
@@ -169,11 +175,15 @@ class Relay::Process {
     if (to_group && group == getpgrp()) return;
     // Without `pagelend run`, the command would have led the group that the sender meant.
     if (to_group && run_leads_) {
-      killpg(group, question.number);
+      if (group > 1) pass_to(-group, question.number);
     } else if (question.is_owed) {
-      kill(command_, question.number);
-      if (is_terminal_stop(question.number)) has_stopped_too_late_ = is_pending(SIGCONT);
+      pass_to(command_, question.number);
     }
+  }
+
+  void pass_to(pid_t target, int signal) {
+    kill(target, signal);
+    if (is_terminal_stop(signal)) stopped_too_late_ = is_pending(SIGCONT) ? target : 0;
   }
 
   int socket_;
@@ -184,8 +194,9 @@ class Relay::Process {
   pid_t run_;
   pid_t command_;
   bool run_leads_;
-  /// The group's SIGCONT has taken our copy of a stop away, and we have passed that on after both.
-  bool has_stopped_too_late_ = false;
+  /// As for `kill`, or zero. A SIGCONT has taken our or the keeper's copy of a stop away, and we
+  /// have passed that on after both.
+  pid_t stopped_too_late_ = 0;
 };
 
 Relay::Relay() : lifeline_(make_pipe()), run_(getpid()) {
@@ -254,6 +265,8 @@ void Relay::pass_on(const signalfd_siginfo& signal) const {
     ask({number, next.si_pid, std::cmp_not_equal(next.si_pid, signal.ssi_pid)});
   }
 }
+
+bool Relay::may_stop() const { return ask({.number = kMayStop}); }
 
 bool Relay::ask(const Question& question) const {
   return send(ours_.get(), &question, sizeof question, MSG_NOSIGNAL) > 0 &&

@@ -46,6 +46,8 @@ class Relay {
   void let_command_start() const;
   /// Returns once the command has had the signal, or the relay has gone.
   void pass_on(const signalfd_siginfo& signal) const;
+  /// Call it before stopping for a `stop_notice`.
+  bool may_stop() const;
 
  private:
   struct Question;

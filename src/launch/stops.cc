@@ -40,6 +40,23 @@ StopWatch::StopWatch(pid_t command, pid_t run) : command_(command), run_(open_pr
   if (is_suspended(command_)) tell_at_ = Time::clock::now() + kShortestStop;
 }
 
+StopWatch::~StopWatch() {
+  has_told_ |= may_have_stopped_;
+  continue_run();
+}
+
+// A needless SIGCONT of ours would discard the next stop, or merge with the SIGCONT after that.
+void StopWatch::hear_of(int signal) {
+  if (is_terminal_stop(signal)) may_have_stopped_ = true;
+  if (signal == SIGCONT && !is_suspended(command_)) has_told_ = may_have_stopped_ = false;
+}
+
+bool StopWatch::lets_run_stop() {
+  if (!is_suspended(command_)) return false;
+  has_told_ = true;
+  return true;
+}
+
 void StopWatch::follow_command() {
   const Time now = Time::clock::now();
   if (signalfd_siginfo change{}; read(fd(), &change, sizeof change) > 0) {
@@ -50,7 +67,12 @@ void StopWatch::follow_command() {
   if (now < tell_at_) return;
   tell_at_ = kNever;
   has_told_ = true;
-  send_signal(run_.get(), stop_notice());
+  // If the user can queue no more signals, a plain one would arrive without its sender.
+  siginfo_t notice{};
+  notice.si_signo = stop_notice();
+  notice.si_code = SI_QUEUE;
+  notice.si_pid = getpid();
+  syscall(SYS_pidfd_send_signal, run_.get(), notice.si_signo, &notice, 0);
 }
 
 void StopWatch::continue_run() {

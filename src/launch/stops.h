@@ -29,12 +29,16 @@ class StopWatch {
   StopWatch(pid_t command, pid_t run);
   StopWatch(const StopWatch&) = delete;
   StopWatch& operator=(const StopWatch&) = delete;
-  ~StopWatch() { continue_run(); }
+  ~StopWatch();
 
   /// Call `follow_command` when this is readable, and regularly while `is_undecided`.
   int fd() const { return changes_.get(); }
   bool is_undecided() const { return tell_at_ != kNever; }
   void follow_command();
+  /// Call it once a signal that `pagelend run` has had from somebody else has been passed on.
+  void hear_of(int signal);
+  /// Whether `pagelend run` may stop for a notice, which can be old. It will then be continued.
+  bool lets_run_stop();
 
  private:
   void continue_run();
@@ -44,6 +48,8 @@ class StopWatch {
   Fd changes_;
   Time tell_at_ = kNever;
   bool has_told_ = false;
+  /// For a signal of its own, which the command may outlive without stopping for long.
+  bool may_have_stopped_ = false;
 };
 
 /// Call it in `pagelend run`, which blocks every signal, after a `stop_notice` or once it has

@@ -191,7 +191,7 @@ bool Supervisor::on_signal(int signals) {
   if (!is_notice) relay_.pass_on(signal);
   // It may have been stopped with our process group, just as it left that.
   if (number == SIGCONT) kill(keeper_, SIGCONT);
-  if (is_notice ? ending_.failure.empty() : number != stop_notice())
+  if (is_notice ? ending_.failure.empty() && relay_.may_stop() : number != stop_notice())
     stop_with(relay_.command(), number);
   return true;
 }
