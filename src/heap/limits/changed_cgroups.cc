@@ -20,9 +20,12 @@ Fd lock(const fs::path& folder) {
 }
 
 bool restore(const fs::path& cgroup) {
-  // Slurm's plugin lifts it again at the end of its pause.
+  // Slurm's plugin may lift it again at the end of its pause, which can outlast us.
   const Fd pause = HeldSettings::open_lock(cgroup);
-  if (pause && flock(pause.get(), LOCK_EX | LOCK_NB) != 0) return false;
+  if (pause && flock(pause.get(), LOCK_EX | LOCK_NB) != 0) {
+    HeldSettings::call_off_lift(cgroup);
+    return false;
+  }
   const HeldSettings settings(cgroup);
   bool is_done = true;
   for (const Override& each : {settings.high, settings.limit, settings.limit_with_swap}) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 
 #include <filesystem>
 #include <functional>
@@ -13,9 +14,20 @@ namespace pagelend::pager {
 
 /// The settings that a Brake or a Lift replaces.
 struct HeldSettings {
+  static constexpr const char* kCalledOff = "trusted.pagelend.lift_is_off";
+
   /// No node changes a cgroup while somebody has a flock on this file, which only root can open.
   static Fd open_lock(const std::filesystem::path& cgroup) {
     return Fd(open((cgroup / "memory.force_empty").c_str(), O_WRONLY | O_CLOEXEC));
+  }
+
+  /// A node that cannot take the lock leaves word that it lifts the limit no more.
+  static void call_off_lift(const std::filesystem::path& cgroup) {
+    setxattr(cgroup.c_str(), kCalledOff, "1", 1, 0);
+  }
+  /// It takes that word away.
+  static bool was_lift_called_off(const std::filesystem::path& cgroup) {
+    return removexattr(cgroup.c_str(), kCalledOff) == 0;
   }
 
   explicit HeldSettings(const std::filesystem::path& cgroup)

@@ -56,7 +56,8 @@ bool LiftPause::Paused::begin() {
 
 // The node would lift it only at its next look. Slurm's children may have copies of the descriptor.
 void LiftPause::Paused::end() {
-  if (extra > 0 && flock(lock.get(), LOCK_EX | LOCK_NB) == 0)
+  if (extra > 0 && flock(lock.get(), LOCK_EX | LOCK_NB) == 0 &&
+      !pager::HeldSettings::was_lift_called_off(cgroup))
     pager::HeldSettings(cgroup).lift_by(extra);
   extra = 0;
   flock(lock.get(), LOCK_UN);
