@@ -95,3 +95,13 @@ def test_a_hint_about_threads_costs_no_licences_where_cores_have_one(slurm):
     wait_for(lambda: slurm.show(job, "State") == "COMPLETED", "the job's end", 120)
     assert slurm.show(job, "NumNodes") == "1"
     assert slurm.show(job, "Licenses") == "pagelend:1200"
+
+
+@pytest.mark.parametrize("outer", ["salloc -n3", "srun -c3"])
+@partitions
+def test_a_job_that_is_submitted_from_an_allocation_starts_a_step(slurm, partition, outer):
+    inner = f"sbatch --parsable -p {partition} -n1 --mem-per-cpu=100M --wrap".split()
+    options = f"{outer} -p {partition} -N1 --mem-per-cpu=300M".split()
+    job = slurm.call(*options, *inner, "srun -n1 echo ran").stdout.strip()
+    wait_for(lambda: slurm.show(job, "State") in ("COMPLETED", "FAILED"), "the job's end", 120)
+    assert (slurm.work / f"slurm-{job}.out").read_text() == "ran\n"

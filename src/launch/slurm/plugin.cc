@@ -271,6 +271,9 @@ bool asks_for_memory_per_cpu() {
 void prepare_request(spank_t spank) {
   if (!step().asked.empty())
     spank_job_control_setenv(spank, "PAGELEND_BORROW", step().asked.c_str(), 1);
+  // That may be the filter's doing, and `srun` would refuse it beside a new job's memory for a CPU.
+  if (!job_variable(spank, slurm::kPerCpuVariable).empty())
+    tell_task(spank, "SLURM_MEM_PER_NODE", "");
   const bool is_per_cpu = asks_for_memory_per_cpu();
   const bool is_salloc = std::string_view(program_invocation_short_name) == "salloc";
   tell_task(spank, slurm::kPerCpuVariable, is_per_cpu && is_salloc ? "1" : "");
