@@ -23,6 +23,7 @@ If the page then moves inside the staging area, and no longer does with one more
 
 **Cost.** Only where `mbind` is refused. A job that only reads evicted 42,000 pages in 15 s, against 225,000 with `mbind`: one run each, on 32 cores at a load of 64. The job's report names the cause.
 The four pipes take a 16th of an ordinary user's quota during a batch. A sandbox that refuses `vmsplice` or `tee` as well still ends the job, and the two older tests now refuse `tee` too.
+`test_a_job_is_paged_beside_swap_where_vmsplice_is_refused_too` is expected to fail for that.
 
 **Tests.** `test_a_job_is_paged_beside_swap_where_mbind_is_refused`, whose job was ended before, and `test_so_they_do_where_mbind_is_refused` with real swap.
 

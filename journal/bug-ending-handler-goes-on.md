@@ -17,3 +17,4 @@ Lines do not begin while a `sigaction` is under way, and that call waits for lin
 **Tests.** In `test_an_entry_allows_just_the_handlers_that_it_names`, `goes_on_after_its_last_signal` failed before, as did the two cases that tidy up, which check the handler's stack.
 
 **Cost.** Where glibc does not export `__libc_sigaction`, the agent cannot hide its handler, and `ends_on` gives no lines. Such a handler still cannot unwind a stub. One that jumps out may leave one of the 256 stacks taken.
+`test_an_entry_allows_a_handler_whatever_libc_exports` hides that symbol in a copy of libc, and is expected to fail.

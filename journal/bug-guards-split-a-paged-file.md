@@ -11,4 +11,4 @@ At about 32,700 the job is ended, since "a mapped file could not go back to the 
 
 **Cost.** That mapping is then no longer paged, and can take the job over its limit. 0.4.0 kept it paged, and could lose its guards.
 
-**Test.** `test_guards_in_a_paged_file_take_no_mappings` in `test_threaded_hooks.py`.
+**Test.** `test_guards_in_a_paged_file_take_no_mappings` in `test_threaded_hooks.py`. For the cost, `test_a_file_with_guards_stays_paged` is expected to fail with 300 guards.

@@ -11,4 +11,4 @@ Found by reading the manual and journal of 0.4.0 against its promises. See [at-s
 **Test.** `test_faults_are_served_while_the_pager_takes_a_process_over` holds the search up, and waits for faults to be served.
 
 **What is left.** `mmap`, `munmap`, `fork` and their like still wait for the whole search. They are no faults, so the promise of 50 ms does not cover them.
-Letting them pass would need the search to follow moves and forks.
+Letting them pass would need the search to follow moves and forks. `test_a_thread_maps_memory_while_the_pager_takes_its_process_over` is expected to fail.

@@ -16,4 +16,4 @@ It should be loaded again, and `preload` should return only when all is in memor
 
 **What is left.** A `preload` in the second after the loss still counts those pages. A loss of a small part is found later: one in a thousand runs takes about 8 s.
 
-**Test.** `test_pinned_pages_that_a_kernel_takes_are_loaded_again`.
+**Test.** `test_pinned_pages_that_a_kernel_takes_are_loaded_again`. For what is left, `test_a_preload_loads_what_a_kernel_has_just_taken` is expected to fail.

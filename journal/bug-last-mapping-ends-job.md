@@ -10,4 +10,6 @@ The job was then ended for a second cause. No page at all could leave, since eac
 
 **Test.** `test_a_read_only_page_ends_no_job_at_the_limit_of_mappings` failed for each cause.
 
-**Left, from the code.** Another thread can take the last mappings during the eviction. A job that is at the limit with mostly read-only memory is ended, since that cannot leave.
+**Left.** From the code: another thread can take the last mappings during the eviction. A job that is at the limit with mostly read-only memory is ended, since that cannot leave.
+A run confirmed that: with a table of 48 MiB on a node of 16, the job crawled for over three minutes before it was ended.
+`test_a_read_only_table_is_paged_at_the_limit_of_mappings` is expected to fail for that, and gives up after 5 s.

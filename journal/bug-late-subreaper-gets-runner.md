@@ -13,6 +13,7 @@ What should: a runner is not the job's child and sends it no signal. The control
 **Fix.** If the caller has children, the hook leaves a note with the node before the `prctl`. A job with that note gets no more scouts, also under the next daemon. Runners that exist have their parent already.
 
 **Cost.** The whole job loses its scouts, and not only the caller's descendants.
+`test_a_late_subreaper_leaves_the_rest_of_its_job_their_runners` is expected to fail for that.
 
 **What is left,** by reading: a runner whose start was under way at that moment, and a job that has used up its 24 notes.
 

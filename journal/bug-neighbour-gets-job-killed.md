@@ -45,3 +45,4 @@ Under v2, jobs keep that much less of their allocation.
 Under v1, a cgroup can be over its owner's limit while the jobs make room, and the kernel's file cache can stay in the lifted part. A program that sizes itself by the limit, as Java does, sees the higher one.
 
 **KE1, partly fixed.** Under cgroup v1, the kernel killed a paged job whose stack, shared memory or neighbour grew quickly (22 of 24). It still can in a cgroup that is neither a Slurm job's nor named in `lift_cgroups`.
+`test_a_job_gives_way_in_a_cgroup_that_the_node_may_not_lift` is expected to fail for that.

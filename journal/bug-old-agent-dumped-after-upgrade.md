@@ -5,4 +5,4 @@ The job then exits with 125, or the dumper hangs.
 
 **Cause.** The job still has its old agent, and so only the daemon's half of [the fix](bug-old-call-is-repeated-after-restart.md). Nothing was tried.
 
-**Test.** None, since it needs both builds.
+**Test.** `test_a_job_that_was_stopped_in_a_call_is_dumped_after_the_upgrade` is expected to fail in `make test-upgrade`. There the dumper hangs.

@@ -14,4 +14,5 @@ What should: only the pinned pages stay. The same program runs if it has no huge
 
 **What is left.** Pins that no hook sees, such as RDMA's, a static liburing's or those of its other functions, and huge pages that a fork shares at that moment.
 
-**Test.** `test_a_registered_buffer_keeps_no_huge_page_whole`.
+**Test.** `test_a_registered_buffer_keeps_no_huge_page_whole`. For what is left, `test_a_buffer_that_no_hook_sees_ends_no_job` is expected to fail.
+There a child needs the memory. A process that grew by itself beside the same pins was not ended.

@@ -9,3 +9,4 @@ Found by reading the manual and journal of 0.4.0 against its promises. See [writ
 **Fix.** It always does. That costs a call for each 32 MiB. The test is `test_a_paged_heap_is_discarded_in_slices`.
 
 **Open.** No hook sees a raw `munmap`. The kernel refuses every `UFFDIO_COPY` from the start of that call until its event has been read, and it sends the event only after it has freed the range. So the node cannot shorten that wait.
+`test_a_thread_gets_pages_while_another_unmaps_a_large_heap` is expected to fail for that.

@@ -13,3 +13,4 @@ Jobs should take turns by age, and a restart should not change it. The control l
 **Fix.** The rank is kept in a record of its own, so no earlier record changes. Release 0.4.0 kept none, so its jobs still count as the oldest after the upgrade. So does a job that starts before its node has joined.
 
 **Test.** `AJobThatIsTakenOverKeepsItsRank`. The reproducer was `cluster/restart-makes-job-the-oldest`.
+For a job of 0.4.0, `test_a_job_keeps_its_place_in_the_queue_through_the_upgrade` is expected to fail in `make test-upgrade`.

@@ -12,5 +12,6 @@ An earlier try of this had worked, and was dropped because it adds to the format
 **Cost.** Each fork makes a record of 56 bytes for every 2 MiB. A daemon of 0.4.0 leaves none, so the upgrade from it still charges each worker.
 
 **Tests.** `test_a_forked_heap_that_fits_is_charged_once_after_a_restart`, and `test_a_pool_that_writes_here_and_there_is_not_paged` with two restarts.
+`test_a_forked_heap_that_fits_is_charged_once_after_the_upgrade` is expected to fail in `make test-upgrade`.
 
 **Found by reading the fix.** A daemon that died just as it had taken a process over could leave these records, and the next would have held writes to those blocks for ever. It now ignores a paged process's blocks. No test reaches that moment.

@@ -12,6 +12,7 @@ What should: it succeeds, since run-ahead changes only speed. The control has `-
 
 **Fix.** If `mmap` or a moving `mremap` gives ENOMEM while there are runners, the hook ends them and tries again.
 
-**What is left,** by reading: the cache of a process with lines lies in the same gap, and stays.
+**What is left.** The cache of a process with lines lies in the same gap, and stays.
+`test_a_patched_program_reserves_half_of_all_addresses` is expected to fail for that.
 
 **Test.** `test_the_program_acts_as_without_it[reserve]` failed before. The reproducer is `runner-splits-address-space`.

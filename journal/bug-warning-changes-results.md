@@ -29,5 +29,6 @@ Now it warns at a device, such as a terminal, or if all of the user's processes 
 That fix left `prog 2>log` unpaged without a word, as a tester showed. So the warning then goes to the controlling terminal, and `test_a_former_jobs_environment_is_named_at_a_terminal` failed without that.
 
 **Its cost.** A program without a terminal, whose errors a script has redirected, runs unpaged without a word. Without `/proc`, or below another user's process, descriptor 2 still counts as standard error.
+`test_a_former_jobs_environment_is_named_without_a_terminal` is expected to fail.
 
 **An attempt that lost** kept the warning out of regular files unless `SLURM_JOB_ID` was set. By that rule the output file of any other queue lost it, while `$(tool 2>&1)` still got it.

@@ -586,6 +586,12 @@ void tidy_up_on_a_signal() {
   wait_until([] { return kill(getpid(), SIGTERM) != 0; });
 }
 
+SCENARIO(probes_beside_a_last_handler) {
+  signal(SIGTERM, _exit);
+  const Probers probers;
+  for (int round = 0; round < 50 && !is_patched(); ++round) probers.run_for(1000);
+}
+
 SCENARIO(goes_on_after_its_last_signal) {
   static constexpr uint64_t kZero = 0;
   signal(SIGTERM, [](int /*signal*/) { probe_and_add(&kZero, 1); });  // NOLINT(*-signal-handler)
@@ -964,6 +970,14 @@ SCENARIO(has_an_address_limit) {
   constexpr rlimit kLimit{rlim_t{1} << 40U, rlim_t{1} << 40U};
   EXPECT(setrlimit(RLIMIT_AS, &kLimit) == 0);
   expect_no_patch();
+}
+
+SCENARIO(reserves_half_of_all_addresses) {
+  const Probers probers;
+  probers.patched();
+  const void* arena =
+      mmap(nullptr, size_t{64} << 40U, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  EXPECT(arena != MAP_FAILED);
 }
 
 SCENARIO(limits_its_addresses_later) {

@@ -126,6 +126,19 @@ mmap.mmap(-1, 96 << 20, flags=mmap.MAP_SHARED | mmap.MAP_POPULATE)
     assert subprocess.run(command, cwd=work, timeout=TIMEOUT).returncode == 0
 
 
+@pytest.mark.open_bug("neighbour-gets-job-killed", "the kernel has killed", race=True)
+def test_a_job_gives_way_in_a_cgroup_that_the_node_may_not_lift(in_cgroup, roomy, work):
+    control = v1_cgroup(work) / "memory.oom_control"
+    if not control.exists():
+        pytest.skip("needs cgroup v1")
+    with start([*in_cgroup, *roomy.job(0, heap(200))]) as job:
+        is_ready = job.stdout.readline() == "ready\n"
+        other = subprocess.run([*in_cgroup, sys.executable, "-c", "bytes([1]) * (70 << 20)"])
+        errors = job.communicate(timeout=TIMEOUT)[1]
+    assert "oom_kill 0\n" in control.read_text(), "the kernel has killed"
+    assert (is_ready, job.returncode, other.returncode) == (True, 0, 0), errors
+
+
 @pytest.mark.parametrize("mib", [128, 200], ids=["few", "most of the limit"])
 def test_page_tables_count_against_the_cgroup(in_cgroup, roomy, mib):
     """Each page has 4 KiB of the kernel's tables to itself, which stay when it is evicted."""

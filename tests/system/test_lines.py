@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from pager_kit import TIMEOUT, copy_job_program, needs_guards_in_files, run, run_job, start_job
@@ -34,6 +35,14 @@ def as_plain_run(cluster, job, scenario, **options):
     assert (done.returncode, done.stdout) == (plain.returncode, plain.stdout)
     assert plain.returncode == (-signal.SIGSEGV if scenario.startswith("reads_what") else 0)
     return report
+
+
+@pytest.fixture
+def ends_on_sigterm(job, work, monkeypatch):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(work))
+    (work / "pagelend").mkdir()
+    entry = f'[[program]]\nname = "{job.name}"\nlines = "auto"\nends_on = "SIGTERM"\n'
+    (work / "pagelend/programs.toml").write_text(entry)
 
 
 @pytest.mark.parametrize(
@@ -101,11 +110,7 @@ def test_a_patched_program_that(lending, job, scenario):
         "handles_a_signal_only_at_first",
     ],
 )
-def test_an_entry_allows_just_the_handlers_that_it_names(lending, job, work, monkeypatch, scenario):
-    monkeypatch.setenv("XDG_CONFIG_HOME", str(work))
-    (work / "pagelend").mkdir()
-    entry = f'[[program]]\nname = "{job.name}"\nlines = "auto"\nends_on = "SIGTERM"\n'
-    (work / "pagelend/programs.toml").write_text(entry)
+def test_an_entry_allows_just_the_handlers_that_it_names(lending, job, ends_on_sigterm, scenario):
     assert as_plain_run(lending, job, scenario)["lines"]["patched_loads"] > 0
 
 
@@ -121,6 +126,21 @@ def test_an_entry_allows_just_the_handlers_that_it_names(lending, job, work, mon
 )
 def test_no_load_is_patched_in_a_program_that(lending, job, scenario):
     assert as_plain_run(lending, job, scenario)["lines"]["patched_loads"] == 0
+
+
+@pytest.mark.open_bug("ending-handler-goes-on", "it got no lines")
+def test_an_entry_allows_a_handler_whatever_libc_exports(lending, job, work, ends_on_sigterm):
+    libc = Path(run(["gcc", "-print-file-name=libc.so.6"]).stdout.strip()).read_bytes()
+    (work / "libc.so.6").write_bytes(libc.replace(b"__libc_sigaction", b"__none_sigaction"))
+    command = ["env", f"LD_LIBRARY_PATH={work}", job, "probes_beside_a_last_handler"]
+    done, report = run_job(lending, work, command)
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+    assert report["lines"]["patched_loads"] > 0, "it got no lines"
+
+
+@pytest.mark.open_bug("runner-splits-address-space", "arena != MAP_FAILED", race=True)
+def test_a_patched_program_reserves_half_of_all_addresses(lending, job):
+    as_plain_run(lending, job, "reserves_half_of_all_addresses")
 
 
 @pytest.mark.open_bug("program-reads-its-redirected-code", "!is_patched", race=True)

@@ -83,7 +83,7 @@ int main() {
   mprotect(guard, 4096, PROT_NONE);
   ucontext_t back, small;
   getcontext(&small);
-  small.uc_stack = (stack_t){.ss_sp = guard + 4096, .ss_size = 1024};
+  small.uc_stack = (stack_t){.ss_sp = guard + 4096, .ss_size = STACK};
   small.uc_link = &back;
   makecontext(&small, work, 0);
   swapcontext(&back, &small);
@@ -92,13 +92,18 @@ int main() {
 """
 
 
-@pytest.mark.parametrize("is_served", [False, True])
-def test_a_long_read_works_on_a_tiny_stack(cluster, work, is_served):
+OVERFLOWS = pytest.mark.open_bug("import-leftovers", r"assert \((-11|139), ")
+
+
+@pytest.mark.parametrize(
+    ("stack", "is_served"), [(1024, False), (1024, True), pytest.param(512, True, marks=OVERFLOWS)]
+)
+def test_a_long_read_works_on_a_tiny_stack(cluster, work, stack, is_served):
     make_sealed(cluster, work / "index", b"i" * 64 * MIB)
-    build = ["gcc", "-Wl,-z,now", "-xc", "-", "-o", work / "reader"]
+    build = ["gcc", "-Wl,-z,now", f"-DSTACK={stack}", "-xc", "-", "-o", work / "reader"]
     subprocess.run(build, input=SMALL_STACK, text=True, check=True)
     command = ["prlimit", "--core=0", work / "reader"]
-    assert run_briefly(command, cwd=work) == (0, "")
+    subprocess.run(command, cwd=work, check=True)
     if is_served:
         uncache(work / "index")
     assert run_briefly(cluster.job(0, command), 60, cwd=work) == (0, "")

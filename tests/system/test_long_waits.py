@@ -1,10 +1,11 @@
 """No fault waits for work that grows with a job. These tests count that work, and time nothing."""
 
 import re
+import select
 import sys
 
 import pytest
-from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job
+from pager_kit import MIB, TIMEOUT, copy_job_program, run, run_job, start_job
 
 from pagelend.cluster import wait_for
 
@@ -58,6 +59,40 @@ def test_faults_are_served_while_the_pager_takes_a_process_over(cluster, work):
         (work / "held").unlink()
         errors = job.communicate(timeout=TIMEOUT)[1]
     assert job.returncode == 0, errors
+
+
+MAPS_AS_IT_OUTGROWS = r"""
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+static void* map(size_t bytes) { return mmap(0, bytes, 3, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); }
+static void* fill(void* heap) { return memset(heap, 1, 440 << 20); }
+int main() {
+  pthread_t thread;
+  char cue;
+  dprintf(1, "ready %d\n", getpid());
+  return pthread_create(&thread, 0, fill, map(2000 << 20)) || read(0, &cue, 1) != 1 ||
+         munmap(map(4 << 20), 4 << 20) || write(1, "mapped", 6) != 6 || pthread_join(thread, 0);
+}
+"""
+
+
+@pytest.mark.open_bug("job-stalls-as-it-outgrows", "it waits for the search")
+def test_a_thread_maps_memory_while_the_pager_takes_its_process_over(cluster, work):
+    run(["gcc", "-pthread", "-xc", "-", "-o", work / "job"], input=MAPS_AS_IT_OUTGROWS, check=True)
+    (work / "held").touch()
+    job, _ = start_job(cluster, [work / "job"])
+    try:
+        wait_for(lambda: cluster.nodes()[0]["faults"]["local"] > 100, "the search", TIMEOUT)
+        print(file=job.stdin, flush=True)
+        has_mapped = select.select([job.stdout], [], [], 2)[0]
+    finally:
+        (work / "held").unlink()
+        said = job.communicate(timeout=TIMEOUT)
+    assert (job.returncode, said) == (0, ("mapped", ""))
+    assert has_mapped, "it waits for the search"
 
 
 def test_a_paged_heap_is_discarded_in_slices(cluster, work):

@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from pager_kit import run_job
+from pager_kit import run, run_job
 
 SPARSE = """
 import mmap
@@ -46,7 +46,7 @@ def test_several_smaller_tables_may_be_touched_in_many_places(start_cluster, wor
 
 
 PINS = """
-import ctypes, mmap, os, struct, zlib
+import ctypes, mmap, os, struct, subprocess, sys, zlib
 call, huge = ctypes.CDLL(None).syscall, 2 << 20
 heap = mmap.mmap(-1, 21 * huge, mmap.MAP_PRIVATE)
 heap.madvise(mmap.MADV_HUGEPAGE)
@@ -57,9 +57,10 @@ huge_kb = lambda: open("/proc/self/smaps_rollup").read().split("AnonHugePages:")
 print(huge_kb(), flush=True)
 buffers = b"".join(struct.pack("QQ", start + each * huge, 4096) for each in range(21))
 ring = call(425, 4, ctypes.create_string_buffer(120))  # io_uring_setup
+call = ctypes.CDLL(sys.argv[1]).raw_call if sys.argv[1:] else call
 assert call(427, ring, 0, ctypes.c_long(8), 21) == -1 and call(427, ring, 0, buffers, 21) == 0
 print(huge_kb(), flush=True)
-more = os.urandom(80 << 20)
+more = subprocess.check_call(sys.argv[2:]) if sys.argv[2:] else os.urandom(80 << 20)
 assert zlib.crc32(heap) == right
 """
 
@@ -72,3 +73,28 @@ def test_a_registered_buffer_keeps_no_huge_page_whole(start_cluster, work):
     assert done.returncode == 0 and report["evictions"]["dirty"] > 0, done.stderr
     before, after = map(int, done.stdout.split())
     assert after <= max(before // 2, 4096), "the huge pages were pinned whole"
+
+
+RAW_CALL = """
+long raw_call(long number, long first, long second, long third, long fourth) {
+  register long in_r10 asm("r10") = fourth;
+  asm volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(third), "r"(in_r10)
+               : "rcx", "r11", "memory");
+  return number < 0 ? -1 : number;
+}
+"""
+TOOL = """
+import os, time, zlib
+heap, end = os.urandom(80 << 20), time.monotonic() + 20
+while time.monotonic() < end:
+    zlib.crc32(heap)
+"""
+
+
+@pytest.mark.open_bug("pinned-buffer-keeps-huge-page", "locked or pinned", race=True)
+def test_a_buffer_that_no_hook_sees_ends_no_job(start_cluster, work):
+    run(["gcc", "-shared", "-xc", "-", "-o", work / "raw.so"], input=RAW_CALL, check=True)
+    cluster = start_cluster(1, memory="64M", disk="none")
+    command = [sys.executable, "-c", PINS, work / "raw.so", sys.executable, "-c", TOOL]
+    done, _ = run_job(cluster, work, command)
+    assert done.returncode == 0, done.stderr

@@ -106,6 +106,16 @@ def test_a_job_is_paged_beside_swap_where_mbind_is_refused(
     assert report["evictions"]["dirty"] > 1000
 
 
+@pytest.mark.open_bug("clean-page-dropped-beside-swap", "cannot leave", race=True)
+def test_a_job_is_paged_beside_swap_where_vmsplice_is_refused_too(cluster, work, scenarios):
+    calls = "mbind,vmsplice,sysinfo"
+    refusals = [f"-etrace={calls}", f"-einject={calls}:error=EPERM"]
+    trace = ["strace", "-Df", "--seccomp-bpf", "-o", work / "calls", *refusals]
+    done, report = run_job(cluster, work, [scenarios, "overflow"], prefix=trace)
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+    assert report["evictions"]["dirty"] > 1000, "its pages cannot leave"
+
+
 def test_no_dirty_page_is_reclaimed_beside_swap_where_mbind_is_refused(cluster, work, scenarios):
     """A direct read from NFS could be lost there. Without tee, no references can be counted."""
     refusals = ["-e", "trace=mbind,tee,sysinfo", "-e", "inject=mbind,tee,sysinfo:error=EPERM"]

@@ -70,6 +70,23 @@ def test_pinned_pages_that_a_kernel_takes_are_loaded_again(start_cluster, work):
     wait_for(lambda: total(cluster, "pinned_bytes") == 48 * MIB, "all of it to be pinned")
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root pins")
+@pytest.mark.open_bug("kernel-takes-pinned-pages-unnoticed", "it has loaded nothing", race=True)
+def test_a_preload_loads_what_a_kernel_has_just_taken(start_cluster, work):
+    def resident():
+        return int(Path(f"/proc/{cluster.daemon(1)}/statm").read_text().split()[1]) * 4096
+
+    cluster = start_cluster(2, memory="128M", disk="none")
+    index = sealed_index(cluster, work, 48 * MIB)
+    cluster.call("preload", *cluster.target(0), "--pin", index)
+    whole = resident()
+    reclaim(cluster.daemon(1))
+    if resident() > whole - 16 * MIB:
+        pytest.skip("the kernel has taken too little")
+    cluster.call("preload", *cluster.target(0), index)
+    assert cluster.nodes()[0]["directory"]["loaded"] * 8192 > 56 * MIB, "it has loaded nothing"
+
+
 def test_short_reads_at_random_places_do_not_fill_the_node(start_cluster, work):
     cluster = start_cluster(5, memory="32M", disk="none")
     index = sealed_index(cluster, work, 32 * MIB)

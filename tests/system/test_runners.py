@@ -123,6 +123,14 @@ def test_a_process_that_it_could_disturb_gets_none(cluster, runner_job, work, sc
     assert report["run_ahead"]["runners"] == 0 and report["faults"]["remote"] > 100
 
 
+@pytest.mark.open_bug("late-subreaper-gets-runner", "it got no runner")
+def test_a_late_subreaper_leaves_the_rest_of_its_job_their_runners(cluster, runner_job, work):
+    script = "$0 late-reaper-of /bin/true && exec $0 none"
+    done, report = run_job(cluster, work, ["bash", "-c", script, runner_job])
+    assert done.returncode == 0 and report["faults"]["remote"] > 100, done.stderr
+    assert report["run_ahead"]["runners"] > 0, "it got no runner"
+
+
 @pytest.fixture
 def few_tasks(work):
     """A cgroup with room for 100."""

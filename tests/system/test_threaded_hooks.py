@@ -172,6 +172,30 @@ def test_guards_in_a_paged_file_take_no_mappings(cluster, work):
     assert done.stdout.count("\n") < 1000, "each guard took mappings"
 
 
+READS_BESIDE_GUARDS = """
+int main(int count, char** words) {
+  char* table = mmap(0, 64 << 20, PROT_READ, MAP_PRIVATE, open("table", O_RDONLY), 0);
+  int status = *table != 7, guards = atoi(words[1]);
+  for (int i = 0; i < guards; ++i) status |= madvise(table + i * 8192, 4096, 102);
+  for (int i = guards * 8192; i < 64 << 20; i += 4096) status |= table[i] != 7;
+  long pages = 0;
+  status |= fscanf(fopen("/proc/self/statm", "r"), "%*d %ld", &pages) != 1;
+  printf("%ld", pages * 4096);
+  return status;
+}
+"""
+GOES_BACK = pytest.mark.open_bug("guards-split-a-paged-file", "the file is not paged", race=True)
+
+
+@needs_guards_in_files
+@pytest.mark.parametrize("guards", [200, pytest.param(300, marks=GOES_BACK)])
+def test_a_file_with_guards_stays_paged(cluster, work, guards):
+    (work / "table").write_bytes(b"\7" * 64 * MIB)
+    done, _ = run_job(cluster, work, [build(work, READS_BESIDE_GUARDS), guards])
+    assert done.returncode == 0, done.stderr
+    assert int(done.stdout) < 40 * MIB, "the file is not paged"
+
+
 @needs_guards_in_files
 def test_a_child_that_cannot_evict_guards_an_index(cluster, work):
     (work / "table").write_bytes(b"\7" * 32 * MIB)

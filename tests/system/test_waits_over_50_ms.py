@@ -94,3 +94,56 @@ def test_a_job_grows_while_its_neighbour_forks(start_cluster):
     began, ended = zip(*(map(float, output.split()) for output, _ in said))
     overlap = min(ended) - max(began)
     assert overlap <= PROMISED_S, f"it waited for the fork, {overlap * 1000:.0f} ms"
+
+
+# It prints for how long one thread's fault and the other's raw munmap went on together.
+UNMAPS = r"""
+#include <pthread.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/param.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+enum { kHeap = 900 << 20, kFresh = 64 << 20 };
+static _Atomic double began, ended;
+static char* map(size_t bytes) { return mmap(0, bytes, 3, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0); }
+static double now(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec + time.tv_nsec / 1e9;
+}
+static void* unmap(void* heap) {
+  long result = SYS_munmap;
+  began = now();
+  asm volatile("syscall" : "+a"(result) : "D"(heap), "S"((long)kHeap) : "rcx", "r11", "memory");
+  ended = now();
+  return (void*)result;
+}
+int main() {
+  char *heap = map(kHeap), *fresh = map(kFresh);
+  madvise(heap, kHeap, MADV_NOHUGEPAGE);
+  memset(heap, 1, kHeap);
+  madvise(heap, 8192, MADV_PAGEOUT);  // The node then pages the process.
+  pthread_t thread;
+  pthread_create(&thread, 0, unmap, heap);
+  double longest = 0;
+  for (int at = 0; at < kFresh && !ended; at += 1 << 18, usleep(5000)) {
+    const double start = now();
+    fresh[at] = 1;
+    if (began) longest = MAX(longest, (ended ?: now()) - MAX(start, began));
+  }
+  void* result;
+  printf("%f", longest);
+  return pthread_join(thread, &result) || result;
+}
+"""
+
+
+@bug("raw-unmap-stalls-faults", "it waited for the unmap", race=True)
+def test_a_thread_gets_pages_while_another_unmaps_a_large_heap(start_cluster, work):
+    run(["gcc", "-pthread", "-xc", "-", "-o", work / "job"], input=UNMAPS, check=True)
+    done = run(start_cluster(1, memory="1200M", disk="none").job(0, [work / "job"]))
+    assert done.returncode == 0, done.stderr
+    assert float(done.stdout) <= PROMISED_S, f"it waited for the unmap, {done.stdout} s"

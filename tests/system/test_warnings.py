@@ -60,6 +60,13 @@ def test_a_former_jobs_environment_is_named_at_a_terminal(as_in_former_job, work
         assert select.select([shown], [], [], TIMEOUT)[0] and b"is not paged" in shown.readline()
 
 
+@pytest.mark.open_bug("warning-changes-results", "it was not told")
+def test_a_former_jobs_environment_is_named_without_a_terminal(as_in_former_job, work):
+    command = ["sh", "-c", '"$@" 2>log && cat log', "sh", *as_in_former_job, "true"]
+    done = run(command, cwd=work, check=True, start_new_session=True)
+    assert "is not paged" in done.stdout + done.stderr, "it was not told"
+
+
 KEEPS_SHARED = """
 import ctypes, mmap, sys, tempfile
 kind, size = sys.argv[1], int(sys.argv[2]) << 20

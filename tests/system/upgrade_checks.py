@@ -20,7 +20,9 @@ from pathlib import Path
 
 import nbd
 import pytest
-from pager_kit import MIB, TIMEOUT, run
+from pager_kit import MIB, TIMEOUT, run, run_briefly, start_job
+from test_doorbell import DUMPER, SYS_MADVISE
+from test_shortage import JOB as WALKER
 from test_volumes import PAGE
 
 from pagelend.cluster import wait_for
@@ -273,3 +275,112 @@ def test_a_job_that_is_left_running_on_the_way_back_gets_no_wrong_byte(start_sit
     job.process.stdin.close()
     assert job.process.wait(TIMEOUT) == (0 if goes_on else 125)
     assert "wrong bytes" not in capfd.readouterr().err
+
+
+@pytest.fixture
+def start_earlier(program, work, releases):
+    """start_earlier(nodes, **settings) gives a running site of the last release."""
+    with contextlib.ExitStack() as cleanup:
+
+        def start(nodes, **settings):
+            site = Machines(program, work / "site", nodes, restart_wait="5m", **settings)
+            cleanup.callback(site.kill)
+            for node in range(nodes):
+                site.install(node, releases[0])
+                site.start(node)
+            site.wait_until_joined()
+            return site
+
+        yield start
+
+
+def stop_daemon(site, node):
+    site.daemons[node].terminate()
+    assert site.daemons[node].wait(TIMEOUT) == 0
+
+
+def start_present(site, node, releases):
+    site.install(node, releases[1])
+    site.start(node)
+    site.wait_until_joined()
+
+
+FORKS = """
+import os, sys
+heap = b"x" * (100 << 20)
+for _ in range(3):
+    if os.fork() == 0:
+        os._exit(len(sys.stdin.read()))
+print("ready", 0, flush=True)
+sys.exit([os.wait()[1] for _ in range(3)] != [0] * 3)
+"""
+
+
+@pytest.mark.open_bug("restart-unshares-forked-heap", "it is charged for each worker")
+def test_a_forked_heap_that_fits_is_charged_once_after_the_upgrade(start_earlier, releases, work):
+    site = start_earlier(1, memory="256M")
+    command = site.command(0, "run", "--report", work / "report", "--", sys.executable, "-c", FORKS)
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        assert job.stdout.readline() == b"ready 0\n"
+        stop_daemon(site, 0)
+        start_present(site, 0, releases)
+        time.sleep(1)  # The node reviews each process ten times a second.
+    assert job.returncode == 0
+    peak = json.loads((work / "report").read_text())["peak_resident_bytes"]
+    assert peak < 200 * MIB, "it is charged for each worker"
+
+
+@pytest.mark.open_bug("restart-makes-job-the-oldest", "the younger has the turn", race=True)
+def test_a_job_keeps_its_place_in_the_queue_through_the_upgrade(start_earlier, releases):
+    def lent():
+        return [node.get("lent_bytes", 0) >> 20 for node in site.nodes()[:2]]
+
+    def await_epochs(count):
+        goal = site.nodes()[0]["epoch"] + count
+        wait_for(lambda: site.nodes()[0]["epoch"] >= goal, "some epochs", TIMEOUT)
+
+    site = start_earlier(3)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+    with contextlib.ExitStack() as stack:
+        commands = (site.job(node, [sys.executable, "-c", WALKER]) for node in (0, 1))
+        jobs = []
+        for command in commands:
+            await_epochs(3)
+            jobs.append(stack.enter_context(subprocess.Popen(command, **pipes)))
+            jobs[-1].stdout.readline()
+        for job in jobs:
+            job.stdin.write(b"\n")
+        wait_for(lambda: (now := lent())[0] >= 16 and now[1] == 0, "the older's turn", TIMEOUT)
+        stop_daemon(site, 1)
+        start_present(site, 1, releases)
+        await_epochs(12)
+        older, younger = lent()
+    assert [job.returncode for job in jobs] == [0, 0]
+    assert older > younger, "the younger has the turn"
+
+
+@pytest.mark.open_bug(
+    "old-agent-dumped-after-upgrade", "the dumper hangs|it was ended: .*pagelend", race=True
+)
+def test_a_job_that_was_stopped_in_a_call_is_dumped_after_the_upgrade(
+    start_earlier, releases, scenarios
+):
+    site = start_earlier(1, memory="16M")
+    job, pid = start_job(site, [scenarios, "wait_and_map_more"])
+    stop_daemon(site, 0)
+    print(file=job.stdin, flush=True)
+    call, status = Path(f"/proc/{pid}/syscall"), Path(f"/proc/{pid}/status")
+    wait_for(lambda: call.read_text().startswith(SYS_MADVISE), "the doorbell's discard", TIMEOUT)
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        start_present(site, 0, releases)
+        wait_for(lambda: "(stopped)" in status.read_text(), "the stop", TIMEOUT)
+        code, sevens = run_briefly([sys.executable, "-c", DUMPER, str(pid)])
+    except subprocess.TimeoutExpired:
+        pytest.fail("the dumper hangs")
+    finally:
+        os.kill(pid, signal.SIGCONT)
+        output, errors = job.communicate(timeout=TIMEOUT)
+    assert code == 0 and int(sevens) >= 32 * MIB
+    assert job.returncode != 125, f"it was ended: {errors}"
+    assert (job.returncode, output) == (0, "passed\n")
