@@ -122,9 +122,12 @@ def test_each_kind_of_note_alone_has_an_older_copy_refused(site, release, name, 
 def test_a_pin_is_loaded_and_can_be_removed(site, program, work):
     """Nothing but the pin reads the index."""
 
-    def loaded_bytes():
-        indexes = json.loads(site.call(0, "status", "--json"))["shared"]
-        return sum(index["in_memory_bytes"] for index in indexes)
+    def is_pinned(each):  # Lenders do not host what stays on the pinning node.
+        is_whole = each["in_memory_bytes"] >= index.stat().st_size
+        return is_whole and each["pinned_bytes"] == each["hosted_bytes"]
+
+    def indexes():
+        return json.loads(site.call(0, "status", "--json"))["shared"]
 
     index = write_index(work / "index")
     subprocess.run([program, "seal", index], check=True)
@@ -132,6 +135,6 @@ def test_a_pin_is_loaded_and_can_be_removed(site, program, work):
     for node in NODES:
         site.configure(node, lend_when_busy=True)
     site.start_all()
-    wait_for(lambda: loaded_bytes() >= index.stat().st_size, "all of it to be loaded", 120)
+    wait_for(lambda: any(map(is_pinned, indexes())), "all of it to be pinned", 120)
     site.call(1, "preload", "--unpin", index)
     assert (site.dir / "store0/pins").read_bytes() == b""

@@ -216,6 +216,7 @@ def other_loads(site, indexes, work):
         wait_for(lambda: json.loads(site.volume(node, "list", "--json"))[0]["state"] == "ok", "ok")
     # `pinned_bytes` leaves out what lies on the pinning node itself.
     wait_for(lambda: of_pinned("in_memory_bytes") >= INDEX_BYTES, "the whole index", TIMEOUT)
+    wait_for(lambda: of_pinned("pinned_bytes") == of_pinned("hosted_bytes"), "the pin", TIMEOUT)
     site.call(1, "preload", "--unpin", work / "sealed")
     wait_for(lambda: of_pinned("pinned_bytes") == 0, "the pin to go")
 
