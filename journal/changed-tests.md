@@ -12,6 +12,8 @@ When a test is changed, somebody who did not write the change checks that it is 
 | `BusyJobsDoNotSlumpAfterwards` | Its slow jobs had moved to an open bug's test, with other seeds. Those three had come to pass, so nothing showed the bug. | That test has the first seed and length too, and dips to 72%. |
 | A pool's evidence (66340c93) | Pages only had to be shared as a round began. The kernel's page of zeros had always counted. | [A read must meet a shared page](bug-pool-round-lacks-evidence.md). |
 | `test_a_lost_lenders_pages_come_from_its_mirrors` | It had [got three more lenders](bug-second-copies-test-wants-all.md), after it had failed with 39% of five in use. Its second wait for copies is sound. | The case of five is back, with the mark of [the bug](bug-pages-lack-protection.md) that it met. It passed 12 runs of 12. |
+| The pin in test_earlier_releases.py and upgrade_checks.py (bf934d10) | They waited for the index to be in memory, and no longer for it to be pinned. The old bound was wrong, since a part stays on the pinning node. | All that lenders host must be pinned too. |
+| `test_pages_kept_by_choice_count_so_when_the_choice_changes` | After it became a unit test, nothing read `disk_faults_by_choice` of a real node. | `test_far_lenders_are_left_alone` demands that it counts. The change of the choice is tested only in the unit test. |
 
 ## The checkers
 
@@ -43,3 +45,6 @@ When a test is changed, somebody who did not write the change checks that it is 
 | test_own_stops.py waits 30 s for 5 | As strict. Without the fix the parent never hears. |
 | `promise_as_0_4_0` no longer asserts a record's length | As strict. That only guarded its own rewriting, and the new fields lie behind the bytes that it keeps. |
 | All other changes up to 105d7613 | As strict. |
+| `test_a_lost_lenders_pages_come_from_its_mirrors`, checked again | As strict, now that both sizes run. The old test had shown a real bug: its case of five lenders failed once in 12 more runs, and that of eight in none. |
+| The tests of the lowest descriptor, of a reader with no room for a stream, and of a writer's pieces | Stricter. Each old case must now pass, and the open bugs have new ones. |
+| test_small_processes.py's children call `mmap` for `malloc` | As strict. Fewer of them are attached by chance. |

@@ -36,6 +36,7 @@ def test_far_lenders_are_left_alone(small_disk, start_cluster, always):
         job.check()
         job.check()
         assert borrows_most() == always
+        assert always or cluster.nodes()[0]["disk_faults_by_choice"] > 0
 
 
 def test_lines_come_from_lenders_even_so(start_cluster, built_program, work):

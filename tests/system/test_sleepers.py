@@ -88,6 +88,29 @@ def test_a_sleeper_leaves_its_share_to_a_busy_neighbour(start_cluster):
         sleeper.check()
 
 
+# Has 80 MiB, and only looks at its input, every argv[1] s.
+POLLER = """
+import os, select, sys
+heap = [os.urandom(1 << 16) for _ in range(16 * 80)]
+print("ready", os.getpid(), flush=True)
+while not select.select([sys.stdin], [], [], float(sys.argv[1]))[0]:
+    pass
+"""
+
+
+@pytest.mark.open_bug("polling-sleeper-keeps-its-pages", "the sleeper kept its share", race=True)
+def test_so_does_one_that_polls(start_cluster):
+    cluster, epochs = start_cluster(1, memory="64M", disk="nvme", epoch="500ms"), set()
+
+    def fits_or_is_late():
+        epochs.add(cluster.nodes()[0]["epoch"])
+        return busy_job(cluster, 0, "resident_bytes") > 44 * MIB or len(epochs) > 30
+
+    with heap_job(cluster.job(0, ["/usr/bin/python3", "-c", POLLER, 0.01])):
+        run_busy_job_until(cluster, 0, fits_or_is_late, "epochs to pass")
+    assert len(epochs) <= 30, "the sleeper kept its share"
+
+
 def test_free_memory_on_the_busy_jobs_own_node_does_not_shield_a_sleeper(start_cluster):
     cluster = start_cluster(3, memory="64M", disk="hdd")
     with heap_job(with_options(cluster.job(0, heap_command(140)), "--memory=8M")) as sleeper:
