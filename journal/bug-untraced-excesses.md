@@ -15,4 +15,4 @@ Expected to fail: `test_a_node_whose_disk_is_full_has_no_excess`, which showed i
 | `listed`, `restarts-listed` | bwa's node read up to 101% in `/proc`, with four scouts of about 2.8 MB. bwa alone did not, in six runs. |
 | `item-lines` | 100.6% in `/proc`, once |
 | `handlers`, `restarts-lines` | A job was over by 8 and 88 KiB. |
-| `changing-named` | One status had 48 KiB. |
+| `changing-named`, `workers-mixed` | One or two statuses had up to 48 KiB. |

@@ -44,7 +44,9 @@ When a test is changed, somebody who did not write the change checks that it is 
 | A test of two tasks' peak replaces a script with three | As strict: it demands 94% of their sum for 92%, and has an upper bound. |
 | test_own_stops.py waits 30 s for 5 | As strict. Without the fix the parent never hears. |
 | `promise_as_0_4_0` no longer asserts a record's length | As strict. That only guarded its own rewriting, and the new fields lie behind the bytes that it keeps. |
-| All other changes up to 105d7613 | As strict. |
+| Two tests of test_unsaved_writes.py repeat a step of their set-up | As strict. Their assertions are unchanged. |
+| The tests of a pin across an upgrade wait for `in_memory_bytes`, and for all that lenders host to be pinned | As strict as is right: `pinned_bytes` leaves out the pinning node's own part. |
+| All other changes up to b709af26 | As strict. |
 | `test_a_lost_lenders_pages_come_from_its_mirrors`, checked again | As strict, now that both sizes run. The old test had shown a real bug: its case of five lenders failed once in 12 more runs, and that of eight in none. |
 | The tests of the lowest descriptor, of a reader with no room for a stream, and of a writer's pieces | Stricter. Each old case must now pass, and the open bugs have new ones. |
 | test_small_processes.py's children call `mmap` for `malloc` | As strict. Fewer of them are attached by chance. |
