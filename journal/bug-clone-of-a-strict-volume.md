@@ -13,3 +13,5 @@ A read after a pause may take a round trip longer, and a flush just after a star
 **What remains.** A machine whose clock has stood still, as when it is resumed with its memory, has the rest of its half second.
 
 **Test.** `test_a_node_that_is_cut_off_serves_nothing_that_its_clone_has_overwritten` and `test_a_read_waits_in_a_cut_and_is_answered_after_it`. `SavesNothingWhileAnotherCopyMayRead` shows the claimant's wait.
+
+**Test of what remains.** `test_nor_does_one_that_was_suspended_meanwhile[stands still]` stops the daemon, and takes that time off its clock.

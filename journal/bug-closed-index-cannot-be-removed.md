@@ -18,3 +18,5 @@ Having `close` wait for the node would cover neither, and would slow every close
 **Cost.** Where the program itself keeps a removed file open, the call fails 2 s later, once in 12 s. A program outside the job, or a server that needs over 2 s for the node's last reads, still gets the error.
 
 **Test.** `test_the_folder_of_a_closed_index_can_be_removed`, in the guest, fails on 0.4.0.
+
+**Test of what remains.** `test_a_program_outside_the_job_can_remove_it_too`, in the guest.

@@ -18,3 +18,5 @@
 
 `test_a_starting_command_dies_with_its_companions` kept the node paused, to stand for one that has missed the command. That asked for this very bug, so it now resumes the node.
 `test_so_does_a_command_that_the_node_cannot_find` has a command that the node really misses. `test_an_orphan_without_environment_is_killed` now waits until its process is an orphan.
+
+**Test of what remains.** `test_so_it_does_if_they_are_killed_while_no_daemon_runs`. The case of kernel swap has none.

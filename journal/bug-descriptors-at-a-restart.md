@@ -9,3 +9,5 @@ The test is `test_jobs_that_have_over_half_of_the_daemons_descriptors_are_taken_
 
 **KE10, fixed.** Beside a hung server, or without threads, a take-over still ran short, since all originals went through that thread. It now closes sockets, userfaultfds and memory files itself: the holder has them too, so that cannot wait.
 Only the originals of mapped files can still stay open meanwhile. The test's case is `no_threads`. The cost is a look at `/proc` for each descriptor.
+
+**Test of what remains.** `test_jobs_with_many_mapped_files_are_taken_over`, with a daemon that gets no threads. It takes files of 8 MiB or more, since smaller ones get only three eighths of the limit.

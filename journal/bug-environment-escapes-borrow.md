@@ -15,3 +15,5 @@ Found by reading the manual and journal of 0.4.0 against its promises.
 **Left, from the code.** A process that has left both its ancestors and its session is known only by its variables, as is any job of a node that is not root's.
 
 **Test.** `test_a_task_that_is_not_paged_keeps_its_jobs_limit_without_its_variables`.
+
+**Test of what remains.** That test's case `in an orphan with its own session`.

@@ -15,3 +15,5 @@ Other faults still wait, or a disk that hangs would let every job outgrow the no
 
 **KH28, fixed.** A freeze hung while a job wrote there by `io_submit`, io_uring or an overlay, since `FreezeWatch` knew only plain writes. A thread that submits requests, or is one of io_uring's, now counts if its process has a file there open for writing.
 An overlay counts if it shows the store's size. io_uring was not tested. The other two are cases of `test_a_freeze_of_the_store_ends_though_a_job_is_writing_there`.
+
+**Test of what remains.** `test_so_it_does_if_the_writer_is_a_child_without_an_agent`.

@@ -12,3 +12,5 @@ It got its own old pages from the kernel's cache, which a new mtime drops only i
 **What remains.** The kernel keeps pages that some process has mapped, so a change to those alone could still pass.
 
 **Test.** `test_a_read_through_the_cache_of_fuse`.
+
+**Test of what remains.** `test_a_change_to_a_page_that_another_has_mapped`. The job must have read all of the file before. Otherwise it is ended at the first part that is new to it.

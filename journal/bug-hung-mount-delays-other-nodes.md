@@ -12,3 +12,5 @@ Without the shorter second wait, a reader paid 2 s for each hung megabyte, and i
 **What is left.** Those first 2 s. A `preload` on another node still waits for the 20 s.
 
 **Test.** `test_one_nodes_hung_mount_holds_up_no_reader_on_another` and `Server.NorDoesItHoldUpAReaderForLong`.
+
+**Test of what remains.** `test_one_nodes_hung_mount_holds_up_no_reader_on_another[preload]`.

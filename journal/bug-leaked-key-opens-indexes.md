@@ -18,3 +18,5 @@ An earlier note concluded that one of the two promises had to go. It missed that
 
 **Tests.** `test_after_a_change_of_key_pages_travel_only_under_the_new_one` watches the packets, and `ACoveredPayloadCanBeNeitherReadNorAltered` alters each byte.
 They replace `test_a_change_of_key_retires_the_old_one`, which compared key files, and so could pass only if indexes left the memory.
+
+**Test of what remains.** `test_a_changed_key_covers_the_pages_of_earlier_nodes` needs that release, so `make test-upgrade` runs it.

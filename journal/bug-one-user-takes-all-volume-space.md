@@ -12,3 +12,5 @@ Equal quotas were rejected: one empty volume would halve everybody else's space.
 **What remains.** [Rewrites](bug-rewrites-take-other-users-space.md) can still take the rest.
 
 **Test.** `test_one_users_volume_leaves_room_for_anothers`.
+
+**Test of what remains.** `test_so_it_does_for_a_user_who_comes_later`.

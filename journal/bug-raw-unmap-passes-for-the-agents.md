@@ -24,3 +24,5 @@ The mark is in the control memory, so it also serves the next daemon.
 `test_so_it_does_if_nothing_shows_where_the_agent_sleeps` hides `wchan` and freezes the agent before its `mmap`. Its program went on with the wrong memory before.
 By the code, a wrong guess still passes if that other sleep ends between the guess and the check, which are one turn of the loop apart, or if the daemon dies there.
 Ending the job at every guess was not built: under an ordinary user's daemon it would end every undumpable program whose file goes back. Nor was asking that no other thread sleeps in the same way, since one that faults inside a system call does.
+
+**Test of what remains.** The case `ends at the guess` of that test stops the daemon before its read, and thaws the agent there.

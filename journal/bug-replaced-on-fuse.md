@@ -17,3 +17,5 @@ duplicated, or opened by a raw call or under the program's own seccomp filter is
 **KW31, fixed.** The note could be the new file's, if another program refreshed the kernel's cache between the open and the look. On those file systems the agent now opens an index once more after its look, and puts that descriptor in the place of the first.
 Looking before each `open` would do too, but would cost every file a second lookup. This costs one more open of each index there. It is skipped for files under 256 KiB, and where closing the first descriptor could end a record lock.
 `test_or_does_so_just_as_the_job_opens_it` fails without it.
+
+**Test of what remains.** `test_or_does_so_just_as_the_job_opens_it[record]`, where the process has a record lock on another file, and `test_or_just_as_it_opens_a_small_one_to_map_it`.

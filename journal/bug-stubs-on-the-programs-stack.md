@@ -44,4 +44,4 @@ A wait without a bound cannot work. A thread can sleep in a stub's ordinary load
 So after a wait that has run out, the new handler gets [the agent's](bug-ending-handler-goes-on.md) in front of it. That moves such a thread back to the program's own instruction, since all its registers are the program's there.
 `test_a_patched_program_that[throws_out_of_an_endless_fault]` aborted before. `sigaction` also waited twice, and now does so once.
 
-What remains is a thread that gets no processor for the whole wait while it is elsewhere in a stub. A handler cannot unwind that one, and without `/proc` it may run on the stub's stack. That has no test.
+What remains is a thread that gets no processor for the whole wait while it is elsewhere in a stub. A handler cannot unwind that one, and without `/proc` it may run on the stub's stack. `test_a_new_handler_runs_in_no_stub_of_a_starved_thread` holds one there with a tracer, and is expected to fail. It finds the handler off the thread's own stack with `/proc` too.

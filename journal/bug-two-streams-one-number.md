@@ -32,4 +32,4 @@ The test holds one thread in the middle of an answer with a userfaultfd on its b
 **KW19, partly fixed.** A reader that waited for its node called `recv` again every tenth of a second, and so took the bytes of a socket that a raw call had put on its number. An earlier attempt had missed that, since it held the reader inside one call.
 The reader now checks the socket's inode before each call, which costs an `fstat`. `test_a_raw_call_puts_a_socket_on_a_waiting_streams_number` fails without that.
 
-What is left is the moment between the check and the call, since no call takes a descriptor by anything but its number. Only streams in shared memory would close it, and they were not built. No test hits that moment.
+What is left is the moment between the check and the call, since no call takes a descriptor by anything but its number. Only streams in shared memory would close it, and they were not built. `test_or_does_so_just_before_the_readers_call` holds the reader in that moment with a tracer, and is expected to fail.

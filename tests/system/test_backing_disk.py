@@ -11,6 +11,7 @@ import time
 
 import nbd
 import pytest
+from harness import proc
 from pager_kit import TIMEOUT, start_job
 from test_volumes import MIB, PAGE, connect, listing
 
@@ -197,6 +198,44 @@ def test_a_freeze_of_the_store_ends_though_a_job_is_writing_there(own_disk, make
     assert job.wait(TIMEOUT) == 0
     if not has_met_the_write:
         pytest.skip("this machine was too busy to stop the node before the write had ended")
+
+
+LONE_CHILD_WRITES = """
+import os, resource
+heap, result = os.urandom(48 << 20), os.open("result", os.O_WRONLY | os.O_CREAT)
+more, usual = os.urandom(48 << 20), resource.getrlimit(resource.RLIMIT_NOFILE)
+resource.setrlimit(resource.RLIMIT_NOFILE, (4, usual[1]))
+if os.fork() == 0:
+    print("ready", os.getpid(), flush=True)
+    os.read(0, 1)
+    os._exit(os.write(result, memoryview(heap)[: 12 << 20]) != 12 << 20)
+resource.setrlimit(resource.RLIMIT_NOFILE, usual)
+while os.waitpid(-1, os.WNOHANG)[0] == 0:
+    more = os.urandom(48 << 20)
+"""
+
+
+@pytest.mark.open_bug("freeze-never-returns", "the freeze hangs", race=True)
+def test_so_it_does_if_the_writer_is_a_child_without_an_agent(own_disk, make_site):
+    site = real_node_on(own_disk, make_site)
+    job, child = start_job(site, [sys.executable, "-c", LONE_CHILD_WRITES], cwd=own_disk)
+    print(file=job.stdin, flush=True)
+    while not (own_disk / "result").stat().st_size and job.poll() is None:
+        pass
+    site.daemons[0].send_signal(signal.SIGSTOP)
+    freeze = subprocess.Popen(["fsfreeze", "--freeze", own_disk])
+    try:
+        time.sleep(0.5)
+        site.daemons[0].send_signal(signal.SIGCONT)
+        assert freeze.wait(10) == 0
+    except subprocess.TimeoutExpired:
+        raise AssertionError("the freeze hangs") from None
+    finally:
+        job.kill()
+        proc.signal_all([child], signal.SIGKILL)
+        freeze.wait()
+        subprocess.run(["fsfreeze", "--unfreeze", own_disk], check=True)
+        job.communicate(timeout=TIMEOUT)
 
 
 def test_a_volume_leaves_a_job_its_share_of_the_disk(own_disk, start_cluster):

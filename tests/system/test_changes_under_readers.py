@@ -1,5 +1,6 @@
 """A job that reads or copies an index sees one version of it, and is ended only if it has not."""
 
+import mmap
 import os
 import select
 import signal
@@ -62,6 +63,25 @@ def test_a_read_through_the_cache_of_fuse(cluster, mirror, start, work, change):
     seen = name_on_a_server(cluster, mirror, work)
     job = start(seen, "first = os.pread(fd, 9, 0)", "first + os.pread(fd, 9, at)")
     check_one_version(job, work / "index", change)
+
+
+@bug("fuse-cache-passes-for-the-new-version", "it has mixed two versions", race=True)
+def test_a_change_to_a_page_that_another_has_mapped(cluster, mirror, start, work):  # noqa: F811
+    """The job has read all of the file, and so may go on with a version that has the same bytes."""
+    server, outside = mirror()
+    seen = name_on_a_server(cluster, lambda: (server, None), work)
+    again = "[os.pread(fd, 9, at), print(flush=True), input(), first + os.pread(fd, 9, 0)][-1]"
+    job = start(seen, "first = open(fd, 'rb', closefd=False).read()[:9]", again)
+    with open(outside, "rb") as file:
+        with mmap.mmap(file.fileno(), 4096, prot=mmap.PROT_READ) as page:
+            assert page[:9] == CONTENT[:9]
+            overwrite(work / "index")
+            print(file=job.stdin, flush=True)
+            job.stdout.readline()
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    output, errors = job.communicate("\n", TIMEOUT)
+    assert job.returncode in (0, 125), errors
+    assert job.returncode or output == f"{CONTENT[:9].hex() * 2}\n", "it has mixed two versions"
 
 
 @pytest.mark.parametrize("change", ["write", "chmod 600"])

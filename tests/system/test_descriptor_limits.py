@@ -63,3 +63,48 @@ def test_a_job_may_have_more_processes_than_descriptors(start_cluster, workers, 
         assert job.communicate(timeout=TIMEOUT) == ("passed\n", "") and job.returncode == 0
     wait_for(lambda: is_gone(keeper), "the keeper to go", TIMEOUT)
     assert descriptors < 48
+
+
+MAPS_MANY = """
+import ctypes, os, sys
+mmap, places = ctypes.CDLL(None).mmap, []
+mmap.restype = ctypes.c_void_p
+for name in sys.argv[1:]:
+    file = os.open(name, os.O_RDONLY)
+    places.append(mmap(None, ctypes.c_size_t(64 << 20), 1, 2, file, ctypes.c_long(0)))
+    os.close(file)
+print("ready", flush=True)
+sys.stdin.read()
+assert all(ctypes.string_at(place, 5) == b"index" for place in places)
+print("passed")
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it takes three users")
+@pytest.mark.open_bug("descriptors-at-a-restart", "take it over.*Too many open files", race=True)
+def test_jobs_with_many_mapped_files_are_taken_over(start_cluster, built_program, work):
+    """Without threads nobody closes the originals, as beside a hung server."""
+    limit = 1200
+    cluster = start_cluster(1, memory="64M", disk="none", restart_wait="5m")
+    restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
+    cluster.kill(0)
+    assert run(["prlimit", f"--nofile={limit}", *restart]).returncode == 0
+    pipes = {name: subprocess.PIPE for name in ("stdin", "stdout", "stderr")}
+    jobs = []
+    for user in range(2001, 2004):
+        files = [work / f"{user}.{number}" for number in range(limit // 5)]
+        for file in files:
+            file.write_bytes(b"index")
+            os.truncate(file, 64 << 20)
+        command = cluster.job(0, ["/usr/bin/python3", "-c", MAPS_MANY, *files])
+        jobs.append(subprocess.Popen(command, text=True, user=user, **pipes))
+        assert jobs[-1].stdout.readline() == "ready\n"
+    cluster.kill_daemon(0)
+    (flag := work / "no_threads.on").touch()
+    library = copy_job_program(built_program, work, "no_threads")
+    restart = ["env", f"LD_PRELOAD={library}", f"NO_THREADS={flag}", *restart]
+    assert run(["prlimit", f"--nofile={limit}", *restart]).returncode == 0
+    wait_for(lambda: "took over" in cluster.log(0), "the take-over", TIMEOUT)
+    flag.unlink()
+    outputs, errors = zip(*(job.communicate(timeout=TIMEOUT) for job in jobs))
+    assert outputs == ("passed\n",) * 3, "".join(errors)

@@ -31,7 +31,13 @@ def test_a_mapper_outlives_a_lost_seal_and_a_restart(start_cluster, server):  # 
     assert (job.returncode, output) == (0, f"{zlib.crc32(content(1))}\n"), errors
 
 
-def test_one_nodes_hung_mount_holds_up_no_reader_on_another(cluster, mirror, work):  # noqa: F811
+PRELOAD_WAITS = bug("hung-mount-delays-other-nodes", "reader was held up", race=True)
+
+
+@pytest.mark.parametrize("way", ["job", pytest.param("preload", marks=PRELOAD_WAITS)])
+def test_one_nodes_hung_mount_holds_up_no_reader_on_another(
+    cluster, mirror, work, way  # noqa: F811
+):
     (work / "big").write_bytes(data := os.urandom(4 * MIB))
     cluster.call("seal", work / "big")
     hung, _ = mirror("read-big")
@@ -41,11 +47,13 @@ def test_one_nodes_hung_mount_holds_up_no_reader_on_another(cluster, mirror, wor
     victim = subprocess.Popen([*beside(hung), *cluster.job(0, [*read, work / "hung/big"])])
     try:
         assert hung.stdout.readline() == "hung\n"
-        job = [*beside(sound), *cluster.job(1, [*read, work / "mount/big"])]
-        done = run(["timeout", "--signal=KILL", 10, *job])
+        preload = [cluster.program, "preload", *cluster.target(1)]
+        command = [*(cluster.job(1, read) if way == "job" else preload), work / "mount/big"]
+        done = run(["timeout", "--signal=KILL", 10, *beside(sound), *command])
     finally:
         hung.kill()
         victim.kill()
         victim.wait()
     assert done.returncode != -9, "the other node's reader was held up"
-    assert (done.returncode, done.stdout) == (0, f"{zlib.crc32(data)}\n")
+    assert done.returncode == 0, done.stderr
+    assert way == "preload" or done.stdout == f"{zlib.crc32(data)}\n"

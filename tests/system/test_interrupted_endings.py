@@ -122,6 +122,20 @@ def test_a_job_ends_as_a_whole_if_run_keeper_and_relay_are_killed(
     assert not (work / "committed").exists(), "the stage went on"
 
 
+@pytest.mark.open_bug("command-dies-alone-with-its-companions", "the stage went on", race=True)
+def test_so_it_does_if_they_are_killed_while_no_daemon_runs(start_cluster, work):
+    cluster = start_cluster(1, memory="32M", disk="none", restart_wait="5m")
+    with script_job(cluster, work, FEEDS_ITS_CHILD, ["setsid", "-w"]) as companions:
+        cluster.kill_daemon(0)
+        proc.signal_all(companions, signal.SIGSTOP)
+        wait_for(lambda: all(map(is_stopped, companions)), "the three to stop", TIMEOUT)
+        proc.signal_all(reversed(companions), signal.SIGKILL)
+        with contextlib.suppress(TimeoutError):
+            wait_for((work / "committed").exists, "the symptom", 2)
+        cluster.restart(0)
+    assert not (work / "committed").exists(), "the stage went on"
+
+
 def test_the_nodes_loop_does_not_go_through_a_job_of_many_processes(start_cluster, work):
     """No fault is served while it reads /proc, which takes some calls for each process."""
 

@@ -1,11 +1,14 @@
 """A job whose loads are patched to read lines does just what it does in a plain run."""
 
+import select
 import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 from pager_kit import TIMEOUT, copy_job_program, needs_guards_in_files, run, run_job, start_job
+from test_threaded_hooks import build
+from tracer import Tracer
 
 from pagelend.cluster import wait_for
 
@@ -235,3 +238,57 @@ def test_the_stubs_of_earlier_daemons_do_not_pile_up(start_cluster, job, monkeyp
         cluster.restart(0)
     assert running.communicate("", TIMEOUT) == ("passed\n", "")
     assert stubs < daemons
+
+
+HANDLES_A_SIGNAL_LATE = """
+#include <signal.h>
+enum { kCells = 12 << 20 };
+static char stack[1 << 20];
+static volatile long* table;
+static void handle(int number, siginfo_t* details, void* context) {
+  const unsigned long top = ((ucontext_t*)context)->uc_mcontext.gregs[REG_RSP];
+  _exit(top - (unsigned long)stack < sizeof stack ? 0 : 3);
+}
+static void* probe(void* unused) {
+  dprintf(1, "ready %d\\n%lu\\n", gettid(), (unsigned long)stack);
+  for (unsigned long at = 1;; at = at * 6364136223846793005 + 1 + !table[(at >> 33) % kCells]) {}
+}
+int main() {
+  table = mmap(0, kCells * 8L, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  for (long at = 0; at < kCells; ++at) table[at] = at * 6364136223846793005 | 1;
+  pthread_attr_t place;
+  pthread_attr_init(&place), pthread_attr_setstack(&place, stack, sizeof stack);
+  pthread_create(&thread, &place, probe, 0);
+  getchar();
+  sigaction(SIGUSR1, &(struct sigaction){.sa_sigaction = handle, .sa_flags = SA_SIGINFO}, 0);
+  pthread_kill(thread, SIGUSR1);
+  dprintf(1, "sent\\n");
+  pthread_join(thread, 0);
+}
+"""
+
+
+@pytest.mark.open_bug("stubs-on-the-programs-stack", "the handler ran in a stub", race=True)
+def test_a_new_handler_runs_in_no_stub_of_a_starved_thread(lending, work):
+    """A tracer keeps the thread from running while `sigaction` waits for it, which takes 10 s."""
+
+    def hold_in_a_stub():
+        tracer = Tracer(thread)
+        top = int(Path(f"/proc/{thread}/syscall").read_text().split()[-2], 16)
+        return tracer.let_go() if 0 <= top - stack < 1 << 20 else tracer
+
+    running, thread = start_job(lending, [build(work, HANDLES_A_SIGNAL_LATE)])
+    try:
+        stack = int(running.stdout.readline())
+        wait_for(lambda: lending.nodes()[0].get("owner", {}).get("fetched_lines"), "lines", TIMEOUT)
+        tracer = wait_for(hold_in_a_stub, "a moment in a stub", TIMEOUT)
+        try:
+            print(file=running.stdin, flush=True)
+            select.select([running.stdout], [], [], 30)  # The thread may hold a lock.
+        finally:
+            tracer.let_go()
+        errors = running.communicate(timeout=TIMEOUT)[1]
+    finally:
+        running.kill()
+    assert running.returncode != 3, "the handler ran in a stub"
+    assert running.returncode == 0, errors

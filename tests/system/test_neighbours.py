@@ -11,11 +11,12 @@ import signal
 import socket
 import struct
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, PROTOCOL_VERSION, TIMEOUT, run_job, start_job
+from pager_kit import MIB, PROTOCOL_VERSION, TIMEOUT, run, run_job, start_job
+from tracer import Tracer
 
 from pagelend.cluster import wait_for
 
@@ -92,6 +93,48 @@ def test_a_writer_of_an_offered_file_ends_no_daemon(cluster, work, chosen):
 
     assert in_child(offer_and_write) == 0
     assert cluster.nodes()[0]["up"]
+
+
+AWAITS_A_FAULT = """
+import os
+heap = b"x" * (24 << 20)
+print("ready", os.getpid(), flush=True)
+input()
+heap.count(0)
+"""
+OLD_PREADV2 = """
+#include <errno.h>
+long preadv2() { return errno = EOPNOTSUPP, -1; }
+long preadv64v2() { return preadv2(); }
+"""
+READV, PIDFD_GETFD, PEEKUSER, RAX, ERESTARTSYS = 19, 438, 3, 80, 512
+
+
+@needs_root
+@pytest.mark.open_bug("blocking-userfaultfd-stalls-daemon", "the loop has waited", race=True)
+def test_a_blocking_userfaultfd_stalls_no_daemon_before_linux_6_10(cluster, work):
+    """Just before the node reads, the test does what the job could do with its own descriptor."""
+    run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", work / "old"], input=OLD_PREADV2, check=True)
+    cluster.kill(0)
+    restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
+    run(["env", f"LD_PRELOAD={work}/old", *restart], check=True)
+    job, _ = start_job(cluster, [sys.executable, "-c", AWAITS_A_FAULT])
+    daemon, libc = cluster.daemon(0), ctypes.CDLL(None)
+    with ExitStack() as cleanup:
+        cleanup.callback(job.communicate, timeout=TIMEOUT)
+        cleanup.callback(job.kill)
+        cleanup.callback(os.close, process := os.pidfd_open(daemon))
+        cleanup.callback((loop := Tracer(daemon)).let_go)
+        print(file=job.stdin, flush=True)
+        assert loop.run_to(lambda number, _: number == READV)
+        number = int(Path(f"/proc/{daemon}/syscall").read_text().split()[1], 16)
+        cleanup.callback(os.close, faults := libc.syscall(PIDFD_GETFD, process, number, 0))
+        with suppress(BlockingIOError):
+            os.read(faults, 4096)
+        os.set_blocking(faults, True)
+        assert loop.run_to(lambda *_: True)
+        result = libc.ptrace(PEEKUSER, daemon, ctypes.c_long(RAX), None)
+    assert result != -ERESTARTSYS, "the loop has waited in a read until a signal came"
 
 
 @needs_root

@@ -3,13 +3,15 @@
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 import test_index_reads as reads
-from pager_kit import TIMEOUT, run, run_job
+from pager_kit import TIMEOUT, run, run_job, start_job
 from reads_kit import served
 from test_threaded_hooks import build
 from test_unchecked_reads import name_on_a_server
+from tracer import Tracer
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 cluster, index, mirror = reads.cluster, reads.index, reads.mirror
@@ -139,6 +141,54 @@ def test_a_raw_call_puts_a_socket_on_a_waiting_streams_number(cluster, mirror, w
     seen = name_on_a_server(cluster, mirror, work)
     done = run(cluster.job(0, [build(work, REPLACES_THE_STREAM), seen, work / "index.reads"]))
     assert (done.returncode, done.stdout) == (0, "1 its own"), done.stderr
+
+
+REPLACES_IT_WHEN_TOLD = """
+#include <sys/socket.h>
+#include <sys/syscall.h>
+static void* read_on(void* file) {
+  char byte;
+  pread((long)file, &byte, 1, 0);
+  dprintf(1, "ready %d\\n", gettid());
+  while (!is_done) usleep(1000);
+  return (void*)pread((long)file, &byte, 1, 5 << 20);
+}
+int main(int count, char** words) {
+  int ends[2];
+  long stream, call = SYS_dup2;
+  socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends);
+  write(ends[1], "its own", 7);
+  pthread_create(&thread, 0, read_on, (void*)(long)open(words[1], O_RDONLY));
+  getchar();
+  is_done = 1;
+  scanf("%ld", &stream);
+  asm volatile("syscall" : "+a"(call) : "D"((long)ends[0]), "S"(stream) : "rcx", "r11", "memory");
+  dprintf(1, "replaced\\n");
+  void* got;
+  pthread_join(thread, &got);
+  char text[99] = "";
+  read(ends[0], text, 98);
+  printf("%ld %s", (long)got, text);
+}
+"""
+RECVFROM = 45
+
+
+@bug("two-streams-one-number", "the socket has lost its bytes", race=True)
+def test_or_does_so_just_before_the_readers_call(cluster, index, work):
+    job, thread = start_job(cluster, [build(work, REPLACES_IT_WHEN_TOLD), index])
+    reader = Tracer(thread)
+    try:
+        print(file=job.stdin, flush=True)
+        assert reader.run_to(lambda number, _: number == RECVFROM)
+        stream = int(Path(f"/proc/{thread}/syscall").read_text().split()[1], 16)
+        print(stream, file=job.stdin, flush=True)
+        assert job.stdout.readline() == "replaced\n"
+    finally:
+        reader.let_go()
+    output, errors = job.communicate(timeout=TIMEOUT)
+    assert job.returncode == 0 and output.startswith("1 "), errors
+    assert output == "1 its own", "the socket has lost its bytes"
 
 
 OPENS_BESIDE_A_HUNG_READ = """

@@ -1,6 +1,7 @@
 """A server that works by name gives a job's file's name to another file."""
 
 import json
+import os
 import subprocess
 import sys
 import time
@@ -43,16 +44,41 @@ def test_a_job_keeps_its_file_when_the_server_gives_the_name_to_another(cluster,
     assert any("replaced" in note for note in notes) == (way == "map")
 
 
-def test_or_does_so_just_as_the_job_opens_it(cluster, mirror, work, monkeypatch):
+STILL_MIXES = pytest.mark.open_bug("replaced-on-fuse", "it has read two files", race=True)
+
+
+@pytest.mark.parametrize("lock", ["none", pytest.param("record", marks=STILL_MIXES)])
+def test_or_does_so_just_as_the_job_opens_it(cluster, mirror, work, monkeypatch, lock):
     monkeypatch.setenv("DIRECT_IO", "1")
     seen = name_on_a_server(cluster, mirror, work)
     (work / "index.next").write_bytes((work / "index").read_bytes()[::-1])
     script = """
-import ctypes, os, sys
+import ctypes, fcntl, os, sys
+if sys.argv[2] == "record":
+    fcntl.lockf(os.open(sys.executable, os.O_RDONLY), fcntl.LOCK_SH)
 fd, own = os.open(sys.argv[1], os.O_RDONLY), ctypes.create_string_buffer(9)
 ctypes.CDLL("libc.so.6").pread(fd, own, 9, ctypes.c_long(0))
 print(own.raw == os.pread(fd, 9, 0))
 """
-    done = run(cluster.job(0, [sys.executable, "-c", script, seen]))
+    done = run(cluster.job(0, [sys.executable, "-c", script, seen, lock]))
     assert done.returncode == 0 and served(cluster) == 9, done.stderr
+    assert done.stdout == "True\n", "it has read two files through one descriptor"
+
+
+@STILL_MIXES
+def test_or_just_as_it_opens_a_small_one_to_map_it(cluster, mirror, work, monkeypatch):
+    monkeypatch.setenv("DIRECT_IO", "1")
+    seen = name_on_a_server(cluster, mirror, work)
+    for name, byte in (("index", b"o"), ("index.next", b"n")):
+        (work / name).write_bytes(byte * (128 << 10))
+    os.utime(work / "index", (10**9, 10**9))
+    script = f"""
+import mmap, os, sys
+{OVERFLOW}fd = os.open(sys.argv[1], os.O_RDONLY)
+# The first few small mappings stay the kernel's.
+maps = [mmap.mmap(fd, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) for _ in range(64)]
+print(os.pread(fd, 9, 0) == maps[-1][:9])
+"""
+    done = run(cluster.job(0, [sys.executable, "-c", script, seen]))
+    assert done.returncode == 0, done.stderr
     assert done.stdout == "True\n", "it has read two files through one descriptor"

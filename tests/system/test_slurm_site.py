@@ -371,8 +371,12 @@ def test_a_step_borrows_less_than_its_job(slurm):
         'env -i "$@"',
         'PAGELEND_SLURM_JOB=9999 PAGELEND_SLURM_BORROW=1G "$@"',
         '(sh -c \'sleep 0.5; exec env -i "$@"\' sh "$@" &) | cat',
+        pytest.param(
+            'setsid -f sh -c \'sleep 0.5; exec env -i "$@"\' sh "$@" | cat',
+            marks=pytest.mark.open_bug("environment-escapes-borrow", "another limit", race=True),
+        ),
     ],
-    ids=["emptied", "changed", "in an orphan"],
+    ids=["emptied", "changed", "in an orphan", "in an orphan with its own session"],
 )
 def test_a_task_that_is_not_paged_keeps_its_jobs_limit_without_its_variables(slurm, way):
     inner = slurm.site.command(0, "run", "--report", "limit.json", "--", "/bin/true")
@@ -380,7 +384,7 @@ def test_a_task_that_is_not_paged_keeps_its_jobs_limit_without_its_variables(slu
     (slurm.work / "limit.json").unlink(missing_ok=True)
     done = slurm.call("env", "PAGELEND_SLURM=off", *step, *inner)
     assert done.returncode == 0, done.stderr
-    assert limit_in(slurm, "limit.json") == MIB
+    assert limit_in(slurm, "limit.json") == MIB, "it has another limit"
 
 
 def test_the_peak_has_what_the_tasks_held_together_and_have_freed(slurm):

@@ -22,6 +22,7 @@ import nbd
 import pytest
 from pager_kit import MIB, TIMEOUT, run, run_briefly, start_job
 from test_doorbell import DUMPER, SYS_MADVISE
+from test_key_change import BARE, kinds_with_pages, tap  # noqa: F401
 from test_shortage import JOB as WALKER
 from test_volumes import PAGE
 
@@ -385,3 +386,19 @@ def test_a_job_that_was_stopped_in_a_call_is_dumped_after_the_upgrade(
     assert code == 0 and int(sevens) >= 32 * MIB
     assert job.returncode != 125, f"it was ended: {errors}"
     assert (job.returncode, output) == (0, "passed\n")
+
+
+@pytest.mark.open_bug("leaked-key-opens-indexes", "pages travel under the old key alone")
+def test_a_changed_key_covers_the_pages_of_earlier_nodes(tap, start_site, releases):  # noqa: F811
+    earlier, present = releases
+    site, indexes = start_site(earlier)
+    site.install(0, present)
+    site.restart(0, signal.SIGTERM)
+    for step in ("add", "use", "drop"):
+        run([site.program, "keygen", "--step", step, site.key], check=True)
+        for node in NODES:
+            site.call(node, "reload")
+    kinds_with_pages(tap)
+    site.call(0, "preload", next(iter(indexes)))
+    assert (kinds := kinds_with_pages(tap))
+    assert BARE not in kinds, "pages travel under the old key alone"
