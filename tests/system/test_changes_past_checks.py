@@ -1,13 +1,16 @@
 """Writes to an index that its reader's checks miss."""
 
+import contextlib
 import mmap
 import os
 
 import pytest
 import test_unchecked_reads as unchecked
-from pager_kit import TIMEOUT
+from pager_kit import TIMEOUT, run
 from reads_kit import CONTENT, overwrite, uncache
 from test_unchecked_reads import PLACE, assert_never_succeeds_with, start
+
+from pagelend.cluster import wait_for
 
 cluster, index = unchecked.cluster, unchecked.index
 
@@ -64,6 +67,29 @@ def test_but_its_reader_outlasts_touch_and_restarts(cluster, file, steps):
     job = start(cluster, file)
     go_through(steps, cluster, file.touch)
     output, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
+
+
+def test_and_an_earlier_unmounting_is_no_write(cluster, work):
+    folder, file = work / "disk", work / "disk/index"
+    folder.mkdir()
+    file.write_bytes(CONTENT)
+    run(["/sbin/mkfs.ext4", "-q", "-d", folder, work / "image", "32M"], check=True)
+    device = run(["/sbin/losetup", "-f", "--show", work / "image"]).stdout.strip()
+    if not device:
+        pytest.skip("this machine has no loop devices")
+    words = [cluster.program, "run", "--index", file]
+    cluster.job = lambda node, command: [*words, *cluster.target(node), "--", *command]
+    with contextlib.ExitStack() as stack:
+        stack.callback(run, ["/sbin/losetup", "-d", device])
+        stack.callback(run, ["umount", "--lazy", folder])
+        run(["mount", device, folder], check=True)
+        start(cluster, file).communicate("\n", TIMEOUT)
+        wait_for(lambda: run(["umount", folder]).returncode == 0, "the unmounting", TIMEOUT)
+        run(["mount", device, folder], check=True)
+        job = start(cluster, file)
+        go_through("kill start chmod", cluster, lambda: file.chmod(0o444))
+        output, errors = job.communicate("\n", TIMEOUT)
     assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
 
 

@@ -35,8 +35,10 @@ void WriteMarks::keep(Fd inotify) {
 
 std::shared_ptr<WriteMarks::Mark> WriteMarks::insert(const kept::WriteMark& mark) {
   std::shared_ptr<Mark>& place = marks_[mark.user][{mark.name, mark.ctime_ns}];
-  if (place) return place;
+  if (place && (*place)->watch == mark.watch) return place;
   ++uses_[mark.watch];
+  // The version is the same, so no write has ended the earlier watch. Unmounting does that too.
+  if (place) release((*place)->watch);
   return place = std::make_shared<Mark>(record_.id(), mark);
 }
 
@@ -49,6 +51,11 @@ std::shared_ptr<void> WriteMarks::add(uid_t user, int file, const Version& versi
   const int watch = inotify_add_watch(inotify_.get(), name_in_proc(file).c_str(),
                                       IN_MODIFY | IN_ONESHOT | IN_MASK_ADD);
   if (watch < 0) return nullptr;
+  // After a write, this watch must not replace the one that has seen it.
+  if (struct stat status{}; fstat(file, &status) != 0 || Version::of(status) != version) {
+    if (!uses_.contains(watch)) inotify_rm_watch(inotify_.get(), watch);
+    return nullptr;
+  }
   return insert({name_for_judging(version), version.file.ctime_ns, user, watch});
 }
 
@@ -57,8 +64,11 @@ void WriteMarks::forget_oldest(Marks& marks) {
     return std::pair(each.second.use_count(), each.second->id());
   });
   if (oldest->second.use_count() > 1) return;
-  const int watch = (*oldest->second)->watch;
+  release((*oldest->second)->watch);
   marks.erase(oldest);
+}
+
+void WriteMarks::release(int watch) {
   if (--uses_[watch] > 0) return;
   uses_.erase(watch);
   inotify_rm_watch(inotify_.get(), watch);

@@ -30,6 +30,7 @@ class WriteMarks {
   void keep(Fd inotify);
   std::shared_ptr<Mark> insert(const kept::WriteMark& mark);
   void forget_oldest(Marks& marks);
+  void release(int watch);
 
   /// It is made when it is first needed: a user gets 128, and a local cluster has more nodes.
   Fd inotify_;
