@@ -4,7 +4,7 @@ Found by the tester of reads, in the [check of sealed indexes that fit](bug-fitt
 
 **Open.** A job is ended if such an index is rewritten in place just after its last mapping has gone, although it has seen no new byte.
 
-- The node looks at the file when it hears of the mapper's exit. `./mapper; echo x >index` was ended in 1 run of 8 on a very busy machine, and in none with `cp` as the writer. A stalled daemon widens the gap.
+- The node looks at the file when it hears of the mapper's exit. `./mapper; echo x >index` was ended in 1 run of 8 on a very busy machine, and in none with `cp` as the writer. A stalled daemon widens the gap, and so does one that is away: the next cannot tell a write after the exit from one before it.
 - After `chmod` or `touch`, the comparison starts at `munmap`, and runs while the job goes on. A write during that pass counts too.
 
 **Why it stays.** The kernel tells neither when a process's memory went nor when a file was first written, so the node cannot order the two. Passing over a mapper that is dead would give status 0 to one that read new bytes and exited.
