@@ -20,15 +20,13 @@ Both write with SIGPIPE and SIGXFSZ blocked, take back a signal that they have c
 **KW12.** Two messages still went to any descriptor 2. Why a process is ended is now said only on the job's standard error, and reaches `pagelend run` through the node.
 `test_a_process_that_gives_up_writes_nothing_into_its_own_files` failed before.
 
-**A former job's environment, fixed.** A first program whose environment names a job that is over said so on descriptor 2, whatever that was. It has no job whose standard error could be asked for.
-The manual promises this warning to a batch script that a paged job has submitted, where descriptor 2 is a regular file too. The process has the same state in both cases, but its ancestors do not.
+**What is left.** A first program whose environment names a job that is over says so on descriptor 2, before its own code runs. It has no job whose standard error could be asked for.
 
-Now it warns at a device, such as a terminal, or if all of the user's processes above it have the same descriptor 2. What a queue opens for a script passes, since the queue's process is another user's. `2>data` and `$(tool 2>&1)` do not.
-`test_a_former_jobs_environment_puts_no_message_in_a_data_file` failed before in both ways, and `test_a_job_that_a_paged_job_submits_is_no_part_of_it` still finds the warning.
+**Why that stays open.** The manual promises this warning to a batch script that a paged job has submitted, and `test_a_job_that_a_paged_job_submits_is_no_part_of_it` looks for it in Slurm's output file.
+There descriptor 2 is a regular file that somebody opened before the first program started. So it is in `test_a_former_jobs_environment_puts_no_message_in_a_data_file`, which is expected to fail.
+The process has the same state in both, so no rule can write to one and spare the other. Warning only at a terminal would leave batch jobs unpaged in silence.
 
-That fix left `prog 2>log` unpaged without a word, as a tester showed. So the warning then goes to the controlling terminal, and `test_a_former_jobs_environment_is_named_at_a_terminal` failed without that.
+**A built attempt** kept the warning out of regular files unless `SLURM_JOB_ID` was set. The test of the data file passed. But by that rule `2>log`, and the output file of any other queue, lose the promised warning, while `$(tool 2>&1)` still gets it. It was taken out.
 
-**Its cost.** A program without a terminal, whose errors a script has redirected, runs unpaged without a word. Without `/proc`, or below another user's process, descriptor 2 still counts as standard error.
-`test_a_former_jobs_environment_is_named_without_a_terminal` is expected to fail.
-
-**An attempt that lost** kept the warning out of regular files unless `SLURM_JOB_ID` was set. By that rule the output file of any other queue lost it, while `$(tool 2>&1)` still got it.
+**A second attempt** (461437c9, 8ef074bc) compared descriptor 2 with those of the process's ancestors, and sent the warning to the terminal if they differed. It spared `2>data` and `$(tool 2>&1)`.
+But with no terminal, `prog >log 2>&1` then ran unpaged in silence, which breaks J16, and `test_a_finished_jobs_environment_costs_one_warning` failed. A job that is killed with no word of why is worse than one line on standard error, so it was undone.

@@ -7,7 +7,6 @@
 
 #include <utility>
 
-#include "agent/attaching/ancestors.h"
 #include "agent/attaching/apptainer.h"
 #include "agent/attaching/environment.h"
 #include "agent/attaching/identity.h"
@@ -205,7 +204,7 @@ void enter_job(int count, char** arguments, char** environment) {
   if (is_emulated()) return;
   int device = -1;
   if (!confirm_job(environment, device)) {
-    return say_to_user(
+    return say(
         {program, " is not paged: the job that its environment names is over, or elsewhere"});
   }
   const bool is_pageable = can_page(device);

@@ -6,9 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from pager_kit import TIMEOUT, copy_job_program, run, run_job
-
-from pagelend.cluster import wait_for
+from pager_kit import TIMEOUT, copy_job_program, run_job
 
 
 @pytest.fixture
@@ -33,38 +31,6 @@ os.execv("{static}", ["static"])
     done, _ = run_job(cluster, work, [sys.executable, "-c", script])
     assert (done.stdout, (work / "data").read_text()) == ("", "")
     assert f"{static} runs outside" in done.stderr
-
-
-@pytest.fixture
-def as_in_former_job(cluster, work):
-    """What starts a command with the environment of a job that is over."""
-    variables = run_job(cluster, work, ["env", "-0"])[0].stdout.rstrip("\0").split("\0")
-    wait_for(lambda: cluster.nodes()[0].get("jobs") == 0, "the job to be over", TIMEOUT)
-    return ["env", *variables]
-
-
-@pytest.mark.parametrize("way", ['exec "$@" 2>data', 'printf %s "$("$@" 2>&1)" >data'])
-def test_a_former_jobs_environment_puts_no_message_in_a_data_file(as_in_former_job, work, way):
-    script = "import os; heap = b'x' * (8 << 20); os.write(2, b'result')"
-    command = ["sh", "-c", way, "sh", *as_in_former_job, sys.executable, "-c", script]
-    run(command, cwd=work, check=True)
-    assert (work / "data").read_text() == "result"
-
-
-@pytest.mark.parametrize("way", ['exec "$@"', 'stty tostop; set -m; "$@" 2>log & wait $!'])
-def test_a_former_jobs_environment_is_named_at_a_terminal(as_in_former_job, work, way):
-    command = ["setsid", "--ctty", "--wait", "bash", "-c", way, "sh", *as_in_former_job, "true"]
-    screen, terminal = os.openpty()
-    with open(screen, "rb") as shown, open(terminal, "r+b", 0) as errors:
-        subprocess.run(command, stdin=errors, stderr=errors, cwd=work, check=True, timeout=TIMEOUT)
-        assert select.select([shown], [], [], TIMEOUT)[0] and b"is not paged" in shown.readline()
-
-
-@pytest.mark.open_bug("warning-changes-results", "it was not told")
-def test_a_former_jobs_environment_is_named_without_a_terminal(as_in_former_job, work):
-    command = ["sh", "-c", '"$@" 2>log && cat log', "sh", *as_in_former_job, "true"]
-    done = run(command, cwd=work, check=True, start_new_session=True)
-    assert "is not paged" in done.stdout + done.stderr, "it was not told"
 
 
 KEEPS_SHARED = """

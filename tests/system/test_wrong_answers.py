@@ -57,3 +57,23 @@ def test_a_job_sees_a_write_to_the_device_below_a_sealed_file(cluster, work, ima
     done, _ = run_job(cluster, work, [sys.executable, "-c", WAYS["map"], index])
     assert (done.returncode, done.stdout) != (0, f"{zlib.crc32(old)}\n"), "it read the old content"
     assert (done.returncode, done.stdout) in [(0, f"{new}\n"), (125, "")], done.stderr
+
+
+@bug("warning-changes-results", "pagelend: .* is not paged")
+def test_a_former_jobs_environment_puts_no_message_in_a_data_file(cluster, work):
+    variables = run_job(cluster, work, ["env", "-0"])[0].stdout.rstrip("\0").split("\0")
+    wait_for(lambda: cluster.nodes()[0].get("jobs") == 0, "the job to be over", TIMEOUT)
+    script = "import os; heap = b'x' * (8 << 20); os.write(2, b'result')"
+    command = [
+        "sh",
+        "-c",
+        'exec "$@" 2>data',
+        "sh",
+        "env",
+        *variables,
+        sys.executable,
+        "-c",
+        script,
+    ]
+    run(command, cwd=work, check=True)
+    assert (data := (work / "data").read_text()) == "result", data
