@@ -7,11 +7,13 @@ import sys
 import zlib
 
 import pytest
-from pager_kit import MIB, run, run_job
+from pager_kit import MIB, TIMEOUT, run, run_job
 from reads_kit import uncache
 from test_file_servers import WAYS
 from test_lines import as_plain_run, job, lending  # noqa: F401
 from test_listed_programs import CHANGED, align_with  # noqa: F401
+
+from pagelend.cluster import wait_for
 
 bug = pytest.mark.open_bug
 
