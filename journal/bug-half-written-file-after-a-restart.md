@@ -1,6 +1,6 @@
 # After a restart, a job reads a half-written local index
 
-**Fixed.** Found by the tester of clients, in [the fix for servers](bug-job-reads-a-half-written-file.md).
+**Partly fixed.** Found by the tester of clients, in [the fix for servers](bug-job-reads-a-half-written-file.md).
 
 **How it shows.** A job has read the start of a local index without a seal, and the daemon restarts. A program then rewrites the index in place, with a release that starts alike.
 The job overtakes the writer, gets new bytes and then old ones, and has status 0. The manual says that it has seen one version. Without the restart it is ended.
@@ -27,5 +27,8 @@ After a restart, the job then went on with the file as it was, as a new `open` w
 
 **Cost.** One more inotify instance for a daemon, and a watch for each such file. Up to 512 of a user's stay after their last reader. `touch -m` now [ends a reader](bug-new-mtime-alone-ends-a-reader.md) after a restart, as it does without one.
 A file gets no mark if it is opened while no daemon runs, until its first read from the next one, or if the kernel has no watch left.
+The tester of this fix found that a node with no descriptors left for the user set none either. It now holds such a file just long enough for that.
 
-**Test.** `test_a_writer_closes_the_index_between_its_pieces`, `test_or_its_reader_has_closed_its_streams` and `test_but_its_reader_outlasts_touch_and_restarts`.
+**Test.** `test_a_writer_closes_the_index_between_its_pieces`, `test_or_its_reader_has_closed_its_streams`, `test_a_writer_is_between_its_pieces_on_a_full_node` and `test_but_its_reader_outlasts_touch_and_restarts`.
+
+**What remains.** A reader whose file has no mark still goes on between a writer's pieces. Expected to fail: `test_or_its_reader_has_opened_it_while_no_daemon_ran`.

@@ -55,6 +55,19 @@ def test_a_writer_closes_the_index_between_its_pieces(cluster, file, steps):
     assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
 
 
+@pytest.mark.open_bug("half-written-file-after-a-restart", "it took wrong bytes")
+def test_or_its_reader_has_opened_it_while_no_daemon_ran(cluster, file):
+    opens = f"os.read(fd := os.open({str(file)!r}, 0), 9), print(flush=True), input()"
+    then = f"[{opens}, os.pread(fd, 9, 1 << 20) + os.pread(fd, 9, at)][-1]"
+    job = start(cluster, os.devnull, "", then)
+    cluster.kill_daemon(0)
+    print(file=job.stdin, flush=True)
+    job.stdout.readline()
+    cluster.restart(0)
+    overwrite(file, 1 << 20)
+    assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
+
+
 def test_or_its_reader_has_closed_its_streams(cluster, file):
     first = "os.read(fd, 5000); os.closerange(fd + 1, 1024)"
     job = start(cluster, file, first, "os.pread(fd, 9, 1 << 20) + os.pread(fd, 9, at)")

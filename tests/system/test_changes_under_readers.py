@@ -161,7 +161,7 @@ FILLS = "[os.open(sys.argv[1], 0) for _ in range(100)]"
 
 @pytest.fixture
 def named(node, work):
-    files = [work / name for name in ("many", "other", "log")]
+    files = [work / name for name in ("many", "other")]
     for file in files:
         file.write_bytes(CONTENT)
     words = [node.program, "run", "--index", work]
@@ -169,20 +169,32 @@ def named(node, work):
     return files
 
 
-def test_a_growing_file_is_no_index_on_a_full_node(node, named):
-    many, other, log = named
+def test_a_writer_is_between_its_pieces_on_a_full_node(node, named):
+    many, other = named
+    first = unchecked.start(node, many, FILLS)
+    job = unchecked.start(node, other, then="os.pread(fd, 9, 1 << 20) + os.pread(fd, 9, at)")
+    overwrite(other, 1 << 20)
+    first.communicate("\n", TIMEOUT)
+    unchecked.assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
+
+
+def test_a_growing_file_is_no_index_on_a_full_node(node, mirror, work):  # noqa: F811
+    many, log = name_on_a_server(node, mirror, work), work / "log"
+    log.write_bytes(CONTENT)
     script = f"""
 import os, sys
 {FILLS}
 for _ in range(50):
-    os.close(os.open(sys.argv[2], 0))
-    os.read(fd := os.open(sys.argv[3], 0), 9), os.close(fd)
+    os.close(os.open(sys.argv[1], 0))
+    os.read(fd := os.open(sys.argv[2], 0), 9), os.close(fd)
 """
+    command = node.job(0, [sys.executable, "-c", script, many, log])
+    command.insert(command.index("--index"), f"--index={log}")
     appends = "log = open(1, 'wb', 0)\nwhile True: log.write(b'x')"
     with open(log, "ab") as end:
         writer = subprocess.Popen([sys.executable, "-c", appends], stdout=end)
     try:
-        done = run(node.job(0, [sys.executable, "-c", script, many, other, log]))
+        done = run(command)
     finally:
         writer.kill()
         writer.wait()
@@ -191,7 +203,7 @@ for _ in range(50):
 
 @pytest.mark.parametrize("change", ["touch", "append"])
 def test_open_indexes_leave_another_reader_a_stream(node, named, change):
-    many, other, _ = named
+    many, other = named
     first = unchecked.start(node, many, FILLS)
     with open(other, "ab" if change == "append" else "rb", 0) as held:
         job = unchecked.start(node, other)

@@ -70,6 +70,7 @@ bool open_anew(Fd& file, const Rights& rights) try {
 
 void Indexes::open(Request request, Opened done) {
   const uid_t user = request.user;
+  const bool may_overdraw = request.may_overdraw;
   Seal::Trust trust = seals_.trust_of(user);
   trust.is_named = request.is_named;
   if (user == 0) trust.caller = request.caller;
@@ -80,10 +81,10 @@ void Indexes::open(Request request, Opened done) {
       [shown, trust, &disk = disk_, &found = *files] {
         return find(std::move(*shown), trust, disk, found);
       },
-      lifetime_.guard([this, user, caller = trust.caller, files,
+      lifetime_.guard([this, user, caller = trust.caller, files, may_overdraw,
                        done = std::move(done)](const std::string& why_not) {
         if (!why_not.empty()) return done(nullptr, why_not);
-        const auto index = share(user, caller, files, false);
+        const auto index = share(user, caller, files, may_overdraw && files->seal->is_local());
         done(index, index ? "" : kNoRoom);
       }),
       BlockingPool::Place::of(shown->file));
@@ -103,7 +104,7 @@ std::shared_ptr<Index> Indexes::inherit(const kept::Found<kept::File>& earlier, 
 }
 
 std::shared_ptr<Index> Indexes::share(uid_t user, std::optional<uid_t> caller,
-                                      std::shared_ptr<Index::Files> files, bool is_inherited) {
+                                      std::shared_ptr<Index::Files> files, bool may_overdraw) {
   // The earlier key may have leaked.
   if (std::exchange(key_number_, seals_.key_number()) != seals_.key_number()) open_.clear();
   std::erase_if(open_, [](const auto& entry) { return entry.second.expired(); });
@@ -112,7 +113,7 @@ std::shared_ptr<Index> Indexes::share(uid_t user, std::optional<uid_t> caller,
   if (auto index = known.lock()) return index;
   const size_t count = Index::Files::descriptors();
   DescriptorBudget::Ticket ticket =
-      is_inherited ? descriptors_.overdraw(user, count)
+      may_overdraw ? descriptors_.overdraw(user, count)
                    : descriptors_.take_for_file(user, count, seal.file_bytes());
   if (!ticket) return nullptr;
   auto index = std::make_shared<Index>(seals_, disk_, std::move(files), std::move(ticket));

@@ -31,6 +31,8 @@ class Indexes {
     std::optional<uid_t> caller;
     /// Without one, the file has been opened for the node alone.
     std::optional<Reader> reader;
+    /// A local file is given even without room, to one who then lets it go at once.
+    bool may_overdraw = false;
   };
   /// It is an index all the same.
   static constexpr const char* kNoRoom = "the user has too many files open on this node";
@@ -59,7 +61,7 @@ class Indexes {
 
   /// Null if the user may not keep its descriptors.
   std::shared_ptr<Index> share(uid_t user, std::optional<uid_t> caller,
-                               std::shared_ptr<Index::Files> files, bool is_inherited);
+                               std::shared_ptr<Index::Files> files, bool may_overdraw);
 
   BlockingPool& blocking_;
   DescriptorBudget& descriptors_;

@@ -244,6 +244,8 @@ void Server::open(Stream& stream, Fd file, const Request& request) {
     shown.caller = static_cast<uid_t>(request.bytes);
   } else {
     shown.reader = stream.reader;
+    // It gets no handle then, but it does get its mark.
+    shown.may_overdraw = true;
   }
   indexes_.open(std::move(shown), stream.lifetime.guard(opened));
 }
