@@ -26,7 +26,7 @@ The command was `bench/run micro --seconds 1 latency kraken2 index-reads volume-
 Writers now wait when [the kept writes](unsaved-writes.md) have no room, so a commit's time bounds them. A cached sealed file used to be read unchecked.
 Both fixes stay, and nothing was tuned.
 
-Not measured: the nights, a cold index on 50 nodes, jobs that fit, and the start of a Slurm step, which now asks the controller.
+Not measured: jobs that fit, and the start of a Slurm step, which now asks the controller.
 
 ## With stalls and the encrypted scratch
 
@@ -81,3 +81,27 @@ fd1fbe3e and 4ab49843 ran alternately, each `bench/run night --large` and then `
 | Its longest page wait, ms | 74, 58, 60 | 43, 38, 165 | Within the noise |
 
 Neither loss was traced. Both builds [wait over 50 ms](bug-faults-wait-over-50-ms.md) in every large night.
+
+## A cold index, mounts and volumes
+
+fd1fbe3e and ebc7e0f4 ran alternately, with `bench/run cold_start --pause 2 --ways map read named mount` and `bench/run micro --seconds 1 index-reads volume-loads`.
+
+| Measure | 0.4.0 | With the fixes | Change of the median |
+|---|---|---|---|
+| 50 nodes map a cold sealed index: reads of the file | 1.05, 1.05, 1.10 | 1.03, 1.03, 1.05 | None |
+| Its seconds | 2.4, 2.9, 2.7 | 2.8, 2.6, 2.7 | Within the noise |
+| They read it into their heaps, s | 2.3, 2.7, 2.6 | 2.4, 2.6, 2.7 | Within the noise |
+| Unsealed: reads of the file | 1.00, 1.01, 1.03 | 2.00, 2.01, 2.00 | **+98%** |
+| Its seconds | 2.1, 2.1, 2.2 | 3.6, 3.7, 4.0 | **+76%** |
+| Through mounts, s | 2.3, 2.6, 2.5 | 2.7, 2.9, 2.7 | +8% |
+| Their second wave, s | 0.4, 0.4, 0.3 | 1.9, 2.0, 2.2 | **+400%** |
+| One mount, warm, by 1 MiB, MB/s | 1,052, 946, 954 | 819, 807, 720 | **-15%** |
+| The same with 8 readers | 944, 939, 979 | 295, 335, 317 | **-66%** |
+| The same by 4 KiB | 127, 130, 138 | 124, 137, 125 | Within the noise |
+| `nbdcopy` into a volume, MB/s | 182, 182, 182 | 144, 145, 145 | **-20%** |
+| Writes of 1 MiB at depth 1, MB/s | 194, 195, 195 | 49, 49, 49 | **-75%** |
+| Writes of 4 KiB at depth 1, a second | 4,731, 4,815, 4,624 | 2,123, 2,138, 2,314 | **-55%** |
+| At depth 32 | 19,313, 18,999, 18,780 | 5,842, 6,066, 6,100 | **-68%** |
+| Writes that are each flushed | 20, 20, 20 | 20, 20, 20 | None |
+
+A server's unsealed index is [read twice on purpose](bug-first-read-is-believed.md). The mounts' losses were not traced. The few fixes that followed ebc7e0f4 are in no figure.

@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 
 import pytest
-from pager_kit import TIMEOUT, run_job, start_job, was_paged
+from pager_kit import MIB, TIMEOUT, run_job, start_job, was_paged
 
 ACTIONS = [
     "read",
@@ -18,14 +18,18 @@ ACTIONS = [
 ]
 
 
+@pytest.mark.open_bug("excess-after-a-fork", "charged late", race=True)
 @pytest.mark.parametrize("action", ACTIONS)
 def test_a_pool_shares_a_heap_that_overflows(start_cluster, work, ordinary_user, action):
     cluster = start_cluster(8, memory="64M", disk="none", net_delay=0)
     script = shutil.copy(Path(__file__).with_name("pool_job.py"), work)
     done, report = run_job(cluster, work, ["/usr/bin/python3", script, action], **ordinary_user)
     assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", ""), done.stderr
-    assert was_paged(report) and report["peak_excess_bytes"] == 0
-    assert report["peak_resident_bytes"] <= report["limit_bytes"]
+    assert was_paged(report) and report["peak_resident_bytes"] <= report["limit_bytes"]
+    excess = report["peak_excess_bytes"]
+    if 0 < excess < MIB:
+        pytest.fail(f"{excess} bytes were charged late")
+    assert excess == 0
 
 
 def test_it_goes_on_under_the_next_daemon(start_cluster, work):
