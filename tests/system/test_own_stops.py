@@ -192,3 +192,22 @@ def test_a_late_stop_of_the_commands_own_group_is_taken_back(cluster):
         assert job.returncode == 7
     finally:
         job.kill()
+
+
+@pytest.mark.open_bug("stop-overtakes-a-continue", "the stop came last", race=True)
+def test_a_sigcont_to_the_command_undoes_a_stop_just_sent_to_pagelend_run(cluster):
+    job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read line; exit 7"], process_group=0)
+    try:
+        job.send_signal(signal.SIGTSTP)
+        os.kill(pid, signal.SIGCONT)
+        time.sleep(1)  # The relay waits 20 ms for a copy, and then passes the stop on.
+        job.stdin.write("\n")
+        job.stdin.flush()
+        look = (os.P_PID, job.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT | os.WNOHANG)
+        wait_for(lambda: os.waitid(*look), "the job to end or stop", TIMEOUT)
+        if job.poll() is None:
+            pytest.fail("the stop came last")
+        assert job.returncode == 7
+    finally:
+        job.kill()
+        job.communicate(timeout=TIMEOUT)
