@@ -9,4 +9,4 @@ Found by reading the manual and journal of 0.4.0 against its promises.
 **Cause.** A trap in `Quota::count` showed all nine excesses in `UnpagedWatch::check`. It finds about 100 to 170 pages outside the pager, and charges them when they are already there, to a job that is at its limit.
 Whether those are the kernel's pages or [a misjudgement](bug-unpaged-memory-misjudged.md) of a forked heap's is not known. No fix was built.
 
-**Test.** That test accepts an excess of under 1 MiB as this bug. A larger one, or a wrong byte, fails it.
+**Test.** Each of that test's eight cases accepts an excess of under 1 MiB as this bug. A larger one, or a wrong byte, fails it. A tester of the last repairs checked that.
