@@ -28,7 +28,9 @@ After a restart, the job then went on with the file as it was, as a new `open` w
 **Cost.** One more inotify instance for a daemon, and a watch for each such file. Up to 512 of a user's stay after their last reader. `touch -m` now [ends a reader](bug-new-mtime-alone-ends-a-reader.md) after a restart, as it does without one.
 A file gets no mark if it is opened while no daemon runs, until its first read from the next one, or if the kernel has no watch left.
 The tester of this fix found that a node with no descriptors left for the user set none either. It now holds such a file just long enough for that.
+The next tester found that the marks of handles counted among the 512. On a node that was full of different files, any further `open` took a reader's mark away. They no longer count.
 
-**Test.** `test_a_writer_closes_the_index_between_its_pieces`, `test_or_its_reader_has_closed_its_streams`, `test_a_writer_is_between_its_pieces_on_a_full_node` and `test_but_its_reader_outlasts_touch_and_restarts`.
+**Test.** `test_a_writer_closes_the_index_between_its_pieces`, `test_or_its_reader_has_closed_its_streams`, `test_a_writer_is_between_its_pieces_on_a_full_node`, `test_or_on_one_that_is_full_of_different_indexes` and `test_but_its_reader_outlasts_touch_and_restarts`.
 
 **What remains.** A reader whose file has no mark still goes on between a writer's pieces. Expected to fail: `test_or_its_reader_has_opened_it_while_no_daemon_ran`.
+A reader without a handle also loses its mark once 512 later ones of its user have no handle either, and sooner if the file had its mark before. Expected to fail: the case of 600 files in `test_or_on_one_that_is_full_of_different_indexes`.

@@ -178,6 +178,31 @@ def test_a_writer_is_between_its_pieces_on_a_full_node(node, named):
     unchecked.assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
 
 
+TOO_MANY = pytest.param(600, marks=bug("half-written-file-after-a-restart", "it took wrong bytes"))
+
+
+@pytest.mark.parametrize("later", [1, TOO_MANY])
+def test_or_on_one_that_is_full_of_different_indexes(node, named, work, later):
+    """The node has descriptors for about 620 of the first 700."""
+
+    def start_opener(numbers):
+        for number in numbers:
+            with open(work / str(number), "wb") as file:
+                file.truncate(len(CONTENT))
+        opens = f"[os.open(f'{work}/{{number}}', 0) for number in {numbers}]"
+        return unchecked.start(node, os.devnull, opens, "b''")
+
+    node.kill_daemon(0)
+    restart = [node.program, "cluster", "restart", "--dir", node.dir, 0]
+    assert run(["prlimit", "--nofile=15000", *restart]).returncode == 0
+    first = start_opener(range(700))
+    job = unchecked.start(node, named[0], then="os.pread(fd, 9, 1 << 20) + os.pread(fd, 9, at)")
+    start_opener(range(700, 700 + later)).communicate("\n", TIMEOUT)
+    overwrite(named[0], 1 << 20)
+    first.communicate("\n", TIMEOUT)
+    unchecked.assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
+
+
 def test_a_growing_file_is_no_index_on_a_full_node(node, mirror, work):  # noqa: F811
     many, log = name_on_a_server(node, mirror, work), work / "log"
     log.write_bytes(CONTENT)

@@ -12,8 +12,8 @@
 namespace pagelend::reads {
 namespace {
 
-/// Beyond so many of a user's, those that no handle has give way. A watch takes about 1 KB.
-constexpr size_t kMostMarks = 512;
+/// A user keeps so many that no handle has. A watch takes about 1 KB.
+constexpr ptrdiff_t kMostMarks = 512;
 
 }  // namespace
 
@@ -46,7 +46,9 @@ std::shared_ptr<void> WriteMarks::add(uid_t user, int file, const Version& versi
   if (!inotify_) keep(Fd(inotify_init1(IN_NONBLOCK | IN_CLOEXEC)));
   for (inotify_event unused{}; read(inotify_.get(), &unused, sizeof unused) > 0;) {
   }
-  if (Marks& marks = marks_[user]; marks.size() >= kMostMarks) forget_oldest(marks);
+  const auto is_spare = [](const auto& each) { return each.second.use_count() == 1; };
+  if (Marks& marks = marks_[user]; std::ranges::count_if(marks, is_spare) >= kMostMarks)
+    forget_oldest(marks);
   // Without IN_MASK_ADD, a watch that the file has already would be deaf for a moment.
   const int watch = inotify_add_watch(inotify_.get(), name_in_proc(file).c_str(),
                                       IN_MODIFY | IN_ONESHOT | IN_MASK_ADD);
@@ -63,7 +65,6 @@ void WriteMarks::forget_oldest(Marks& marks) {
   const auto oldest = std::ranges::min_element(marks, {}, [](const auto& each) {
     return std::pair(each.second.use_count(), each.second->id());
   });
-  if (oldest->second.use_count() > 1) return;
   release((*oldest->second)->watch);
   marks.erase(oldest);
 }
