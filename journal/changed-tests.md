@@ -50,3 +50,6 @@ When a test is changed, somebody who did not write the change checks that it is 
 | `test_a_lost_lenders_pages_come_from_its_mirrors`, checked again | As strict, now that both sizes run. The old test had shown a real bug: its case of five lenders failed once in 12 more runs, and that of eight in none. |
 | The tests of the lowest descriptor, of a reader with no room for a stream, and of a writer's pieces | Stricter. Each old case must now pass, and the open bugs have new ones. |
 | test_small_processes.py's children call `mmap` for `malloc` | As strict. Fewer of them are attached by chance. |
+| The repeated set-up in test_unsaved_writes.py, checked again | As strict about losses. With 2 and 11 forced retries, also after a part of the change, each case ends as before. It no longer shows that the *first* daemon takes a change, which nothing promises. |
+| checker/indexes.py accepts a second `--unpin` | As strict as is right. It accepts one more message, and only after a failed `--pin`, which is judged by itself, or an `--unpin` that can have taken the pin. |
+| test_rack_loss_after_restarts.py loses its mark | Stricter. Its waits are fixed, but nearly all copies are back after 2 to 5 of its 10 s. 26 runs of 26 met its bound, 15 of them on one or two cores. The worst reached 40% of it. |
