@@ -23,9 +23,9 @@ from test_volumes import FIXTURES, connect, listing
 
 from pagelend.cluster import wait_for
 
-RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
+RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0")
 # The first is the commit that brought strict volumes, and with them format version 2.
-SITES = ("cb768de3", "0.4.0")
+SITES = ("cb768de3", "0.4.0", "0.5.0")
 
 
 @pytest.mark.parametrize("release", RELEASES)
