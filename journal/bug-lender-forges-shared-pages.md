@@ -1,8 +1,10 @@
 # Lender forges shared pages
 
+**This is a [stated limit](../docs/limits.md), and no open bug.** [stated-limits](stated-limits.md) has the verdict. See `test_a_holders_root_can_forge_shared_pages`.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KS2, open.** Any lender's root, or a stolen cluster key, can read and forge a shared index's pages on all nodes. All nodes can derive that key. In `test_a_job_reads_no_page_that_a_holder_has_forged`, which is expected to fail, root changes one daemon's memory, and a job on another node reads 512 forged pages.
+**KS2.** Any lender's root, or a stolen cluster key, can read and forge a shared index's pages on all nodes. All nodes can derive that key. In the test, root changes one daemon's memory, and a job on another node reads 512 forged pages.
 
 **What a fix can reach,** from reading the code.
 

@@ -1,5 +1,7 @@
 # An old disk was served, and could become `ok` for good
 
+**What remains is a [stated limit](../docs/limits.md), and no open bug.** [stated-limits](stated-limits.md) has the verdict. See `test_a_snapshot_of_the_machine_is_served_until_a_witness_objects` and `test_a_snapshot_is_served_for_good_if_no_witness_heard_of_the_later_write`.
+
 Found by the review of 0.2.0.
 
 | How it showed | Cause | Fix | Test |
@@ -19,7 +21,7 @@ and was then put back. Every bit that either can read is the same, the notes and
 refuse the second is to refuse the first, and then the loss of other nodes would cost a volume and not only speed. A clock does not help:
 a restart may take any time. So both are served as `unverified`, and the skips make sure that the second is found out by the first
 witness that returns. One disk that holds both the store and the notes, put back block by block, is the same case.
-`test_a_snapshot_of_the_machine_is_refused_without_witnesses` is expected to fail. If no witness ever heard of the later writes, it is never found out:
+If no witness ever heard of the later writes, it is never found out:
 [strict-volumes.md](strict-volumes.md) has the proof, and the kind of volume that waits instead.
 
 ## Choices
@@ -49,9 +51,9 @@ A run that has made none cannot tell its file from a true ancestor of the other 
 The other disk could tell, but a witness keeps only the highest number. A skip now ends at a number that grows with the date, so the snapshot's writes, which came later, are the highest.
 The same test has that restart as a second case. A clock that is behind falls back on a random skip, and then on chance.
 
-**KW6, open.** An ordinary volume on a snapshot of its machine serves old data while witnesses are silent. Shown impossible unless the start waits for witnesses. Expected to fail: `test_a_snapshot_of_the_machine_is_refused_without_witnesses`.
+**KW6.** An ordinary volume on a snapshot of its machine serves old data while witnesses are silent. Shown impossible unless the start waits for witnesses.
 
-**KW7, open.** If no witness heard of the later writes, that snapshot is served for good, as `ok`. Shown impossible unless a flush waits for other nodes. Expected to fail: `test_a_snapshot_is_refused_though_no_witness_heard_of_the_later_write`. See [strict-volumes](strict-volumes.md).
+**KW7.** If no witness heard of the later writes, that snapshot is served for good, as `ok`. Shown impossible unless a flush waits for other nodes. See [strict-volumes](strict-volumes.md).
 
 **KW27, fixed.** After a written snapshot with a clock that is behind, chance picked the disk that counts as newest, since a witness keeps only the highest number. An outdated file now also tells its last commit, if that was made unverified.
 Witnesses keep it in a second record, and the other disk is refused if it has skipped that number. Witnesses of 0.4.0 keep none, and a snapshot for which others had vouched still relies on its clock.

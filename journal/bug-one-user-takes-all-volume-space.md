@@ -1,5 +1,7 @@
 # One user takes all volume space
 
+**What remains is a [stated limit](../docs/limits.md), and no open bug.** [stated-limits](stated-limits.md) has the verdict. See `test_the_first_user_keeps_the_space_of_volumes_until_root_deletes_one`.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KS12, partly fixed.** One user's volumes could take all the space for volumes, so that others' writes failed.
@@ -12,5 +14,3 @@ Equal quotas were rejected: one empty volume would halve everybody else's space.
 **What remains.** [Rewrites](bug-rewrites-take-other-users-space.md) can still take the rest.
 
 **Test.** `test_one_users_volume_leaves_room_for_anothers`.
-
-**Test of what remains.** `test_so_it_does_for_a_user_who_comes_later`.

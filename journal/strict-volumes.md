@@ -14,7 +14,7 @@ At that start, every bit on the node is the same in both, since the snapshot is 
 the cluster then does, it does in both. By (B) it serves the volume in 1, and so it serves old data in 2.
 
 To escape, either something that snapshots leave out must change with each flush, or (A) must go. A TPM's counter is slow, wears out, and in a VM is part of the snapshot. A VM's generation id says that there was a restore on some hypervisors, and
-nothing of a restored disk. The brief demands (A). So the limit stands in the manual, `test_a_snapshot_is_refused_though_no_witness_heard_of_the_later_write` is expected to fail, and `--strict` gives up (A).
+nothing of a restored disk. The brief demands (A). So the limit stands in the manual, `test_a_snapshot_is_served_for_good_if_no_witness_heard_of_the_later_write` shows it, and `--strict` gives up (A).
 
 ## The design
 

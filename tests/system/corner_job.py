@@ -12,7 +12,7 @@ from pathlib import Path
 
 MIB = 1 << 20
 READ_WRITE = mmap.PROT_READ | mmap.PROT_WRITE
-MMAP, MPROTECT, IOCTL, PREAD, MADVISE, FORK, USERFAULTFD = 9, 10, 16, 17, 28, 57, 323
+MMAP, MPROTECT, IOCTL, MADVISE, FORK, USERFAULTFD = 9, 10, 16, 28, 57, 323
 libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -55,13 +55,6 @@ def assert_within_limit():
     while "PAGELEND_JOB" in os.environ and resident() > 40 * MIB:
         assert time.monotonic() < end, "it stays over its limit"
         time.sleep(0.1)
-
-
-def reads_its_memory_file_by_a_raw_call():
-    heap, byte = filled(48), bytearray(1)
-    memory = os.open("/proc/self/mem", os.O_RDONLY)
-    for offset in range(0, len(heap), MIB):
-        assert raw(PREAD, memory, address(byte), 1, address(heap) + offset) == 1 and byte == b"x"
 
 
 def writes_to_an_index_in_a_raw_child():

@@ -8,6 +8,7 @@ If MISREADS_ONCE is an offset, the first read of it gives a question mark.
 If NO_CTIME is set, the mtime stands for the ctime, as on sshfs.
 If NFS4_LISTS is set, NAME.acl is the NFSv4 access list of NAME, and inherited.acl that of others.
 If NAME.reads exists, each read of NAME adds its size to that, and waits while it is locked.
+If NAME.misread exists, every read of the offset that it has gives a question mark.
 If NAME.next exists, it replaces NAME as that is opened, and another program looks at it.
 If NAME.errno exists, looking at NAME fails with the number that it has.
 """
@@ -83,7 +84,9 @@ class Mirror(fusepy.Operations):
                 reads.write(b"%d\n" % size)
                 fcntl.flock(reads, fcntl.LOCK_SH)
         data = os.pread(handle, size, offset)
-        at = int(os.environ.get("MISREADS_ONCE", -1)) - offset
+        always = Path(f"{path}.misread")
+        place = always.read_text() if always.exists() else os.environ.get("MISREADS_ONCE", -1)
+        at = int(place) - offset
         if 0 <= at < len(data):
             os.environ["MISREADS_ONCE"] = "-1"
             return data[:at] + b"?" + data[at + 1 :]

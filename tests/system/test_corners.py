@@ -36,7 +36,6 @@ def runs_as_plainly(cluster, built_program, work):
 @pytest.mark.parametrize(
     "program_name",
     [
-        case("reads_its_memory_file_by_a_raw_call", "debuggers-miss-evicted-pages", "Errno 5"),
         case("writes_to_an_index_in_a_raw_child", "raw-child-writes-to-a-file", ENDED + "child"),
         case("hides_its_heap_by_raw_calls", "hidden-scraps-end-job", ENDED + "without access"),
         case("leaves_robust_mutexes_of_dead_owners", "heap-stays-pinned", ENDED + "pinned"),

@@ -1,4 +1,4 @@
-"""A holder's root changes what that node serves of a sealed index."""
+"""A limit that docs/limits.md states: root changes what its node serves of a sealed index."""
 
 import os
 import re
@@ -39,8 +39,7 @@ def forge(daemon):
     return pages
 
 
-@pytest.mark.open_bug("lender-forges-shared-pages", r"read \d+ forged pages", race=True)
-def test_a_job_reads_no_page_that_a_holder_has_forged(start_cluster, work):
+def test_a_holders_root_can_forge_shared_pages(start_cluster, work):
     cluster = start_cluster(3, memory="32M", disk="hdd")
     index, size = work / "index", 36 * MIB
     with open(index, "wb", 0) as file:
@@ -56,4 +55,4 @@ def test_a_job_reads_no_page_that_a_holder_has_forged(start_cluster, work):
         done = run(cluster.job(0, [*reader, str(size)]), input="")
         holder.communicate(timeout=TIMEOUT)
     assert done.returncode == 0, done.stderr
-    assert int(done.stdout) == 0, f"the job read {int(done.stdout)} forged pages"
+    assert int(done.stdout) > 0

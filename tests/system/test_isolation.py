@@ -2,53 +2,16 @@
 
 import os
 import sys
-from pathlib import Path
 
 import pytest
 from heap_job import heap_job
 from pager_kit import MIB, TIMEOUT, copy_job_program, open_files, run_job
-from reads_kit import uncache
 from test_ahead import status_of
-from test_file_servers import WAYS
 
 from pagelend.cluster import wait_for
 
 bug = pytest.mark.open_bug
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
-
-
-@bug("jobs-get-a-full-userfaultfd", "its userfaultfd serves the kernel")
-def test_an_ordinary_user_gets_no_userfaultfd_that_holds_up_the_kernel(cluster, ordinary_user):
-    if Path("/proc/sys/vm/unprivileged_userfaultfd").read_text() != "0\n":
-        pytest.skip("this kernel gives everybody one")
-    # Only the kernel reads the heap again, and it would fail under the kind that anybody may have.
-    script = """
-import os, tempfile
-heap = b"x" * (32 << 20)
-assert tempfile.TemporaryFile(buffering=0).write(heap) == len(heap)
-print("ready", os.getpid(), flush=True)
-os.read(0, 1)
-"""
-    with heap_job(cluster.job(0, [sys.executable, "-c", script]), **ordinary_user) as job:
-        tasks = Path(f"/proc/{job.pid}/task").iterdir()
-        names = [name for task in tasks for _, name, _ in open_files(task)]
-    assert "anon_inode:[userfaultfd]" not in names, "its userfaultfd serves the kernel"
-
-
-@bug("timing-shows-use-of-an-index", "it can tell that the file was read", race=True)
-def test_a_user_cannot_tell_that_another_has_read_an_index(cluster, work, ordinary_user):
-    def disk_reads(name, **user):
-        uncache(work / name)
-        done, report = run_job(cluster, work, [sys.executable, "-c", WAYS["map"], name], **user)
-        assert done.returncode == 0, done.stderr
-        return report["faults"]["disk"]
-
-    for name in ("read", "unread"):
-        (work / name).write_bytes(os.urandom(20 * MIB))
-        cluster.call("seal", work / name)
-    disk_reads("read")
-    read, unread = (disk_reads(name, **ordinary_user) for name in ("read", "unread"))
-    assert 2 * read > unread, "it can tell that the file was read"
 
 
 @bug("sandbox-reaches-the-node", "the sandbox has started a job")

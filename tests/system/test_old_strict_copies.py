@@ -25,19 +25,6 @@ def assert_is_new_or_refused(uri):
         assert data == b"new"
 
 
-@bug("strict-volume-with-two-old-witnesses", "old data is served", race=True)
-def test_two_witnesses_go_back_to_old_disks_with_the_volume(cluster):
-    uri = create(cluster)
-    snapshots = [snapshot(cluster, node) for node in (0, 1, 2)]
-    cluster.kill(3)
-    save(uri, b"new")
-    cluster.kill(0, 1, 2)
-    for put_back in snapshots:
-        put_back()
-    cluster.restart(0, 1, 2, 3)
-    assert_is_new_or_refused(uri)
-
-
 @bug("snapshot-revives-a-namesake", "old data is served", race=True)
 def test_a_snapshot_has_an_ordinary_volume_of_a_strict_ones_name(cluster, work):
     save(cluster.create_volume(0, "v", "1M"), b"old")

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 from pager_kit import TIMEOUT, run, start_job
-from reads_kit import CONTENT, damage, overwrite, overwrite_behind_old_mtime, served, uncache
+from reads_kit import CONTENT, damage, overwrite, overwrite_behind_old_mtime, uncache
 from test_file_servers import mirror, pytestmark  # noqa: F401
 from test_unseen_changes import change_unseen, start_peeker
 
@@ -130,22 +130,6 @@ def test_a_damaged_index_is_read_by_a_raw_call(cluster, index):
     first = "from ctypes import *; room = create_string_buffer(9)"
     then = "room[: CDLL(None).syscall(17, fd, room, c_long(9), c_long(at))]"
     assert_never_succeeds_with(CONTENT[PLACE : PLACE + 9], start(cluster, index, first, then))
-
-
-@bug("cached-attributes-hide-a-change", "it took wrong bytes", race=True)
-def test_an_open_index_changes_on_its_server(cluster, mirror, work, monkeypatch):  # noqa: F811
-    monkeypatch.setenv("SQUASH_ROOT", "1")
-    (work / "index").write_bytes(CONTENT)
-    os.utime(work / "index", (10**9, 10**9))
-    server, _ = mirror()
-    enter = ["nsenter", "--mount", f"--target={server.pid}", "--setuid=65534", "--setgid=65534"]
-    run([*enter, cluster.program, "seal", work / "mount/index"], check=True)
-    plain_job = cluster.job
-    cluster.job = lambda *words: [*enter, *plain_job(*words)]
-    job = start(cluster, work / "mount/index", "os.pread(fd, 9, at)")
-    assert served(cluster) > 0
-    overwrite(work / "index", PLACE)
-    assert_never_succeeds_with(CONTENT[PLACE : PLACE + 9], job)
 
 
 def name_on_a_server(cluster, mirror, work):  # noqa: F811

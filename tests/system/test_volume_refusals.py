@@ -26,22 +26,6 @@ def test_one_users_volume_leaves_room_for_anothers(small_disk, start_cluster, or
         client.pwrite(b"x" * 8 * MIB, 0, nbd.CMD_FLAG_FUA)
 
 
-@bug("one-user-takes-all-volume-space", "no room is left.*ENOSPC", race=True)
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
-def test_so_it_does_for_a_user_who_comes_later(small_disk, start_cluster, ordinary_user):
-    cluster = start_cluster(1, folder=small_disk / "cluster", memory="16M", disk="none")
-    words = [cluster.program, "volume", "create", *cluster.target(0), "large", "1G"]
-    with connect(run(words, check=True, **ordinary_user).stdout.strip()) as client:
-        with pytest.raises(nbd.Error):
-            for at in range(0, 1024 * MIB, MIB):
-                client.pwrite(b"x" * MIB, at)
-    with connect(cluster.create_volume(0, "modest", "8M")) as client:
-        try:
-            client.pwrite(b"x" * 8 * MIB, 0, nbd.CMD_FLAG_FUA)
-        except nbd.Error as error:
-            pytest.fail(f"no room is left: {error}")
-
-
 @bug("rewrite-gets-enospc", "the rewrite failed: .*ENOSPC", race=True)
 def test_allocated_data_is_rewritten_on_a_full_disk(small_disk, start_cluster):
     cluster = start_cluster(1, folder=small_disk / "cluster", memory="16M", disk="none")

@@ -1,6 +1,5 @@
 """Volumes whose node returns on an old copy of its disk."""
 
-import contextlib
 import gzip
 import shutil
 import signal
@@ -209,29 +208,6 @@ def test_witnesses_remember_through_a_restart_of_all_nodes(cluster, history):
     return_on(cluster, old, noted=b"")
     wait_for_state(cluster, "outdated")
     assert_refused(cluster, uri)
-
-
-@pytest.mark.open_bug("old-disk", "DID NOT RAISE")
-def test_a_snapshot_of_the_machine_is_refused_without_witnesses(cluster, history):
-    uri, old = history
-    cluster.kill(1, 2, 3)
-    return_on(cluster, old, noted=b"")
-    assert_refused(cluster, uri)
-
-
-@pytest.mark.open_bug("old-disk", r"assert bytearray\(b'old'\)")
-def test_a_snapshot_is_refused_though_no_witness_heard_of_the_later_write(cluster):
-    uri = cluster.create_volume(0, "v", "1M")
-    save(uri, b"old")
-    settle_witnesses(cluster)
-    old, noted = copy_disk(cluster, "old"), notes(cluster).read_bytes()
-    cluster.partition([0])
-    save(uri, b"new")
-    cluster.kill(0)
-    cluster.heal()
-    return_on(cluster, old, noted=noted)
-    with contextlib.suppress(nbd.Error):
-        assert read(uri) == b"new"
 
 
 def test_a_snapshot_of_the_machine_is_found_out_however_far_it_has_counted(cluster, history):

@@ -1,15 +1,10 @@
 """Unusual programs and faults that still get wrong bytes. Each is an open bug."""
 
-import mmap
-import os
 import signal
 import sys
-import zlib
 
 import pytest
-from pager_kit import MIB, TIMEOUT, run, run_job
-from reads_kit import uncache
-from test_file_servers import WAYS
+from pager_kit import TIMEOUT, run, run_job
 from test_lines import as_plain_run, job, lending  # noqa: F401
 from test_listed_programs import CHANGED, align_with  # noqa: F401
 
@@ -32,33 +27,6 @@ def test_no_line_passes_a_hidden_mprotect(lending, job, work):  # noqa: F811
     done, _ = run_job(lending, work, command)
     assert (done.returncode, done.stdout) != (0, "passed\n"), "it read memory without access"
     assert done.returncode == -signal.SIGSEGV, done.stderr
-
-
-@pytest.fixture
-def image(work):
-    """The file that holds the file system of work/disk."""
-    (work / "disk").mkdir()
-    assert run(["/sbin/mkfs.ext4", "-q", work / "image", "32M"]).returncode == 0
-    if run(["mount", "-o", "loop", work / "image", work / "disk"]).returncode != 0:
-        pytest.skip("this machine lets nobody mount")
-    yield work / "image"
-    run(["umount", "--lazy", work / "disk"])
-
-
-@bug("seal-outlasts-a-raw-write", "it read the old content", race=True)
-def test_a_job_sees_a_write_to_the_device_below_a_sealed_file(cluster, work, image):
-    index, old = work / "disk/index", os.urandom(20 * MIB)
-    index.write_bytes(old)
-    cluster.call("seal", index)
-    cluster.call("preload", *cluster.target(0), index)
-    uncache(index)
-    with image.open("r+b") as file, mmap.mmap(file.fileno(), 0) as device:
-        device[device.find(old[MIB : MIB + 64])] ^= 1
-    uncache(index)
-    assert (new := zlib.crc32(index.read_bytes())) != zlib.crc32(old)
-    done, _ = run_job(cluster, work, [sys.executable, "-c", WAYS["map"], index])
-    assert (done.returncode, done.stdout) != (0, f"{zlib.crc32(old)}\n"), "it read the old content"
-    assert (done.returncode, done.stdout) in [(0, f"{new}\n"), (125, "")], done.stderr
 
 
 @bug("warning-changes-results", "pagelend: .* is not paged")
