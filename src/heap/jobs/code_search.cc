@@ -5,31 +5,33 @@
 namespace pagelend::pager {
 namespace {
 
-/// The search makes code resident, outside the node's limit. More is searched in its files.
-constexpr size_t kMaxSearchedBytes = size_t{16} << 20U;
-constexpr lines::Calls kCalls = lines::Calls::remapping;
+/// A search in memory makes code resident, outside the node's limit.
+constexpr size_t kMaxResidentBytes = size_t{16} << 20U;
+
+struct Result {
+  bool lacks_calls = false;
+  size_t resident_bytes = 0;
+};
+
+// The node may have no right to open a file in a container or on a server. It then reads memory.
+Result search_now(const ProcessHandle& process, lines::Calls calls) {
+  const std::vector<job::Range> code = foreign_code(process, calls);
+  if (files_lack_calls(process, code, calls)) return {.lacks_calls = true};
+  if (bytes_of(code) > kMaxResidentBytes) return {};
+  return {lacks_calls(process, code, calls), bytes_of(code)};
+}
 
 }  // namespace
 
-void CodeSearch::run(std::function<void(bool)> done) {
-  if (is_current()) return done(found_.has_raw_calls);
-  const auto search = [process = process_, loads = control_.loads_of_code.load()] {
-    const std::vector<job::Range> code = foreign_code(process, kCalls);
-    const bool is_small = bytes_of(code) <= kMaxSearchedBytes;
-    // The files tell if what was found is only data, or if a library went during the search.
-    const bool is_doubtful = is_small && !lacks_calls(process, code, kCalls);
-    const bool lacks = (is_small && !is_doubtful) || files_lack_calls(process, code, kCalls);
-    return Found{code, loads, !lacks};
-  };
-  blocking_.fetch(search, lifetime_.guard([this, done = std::move(done)](const Found& found) {
-    found_ = found;
-    done(found.has_raw_calls);
-  }));
-}
-
-size_t CodeSearch::searched_bytes() const {
-  const size_t bytes = bytes_of(found_.code);
-  return bytes <= kMaxSearchedBytes ? bytes : 0;
+void CodeSearch::search(lines::Calls calls, std::function<void(Found)> done) {
+  const uint32_t loads = control_.loads_of_code;
+  if (const auto last = found_.find(calls); last != found_.end() && last->second.loads == loads)
+    return done(last->second);
+  blocking_.fetch([process = process_, calls] { return search_now(process, calls); },
+                  lifetime_.guard([=, this, done = std::move(done)](const Result& result) {
+                    searched_bytes_ = std::max(searched_bytes_, result.resident_bytes);
+                    done(found_[calls] = {result.lacks_calls, loads});
+                  }));
 }
 
 }  // namespace pagelend::pager

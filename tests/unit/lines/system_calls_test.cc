@@ -29,6 +29,21 @@ bool is_risky_call(int number) {
   });
 }
 
+TEST(SystemCalls, EachSearchFindsItsOwnCalls) {
+  const auto is_found = [](Calls calls, int number) {
+    Code code;
+    code.mov(eax, number);
+    code.syscall();
+    const std::span bytes(code.getCode(), code.getSize());
+    return may_make(calls, bytes, bytes);
+  };
+  EXPECT_TRUE(is_found(Calls::signalling, SYS_rt_sigaction));
+  EXPECT_TRUE(is_found(Calls::signalling, SYS_clone));
+  EXPECT_FALSE(is_found(Calls::signalling, SYS_mmap));
+  EXPECT_TRUE(is_found(Calls::remapping, SYS_mmap));
+  EXPECT_FALSE(is_found(Calls::remapping, SYS_rt_sigaction));
+}
+
 TEST(SystemCalls, AreJudgedByTheirNumbers) {
   for (const int number : {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap, SYS_mremap, SYS_madvise}) {
     EXPECT_TRUE(is_risky_call(number)) << number;
