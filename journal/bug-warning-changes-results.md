@@ -1,5 +1,7 @@
 # A warning changed a job's results
 
+**Fixed.** The last message, that a program's job is over, goes to the node's log. See the end.
+
 **How it showed.** A tester of real programs ran `v=$(tool --version 2>&1)` with a static tool, and the value began with pagelend's warning. A program that had closed standard error and opened a file found the line in that file.
 Where standard error had no reader, the tool died of SIGPIPE before its start. `pagelend run`'s own last warning turned status 0 into SIGPIPE, or into 1 on a full disk.
 
@@ -20,9 +22,9 @@ Both write with SIGPIPE and SIGXFSZ blocked, take back a signal that they have c
 **KW12.** Two messages still went to any descriptor 2. Why a process is ended is now said only on the job's standard error, and reaches `pagelend run` through the node.
 `test_a_process_that_gives_up_writes_nothing_into_its_own_files` failed before.
 
-**What is left.** A first program whose environment names a job that is over says so on descriptor 2, before its own code runs. It has no job whose standard error could be asked for.
+**What was left in 0.5.0.** A first program whose environment names a job that is over said so on descriptor 2, before its own code runs. It has no job whose standard error could be asked for.
 
-**Why that stays open.** The manual promises this warning to a batch script that a paged job has submitted, and `test_a_job_that_a_paged_job_submits_is_no_part_of_it` looks for it in Slurm's output file.
+**Why that stayed open.** The manual promises this warning to a batch script that a paged job has submitted, and `test_a_job_that_a_paged_job_submits_is_no_part_of_it` looks for it in Slurm's output file.
 There descriptor 2 is a regular file that somebody opened before the first program started. So it is in `test_a_former_jobs_environment_puts_no_message_in_a_data_file`, which is expected to fail.
 The process has the same state in both, so no rule can write to one and spare the other. Warning only at a terminal would leave batch jobs unpaged in silence.
 
@@ -30,3 +32,6 @@ The process has the same state in both, so no rule can write to one and spare th
 
 **A second attempt** (461437c9, 8ef074bc) compared descriptor 2 with those of the process's ancestors, and sent the warning to the terminal if they differed. It spared `2>data` and `$(tool 2>&1)`.
 But with no terminal, `prog >log 2>&1` then ran unpaged in silence, which breaks J16, and `test_a_finished_jobs_environment_costs_one_warning` failed. A job that is killed with no word of why is worse than one line on standard error, so it was undone.
+
+**The end.** Both attempts tried to keep the promise of a warning. But a changed result is worse than a missing line, so the promise was changed instead. The agent says nothing, and the node that refuses the token logs the process and its user, at most once a second for each user.
+Where no daemon runs, nothing is said at all. `test_a_former_jobs_environment_puts_no_message_in_a_data_file` fails on 0.5.0.

@@ -203,10 +203,7 @@ void enter_job(int count, char** arguments, char** environment) {
   }
   if (is_emulated()) return;
   int device = -1;
-  if (!confirm_job(environment, device)) {
-    return say(
-        {program, " is not paged: the job that its environment names is over, or elsewhere"});
-  }
+  if (!confirm_job(environment, device)) return;
   const bool is_pageable = can_page(device);
   sys(SYS_close, device);
   step_aside_for_apptainer(arguments, environment);

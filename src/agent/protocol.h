@@ -25,6 +25,9 @@ inline constexpr int kFailureStatus = 125;
 /// The `number` of a refusal that says nothing about the job, since the node has not looked at it.
 inline constexpr uint64_t kNodeIsFull = 1;
 
+/// The `number` of the `want_device` with which a program starts.
+inline constexpr uint64_t kNewProgram = 1;
+
 /// The `number` of the answer to `want_device` if the job has no room for more programs that are
 /// too small to be attached.
 inline constexpr uint64_t kAttachAtOnce = 2;

@@ -106,6 +106,7 @@ class Pager::Lobby {
   void admit(ClientSocket socket, const ucred& peer);
   void reap();
   void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
+  void turn_away(Channel& channel, const job::Message& message, const char* reason);
   /// The user's innermost job that the process descends from, or null.
   Job* job_around(const ucred& process) const;
   void start_job(std::unique_ptr<Channel> runner, const Parcel& request);
@@ -125,6 +126,8 @@ class Pager::Lobby {
   std::map<job::Token, std::unique_ptr<Job>> jobs_;
   std::vector<job::Token> over_;
   Accounts accounts_;
+  /// By user. Any user can make the node log, so that happens at most once a second.
+  std::map<uid_t, Time> next_log_;
   Timer reap_;
 };
 
@@ -180,12 +183,12 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
         {.kind = stream ? Kind::accepted : Kind::refused, .number = reads::kKnowsAllVerbs}, {},
         stream.get());
   }
-  if (found == jobs_.end()) return channel->refuse("its job is over");
+  if (found == jobs_.end()) return turn_away(*channel, message, "its job is over");
   Job& job = *found->second;
   switch (message.kind) {
     case Kind::want_device:
       if (!parcel.text.empty() && !(job.facts().slurm_id + '.').starts_with(parcel.text + '.'))
-        return channel->refuse("its job is another Slurm job's");
+        return turn_away(*channel, message, "its job is another Slurm job's");
       return channel->send(
           {.kind = Kind::accepted, .number = job.is_squeezed() ? job::kAttachAtOnce : 0}, {},
           device_.get());
@@ -212,6 +215,18 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
     default:
       return channel->refuse("the node does not know this request");
   }
+}
+
+void Pager::Lobby::turn_away(Channel& channel, const job::Message& message, const char* reason) {
+  const ucred& peer = channel.peer();
+  const Time now = node_.loop.timers().now();
+  if (message.kind == Kind::want_device && message.number == job::kNewProgram &&
+      now >= next_log_[peer.uid]) {
+    next_log_[peer.uid] = now + 1s;
+    spdlog::warn("process {} of user {} is not paged: by its environment, {}", peer.pid, peer.uid,
+                 reason);
+  }
+  channel.refuse(reason);
 }
 
 Job* Pager::Lobby::job_around(const ucred& process) const {

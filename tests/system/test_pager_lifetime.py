@@ -74,14 +74,14 @@ def test_a_small_task_with_a_jobs_environment_grows_after_that_job(cluster):
 
 
 @pytest.mark.parametrize("node", ["running", "dead", "absent"])
-def test_a_finished_jobs_environment_costs_one_warning(cluster, work, left_environment, node):
+def test_a_finished_jobs_environment_is_told_only_in_the_nodes_log(cluster, work, left_environment, node):
     if node == "dead":
         cluster.kill(0)
     if node == "absent":
         left_environment["PAGELEND_RUN_DIR"] = str(work / "nowhere")
     done = run(["sh", "-c", "/bin/echo one; env /bin/echo two; exit 3"], env=left_environment)
     assert (done.returncode, done.stdout) == (3, "one\ntwo\n")
-    assert done.stderr.count("\n") == 1 and "sh is not paged" in done.stderr
+    assert (done.stderr, cluster.log(0).count("is not paged")) == ("", node == "running")
 
 
 def test_a_new_job_starts_from_a_finished_ones_environment(

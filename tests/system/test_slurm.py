@@ -130,7 +130,7 @@ def test_a_job_that_a_paged_job_submits_is_no_part_of_it(as_user, program, work)
     submit = ["sbatch", "--wait", "--mem=100M", "-o", "out", "script"]
     done = slurm(as_user, "srun", "--mem=100M", program, "run", "--", *submit)
     assert done.returncode == 0 and (work / "token").read_text() == "[]\n"
-    assert "is not paged" in (work / "out").read_text()
+    assert (work / "out").read_text() == ""
 
     step = ["srun", "--mem=100M", "printenv", "PAGELEND_JOB"]
     done = slurm(as_user, "salloc", "--mem=100M", program, "run", "--", *step)

@@ -29,7 +29,6 @@ def test_no_line_passes_a_hidden_mprotect(lending, job, work):  # noqa: F811
     assert done.returncode == -signal.SIGSEGV, done.stderr
 
 
-@bug("warning-changes-results", "pagelend: .* is not paged")
 def test_a_former_jobs_environment_puts_no_message_in_a_data_file(cluster, work):
     variables = run_job(cluster, work, ["env", "-0"])[0].stdout.rstrip("\0").split("\0")
     wait_for(lambda: cluster.nodes()[0].get("jobs") == 0, "the job to be over", TIMEOUT)

@@ -115,7 +115,8 @@ void leave_job(char** environment) {
 
 bool confirm_job(char** environment, int& device) {
   const Link::Received received = ask_node([environment](const Link& link) {
-    link.send({.kind = job::Kind::want_device}, -1, slurm_job_of_task(environment));
+    link.send({.kind = job::Kind::want_device, .number = job::kNewProgram}, -1,
+              slurm_job_of_task(environment));
     return link.receive();
   });
   const job::Message& answer = received.message;

@@ -35,7 +35,8 @@ bool can_reach_node();
 /// Whether this entry for job::kTokenVariable, which may be null, has a value.
 bool names_job(const char* entry);
 /// Whether the node is there and knows the job. If not, the environment has outlived its job, as
-/// one that sbatch has saved does, and it is changed so that it names none.
+/// one that sbatch has saved does, and it is changed so that it names none. Only the node's
+/// log says so, since nothing tells what descriptor 2 is.
 /// `device` is set to /dev/userfaultfd, for the caller to close, or to a negative number.
 bool confirm_job(char** environment, int& device);
 /// Makes that change, so that the programs which this one starts do nothing about the job either.
