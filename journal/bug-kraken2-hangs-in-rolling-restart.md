@@ -1,5 +1,7 @@
 # kraken2 hangs while many daemons restart
 
+**Gone in 0.6.0,** which [runs nothing of 0.4.0 or 0.5.0](upgrade-without-take-over.md). The jobs that hung were of 0.4.0. The cause is still not proved, and the run of 1,224 daemons has not been repeated.
+
 In [the run of 1,224 daemons](../docs/figures/fleet.md), 26 jobs had not ended 90 s after the last job began. A job took about 25 s.
 
 - All were kraken2 on a sealed index, loaded or mapped. No bwa or minimap2 was among them.

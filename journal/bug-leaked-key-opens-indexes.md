@@ -1,5 +1,7 @@
 # Leaked key opens indexes
 
+**Closed in 0.6.0,** which [ignores nodes of 0.4.0](upgrade-without-take-over.md). After a change of key every message with pages is covered, so the nonce's bit and the test of what remained have gone.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KS5, fixed.** After a change of key without the step `forget`, the old key file still opened and forged the pages of indexes on the network.

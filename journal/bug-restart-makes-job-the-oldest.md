@@ -1,5 +1,7 @@
 # Restart makes job the oldest
 
+**Closed in 0.6.0.** What remained was the upgrade from 0.4.0, whose jobs are [no longer taken over](upgrade-without-take-over.md). That test has gone.
+
 **Partly fixed.** Found by the tester of the cluster's core. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** In a shortage, restarting a node's daemon makes its job the oldest of the cluster, and the job whose turn it was loses all its lent pages.

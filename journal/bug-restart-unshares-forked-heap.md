@@ -1,5 +1,7 @@
 # A restart charged a forked heap once for each worker
 
+**Fixed.** What remained was the upgrade from 0.4.0, whose jobs are [no longer taken over](upgrade-without-take-over.md). That test has gone.
+
 **How it shows.** A tester of the core had four forked workers share 150 MiB on a node of 256. After a restart the job was paged for the rest of its life, and `status` showed up to 750 MiB. Its real memory stayed within the node, and no byte was wrong.
 
 **Cause.** No record tells which blocks the processes share. The next daemon wants the whole heap for each, and so takes them all over.

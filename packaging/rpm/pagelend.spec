@@ -42,6 +42,8 @@ chmod -R u=rwX,go=rX "%{buildroot}"
 %license /usr/share/licenses/pagelend
 
 # The scripts are those of the Debian package.
+%pre -f %{scripts}/preinst
+
 %post -f %{scripts}/postinst
 
 %preun -f %{scripts}/prerm

@@ -1,7 +1,7 @@
 #pragma once
 
 // What a job and its node say to each other on the job socket. A running job keeps its agent when
-// the daemon is upgraded, and a daemon of another kProtocolVersion ends the job.
+// the daemon is upgraded, so a new kProtocolVersion needs a new kept::kFormat too.
 
 #include <sys/socket.h>
 
@@ -15,7 +15,7 @@ namespace pagelend::job {
 inline constexpr const char* kSocketName = "jobs.sock";
 /// Holds the job's token, in hexadecimal, in the environment of each of its processes.
 inline constexpr const char* kTokenVariable = "PAGELEND_JOB";
-inline constexpr uint32_t kProtocolVersion = 7;
+inline constexpr uint32_t kProtocolVersion = 8;
 /// A daemon that dies leaves a request unanswered, which is then made again for the next one.
 inline constexpr int kMaxAttempts = 16;
 inline constexpr size_t kMaxTextBytes = 32768;

@@ -245,10 +245,7 @@ Json status_through_node(const Config& config) {
 Json combine_statuses(const std::vector<std::string>& names, const Survey::Statuses& statuses,
                       const std::vector<Host>& hosts) {
   std::map<Json, std::string> names_by_address;
-  for (const Host& host : hosts) {
-    names_by_address[name_by_address(host.address)] = host.name;
-    names_by_address.emplace(dotted(host.address.host), host.name);  // 0.4.0 gives no port.
-  }
+  for (const Host& host : hosts) names_by_address[name_by_address(host.address)] = host.name;
   for (const Host& host : hosts) names_by_address.erase(Json(host.name));
   Json nodes = Json::array();
   for (size_t id = 0; id < names.size(); ++id) {

@@ -126,8 +126,7 @@ class Disk {
   virtual std::shared_ptr<DiskFile> create_temporary() = 0;
   /// Such a file of an earlier daemon's. The caller keeps the descriptor. Throws
   /// std::runtime_error.
-  virtual std::shared_ptr<DiskFile> inherit_temporary(int /*descriptor*/,
-                                                      const std::optional<DiskKey>& /*key*/) {
+  virtual std::shared_ptr<DiskFile> inherit_temporary(int /*descriptor*/, const DiskKey& /*key*/) {
     throw std::runtime_error("the disk keeps no files");
   }
 

@@ -390,8 +390,7 @@ std::shared_ptr<FileDisk::File> FileDisk::use_own(
   return file;
 }
 
-std::shared_ptr<DiskFile> FileDisk::inherit_temporary(int descriptor,
-                                                      const std::optional<DiskKey>& key) {
+std::shared_ptr<DiskFile> FileDisk::inherit_temporary(int descriptor, const DiskKey& key) {
   Fd copy(must(fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "the node has no descriptor left"));
   auto file = use_own(std::make_shared<std::optional<DiskSpace::File>>(std::in_place, space_,
                                                                        std::move(copy), true));

@@ -24,8 +24,7 @@ class FileDisk : public Disk {
   const std::filesystem::path& folder() const { return folder_; }
 
   std::shared_ptr<DiskFile> create_temporary() override;
-  std::shared_ptr<DiskFile> inherit_temporary(int descriptor,
-                                              const std::optional<DiskKey>& key) override;
+  std::shared_ptr<DiskFile> inherit_temporary(int descriptor, const DiskKey& key) override;
   dev_t device() const { return device_; }
   /// Whether files on that device share this disk's queue and speed.
   bool serves(dev_t device) const { return model().simulated || device == device_; }

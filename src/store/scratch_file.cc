@@ -21,10 +21,8 @@ ScratchFile::ScratchFile(Disk& disk, size_t page_bytes, const kept::Place& place
   earlier_ = earlier;
   checksums_.inherit(earlier);
   if (earlier->descriptors[0] < 0) return;
-  // The file of a job that began under 0.4.0 has no key.
-  const auto key = earlier.newest<kept::Key>();
   use(disk_.inherit_temporary(earlier.estate().descriptor(earlier->descriptors[0]),
-                              key ? std::optional((*key)->key) : std::nullopt));
+                              earlier.the<kept::Key>()->key));
   record_->descriptors[0] = file_->descriptor();
 }
 

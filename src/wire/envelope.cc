@@ -26,9 +26,6 @@ struct Prefix {
 };
 static_assert(sizeof(Prefix) == 80 && std::has_unique_object_representations_v<Prefix>);
 
-/// Set in every nonce of a node that opens covered messages. Release 0.4.0 takes any nonce.
-constexpr uint64_t kOpensCovered = uint64_t{1} << 63U;
-
 Key header_key(const Key& cluster_key, const BootId& sender) {
   return derive_key(cluster_key, "header", std::as_bytes(std::span(&sender, 1)));
 }
@@ -57,11 +54,6 @@ void Envelope::set_keys(const KeyRing& keys) {
   sending_.set_key(header_key(keys.front(), self_.boot));
 }
 
-std::optional<bool> Envelope::opens_covered(const BootId& boot) {
-  const Correspondent* known = find(boot);
-  return known != nullptr ? known->opens_covered : std::nullopt;
-}
-
 size_t Envelope::size_of(const Outgoing& message) {
   return sizeof(Prefix) + message.header.size() + kTagBytes + payload_size(message);
 }
@@ -77,7 +69,7 @@ void Envelope::wrap(Kind kind, const BootId& to, const Outgoing& message, Mutabl
                       .payload_bytes = static_cast<uint16_t>(payload_size(message)),
                       .from = self_.boot,
                       .to = to,
-                      .nonce = ++sent_ | kOpensCovered,
+                      .nonce = ++sent_,
                       .sequence = sequence,
                       .labels = kind == Kind::covered ? Labels{} : message.labels};
   std::memcpy(datagram.data(), &prefix, sizeof prefix);
@@ -142,7 +134,6 @@ std::optional<Envelope::Opened> Envelope::open(MutableBytes datagram) {
     if (prefix.to != self_.boot) return reject(counters_.other_boot);
     if (sender == nullptr) sender = &remember(prefix.from);
     sender->sends_with = {prefix.key_id, key};
-    sender->opens_covered = (prefix.nonce & kOpensCovered) != 0;
     if (!sender->received.admit(prefix.sequence)) return reject(counters_.replays);
   }
   return Opened{.kind = is_covered ? Kind::message : prefix.kind,

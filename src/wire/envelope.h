@@ -11,7 +11,7 @@
 namespace pagelend {
 
 /// The first byte of every datagram. Nodes of different versions ignore each other.
-inline constexpr uint8_t kProtocolVersion = 5;
+inline constexpr uint8_t kProtocolVersion = 6;
 
 /// Puts messages into datagrams and takes them out again: encrypted, authenticated, bound to both
 /// boots and accepted once. docs/security.md has the format. It does no I/O.
@@ -45,9 +45,6 @@ class Envelope {
   Envelope(const Peer& self, const KeyRing& keys, WireCounters& counters);
   void set_keys(const KeyRing& keys);
 
-  /// Release 0.4.0 does not. It is unknown until that boot has been heard.
-  std::optional<bool> opens_covered(const BootId& boot);
-
   static size_t size_of(const Outgoing& message);
   /// `datagram` is `size_of(message)` long.
   void wrap(Kind kind, const BootId& to, const Outgoing& message, MutableBytes datagram);
@@ -68,7 +65,6 @@ class Envelope {
     uint64_t last_sent = 0;
     ReplayWindow received;
     std::optional<ClusterKey> sends_with;
-    std::optional<bool> opens_covered;
   };
   struct Schedule {
     explicit Schedule(const Key& key) : key(key), aead(key) {}

@@ -32,10 +32,9 @@ void UdpTransport::cover_payloads(bool covers) {
 }
 
 void UdpTransport::send(const Peer& to, const Outgoing& message) {
-  const std::optional<bool> is_covered =
-      covers_ && !message.payload.empty() ? envelope_.opens_covered(to.boot) : false;
-  if (!to.boot || !is_covered.has_value()) return ask_who(to, message);
-  transmit(*is_covered ? Envelope::Kind::covered : Envelope::Kind::message, to, message);
+  if (!to.boot) return ask_who(to, message);
+  const bool is_covered = covers_ && !message.payload.empty();
+  transmit(is_covered ? Envelope::Kind::covered : Envelope::Kind::message, to, message);
 }
 
 void UdpTransport::transmit(Envelope::Kind kind, const Peer& to, const Outgoing& message) {
@@ -68,7 +67,6 @@ bool UdpTransport::heard_who(const Envelope::Opened& answer) {
   if (entry && entry.mapped().expires >= timers_.now()) {
     const Unbound& kept = entry.mapped();
     const Bytes payload = kept.payload;
-    if (kept.to.boot && kept.to.boot != answer.from.boot) return true;
     send({kept.to.address, answer.from.boot},
          {.header = kept.header, .payload = {&payload, 1}, .is_reply = kept.is_reply});
   }

@@ -15,7 +15,7 @@ from pagelend.cluster import gate_of, wait_for
 
 TIMEOUT = int(os.environ.get("PAGER_TIMEOUT", "240"))
 MIB = 1 << 20
-PROTOCOL_VERSION = 7  # Of the job socket.
+PROTOCOL_VERSION = 8  # Of the job socket.
 
 # For a job's script. A file that it maps `with no_room()` is paged, although it fits afterwards.
 BALLAST = """

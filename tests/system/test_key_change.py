@@ -41,7 +41,7 @@ def kinds_with_pages(tap):
         while True:
             packet = tap.recv(44).ljust(44, b"\0")
             protocol, version, kind, pages = struct.unpack("<9xB18xBB12xH", packet)
-            if (protocol, version) == (socket.IPPROTO_UDP, 5) and pages > 0:
+            if (protocol, version) == (socket.IPPROTO_UDP, 6) and pages > 0:
                 kinds.add(kind)
     return kinds
 

@@ -19,7 +19,6 @@ from reads_kit import uncache
 from test_corners import case
 from test_forecast import explain
 from test_needless_ends import LIBC, PTRACE_DETACH, held_at_exit
-from test_restarts import make_it_another_releases
 from test_runners import runners_below
 from tracer import ANY_CHILD, Tracer
 
@@ -28,17 +27,6 @@ from pagelend.lan import Lan
 
 bug = pytest.mark.open_bug
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-
-
-@bug("upgrade-ends-old-jobs", "its agent is of a release that this one cannot serve")
-def test_a_job_of_an_earlier_protocol_outlives_an_upgrade(cluster):
-    with heap_job(cluster.job(0, heap_command(24)), stderr=subprocess.PIPE) as job:
-        make_it_another_releases(cluster.daemon(0), job.pid)
-        cluster.kill_daemon(0)
-        cluster.restart(0)
-        said, errors = job.process.communicate("\n", TIMEOUT)
-    assert said != "wrong\n"
-    assert (job.process.returncode, said) == (0, "right\n"), errors
 
 
 READS_LATE = """

@@ -1,11 +1,13 @@
 """What is installed beside the program."""
 
 import json
+import os
 import re
 import shlex
 import shutil
 import subprocess
 import zlib
+from pathlib import Path
 
 import pytest
 from harness.containers import TOOLS, Image
@@ -23,6 +25,7 @@ def test_the_debian_package_pages_a_job_from_wherever_it_is_unpacked(built_progr
     output("cpack", "-G", "DEB", "-B", work / "cpack", cwd=built_program.parent)
     (package,) = (work / "cpack").glob("pagelend_*.deb")
     assert "libssl3" in output("dpkg-deb", "--field", package, "Depends")
+    assert "cannot take over" in output("dpkg-deb", "--info", package, "preinst")
     output("dpkg-deb", "--extract", package, work / "root")
     unit = (work / "root/usr/lib/systemd/system/pagelend.service").read_text()
     assert 'ExecStart="/usr/bin/pagelend" node' in unit
@@ -118,3 +121,31 @@ def test_completion(program, typed, offered):
         echo "${{COMPREPLY[@]}}"
     """
     assert output("bash", "-c", script).split()[: len(offered)] == offered
+
+
+def before_installing(root):
+    """What dpkg and rpm run first, for a system whose files are below `root`."""
+    script = Path(__file__).parents[2] / "packaging/debian/preinst"
+    environment = {**os.environ, "DPKG_ROOT": str(root)}
+    return subprocess.run([script, "upgrade"], env=environment, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "0.6.0"])
+def test_the_package_does_not_replace_a_release_that_runs(work, release):
+    """A shell stands in for that release's job. `make test-upgrade` has a real one."""
+    assert before_installing(work).returncode == 0, "a first installation"
+    program = work / "usr/bin/pagelend"
+    program.parent.mkdir(parents=True)
+    shutil.copy("/bin/sh", program)
+    relay = [program, "-c", "printf page-relay >/proc/$$/comm; echo; read line"]
+    with subprocess.Popen(relay, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
+        job.stdout.readline()
+        program.unlink()
+        program.write_text(f"#!/bin/sh\necho pagelend {release}\n")
+        program.chmod(0o755)
+        done = before_installing(work)
+    if release == "0.6.0":
+        assert (done.returncode, done.stderr) == (0, "")
+    else:
+        assert done.returncode == 1 and "Jobs: 1. Mounts: 0." in done.stderr
+    assert before_installing(work).returncode == 0

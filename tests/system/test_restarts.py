@@ -8,6 +8,7 @@ import random
 import resource
 import shutil
 import signal
+import socket
 import struct
 import subprocess
 import time
@@ -17,6 +18,7 @@ from subprocess import PIPE
 
 import pytest
 from harness import proc
+from heap_job import heap_command, heap_job
 from pager_kit import (
     MIB,
     PROTOCOL_VERSION,
@@ -376,6 +378,29 @@ def test_a_command_that_has_finished_need_not_be_taken_over(cluster, index):
     cluster.restart(0)
     assert job.communicate(timeout=TIMEOUT) == ("", "") and job.returncode == -signal.SIGUSR1
     wait_for(lambda: "cannot take it over" in cluster.log(0), "the refusal to be logged")
+
+
+def test_a_daemon_leaves_the_jobs_of_another_release_to_their_own(make_site, work):
+    """A stand-in for their holder gives the first format. `make test-upgrade` has the real one."""
+    site = make_site(1, restart_wait="5m")
+    with heap_job(site.job(0, heap_command(24))) as job:
+        site.daemons[0].terminate()
+        site.daemons[0].wait(TIMEOUT)
+        (path,) = site.dir.rglob("holder.sock")
+        path.rename(work / "aside")
+        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as holder:
+            holder.settimeout(TIMEOUT)
+            holder.bind(str(path))
+            holder.listen()
+            before = path.stat().st_ino
+            with subprocess.Popen(site.command(0, "node"), stderr=subprocess.PIPE) as daemon:
+                with holder.accept()[0] as connection:
+                    connection.send(struct.pack("=II1000x", 1, 0))
+                assert b"jobs of another release are waiting" in daemon.communicate()[1]
+        assert daemon.returncode == 1 and path.stat().st_ino == before
+        (work / "aside").rename(path)
+        site.start(0)
+        job.check()
 
 
 def test_a_job_outlives_a_daemon_that_dies_of_an_exception(cluster, index):

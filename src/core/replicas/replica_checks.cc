@@ -110,9 +110,9 @@ void Replicas::ask_owner(const SetId& set) {
   const auto found = origins_.find(set);
   if (found == origins_.end() || size(set) == 0) return;
   const auto& [mirror, owner] = found->second;
-  if (!owner || *owner == Peer{}) return;
-  context_.router.send({owner->address}, LeaseLapsed{Mirror{.id = mirror}.name_of(set), mirror,
-                                                     mirrors_.at(mirror).lender});
+  if (owner == Peer{}) return;
+  context_.router.send({owner.address}, LeaseLapsed{Mirror{.id = mirror}.name_of(set), mirror,
+                                                    mirrors_.at(mirror).lender});
 }
 
 // Whoever waits for a rebuilt page comes first.

@@ -34,9 +34,7 @@ void Replicas::end(const Peer& from, const EndMirror& message) {
   tidy_.soon();
   for (const SetId& set : message.sets) {
     const SetId name = Mirror{.id = message.mirror}.name_of(set);
-    if (!held.sets.contains(name) ||
-        origins_.at(name).owner.value_or(Peer{}).address != from.address)
-      continue;
+    if (!held.sets.contains(name) || origins_.at(name).owner.address != from.address) continue;
     orphans_.erase(name);
     ended_.insert(name);
   }
@@ -126,8 +124,8 @@ void Replicas::take(const Peer& from, const ReplicaChanges& message, Bytes paylo
       vacated += page.empty() ? 0 : 1;
       continue;
     }
-    if (!enter(held, message.mirror, {set, index})) return;
-    if (owner != message.owners.end()) origins_.at(set).owner = *owner++;
+    if (owner == message.owners.end() || !enter(held, message.mirror, {set, index})) return;
+    origins_.at(set).owner = *owner++;
     if (Mirror{.id = message.mirror}.folds()) {
       stripes_.add(from, message.rack, {set, index}, page, spare());
     } else if (spare() > 0) {

@@ -71,8 +71,8 @@ class Replicas final : private Memory::Guest {
 
   struct Origin {
     uint64_t mirror = 0;
-    /// Zero for a shared set. A lender of 0.4.0 does not say.
-    std::optional<Peer> owner;
+    /// Zero for a shared set.
+    Peer owner;
   };
 
   /// The runs of some sets, one after another.

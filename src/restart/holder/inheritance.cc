@@ -75,7 +75,11 @@ void Inheritance::receive() {
   std::vector<Fd> files;
   if (!receive_descriptors(socket_.get(), message, files)) return;
   if (message.format != kept::kFormat) {
-    throw std::runtime_error(fmt::format("their records have format {}", message.format));
+    throw std::domain_error(fmt::format(
+        "jobs of another release are waiting on this node, and this one cannot take them over: "
+        "their records have format {}, not {}. Start that release's daemon again within "
+        "restart_wait, and upgrade when they have finished",
+        message.format, kept::kFormat));
   }
   records_.emplace(files.at(0).get());
   frames_.emplace(files.at(1).get());

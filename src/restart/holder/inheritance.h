@@ -13,6 +13,7 @@ namespace pagelend::holder {
 class Inheritance {
  public:
   /// Call it with the node's folders claimed. It waits for the holder, and logs what goes wrong.
+  /// Throws std::domain_error if the jobs are of another release, and leaves them to their holder.
   explicit Inheritance(const std::filesystem::path& run_dir);
   Inheritance(const Inheritance&) = delete;
   Inheritance& operator=(const Inheritance&) = delete;

@@ -1,9 +1,8 @@
 #pragma once
 
-// What a daemon keeps in shared memory, so that the next one can take its jobs over. A daemon
-// reads enough of an older release's records to end its jobs with a message. So kinds keep their
-// numbers, and a change to a job's records needs a new job::kProtocolVersion. Any other, and one to
-// what KeptJob reads, needs a new kFormat. docs/restarts.md describes the format.
+// What a daemon keeps in shared memory, so that the next one can take its jobs over. A release that
+// changes a record or job::kProtocolVersion needs a new kFormat. Its daemon then does not start
+// while jobs of another format wait. docs/restarts.md describes the format.
 
 #include <array>
 #include <cstddef>
@@ -11,7 +10,7 @@
 
 namespace pagelend::kept {
 
-inline constexpr uint32_t kFormat = 1;
+inline constexpr uint32_t kFormat = 2;
 
 /// Names a record. A record that is made later has a higher one, and 0 names none.
 using Id = uint64_t;

@@ -13,7 +13,7 @@ void expect(int kind, size_t bytes) {
 
 // A release that changes one of these misreads the records of the release before it.
 TEST(KeptFormat, ChangesOnlyWithItsNumber) {
-  ASSERT_EQ(kFormat, 1U);
+  ASSERT_EQ(kFormat, 2U);
   EXPECT_EQ(sizeof(Header), 24U);
   expect<Doubt>(1, 8);
   expect<Listener>(2, 4);

@@ -113,13 +113,11 @@ TEST_F(EnvelopeTest, ACoveredPayloadCanBeNeitherReadNorAltered) {
     altered[at] ^= std::byte{1};
     EXPECT_FALSE(b.accepts(altered)) << at;
   }
-  EXPECT_EQ(b.envelope.opens_covered(a.self.boot), std::nullopt);
   const auto opened = b.envelope.open(datagram);
   ASSERT_TRUE(opened);
   EXPECT_EQ(opened->kind, Envelope::Kind::message);
   EXPECT_TRUE(std::ranges::equal(opened->header, std::as_bytes(std::span("a secret"))));
   EXPECT_TRUE(std::ranges::equal(opened->payload, page));
-  EXPECT_EQ(b.envelope.opens_covered(a.self.boot), true);
 }
 
 TEST_F(EnvelopeTest, NodesOneStepApartInAChangeOfKeyUnderstandEachOther) {
