@@ -10,6 +10,7 @@
 #include "agent/attaching/link.h"
 #include "agent/attaching/passage.h"
 #include "agent/attaching/tracing.h"
+#include "agent/base/apart.h"
 #include "agent/base/places.h"
 #include "agent/files/anchors.h"
 #include "agent/filter/filters.h"
@@ -184,12 +185,21 @@ void attach_now() {
 }
 
 Session::Session() {
+  process->session = this;
+  if (may_have_threads() && may_open_files()) process->caller = sys(SYS_gettid);
   if (process->control == nullptr && is_known_to_node && process->obstacle == nullptr)
     attach_child();
   enter_grant(*this);
 }
 
-Session::~Session() { leave_grant(); }
+Session::~Session() {
+  leave_grant();
+  process->caller = 0;
+}
+
+const Session* Session::of_this_thread() {
+  return process->caller == sys(SYS_gettid) ? process->session : nullptr;
+}
 
 bool Session::attach() const {
   if (process->control != nullptr) return !is_orphan();

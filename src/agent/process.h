@@ -43,11 +43,19 @@ struct Crew {
 
 /// See apart.h. It belongs to the Session.
 struct Errand {
+  struct Descriptor {
+    int number;
+    int flags;
+    FileIdentity file;
+  };
+
   alignas(16) std::byte stack[16 * kOsPageBytes];
   void (*work)(const void*);
   const void* argument;
-  int kept;
-  FileIdentity file;
+  Descriptor kept;
+  Descriptor passage;
+  /// What /proc/thread-self is to the caller.
+  std::array<char, 40> caller;
   /// The caller's thread pointer.
   void* storage;
   bool is_done;
@@ -58,10 +66,15 @@ struct Errand {
   std::atomic<uint32_t> runs;
 };
 
+class Session;
+
 /// The agent's state for one address space. It is never paged, and fork leaves the child all zeros.
 struct Process {
   /// Held by one of the program's threads for a whole intercepted call.
   Lock calls;
+  /// That thread's id and Session, if the program may have several.
+  std::atomic<long> caller;
+  const Session* session;
   /// Held while mappings change, and by the agent's thread while it carries out orders. The
   /// program's threads take it only through `between_evictions`.
   Lock layout;
@@ -203,6 +216,8 @@ class Session {
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
+  /// Null if it has none. It may be so too in a program with one thread, or a filter of its own.
+  static const Session* of_this_thread();
 
   /// None of the process's memory is paged. Only a call can change that within a session.
   bool is_granted() const {

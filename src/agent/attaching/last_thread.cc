@@ -6,6 +6,7 @@
 #include <charconv>
 #include <string_view>
 
+#include "agent/base/apart.h"
 #include "agent/evicting/crew.h"
 #include "agent/scouts/scouts.h"
 
@@ -43,9 +44,7 @@ Threads read_threads(long file) {
 long on_thread_exit(int status) {
   // A child that shares its parent's memory has no thread of the agent's.
   if (process != nullptr && process->pid == sys(SYS_getpid)) {
-    const long file = open_status();
-    const long alive = without_crew([file] { return long{read_threads(file).alive}; });
-    sys(SYS_close, file);
+    const long alive = without_crew([] { return long{count_threads()}; });
     if (alive == 2) on_process_exit(status);
     if (alive > 2 && sys(SYS_gettid) == process->pid) process->outlived_first_thread = true;
   }

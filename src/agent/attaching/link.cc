@@ -8,7 +8,7 @@
 
 #include "agent/attaching/environment.h"
 #include "agent/attaching/passage.h"
-#include "agent/base/system.h"
+#include "agent/base/apart.h"
 #include "config/config.h"
 #include "launch/slurm/command.h"
 
@@ -222,9 +222,11 @@ void end_job_of_unpageable(const char* reason, int errors) {
 }
 
 void note(std::string_view text) {
-  const Link link;
-  link.send({.kind = job::Kind::note}, -1, text);
-  link.receive();
+  try_apart([text] {
+    const Link link;
+    link.send({.kind = job::Kind::note}, -1, text);
+    link.receive();
+  });
 }
 
 }  // namespace pagelend::agent

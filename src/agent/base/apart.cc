@@ -1,9 +1,13 @@
 #include "agent/base/apart.h"
 
+#include <fcntl.h>
 #include <sched.h>
+
+#include <optional>
 
 #include "agent/attaching/passage.h"
 #include "agent/attaching/tracing.h"
+#include "agent/evicting/crew.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
@@ -11,49 +15,83 @@
 namespace pagelend::agent {
 namespace {
 
+constexpr int kAttempts = 3;
+
 constinit Found<char, find_libc_variable> has_one_thread("__libc_single_threaded");
 constinit Found<decltype(clone), find_in_libc> libc_clone("clone");
 
-// It gets the number that it has in the program's table. A filter may kill for the call.
-bool borrow(int fd) {
-  if (fd < 0) return true;
-  if (may_have_foreign_filter()) return false;
-  const long self = sys(SYS_pidfd_open, process->pid, 0);
-  const long taken = take_descriptor(self, fd);
-  sys(SYS_close, self);
-  if (taken == fd) return true;
-  const long placed = sys(SYS_dup2, taken, fd);
-  sys(SYS_close, taken);
-  return placed == fd;
+// The agent's own threads have tables of their own. On `hook_stack`, none could be started.
+bool is_on_agents_stack() {
+  const auto* frame = static_cast<const std::byte*>(__builtin_frame_address(0));
+  return reinterpret_cast<const std::byte*>(process) <= frame &&
+         frame < std::end(process->hook_stack);
 }
 
-// The kernel tells of a thread's end before it closes what that has open. The caller may have
-// another table than the first thread.
+// The C library's flag stays set when threads have ended, and in a forked child.
+bool is_callers_table_shared() {
+  return process->control == nullptr ? count_threads() > 1
+                                     : without_crew([] { return long{count_threads()}; }) > 2;
+}
+
+std::array<char, 80> name_in_caller(int fd) {
+  std::array<char, 80> name{};
+  char* number =
+      stpcpy(stpcpy(stpcpy(name.data(), "/proc/"), process->errand.caller.data()), "/fd/");
+  std::to_chars(number, &name.back(), fd);
+  return name;
+}
+
+// A filter may kill for pidfd_getfd, so in most containers the file is opened anew.
+long copy_of(int fd, const FileIdentity& file, int flags) {
+  if (!may_have_foreign_filter()) {
+    const long self = sys(SYS_pidfd_open, process->pid, 0);
+    const long taken = take_descriptor(self, fd);
+    sys(SYS_close, self);
+    // The caller may have another table than the first thread.
+    if (identity_of(static_cast<int>(taken)) == file) return taken;
+    sys(SYS_close, taken);
+  }
+  return sys(SYS_open, name_in_caller(fd).data(), flags | O_NONBLOCK | O_NOCTTY);
+}
+
+// It gets the number that it has in the program's table.
+bool borrow(const Errand::Descriptor& wanted) {
+  const int fd = wanted.number;
+  // Another thread may have closed it.
+  if (wanted.file == FileIdentity{}) return true;
+  const long copy = copy_of(fd, wanted.file, wanted.flags);
+  if (copy != fd) {
+    sys(SYS_dup2, copy, fd);
+    sys(SYS_close, copy);
+  }
+  return identity_of(fd) == wanted.file;
+}
+
+Errand::Descriptor describe(int fd) {
+  return {fd, static_cast<int>(sys(SYS_fcntl, fd, F_GETFL) & (O_ACCMODE | O_PATH)),
+          identity_of(fd)};
+}
+
+// The kernel tells of a thread's end before it closes what that has open.
 int run_errand(void* /*unused*/) {
   Errand& errand = process->errand;
-  errand.is_done = !failed(sys(SYS_close_range, 0, ~0U, 0)) && borrow(errand.kept) &&
-                   identity_of(errand.kept) == errand.file && borrow(passage_to_node());
+  errand.is_done =
+      !failed(sys(SYS_close_range, 0, ~0U, 0)) && borrow(errand.kept) && borrow(errand.passage);
   while (errand.waits != 0) sys(SYS_futex, &errand.waits, FUTEX_WAIT_PRIVATE, 1, nullptr);
   if (errand.is_done) errand.work(errand.argument);
   sys(SYS_close_range, 0, ~0U, 0);
   return 0;
 }
 
-}  // namespace
-
-bool has_other_threads() {
-  return process->control != nullptr &&
-         (has_one_thread.get() == nullptr || *has_one_thread.get() == 0);
-}
-
-void run_apart(const Session& session, void (*work)(const void*), const void* argument, int kept) {
-  if (!has_other_threads() || !may_open_files() || borrows_memory() || libc_clone.get() == nullptr)
-    return work(argument);
+bool send_errand(const Session& session, void (*work)(const void*), const void* argument,
+                 int kept) {
   Errand& errand = process->errand;
   errand.work = work;
   errand.argument = argument;
-  errand.kept = kept;
-  errand.file = identity_of(kept);
+  errand.kept = describe(kept);
+  errand.passage = describe(passage_to_node());
+  errand.caller = {};
+  sys(SYS_readlink, "/proc/thread-self", errand.caller.data(), errand.caller.size() - 1);
   errand.storage = __builtin_thread_pointer();
   errand.is_done = false;
   errand.runs = 1;
@@ -63,7 +101,44 @@ void run_apart(const Session& session, void (*work)(const void*), const void* ar
   errand.waits = 0;
   sys(SYS_futex, &errand.waits, FUTEX_WAKE_PRIVATE, 1);
   while (errand.runs != 0) sys(SYS_futex, &errand.runs, FUTEX_WAIT, 1, nullptr);
-  if (!errand.is_done) work(argument);
+  return errand.is_done;
+}
+
+bool needs_errand() {
+  return process != nullptr && may_have_threads() && may_open_files() && !borrows_memory() &&
+         !is_on_agents_stack();
+}
+
+}  // namespace
+
+bool may_have_threads() { return has_one_thread.get() == nullptr || *has_one_thread.get() == 0; }
+
+bool has_other_threads() { return process->control != nullptr && may_have_threads(); }
+
+int count_threads() {
+  struct stat tasks{};
+  if (failed(sys(SYS_newfstatat, AT_FDCWD, "/proc/self/task", &tasks, 0))) return 0;
+  // A first thread that has ended is still listed, but has no memory.
+  char start = 0;
+  const bool has_first = !failed(sys(SYS_readlink, "/proc/self/exe", &start, 1));
+  return static_cast<int>(tasks.st_nlink) - (has_first ? 2 : 3);
+}
+
+bool try_apart(void (*work)(const void*), const void* argument, int kept) {
+  if (needs_errand()) {
+    std::optional<Session> own;
+    const Session& session =
+        Session::of_this_thread() != nullptr ? *Session::of_this_thread() : own.emplace();
+    if (process->control != nullptr && libc_clone.get() != nullptr) {
+      // Another thread may replace the descriptor meanwhile.
+      for (int attempt = 0; attempt < kAttempts; ++attempt) {
+        if (send_errand(session, work, argument, kept)) return true;
+      }
+    }
+    if (is_callers_table_shared()) return false;
+  }
+  work(argument);
+  return true;
 }
 
 void start_errand() {

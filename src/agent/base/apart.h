@@ -8,15 +8,31 @@
 
 namespace pagelend::agent {
 
-/// Whether the process is attached, and the C library knows of more than one thread.
+/// False if the C library knows that the program has never had a second thread.
+bool may_have_threads();
+/// Whether that is so in an attached process.
 bool has_other_threads();
+/// The living ones, with the agent's. Zero without /proc. It takes no descriptor.
+int count_threads();
 
 /// Runs `work`, on a thread with a table of its own if the program has others. Of the program's
-/// descriptors it may use `kept` and the passage.
-void run_apart(const Session& session, void (*work)(const void*), const void* argument, int kept);
+/// descriptors it may use `kept` and the passage. The caller may have a Session, but must not be
+/// between evictions. False if no such thread can be had.
+bool try_apart(void (*work)(const void*), const void* argument, int kept);
 template <class Work>
-void run_apart(const Session& session, const Work& work, int kept = -1) {
-  run_apart(session, [](const void* same) { (*static_cast<const Work*>(same))(); }, &work, kept);
+bool try_apart(const Work& work, int kept = -1) {
+  return try_apart([](const void* same) { (*static_cast<const Work*>(same))(); }, &work, kept);
+}
+/// The same, but that ends the job.
+template <class Work>
+void run_apart(const Work& work, int kept = -1) {
+  if (!try_apart(work, kept))
+    give_up("it has several threads, and none can be started for the agent's files; see ulimit -u");
+}
+/// For callers that have one.
+template <class Work>
+void run_apart(const Session& /*session*/, const Work& work, int kept = -1) {
+  run_apart(work, kept);
 }
 
 /// For the agent's thread: starts that thread, if one is wanted.

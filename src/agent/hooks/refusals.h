@@ -3,6 +3,7 @@
 // Requests for memory that the kernel refuses for their size.
 
 #include "agent/attaching/link.h"
+#include "agent/base/apart.h"
 #include "agent/hooks/overcommit.h"
 
 namespace pagelend::agent {
@@ -22,10 +23,9 @@ inline long explain_refusal(long result) {
       "the kernel refused memory, and vm.overcommit_memory=2 keeps a job from having more than "
       "the machine has; set it to 0";
   static std::atomic<bool> said;
-  if (result == -ENOMEM && !said && overcommit_policy() == Overcommit::strict &&
-      !said.exchange(true)) {
-    warn("", kReason);
-  }
+  Overcommit policy = Overcommit::heuristic;
+  if (result == -ENOMEM && !said) try_apart([&] { policy = overcommit_policy(); });
+  if (policy == Overcommit::strict && !said.exchange(true)) warn("", kReason);
   return result;
 }
 
