@@ -1,5 +1,7 @@
 # The cache of FUSE passes for the new version
 
+**Fixed:** [an opening never changes its version](openings-keep-their-version.md), so nothing is read again. `test_a_change_to_a_page_that_another_has_mapped` passes. What follows is the state of 0.5.0.
+
 Found by the tester of reads, whose control for another bug failed too.
 
 **Partly fixed.** A job read an unsealed index on FUSE while it was written on the server. `cp` had the old start, the new end and status 0. Release 0.4.0 gives EIO.

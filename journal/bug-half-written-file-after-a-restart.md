@@ -1,5 +1,7 @@
 # After a restart, a job reads a half-written local index
 
+**Fixed:** [an opening never changes its version](openings-keep-their-version.md), so no word from the watch means changed. `test_or_its_reader_has_opened_it_while_no_daemon_ran` and `test_or_on_one_that_is_full_of_different_indexes` pass. What follows is the state of 0.5.0.
+
 **Partly fixed.** Found by the tester of clients, in [the fix for servers](bug-job-reads-a-half-written-file.md).
 
 **How it shows.** A job has read the start of a local index without a seal, and the daemon restarts. A program then rewrites the index in place, with a release that starts alike.

@@ -1,5 +1,7 @@
 # `touch -m` ends the readers of an unsealed local index
 
+**Now a part of** [a wider bug](bug-harmless-change-ends-a-reader.md). What follows is the state of 0.5.0.
+
 `new-mtime-alone-ends-a-reader` was found by the tester of clients, and is open. It breaks J7. 0.4.0 gives EIO after any `touch`.
 
 **How it shows.** A job reads a file that `--index` names. After `touch` it goes on, but after `touch -m` it is ended: the file "has changed".

@@ -1,5 +1,7 @@
 # `touch` ends the readers of a server's unsealed index
 
+**Now a part of** [a wider bug](bug-harmless-change-ends-a-reader.md). What follows is the state of 0.5.0.
+
 **Partly fixed.** It is the price of [giving no half-written file](bug-job-reads-a-half-written-file.md), and a part of KE4. Release 0.4.0 gave those readers EIO.
 
 **Cause.** A client cannot tell `touch` from a writer that has not yet finished. A seal can, so sealed indexes are spared.

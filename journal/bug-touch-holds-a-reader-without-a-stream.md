@@ -1,5 +1,7 @@
 # `touch` holds up a reader that can get no stream
 
+**Gone:** a reader no longer waits to ask whether the file was written. It [is ended](bug-harmless-change-ends-a-reader.md) at once. What follows is the state of 0.5.0.
+
 **Partly fixed.** Found by the tester of [the fix for half-written files](bug-half-written-file-after-a-restart.md), which has caused it.
 
 **How it shows.** A process reads an index without a seal, and cannot connect to its node: it has changed its root, or has no free descriptor. After `touch`, its next read stands still.

@@ -85,6 +85,13 @@ uid_t alone(const Seal::Trust& trust) {
   return trust.user == trust.sealer ? Seal::kSealerAlone : trust.user;
 }
 
+SealHeader header_without_seal(const struct stat& status, const Seal::Trust& trust) {
+  const FileIdentity file = FileIdentity::of(status);
+  require(file.size > 0, "it is empty");
+  require(file.size <= std::min(trust.max_file_bytes, SealLayout::kMaxFileBytes), kTooBig);
+  return {.file = file};
+}
+
 // A job may have a view of its own, in which every mount is nosuid.
 bool has_true_owners(const std::filesystem::path& path, const struct stat& file) {
   struct stat found{};
@@ -122,6 +129,7 @@ Seal::Seal(int file, const Trust& trust, Fd shown)
   is_on_server_ = !is_local_;
   try {
     find(system, status, trust, std::move(shown));
+    require(!trust.fingerprint || trust.fingerprint == header_.fingerprint, kNone);
     if (maker_ == trust.caller && maker_ != 0 && maker_ != trust.sealer) {
       own_name_ = digest_of_group(std::array{
           fingerprint(), fingerprint_of_identity(file, status, file_path_).value_or(random_key())});
@@ -129,9 +137,8 @@ Seal::Seal(int file, const Trust& trust, Fd shown)
     }
     if (reads_its_server(file, system)) compare_samples(file);
   } catch (const std::runtime_error&) {
-    if (!trust.is_named && !lies_in(trust.folders, file_path_)) throw;
-    seal_ = {};
-    take_word(file, system, status, trust);
+    if (!trust.fingerprint && !trust.is_named && !lies_in(trust.folders, file_path_)) throw;
+    trust.fingerprint ? take_fingerprint(status, trust) : take_word(file, system, status, trust);
   }
   if (!anybody_may_read(file_path_, status)) named_only_to_ = trust.user;
 }
@@ -144,11 +151,20 @@ void Seal::compare_samples(int file) {
   if (is_refuted_) own_name_ = random_key();
 }
 
+// Whatever has been found beside the file is used only as far as it has that fingerprint.
+void Seal::take_fingerprint(const struct stat& status, const Trust& trust) {
+  if (struct stat seal{}; fstat(seal_.get(), &seal) != 0 || !S_ISREG(seal.st_mode)) seal_ = {};
+  header_ = header_without_seal(status, trust);
+  header_.fingerprint = trust.fingerprint.value_or(Sha256{});
+  groups_->digests.reset();
+  own_name_ = random_key();
+  maker_ = alone(trust);
+}
+
 void Seal::take_word(int file, const FileSystem& system, const struct stat& status,
                      const Trust& trust) {
-  header_ = {.file = FileIdentity::of(status)};
-  require(file_bytes() > 0, "it is empty");
-  require(file_bytes() <= std::min(trust.max_file_bytes, SealLayout::kMaxFileBytes), kTooBig);
+  seal_ = {};
+  header_ = header_without_seal(status, trust);
   require(!system.is_in_memory(),
           "it is on a file system in memory, where a change can go unnoticed");
   require(!system.is_overlay(), "it is on an overlay, where a change can go unnoticed");
@@ -260,6 +276,14 @@ std::vector<Sha256> Seal::digests_from_content(uint64_t group) const try {
   return {};
 }
 
+std::vector<Sha256> Seal::digests_by_any_means(uint64_t group) const {
+  if (!has_digests() || group >= SealLayout{file_bytes()}.groups()) return {};
+  if (std::vector<Sha256> digests = page_digests(group); !digests.empty()) return digests;
+  if (!groups_->has_warned.exchange(true))
+    spdlog::warn("{:?} has a damaged seal: seal it again", file_path_.native());
+  return digests_from_content(group);
+}
+
 std::vector<Seal::Verdict> Seal::check(std::span<const PageRead> pages) const {
   std::vector<std::pair<uint64_t, Bytes>> plain;
   for (const PageRead& page : pages) plain.emplace_back(page.index, page.frame.bytes());
@@ -284,10 +308,7 @@ std::vector<Seal::Verdict> Seal::check_bytes(
     }
     if (group != index / SealLayout::kGroupPages) {
       group = index / SealLayout::kGroupPages;
-      digests = page_digests(*group);
-      if (digests.empty() && !groups_->has_warned.exchange(true))
-        spdlog::warn("{:?} has a damaged seal: seal it again", file_path_.native());
-      if (digests.empty()) digests = digests_from_content(*group);
+      digests = digests_by_any_means(*group);
     }
     if (digests.empty()) {
       verdicts.push_back(Verdict::unknown);

@@ -43,6 +43,10 @@ class Seal {
     /// Root reads for this user, as in a mount. That user's seal checks the file's pages too, but
     /// could be forged, and so brings none of another file's.
     std::optional<uid_t> caller;
+    /// The user has had the file open since it had a seal with this one. Its pages are checked
+    /// against that, even if the seal no longer counts or is gone. They are then shared with
+    /// nobody.
+    std::optional<Sha256> fingerprint;
   };
 
   /// Looks beside the file, and takes `shown`, which the user has opened, if this process finds no
@@ -103,6 +107,8 @@ class Seal {
   bool is_whole() const;
   /// Empty if there are none, or they are damaged.
   std::vector<Sha256> page_digests(uint64_t group) const;
+  /// The same, but those that the seal no longer gives are made again from the file.
+  std::vector<Sha256> digests_by_any_means(uint64_t group) const;
 
  private:
   struct Groups {
@@ -115,6 +121,7 @@ class Seal {
   void find(const FileSystem& system, const struct stat& status, const Trust& trust, Fd shown);
   void compare_samples(int file);
   void take_word(int file, const FileSystem& system, const struct stat& status, const Trust& trust);
+  void take_fingerprint(const struct stat& status, const Trust& trust);
   void read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes);
   /// Reads them once. Throws std::system_error.
   const std::vector<Sha256>& groups() const;

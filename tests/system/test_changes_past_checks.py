@@ -1,16 +1,13 @@
 """Writes to an index that its reader's checks miss."""
 
-import contextlib
 import mmap
 import os
 
 import pytest
 import test_unchecked_reads as unchecked
-from pager_kit import TIMEOUT, run
+from pager_kit import TIMEOUT
 from reads_kit import CONTENT, overwrite, uncache
 from test_unchecked_reads import PLACE, assert_never_succeeds_with, start
-
-from pagelend.cluster import wait_for
 
 cluster, index = unchecked.cluster, unchecked.index
 
@@ -55,7 +52,6 @@ def test_a_writer_closes_the_index_between_its_pieces(cluster, file, steps):
     assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
 
 
-@pytest.mark.open_bug("half-written-file-after-a-restart", "it took wrong bytes")
 def test_or_its_reader_has_opened_it_while_no_daemon_ran(cluster, file):
     opens = f"os.read(fd := os.open({str(file)!r}, 0), 9), print(flush=True), input()"
     then = f"[{opens}, os.pread(fd, 9, 1 << 20) + os.pread(fd, 9, at)][-1]"
@@ -76,33 +72,11 @@ def test_or_its_reader_has_closed_its_streams(cluster, file):
 
 
 @pytest.mark.parametrize("steps", STEPS[1:])
-def test_but_its_reader_outlasts_touch_and_restarts(cluster, file, steps):
+def test_but_with_a_seal_its_reader_outlasts_touch_and_restarts(cluster, file, steps):
+    cluster.call("seal", file)
     job = start(cluster, file)
     go_through(steps, cluster, file.touch)
     output, errors = job.communicate("\n", TIMEOUT)
-    assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
-
-
-def test_and_an_earlier_unmounting_is_no_write(cluster, work):
-    folder, file = work / "disk", work / "disk/index"
-    folder.mkdir()
-    file.write_bytes(CONTENT)
-    run(["/sbin/mkfs.ext4", "-q", "-d", folder, work / "image", "32M"], check=True)
-    device = run(["/sbin/losetup", "-f", "--show", work / "image"]).stdout.strip()
-    if not device:
-        pytest.skip("this machine has no loop devices")
-    words = [cluster.program, "run", "--index", file]
-    cluster.job = lambda node, command: [*words, *cluster.target(node), "--", *command]
-    with contextlib.ExitStack() as stack:
-        stack.callback(run, ["/sbin/losetup", "-d", device])
-        stack.callback(run, ["umount", "--lazy", folder])
-        run(["mount", device, folder], check=True)
-        start(cluster, file).communicate("\n", TIMEOUT)
-        wait_for(lambda: run(["umount", folder]).returncode == 0, "the unmounting", TIMEOUT)
-        run(["mount", device, folder], check=True)
-        job = start(cluster, file)
-        go_through("kill start chmod", cluster, lambda: file.chmod(0o444))
-        output, errors = job.communicate("\n", TIMEOUT)
     assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
 
 

@@ -55,7 +55,7 @@ def check_one_version(job, file, change):
     assert job.returncode != 0 or output == f"{OLD.hex()}\n", "it has mixed two versions"
 
 
-TOUCH_ENDS_IT = bug("touch-ends-a-servers-readers", "the job was ended: .*has changed")
+TOUCH_ENDS_IT = bug("harmless-change-ends-a-reader", "ended: .*has changed", race=True)
 
 
 @pytest.mark.parametrize("change", ["write", pytest.param("touch", marks=TOUCH_ENDS_IT)])
@@ -65,9 +65,8 @@ def test_a_read_through_the_cache_of_fuse(cluster, mirror, start, work, change):
     check_one_version(job, work / "index", change)
 
 
-@bug("fuse-cache-passes-for-the-new-version", "it has mixed two versions", race=True)
 def test_a_change_to_a_page_that_another_has_mapped(cluster, mirror, start, work):  # noqa: F811
-    """The job has read all of the file, and so may go on with a version that has the same bytes."""
+    """The kernel keeps that page, so the file seems to have all that the job has read."""
     server, outside = mirror()
     seen = name_on_a_server(cluster, lambda: (server, None), work)
     again = "[os.pread(fd, 9, at), print(flush=True), input(), first + os.pread(fd, 9, 0)][-1]"
@@ -84,7 +83,7 @@ def test_a_change_to_a_page_that_another_has_mapped(cluster, mirror, start, work
     assert job.returncode or output == f"{CONTENT[:9].hex() * 2}\n", "it has mixed two versions"
 
 
-@pytest.mark.parametrize("change", ["write", "chmod 600"])
+@pytest.mark.parametrize("change", ["write", pytest.param("chmod 600", marks=TOUCH_ENDS_IT)])
 def test_one_long_copy(cluster, mirror, start, work, monkeypatch, change):  # noqa: F811
     monkeypatch.setenv("DIRECT_IO", "1")
     job = start(name_on_a_server(cluster, mirror, work), SENDS, REST_OF_IT)
@@ -178,10 +177,7 @@ def test_a_writer_is_between_its_pieces_on_a_full_node(node, named):
     unchecked.assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
 
 
-TOO_MANY = pytest.param(600, marks=bug("half-written-file-after-a-restart", "it took wrong bytes"))
-
-
-@pytest.mark.parametrize("later", [1, TOO_MANY])
+@pytest.mark.parametrize("later", [1, 600])
 def test_or_on_one_that_is_full_of_different_indexes(node, named, work, later):
     """The node has descriptors for about 620 of the first 700."""
 
@@ -226,13 +222,12 @@ for _ in range(50):
     assert done.returncode == 0, done.stderr
 
 
-@pytest.mark.parametrize("change", ["touch", "append"])
-def test_open_indexes_leave_another_reader_a_stream(node, named, change):
+def test_open_indexes_leave_another_reader_a_stream(node, named):
     many, other = named
     first = unchecked.start(node, many, FILLS)
-    with open(other, "ab" if change == "append" else "rb", 0) as held:
+    with open(other, "ab", 0) as held:
         job = unchecked.start(node, other)
-        held.write(b"more") if change == "append" else other.touch()
+        held.write(b"more")
         output, errors = job.communicate("\n", TIMEOUT)
     assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
     first.communicate("\n", TIMEOUT)

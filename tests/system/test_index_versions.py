@@ -56,8 +56,18 @@ def shell(command, work):
     subprocess.run(command, shell=True, cwd=work, check=True)
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-@pytest.mark.parametrize("change", HARMLESS)
+# The node may have read the rest ahead.
+UNPROVEN = pytest.mark.open_bug("harmless-change-ends-a-reader", "ended: .*has changed", race=True)
+
+
+@pytest.mark.parametrize(
+    "change, restarts",
+    [
+        *((change, False) for change in HARMLESS[1:]),
+        pytest.param(HARMLESS[0], False, marks=UNPROVEN),
+        pytest.param(HARMLESS[2], True, marks=UNPROVEN),
+    ],
+)
 def test_a_named_indexs_reader_goes_on_if_the_content_stays(cluster, named, work, change, restarts):
     scattered = "for at in range(3, 50000, 7001): os.pread(fd, 1001, at)\n"
     job = reader(cluster, named, scattered)
@@ -65,15 +75,16 @@ def test_a_named_indexs_reader_goes_on_if_the_content_stays(cluster, named, work
     shell(change, work)
     if restarts:
         restart(cluster)
-    assert finish(job) == "True"
+    out, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, out) == (0, "True\n"), errors
 
 
-def test_so_do_many_threads_while_it_is_touched(cluster, named):
+def test_so_do_many_threads_while_its_mode_changes(cluster, named):
     script = """
 from concurrent.futures import ThreadPoolExecutor
 def is_right(at):
     if at % (400 * 3001) == 0:
-        subprocess.run(["touch", path])
+        subprocess.run(["chmod", "644", path])
     return os.pread(fd, 3001, at) == content[at : at + 3001]
 print(all(ThreadPoolExecutor(8).map(is_right, range(0, len(content), 3001))))
 """
@@ -102,12 +113,37 @@ def test_a_write_that_the_node_has_seen_ends_the_job_wherever_it_is(cluster, nam
     assert ended(job) == ""
 
 
-@pytest.mark.parametrize("change", ["touch index", "rm index", "rm index .index.*"])
+GONE = ["rm index", "rm .index.*", "rm index .index.*", "touch index; rm .index.*"]
+
+
+@pytest.mark.parametrize("change", [*HARMLESS, *GONE])
 def test_a_sealed_indexs_reader_outlasts_a_new_status_and_daemon(cluster, index, work, change):
     job = reader(cluster, index)
     shell(change, work)
     restart(cluster)
     assert finish(job) == "True"
+
+
+def test_and_waits_for_that_daemon_if_its_seal_has_gone(cluster, index, work):
+    job = reader(cluster, index)
+    shell(GONE[-1], work)
+    cluster.kill_daemon(0)
+    print(file=job.stdin, flush=True)
+    assert not select.select([job.stdout], [], [], 1)[0], "nothing has checked those bytes"
+    cluster.restart(0)
+    assert finish(job) == "True"
+
+
+@pytest.mark.parametrize("change", ["damage", "write"])
+def test_and_is_still_checked_then(cluster, index, work, change):
+    if change == "damage":
+        damage(cluster, index, 5 * MIB)
+    job = reader(cluster, index)
+    shell("rm .index.*", work)
+    if change == "write":
+        overwrite_behind_old_mtime(index, 5 * MIB)
+    restart(cluster)
+    assert ended(job) == ""
 
 
 def test_a_worker_keeps_the_seal_when_its_parent_closes_the_file(cluster, index):
@@ -158,7 +194,7 @@ print(os.pread(fd, 9, 5 << 20), flush=True)
 
 def test_the_nodes_last_answer_waits_for_room(cluster):
     """Each request is refused, and none of the answers is taken before the stream is full."""
-    want_reads = struct.pack("II32x", 34, 7)
+    want_reads = struct.pack("II32x", 34, 8)
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as node:
         node.connect(str(cluster.dir / "node0/run/jobs.sock"))
         node.send(want_reads)
@@ -171,8 +207,8 @@ def test_the_nodes_last_answer_waits_for_room(cluster):
 
     with stream:
         stream.settimeout(TIMEOUT)
-        stream.sendall((want_reads + struct.pack("4Q", 3, 0, 0, 1)) * 1500)
-        refusals = struct.pack("I20x", 3) * 1500
+        stream.sendall((want_reads + struct.pack("4Q32x", 3, 0, 0, 1)) * 1500)
+        refusals = struct.pack("I52x", 3) * 1500
         assert wait_for(unread, "the stream to fill") < len(refusals)
         assert stream.makefile("rb").read(len(refusals)) == refusals
 

@@ -15,17 +15,17 @@ from test_index_reads import START
 cluster, file, start = unchanged.cluster, unchanged.file, unchanged.start
 mirror = unchecked.mirror
 
-BUG = pytest.mark.open_bug("new-mtime-alone-ends-a-reader", symptom="was ended: .*has changed")
+BUG = pytest.mark.open_bug("harmless-change-ends-a-reader", "ended: .*has changed", race=True)
 EARLIER = {
     "itself": "os.pread(fd, len(content), 0)\n",
     "another": "subprocess.run(['md5sum', path], stdout=subprocess.DEVNULL)\n",
 }
 
 
-@pytest.mark.parametrize("times", ["-am", pytest.param("-m", marks=BUG)])
-def test_a_reader_outlasts_touch(file, start, times):
+@BUG
+def test_a_reader_outlasts_touch(file, start):
     job = start(START + "os.pread(fd, 100, 0)\n" + unchanged.REST, is_named=True)
-    subprocess.run(["touch", "--no-create", times, file], check=True)
+    subprocess.run(["touch", file], check=True)
     unchanged.check_that_it_goes_on(job)
 
 
@@ -46,7 +46,9 @@ def test_content_tells_touch_from_a_write(
         overwrite(file, 5 << 20)
     time.sleep(1.1 * (place == "server"))  # Cached attributes expire.
     out, errors = job.communicate("\n", TIMEOUT)
-    assert (job.returncode, out) == ((0, "True\n") if change == "touch" else (125, "")), errors
+    # FUSE may still have all of the opened content in the kernel's cache.
+    right = [(0, "True\n")] if change == "touch" or place == "server" else []
+    assert (job.returncode, out) in right + [(125, "")] * (change == "write"), errors
 
 
 @pytest.mark.open_bug("look-after-chmod-ends-a-mapper", symptom="was ended: .*has changed")
@@ -55,23 +57,6 @@ def test_a_reader_outlasts_a_new_mode_beside_an_idle_writer(file, start):
     with open(file, "r+b"):
         file.chmod(0o600)
         unchanged.check_that_it_goes_on(job)
-
-
-FULL = pytest.mark.open_bug("touch-holds-a-reader-without-a-stream", symptom="it stands still")
-
-
-@pytest.mark.parametrize("is_full", [False, pytest.param(True, marks=FULL)])
-def test_a_reader_with_no_room_for_a_stream_outlasts_touch(file, start, is_full):
-    limits = "import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (20, 20))\n"
-    limits += is_full * "for number in range(fd + 1, 20): os.dup2(0, number)\n"
-    job = start(START + limits + "os.closerange(20, 1024)\n" + unchanged.REST, is_named=True)
-    file.touch()
-    try:
-        out, errors = job.communicate("\n", 15)  # One without a daemon is promised 10 s.
-    except subprocess.TimeoutExpired:
-        job.kill()
-        raise AssertionError("it stands still") from None
-    assert (job.returncode, out) == (0, "True\n"), errors
 
 
 # The limit leaves numbers for three streams.
@@ -92,7 +77,8 @@ print(right == 8 * [True])
 
 
 def test_more_threads_than_streams_outlast_touch(cluster, file, start):
-    job = start(START + THREADS, is_named=True)
+    cluster.call("seal", file)
+    job = start(START + THREADS)
     file.touch()
     daemon = cluster.daemon(0)
     os.kill(daemon, signal.SIGSTOP)

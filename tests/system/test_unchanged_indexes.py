@@ -74,13 +74,7 @@ def test_a_reader_outlasts_a_new_release_of_a_sealed_index(cluster, file, start,
     check_that_it_goes_on(job)
 
 
-def test_a_scattered_reader_outlasts_touch(file, start):
-    job = start(START + SCATTERED + REST, is_named=True)
-    os.utime(file)
-    check_that_it_goes_on(job)
-
-
-def test_but_not_a_change_to_what_it_has_read_last(cluster, file, start):
+def test_but_not_a_change_to_what_it_has_read_of_a_named_one(cluster, file, start):
     job = start(START + SCATTERED + REST, is_named=True)
     cluster.kill_daemon(0)
     overwrite(file, 19999 * 300)
@@ -90,7 +84,7 @@ def test_but_not_a_change_to_what_it_has_read_last(cluster, file, start):
 
 def test_threads_may_read_into_one_buffer(file, start):
     job = start(START + INTO_ONE_BUFFER + REST, is_named=True)
-    os.utime(file)
+    file.chmod(0o600)
     check_that_it_goes_on(job)
 
 
@@ -126,4 +120,6 @@ def test_a_writer_that_does_not_wait_can_open_an_index(file, start):
     for _ in range(20000):
         file.chmod(0o644)
         os.close(os.open(file, os.O_WRONLY | os.O_NONBLOCK))
-    check_that_it_goes_on(job)
+    # Such an opener could have written through a mapping.
+    out, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, out) in [(0, "True\n"), (125, "")], errors

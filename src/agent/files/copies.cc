@@ -46,7 +46,6 @@ ssize_t copy_part(IndexCopy& index, off_t* position, size_t bytes, bool keeps_pa
     position != nullptr ? * position += sent : sys(SYS_lseek, from, sent, SEEK_CUR);
     return count;
   }
-  index.before_part(start, bytes);
   const ssize_t count = copy(from, position, bytes);
   if (count < 0) return count;
   if (const off_t end = place(); end >= count) index.check_part(end - count, count);

@@ -85,7 +85,8 @@ bool find_index(Opening& opening, bool is_in_open, HandlersWait& waiter) {
                             cached_version(opening.fd) == opening.version;
   if (status != lost && !is_node_full) return status == ok;
   if (status == lost) lane.disconnect();
-  opening.seal = lane.seal_check().tag_beside(opening.fd, opening.version.file);
+  opening.fingerprint = lane.seal_check().fingerprint_beside(opening.fd, opening.version.file);
+  opening.seal = reads::tag_of(opening.fingerprint);
   if (opening.seal == 0 && !is_named_index(opening.fd)) return false;
   if (opening.seal == 0) outlast_tick(opening.version);
   opening.handle = is_node_full ? 0 : kNoHandleYet;
@@ -256,10 +257,6 @@ void IndexCopy::take(Step step) {
     return 0;
   });
   was_interrupted_ |= waiter.holds_up_a_handler();
-}
-
-void IndexCopy::before_part(uint64_t offset, size_t bytes) {
-  take([=](OneRead read) { read.add_to_history(offset, offset + bytes); });
 }
 
 void IndexCopy::check_part(uint64_t offset, size_t bytes) {

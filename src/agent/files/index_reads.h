@@ -41,7 +41,6 @@ class IndexCopy {
   explicit IndexCopy(int fd) : fd_(fd) {}
 
   int fd() const { return fd_; }
-  void before_part(uint64_t offset, size_t bytes);
   void check_part(uint64_t offset, size_t bytes);
   /// A new file in memory with those bytes, for the caller to close, or a negative number.
   int excerpt(uint64_t offset, size_t bytes);

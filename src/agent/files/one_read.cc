@@ -13,9 +13,6 @@ namespace {
 
 using Verdict = SealCheck::Verdict;
 
-/// A file that gets this many new versions during one read is being written.
-constexpr int kMostVersions = 16;
-
 /// A node that refuses streams looks like one whose daemon is away.
 constexpr long kLongestRestartSeconds = 150;
 
@@ -60,15 +57,6 @@ long OneRead::read(std::span<const iovec> parts, size_t bytes, uint64_t offset) 
   return static_cast<long>(next - offset);
 }
 
-// Without a seal, nothing else could tell afterwards what the file had when the copy began.
-void OneRead::add_to_history(uint64_t offset, uint64_t end) {
-  if (opening_.seal != 0) return;
-  end = std::min(end, opening_.version.file.size);
-  if (const HeldOpening held(opening_, lane_, waiter_); held.kept())
-    offset = held.history().end_of_known(offset, end);
-  copy(offset, end, -1);
-}
-
 bool OneRead::copy(uint64_t offset, uint64_t end, int to) {
   if (now_.file.size != opening_.version.file.size) return fail(kChanged) == 0;
   end = std::min(end, now_.file.size);
@@ -93,6 +81,8 @@ void OneRead::check_file(uint64_t offset, uint64_t end) {
     Piece sent{own.first(std::min(end - offset, own.size())), offset, 0, own.size()};
     if (from_file(sent) <= 0) return void(fail(kDamaged));
     if (read_piece(sent) < 0) return;
+    // The file may have had other bytes while the kernel copied it.
+    if (opening_.is_doubted) return void(fail(kChanged));
     if (digest_of(sent.bytes, offset) != sent.digest) return void(fail(kDamaged));
     offset += sent.bytes.size();
   }
@@ -110,49 +100,39 @@ long OneRead::deliver(const Piece& wanted) {
 }
 
 long OneRead::read_piece(const Piece wanted) {
-  bool has_moved = opening_.seal == 0 && !opening_.is_doubted && now_ != opening_.version;
-  for (int versions = 0; versions < kMostVersions; ++versions) {
-    if (has_moved && !follow_change()) return -EBADF;
-    const RepeatedRead range(opening_.version, wanted.offset, wanted.bytes.size());
-    Piece piece = wanted;
-    long count = range.is_frequent() && !opening_.is_direct ? from_file(piece) : 0;
-    if (std::cmp_not_equal(count, wanted.bytes.size()) || !range.matches(piece.digest)) {
-      count = fetch(piece = wanted);
-      if (count > 0 && is_short_) range.was_checked(piece.digest);
-    }
-    has_moved = count == kMoved;
-    if (!has_moved && (count < 0 || remember(piece))) return count;
-  }
-  return fail(kChanged);
+  if (opening_.seal == 0 && !opening_.is_doubted && now_ != opening_.version) judge_change();
+  const RepeatedRead range(opening_.version, wanted.offset, wanted.bytes.size());
+  Piece piece = wanted;
+  long count = range.is_frequent() && !opening_.is_direct ? from_file(piece) : 0;
+  if (std::cmp_equal(count, wanted.bytes.size()) && range.matches(piece.digest)) return count;
+  count = fetch(piece = wanted);
+  if (count > 0 && is_short_) range.was_checked(piece.digest);
+  return count;
 }
 
 // No read gives bytes that the file no longer has. So after a change, the file itself comes first.
 long OneRead::fetch(Piece& piece) {
   const bool is_sealed = opening_.seal != 0;
   const bool has_moved = now_ != opening_.version || opening_.is_doubted;
-  const bool file_is_first = has_moved || opening_.is_cached;
-  const auto still_has_version = [this] {
-    if (may_have_server(opening_.version.device)) waiter_.waits();
-    return fresh_version(opening_.fd) == opening_.version;
-  };
   Piece nodes = piece;
-  Status status = file_is_first ? Status::lost : from_node(nodes);
+  Status status = has_moved || opening_.is_cached ? Status::lost : from_node(nodes);
   if (status == Status::ok) return std::ssize((piece = nodes).bytes);
-  if (status == Status::damaged) return is_sealed || still_has_version() ? fail(kDamaged) : kMoved;
+  if (status == Status::damaged) return fail(kDamaged);
 
   const long count = from_file(piece);
   if (count == 0) return fail(kChanged);
+  if (count < 0 && count != -EIO && count != -ESTALE && count != -ENOENT) return count;
   const Verdict verdict = is_sealed && count > 0 ? check_seal(piece) : Verdict::unknown;
   if (verdict == Verdict::matches) return count;
-  // The node can do without a damaged seal, and may have a page that this disk has damaged.
-  if ((is_sealed || opening_.is_doubted) && file_is_first) status = from_node(nodes);
-  if (status == Status::ok) {
-    const bool differs = count > 0 && digest_of(piece.bytes, piece.offset) != piece.digest;
-    return has_moved && differs ? fail(kChanged) : std::ssize((piece = nodes).bytes);
+  if (count > 0 && !is_sealed && !has_moved) {
+    if (may_have_server(opening_.version.device)) waiter_.waits();
+    if (fresh_version(opening_.fd) == opening_.version) return count;
   }
-  if (status == Status::damaged || verdict == Verdict::differs) return fail(kDamaged);
-  if (count < 0) return count == -EIO ? fail(kDamaged) : count;
-  return still_has_version() ? count : kMoved;
+  // The node can do without a seal's file, and may have a page that this disk has lost or damaged.
+  status = is_sealed && verdict == Verdict::unknown ? from_next_daemon(nodes) : from_node(nodes);
+  if (status != Status::ok) return fail(is_sealed || count < 0 ? kDamaged : kChanged);
+  const bool differs = count > 0 && digest_of(piece.bytes, piece.offset) != piece.digest;
+  return has_moved && differs ? fail(kChanged) : std::ssize((piece = nodes).bytes);
 }
 
 Verdict OneRead::check_seal(const Piece& piece) {
@@ -193,6 +173,17 @@ OneRead::Status OneRead::from_node(Piece& piece) {
   return Status::lost;
 }
 
+OneRead::Status OneRead::from_next_daemon(Piece& piece) {
+  if (opening_.handle == 0) opening_.handle = kNoHandleYet;
+  for (const long end = seconds() + kLongestRestartSeconds;; outlast_tick(opening_.version)) {
+    const Status status = from_node(piece);
+    if (status != Status::lost || opening_.handle == 0 || seconds() > end) return status;
+    waiter_.waits();
+    // This lane may never get a stream, while another has one.
+    lane_.reset();
+  }
+}
+
 // The buffer of a direct read goes on past the file's end.
 long OneRead::from_file(Piece& piece) {
   if (may_have_server(opening_.version.device)) waiter_.may_wait();
@@ -206,134 +197,21 @@ long OneRead::from_file(Piece& piece) {
   return std::ssize(piece.bytes);
 }
 
-bool OneRead::remember(const Piece& piece) {
-  const HeldOpening held(opening_, lane_, waiter_);
-  const std::optional<Opening> kept = held.kept();
-  if (kept && kept->version != opening_.version) {
-    now_ = (opening_ = *kept).version;
-    return false;
-  }
-  if (kept && !held.history().add(piece.offset, piece.offset + piece.bytes.size(), piece.digest))
-    add_blocks(piece, held.history());
-  return true;
-}
-
-// The bytes that the program gets count as they are, since the file may have changed since.
-void OneRead::add_blocks(const Piece& piece, ReadHistory& history) {
-  constexpr uint64_t kBytes = ReadHistory::kBlockBytes;
-  const uint64_t size = opening_.version.file.size;
-  const uint64_t end = piece.offset + piece.bytes.size();
-  for (uint64_t start = piece.offset / kBytes * kBytes; start < end; start += kBytes) {
-    if (!history.lacks_block(start / kBytes, size)) continue;
-    const uint64_t from = std::max(start, piece.offset);
-    const uint64_t to = std::min(start + kBytes, end);
-    const Digest given = digest_of(piece.bytes.subspan(from - piece.offset, to - from), from);
-    const Digest before = digest_of_range(start, from);
-    const Digest after = digest_of_range(to, std::min(start + kBytes, size));
-    history.add_block(start / kBytes, before + given + after);
-  }
-}
-
-bool OneRead::follow_change() {
+// Only the node's watch can excuse a new status. It looks between two looks of ours, and after the
+// tick within which another change could have left that status as it is.
+void OneRead::judge_change() {
   waiter_.waits();
-  const HeldOpening held(opening_, lane_, waiter_);
-  const std::optional<Opening> kept = held.kept();
-  if (!kept) return false;
-  const bool another_thread_has =
-      kept->version != opening_.version || kept->is_doubted != opening_.is_doubted;
-  now_ = (opening_ = *kept).version;
-  if (another_thread_has) return true;
-  const auto close = [this](reads::Handle handle) {
-    if (handle != 0 && lane().is_connected()) lane().client()->close(handle);
-  };
-  std::optional<Version> version = fresh_version(opening_.fd);
-  for (int versions = 0; version && !kept->is_doubted && versions < kMostVersions; ++versions) {
-    const bool has_it_all = adopt(*version, held.history());
-    const std::optional<Version> before = std::exchange(version, fresh_version(opening_.fd));
-    if (version == before && !has_it_all) break;
-    if (version == before || opening_.is_doubted) {
-      now_ = opening_.version;
-      close(held.replace(opening_));
-      return true;
-    }
-    if (opening_.handle != kept->handle) close(opening_.handle);
-    opening_ = *kept;
+  const std::optional<Version> version = fresh_version(opening_.fd);
+  if (version) outlast_tick(*version);
+  reads::Client* client = lane().client();
+  const Status seen = client != nullptr ? client->judge(opening_.handle, &waiter_) : Status::lost;
+  if (seen == Status::lost) lane().disconnect();
+  opening_.is_doubted = seen != Status::ok;
+  if (seen == Status::ok && version && version->is_of_same_file(opening_.version) &&
+      fresh_version(opening_.fd) == version) {
+    now_ = opening_.version = *version;
   }
-  fail(version ? kChanged : kDamaged);
-  return false;
-}
-
-// `touch` has the file open for writing for a moment. A stream may be an earlier daemon's.
-template <class Ask>
-OneRead::Status OneRead::ask_past_touch(bool awaits_daemon, Ask ask) {
-  const long end = seconds() + kLongestRestartSeconds;
-  for (int looks = 0;; outlast_tick(opening_.version)) {
-    const bool had_stream = lane().is_connected();
-    const Status status = ask();
-    if (status == Status::lost) lane().disconnect();
-    const bool asks_again = status == Status::lost
-                                ? had_stream || (awaits_daemon && seconds() <= end)
-                                : status == Status::damaged && ++looks < kMostVersions;
-    if (!asks_again) return status;
-    // This lane may never get a stream, while another has one.
-    if (status == Status::lost && !had_stream) lane_.reset();
-  }
-}
-
-// A sealed file gets here only once its seal has gone. What the node has seen, or a new mtime, can
-// raise doubt. Only the node's watch or the content lets it go on.
-bool OneRead::adopt(const Version& version, const ReadHistory& history) {
-  const Version before = std::exchange(opening_.version, version);
-  if (!version.is_of_same_file(before) || version.file.size != before.file.size ||
-      (opening_.seal != 0 && version.file.mtime_ns != before.file.mtime_ns)) {
-    return false;
-  }
-  const bool has_new_mtime = version.file.mtime_ns != before.file.mtime_ns;
-  const bool needs_verdict = has_new_mtime && !may_have_server(version.device);
-  outlast_tick(version);
-  const Status seen = ask_past_touch(needs_verdict, [&] {
-    reads::Client* client = lane().client();
-    return client != nullptr ? client->judge(opening_.handle, before, &waiter_) : Status::lost;
-  });
-  if (seen == Status::ok) return true;
-  if (seen == Status::lost && needs_verdict) return false;
-  // A server's file may be half written, however long it has been at rest.
-  const bool may_be_half_written =
-      seen == Status::damaged || (may_have_server(version.device) && has_new_mtime);
-  drop_stale_pages(opening_.fd, version.device);
-  if (may_be_half_written && history.end_of_known(0, version.file.size) < version.file.size) {
-    opening_.version = before;
-    return opening_.is_doubted = true;
-  }
-  if (!open_new_version(has_new_mtime)) return false;
-  return history.matches(
-      [this](uint64_t start, uint64_t end) { return digest_of_range(start, end); });
-}
-
-// Only a daemon can tell whether the writer has left, so that waits for one. An old mtime does not
-// clear a writer that is still there: it may have set that back, and its next stores move no time.
-bool OneRead::open_new_version(bool may_be_written) {
-  const Status status = ask_past_touch(
-      may_be_written, [this] { return opening_.open_at_node(lane(), waiter_, false); });
-  if (status == Status::lost) opening_.handle = kNoHandleYet;
-  return status == Status::lost ? !may_be_written : status != Status::damaged;
-}
-
-// The node reads past this machine's cache, and once for the cluster.
-Digest OneRead::digest_of_range(uint64_t start, uint64_t end) {
-  Digest sum = 0;
-  while (start < end) {
-    const size_t bytes = std::min(end - start, kPageBytes);
-    Piece piece{lane().seal_check().room().first(bytes), start, end - start - bytes, kPageBytes};
-    const bool is_read =
-        (!opening_.is_cached && from_node(piece) == Status::ok) || from_file(piece) > 0;
-    // Another thread may have had the lane while it connected.
-    lane().seal_check().room();
-    if (!is_read) return ~sum;
-    sum += piece.digest;
-    start += piece.bytes.size();
-  }
-  return sum;
+  opening_.keep_verdict();
 }
 
 long OneRead::fail(const char* why) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/base/far_memory.h"
 #include "agent/files/low_numbers.h"
 #include "agent/files/named_indexes.h"
 #include "agent/files/opened_files.h"
@@ -19,9 +20,6 @@ struct OpenIndex {
   Opening opening;
   /// A forked child reads by it too, but leaves it open.
   Handle parents_handle;
-  /// See HeldOpening. It is taken before `table`, which guards the members above.
-  Lock holder;
-  ReadHistory history;
 };
 
 constinit Lock table;
@@ -62,12 +60,11 @@ template <class Fits>
 void forget(Fits fits, HandlersWait& waiter, Known then) {
   while (const std::optional<Opening> opening = find(fits)) {
     Handle handle = 0;
-    std::optional<ReadLane> no_lane;
-    if (const HeldOpening held(*opening, no_lane, waiter); held.kept()) {
+    if (const std::scoped_lock lock(table);
+        index_at(opening->place).opening.number == opening->number) {
       known[opening->fd] = then;
       --index_count;
-      held.history().clear();
-      handle = held.replace({});
+      handle = std::exchange(index_at(opening->place), {}).own_handle();
     }
     close_at_node(handle, waiter);
   }
@@ -78,26 +75,26 @@ void forget(Fits fits, HandlersWait& waiter, Known then) {
 constinit std::array<std::atomic<Known>, 65536> known{};
 
 // The node looks at the file between two looks of ours, so it has found the same one. It may be
-// able to open a seal that this process cannot.
+// able to open a seal that this process cannot. A fingerprint names the content, under any status.
 Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter, bool is_in_open) {
-  const auto has_version = [this] { return is_still_named(fd) && cached_version(fd) == version; };
+  const bool was_sealed = seal != 0;
+  const auto has_version = [this, was_sealed] {
+    return was_sealed || (is_still_named(fd) && cached_version(fd) == version);
+  };
   handle = 0;
   std::optional<NumbersBorrowed> borrowed;
   if (!is_in_open) borrowed.emplace();
   const auto shown = static_cast<int>(open_seal(fd, lane.seal_check().room_for_path()));
-  const bool is_named = (number != 0 && seal == 0) || is_named_index(fd);
+  const bool is_named = number != 0 || is_named_index(fd);
   const bool is_worth_it = (shown >= 0 || shown == -EACCES || is_named) && has_version();
   reads::Client* client = is_worth_it ? lane.client() : nullptr;
-  if (client != nullptr) client->show(fd, shown, is_named);
+  if (client != nullptr) client->show(fd, shown, is_named, fingerprint);
   if (shown >= 0) sys(SYS_close, shown);
   borrowed.reset();
   if (client == nullptr) return is_worth_it ? Status::lost : Status::refused;
   const Status status = client->opened(handle, version.file.size, &waiter);
   if (status != Status::ok) return client->met_writer() ? Status::damaged : status;
-  if (seal == 0) {
-    seal = client->knows_all_verbs() ? client->seal_tag()
-                                     : lane.seal_check().tag_beside(fd, version.file);
-  }
+  if (number == 0) seal = reads::tag_of(fingerprint = client->fingerprint());
   if (has_version()) return status;
   client->close(std::exchange(handle, 0));
   return Status::refused;
@@ -116,18 +113,22 @@ Status Opening::open_again(ReadLane& lane, HandlersWait& waiter) {
   return status;
 }
 
+void Opening::keep_verdict() const {
+  const std::scoped_lock lock(table);
+  Opening& kept = index_at(place).opening;
+  if (kept.number != number) return;
+  kept.version = version;
+  kept.is_doubted = is_doubted;
+}
+
 bool has_own_streams() {
   if (borrows_memory()) return false;
   if (process->has_own_read_lanes) return true;
   const Session one_at_a_time;
   if (process->has_own_read_lanes) return true;
   table.unlock();
-  for (size_t place = 0; place < places; ++place) {
-    OpenIndex& index = index_at(place);
-    index.parents_handle = index.opening.handle;
-    index.history.inherit();
-    index.holder.unlock();
-  }
+  for (size_t place = 0; place < places; ++place)
+    index_at(place).parents_handle = index_at(place).opening.handle;
   ReadLane::forget_parents();
   return process->has_own_read_lanes = true;
 }
@@ -166,32 +167,6 @@ void close_at_node(Handle handle, HandlersWait& waiter) {
     if (lane.is_connected()) lane.client()->close(handle);
   }
   if (index_count == 0) ReadLane::disconnect_idle();
-}
-
-HeldOpening::HeldOpening(const Opening& opening, std::optional<ReadLane>& lane,
-                         HandlersWait& waiter)
-    : place_(opening.place), number_(opening.number) {
-  if (index_at(place_).holder.try_lock()) return;
-  lane.reset();
-  waiter.waits();
-  index_at(place_).holder.lock();
-}
-
-HeldOpening::~HeldOpening() { index_at(place_).holder.unlock(); }
-
-std::optional<Opening> HeldOpening::kept() const {
-  const std::scoped_lock lock(table);
-  const Opening& opening = index_at(place_).opening;
-  return opening.number == number_ ? std::optional(opening) : std::nullopt;
-}
-
-ReadHistory& HeldOpening::history() const { return index_at(place_).history; }
-
-Handle HeldOpening::replace(const Opening& opening) const {
-  const std::scoped_lock lock(table);
-  const Handle before = index_at(place_).own_handle();
-  index_at(place_).opening = opening;
-  return before == opening.handle ? 0 : before;
 }
 
 }  // namespace pagelend::agent

@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "agent/files/handlers_wait.h"
-#include "agent/files/read_history.h"
 #include "agent/files/read_lanes.h"
 #include "seal/version.h"
 
@@ -22,15 +21,17 @@ struct Opening {
   int fd;
   /// The `tag_of` its seal, or zero.
   uint32_t seal;
-  /// It has all the bytes that the program has got.
+  /// Of that seal. By it a later daemon can check the file, whatever has become of the seal.
+  Sha256 fingerprint;
+  /// The latest status under which the file is known to have the content that was opened.
   Version version;
   /// The node may have forgotten it. Zero if the node does not serve the file.
   reads::Handle handle;
   bool is_direct;
   /// No lender is as quick as this machine's own page cache, which has it.
   bool is_cached;
-  /// It has no seal and may have been written. So it gives only what both the file and the node's
-  /// copy of `version` have.
+  /// It has no seal, and nothing shows that its new status is harmless. So it gives only what both
+  /// the file and the node's copy of the opened content have.
   bool is_doubted;
   /// Where it is kept, and a number that no other has had. That is zero until it is kept.
   uint16_t place;
@@ -41,6 +42,8 @@ struct Opening {
   reads::Client::Status open_at_node(ReadLane& lane, HandlersWait& waiter, bool is_in_open);
   /// Several threads may find that the node has forgotten the handle. The first one's counts.
   reads::Client::Status open_again(ReadLane& lane, HandlersWait& waiter);
+  /// Gives later reads its `version` and `is_doubted`.
+  void keep_verdict() const;
 };
 
 /// False in a child of vfork. A forked child first drops its parent's streams and locks.
@@ -53,25 +56,5 @@ void forget_opening(int fd, HandlersWait& waiter);
 /// Their descriptors are then plain ones.
 void forget_openings_of(const Version& file, HandlersWait& waiter);
 void close_at_node(reads::Handle handle, HandlersWait& waiter);
-
-/// While it lasts, no other thread uses the history of an opening, changes its version or forgets
-/// it. Whoever has it may wait for a lane, so this thread gives up its own if it has to wait.
-class HeldOpening {
- public:
-  HeldOpening(const Opening& opening, std::optional<ReadLane>& lane, HandlersWait& waiter);
-  HeldOpening(const HeldOpening&) = delete;
-  HeldOpening& operator=(const HeldOpening&) = delete;
-  ~HeldOpening();
-
-  /// As it is now, unless it has been forgotten. The other members need one.
-  std::optional<Opening> kept() const;
-  ReadHistory& history() const;
-  /// Gives the handle that is now to be closed, or zero.
-  reads::Handle replace(const Opening& opening) const;
-
- private:
-  uint16_t place_;
-  uint32_t number_;
-};
 
 }  // namespace pagelend::agent

@@ -99,11 +99,6 @@ std::optional<Version> fresh_version(int fd) {
   return Version::of(status);
 }
 
-void drop_stale_pages(int fd, dev_t device) {
-  if (may_have_server(device) && may_work_by_name(fd, minor(device)))
-    sys(SYS_fadvise64, fd, 0, 0, POSIX_FADV_DONTNEED);
-}
-
 // A status that is out of date costs only the paging of the file.
 void note_opened(int fd) {
   struct stat status{};

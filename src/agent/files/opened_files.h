@@ -19,8 +19,6 @@ inline bool may_have_server(dev_t device) { return (device & 0xfff00U) == 0; }
 std::optional<Version> cached_version(int fd);
 /// As `present_version`.
 std::optional<Version> fresh_version(int fd);
-/// For a file that has a new version. FUSE may keep the old one's pages in the kernel's cache.
-void drop_stale_pages(int fd, dev_t device);
 
 void note_opened(int fd);
 void forget_opened(int fd);

@@ -3,7 +3,7 @@
 #include <sys/mman.h>
 
 #include "agent/base/clock.h"
-#include "agent/files/read_history.h"
+#include "agent/base/far_memory.h"
 
 namespace pagelend::agent {
 namespace {

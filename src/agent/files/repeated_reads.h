@@ -6,7 +6,7 @@
 
 #include <atomic>
 
-#include "agent/files/read_history.h"
+#include "agent/files/digest.h"
 #include "seal/version.h"
 
 namespace pagelend::agent {

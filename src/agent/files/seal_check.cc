@@ -33,13 +33,13 @@ long SealCheck::open_with_header(int fd, SealHeader& header) {
   return -EINVAL;
 }
 
-uint32_t SealCheck::tag_beside(int fd, const pagelend::FileIdentity& file) {
+Sha256 SealCheck::fingerprint_beside(int fd, const pagelend::FileIdentity& file) {
   const NumbersBorrowed borrowed;
   SealHeader header;
   const long seal = open_with_header(fd, header);
-  if (failed(seal)) return 0;
+  if (failed(seal)) return {};
   sys(SYS_close, seal);
-  return header.file == file ? reads::tag_of(header.fingerprint.data()) : 0;
+  return header.file == file ? header.fingerprint : Sha256{};
 }
 
 SealCheck::Verdict SealCheck::read_group(int fd, const pagelend::FileIdentity& file, uint32_t tag,
@@ -55,7 +55,7 @@ SealCheck::Verdict SealCheck::read_group(int fd, const pagelend::FileIdentity& f
       read_all(seal, layout.offset_of_page_digest(group * SealLayout::kGroupPages), digests) &&
       read_all(seal, sizeof header + group * sizeof of_group, std::span(&of_group, 1));
   sys(SYS_close, seal);
-  if (reads::tag_of(header.fingerprint.data()) != tag) {
+  if (reads::tag_of(header.fingerprint) != tag) {
     const bool is_sealed_anew = header.file.inode == file.inode && header.file != file;
     return is_sealed_anew ? Verdict::differs : Verdict::unknown;
   }

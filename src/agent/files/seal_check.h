@@ -32,8 +32,8 @@ class SealCheck {
     reads::Client::Status status = reads::Client::Status::ok;
   };
 
-  /// The tag of a seal of that version, or zero. It stands in for the word of a silent node.
-  uint32_t tag_beside(int fd, const pagelend::FileIdentity& file);
+  /// That of a seal of that version, or zeros. It stands in for the word of a silent node.
+  Sha256 fingerprint_beside(int fd, const pagelend::FileIdentity& file);
   /// `bytes` are what a read at `offset` has given. It puts right what was only read wrongly.
   Verdict check(int fd, const pagelend::FileIdentity& file, uint32_t tag,
                 std::span<std::byte> bytes, uint64_t offset, Node& node);

@@ -73,6 +73,7 @@ void Indexes::open(Request request, Opened done) {
   const bool may_overdraw = request.may_overdraw;
   Seal::Trust trust = seals_.trust_of(user);
   trust.is_named = request.is_named;
+  trust.fingerprint = request.fingerprint;
   if (user == 0) trust.caller = request.caller;
   const auto files = blocking_.keep(user, Index::Files{});
   const auto shown = std::make_shared<Request>(std::move(request));

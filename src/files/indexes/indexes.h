@@ -33,6 +33,8 @@ class Indexes {
     std::optional<Reader> reader;
     /// A local file is given even without room, to one who then lets it go at once.
     bool may_overdraw = false;
+    /// As in Seal::Trust.
+    std::optional<Sha256> fingerprint;
   };
   /// It is an index all the same.
   static constexpr const char* kNoRoom = "the user has too many files open on this node";

@@ -53,7 +53,7 @@ OpenFile::AtNode OpenFile::handle_after(reads::Handle forgotten, const Content::
     const Time began = Time::clock::now();
     const Status status = client.opened(opened.handle, content_->version().file.size);
     was_unanswered_ |= status == Status::lost && Time::clock::now() - began > 1s;
-    opened.is_sealed = status == Status::ok && is_sealed && client.seal_tag() != 0;
+    opened.is_sealed = status == Status::ok && is_sealed && client.fingerprint() != Sha256{};
     return status;
   };
   const Status status = node_.use(open);

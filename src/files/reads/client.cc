@@ -96,9 +96,11 @@ Status Client::skip_unread(Waiter* waiter) {
   return Status::ok;
 }
 
-void Client::show(int file, int seal, bool is_named) {
+void Client::show(int file, int seal, bool is_named, const Sha256& fingerprint) {
   if (seal >= 0) send({Request::Verb::seal}, seal);
-  send({is_named ? Request::Verb::open_named : Request::Verb::open}, file);
+  send({.verb = is_named ? Request::Verb::open_named : Request::Verb::open,
+        .fingerprint = fingerprint},
+       file);
 }
 
 void Client::show_for(uint32_t user, int file, int seal) {
@@ -106,10 +108,9 @@ void Client::show_for(uint32_t user, int file, int seal) {
   send({.verb = Request::Verb::open_for, .bytes = user}, file);
 }
 
-Status Client::judge(Handle handle, const Version& known, Waiter* waiter) {
+Status Client::judge(Handle handle, Waiter* waiter) {
   if (!knows_all_verbs_) return Status::refused;
-  send({Request::Verb::judge, handle, name_for_judging(known),
-        static_cast<uint64_t>(known.file.ctime_ns)});
+  send({Request::Verb::judge, handle});
   Answer answer;
   return skip_unread(waiter) == Status::ok ? receive(answer, waiter) : Status::lost;
 }
@@ -136,7 +137,7 @@ Status Client::opened(Handle& handle, uint64_t file_bytes, Waiter* waiter) {
     return Status::refused;
   }
   handle = answer.handle;
-  seal_tag_ = answer.bytes;
+  fingerprint_ = answer.fingerprint;
   return Status::ok;
 }
 

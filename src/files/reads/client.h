@@ -45,17 +45,17 @@ class Client {
   void revoke() { __atomic_store_n(&socket_, -1, __ATOMIC_SEQ_CST); }
 
   /// `seal` may be negative. `opened` follows.
-  void show(int file, int seal, bool is_named);
+  void show(int file, int seal, bool is_named, const Sha256& fingerprint = {});
   void show_for(uint32_t user, int file, int seal);
   /// An index of any other size than `file_bytes` counts as refused.
   Status opened(Handle& handle, uint64_t file_bytes, Waiter* waiter = nullptr);
   /// Of the index that was opened last.
-  uint32_t seal_tag() const { return seal_tag_; }
+  const Sha256& fingerprint() const { return fingerprint_; }
   /// Whether the last file that was shown has been refused for that.
   bool met_writer() const { return refusal_ == Answer::kHasWriter; }
   bool met_limit() const { return refusal_ == Answer::kNoRoom; }
   /// As Request::Verb::judge.
-  Status judge(Handle handle, const Version& known, Waiter* waiter = nullptr);
+  Status judge(Handle handle, Waiter* waiter = nullptr);
   /// Fills `buffer`, as Request::Verb::digests. It is `damaged` if there are none.
   Status digests(Handle handle, uint64_t group, std::span<std::byte> buffer, Waiter* waiter);
   void close(Handle handle) { send({Request::Verb::close, handle}); }
@@ -82,7 +82,7 @@ class Client {
   uint64_t inode_ = 0;
   bool knows_all_verbs_ = false;
   uint32_t refusal_ = 0;
-  uint32_t seal_tag_ = 0;
+  Sha256 fingerprint_{};
   Handle handle_ = 0;
   uint64_t first_ = 0;
   uint64_t next_ = 0;

@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "seal/version.h"
+#include "wire/crypto.h"
 
 namespace pagelend::reads {
 
@@ -19,17 +20,11 @@ inline constexpr uint64_t kKnowsAllVerbs = 1;
 /// An open index. It serves all of its user's streams, until the one that opened it ends.
 using Handle = uint64_t;
 
-/// Stands for a seal's fingerprint, which has at least four bytes. It is never zero.
-inline uint32_t tag_of(const void* fingerprint) {
+/// Stands for a seal's fingerprint. Only one of zeros, which means no seal, has the tag zero.
+inline uint32_t tag_of(const Sha256& fingerprint) {
   uint32_t start = 0;
-  __builtin_memcpy(&start, fingerprint, sizeof start);
-  return start | 1U;
-}
-
-/// Stands for a file and its mtime.
-inline uint64_t name_for_judging(const Version& version) {
-  constexpr uint64_t kOdd = 0x9e3779b97f4a7c15U;
-  return (version.device * kOdd + version.file.inode) * kOdd + version.file.mtime_ns;
+  __builtin_memcpy(&start, fingerprint.data(), sizeof start);
+  return fingerprint == Sha256{} ? 0 : start | 1U;
 }
 
 /// It is the text of a job::Message.
@@ -49,8 +44,7 @@ struct Request {
     /// node may keep the descriptor, and set O_DIRECT on it.
     open_for,
     /// What has become of a file without a seal? Answered by `opened` if the node has seen that
-    /// nobody has written it, by `damaged` if somebody has, and otherwise by `refused`. In case
-    /// the handle has gone, `offset` is the reader's `name_for_judging`, and `bytes` its ctime.
+    /// nobody has written it, by `damaged` if somebody has, and otherwise by `refused`.
     judge,
     /// Asks for those of the seal's group `offset`, once no answer is unread. Answered by one
     /// `data`, which is empty if the seal cannot give them, or by `refused`.
@@ -61,14 +55,15 @@ struct Request {
   Handle handle = 0;
   uint64_t offset = 0;
   uint64_t bytes = 0;
+  /// For opening a file again that had a seal: see Seal::Trust::fingerprint. Otherwise zeros.
+  Sha256 fingerprint{};
 };
 
 struct Answer {
   enum class Kind : uint32_t {  // NOLINT(performance-enum-size): it leaves no padding.
     /// The node is alive, and the request is not forgotten.
     waiting,
-    /// `bytes` is the `tag_of` its seal, or zero without one. A handle of zero leaves it to the
-    /// reader.
+    /// `fingerprint` is its seal's, or zeros without one. A handle of zero leaves it to the reader.
     opened,
     /// `bytes` follow.
     data,
@@ -86,6 +81,7 @@ struct Answer {
   uint32_t bytes = 0;
   Handle handle = 0;
   uint64_t offset = 0;
+  Sha256 fingerprint{};
 };
 
 }  // namespace pagelend::reads

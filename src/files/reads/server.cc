@@ -36,7 +36,6 @@ struct Server::Opening {
   uid_t user;
   pager::DescriptorBudget::Ticket ticket;
   std::shared_ptr<pager::Index> index;
-  std::shared_ptr<void> mark;
   /// Null until the first read.
   std::unique_ptr<StagedPages> pages;
 };
@@ -121,14 +120,13 @@ bool Server::Stream::send_pages(uint64_t& sent_bytes) {
 
 Server::Server(EventLoop& loop, Memory& memory, pager::Indexes& indexes,
                pager::BlockingPool& blocking, pager::DescriptorBudget& descriptors,
-               uint64_t& sent_bytes, const kept::Estate* earlier)
+               uint64_t& sent_bytes, const kept::Estate* /*earlier*/)
     : loop_(loop),
       memory_(memory),
       indexes_(indexes),
       blocking_(blocking),
       descriptors_(descriptors),
       sent_bytes_(sent_bytes),
-      marks_(earlier),
       pages_arrived_(loop.timers(),
                      [this] {
                        for (const auto& stream : streams_) {
@@ -194,10 +192,7 @@ bool Server::take_request(Stream& stream) {
       stream.reading = is_users ? found->second : nullptr;
       start_read(stream, whole.request);
     } else if (!is_users) {
-      const bool is_written =
-          verb == Verb::judge && marks_.was_written(stream.user, whole.request.offset,
-                                                    static_cast<int64_t>(whole.request.bytes));
-      if (verb != Verb::close) stream.finish(Answer{is_written ? Kind::damaged : Kind::refused});
+      if (verb != Verb::close) stream.finish(Answer{Kind::refused});
     } else if (verb == Verb::judge) {
       judge(stream, *found->second);
     } else if (verb == Verb::digests) {
@@ -223,18 +218,15 @@ void Server::open(Stream& stream, Fd file, const Request& request) {
     auto ticket = descriptors_.take_for_file(stream.user, 1, is_needed ? index->bytes() : 0);
     if (!ticket && is_needed) return stream.finish(no_room);
     const Seal& seal = index->seal();
-    const bool needs_mark = is_agents && seal.is_local() && !seal.has_digests();
-    const auto mark =
-        needs_mark ? marks_.add(stream.user, seal.content_fd(), seal.version()) : nullptr;
     Handle handle = 0;
     if (ticket) {
       // A handle of an earlier daemon must not name another file here.
       must(getrandom(&handle, sizeof handle, 0), "getrandom");
       openings_[handle] =
-          std::make_shared<Opening>(Opening{&stream, stream.user, std::move(ticket), index, mark});
+          std::make_shared<Opening>(Opening{&stream, stream.user, std::move(ticket), index});
     }
-    const uint32_t tag = seal.has_digests() ? tag_of(seal.sealed_fingerprint().data()) : 0;
-    stream.finish(Answer{Kind::opened, tag, handle, index->bytes()});
+    stream.finish(Answer{Kind::opened, 0, handle, index->bytes(),
+                         seal.has_digests() ? seal.sealed_fingerprint() : Sha256{}});
   };
   const std::shared_ptr<Fd> seal = std::exchange(stream.seal, nullptr);
   stream.wait();
@@ -244,8 +236,9 @@ void Server::open(Stream& stream, Fd file, const Request& request) {
     shown.caller = static_cast<uid_t>(request.bytes);
   } else {
     shown.reader = stream.reader;
-    // It gets no handle then, but it does get its mark.
+    // It gets no handle then, but it does get the node's verdict on the file.
     shown.may_overdraw = true;
+    if (tag_of(request.fingerprint) != 0) shown.fingerprint = request.fingerprint;
   }
   indexes_.open(std::move(shown), stream.lifetime.guard(opened));
 }
@@ -272,7 +265,8 @@ void Server::send_digests(Stream& stream, const Opening& opening, uint64_t group
   };
   stream.wait();
   indexes_.consult(
-      *opening.index, stream.user, [group](const Seal& seal) { return seal.page_digests(group); },
+      *opening.index, stream.user,
+      [group](const Seal& seal) { return seal.digests_by_any_means(group); },
       stream.lifetime.guard(answer));
 }
 

@@ -4,12 +4,11 @@
 #include "files/indexes/indexes.h"
 #include "files/reads/passes.h"
 #include "files/reads/staged_pages.h"
-#include "files/reads/write_marks.h"
 
 namespace pagelend::reads {
 
-/// Answers `read` calls on indexes, for agents and for `pagelend mount`. The next daemon gets only
-/// its WriteMarks: a reader whose stream has ended opens its file again.
+/// Answers `read` calls on indexes, for agents and for `pagelend mount`. The next daemon gets
+/// nothing of it: a reader whose stream has ended opens its file again.
 class Server {
  public:
   Server(EventLoop& loop, Memory& memory, pager::Indexes& indexes, pager::BlockingPool& blocking,
@@ -48,7 +47,6 @@ class Server {
   pager::BlockingPool& blocking_;
   pager::DescriptorBudget& descriptors_;
   uint64_t& sent_bytes_;
-  WriteMarks marks_;
   Passes passes_;
   size_t staged_ = 0;
   uint64_t ticks_ = 0;
