@@ -217,7 +217,7 @@ def test_the_first_user_keeps_the_space_of_volumes_until_root_deletes_one(
     delete = [cluster.program, "volume", "delete", *cluster.target(0), "first"]
     wait_for(lambda: run(delete).returncode == 0, "its client to have gone", TIMEOUT)
     with connect(later) as client:
-        client.pwrite(b"y" * 8 * MIB, 0, nbd.CMD_FLAG_FUA)
+        wait_for(lambda: fill(client) >= 8, "the node to see that there is room", TIMEOUT)
 
 
 HOLDS = """
