@@ -1,5 +1,7 @@
 # Reads pass the seal
 
+**Fixed** for reads by `syscall`, io_uring, AIO and an executable's own instructions: [the index is checked whole](raw-reads-are-checked-whole.md). Tests: `test_raw_reads.py`.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KW4, partly fixed.** In 0.4.0 many reads of a sealed index went to the file itself, unchecked. A [cached file](one-version-for-each-opening.md) is now checked, and so are `sendfile`, `splice` and `copy_file_range`:
@@ -12,6 +14,6 @@ An index on a server was also read unchecked once its user had all the descripto
 
 **Cost.** That takes 14 MB of addresses, and each read searches the table. A copy of an index is read and hashed, even where a server or a reflink made it.
 
-**What remains.** Asynchronous and raw reads. A look at the seal at exit would not see damage, which moves no time. Wrong bytes of a copy have reached its target when the job is ended.
+**What remains.** A file that a program opens by its own `syscall` instruction, as Go's do, and a library's own instruction for a read. A disk that goes bad after the whole check. Wrong bytes of a copy have reached its target when the job is ended.
 
-**Test.** `test_a_copy_of_an_index_is_checked`, `test_so_is_one_on_a_server` and `test_the_last_of_many_open_indexes_is_checked`. Expected to fail: `test_a_damaged_index_is_read_by_a_raw_call`.
+**Test.** `test_a_copy_of_an_index_is_checked`, `test_so_is_one_on_a_server` and `test_the_last_of_many_open_indexes_is_checked`.

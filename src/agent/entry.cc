@@ -19,8 +19,10 @@
 #include "agent/attaching/tracing.h"
 #include "agent/base/libraries.h"
 #include "agent/files/files.h"
+#include "agent/files/index_reads.h"
 #include "agent/files/named_indexes.h"
 #include "agent/files/opens.h"
+#include "agent/files/raw_reads.h"
 #include "agent/files/read_lanes.h"
 #include "agent/files/reads.h"
 #include "agent/filter/filter_code.h"
@@ -107,6 +109,22 @@ long pass(long (*hook)(Args...), const long* values, std::index_sequence<kIndex.
   return hook((Args)values[kIndex]...);
 }
 
+/// Gives what the kernel would, or nothing if the descriptor is no index's.
+std::optional<long> read_by_number(long number, int fd, long data, long count, long offset,
+                                   long flags) {
+  const iovec whole{reinterpret_cast<void*>(data), static_cast<size_t>(count)};
+  const std::span<const iovec> parts =
+      number == SYS_read || number == SYS_pread64
+          ? std::span(&whole, 1)
+          : std::span(reinterpret_cast<const iovec*>(data), static_cast<unsigned>(count));
+  const bool is_at_position =
+      number == SYS_read || number == SYS_readv || (number == SYS_preadv2 && offset == -1);
+  const auto got = read_index(
+      fd, parts, is_at_position ? std::nullopt : std::optional(offset),
+      {.flags = number == SYS_preadv2 ? static_cast<int>(flags) : 0, .may_cancel = false});
+  return got == -1 ? -errno : got;
+}
+
 long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
   const long values[] = {a, b, c, d, e, f};
   const auto to = [&]<class... Args>(long (*hook)(Args...)) {
@@ -129,6 +147,13 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_munlockall: return on_munlockall();
     case SYS_io_uring_setup: return to(on_io_uring_setup);
     case SYS_io_uring_register: return to(on_io_uring_register);
+    case SYS_io_setup: expect_raw_reads(); break;
+    case SYS_read: case SYS_pread64: case SYS_readv: case SYS_preadv: case SYS_preadv2:
+      if (const auto got = read_by_number(number, static_cast<int>(a), b, c, d, f)) return *got;
+      break;
+    case SYS_sendfile: case SYS_splice: case SYS_copy_file_range:
+      if (is_index(static_cast<int>(number == SYS_sendfile ? b : a))) expect_raw_reads();
+      break;
     case SYS_pidfd_getfd: return to(on_pidfd_getfd);
     case SYS_futex: return to(on_futex);
     case SYS_set_tid_address: return to(on_set_tid_address);
@@ -266,6 +291,7 @@ void enter_job(int count, char** arguments, char** environment) {
   const Redirect exits[] = {{"_exit", reinterpret_cast<void*>(on_process_exit)}};
   if (!has_tracer() || !meets_breakpoint(exits)) redirect_libc(exits);
   follow_loader();
+  if (has_raw_reads_in_code) expect_raw_reads();
 }
 
 }  // namespace

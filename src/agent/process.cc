@@ -126,6 +126,7 @@ constinit Process* process = nullptr;
 constinit bool makes_raw_calls = false;
 constinit bool makes_raw_protections = false;
 constinit bool makes_raw_remaps = false;
+constinit bool has_raw_reads_in_code = false;
 
 Range own_data() {
   return {round_down(reinterpret_cast<uintptr_t>(__bss_start), kOsPageBytes),
@@ -158,6 +159,8 @@ bool attach_program() {
   makes_raw_calls = raw_calls.changes_memory;
   makes_raw_protections = raw_calls.calls_mprotect;
   makes_raw_remaps = raw_calls.calls_mremap;
+  has_raw_reads_in_code =
+      raw_calls.reads || (!raw_calls.ring_sites[0].empty() && !restricts_rings());
   for (const Range site : raw_calls.ring_sites) {
     if (!site.empty() && restricts_rings()) divert_ring_site(site);
   }

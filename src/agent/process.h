@@ -153,6 +153,8 @@ extern constinit bool makes_raw_calls;  // NOLINT(*-dynamic-static-initializers)
 extern constinit bool makes_raw_protections;  // NOLINT(*-dynamic-static-initializers)
 /// And for mremap, of whose growth nothing tells.
 extern constinit bool makes_raw_remaps;  // NOLINT(*-dynamic-static-initializers)
+/// And for reads.
+extern constinit bool has_raw_reads_in_code;  // NOLINT(*-dynamic-static-initializers)
 
 /// Makes a new program part of its job, or exits with a message. Most programs are short and small,
 /// so each is attached to the node only when it grows, starts a thread or needs the node otherwise.

@@ -13,9 +13,6 @@ namespace {
 namespace fs = std::filesystem;
 using File = IndexFiles::File;
 
-/// In a folder, files under one run are left alone: a disk reads one as fast as a page of it.
-constexpr uint64_t kSmallestWorthSharing = kRunPages * kPageBytes;
-
 File named_by_user(const fs::path& argument) {
   if (argument.empty()) throw std::runtime_error("an empty word names no file or folder");
   std::error_code error;
@@ -32,8 +29,7 @@ bool find_files(const File& folder, std::vector<File>& files) {
     const fs::file_status status = entry->symlink_status(gone);
     const File file{folder.shown / entry->path().filename(), entry->path(), folder.argument};
     if (is_directory(status)) complete &= find_files(file, files);
-    if (is_regular_file(status) && !is_seal_path(*entry) &&
-        size_of(*entry) >= kSmallestWorthSharing) {
+    if (is_regular_file(status) && !is_seal_path(*entry) && size_of(*entry) > 0) {
       files.push_back(file);
     }
   }
@@ -62,8 +58,7 @@ IndexFiles find_index_files(const std::vector<std::string>& arguments, std::stri
     } else if (!find_files(named, found)) {
       all.is_complete = false;
     } else if (found.empty()) {
-      fmt::print(stderr, "pagelend: {} has no file of {} or more to {}\n", argument.string(),
-                 format_size(kSmallestWorthSharing), verb);
+      fmt::print(stderr, "pagelend: {} has no file to {}\n", argument.string(), verb);
     }
     std::ranges::sort(found, {}, &File::shown);
     std::ranges::move(found, std::back_inserter(all.files));

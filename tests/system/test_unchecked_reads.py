@@ -124,7 +124,6 @@ def test_the_last_of_many_open_indexes_is_checked(cluster, index, forks):
     assert (job.communicate("\n", TIMEOUT)[0], job.returncode) == ("", 125)
 
 
-@bug("reads-pass-the-seal", "it took wrong bytes")
 def test_a_damaged_index_is_read_by_a_raw_call(cluster, index):
     damage(cluster, index, PLACE)
     first = "from ctypes import *; room = create_string_buffer(9)"

@@ -7,6 +7,7 @@
 #include "agent/attaching/link.h"
 #include "agent/attaching/loadable.h"
 #include "agent/attaching/passage.h"
+#include "agent/files/raw_reads.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/hooks.h"
@@ -67,6 +68,7 @@ bool is_for_another_job(char* const* environment) {
 long on_execveat(int folder, const char* path, char* const* arguments, char* const* environment,
                  int flags) {
   note_offspring();
+  check_after_raw_reads();
   const char* reason = why_not_loadable(folder, path, flags);
   // A program with musl loads the agent, which then says so itself.
   bool is_named = reason != nullptr;

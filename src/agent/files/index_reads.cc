@@ -14,6 +14,7 @@
 #include "agent/files/one_read.h"
 #include "agent/files/opened_files.h"
 #include "agent/files/positions.h"
+#include "agent/files/raw_reads.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
 
@@ -51,6 +52,10 @@ bool may_serve(int fd) {
   return process != nullptr && static_cast<size_t>(fd) < known.size() && may_open_files();
 }
 
+void forget_plain_file(int fd) {
+  if (may_serve(fd) && known[fd] == Known::plain) known[fd] = Known::nothing;
+}
+
 // Only local file systems take the flag. A miss makes the kernel read that place, so the places
 // differ each time. A quick disk can answer before the call
 // returns, which only the count of blocks shows.
@@ -64,8 +69,8 @@ bool is_in_page_cache(int fd, off_t size) {
     return used.ru_inblock;
   };
   const long before = blocks_read();
-  const off_t stride = size / kProbes;
-  for (off_t at = now.tv_nsec * 4099 % stride; at < size; at += stride) {
+  const off_t stride = std::max<off_t>(size / kProbes, kOsPageBytes);
+  for (off_t at = now.tv_nsec * 4099 % std::min(stride, size); at < size; at += stride) {
     char byte = 0;
     const iovec one{&byte, 1};
     if (sys(SYS_preadv2, fd, &one, 1, at, 0, RWF_NOWAIT) != 1 || blocks_read() != before)
@@ -95,7 +100,8 @@ bool find_index(Opening& opening, bool is_in_open, HandlersWait& waiter) {
 
 bool open_index(int fd, const struct stat& file, bool is_in_open, HandlersWait& waiter) {
   const long flags = sys(SYS_fcntl, fd, F_GETFL);
-  if ((flags & (O_ACCMODE | O_PATH)) != O_RDONLY || !has_own_streams()) return false;
+  if ((flags & (O_ACCMODE | O_PATH)) != O_RDONLY || !is_named_or_sealed(fd) || !has_own_streams())
+    return false;
   if (may_have_server(file.st_dev)) waiter.waits();
   forget_opening(fd, waiter);
   Opening opening{.fd = fd, .version = Version::of(file), .is_direct = (flags & O_DIRECT) != 0};
@@ -113,10 +119,13 @@ void examine(int fd, const struct stat& file, bool is_in_open) {
        seen < fd && !highest_examined.compare_exchange_weak(seen, fd);) {
   }
   known[fd] = Known::plain;
-  if (!S_ISREG(file.st_mode) || file.st_size < reads::kMinIndexBytes || Written(file)) return;
-  HandlersWait waiter;
-  if (waiter.on_own_stack([&] { return open_index(fd, file, is_in_open, waiter); }) == 0)
-    known[fd] = Known::plain;
+  if (!S_ISREG(file.st_mode) || file.st_size == 0 || Written(file)) return;
+  {
+    HandlersWait waiter;
+    if (waiter.on_own_stack([&] { return open_index(fd, file, is_in_open, waiter); }) == 0)
+      return known[fd].store(Known::plain);
+  }
+  check_before_raw_reads(fd);
 }
 
 [[gnu::noinline]] void examine(int fd) {
@@ -206,7 +215,7 @@ void note_writer(int fd) {
   struct stat file{};
   if (!look_at(fd, AT_STATX_DONT_SYNC, file)) return;
   // A file that grows has no good seal.
-  if (file.st_size >= reads::kMinIndexBytes || is_named_index(fd)) Written(file).note();
+  if (file.st_size > 0 || is_named_index(fd)) Written(file).note();
   if (!has_open_indexes()) return;
   HandlersWait waiter;
   if (has_own_streams()) forget_openings_of(Version::of(file), waiter);
@@ -226,18 +235,27 @@ void before_write_lease(int fd) {
 void forget_index(int fd) {
   if (!may_serve(fd) || known[fd] == Known::nothing) return;
   if (known[fd] == Known::plain) return known[fd].store(Known::nothing);
+  check_after_raw_reads(fd);
   HandlersWait waiter;
   if (has_own_streams()) forget_opening(fd, waiter);
 }
 
 int as_new(int fd) {
-  if (may_serve(fd) && known[fd] == Known::plain) known[fd] = Known::nothing;
+  forget_plain_file(fd);
+  examine_for_raw_reads(fd);
   return fd;
 }
 
 void forget_plain_files(unsigned first, unsigned last) {
   last = std::min<unsigned>(last, highest_examined);
-  for (unsigned fd = first; fd <= last; ++fd) as_new(static_cast<int>(fd));
+  for (unsigned fd = first; fd <= last; ++fd) forget_plain_file(static_cast<int>(fd));
+}
+
+std::optional<Version> opened_version(int fd) {
+  if (!may_serve(fd) || known[fd] != Known::index) return std::nullopt;
+  const HandlersWait waiter;
+  const std::optional<Opening> opening = has_own_streams() ? find_opening(fd) : std::nullopt;
+  return opening ? std::optional(opening->version) : std::nullopt;
 }
 
 bool is_index(int fd) {

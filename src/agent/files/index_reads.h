@@ -11,6 +11,8 @@
 #include <optional>
 #include <span>
 
+#include "seal/version.h"
+
 namespace pagelend::agent {
 
 /// The kernel's limit for one read.
@@ -34,6 +36,8 @@ bool is_index_of_silent_node(int fd);
 std::optional<long> seek_index(int fd, off_t offset, int whence);
 
 bool is_index(int fd);
+/// Of a descriptor that is known to be an index's.
+std::optional<Version> opened_version(int fd);
 
 /// For one call in which the kernel copies from an index to another descriptor.
 class IndexCopy {

@@ -37,6 +37,23 @@ bool may_offer(int fd) {
   return false;
 }
 
+/// Gives what `use` does for the path of the file's seal.
+template <class Use>
+long at_seal(int fd, SealPath& room, Use use) {
+  char* path = room.data();
+  const long length = sys(SYS_readlink, name_in_proc(fd).data(), path, PATH_MAX);
+  if (failed(length) || path[0] != '/') return -ENOENT;
+  char* name = static_cast<char*>(memrchr(path, '/', length)) + 1;
+  std::memmove(name + 1, name, path + length - name);
+  *name = '.';
+  stpcpy(path + length + 1, kSealSuffix);
+  const long result = use(path);
+  constexpr std::string_view kRemoved = " (deleted)";
+  if (result != -ENOENT || !std::string_view(path, length + 1).ends_with(kRemoved)) return result;
+  stpcpy(path + length + 1 - kRemoved.size(), kSealSuffix);
+  return use(path);
+}
+
 }  // namespace
 
 std::array<char, 40> name_in_proc(int fd) {
@@ -46,18 +63,30 @@ std::array<char, 40> name_in_proc(int fd) {
 }
 
 long open_seal(int fd, SealPath& room) {
-  char* path = room.data();
-  const long length = sys(SYS_readlink, name_in_proc(fd).data(), path, PATH_MAX);
-  if (failed(length) || path[0] != '/') return -ENOENT;
-  char* name = static_cast<char*>(memrchr(path, '/', length)) + 1;
-  std::memmove(name + 1, name, path + length - name);
-  *name = '.';
-  stpcpy(path + length + 1, kSealSuffix);
-  const long seal = sys(SYS_open, path, kForReading | O_NOFOLLOW);
-  constexpr std::string_view kRemoved = " (deleted)";
-  if (seal != -ENOENT || !std::string_view(path, length + 1).ends_with(kRemoved)) return seal;
-  stpcpy(path + length + 1 - kRemoved.size(), kSealSuffix);
-  return sys(SYS_open, path, kForReading | O_NOFOLLOW);
+  return at_seal(fd, room,
+                 [](const char* path) { return sys(SYS_open, path, kForReading | O_NOFOLLOW); });
+}
+
+// The node may be able to search a folder that this process cannot.
+bool is_named_or_sealed(int fd, SealPath& room) {
+  if (is_named_index(fd)) return true;
+  const long result = at_seal(fd, room, [](const char* path) {
+    struct stat seal{};
+    return sys(SYS_newfstatat, AT_FDCWD, path, &seal, AT_SYMLINK_NOFOLLOW);
+  });
+  return result == 0 || result == -EACCES;
+}
+
+[[gnu::noinline]] bool is_named_or_sealed(int fd) {
+  SealPath room;
+  return is_named_or_sealed(fd, room);
+}
+
+void end_job_about(int fd, std::string_view why) {
+  char text[512];
+  const long length = sys(SYS_readlink, name_in_proc(fd).data(), text, sizeof text - why.size());
+  char* end = failed(length) ? stpcpy(text, "an index") : text + length;
+  end_job({text, std::ranges::copy(why, end).out});
 }
 
 // Asking a server's lock manager can take minutes, and this machine's own locks are enough.

@@ -17,6 +17,14 @@ std::array<char, 40> name_in_proc(int fd);
 using SealPath = std::array<char, PATH_MAX + 32>;
 /// Opens the seal beside the file, or gives a negative errno.
 long open_seal(int fd, SealPath& room);
+/// Whether the file is named as an index, or something lies where its seal would. Only the node can
+/// tell if it is an index. This takes no descriptor.
+bool is_named_or_sealed(int fd, SealPath& room);
+/// The same, with the room on the stack.
+bool is_named_or_sealed(int fd);
+
+/// `why` follows the file's path in the message.
+[[noreturn]] void end_job_about(int fd, std::string_view why);
 
 /// Closing any descriptor of such a file could end the program's record locks on it.
 bool is_locked(int fd);

@@ -9,7 +9,6 @@
 #include <algorithm>
 
 #include "agent/files/index_reads.h"
-#include "agent/files/named_indexes.h"
 #include "agent/files/offer.h"
 #include "agent/files/open_indexes.h"
 #include "agent/hooks/grant.h"
@@ -51,19 +50,12 @@ bool may_work_by_name(int fd, uint32_t device) {
   return false;
 }
 
-[[gnu::noinline]] bool has_seal(int fd) {
-  SealPath path;
-  const long seal = open_seal(fd, path);
-  sys(SYS_close, seal);
-  return seal != -ENOENT;
-}
-
 // The cached status may have been fetched since the open, and so be that of a file which has taken
 // the name. After this, the descriptor is as if the program had opened it after the look.
 void open_after_look(int fd) {
   HandlersWait waiter;
   waiter.may_wait();
-  if (!is_named_index(fd) && waiter.on_own_stack([fd] { return has_seal(fd); }) == 0) return;
+  if (waiter.on_own_stack([fd] { return is_named_or_sealed(fd); }) == 0) return;
   const long flags = sys(SYS_fcntl, fd, F_GETFL);
   if ((flags & O_ACCMODE) != O_RDONLY) return;
   const LocksKeptOut no_locks;
@@ -105,8 +97,7 @@ void note_opened(int fd) {
   if (!look_at(fd, AT_STATX_DONT_SYNC, status)) return;
   if (may_be_served(status)) {
     digest_place(fd) = digest_of(fd, status);
-    if (status.st_size >= reads::kMinIndexBytes && may_work_by_name(fd, minor(status.st_dev)) &&
-        has_own_streams()) {
+    if (status.st_size > 0 && may_work_by_name(fd, minor(status.st_dev)) && has_own_streams()) {
       open_after_look(fd);
     }
   }

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "agent/files/raw_reads.h"
 #include "agent/filter/rings.h"
 #include "agent/hooks/libc.h"
 
@@ -27,6 +28,7 @@ int call_library(const char* name, Args... args) {
 template <class... Rest>
 int make_ring(const char* name, unsigned entries, LibraryRing* ring, io_uring_params* parameters,
               Rest... rest) {
+  expect_raw_reads();
   if (!restricts_rings() || RingRequest::is_one(parameters)) {
     return call_library(name, entries, ring, parameters, rest...);
   }
@@ -67,6 +69,7 @@ int io_uring_register_buffers(LibraryRing* ring, const iovec* buffers, unsigned 
 
 // Other libraries define this name too, and may fail in libc's way.
 int io_uring_setup(unsigned entries, io_uring_params* parameters) {
+  expect_raw_reads();
   if (!restricts_rings() || parameters == nullptr || RingRequest::is_one(parameters)) {
     return call_library("io_uring_setup", entries, parameters);
   }

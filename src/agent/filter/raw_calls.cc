@@ -44,16 +44,40 @@ size_t move_bytes(Code code) {
   return at + (mode == 1 ? 1 : 4);
 }
 
+/// From the last `load` to the end, if only moves follow it. Otherwise 0.
+size_t site_bytes(Code code, Code load) {
+  const auto found = std::ranges::find_end(code, load);
+  for (Code rest{found.end(), code.end()}; !rest.empty();) {
+    const size_t bytes = move_bytes(rest);
+    // Another number is loaded after it.
+    if (bytes == 0 || bytes > rest.size() || rest[0] == 0xb8) return 0;
+    rest = rest.subspan(bytes);
+  }
+  return code.end() - found.begin();
+}
+
 size_t ring_site_bytes(Code code) {
   // mov $425, %eax
   constexpr unsigned char kLoadNumber[] = {0xb8, 0xa9, 0x01, 0x00, 0x00};
-  const auto load = std::ranges::find_end(code, kLoadNumber);
-  for (Code rest{load.end(), code.end()}; !rest.empty();) {
-    const size_t bytes = move_bytes(rest);
-    if (bytes == 0 || bytes > rest.size()) return 0;
-    rest = rest.subspan(bytes);
-  }
-  return code.end() - load.begin();
+  return site_bytes(code, kLoadNumber);
+}
+
+// A false find costs a pass over each index, and small numbers are common, so it takes a whole
+// site.
+bool ends_in_read(Code code) {
+  // xor %eax, %eax
+  constexpr unsigned char kLoadZero[] = {0x31, 0xc0};
+  const auto is_loaded = [code](unsigned number) {
+    const auto low = static_cast<unsigned char>(number);
+    const auto high = static_cast<unsigned char>(number >> 8U);
+    const unsigned char narrow[] = {0xb8, low, high, 0, 0};
+    const unsigned char wide[] = {0x48, 0xc7, 0xc0, low, high, 0, 0};
+    return site_bytes(code, narrow) != 0 || site_bytes(code, wide) != 0;
+  };
+  constexpr unsigned kNumbers[] = {SYS_read,   SYS_pread64,         SYS_readv,
+                                   SYS_preadv, SYS_preadv2,         SYS_sendfile,
+                                   SYS_splice, SYS_copy_file_range, SYS_io_submit};
+  return site_bytes(code, kLoadZero) != 0 || std::ranges::any_of(kNumbers, is_loaded);
 }
 
 unsigned matches(const unsigned char* sixteen, char byte) {
@@ -83,6 +107,7 @@ void RawCalls::search(Code code, uintptr_t address) {
       changes_memory |= loads(before, SYS_mmap) || loads(before, SYS_madvise);
       calls_mprotect |= loads(before, SYS_mprotect);
       calls_mremap |= loads(before, SYS_mremap);
+      reads |= ends_in_read(before);
       const Range site{address + end - ring_site_bytes(before), address + end};
       if (site.empty()) continue;
       auto* const place = std::ranges::find_if(

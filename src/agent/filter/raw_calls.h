@@ -15,6 +15,8 @@ struct RawCalls {
   bool changes_memory = false;
   bool calls_mprotect = false;
   bool calls_mremap = false;
+  /// Any call that reads a file, or submits AIO.
+  bool reads = false;
   /// Each loads io_uring_setup's number, goes on with instructions that would do the same at
   /// another address, and ends just before the `syscall`. Unused ones are empty.
   std::array<Range, 32> ring_sites{};

@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "agent/files/raw_reads.h"
 #include "agent/filter/filters.h"
 #include "agent/filter/ring_census.h"
 #include "agent/process.h"
@@ -74,6 +75,7 @@ bool RingRequest::finish(int ring) {
 }
 
 long on_io_uring_setup(unsigned entries, io_uring_params* parameters) {
+  if (parameters != nullptr) expect_raw_reads();
   if (!restricts_rings() || RingRequest::is_one(parameters)) {
     return sys(SYS_io_uring_setup, entries, parameters);
   }

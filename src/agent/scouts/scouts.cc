@@ -8,6 +8,7 @@
 
 #include "agent/attaching/launchers.h"
 #include "agent/base/clock.h"
+#include "agent/files/raw_reads.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/grant.h"
 #include "agent/process.h"
@@ -153,6 +154,7 @@ void before_inheriting_orphans() {
 
 // It needs neither the agent's thread nor the node, which may be away.
 void on_process_exit(int status) {
+  check_after_raw_reads();
   if (process != nullptr && process->scouts.taken != 0 && process->pid == sys(SYS_getpid)) {
     block_signals(kEverySignal);
     const WaitForChild no_start(__WALL);

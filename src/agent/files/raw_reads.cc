@@ -1,0 +1,101 @@
+#include "agent/files/raw_reads.h"
+
+#include <cerrno>
+
+#include "agent/base/folder.h"
+#include "agent/files/index_reads.h"
+#include "agent/files/offer.h"
+#include "agent/files/open_indexes.h"
+#include "agent/files/opened_files.h"
+#include "agent/hooks/grant.h"
+#include "agent/hooks/libc.h"
+
+namespace pagelend::agent {
+namespace {
+
+constinit std::atomic<bool> makes_raw_reads = false;
+
+/// Handlers wait while a part is checked.
+constexpr uint64_t kPartBytes = 4 << 20;
+
+// A program may open one index many times, so the last versions that have passed are remembered.
+void check_whole(int fd, const Version& version) {
+  static constinit std::atomic<uint64_t> passed[64]{};
+  uint64_t name = version.device;
+  for (const uint64_t field :
+       {version.file.inode, version.file.size, static_cast<uint64_t>(version.file.ctime_ns),
+        static_cast<uint64_t>(version.file.mtime_ns)}) {
+    name = (name ^ field) * 0x9e3779b97f4a7c15U;
+    name ^= name >> 32U;
+  }
+  std::atomic<uint64_t>& place = passed[name % std::size(passed)];
+  if (place == name) return;
+  for (uint64_t done = 0; done < version.file.size; done += kPartBytes)
+    IndexCopy(fd).check_part(done, kPartBytes);
+  place = name;
+}
+
+template <class Visit>
+void for_each_descriptor(Visit visit) {
+  if (process == nullptr || !may_open_files() || borrows_memory()) return;
+  for_each_number("/proc/thread-self/fd", [&](long folder, const char* /*entry*/, int fd) {
+    if (fd != folder) visit(fd);
+  });
+}
+
+}  // namespace
+
+// Each caller checks, so that none goes on while another thread is still at it.
+void expect_raw_reads() {
+  static constinit std::atomic<bool> has_checked = false;
+  if (has_checked) return;
+  makes_raw_reads = true;
+  for_each_descriptor([](int fd) {
+    if (is_index(fd)) check_before_raw_reads(fd);
+  });
+  has_checked = !borrows_memory();
+}
+
+void examine_for_raw_reads(int fd) {
+  if (makes_raw_reads) is_index(fd);
+}
+
+void check_before_raw_reads(int fd) {
+  if (!makes_raw_reads) return;
+  if (const std::optional<Version> version = cached_version(fd)) check_whole(fd, *version);
+}
+
+// The old bytes may have been put back after a write, so a new mtime is enough to end the job.
+void check_after_raw_reads(int fd) {
+  if (!makes_raw_reads) return;
+  const std::optional<Version> opened = opened_version(fd);
+  const std::optional<Version> now = opened ? fresh_version(fd) : std::nullopt;
+  if (!now || !now->is_of_same_file(*opened) || now == opened) return;
+  if (now->file.mtime_ns != opened->file.mtime_ns || now->file.size != opened->file.size)
+    end_job_about(fd, " has changed while the job could read it by raw or asynchronous calls");
+  check_whole(fd, *now);
+}
+
+void check_after_raw_reads() {
+  if (makes_raw_reads && has_open_indexes())
+    for_each_descriptor([](int fd) { check_after_raw_reads(fd); });
+}
+
+// The C library's AIO reads by calls of its own. Each of these passes on four whole words.
+// NOLINTBEGIN(*-macro-parentheses)
+#define ASYNCHRONOUS(name)                                                                       \
+  __attribute__((visibility("default"))) int wrap_##name(long, long, long, long) __asm__(#name); \
+  int wrap_##name(long a, long b, long c, long d) {                                              \
+    expect_raw_reads();                                                                          \
+    static constinit Found<decltype(wrap_##name), find_after_agent> next(#name);                 \
+    if (next.get() != nullptr) return next.get()(a, b, c, d);                                    \
+    errno = ENOSYS;                                                                              \
+    return -1;                                                                                   \
+  }
+ASYNCHRONOUS(aio_read)
+ASYNCHRONOUS(aio_read64)
+ASYNCHRONOUS(lio_listio)
+ASYNCHRONOUS(lio_listio64)
+// NOLINTEND(*-macro-parentheses)
+
+}  // namespace pagelend::agent

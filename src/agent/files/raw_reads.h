@@ -1,0 +1,20 @@
+#pragma once
+
+// No hook sees a read by io_uring, by AIO or by a `syscall` instruction of the program's own. So a
+// process that may make one has each index checked whole before it could read any of it, and again
+// at the end if the file has a new version by then.
+
+namespace pagelend::agent {
+
+/// Call it before the process can make its first such read.
+void expect_raw_reads();
+/// For a new descriptor, which no read may ever show to the agent.
+void examine_for_raw_reads(int fd);
+/// The descriptor has just turned out to be an index's.
+void check_before_raw_reads(int fd);
+/// Call it before the descriptor of an index is closed.
+void check_after_raw_reads(int fd);
+/// The same for all, before the process exits or runs another program.
+void check_after_raw_reads();
+
+}  // namespace pagelend::agent
