@@ -1,5 +1,7 @@
 # Clone of a strict volume
 
+**Closed in 0.6.0.** The lease has gone: a read waits for a round that began after it came, so no clock matters. `test_nor_does_one_that_was_suspended_meanwhile[stands still]` passes. [volume-format-3](volume-format-3.md) has the cost. The rest tells of 0.5.0. What follows is the state of 0.5.0.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KW25, fixed.** While a clone of a strict volume's node saved writes, the other copy gave its clients old data until witnesses answered, since reads asked nobody.

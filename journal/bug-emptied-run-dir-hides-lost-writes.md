@@ -1,5 +1,7 @@
 # FLUSH confirms writes that an emptied `run_dir` has lost
 
+**Closed in 0.6.0.** Each file of changes begins with its own length, so what remained needs no write to the store. `test_some_files_of_writes_do_not_pass_for_all_in_a_new_run_dir[cut]` passes. See [volume-format-3](volume-format-3.md). What follows is the state of 0.5.0.
+
 This was `emptied-run-dir-hides-lost-writes`.
 
 **How it showed.** The tester of the operator's tools killed a daemon with an answered write unsaved, and then truncated its `*.unsaved` file or removed all of `run_dir`. The next daemon listed the volume as `ok`, served the older data and confirmed a FLUSH. For a damaged `run_dir`, the manual promises `incomplete` and EIO. With the folder untouched, the write is there.

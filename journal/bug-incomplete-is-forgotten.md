@@ -1,5 +1,7 @@
 # A volume stops being `incomplete` without `accept-loss`
 
+**Closed in 0.6.0.** A moved file that has no draft of its last commit is `incomplete` until `accept-loss`, since it cannot tell. `test_a_moved_file_confirms_no_flush_if_its_release_could_hide_a_loss` holds that with a file that 0.4.0 wrote. See [volume-format-3](volume-format-3.md). What follows is the state of 0.5.0.
+
 This was `incomplete-is-forgotten`.
 
 **How it showed.** The tester of the operator's tools stopped a node whose volume was `incomplete`, removed its `run_dir` and started it again, with no reboot. The volume was `ok`, and FLUSH succeeded without the lost writes. Renaming the volume's file does the same, also before any client has been told: a daemon of 0.4.0 died with an answered write, and the renamed volume confirmed a FLUSH. After a plain restart, FLUSH still fails.

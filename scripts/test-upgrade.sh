@@ -1,10 +1,10 @@
 #!/bin/bash
 # Usage: test-upgrade.sh [PYTEST ARGUMENTS]
-# Builds the last release in build/released, and takes a site under load from it to this build and
-# back. RELEASE names another commit. It needs root, and a clone that has that commit.
+# Builds the last release in build/released, and takes a site under load from it to this build.
+# RELEASE names another commit. It needs root, and a clone that has that commit.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-release=${RELEASE:-fd1fbe3e} # 0.4.0
+release=${RELEASE:-1b10f68b} # 0.5.0
 if ! commit=$(git rev-parse --quiet --verify "$release^{commit}"); then
   echo "This clone lacks $release. Run 'git fetch --unshallow'." >&2
   exit 1

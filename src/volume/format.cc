@@ -18,22 +18,24 @@ std::optional<Root> decode_root(Bytes page) {
   uint64_t sum = 0;
   if (!decode(tail, sum) || sum != checksum(page.first(kCheckedBytes))) return std::nullopt;
   std::array<char, 8> magic{};
-  uint32_t version = 0;
-  if (!decode(page, magic) || magic != kMagic || !decode(page, version)) return std::nullopt;
-  if (version != kFormatVersion && version != kStrictFormatVersion) {
-    throw std::runtime_error(
-        fmt::format("it has format version {}, and this release reads up to {}", version,
-                    kStrictFormatVersion));
-  }
   Root root;
-  if (!decode(page, root) || root.size_bytes == 0 || root.size_bytes > kMaxBytes) {
+  if (!decode(page, magic) || magic != kMagic || !decode(page, root.version)) return std::nullopt;
+  if (root.version == 0 || root.version > kFormatVersion) {
+    throw std::runtime_error(fmt::format(
+        "it has format version {}, and this release reads up to {}", root.version, kFormatVersion));
+  }
+  if (!decode(page, root) || !decode(page, root.volume_id) || root.size_bytes == 0 ||
+      root.size_bytes > kMaxBytes) {
     return std::nullopt;
   }
+  // So an earlier volume has its id before any commit, and a backup of it has the same.
+  if (root.version < kFormatVersion)
+    root.volume_id = root.strict ? root.strict.id : checksum({}, root.id.generation) | 1U;
   return root;
 }
 
-// A draft may be of a commit whose data was never synced, and releases up to 0.4.0 leave an old
-// one. So it counts only if what is left of a root has the same checksum, or the same pointers.
+// Releases up to 0.4.0 leave an old draft in a file of their version. So there it counts only if
+// what is left of a root has the same checksum, or the same pointers.
 bool vouches_for(Bytes remnant, Bytes draft, const Root& root) {
   const size_t head = sizeof kMagic + sizeof kFormatVersion + sizeof root.owner_uid +
                       sizeof root.size_bytes + root.top_nodes() * sizeof(Pointer);
@@ -50,8 +52,9 @@ uint32_t checksum_of(Name name, Bytes content) {
 void encode_root(const Root& root, MutableBytes page) {
   std::vector<std::byte> bytes;
   encode(kMagic, bytes);
-  encode(root.strict ? kStrictFormatVersion : kFormatVersion, bytes);
+  encode(root.version, bytes);
   encode(root, bytes);
+  if (root.version == kFormatVersion) encode(root.volume_id, bytes);
   bytes.resize(kCheckedBytes);
   encode(checksum(bytes), bytes);
   std::ranges::copy(bytes, page.begin());
@@ -61,8 +64,17 @@ Root choose_root(Bytes main, Bytes spare, Bytes draft) {
   if (const std::optional<Root> root = decode_root(main)) return *root;
   if (const std::optional<Root> root = decode_root(spare)) return *root;
   const std::optional<Root> root = decode_root(draft);
-  if (root && (vouches_for(main, draft, *root) || vouches_for(spare, draft, *root))) return *root;
-  throw std::runtime_error("both copies of its root are damaged");
+  if (root && (root->version == kFormatVersion || vouches_for(main, draft, *root) ||
+               vouches_for(spare, draft, *root))) {
+    return *root;
+  }
+  throw std::runtime_error("all copies of its root are damaged");
+}
+
+bool predates_drafts(const Root& root, Bytes draft) {
+  if (root.version == kFormatVersion) return false;
+  const std::optional<Root> drafted = decode_root(draft);
+  return !drafted || drafted->id < root.id;
 }
 
 }  // namespace pagelend::volume

@@ -8,9 +8,8 @@
 
 namespace pagelend::volume {
 
-inline constexpr uint32_t kFormatVersion = 1;
-/// That of strict volumes, so that a release that would not ask their witnesses refuses them.
-inline constexpr uint32_t kStrictFormatVersion = 2;
+/// Up to 0.5.0 an ordinary volume had version 1, and a strict one version 2.
+inline constexpr uint32_t kFormatVersion = 3;
 
 /// A page-sized place in the file.
 using Slot = PageIndex;
@@ -83,6 +82,10 @@ struct Root {
   /// Where its generation began, if that is known, and its last move, if any.
   Origin origin;
   Move move;
+  /// Tells the volume from all others that have had its name. It is stored from version 3 on.
+  uint64_t volume_id = 0;
+  /// A root keeps the one that it was read with until the next commit.
+  uint32_t version = kFormatVersion;
 
   PageIndex pages() const {
     return static_cast<PageIndex>((size_bytes + kPageBytes - 1) / kPageBytes);
@@ -100,5 +103,9 @@ void encode_root(const Root& root, MutableBytes page);
 /// The root that counts, given the three slots' contents. Throws std::runtime_error, with a message
 /// for the user, if none can be used or the format is a later one.
 Root choose_root(Bytes main, Bytes spare, Bytes draft);
+
+/// Whether a release before 0.5.0 may have made this root's commit. Those wrote no drafts, and left
+/// no word of unsaved writes in the file.
+bool predates_drafts(const Root& root, Bytes draft);
 
 }  // namespace pagelend::volume

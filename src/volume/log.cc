@@ -447,6 +447,7 @@ void Log::commit() {
         },
         image_->root);
   resources_.number_commit(name_, image_->root);
+  image_->root.version = kFormatVersion;
   this_commit_ = image_->root.id;
   Frame root = resources_.memory.take_frame();
   encode_root(image_->root, root.bytes());

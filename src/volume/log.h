@@ -49,9 +49,9 @@ struct Resources {
   /// then no flush that it covers is answered, and no other commit begins.
   std::function<void(const std::string& name, const Root&, std::function<void()>)> witness =
       [](const auto&, const Root&, const auto& noted) { noted(); };
-  /// For a strict volume, as Quorum::may_read.
-  std::function<bool(const std::string& name, const Root&, std::function<void()>)> may_read =
-      [](const auto&...) { return true; };
+  /// For a strict volume, as Quorum::await_round.
+  std::function<void(const std::string& name, const Root&, std::function<void()>)> confirm_read =
+      [](const auto&, const Root&, const auto& confirmed) { confirmed(); };
   /// The part of `free_disk_bytes` that this user's new data leaves to other users.
   std::function<uint64_t(uint32_t user)> others_disk_bytes = [](uint32_t) { return uint64_t{0}; };
   size_t unwritten_pages = 0;
@@ -104,9 +104,11 @@ class Log : Backing {
   std::error_code failure() const { return failure_; }
   bool has_stale_root() const { return !image_->stale_roots.empty(); }
   bool gives_space_back() const { return cleaner_.discards_segments(); }
-  bool may_read(std::function<void()> confirmed) const {
-    return resources_.may_read(name_, root(), std::move(confirmed));
+  void confirm_read(std::function<void()> confirmed) const {
+    resources_.confirm_read(name_, root(), std::move(confirmed));
   }
+  /// Of its pages and its map.
+  uint64_t live_bytes() const { return uint64_t{image_->segments.live_slots()} * kPageBytes; }
   size_t leaves() const { return image_->map.leaves(); }
   /// Whether it is sure to hold zeros and takes no space.
   bool is_hole(PageIndex page) const;

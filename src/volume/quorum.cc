@@ -17,8 +17,6 @@ constexpr Duration kSendAgainAfter = 100ms;
 constexpr Duration kRepeatEvery = 1s;
 /// A node that takes longer counts as silent, in the volume's state and in the choice of witnesses.
 constexpr Duration kSilence = 5s;
-/// Clocks may differ in speed by a tenth.
-constexpr Duration kLongestLease = Quorum::kLease + Quorum::kLease / 10;
 /// These bits of what a term draws stand for the address of the node that has claimed it.
 constexpr uint64_t kClaimantBits = 0xffffff;
 
@@ -93,21 +91,12 @@ void Quorum::stamp(Strict& root) {
 
 void Quorum::saved(const Strict& root, std::function<void()> noted) {
   root_ = root;
-  wait(kNever, IfOld::refuse, [this, noted = std::move(noted)](const std::string&) {
-    if (context_.now() >= earlier_leases_until_) return noted();
-    held_.push_back(noted);
-    release_held_.start_at(earlier_leases_until_);
-  });
+  await_round(std::move(noted));
 }
 
-bool Quorum::may_read(std::function<void()> confirmed) {
-  if (context_.now() >= lease_until_) {
-    wait(kNever, IfOld::refuse,
-         [confirmed = std::move(confirmed)](const std::string&) { confirmed(); });
-    return false;
-  }
-  if (complete_ && context_.now() >= began_ + kLease / 2) begin(Phase::telling);
-  return true;
+void Quorum::await_round(std::function<void()> confirmed) {
+  wait(kNever, IfOld::refuse,
+       [confirmed = std::move(confirmed)](const std::string&) { confirmed(); });
 }
 
 void Quorum::wait(Time until, IfOld if_old, Done done) {
@@ -190,9 +179,7 @@ bool Quorum::has_quorum(const std::vector<Address>& witnesses) const {
 void Quorum::advance() {
   if (complete_ || !has_quorum(root_.witnesses) || !has_quorum(root_.former)) return;
   if (phase_ != Phase::telling) return judge();
-  if (context_.now() < found_commit_due_) return;
   complete_ = true;
-  lease_until_ = began_ + kLease;
   noted_ = request_.note.mark;
   release([round = request_.round](const Waiter& waiter) { return waiter.round < round; }, "");
   if (complete_ && !waiters_.empty()) begin(Phase::telling);
@@ -214,12 +201,6 @@ void Quorum::judge() {
       return refuse(newest);
     ending_ |= phase_ == Phase::claiming;
   }
-  if (newest.term != Term{}) {
-    earlier_leases_until_ = context_.now() + kLongestLease;
-    // The last daemon may have died between a commit's note and the end of those leases.
-    found_commit_due_ = std::max(found_commit_due_, constructed_ + kLongestLease);
-  }
-  if (is_ours(newest) && newest.mark != root_.mark) found_commit_due_ = earlier_leases_until_;
   begin(phase_ == Phase::asking ? Phase::claiming : Phase::telling);
 }
 

@@ -18,8 +18,6 @@ class Quorum {
   static constexpr size_t kMostWitnesses = 4;
   /// How long those that take a `Done` wait for witnesses.
   static constexpr Duration kPatience = 10s;
-  /// For so long after a round has begun that witnesses then answer, no other copy saves a write.
-  static constexpr Duration kLease = 500ms;
 
   /// Gets a state for the user, or an empty one for success.
   using Done = std::function<void(const std::string& trouble)>;
@@ -47,9 +45,9 @@ class Quorum {
   /// That commit has been synced. Calls `noted` when it has been, however long that takes.
   void saved(const Strict& root, std::function<void()> noted);
 
-  /// Whether no other copy can have saved a write. If not, it calls `confirmed` later, once that is
-  /// known for the time of this call.
-  bool may_read(std::function<void()> confirmed);
+  /// Calls `confirmed` when witnesses have answered a round that began after this call, however
+  /// long that takes. No other copy had then saved a write before the call.
+  void await_round(std::function<void()> confirmed);
 
   void hear(const Peer& from, const StrictAnswer& answer);
 
@@ -127,16 +125,6 @@ class Quorum {
   bool ending_ = false;
   std::map<Address, Time> heard_;
   std::vector<Waiter> waiters_;
-  Time constructed_ = context_.now();
-  Time lease_until_{};
-  /// Commits that have been noted wait here for the leases of earlier terms to end.
-  Time earlier_leases_until_{};
-  /// The same for one that a claim has found without a note, and for which no flush would wait.
-  Time found_commit_due_{};
-  std::vector<std::function<void()>> held_;
-  Timer release_held_{context_.timers, [this] {
-                        for (const auto& noted : std::exchange(held_, {})) noted();
-                      }};
 
   std::optional<Survey> survey_;
   /// The next witnesses: while they are being enrolled, and then until a commit names them.

@@ -18,7 +18,7 @@ from pathlib import Path
 import nbd
 from test_volumes import FIXTURES, MIB, PAGE, connect
 
-from pagelend.cluster import wait_for
+from pagelend.cluster import Cluster, wait_for
 from pagelend.site import Site
 
 NODES = range(5)
@@ -66,12 +66,12 @@ class FixedSite(Site):
             self.start(node)
         self.wait_until_joined()
 
-    def volume(self, verb, *words):
-        command = [self.program, "volume", verb, "--config", self.config(0), *map(str, words)]
+    def volume(self, verb, *words, node=0):
+        command = [self.program, "volume", verb, "--config", self.config(node), *map(str, words)]
         return subprocess.run(command, check=True, capture_output=True, text=True).stdout.strip()
 
-    def listing(self):
-        return {each["name"]: each for each in json.loads(self.volume("list", "--json"))}
+    def listing(self, node=0):
+        return {each["name"]: each for each in json.loads(self.volume("list", "--json", node=node))}
 
 
 @contextlib.contextmanager
@@ -108,6 +108,22 @@ def write_volume(site, name):
         wait_for(lambda: notes.exists() and commit in notes.read_bytes(), "a witness")
 
 
+def add_unsaved_writes(program, release, folder):
+    """The daemon dies with two answered writes, of which no commit can be made."""
+    with Cluster(program, folder / "cluster", 1, memory="16M", disk="none") as cluster:
+        client = nbd.NBD()
+        client.connect_uri(cluster.create_volume(0, "v", "1M"))
+        client.pwrite(b"saved", 0, nbd.CMD_FLAG_FUA)
+        cluster.fault(0, disk_full=True)
+        client.pwrite(b"answered", PAGE)
+        client.pwrite(b"last", 2 * PAGE)
+        cluster.kill_daemon(0)
+        node = cluster.store_dir(0).parent
+        with tarfile.open(FIXTURES / f"{release}.unsaved.tar.xz", "w:xz") as archive:
+            for path in (cluster.store_dir(0), node / "run/unsaved", node / "run/promises"):
+                archive.add(path, path.relative_to(node))
+
+
 def add_fixtures(program, release, folder):
     index = write_index(folder / "index")
     subprocess.run([program, "seal", index], check=True)
@@ -130,4 +146,5 @@ def add_fixtures(program, release, folder):
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as temporary:
-        add_fixtures(Path(sys.argv[1]).resolve(), sys.argv[2], Path(temporary))
+        for add in (add_fixtures, add_unsaved_writes):
+            add(Path(sys.argv[1]).resolve(), sys.argv[2], Path(temporary))

@@ -1,8 +1,10 @@
 """What earlier releases stored opens whole. Each release wrote its own files in fixtures/."""
 
+import errno
 import gzip
 import json
 import os
+import re
 import shutil
 import struct
 import subprocess
@@ -19,7 +21,7 @@ from stored_site import (
     write_index,
 )
 from test_sharing import read_on, seal_of, shared
-from test_volumes import FIXTURES, connect, listing
+from test_volumes import FIXTURES, PAGE, connect, error_of, listing
 
 from pagelend.cluster import wait_for
 
@@ -46,6 +48,24 @@ def test_a_volume_opens_whole_and_takes_writes(cluster, release):
     cluster.restart(0)
     with connect(listing(cluster)["v"]["uri"]) as client:
         assert client.pread(VOLUME_BYTES, 0) == b"more" + content[4:]
+
+
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_answered_writes_that_a_daemon_has_left_are_saved_or_missed(cluster, is_cut):
+    cluster.kill_daemon(0)
+    node = cluster.store_dir(0).parent
+    subprocess.run(["tar", "-xf", FIXTURES / "0.5.0.unsaved.tar.xz", "-C", node], check=True)
+    (file,) = node.glob("run/unsaved/*")
+    if is_cut:
+        os.truncate(file, file.stat().st_size - 1)
+    cluster.restart(0)
+    cluster.call("volume", "accept-loss", *cluster.target(0), "v")  # The file is a copy.
+    cluster.power_loss(0)
+    cluster.restart(0)
+    with connect(listing(cluster)["v"]["uri"]) as client:
+        assert client.pread(5, 0) + client.pread(8, PAGE) == b"savedanswered"
+        assert client.pread(4, 2 * PAGE) == (bytes(4) if is_cut else b"last")
+    assert ("has lost writes" in cluster.log(0)) == is_cut
 
 
 @pytest.mark.parametrize("release", RELEASES)
@@ -87,17 +107,38 @@ def assert_refused(site, name):
 def test_a_sites_volumes_open_whole_on_the_word_of_their_witnesses(site, release):
     """The files are copies, so both would be refused if the witnesses' notes were not read."""
     unpack(site, release)
-    content = volume_content()
+    content, uris = volume_content(), {}
     for word in (b"more", b"last"):
         site.start_all()
         for name in VOLUMES:
             wait_for_state(site, name, "ok")
+            uri = site.listing()[name]["uri"]
+            assert uris.setdefault(name, uri) == uri and f"{name}@" in uri
+            with connect(re.sub(r"@\w+", "", uri)) as client:  # As that release printed it.
+                client.flush()
             assert site.listing()[name]["strict"] == (name == "strict")
             with connect(site.listing()[name]["uri"]) as client:
                 assert client.pread(VOLUME_BYTES, 0) == content
                 client.pwrite(word, 0, nbd.CMD_FLAG_FUA)
         content[:4] = word
         site.kill()
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_a_moved_file_confirms_no_flush_if_its_release_could_hide_a_loss(site, release):
+    """0.4.0 left no word of unsaved writes in the file, so this one may be from after a crash."""
+    unpack(site, release)
+    shutil.move(site.dir / "store0/strict.volume", site.dir / "store1")
+    site.start_all()
+    uri = site.listing(1)["strict"]["uri"]
+    if release == "0.4.0":
+        with connect(uri) as client:
+            assert error_of(client.flush) == errno.EIO
+        assert site.listing(1)["strict"]["state"].startswith("incomplete")
+        site.volume("accept-loss", "strict", node=1)
+    with connect(uri) as client:
+        client.flush()
+        assert client.pread(VOLUME_BYTES, 0) == volume_content()
 
 
 @pytest.mark.parametrize("release", SITES)

@@ -1,4 +1,4 @@
-"""Old copies of a strict volume that are still served. Each is an open bug."""
+"""Old copies of a strict volume that its own witnesses cannot stop in time."""
 
 import os
 import shutil
@@ -16,8 +16,6 @@ from test_volume_witnesses import read, save, volume
 
 from pagelend.cluster import wait_for
 
-bug = pytest.mark.open_bug
-
 
 def assert_is_new_or_refused(uri):
     with suppress(nbd.Error):
@@ -25,7 +23,6 @@ def assert_is_new_or_refused(uri):
         assert data == b"new"
 
 
-@bug("snapshot-revives-a-namesake", "old data is served", race=True)
 def test_a_snapshot_has_an_ordinary_volume_of_a_strict_ones_name(cluster, work):
     save(cluster.create_volume(0, "v", "1M"), b"old")
     put_back = snapshot(cluster)
@@ -77,12 +74,9 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
   return 0;
 }
 """
-STILL_CLOCK = pytest.param(
-    "stands still", marks=bug("clone-of-a-strict-volume", "old data is served", race=True)
-)
 
 
-@pytest.mark.parametrize("clock", ["goes on", STILL_CLOCK])
+@pytest.mark.parametrize("clock", ["goes on", "stands still"])
 def test_nor_does_one_that_was_suspended_meanwhile(start_cluster, work, clock):
     cluster = start_cluster(6, memory="16M", disk="none")
     (work / "lag").write_bytes(bytes(8))

@@ -147,5 +147,5 @@ def test_the_package_does_not_replace_a_release_that_runs(work, release):
     if release == "0.6.0":
         assert (done.returncode, done.stderr) == (0, "")
     else:
-        assert done.returncode == 1 and "Jobs: 1. Mounts: 0." in done.stderr
+        assert done.returncode == 1 and "Jobs: 1. Processes of mounts: 0." in done.stderr
     assert before_installing(work).returncode == 0

@@ -179,7 +179,7 @@ def test_a_read_waits_in_a_cut_and_is_answered_after_it(start_cluster):
     client = nbd.NBD()
     client.connect_uri(create(cluster))
     cluster.partition([0], [1, 2, 3])
-    write_while_cut_off(cluster, client, bytearray(b"new"))  # That outlasts the lease.
+    write_while_cut_off(cluster, client, bytearray(b"new"))
     cookie = client.aio_pread(data := nbd.Buffer(3), 0)
     assert not completes(client, cookie, 0.5)
     cluster.heal()

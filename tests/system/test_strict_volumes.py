@@ -145,7 +145,7 @@ def test_accepting_a_loss_and_deleting_outdate_the_other_copies(start_cluster):
     boot(cluster, new)
     assert_refused(cluster, uri)
     volume(cluster, "delete")
-    save(create(cluster), b"2nd")
+    save(later := create(cluster), b"2nd")
     second = snapshot(cluster)
     forget_ordinary_notes(cluster)
     boot(cluster, accepted)
@@ -153,7 +153,7 @@ def test_accepting_a_loss_and_deleting_outdate_the_other_copies(start_cluster):
     assert "deleted" in listing(cluster)["v"]["state"]
     forget_ordinary_notes(cluster)
     boot(cluster, second)
-    assert read(uri) == b"2nd"
+    assert read(later) == b"2nd"
 
 
 def forget_ordinary_notes(cluster):
@@ -226,14 +226,14 @@ def test_too_few_nodes_and_misuse_are_refused(start_cluster):
         volume(cluster, "replace-witnesses")
 
 
-def test_only_a_strict_volume_has_the_format_that_earlier_releases_refuse(start_cluster):
+def test_new_volumes_have_a_format_that_earlier_releases_refuse(start_cluster):
     cluster = nodes(start_cluster, 4)
     create(cluster)
     save(cluster.create_volume(0, "w", "1M"), b"any")
-    for name, version in (("v", 2), ("w", 1)):
+    for name in ("v", "w"):
         content = (cluster.store_dir(0) / f"{name}.volume").read_bytes()
         for slot in (0, 64):
-            assert struct.unpack_from("<8sI", content, slot * PAGE) == (b"PLVOLUME", version)
+            assert struct.unpack_from("<8sI", content, slot * PAGE) == (b"PLVOLUME", 3)
     assert {name: each["strict"] for name, each in listing(cluster).items()} == dict(
         v=True, w=False
     )

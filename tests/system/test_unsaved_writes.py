@@ -63,10 +63,7 @@ def lose_a_write(cluster, uri):
 
 def promise_as_0_4_0(file):
     """Rewrites the note of volume v, as if such a daemon had answered a further write."""
-    shorten_promise(file, 17)
-
-
-def shorten_promise(file, size):
+    size = 17
     record = file.read_bytes()
     assert record[8:11] == b"\x01\0v"
     body = (b"\x01\0v" + bytes([size, 0]) + record[13 : 13 + size]).ljust(len(record) - 8, b"\0")
@@ -195,12 +192,7 @@ def test_a_root_that_is_misread_at_the_start_loses_no_write(cluster):
         assert client.pread(3, 0) == b"new"
 
 
-CUT = pytest.param(
-    "cut", marks=pytest.mark.open_bug("emptied-run-dir-hides-lost-writes", "NOT RAISE")
-)
-
-
-@pytest.mark.parametrize("missing", [None, 0, 1, CUT])
+@pytest.mark.parametrize("missing", [None, 0, 1, "cut"])
 def test_some_files_of_writes_do_not_pass_for_all_in_a_new_run_dir(cluster, missing):
     def change(client):
         for page in range(1, 5):
@@ -236,8 +228,8 @@ def test_nor_do_they_where_the_volume_has_left_a_promise_before(cluster, is_miss
     uri = cluster.create_volume(0, "v", "1M")
     leave_unsaved(cluster, uri)
     rename("v", "w")
-    renamed = uri.replace("///v?", "///w?")
-    client = change_under_next_daemon(cluster, renamed, lambda each: each.pwrite(b"later", PAGE))
+    there = uri.replace("///v@", "///w@")
+    client = change_under_next_daemon(cluster, there, lambda each: each.pwrite(b"later", PAGE))
     cluster.kill_daemon(0)
     if is_missing:
         kept_files(cluster)[-1].unlink()
@@ -252,34 +244,17 @@ def test_nor_do_they_where_the_volume_has_left_a_promise_before(cluster, is_miss
             assert client.pread(3, 0) + client.pread(5, PAGE) == b"newlater"
 
 
-def test_a_promise_that_counts_no_files_is_no_loss(cluster):
-    uri = cluster.create_volume(0, "v", "1M")
-    leave_unsaved(cluster, uri)
-    shorten_promise(kept_files(cluster)[0].parents[1] / "promises", 49)
-    cluster.fault(0)
-    cluster.restart(0)
-    with connect(uri) as client:
-        client.flush()
-        assert client.pread(3, 0) == b"new"
-
-
-def test_a_renamed_volume_tells_of_writes_that_a_daemon_of_0_4_0_has_lost(cluster):
+@pytest.mark.parametrize("length", [0, 15, 16, 17, PAGE + 31])
+def test_a_file_of_writes_that_is_cut_anywhere_is_a_loss(cluster, length):
     uri = cluster.create_volume(0, "v", "1M")
     leave_unsaved(cluster, uri)
     (file,) = kept_files(cluster)
-    file.unlink()
-    promise_as_0_4_0(file.parents[1] / "promises")
-    with (cluster.store_dir(0) / "v.volume").open("r+b") as volume:
-        os.pwrite(volume.fileno(), bytes(PAGE), 96 * PAGE)  # It makes no copy of its promise.
-    (cluster.store_dir(0) / "v.volume").rename(cluster.store_dir(0) / "w.volume")
+    assert file.stat().st_size == PAGE + 32
+    os.truncate(file, length)
     cluster.fault(0)
     cluster.restart(0)
-    with connect(uri.replace("///v?", "///w?")) as client:
+    with connect(uri) as client:
         assert error_of(client.flush) == errno.EIO
-    cluster.call("volume", "accept-loss", *cluster.target(0), "w")
-    restart_daemon(cluster)
-    with connect(uri.replace("///v?", "///w?")) as client:
-        client.flush()
 
 
 def test_what_a_stopping_node_cannot_save_outlives_a_reboot(cluster):

@@ -11,7 +11,6 @@ from test_moved_volumes import volume
 from test_pins import stopped, wait_for_epochs
 from test_volume_upkeep import file_on, listed, start_with_stores_on
 from test_volume_witnesses import save
-from test_volumes import PAGE
 from test_volumes_moved_again import bystander
 
 from pagelend.cluster import wait_for
@@ -55,18 +54,11 @@ def assert_no_flush_hides_the_loss(site, node):
             pytest.fail(f"FLUSH has confirmed {data.decode()} data")
 
 
-FORGOTTEN = pytest.mark.open_bug("incomplete-is-forgotten", "FLUSH has confirmed", race=True)
-
-
-@pytest.mark.parametrize("release", ["this", pytest.param("0.4.0", marks=FORGOTTEN)])
-def test_a_strict_volume_that_is_moved_after_a_crash_confirms_no_lost_write(make_site, release):
+def test_a_strict_volume_that_is_moved_after_a_crash_confirms_no_lost_write(make_site):
     site = make_site(6)
     uri = volume(site, 0, "create", "--strict", "v", "1M").strip()
     spare = bystander(site)
     others = crash_with_an_answered_write(site, uri)
-    if release == "0.4.0":
-        with file_on(site, 0).open("r+b") as file:
-            os.pwrite(file.fileno(), bytes(PAGE), 96 * PAGE)  # It makes no copy of its promise.
     for file in (file_on(site, 0), *site.dir.glob("store0/*.unsaved")):
         shutil.move(file, file_on(site, spare).parent)
     start(site, *others)

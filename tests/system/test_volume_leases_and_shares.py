@@ -1,6 +1,7 @@
-"""The read lease of strict volumes, names that change hands, and users' shares of the disk."""
+"""Reads of strict volumes, names that change hands, and users' shares of the disk."""
 
 import os
+import re
 import shutil
 from contextlib import suppress
 
@@ -15,7 +16,7 @@ from test_volume_witnesses import read
 from test_volumes import MIB, PAGE, connect
 
 
-def test_a_flush_after_a_restart_outlasts_a_clones_lease(start_cluster):
+def test_a_flush_after_a_restart_ends_a_clones_reads(start_cluster):
     cluster = nodes(start_cluster, 6)
     first = create(cluster)
     clone = min({1, 2, 3, 4, 5} - set(witnesses(cluster)))
@@ -31,7 +32,7 @@ def test_a_flush_after_a_restart_outlasts_a_clones_lease(start_cluster):
     cluster.heal()
     cluster.fault(clone, delay="100ms")
     assert reader.pread(3, 0) == b"old"
-    read(first.replace("/node0/", f"/node{clone}/"))  # A connection renews the lease.
+    read(first.replace("/node0/", f"/node{clone}/"))
     cluster.restart(0)
     with connect(first) as client:
         assert client.pread(3, 0) == b"new"
@@ -44,7 +45,7 @@ def test_reads_that_came_together_share_an_answer_of_slow_witnesses(start_cluste
     cluster = nodes(start_cluster, 4)
     with connect(create(cluster)) as client:
         cluster.fault(1, 2, 3, delay="600ms")
-        client.pwrite(b"new", 0, nbd.CMD_FLAG_FUA)  # That outlasts the lease.
+        client.pwrite(b"new", 0, nbd.CMD_FLAG_FUA)
         buffers = [nbd.Buffer(3) for _ in range(128)]
         cookies = [client.aio_pread(each, 0) for each in buffers]
         in_time = completes(client, cookies[-1], 30)
@@ -63,11 +64,10 @@ def test_a_renamed_volume_keeps_its_writes_though_another_has_its_name(site, uri
     start_all(site)
     volume(site, 0, "accept-loss", "v")
     volume(site, 0, "replace-witnesses", "--force", "w")
-    assert read(uri) == bytes(3)
-    assert read(uri.replace("///v?", "///w?")) == b"new", "answered writes are lost"
+    assert read(re.sub(r"@\w+", "", uri)) == bytes(3)
+    assert read(uri.replace("///v@", "///w@")) == b"new", "answered writes are lost"
 
 
-@pytest.mark.open_bug("rewrites-take-other-users-space", "no room is left.*ENOSPC", race=True)
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
 def test_one_users_rewrites_leave_room_for_anothers(small_disk, start_cluster, ordinary_user):
     cluster = start_cluster(1, folder=small_disk / "cluster", memory="16M", disk="none")

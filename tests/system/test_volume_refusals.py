@@ -64,7 +64,6 @@ def test_a_copied_volume_is_served_while_its_witnesses_are_silent(cluster, work)
         pytest.fail(f"the newest data is refused as {listing(cluster)['v']['state']}")
 
 
-@bug("torn-root-beside-a-damaged-one", "both copies of its root are damaged")
 def test_a_volume_opens_though_nothing_is_left_of_a_torn_and_a_damaged_root(cluster):
     save(uri := cluster.create_volume(0, "v", "1M"), b"new")
     cluster.kill(0)

@@ -148,9 +148,11 @@ def test_a_volume_that_is_gone_does_not_come_back(cluster, history, again):
     else:
         volume(cluster, "delete")
     if again != "never":
-        save(cluster.create_volume(0, "v", "1M"), b"2nd")
+        save(later := cluster.create_volume(0, "v", "1M"), b"2nd")
         restart(cluster)
-        assert read(uri) == b"2nd"
+        assert read(later) == b"2nd"
+        with pytest.raises(nbd.Error, match="no export named"):
+            read(uri)
         wait_for_state(cluster, "ok")
     return_on(cluster, last)
     assert_refused(cluster, uri)
@@ -380,10 +382,10 @@ def test_a_snapshot_from_before_a_change_of_address_is_refused(cluster, elsewher
 @pytest.fixture
 def newcomer(cluster, elsewhere):
     """A machine with a volume of its own takes the address of node 0, which had a namesake."""
-    uri = cluster.create_volume(0, "v", "1M")
+    cluster.create_volume(0, "v", "1M")
     settle_witnesses(cluster)
     move_in(cluster, elsewhere)
-    return uri
+    return listing(cluster)["v"]["uri"]
 
 
 @pytest.mark.open_bug("volume-at-reused-address", "no export named", race=True)

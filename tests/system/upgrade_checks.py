@@ -1,16 +1,16 @@
-"""A site goes from the last release to this build and back, one node at a time and under load.
+"""A site goes from the last release to this build as the manual says, one node at a time.
 
 `make test-upgrade` builds that release and runs these. PAGELEND_EARLIER is where it is installed.
 """
 
 import contextlib
+import functools
 import hashlib
 import itertools
 import json
 import os
 import random
 import shutil
-import signal
 import subprocess
 import sys
 import threading
@@ -20,11 +20,9 @@ from pathlib import Path
 
 import nbd
 import pytest
-from pager_kit import MIB, TIMEOUT, run, run_briefly, start_job
-from test_doorbell import DUMPER, SYS_MADVISE
-from test_key_change import BARE, kinds_with_pages, tap  # noqa: F401
-from test_shortage import JOB as WALKER
-from test_volumes import PAGE
+from pager_kit import MIB, TIMEOUT, run
+from test_package import before_installing
+from test_volumes import PAGE, connect
 
 from pagelend.cluster import wait_for
 from pagelend.site import Site
@@ -41,15 +39,18 @@ JOB = Path(__file__).with_name("upgraded_job.py")
 class Machines(Site):
     """Each node has an installation of its own."""
 
+    def root(self, node):
+        return self.dir / f"root{node}"
+
     def install(self, node, prefix):
         """As a package manager does, it renames each new file over the old one."""
         for file in filter(Path.is_file, prefix.rglob("*")):
-            target = self.dir / f"usr{node}" / file.relative_to(prefix)
+            target = self.root(node) / "usr" / file.relative_to(prefix)
             target.parent.mkdir(parents=True, exist_ok=True)
             os.replace(shutil.copy(file, self.dir / "unpacked"), target)
 
     def command(self, node, verb, *words):
-        return [f"{self.dir}/usr{node}/bin/pagelend", *super().command(node, verb, *words)[1:]]
+        return [f"{self.root(node)}/usr/bin/pagelend", *super().command(node, verb, *words)[1:]]
 
     def volume(self, node, verb, *words):
         program, _, *options = self.command(node, "volume")
@@ -57,12 +58,27 @@ class Machines(Site):
         assert done.returncode == 0, done.stderr
         return done.stdout.strip()
 
-    def restart(self, node, number):
-        self.call(node, "drain")
-        self.daemons[node].send_signal(number)
-        assert self.daemons[node].wait(TIMEOUT) == (0 if number == signal.SIGTERM else -number)
+    def stop(self, node):
+        self.daemons[node].terminate()
+        assert self.daemons[node].wait(TIMEOUT) == 0
+
+    def start_with(self, node, prefix):
+        self.install(node, prefix)
         self.start(node)
-        self.wait_until_joined()
+        wait_for(lambda: run(self.command(node, "drain", "--undo")).returncode == 0, "a start")
+
+    def assert_is_refused(self, node, jobs, mounts):
+        done = before_installing(self.root(node))
+        assert (
+            done.returncode == 1 and f"Jobs: {jobs}. Processes of mounts: {mounts}." in done.stderr
+        )
+
+    def upgrade(self, node, prefix):
+        self.assert_is_refused(node, jobs=0, mounts=0)
+        self.call(node, "drain")
+        self.stop(node)
+        wait_for(lambda: before_installing(self.root(node)).returncode == 0, "the package's yes")
+        self.start_with(node, prefix)
 
 
 class Job:
@@ -74,21 +90,15 @@ class Job:
         pipe = subprocess.PIPE
         self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, bufsize=0)
 
-    def tries_a_round(self):
-        with contextlib.suppress(BrokenPipeError):
-            self.process.stdin.write(b"\n")
-        return self.process.stdout.readline() == b"ok\n"
-
     def step(self):
-        assert self.tries_a_round(), f"a job ended with {self.process.wait()}"
+        self.process.stdin.write(b"\n")
+        assert self.process.stdout.readline() == b"ok\n", f"it ended with {self.process.wait()}"
 
     def finish(self):
         self.step()
         self.process.stdin.close()
         assert self.process.wait(TIMEOUT) == 0
-        report = json.loads(self.report.read_text())
-        assert report["faults"]["remote"] > 0
-        return report["takeovers"]
+        return json.loads(self.report.read_text())
 
 
 class Writer:
@@ -126,7 +136,7 @@ class Writer:
             with contextlib.suppress(nbd.Error):
                 return self.write_and_flush()
 
-        wait_for(tries, f"{self.uri} to take writes", TIMEOUT)
+        wait_for(tries, f"{self.uri} to take writes", len(NODES) * TIMEOUT)
 
 
 class Load:
@@ -182,223 +192,138 @@ def start_site(program, work):
         yield start
 
 
-@contextlib.contextmanager
-def other_loads(site, indexes, work):
-    """A pin, a mount's reader and volumes' writers, which all go on through every restart."""
+class Reader:
+    """Reads the sealed index through a mount."""
 
-    def read_the_mount():
-        digest = hashlib.md5((work / "mount/index").read_bytes()).hexdigest()
-        assert digest == indexes[work / "sealed/index"]
+    def __init__(self, site, indexes):
+        self.source, self.target = site.dir.parent / "sealed", site.dir.parent / "mount"
+        self.digest = indexes[self.source / "index"]
+        self.target.mkdir(exist_ok=True)
+        site.call(MOUNT_NODE, "mount", self.source, self.target)
+
+    def step(self):
+        assert hashlib.md5((self.target / "index").read_bytes()).hexdigest() == self.digest
         time.sleep(0.1)
 
-    def of_pinned(field):
-        shared = json.loads(site.call(0, "status", "--json"))["shared"]
-        return sum(each[field] for each in shared if each["folder"].endswith("sealed"))
-
-    site.call(4, "preload", "--pin", work / "sealed")
-    writers = [
-        Writer(site.volume(node, "create", *options, name, VOLUME_PAGES * PAGE))
-        for name, (node, options) in VOLUMES.items()
-    ]
-    (work / "mount").mkdir()
-    site.call(MOUNT_NODE, "mount", work / "sealed", work / "mount")
-    loads = [Load(read_the_mount), *(Load(writer.step) for writer in writers)]
-    try:
-        yield loads
-        for load in loads:
-            load.stop()
-    finally:
-        for load in loads:
-            load.stopping.set()
-        run(["umount", "--lazy", work / "mount"])
-    for writer in writers:
-        writer.write_and_flush()
-    for node, _ in VOLUMES.values():
-        wait_for(lambda: json.loads(site.volume(node, "list", "--json"))[0]["state"] == "ok", "ok")
-    # `pinned_bytes` leaves out what lies on the pinning node itself.
-    wait_for(lambda: of_pinned("in_memory_bytes") >= INDEX_BYTES, "the whole index", TIMEOUT)
-    wait_for(lambda: of_pinned("pinned_bytes") == of_pinned("hosted_bytes"), "the pin", TIMEOUT)
-    site.call(1, "preload", "--unpin", work / "sealed")
-    wait_for(lambda: of_pinned("pinned_bytes") == 0, "the pin to go")
-
-
-@pytest.mark.parametrize("order", [NODES, NODES[::-1]], ids=["owners first", "lenders first"])
-def test_a_rolling_upgrade_ends_no_job_and_loses_nothing(start_site, releases, work, order):
-    """Jobs start before the package is replaced, between that and the restart, and afterwards."""
-    earlier, present = releases
-    site, indexes = start_site(earlier)
-    with other_loads(site, indexes, work) as loads:
-        jobs = [Job(site, node, indexes) for node in JOB_NODES]
-        running = [Load(job.step) for job in jobs]
-        see_progress(loads + running)
-        for node in NODES:
-            site.install(node, present)
-        jobs.append(Job(site, JOB_NODES[0], indexes))
-        running.append(Load(jobs[-1].step))
-        for node in order:
-            see_progress(loads + running)
-            site.restart(node, signal.SIGTERM)
-        assert Job(site, JOB_NODES[1], indexes).finish() == 0
-        for load in running:
-            load.stop()
-        assert [job.finish() for job in jobs] == [1] * len(jobs)
-
-
-def test_going_back_once_a_nodes_jobs_have_finished_loses_nothing(start_site, releases, work):
-    earlier, present = releases
-    site, indexes = start_site(present)
-    with other_loads(site, indexes, work) as loads:
-        jobs = {node: Job(site, node, indexes) for node in JOB_NODES}
-        running = {node: Load(job.step) for node, job in jobs.items()}
-        for node in NODES:
-            see_progress([*loads, *running.values()])
-            if node in jobs:
-                running[node].stop()
-                jobs[node].finish()
-            site.install(node, earlier)
-            site.restart(node, signal.SIGTERM)
-            if node in jobs:
-                jobs[node] = Job(site, node, indexes)
-                running[node] = Load(jobs[node].step)
-        for node, job in jobs.items():
-            running[node].stop()
-            job.finish()
-
-
-def test_a_job_that_is_left_running_on_the_way_back_gets_no_wrong_byte(start_site, releases, capfd):
-    earlier, present = releases
-    site, indexes = start_site(present)
-    job = Job(site, 0, indexes)
-    job.step()
-    for node in NODES[::-1]:  # So its pages are on its own disk alone.
-        site.install(node, earlier)
-        site.restart(node, signal.SIGTERM)
-    goes_on = job.tries_a_round()
-    job.process.stdin.close()
-    assert job.process.wait(TIMEOUT) == (0 if goes_on else 125)
-    assert "wrong bytes" not in capfd.readouterr().err
+    def finish(self):
+        self.step()
+        run(["umount", self.target], check=True)
 
 
 @pytest.fixture
-def start_earlier(program, work, releases):
-    """start_earlier(nodes, **settings) gives a running site of the last release."""
+def start_load(work):
+    """Whatever fails, no thread and no mount is left."""
     with contextlib.ExitStack() as cleanup:
+        cleanup.callback(run, ["umount", "--lazy", work / "mount"])
 
-        def start(nodes, **settings):
-            site = Machines(program, work / "site", nodes, restart_wait="5m", **settings)
-            cleanup.callback(site.kill)
-            for node in range(nodes):
-                site.install(node, releases[0])
-                site.start(node)
-            site.wait_until_joined()
-            return site
+        def start(user):
+            cleanup.callback((load := Load(user.step)).stopping.set)
+            return load
 
         yield start
 
 
-def stop_daemon(site, node):
-    site.daemons[node].terminate()
-    assert site.daemons[node].wait(TIMEOUT) == 0
+def assert_is_pinned_until_unpinned(site, folder):
+    def of_pinned(field):
+        shared = json.loads(site.call(0, "status", "--json"))["shared"]
+        return sum(each[field] for each in shared if each["folder"] == str(folder))
+
+    # `pinned_bytes` leaves out what lies on the pinning node itself.
+    wait_for(lambda: of_pinned("in_memory_bytes") >= INDEX_BYTES, "the whole index", TIMEOUT)
+    wait_for(lambda: of_pinned("pinned_bytes") == of_pinned("hosted_bytes") > 0, "the pin", TIMEOUT)
+    site.call(1, "preload", "--unpin", folder)
+    wait_for(lambda: of_pinned("pinned_bytes") == 0, "the pin to go")
 
 
-def start_present(site, node, releases):
-    site.install(node, releases[1])
-    site.start(node)
+@pytest.mark.parametrize("order", [NODES, NODES[::-1]], ids=["owners first", "lenders first"])
+def test_a_rolling_upgrade_ends_no_job_and_loses_nothing(start_site, start_load, releases, order):
+    """Each node's job or mount holds its upgrade up. Those of both releases go on side by side."""
+    site, indexes = start_site(releases[0])
+    site.call(4, "preload", "--pin", sealed := site.dir.parent / "sealed")
+    writers = {
+        name: Writer(site.volume(node, "create", *options, name, VOLUME_PAGES * PAGE))
+        for name, (node, options) in VOLUMES.items()
+    }
+    starters = {node: functools.partial(Job, site, node, indexes) for node in JOB_NODES}
+    starters[MOUNT_NODE] = functools.partial(Reader, site, indexes)
+    users = {**writers, **{node: start() for node, start in starters.items()}}
+    loads = {key: start_load(user) for key, user in users.items()}
+    see_progress(loads.values())
+    for node in order:
+        if node in starters:
+            jobs, mounts = (0, 2) if node == MOUNT_NODE else (1, 0)
+            site.assert_is_refused(node, jobs, mounts)
+            loads[node].stop()
+            users[node].finish()
+        site.upgrade(node, releases[1])
+        if node in starters:
+            users[node] = starters[node]()
+            loads[node] = start_load(users[node])
+        # The strict volume waits while its witnesses are in the other cluster.
+        see_progress([load for key, load in loads.items() if key != "strict"])
     site.wait_until_joined()
+    see_progress(loads.values())
+    for load in loads.values():
+        load.stop()
+    for node in starters:
+        users[node].finish()
+    assert Job(site, 0, indexes).finish()["faults"]["remote"] > 0
+    for name, (node, _) in VOLUMES.items():
+        writers[name].write_and_flush()
+        wait_for(lambda: json.loads(site.volume(node, "list", "--json"))[0]["state"] == "ok", "ok")
+    assert_is_pinned_until_unpinned(site, sealed)
 
 
-FORKS = """
-import os, sys
-heap = b"x" * (100 << 20)
-for _ in range(3):
-    if os.fork() == 0:
-        os._exit(len(sys.stdin.read()))
-print("ready", 0, flush=True)
-sys.exit([os.wait()[1] for _ in range(3)] != [0] * 3)
-"""
+def test_a_job_outlasts_an_upgrade_that_has_skipped_the_manual(start_site, releases):
+    site, indexes = start_site(releases[0])
+    job = Job(site, 0, indexes)
+    job.step()
+    site.stop(0)
+    site.assert_is_refused(0, jobs=1, mounts=0)
+    site.install(0, releases[1])
+    refused = run(site.command(0, "node"))
+    assert refused.returncode == 1 and "jobs of another release are waiting" in refused.stderr
+    site.start_with(0, releases[0])
+    assert job.finish()["takeovers"] == 1
 
 
-@pytest.mark.open_bug("restart-unshares-forked-heap", "it is charged for each worker")
-def test_a_forked_heap_that_fits_is_charged_once_after_the_upgrade(start_earlier, releases, work):
-    site = start_earlier(1, memory="256M")
-    command = site.command(0, "run", "--report", work / "report", "--", sys.executable, "-c", FORKS)
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as job:
-        assert job.stdout.readline() == b"ready 0\n"
-        stop_daemon(site, 0)
-        start_present(site, 0, releases)
-        time.sleep(1)  # The node reviews each process ten times a second.
-    assert job.returncode == 0
-    peak = json.loads((work / "report").read_text())["peak_resident_bytes"]
-    assert peak < 200 * MIB, "it is charged for each worker"
+def test_so_does_a_mount(start_site, start_load, releases):
+    site, indexes = start_site(releases[0])
+    load = start_load(reader := Reader(site, indexes))
+    see_progress([load])
+    site.stop(MOUNT_NODE)
+    site.start_with(MOUNT_NODE, releases[1])
+    load.stop()
+    os.posix_fadvise(file := os.open(reader.target / "index", 0), 0, 0, os.POSIX_FADV_DONTNEED)
+    os.close(file)
+    reader.finish()
 
 
-@pytest.mark.open_bug("restart-makes-job-the-oldest", "the younger has the turn", race=True)
-def test_a_job_keeps_its_place_in_the_queue_through_the_upgrade(start_earlier, releases):
-    def lent():
-        return [node.get("lent_bytes", 0) >> 20 for node in site.nodes()[:2]]
-
-    def await_epochs(count):
-        goal = site.nodes()[0]["epoch"] + count
-        wait_for(lambda: site.nodes()[0]["epoch"] >= goal, "some epochs", TIMEOUT)
-
-    site = start_earlier(3)
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
-    with contextlib.ExitStack() as stack:
-        commands = (site.job(node, [sys.executable, "-c", WALKER]) for node in (0, 1))
-        jobs = []
-        for command in commands:
-            await_epochs(3)
-            jobs.append(stack.enter_context(subprocess.Popen(command, **pipes)))
-            jobs[-1].stdout.readline()
-        for job in jobs:
-            job.stdin.write(b"\n")
-        wait_for(lambda: (now := lent())[0] >= 16 and now[1] == 0, "the older's turn", TIMEOUT)
-        stop_daemon(site, 1)
-        start_present(site, 1, releases)
-        await_epochs(12)
-        older, younger = lent()
-    assert [job.returncode for job in jobs] == [0, 0]
-    assert older > younger, "the younger has the turn"
+def test_writes_that_the_earlier_daemon_left_unsaved_are_saved(start_site, releases):
+    """The volume is strict, and cannot be saved once its witnesses have gone ahead."""
+    site, _ = start_site(releases[0])
+    client = nbd.NBD()
+    client.connect_uri(uri := site.volume(0, "create", "--strict", "v", "1M"))
+    for node in NODES[1:]:
+        site.upgrade(node, releases[1])
+    client.pwrite(b"one", 0)
+    wait_for(lambda: not list(site.dir.glob("run0/unsaved/*")), "a commit")
+    client.pwrite(b"two", PAGE)
+    site.stop(0)
+    assert list(site.dir.glob("store0/*.unsaved"))
+    site.start_with(0, releases[1])
+    with connect(uri) as client:
+        client.flush()
+        assert client.pread(3, 0) + client.pread(3, PAGE) == b"onetwo"
 
 
-@pytest.mark.open_bug(
-    "old-agent-dumped-after-upgrade", "the dumper hangs|it was ended: .*pagelend", race=True
-)
-def test_a_job_that_was_stopped_in_a_call_is_dumped_after_the_upgrade(
-    start_earlier, releases, scenarios
-):
-    site = start_earlier(1, memory="16M")
-    job, pid = start_job(site, [scenarios, "wait_and_map_more"])
-    stop_daemon(site, 0)
-    print(file=job.stdin, flush=True)
-    call, status = Path(f"/proc/{pid}/syscall"), Path(f"/proc/{pid}/status")
-    wait_for(lambda: call.read_text().startswith(SYS_MADVISE), "the doorbell's discard", TIMEOUT)
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        start_present(site, 0, releases)
-        wait_for(lambda: "(stopped)" in status.read_text(), "the stop", TIMEOUT)
-        code, sevens = run_briefly([sys.executable, "-c", DUMPER, str(pid)])
-    except subprocess.TimeoutExpired:
-        pytest.fail("the dumper hangs")
-    finally:
-        os.kill(pid, signal.SIGCONT)
-        output, errors = job.communicate(timeout=TIMEOUT)
-    assert code == 0 and int(sevens) >= 32 * MIB
-    assert job.returncode != 125, f"it was ended: {errors}"
-    assert (job.returncode, output) == (0, "passed\n")
-
-
-@pytest.mark.open_bug("leaked-key-opens-indexes", "pages travel under the old key alone")
-def test_a_changed_key_covers_the_pages_of_earlier_nodes(tap, start_site, releases):  # noqa: F811
-    earlier, present = releases
-    site, indexes = start_site(earlier)
-    site.install(0, present)
-    site.restart(0, signal.SIGTERM)
-    for step in ("add", "use", "drop"):
-        run([site.program, "keygen", "--step", step, site.key], check=True)
-        for node in NODES:
-            site.call(node, "reload")
-    kinds_with_pages(tap)
-    site.call(0, "preload", next(iter(indexes)))
-    assert (kinds := kinds_with_pages(tap))
-    assert BARE not in kinds, "pages travel under the old key alone"
+def test_the_earlier_release_leaves_a_volume_of_this_one_alone(start_site, releases):
+    site, _ = start_site(releases[1])
+    writer = Writer(site.volume(0, "create", "v", VOLUME_PAGES * PAGE))
+    writer.write_and_flush()
+    site.stop(0)
+    site.start_with(0, releases[0])
+    assert "format version 3" in site.volume(0, "list")
+    site.stop(0)
+    site.start_with(0, releases[1])
+    writer.write_and_flush()

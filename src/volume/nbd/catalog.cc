@@ -13,7 +13,8 @@ using volume::Standing;
 
 /// Jobs' heaps take up to twice their size on disk, so this is room for twice the node's memory.
 constexpr uint64_t kJobsSharePerMemory = 4;
-/// Beside other users' volumes, a user's hold at most this many times the space that is left.
+/// Beside other users' volumes, a user's can grow to at most this many times the space that is then
+/// left.
 constexpr uint64_t kUsersSharePerFree = 4;
 
 constexpr Duration kLongestInspectionPause = 30s;
@@ -83,6 +84,11 @@ uint64_t Catalog::Entry::stored_bytes() const {
   return open ? open->stored_bytes() : found_bytes;
 }
 
+// The cleaner leaves a segment that is half alive. The live data is known only while it is loaded.
+uint64_t Catalog::Entry::most_bytes() const {
+  return std::max(stored_bytes(), 2 * (volume ? volume->log().live_bytes() : stored_bytes()));
+}
+
 Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated outdated)
     : context_(cache.context),
       members_(cache.epochs.members()),
@@ -112,8 +118,8 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
                  std::bind_front(&Catalog::witness, this),
                  [this](const std::string& name, const volume::Root& root,
                         std::function<void()> confirmed) {
-                   const Entry* entry = entry_of(name, root);
-                   return entry != nullptr && entry->quorum->may_read(std::move(confirmed));
+                   if (const Entry* entry = entry_of(name, root))
+                     entry->quorum->await_round(std::move(confirmed));
                  },
                  [this](uid_t user) {
                    work_out_shares();
@@ -129,9 +135,6 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
       offer_again_(cache.context.timers, [this] { offer_again(); }),
       tend_(cache.context.timers, [this] { tend(); }) {
   const auto files = folder_.survey();
-  const auto is_there = [&](const std::string& name) {
-    return std::ranges::count(files, name, &VolumeFolder::Found::name) != 0;
-  };
   const auto has_owner = [&](const ChangeFiles::Label& label) {
     const auto file = std::ranges::find(files, label.volume, &VolumeFolder::Found::name);
     if (file == files.end()) return false;
@@ -142,10 +145,12 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
   for (const VolumeFolder::Found& file : files) {
     if (!is_valid_name(file.name)) continue;
     if (!file.root) spdlog::error("volume {} cannot be used: {}", file.name, file.error);
-    if (file.root) unsaved_.follow_renaming(file.name, file.root->id, is_there, has_owner);
+    if (file.root) unsaved_.follow_renaming(file.name, file.root->id, has_owner);
     adopt(file);
   }
-  last_commits_.note_absences(is_there);
+  last_commits_.note_absences([&](const std::string& name) {
+    return std::ranges::count(files, name, &VolumeFolder::Found::name) != 0;
+  });
   context_.router.on<volume::StrictAnswer>(
       [this](const Peer& from, const volume::StrictAnswer& answer, Bytes) {
         std::vector<std::shared_ptr<volume::Quorum>> quorums;
@@ -162,17 +167,21 @@ Catalog::~Catalog() {
 
 // A volume that no client opens is witnessed too, or its witnesses would forget it on a restart.
 void Catalog::adopt(const VolumeFolder::Found& file) {
-  const auto& [name, stored_bytes, file_id, root, error, sync_error, roots_differ, promise] = file;
-  Entry& entry = entries_[name] = {.error = error, .found_bytes = stored_bytes, .file_id = file_id};
+  const std::string& name = file.name;
+  const std::optional<volume::Root>& root = file.root;
+  Entry& entry = entries_[name] = {
+      .error = file.error, .found_bytes = file.stored_bytes, .file_id = file.file_id};
   if (!root) return inspect_again_.start_in(inspection_pause_);
   entry.owner = root->owner_uid;
   entry.size_bytes = root->size_bytes;
-  entry.sync_error = sync_error;
+  entry.sync_error = file.sync_error;
+  const bool may_hide_loss = file.predates_drafts && last_commits_.may_have_moved(name, *root);
   // A spare root may be of a commit that was never finished.
-  found(name, *root, !sync_error && !roots_differ);
+  found(name, *root, !file.sync_error && !file.roots_differ);
   if (stands(name, Standing::outdated)) standing_changed(name);
-  unsaved_.found(name, root->id, promise);
-  if (!roots_differ && !unsaved_.concerns(name, root->id)) return;
+  unsaved_.found(name, root->id, file.promise_slot);
+  if (may_hide_loss) unsaved_.doubt(name);
+  if (!may_hide_loss && !file.roots_differ && !unsaved_.concerns(name, root->id)) return;
   entry.opening_due = context_.now();
   tend_.soon();
 }
@@ -237,6 +246,7 @@ void Catalog::found(const std::string& name, const volume::Root& root, bool sync
   Entry& entry = entries_.at(name);
   entry.witnessed = true;
   entry.found = root.id;
+  entry.volume_id = root.volume_id;
   volume::WitnessClient::Clues clues = last_commits_.clues(name, root, entry.file_id);
   // The node's own note vouches for a generation that began before its address changed.
   clues.is_stranger = !root.strict && root.origin && root.origin != origin_of(name) &&
@@ -386,8 +396,9 @@ std::string Catalog::state_of(const std::string& name) const {
   }
   if (unsaved_.has_lost(name) && (entry.is_restored || !entry.volume)) {
     return fmt::format(
-        "incomplete: writes that were not flushed were lost with an earlier daemon, so the first "
-        "FLUSH of each connection fails. Write them again, and run 'pagelend volume accept-loss "
+        "incomplete: writes that were not flushed may have been lost with an earlier daemon, so "
+        "the first FLUSH of each connection fails. Write them again, and run 'pagelend volume "
+        "accept-loss "
         "{}'",
         name);
   }
@@ -405,8 +416,10 @@ void Catalog::work_out_shares() {
   others_share_bytes_.clear();
   for (const auto& [name, entry] : entries_) {
     all += entry.stored_bytes();
-    if (entry.witnessed)
-      others_share_bytes_[entry.owner] += entry.stored_bytes() / kUsersSharePerFree;
+    if (!entry.witnessed) continue;
+    const uint64_t most = entry.most_bytes();
+    others_share_bytes_[entry.owner] +=
+        most - std::min(most, entry.stored_bytes()) + most / kUsersSharePerFree;
   }
   if (others_share_bytes_.size() == 1) others_share_bytes_.clear();
   jobs_share_bytes_ =
@@ -718,7 +731,11 @@ void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, 
     throw std::invalid_argument(
         fmt::format("a user may have {} volumes on a node: delete one first", kMaxVolumesOfUser));
   }
-  entries_[name] = {.owner = owner, .size_bytes = size_bytes, .witnessed = true, .hidden = true};
+  entries_[name] = {.owner = owner,
+                    .size_bytes = size_bytes,
+                    .volume_id = context_.random() | 1U,
+                    .witnessed = true,
+                    .hidden = true};
   if (!strict) return create_file(name, done);
   start_quorum(name, volume::Quorum::blank(context_.random));
   entries_.at(name).quorum->recruit(
@@ -733,7 +750,8 @@ void Catalog::create_file(const std::string& name, const Done& done) {
   volume::Root root{.owner_uid = entry.owner,
                     .size_bytes = entry.size_bytes,
                     .id = {generation_after(last_commits_.commit_of(name).generation), 0},
-                    .origin = origin_of(name)};
+                    .origin = origin_of(name),
+                    .volume_id = entry.volume_id};
   if (entry.quorum) entry.quorum->stamp(root.strict = entry.quorum->root());
   unsaved_.forget(name);
   folder_.create(name, root, [=, this, &entry](std::error_code error, uint64_t file_id) {

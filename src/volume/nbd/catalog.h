@@ -23,9 +23,10 @@ class Catalog : public Exports {
   static constexpr size_t kMaxVolumesOfUser = 64;
 
   struct Entry {
-    /// Both are 0 if the file is too damaged to tell.
+    /// These three are 0 if the file is too damaged to tell.
     uid_t owner = 0;
     uint64_t size_bytes = 0;
+    uint64_t volume_id = 0;
     /// Why it could not be opened, the last time that was tried.
     std::string error;
     std::shared_ptr<volume::Volume> volume;
@@ -64,6 +65,8 @@ class Catalog : public Exports {
     std::error_code sync_error;
 
     uint64_t stored_bytes() const;
+    /// What it would take if all its data were rewritten.
+    uint64_t most_bytes() const;
   };
   /// Gets an error message, or an empty one.
   using Done = std::function<void(const std::string&)>;

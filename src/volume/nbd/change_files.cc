@@ -18,6 +18,9 @@ using volume::Change;
 constexpr const char* kExtension = ".unsaved";
 constexpr const char* kUnfinished = ".new-unsaved";
 constexpr size_t kHeaderBytes = 2 * sizeof(PageIndex) + sizeof(uint64_t);
+/// A file begins with the header of an erasure from this page, which no volume has. Its count is
+/// the bytes of changes that follow. Files of 0.5.0 have none.
+constexpr PageIndex kLengthMark = UINT32_MAX;
 
 std::string name_of(const ChangeFiles::Label& label) {
   const auto& [volume, number, saved, begun] = label;
@@ -37,6 +40,34 @@ std::optional<ChangeFiles::Label> label_of(const fs::path& path) {
 
 uint64_t checksum_of(const Change& change, Bytes page) {
   return checksum(page, uint64_t{change.first} << 32U | change.erased);
+}
+
+ChangeFiles::Records length_record(uint64_t bytes) {
+  ChangeFiles::Records record;
+  ChangeFiles::add({.first = kLengthMark, .erased = static_cast<PageIndex>(bytes)}, record);
+  return record;
+}
+
+void write_at(const Fd& file, Bytes bytes, uint64_t offset) {
+  const ssize_t written =
+      must(pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)), "write");
+  if (written != std::ssize(bytes))
+    throw std::system_error(make_error_code(std::errc::no_space_on_device));
+}
+
+ChangeFiles::Records read_at(const Fd& file, size_t most, uint64_t offset) {
+  ChangeFiles::Records bytes(most);
+  bytes.resize(must(pread(file.get(), bytes.data(), most, static_cast<off_t>(offset)), "read"));
+  return bytes;
+}
+
+// A length that is damaged passes for a change, and then fails its checksum.
+std::optional<uint64_t> length_of(const Fd& file) {
+  const ChangeFiles::Records head = read_at(file, kHeaderBytes, 0);
+  Bytes rest = head;
+  Change change;
+  if (!decode(rest, change.first) || !decode(rest, change.erased)) return std::nullopt;
+  return head == length_record(change.erased) ? std::optional(change.erased) : std::nullopt;
 }
 
 void sync_file(const fs::path& path) {
@@ -96,32 +127,34 @@ void ChangeFiles::write(const Label& label, uint64_t offset, Records records, Di
     if (offset == 0) mkdir(path.parent_path().c_str(), 0700);
     const int flags = O_WRONLY | O_NOFOLLOW | O_CLOEXEC | (offset == 0 ? O_CREAT | O_EXCL : 0);
     const Fd file(must(open(path.c_str(), flags, 0600), "open"));
-    const ssize_t written = must(
-        pwrite(file.get(), records.data(), records.size(), static_cast<off_t>(offset)), "write");
-    if (written != std::ssize(records))
-      throw std::system_error(make_error_code(std::errc::no_space_on_device));
+    if (offset == 0) write_at(file, length_record(0), 0);
+    write_at(file, records, kHeaderBytes + offset);
+    write_at(file, length_record(offset + records.size()), 0);
   };
   disk_.offload(std::move(work), lifetime_.guard(std::move(done)));
 }
 
-// A record that is cut short was being written when its daemon died, so it was never answered.
+// What lies beyond the length, or is cut short in a file without one, was never answered.
 void ChangeFiles::read(const Label& label, uint64_t offset, Read done) {
-  const auto record = std::make_shared<Records>(kHeaderBytes + kPageBytes);
-  const auto work = [record, offset, kept = folder_ / name_of(label),
+  const auto record = std::make_shared<Records>();
+  const auto if_short = std::make_shared<std::error_code>();
+  const auto work = [record, if_short, offset, kept = folder_ / name_of(label),
                      preserved = disk_.folder() / name_of(label)] {
     const fs::path& path = fs::exists(kept) ? kept : preserved;
     const Fd file(must(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC), "open"));
-    record->resize(must(
-        pread(file.get(), record->data(), record->size(), static_cast<off_t>(offset)), "read"));
+    const std::optional<uint64_t> length = length_of(file);
+    if (length && offset >= *length) return;
+    if (length) *if_short = make_error_code(std::errc::no_message_available);
+    *record = read_at(file, kHeaderBytes + kPageBytes, (length ? kHeaderBytes : 0) + offset);
   };
-  disk_.offload(work, lifetime_.guard([this, record,
+  disk_.offload(work, lifetime_.guard([this, record, if_short,
                                        done = std::move(done)](std::error_code error) {
     Bytes rest = *record;
     Change change;
     uint64_t sum = 0;
     if (error || !decode(rest, change.first) || !decode(rest, change.erased) ||
         !decode(rest, sum) || record->size() < bytes_of(change)) {
-      return done(error, std::nullopt);
+      return done(error ? error : *if_short, std::nullopt);
     }
     const Bytes page = rest.first(bytes_of(change) - kHeaderBytes);
     if (sum != checksum_of(change, page))

@@ -23,7 +23,7 @@ class ChangeFiles {
     bool follows(volume::CommitId id) const { return id == saved || id == begun; }
   };
   using Records = std::vector<std::byte>;
-  /// Gets no change at the file's end, or with an error.
+  /// Gets no change at the file's end, or with an error. A file that was cut short gives one.
   using Read = std::function<void(std::error_code, std::optional<volume::Change>)>;
 
   ChangeFiles(Memory& memory, FileDisk& disk, std::filesystem::path folder)
@@ -36,6 +36,7 @@ class ChangeFiles {
 
   static size_t bytes_of(const volume::Change& change);
   static void add(const volume::Change& change, Records& records);
+  /// An `offset` counts only changes, and not the length that comes before them.
   void write(const Label& label, uint64_t offset, Records records, DiskDone done);
   void read(const Label& label, uint64_t offset, Read done);
   void remove(const Label& label, bool is_preserved, std::function<void()> done);

@@ -1,5 +1,7 @@
 #include "volume/nbd/handshake.h"
 
+#include <fmt/core.h>
+
 namespace pagelend::nbd {
 namespace {
 
@@ -7,6 +9,10 @@ constexpr size_t kOptionHeaderBytes = 16;
 constexpr size_t kPaddingBytes = 124;
 
 }  // namespace
+
+std::string export_name(const std::string& name, uint64_t volume_id) {
+  return volume_id == 0 ? name : fmt::format("{}@{:016x}", name, volume_id);
+}
 
 Handshake::Handshake(Stream& stream, Exports& exports, uid_t user, std::function<void()> wake)
     : stream_(stream), exports_(exports), user_(user), wake_(std::move(wake)) {
@@ -143,26 +149,33 @@ void Handshake::meta_context(Bytes data) {
   reply(OptionReply::ack);
 }
 
+// The client has the one fact that an old snapshot lacks: which volume of that name it means.
 void Handshake::open(std::string_view name) {
   state_ = State::opening;
   const bool block_status = context_for_ == name;
-  exports_.open(
-      std::string(name), user_,
-      lifetime_.guard([this, block_status, asked = std::string(name)](
-                          std::shared_ptr<volume::Volume> volume, const std::string& error) {
-        state_ = State::options;
-        if (volume) {
-          describe(*volume);
-          terms_.block_status = block_status;
-          terms_.has_lost_writes = exports_.has_lost_writes(asked);
-          if (option_ != Option::info) terms_.volume = std::move(volume);
-        } else if (option_ == Option::export_name) {
-          state_ = State::ended;
-        } else {
-          refuse(OptionReply::unknown_export, error);
-        }
-        wake_();
-      }));
+  const std::string asked(name.substr(0, name.find('@')));
+  exports_.open(asked, user_,
+                lifetime_.guard([this, block_status, asked, whole = std::string(name)](
+                                    std::shared_ptr<volume::Volume> volume, std::string error) {
+                  state_ = State::options;
+                  if (volume && whole != asked &&
+                      whole != export_name(asked, volume->log().root().volume_id)) {
+                    volume = nullptr;
+                    error = fmt::format("this node's volume {} is not the one that the URI names",
+                                        asked);
+                  }
+                  if (volume) {
+                    describe(*volume);
+                    terms_.block_status = block_status;
+                    terms_.has_lost_writes = exports_.has_lost_writes(asked);
+                    if (option_ != Option::info) terms_.volume = std::move(volume);
+                  } else if (option_ == Option::export_name) {
+                    state_ = State::ended;
+                  } else {
+                    refuse(OptionReply::unknown_export, error);
+                  }
+                  wake_();
+                }));
 }
 
 void Handshake::describe(const volume::Volume& volume) {

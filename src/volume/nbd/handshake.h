@@ -7,6 +7,10 @@
 
 namespace pagelend::nbd {
 
+/// What a URI calls a volume. A client may leave the id out, and 0 stands for one that is not
+/// known.
+std::string export_name(const std::string& name, uint64_t volume_id);
+
 /// The volumes that clients can ask for.
 class Exports {
  public:

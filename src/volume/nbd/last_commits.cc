@@ -32,6 +32,12 @@ volume::WitnessClient::Clues LastCommits::clues(const std::string& name, const v
   return clues;
 }
 
+// Notes began with the release that first named the file in its root.
+bool LastCommits::may_have_moved(const std::string& name, const volume::Root& root) const {
+  const Note note = of(name);
+  return root.file_id != 0 && (note.id.generation != root.id.generation || note.file_id == kNoFile);
+}
+
 void LastCommits::note_absences(const std::function<bool(const std::string&)>& is_there) {
   for (const std::string& name : file_.keys()) {
     const Note last = of(name);

@@ -16,6 +16,9 @@ class LastCommits {
   /// For a root that was found in the file with this id.
   volume::WitnessClient::Clues clues(const std::string& name, const volume::Root& root,
                                      uint64_t file_id) const;
+  /// Nothing shows that the file has stayed under this name, though its release would have noted
+  /// it.
+  bool may_have_moved(const std::string& name, const volume::Root& root) const;
   volume::CommitId commit_of(const std::string& name) const { return of(name).id; }
   void note(const std::string& name, volume::CommitId id, uint64_t file_id,
             volume::Standing standing);

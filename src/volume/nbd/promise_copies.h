@@ -12,13 +12,10 @@ namespace pagelend::nbd {
 /// the next.
 struct Extent {
   struct Amount {
+    /// Only of the files that earlier daemons left, since those of 0.5.0 lack their own length.
     uint64_t bytes = 0;
     uint8_t files = 0;
 
-    void add_file(uint64_t its_bytes) {
-      bytes += its_bytes;
-      if (its_bytes > 0 && files < UINT8_MAX) ++files;
-    }
     bool covers(const Amount& other) const { return bytes >= other.bytes && files >= other.files; }
     static auto fields(auto& self) { return std::tie(self.bytes, self.files); }
   };
@@ -44,7 +41,7 @@ class PromiseCopies {
   /// It writes only to files that are loaded.
   void loaded(const std::string& name, const std::shared_ptr<DiskFile>& file);
   /// A copy stays when the commit that it names has fulfilled it. It is written for each new
-  /// file of changes, so it has all files, but only the first bytes of the last.
+  /// file of changes.
   void note(const std::string& name, volume::CommitId id, const Extent& extent);
   void take_back(const std::string& name, volume::CommitId saved);
   void when_written(const std::string& name, DiskDone done);

@@ -8,8 +8,7 @@
 namespace pagelend::nbd {
 
 /// Notes the commit that each volume must reach for its answered writes, for as long as the machine
-/// is up. So the next daemon knows if it lacks some. Up to 0.4.0, a daemon leaves and reads only
-/// this note, and not the writes.
+/// is up. So the next daemon knows if it lacks some.
 class Promises {
  public:
   Promises(Context& context, FileDisk& disk, const std::filesystem::path& run_dir)
@@ -25,16 +24,6 @@ class Promises {
     const bool needs_more = has_writes(name) && extent.needed(id).files > needed(name, id).files;
     if (orphan > id && (orphan > promised(name) || needs_more))
       file_.put(name, KeptPromise{{std::max(orphan, promised(name)), is_broken(name)}, extent});
-  }
-  /// A promise of 0.4.0 has no copy, so it goes to the file that has the commit just before it.
-  void follow_renaming(const std::string& name, volume::CommitId found,
-                       const std::function<bool(const std::string&)>& is_there) {
-    for (const std::string& former : file_.keys()) {
-      const volume::CommitId id = promised(former);
-      if (has_writes(former) || is_there(former) || id <= promised(name)) continue;
-      if (id == found.next() || id == found.next().next())
-        file_.put(name, Promise{id, is_broken(name)});
-    }
   }
   void loaded(const std::string& name, const std::shared_ptr<DiskFile>& file) {
     copies_.loaded(name, file);
@@ -63,9 +52,9 @@ class Promises {
     return promised(name) > found ? extent(name).needed(found) : Extent::Amount{};
   }
   volume::CommitId promised(const std::string& name) const { return of(name).id; }
-  /// The daemon that made the promise has left the writes too.
+  /// The daemon that made the promise has left the writes too. One of 0.4.0 did not.
   bool has_writes(const std::string& name) const {
-    return file_.get<KeptPromiseHead>(name).has_value();
+    return file_.get<KeptPromise>(name).has_value();
   }
   /// Answered writes were lost. That holds until `accept_loss`, whatever is promised meanwhile.
   void note_broken(const std::string& name) { file_.put(name, Promise{{}, true}); }
@@ -89,20 +78,11 @@ class Promises {
     static auto fields(auto& self) { return std::tie(self.id, self.broken); }
   };
 
-  /// 0.4.0 reads its first part, and writes no more than that.
   struct KeptPromise {
     Promise promise;
     Extent extent;
 
     static auto fields(auto& self) { return std::tie(self.promise, self.extent); }
-  };
-
-  /// Builds between 0.4.0 and 0.5.0 wrote a shorter extent, which begins alike.
-  struct KeptPromiseHead {
-    Promise promise;
-    volume::CommitId saved;
-
-    static auto fields(auto& self) { return std::tie(self.promise, self.saved); }
   };
 
   Promise of(const std::string& name) const { return file_.get<Promise>(name).value_or(Promise{}); }

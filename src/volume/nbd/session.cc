@@ -101,13 +101,13 @@ bool Session::take_request() {
 bool Session::may_read() {
   const volume::Log& log = terms_.volume->log();
   if (!log.root().strict || skips_reads_ || confirmed_receipts_ == stream_.receipts()) return true;
-  if (awaits_lease_) return false;
-  awaits_lease_ = !log.may_read(lifetime_.guard([this, receipts = stream_.receipts()] {
-    awaits_lease_ = false;
+  if (std::exchange(awaits_witnesses_, true)) return false;
+  log.confirm_read(lifetime_.guard([this, receipts = stream_.receipts()] {
+    awaits_witnesses_ = false;
     confirmed_receipts_ = receipts;
     wake_();
   }));
-  return !awaits_lease_;
+  return false;
 }
 
 // A client that leaves expects its writes to last, though the protocol does not promise that.

@@ -81,7 +81,7 @@ class Session {
   bool exclusive_ = false;
   std::vector<Place> held_replies_;
   /// The next request reads a strict volume: its witnesses have been asked.
-  bool awaits_lease_ = false;
+  bool awaits_witnesses_ = false;
   /// Their answer holds for all requests that had been received when they were asked.
   uint64_t confirmed_receipts_ = 0;
   bool took_long_ = false;

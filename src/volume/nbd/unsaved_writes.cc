@@ -40,9 +40,7 @@ UnsavedWrites::UnsavedWrites(Cache& cache, FileDisk& disk, const std::filesystem
 
 // The files stay under the old name too, since this may be a copy of a volume that will return.
 void UnsavedWrites::follow_renaming(
-    Name name, CommitId found, const std::function<bool(Name)>& is_there,
-    const std::function<bool(const ChangeFiles::Label&)>& has_owner) {
-  promises_.follow_renaming(name, found, is_there);
+    Name name, CommitId found, const std::function<bool(const ChangeFiles::Label&)>& has_owner) {
   for (const auto& [former, track] : tracks_) {
     for (const Part& part : track.parts) {
       if (found.generation == 0 || !part.label.follows(found) || has_owner(part.label)) continue;
@@ -60,6 +58,12 @@ void UnsavedWrites::follow_renaming(
                    {.label = label, .state = Part::State::inherited, .may_be_preserved = true});
     }
   }
+}
+
+void UnsavedWrites::doubt(Name name) {
+  spdlog::warn("volume {} may have been moved, and its release left no word of unsaved writes",
+               name);
+  promises_.note_broken(name);
 }
 
 bool UnsavedWrites::concerns(Name name, CommitId found) const {
@@ -112,7 +116,7 @@ void UnsavedWrites::restore_from(Name name, uint64_t offset, volume::Volume& vol
   const auto part = std::ranges::find(parts, Part::State::inherited, &Part::state);
   if (part == parts.end()) {
     Extent::Amount restored;
-    for (const Part& each : parts) restored.add_file(each.restored_bytes);
+    for (const Part& each : parts) each.add_to(restored);
     if (!restored.covers(promises_.needed(name, tracks_.at(name).saved)))
       note_loss(name, "a file of them is missing or cut short");
     promises_.copy_loss(name);
@@ -230,9 +234,8 @@ void UnsavedWrites::advance(Name name) {
       if (!has_gap && !part.unwritten.empty() && part.next_change < track.waiters.front().end)
         return write_some(part);
       if (part.written_bytes > 0) promised = part.label.begun.next();
-      const uint64_t bytes = std::max(part.written_bytes, part.restored_bytes);
-      extent.all.add_file(bytes);
-      if (part.state == Part::State::open) extent.later.add_file(bytes);
+      part.add_to(extent.all);
+      if (part.state == Part::State::open) part.add_to(extent.later);
     }
     const DiskDone done = std::move(track.waiters.front().done);
     track.waiters.pop_front();

@@ -23,10 +23,12 @@ class UnsavedWrites {
 
   /// Gives a volume what was left for its commit under another name, unless that `has_owner`. It
   /// waits for the disk, so it is only for the node's start.
-  void follow_renaming(Name name, volume::CommitId found, const std::function<bool(Name)>& is_there,
+  void follow_renaming(Name name, volume::CommitId found,
                        const std::function<bool(const ChangeFiles::Label&)>& has_owner);
   /// As in Promises.
   void found(Name name, volume::CommitId id, Bytes slot) { promises_.found(name, id, slot); }
+  /// Its file has come from elsewhere, and cannot tell whether it lacks answered writes.
+  void doubt(Name name);
   /// Whether an earlier daemon has left something to do for a volume with this commit.
   bool concerns(Name name, volume::CommitId found) const;
   /// The volume has been loaded with this commit. Nothing may change it before `restore` is done.
@@ -69,6 +71,11 @@ class UnsavedWrites {
     /// Its share of the room, with the unwritten changes.
     size_t counted_bytes = 0;
     size_t charged_pages = 0;
+
+    void add_to(Extent::Amount& amount) const {
+      amount.bytes += restored_bytes;
+      if (written_bytes + restored_bytes > 0 && amount.files < UINT8_MAX) ++amount.files;
+    }
   };
   struct Waiter {
     /// It needs the changes before this one.

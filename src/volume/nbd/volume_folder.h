@@ -22,6 +22,8 @@ class VolumeFolder {
     std::error_code sync_error;
     /// A crash or damage has left it one good root, until it is loaded.
     bool roots_differ = false;
+    /// As volume::predates_drafts says.
+    bool predates_drafts = false;
     std::vector<std::byte> promise_slot;
   };
   using Created = std::function<void(std::error_code, uint64_t file_id)>;

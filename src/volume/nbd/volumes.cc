@@ -147,7 +147,8 @@ Json Volumes::describe(const std::string& name, uid_t user) const {
   }
   return {
       {"name", name},
-      {"uri", fmt::format("nbd+unix:///{}?socket={}", name, escaped_for_uri(socket_.native()))},
+      {"uri", fmt::format("nbd+unix:///{}?socket={}", nbd::export_name(name, entry.volume_id),
+                          escaped_for_uri(socket_.native()))},
       {"owner_uid", entry.owner},
       {"size_bytes", entry.size_bytes},
       {"stored_bytes", entry.stored_bytes()},

@@ -142,17 +142,21 @@ TEST(Quorum, NeedsThreeOtherNodes) {
   EXPECT_EQ(Cluster(1, 7).create().root.witnesses.size(), 4);
 }
 
-TEST(Quorum, SavesNothingWhileAnotherCopyMayRead) {
+TEST(Quorum, ConfirmsNoReadOnceAnotherCopyHasSavedAWrite) {
   Cluster cluster(1, 4);
   const File file = cluster.create();
   ASSERT_EQ(cluster.open(), "");
+  bool is_confirmed = false;
+  cluster.owner->host.turn(
+      [&] { cluster.owner->quorum->await_round([&] { is_confirmed = true; }); });
+  EXPECT_FALSE(is_confirmed) << "the round that has just ended began before the read";
+  ASSERT_TRUE(cluster.world.run_until([&] { return is_confirmed; }, 1s));
   cluster.world.network.isolate(std::vector<NodeIndex>{0});
   const auto first = std::exchange(
       cluster.owner, std::make_unique<OwnerLife>(cluster.world, Cluster::kLastNode, file));
-  first->host.turn([&] { EXPECT_TRUE(first->quorum->may_read([] {})); });
   ASSERT_EQ(cluster.open(), "");
   ASSERT_TRUE(cluster.flush());
-  first->host.turn([&] { EXPECT_FALSE(first->quorum->may_read([] { ADD_FAILURE(); })); });
+  first->host.turn([&] { first->quorum->await_round([] { ADD_FAILURE(); }); });
   cluster.world.network.heal();
   cluster.world.run_for(2s);
   EXPECT_TRUE(first->quorum->is_outdated());

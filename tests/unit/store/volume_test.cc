@@ -149,13 +149,18 @@ TEST_F(VolumeTest, ADamagedMainRootLosesNothingBesideASpareThatACrashHasTorn) {
     EXPECT_EQ(rig->read(0), 2);
     EXPECT_EQ(rig->disk.counters().writes, 2) << "both roots are written again";
   }
+}
 
-  // An earlier release leaves the draft as it was.
-  const auto file = std::make_shared<MemoryFile>(after);
-  put_back(*file, kDraftRootSlot * kPageBytes, kPageBytes);
-  for (const Slot slot : {kMainRootSlot, kSpareRootSlot})
-    file->byte_at(slot * kPageBytes + 1000) ^= std::byte{1};
-  EXPECT_FALSE(rig.emplace(file).open());
+TEST(VolumeFormat, ADraftStandsInAloneOnlyIfNoReleaseWithoutDraftsCanHaveWrittenTheFile) {
+  const std::vector<std::byte> garbage(kPageBytes, std::byte{7});
+  std::vector<std::byte> draft(kPageBytes);
+  encode_root({.size_bytes = 5, .volume_id = 9}, draft);
+  EXPECT_EQ(choose_root(garbage, garbage, draft).volume_id, 9);
+  encode_root({.size_bytes = 5, .version = 1}, draft);
+  EXPECT_THROW(choose_root(garbage, garbage, draft), std::runtime_error);
+  std::vector<std::byte> damaged = draft;
+  damaged[1000] ^= std::byte{1};
+  EXPECT_EQ(choose_root(garbage, damaged, draft).size_bytes, 5);
 }
 
 TEST_F(VolumeTest, ErasuresOnAFullNodeStayWithinItsMemory) {
@@ -204,12 +209,12 @@ TEST_F(VolumeTest, TwoDamagedRootsOrALaterFormatAreRefused) {
   const auto file = rig->file;
   std::vector<std::byte> root(kPageBytes);
   encode_root({.size_bytes = 1}, root);
-  root[8] = std::byte{3};
+  root[8] = std::byte{4};
   const uint64_t sum = checksum(Bytes(root).first(kPageBytes - sizeof sum));
   std::memcpy(&root[kPageBytes - sizeof sum], &sum, sizeof sum);
   for (size_t i = 0; i < kPageBytes; ++i) file->byte_at(kMainRootSlot * kPageBytes + i) = root[i];
   EXPECT_FALSE(rig.emplace(file).open());
-  EXPECT_THAT(rig->open_error, HasSubstr("format version 3"));
+  EXPECT_THAT(rig->open_error, HasSubstr("format version 4"));
 
   for (const Slot slot : {kMainRootSlot, kSpareRootSlot}) {
     file->byte_at(slot * kPageBytes + 20) ^= std::byte{1};
