@@ -1,5 +1,7 @@
 # A copy of an index closed a descriptor of the program's
 
+**Gone,** with its cause: [reads and copies take no descriptor](reads-through-shared-memory.md).
+
 **Fixed.** Found by the tester of [the fix for sent pages](bug-sent-pages-change-after-their-check.md), which had caused it. No release has it.
 
 **How it showed.** While one thread's `sendfile` waited for its socket, another put a file on number 896. That was closed when the call went on.

@@ -1,5 +1,7 @@
 # A read from a hung server held up every `open`
 
+**Gone,** with its cause: [reads and copies take no descriptor](reads-through-shared-memory.md).
+
 **Fixed.** Found by the tester of [the fix for low numbers](bug-malloc-takes-a-descriptor.md), which had caused it. No release has it.
 
 **How it showed.** While one thread's first read of a descriptor waited for a hung server, each `open` of another thread took 15 s, even of a local file.

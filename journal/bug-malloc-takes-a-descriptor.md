@@ -1,5 +1,7 @@
 # A hook took the descriptor that another thread was about to get
 
+**Fixed.** [Reads take no descriptor](reads-through-shared-memory.md), and the rest is done on a thread apart, in containers too. Where no such thread can be had, [the job is ended](bug-no-thread-for-the-agents-files.md). All cases of `test_a_thread_gets_the_lowest_number_beside_first_reads` pass. What follows is the state of 0.5.0.
+
 The tester of real programs found `malloc-takes-a-descriptor`.
 
 **How it showed.** One thread redirected its output by `close(1)` and `open`, while another only called `malloc`. About 1% of the lines were lost, with status 0.

@@ -1,5 +1,7 @@
 # A read at the end moved another thread's seek
 
+**Fixed.** The page of turns [comes from the node](reads-through-shared-memory.md), one for each job, so it outlasts `exec`. A program that takes no turns [ends the job](bug-stranger-at-a-position-ends-a-reader.md) if its seek spoils a step. `test_a_read_is_whole_beside_the_seeks_of_a_process_that_was[executed]` passes. What follows is the state of 0.5.0.
+
 **Found** by the tester of the promises, as `read-at-the-end-moves-anothers-seek`. Reads gave bytes from the wrong place.
 
 **Cause.** A read took its whole buffer, and gave the surplus back by a relative seek.

@@ -1,5 +1,7 @@
 # Two streams had one number, and a read got another's bytes
 
+**Fixed.** A reader has no socket any more: [its bytes come through shared memory](reads-through-shared-memory.md). The tests are `test_a_read_that_is_under_way_has_no_descriptor_of_its_own` and `test_raw_calls_put_a_socket_on_every_number_while_a_read_waits`. What follows is the state of 0.5.0.
+
 ## How it showed
 
 Forty threads read an index whose every word is its own number, while one called `close_range(896, 1023)` five times a second. In 22 s, some 70 reads gave wrong bytes with no error.

@@ -1,5 +1,7 @@
 # A job's reads of an index keep their descriptor
 
+The program still keeps its descriptor. The sockets that are described here have given way to [shared memory](reads-through-shared-memory.md).
+
 ## The problem
 
 Fifty nodes that `read` one sealed index read it 50 times from its server. Only mappings were cached, and imports served one thread on a local disk.

@@ -23,7 +23,6 @@
 #include "agent/files/named_indexes.h"
 #include "agent/files/opens.h"
 #include "agent/files/raw_reads.h"
-#include "agent/files/read_lanes.h"
 #include "agent/files/reads.h"
 #include "agent/filter/filter_code.h"
 #include "agent/filter/rings.h"
@@ -165,9 +164,9 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_open: return after_open(system_call(number, a, b, c), reinterpret_cast<char*>(a));
     case SYS_openat: case SYS_openat2:
       return after_open(system_call(number, a, b, c, d), reinterpret_cast<char*>(b));
-    case SYS_close: { const LanesAside aside(a, a); return to(on_close); }
-    case SYS_close_range: { const LanesAside aside(a, b); return to(on_close_range); }
-    case SYS_dup2: case SYS_dup3: { const LanesAside aside(b, b); return system_call(number, a, b, c); }
+    case SYS_close: forget_plain_files(a, a); return to(on_close);
+    case SYS_close_range: forget_plain_files(a, b); return to(on_close_range);
+    case SYS_dup2: case SYS_dup3: forget_plain_files(b, b); break;
     case SYS_unshare: return to(on_unshare);
     case SYS_setns: return to(on_setns);
     case SYS_chroot: before_chroot(); break;

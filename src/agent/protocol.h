@@ -113,7 +113,9 @@ enum class Kind : uint32_t {
   // `done`, whose `number` is 1 if it stays.
   exited,  ///< `number` is the command's status, as from waitpid.
 
-  /// From any user, with or without a job. Answered by `accepted`, with a stream to reads::Server.
+  /// From an agent, or from root without a job. Answered by two `accepted`, with a reads::JobPage
+  /// and
+  /// with reads::Lanes.
   want_reads,
   /// To the keeper, which passes it on: a sentence for the job's standard error.
   warning,
@@ -123,6 +125,11 @@ enum class Kind : uint32_t {
   // To an agent's thread, about the scout of this `number`. They have no answer here.
   start_runner,  ///< With the socket of ahead::RunnerHello.
   end_runner,
+
+  // From a reader, each with a descriptor. `process` is its Lanes::id, and `number` a
+  // reads::Showing.
+  show_seal,  ///< It has no answer.
+  show_file,  ///< Answered by `accepted`, and then in the lane.
 };
 
 /// One datagram starts with this. Text may follow it, and one descriptor may come with it.

@@ -34,7 +34,9 @@ constexpr job::Message kNodeIsFull{.kind = Kind::refused, .number = job::kNodeIs
 constexpr const char* kTooManyProcesses = "the user has too many processes on the node";
 
 /// Whether another message follows it on its connection.
-bool has_sequel(Kind kind) { return kind == Kind::want_device || kind == Kind::offer_seal; }
+bool has_sequel(Kind kind) {
+  return kind == Kind::want_device || kind == Kind::offer_seal || kind == Kind::show_seal;
+}
 
 /// Up to the next zero byte, which goes too.
 std::string_view take_part(std::string_view& text) {
@@ -70,12 +72,12 @@ class Pager::Lobby {
                                       const ucred& peer) { admit(std::move(socket), peer); },
                    .has_clients =
                        [this] {
-                         return !jobs_.empty() || !visitors_.empty() || reads_.has_streams() ||
+                         return !jobs_.empty() || !visitors_.empty() || !reads_.peers().empty() ||
                                 preloads_.has_clients();
                        }},
                   inherit_listener(earlier)),
         reads_(loop, cache.memory, node_.indexes, node_.blocking, node_.descriptors,
-               node_.counters.index_read_bytes, earlier),
+               node_.counters.index_read_bytes),
         reap_(loop.timers(), [this] { reap(); }) {
     allocations_.keep_notes_in(run_dir);
     allocations_.member_awaits_disk = [this](const pager::Allocation& allocation) {
@@ -153,6 +155,7 @@ void Pager::Lobby::admit(ClientSocket socket, const ucred& peer) {
 void Pager::Lobby::reap() {
   for (const job::Token& token : std::exchange(over_, {})) {
     const auto job = jobs_.extract(token);
+    reads_.peers().forget_job(token);
     if (job && job.mapped()->facts().has_overflowed)
       accounts_.finished(job.mapped()->facts(), facts(), node_.loop.timers().now());
   }
@@ -174,19 +177,18 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
   }
   if (message.kind == Kind::preload) return preloads_.add(std::move(channel), parcel);
   const auto found = jobs_.find(message.token);
-  if (message.kind == Kind::want_reads) {
-    pager::Reader reader{Rights::of_peer(channel->fd())};
-    if (found != jobs_.end()) reader.runner = found->second->runner();
-    const Fd stream =
-        reads_.add_stream(std::move(reader), std::bind_front(&Listener::adopt, &listener_));
-    return channel->send(
-        {.kind = stream ? Kind::accepted : Kind::refused, .number = reads::kKnowsAllVerbs}, {},
-        stream.get());
-  }
+  if (message.kind == Kind::show_seal || message.kind == Kind::show_file)
+    return reads_.show(*channel, parcel);
+  if (message.kind == Kind::want_reads && message.token == job::Token{})
+    return reads_.peers().add(channel, {Rights::of_peer(channel->fd())}, {});
   if (found == jobs_.end()) return turn_away(*channel, message, "its job is over");
   Job& job = *found->second;
   switch (message.kind) {
+    case Kind::want_reads:
+      return reads_.peers().add(channel, {Rights::of_peer(channel->fd()), job.runner()},
+                                message.token);
     case Kind::want_device:
+      if (message.number == job::kNewProgram) reads_.peers().forget_process(channel->peer().pid);
       if (!parcel.text.empty() && !(job.facts().slurm_id + '.').starts_with(parcel.text + '.'))
         return turn_away(*channel, message, "its job is another Slurm job's");
       return channel->send(
@@ -315,6 +317,8 @@ void Pager::Lobby::inherit(const kept::Estate& earlier, const TakenOver& taken_o
     if (inherit_job(job, heir)) taken_over(job.id());
   }
   for (const auto& [token, job] : jobs_) job->reserve_inherited();
+  reads_.peers().inherit(earlier,
+                         [this](const job::Token& token) { return jobs_.contains(token); });
 }
 
 bool Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir) {

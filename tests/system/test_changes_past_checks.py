@@ -64,7 +64,7 @@ def test_or_its_reader_has_opened_it_while_no_daemon_ran(cluster, file):
     assert_never_succeeds_with(b"new bytes" + CONTENT[PLACE : PLACE + 9], job)
 
 
-def test_or_its_reader_has_closed_its_streams(cluster, file):
+def test_or_its_reader_has_closed_all_other_descriptors(cluster, file):
     first = "os.read(fd, 5000); os.closerange(fd + 1, 1024)"
     job = start(cluster, file, first, "os.pread(fd, 9, 1 << 20) + os.pread(fd, 9, at)")
     overwrite(file, 1 << 20)

@@ -222,7 +222,7 @@ for _ in range(50):
     assert done.returncode == 0, done.stderr
 
 
-def test_open_indexes_leave_another_reader_a_stream(node, named):
+def test_open_indexes_leave_another_reader_its_lanes(node, named):
     many, other = named
     first = unchecked.start(node, many, FILLS)
     with open(other, "ab", 0) as held:

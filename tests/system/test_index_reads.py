@@ -5,11 +5,13 @@ import re
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 import test_file_servers as servers
 from pager_kit import TIMEOUT, copy_job_program, open_files, run_job, start_job
 from reads_kit import CONTENT, damage, overwrite, overwrite_behind_old_mtime, served, uncache
+from test_threaded_hooks import build
 
 from pagelend.cluster import wait_for
 
@@ -250,8 +252,6 @@ def test_a_reader_goes_on_with_the_next_daemon(cluster, index):
 # The first thread stays in the middle of an answer until its buffer's userfaultfd is closed.
 HELD_READ = """
 import struct
-def streams():
-    return {int(name) for name in os.listdir("/proc/self/fd") if int(name) >= 896}
 buffer = mmap.mmap(-1, len(content))
 start = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
 gate = ctypes.CDLL(None).syscall(323, 0)
@@ -260,53 +260,43 @@ fcntl.ioctl(gate, 0xC020AA00, struct.pack("4Q", start + 65536, 4096, 1, 0))
 first = threading.Thread(target=os.preadv, args=(fd, [buffer], 0))
 first.start()
 os.read(gate, 32)
-closed = streams()
 """
 holds_the_kernel = pytest.mark.skipif(os.geteuid() != 0, reason="needs root's userfaultfd")
 
 
 @holds_the_kernel
-def test_no_stream_takes_the_number_of_one_that_the_program_has_closed_in_a_read(cluster, index):
+def test_a_read_that_is_under_way_has_no_descriptor_of_its_own(cluster, index):
+    """So no call of the program's can close one, or put a socket in its place."""
     script = """
-code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, 7)
-code.write(bytes.fromhex("b8b4010000 0f05 c3"))  # A raw close_range
-ctypes.CFUNCTYPE(None)(ctypes.addressof(ctypes.c_char.from_buffer(code)))(896, 1023, 0)
-for at in range(0, 2**20, 5000):
-    assert os.pread(fd, 5000, at) == content[at : at + 5000]
-others = streams()
+print([n for n in range(1024) if os.path.exists(f"/proc/self/fd/{n}")][3:] == [fd, gate])
 os.close(gate)
 first.join()
-print(buffer[:] == content, len(closed), len(others - closed))
+print(buffer[:] == content)
 """
-    assert finish(paused_reader(cluster, index, HELD_READ + script)[0]) == "True 1 1"
+    assert finish(paused_reader(cluster, index, HELD_READ + script)[0]) == "True\nTrue"
 
 
-@holds_the_kernel
-@pytest.mark.parametrize(
-    "replace",
-    [
-        "os.dup2(inlet.fileno(), number)",
-        "ctypes.CDLL(None).syscall(33, inlet.fileno(), number)",
-        "ctypes.CDLL(None).syscall(436, 896, 1023, 0); fcntl.fcntl(inlet, fcntl.F_DUPFD, number)",
-        "os.close(number); fcntl.fcntl(inlet, fcntl.F_DUPFD, number)",
-        "os.closerange(896, 1024); fcntl.fcntl(inlet, fcntl.F_DUPFD, number)",
-    ],
-)
-def test_a_read_takes_nothing_from_a_socket_that_gets_the_number_of_its_stream(
-    cluster, index, replace
-):
-    script = f"""
-import socket
-inlet, outlet = socket.socketpair()
-outlet.send(b"mine")
-outlet.close()
-[number] = closed
-{replace}
-os.close(gate)
-first.join()
-print(buffer[:] == content, os.read(number, 9))
+def test_a_read_goes_on_after_its_unread_bytes_have_been_freed(cluster, index):
+    def has_ring():
+        smaps = Path(f"/proc/{pid}/smaps").read_text()
+        return int(re.search(r"pagelend-lanes.*?\nRss: +(\d+)", smaps, re.S)[1]) >= 128
+
+    script = START + "assert os.read(fd, 1 << 20); os.read(fd, 9)\n" + PAUSE
+    script += "print(os.read(fd, 1 << 30) == content[5009 + (1 << 20) :])"
+    job, pid = start_job(cluster, [sys.executable, "-c", script, index])
+    assert "pagelend-lanes" in Path(f"/proc/{pid}/maps").read_text()
+    wait_for(lambda: not has_ring(), "the node to free the ring")
+    assert finish(job) == "True"
+
+
+def test_a_reader_can_still_enter_a_user_namespace(cluster, index, work):
+    """That takes a process with one thread. Python would have the agent's in any case."""
+    source = """
+#include <sched.h>
+int main() { return read(open("index", O_RDONLY), (char[1]){}, 1) != 1 || unshare(CLONE_NEWUSER); }
 """
-    assert finish(paused_reader(cluster, index, HELD_READ + script)[0]) == "True b'mine'"
+    done, _ = run_job(cluster, work, [build(work, source)])
+    assert (done.returncode, done.stderr, served(cluster)) == (0, "", 1)
 
 
 @servers.pytestmark
@@ -327,11 +317,14 @@ def test_a_read_from_a_hung_server_holds_up_no_other_and_a_signal_ends_it(
     assert job.wait(TIMEOUT) == -signal.SIGTERM
 
 
-def test_the_node_closes_the_index_when_the_program_does(cluster, index):
+@pytest.mark.parametrize(
+    "closes", ["os.close(fd); input()", "os.execlp('sh', 'sh', '-c', 'read x')"]
+)
+def test_the_node_closes_the_index_when_the_program_does(cluster, index, closes):
     def is_open():
         return any(name == str(index) for _, name, _ in open_files(f"/proc/{cluster.daemon(0)}"))
 
-    job, _ = paused_reader(cluster, index, "os.close(fd); input()")
+    job, _ = paused_reader(cluster, index, closes)
     assert is_open()
     job.stdin.write("\n")
     job.stdin.flush()

@@ -4,8 +4,6 @@ import contextlib
 import os
 import select
 import signal
-import socket
-import struct
 import subprocess
 import sys
 import zlib
@@ -192,25 +190,35 @@ print(os.pread(fd, 9, 5 << 20), flush=True)
     assert ended(job) == ""
 
 
-def test_the_nodes_last_answer_waits_for_room(cluster):
-    """Each request is refused, and none of the answers is taken before the stream is full."""
-    want_reads = struct.pack("II32x", 34, 8)
-    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as node:
-        node.connect(str(cluster.dir / "node0/run/jobs.sock"))
-        node.send(want_reads)
-        stream = socket.socket(fileno=socket.recv_fds(node, 999, 1)[1][0])
+SCRIBBLES = """
+import ctypes, time
+def find(name):
+    line = next(line for line in open("/proc/self/maps") if name in line)
+    return int(line.split("-")[0], 16)
+lanes, bell, draw = find("pagelend-lanes"), find("pagelend-job"), random.Random(1)
+words = (ctypes.c_uint32 * 4096).from_address(lanes)
+# It leaves their name alone, and mixes what a real request has with other values.
+for _ in range(3000):
+    for _ in range(20):
+        at = draw.choice([draw.randrange(6, 4096), draw.randrange(528, 592)])
+        words[at] = draw.choice([words[at] + 2, draw.randrange(8), draw.getrandbits(32)])
+    words[4], words[5], ctypes.c_uint32.from_address(bell).value = 2**32 - 1, 1, 1
+    ctypes.CDLL(None).syscall(202, ctypes.c_void_p(bell), 1, 1)
+    time.sleep(0.0002)
+os._exit(0)
+"""
 
-    def unread():
-        before = len(stream.recv(MIB, socket.MSG_PEEK))
-        cluster.nodes()
-        return before if len(stream.recv(MIB, socket.MSG_PEEK)) == before else 0
 
-    with stream:
-        stream.settimeout(TIMEOUT)
-        stream.sendall((want_reads + struct.pack("4Q32x", 3, 0, 0, 1)) * 1500)
-        refusals = struct.pack("I52x", 3) * 1500
-        assert wait_for(unread, "the stream to fill") < len(refusals)
-        assert stream.makefile("rb").read(len(refusals)) == refusals
+def test_a_reader_that_writes_nonsense_into_its_lanes_harms_no_other(cluster, index):
+    daemon = cluster.daemon(0)
+    other, _ = start_job(cluster, [sys.executable, "-c", START + PAUSE + "print(rest())", index])
+    subprocess.run(
+        cluster.job(0, [sys.executable, "-c", START + SCRIBBLES, index]),
+        check=True,
+        timeout=TIMEOUT,
+    )
+    assert other.communicate("\n", TIMEOUT) == ("True\n", "")
+    assert cluster.daemon(0) == daemon
 
 
 SEEKER = """

@@ -4,18 +4,17 @@ import errno
 import mmap
 import os
 import random
+import re
 import signal
-import socket
-import struct
 import subprocess
 import sys
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run
 from reads_kit import CONTENT, overwrite, overwrite_behind_old_mtime, served
+from tracer import Tracer
 
 from pagelend.cluster import wait_for
 
@@ -194,42 +193,20 @@ def test_a_reader_goes_on_without_the_daemon_and_with_the_next(cluster, target):
         wait_for(is_served_again, "the next daemon to serve it")
 
 
+FUTEX = 202
+
+
 def test_a_read_that_a_daemon_has_left_half_answered_gives_the_right_bytes(cluster, target):
-    def answer(stream):
-        while request := stream.recv(72, socket.MSG_WAITALL):
-            verb, _, offset, count = struct.unpack("40x4Q", request)
-            if verb == 2:
-                stream.sendall(struct.pack("IIQQ", 1, 0, 9, len(CONTENT)))
-            if verb == 3:
-                reads.append(offset)
-                stream.sendall(struct.pack("IIQQ", 2, count, 9, offset))
-                if len(reads) == 1:
-                    stream.sendall(CONTENT[offset : offset + count // 2])
-                    return stream.close()
-                stream.sendall(CONTENT[offset : offset + count])
-
-    def play_the_daemon():
-        while True:
-            link, (ours, theirs) = listener.accept()[0], socket.socketpair()
-            socket.send_fds(link, [link.recv(40)], [theirs.fileno()])
-            threading.Thread(target=answer, args=[ours], daemon=True).start()
-
-    reads, address = [], cluster.dir / "node0/run/jobs.sock"
-    address.unlink()
-    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
-        listener.bind(str(address))
-        listener.listen()
-        if not (daemon := os.fork()):
-            try:
-                play_the_daemon()
-            finally:
-                os._exit(1)
-    try:
-        assert (target / "index").read_bytes() == CONTENT
-        assert len(os.listdir(f"/proc/{daemon}/task")) > 1, "it has no second stream"
-    finally:
-        os.kill(daemon, signal.SIGKILL)
-        os.waitpid(daemon, 0)
+    """The daemon dies as soon as it has told the reader of its first bytes."""
+    with open(target / "index", "rb", 0) as file, ThreadPoolExecutor() as pool:
+        assert file.read(9) == CONTENT[:9]
+        daemon = Tracer(cluster.daemon(0))
+        rest = pool.submit(file.read)
+        maps = Path(f"/proc/{daemon.thread}/maps").read_text()
+        start, end = (int(at, 16) for at in re.search(r"(\w+)-(\w+) .*-lanes", maps).groups())
+        assert daemon.run_to(lambda call, futex: call == FUTEX and start <= futex < end)
+        daemon.kill()
+        assert rest.result(TIMEOUT) == CONTENT[9:]
 
 
 def test_readers_go_on_whichever_of_its_processes_is_killed(source, target):

@@ -3,12 +3,11 @@
 import os
 import signal
 import subprocess
-from pathlib import Path
 
 import pytest
 import test_index_reads as reads
-from pager_kit import TIMEOUT, run, run_job, start_job
-from reads_kit import served
+from pager_kit import TIMEOUT, run, run_job
+from reads_kit import CONTENT, served
 from test_threaded_hooks import build
 from test_unchecked_reads import name_on_a_server
 from tracer import Tracer
@@ -44,7 +43,6 @@ int main(int count, char** words) {
   printf("%%d", misses);
 }
 """
-TAKEN = bug("malloc-takes-a-descriptor", "a read had the number", race=True)
 CALLS = {
     "open": 'open("/dev/null", O_RDONLY)',
     "dup": "dup(1)",
@@ -54,13 +52,33 @@ CALLS = {
     "epoll": "epoll_create1(0)",
     "timerfd": "timerfd_create(CLOCK_MONOTONIC, 0)",
     "socketpair": "(socketpair(AF_UNIX, SOCK_STREAM, 0, ends), close(ends[1]), ends[0])",
+    "raw": "syscall(SYS_dup, 1)",
 }
 
 
-@pytest.mark.parametrize("call", [*CALLS, pytest.param("raw", marks=TAKEN)])
-def test_a_thread_gets_the_lowest_number_beside_first_reads(cluster, index, work, call):
-    source = REDIRECTS % CALLS.get(call, "syscall(SYS_dup, 1)")
-    done, _ = run_job(cluster, work, [build(work, source)])
+# As most containers do, it forbids the call that copies a descriptor.
+FILTERS = """
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+int main(int count, char** words) {
+  struct sock_filter rules[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_pidfd_getfd, 0, 1),
+      BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS), BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)};
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) ||
+         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, rules}) ||
+         execv(words[1], words + 1);
+}
+"""
+
+
+@pytest.mark.parametrize("call, is_filtered", [*((call, False) for call in CALLS), ("raw", True)])
+def test_a_thread_gets_the_lowest_number_beside_first_reads(
+    cluster, index, work, call, is_filtered
+):
+    command = [(work / build(work, FILTERS)).rename(work / "filters")] if is_filtered else []
+    done, _ = run_job(cluster, work, [*command, build(work, REDIRECTS % CALLS[call])])
     assert done.returncode == 0 and served(cluster) > 0, done.stderr
     assert done.stdout == "0", "a read had the number"
 
@@ -90,17 +108,84 @@ int main(int count, char** words) {
   printf("%ld", wrong);
 }
 """
-RACES = bug("read-at-the-end-moves-anothers-seek", "a read was short", race=True)
 
 
-@pytest.mark.parametrize("seeker", ["forked", pytest.param("executed", marks=RACES)])
+@pytest.mark.parametrize("seeker", ["forked", "executed"])
 def test_a_read_is_whole_beside_the_seeks_of_a_process_that_was(cluster, index, work, seeker):
     done, _ = run_job(cluster, work, [build(work, SHARES_THE_POSITION), seeker])
     assert done.returncode == 0 and served(cluster) > 0, done.stderr
     assert done.stdout == "0", "a read was short"
 
 
-REPLACES_THE_STREAM = """
+READS_WHEN_TOLD = """
+#include <signal.h>
+int main(int count, char** words) {
+  char buffer[4096];
+  const int file = atoi(words[1]);
+  pread(file, buffer, 1, 0);
+  dprintf(1, "ready %d\\n", getpid());
+  getchar();
+  printf("%ld", read(file, buffer, sizeof buffer));
+}
+"""
+LSEEK = 8
+
+
+ENDED = bug("stranger-at-a-position-ends-a-reader", "ended: .*had its position moved")
+
+
+@pytest.mark.parametrize("left", [5000, pytest.param(8, marks=ENDED)])
+def test_a_stranger_moves_the_position_in_a_read(cluster, index, work, left):
+    """It does so between the look and the step, which then passes the end if little is left."""
+    with open(index, "rb", 0) as file:
+        command = cluster.job(0, [build(work, READS_WHEN_TOLD), str(file.fileno())])
+        pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+        job = subprocess.Popen(command, pass_fds=[file.fileno()], text=True, cwd=work, **pipes)
+        reader = Tracer(int(job.stdout.readline().split()[1]))
+        try:
+            print(file=job.stdin, flush=True)
+            for _ in ("the look's start", "its end"):
+                assert reader.run_to(lambda number, _: number == LSEEK)
+            file.seek(-left, os.SEEK_END)
+        finally:
+            reader.let_go()
+        output, errors = job.communicate(timeout=TIMEOUT)
+        # The look and the step count as one read, before the stranger's seek or after it.
+        position = file.tell() - len(CONTENT)
+    assert job.returncode == 0, errors
+    taken = min(left, 4096)
+    assert (output, position) in [(str(taken), taken - left), ("4096", -left)]
+
+
+AT_ITS_LIMIT = """
+static void* rest(void* unused) { return (void*)(long)pause(); }
+int main() {
+  char byte;
+  pthread_create(&thread, 0, rest, 0);
+  setrlimit(RLIMIT_NPROC, &(struct rlimit){1, 1});
+  return read(dup(open("index", O_RDONLY)), &byte, 1) != 1;
+}
+"""
+
+
+@bug("no-thread-for-the-agents-files", "ended: .*none can be started")
+def test_a_reader_at_its_limit_of_threads_goes_on(cluster, index, work, ordinary_user):
+    done = run(cluster.job(0, [build(work, AT_ITS_LIMIT)]), **ordinary_user)
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_jobs_programs_share_their_turns_through_a_restart(cluster, index):
+    page = "[line.split()[4] for line in open('/proc/self/maps') if 'pagelend-job' in line]"
+    tells = reads.START + f"print({page})"
+    then = f"print({page}, flush=True); subprocess.run([sys.executable, '-c', {tells!r}, path])"
+    job, _ = reads.paused_reader(cluster, index, then)
+    cluster.kill_daemon(0)
+    cluster.restart(0)
+    before, after = reads.finish(job).splitlines()
+    assert before == after != "[]"
+
+
+REPLACES_ALL = """
 #include <signal.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -114,81 +199,33 @@ int main(int count, char** words) {
   const long file = open(words[1], O_RDONLY), held = creat(words[2], 0600);
   flock(held, LOCK_EX);
   int ends[2];
-  long stream = 896, call = -1, number = 0;
-  while (fcntl(stream, F_GETFD) < 0) ++stream;
+  long call = -1, futex = 0;
   socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends);
   write(ends[1], "its own", 7);
   pthread_create(&thread, 0, read_on, (void*)file);
   char text[99] = "", name[99];
-  while (call != SYS_recvfrom || number != stream) {
+  while (call != SYS_futex || futex >> 32 != 0x4a7e) {  // Its lanes lie there.
     sprintf(name, "/proc/self/task/%ld/syscall", reader);
     FILE* state = fopen(name, "r");
-    if (state) fscanf(state, "%ld %lx", &call, &number), fclose(state);
+    if (state) fscanf(state, "%ld %lx", &call, &futex), fclose(state);
   }
-  call = SYS_dup2;
-  asm volatile("syscall" : "+a"(call) : "D"((long)ends[0]), "S"(stream) : "rcx", "r11", "memory");
-  sleep(1);  // The reader's call lasts a tenth of that.
-  read(stream, text, 98);
+  for (long number = ends[1] + 1; number < 1024; ++number) {
+    call = SYS_dup2;
+    asm volatile("syscall" : "+a"(call) : "D"((long)ends[0]), "S"(number) : "rcx", "r11", "memory");
+  }
   flock(held, LOCK_UN);
   void* got;
   pthread_join(thread, &got);
-  printf("%ld %s", (long)got, text);
-}
-"""
-
-
-def test_a_raw_call_puts_a_socket_on_a_waiting_streams_number(cluster, mirror, work):
-    seen = name_on_a_server(cluster, mirror, work)
-    done = run(cluster.job(0, [build(work, REPLACES_THE_STREAM), seen, work / "index.reads"]))
-    assert (done.returncode, done.stdout) == (0, "1 its own"), done.stderr
-
-
-REPLACES_IT_WHEN_TOLD = """
-#include <sys/socket.h>
-#include <sys/syscall.h>
-static void* read_on(void* file) {
-  char byte;
-  pread((long)file, &byte, 1, 0);
-  dprintf(1, "ready %d\\n", gettid());
-  while (!is_done) usleep(1000);
-  return (void*)pread((long)file, &byte, 1, 5 << 20);
-}
-int main(int count, char** words) {
-  int ends[2];
-  long stream, call = SYS_dup2;
-  socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends);
-  write(ends[1], "its own", 7);
-  pthread_create(&thread, 0, read_on, (void*)(long)open(words[1], O_RDONLY));
-  getchar();
-  is_done = 1;
-  scanf("%ld", &stream);
-  asm volatile("syscall" : "+a"(call) : "D"((long)ends[0]), "S"(stream) : "rcx", "r11", "memory");
-  dprintf(1, "replaced\\n");
-  void* got;
-  pthread_join(thread, &got);
-  char text[99] = "";
   read(ends[0], text, 98);
   printf("%ld %s", (long)got, text);
 }
 """
-RECVFROM = 45
 
 
-@bug("two-streams-one-number", "the socket has lost its bytes", race=True)
-def test_or_does_so_just_before_the_readers_call(cluster, index, work):
-    job, thread = start_job(cluster, [build(work, REPLACES_IT_WHEN_TOLD), index])
-    reader = Tracer(thread)
-    try:
-        print(file=job.stdin, flush=True)
-        assert reader.run_to(lambda number, _: number == RECVFROM)
-        stream = int(Path(f"/proc/{thread}/syscall").read_text().split()[1], 16)
-        print(stream, file=job.stdin, flush=True)
-        assert job.stdout.readline() == "replaced\n"
-    finally:
-        reader.let_go()
-    output, errors = job.communicate(timeout=TIMEOUT)
-    assert job.returncode == 0 and output.startswith("1 "), errors
-    assert output == "1 its own", "the socket has lost its bytes"
+def test_raw_calls_put_a_socket_on_every_number_while_a_read_waits(cluster, mirror, work):
+    seen = name_on_a_server(cluster, mirror, work)
+    done = run(cluster.job(0, [build(work, REPLACES_ALL), seen, work / "index.reads"]))
+    assert (done.returncode, done.stdout) == (0, "1 its own"), done.stderr
 
 
 OPENS_BESIDE_A_HUNG_READ = """

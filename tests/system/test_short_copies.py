@@ -63,8 +63,8 @@ fcntl.flock(held, fcntl.LOCK_EX)
 signal.signal(signal.SIGUSR1, lambda *_: None)
 ours, theirs = socket.socketpair()
 def interrupt():
-    receives_from_a_stream = re.compile("45 0x3[89a-f]. ").match
-    while not receives_from_a_stream(open(f"/proc/self/task/{os.getpid()}/syscall").read()):
+    waits_in_its_lane = re.compile("202 0x4a7e").match
+    while not waits_in_its_lane(open(f"/proc/self/task/{os.getpid()}/syscall").read()):
         time.sleep(0.01)
     signal.pthread_kill(threading.main_thread().ident, signal.Signals[sys.argv[3]])
     held.close()
@@ -85,20 +85,18 @@ def test_only_a_handled_signal_ends_a_copy(cluster, mirror, work, name, is_whole
     assert (done.returncode, done.stdout) == (0, f"{is_whole}\n"), done.stderr
 
 
-TAKES_THE_NUMBER = """
+LISTS_DESCRIPTORS = """
 import os, socket, sys, threading
 (ours, theirs), fd = socket.socketpair(), os.open(sys.argv[1], os.O_RDONLY)
 ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
 sender = threading.Thread(target=os.sendfile, args=(ours.fileno(), fd, 0, 1 << 20))
 sender.start()
 theirs.recv(1, socket.MSG_PEEK)
-(number,) = (n for n in range(1024) if "excerpt" in os.path.realpath(f"/proc/self/fd/{n}"))
-os.dup2(1, number)
+print([n for n in range(1024) if os.path.exists(f"/proc/self/fd/{n}")][-1] == fd)
 theirs.makefile("rb").read(1 << 20), sender.join()
-os.write(number, b"its own")
 """
 
 
-def test_a_thread_takes_the_number_of_a_waiting_copys_excerpt(cluster, index):
-    done = run(cluster.job(0, [sys.executable, "-c", TAKES_THE_NUMBER, index]))
-    assert (done.returncode, done.stdout) == (0, "its own"), done.stderr
+def test_a_waiting_copy_has_no_descriptor_of_its_own(cluster, index):
+    done = run(cluster.job(0, [sys.executable, "-c", LISTS_DESCRIPTORS, index]))
+    assert (done.returncode, done.stdout) == (0, "True\n"), done.stderr

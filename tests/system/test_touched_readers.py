@@ -59,7 +59,15 @@ def test_a_reader_outlasts_a_new_mode_beside_an_idle_writer(file, start):
         unchanged.check_that_it_goes_on(job)
 
 
-# The limit leaves numbers for three streams.
+def test_a_reader_with_no_free_descriptor_outlasts_touch(cluster, file, start):
+    cluster.call("seal", file)
+    limits = "import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (20, 20))\n"
+    limits += "for number in range(fd + 1, 20): os.dup2(0, number)\n"
+    job = start(START + limits + "os.closerange(20, 1024)\n" + unchanged.REST)
+    file.touch()
+    unchanged.check_that_it_goes_on(job)
+
+
 THREADS = """
 import resource
 resource.setrlimit(resource.RLIMIT_NOFILE, (24, 24))
@@ -76,7 +84,7 @@ print(right == 8 * [True])
 """
 
 
-def test_more_threads_than_streams_outlast_touch(cluster, file, start):
+def test_threads_with_few_descriptors_outlast_touch(cluster, file, start):
     cluster.call("seal", file)
     job = start(START + THREADS)
     file.touch()

@@ -1,13 +1,15 @@
 // The kernel copies from an index to a file itself, and each part is checked before the call goes
-// on. A pipe or a socket would keep the file's own pages, and show later writes, so it gets those
-// of an excerpt.
+// on. A pipe or a socket would keep the file's own pages, and show later writes, so it gets an
+// excerpt, which is a checked copy in memory.
+#include <fcntl.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <utility>
 
-#include "agent/base/system.h"
+#include "agent/base/far_memory.h"
 #include "agent/files/index_reads.h"
 #include "agent/files/opened_files.h"
 #include "agent/hooks/libc.h"
@@ -15,8 +17,8 @@
 namespace pagelend::agent {
 namespace {
 
-/// What a socket refuses of an excerpt has been read in vain.
-constexpr size_t kExcerptBytes = 256 << 10;
+/// So much goes into one message of the kernel's `sendfile`.
+constexpr size_t kExcerptBytes = 64 << 10;
 /// Handlers wait while a part is checked.
 constexpr size_t kPartBytes = 4 << 20;
 
@@ -28,55 +30,88 @@ bool takes_whole_messages(int socket) {
   return domain == AF_ALG;
 }
 
-/// `copy` takes the source, its position and a count.
-template <class Copy>
-ssize_t copy_part(IndexCopy& index, off_t* position, size_t bytes, bool keeps_pages, Copy copy) {
-  const int from = index.fd();
-  const auto place = [=] {
-    return position != nullptr ? *position : sys(SYS_lseek, from, 0, SEEK_CUR);
-  };
-  const off_t start = place();
-  if (start < 0) return copy(from, position, bytes);
-  if (const int excerpt = keeps_pages ? index.excerpt(start, bytes) : -1; excerpt >= 0) {
-    const std::optional<Version> made = cached_version(excerpt);
-    off_t sent = 0;
-    const ssize_t count = copy(excerpt, &sent, bytes);
-    // Another thread may have put a file on that number while the call waited.
-    if (cached_version(excerpt) == made) sys(SYS_close, excerpt);
-    position != nullptr ? * position += sent : sys(SYS_lseek, from, sent, SEEK_CUR);
-    return count;
+/// What a call has beyond those of `sendfile`.
+struct Splice {
+  const off_t* target_position;
+  unsigned flags;
+};
+
+// The pipe is filled only once, as by the program's own call. Only `splice` can be cancelled.
+long fill_pipe(int pipe, std::span<std::byte> bytes, std::optional<Splice> splice) {
+  const bool waits = (sys(SYS_fcntl, pipe, F_GETFL) & O_NONBLOCK) == 0 &&
+                     (!splice || (splice->flags & SPLICE_F_NONBLOCK) == 0);
+  const unsigned flags = waits ? 0 : SPLICE_F_NONBLOCK;
+  const iovec whole{bytes.data(), bytes.size()};
+  long count =
+      splice ? vmsplice(pipe, &whole, 1, flags) : sys(SYS_vmsplice, pipe, &whole, 1, flags);
+  if (splice && count < 0) count = -errno;
+  if (count != -EPERM && count != -ENOSYS) return count;
+  // Some containers forbid that call. A pipe that has any room takes a page.
+  if (pollfd room{pipe, POLLOUT}; !waits && sys(SYS_poll, &room, 1, 0) == 0) return -EAGAIN;
+  return sys(SYS_write, pipe, bytes.data(), std::min(bytes.size(), kOsPageBytes));
+}
+
+/// `send` takes the excerpt, and gives a count or a negative errno. A pipe keeps its pages, so
+/// each excerpt has new ones.
+template <class Send>
+ssize_t send_excerpt(IndexCopy& index, off_t* position, size_t bytes, Send send) {
+  const off_t start = position != nullptr ? *position : sys(SYS_lseek, index.fd(), 0, SEEK_CUR);
+  long count = start < 0 ? -EINVAL : map_far_away(bytes);
+  if (!failed(count)) {
+    const std::span excerpt(reinterpret_cast<std::byte*>(count), bytes);
+    count = index.read_part(start, excerpt);
+    if (count > 0) count = send(excerpt.first(count));
+    sys(SYS_munmap, excerpt.data(), bytes);
   }
-  const ssize_t count = copy(from, position, bytes);
+  if (failed(count)) {
+    errno = static_cast<int>(-count);
+    return -1;
+  }
+  position != nullptr ? * position += count : sys(SYS_lseek, index.fd(), count, SEEK_CUR);
+  return count;
+}
+
+/// `copy` takes a count.
+template <class Copy>
+ssize_t copy_part(IndexCopy& index, const off_t* position, size_t bytes, Copy copy) {
+  const ssize_t count = copy(bytes);
   if (count < 0) return count;
-  if (const off_t end = place(); end >= count) index.check_part(end - count, count);
+  const off_t end = position != nullptr ? *position : sys(SYS_lseek, index.fd(), 0, SEEK_CUR);
+  if (end >= count) index.check_part(end - count, count);
   return count;
 }
 
 template <class Copy>
-ssize_t checked(int from, off_t* position, int to, size_t bytes, Copy copy) {
+ssize_t checked(int from, off_t* position, int to, size_t bytes, std::optional<Splice> splice,
+                Copy copy) {
   if (bytes == 0 || !is_index(from) ||
       (position != nullptr && !is_readable(reinterpret_cast<const uint64_t*>(position))))
-    return copy(from, position, bytes);
+    return copy(bytes);
   // `cp` tries a call that fails between file systems, which must not cost a read of the file.
-  if (copy(from, position, 0) < 0) return -1;
+  if (copy(0) < 0) return -1;
   struct stat target{};
   sys(SYS_fstat, to, &target);
   IndexCopy index(from);
-  // The kernel fills a pipe only once.
-  if (S_ISFIFO(target.st_mode)) {
-    constexpr int kGetPipeSize = 1032;
-    bytes = std::min<size_t>(bytes, sys(SYS_fcntl, to, kGetPipeSize));
-    return copy_part(index, position, bytes, true, copy);
+  // `splice` looks at nothing if the count is zero. The kernel refuses what is left out here.
+  const bool is_taken = (sys(SYS_fcntl, to, F_GETFL) & O_ACCMODE) != O_RDONLY &&
+                        (!splice || splice->target_position == nullptr);
+  if (S_ISFIFO(target.st_mode) && is_taken) {
+    bytes = std::min<size_t>(bytes, sys(SYS_fcntl, to, F_GETPIPE_SZ));
+    return send_excerpt(index, position, bytes,
+                        [=](auto excerpt) { return fill_pipe(to, excerpt, splice); });
   }
-  const bool is_socket = S_ISSOCK(target.st_mode);
+  const bool is_socket = S_ISSOCK(target.st_mode) && !splice;
   bytes = std::min(bytes, kMaxReadBytes);
-  if (is_socket && takes_whole_messages(to)) return copy_part(index, position, bytes, false, copy);
+  if (is_socket && takes_whole_messages(to)) return copy_part(index, position, bytes, copy);
   for (ssize_t done = 0;;) {
     const size_t part = std::min(bytes - done, is_socket ? kExcerptBytes : kPartBytes);
-    const ssize_t count =
-        copy_part(index, position, part, is_socket, [&](int source, off_t* place, size_t most) {
-          return done > 0 && index.was_interrupted() ? 0 : copy(source, place, most);
-        });
+    const auto send = [&](std::span<std::byte> excerpt) {
+      return done > 0 && index.was_interrupted()
+                 ? 0
+                 : sys(SYS_write, to, excerpt.data(), excerpt.size());
+    };
+    const ssize_t count = is_socket ? send_excerpt(index, position, part, send)
+                                    : copy_part(index, position, part, copy);
     if (count < 0) return done > 0 ? done : count;
     done += count;
     if (std::cmp_less(count, part) || std::cmp_equal(done, bytes) || index.was_interrupted())
@@ -88,21 +123,21 @@ ssize_t checked(int from, off_t* position, int to, size_t bytes, Copy copy) {
 
 // NOLINTBEGIN(*-macro-parentheses)
 /// A C library may lack the name, and a program that looks for it then finds ours.
-#define COPY(name, symbol, number, parameters, ...)                                          \
+#define COPY(name, symbol, number, parameters, splice, ...)                                  \
   __attribute__((visibility("default"))) ssize_t name parameters __asm__(symbol);            \
   ssize_t name parameters {                                                                  \
     static constinit Found<decltype(name)> next(symbol);                                     \
-    return checked(from, position, to, bytes, [=](int source, off_t* place, size_t most) {   \
+    return checked(from, position, to, bytes, splice, [=](size_t most) {                     \
       return next.get() != nullptr ? next.get()(__VA_ARGS__) : syscall(number, __VA_ARGS__); \
     });                                                                                      \
   }
-#define SEND(name, symbol)                                                                        \
-  COPY(name, symbol, SYS_sendfile, (int to, int from, off_t* position, size_t bytes), to, source, \
-       place, most)
-#define SPLICE(name, symbol, number)                                                         \
-  COPY(name, symbol, number,                                                                 \
-       (int from, off_t* position, int to, off_t* at, size_t bytes, unsigned flags), source, \
-       place, to, at, most, flags)
+#define SEND(name, symbol)                                                            \
+  COPY(name, symbol, SYS_sendfile, (int to, int from, off_t* position, size_t bytes), \
+       std::nullopt, to, from, position, most)
+#define SPLICE(name, symbol, number)                                                 \
+  COPY(name, symbol, number,                                                         \
+       (int from, off_t* position, int to, off_t* at, size_t bytes, unsigned flags), \
+       Splice(at, flags), from, position, to, at, most, flags)
 
 SEND(wrap_sendfile, "sendfile")
 SEND(wrap_sendfile64, "sendfile64")

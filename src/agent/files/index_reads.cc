@@ -9,7 +9,6 @@
 #include <climits>
 #include <utility>
 
-#include "agent/files/low_numbers.h"
 #include "agent/files/named_indexes.h"
 #include "agent/files/one_read.h"
 #include "agent/files/opened_files.h"
@@ -82,15 +81,18 @@ bool is_in_page_cache(int fd, off_t size) {
 /// Whether it has turned out to be an index.
 bool find_index(Opening& opening, bool is_in_open, HandlersWait& waiter) {
   using enum reads::Client::Status;
-  ReadLane lane(0, 0, waiter);
-  const auto status = opening.open_at_node(lane, waiter, is_in_open);
+  ReadLane lane(0, 0, waiter, is_in_open);
+  const auto status = opening.open_at_node(lane, waiter);
+  const reads::Client* client = status == refused ? lane.client() : nullptr;
   // The node has not been asked about a file that is changing, so that answer is another file's.
-  const bool is_node_full = status == refused && lane.is_connected() &&
-                            lane.client()->met_limit() &&
-                            cached_version(opening.fd) == opening.version;
+  const bool is_node_full =
+      client != nullptr && client->met_limit() && cached_version(opening.fd) == opening.version;
   if (status != lost && !is_node_full) return status == ok;
-  if (status == lost) lane.disconnect();
-  opening.fingerprint = lane.seal_check().fingerprint_beside(opening.fd, opening.version.file);
+  if (status == lost) ReadLane::note_loss();
+  const auto look = [&] {
+    opening.fingerprint = lane.seal_check().fingerprint_beside(opening.fd, opening.version.file);
+  };
+  lane.with_descriptors(look, opening.fd);
   opening.seal = reads::tag_of(opening.fingerprint);
   if (opening.seal == 0 && !is_named_index(opening.fd)) return false;
   if (opening.seal == 0) outlast_tick(opening.version);
@@ -103,14 +105,13 @@ bool open_index(int fd, const struct stat& file, bool is_in_open, HandlersWait& 
   if ((flags & (O_ACCMODE | O_PATH)) != O_RDONLY || !is_named_or_sealed(fd) || !has_own_streams())
     return false;
   if (may_have_server(file.st_dev)) waiter.waits();
-  forget_opening(fd, waiter);
+  forget_opening(fd);
   Opening opening{.fd = fd, .version = Version::of(file), .is_direct = (flags & O_DIRECT) != 0};
   if (find_index(opening, is_in_open, waiter)) {
     opening.is_cached = is_in_page_cache(fd, file.st_size);
-    PositionHeld::share_with_children();
     if (keep_opening(opening)) return true;
   }
-  close_at_node(opening.handle, waiter);
+  ReadLane::close(opening.handle);
   return false;
 }
 
@@ -134,20 +135,28 @@ void examine(int fd, const struct stat& file, bool is_in_open) {
   examine(fd, file, false);
 }
 
-/// Moves the position as the kernel's read would, and gives where it was. Another program may move
-/// it between the look and the step, which then leaves fewer bytes, or passes the end.
+/// Moves the position as the kernel's read would, and gives where it was. A program that takes no
+/// turns may move it between the look and the step, and near the end the step is then wrong.
 long take_position(const Opening& opening, size_t& bytes) {
-  const PositionHeld held(opening.version.file.inode);
   const auto size = static_cast<long>(opening.version.file.size);
-  const long seen = sys(SYS_lseek, opening.fd, 0, SEEK_CUR);
-  if (failed(seen) || seen >= size) return seen;
-  const long step = std::min(size - seen, static_cast<long>(bytes));
-  const long end = sys(SYS_lseek, opening.fd, step, SEEK_CUR);
-  if (failed(end)) return end;
-  if (end > size && sys(SYS_lseek, opening.fd, 0, SEEK_CUR) > size)
-    sys(SYS_lseek, opening.fd, std::max(end - step, size) - end, SEEK_CUR);
-  bytes = step;
-  return end - step;
+  const auto step_from = [=](long start) {
+    return std::min(size - start, static_cast<long>(bytes));
+  };
+  {
+    const PositionHeld held(opening.version.file.inode);
+    const long seen = sys(SYS_lseek, opening.fd, 0, SEEK_CUR);
+    if (failed(seen) || seen >= size) return seen;
+    const long step = step_from(seen);
+    const long end = sys(SYS_lseek, opening.fd, step, SEEK_CUR);
+    if (failed(end)) return end;
+    if (step_from(end - step) == step) return end - static_cast<long>(bytes = step);
+  }
+  // Another thread may have put another file on that number.
+  const std::optional<Version> now = cached_version(opening.fd);
+  if (!now || !now->is_of_same_file(opening.version)) return -EBADF;
+  end_job_about(opening.fd,
+                " had its position moved in the middle of a read, by a program without the agent "
+                "that shares its descriptor");
 }
 
 /// Zero where the kernel might refuse the read.
@@ -218,7 +227,7 @@ void note_writer(int fd) {
   if (file.st_size > 0 || is_named_index(fd)) Written(file).note();
   if (!has_open_indexes()) return;
   HandlersWait waiter;
-  if (has_own_streams()) forget_openings_of(Version::of(file), waiter);
+  if (has_own_streams()) forget_openings_of(Version::of(file));
 }
 
 // The node closes the file on another thread, and does not say when.
@@ -237,7 +246,7 @@ void forget_index(int fd) {
   if (known[fd] == Known::plain) return known[fd].store(Known::nothing);
   check_after_raw_reads(fd);
   HandlersWait waiter;
-  if (has_own_streams()) forget_opening(fd, waiter);
+  if (has_own_streams()) forget_opening(fd);
 }
 
 int as_new(int fd) {
@@ -281,21 +290,11 @@ void IndexCopy::check_part(uint64_t offset, size_t bytes) {
   take([=](OneRead read) { read.check_file(offset, offset + bytes); });
 }
 
-int IndexCopy::excerpt(uint64_t offset, size_t bytes) {
-  rlimit most{};
-  if (failed(sys(SYS_getrlimit, RLIMIT_FSIZE, &most)) || most.rlim_cur < bytes) return -1;
-  int excerpt = -1;
-  take([&](OneRead read) {
-    {
-      const NumbersBorrowed borrowed;
-      const long low = sys(SYS_memfd_create, "pagelend-excerpt", MFD_CLOEXEC);
-      excerpt = static_cast<int>(sys(SYS_fcntl, low, F_DUPFD_CLOEXEC, lowest_own_number()));
-      sys(SYS_close, low);
-    }
-    if (excerpt >= 0 && !read.copy(offset, offset + bytes, excerpt))
-      sys(SYS_close, std::exchange(excerpt, -1));
-  });
-  return excerpt;
+long IndexCopy::read_part(uint64_t offset, std::span<std::byte> buffer) {
+  const iovec whole{buffer.data(), buffer.size()};
+  long count = -EBADF;
+  take([&](OneRead read) { count = read.read({&whole, 1}, buffer.size(), offset); });
+  return count;
 }
 
 bool is_index_of_silent_node(int fd) {
@@ -309,13 +308,13 @@ bool is_index_of_silent_node(int fd) {
     if (client != nullptr &&
         client->read(0, 0, {&none, 1}, 0, &waiter) != reads::Client::Status::lost)
       return false;
-    lane.disconnect();
+    ReadLane::note_loss();
     return true;
   }) != 0;
 }
 
 std::optional<long> seek_index(int fd, off_t offset, int whence) {
-  if (!may_serve(fd) || known[fd] != Known::index) return std::nullopt;
+  if (!is_index(fd)) return std::nullopt;
   HandlersWait waiter;
   const std::optional<Opening> opening = has_own_streams() ? find_opening(fd) : std::nullopt;
   if (!opening) return std::nullopt;

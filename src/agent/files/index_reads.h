@@ -1,8 +1,8 @@
 #pragma once
 
 // The program keeps its own descriptor of an index, so its status, locks, mappings and heirs are
-// the file's. Only the bytes of its reads come from the node, and the kernel copies them into the
-// program's buffer. Whatever the node cannot give is read from the descriptor, and checked.
+// the file's. Only the bytes of its reads come from the node, through shared memory. Whatever the
+// node cannot give is read from the descriptor, and checked.
 
 #include <sys/stat.h>
 #include <sys/uio.h>
@@ -32,7 +32,7 @@ void forget_plain_files(unsigned first, unsigned last);
 /// It asks, for as long as a read would wait.
 bool is_index_of_silent_node(int fd);
 /// Gives what the kernel's `lseek` does, or nothing if the descriptor is no index's. A read moves
-/// the position in two steps, and no seek of the process comes between them.
+/// the position in two steps, and no seek of the job comes between them.
 std::optional<long> seek_index(int fd, off_t offset, int whence);
 
 bool is_index(int fd);
@@ -46,8 +46,8 @@ class IndexCopy {
 
   int fd() const { return fd_; }
   void check_part(uint64_t offset, size_t bytes);
-  /// A new file in memory with those bytes, for the caller to close, or a negative number.
-  int excerpt(uint64_t offset, size_t bytes);
+  /// As a checked `pread`. It gives a negative errno for a failure.
+  long read_part(uint64_t offset, std::span<std::byte> buffer);
   /// Whether a handler has run after one of those, which would have ended the kernel's call.
   bool was_interrupted() const { return was_interrupted_; }
 

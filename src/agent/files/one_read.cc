@@ -13,7 +13,7 @@ namespace {
 
 using Verdict = SealCheck::Verdict;
 
-/// A node that refuses streams looks like one whose daemon is away.
+/// A node that refuses lanes looks like one whose daemon is away.
 constexpr long kLongestRestartSeconds = 150;
 
 constexpr const char* kChanged = " has changed while the job was reading it as an index";
@@ -57,19 +57,6 @@ long OneRead::read(std::span<const iovec> parts, size_t bytes, uint64_t offset) 
   return static_cast<long>(next - offset);
 }
 
-bool OneRead::copy(uint64_t offset, uint64_t end, int to) {
-  if (now_.file.size != opening_.version.file.size) return fail(kChanged) == 0;
-  end = std::min(end, now_.file.size);
-  const std::span own = waiter_.buffer();
-  while (offset < end) {
-    const size_t bytes = std::min(end - offset, own.size() - offset % kPageBytes);
-    const long count = read_piece({own.first(bytes), offset, end - offset - bytes, own.size()});
-    if (count < 0 || (to >= 0 && sys(SYS_write, to, own.data(), count) != count)) return false;
-    offset += count;
-  }
-  return true;
-}
-
 // The file is read just as the kernel has read it, and must give what a checked read does.
 void OneRead::check_file(uint64_t offset, uint64_t end) {
   if (now_.file.size != opening_.version.file.size) return void(fail(kChanged));
@@ -89,12 +76,14 @@ void OneRead::check_file(uint64_t offset, uint64_t end) {
 }
 
 // Another thread may overwrite the program's buffer, so bytes are checked before they go there.
-// Only the kernel can deal with a buffer that is bad, or a device's.
+// Only the kernel can tell how much a buffer takes that is bad, or a device's.
 long OneRead::deliver(const Piece& wanted) {
-  if (!is_writable(wanted.bytes)) return read_piece(wanted);
   const std::span own = waiter_.buffer();
-  const long count =
-      read_piece({own.first(wanted.bytes.size()), wanted.offset, wanted.more, own.size()});
+  long count = read_piece({own.first(wanted.bytes.size()), wanted.offset, wanted.more, own.size()});
+  if (Piece tried = wanted; count > 0 && !is_writable(wanted.bytes.first(count))) {
+    count = std::min(count, from_file(tried));
+    if (count == 0) return fail(kChanged);
+  }
   if (count > 0) __builtin_memcpy(wanted.bytes.data(), own.data(), count);
   return count;
 }
@@ -141,7 +130,7 @@ Verdict OneRead::check_seal(const Piece& piece) {
   const Verdict verdict = way.seal_check().check(opening_.fd, opening_.version.file, opening_.seal,
                                                  piece.bytes, piece.offset, node);
   if (node.status == Status::refused) node.status = opening_.open_again(way, waiter_);
-  if (node.status == Status::lost) way.disconnect();
+  if (node.status == Status::lost) ReadLane::note_loss();
   way.ended_at(opening_.handle, piece.offset + piece.bytes.size());
   return verdict;
 }
@@ -160,7 +149,6 @@ OneRead::Status OneRead::from_node(Piece& piece) {
                                      opening_.version.file.size - end);
       status = client->read(opening_.handle, piece.offset, piece.bytes, more, &waiter_);
     }
-    if (status == Status::ok && !way.has_kept_its_socket()) status = Status::lost;
     if (status == Status::ok) {
       way.ended_at(opening_.handle, end);
       piece.digest = digest_of(piece.bytes, piece.offset);
@@ -168,7 +156,7 @@ OneRead::Status OneRead::from_node(Piece& piece) {
     if (status != Status::refused && status != Status::lost) return status;
     if (status == Status::refused && may_have_server(opening_.version.device)) waiter_.waits();
     if (status == Status::refused) status = opening_.open_again(way, waiter_);
-    if (status == Status::lost) way.disconnect();
+    if (status == Status::lost) ReadLane::note_loss();
   }
   return Status::lost;
 }
@@ -179,8 +167,6 @@ OneRead::Status OneRead::from_next_daemon(Piece& piece) {
     const Status status = from_node(piece);
     if (status != Status::lost || opening_.handle == 0 || seconds() > end) return status;
     waiter_.waits();
-    // This lane may never get a stream, while another has one.
-    lane_.reset();
   }
 }
 
@@ -205,7 +191,7 @@ void OneRead::judge_change() {
   if (version) outlast_tick(*version);
   reads::Client* client = lane().client();
   const Status seen = client != nullptr ? client->judge(opening_.handle, &waiter_) : Status::lost;
-  if (seen == Status::lost) lane().disconnect();
+  if (seen == Status::lost) ReadLane::note_loss();
   opening_.is_doubted = seen != Status::ok;
   if (seen == Status::ok && version && version->is_of_same_file(opening_.version) &&
       fresh_version(opening_.fd) == version) {
@@ -218,8 +204,6 @@ long OneRead::fail(const char* why) {
   waiter_.waits();
   const std::optional<Version> now = cached_version(opening_.fd);
   if (!now || !now->is_of_same_file(opening_.version)) return -EBADF;
-  // The process may have no other descriptor left.
-  lane().disconnect();
   char* text = reinterpret_cast<char*>(lane().seal_check().room().data());
   const long length = sys(SYS_readlink, name_in_proc(opening_.fd).data(), text, PATH_MAX);
   end_job({text, stpcpy(failed(length) ? stpcpy(text, "an index") : text + length, why)});

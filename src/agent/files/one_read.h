@@ -23,8 +23,6 @@ class OneRead {
 
   /// As preadv, of `bytes` at most. Any negative errno is the file's own.
   long read(std::span<const iovec> parts, size_t bytes, uint64_t offset);
-  /// Writes the range to `to`, unless that is negative. False if it cannot.
-  bool copy(uint64_t offset, uint64_t end, int to);
   /// For a range that the kernel has taken from the file itself.
   void check_file(uint64_t offset, uint64_t end);
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "agent/base/far_memory.h"
-#include "agent/files/low_numbers.h"
 #include "agent/files/named_indexes.h"
 #include "agent/files/opened_files.h"
 
@@ -37,7 +36,7 @@ OpenIndex& index_at(size_t place) {
 
 bool add_place() {
   if (places == first_indexes.size()) {
-    const long address = map_far_away(known.size() * sizeof(OpenIndex), MAP_PRIVATE);
+    const long address = map_far_away(known.size() * sizeof(OpenIndex));
     if (failed(address)) return false;
     more_indexes = reinterpret_cast<OpenIndex*>(address);
   }
@@ -57,7 +56,7 @@ std::optional<Opening> find(Fits fits) {
 }
 
 template <class Fits>
-void forget(Fits fits, HandlersWait& waiter, Known then) {
+void forget(Fits fits, Known then) {
   while (const std::optional<Opening> opening = find(fits)) {
     Handle handle = 0;
     if (const std::scoped_lock lock(table);
@@ -66,7 +65,7 @@ void forget(Fits fits, HandlersWait& waiter, Known then) {
       --index_count;
       handle = std::exchange(index_at(opening->place), {}).own_handle();
     }
-    close_at_node(handle, waiter);
+    ReadLane::close(handle);
   }
 }
 
@@ -76,22 +75,18 @@ constinit std::array<std::atomic<Known>, 65536> known{};
 
 // The node looks at the file between two looks of ours, so it has found the same one. It may be
 // able to open a seal that this process cannot. A fingerprint names the content, under any status.
-Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter, bool is_in_open) {
+Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter) {
   const bool was_sealed = seal != 0;
   const auto has_version = [this, was_sealed] {
     return was_sealed || (is_still_named(fd) && cached_version(fd) == version);
   };
   handle = 0;
-  std::optional<NumbersBorrowed> borrowed;
-  if (!is_in_open) borrowed.emplace();
-  const auto shown = static_cast<int>(open_seal(fd, lane.seal_check().room_for_path()));
   const bool is_named = number != 0 || is_named_index(fd);
-  const bool is_worth_it = (shown >= 0 || shown == -EACCES || is_named) && has_version();
-  reads::Client* client = is_worth_it ? lane.client() : nullptr;
-  if (client != nullptr) client->show(fd, shown, is_named, fingerprint);
-  if (shown >= 0) sys(SYS_close, shown);
-  borrowed.reset();
-  if (client == nullptr) return is_worth_it ? Status::lost : Status::refused;
+  if (!has_version()) return Status::refused;
+  using enum reads::Request::Verb;
+  reads::Client* client =
+      lane.show(fd, {.verb = is_named ? open_named : open, .fingerprint = fingerprint});
+  if (client == nullptr) return Status::lost;
   const Status status = client->opened(handle, version.file.size, &waiter);
   if (status != Status::ok) return client->met_writer() ? Status::damaged : status;
   if (number == 0) seal = reads::tag_of(fingerprint = client->fingerprint());
@@ -102,14 +97,14 @@ Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter, bool is_in_op
 
 Status Opening::open_again(ReadLane& lane, HandlersWait& waiter) {
   const Handle forgotten = handle;
-  const Status status = open_at_node(lane, waiter, false);
+  const Status status = open_at_node(lane, waiter);
   if (status == Status::lost) handle = forgotten;
   const std::scoped_lock lock(table);
   Opening& kept = index_at(place).opening;
   if (kept.number != number || kept.version != version) return status;
   if (kept.handle == forgotten) kept.handle = handle;
   if (status == Status::ok && kept.handle != handle)
-    lane.client()->close(std::exchange(handle, kept.handle));
+    ReadLane::close(std::exchange(handle, kept.handle));
   return status;
 }
 
@@ -152,21 +147,13 @@ std::optional<Opening> find_opening(int fd) {
   return find([fd](const Opening& opening) { return opening.fd == fd; });
 }
 
-void forget_opening(int fd, HandlersWait& waiter) {
-  forget([fd](const Opening& opening) { return opening.fd == fd; }, waiter, Known::nothing);
+void forget_opening(int fd) {
+  forget([fd](const Opening& opening) { return opening.fd == fd; }, Known::nothing);
 }
 
-void forget_openings_of(const Version& file, HandlersWait& waiter) {
-  forget([&](const Opening& opening) { return opening.version.is_of_same_file(file); }, waiter,
+void forget_openings_of(const Version& file) {
+  forget([&](const Opening& opening) { return opening.version.is_of_same_file(file); },
          Known::plain);
-}
-
-void close_at_node(Handle handle, HandlersWait& waiter) {
-  if (handle != 0) {
-    ReadLane lane(handle, 0, waiter);
-    if (lane.is_connected()) lane.client()->close(handle);
-  }
-  if (index_count == 0) ReadLane::disconnect_idle();
 }
 
 }  // namespace pagelend::agent

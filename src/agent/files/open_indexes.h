@@ -37,24 +37,22 @@ struct Opening {
   uint16_t place;
   uint32_t number;
 
-  /// Gets a handle of that version, or `damaged` if a writer has the file open. The program's own
-  /// `open` may take numbers freely.
-  reads::Client::Status open_at_node(ReadLane& lane, HandlersWait& waiter, bool is_in_open);
+  /// Gets a handle of that version, or `damaged` if a writer has the file open.
+  reads::Client::Status open_at_node(ReadLane& lane, HandlersWait& waiter);
   /// Several threads may find that the node has forgotten the handle. The first one's counts.
   reads::Client::Status open_again(ReadLane& lane, HandlersWait& waiter);
   /// Gives later reads its `version` and `is_doubted`.
   void keep_verdict() const;
 };
 
-/// False in a child of vfork. A forked child first drops its parent's streams and locks.
+/// False in a child of vfork. A forked child first drops its parent's lanes and locks.
 bool has_own_streams();
 bool has_open_indexes();
 /// False if there is no room.
 bool keep_opening(Opening opening);
 std::optional<Opening> find_opening(int fd);
-void forget_opening(int fd, HandlersWait& waiter);
+void forget_opening(int fd);
 /// Their descriptors are then plain ones.
-void forget_openings_of(const Version& file, HandlersWait& waiter);
-void close_at_node(reads::Handle handle, HandlersWait& waiter);
+void forget_openings_of(const Version& file);
 
 }  // namespace pagelend::agent

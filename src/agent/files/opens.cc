@@ -14,7 +14,6 @@
 
 #include "agent/files/files.h"
 #include "agent/files/index_reads.h"
-#include "agent/files/low_numbers.h"
 #include "agent/files/offer.h"
 #include "agent/files/opened_files.h"
 #include "agent/hooks/libc.h"
@@ -36,7 +35,6 @@ bool is_regular(int folder, const char* path, int flags) {
 template <class Call>
 auto outlast_signals(int folder, const char* path, bool writes, Call call,
                      decltype(call()) failure) {
-  const NumberTaken taken;
   auto result = call();
   while (result == failure && writes && errno == EINTR && process != nullptr &&
          is_regular(folder, path, 0))

@@ -4,17 +4,14 @@
 
 namespace pagelend::agent {
 
-/// While it lasts, no other thread moves a position in that index, here or in a process that is
-/// related by `fork`. Block signals first.
+/// While it lasts, no other thread moves a position in that index, here or in another process of
+/// the job. Block signals first.
 class PositionHeld {
  public:
   explicit PositionHeld(uint64_t inode);
   PositionHeld(const PositionHeld&) = delete;
   PositionHeld& operator=(const PositionHeld&) = delete;
   ~PositionHeld();
-
-  /// Call it before a child can inherit an index.
-  static void share_with_children();
 
  private:
   std::scoped_lock<Lock> among_threads_;

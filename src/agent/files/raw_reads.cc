@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "agent/base/apart.h"
 #include "agent/base/folder.h"
 #include "agent/files/index_reads.h"
 #include "agent/files/offer.h"
@@ -35,13 +36,19 @@ void check_whole(int fd, const Version& version) {
   place = name;
 }
 
-template <class Visit>
-void for_each_descriptor(Visit visit) {
-  if (process == nullptr || !may_open_files() || borrows_memory()) return;
-  for_each_number("/proc/thread-self/fd", [&](long folder, const char* /*entry*/, int fd) {
-    if (fd != folder) visit(fd);
+/// No higher one is open in this thread's table.
+int highest_descriptor() {
+  char folder[64] = "/proc/";
+  const long length = sys(SYS_readlink, "/proc/thread-self", &folder[6], 40);
+  stpcpy(&folder[6] + std::max(length, 0L), "/fd");
+  int highest = -1;
+  run_apart([&] {
+    for_each_number(folder, [&](long /*folder*/, const char* /*entry*/, int fd) { highest = fd; });
   });
+  return highest;
 }
+
+bool may_look() { return process != nullptr && may_open_files() && !borrows_memory(); }
 
 }  // namespace
 
@@ -50,9 +57,9 @@ void expect_raw_reads() {
   static constinit std::atomic<bool> has_checked = false;
   if (has_checked) return;
   makes_raw_reads = true;
-  for_each_descriptor([](int fd) {
-    if (is_index(fd)) check_before_raw_reads(fd);
-  });
+  for (int fd = may_look() ? highest_descriptor() : -1; fd >= 0; --fd) {
+    if (!failed(sys(SYS_fcntl, fd, F_GETFD)) && is_index(fd)) check_before_raw_reads(fd);
+  }
   has_checked = !borrows_memory();
 }
 
@@ -77,8 +84,10 @@ void check_after_raw_reads(int fd) {
 }
 
 void check_after_raw_reads() {
-  if (makes_raw_reads && has_open_indexes())
-    for_each_descriptor([](int fd) { check_after_raw_reads(fd); });
+  if (!makes_raw_reads || !has_open_indexes() || !may_look()) return;
+  for (size_t fd = 0; fd < known.size(); ++fd) {
+    if (known[fd] == Known::index) check_after_raw_reads(static_cast<int>(fd));
+  }
 }
 
 // The C library's AIO reads by calls of its own. Each of these passes on four whole words.

@@ -1,25 +1,17 @@
 #include "agent/files/read_lanes.h"
 
-#include <fcntl.h>
+#include <sys/mman.h>
 
 #include <algorithm>
-#include <utility>
 
 #include "agent/attaching/link.h"
-#include "agent/attaching/orphans.h"
 #include "agent/base/clock.h"
-#include "agent/files/index_reads.h"
-#include "agent/files/low_numbers.h"
-#include "agent/process.h"
+#include "agent/base/far_memory.h"
 
 namespace pagelend::agent {
 
 struct ReadLane::State {
   Lock lock;
-  /// Zero for none.
-  std::atomic<int> socket;
-  /// The program may close the socket, and give its number to something else.
-  ino_t inode;
   /// These two only guide the choice of a lane.
   std::atomic<uint64_t> place;
   std::atomic<uint64_t> last_use;
@@ -28,161 +20,139 @@ struct ReadLane::State {
 
 namespace {
 
+using reads::kLanes;
 using State = ReadLane::State;
 
-constexpr size_t kLanes = 32;
-
-constinit std::array<State, kLanes> lanes{};
+constinit std::array<State, kLanes> states{};
 constinit std::array<SealCheck, kLanes> checks{};
 constinit std::atomic<uint64_t> uses = 0;
+
+constinit Lock connecting;
+constinit std::atomic<reads::JobPage*> page = nullptr;
+constinit std::atomic<reads::Lanes*> lanes = nullptr;
 constinit std::atomic<long> away_until = 0;
-/// While a LanesAside lasts, no lane is taken and none connects.
-constinit std::atomic<int> closers = 0;
+constinit std::atomic<bool> was_lost = false;
 
-void await_closers(State& lane) {
-  while (closers > 0) {
-    lane.lock.unlock();
-    while (closers > 0) pause_briefly();
-    lane.lock.lock();
-  }
-}
+reads::Connection connection() { return {lanes, page}; }
 
-void check_socket(State& lane) {
-  if (lane.socket != 0 && reads::inode_of_socket(lane.socket) != lane.inode) lane.socket = 0;
-}
-
-void close_socket(State& lane) {
-  check_socket(lane);
-  if (const int socket = lane.socket.exchange(0); socket != 0) sys(SYS_close, socket);
-}
-
-size_t lane_of(int number) { return kLanes - 1 - number % kLanes; }
-
-// A low limit of descriptors leaves numbers for only some lanes, and those come first.
-State& unconnected_lane(State& fallback) {
-  const int first = lowest_own_number();
-  for (int number = std::min<int>(first + kLanes, end_of_own_numbers()); number-- > first;) {
-    State& lane = lanes[lane_of(number)];
-    if (lane.socket == 0 && !lane.lock.is_locked()) return lane;
-  }
-  return fallback;
-}
-
+// Each lane that is in use takes memory, so another is begun only if those are all busy.
 State& take_lane(uint64_t place, reads::Client::Waiter& waiter) {
   for (size_t tries = 0; tries < kLanes; ++tries) {
-    State& best = *std::ranges::min_element(lanes, {}, [place](const State& lane) {
+    State& best = *std::ranges::min_element(states, {}, [place](const State& lane) {
       if (lane.lock.is_locked()) return UINT64_MAX;
-      if (lane.socket == 0) return UINT64_MAX - 1;
+      if (lane.last_use == 0) return UINT64_MAX - 1;
       return lane.place == place ? 0 : lane.last_use.load();
     });
-    State& chosen = best.socket != 0 ? best : unconnected_lane(best);
-    if (chosen.lock.try_lock()) return chosen;
+    if (best.lock.try_lock()) return best;
   }
   waiter.waits();
-  State& any = lanes[++uses % kLanes];
+  State& any = states[++uses % kLanes];
   any.lock.lock();
   return any;
 }
 
-// A raw call may close a socket in the middle of a read, which then goes on with whatever has its
-// number. So no two lanes ever use the same one, and a socket that has had another's is not used.
-int move_out_of_the_way(int fd, size_t lane) {
-  int number = lowest_own_number();
-  while (lane_of(number) != lane || !failed(sys(SYS_fcntl, number, F_GETFD))) ++number;
-  const bool is_anothers =
-      fd != 0 && std::ranges::any_of(lanes, [fd](const State& each) { return each.socket == fd; });
-  const long moved = sys(SYS_fcntl, fd, F_DUPFD_CLOEXEC, number);
+// Other threads may still be looking at an earlier daemon's, so the new one takes its place.
+template <class Shared>
+bool map_next(const Link& link, std::atomic<Shared*>& place) {
+  const int fd = link.receive().fd;
+  if (fd < 0) return false;
+  const long address = place == nullptr
+                           ? map_far_away(sizeof(Shared), fd)
+                           : sys(SYS_mmap, place.load(), sizeof(Shared), PROT_READ | PROT_WRITE,
+                                 MAP_SHARED | MAP_FIXED, fd, 0);
   sys(SYS_close, fd);
-  if (moved == number && !is_anothers) return number;
-  if (!failed(moved)) sys(SYS_close, moved);
-  return 0;
+  if (failed(address)) return false;
+  advise(pages_at(address, sizeof(Shared)), MADV_DONTDUMP);
+  // A child's copy would keep the memory, and it gets lanes of its own.
+  if (std::is_same_v<Shared, reads::Lanes>)
+    advise(pages_at(address, sizeof(Shared)), MADV_DONTFORK);
+  place = reinterpret_cast<Shared*>(address);
+  return true;
+}
+
+void connect() {
+  const std::scoped_lock lock(connecting);
+  const long began = nanoseconds();
+  if (connection().is_served() || began < away_until) return;
+  const Link link;
+  link.limit_waits(reads::kSilenceSeconds);
+  link.send({.kind = job::Kind::want_reads});
+  if (!map_next(link, page) || !map_next(link, lanes))
+    away_until = began + reads::kAwayFactor * (nanoseconds() - began);
 }
 
 }  // namespace
 
-ReadLane::ReadLane(reads::Handle handle, uint64_t offset, reads::Client::Waiter& waiter)
-    : state_(take_lane(handle + offset, waiter)), waiter_(waiter) {
-  await_closers(state_);
-  check_socket(state_);
+ReadLane::ReadLane(reads::Handle handle, uint64_t offset, reads::Client::Waiter& waiter,
+                   bool is_in_open)
+    : state_(take_lane(handle + offset, waiter)), waiter_(waiter), is_in_open_(is_in_open) {
   state_.last_use = ++uses;
 }
 
 ReadLane::~ReadLane() { state_.lock.unlock(); }
 
 reads::Client* ReadLane::client() {
-  if (!is_connected()) {
-    await_closers(state_);
-    check_socket(state_);
+  if (!connection().is_served()) {
+    if (nanoseconds() < away_until) return nullptr;
+    waiter_.waits();
+    with_descriptors([] { connect(); });
+    if (!connection().is_served()) return nullptr;
   }
-  if (is_connected()) return &state_.client;
-  const long began = nanoseconds();
-  if (began < away_until) return nullptr;
-  waiter_.waits();
-  const NumbersBorrowed borrowed;
-  const Link::Received answer = ask_node([](const Link& link) {
-    link.limit_waits(reads::kSilenceSeconds);
-    link.send({.kind = job::Kind::want_reads});
-    return link.receive();
-  });
-  state_.inode = reads::inode_of_socket(answer.fd);
-  if (answer.fd >= 0) state_.socket = move_out_of_the_way(answer.fd, &state_ - lanes.data());
-  if (!is_connected()) {
-    away_until = began + reads::kAwayFactor * (nanoseconds() - began);
-    return nullptr;
+  if (was_lost) {
+    if (lanes.load()->pending != 0) return nullptr;
+    was_lost = false;
   }
-  state_.client =
-      reads::Client(state_.socket, answer.message.number >= reads::kKnowsAllVerbs, state_.inode);
+  if (!state_.client.is_served())
+    state_.client = {connection(), static_cast<size_t>(&state_ - states.data())};
   return &state_.client;
 }
 
-bool ReadLane::has_kept_its_socket() {
-  check_socket(state_);
-  return is_connected();
+reads::Client* ReadLane::show(int fd, const reads::Request& request) {
+  reads::Client* own = client();
+  if (own == nullptr) return nullptr;
+  bool is_shown = false;
+  const auto send = [&] {
+    const long seal = open_seal(fd, seal_check().room_for_path());
+    const job::Message message = own->show(request);
+    const Link link;
+    link.limit_waits(reads::kSilenceSeconds);
+    if (!failed(seal)) {
+      link.send(reads::for_seal(message), static_cast<int>(seal));
+      sys(SYS_close, seal);
+    }
+    link.send(message, fd);
+    is_shown = link.receive(false).message.kind == job::Kind::accepted;
+  };
+  waiter_.waits();
+  with_descriptors(send, fd);
+  return is_shown ? own : nullptr;
 }
 
-bool ReadLane::is_connected() const { return state_.socket != 0; }
-void ReadLane::disconnect() { close_socket(state_); }
+// A node that is at work clears that bit at once.
+void ReadLane::note_loss() {
+  if (!connection().is_served()) return;
+  connection().ring(reads::Lanes::kHasClosed);
+  was_lost = true;
+}
+
 void ReadLane::ended_at(reads::Handle handle, uint64_t offset) { state_.place = handle + offset; }
 
-SealCheck& ReadLane::seal_check() { return checks[&state_ - lanes.data()]; }
+SealCheck& ReadLane::seal_check() { return checks[&state_ - states.data()]; }
 
-void ReadLane::disconnect_idle() {
-  for (State& lane : lanes) {
-    if (lane.socket == 0 || !lane.lock.try_lock()) continue;
-    close_socket(lane);
-    lane.lock.unlock();
-  }
+void ReadLane::close(reads::Handle handle) {
+  if (handle != 0 && connection().is_served()) connection().close(handle);
 }
+
+reads::JobPage* ReadLane::job_page() { return page; }
 
 void ReadLane::forget_parents() {
-  closers = 0;
-  NumbersBorrowed::forget_parents();
-  for (State& lane : lanes) lane.lock.unlock();
-  disconnect_idle();
-}
-
-// A read that outlasts the wait is held inside one system call, which has its socket already.
-LanesAside::LanesAside(unsigned first, unsigned last) {
-  forget_plain_files(first, last);
-  if (uses == 0 || std::cmp_less(last, lowest_own_number()) || borrows_memory() ||
-      !process->has_own_read_lanes) {
-    return;
-  }
-  blocked_.emplace();
-  ++closers;
-  const long deadline = nanoseconds() + 2'000'000'000;
-  for (State& lane : lanes) {
-    for (; lane.lock.is_locked(); pause_briefly()) {
-      const unsigned socket = lane.socket;
-      if (socket != 0 && (socket < first || socket > last)) break;
-      lane.client.revoke();
-      if (nanoseconds() > deadline) break;
-    }
+  connecting.unlock();
+  lanes = nullptr;
+  was_lost = false;
+  for (State& lane : states) {
+    lane.lock.unlock();
+    lane.client = {};
   }
 }
-
-LanesAside::~LanesAside() { closers -= blocked_ ? 1 : 0; }
-
-bool LanesAside::is_needed_to_close(int fd) { return fd > 0 && lanes[lane_of(fd)].socket == fd; }
 
 }  // namespace pagelend::agent

@@ -3,9 +3,9 @@
 
 #include <string_view>
 
+#include "agent/base/apart.h"
 #include "agent/base/clock.h"
 #include "agent/base/folder.h"
-#include "agent/files/low_numbers.h"
 #include "agent/files/open_indexes.h"
 #include "agent/files/opened_files.h"
 #include "agent/hooks/grant.h"
@@ -28,15 +28,16 @@ bool is_leftover(std::string_view path) {
 bool has_only_leftovers(int parent, const char* path) {
   HandlersWait waiter;
   waiter.may_wait();
-  return has_own_streams() && waiter.on_own_stack([=] {
-    const NumbersBorrowed borrowed;
-    bool has_others = false;
+  bool has_others = true;
+  const auto look = [&] {
+    has_others = false;
     for_each_name(parent, path, [&](long /*folder*/, std::string_view name) {
       has_others = name != "." && name != ".." && !is_leftover(name);
       return !has_others;
     });
-    return !has_others;
-  }) != 0;
+  };
+  return has_own_streams() && waiter.on_own_stack([&] { return try_apart(look, parent); }) != 0 &&
+         !has_others;
 }
 
 bool is_on_server(int parent, const char* path) {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/base/apart.h"
 #include "agent/base/sha256.h"
-#include "agent/files/low_numbers.h"
 
 namespace pagelend::agent {
 namespace {
@@ -34,7 +34,6 @@ long SealCheck::open_with_header(int fd, SealHeader& header) {
 }
 
 Sha256 SealCheck::fingerprint_beside(int fd, const pagelend::FileIdentity& file) {
-  const NumbersBorrowed borrowed;
   SealHeader header;
   const long seal = open_with_header(fd, header);
   if (failed(seal)) return {};
@@ -44,7 +43,6 @@ Sha256 SealCheck::fingerprint_beside(int fd, const pagelend::FileIdentity& file)
 
 SealCheck::Verdict SealCheck::read_group(int fd, const pagelend::FileIdentity& file, uint32_t tag,
                                          uint64_t group) {
-  const NumbersBorrowed borrowed;
   SealHeader header;
   const long seal = open_with_header(fd, header);
   if (failed(seal)) return Verdict::unknown;
@@ -79,8 +77,9 @@ SealCheck::Verdict SealCheck::check(int fd, const pagelend::FileIdentity& file, 
       if (node.client != nullptr && node.status == Status::ok)
         node.status = node.client->digests(node.handle, group, whole, node.waiter);
       if (node.client == nullptr || node.status != Status::ok) {
-        if (const Verdict read = read_group(fd, file, tag, group); read != Verdict::matches)
-          return read;
+        Verdict read = Verdict::unknown;
+        try_apart([&] { read = read_group(fd, file, tag, group); }, fd);
+        if (read != Verdict::matches) return read;
       }
       for (size_t i = 0; i < whole.size() / sizeof(Sha256); ++i)
         __builtin_memcpy(digests_[i].data(), &whole[i * sizeof(Sha256)], sizeof digests_[i]);

@@ -21,8 +21,7 @@ class SealCheck {
     unknown,
   };
 
-  /// It is asked for digests first, since opening the seal takes a descriptor's number for a
-  /// moment.
+  /// It is asked for digests first, since opening the seal may take a thread.
   struct Node {
     /// It may be null.
     reads::Client* client;

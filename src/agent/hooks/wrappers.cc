@@ -8,10 +8,8 @@
 #include "agent/attaching/namespaces.h"
 #include "agent/attaching/passage.h"
 #include "agent/files/index_reads.h"
-#include "agent/files/low_numbers.h"
 #include "agent/files/offer.h"
 #include "agent/files/opened_files.h"
-#include "agent/files/read_lanes.h"
 #include "agent/files/read_notes.h"
 #include "agent/hooks/hooks.h"
 #include "agent/hooks/libc.h"
@@ -103,59 +101,28 @@ WRAPPER(setns, (int fd, int kinds)) { return static_cast<int>(libc_syscall(SYS_s
 
 WRAPPER(close, (int fd)) {
   forget_opened(fd);
-  // Cancellation would skip the end of the LanesAside that this call makes.
-  if (LanesAside::is_needed_to_close(fd)) return static_cast<int>(libc_syscall(SYS_close, fd));
   return is_in_passage(fd) ? 0 : NEXT(close, fd);
 }
 
 #define REPLACES(symbol)                               \
   WRAPPER(symbol, (int fd, int replaced, int flags)) { \
     if (replaced != fd) forget_index(replaced);        \
-    const LanesAside aside(replaced, replaced);        \
-    const NumberTaken taken;                           \
     return NEXT(symbol, fd, replaced, flags);          \
   }
 
 REPLACES(dup2)
 REPLACES(dup3)
 
-/// `accept` and `recvmsg` are left out: each that waits would hold a read up.
-#define TAKES_NUMBER(symbol)                          \
-  WRAPPER(symbol, (long a, long b, long c, long d)) { \
-    const NumberTaken taken;                          \
-    return as_new(NEXT(symbol, a, b, c, d));          \
-  }
-
-TAKES_NUMBER(dup)
-TAKES_NUMBER(epoll_create)
-TAKES_NUMBER(epoll_create1)
-TAKES_NUMBER(eventfd)
-TAKES_NUMBER(inotify_init)
-TAKES_NUMBER(inotify_init1)
-TAKES_NUMBER(mkostemp)
-TAKES_NUMBER(mkostemp64)
-TAKES_NUMBER(mkostemps)
-TAKES_NUMBER(mkostemps64)
-TAKES_NUMBER(mkstemp)
-TAKES_NUMBER(mkstemp64)
-TAKES_NUMBER(mkstemps)
-TAKES_NUMBER(mkstemps64)
-TAKES_NUMBER(pipe)
-TAKES_NUMBER(pipe2)
-TAKES_NUMBER(posix_openpt)
-TAKES_NUMBER(signalfd)
-TAKES_NUMBER(socket)
-TAKES_NUMBER(socketpair)
-TAKES_NUMBER(timerfd_create)
+WRAPPER(dup, (int fd)) { return as_new(NEXT(dup, fd)); }
 
 WRAPPER(close_range, (unsigned first, unsigned last, int flags)) {
   if (has_passage()) return static_cast<int>(libc_syscall(SYS_close_range, first, last, flags));
-  const LanesAside aside(first, last);
+  forget_plain_files(first, last);
   return NEXT(close_range, first, last, flags);
 }
 
 WRAPPER(closefrom, (int first)) {
-  const LanesAside aside(std::max(first, 0), ~0U);
+  forget_plain_files(std::max(first, 0), ~0U);
   const bool is_done = (has_passage() || next_closefrom.get() == nullptr) &&
                        on_close_range(std::max(first, 0), ~0U, 0) == 0;
   return is_done ? 0 : NEXT(closefrom, first);
@@ -167,7 +134,6 @@ WRAPPER(closefrom, (int first)) {
     if (sets_write_lease(command, argument)) before_write_lease(fd);      \
     if (sets_write_lease(command, argument)) before_lease();              \
     if (!duplicates(command)) return NEXT(symbol, fd, command, argument); \
-    const NumberTaken taken;                                              \
     return as_new(NEXT(symbol, fd, command, argument));                   \
   }
 

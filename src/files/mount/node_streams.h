@@ -11,7 +11,7 @@
 
 namespace pagelend::mount {
 
-/// A mount's streams to its node's reads::Server, one for each thread that needs one at a time.
+/// A mount's lanes to its node's reads::Server, one for each thread that needs one at a time.
 class NodeStreams {
  public:
   using Status = reads::Client::Status;
@@ -20,15 +20,20 @@ class NodeStreams {
 
   /// Gives what `ask` gives, or `lost` while the node is away.
   Status use(const std::function<Status(reads::Client&)>& ask);
+  /// For `ask`, which calls Client::opened next unless this gives false. `seal` may be negative.
+  bool show(reads::Client& client, const reads::Request& request, int file, int seal) const;
 
  private:
+  struct Shared;
   struct Stream {
-    Fd socket;
+    std::shared_ptr<Shared> shared;
     reads::Client client;
   };
 
   Stream take();
   Fd connect() const;
+  /// New lanes, or none.
+  std::vector<Stream> ask_for_lanes() const;
 
   std::filesystem::path run_dir_;
   std::mutex mutex_;

@@ -47,12 +47,9 @@ OpenFile::AtNode OpenFile::handle_after(reads::Handle forgotten, const Content::
     const bool is_sealed =
         seal_ && seal_->version() == opened.version && fstat(seal_->fd(), &seal) == 0;
     const int shown = is_sealed ? seal_->fd() : -1;
-    // A daemon of 0.4.0 answers only the first.
-    was_unanswered_ ? client.show(file_.get(), shown, true)
-                    : client.show_for(seal.st_uid, file_.get(), shown);
-    const Time began = Time::clock::now();
+    const reads::Request request{.verb = reads::Request::Verb::open_for, .bytes = seal.st_uid};
+    if (!node_.show(client, request, file_.get(), shown)) return Status::lost;
     const Status status = client.opened(opened.handle, content_->version().file.size);
-    was_unanswered_ |= status == Status::lost && Time::clock::now() - began > 1s;
     opened.is_sealed = status == Status::ok && is_sealed && client.fingerprint() != Sha256{};
     return status;
   };

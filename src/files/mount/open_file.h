@@ -47,7 +47,6 @@ class OpenFile {
   std::shared_ptr<Content> content_;
   std::shared_ptr<const Seal> seal_;
   std::mutex opening_;
-  bool was_unanswered_ = false;
   AtNode present_;
   /// An earlier era's. The cluster may have its pages when the server has removed the file.
   AtNode sealed_;

@@ -1,11 +1,9 @@
 #include "files/reads/client.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
+#include <bit>
 
 #include "agent/base/system.h"
-#include "agent/protocol.h"
 
 namespace pagelend::reads {
 namespace {
@@ -17,121 +15,99 @@ constexpr int kWaitsASecond = 10;
 
 }  // namespace
 
-uint64_t inode_of_socket(int fd) {
-  struct stat status{};
-  return sys(SYS_fstat, fd, &status) == 0 && S_ISSOCK(status.st_mode) ? status.st_ino : 0;
+bool Connection::is_served() const {
+  return lanes != nullptr && lanes->id != 0 && (page->listener & FUTEX_OWNER_DIED) == 0 &&
+         page->daemons == lanes->daemon;
 }
 
-Client::Client(int socket, bool knows_all_verbs, uint64_t inode)
-    : socket_(socket), inode_(inode), knows_all_verbs_(knows_all_verbs) {
-  const timeval wait{.tv_usec = 1'000'000 / kWaitsASecond};
-  sys(SYS_setsockopt, socket_, SOL_SOCKET, SO_RCVTIMEO, &wait, sizeof wait);
+void Connection::ring(uint64_t pending) const {
+  lanes->pending |= pending;
+  page->bell = 1;
+  sys(SYS_futex, &page->bell, FUTEX_WAKE, INT32_MAX);
 }
 
-int Client::socket() const {
-  const int number = __atomic_load_n(&socket_, __ATOMIC_SEQ_CST);
-  return inode_ == 0 || inode_of_socket(number) == inode_ ? number : -1;
-}
-
-// A failure shows in `receive`.
-void Client::send(Request request, int fd) const {
-  job::Message message{.kind = job::Kind::want_reads};
-  job::Datagram datagram(message, reinterpret_cast<char*>(&request), sizeof request);
-  if (sys(SYS_sendmsg, socket(), datagram.to_send(fd), MSG_NOSIGNAL | MSG_DONTWAIT) !=
-      sizeof message + sizeof request) {
-    sys(SYS_shutdown, socket(), SHUT_RDWR);
+void Connection::close(Handle handle) const {
+  for (std::atomic<Handle>& place : lanes->closed) {
+    if (Handle none = 0; place.compare_exchange_strong(none, handle)) break;
   }
+  ring(Lanes::kHasClosed);
 }
 
-Status Client::receive(std::span<std::byte>& buffer, Waiter* waiter) const {
-  for (int waits = 0; !buffer.empty();) {
-    const long got = sys(SYS_recvfrom, socket(), buffer.data(), buffer.size(), 0, 0, 0);
-    if (got > 0) {
-      buffer = buffer.subspan(static_cast<size_t>(got));
-      waits = 0;
-    } else if (got == -EAGAIN && ++waits < kSilenceSeconds * kWaitsASecond) {
+void Client::write(const Request& request) {
+  number_ = (lane().asked | 1U) + 1;
+  taken_ = unread_ = 0;
+  lane().asked = number_ - 1;
+  lane().request = request;
+  lane().taken = 0;
+  lane().asked = number_;
+}
+
+void Client::ask(const Request& request) {
+  write(request);
+  ring();
+}
+
+// The node puts a request off while it is busy with an earlier one, so the bell is rung again.
+template <class Condition>
+bool Client::await(Waiter* waiter, Condition holds) const {
+  constexpr timespec kWait{.tv_nsec = 1'000'000'000 / kWaitsASecond};
+  for (int waits = 0; waits < kSilenceSeconds * kWaitsASecond && is_served();) {
+    const uint32_t news = lane().news;
+    if (holds()) return true;
+    if (sys(SYS_futex, &lane().news, FUTEX_WAIT, news, &kWait) == -ETIMEDOUT) {
+      ++waits;
       if (waiter != nullptr) waiter->waits();
-    } else if (got != -EINTR) {
-      return got == -EFAULT ? Status::bad_buffer : Status::lost;
+      ring();
     }
+    if (lane().news != news) waits = 0;
   }
-  return Status::ok;
+  return false;
 }
 
-Status Client::receive(Answer& answer, Waiter* waiter) const {
-  do {
-    std::span<std::byte> bytes = std::as_writable_bytes(std::span(&answer, 1));
-    if (receive(bytes, waiter) != Status::ok) return Status::lost;
-  } while (answer.kind == Answer::Kind::waiting);
+Status Client::await_answer(Answer& answer, Waiter* waiter) const {
+  if (!await(waiter, [this] { return lane().answered == number_; })) return Status::lost;
+  answer = lane().answer;
+  if (!is_served()) return Status::lost;
   if (answer.kind == Answer::Kind::refused) return Status::refused;
   return answer.kind == Answer::Kind::damaged ? Status::damaged : Status::ok;
 }
 
 Status Client::take(std::span<std::byte>& buffer, Waiter* waiter) {
-  if (next_ == answered_) {
-    Answer answer;
-    if (const Status status = receive(answer, waiter); status != Status::ok) {
-      asked_ = next_;
-      return status;
-    }
-    if (answer.kind != Answer::Kind::data || !is_at(answer.handle, answer.offset))
-      return Status::lost;
-    answered_ += answer.bytes;
-  }
-  std::span<std::byte> part = buffer.first(std::min(buffer.size(), answered_ - next_));
-  const Status status = receive(part, waiter);
-  const auto got = static_cast<size_t>(part.data() - buffer.data());
-  buffer = buffer.subspan(got);
-  next_ += got;
-  return status;
-}
-
-Status Client::skip_unread(Waiter* waiter) {
-  // Nobody reads it, so all threads share it.
-  static std::byte bin[16 << 10];
-  while (next_ < asked_) {
-    std::span<std::byte> part = bin;
-    if (take(part, waiter) >= Status::bad_buffer) return Status::lost;
-  }
+  Lane& own = lane();
+  const auto has_bytes = [&] { return own.begun == number_ && own.given > taken_; };
+  const auto is_withdrawn = [&] { return own.withdrawn == number_; };
+  if (!await(waiter, [&] { return has_bytes() || is_withdrawn() || own.answered == number_; }))
+    return Status::lost;
+  if (is_withdrawn()) return Status::ok;
+  if (Answer answer; !has_bytes()) return await_answer(answer, waiter);
+  const uint64_t ring_bytes = own.ring_bytes;
+  const uint64_t given = own.given;
+  if (!is_served()) return Status::lost;
+  const uint64_t place = taken_ % ring_bytes;
+  const uint64_t count = std::min({buffer.size(), given - taken_, ring_bytes - place});
+  __builtin_memcpy(buffer.data(), &connection_.lanes->rings[index_][place], count);
+  // The bytes count only if the ring has not been freed or replaced meanwhile.
+  std::atomic_thread_fence(std::memory_order_acquire);
+  if (!is_served()) return Status::lost;
+  if (is_withdrawn()) return Status::ok;
+  buffer = buffer.subspan(count);
+  own.taken = taken_ += count;
+  if (own.wants_room && own.given - taken_ <= ring_bytes / 2 && own.wants_room.exchange(false))
+    ring();
   return Status::ok;
 }
 
-void Client::show(int file, int seal, bool is_named, const Sha256& fingerprint) {
-  if (seal >= 0) send({Request::Verb::seal}, seal);
-  send({.verb = is_named ? Request::Verb::open_named : Request::Verb::open,
-        .fingerprint = fingerprint},
-       file);
-}
-
-void Client::show_for(uint32_t user, int file, int seal) {
-  if (seal >= 0) send({Request::Verb::seal}, seal);
-  send({.verb = Request::Verb::open_for, .bytes = user}, file);
-}
-
-Status Client::judge(Handle handle, Waiter* waiter) {
-  if (!knows_all_verbs_) return Status::refused;
-  send({Request::Verb::judge, handle});
-  Answer answer;
-  return skip_unread(waiter) == Status::ok ? receive(answer, waiter) : Status::lost;
-}
-
-Status Client::digests(Handle handle, uint64_t group, std::span<std::byte> buffer, Waiter* waiter) {
-  if (!knows_all_verbs_) return Status::damaged;
-  if (skip_unread(waiter) != Status::ok) return Status::lost;
-  send({Request::Verb::digests, handle, group});
-  Answer answer;
-  if (const Status status = receive(answer, waiter); status != Status::ok) return status;
-  if (answer.bytes == 0) return Status::damaged;
-  return answer.bytes == buffer.size() ? receive(buffer, waiter) : Status::lost;
+job::Message Client::show(Request request) {
+  write(request);
+  const Showing showing{static_cast<uint32_t>(index_), number_};
+  return {.kind = job::Kind::show_file, .process = id_, .number = std::bit_cast<uint64_t>(showing)};
 }
 
 Status Client::opened(Handle& handle, uint64_t file_bytes, Waiter* waiter) {
   Answer answer;
-  Status status = skip_unread(waiter);
-  if (status == Status::ok) status = receive(answer, waiter);
+  const Status status = await_answer(answer, waiter);
   refusal_ = status == Status::refused ? answer.bytes : 0;
   if (status != Status::ok) return status;
-  if (answer.kind != Answer::Kind::opened) return Status::lost;
   if (answer.offset != file_bytes) {
     close(answer.handle);
     return Status::refused;
@@ -141,20 +117,38 @@ Status Client::opened(Handle& handle, uint64_t file_bytes, Waiter* waiter) {
   return Status::ok;
 }
 
+Status Client::judge(Handle handle, Waiter* waiter) {
+  ask({Request::Verb::judge, handle});
+  Answer answer;
+  return await_answer(answer, waiter);
+}
+
+Status Client::digests(Handle handle, uint64_t group, std::span<std::byte> buffer, Waiter* waiter) {
+  Status status = Status::ok;
+  for (std::span<std::byte> rest = buffer; status == Status::ok && !rest.empty();) {
+    ask({Request::Verb::digests, handle, group, buffer.size()});
+    status = take(rest = buffer, waiter);
+  }
+  return status;
+}
+
 Status Client::read(Handle handle, uint64_t offset, std::span<std::byte> buffer, uint64_t more,
                     Waiter* waiter) {
-  Status status = Status::ok;
   if (!is_at(handle, offset)) {
-    status = skip_unread(waiter);
     handle_ = handle;
-    first_ = next_ = answered_ = asked_ = offset;
+    first_ = next_ = offset;
+    unread_ = 0;
   }
+  Status status = Status::ok;
   while (status == Status::ok && !buffer.empty()) {
-    if (next_ == asked_) {
-      asked_ += buffer.size() + more;
-      send({Request::Verb::read, handle, next_, asked_ - next_});
+    if (unread_ == 0) {
+      ask({Request::Verb::read, handle, next_, buffer.size() + more});
+      unread_ = buffer.size() + more;
     }
+    const uint64_t before = taken_;
     status = take(buffer, waiter);
+    next_ += taken_ - before;
+    unread_ = taken_ > before ? unread_ - (taken_ - before) : 0;
   }
   return status;
 }

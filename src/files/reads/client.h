@@ -3,30 +3,44 @@
 #include <cstddef>
 #include <span>
 
+#include "agent/protocol.h"
 #include "files/reads/protocol.h"
 
 namespace pagelend::reads {
 
 /// A node that says nothing for this long is taken to be away.
 inline constexpr int kSilenceSeconds = 5;
-/// A reader that has waited in vain for a stream reads the file itself for so many times as long.
+/// A reader that has waited in vain for lanes reads the file itself for so many times as long.
 inline constexpr int kAwayFactor = 5;
-/// A new daemon takes three: one finds the stream ended, and the next finds the handle unknown.
+/// A new daemon takes three: one finds the lanes lost, and the next finds the handle unknown.
 inline constexpr int kAttempts = 4;
 
-/// Zero unless it is one.
-uint64_t inode_of_socket(int fd);
+/// What must go before a job::Kind::show_file, on its connection, if the file has a seal.
+inline job::Message for_seal(job::Message message) {
+  message.kind = job::Kind::show_seal;
+  return message;
+}
 
-/// The reader's end of a stream. The agent has it too, so it calls no library and sets no errno.
+/// A process's mappings of what its node has given it. Any thread may use them.
+struct Connection {
+  /// False once the node has dropped the lanes, or its daemon has died.
+  bool is_served() const;
+  void ring(uint64_t pending) const;
+  /// It never waits. While the node is far behind, the index stays open until the process ends.
+  void close(Handle handle) const;
+
+  Lanes* lanes = nullptr;
+  JobPage* page = nullptr;
+};
+
+/// The reader's end of a lane. The agent has it too, so it calls no library and sets no errno.
 class Client {
  public:
   enum class Status : uint8_t {
     ok,
     refused,
     damaged,
-    /// The caller's buffer cannot be written.
-    bad_buffer,
-    /// The stream is of no more use.
+    /// The node has gone, or is silent.
     lost,
   };
   /// It is told each time that nothing has come for a tenth of a second.
@@ -38,15 +52,16 @@ class Client {
   };
 
   Client() = default;
-  /// The caller keeps the socket. With its `inode`, no call is begun once its number is another's.
-  explicit Client(int socket, bool knows_all_verbs = true, uint64_t inode = 0);
-  bool knows_all_verbs() const { return knows_all_verbs_; }
-  /// It begins no further call on the socket, and its stream is lost. Any thread may call it.
-  void revoke() { __atomic_store_n(&socket_, -1, __ATOMIC_SEQ_CST); }
+  Client(Connection connection, size_t lane)
+      : connection_(connection), id_(connection.lanes->id), index_(lane) {}
+  /// Other lanes may have been mapped in the place of its own.
+  bool is_served() const {
+    return id_ != 0 && connection_.is_served() && connection_.lanes->id == id_;
+  }
 
-  /// `seal` may be negative. `opened` follows.
-  void show(int file, int seal, bool is_named, const Sha256& fingerprint = {});
-  void show_for(uint32_t user, int file, int seal);
+  /// Begins one of the requests that open a file. Gives the message that must bring the file to
+  /// the job socket. `opened` follows.
+  job::Message show(Request request);
   /// An index of any other size than `file_bytes` counts as refused.
   Status opened(Handle& handle, uint64_t file_bytes, Waiter* waiter = nullptr);
   /// Of the index that was opened last.
@@ -58,10 +73,10 @@ class Client {
   Status judge(Handle handle, Waiter* waiter = nullptr);
   /// Fills `buffer`, as Request::Verb::digests. It is `damaged` if there are none.
   Status digests(Handle handle, uint64_t group, std::span<std::byte> buffer, Waiter* waiter);
-  void close(Handle handle) { send({Request::Verb::close, handle}); }
+  void close(Handle handle) const { connection_.close(handle); }
 
-  /// Fills `buffer`, which ends within the file. If it has
-  /// to ask, it asks for `more` bytes too, which wait in the stream for the next read.
+  /// Fills `buffer`, which is writable and ends within the file. If it has to ask, it asks for
+  /// `more` bytes too, which wait in the ring for the next read.
   Status read(Handle handle, uint64_t offset, std::span<std::byte> buffer, uint64_t more = 0,
               Waiter* waiter = nullptr);
   /// Whether its last read has ended there.
@@ -70,25 +85,31 @@ class Client {
   uint64_t in_order() const { return next_ - first_; }
 
  private:
-  int socket() const;
-  void send(Request request, int fd = -1) const;
-  Status receive(std::span<std::byte>& buffer, Waiter* waiter) const;
-  Status receive(Answer& answer, Waiter* waiter) const;
-  /// Takes bytes that have been asked for.
+  Lane& lane() const { return connection_.lanes->lanes[index_]; }
+  void ring() const { connection_.ring(uint64_t{1} << index_); }
+  void write(const Request& request);
+  void ask(const Request& request);
+  /// False if the node is lost first.
+  template <class Condition>
+  bool await(Waiter* waiter, Condition holds) const;
+  Status await_answer(Answer& answer, Waiter* waiter) const;
+  /// Moves the request's next bytes to `buffer`, and leaves what is still to be filled. It takes
+  /// none if the node has withdrawn them.
   Status take(std::span<std::byte>& buffer, Waiter* waiter);
-  Status skip_unread(Waiter* waiter);
 
-  int socket_ = 0;
-  uint64_t inode_ = 0;
-  bool knows_all_verbs_ = false;
+  Connection connection_;
+  uint64_t id_ = 0;
+  size_t index_ = 0;
+  /// Of the last request.
+  uint32_t number_ = 0;
+  uint64_t taken_ = 0;
+  /// What the last request has still to give, if it is a `read`.
+  uint64_t unread_ = 0;
   uint32_t refusal_ = 0;
   Sha256 fingerprint_{};
   Handle handle_ = 0;
   uint64_t first_ = 0;
   uint64_t next_ = 0;
-  /// Where the last answer's bytes end, and the last request's.
-  uint64_t answered_ = 0;
-  uint64_t asked_ = 0;
 };
 
 }  // namespace pagelend::reads

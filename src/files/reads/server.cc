@@ -1,9 +1,6 @@
 #include "files/reads/server.h"
 
-#include <fcntl.h>
-#include <sys/random.h>
-
-#include "agent/protocol.h"
+#include <bit>
 
 namespace pagelend::reads {
 namespace {
@@ -23,8 +20,7 @@ constexpr size_t kMostAheadPages = (size_t{6} << 20U) / kPageBytes;
 constexpr PageIndex kFewPages = 4;
 /// Reads of the disk are aligned to this.
 constexpr PageIndex kSpanPages = Backing::kMaxReadPages;
-/// The kernel doubles it, so one answer can be sent while the last is read.
-constexpr int kSocketBytes = kRunPages * kPageBytes;
+static_assert(kRingBytes == kRunPages * kPageBytes);
 
 PageIndex page_of(uint64_t offset) { return static_cast<PageIndex>(offset / kPageBytes); }
 PageIndex pages_before(uint64_t end) { return page_of(end + kPageBytes - 1); }
@@ -32,7 +28,7 @@ PageIndex pages_before(uint64_t end) { return page_of(end + kPageBytes - 1); }
 }  // namespace
 
 struct Server::Opening {
-  const Stream* opener;
+  const Peer* opener;
   uid_t user;
   pager::DescriptorBudget::Ticket ticket;
   std::shared_ptr<pager::Index> index;
@@ -40,96 +36,83 @@ struct Server::Opening {
   std::unique_ptr<StagedPages> pages;
 };
 
+/// The node's end of a lane.
 struct Server::Stream {
-  Stream(ClientSocket end, uid_t owner) : socket(std::move(end)), user(owner) {}
+  Stream(Memory& memory, Peer& owner, size_t index, size_t& all_ring_pages)
+      : peer(owner), ring(memory, owner.lanes(), index, all_ring_pages) {}
 
   uint64_t end() const { return request.offset + request.bytes; }
-  /// Those of the next answer end here.
-  PageIndex end_of_pages() const { return pages_before(answered); }
+  /// Those of the next part end here.
+  PageIndex end_of_pages() const { return pages_before(part_end); }
 
-  /// The last answer waits for room. A reader that is inside another is cut off.
-  void finish(std::optional<Answer> last = {}) {
-    unsent = last && !say(*last) ? last : std::nullopt;
-    if (unsent && (is_in_answer || errno != EAGAIN)) shutdown(socket.get(), SHUT_RDWR);
+  void finish(std::optional<Answer> answer = {}) {
+    if (answer) ring.answer(*answer);
     reading = nullptr;
-    is_waiting = false;
-    watch->set_events(unsent ? EPOLLOUT : EPOLLIN);
+    is_waiting = is_busy = false;
   }
-  bool say(const Answer& answer) const {
-    return !is_in_answer &&
-           send(socket.get(), &answer, sizeof answer, MSG_NOSIGNAL) == sizeof answer;
-  }
-  void wait() {
-    is_waiting = true;
-    watch->set_events(0);
-  }
-  /// Sends the rest of one answer, or of as much as fits. If it cannot, it sees to what follows.
-  bool send_pages(uint64_t& sent_bytes);
+  /// Sends the rest of one part, or as much as `room` allows. False if some is left.
+  bool send_pages(size_t& room, uint64_t& sent_bytes);
 
-  ClientSocket socket;
-  uid_t user;
-  pager::Reader reader;
-  pager::DescriptorBudget::Ticket ticket;
-  std::optional<Watch> watch;
-  std::shared_ptr<Fd> seal;
+  Peer& peer;
+  uid_t user = peer.reader.rights.user;
+  Ring ring;
+  /// For the request of that number.
+  std::pair<uint32_t, std::shared_ptr<Fd>> seal;
 
   Request request;
   std::shared_ptr<Opening> reading;
   /// What the reader will probably ask for next.
   uint64_t expected_bytes = 0;
-  /// The next byte to send, and where the answer ends that has it.
+  /// The next byte to send, and where the part ends that has it. A part's pages are asked for
+  /// together.
   uint64_t next = 0;
-  uint64_t answered = 0;
-  bool is_in_answer = false;
-  std::optional<Answer> unsent;
-  /// For the node, and not for the reader.
+  uint64_t part_end = 0;
+  /// For pages.
   bool is_waiting = false;
+  /// With something that no new request can cancel.
+  bool is_busy = false;
   uint64_t ticks_waited = 0;
   Lifetime lifetime;
 };
 
-bool Server::Stream::send_pages(uint64_t& sent_bytes) {
-  Answer head{Kind::data, static_cast<uint32_t>(answered - next), request.handle, next};
-  const size_t head_bytes = is_in_answer ? 0 : sizeof head;
-  std::array<iovec, kRunPages + 1> parts{{{&head, head_bytes}}};
-  msghdr message{.msg_iov = parts.data(), .msg_iovlen = 1};
-  for (uint64_t at = next; at < answered; at += parts.at(message.msg_iovlen++).iov_len) {
-    const StagedPages::Page* staged = reading->pages->find(page_of(at));
-    if (staged == nullptr || staged->empty()) {
-      if (staged != nullptr) reading->pages->drop(page_of(at));
-      staged == nullptr ? wait() : finish(Answer{Kind::damaged});
+bool Server::Stream::send_pages(size_t& room, uint64_t& sent_bytes) {
+  for (is_waiting = false; next < part_end && room > 0;) {
+    const PageIndex page = page_of(next);
+    const StagedPages::Page* staged = reading->pages->find(page);
+    is_waiting = staged == nullptr;
+    if (is_waiting) return false;
+    if (staged->empty()) {
+      reading->pages->drop(page);
+      finish(Answer{Kind::damaged});
       return false;
     }
-    const Bytes rest = Bytes(*staged).subspan(at % kPageBytes);
-    parts.at(message.msg_iovlen) = {const_cast<std::byte*>(rest.data()),
-                                    std::min(rest.size(), answered - at)};
+    const Bytes rest = Bytes(*staged).subspan(next % kPageBytes);
+    const size_t bytes = std::min({rest.size(), part_end - next, room});
+    ring.give(rest.first(bytes));
+    next += bytes;
+    room -= bytes;
+    sent_bytes += bytes;
+    ticks_waited = 0;
+    if (page_of(next) > page) reading->pages->drop(page);
   }
-  const ssize_t sent = sendmsg(socket.get(), &message, MSG_NOSIGNAL);
-  is_waiting = false;
-  ticks_waited = 0;
-  if (sent > static_cast<ssize_t>(head_bytes)) {
-    const PageIndex first = page_of(next);
-    next += static_cast<size_t>(sent) - head_bytes;
-    sent_bytes += static_cast<size_t>(sent) - head_bytes;
-    is_in_answer = next < answered;
-    for (PageIndex page = first; page < page_of(next); ++page) reading->pages->drop(page);
-  }
-  if (next < answered) watch->set_events(EPOLLOUT);
-  return next == answered;
+  return next == part_end;
 }
 
 Server::Server(EventLoop& loop, Memory& memory, pager::Indexes& indexes,
                pager::BlockingPool& blocking, pager::DescriptorBudget& descriptors,
-               uint64_t& sent_bytes, const kept::Estate* /*earlier*/)
+               uint64_t& sent_bytes)
     : loop_(loop),
       memory_(memory),
       indexes_(indexes),
       blocking_(blocking),
       descriptors_(descriptors),
       sent_bytes_(sent_bytes),
+      peers_(loop, descriptors,
+             {.rang = std::bind_front(&Server::on_ring, this),
+              .gone = std::bind_front(&Server::on_gone, this)}),
       pages_arrived_(loop.timers(),
                      [this] {
-                       for (const auto& stream : streams_) {
+                       for (const auto& [key, stream] : streams_) {
                          if (stream->reading && stream->is_waiting) go_on(*stream);
                        }
                      }),
@@ -138,73 +121,75 @@ Server::Server(EventLoop& loop, Memory& memory, pager::Indexes& indexes,
 
 Server::~Server() = default;
 
-Fd Server::add_stream(pager::Reader reader, const std::function<ClientSocket(Fd)>& adopt) {
-  const uid_t user = reader.rights.user;
-  const auto earlier =
-      std::ranges::count_if(streams_, [user](const auto& each) { return each->user == user; });
-  pager::DescriptorBudget::Ticket ticket = descriptors_.take_for_stream(user, earlier);
-  std::array<int, 2> ends{};
-  if (!ticket || socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) return {};
-  fcntl(ends[0], F_SETFL, O_NONBLOCK);
-  setsockopt(ends[0], SOL_SOCKET, SO_SNDBUF, &kSocketBytes, sizeof kSocketBytes);
-  Stream& stream = *streams_.emplace_back(std::make_unique<Stream>(adopt(Fd(ends[0])), user));
-  stream.ticket = std::move(ticket);
-  stream.reader = std::move(reader);
-  stream.watch.emplace(loop_, ends[0], EPOLLIN,
-                       [this, &stream](uint32_t events) { on_ready(stream, events); });
-  return Fd(ends[1]);
-}
-
-void Server::on_ready(Stream& stream, uint32_t events) {
+Server::Stream& Server::stream_of(Peer& peer, size_t lane) {
   tick_.no_later_than(loop_.timers().now() + kTick);
-  if (events == EPOLLOUT) return stream.unsent ? stream.finish(stream.unsent) : go_on(stream);
-  if (events != EPOLLIN || !take_request(stream)) end(stream);
+  std::unique_ptr<Stream>& stream = streams_[{&peer, lane}];
+  if (!stream) stream = std::make_unique<Stream>(memory_, peer, lane, ring_pages_);
+  return *stream;
 }
 
-void Server::end(const Stream& stream) {
-  std::erase_if(openings_, [&](const auto& each) { return each.second->opener == &stream; });
-  std::erase_if(streams_, [&](const auto& each) { return each.get() == &stream; });
-}
-
-bool Server::take_request(Stream& stream) {
-  // ClientSocket consumes only the first part of a message.
-  struct {
-    job::Message message;
-    Request request;
-  } whole;
-  job::Datagram datagram(whole.message, nullptr, 0);
-  msghdr& header = *datagram.to_receive(blocking_.has_room(stream.user));
-  header.msg_iov[0] = {&whole, sizeof whole};
-  const ssize_t bytes = stream.socket.receive(header);
-  if (bytes < 0 && errno == EAGAIN) return true;
-  Fd fd(datagram.received_fd());
-  const bool is_sound = bytes == sizeof whole && whole.message.version == job::kProtocolVersion;
-  const Verb verb = is_sound ? whole.request.verb : Verb::close;
-  if (verb == Verb::seal) {
-    stream.seal = blocking_.keep(stream.user, std::move(fd));
-  } else if (verb == Verb::open || verb == Verb::open_named || verb == Verb::open_for) {
-    open(stream, std::move(fd), whole.request);
-  } else {
-    blocking_.close(stream.user, std::move(fd));
-    const auto found = openings_.find(whole.request.handle);
-    const bool is_users = found != openings_.end() && found->second->user == stream.user;
-    if (verb == Verb::read) {
-      stream.reading = is_users ? found->second : nullptr;
-      start_read(stream, whole.request);
-    } else if (!is_users) {
-      if (verb != Verb::close) stream.finish(Answer{Kind::refused});
-    } else if (verb == Verb::judge) {
-      judge(stream, *found->second);
-    } else if (verb == Verb::digests) {
-      send_digests(stream, *found->second, whole.request.offset);
-    } else {
-      openings_.erase(found);
+void Server::on_ring(Peer& peer, uint64_t pending) {
+  if ((pending & Lanes::kHasClosed) != 0) {
+    for (std::atomic<Handle>& place : peer.lanes().closed) {
+      const Handle handle = place != 0 ? place.exchange(0) : 0;
+      if (find(peer.reader.rights.user, handle)) openings_.erase(handle);
     }
   }
-  return is_sound;
+  for (pending %= Lanes::kHasClosed; pending != 0; pending &= pending - 1)
+    look_at(stream_of(peer, static_cast<size_t>(std::countr_zero(pending))));
 }
 
-void Server::open(Stream& stream, Fd file, const Request& request) {
+void Server::on_gone(const Peer& peer) {
+  std::erase_if(openings_, [&](const auto& each) { return each.second->opener == &peer; });
+  streams_.erase(streams_.lower_bound({&peer, 0}), streams_.lower_bound({&peer, kLanes}));
+}
+
+std::shared_ptr<Server::Opening> Server::find(uid_t user, Handle handle) const {
+  const auto found = openings_.find(handle);
+  return found != openings_.end() && found->second->user == user ? found->second : nullptr;
+}
+
+bool Server::take_request(Stream& stream, bool has_file) {
+  const std::optional<Request> request =
+      stream.is_busy ? std::nullopt : stream.ring.take_request(has_file);
+  if (!request) return false;
+  stream.finish();
+  stream.request = *request;
+  stream.ticks_waited = 0;
+  return true;
+}
+
+void Server::look_at(Stream& stream) {
+  if (!take_request(stream, false)) {
+    if (stream.reading && !stream.is_waiting) go_on(stream);
+    return;
+  }
+  const std::shared_ptr<Opening> opening = find(stream.user, stream.request.handle);
+  if (!opening) return stream.finish(Answer{Kind::refused});
+  if (stream.request.verb == Verb::judge) return judge(stream, *opening);
+  if (stream.request.verb == Verb::digests) return send_digests(stream, *opening);
+  start_read(stream, opening);
+}
+
+void Server::show(pager::Channel& channel, pager::Parcel& parcel) {
+  const auto [lane, number] = std::bit_cast<Showing>(parcel.message.number);
+  Peer* peer = peers_.find(parcel.message.process);
+  if (peer == nullptr || lane >= kLanes) return channel.refuse("the node has no such reader");
+  Stream& stream = stream_of(*peer, lane);
+  if (parcel.message.kind == job::Kind::show_seal) {
+    stream.seal = {number, blocking_.keep(stream.user, std::move(parcel.fd))};
+    return;
+  }
+  const auto [seals_number, seal] = std::exchange(stream.seal, {});
+  if (!take_request(stream, true)) return channel.refuse("its lane is busy");
+  // A reader that has given a request up may have written another since.
+  if (stream.ring.number() != number) return stream.ring.put_request_back();
+  channel.send({.kind = job::Kind::accepted});
+  open(stream, std::move(parcel.fd), seal && seals_number == number ? std::move(*seal) : Fd());
+}
+
+void Server::open(Stream& stream, Fd file, Fd shown_seal) {
+  const Request& request = stream.request;
   const auto opened = [this, &stream, is_agents = request.verb != Verb::open_for](
                           const std::shared_ptr<pager::Index>& index, const auto& why_not) {
     const Answer no_room{Kind::refused, Answer::kNoRoom};
@@ -218,24 +203,21 @@ void Server::open(Stream& stream, Fd file, const Request& request) {
     auto ticket = descriptors_.take_for_file(stream.user, 1, is_needed ? index->bytes() : 0);
     if (!ticket && is_needed) return stream.finish(no_room);
     const Seal& seal = index->seal();
-    Handle handle = 0;
+    const Handle handle = ticket ? new_secret() : 0;
     if (ticket) {
-      // A handle of an earlier daemon must not name another file here.
-      must(getrandom(&handle, sizeof handle, 0), "getrandom");
       openings_[handle] =
-          std::make_shared<Opening>(Opening{&stream, stream.user, std::move(ticket), index});
+          std::make_shared<Opening>(Opening{&stream.peer, stream.user, std::move(ticket), index});
     }
     stream.finish(Answer{Kind::opened, 0, handle, index->bytes(),
                          seal.has_digests() ? seal.sealed_fingerprint() : Sha256{}});
   };
-  const std::shared_ptr<Fd> seal = std::exchange(stream.seal, nullptr);
-  stream.wait();
-  pager::Indexes::Request shown{std::move(file), seal ? std::move(*seal) : Fd(), stream.user,
+  stream.is_busy = true;
+  pager::Indexes::Request shown{std::move(file), std::move(shown_seal), stream.user,
                                 request.verb != Verb::open};
   if (request.verb == Verb::open_for) {
     shown.caller = static_cast<uid_t>(request.bytes);
   } else {
-    shown.reader = stream.reader;
+    shown.reader = stream.peer.reader;
     // It gets no handle then, but it does get the node's verdict on the file.
     shown.may_overdraw = true;
     if (tag_of(request.fingerprint) != 0) shown.fingerprint = request.fingerprint;
@@ -249,40 +231,48 @@ void Server::judge(Stream& stream, const Opening& opening) {
     if (verdict == unknown) return stream.finish(Answer{Kind::refused});
     stream.finish(Answer{verdict == unchanged ? Kind::opened : Kind::damaged});
   };
-  stream.wait();
+  stream.is_busy = true;
   indexes_.consult(*opening.index, stream.user, std::mem_fn(&Seal::judge_file),
                    stream.lifetime.guard(answer));
 }
 
-void Server::send_digests(Stream& stream, const Opening& opening, uint64_t group) {
+void Server::send_digests(Stream& stream, const Opening& opening) {
+  const uint64_t group = stream.request.offset;
   const auto answer = [&stream](const std::vector<Sha256>& digests) {
-    const Bytes bytes = std::as_bytes(std::span(digests));
-    if (!stream.say({Kind::data, static_cast<uint32_t>(bytes.size())}) ||
-        send(stream.socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) != std::ssize(bytes)) {
-      shutdown(stream.socket.get(), SHUT_RDWR);
-    }
-    stream.finish();
+    if (digests.empty() || std::span(digests).size_bytes() != stream.request.bytes)
+      return stream.finish(Answer{Kind::damaged});
+    stream.ring.begin(pages_before(stream.request.bytes), [&stream, digests] {
+      stream.ring.give(std::as_bytes(std::span(digests)));
+      stream.ring.tell();
+      stream.finish();
+    });
   };
-  stream.wait();
+  stream.is_busy = true;
   indexes_.consult(
       *opening.index, stream.user,
       [group](const Seal& seal) { return seal.digests_by_any_means(group); },
       stream.lifetime.guard(answer));
 }
 
-void Server::start_read(Stream& stream, const Request& request) {
-  const uint64_t size = stream.reading ? stream.reading->index->bytes() : 0;
-  if (request.offset >= size || request.bytes > size - request.offset)
+void Server::start_read(Stream& stream, const std::shared_ptr<Opening>& opening) {
+  const Request& request = stream.request;
+  const uint64_t size = opening->index->bytes();
+  if (request.offset >= size || request.bytes == 0 || request.bytes > size - request.offset)
     return stream.finish(Answer{Kind::refused});
-  if (Opening& opening = *stream.reading; !opening.pages) {
-    opening.pages = std::make_unique<StagedPages>(
-        memory_, std::shared_ptr<PageSet>(opening.index, &opening.index->pages()), staged_,
+  if (!opening->pages) {
+    opening->pages = std::make_unique<StagedPages>(
+        memory_, std::shared_ptr<PageSet>(opening->index, &opening->index->pages()), staged_,
         [this] { pages_arrived_.soon(); });
   }
-  stream.request = request;
-  stream.next = stream.answered = request.offset;
+  stream.next = stream.part_end = request.offset;
   stream.expected_bytes = 8 * passes_.note(request, loop_.timers().now());
-  go_on(stream);
+  const PageIndex most = ring_pages_ < memory_.limit() / 16 ? kRunPages : kFewPages;
+  stream.is_busy = true;
+  stream.ring.begin(std::min(pages_before(request.bytes), most), [this, &stream, opening] {
+    stream.is_busy = false;
+    stream.reading = opening;
+    go_on(stream);
+  });
 }
 
 // The passes share an eighth of the node while that is free, and a sixteenth otherwise.
@@ -308,21 +298,29 @@ void Server::ask_for_pages(const Stream& stream) {
 }
 
 void Server::go_on(Stream& stream) {
+  // The room is counted once, so that a quick reader does not keep the loop to itself.
+  size_t room = stream.ring.room();
   do {
     if (stream.next == stream.end()) {
       drop_last_page(stream);
-      return stream.finish();
+      stream.finish();
+      break;
     }
     const PageIndex first = page_of(stream.next);
-    if (stream.next < stream.answered) {
+    if (stream.next < stream.part_end) {
       // Another reader may have taken them.
       stream.reading->pages->ask(first, stream.end_of_pages(), Urgency::fault);
       continue;
     }
     const PageIndex unit = staged_ < memory_.limit() / 4 ? kRunPages : kFewPages;
-    stream.answered = std::min(stream.end(), uint64_t{first / unit + 1} * unit * kPageBytes);
+    stream.part_end = std::min(stream.end(), uint64_t{first / unit + 1} * unit * kPageBytes);
     ask_for_pages(stream);
-  } while (stream.send_pages(sent_bytes_));
+  } while (stream.send_pages(room, sent_bytes_));
+  if (stream.reading && !stream.is_waiting && !stream.ring.await_room()) {
+    stream.is_waiting = true;
+    pages_arrived_.soon();
+  }
+  stream.ring.tell();
   if (stream.is_waiting) hurry_.no_later_than(loop_.timers().now() + kBetweenHurries);
 }
 
@@ -335,7 +333,7 @@ void Server::drop_last_page(const Stream& stream) {
 }
 
 void Server::hurry_awaited() {
-  for (const auto& stream : streams_) {
+  for (const auto& [key, stream] : streams_) {
     if (!stream->is_waiting || !stream->reading || stream->ticks_waited >= 2) continue;
     if (stream->reading->index->seal().is_on_server()) continue;  // As in `tick`.
     hurry_.no_later_than(loop_.timers().now() + kBetweenHurries);
@@ -348,16 +346,19 @@ void Server::hurry_awaited() {
 
 void Server::tick() {
   const bool is_due = ++ticks_ % kTicksUnwanted == 0;
-  bool has_work = staged_ > 0;
-  for (const auto& stream : streams_) {
-    // An answer needs all its pages at once, however long the last of them takes.
+  bool has_work = staged_ > 0 || ring_pages_ > 0;
+  for (const auto& [key, stream] : streams_) {
+    // A part's pages stay, however long the first of them takes.
     if (is_due && stream->is_waiting && stream->reading)
       stream->reading->pages->ask(page_of(stream->next), stream->end_of_pages(), Urgency::fault);
     // Its handle may have been closed.
     if (is_due && stream->reading.use_count() == 1) stream->reading->pages->drop_unwanted();
-    if (!stream->is_waiting) continue;
+    if (!stream->is_waiting && !stream->is_busy) {
+      if (is_due && stream->ring.free_if_idle()) stream->finish();
+      continue;
+    }
     has_work = true;
-    if (is_due) stream->say({});
+    if (is_due) stream->ring.wake_reader();
     // A hurried page of a server's file would not wait for the node that is loading it.
     if (++stream->ticks_waited < 2 || !stream->reading ||
         stream->reading->index->seal().is_on_server())

@@ -23,9 +23,10 @@ class DescriptorBudget {
   /// Files can be left to the kernel and processes cannot, so files get only three quarters of what
   /// `take` gives, and small ones half.
   Ticket take_for_file(uid_t user, size_t descriptors, uint64_t file_bytes);
-  /// For a reader's stream, beside the `earlier` that its user has. Without one it cannot ask about
-  /// a writer, so the first sixteenth of a user's part does not depend on what files have left.
-  Ticket take_for_stream(uid_t user, size_t earlier) {
+  /// For a reader's lanes, beside the `earlier` readers that its user has. Without those it cannot
+  /// ask about a writer, so the first sixteenth of a user's part does not depend on what files have
+  /// left.
+  Ticket take_for_reader(uid_t user, size_t earlier) {
     return 2 * earlier < quarter_ / 16 ? take(user, 2) : take_for_file(user, 2, 0);
   }
   /// A connection gets a sixteenth more, so that the node can hear whose process it must refuse.

@@ -60,6 +60,7 @@ enum class Kind : uint8_t {
   program_use,
   terms,
   turn = 50,
+  job_page,
   shared_block = 54,
   write_marks = 60,
   write_mark,
@@ -131,6 +132,14 @@ struct Job {
   uint32_t processes_started;
   uint32_t takeovers;
   uint8_t unused;
+};
+
+/// What a job's readers of indexes share: see reads::JobPage.
+struct JobPage {
+  static constexpr Kind kKind = Kind::job_page;
+  Descriptors<1> descriptors;
+  uint32_t user;
+  Wide token;
 };
 
 /// What a Job has asked for, in bytes. Each is 0 if it has not.
