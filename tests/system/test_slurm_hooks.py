@@ -111,16 +111,6 @@ def test_a_child_that_is_given_another_jobs_variables_stays_in_its_own(make_site
     assert (childs, done.stderr) == (own, "")
 
 
-def test_a_run_that_starts_its_command_under_its_own_name_passes_to_its_job(make_site, work):
-    """That of 0.4.0 does."""
-    (work / "pagelend").symlink_to("/bin/sh")
-    site = make_site(1)
-    script = 'echo $PAGELEND_JOB; "$@" -c "PAGELEND_JOB=$PAGELEND_JOB printenv PAGELEND_JOB"'
-    done = run(site.job(0, ["sh", "-c", script, "sh", *site.job(0, [str(work / "pagelend")])]))
-    named, joined = done.stdout.splitlines()
-    assert joined == named
-
-
 @pytest.mark.parametrize(("size", "megabytes"), [("1.50G", 1536), ("2T", 2 << 20)])
 def test_the_prolog_reads_each_unit_of_the_controller(work, size, megabytes):
     fakes = {"squeue": f"'7|1|{megabytes}M|cpu=1,mem={size},node=1|'", "pagelend": '"$@"'}

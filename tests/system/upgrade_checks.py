@@ -259,6 +259,8 @@ def test_a_rolling_upgrade_ends_no_job_and_loses_nothing(start_site, start_load,
         if node in starters:
             users[node] = starters[node]()
             loads[node] = start_load(users[node])
+        if node == order[0]:
+            wait_for(lambda: "another version" in run(site.command(node, "status")).stdout, "word")
         # The strict volume waits while its witnesses are in the other cluster.
         see_progress([load for key, load in loads.items() if key != "strict"])
     site.wait_until_joined()

@@ -58,8 +58,7 @@ bool is_for_another_job(char* const* environment) {
   if (!is_ready(environment, PAGELEND_AGENT_FILE) || names_our_job(environment)) return false;
   char name[16] = {};
   sys(SYS_prctl, PR_GET_NAME, name);
-  // The `pagelend run` of 0.4.0 starts its command under its own name.
-  return std::strcmp(name, pager::kRelayName) == 0 || std::strstr(name, "pagelend") == name;
+  return std::strcmp(name, pager::kRelayName) == 0;
 }
 
 }  // namespace

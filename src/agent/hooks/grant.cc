@@ -55,7 +55,7 @@ void promise(uint64_t bytes) {
   process->promised_mappings = {};
 }
 
-// A daemon of 0.4.0 gives none.
+// A process that has lost its node gets none.
 void take_nodes_count(int64_t answer) {
   if (answer > 0) promise(answer);
 }

@@ -12,7 +12,7 @@ namespace pagelend::pager {
 namespace {
 
 /// In the store's folder. Each pin is its user's number, its path and a zero byte. After kSizes,
-/// where 0.4.0 stops reading, each has the pages of its file, or 0 if that was not seen to fit.
+/// which 0.4.0 did not write, each has the pages of its file, or 0 if that was not seen to fit.
 constexpr const char* kFile = "pins";
 constexpr char kSizes = '#';
 constexpr Duration kBetweenReviews = 2s;
