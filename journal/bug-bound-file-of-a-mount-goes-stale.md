@@ -15,3 +15,5 @@ So `BoundFiles` holds just those that some mount table shows as bound, and lets 
 
 **What is left.** Binding sends only a look-up, and the search follows it by 0.1 to 3 s. A name that goes before that still gives ESTALE. So does one that goes before the first open after a take-over, or had gone before it.
 `test_a_bound_file_outlasts_its_name_and_a_kill` is expected to fail.
+
+**Another case.** A bound file also gives ESTALE if it has changed, or has only been touched, while an earlier opening of it lasts. [Its one cache is that opening's](mounts-refuse-in-doubt.md).

@@ -14,3 +14,5 @@
 **Cure.** Seal the index.
 
 **Tests.** Expected to fail: `test_a_reader_outlasts_touch`, and the marked cases of `test_a_named_indexs_reader_goes_on_if_the_content_stays`, `test_a_read_through_the_cache_of_fuse` and `test_one_long_copy`.
+
+In a mount, the same changes give EIO, and end a job that reads there. The marked tests in `test_mount_changes.py` show that.

@@ -1,5 +1,7 @@
 # In a mount, a look-up follows the old release to its new name
 
+**Fixed:** [folders never move](mounts-refuse-in-doubt.md), so no look-up is carried along. See tests/kernel/test_mount_renamings.py. What follows is the state of 0.5.0.
+
 **`look-up-follows-the-old-release`, partly fixed.** Found by the tester of the fixes to mounts. It breaks "a new `open` gets the new content" (I4), and came with [the fix of `getcwd`](bug-mount-gives-a-wrong-working-folder.md). No release had it.
 
 **How it showed.** On Linux 6.12, a program works in `live`, the source gets `mv live prev`, and somebody looks at `prev`. Look-ups of `live/x` that began after that gave the old release: twice in 98 replacements under load, and up to 97 of 100 that had waited for a paused server.

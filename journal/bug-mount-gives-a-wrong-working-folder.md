@@ -1,5 +1,7 @@
 # In a mount, a working folder's path leads to the next release
 
+**Fixed:** [the old name is refused to those inside the old folder](mounts-refuse-in-doubt.md). See `test_its_path_is_right_or_refused_just_after_the_renaming`. What follows is the state of 0.5.0.
+
 `mount-gives-a-wrong-working-folder` was found by the tester of clients, and is partly fixed. It breaks "a program stays in its folder when that is renamed" (I4, I10).
 
 **How it showed.** A program works in the mount's `db`, and the source gets `mv db db.old; mv db.new db`. Relative names give the old files, but `getcwd` still says `db`.

@@ -1,5 +1,7 @@
 # A mount mixed the files of two releases
 
+**Fixed:** [a replaced source gives ESTALE](mounts-refuse-in-doubt.md). See `test_nor_does_a_program_in_the_top_get_the_next_releases_files`. What follows is the state of 0.5.0.
+
 **How it showed.** Found by the tester of indexes, as `indexes/mount-mixes-two-releases`. After `mv db old; mv new db`, a program whose working folder was `db` got the new release's files.
 
 **Cause.** A folder was known by its path alone.

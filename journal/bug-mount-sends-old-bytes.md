@@ -1,5 +1,7 @@
 # `sendfile` from a mount gave old bytes
 
+**Closed:** the content that a file had when it was opened is a right answer. `test_mount_versions.py` shows that [no opening mixes two versions](mounts-refuse-in-doubt.md). What follows is the state of 0.5.0.
+
 **How it showed.** Found by the tester of promises, as `promises/mount-sends-old-bytes`. Seconds after a rewrite, `read` gave EIO and `sendfile` the old content.
 
 **Cause.** Only `read` asks for the attributes before it takes cached pages.

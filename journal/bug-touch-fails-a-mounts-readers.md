@@ -1,5 +1,7 @@
 # Touch fails a mounts readers
 
+**No longer a wrong answer for jobs.** After `touch`, a `getc` loop counted 0 bytes of 6 MB, with status 0. Now [the mount has that job ended](mounts-refuse-in-doubt.md): see `test_touch_gives_no_short_result`. The EIO itself stays open, and local files without a seal [get it too](bug-harmless-change-ends-a-reader.md). What follows is the state of 0.5.0.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KE5, partly fixed.** In 0.4.0, `touch` gave EIO to a mount's readers, and so did renaming the open file. Content now decides, with or without a seal. See [bug-replacement-with-backup-gives-mount-eio](bug-replacement-with-backup-gives-mount-eio.md).

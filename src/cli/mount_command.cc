@@ -19,6 +19,7 @@ struct Arguments {
   std::string target;
   std::string run_dir;
   uid_t sealer = 0;
+  dev_t device = 0;
   bool stands_by = false;
 };
 
@@ -41,19 +42,19 @@ void add_mount_command(CLI::App& app) {
   command.callback([arguments] {
     const std::filesystem::path run_dir = arguments->node.run_dir();
     admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
-    mount::mount_folder(
-        {arguments->source, run_dir, sealer_of(arguments->node), arguments->target});
+    mount::mount_folder({arguments->source, run_dir, sealer_of(arguments->node)},
+                        arguments->target);
   });
 
   CLI::App& serve = *app.add_subcommand(mount::kServeCommand)->group("");
   serve.add_option("SOURCE", arguments->source)->required();
   serve.add_option("RUN_DIR", arguments->run_dir)->envname(kRunDirVariable)->required();
   serve.add_option("--sealer", arguments->sealer);
-  serve.add_option("--target", arguments->target);
+  serve.add_option("--device", arguments->device);
   serve.add_flag(mount::kStandByOption, arguments->stands_by);
   serve.callback([arguments] {
     mount::serve(Fd(STDIN_FILENO),
-                 {arguments->source, arguments->run_dir, arguments->sealer, arguments->target},
+                 {arguments->source, arguments->run_dir, arguments->sealer, arguments->device},
                  arguments->stands_by);
   });
 }

@@ -1,10 +1,12 @@
 #include "launch/keeper.h"
 
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include <climits>
 #include <set>
 
 #include "ahead/span.h"
@@ -13,6 +15,7 @@
 #include "launch/inheritance.h"
 #include "launch/stops.h"
 #include "os/descriptor_limit.h"
+#include "os/notice.h"
 #include "os/processes.h"
 
 namespace pagelend {
@@ -38,15 +41,16 @@ bool are_runners(const std::vector<pid_t>& processes) {
 
 void Keeper::live(const std::function<Relay::Started()>& start) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
+  // Whoever kills the job's process group, or all that is called pagelend, must miss us.
+  prctl(PR_SET_NAME, kKeeperName);
   lend_lifeline();
   try {
+    notice_ = Fd(must(memfd_create(kNoticeName, MFD_CLOEXEC), "memfd_create"));
     started_ = start();
   } catch (const std::system_error& error) {
     fail(error.what());
   }
-  // Whoever kills the job's process group, or all that is called pagelend, must miss us.
   setsid();
-  prctl(PR_SET_NAME, "page-keeper");
   follow_command();
   const bool stays = has_processes();
   if (stays) let_go_of_run();
@@ -60,6 +64,7 @@ void Keeper::follow_command() {
     wait(continue_at_ == kNever ? kForEver : kLookMilliseconds);
     continue_command_if_due();
   }
+  heed_notice();
   // Runners have been killed with their processes, but may take a while to free the memory.
   if (has_children_ && are_runners(listed_children_of(getpid()))) {
     for (const pid_t child : children_of(getpid())) {
@@ -92,7 +97,7 @@ void Keeper::tell_finish() const {
 
 // Whoever reads the job's output, or wants to unmount its folder, must not wait for us.
 void Keeper::let_go_of_run() {
-  std::set<int> kept{links_.node, links_.run, links_.signals, links_.parked_files};
+  std::set<int> kept{links_.node, links_.run, links_.signals, links_.parked_files, notice_.get()};
   for (const auto& [number, userfault] : userfaults_) kept.insert(userfault.fd());
   // Containers forbid `unshare`.
   if (close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE) == 0) close_all_but(kept);
@@ -157,7 +162,14 @@ void Keeper::on_run() { exit_seen_ = !pager::receive_parcel(links_.run) && errno
 void Keeper::on_signal() {
   signalfd_siginfo signal{};
   std::ignore = read(links_.signals, &signal, sizeof signal);
+  heed_notice();
   reap();
+}
+
+void Keeper::heed_notice() {
+  std::string reason(PATH_MAX, '\0');
+  if (pread(notice_.get(), reason.data(), reason.size() - 1, 0) > 0)
+    fail(reason.substr(0, reason.find('\0')));
 }
 
 // The node then kills those that are no descendants.

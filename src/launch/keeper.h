@@ -48,6 +48,7 @@ class Keeper {
   void hold(uint64_t process, Fd userfault);
   void on_run();
   void on_signal();
+  void heed_notice();
   void on_run_killed();
   void await_anchor() const;
   void lend_lifeline() const;
@@ -59,6 +60,8 @@ class Keeper {
   bool has_processes() const;
 
   Links links_;
+  /// See os/notice.h.
+  Fd notice_;
   std::map<uint64_t, pager::BlockingUserfault> userfaults_;
   /// Each is zero once it has exited.
   Relay::Started started_;

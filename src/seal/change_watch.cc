@@ -67,8 +67,6 @@ class ChangeWatch::Events {
         ChangeWatch& watch = *each->second;
         watch.was_written_ |= (event.mask & IN_MODIFY) != 0;
         watch.may_have_had_writer_ |= is_overflow || (event.mask & IN_CLOSE_WRITE) != 0;
-        watch.has_new_attributes_ |= (event.mask & IN_ATTRIB) != 0;
-        watch.has_missed_events_ |= is_overflow;
         watch.is_deaf_ |= (event.mask & IN_IGNORED) != 0;
         if (watch.followed_ >= 0) stirred_.insert(&watch);
         if (watch.followed_ >= 0 && (event.mask & kNewStatus) != 0) {
@@ -155,13 +153,6 @@ ChangeWatch::Verdict ChangeWatch::judge(int file) {
   const Verdict verdict = look(file);
   Events::all().look_at_stirred();
   return verdict;
-}
-
-bool ChangeWatch::has_heard_no_more_than_touch() const {
-  const std::scoped_lock lock(Events::all().mutex);
-  Events::all().read_all();
-  Events::all().look_at_stirred();
-  return has_new_attributes_ && !was_written_ && !has_missed_events_ && !is_deaf_;
 }
 
 bool ChangeWatch::has_same_ctime(int file) try {

@@ -28,8 +28,6 @@ class ChangeWatch {
   /// It asks the file's server.
   Verdict judge(int file);
   bool is_unchanged(int file) { return judge(file) == Verdict::unchanged; }
-  /// Whether it has heard of new attributes, and of no write. Stores through a mapping are silent.
-  bool has_heard_no_more_than_touch() const;
   /// For a local file, which stays open: a thread judges it after each event. An opener that has
   /// written nothing can be told from a writer only until the ctime moves.
   void follow(int file);
@@ -47,8 +45,6 @@ class ChangeWatch {
   /// Negative unless the kernel tells of the file's writers.
   int watch_ = -1;
   bool was_written_ = false;
-  bool has_new_attributes_ = false;
-  bool has_missed_events_ = false;
   /// Since the file was last seen to have that version.
   bool may_have_had_writer_ = false;
   /// The kernel has ended the watch.

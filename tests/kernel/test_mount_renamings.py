@@ -36,10 +36,7 @@ def await_requests(count):
     wait_for(lambda: waiting() == count, f"{count} requests")
 
 
-OUTSIDE = pytest.mark.open_bug("look-up-follows-the-old-release", "got the old release", race=True)
-
-
-@pytest.fixture(params=["plain", pytest.param("in a PID namespace", marks=OUTSIDE)])
+@pytest.fixture(params=["plain", "in a PID namespace"])
 def unsealed(request, cluster, source, work):
     if request.param == "plain":
         yield test_mount.mount(cluster, source, work / "target")
@@ -58,7 +55,7 @@ def test_a_look_up_after_the_replacement_gets_the_new_release(source, unsealed, 
     for turn in range(4):
         name, backup = f"live{turn}", f"prev{turn}"
         (source / name / "old").mkdir(parents=True)
-        path = work_in(unsealed / name)
+        work_in(unsealed / name)
         with ThreadPoolExecutor(1 + READERS) as pool:
             os.kill(server, signal.SIGSTOP)
             try:
@@ -74,4 +71,3 @@ def test_a_look_up_after_the_replacement_gets_the_new_release(source, unsealed, 
         assert old.result() == ["old"]
         assert ["old"] not in [each.result() for each in new], "it got the old release"
         assert [each.result() for each in new] == READERS * [["new"]]
-        folders.await_path(path, unsealed / backup)

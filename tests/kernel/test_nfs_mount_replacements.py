@@ -5,13 +5,11 @@ import os
 import time
 
 import pytest
-import test_mount_working_folders as folders
 import test_nfs_mounts_and_seals as kit
-from guest import MB, shell
-from test_nfs import EXPORT, OWNER, user
+from guest import MB
+from test_nfs import EXPORT
 
 server, nfs, cluster, mount = kit.server, kit.nfs, kit.cluster, kit.mount
-work_in = folders.work_in
 
 
 # Linux comes to cache an unchanged file's attributes for that long by itself.
@@ -34,12 +32,3 @@ def test_a_reader_gets_nothing_of_the_file_that_has_taken_its_name(nfs, mount, r
             assert earlier.read().count(b"n") == 0, "the reader has the next file's bytes"
         except OSError as error:
             assert error.errno in (errno.EIO, errno.ESTALE)
-
-
-@kit.only("3")
-def test_a_working_folders_path_follows_where_root_cannot_look(nfs, mount, work_in):
-    shell(f"mkdir -m 700 {EXPORT}/own {EXPORT}/own/db; chown -R {OWNER} {EXPORT}/own")
-    target = mount(nfs)
-    path = work_in(target / "own/db", **user(OWNER))
-    shell(f"cd {nfs}/own; mv db old; mkdir db", **user(OWNER))
-    folders.await_path(path, target / "own/old")

@@ -49,9 +49,10 @@ def test_sendfile_gives_all_of_a_file_that_has_grown(source, unsealed, work, is_
 
 @pytest.mark.parametrize("is_killed", [True, False])
 def test_an_opening_from_after_a_take_over_outlasts_a_new_mode(
-    source, on_server, unsealed, is_killed
+    cluster, source, on_server, unsealed, is_killed
 ):
     (on_server / "index").write_bytes(4 * CONTENT)
+    cluster.call("seal", on_server / "index")
     index = unsealed / "served/index"
     with open(index, "rb", buffering=0) as earlier:
         if is_killed:

@@ -9,7 +9,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -221,8 +220,18 @@ def on_server(source, work):
     run(["umount", "--lazy", at])
 
 
-@pytest.mark.parametrize("is_sealed", [True, False])
-@pytest.mark.parametrize("change", ["ln index old; mv new index", "mv index old", "touch index"])
+UNPROVEN = pytest.mark.open_bug("harmless-change-ends-a-reader", "Input/output error", race=True)
+RENAMINGS = ["ln index old; mv new index", "mv index old"]
+
+
+@pytest.mark.parametrize(
+    "change, is_sealed",
+    [
+        *((change, True) for change in [*RENAMINGS, "touch index", "touch index; rm .index.*"]),
+        *((change, False) for change in RENAMINGS),
+        pytest.param("touch index", False, marks=UNPROVEN),
+    ],
+)
 def test_a_reader_goes_on_while_the_content_stays(cluster, source, unsealed, change, is_sealed):
     (source / "index").write_bytes(2 * CONTENT)
     (source / "new").touch()
@@ -237,10 +246,11 @@ def test_a_reader_goes_on_while_the_content_stays(cluster, source, unsealed, cha
         assert start + file.read() == 2 * CONTENT
 
 
-def test_a_sealed_files_reader_outlasts_a_touch_and_a_kill(source, target):
+@pytest.mark.parametrize("change", ["touch index", "touch index; rm .index.*"])
+def test_a_sealed_files_reader_outlasts_a_touch_and_a_kill(source, target, change):
     with open(target / "index", "rb", 0) as file:
         start = file.read(9)
-        (source / "index").touch()
+        shell(change, source)
         kill_server(source)
         assert start + file.read() == CONTENT
         overwrite(source / "index")
@@ -254,6 +264,7 @@ def test_pages_that_were_read_outlast_a_touch_without_a_seal(source, unsealed):
         assert os.pread(file.fileno(), len(CONTENT), 0) == CONTENT
 
 
+@UNPROVEN
 def test_a_touch_before_the_first_read_fails_nothing(source, unsealed):
     with open(unsealed / "index", "rb", 0) as file:
         shell("touch --date=2001-01-01 index", source)
@@ -279,7 +290,17 @@ def test_a_touch_of_a_servers_file_fails_nothing(source, on_server, unsealed):
         assert file.read() == CONTENT
 
 
-@pytest.mark.parametrize("is_rewritten", [False, True])
+def test_the_clusters_copy_vouches_for_a_touched_file(cluster, source, on_server, unsealed):
+    (on_server / "index").write_bytes(CONTENT)
+    os.utime(on_server / "index", (10**9, 10**9))
+    cluster.call("preload", *cluster.target(0), source / "served/index")
+    with open(unsealed / "served/index", "rb", 0) as file:
+        start = file.read(9)
+        shell(f"touch {on_server}/index; stat --cached=never served/index", source)
+        assert start + file.read() == CONTENT
+
+
+@pytest.mark.parametrize("is_rewritten", [pytest.param(False, marks=UNPROVEN), True])
 def test_a_servers_new_ctime_is_judged_by_content(
     cluster, source, on_server, unsealed, is_rewritten
 ):
@@ -299,7 +320,10 @@ def test_a_servers_new_ctime_is_judged_by_content(
             assert os.pread(file.fileno(), 9, far) == CONTENT[:9]
 
 
-@pytest.mark.parametrize("is_held", [False, True])
+HELD = pytest.mark.open_bug("bound-file-of-a-mount-goes-stale", symptom="Stale file handle")
+
+
+@pytest.mark.parametrize("is_held", [False, pytest.param(True, marks=HELD)])
 def test_a_bound_file_follows_its_source(source, unsealed, mount_on, work, is_held):
     bound, index = work / "bound", source / "index"
     shell(f"touch bound; mount --bind {unsealed}/index bound", work)
@@ -428,20 +452,6 @@ def test_a_sources_enosys_does_not_end_the_checks_of_rights(source, on_server, u
     assert "Permission denied" in run(["cat", unsealed / "private"], **USER).stderr
 
 
-@pytest.mark.open_bug("mount-sends-old-bytes", symptom="sent the old bytes", race=True)
-def test_sendfile_gives_no_old_bytes_just_after_a_write(source, target, work):
-    with open(target / "index", "rb", 0) as file, open(work / "copy", "wb") as copy:
-        assert file.read() == CONTENT
-        overwrite(source / "index")
-        try:
-            os.sendfile(copy.fileno(), file.fileno(), 0, 9)
-        except OSError as error:
-            assert error.errno == errno.EIO
-    assert (work / "copy").read_bytes() != CONTENT[:9], "it has sent the old bytes"
-    assert (work / "copy").read_bytes() == b""
-
-
-@pytest.mark.open_bug("mount-mixes-two-releases", symptom="got the next release")
 def test_nor_does_a_program_in_the_top_get_the_next_releases_files(source, unsealed, work):
     shell("mkdir new; echo 1 >source/names; echo 2 >new/names", work)
     seen = shell(f"cat names; (cd {work}; mv source old; mv new source); cat names || :", unsealed)
@@ -449,21 +459,13 @@ def test_nor_does_a_program_in_the_top_get_the_next_releases_files(source, unsea
     assert seen in ("1\n", "1\n1\n")
 
 
-def test_a_program_in_the_top_gets_the_next_release_by_its_path(source, unsealed, work):
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_replaced_source_takes_a_new_mount(cluster, source, unsealed, work, is_killed):
     shell("mkdir new; echo 1 >source/names; echo 2 >new/names", work)
-    update = f"(cd {work}; mv source old; mv new source)"
-    assert shell(f"cat names; {update}; cat {unsealed}/names", unsealed) == "1\n2\n"
-
-
-def test_a_bound_file_can_be_mapped_just_as_it_settles(source, unsealed, work):
-    shell(f"touch bound; mount --bind {unsealed}/index bound", work)
-    try:
-        with open(work / "bound", "rb") as held:
-            assert held.read() == CONTENT
-            for step in range(60):
-                os.utime(source / "index")
-                time.sleep(step / 2000)
-                with open(work / "bound", "rb") as file:
-                    assert mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)[:9] == CONTENT[:9]
-    finally:
-        run(["umount", "--lazy", work / "bound"])
+    assert (unsealed / "names").read_text() == "1\n"
+    if is_killed:
+        kill_server(source)
+    shell("mv source old; mv new source", work)
+    assert error_of((unsealed / "names").read_text) == "ESTALE"
+    shell(f"umount {unsealed}; rmdir {unsealed}", work)
+    assert (mount(cluster, source, unsealed) / "names").read_text() == "2\n"

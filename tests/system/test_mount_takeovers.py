@@ -75,9 +75,10 @@ def test_readers_who_open_nothing_outlast_take_overs(start_cluster, work):
 
 
 def test_a_bound_files_readers_outlast_a_take_over_and_a_new_mode(
-    source, on_server, unsealed, work
+    cluster, source, on_server, unsealed, work
 ):
     (on_server / "index").write_bytes(4 * CONTENT)
+    cluster.call("seal", on_server / "index")
     changes.shell(f"touch bound; mount --bind {unsealed}/served/index bound", work)
     try:
         with open(work / "bound", "rb", 0) as earlier:
@@ -104,4 +105,5 @@ def test_the_next_server_knows_what_a_reader_was_given(source, on_server, unseal
         if is_rewritten:
             assert error_of(lambda: os.pread(file.fileno(), 9, far)) == "EIO"
         else:
-            assert os.pread(file.fileno(), 9, far) == CONTENT[:9]
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            assert os.pread(file.fileno(), 9, 0) == CONTENT[:9]

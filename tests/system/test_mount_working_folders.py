@@ -1,18 +1,14 @@
 """The path of a program's working folder in a mount, when its release is replaced."""
 
-import ctypes
 import os
-import signal
 import subprocess
 import sys
 
 import pytest
 import test_mount
 import test_mount_changes as changes
-from pager_kit import run
+from pager_kit import TIMEOUT, run
 from test_mount_changes import USER, shell
-
-from pagelend.cluster import wait_for
 
 pytestmark = test_mount.pytestmark
 cluster, source = test_mount.cluster, test_mount.source
@@ -36,55 +32,39 @@ def work_in():
         program.communicate()
 
 
-def await_path(path, wanted):
-    wait_for(lambda: path() == str(wanted), f"its path to be {wanted}")
-
-
+@pytest.mark.parametrize("is_killed", [False, True])
 @pytest.mark.parametrize(
-    "update, now_in",
+    "update",
     [
-        ("mv all/db all/old; mv new all/db", "all/old"),
-        ("mv all/db all/old; mv new all/db; test -d ../target/all/db", "all/old"),
-        ("mv all/db new/old", "new/old"),
-        ("mv all old; mkdir -p all/db", "old/db"),
-        ("mv all/db old; mv all old/all", "old"),
+        "mv all/db all/old; mv new all/db",
+        "mv all/db all/old; ln -s ../new all/db",
+        "mv all old; mkdir all; mv new all/db",
+        "rm -r all/db; mv new all/db",
     ],
 )
-def test_a_working_folders_path_leads_to_it(source, unsealed, work_in, update, now_in):
-    shell("mkdir -p all/db new; echo old >all/db/names; echo new >new/names; chmod 711 all", source)
-    path = work_in(unsealed / "all/db", **USER)
-    shell(update, source)
-    await_path(path, unsealed / now_in)
-    assert shell(f"cat {path()}/names", "/") == "old\n"
-    shell(f"mv {now_in} older", source)
-    await_path(path, unsealed / "older")
+def test_a_working_folders_old_path_leads_only_others_to_the_next_release(
+    source, unsealed, update, is_killed
+):
+    shell("mkdir -p all/db/in new/in; echo old >all/db/in/names; echo new >new/in/names", source)
+    inside = unsealed / "all/db/in"
+    script = "echo; read _; cat $0/names names; cd /; cat $0/names"
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    with subprocess.Popen(["sh", "-c", script, inside], cwd=inside, text=True, **pipes) as program:
+        program.stdout.readline()
+        if is_killed:
+            changes.kill_server(source)
+        shell(update, source)
+        out, errors = program.communicate("\n", TIMEOUT)
+    assert out == ("new\n" if is_killed or update.startswith("rm") else "old\nnew\n"), errors
+    assert f"{inside}/names: Stale file handle" in errors
 
 
-@pytest.mark.parametrize("update", ["rmdir db", "mv db ../away", "mv ../source ../away"])
-def test_a_folder_that_has_left_the_source_has_no_path(source, unsealed, work_in, update):
-    (source / "db").mkdir()
-    path = work_in(unsealed / "db")
-    shell(f"{update}; mkdir -p {source}/db", source)
-    await_path(path, unsealed / "db (deleted)")
-
-
-def test_the_next_server_follows_it_too(source, unsealed, work_in):
-    (source / "db").mkdir()
-    path = work_in(unsealed / "db")
-    for old, new in ("db", "old"), ("old", "db"):
-        changes.kill_server(source)
-        watches = f"grep -s ^inotify /proc/{test_mount.both_servers(source)[0]}/fdinfo/* || :"
-        wait_for(lambda: shell(watches, "/"), "it to take the folder over")
-        (source / old).rename(source / new)
-        await_path(path, unsealed / new)
-
-
-def test_a_refused_user_takes_nobodys_path_away(source, unsealed, work_in):
-    """Linux 6.12 shows this. A later kernel keeps the name whatever the error."""
+def test_a_refused_user_takes_nobodys_path_away_for_good(source, unsealed, work_in):
+    """Linux 6.12 drops the name until its next look-up. A later kernel keeps it."""
     shell("mkdir -m 700 group; mkdir group/db", source)
     path = work_in(unsealed / "group/db")
     assert "Permission denied" in run(["ls", unsealed / "group/db"], **USER).stderr
-    await_path(path, unsealed / "group/db")
+    assert (unsealed / "group/db").is_dir() and path() == str(unsealed / "group/db")
 
 
 def test_a_folder_with_several_names_keeps_each(source, unsealed, mount_on, work_in):
@@ -102,6 +82,7 @@ import os, sys
 source, target, prefix = sys.argv[1:]
 for release in range(100, 300):
     os.chdir(f"{target}/live")
+    os.chdir("/")
     os.makedirs(f"{source}/next/{release}")
     os.rename(f"{source}/live", f"{source}/{prefix}{release}")
     os.rename(f"{source}/next", f"{source}/live")
@@ -117,69 +98,31 @@ def test_a_look_up_is_not_carried_along_with_the_old_folder(source, unsealed, pr
     assert done.returncode == 0, done.stderr
 
 
-def test_readers_of_the_old_name_take_nobodys_path_away(source, unsealed, work_in):
-    """They share a core, so that some are slow to act on the mount's answer."""
-    (source / "live").mkdir()
-    core = str(max(os.sched_getaffinity(0)))
-    loop = ["taskset", "-c", core, "sh", "-c", 'while :; do test -d "$0"; done', unsealed / "live"]
-    readers = [subprocess.Popen(loop) for _ in range(12)]
-    try:
-        for release in range(40):
-            path = work_in(unsealed / "live")
-            (source / "live").rename(source / f"old{release}")
-            (source / "live").mkdir()
-            await_path(path, unsealed / f"old{release}")
-    finally:
-        for reader in readers:
-            reader.kill()
-            reader.wait()
-
-
-def test_following_a_renaming_does_not_keep_the_mount_busy(source, unsealed):
-    for number in range(1000):
-        (source / f"db/{number}").mkdir(parents=True)
-        assert os.access(unsealed / f"db/{number}", os.X_OK)  # As `chdir` asks.
-    server = test_mount.both_servers(source)[0]
-    threads = f"/proc/{server}/task"
-    names = ["db", "old"]
-
-    def is_following():
-        (source / names[0]).rename(source / names[1])
-        names.reverse()
-        return any(line[-1].isdigit() for line in shell("readlink */cwd || :", threads).split())
-
-    wait_for(is_following, "the mount to follow")
-    os.kill(server, signal.SIGSTOP)
-    try:
-        wait_for(lambda: ctypes.CDLL(None).umount(bytes(unsealed)) == 0, "umount to succeed")
-    finally:
-        os.kill(server, signal.SIGCONT)
-    wait_for(lambda: not test_mount.servers(source), "its processes to end")
-
-
 # Says what a name gives, and then what the whole path does.
 RENAMES_ITS_FOLDER = """
-import os, sys
+import os, subprocess, sys
 source, top, is_looked_up = sys.argv[1:]
 os.rename(f"{source}/db", f"{source}/old")
 os.rename(f"{source}/new", f"{source}/db")
-assert is_looked_up == "False" or os.path.isdir(f"{top}/db")
+if is_looked_up == "True":
+    subprocess.run(["test", "-d", f"{top}/db"], cwd="/", check=True)
 try:
     by_path = open(os.path.abspath("names")).read()
-except FileNotFoundError:
+except OSError:
     by_path = "nothing"
 print(open("names").read(), by_path, end="")
 """
-LATE = pytest.mark.open_bug("mount-gives-a-wrong-working-folder", "gave (new|nothing)", race=True)
 
 
 @pytest.mark.parametrize("is_looked_up", [False, True])
-@pytest.mark.parametrize("is_mounted", [False, pytest.param(True, marks=LATE)])
-def test_its_path_is_right_just_after_the_renaming(source, unsealed, is_mounted, is_looked_up):
+@pytest.mark.parametrize("is_mounted", [False, True])
+def test_its_path_is_right_or_refused_just_after_the_renaming(
+    source, unsealed, is_mounted, is_looked_up
+):
     shell("mkdir db new; printf old >db/names; printf new >new/names", source)
     top = unsealed if is_mounted else source
     command = [sys.executable, "-c", RENAMES_ITS_FOLDER, source, top, is_looked_up]
     done = run(command, cwd=top / "db")
     by_name, _, by_path = done.stdout.partition(" ")
     assert by_name == "old", done.stderr
-    assert by_path == "old", f"its path gave {by_path}"
+    assert by_path == ("nothing" if is_mounted else "old"), f"its path gave {by_path}"

@@ -123,7 +123,7 @@ def test_the_keeper_holds_nothing_and_leaves_with_the_last_process(cluster, work
     # Unlike os.readlink, this passes over a userfaultfd that is closed meanwhile.
     held = run(["readlink", keeper / "cwd", *(keeper / "fd").iterdir()]).stdout.splitlines()
     assert held[0] == "/" and len(held) > 1
-    assert all(name.startswith(("anon_inode:", "socket:")) for name in held[1:]), held
+    assert all(name.startswith(("anon_inode:", "socket:", "/memfd:")) for name in held[1:]), held
     assert os.getsid(int(keeper.name)) == int(keeper.name) and os.getsid(left) == os.getsid(0)
     os.kill(left, signal.SIGKILL)
     wait_for(lambda: is_gone(keeper.name), "the keeper to leave")

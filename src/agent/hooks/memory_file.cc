@@ -41,6 +41,7 @@ ssize_t write_by_number(int fd, const void* data, size_t bytes) {
 // The kernel takes the vectors one by one there too, and has checked them by now.
 ssize_t finish_vectors(int fd, const iovec* vectors, int count, off_t offset, bool writes,
                        ssize_t result) {
+  if (result < 0 && !writes) end_job_if_mount_is_dead(fd);
   if (!(result < 0 ? errno == EIO : has_opened_memory_file.load()) || !may_be_memory_file(fd))
     return result;
   const long at_position = writes ? SYS_write : SYS_read;

@@ -10,6 +10,8 @@
 #include <cstdint>
 #include <cstdio>
 
+#include "agent/files/dead_mounts.h"
+
 namespace pagelend::agent {
 
 /// The program has opened a file of that name.
@@ -33,6 +35,7 @@ ssize_t transfer_whole(int fd, size_t bytes, off_t offset, bool writes, Transfer
   // A page can be evicted between two tries, but hardly this often.
   constexpr int kMaxTries = 8;
   ssize_t count = transfer(0);
+  if (count < 0 && !writes) end_job_if_mount_is_dead(fd);
   // Pipes and sockets are often short, and their users go on by themselves.
   const bool is_short = count > 0 && static_cast<size_t>(count) < bytes;
   const bool may_lack_page =

@@ -77,10 +77,4 @@ void Given::add(uint64_t first_page, std::span<const uint64_t> sums) {
   }
 }
 
-std::optional<Run> Given::run_from(uint64_t number) const {
-  const std::scoped_lock lock(mutex_);
-  const auto run = runs_.lower_bound(number);
-  return run == runs_.end() ? std::nullopt : std::optional(*run->second);
-}
-
 }  // namespace pagelend::mount

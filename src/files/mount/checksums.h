@@ -43,8 +43,6 @@ class Given {
   bool has(uint64_t first_page, std::span<const uint64_t> sums) const;
   /// Throws std::system_error if there is no room.
   void add(uint64_t first_page, std::span<const uint64_t> sums);
-  /// The first whose number is at least that.
-  std::optional<Ledger::Run> run_from(uint64_t number) const;
 
  private:
   friend Checksums;

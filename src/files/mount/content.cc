@@ -13,11 +13,6 @@
 namespace pagelend::mount {
 namespace {
 
-constexpr size_t kRun = Ledger::Run::kPages;
-/// `touch` has the file open for writing for a moment.
-constexpr int kTriesToSettle = 5;
-constexpr Duration kBetweenTries = 50ms;
-
 /// Zero stands for a page that has not been given.
 uint64_t sum_of(Bytes page) { return checksum(page) | 1U; }
 
@@ -73,11 +68,7 @@ Version Content::latest_version() const {
 void Content::inherit(const Version& earlier, std::shared_ptr<Given> given) {
   given_ = std::move(given);
   if (earlier == version_) return;
-  // That server's watch may have heard of a write behind the old mtime.
-  const bool may_be_written =
-      system_.shows_every_writer() || earlier.file.mtime_ns != version_.file.mtime_ns;
-  state_.doubt = may_be_written ? Doubt::written : Doubt::unexplained;
-  if (earlier.file.size != version_.file.size) state_.doubt = Doubt::resized;
+  state_.doubt = earlier.file.size == version_.file.size ? Doubt::changed : Doubt::resized;
   version_ = latest_ = earlier;
   settled_name_.reset();
 }
@@ -95,8 +86,7 @@ void Content::try_to_settle() try {
   const Version seen = Version::of(state_.status);
   const bool is_young = system_.is_file_server() && rest_of_write_back(seen.file) > 0s;
   if (state_.is_settled ? is_young || !is_young_ : Time::clock::now() < settles_at()) return;
-  if (!watch_) watch_ = std::make_shared<ChangeWatch>(file(), seen, Time::clock::now() - since_);
-  if (state_.doubt == Doubt::none) witness_ = watch_;
+  if (!watch_) watch_ = std::make_unique<ChangeWatch>(file(), seen, Time::clock::now() - since_);
   state_.is_settled = true;
   is_young_ = is_young;
   ++state_.era;
@@ -121,11 +111,8 @@ void Content::judge(const struct stat& status) {
     const std::scoped_lock lock(mutex_);
     settled_name_.reset();
   }
-  const auto verdict = is_watched ? watch_->judge(file()) : ChangeWatch::Verdict::unknown;
-  if (verdict == ChangeWatch::Verdict::unchanged) return;
-  const bool is_written = verdict != ChangeWatch::Verdict::unknown || now.mtime_ns != then.mtime_ns;
-  state_.doubt = std::max(state_.doubt, is_written ? Doubt::written : Doubt::unexplained);
-  if (now.size != then.size) state_.doubt = Doubt::resized;
+  if (is_watched && watch_->is_unchanged(file())) return;
+  state_.doubt = std::max(state_.doubt, now.size == then.size ? Doubt::changed : Doubt::resized);
   // FUSE keeps its cached pages while the mtime stays.
   if (system_.is_unknown()) posix_fadvise(file(), 0, 0, POSIX_FADV_DONTNEED);
   watch_.reset();
@@ -171,14 +158,12 @@ Content::Reading::~Reading() {
 // that wait, which would keep a killed server's connection open. So those in hand are awaited here.
 void Content::drop_cache(uint64_t era) {
   const WaitForOthers waiting(EIO);
-  if (node_ != 0) {
-    std::unique_lock lock(mutex_);
-    read_ended_.wait(lock, [this, begun = reads_begun_.load()] {
-      return reads_in_hand_.empty() || *reads_in_hand_.begin() >= begun;
-    });
-    lock.unlock();
-    kernel_.drop_cache(node_);
-  }
+  std::unique_lock lock(mutex_);
+  read_ended_.wait(lock, [this, begun = reads_begun_.load()] {
+    return reads_in_hand_.empty() || *reads_in_hand_.begin() >= begun;
+  });
+  lock.unlock();
+  kernel_.drop_cache(node_);
   cached_era_ = era;
 }
 
@@ -209,79 +194,17 @@ void Content::note_as_given(uint64_t first, std::span<const uint64_t> sums, bool
   given_->add(first, sums);
 }
 
-// These pages may be from before a write that has left all the others as they were. So they are
-// read again if the proof ends the doubt, and otherwise the next proof covers them.
-bool Content::admit(const Rights& caller, int source, const PageRun& pages, bool are_sealed,
-                    uint64_t era) {
+bool Content::admit(const PageRun& pages, uint64_t era) {
   const std::vector<uint64_t> sums = sums_of(pages);
-  {
-    const std::scoped_lock lock(looking_);
-    require(state_.doubt != Doubt::resized, EIO);
-    const bool is_steady = state_.doubt == Doubt::none && state_.era == era;
-    if (is_steady || are_sealed || given_->has(pages.first(), sums)) {
-      note_as_given(pages.first(), sums, are_sealed);
-      return true;
-    }
-  }
-  const std::scoped_lock lock(proving_);
-  State state = look(caller, Look::cached);
-  if (state.doubt == Doubt::none) return false;
-  if (state.doubt == Doubt::written) {
-    // A server's file may be half written, however long it has been at rest.
-    require(system_.shows_every_writer(), EIO);
-    state = await_settling(caller);
-    // With nothing to compare, only inotify tells a rewrite from `touch`.
-    const std::scoped_lock looking(looking_);
-    require(given_->run_from(0) || (witness_ && witness_->has_heard_no_more_than_touch()), EIO);
-  }
-  // A file that is still being written is of no version, and `touch` hides behind no old mtime.
-  const bool may_be_touched =
-      state.doubt == Doubt::written && state.is_settled &&
-      FileIdentity::of(state.status).mtime_ns != latest_version().file.mtime_ns;
-  require((state.doubt == Doubt::unexplained || may_be_touched) && prove(caller, source, state.era),
-          EIO);
-  const std::scoped_lock looking(looking_);
-  if (state_.doubt == Doubt::none) return false;
+  const std::scoped_lock lock(looking_);
+  const bool is_steady = state_.doubt == Doubt::none && !state_.is_removed && state_.era == era;
+  if (!is_steady && !given_->has(pages.first(), sums)) return false;
   note_as_given(pages.first(), sums, false);
   return true;
 }
 
-Content::State Content::await_settling(const Rights& caller) {
-  for (;; ++vain_waits_) {
-    const State state = look(caller, Look::fresh);
-    if (state.is_settled) vain_waits_ = 0;
-    if (state.is_settled || state.doubt != Doubt::written || vain_waits_ == kTriesToSettle)
-      return state;
-    std::unique_lock lock(looking_);
-    const Time until = std::max(settles_at(), Time::clock::now() + kBetweenTries);
-    lock.unlock();
-    std::this_thread::sleep_until(until);
-  }
-}
-
-bool Content::prove(const Rights& caller, int source, uint64_t last_era) {
-  const State before = look(caller, Look::fresh);
-  const auto is_kept = [](uint64_t given, uint64_t present) {
-    return given == 0 || given == present;
-  };
-  bool has_all = before.doubt != Doubt::resized && !before.is_removed;
-  for (uint64_t next = 0; has_all; ++next) {
-    const auto run = given_->run_from(next);
-    if (!run) break;
-    next = run->number;
-    const PageRun pages(next * kRun, kRun, version_.file.size);
-    has_all =
-        pages.read_from(source) &&
-        std::ranges::equal(std::span(run->sums).first(pages.count()), sums_of(pages), is_kept);
-  }
-  look(caller, Look::fresh);
-  const std::scoped_lock lock(looking_, mutex_);
-  if (!has_all) state_.doubt = std::max(state_.doubt, Doubt::disproved);
-  if (has_all && state_.era == std::min(before.era, last_era)) {
-    state_.doubt = Doubt::none;
-    common_seal_ = nullptr;
-  }
-  return has_all;
+void Content::admit_vouched(const PageRun& pages, bool are_sealed) {
+  note_as_given(pages.first(), sums_of(pages), are_sealed);
 }
 
 }  // namespace pagelend::mount

@@ -13,7 +13,7 @@ namespace pagelend::mount {
 
 /// Keeps the readers of an inode to one content of its file, and the kernel's cache to bytes that
 /// the file still has. A new status only ends trust. Pages are then given if they are shown to
-/// belong to that content: by a seal, or by the checksums of those that were given before.
+/// belong to that content: by a seal, the node's copy, or the checksums of those that were given.
 ///
 /// Members wait for the source, and throw std::system_error. Any thread may call them, with the
 /// process's own rights. `caller` is whom they ask a server as.
@@ -27,15 +27,10 @@ class Content {
     std::optional<Sha256> seal;
     std::shared_ptr<Given> given;
   };
-  /// From least to most.
   enum class Doubt : uint8_t {
     none,
-    /// Only the ctime has moved, and nothing tells why.
-    unexplained,
-    /// As by a write, or by `touch`.
-    written,
-    /// A proof has failed.
-    disproved,
+    /// It has a new status, and nothing shows that its content is the same. That lasts.
+    changed,
     resized,
   };
   struct State {
@@ -64,7 +59,6 @@ class Content {
     uint64_t number_;
   };
 
-  /// `node` is zero for a reader who goes past the kernel's cache.
   Content(const FuseConnection& kernel, Checksums& checksums, NodeId node, int file,
           const Rights& caller, const Legacy& legacy);
 
@@ -90,22 +84,17 @@ class Content {
   std::shared_ptr<const Seal> join(const Rights& caller, std::shared_ptr<const Seal> seal,
                                    bool counts_for_all);
 
-  /// Says whether pages that have just been read may be given, or must be read again. Otherwise it
-  /// throws EIO. `era` is from before the read, and a look has followed it.
-  bool admit(const Rights& caller, int source, const PageRun& pages, bool are_sealed, uint64_t era);
-  /// Reads again all that has been given, and says whether the file still has that. Then no reader
-  /// has seen anything but its present content, so the doubt is over, unless it has changed again.
-  /// `source` is the caller's own descriptor, since a server judges each read by its opener.
-  /// It ends no doubt from after `last_era`.
-  bool prove(const Rights& caller, int source, uint64_t last_era = UINT64_MAX);
+  /// Says whether pages that have just been read from the file may be given. `era` is from before
+  /// the read, and a look has followed it.
+  bool admit(const PageRun& pages, uint64_t era);
+  /// For pages that the seal or the node has vouched for.
+  void admit_vouched(const PageRun& pages, bool are_sealed);
 
  private:
   std::optional<AsCaller> as(const Rights& caller) const;
   void judge(const struct stat& status);
   void try_to_settle();
   Time settles_at() const;
-  /// For a file that has been written. It gives up soon.
-  State await_settling(const Rights& caller);
   void note_as_given(uint64_t first, std::span<const uint64_t> sums, bool are_sealed);
   void drop_cache(uint64_t era);
 
@@ -115,18 +104,13 @@ class Content {
   FileSystem system_;
   Version version_;
   std::shared_ptr<Given> given_;
-  std::mutex proving_;
-  /// For the present writer, by all readers together. `proving_` guards it.
-  int vain_waits_ = 0;
 
   /// It is held while the source is asked.
   std::mutex looking_;
   State state_;
   /// When that status was first seen.
   Time since_;
-  std::shared_ptr<ChangeWatch> watch_;
-  /// The last that began while there was no doubt.
-  std::shared_ptr<const ChangeWatch> witness_;
+  std::unique_ptr<ChangeWatch> watch_;
   /// The watch was last asked while a change could still get the same ctime.
   bool is_within_tick_ = false;
   /// Whether a program on its server may still be filling it through a mapping.

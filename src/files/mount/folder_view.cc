@@ -5,6 +5,8 @@
 
 #include "files/mount/covered.h"
 #include "files/mount/errors.h"
+#include "files/mount/failed_jobs.h"
+#include "files/mount/working_folder.h"
 
 namespace pagelend::mount {
 namespace {
@@ -20,6 +22,12 @@ constexpr uint32_t kForExec = 0x20;
 constexpr int kFirstKernelError = 512;
 /// It is above every thread's id.
 constexpr uint32_t kFirstOwnTwin = 1U << 22U;
+
+bool is_part_of_a_read(FuseRequest request) {
+  const uint32_t opcode = request.header().opcode;
+  if (opcode != FUSE_GETATTR) return opcode == FUSE_READ || opcode == FUSE_READDIR;
+  return (request.take<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0;
+}
 
 }  // namespace
 
@@ -43,10 +51,10 @@ fuse_attr FolderView::attributes_of(const struct stat& file) {
 
 FolderView::FolderView(const FuseConnection& kernel, Ledger& ledger, const Settings& settings)
     : kernel_(kernel),
+      settings_(settings),
       records_(ledger),
       openings_(ledger),
-      inodes_(ledger, records_, moves_, settings.source),
-      working_(kernel, records_, inodes_, settings),
+      inodes_(ledger, records_, settings.source),
       files_(kernel, ledger, openings_, records_, inodes_, settings),
       locks_(ledger, openings_) {
   for (const Ledger::Opening* opening : openings_.all())
@@ -54,17 +62,25 @@ FolderView::FolderView(const FuseConnection& kernel, Ledger& ledger, const Setti
 }
 
 // After one ENOSYS the kernel would grant all requests of that kind unasked.
-void FolderView::answer(FuseRequest request) try {
-  dispatch(request);
+void FolderView::answer(const FuseRequest& request) try {
+  FuseRequest rest = request;
+  dispatch(rest);
 } catch (const std::system_error& failure) {
-  const int error = failure.code().value();
-  const bool is_plain = error > 0 && error < kFirstKernelError && error != ENOSYS;
-  kernel_.reply(request.header().unique, is_plain ? error : EIO);
+  const fuse_in_header& header = request.header();
+  int error = failure.code().value();
+  if (error <= 0 || error >= kFirstKernelError || error == ENOSYS) error = EIO;
+  if (error == EIO || is_part_of_a_read(request)) {
+    end_job_of(static_cast<pid_t>(header.pid),
+               fmt::format("{}{} could not be read through a mount: it has changed, or its disk "
+                           "failed or returned other bytes ({})",
+                           settings_.source.native(), inodes_.path_of(header.nodeid),
+                           std::generic_category().message(error)));
+  }
+  kernel_.reply(header.unique, error);
 }
 
 void FolderView::dispatch(FuseRequest& request) {
   const uint64_t id = request.header().unique;
-  moves_.note_request(request.header().nodeid, request.header().pid);
   // clang-format off
   switch (request.header().opcode) {
     case FUSE_LOOKUP: return look_up(request);
@@ -117,30 +133,21 @@ void FolderView::look_up(const FuseRequest& request) {
   const auto* text = reinterpret_cast<const char*>(request.rest().data());
   const std::string name(text, strnlen(text, request.header().len - sizeof(fuse_in_header)));
   const NodeId folder = request.header().nodeid;
-  // Linux 6.12 takes a cached name's length early, and its letters late. It has moved in between.
-  if (request.header().len != sizeof(fuse_in_header) + name.size() + 1) {
-    kernel_.reply(request.header().unique, ESTALE);
-    return working_.restore("", request.header().pid);
-  }
   try {
     const Rights caller = rights_of(request.header());
     const Found found = as_caller(caller, [&] { return inodes_.find_in(folder, name); });
     require(is_shown(name, found.status.st_mode), ENOENT);
     const NodeId node = choose_inode(folder, name, found, caller, request.header().pid);
-    // A refusal would remove what has been mounted there since.
-    require(!moves_.may_have_carried(node, request.header().pid) ||
-                WorkingFolders::is_visitor(request.header().pid) ||
-                is_covered(inodes_.path_of(node)),
-            ESTALE);
+    // `getcwd` gives a replaced folder's old name, and its caller means the folder that it is in.
+    const auto inside = working_folder_of(request.header().pid, settings_.device, name);
+    require(!inside || !inodes_.is_in_predecessor(*inside, folder, name, node), ESTALE);
     const fuse_entry_out entry{.nodeid = node, .attr = attributes_of(found.status)};
     inodes_.remember(node, found, 1);
     if (S_ISREG(found.status.st_mode)) bound_.note_use(node, caller);
     if (!kernel_.reply_with(request.header().unique, entry)) forget(node, 1);
   } catch (const std::system_error& error) {
     if (error.code().value() == ENOENT) throw;
-    const std::string path = inodes_.path_of(folder) + '/' + name;
-    require(!is_covered(path), ENOMEM);
-    working_.restore(path, request.header().pid);
+    require(!is_covered(inodes_.path_of(folder) + '/' + name), ENOMEM);
     throw;
   }
 }
@@ -149,9 +156,8 @@ void FolderView::look_up(const FuseRequest& request) {
 // gets one of its own, which nobody else can open first.
 NodeId FolderView::choose_inode(NodeId folder, const std::string& name, const Found& found,
                                 const Rights& caller, uint32_t thread) {
-  if (!S_ISREG(found.status.st_mode))
-    return as_caller(caller, [&] { return inodes_.node_of(folder, name, found, 0); });
   const NodeId first = inodes_.node_of(folder, name, found, 0);
+  if (!S_ISREG(found.status.st_mode)) return first;
   const auto suits = [&](uint32_t twin) {
     const NodeId node = inodes_.node_of(folder, name, found, twin);
     return files_.is_up_to_date(node, Version::of(found.status), caller);
@@ -172,16 +178,17 @@ NodeId FolderView::choose_inode(NodeId folder, const std::string& name, const Fo
 }
 
 void FolderView::forget(NodeId node, uint64_t lookups) {
-  if (!inodes_.forget(node, lookups)) return;
-  files_.forget(node);
-  working_.forget(node);
-  moves_.forget(node);
+  if (inodes_.forget(node, lookups)) files_.forget(node);
 }
 
-// A file may have lost its name since the look-up.
+// A file may have lost its name since the look-up. An open one keeps its size, since `sendfile`
+// would end at a smaller one without asking.
 struct stat FolderView::status_of(NodeId node, const Rights& caller) {
-  if (const auto content = files_.content_of(node))
-    return content->look(caller, Content::Look::cached).status;
+  if (const auto content = files_.content_of(node)) {
+    struct stat status = content->look(caller, Content::Look::cached).status;
+    status.st_size = static_cast<off_t>(content->version().file.size);
+    return status;
+  }
   try {
     return as_caller(caller, [&] { return inodes_.find(node).status; });
   } catch (const std::system_error& error) {
@@ -211,15 +218,12 @@ void FolderView::check_access(FuseRequest& request) {
   require((wanted & W_OK) == 0, EROFS);
   if (wanted != F_OK) {
     const Rights rights = rights_of(request.header());
-    std::optional<AsCaller> caller(rights);
+    const AsCaller caller(rights);
     const Found found = inodes_.find(request.header().nodeid);
     const mode_t mode = found.status.st_mode;
     if ((wanted & R_OK) != 0 && !S_ISLNK(mode)) open_for_reading(found.fd());
     if ((wanted & X_OK) != 0 && S_ISDIR(mode)) {
       const Fd inside(must(openat(found.fd(), ".", O_PATH | O_CLOEXEC), "open"));
-      // This is what `chdir` asks.
-      caller.reset();
-      working_.enter(request.header().nodeid, rights);
     } else if ((wanted & X_OK) != 0 && S_ISREG(mode)) {
       require(may_execute(found.fd(), rights), EACCES);
     }
@@ -265,8 +269,7 @@ void FolderView::open(FuseRequest& request) {
     openings_.free(opening);
     throw;
   }
-  const uint32_t flags = opening.uses_cache ? FOPEN_KEEP_CACHE : FOPEN_DIRECT_IO;
-  const fuse_open_out opened{opening.handle, header.opcode == FUSE_OPEN ? flags : 0};
+  const fuse_open_out opened{opening.handle, opening.is_file ? FOPEN_KEEP_CACHE : 0U};
   if (!kernel_.reply_with(header.unique, opened)) return release(opened.fh);
   // An earlier server has died before it could give the kernel its own.
   if (const auto lost = inherited_.find(header.unique); lost != inherited_.end())
@@ -283,10 +286,8 @@ void FolderView::open_folder(Ledger::Opening& opening, const Rights& rights) {
   folders_.emplace(opening.handle, std::move(folder));
 }
 
-// Only a read that goes past the cache has an owner.
 void FolderView::read(FuseRequest& request) {
   const auto range = request.take<fuse_read_in>();
-  require(openings_.at(range.fh).uses_cache || (range.read_flags & FUSE_READ_LOCKOWNER) != 0, EIO);
   const auto file = files_.at(range.fh);
   const size_t skipped = range.offset % kPageBytes;
   const PageRun pages(range.offset / kPageBytes,

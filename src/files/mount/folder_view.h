@@ -4,7 +4,6 @@
 #include "files/mount/locks.h"
 #include "files/mount/open_files.h"
 #include "files/mount/open_folder.h"
-#include "files/mount/working_folders.h"
 
 namespace pagelend::mount {
 
@@ -17,7 +16,7 @@ class FolderView {
 
   /// Any thread may call it, and it waits for the source. It can answer what an earlier server has
   /// taken, and half done.
-  void answer(FuseRequest request);
+  void answer(const FuseRequest& request);
 
  private:
   void dispatch(FuseRequest& request);
@@ -39,12 +38,10 @@ class FolderView {
   void release(uint64_t handle);
 
   const FuseConnection& kernel_;
+  Settings settings_;
   Records records_;
   Openings openings_;
-  Moves moves_;
   Inodes inodes_;
-  /// It comes before all that opens the source's files.
-  WorkingFolders working_;
   BoundFiles bound_{inodes_};
   OpenFiles files_;
   Locks locks_;

@@ -49,17 +49,14 @@ Inodes::Head Inodes::Head::of(NodeId folder, const Found& found, uint32_t twin) 
   return {folder, status.st_dev, status.st_ino, birth, status.st_mode & S_IFMT, twin};
 }
 
-Inodes::Inodes(Ledger& ledger, Records& records, Moves& moves, std::filesystem::path source)
+Inodes::Inodes(Ledger& ledger, Records& records, std::filesystem::path source)
     : ledger_(ledger),
       records_(records),
-      moves_(moves),
       source_(std::move(source)),
       most_held_(std::min<size_t>(raise_descriptor_limit() / 4, 1U << 16U)) {}
 
 std::pair<Inodes::Head, std::string> Inodes::record_of(NodeId node) const {
-  const auto number = static_cast<Records::Number>(node);
-  const Records::Number place = records_.link_of(number);
-  const std::string_view record = records_.at(place != 0 ? place : number);
+  const std::string_view record = records_.at(static_cast<Records::Number>(node));
   Head head{};
   std::memcpy(&head, record.data(), sizeof head);
   return {head, std::string(record.substr(sizeof head))};
@@ -71,67 +68,17 @@ Records::Number Inodes::number_of(const Head& head, std::string_view name) {
 }
 
 NodeId Inodes::node_of(NodeId folder, std::string_view name, const Found& found, uint32_t twin) {
-  const Head head = Head::of(folder, found, twin);
-  const Records::Number place = number_of(head, name);
-  return S_ISDIR(head.type) ? node_of_folder(head, place) : place;
+  return number_of(Head::of(folder, found, twin), name);
 }
 
-// The kernel allows a folder's inode one name, and none below itself. Bind mounts in the source can
-// give a folder more, so those get twins.
-NodeId Inodes::node_of_folder(Head head, Records::Number place) {
-  const Records::Number last = records_.link_of(place);
-  if (last != 0 && records_.link_of(last) == place) return last;
-  const NodeId parent = std::exchange(head.folder, 0);
-  for (;; ++head.twin) {
-    const Records::Number node = number_of(head, "");
-    const bool has_left = has_left_its_name(node);
-    const std::scoped_lock lock(mutex_);
-    const Records::Number present = records_.link_of(node);
-    const bool may_move =
-        has_left && node != parent && std::ranges::count(folders_above(parent), node) == 0;
-    if (present != 0 && present != place) {
-      if (!may_move) continue;
-      moves_.begin(node);
-    }
-    records_.link(place, node);
-    records_.link(node, place);
-    return node;
+bool Inodes::is_in_predecessor(NodeId inside, NodeId folder, std::string_view name,
+                               NodeId node) const {
+  while (inside != FUSE_ROOT_ID && inside != node) {
+    const auto [head, own_name] = record_of(inside);
+    if (head.folder == folder && own_name == name) return true;
+    inside = head.folder;
   }
-}
-
-void Inodes::follow(NodeId folder) {
-  const std::scoped_lock lock(mutex_);
-  for (; folder != FUSE_ROOT_ID; folder = record_of(folder).first.folder)
-    known_[folder].is_followed = true;
-}
-
-// The number of one that is not held may have passed to another.
-bool Inodes::has_left_its_name(NodeId folder) try {
-  if (const std::scoped_lock lock(mutex_);
-      !known_.contains(folder) || !known_[folder].is_followed || !known_[folder].found.name) {
-    return false;
-  }
-  const auto [head, name] = record_of(folder);
-  return Head::of(head.folder, find_in(head.folder, name), 0) != head;
-} catch (const std::system_error& error) {
-  return is_lost_name(error);
-}
-
-std::vector<NodeId> Inodes::folders_above(NodeId node) const {
-  std::vector<NodeId> folders;
-  while (node != FUSE_ROOT_ID) node = folders.emplace_back(record_of(node).first.folder);
-  return folders;
-}
-
-std::optional<std::string> Inodes::present_path_of(NodeId folder) {
-  const std::scoped_lock lock(mutex_);
-  const auto known = known_.find(folder);
-  if (known == known_.end() || !known->second.found.name) return std::nullopt;
-  std::error_code too_long;
-  const std::string path =
-      std::filesystem::read_symlink(name_in_proc(known->second.found.fd()), too_long);
-  if (!path.starts_with(source_.native() + '/')) return std::nullopt;
-  return path.substr(source_.native().size());
+  return false;
 }
 
 std::string Inodes::path_of(NodeId node) const {
@@ -172,18 +119,27 @@ std::shared_ptr<const Fd> Inodes::held(NodeId node) {
 
 // NOLINTBEGIN(misc-no-recursion): a folder that is not held is found in the one above it.
 std::shared_ptr<const Fd> Inodes::folder_of(NodeId node) {
-  auto folder = held(node);
+  auto folder = node == FUSE_ROOT_ID ? nullptr : held(node);
   return folder ? folder : find(node).name;
 }
 
-// Below the top it goes by the whole path, any part of which may be stale, or have become a link.
+// It goes by the whole path, any part of which may be stale, or have become a link. The kernel asks
+// alike for a program that is in the top and for one that gives a whole path, so after a
+// replacement no folder would be right for both. Holding it keeps the numbers that it is known by.
+Found Inodes::find_top() {
+  Found top = find_at(AT_FDCWD, source_.c_str());
+  require(S_ISDIR(top.status.st_mode) &&
+              std::filesystem::read_symlink(name_in_proc(top.fd())) == source_,
+          ESTALE);
+  const Records::Number now = number_of(Head::of(0, top, 0), "");
+  Records::Number first = 0;
+  require(ledger_.top.compare_exchange_strong(first, now) || first == now, ESTALE);
+  remember(FUSE_ROOT_ID, top, 0);
+  return top;
+}
+
 Found Inodes::find_in(NodeId folder, const std::string& name) {
-  if (folder != FUSE_ROOT_ID) return find_at(folder_of(folder)->get(), name.c_str());
-  const std::filesystem::path path = name.empty() ? source_ : source_ / name;
-  Found found = find_at(AT_FDCWD, path.c_str());
-  const auto reached = std::filesystem::read_symlink(name_in_proc(found.fd()));
-  require(reached.parent_path() == path.parent_path(), ESTALE);
-  return found;
+  return find_at(folder_of(folder)->get(), name.c_str());
 }
 
 Found Inodes::find_by_name(NodeId node) {
@@ -194,11 +150,7 @@ Found Inodes::find_by_name(NodeId node) {
 }
 
 Found Inodes::find(NodeId node) {
-  if (node == FUSE_ROOT_ID) {
-    Found top = find_in(node, "");
-    require(S_ISDIR(top.status.st_mode), ESTALE);
-    return top;
-  }
+  if (node == FUSE_ROOT_ID) return find_top();
   if (Found found{held(node)}; found.name) {
     must(fstat(found.fd(), &found.status), "fstat");
     return found;

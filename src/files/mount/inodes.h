@@ -4,7 +4,7 @@
 #include <list>
 #include <memory>
 
-#include "files/mount/moves.h"
+#include "files/mount/ledger.h"
 #include "os/fd.h"
 
 namespace pagelend::mount {
@@ -21,13 +21,14 @@ struct Found {
 Fd open_for_reading(int found);
 
 /// Which of the source's files each of the kernel's inodes stands for. A folder that the kernel
-/// knows is held open, so that a program stays in it whatever becomes of its name. The mount's top
-/// stands for the source's path. Members wait for the source, with the rights that their thread
-/// has, and throw std::system_error. Any thread may use it.
+/// knows is held open, so that a program stays in it whatever becomes of its name. No inode ever
+/// gets another name, and the top fails with ESTALE once the source has been replaced. Members wait
+/// for the source, with the rights that their thread has, and throw std::system_error. Any thread
+/// may use it.
 class Inodes {
  public:
   /// `source` is absolute, and has no link in it.
-  Inodes(Ledger& ledger, Records& records, Moves& moves, std::filesystem::path source);
+  Inodes(Ledger& ledger, Records& records, std::filesystem::path source);
 
   /// What has that name now, with its status as its server has it.
   Found find_in(NodeId folder, const std::string& name);
@@ -40,14 +41,10 @@ class Inodes {
   /// A file has several inodes while programs have several of its contents open, since an inode
   /// has one cache. `twin` chooses among them.
   NodeId node_of(NodeId folder, std::string_view name, const Found& found, uint32_t twin);
-  /// Lets that folder, and those above it, keep their inodes under new names.
-  void follow(NodeId folder);
+  /// Whether `inside` is or lies in a folder that had that name, and has lost it to `node`.
+  bool is_in_predecessor(NodeId inside, NodeId folder, std::string_view name, NodeId node) const;
   /// The path from the mount's top, which begins with a slash unless it is empty.
   std::string path_of(NodeId node) const;
-  /// The same for where this machine now knows a held folder to be, if that is in the source. It
-  /// waits for nothing, and uses no descriptor of its thread's.
-  std::optional<std::string> present_path_of(NodeId folder);
-  std::vector<NodeId> folders_above(NodeId node) const;
   /// What programs get as `st_ino`. Those of the first file system are the source's own.
   uint64_t number_of(dev_t device, uint64_t inode);
 
@@ -62,8 +59,7 @@ class Inodes {
   std::optional<struct stat> last_status(NodeId node);
 
  private:
-  /// A record has this, and then the name. A folder's inode is a record with neither `folder` nor a
-  /// name. It and the record of its present name are linked to each other.
+  /// A record has this, and then the name.
   struct Head {
     NodeId folder;
     uint64_t device;
@@ -78,7 +74,6 @@ class Inodes {
   };
   struct Known {
     uint64_t lookups = 0;
-    bool is_followed = false;
     /// It has a descriptor while it is held.
     Found found;
     std::list<NodeId>::iterator held;
@@ -86,8 +81,7 @@ class Inodes {
 
   std::pair<Head, std::string> record_of(NodeId node) const;
   Records::Number number_of(const Head& head, std::string_view name);
-  NodeId node_of_folder(Head head, Records::Number place);
-  bool has_left_its_name(NodeId folder);
+  Found find_top();
   std::shared_ptr<const Fd> folder_of(NodeId node);
   std::shared_ptr<const Fd> held(NodeId node);
   /// Under the lock. It gives a descriptor to close after that, since closing may wait.
@@ -95,7 +89,6 @@ class Inodes {
 
   Ledger& ledger_;
   Records& records_;
-  Moves& moves_;
   std::filesystem::path source_;
   size_t most_held_;
   std::mutex mutex_;

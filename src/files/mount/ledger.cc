@@ -12,7 +12,6 @@ namespace {
 
 using Length = uint32_t;
 constexpr Length kLengthBytes = sizeof(Length);
-constexpr Length kHeadBytes = sizeof(Records::Number) + kLengthBytes;
 
 }  // namespace
 
@@ -26,8 +25,8 @@ Ledger& Ledger::map(int memory) {
 }
 
 Records::Records(Ledger& ledger) : ledger_(ledger) {
-  for (Number number = kHeadBytes; number <= ledger_.record_bytes;
-       number += static_cast<Length>(at(number).size()) + kHeadBytes) {
+  for (Number number = kLengthBytes; number <= ledger_.record_bytes;
+       number += static_cast<Length>(at(number).size()) + kLengthBytes) {
     numbers_.emplace(at(number), number);
   }
 }
@@ -35,10 +34,9 @@ Records::Records(Ledger& ledger) : ledger_(ledger) {
 Records::Number Records::number_of(std::string_view record) {
   const std::scoped_lock lock(mutex_);
   if (const auto found = numbers_.find(record); found != numbers_.end()) return found->second;
-  const Number number = ledger_.record_bytes + kHeadBytes;
+  const Number number = ledger_.record_bytes + kLengthBytes;
   require(number + record.size() < ledger_.records.size(), ENFILE);
   const auto length = static_cast<Length>(record.size());
-  std::memset(&ledger_.records.at(number - kHeadBytes), 0, kHeadBytes);
   std::memcpy(&ledger_.records.at(number - kLengthBytes), &length, kLengthBytes);
   record.copy(&ledger_.records.at(number), length);
   ledger_.record_bytes = number + length;
@@ -50,27 +48,6 @@ std::string_view Records::at(Number number) const {
   Length length = 0;
   std::memcpy(&length, &ledger_.records.at(number - kLengthBytes), kLengthBytes);
   return {&ledger_.records.at(number), length};
-}
-
-std::vector<Records::Number> Records::starting_with(std::string_view start) {
-  std::vector<Number> found;
-  const std::scoped_lock lock(mutex_);
-  for (const auto& [record, number] : numbers_) {
-    if (record.starts_with(start)) found.push_back(number);
-  }
-  return found;
-}
-
-Records::Number Records::link_of(Number number) {
-  Number to = 0;
-  const std::scoped_lock lock(mutex_);
-  std::memcpy(&to, &ledger_.records.at(number - kHeadBytes), sizeof to);
-  return to;
-}
-
-void Records::link(Number from, Number to) {
-  const std::scoped_lock lock(mutex_);
-  std::memcpy(&ledger_.records.at(from - kHeadBytes), &to, sizeof to);
 }
 
 Openings::Openings(Ledger& ledger) : ledger_(ledger) {

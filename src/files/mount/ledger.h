@@ -41,8 +41,8 @@ struct Ledger {
     uint64_t given;
     /// The fingerprint of its seal.
     std::optional<Sha256> seal;
-    /// It is a file that is read through the kernel's cache.
-    bool uses_cache;
+    /// It is no folder.
+    bool is_file;
     /// LOCK_SH, LOCK_EX or zero.
     std::atomic<int> lock;
   };
@@ -70,8 +70,10 @@ struct Ledger {
   /// The source's file systems, in the order in which they were met.
   std::atomic<uint32_t> used_devices;
   std::array<dev_t, size_t{1} << 15U> devices;
+  /// The record of the folder that the mount shows, once it has been used.
+  std::atomic<uint32_t> top;
   std::atomic<uint32_t> record_bytes;
-  /// Each follows its link and its length.
+  /// Each follows its length.
   std::array<char, size_t{256} << 20U> records;
   std::atomic<uint64_t> last_given;
   std::atomic<uint32_t> used_runs;
@@ -90,10 +92,6 @@ class Records {
   /// Equal records have one number, which is over 1. Throws std::system_error if there is no room.
   Number number_of(std::string_view record);
   std::string_view at(Number number) const;
-  std::vector<Number> starting_with(std::string_view start);
-  /// A record never changes, but for its link to another, which is zero at first.
-  Number link_of(Number number);
-  void link(Number from, Number to);
 
  private:
   Ledger& ledger_;

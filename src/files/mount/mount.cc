@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -46,24 +47,29 @@ void spawn_server(const Fd& connection, const Settings& settings) {
   start_detached(serve_arguments(settings), environment.data(), connection, nowhere);
 }
 
-// The kernel's 128 KiB keep only one request under way. No server can ask for more.
-void widen_read_ahead(const fs::path& mounted) {
+// It has no server yet.
+dev_t device_of(const fs::path& mounted) {
   struct statx root{};
-  if (statx(AT_FDCWD, mounted.c_str(), AT_STATX_DONT_SYNC, 0, &root) != 0) return;
-  std::ofstream(fmt::format("/sys/class/bdi/0:{}/read_ahead_kb", root.stx_dev_minor)) << 2048;
+  must(statx(AT_FDCWD, mounted.c_str(), AT_STATX_DONT_SYNC, 0, &root), "cannot examine the mount");
+  return makedev(root.stx_dev_major, root.stx_dev_minor);
+}
+
+// The kernel's 128 KiB keep only one request under way. No server can ask for more.
+void widen_read_ahead(dev_t device) {
+  std::ofstream(fmt::format("/sys/class/bdi/0:{}/read_ahead_kb", minor(device))) << 2048;
 }
 
 }  // namespace
 
 std::vector<std::string> serve_arguments(const Settings& settings) {
   return {kServeCommand, settings.source, fmt::format("--sealer={}", settings.sealer),
-          "--target=" + settings.target.native()};
+          fmt::format("--device={}", settings.device)};
 }
 
-void mount_folder(Settings settings) {
+void mount_folder(Settings settings, const fs::path& target) {
   if (geteuid() != 0) throw std::runtime_error("only root can mount");
   const fs::path& from = settings.source = real_source(settings.source);
-  const fs::path& at = settings.target = real_folder(settings.target);
+  const fs::path at = real_folder(target);
   if (const auto ends = std::ranges::mismatch(from, at);
       ends.in1 == from.end() || ends.in2 == at.end()) {
     throw std::runtime_error("neither of SOURCE and TARGET may lie within the other");
@@ -75,10 +81,11 @@ void mount_folder(Settings settings) {
                options.c_str()),
        "cannot mount on {}", at.native());
   try {
+    settings.device = device_of(at);
     spawn_server(std::exchange(connection, {}), settings);
     struct statfs answer{};
     must(statfs(at.c_str(), &answer), "the mount's server has failed");
-    widen_read_ahead(at);
+    widen_read_ahead(settings.device);
   } catch (const std::system_error&) {
     umount2(at.c_str(), MNT_DETACH);
     throw;

@@ -18,14 +18,14 @@ struct Settings {
   /// These are its node's.
   std::filesystem::path run_dir;
   uid_t sealer = 0;
-  /// Where it is mounted.
-  std::filesystem::path target;
+  /// The mount's own, once it is mounted.
+  dev_t device = 0;
 };
 
 /// Those that start a server. Its environment has `run_dir`.
 std::vector<std::string> serve_arguments(const Settings& settings);
 
 /// Shows the source at the target, and returns once a server of its own answers there. Throws.
-void mount_folder(Settings settings);
+void mount_folder(Settings settings, const std::filesystem::path& target);
 
 }  // namespace pagelend::mount

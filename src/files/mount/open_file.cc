@@ -1,5 +1,7 @@
 #include "files/mount/open_file.h"
 
+#include <algorithm>
+
 #include "files/mount/errors.h"
 
 namespace pagelend::mount {
@@ -14,10 +16,7 @@ OpenFile::OpenFile(NodeStreams& node, Fd file, Rights opener, std::shared_ptr<Co
       content_(std::move(content)),
       seal_(std::move(seal)) {}
 
-OpenFile::~OpenFile() {
-  close_at_node(present_.handle);
-  close_at_node(sealed_.handle);
-}
+OpenFile::~OpenFile() { close_at_node(present_.handle); }
 
 void OpenFile::close_at_node(reads::Handle handle) {
   if (handle == 0) return;
@@ -29,16 +28,16 @@ void OpenFile::close_at_node(reads::Handle handle) {
 
 bool OpenFile::has_version(const Version& version) {
   const Content::State now = content_->look(opener_, Content::Look::fresh);
-  return !now.is_removed && Version::of(now.status) == version;
+  return now.doubt == Content::Doubt::none && !now.is_removed && Version::of(now.status) == version;
 }
 
 OpenFile::AtNode OpenFile::handle_after(reads::Handle forgotten, const Content::State& state) {
   const std::scoped_lock lock(opening_);
-  if (present_.era < state.era) {
-    if (present_.is_sealed) std::swap(present_, sealed_);
-    close_at_node(std::exchange(present_, {state.era}).handle);
+  if (state.doubt != Content::Doubt::none || state.is_removed) {
+    if (present_.handle == forgotten) present_.handle = 0;
+    return present_;
   }
-  if (state.is_removed) return sealed_.handle != 0 && !present_.is_sealed ? sealed_ : present_;
+  if (present_.era < state.era) close_at_node(std::exchange(present_, {state.era}).handle);
   if (present_.handle != forgotten || present_.is_refused) return present_;
   present_ = {present_.era};
   AtNode opened{.era = present_.era, .version = Version::of(state.status)};
@@ -61,9 +60,9 @@ OpenFile::AtNode OpenFile::handle_after(reads::Handle forgotten, const Content::
   return present_;
 }
 
-OpenFile::Origin OpenFile::fetch(const PageRun& pages, const Content::State& state) {
-  const bool is_shared =
-      pages.count() > 0 && state.is_settled && state.status.st_size >= reads::kMinIndexBytes;
+bool OpenFile::read_from_node(const PageRun& pages, const Content::State& state) {
+  const bool is_shared = (state.is_settled || state.doubt != Content::Doubt::none) &&
+                         state.status.st_size >= reads::kMinIndexBytes;
   reads::Handle forgotten = 0;
   for (int attempt = 0; is_shared && attempt < reads::kAttempts; ++attempt) {
     const AtNode at_node = handle_after(std::exchange(forgotten, 0), state);
@@ -71,16 +70,28 @@ OpenFile::Origin OpenFile::fetch(const PageRun& pages, const Content::State& sta
     const Status status = node_.use([&](reads::Client& client) {
       return client.read(at_node.handle, pages.offset(), pages.bytes());
     });
-    if (status == Status::ok) return at_node.is_sealed ? Origin::sealed_at_node : Origin::node;
+    if (status == Status::ok) {
+      content_->admit_vouched(pages, at_node.is_sealed || (seal_ && check_seal(pages)));
+      return true;
+    }
     if (status == Status::refused) forgotten = at_node.handle;
     if (status != Status::damaged) continue;
     // The node may also doubt a file whose status has moved since it opened it.
     require(!has_version(at_node.version), EIO);
     break;
   }
-  const AsCaller as_opener(opener_);
-  require(pages.read_from(file_.get()), EIO);
-  return Origin::source;
+  return false;
+}
+
+// Only a fresh look shows which version's bytes the source has given.
+bool OpenFile::read_from_source(const PageRun& pages, const Content::State& state) {
+  require(as_caller(opener_, [&] { return pages.read_from(file_.get()); }), EIO);
+  if (seal_ && check_seal(pages)) {
+    content_->admit_vouched(pages, true);
+    return true;
+  }
+  content_->look(opener_, Content::Look::fresh);
+  return content_->admit(pages, state.era);
 }
 
 bool OpenFile::check_seal(const PageRun& pages) const {
@@ -94,17 +105,23 @@ bool OpenFile::check_seal(const PageRun& pages) const {
   return std::ranges::count(verdicts, Seal::Verdict::unknown) == 0;
 }
 
-// What the node gives is a settled version's. Only a fresh look shows that of the source's bytes.
+// No read gives bytes that the file no longer has. So after a change, the source comes first.
 void OpenFile::read(const PageRun& pages) {
   const Content::Reading reading(*content_);
-  for (bool is_admitted = false; !is_admitted;) {
+  for (;;) {
     const Content::State state = content_->look(opener_, Content::Look::cached);
     require(state.doubt != Content::Doubt::resized, EIO);
-    const Origin origin = fetch(pages, state);
-    const bool are_sealed = origin == Origin::sealed_at_node || (seal_ && check_seal(pages));
-    content_->look(opener_,
-                   origin == Origin::source ? Content::Look::fresh : Content::Look::cached);
-    is_admitted = content_->admit(opener_, file_.get(), pages, are_sealed, state.era);
+    const bool is_doubted = state.doubt != Content::Doubt::none;
+    if (pages.count() == 0) return;
+    if ((!is_doubted || state.is_removed) && read_from_node(pages, state)) return;
+    if (read_from_source(pages, state)) return;
+    require(!state.is_removed, EIO);
+    // Otherwise the era has ended during this read.
+    if (!is_doubted) continue;
+    const PageRun opened(pages.first(), pages.count(), content_->version().file.size);
+    require(read_from_node(opened, state) && std::ranges::equal(opened.bytes(), pages.bytes()),
+            EIO);
+    return;
   }
 }
 

@@ -22,7 +22,7 @@ class OpenFile {
   void read(const PageRun& pages);
 
  private:
-  /// The file as the node has opened it in one era of its content.
+  /// The file as the node has opened it in one era of its content, before any doubt.
   struct AtNode {
     uint64_t era = 0;
     reads::Handle handle = 0;
@@ -31,12 +31,15 @@ class OpenFile {
     bool is_sealed = false;
     Version version;
   };
-  enum class Origin : uint8_t { source, node, sealed_at_node };
 
   /// Opens the file at the node, unless it has another handle than `forgotten`.
   AtNode handle_after(reads::Handle forgotten, const Content::State& state);
   void close_at_node(reads::Handle handle);
-  Origin fetch(const PageRun& pages, const Content::State& state);
+  /// False if the node does not give them. They are admitted otherwise.
+  bool read_from_node(const PageRun& pages, const Content::State& state);
+  /// The same for the source, and false if nothing vouches for what it has given.
+  bool read_from_source(const PageRun& pages, const Content::State& state);
+  /// Whether the file still has that version, and there is no doubt of its content.
   bool has_version(const Version& version);
   /// False if the seal cannot tell. Throws EIO if they differ.
   bool check_seal(const PageRun& pages) const;
@@ -48,8 +51,6 @@ class OpenFile {
   std::shared_ptr<const Seal> seal_;
   std::mutex opening_;
   AtNode present_;
-  /// An earlier era's. The cluster may have its pages when the server has removed the file.
-  AtNode sealed_;
 };
 
 }  // namespace pagelend::mount

@@ -11,6 +11,8 @@ using Doubt = Content::Doubt;
 using Look = Content::Look;
 
 constexpr Duration kWatchInterval = 100ms;
+/// `close` does not wait until the mount has heard of it.
+constexpr Duration kLongestRelease = 1s;
 
 // A file server's client may keep old pages under a new status.
 Fd open_past_cache(int found) {
@@ -40,7 +42,7 @@ OpenFiles::OpenFiles(const FuseConnection& kernel, Ledger& ledger, Openings& ope
       checksums_(ledger),
       inherited_(checksums_.take_over(openings)) {
   for (const Ledger::Opening* opening : openings_.all()) {
-    if (opening->uses_cache) inode_of(opening->node)->handles.insert(opening->handle);
+    if (opening->is_file) inode_of(opening->node)->handles.insert(opening->handle);
   }
   std::thread(&OpenFiles::watch, this).detach();
 }
@@ -150,7 +152,7 @@ std::pair<std::shared_ptr<const Seal>, bool> OpenFiles::find_seal(NodeId node,
 }
 
 // While programs have an earlier content open, the cache is theirs. An opener who can get no other
-// inode shares it if the file still has all that they were given, and otherwise goes past it.
+// inode is refused. Even with direct I/O, `sendfile` and mappings would give it their pages.
 void OpenFiles::open(Ledger::Opening& opening, uint32_t thread) {
   const NodeId node = opening.node;
   std::optional<NodeId> last_try;
@@ -166,35 +168,31 @@ void OpenFiles::open(Ledger::Opening& opening, uint32_t thread) {
   const auto inode = inode_of(node);
   const std::scoped_lock choosing(inode->choosing);
   auto content = content_of(node);
-  opening.uses_cache = content ? mount::is_up_to_date(*content, found, caller) : !is_open(node);
-  if (!opening.uses_cache) {
+  const auto is_free = [&] { return !is_open(node); };
+  if (!(content ? mount::is_up_to_date(*content, found, caller) : is_free())) {
     ask_for_new_look_up(node, thread, last_try);
-    // A proof during which the file settles ends no doubt, but the next one does.
-    for (int proofs = 0; proofs < 2 && !opening.uses_cache && last_try == node && content &&
-                         content->prove(caller, source.get());
-         ++proofs) {
-      opening.uses_cache = mount::is_up_to_date(*content, found, caller);
+    for (const Time end = Time::clock::now() + kLongestRelease; !is_free();) {
+      require(Time::clock::now() < end, ESTALE);
+      std::this_thread::sleep_for(1ms);
     }
+    content = nullptr;
   }
-  if (!opening.uses_cache) {
-    content =
-        std::make_shared<Content>(kernel_, checksums_, 0, source.get(), caller, Content::Legacy{});
-  } else if (!content) {
+  if (!content) {
     content = std::make_shared<Content>(kernel_, checksums_, node, source.get(), caller,
                                         take_legacy(*inode));
     content->tell_size();
   }
+  opening.is_file = true;
   auto [seal, is_for_all] = find_seal(node, *content, caller);
   seal = content->join(caller, std::move(seal), is_for_all);
   opening.version = content->latest_version();
   opening.given = content->given().id();
-  if (seal) opening.seal = seal->fingerprint();
+  if (seal) opening.seal = seal->sealed_fingerprint();
   auto file =
       std::make_shared<OpenFile>(node_, std::move(source), caller, content, std::move(seal));
   const std::scoped_lock lock(mutex_);
   openings_.publish(opening);
   files_.emplace(opening.handle, std::move(file));
-  if (!opening.uses_cache) return;
   inode->handles.insert(opening.handle);
   inode->content = content;
 }
@@ -228,27 +226,29 @@ std::shared_ptr<OpenFile> OpenFiles::open_anew(uint64_t handle) try {
   Fd source = as_caller(opener, [&] { return open_past_cache(inodes_.find(node).fd()); });
   const auto inode = inode_of(node);
   std::shared_ptr<Content> content;
-  if (const std::scoped_lock lock(mutex_); opening.uses_cache) content = inode->content;
+  if (const std::scoped_lock lock(mutex_); opening.handle == handle) content = inode->content;
   if (!content) {
-    const auto own = std::make_shared<Content>(kernel_, checksums_, opening.uses_cache ? node : 0,
-                                               source.get(), opener, Content::Legacy{});
+    const auto own = std::make_shared<Content>(kernel_, checksums_, node, source.get(), opener,
+                                               Content::Legacy{});
     const std::scoped_lock lock(mutex_);
-    const bool is_shared = openings_.at(handle).uses_cache;
+    require(opening.handle == handle, EBADF);
     own->inherit(opening.version, inherited_.at(handle));
-    if (is_shared && !inode->content) inode->content = own;
-    content = is_shared ? inode->content : own;
+    if (!inode->content) inode->content = own;
+    content = inode->content;
   }
   std::shared_ptr<Seal> seal;
-  if (Fd shown = opening.seal ? open_seal(node, opener) : Fd()) {
-    seal = std::make_shared<Seal>(std::move(shown), inodes_.path_of(node), opening.version, false,
-                                  0, *opening.seal);
+  if (opening.seal) {
+    Fd shown = open_seal(node, opener);
+    const AsCaller acting(opener);
+    seal = std::make_shared<Seal>(content->file(), Seal::Trust{.fingerprint = opening.seal},
+                                  std::move(shown));
     seal->fall_back_on(content->file());
   }
   const auto file = std::make_shared<OpenFile>(node_, std::move(source), opener, content, seal);
   const std::scoped_lock lock(mutex_);
   require(opening.handle == handle, EBADF);
   return files_.emplace(handle, file).first->second;
-} catch (const std::system_error&) {
+} catch (const std::runtime_error&) {
   throw std::system_error(EIO, std::generic_category());
 }
 
@@ -257,7 +257,7 @@ std::shared_ptr<OpenFile> OpenFiles::release(Ledger::Opening& opening) {
   const std::scoped_lock lock(mutex_);
   const auto file = files_.extract(opening.handle);
   inherited_.erase(opening.handle);
-  if (opening.uses_cache) {
+  if (opening.is_file) {
     const std::shared_ptr<Inode>& inode = cached_.at(opening.node);
     inode->handles.erase(opening.handle);
     if (inode->handles.empty()) {
@@ -295,7 +295,7 @@ void OpenFiles::watch() {
     });
     std::map<dev_t, std::vector<uint64_t>> due;
     for (const std::scoped_lock lock(mutex_); const Ledger::Opening* opening : openings_.all()) {
-      if (opening->uses_cache) due[opening->version.device].push_back(opening->handle);
+      if (opening->is_file) due[opening->version.device].push_back(opening->handle);
     }
     for (const auto& [device, handles] : due) {
       if (!looks.contains(device)) looks.emplace(device, std::async(look_at, handles));

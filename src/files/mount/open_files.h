@@ -39,7 +39,6 @@ class OpenFiles {
     /// One opening at a time chooses its content. It waits for reads meanwhile, so none may need
     /// this. It makes no new content while an earlier server's handles are left.
     std::mutex choosing;
-    /// Those that use its cache.
     std::set<uint64_t> handles;
     /// It is null without them, and until an earlier server's have been opened anew.
     std::shared_ptr<Content> content;

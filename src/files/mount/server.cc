@@ -9,6 +9,7 @@
 #include <csignal>
 #include <thread>
 
+#include "files/mount/failed_jobs.h"
 #include "files/mount/folder_view.h"
 #include "os/descriptor_limit.h"
 #include "os/processes.h"
@@ -64,12 +65,6 @@ class Threads {
   std::atomic<int> idle_ = 0;
 };
 
-// Any fatal signal shows as this one in each of the process's threads.
-bool is_killed(uint32_t thread) {
-  const std::string pending = "0" + status_line(static_cast<pid_t>(thread), "SigPnd:\t");
-  return (std::stoull(pending, nullptr, 16) & 1U << (SIGKILL - 1U)) != 0;
-}
-
 // The signal comes when the server's first thread ends. The source may keep its others.
 void stand_by(const FuseConnection& kernel, const Ledger& ledger) {
   const pid_t server = ledger.server;
@@ -82,8 +77,8 @@ void stand_by(const FuseConnection& kernel, const Ledger& ledger) {
   while (getppid() == server && !stat_of_thread(server).is_exiting()) {
     for (const Ledger::Desk& desk : std::span(ledger.desks).first(ledger.used_desks)) {
       const fuse_in_header request = desk.header;
-      if (request.len != 0 && is_killed(request.pid) && desk.header.unique == request.unique &&
-          desk.header.pid == request.pid) {
+      if (request.len != 0 && is_killed(static_cast<pid_t>(request.pid)) &&
+          desk.header.unique == request.unique && desk.header.pid == request.pid) {
         kernel.reply(request.unique, EINTR);
       }
     }

@@ -15,7 +15,7 @@ namespace {
 /// A mount's parts, without a kernel or a node.
 struct Server {
   explicit Server(const std::filesystem::path& source)
-      : inodes(ledger, records, moves, source),
+      : inodes(ledger, records, source),
         files(kernel, ledger, openings, records, inodes, {.source = source, .run_dir = source}) {}
 
   Ledger::Opening& open(const std::string& name) {
@@ -42,7 +42,6 @@ struct Server {
   Ledger& ledger = Ledger::map(memory.get());
   Records records{ledger};
   Openings openings{ledger};
-  Moves moves;
   Inodes inodes;
   OpenFiles files;
 };
