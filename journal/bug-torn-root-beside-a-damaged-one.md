@@ -1,6 +1,6 @@
 # A torn root beside a damaged one lost the volume
 
-**Closed in 0.6.0.** A volume gets format version 3 with its first commit, and 0.4.0 cannot have written such a file, so its draft stands in alone. `test_a_volume_opens_though_nothing_is_left_of_a_torn_and_a_damaged_root` passes. See [volume-format-3](volume-format-3.md). What follows is the state of 0.5.0.
+**Closed in 0.6.0.** A volume gets format version 3 with its first commit, and 0.4.0 cannot have written such a file, so its draft is never old, and the volume opens read-only from it. `test_a_volume_opens_though_nothing_is_left_of_a_torn_and_a_damaged_root` passes. See [volume-format-3](volume-format-3.md). What follows is the state of 0.5.0.
 
 **How it showed.** The manual admitted it, as KW28. `AnUnreadableMainRootLosesNothingAfterACrashInACommit` met it once the reserve had changed the order of its random delays. It had passed by luck.
 

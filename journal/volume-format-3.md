@@ -7,7 +7,7 @@ A lone read of a strict volume takes about 370 µs in place of 14, and no volume
 |---|---|---|
 | [A snapshot revives a namesake](bug-snapshot-revives-a-namesake.md) | The client knows which volume it means. | The URI has the volume's id. |
 | [A clone whose clock stood still](bug-clone-of-a-strict-volume.md) | The lease was there only for speed. | A read waits for a round that began after it came. |
-| [Both roots are gone](bug-torn-root-beside-a-damaged-one.md) | 0.4.0 refuses a version that it does not know. | Version 3, whose draft stands in alone. |
+| [Both roots are gone](bug-torn-root-beside-a-damaged-one.md) | 0.4.0 refuses a version that it does not know. | Version 3, whose draft can be read alone. |
 | [The last file of changes is cut short](bug-emptied-run-dir-hides-lost-writes.md) | The length can lie in that file, and need not go to the store. | It does. |
 | [0.4.0 crashed, and the file was moved](bug-incomplete-is-forgotten.md) | Where nothing can tell, the volume can say so. | It is `incomplete`. |
 
@@ -19,7 +19,8 @@ A generation is a time in microseconds, so it serves. Volumes of 0.1.0 have none
 **The version rises with the first commit, and not at the opening.** So a volume that is only read stays as it was, bit for bit. A crash inside that very commit leaves a draft of version 3 beside roots of version 1.
 If 0.4.0 then wrote on, and both roots were destroyed, the draft would be old. That takes going back two releases, which the manual rules out.
 
-**A draft's data may never have been synced.** Such pages fail their checksums, and give EIO. The choice is between that and a volume that does not open at all.
+**A draft that no root vouches for is only read.** Its data may never have been synced, and such pages give EIO. The first version, 0686940c, copied it over both roots, as it does a vouched one.
+That was wrong, as reading it again showed: after a crash before a commit's first sync, a passing failure to read the two sound roots would have replaced them with an unfinished commit.
 
 **How a moved file is known.** The first try compared the root's origin with the node, and failed on the real fixture: 0.4.0 wrote no origin. The test that it replaced had imitated 0.4.0 by erasing a slot of a newer file, and would have passed.
 The node's own note of the generation now decides. A node without `--state` loses its notes in a reboot, so there such a file is `incomplete` without a move. One `accept-loss` ends that.

@@ -66,11 +66,11 @@ void replace_witnesses(const VolumeOptions& options) {
 
 void accept_loss(const VolumeOptions& options) {
   if (change(options, "volume_accept_loss").value("recorded", true)) return;
-  fmt::print(
-      stderr,
-      "pagelend: volume {} has a damaged map and root, so this holds only until the node restarts. "
-      "Copy what can be read to a new volume\n",
-      options.name);
+  fmt::print(stderr,
+             "pagelend: volume {} is too damaged to be written, so this holds only until the node "
+             "restarts. "
+             "Copy what can be read to a new volume\n",
+             options.name);
 }
 
 }  // namespace

@@ -34,8 +34,7 @@ std::optional<Root> decode_root(Bytes page) {
   return root;
 }
 
-// Releases up to 0.4.0 leave an old draft in a file of their version. So there it counts only if
-// what is left of a root has the same checksum, or the same pointers.
+// Whether what is left of a root has the draft's checksum, or its pointers.
 bool vouches_for(Bytes remnant, Bytes draft, const Root& root) {
   const size_t head = sizeof kMagic + sizeof kFormatVersion + sizeof root.owner_uid +
                       sizeof root.size_bytes + root.top_nodes() * sizeof(Pointer);
@@ -60,13 +59,13 @@ void encode_root(const Root& root, MutableBytes page) {
   std::ranges::copy(bytes, page.begin());
 }
 
-Root choose_root(Bytes main, Bytes spare, Bytes draft) {
-  if (const std::optional<Root> root = decode_root(main)) return *root;
-  if (const std::optional<Root> root = decode_root(spare)) return *root;
-  const std::optional<Root> root = decode_root(draft);
-  if (root && (root->version == kFormatVersion || vouches_for(main, draft, *root) ||
-               vouches_for(spare, draft, *root))) {
-    return *root;
+// Releases up to 0.4.0 leave an old draft, but cannot have written a file of the present version.
+ChosenRoot choose_root(Bytes main, Bytes spare, Bytes draft) {
+  if (const std::optional<Root> root = decode_root(main)) return {*root};
+  if (const std::optional<Root> root = decode_root(spare)) return {*root};
+  if (const std::optional<Root> root = decode_root(draft)) {
+    if (vouches_for(main, draft, *root) || vouches_for(spare, draft, *root)) return {*root};
+    if (root->version == kFormatVersion) return {.root = *root, .is_doubted = true};
   }
   throw std::runtime_error("all copies of its root are damaged");
 }

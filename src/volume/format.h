@@ -100,9 +100,16 @@ struct Root {
 
 void encode_root(const Root& root, MutableBytes page);
 
+struct ChosenRoot {
+  Root root;
+  /// It is a draft of which nothing shows that its commit was finished. The other two may be sound,
+  /// and have been misread.
+  bool is_doubted = false;
+};
+
 /// The root that counts, given the three slots' contents. Throws std::runtime_error, with a message
 /// for the user, if none can be used or the format is a later one.
-Root choose_root(Bytes main, Bytes spare, Bytes draft);
+ChosenRoot choose_root(Bytes main, Bytes spare, Bytes draft);
 
 /// Whether a release before 0.5.0 may have made this root's commit. Those wrote no drafts, and left
 /// no word of unsaved writes in the file.

@@ -45,8 +45,10 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
       for (const PageRead& root : roots_) {
         if (!root.intact) std::ranges::fill(root.frame.bytes(), std::byte{});
       }
-      image_->root = choose_root(roots_.back().frame.bytes(), roots_.front().frame.bytes(),
-                                 roots_[1].frame.bytes());
+      const auto [root, is_doubted] = choose_root(
+          roots_.back().frame.bytes(), roots_.front().frame.bytes(), roots_[1].frame.bytes());
+      image_->root = root;
+      if (is_doubted) image_->read_only = "both copies of its root are damaged or cannot be read";
       roots_.erase(roots_.begin() + 1);
     } catch (const std::runtime_error& error) {
       done_(nullptr, error.what());
@@ -82,8 +84,8 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
     if (reading_ > 0) return;
     if (!unreadable_.empty()) return read_again();
     image_->segments.finish_loading();
-    if (image_->map.complete()) return settle_roots();
-    image_->read_only = "part of its map is damaged or cannot be read";
+    if (!image_->map.complete()) image_->read_only = "part of its map is damaged or cannot be read";
+    if (image_->read_only.empty()) return settle_roots();
     if (differs(roots_.back())) image_->stale_roots = {kMainRootSlot};
     finish();
   }

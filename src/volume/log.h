@@ -91,10 +91,10 @@ class Log : Backing {
   /// Why it cannot be written, or empty.
   const std::string& read_only() const { return image_->read_only; }
   bool sync_failed() const { return image_->sync_failed; }
-  /// It is read-only for a damaged map, so the file has all that it knows.
+  /// It is read-only for a damaged map or damaged roots, so the file has all that it knows.
   bool loaded_read_only() const { return !read_only().empty() && !sync_failed(); }
-  /// Its root is the spare, and has a damaged map. That may be a commit that was never finished,
-  /// beside a sound main root that was misread, so nothing at all may be written.
+  /// Its root is a doubted draft, or the spare with a damaged map. That may be a commit that was
+  /// never finished, beside a sound main root that was misread, so nothing at all may be written.
   bool doubts_its_root() const { return loaded_read_only() && has_stale_root(); }
   /// The file has all that it knows and nothing is under way, so it may be closed and opened again.
   bool is_at_rest() const;

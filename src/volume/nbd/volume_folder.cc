@@ -54,10 +54,10 @@ VolumeFolder::Found inspect_file(const fs::path& path) {
     const std::vector<std::byte> main = read(volume::kMainRootSlot);
     const std::vector<std::byte> spare = read(volume::kSpareRootSlot);
     const std::vector<std::byte> draft = read(volume::kDraftRootSlot);
-    const volume::Root root = volume::choose_root(main, spare, draft);
+    const auto [root, is_doubted] = volume::choose_root(main, spare, draft);
     found.predates_drafts = volume::predates_drafts(root, draft);
     found.root = root;
-    found.roots_differ = main != spare;
+    found.roots_differ = main != spare || is_doubted;
     found.promise_slot = read(volume::kPromiseSlot);
     if (fdatasync(file.get()) != 0) found.sync_error = {errno, std::generic_category()};
   } catch (const std::runtime_error& error) {

@@ -151,16 +151,29 @@ TEST_F(VolumeTest, ADamagedMainRootLosesNothingBesideASpareThatACrashHasTorn) {
   }
 }
 
+TEST_F(VolumeTest, ADraftThatNothingVouchesForIsReadAndNeverWrittenOverTheRoots) {
+  save(0, 1);
+  const auto file = std::make_shared<MemoryFile>(*rig->file);
+  for (const Slot slot : {kMainRootSlot, kSpareRootSlot}) {
+    for (size_t at = 0; at < kPageBytes; ++at) file->byte_at(slot * kPageBytes + at) = {};
+  }
+  ASSERT_NO_FATAL_FAILURE(restart_on(file));
+  EXPECT_EQ(rig->read(0), 1);
+  EXPECT_TRUE(rig->write(0, 2));
+  EXPECT_TRUE(rig->volume->log().doubts_its_root());
+  EXPECT_EQ(rig->disk.counters().writes, 0);
+}
+
 TEST(VolumeFormat, ADraftStandsInAloneOnlyIfNoReleaseWithoutDraftsCanHaveWrittenTheFile) {
   const std::vector<std::byte> garbage(kPageBytes, std::byte{7});
   std::vector<std::byte> draft(kPageBytes);
   encode_root({.size_bytes = 5, .volume_id = 9}, draft);
-  EXPECT_EQ(choose_root(garbage, garbage, draft).volume_id, 9);
+  EXPECT_EQ(choose_root(garbage, garbage, draft).root.volume_id, 9);
   encode_root({.size_bytes = 5, .version = 1}, draft);
   EXPECT_THROW(choose_root(garbage, garbage, draft), std::runtime_error);
   std::vector<std::byte> damaged = draft;
   damaged[1000] ^= std::byte{1};
-  EXPECT_EQ(choose_root(garbage, damaged, draft).size_bytes, 5);
+  EXPECT_EQ(choose_root(garbage, damaged, draft).root.size_bytes, 5);
 }
 
 TEST_F(VolumeTest, ErasuresOnAFullNodeStayWithinItsMemory) {
