@@ -38,7 +38,7 @@ for _ in range(5_000):
     digest.update(data[at : at + 512])
 print(digest.hexdigest())
 """
-# Each file goes back to the kernel when it is written, and is paged again before its next turn.
+# Its files are no indexes, so each mapping must show what is written.
 WRITER = """
 import ctypes, hashlib, mmap, random, sys, time
 draw, digest, size, files = random.Random(1), hashlib.md5(), 2 << 20, []
@@ -95,7 +95,7 @@ def lanes(work: Path) -> dict[str, list[list[Word]]]:
         "mapped": [reader("map", "sealed", 1), reader("map", "unsealed", 2)],
         "read": [reader("read", "sealed", 3), reader("map", "sealed", 4)],
         "rewritten": [["/usr/bin/python3", "-c", WRITER]],
-        # It loads a library with raw memory calls once its files are paged.
+        # It loads a library with raw memory calls once its files are mapped.
         "rewritten, raw": [["/usr/bin/python3", "-c", WRITER, BUILD / "job_raw_library"]],
         "shared heap": [table("look-up-forked", 24, 3, 60_000, 4)],
         "short processes": [
@@ -146,6 +146,7 @@ def kills(options: argparse.Namespace, work: Path) -> None:
     settings = {"disk": options.disk, "restart-wait": "1m"}
     with local_cluster(options.pagelend, 10, **settings) as cluster, ThreadPoolExecutor(9) as pool:
         cluster.call("seal", work / "sealed")
+        cluster.indexes = [work / "unsealed"]
         running = [pool.submit(run_lane, cluster, *lane) for lane in lanes(work).items()]
         try:
             wait_for(lambda: cluster.nodes()[0]["jobs"] >= len(running), "the load", 600)

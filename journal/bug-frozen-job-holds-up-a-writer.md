@@ -1,5 +1,7 @@
 # Frozen job holds up a writer
 
+**Fixed.** [Only an index is paged](only-indexes-are-paged.md), so the node takes no lease, and any other file shows its changes at once. The rest of this entry is of 0.5.0.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KS10, open.** A reader of a file delays its writers by 20 s, by mapping it and freezing the job. The lease waits for the agent. Expected to fail: `test_a_debugged_job_holds_up_no_writer_of_its_file`.

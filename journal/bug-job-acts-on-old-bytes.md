@@ -1,5 +1,7 @@
 # Job acts on old bytes
 
+**Fixed.** [Only an index is paged](only-indexes-are-paged.md), so the node takes no lease, and any other file shows its changes at once. The rest of this entry is of 0.5.0.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KW1, open.** A job acts on a changed file's old bytes, and may print them, before status 125. A lease lapses after 45 s, or misses a cut. Prevention was judged impossible. Expected to fail: `test_a_job_prints_nothing_of_a_file_that_has_changed_unseen`. See [unseen-changes](unseen-changes.md).

@@ -1,5 +1,7 @@
 # A child without an agent cannot give a file back to its writer (open)
 
+**Fixed.** [Only an index is paged](only-indexes-are-paged.md), so the node takes no lease, and any other file shows its changes at once. The rest of this entry is of 0.5.0.
+
 **How it shows.** A tester of the core forked a child in a root without `/proc`, which inherited a paged file. A writer of that file then waited for 20 s, and the job was ended. No byte was wrong.
 The message blamed a stopped process, and now names this case too.
 

@@ -26,4 +26,4 @@ less than 8 KiB, since the kernel then makes no mapping, not even in the place o
 | Keep spare addresses for all that is shared | The process would count twice against any such limit, and its `malloc` would fail instead. |
 | Have the node raise the limit for a moment | It takes `CAP_SYS_RESOURCE`, and a job could keep the higher limit by forking then. |
 
-**KE49, open.** A tight limit of descriptors from outside, or one of addresses, ends a job whose file must go back. The agent needs room to map it. Expected to fail: `test_a_file_goes_back_under_an_outsiders_limit_of_descriptors`. See [bug-lone-child-holds-up-writer](bug-lone-child-holds-up-writer.md).
+**KE49, fixed.** A tight limit of descriptors from outside ended a job whose file had to go back for a writer. [No file does that any more](only-indexes-are-paged.md).

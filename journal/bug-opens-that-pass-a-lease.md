@@ -1,5 +1,7 @@
 # Two kinds of open did not wait for a mapping to go back
 
+**Fixed.** [Only an index is paged](only-indexes-are-paged.md), so the node takes no lease, and any other file shows its changes at once. The rest of this entry is of 0.5.0.
+
 Found by the review of 0.2.0.
 
 **How it showed.** After `O_RDONLY | O_TRUNC`, a paged mapping gave the old bytes for a moment, where a plain run dies of SIGBUS.
@@ -63,7 +65,7 @@ that took 3.7 ms, against 5 µs.
 
 **Rejected.** Taking every open by a worker of io_uring for one that truncates: a plain reader could then break the lease. [changing-files.md](changing-files.md) has the other options.
 
-**Open in 0.3.0,** wherever [there is no gate, or it misses the open](../docs/sharing.md#the-gate). An open that has passed the kernel's hook when the mark is made cannot be seen, since it
+**Open in 0.3.0,** wherever there is no gate, or it misses the open. An open that has passed the kernel's hook when the mark is made cannot be seen, since it
 has no write access yet. It must then be kept from running until the job has a page of the file. Such a job [is now ended](unseen-changes.md).
 
 **Why nothing else closes that.** The job must stop reading before the open returns, so either the open waits, or the kernel itself stops the job.

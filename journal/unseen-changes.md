@@ -1,5 +1,7 @@
 # A change that passes the lease ends the job
 
+**Replaced.** [Only an index is paged](only-indexes-are-paged.md) now. This is how it was up to 0.5.0.
+
 ## The problem
 
 Release 0.3.0 tried to stop a job before its file could change. That took a gate, and a timer each in the daemon, the keeper and the holder. Each

@@ -53,6 +53,10 @@ class Job(ABC):
     def index(self) -> Path | None:
         return None
 
+    def naming(self, index: Path | None) -> list[str]:
+        """What `pagelend run` needs so that it pages this index of the job's, or this copy."""
+        return []
+
     def records(self, text: str) -> list[str]:
         """The answer, without what may differ between two plain runs."""
         return text.splitlines()
@@ -121,6 +125,10 @@ class Kraken2Mapped(Kraken2):
 
     def command(self, index: Path | None) -> list[Word]:
         return [*super().command(index), "--memory-mapping"]
+
+    def naming(self, index: Path | None) -> list[str]:
+        """Copies are sealed, and the original is not."""
+        return [f"--index={index}"] if index == self.index() else []
 
 
 class Bwa(Job):

@@ -57,6 +57,8 @@ class RunningJob:
         self.folder = Path(self._work.name)
         command = job.command(index or job.index())
         paged = cluster.job(node, command, report=self.folder / "report.json")
+        at = paged.index("run") + 1
+        paged[at:at] = job.naming(index or job.index())
         timeout = ["timeout", "--foreground", "--kill-after=5", str(timeout_s)]
         cap = ["prlimit", f"--rss={cap_bytes}"] if cap_bytes else []
         self._program = Program([*timeout, *cap, *paged], self.folder)

@@ -30,7 +30,7 @@ The speed of that time, alternated with 0.2.0:
 | Check | Commit | Faults | Result |
 |---|---|---|---|
 | `tests/promises/run faults`, seed 202099, 84 of its 89 rounds at half length | ce14874 | | No wrong byte. **Failed** `no-excess` in 31 rounds, `memory` in 11, and `clear-end` in one, where `strace` hung. Five of those 11 are unexplained: `/proc` showed 0.6% to 11% too much. |
-| The second check, seed 3594022761 | ce14874 | 875 | **Failed** on old bytes after another program's `O_TRUNC`, which the [gate](../../docs/sharing.md#the-gate) has mended since. |
+| The second check, seed 3594022761 | ce14874 | 875 | **Failed** on old bytes after another program's `O_TRUNC`, which the gate has mended since. |
 | Seed 2578279044 | 43a6292 | | No wrong byte. |
 | Seed 2030921940 | 3e5afe2 | 886 | No wrong byte, and 69 promises held. **Failed** twice on [one page over a cap](../bug-one-page-over-the-cap.md). |
 | `tests/promises/run loss`, likewise | d268ee4 | | **Failed.** kraken2 lost nothing, but random reads took 17.2, 24.4 and 20.2 s with a lender lost, against 14.7, 15.7 and 21.3. One of their waits went to the disk. The cause is not known. |

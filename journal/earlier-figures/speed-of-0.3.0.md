@@ -38,7 +38,7 @@ The VM's cores waited for their host's for 1, 55 and 3 s in all during the old b
 | One remote fault, median, µs | 186, 190, 186 | 185, 178, 190 |
 | p99.9 | 733, 809, 833 | 641, 688, 779 |
 
-The fixes of [failed unmaps](../bug-failed-unmap-zeroes-pages.md) and the [gate](../../docs/sharing.md#the-gate) make some calls slower. A small loop that is not in the repository made 20,000 of each, beside a job of 96 MiB on a node of 64.
+The fixes of [failed unmaps](../bug-failed-unmap-zeroes-pages.md) and the gate make some calls slower. A small loop that is not in the repository made 20,000 of each, beside a job of 96 MiB on a node of 64.
 
 | µs a call | Plain | ce14874, before them | afbfc3f |
 |---|---|---|---|

@@ -62,6 +62,9 @@ class Cluster:
     The keywords are the options of `pagelend cluster up`. A command that fails raises RuntimeError.
     """
 
+    # Each job names those of these files and folders as indexes that exist when it starts.
+    indexes: Sequence[Path] = ()
+
     def __init__(self, program: Path, folder: Path, nodes: int, **options: Word) -> None:
         self.program = Path(program)
         self.dir = Path(folder)
@@ -151,6 +154,7 @@ class Cluster:
     def job(self, node: int, command: Sequence[Word], report: Path | None = None) -> list[str]:
         """The command line that runs `command` on the node, for subprocess."""
         options = ["--report", str(report)] if report else []
+        options += [f"--index={path}" for path in self.indexes if path.exists()]
         return [str(self.program), "run", *self.target(node), *options, "--", *map(str, command)]
 
     def create_volume(self, node: int, name: str, size: Word) -> str:

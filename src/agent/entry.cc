@@ -254,7 +254,6 @@ void enter_job(int count, char** arguments, char** environment) {
       redirect<on_getrlimit>("getrlimit"),
       redirect<on_setrlimit>("setrlimit"),
       redirect<on_prlimit>("prlimit"),
-      redirect<on_truncate>("truncate"),
       sigaction_redirect(),
       streams_redirect(),
       Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)},

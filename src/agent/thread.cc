@@ -22,7 +22,6 @@
 #include "agent/base/userfaultfd.h"
 #include "agent/evicting/crew.h"
 #include "agent/evicting/eviction.h"
-#include "agent/files/files.h"
 #include "agent/files/give_back.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/core_limit.h"
@@ -263,7 +262,6 @@ bool serve(const Link& link, const Userfaultfds& fds) {
   bool is_recorded = false;
   link.limit_waits(kIdleSeconds);
   for (;;) {
-    if (lifeline) lifeline->keep_armed(is_recorded && has_paged_a_file);
     const Link::Received request = link.receive();
     const Kind kind = request.message.kind;
     if (request.is_lost && !is_recorded) return false;

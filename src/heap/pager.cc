@@ -94,7 +94,7 @@ class Pager::Lobby {
   }
 
   const PagerCounters& counters() const { return node_.counters; }
-  pager::OpenGate& open_gate() { return node_.leases.gate(); }
+  pager::OpenGate& open_gate() { return node_.gate; }
   pager::Rivals& rivals() { return node_.rivals; }
   pager::Allocations& allocations() { return allocations_; }
   const auto& jobs() const { return jobs_; }
@@ -326,9 +326,6 @@ bool Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job:
   std::optional<pager::KeptJob> left;
   try {
     left.emplace(earlier, std::bind_front(&kept::Estate::descriptor, &earlier.estate()));
-    // This covers the files that no process has any more, which are not taken over.
-    if (const std::string change = left->unseen_change(); !change.empty())
-      throw std::runtime_error(change);
     if (earlier->protocol != job::kProtocolVersion)
       throw std::runtime_error("its agent is of a release that this one cannot serve");
     kept::Job start = *earlier;

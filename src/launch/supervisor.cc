@@ -11,7 +11,6 @@
 #include "admin/protocol.h"
 #include "admin/unix_socket.h"
 #include "heap/linux/keeper_mark.h"
-#include "heap/linux/lease_mark.h"
 #include "launch/advice.h"
 #include "launch/descendants.h"
 #include "launch/inheritance.h"
@@ -118,8 +117,6 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   follow_keeper(signals.get(), census);
   // The keeper goes on, and must not lose what we close.
   if (is_wait_cut_short()) close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE);
-  if (is_in_doubt())
-    ending_.failure = "a signal came before its node had confirmed that its files were unchanged";
   ending_.notes = census.notes();
   keep_status_through_signals(ending_.final_status());
   return ending_;
@@ -158,21 +155,14 @@ void Supervisor::on_keeper(const pager::Parcel& parcel) {
     ending_.wait_status = static_cast<int>(parcel.message.number);
     shutdown(to_keeper_.get(), SHUT_WR);
     // A paused node may never send the report.
-    keep_status_through_signals(is_in_doubt() ? W_EXITCODE(ended_status(), 0)
-                                              : ending_.final_status());
+    keep_status_through_signals(ending_.final_status());
   }
   if (kind == Kind::refused && ending_.failure.empty()) ending_.failure = parcel.text;
   if (kind == Kind::warning) tell_user(printable(parcel.text));
   if (kind == Kind::report) ending_.report = parcel.text;
-  has_report_ |= kind == Kind::report;
   done_ = kind == Kind::done;
   // Waiting makes the command's use of resources ours.
   if (done_ && parcel.message.number == 0) waitpid(keeper_, nullptr, 0);
-}
-
-bool Supervisor::is_in_doubt() const {
-  return node_ && !has_report_ && ending_.final_status() == 0 &&
-         pager::is_marked_as_leasing(parked_files_.get());
 }
 
 // A script that is cancelled as it starts must not get as far as starting a child.

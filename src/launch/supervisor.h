@@ -52,8 +52,6 @@ class Supervisor {
   void start_command(int signals);
   /// False if none is pending.
   bool on_signal(int signals);
-  /// A success that the node has yet to confirm, since a paged file may have changed.
-  bool is_in_doubt() const;
 
   std::filesystem::path run_dir_;
   Fd node_;
@@ -63,7 +61,6 @@ class Supervisor {
   Relay relay_;
   pid_t keeper_ = 0;
   Time started_;
-  bool has_report_ = false;
   bool done_ = false;
   Ending ending_;
 };

@@ -64,7 +64,7 @@ bool start_launcher() try {
   return false;
 }
 
-// A destructor would give up a job's leases, links or records halfway through a change. This frame
+// A destructor would give up a job's links or records halfway through a change. This frame
 // passes for the stack's last, so an exception finds no handler, and aborts where it is thrown.
 [[gnu::noinline]] void run_without_unwinding(const std::function<void()>& work) {
   asm volatile(".cfi_undefined rip");

@@ -33,11 +33,9 @@ Handover::Handover(Node& node, holder::Holder& holder)
       holder_(holder),
       replace_holder_(node.loop.timers(), [this] { replace_holder(); }),
       await_holder_(node.loop.timers(), [this] { await_holder(); }),
-      pulse_(node.loop.timers(), [this] { pulse_.start_in(holder_.pulse()); }),
       leave_(node.loop.timers(), [this] { leave(); }) {
   if (holder_.process() < 0) return;
   watch_holder();
-  pulse_.soon();
 }
 
 void Handover::watch_holder() {
@@ -83,7 +81,7 @@ void Handover::take_over(std::unique_ptr<holder::Inheritance> inheritance,
   close_later(std::move(inheritance));
 }
 
-// Destroying the node would give up the jobs' leases and lent pages.
+// Destroying the node would give up the jobs' lent pages.
 void Handover::leave() {
   const uint64_t jobs = node_.pager.counters().jobs_running;
   if (jobs == 0) return node_.loop.stop();

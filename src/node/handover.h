@@ -29,7 +29,6 @@ class Handover {
   std::optional<Watch> holder_gone_;
   Timer replace_holder_;
   Timer await_holder_;
-  Timer pulse_;
   Time give_up_ = kNever;
   Time give_up_on_reads_ = kNever;
   Timer leave_;

@@ -262,7 +262,7 @@ SCENARIO(socket_that_is_held_late) {
 }
 
 SCENARIO(signals_still_end_calls) {
-  struct sigaction action{};
+  struct sigaction action {};
   action.sa_handler = [](int /*signal*/) {};
   EXPECT(sigaction(SIGUSR1, &action, nullptr) == 0);
   const auto interrupt = [](const std::function<long()>& call) {
@@ -323,39 +323,6 @@ SCENARIO(sleepers_are_left_alone) {
   EXPECT(write(ends[1], data.data(), least / 2) == least / 2 && reader.result() == least);
 }
 
-// Whatever the hooks do to a mapping as it goes back must last.
-SCENARIO(hooks_change_a_file_that_goes_back) {
-  constexpr size_t kBytes = 2 * kMiB;
-  churn();
-  const int file = make_file("small", kBytes, 4);
-  for (int round = 0; round < 400; ++round) {
-    char* mapped = map(kBytes, PROT_READ, MAP_SHARED, file);
-    std::jthread writer([] { close(open("small", O_WRONLY)); });
-    usleep(round * 7 % 1500);
-    if (round % 2 == 0) EXPECT(munmap(mapped, kBytes) == 0);
-    const int how = round % 2 == 0 ? MAP_FIXED_NOREPLACE : MAP_FIXED;
-    const bool is_ours = mmap(mapped, kBytes, kReadWrite, kAnonymous | how, -1, 0) == mapped;
-    if (is_ours) fill(mapped, kHalf, 5);
-    writer.join();
-    if (is_ours) EXPECT(holds(mapped, kHalf, 5) && munmap(mapped, kBytes) == 0);
-  }
-}
-
-// Each of the child's two opens takes a hold, while its parent sleeps in vfork.
-SCENARIO(spawned_child_opens_paged_files) {
-  churn();
-  posix_spawn_file_actions_t actions{};
-  EXPECT(posix_spawn_file_actions_init(&actions) == 0);
-  for (const char* name : {"first", "second"}) {
-    map(kOverflow, PROT_READ, MAP_SHARED, make_file(name, kOverflow, 0));
-    EXPECT(posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, name, O_WRONLY, 0) == 0);
-  }
-  pid_t child = 0;
-  std::array<char*, 2> words{program_invocation_name};
-  EXPECT(posix_spawn(&child, "/bin/true", &actions, nullptr, words.data(), environ) == 0);
-  EXPECT(status_of(child) == 0);
-}
-
 // The loader's unmaps are raw calls, and the C library's moves then take their addresses.
 SCENARIO(plugins_come_and_go_beside_realloc) {
   churn();
@@ -390,8 +357,8 @@ SystemCall generate_raw_call() {
   return reinterpret_cast<SystemCall>(code);
 }
 
-// No search could see this code before the file was paged. The first byte of the input chooses the
-// call, which needs no page from the node.
+// The mapping goes back once the file "now" exists. The first byte of the input chooses the call,
+// which needs no page from the node.
 void call_beside_paged_file(SystemCall (*make_code)(), size_t kept = kOverflow,
                             bool is_divided = false) {
   char* file = map(kOverflow, PROT_READ, MAP_SHARED, open("index", O_RDONLY));
@@ -403,6 +370,10 @@ void call_beside_paged_file(SystemCall (*make_code)(), size_t kept = kOverflow,
   EXPECT(is_paged(file) && call(SYS_getpid, nullptr, 0, 0, 0, 0) == getpid());
   if (kept < kOverflow) EXPECT(munmap(file + kept, kOverflow - kept) == 0);
   if (is_divided) EXPECT(madvise(file, kept / 2, MADV_DONTFORK) == 0);
+  std::jthread sender([=] {
+    while (access("now", F_OK) != 0) usleep(1000);
+    mprotect(file, kept, PROT_READ | PROT_EXEC);
+  });
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
   char choice = 0;
   EXPECT(read(STDIN_FILENO, &choice, 1) == 1);
@@ -410,6 +381,7 @@ void call_beside_paged_file(SystemCall (*make_code)(), size_t kept = kOverflow,
   if (choice == 'f') zeros(file, kept);
   if (choice == 'o') zeros(other, kMiB);
   EXPECT(close(creat("called", 0644)) == 0 && read(STDIN_FILENO, &choice, 1) == 0);
+  sender.join();
   EXPECT(!is_paged(file) && file[0] == 'x' && file[kept - 1] == 'x' && holds(other, kMiB, 0));
 }
 

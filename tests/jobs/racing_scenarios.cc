@@ -41,37 +41,6 @@ SCENARIO(library_discards_slowly) {
   }
 }
 
-namespace {
-
-void replace_file_that_goes_back(size_t bytes) {
-  const SystemCall call = from_library();
-  churn();
-  const int file = make_file("index", bytes, 4);
-  for (int round = 0; round < 400; ++round) {
-    char* mapped = map(bytes, PROT_READ, MAP_SHARED, file);
-    std::atomic<bool> started = false;
-    std::jthread writer([&] {
-      started = true;
-      close(open("index", O_WRONLY));
-    });
-    while (!started) sched_yield();
-    for (int spin = 0; spin < round % 40; ++spin) std::ignore = resident_bytes();
-    call(SYS_mmap, mapped, bytes, PROT_READ, kAnonymous | MAP_FIXED, -1);
-    writer.join();
-    EXPECT(holds(mapped, bytes, 0) && munmap(mapped, bytes) == 0);
-  }
-}
-
-}  // namespace
-
-SCENARIO(library_replaces_a_file_that_goes_back) { replace_file_that_goes_back(2 * kMiB); }
-
-// The first file uses up what a process leaves with the kernel anyway.
-SCENARIO(library_replaces_a_tiny_file_that_goes_back) {
-  map(kMiB, PROT_READ, MAP_SHARED, make_file("first", kMiB, 5));
-  replace_file_that_goes_back(kHalf);
-}
-
 // Without moves the agent drops pages, and the kernel would repeat part of a longer drop's event.
 SCENARIO(mappings_split_during_eviction) {
   constexpr size_t kBytes = 64 * kHalf;

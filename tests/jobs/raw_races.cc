@@ -15,36 +15,6 @@
 
 using namespace kit;  // NOLINT(google-build-using-namespace)
 
-// One thread empties the file's addresses, and another takes them at once. It needs no event for
-// that, so nothing that the node leaves unread can keep it from what the agent maps there.
-SCENARIO(library_reuses_the_addresses_of_a_file_that_goes_back) {
-  constexpr size_t kBytes = 2 * kMiB;
-  const SystemCall call = from_library();
-  churn();
-  const int file = make_file("index", kBytes, 4);
-  for (int round = 0; round < 400; ++round) {
-    char* mapped = map(kBytes, PROT_READ, MAP_SHARED, file);
-    std::atomic<int> stage = 0;
-    const std::jthread taker([&] {
-      while (stage == 0) sched_yield();
-      while (call(SYS_mmap, mapped, kBytes, PROT_READ, kAnonymous | MAP_FIXED_NOREPLACE, -1) < 0) {
-        sched_yield();
-      }
-      while (stage == 1) EXPECT(holds(mapped, kHalf, 0));
-      EXPECT(holds(mapped, kBytes, 0) && munmap(mapped, kBytes) == 0);
-    });
-    std::jthread writer([&] {
-      stage = 1;
-      close(open("index", O_WRONLY));
-    });
-    while (stage == 0) sched_yield();
-    for (int spin = 0; spin < round % 100; ++spin) std::ignore = resident_bytes();
-    EXPECT(call(SYS_munmap, mapped, kBytes, 0, 0, 0) == 0);
-    writer.join();
-    stage = 2;
-  }
-}
-
 // The threads that are held meanwhile notice nothing, and lose no signal.
 SCENARIO(threads_wait_while_a_file_goes_back) {
   churn();
@@ -64,7 +34,7 @@ SCENARIO(threads_wait_while_a_file_goes_back) {
   });
   for (int round = 0; round < 100; ++round) {
     char* mapped = map(2 * kMiB, PROT_READ, MAP_SHARED, file);
-    close(open("index", O_WRONLY));
+    EXPECT(mprotect(mapped, 2 * kMiB, PROT_READ | PROT_EXEC) == 0);
     EXPECT(holds(mapped, 2 * kMiB, 4) && munmap(mapped, 2 * kMiB) == 0);
   }
   EXPECT(write(ends[1], "", 1) == 1);
@@ -91,8 +61,8 @@ void check_last_word(const char* mapped) {
 SCENARIO(library_grows_a_file) { check_last_word(grown_file()); }
 
 SCENARIO(library_grows_a_file_that_goes_back) {
-  const char* mapped = grown_file();
-  close(open("index", O_WRONLY));
+  char* mapped = grown_file();
+  EXPECT(mprotect(mapped, kOverflow, PROT_READ | PROT_EXEC) == 0);
   check_last_word(mapped);
 }
 

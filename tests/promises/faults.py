@@ -352,7 +352,7 @@ class Injector:
             file.write(Path(self.shared["path"]).read_bytes())
 
     def replace_index(self, _):
-        """A copy takes its name, and is sealed unless a job's lease or a writer is in the way."""
+        """A copy takes its name, and is sealed unless a writer is in the way."""
         path = self.shared["path"]
         with self.index_lock:
             os.rename(shutil.copy(path, f"{path}.new"), path)

@@ -44,7 +44,7 @@ class Style:
     threads: tuple[int, ...] = (1, 2, 4)
     heap_mib: int = FILE_MIB
     options: tuple[str, ...] = ()
-    seals: bool = True  # Without, each job maps its own file and no other.
+    seals: bool = True  # Without, each job names and maps its own file, and no other.
     write_percents: tuple[int, ...] = (5, 30, 60)
     seconds: tuple[float, float] = (1, 5)
     loading: float = 0.4  # The share of jobs that read the sealed file into their heap.
@@ -182,6 +182,7 @@ class Jobs:
         container="",
         plain=False,
         name=None,
+        index=None,
     ):
         number = next(self.numbers)
         # A program with a raw fork gets no lines.
@@ -197,7 +198,7 @@ class Jobs:
         stamps = [file["stamp"] if file else 0 for file in (load, *maps)]
         facts = {"number": number, "stamps": stamps, "fits": fits, "container": container}
         facts["sealed"] = ["sealed" in file for file in maps]
-        return self.run(node, command, lines=lines, **facts)
+        return self.run(node, command, lines=lines, index=index, **facts)
 
     def run_table(self, node, draw, style):
         number, stamp = next(self.numbers), draw.getrandbits(62) + 1
@@ -279,17 +280,17 @@ class StampedJobs:
         if "--truncate" in (*style.always, *style.options) or style.outsider:
             os.utime(self.path, (1_000_000_000, 1_000_000_000))
             own.pop("sealed", None)
-        if own not in maps or "sealed" not in own:
+        if style.seals and (own not in maps or "sealed" not in own):
             options += ["--rewrite", self.path]
         options += [option for option in style.options if draw.random() < 0.8]
         options += style.always
         lines = draw.choice(style.lines) if style.lines else None
         container = draw.choice(style.containers) if style.containers else ""
-        # Beside raw calls, their own file is paged only until its seal is outdated.
         needs_raw_calls = style.raw or "--orphan" in options
         plain = style.plain or (own in maps and not needs_raw_calls)
         ways = {"lines": lines, "container": container, "plain": plain}
         ways["name"] = draw.choice(style.names) if style.names else None
+        ways["index"] = None if style.seals else own["path"]
         with self.outsider() if style.outsider else contextlib.nullcontext(()) as asks:
             return self.jobs.run_stamped(self.node, *options, *asks, load=load, maps=maps, **ways)
 
@@ -317,7 +318,6 @@ class StampedJobs:
                         job.close()
 
     def change(self, stamp):
-        """A write waits until the kernel breaks the lease, if nobody gives it up."""
         if stamp:
             self.jobs.stamp(self.path, self.style.file_mib, stamp)
             os.utime(self.path, (1_000_000_000, 1_000_000_000))

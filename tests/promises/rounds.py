@@ -14,7 +14,7 @@ from pathlib import Path
 
 from harness import proc
 from harness.jobs import Bwa, Kraken2, Kraken2Mapped, Minimap2
-from pagelend.cluster import Cluster, as_options, wait_for
+from pagelend.cluster import Cluster, wait_for
 
 from . import memory, schedule
 from .checker.cluster import private_bytes
@@ -76,16 +76,6 @@ class Round:
             range(len(self.genomics)),
         )
         return sorted(set().union(*clients))
-
-
-class Ungated(Cluster):
-    """Its daemons lack CAP_SYS_ADMIN, so they hear of no open in advance."""
-
-    def verb(self, verb, *words, **options):
-        words = ["cluster", verb, "--dir", self.dir, *as_options(options), *words]
-        Cluster("setpriv", self.dir, self.size).call(
-            "--bounding-set=-sys_admin", self.program, *words
-        )
 
 
 def without(*kinds):
@@ -345,8 +335,7 @@ ROUNDS = {
         variants=DEFAULTS,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
-        cluster=Ungated,
-        reaches=("paged files changed behind their node",),
+        reaches=("mapped files changed behind their node",),
     ),
     "rewritten-unseen": Round(
         4,
@@ -355,7 +344,7 @@ ROUNDS = {
         variants=DEFAULTS,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
-        reaches=("paged files changed behind their node",),
+        reaches=("mapped files changed behind their node",),
     ),
     "cores": Round(
         4,

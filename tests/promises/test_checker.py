@@ -329,24 +329,13 @@ def judge(folder, acts, kind=None, **facts):
     return list(verdict.broken)
 
 
-TOLD = {"status": 125, "said": "pagelend: file may have changed unseen while it was paged"}
+TOLD = {"status": 125, "said": "pagelend: its file has changed"}
 
 
 @pytest.mark.parametrize("change", [(REWRITE, 6), (jobs.TRUNCATE, 0)])
-@pytest.mark.parametrize(
-    ("asks", "got", "end", "broken"),
-    [
-        (True, 5, TOLD, []),
-        (True, 5, {}, [NEWEST]),
-        (True, 5, {"status": 1}, [NEWEST, ONLY_SPEED]),
-        (True, 0, TOLD, [NEWEST]),
-        (False, 5, TOLD, [NEWEST, ONLY_SPEED]),
-    ],
-)
-def test_old_bytes_pass_only_if_an_unseen_change_ends_the_job(
-    change, asks, got, end, broken, tmp_path
-):
-    acts = [(0, 1, jobs.ASK, 1)] * asks + [(0, 1, *change), (0, 1, READ, got)]
+@pytest.mark.parametrize(("end", "broken"), [({}, [NEWEST]), (TOLD, [NEWEST, ONLY_SPEED])])
+def test_no_end_excuses_a_changed_files_old_bytes(change, end, broken, tmp_path):
+    acts = [(0, 1, jobs.ASK, 0), (0, 1, *change), (0, 1, READ, 5)]
     assert judge(tmp_path, acts, **end) == broken
 
 

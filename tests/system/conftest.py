@@ -60,6 +60,18 @@ def start_cluster(program, work):
 
 
 @pytest.fixture
+def named_indexes(work, monkeypatch):
+    """Only an index is paged, so a local cluster's jobs name these files as indexes."""
+    monkeypatch.setattr(Cluster, "indexes", [work / name for name in ("index", "table", "file")])
+
+
+@pytest.fixture
+def own_pages(named_indexes, monkeypatch):
+    """The same, and each process has its own pages of them, in one anonymous mapping."""
+    monkeypatch.setenv("PAGELEND_IMAGES", "off")
+
+
+@pytest.fixture
 def cluster(start_cluster):
     return start_cluster(4, memory="16M", disk="none", net_delay=0)
 

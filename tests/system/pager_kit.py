@@ -11,8 +11,6 @@ from pathlib import Path
 
 import pytest
 
-from pagelend.cluster import gate_of, wait_for
-
 TIMEOUT = int(os.environ.get("PAGER_TIMEOUT", "240"))
 MIB = 1 << 20
 PROTOCOL_VERSION = 8  # Of the job socket.
@@ -54,26 +52,6 @@ def copy_job_program(built_program, folder, name):
 def run(command, **options):
     words = [str(word) for word in command]
     return subprocess.run(words, capture_output=True, text=True, timeout=TIMEOUT, **options)
-
-
-def require_gate(cluster):
-    """Gives the process of node 0 that sees each open of a leased file."""
-    return gate_of(cluster.daemon(0)) or pytest.skip("it takes fanotify and CAP_SYS_ADMIN")
-
-
-def remove_gate(cluster):
-    """Starts node 0 anew without CAP_SYS_ADMIN, so that it hears of no open in advance."""
-    cluster.kill(0)
-    restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
-    assert run(["setpriv", "--bounding-set=-sys_admin", *restart]).returncode == 0
-    wait_for(lambda: not gate_of(cluster.daemon(0)), "the node to be without a gate")
-
-
-def set_gate(cluster, is_wanted):
-    require_gate(cluster) if is_wanted else remove_gate(cluster)
-
-
-with_and_without_gate = pytest.mark.parametrize("gate", [True, False], ids=["gate", "no_gate"])
 
 
 def run_briefly(command, seconds=10, **options):

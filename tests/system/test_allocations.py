@@ -110,6 +110,7 @@ def test_a_job_gives_way_to_a_program_that_comes_later(in_cgroup, lifting):
     assert (job.returncode, other.returncode) == (0, 0)
 
 
+@pytest.mark.usefixtures("named_indexes")
 def test_a_job_gives_way_to_its_own_shared_memory(in_cgroup, lifting, work):
     """In a plain run the kernel drops the index's pages to make room."""
     script = """

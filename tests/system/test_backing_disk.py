@@ -15,6 +15,7 @@ from harness import proc
 from pager_kit import TIMEOUT, start_job
 from test_volumes import MIB, PAGE, connect, listing
 
+
 HEAP = """
 import random, sys
 rng = random.Random(1)
@@ -73,7 +74,7 @@ def test_a_frozen_disk_holds_up_only_those_who_need_it(
 
 def real_node_on(disk, make_site):
     site = make_site(1, started=False)
-    site.configure(0, store_dir=str(disk / "store"))
+    site.configure(0, store_dir=str(disk / "store"), indexes=[str(disk / "index")])
     site.start(0)
     site.wait_until_joined()
     return site

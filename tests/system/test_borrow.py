@@ -11,12 +11,6 @@ from pager_kit import MIB, run
 from pagelend.cluster import wait_for
 from pagelend.slurm import running
 
-MAPPER = """
-import hashlib, mmap, sys
-with open(sys.argv[1]) as file:
-    print(hashlib.md5(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)).hexdigest())
-"""
-
 
 def lent(site):
     return site.nodes()[0]["lent_bytes"]
@@ -31,16 +25,6 @@ def test_a_heap_is_held_to_its_limit(make_site, work, asked, limit):
     report = json.loads((work / "report").read_text())
     assert limit * MIB * 3 / 4 <= report["peak_borrowed_bytes"] <= limit * MIB
     assert report["borrow_limit_bytes"] == limit * MIB and report["faults"]["disk"] > 0
-
-
-def test_an_unsealed_file_counts_too(start_cluster, work):
-    cluster = start_cluster(4, memory="32M", disk="none", net_delay=0)
-    (work / "file").write_bytes(os.urandom(64 * MIB))
-    command = ["/usr/bin/python3", "-c", MAPPER, work / "file"]
-    options = ["--borrow", "8M", "--report", work / "report"]
-    done = run([cluster.program, "run", *cluster.target(0), *options, "--", *command])
-    assert done.stdout == run(command).stdout
-    assert 6 * MIB < json.loads((work / "report").read_text())["peak_borrowed_bytes"] <= 8 * MIB
 
 
 def test_a_slurm_jobs_steps_share_its_limit_even_if_one_asks_for_more(make_site):

@@ -68,6 +68,7 @@ def test_a_script(runs_as_plainly, cluster, work, program_name):
     ],
 )
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root's userfaultfd hears of forks")
+@pytest.mark.usefixtures("own_pages")
 def test_a_program(runs_as_plainly, scenarios, scenario):
     runs_as_plainly(scenarios, scenario)
 

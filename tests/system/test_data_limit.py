@@ -6,6 +6,8 @@ import sys
 import pytest
 from pager_kit import MIB, run_job
 
+pytestmark = pytest.mark.usefixtures("own_pages")
+
 COUNTS = pytest.mark.open_bug("paged-file-counts-as-data", symptom="malloc has failed")
 
 SCRIPT = """

@@ -2,7 +2,10 @@
 
 import sys
 
+import pytest
 from pager_kit import MIB, run_job, was_paged
+
+pytestmark = pytest.mark.usefixtures("named_indexes")
 
 # Each call begins just above another page's start, so that its frames lie in two pages.
 SCRIPT = """

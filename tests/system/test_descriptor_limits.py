@@ -90,6 +90,7 @@ def test_jobs_with_many_mapped_files_are_taken_over(start_cluster, built_program
     cluster.kill(0)
     assert run(["prlimit", f"--nofile={limit}", *restart]).returncode == 0
     pipes = {name: subprocess.PIPE for name in ("stdin", "stdout", "stderr")}
+    cluster.indexes = [work]
     jobs = []
     for user in range(2001, 2004):
         files = [work / f"{user}.{number}" for number in range(limit // 5)]

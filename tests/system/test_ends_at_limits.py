@@ -2,18 +2,17 @@
 
 import ctypes
 import os
-import resource
 import signal
 import sys
 import time
 
 import pytest
 from heap_job import heap_command
+from mapper_kit import paused, peek, start_peeker
 from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
 from test_corners import ENDED
-from test_leased_files import paused
 from test_pager_keeper import kill_at_once
-from test_unseen_changes import cluster, index, prepare_finish, start_peeker  # noqa: F401
+from test_restarts import has_said_finish
 
 from pagelend.cluster import wait_for
 
@@ -39,27 +38,31 @@ def assert_goes_on(job, line, answer):
     assert (job.returncode, output) == (0, answer), errors
 
 
-@bug("marks-and-limits-at-a-replacement", ENDED + "could not go back")
-def test_a_file_goes_back_under_an_outsiders_limit_of_descriptors(cluster, index):  # noqa: F811
-    job, pid = start_peeker(cluster, index)
-    resource.prlimit(pid, resource.RLIMIT_NOFILE, (1, 1))
-    run(["touch", index], check=True)
-    assert_goes_on(job, "None\n", "97\n")
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1, memory="16M", disk="none", restart_wait="5m")
 
 
-@bug("late-change-fails-a-right-job", "had confirmed")
-def test_a_signal_after_the_commands_end_leaves_its_status(cluster, index):  # noqa: F811
+@pytest.fixture
+def index(work):
+    (work / "index").write_bytes(b"a" * 32 * MIB)
+    return work / "index"
+
+
+def test_a_signal_after_the_commands_end_leaves_its_status(cluster, index):
     job, pid = start_peeker(cluster, index)
-    finish = prepare_finish(job, pid)
+    keeper = parent_of(parent_of(pid))
+    assert peek(job, "print(flush=True), os.read(0, 1), os._exit(0)") == "\n"
     with paused(cluster):
-        finish()
+        print(file=job.stdin, flush=True)
+        wait_for(lambda: has_said_finish(job, keeper), "the command's end to be told", TIMEOUT)
         job.terminate()
         job.wait(TIMEOUT)
     assert_goes_on(job, None, "")
 
 
 @bug("pool-uses-up-tables", ENDED + "can track")
-def test_a_pool_of_idle_workers_shares_a_sparse_heap(cluster, work):  # noqa: F811
+def test_a_pool_of_idle_workers_shares_a_sparse_heap(cluster, work):
     done, _ = run_job(cluster, work, [sys.executable, "-c", POOL])
     assert done.stdout == "forking\n"
     assert done.returncode == 0, done.stderr
@@ -89,7 +92,7 @@ SHORT_EPOCHS = bug("preload-fails-on-a-slow-network", "cannot preload", race=Tru
 
 
 @pytest.mark.parametrize("epoch", ["2s", pytest.param("500ms", marks=SHORT_EPOCHS)])
-def test_an_index_is_preloaded_at_round_trips_of_100_ms(start_cluster, index, epoch):  # noqa: F811
+def test_an_index_is_preloaded_at_round_trips_of_100_ms(start_cluster, index, epoch):
     far = start_cluster(3, memory="32M", disk="none", net_delay="100ms", epoch=epoch)
     index.write_bytes(os.urandom(16 * MIB))
     far.call("seal", index)
@@ -98,7 +101,7 @@ def test_an_index_is_preloaded_at_round_trips_of_100_ms(start_cluster, index, ep
 
 @bug("orphan-without-environment-gets-sigbus", "it got SIGBUS", race=True)
 @pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
-def test_an_orphan_without_environment_is_killed(cluster, built_program, work):  # noqa: F811
+def test_an_orphan_without_environment_is_killed(cluster, built_program, work):
     ptrace_seize = 0x4206
     holds = copy_job_program(built_program, work, "holds")
     job, child = start_job(cluster, [holds, "orphan_without_environment"])
@@ -121,7 +124,7 @@ def test_an_orphan_without_environment_is_killed(cluster, built_program, work): 
 
 
 @bug("breakpoint-in-a-redirect", "received signal SIG(SEGV|ILL|TRAP)", race=True)
-def test_a_late_breakpoint_inside_mmap_harms_nothing(cluster, work):  # noqa: F811
+def test_a_late_breakpoint_inside_mmap_harms_nothing(cluster, work):
     source = 'int main() { __builtin_puts(__builtin_malloc(1 << 20) ? "passed" : ""); }'
     run(["gcc", "-xc", "-", "-o", work / "maps"], input=source, check=True)
     gdb = ["gdb", "-nx", "-batch", "-readnever", work / "maps", "-ex=break main", "-ex=run"]

@@ -159,7 +159,7 @@ def test_an_unsealed_file_on_fuse_is_left_to_the_kernel(cluster, mirror, work):
     _, index = mirror()
     done, report = run_job(cluster, work, [sys.executable, "-c", WAYS["map"], index])
     assert done.stdout == right
-    assert any("index could not be paged: its file system can hide" in n for n in report["notes"])
+    assert any("index could not be paged: it is no index" in n for n in report["notes"])
     assert run_job(cluster, work, [sys.executable, "-c", WAYS["read"], index])[0].stdout == right
     assert cluster.nodes()[0]["shared"] == []
 

@@ -147,6 +147,7 @@ def test_the_next_job_pays_for_it_on_a_full_node(cluster, index):
 
 def test_of_two_that_fit_only_alone_the_second_is_paged(cluster, index, work):
     (work / "other").write_bytes(CONTENT * 2)
+    cluster.indexes = [work / "other"]
     mapper = Mapper(cluster, index)
     other = f"mmap.mmap(os.open('{work}/other', os.O_RDONLY), 0, prot=mmap.PROT_READ)"
     assert mapper.ask(f"zlib.crc32(other := {other})") == str(zlib.crc32(CONTENT * 2))
@@ -171,6 +172,7 @@ maps = list(open("/proc/self/maps"))
 print(*(sum(" r--s " in line and name in line for line in maps) for name in sys.argv[1:]))
 print(open("/proc/self/status").read().partition("VmRSS:")[2].split()[0])
 """
+    cluster.indexes = [work / "other"]
     job = cluster.job(0, [sys.executable, "-c", script, index, work / "other"], work / "report")
     job[2:2] = ["--memory", "128M"] if limit == "job" else []
     *mappings, resident = map(int, subprocess.check_output(job, timeout=TIMEOUT).split())
@@ -281,18 +283,11 @@ def test_a_file_on_tmpfs_gets_no_second_copy(start_cluster, in_memory, memory):
     mapper.finish()
 
 
-def test_holes_on_tmpfs_are_paged_and_not_filled(cluster, in_memory):
-    os.truncate(in_memory, 3 * SIZE)
-    mapper = Mapper(cluster, in_memory)
-    assert in_memory.stat().st_blocks * 512 < 2 * SIZE
-    mapper.finish()
-
-
-def test_a_file_on_tmpfs_is_paged_where_slurm_adds_up_mappings(cluster, in_memory):
+def test_a_file_on_tmpfs_is_charged_where_slurm_adds_up_mappings(cluster, in_memory):
     in_step = {
         "env": {**os.environ, "SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0"},
         "preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_RSS, (44 * MIB, 44 * MIB)),
     }
     mapper = Mapper(cluster, in_memory, **in_step)
-    assert not mapper.is_the_kernels()
+    assert mapper.is_the_kernels() and "does not fit" in mapper.job.stderr.readline()
     mapper.finish()

@@ -18,6 +18,8 @@ from tracer import WITH_TRACEABLE_AGENT, Tracer, trace_agent
 
 from pagelend.cluster import wait_for
 
+pytestmark = pytest.mark.usefixtures("named_indexes")
+
 
 @pytest.fixture
 def holds(built_program, work):
@@ -40,9 +42,7 @@ ANY_HOLD = [
     "socket_that_is_held_late",
 ]
 WITHOUT_RAW_CODE = [
-    "spawned_child_opens_paged_files",
     "plugins_come_and_go_beside_realloc",
-    "hooks_change_a_file_that_goes_back",
     "file_goes_back_with_its_marks",
     "file_goes_back_without_descriptors",
 ]
@@ -74,55 +74,6 @@ def test_a_process_whose_hooks_are_held(passes_as_plainly, holds, name):
     passes_as_plainly(holds, name)
 
 
-def test_the_raw_calls_of_liburing_keep_no_file_unpaged(passes_as_plainly, holds):
-    preload = 'LD_PRELOAD="$LD_PRELOAD liburing.so.2" exec "$@"'
-    passes_as_plainly("sh", "-c", preload, "sh", holds, "sleepers_are_left_alone")
-
-
-def require_map_files():
-    if not os.access(next(Path("/proc/self/map_files").iterdir()), os.R_OK):
-        pytest.skip("the node cannot open a process's files")
-
-
-def build_large_library(work, last_instruction):
-    """It has more code than the node searches in memory. 11 is the number of munmap."""
-    require_map_files()
-    code = f".fill 20 << 20, 1, 0xcc; mov $11, %eax; {last_instruction}; .section .note.GNU-stack\n"
-    assert (
-        run(["cc", "-shared", "-xassembler", "-", "-o", work / "large.so"], input=code).returncode
-        == 0
-    )
-
-
-MAPS_FILES = """
-import _ctypes, ctypes, mmap, os, sys
-def is_paged(name):
-    mapped = mmap.mmap(os.open(name, os.O_RDONLY), 0, prot=mmap.PROT_READ)
-    assert mapped.find(b"y") == -1
-    return not any(" r--s " in line and name in line for line in open("/proc/self/maps"))
-def code():
-    return [line.split()[0] for line in open("/proc/self/maps") if " r-xp " in line]
-"""
-IS_UNSEALED = "index could not be paged: it has no seal, and the program has code that may make raw"
-
-
-def assert_paged(cluster, work, script, is_paged):
-    """If it is not, the job has been told why."""
-    command = ["/usr/bin/python3", "-c", f"{MAPS_FILES}{script}\nprint(is_paged('index'))"]
-    done, report = run_job(cluster, work, command)
-    assert (done.returncode, done.stdout) == (0, f"{is_paged}\n"), done.stderr
-    assert any(IS_UNSEALED in note for note in report["notes"]) != is_paged
-
-
-@pytest.mark.parametrize("lend", ["on", "off"])
-@pytest.mark.parametrize("is_sealed", [False, True])
-def test_with_raw_calls_only_a_sealed_file_is_paged(start_cluster, work, holds, is_sealed, lend):
-    cluster = start_cluster(1, memory="24M", disk="none", lend=lend)
-    if is_sealed:
-        cluster.call("seal", work / "index")
-    assert_paged(cluster, work, 'ctypes.CDLL("./job_raw_library")', is_sealed)
-
-
 JAVA = """
 import java.nio.channels.FileChannel;
 import java.nio.file.*;
@@ -135,75 +86,19 @@ public class Mapper {
     var file = FileChannel.open(Path.of("index"));
     var index = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
     System.out.println(index.get(0) + " " + isPaged());
-    Files.write(Path.of("index"), new byte[] {7}, StandardOpenOption.WRITE);
-    System.out.println(index.get(0) + " " + isPaged());
   }
 }
 """
 
 
-def test_java_has_its_file_paged_until_it_is_written(start_cluster, work, holds):
+def test_java_has_its_index_paged(start_cluster, work, holds):
     """Its code is large, and it generates more."""
-    require_map_files()
     cluster = start_cluster(1, memory="128M", disk="none")
     os.truncate(work / "index", 256 * MIB)
     (work / "Mapper.java").write_text(JAVA)
     assert run(["javac", work / "Mapper.java"]).returncode == 0
     done, _ = run_job(cluster, work, ["java", "-Xmx32m", "Mapper"])
-    assert (done.returncode, done.stdout) == (0, "0 true\n7 false\n"), done.stderr
-
-
-@pytest.mark.parametrize("last_instruction", ["ret", "syscall"])
-def test_large_code_is_searched_to_its_end(cluster, work, holds, last_instruction):
-    build_large_library(work, last_instruction)
-    assert_paged(cluster, work, 'ctypes.CDLL("./large.so")', last_instruction == "ret")
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="it takes capabilities from a daemon")
-@pytest.mark.parametrize("last_instruction", ["ret", "syscall"])
-def test_large_code_is_searched_without_capabilities(cluster, work, holds, last_instruction):
-    build_large_library(work, last_instruction)
-    if os.major(work.stat().st_dev) == 0:
-        pytest.skip("/proc may give this file system another device")
-    cluster.kill(0)
-    restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
-    assert run(["setpriv", "--bounding-set=-sys_admin,-cap_40", *restart]).returncode == 0
-    assert_paged(cluster, work, 'ctypes.CDLL("./large.so")', last_instruction == "ret")
-
-
-@pytest.mark.parametrize("section", [".rodata", ".text"])
-def test_data_in_the_mapping_of_the_code_is_no_call(cluster, work, holds, section):
-    require_map_files()
-    code = f".section {section}; .fill 600, 1, 0x90; mov $11, %eax; syscall; .fill 600, 1, 0x90\n"
-    build = ["cc", "-shared", "-Wl,-z,noseparate-code,-z,noexecstack", "-xassembler", "-"]
-    assert run([*build, "-o", work / "joint.so"], input=code).returncode == 0
-    assert_paged(cluster, work, 'ctypes.CDLL("./joint.so")', section == ".rodata")
-
-
-def test_code_that_has_gone_from_memory_has_no_raw_call(cluster, work, holds):
-    """So the search finds it if another thread calls `dlclose` meanwhile."""
-    require_map_files()
-    (work / "code").write_bytes(b"\x90" * 8192)
-    script = """
-code = mmap.mmap(os.open("code", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ | mmap.PROT_EXEC)
-os.truncate("code", 4096)"""
-    assert_paged(cluster, work, script, True)
-
-
-@pytest.mark.parametrize("instruction", ["nop", "syscall"])
-def test_a_plugin_in_anothers_place_is_searched(cluster, work, holds, instruction):
-    for last in ["ret", instruction]:
-        code = f"mov $11, %eax; {last}; .balign 16; .section .note.GNU-stack\n"
-        build = ["cc", "-shared", "-xassembler", "-", "-o", work / f"{last}.so"]
-        assert run(build, input=code).returncode == 0
-    script = f"""
-plugin = ctypes.CDLL("./ret.so")
-assert is_paged("index")
-before = code()
-_ctypes.dlclose(plugin._handle)
-plugin = ctypes.CDLL("./{instruction}.so")
-assert code() == before"""
-    assert_paged(cluster, work, script, instruction == "nop")
+    assert (done.returncode, done.stdout) == (0, "0 true\n"), done.stderr
 
 
 @pytest.mark.parametrize("name", ANY_HOLD + WITH_RAW_CODE)
@@ -242,33 +137,19 @@ def test_a_daemon_that_goes_during_a_hold_cuts_no_write_short(cluster, work, hol
     assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
 
 
-MANY_WINDOWS = """
-import mmap, os
-secret = mmap.mmap(-1, 4096)
-secret.madvise(mmap.MADV_DONTDUMP)
-file = os.open("index", os.O_RDONLY)
-windows = [mmap.mmap(file, 0, prot=mmap.PROT_READ) for _ in range(100)]
-open("index", "r+b")
-assert open("/proc/self/maps").read().count("/index") >= len(windows)
-agent = next(each for each in os.listdir("/proc/self/task") if int(each) != os.getpid())
-read = int(open(f"/proc/self/task/{agent}/io").read().split()[1])
-readings = read / len(open("/proc/self/smaps").read())
-assert 0.1 < readings < 5, readings
-"""
-
-
-def test_one_look_at_the_marks_serves_a_whole_hold(cluster, work, holds):
-    done, _ = run_job(cluster, work, ["/usr/bin/python3", "-c", MANY_WINDOWS], cwd=work)
-    assert (done.returncode, done.stderr) == (0, "")
-
-
 WAITS_TO_UNMAP = """
-import mmap, os
-mapped = mmap.mmap(os.open("index", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+import ctypes, mmap, os, threading, time
+mapped = mmap.mmap(os.open("index", os.O_RDONLY), 0, mmap.MAP_PRIVATE)
+def write():
+    while not os.path.exists("now"):
+        time.sleep(0.001)
+    ctypes.CDLL(None).read(os.open("/dev/zero", os.O_RDONLY), start, 1)
+start = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(mapped)))
+threading.Thread(target=write).start()
 print("ready", os.getpid(), flush=True)
 input()
 mapped.close()
-print("index" not in "".join(m for m in open("/proc/self/maps") if " r--s " in m), flush=True)
+print("index" not in "".join(m for m in open("/proc/self/maps") if " rw-p " in m), flush=True)
 """
 
 
@@ -276,7 +157,7 @@ print("index" not in "".join(m for m in open("/proc/self/maps") if " r--s " in m
 def test_a_hook_waits_while_its_mapping_is_replaced(cluster, work, holds):
     job, pid = start_job(cluster, [*TRACED_PYTHON, WAITS_TO_UNMAP], cwd=work)
     agent = trace_agent(pid)
-    with subprocess.Popen(["touch", work / "index"]):
+    with subprocess.Popen(["touch", work / "now"]):
         assert agent.run_to(lambda number, _: number == MMAP)
         print(file=job.stdin, flush=True)
         call = Path(f"/proc/{pid}/syscall")
@@ -303,7 +184,7 @@ def call_during_a_replacement(cluster, work, holds):
         def has_called():
             return (work / "called").exists() or is_gone(pid)
 
-        with subprocess.Popen(["touch", work / "index"]):
+        with subprocess.Popen(["touch", work / "now"]):
             for _ in range(1 + has_begun):
                 assert agent.run_to(lambda number, _: number == MMAP)
             if kills_daemon:
@@ -448,7 +329,7 @@ def relay(job, path, for_agent):
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
 def test_the_node_reads_no_process_of_another_user(cluster, work, holds, ordinary_user):
     """That process has the pid which once connected for the job, as if it had been used again.
-    Its code has no raw calls, so a search of that would let the file be paged."""
+    The report would name its program."""
     path = str(cluster.dir / "node0" / "run" / "jobs.sock")
     for_agent, listener = (socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(2))
     listener.bind(str(work / "jobs.sock"))
@@ -467,4 +348,4 @@ def test_the_node_reads_no_process_of_another_user(cluster, work, holds, ordinar
         done, report = run_job(cluster, work, command, **ordinary_user)
         listener.shutdown(socket.SHUT_RDWR)
         assert other.poll() is None
-    assert done.returncode == 0 and any(IS_UNSEALED in note for note in report["notes"])
+    assert done.returncode == 0 and "cat" not in report["programs"], done.stderr

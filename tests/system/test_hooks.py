@@ -20,6 +20,8 @@ from pager_kit import (
     was_paged,
 )
 
+pytestmark = pytest.mark.usefixtures("named_indexes")
+
 
 def passes(done):
     return (done.returncode, done.stderr, done.stdout) == (0, "", "passed\n")
@@ -333,6 +335,7 @@ def test_a_thread_gets_the_lowest_descriptor_beside_anothers_hooks(
     start_cluster, work, scenarios, memory
 ):
     cluster = start_cluster(2, memory=memory, disk="none", net_delay=0)
+    (work / "table").touch()
     done, _ = run_job(cluster, work, [scenarios, "hooks_take_no_descriptor"])
     assert passes(done), done
 

@@ -13,6 +13,8 @@ from pager_kit import MIB, TIMEOUT, is_gone, parent_of
 
 from pagelend.cluster import wait_for
 
+pytestmark = pytest.mark.usefixtures("named_indexes")
+
 SLEEPERS = "for each in $(seq {}); do sleep 600 >&- & done; "
 READS_ITS_CHILD = SLEEPERS.format(64) + "x=$(echo $$ >&3; exec sleep 600); : >committed"
 FEEDS_ITS_CHILD = "exec 4> >(echo $$ >&3; read x; : >committed); exec sleep 600"

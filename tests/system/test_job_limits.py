@@ -37,6 +37,7 @@ def map_files(cluster, work, sizes, times=1):
         with open(path, "wb") as file:
             file.seek(size - 1)
             file.write(b"\7")
+    cluster.indexes = paths
     done, report = run_job(cluster, work, [sys.executable, "-c", MAP, times, *paths])
     assert done.returncode == 0, done.stderr
     total, left = map(int, done.stdout.split())
@@ -69,11 +70,7 @@ def test_a_file_of_over_4_tib_is_the_kernels(node, work):
     assert left == 1 and "index1" in notes and "over 4 TiB" in notes
 
 
-def test_unsealed_files_beyond_70_gib_are_the_kernels(node, work):
-    left, notes = map_files(node, work, [35 * GIB] * 3)
-    assert left == 1 and "index2" in notes and "can track" in notes
-
-
+@pytest.mark.usefixtures("own_pages")
 def test_mappings_beyond_8192_are_the_kernels(node, work):
     left, notes = map_files(node, work, [64 * MIB], times=8200)
     assert left >= 8 and "too many files" in notes

@@ -4,6 +4,8 @@ import pytest
 from pager_kit import MIB, run, run_job
 from test_threaded_hooks import build
 
+pytestmark = pytest.mark.usefixtures("named_indexes")
+
 LOCKS = """
 int main() {
   char* table = mmap(0, 4 << 20, PROT_READ, MAP_PRIVATE, open("table", O_RDONLY), 0);

@@ -12,6 +12,8 @@ from tracer import Tracer
 
 from pagelend.cluster import wait_for
 
+pytestmark = pytest.mark.usefixtures("named_indexes")
+
 
 @pytest.fixture
 def job(built_program, work):

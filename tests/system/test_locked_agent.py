@@ -6,6 +6,8 @@ import zlib
 import pytest
 from pager_kit import MIB, copy_job_program, run_job, was_paged
 
+pytestmark = pytest.mark.usefixtures("named_indexes")
+
 SCRIPT = """
 import ctypes, mmap, os, sys, zlib
 raw = ctypes.CDLL("./job_raw_library").raw_call

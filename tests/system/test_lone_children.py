@@ -194,7 +194,6 @@ print(os.wait()[1]) if os.fork() else os._exit(0)
     assert job.communicate(timeout=TIMEOUT) == ("0\n", "")
 
 
-@pytest.mark.open_bug("lone-child-holds-up-writer", "TimeoutExpired: .*'run'")
 def test_a_file_that_it_has_mapped_gets_a_writer(cluster, work):
     script = """
 import mmap, os

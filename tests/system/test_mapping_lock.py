@@ -9,8 +9,11 @@ import sys
 import time
 from pathlib import Path
 
+import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job
 from test_backing_disk import frozen, own_disk  # noqa: F401
+
+pytestmark = pytest.mark.usefixtures("named_indexes")
 
 WAITS_FOR_LOCK = re.compile("rwsem|lock_vma|mmap_lock|mfill|mwriteprotect")
 

@@ -2,7 +2,10 @@
 
 import sys
 
+import pytest
 from pager_kit import MIB, run_job
+
+pytestmark = pytest.mark.usefixtures("named_indexes")
 
 UNLOCKER = """
 import ctypes, mmap, os
@@ -19,7 +22,8 @@ def locked():
 assert libc.madvise(data, size, mmap.MADV_DONTDUMP) == 0
 assert not is_the_kernels()
 assert libc.mlock(data, 32768) == 0
-open("file", "r+b").close()
+assert libc.mprotect(data, size, mmap.PROT_READ | mmap.PROT_WRITE) == 0
+assert libc.mprotect(data, size, mmap.PROT_READ) == 0
 print(is_the_kernels(), locked())
 assert libc.munlock(data, 32768) == 0
 print(locked(), libc.madvise(data, size, mmap.MADV_DONTNEED))

@@ -67,7 +67,8 @@ def is_the_kernels():
     return any(" r--p " in line and line.endswith("/file\\n") for line in open("/proc/self/maps"))
 assert data[0] == ord("x") and not is_the_kernels()
 if sys.argv[1] == "debugger":
-    open("file", "r+b").close()
+    for protection in [mmap.PROT_WRITE, mmap.PROT_READ]:
+        assert libc.mprotect(ctypes.c_long(start), len(data), protection) == 0
     print("ready", os.getpid(), flush=True)
     print(start, flush=True)
     input()
@@ -83,12 +84,14 @@ print(data[:4].decode(), is_the_kernels())
 
 
 @pytest.mark.parametrize("call", ["pwrite", "pwritev", "fwrite"])
+@pytest.mark.usefixtures("named_indexes")
 def test_a_write_to_a_paged_files_mapping_stays(cluster, work, call):
     (work / "file").write_bytes(b"x" * 32 * MIB)
     done, _ = run_job(cluster, work, [sys.executable, "-c", WRITES_A_FILES_MAPPING, call])
     assert (done.returncode, done.stdout) == (0, "word True\n"), done.stderr
 
 
+@pytest.mark.usefixtures("named_indexes")
 def test_a_debuggers_write_stays_since_a_file_that_has_gone_back_is_not_paged_again(cluster, work):
     (work / "file").write_bytes(b"x" * 32 * MIB)
     command = [sys.executable, "-c", WRITES_A_FILES_MAPPING, "debugger"]

@@ -7,12 +7,15 @@ import subprocess
 import sys
 from select import select
 
+import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job, was_paged
 from test_hooks import passes
 from test_runners import runners_below
 from tracer import ANY_CHILD
 
 from pagelend.cluster import wait_for
+
+pytestmark = pytest.mark.usefixtures("named_indexes")
 
 LIBC = ctypes.CDLL(None)
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_O_TRACEEXIT = 17, 0x4206, 0x40

@@ -5,6 +5,8 @@ import sys
 import pytest
 from pager_kit import copy_job_program, run, run_briefly, run_job, was_paged
 
+pytestmark = pytest.mark.usefixtures("named_indexes")
+
 OPEN_BUG = pytest.mark.open_bug("own-seccomp-filter", r"assert \(-31, ")
 
 

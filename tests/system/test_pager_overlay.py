@@ -1,4 +1,4 @@
-"""On overlayfs, a lease does not know of a writer that has only a mapping left."""
+"""On overlayfs, a writer that has only a mapping left is hidden. The job sees its work."""
 
 import os
 import random
@@ -84,7 +84,7 @@ def test_a_node_in_a_container_leaves_an_overlay_to_the_kernel(program, work, on
     environment = {**os.environ, "PAGELEND_TRUST_OVERLAYS": "1"}  # It once lifted the check.
     done = run([*on_overlay("job"), *command], cwd=work, env=environment)
     assert done.stdout == "1\n2\n", done.stderr
-    assert "can hide a writer" in (work / "report.json").read_text()
+    assert "it is no index" in (work / "report.json").read_text()
 
 
 @pytest.mark.parametrize("access", ["O_RDWR", "O_RDONLY"])
@@ -95,7 +95,7 @@ def test_another_process_has_only_a_mapping(start_cluster, work, on_overlay, acc
     cluster = start_cluster(4, memory="16M", disk="none", net_delay=0)
     done, report = run_job(cluster, work, command, prefix=on_overlay("job"))
     assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
-    assert any("index could not be paged: its file system can hide" in n for n in report["notes"])
+    assert any("index could not be paged: it is no index" in n for n in report["notes"])
 
 
 def test_nothing_on_an_overlay_is_sealed(program, work, on_overlay):

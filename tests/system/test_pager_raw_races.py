@@ -9,9 +9,10 @@ from pathlib import Path
 import pytest
 from harness import proc
 from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
-from test_leased_files import is_the_kernels
 
 from pagelend.cluster import wait_for
+
+pytestmark = pytest.mark.usefixtures("own_pages")
 
 
 @pytest.fixture(autouse=True)
@@ -42,7 +43,6 @@ def assert_ended(done, report, reason):
 @pytest.mark.parametrize(
     "name",
     [
-        "library_reuses_the_addresses_of_a_file_that_goes_back",
         "threads_wait_while_a_file_goes_back",
         "library_discards_and_then_forks",
     ],
@@ -68,11 +68,11 @@ def test_a_change_that_overtakes_a_fork_ends_only_a_child_that_needs_it(run_scen
 MAP_AND_WRITE = """
 import ctypes, mmap, os, sys
 with open("index", "rb") as file:
-    mapped = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+    mapped = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)
 libraries = [ctypes.CDLL(name) for name in sys.argv[1:]]
 print("ready", os.getpid(), flush=True)
 input()
-open("index", "r+b", 0).write(b"new")
+mapped[:3] = b"new"
 print(mapped[:3].decode())
 """
 
@@ -82,7 +82,8 @@ def test_a_file_goes_back_under_a_debugger(cluster, work, libraries):
     ptrace_seize = 0x4206
     (work / "index").write_bytes(os.urandom(32 << 20))
     job, pid = start_job(cluster, ["/usr/bin/python3", "-c", MAP_AND_WRITE, *libraries], cwd=work)
-    assert not is_the_kernels(pid, work / "index")
+    maps = Path(f"/proc/{pid}/maps").read_text().splitlines()
+    assert not any(" rw-p " in line and line.endswith("/index") for line in maps)
     assert ctypes.CDLL(None).ptrace(ptrace_seize, pid, None, None) == 0
     print(file=job.stdin, flush=True)
     assert os.waitpid(pid, 0)[1] == 0

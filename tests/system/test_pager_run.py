@@ -104,9 +104,9 @@ def test_an_emptied_environment_stays_in_the_job(cluster, work, scenarios):
 @pytest.mark.parametrize(
     "name, note",
     [
-        ("another_process_writes", "went back to the kernel"),
+        ("another_process_writes", "it is no index"),
         ("writer_came_first", "it is open for writing"),
-        ("file_twice_at_odd_places", "pagelend seal"),
+        ("another_process_writes", "pagelend seal"),
         ("shared_memory", "shared memory"),
     ],
 )

@@ -21,10 +21,23 @@ NOT_OVERFLOWING = {"writer_came_first", "file_is_truncated", "own_thread_stack"}
 MAY_BE_ENDED = {"library_moves_while_others_move"}
 # Their file goes back to the kernel. They say so if the node has had time to notice.
 GIVING_BACK = {
-    "another_process_writes",
     "file_refuses_advice_for_anonymous_memory",
     "write_to_a_read_only_page_that_is_on_its_way",
     "write_to_read_only_file_mapping",
+}
+# The files that they map are named as indexes, and so are paged.
+MAPPERS = GIVING_BACK | {
+    "a_mapping_keeps_its_flock",
+    "file_mapping_changes",
+    "file_twice_at_odd_places",
+    "files_by_the_thousand",
+    "hooks_take_no_descriptor",
+    "locks_a_page_of_a_mapped_file",
+    "locks_outlast_a_mapping",
+    "file_is_made_writable_with_a_key",
+    "shared_file_is_mapped_again_by_mremap",
+    "ring_reads_into_a_fixed_buffer",
+    "ring_reads_into_a_read_only_buffer",
 }
 
 
@@ -43,6 +56,7 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
     user = {"cwd": work} if name == "changes_its_user" else ordinary_user
     plain = run(command, **user)
     assert (plain.returncode, plain.stderr) == (0, "")
+    cluster.indexes = [work] if name in MAPPERS else []
     done, report = run_job(cluster, work, command, **user)
     if name in MAY_BE_ENDED and done.returncode:
         assert (done.returncode, done.stdout) == (125, "") and "raw system call" in report["error"]
@@ -52,7 +66,9 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
         done.stderr = re.sub(
             "pagelend: .* a locked file that is mapped past its end .*\n", "", done.stderr
         )
-    if name in GIVING_BACK:
+    if name == "another_process_writes":  # Its file is no index.
+        done.stderr = re.sub("pagelend: This job has mapped .* has it paged.*\n", "", done.stderr)
+    if name in GIVING_BACK | {"another_process_writes"}:
         warning = "pagelend: a process had .* outside the node's memory limit: .*\n"
         done.stderr = re.sub(warning, "", done.stderr, count=1)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
@@ -118,6 +134,7 @@ def test_random_memory_calls(cluster, built_program, work, ordinary_user, seed):
     ]
     plain = run(command, **ordinary_user)
     assert (plain.returncode, plain.stderr) == (0, "")
+    cluster.indexes = [work]
     done, report = run_job(cluster, work, command, **ordinary_user)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
     assert was_paged(report) and report["evictions"]["dirty"] > 1000

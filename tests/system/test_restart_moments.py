@@ -103,27 +103,16 @@ def test_a_thread_that_moves_memory_without_a_pause(cluster, restarts):
 
 
 @pytest.mark.parametrize("has_mapped", [False, True])
-@pytest.mark.parametrize(
-    ("binary", "name", "cause"),
-    [
-        ("going_back", "file_goes_back_beside_memory_calls", "job"),
-        ("going_back", "file_goes_back_beside_a_fork", "job"),
-        ("raw_scenarios", "wait_while_a_file_goes_back", "job"),
-        ("going_back", "file_goes_back_beside_memory_calls", "writer"),
-        ("going_back", "file_goes_back_beside_a_fork", "writer"),
-    ],
-)
-def test_the_replacement_of_a_mapping(
-    cluster, built_program, work, binary, name, cause, has_mapped
-):
-    """Only a file without a seal goes back to the kernel for a writer."""
+def test_the_replacement_of_a_mapping(cluster, built_program, work, has_mapped):
     (work / "index").write_bytes(b"x" * 48 * MIB)
-    if cause == "job":
-        cluster.call("seal", work / "index")
-    command = [copy_job_program(built_program, work, binary), name]
+    cluster.call("seal", work / "index")
+    command = [
+        copy_job_program(built_program, work, "raw_scenarios"),
+        "wait_while_a_file_goes_back",
+    ]
     job, pid = start_job(cluster, WITH_TRACEABLE_AGENT + command, cwd=work)
     tracer = trace_agent(pid)
-    with subprocess.Popen(["touch", work / ("now" if cause == "job" else "index")]):
+    with subprocess.Popen(["touch", work / "now"]):
         for _ in range(1 + has_mapped):
             assert tracer.run_to(lambda number, _: number == MMAP)
         cluster.kill_daemon(0)
@@ -149,7 +138,7 @@ print("passed")
 
 @pytest.mark.parametrize("what", ["file", "untouched"])
 def test_a_take_over_reserves_nothing_that_a_later_job_has(start_cluster, work, what):
-    """The first job has a file that has gone back, or memory that is reserved as it is touched."""
+    """The first job has a file that is no index, or memory that is reserved as it is touched."""
     memory = {"file": 64, "untouched": 400}[what]
     cluster = start_cluster(1, memory=f"{memory}M", disk="none", restart_wait="5m")
     (work / "index").write_bytes(b"x" * 40 * MIB)
@@ -159,8 +148,6 @@ def test_a_take_over_reserves_nothing_that_a_later_job_has(start_cluster, work, 
     print(memory + 16, file=second.stdin, flush=True)
     assert second.stdout.readline() == "filled\n"
     for _ in range(3):
-        with open(work / "index", "r+b"):
-            cluster.nodes()
         cluster.kill_daemon(0)
         cluster.restart(0)
         node = cluster.nodes()[0]

@@ -6,7 +6,6 @@ import mmap
 import os
 import random
 import resource
-import shutil
 import signal
 import socket
 import struct
@@ -27,11 +26,9 @@ from pager_kit import (
     is_gone,
     open_files,
     parent_of,
-    remove_gate,
     run,
     start_job,
 )
-from tracer import ANY_CHILD, Tracer
 
 from pagelend.cluster import holder_of, wait_for
 
@@ -62,7 +59,6 @@ maps = [mmap.mmap(os.open(path, os.O_RDONLY), 0, prot=mmap.PROT_READ) for path i
 print("ready", os.getpid(), flush=True)
 input()
 """
-FORKS = "if os.fork(): os.wait()\n"
 RAW_FORK = """
 import ctypes
 code = mmap.mmap(-1, 4096, prot=7)
@@ -115,21 +111,13 @@ def replace_daemon(cluster, number=signal.SIGKILL):
 
 
 def start_checker(cluster, how, index):
+    cluster.indexes = [index] if how == "map" else []
     return start_job(cluster, [PYTHON, "-c", CHECKER, how, index])[0]
 
 
 def check(job):
     print(file=job.stdin, flush=True)
     return job.stdout.readline()
-
-
-def has_writer(path):
-    locks = Path("/proc/locks").read_text().splitlines()
-    return any("BREAKING" in lock and f":{path.stat().st_ino} " in lock for lock in locks)
-
-
-def await_writer(path):
-    wait_for(lambda: has_writer(path), "a writer", TIMEOUT)
 
 
 def has_said_finish(job, keeper):
@@ -157,12 +145,11 @@ def test_a_job_that_was_never_paged_out_runs_on_without_a_daemon(cluster):
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL, signal.SIGSEGV])
-@pytest.mark.parametrize("how", ["read", "map"])
-def test_a_job_keeps_its_lent_pages(start_cluster, index, number, how):
+def test_a_job_keeps_its_lent_pages(start_cluster, index, number):
     # Leases last two and a half epochs.
     options = {"memory": "32M", "disk": "none", "epoch": "5s", "restart_wait": "5m"}
     cluster = start_cluster(4, **options)
-    job = start_checker(cluster, how, index)
+    job = start_checker(cluster, "read", index)
     assert check(job) == "same\n"
     for _ in range(2):
         lent = cluster.nodes()[0]["lent_bytes"]
@@ -220,6 +207,7 @@ def test_a_kill_while_a_job_begins_to_share_an_index(cluster, index, how):
 def test_random_memory_calls_through_kills(cluster, built_program, work, ordinary_user, seed):
     command = [copy_job_program(built_program, work, "memory_model"), seed, 2 * seed, 1000 // seed]
     plain = run(command, **ordinary_user)
+    cluster.indexes = [work]
     pipes = {"stdout": PIPE, "stderr": PIPE, "text": True}
     job = subprocess.Popen(cluster.job(0, command, work / "report"), **pipes, **ordinary_user)
     wait_for(lambda: cluster.nodes()[0]["faults"]["remote"], "the job to be paged", TIMEOUT)
@@ -368,6 +356,7 @@ def make_it_another_releases(daemon, pid):
         records[at] -= 1
 
 
+@pytest.mark.usefixtures("named_indexes")
 def test_a_command_that_has_finished_need_not_be_taken_over(cluster, index):
     job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
     keeper = parent_of(parent_of(pid))
@@ -423,8 +412,8 @@ def test_a_report_covers_what_came_before_a_restart(cluster, index, work, number
     script = "b'x' * (96 << 20)" + MAPPER
     command = cluster.job(0, [PYTHON, "-c", script, index], work / "report")
     job = subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=PIPE, text=True)
+    assert "is not paged" in job.stderr.readline()
     assert job.stdout.readline().startswith("ready")
-    index.open("ab").close()
 
     def age():
         return cluster.nodes()[0]["job_list"][0]["wall_us"]
@@ -438,7 +427,7 @@ def test_a_report_covers_what_came_before_a_restart(cluster, index, work, number
     report = json.loads((work / "report").read_text())
     assert report["takeovers"] == 1 and report["peak_touched_bytes"] >= 96 * MIB
     assert report["evictions"]["dirty"] >= 64 * MIB // 8192
-    assert any("it got a writer" in note for note in report["notes"])
+    assert any("it is no index" in note for note in report["notes"])
 
 
 def test_a_smaller_node_writes_out_the_patches_that_it_cannot_keep(start_cluster):
@@ -475,16 +464,6 @@ def test_a_job_of_many_processes_is_taken_over(start_cluster):
     assert job.communicate("\n", TIMEOUT) == ("", "") and job.returncode == 0
 
 
-def test_a_writer_that_came_while_the_daemon_was_away_gets_the_file(cluster, index):
-    job = start_checker(cluster, "map", index)
-    cluster.kill_daemon(0)
-    writer = subprocess.Popen(["sh", "-c", 'printf new 1<> "$0"', index])
-    await_writer(index)
-    cluster.restart(0)
-    assert writer.wait(TIMEOUT) == 0 and check(job) == "DIFFERENT\n"
-    assert job.communicate(timeout=TIMEOUT)[0] == "" and job.returncode == 0
-
-
 @contextlib.contextmanager
 def suspended(job, pid):
     """Its keeper is stopped too, and so ends nothing."""
@@ -497,75 +476,10 @@ def suspended(job, pid):
         proc.signal_all(processes, signal.SIGCONT)
 
 
-def start_writer(path, pid):
-    """It prints the status of `pid` as soon as it has got in."""
-    script = f'printf new 1<> "$0" && {{ cat /proc/{pid}/status || true; }}'
-    writer = subprocess.Popen(["sh", "-c", script, path], stdout=PIPE, text=True)
-    await_writer(path)
-    return writer
-
-
-def came_after_the_kill(writer):
-    status = writer.communicate(timeout=TIMEOUT)[0]
-    assert writer.returncode == 0
-    pending = status.partition("ShdPnd:")[2].split()
-    return not pending or int(pending[0], 16) >> (signal.SIGKILL - 1) & 1
-
-
-def test_a_suspended_job_is_dead_before_its_file_can_be_written(cluster, index):
-    """Another job has the file too, and keeps the status with which it has finished meanwhile."""
-    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
-    finished, other = start_job(cluster, [PYTHON, "-c", MAPPER, index])
-    keeper = parent_of(parent_of(other))
-    with suspended(job, pid):
-        os.kill(cluster.daemon(0), signal.SIGSTOP)
-        os.kill(other, signal.SIGUSR1)
-        wait_for(lambda: has_said_finish(finished, keeper), "the command's end to be told", TIMEOUT)
-        writer = start_writer(index, pid)
-        cluster.kill_daemon(0)
-        wait_for(lambda: is_gone(pid) or writer.poll() is not None, "the job's end", TIMEOUT)
-        assert is_gone(pid)
-    assert job.wait(TIMEOUT) == 125 and "about to be written" in job.stderr.read()
-    assert finished.communicate(timeout=TIMEOUT) == ("", "")
-    assert came_after_the_kill(writer)
-
-
-def test_a_restart_does_not_count_a_writers_wait_anew(cluster, index):
-    """The agent stands still, as in a frozen cgroup, so the file cannot go back."""
-    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
-    tasks = Path(f"/proc/{pid}/task").iterdir()
-    agent = int(next(task for task in tasks if (task / "comm").read_text() == "pagelend\n").name)
-    Tracer(agent)
-    with suspended(job, pid):
-        cluster.kill_daemon(0)
-        wait_for(lambda: cluster.daemon(0) == 0, "the holder to have looked at the leases")
-        writer = start_writer(index, pid)
-        time.sleep(26)  # The kernel waits for 45 s, and a daemon for 20.
-        cluster.restart(0)
-        wait_for(lambda: is_gone(pid) or writer.poll() is not None, "the job's end", TIMEOUT)
-        assert is_gone(pid)
-        os.waitpid(agent, ANY_CHILD)
-    assert job.wait(TIMEOUT) == 125 and "about to be written" in job.stderr.read()
-    assert came_after_the_kill(writer)
-
-
-def test_a_paused_nodes_job_is_dead_before_its_file_can_be_written(cluster, index):
-    """The daemon stands still with the job, whose child has no agent. Another job goes on."""
-    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER.replace("input()", RAW_FORK), index])
-    child = int(job.stdout.readline())
-    other = start_checker(cluster, "map", shutil.copy(index, index.with_name("other")))
-    with suspended(job, pid):
-        cluster.pause(0)
-        assert came_after_the_kill(start_writer(index, pid)) and is_gone(child)
-    cluster.resume(0)
-    assert job.wait(TIMEOUT) == 125 and "about to be written" in job.stderr.read()
-    assert check(other) == "same\n"
-    finish(other)
-
-
 @pytest.mark.parametrize(
     ("wait", "number"), [("1s", signal.SIGKILL), ("0", signal.SIGKILL), ("0", signal.SIGTERM)]
 )
+@pytest.mark.usefixtures("named_indexes")
 def test_a_suspended_job_with_a_paged_file_is_killed_when_no_daemon_comes(
     start_cluster, index, wait, number
 ):
@@ -586,102 +500,14 @@ def kill_daemon_and_holder(cluster):
     wait_for(lambda: is_gone(holder) and is_gone(daemon), "both to die")
 
 
-@pytest.mark.parametrize("prelude", ["", FORKS], ids=["mapper", "forked_child"])
-def test_a_suspended_job_with_a_paged_file_dies_with_the_daemon_and_the_holder(
-    cluster, index, prelude
-):
-    script = MAPPER.replace("print(", f"{prelude}time.sleep(0.5)\nprint(")
-    job, pid = start_job(cluster, [PYTHON, "-c", f"import time\n{script}", index])
-    command = parent_of(pid) if prelude else pid
-    os.kill(pid, signal.SIGSTOP)
-    with suspended(job, command):
-        kill_daemon_and_holder(cluster)
-        wait_for(lambda: is_gone(pid), "the job's end", 10)
-    assert job.wait(TIMEOUT) == 125 and "daemon has stopped" in job.stderr.read()
-
-
-def test_so_does_one_that_has_outlived_its_command(cluster, index):
-    script = MAPPER.replace("print(", "if os.fork(): input(), os._exit(0)\nprint(")
-    script = "import signal\n" + script.removesuffix("input()\n") + "signal.pause()"
-    job, pid = start_job(cluster, [PYTHON, "-c", script, index])
-    print(file=job.stdin, flush=True)
-    assert job.wait(TIMEOUT) == 0
-    time.sleep(0.5)  # Its agent has then heard of that.
-    name = "page-keeper\n"
-    wait_for(lambda: Path(f"/proc/{parent_of(pid)}/comm").read_text() == name, "the keeper")
-    keeper = parent_of(pid)
-    try:
-        for each in [keeper, pid]:
-            os.kill(each, signal.SIGSTOP)
-        kill_daemon_and_holder(cluster)
-        wait_for(lambda: is_gone(pid), "the process's end", 30)
-    finally:
-        proc.signal_all([keeper, pid], signal.SIGCONT)
-
-
+@pytest.mark.usefixtures("named_indexes")
 def test_a_suspended_child_without_an_agent_fails_the_job_when_both_are_killed(cluster, index):
     job, pid = start_job(cluster, [PYTHON, "-c", MAPPER.replace("input()", RAW_FORK), index])
     child = int(job.stdout.readline())
     with suspended(job, pid):
         kill_daemon_and_holder(cluster)
-        with open(index, "r+b") as file:
-            file.write(b"new")
     assert job.wait(TIMEOUT) == 125 and "daemon has stopped" in job.stderr.read()
     assert is_gone(child)
-
-
-def test_a_suspended_job_fails_if_a_writer_has_outwaited_the_daemon_and_the_holder(cluster, index):
-    """The job finishes before either goes on, and the file has its old size again."""
-    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER + "os._exit(0)", index])
-    keeper, size = parent_of(parent_of(pid)), index.stat().st_size
-    stopped = [cluster.daemon(0), holder_of(cluster.daemon(0))]
-    try:
-        with suspended(job, pid):
-            for each in stopped:
-                os.kill(each, signal.SIGSTOP)
-            index.write_bytes(bytes(size))
-            assert not is_gone(pid)
-        print(file=job.stdin, flush=True)
-        wait_for(lambda: has_said_finish(job, keeper), "the command's end to be told", TIMEOUT)
-    finally:
-        proc.signal_all(stopped, signal.SIGCONT)
-    assert job.wait(TIMEOUT) == 125 and str(index) in job.stderr.read()
-
-
-@pytest.mark.parametrize("emptied", ["before", "after"])
-def test_a_job_that_is_refused_is_dead_before_its_files_can_be_written(cluster, index, emptied):
-    before, after = (shutil.copy(index, index.with_name(name)) for name in ("before", "after"))
-    remove_gate(cluster)
-    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, before, index, after])
-    cluster.kill_daemon(0)
-    writer = start_writer(index, pid)
-    os.close(os.open(index.with_name(emptied), os.O_TRUNC))
-    cluster.restart(0)
-    assert job.wait(TIMEOUT) == 125 and "cannot take it over" in job.stderr.read()
-    assert came_after_the_kill(writer)
-
-
-def test_only_the_job_whose_file_has_been_emptied_is_ended(cluster, index, work):
-    remove_gate(cluster)
-    job = start_checker(cluster, "map", index)
-    (work / "other").write_bytes(index.read_bytes())
-    other = start_checker(cluster, "map", work / "other")
-    cluster.kill_daemon(0)
-    os.close(os.open(index, os.O_TRUNC))
-    cluster.restart(0)
-    assert job.wait(TIMEOUT) == 125
-    assert f"cannot take it over: {index} may have changed unseen" in job.stderr.read()
-    assert check(other) == "same\n"
-    finish(other)
-
-
-def test_a_writer_gets_a_file_back_from_the_next_daemon(cluster, index):
-    job = start_checker(cluster, "map", index)
-    replace_daemon(cluster)
-    with open(index, "r+b") as file:
-        file.write(b"new")
-    assert check(job) == "DIFFERENT\n"
-    assert job.communicate(timeout=TIMEOUT)[0] == "" and job.returncode == 0
 
 
 def test_a_failed_start_leaves_the_jobs_waiting(cluster, index):

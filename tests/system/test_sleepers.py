@@ -8,6 +8,8 @@ from heap_job import heap_command, heap_job
 
 from pagelend.cluster import wait_for
 
+pytestmark = pytest.mark.usefixtures("named_indexes")
+
 MIB = 1 << 20
 
 # Reads 48 MiB at random until its input ends.

@@ -11,8 +11,6 @@ from pathlib import Path
 import pytest
 from heap_job import heap_command, heap_job
 from pager_kit import open_files
-from test_leased_files import PEEKER, peek
-from test_unseen_changes import change_unseen
 
 from pagelend.cluster import wait_for
 from pagelend.slurm import Slurm, running
@@ -144,21 +142,6 @@ def test_a_users_own_libraries_do_not_keep_a_task_from_starting(as_user, work):
     task = ["/usr/bin/printenv", "LD_LIBRARY_PATH", "PAGELEND_JOB"]
     done = slurm(as_user, "srun", "-p", "paged", f"--export=ALL,LD_LIBRARY_PATH={work}", *task)
     assert (done.returncode, done.stderr) == (0, "") and done.stdout.startswith(f"{work}\n")
-
-
-@needs_slurm
-def test_a_task_whose_paged_file_has_changed_unseen_fails(as_user, site, work):
-    index = work / "index"
-    index.write_bytes(b"a")
-    os.truncate(index, 1 << 30)
-    srun = [*as_user, "srun", "-u", "-p", "paged", "--mem=100M", "/usr/bin/python3", "-c", PEEKER]
-    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
-    with running(*srun, index, text=True, **pipes) as job:
-        assert job.stdout.readline().startswith("ready") and peek(job, "None") == "97\n"
-        change_unseen(site.nodes()[0]["pid"], index)
-        assert peek(job, "None") == "97\n"
-        output = "".join(job.communicate("os._exit(0)\n", 60))
-    assert job.returncode == 125 and "may have changed unseen" in output
 
 
 @needs_slurm

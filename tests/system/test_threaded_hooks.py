@@ -3,6 +3,8 @@
 import pytest
 from pager_kit import MIB, needs_guards_in_files, run, run_briefly, run_job
 
+pytestmark = pytest.mark.usefixtures("named_indexes")
+
 PRELUDE = """
 #define _GNU_SOURCE
 #include <alloca.h>

@@ -7,7 +7,6 @@ import pytest
 from pager_kit import TIMEOUT, run, start_job
 from reads_kit import CONTENT, damage, overwrite, overwrite_behind_old_mtime, uncache
 from test_file_servers import mirror, pytestmark  # noqa: F401
-from test_unseen_changes import change_unseen, start_peeker
 
 bug = pytest.mark.open_bug
 PLACE = 5 << 20
@@ -159,16 +158,6 @@ def test_a_server_gives_wrong_bytes_once(cluster, mirror, work, monkeypatch):  #
     seen = name_on_a_server(cluster, mirror, work)
     with start(cluster, seen, "os.read(fd, 8 << 20)"):
         assert_never_succeeds_with(b"?" + CONTENT[PLACE + 1 : PLACE + 9], start(cluster, seen))
-
-
-@bug("late-process-reads-old-bytes", "it printed the old byte", race=True)
-def test_a_process_that_outlives_its_command_prints_no_old_byte(start_cluster, work):
-    small = start_cluster(1, memory="16M", disk="none")
-    (work / "file").write_bytes(b"a" * (32 << 20))
-    job, _ = start_peeker(small, work / "file", ["sh", "-c", 'exec 3<&0; "$@" <&3 &', "sh"])
-    assert job.wait(TIMEOUT) == 0
-    change_unseen(small.daemon(0), work / "file")
-    assert job.communicate("None\n", TIMEOUT)[0] != "97\n", "it printed the old byte"
 
 
 @pytest.mark.parametrize(

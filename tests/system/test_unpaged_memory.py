@@ -28,14 +28,13 @@ def test_pages_that_are_being_discarded_are_not_outside(start_cluster, work):
     assert report["peak_unpaged_bytes"] < 14 * MIB and report["peak_excess_bytes"] == 0
 
 
-def test_a_small_program_hides_none_of_a_file_that_has_gone_back(start_cluster, work, scenarios):
+def test_a_small_program_hides_none_of_a_file_that_is_no_index(start_cluster, work, scenarios):
     """Its code takes only half of what a process may have uncharged."""
     cluster = start_cluster(1, memory="16M", disk="none")
     (work / "index").write_bytes(b"a" * 32 * MIB)
     job, _ = start_job(cluster, [scenarios, "wait_with_a_mapped_file"], cwd=work)
-    with open(work / "index", "r+b"):
-        print(file=job.stdin, flush=True)
-        wait_for(lambda: cluster.nodes()[0]["excess_bytes"] > 15 * MIB, "all of the excess")
+    print(file=job.stdin, flush=True)
+    wait_for(lambda: cluster.nodes()[0]["excess_bytes"] > 15 * MIB, "all of the excess")
     assert job.communicate(timeout=TIMEOUT)[0] == "passed\n" and job.returncode == 0
 
 
@@ -57,7 +56,7 @@ int main() {
 """
 
 
-def test_a_small_program_hides_none_of_a_file_that_raw_calls_keep_unpaged(start_cluster, work):
+def test_a_small_program_hides_none_of_such_a_file_beside_a_full_heap(start_cluster, work):
     def unreported_bytes():
         resident = Path(f"/proc/{pid}/status").read_text().partition("VmRSS:")[2].split()[0]
         return int(resident) * 1024 - 64 * MIB - cluster.nodes()[0]["excess_bytes"]
@@ -70,7 +69,7 @@ def test_a_small_program_hides_none_of_a_file_that_raw_calls_keep_unpaged(start_
     with Popen(command, cwd=work, stdin=PIPE, stdout=PIPE) as job:
         pid = int(job.stdout.readline())
         wait_for(lambda: unreported_bytes() < 4 * MIB, "room for the file, or its excess", 60)
-    assert "may make raw memory calls" in (work / "report").read_text()
+    assert "it is no index" in (work / "report").read_text()
 
 
 FILLS = """
@@ -150,6 +149,7 @@ print("resident" if int(open("/proc/self/statm").read().split()[1]) << 12 > 40 <
         open_bug("shared memory", "shared-memory-is-not-paged", "0, 'resident"),
     ],
 )
+@pytest.mark.usefixtures("named_indexes")
 def test_a_job_stays_within_its_limit_with(start_cluster, work, what):
     cluster = start_cluster(1, memory="16M", disk="none")
     (work / "index").write_bytes(b"a" * 64 * MIB)

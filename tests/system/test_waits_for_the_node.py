@@ -6,8 +6,8 @@ import sys
 from select import select
 
 import pytest
+from mapper_kit import start_peeker
 from pager_kit import MIB, TIMEOUT, run, start_job
-from test_unseen_changes import start_peeker
 
 bug = pytest.mark.open_bug
 

@@ -76,6 +76,7 @@ def test_no_stage_commits_half_a_result(start_cluster, work, victims, is_keeper_
 @pytest.mark.open_bug(
     "ended-script-commits-half-a-result", "the stage saw its producer die", race=True
 )
+@pytest.mark.usefixtures("named_indexes")
 def test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder(start_cluster, work):
     """The keeper is stopped, and so as late as it can be."""
     cluster = start_cluster(1, memory="16M", disk="none", restart_wait="5m")

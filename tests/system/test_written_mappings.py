@@ -7,6 +7,8 @@ import sys
 import pytest
 from pager_kit import MIB, run_job, start_job
 
+pytestmark = pytest.mark.usefixtures("named_indexes")
+
 PRELUDE = """
 import ctypes, mmap, os, random, sys, threading
 from ctypes import c_long, c_void_p

@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <poll.h>
 
-#include <utility>
-
 #include "agent/base/system.h"
 
 namespace pagelend::agent {
@@ -23,12 +21,6 @@ bool Lifeline::arm() const {
   return sys(SYS_poll, &closed, 1, 0) <= 0;
 }
 
-void Lifeline::disarm() const {
-  if (!stays_armed_) sys(SYS_fcntl, socket_, F_SETOWN, 0);
-}
-
-void Lifeline::keep_armed(bool stays_armed) {
-  if (std::exchange(stays_armed_, stays_armed) != stays_armed) stays_armed ? void(arm()) : disarm();
-}
+void Lifeline::disarm() const { sys(SYS_fcntl, socket_, F_SETOWN, 0); }
 
 }  // namespace pagelend::agent

@@ -15,14 +15,10 @@ class Lifeline {
   /// False if it has closed already.
   bool arm() const;
   void disarm() const;
-  /// A process that is stopped or frozen cannot see its link close either, and would read a paged
-  /// file's old bytes as soon as it went on.
-  void keep_armed(bool stays_armed);
 
  private:
   int socket_;
   long thread_;
-  bool stays_armed_ = false;
 };
 
 }  // namespace pagelend::agent

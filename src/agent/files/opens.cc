@@ -1,6 +1,5 @@
-// Hides the node's leases from the calls that do not simply wait for them, and notices the files of
-// /proc that paging would break. libc's headers may define these functions inline, so they have
-// other names here.
+// Notices the files that a program opens, and those of /proc that paging would break. libc's
+// headers may define these functions inline, so they have other names here.
 
 #include "agent/files/opens.h"
 
@@ -22,50 +21,8 @@
 namespace pagelend::agent {
 namespace {
 
-/// The node gives a file back, or ends the job that has it, within 20 s.
-constexpr int kMaxPauses = 2500;
-constexpr timespec kPause{.tv_nsec = 10'000'000};
-
-bool is_regular(int folder, const char* path, int flags) {
-  struct stat file{};
-  return !failed(sys(SYS_newfstatat, folder, path, &file, flags)) && S_ISREG(file.st_mode);
-}
-
-// A signal ends a writer's wait for a lease.
-template <class Call>
-auto outlast_signals(int folder, const char* path, bool writes, Call call,
-                     decltype(call()) failure) {
-  auto result = call();
-  while (result == failure && writes && errno == EINTR && process != nullptr &&
-         is_regular(folder, path, 0))
-    result = call();
-  return result;
-}
-
-// `O_RDONLY | O_TRUNC` breaks no lease, so the jobs that have the file paged would be ended. The
-// call `truncate` waits until every mapping has gone back to the kernel. It comes last, since an
-// open that fails must empty nothing. The file is examined by `O_PATH`, since closing any other
-// descriptor would end the program's record locks.
-template <class Open>
-int open_and_empty_as_a_writer(int flags, Open open) {
-  const int error = errno;
-  const int path = open(O_PATH | O_CLOEXEC);
-  errno = error;
-  if (path < 0) return open(flags);
-  struct stat file{};
-  const bool may_be_paged = !failed(sys(SYS_fstat, path, &file)) && S_ISREG(file.st_mode) &&
-                            file.st_size > 0 &&
-                            !failed(sys(SYS_access, name_in_proc(path).data(), W_OK));
-  sys(SYS_close, path);
-  if (!may_be_paged) return open(flags);
-  const int fd = open(flags & ~O_TRUNC);
-  if (fd < 0 || !failed(on_truncate(name_in_proc(fd).data(), 0))) return fd;
-  sys(SYS_close, fd);
-  return open(flags);
-}
-
 bool is_in_proc(int fd) {
-  struct statfs system{};
+  struct statfs system {};
   return !failed(sys(SYS_fstatfs, fd, &system)) && system.f_type == PROC_SUPER_MAGIC;
 }
 
@@ -98,21 +55,13 @@ FILE* on_open_stream(const char* path, FILE* stream) {
 }
 
 template <class Open>
-int on_open(int folder, const char* path, int flags, Open open) {
+int on_open(const char* path, int flags, Open open) {
   const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
-  int fd = process != nullptr && only_reads && (flags & (O_TRUNC | O_PATH)) == O_TRUNC
-               ? open_and_empty_as_a_writer(flags, open)
-               : outlast_signals(folder, path, !only_reads, [&] { return open(flags); }, -1);
+  const int fd = open();
   if (process == nullptr || (flags & O_PATH) != 0) return fd;
   if (fd >= 0 && failed(after_open(fd, path))) {
     errno = EACCES;
     return -1;
-  }
-  for (int left = kMaxPauses;
-       fd < 0 && errno == EWOULDBLOCK && !only_reads && left > 0 && is_regular(folder, path, 0);
-       --left) {
-    sys(SYS_nanosleep, &kPause, nullptr);
-    fd = open(flags);
   }
   if (fd >= 0) only_reads ? note_opened(fd) : note_writer(fd);
   return fd;
@@ -143,42 +92,32 @@ long after_open(long fd, const char* path) {
   return -EACCES;
 }
 
-long on_truncate(const char* path, off_t bytes) {
-  long result = sys(SYS_truncate, path, bytes);
-  while (result == -EINTR && is_regular(AT_FDCWD, path, 0)) result = sys(SYS_truncate, path, bytes);
-  return result;
-}
-
 // NOLINTBEGIN(*-macro-parentheses)
 
 /// Each passes on a mode, whether its caller has given one or not.
-#define OPEN(name, symbol)                                                                       \
-  __attribute__((visibility("default"))) int name(const char*, int, mode_t) __asm__(symbol);     \
-  int name(const char* path, int flags, mode_t mode) {                                           \
-    static constinit Found<Open, find_open> next(symbol);                                        \
-    return on_open(AT_FDCWD, path, flags, [&](int how) { return next.get()(path, how, mode); }); \
+#define OPEN(name, symbol)                                                                   \
+  __attribute__((visibility("default"))) int name(const char*, int, mode_t) __asm__(symbol); \
+  int name(const char* path, int flags, mode_t mode) {                                       \
+    static constinit Found<Open, find_open> next(symbol);                                    \
+    return on_open(path, flags, [&] { return next.get()(path, flags, mode); });              \
   }
 #define OPEN_AT(name, symbol)                                                                     \
   __attribute__((visibility("default"))) int name(int, const char*, int, mode_t) __asm__(symbol); \
   int name(int folder, const char* path, int flags, mode_t mode) {                                \
     static constinit Found<OpenAt, find_open> next(symbol);                                       \
-    return on_open(folder, path, flags,                                                           \
-                   [&](int how) { return next.get()(folder, path, how, mode); });                 \
+    return on_open(path, flags, [&] { return next.get()(folder, path, flags, mode); });           \
   }
-#define CREATE(name, symbol)                                                               \
-  __attribute__((visibility("default"))) int name(const char*, mode_t) __asm__(symbol);    \
-  int name(const char* path, mode_t mode) {                                                \
-    static constinit Found<int(const char*, mode_t), find_open> next(symbol);              \
-    return on_open(AT_FDCWD, path, O_WRONLY, [&](int) { return next.get()(path, mode); }); \
+#define CREATE(name, symbol)                                                            \
+  __attribute__((visibility("default"))) int name(const char*, mode_t) __asm__(symbol); \
+  int name(const char* path, mode_t mode) {                                             \
+    static constinit Found<int(const char*, mode_t), find_open> next(symbol);           \
+    return on_open(path, O_WRONLY, [&] { return next.get()(path, mode); });             \
   }
 #define OPEN_STREAM(name, symbol)                                                              \
   __attribute__((visibility("default"))) FILE* name(const char*, const char*) __asm__(symbol); \
   FILE* name(const char* path, const char* mode) {                                             \
     static constinit Found<OpenStream, find_open> next(symbol);                                \
-    const auto open = [&] { return next.get()(path, mode); };                                  \
-    return on_open_stream(                                                                     \
-        path,                                                                                  \
-        outlast_signals(AT_FDCWD, path, std::strpbrk(mode, "wa+") != nullptr, open, nullptr)); \
+    return on_open_stream(path, next.get()(path, mode));                                       \
   }
 #define REOPEN_STREAM(name, symbol)                                                     \
   __attribute__((visibility("default"))) FILE* name(const char*, const char*,           \

@@ -63,7 +63,7 @@ long place(const Session& session, Range range, const Source& source, uint64_t v
                                    MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
     return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
   });
-  if (paged == 0 && !has_paged_a_file.exchange(true)) session.call(Call::Kind::wake_agent, {});
+  if (paged == 0) has_paged_a_file = true;
   return paged;
 }
 

@@ -55,8 +55,6 @@ struct Tuning {
   size_t stream_window = std::max(part(24, 1, 512), part(64, 0, 2048));
   /// Fetched pages that can be with workers. A window of requests and its installs should fit.
   size_t page_buffers = 160 + part(192);
-  /// What is read along with the first touch of a file that no other node has.
-  size_t cold_read = part(32, 0, size_t{2} * kLongestTransfer);
   /// What one process's guesses may wait to be charged for. Further ones are dropped.
   size_t queued_prefetch = part(8);
   /// One process's foreseen pages that are on their way, or wait for memory.

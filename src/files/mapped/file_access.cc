@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "os/inherit_descriptor.h"
 #include "seal/file_system.h"
 
 namespace pagelend::pager {
@@ -64,10 +65,6 @@ void FileAccess::open_index(const std::shared_ptr<OfferedFile>& file, bool is_na
                 std::move(opened));
 }
 
-void FileAccess::lease(const std::shared_ptr<OfferedFile>& file, Prepared done) {
-  prepare(file, [&disk = disk_](OfferedFile& offered) { offered.secure(disk); }, std::move(done));
-}
-
 std::shared_ptr<OfferedFile> FileAccess::close_after_use(const std::shared_ptr<OfferedFile>& file,
                                                          std::function<void()> closed) {
   return {file.get(), lifetime_.guard([this, file, closed = std::move(closed)](OfferedFile* same) {
@@ -76,14 +73,17 @@ std::shared_ptr<OfferedFile> FileAccess::close_after_use(const std::shared_ptr<O
           })};
 }
 
+// A file that has since been renamed has another ctime, and is still the same.
 std::shared_ptr<OfferedFile> FileAccess::inherit(const kept::Found<kept::File>& earlier) {
-  auto file = blocking_.keep(OfferedFile{});
-  inherit_file(earlier, *file);
+  constexpr int64_t kSecond = 1s / 1ns;
+  auto file = blocking_.keep(OfferedFile{.name = std::string(earlier.text())});
+  file->status.st_dev = earlier->device;
+  file->status.st_ino = earlier->inode;
+  file->status.st_size = static_cast<off_t>(earlier->bytes);
+  file->status.st_ctim = {earlier->ctime_ns / kSecond, earlier->ctime_ns % kSecond};
+  file->status.st_mtim = {earlier->mtime_ns / kSecond, earlier->mtime_ns % kSecond};
+  file->for_job = inherit_descriptor(earlier, earlier->descriptors[1]);
   return file;
-}
-
-std::shared_ptr<DiskFile> FileAccess::open_content(const std::shared_ptr<OfferedFile>& file) {
-  return disk_.open_for_reading({file, &file->content}, file->status.st_dev);
 }
 
 }  // namespace pagelend::pager

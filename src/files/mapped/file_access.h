@@ -2,8 +2,6 @@
 
 #include "core/base/lifetime.h"
 #include "files/indexes/indexes.h"
-#include "files/mapped/file_leases.h"
-#include "files/mapped/kept_file.h"
 #include "files/mapped/offered_file.h"
 #include "heap/linux/blocking_calls.h"
 #include "store/file_disk.h"
@@ -31,11 +29,10 @@ inline size_t shared_table_bytes(uint64_t file_bytes) {
 /// share of threads and descriptors.
 class FileAccess {
  public:
-  FileAccess(BlockingCalls blocking, DescriptorBudget& descriptors, FileLeases& leases,
-             FileDisk& disk, Indexes& indexes, Allowance& allowance)
+  FileAccess(BlockingCalls blocking, DescriptorBudget& descriptors, FileDisk& disk,
+             Indexes& indexes, Allowance& allowance)
       : blocking_(blocking),
         descriptors_(descriptors),
-        leases_(leases),
         disk_(disk),
         indexes_(indexes),
         allowance_(allowance) {}
@@ -49,29 +46,25 @@ class FileAccess {
   void open_index(const std::shared_ptr<OfferedFile>& file, bool is_named,
                   std::function<void(std::shared_ptr<Index>)> done,
                   const std::optional<Reader>& reader = {});
-  /// For any other file that is to be paged.
-  void lease(const std::shared_ptr<OfferedFile>& file, Prepared done);
   /// When the last copy of the pointer that this gives has gone, the file is closed and emptied.
   /// Then `closed` is called.
   std::shared_ptr<OfferedFile> close_after_use(const std::shared_ptr<OfferedFile>& file,
                                                std::function<void()> closed);
 
-  /// As `inherit_file`.
+  /// Takes over an earlier daemon's, and waits for no server. Throws std::runtime_error.
   std::shared_ptr<OfferedFile> inherit(const kept::Found<kept::File>& earlier);
   std::shared_ptr<Index> inherit_index(const kept::Found<kept::File>& earlier) {
     return indexes_.inherit(earlier, user());
   }
 
-  std::shared_ptr<DiskFile> open_content(const std::shared_ptr<OfferedFile>& file);
-  /// Null if the user may not keep the file's descriptors.
+  /// Null if the user may not keep the file's descriptor.
   DescriptorBudget::Ticket ticket_for(const OfferedFile& file) {
-    return descriptors_.take_for_file(blocking_.user(), file.descriptors(), file.bytes());
+    return descriptors_.take_for_file(blocking_.user(), 1, file.bytes());
   }
   /// False once the user is down to the descriptors that are kept for paging large files.
   bool has_descriptors_to_spare() {
     return descriptors_.take_for_file(user(), Index::Files::descriptors(), 0) != nullptr;
   }
-  FileLeases& leases() { return leases_; }
   Allowance& allowance() { return allowance_; }
   Indexes& indexes() { return indexes_; }
   FileDisk& disk() { return disk_; }
@@ -82,7 +75,6 @@ class FileAccess {
 
   BlockingCalls blocking_;
   DescriptorBudget& descriptors_;
-  FileLeases& leases_;
   FileDisk& disk_;
   Indexes& indexes_;
   Allowance& allowance_;

@@ -17,77 +17,23 @@ std::string sealing_advice(const OfferedFile& file) {
 
 bool is_sealing_advice(std::string_view note) { return note.starts_with("'pagelend seal' would"); }
 
-MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account& tables,
-                       JobStatus& status, std::shared_ptr<OfferedFile> file,
-                       std::shared_ptr<Index> index, DescriptorBudget::Ticket ticket,
-                       RecentFiles& recent, const FileHooks& hooks,
-                       const std::optional<kept::Estate::Node>& earlier)
+MappedFile::MappedFile(TableBudget::Account& tables, JobStatus& status,
+                       std::shared_ptr<OfferedFile> file, std::shared_ptr<Index> index,
+                       DescriptorBudget::Ticket ticket)
     : tables_(tables),
-      status_(status),
       ticket_(std::move(ticket)),
       file_(std::move(file)),
       index_(std::move(index)),
-      writer_appeared_(
-          timers,
-          [this, &hooks] {
-            if (may_have_changed()) return status_.fail(unseen_change_of(name()));
-            status_.note(fmt::format("{} went back to the kernel: it got a writer", name()));
-            hooks.writer_appeared();
-          }),
-      overdue_(timers,
-               [this] {
-                 status_.fail(fmt::format(
-                     "{} is about to be written, and is mapped by a process of the job that is "
-                     "stopped or has no agent",
-                     file_->name));
-               }),
-      record_(index_ ? index_->keep(status.record()) : keep_file(status.record(), *file_)),
-      recent_(recent) {
-  if (index_) {
-    record_->descriptors[1] = fd();
-    tables.add(shared_table_bytes(bytes()));
-    return;
-  }
-  lease_.emplace(access.leases(), *file_, [this] { on_writer(); });
-  if (const std::string& why = access.leases().gate().failure(); !why.empty()) status_.note(why);
-  hooks.leased();
-  unsealed_ = recent.open(file_, {record_.id(), earlier});
+      record_(index_->keep(status.record())) {
+  record_->descriptors[1] = fd();
+  tables.add(shared_table_bytes(bytes()));
 }
 
-MappedFile::~MappedFile() {
-  note_if_unsealed();
-  if (index_) tables_.remove(shared_table_bytes(bytes()));
-  if (unsealed_ && !is_wanted()) recent_.close(std::move(unsealed_), *file_);
-}
-
-void MappedFile::drop_lease() {
-  writer_appeared_.cancel();
-  overdue_.cancel();
-  // Whoever found the record without the lease would take the file for changed.
-  if (lease_) record_.set_owner(kept::kNobody);
-  lease_.reset();
-}
-
-void MappedFile::note_if_unsealed() const {
-  // Only an earlier daemon may have looked for a seal.
-  if (is_sealed() || file_->why_unsealed.empty()) return;
-  if (bytes() < kWorthSealingBytes || disk_reads * kPageBytes < bytes() / 8) return;
-  status_.note(sealing_advice(*file_));
-}
-
-// Should the daemon stall, the holder ends the job a little later.
-void MappedFile::on_writer() {
-  const Time now = Time::clock::now();
-  const Duration ninth = lease_break_time() / 9;
-  // A writer may have waited for an earlier daemon too.
-  const Time arrival = writers_arrival(file_->content.get(), now);
-  overdue_.start_at(std::min(now + 4 * ninth, arrival + 8 * ninth));
-  writer_appeared_.soon();
-}
+MappedFile::~MappedFile() { tables_.remove(shared_table_bytes(bytes())); }
 
 MappedFiles::MappedFiles(Timers& timers, FileAccess& access, Quota& quota,
                          TableBudget::Account& tables, JobStatus& status, KernelFileUsers& users,
-                         ImageCatalog& images, RecentFiles& recent, FileHooks hooks)
+                         ImageCatalog& images, std::function<void()> checked)
     : timers_(timers),
       access_(access),
       quota_(quota),
@@ -95,8 +41,7 @@ MappedFiles::MappedFiles(Timers& timers, FileAccess& access, Quota& quota,
       status_(status),
       users_(users),
       images_(images),
-      hooks_(std::move(hooks)),
-      recent_(recent) {}
+      left_indexes_(access, status, std::move(checked)) {}
 
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 // A local index that fits has one copy already, in the page cache, and spares no server.
@@ -107,7 +52,7 @@ void MappedFiles::offer(Offer offer, size_t bytes, bool wants_image, Decided don
     if (!file->why_not.empty()) return done({.paged = open(file, nullptr)});
     if (!(wish.wants_image && file->is_on_server) && try_to_leave(wish)) return;
     access_.open_index(file, is_named, lifetime_.guard([this, wish](const auto& index) {
-      index ? page_index(wish, index) : page_other(wish);
+      index ? page_index(wish, index) : leave_other(wish);
     }),
                        reader);
   };
@@ -127,11 +72,33 @@ void MappedFiles::page_index(const Wish& wish, const std::shared_ptr<Index>& ind
   images_.open(*index, access_.user(), lifetime_.guard(opened));
 }
 
-void MappedFiles::page_other(const Wish& wish) {
+void MappedFiles::leave_other(const Wish& wish) {
   if (try_to_leave(wish)) return;
-  access_.lease(wish.file, lifetime_.guard([this, done = wish.done](const auto& file) {
-    done({.paged = open(file, nullptr)});
-  }));
+  const OfferedFile& file = *wish.file;
+  status_.note(
+      fmt::format("{} could not be paged: it is no index, since {}", file.name, file.why_unsealed));
+  if (file.bytes() >= kWorthSealingBytes) status_.note(sealing_advice(file));
+  warn_of_overflow(wish);
+  const auto unpaid = std::make_shared<KernelMappings::Mapping>(nullptr, wish.bytes);
+  access_.close_after_use(wish.file,
+                          lifetime_.guard([done = wish.done, unpaid] { done({.left = unpaid}); }));
+}
+
+// The report would come too late for a job that reads the disk all night. A locale does not fit
+// beside a full heap either, so small files count only once they add up.
+void MappedFiles::warn_of_overflow(const Wish& wish) {
+  if (has_warned_) return;
+  size_t& largest = overflows_[wish.file->id()];
+  largest = std::max(largest, wish.bytes);
+  size_t bytes = 0;
+  for (const auto& [id, each] : overflows_) bytes += each;
+  if (bytes < kWorthSealingBytes) return;
+  has_warned_ = true;
+  overflows_.clear();
+  status_.warn(fmt::format(
+      "This job has mapped {0} ({1}), which does not fit and is not paged, since {2}. If that file "
+      "will not change, 'pagelend seal {0}' or 'pagelend run --index {0}' has it paged",
+      wish.file->name, format_size(wish.file->bytes()), wish.file->why_unsealed));
 }
 
 bool MappedFiles::try_to_leave(const Wish& wish) {
@@ -200,69 +167,25 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
     sweep_at_ = 2 * files_.size() + 64;
   }
   std::weak_ptr<MappedFile>& known = files_[{file->id(), index.get()}];
-  if (auto mapped = known.lock())
-    return mapped->is_wanted() ? decline(file->why_not = OfferedFile::kHasWriter) : mapped;
+  if (auto mapped = known.lock()) return mapped;
 
-  const size_t table_bytes =
-      index ? shared_table_bytes(file->bytes()) : UnsealedPages::table_bytes_for(file->bytes());
-  if (!tables_.has_plenty_for(table_bytes)) recent_.clear();
-  if (!tables_.has_plenty_for(table_bytes)) {
+  if (!tables_.has_plenty_for(shared_table_bytes(file->bytes()))) {
     return decline("the user's jobs have mapped more than a node of this size can track");
   }
   DescriptorBudget::Ticket ticket = access_.ticket_for(*file);
   if (!ticket) return decline("the user has too many files mapped on this node");
-  try {
-    auto mapped = share(std::make_unique<MappedFile>(timers_, access_, tables_, status_, file,
-                                                     index, std::move(ticket), recent_, hooks_));
-    known = mapped;
-    return mapped;
-  } catch (const std::system_error&) {
-    return decline(file->why_not = OfferedFile::kHasWriter);
-  }
+  auto mapped = std::make_shared<MappedFile>(tables_, status_, file, index, std::move(ticket));
+  known = mapped;
+  return mapped;
 }
 
-std::shared_ptr<MappedFile> MappedFiles::inherit(const kept::Found<kept::File>& earlier) try {
-  std::shared_ptr<OfferedFile> file = access_.inherit(earlier);
-  const auto index = file->is_leased ? nullptr : access_.inherit_index(earlier);
+std::shared_ptr<MappedFile> MappedFiles::inherit(const kept::Found<kept::File>& earlier) {
+  const std::shared_ptr<OfferedFile> file = access_.inherit(earlier);
+  const auto index = access_.inherit_index(earlier);
   auto mapped =
-      share(std::make_unique<MappedFile>(timers_, access_, tables_, status_, file, index,
-                                         access_.ticket_for(*file), recent_, hooks_, earlier));
+      std::make_shared<MappedFile>(tables_, status_, file, index, access_.ticket_for(*file));
   files_[{file->id(), index.get()}] = mapped;
   return mapped;
-} catch (const std::system_error&) {
-  throw std::runtime_error(unseen_change_of(earlier.text()));
-}
-
-// The last pointer goes in the middle of a change to a process's tables, where no job can be ended.
-std::shared_ptr<MappedFile> MappedFiles::share(std::unique_ptr<MappedFile> file) {
-  return {file.release(), [this](MappedFile* unused) {
-            std::unique_ptr<MappedFile> last(unused);
-            if (!last->may_have_changed()) return;
-            changed_.push_back(std::move(last));
-            end_job_.soon();
-          }};
-}
-
-void MappedFiles::end_job_if_changed() {
-  if (const auto changed = std::exchange(changed_, {}); !changed.empty())
-    return status_.fail(unseen_change_of(changed.front()->name()));
-  for (const auto& [id, known] : files_) {
-    const auto mapped = known.lock();
-    if (mapped && mapped->may_have_changed()) return status_.fail(unseen_change_of(mapped->name()));
-  }
-}
-
-void MappedFiles::drop_leases() {
-  note_unsealed();
-  for (const auto& [id, known] : std::exchange(files_, {})) {
-    if (const auto mapped = known.lock()) mapped->drop_lease();
-  }
-}
-
-void MappedFiles::note_unsealed() const {
-  for (const auto& [id, known] : files_) {
-    if (const auto mapped = known.lock()) mapped->note_if_unsealed();
-  }
 }
 
 size_t MappedFiles::lent_pages() const {

@@ -33,7 +33,7 @@ std::pair<dev_t, ino_t> inode_of(const OfferedFile& file) {
 }
 
 void mark(const Fd& group, const OfferedFile& file, unsigned how) {
-  fanotify_mark(group.get(), how | FAN_MARK_INODE, FAN_OPEN_PERM, file.content.get(), nullptr);
+  fanotify_mark(group.get(), how | FAN_MARK_INODE, FAN_OPEN_PERM, file.for_job.get(), nullptr);
 }
 
 }  // namespace

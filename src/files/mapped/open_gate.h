@@ -7,9 +7,9 @@
 
 namespace pagelend::pager {
 
-/// Has every open of a leased file pass the process of `run_open_gate`. Only that process keeps the
+/// Has every open of a marked file pass the process of `run_open_gate`. Only that process keeps the
 /// fanotify group, so the kernel lets all opens go if it dies. A user gets few groups, so it
-/// is made at the first lease. Without CAP_SYS_ADMIN this does nothing.
+/// is made at the first mark. Without CAP_SYS_ADMIN this does nothing.
 class OpenGate {
  public:
   explicit OpenGate(EventLoop& loop);
@@ -20,7 +20,7 @@ class OpenGate {
   /// Waits until the process is ready. It stays until `presence`, a pipe, has no writer.
   void start(int presence);
 
-  /// The file is leased, and lasts until it is removed.
+  /// The file lasts until it is removed.
   void add(const OfferedFile& file);
   void remove(const OfferedFile& file);
   /// Empty unless the kernel has refused the group, which is then tried again.

@@ -1,8 +1,6 @@
 #pragma once
 
-// A lease alone does not do. `O_RDONLY | O_TRUNC` empties the file at once, and a writer's open
-// fails if it has `O_NONBLOCK`, or if a signal comes. This process hears of each open of a leased
-// file before it takes effect. It opens the file for writing itself, and so waits in their place.
+// This process hears of each open of a marked file before it takes effect.
 
 namespace pagelend::pager {
 
@@ -13,8 +11,8 @@ inline constexpr int kOpenGateLink = 15;
 /// Where it puts that group.
 inline constexpr int kOpenGateGroup = 16;
 
-/// It lasts until its standard input closes. No open is refused. Only a writer's
-/// can wait for more than a few seconds, even if the process is stopped.
+/// It lasts until its standard input closes. No open is refused, and none
+/// waits for more than a few seconds, even if the process is stopped.
 [[noreturn]] void run_open_gate();
 
 }  // namespace pagelend::pager

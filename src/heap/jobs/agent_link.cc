@@ -269,10 +269,10 @@ std::vector<Orders::Entry> AgentLink::next_to_give_back(std::shared_ptr<MappedFi
   std::vector<Orders::Entry> batch;
   for (Area area : space_.areas().within(job::kEverywhere)) {
     if (!area.file || (file && area.file != file)) continue;
-    if (!area.file->is_wanted() && !area.range.overlaps(to_give_back_)) {
+    if (!area.range.overlaps(to_give_back_)) {
       if (!area.range.contains(written_)) continue;
       if (area.writable) area = area.within(block_around(written_, written_blocks_));
-    } else if (!area.file->is_wanted() && is_exact_) {
+    } else if (is_exact_) {
       area = area.within(to_give_back_);
     }
     file = area.file;

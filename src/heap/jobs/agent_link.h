@@ -51,8 +51,8 @@ class AgentLink final : AgentDriver::Thread {
   /// Only the process itself maps this memfd, and any that shares its memory.
   uint64_t control_inode() const { return control_.inode(); }
 
-  /// Gives back the files that writers wait for, and those that overlap `range`, or just their
-  /// parts there if it `is_exact`. Calls `done`, if there is one, when none is left.
+  /// Gives back the files that overlap `range`, or just their parts there if it `is_exact`.
+  /// Calls `done`, if there is one, when none is left.
   void give_back(Range range, std::function<void()> done, bool is_exact = false);
   /// The same for the file that is mapped at this address, or a block of it if it may be written.
   void give_back_written(uintptr_t address);

@@ -26,11 +26,6 @@ class CodeSearch {
 
   /// Calls `done` at once if no code has been loaded since the last search for these calls began.
   void search(lines::Calls calls, std::function<void(Found)> done);
-  /// Calls `done` with whether it may make a raw memory call.
-  void run(std::function<void(bool)> done) {
-    search(lines::Calls::remapping,
-           [done = std::move(done)](Found found) { done(!found.lacks_calls); });
-  }
   /// The code that a search has made resident, for which the job must not be charged.
   size_t searched_bytes() const { return searched_bytes_; }
 

@@ -8,7 +8,6 @@
 #include <nlohmann/json.hpp>
 
 #include "heap/jobs/report.h"
-#include "heap/linux/lease_mark.h"
 
 namespace pagelend::pager {
 namespace {
@@ -42,17 +41,8 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
       parts_(node, runner_->peer().uid, std::move(caps), node.compressed,
              std::bind_front(&Job::fail, this), {record_.id(), earlier}),
       history_(node.loop.timers(), parts_, earlier),
-      recent_files_(node.loop.timers(), node.cache.memory, node.cache.owner, parts_.files,
-                    parts_.tables),
       files_(node.loop.timers(), parts_.files, parts_.quota, parts_.tables, parts_.status,
-             node.kernel_files, node.images, recent_files_,
-             {.writer_appeared =
-                  [this] {
-                    for (const auto& [number, process] : processes_)
-                      process->files().give_back_wanted();
-                  },
-              .leased = [this] { mark_as_leasing(held_userfaults_.parked_files()); },
-              .checked = [this] { finish_if_due(); }}),
+             node.kernel_files, node.images, [this] { finish_if_due(); }),
       reaper_(node.slicer, [this] { reap_.soon(); }),
       held_userfaults_(node.loop.timers(), parts_.blocking, node.descriptors, parts_.status,
                        {start.token[0], start.token[1]}, [this] { reap_.soon(); },
@@ -142,7 +132,6 @@ const JobFacts& Job::facts() {
   if (now >= next_cpu_look_) {
     next_cpu_look_ = now + 1s;
     facts_.cpu_us = cpu_.total(pids()) / 1us;
-    files_.note_unsealed();
     parts_.imports.note_unsealed();
   }
   const JobStatus& status = parts_.status;
@@ -205,12 +194,12 @@ void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file
   channel->set_handler([](const Parcel*) {});
   Reader reader{Rights::of_peer(channel->fd()), runner()};
   const size_t bytes = number & ~job::kNamedIndex;
-  auto answer = [this, channel = std::move(channel), process, bytes](MappedFiles::Answer decided) {
+  auto answer = [this, channel = std::move(channel), process](MappedFiles::Answer decided) {
     const auto found = processes_.find(process);
     if (found == processes_.end() || (!decided.paged && !decided.left)) {
       return channel->refuse("the file cannot be paged");
     }
-    found->second->files().offer(channel, std::move(decided), bytes);
+    found->second->files().offer(*channel, std::move(decided));
   };
   Offer offer = with_seal(process, std::move(file));
   offer.is_named = (number & job::kNamedIndex) != 0;
@@ -280,7 +269,6 @@ void Job::on_runner(Parcel* parcel) {
       commands_lifeline_ = {};
     };
     if (reported_ && !left_others_) return kill_the_rest();
-    keep_leases();
     held_userfaults_.kill_unattached(kill_the_rest);
   } else if (parcel->message.kind == Kind::hold) {
     commands_lifeline_.at(parcel->message.number % 2) = parts_.blocking.keep(std::move(parcel->fd));
@@ -298,18 +286,12 @@ void Job::on_runner(Parcel* parcel) {
 void Job::finish_if_due() {
   if (!is_finishing_ || reported_ || killed_) return;
   for (const auto& [number, process] : processes_) process->note_core();
-  files_.end_job_if_changed();
   if (killed_ || files_.is_checking()) return;
-  if (std::ranges::all_of(processes_, [](const auto& each) { return each.second->is_dead(); }) &&
-      !left_others_) {
-    files_.drop_leases();
-  }
   send_report();
 }
 
 void Job::send_report() {
   if (std::exchange(reported_, true)) return;
-  files_.note_unsealed();
   parts_.imports.note_unsealed();
   nlohmann::json report = report_of(parts_, history_.peaks());
   timeline_.update();
@@ -331,7 +313,6 @@ void Job::fail(const std::string& reason) {
     runner_->refuse(reason);
     send_report();
   }
-  keep_leases();
   halt_job(held_userfaults_.parked_files(), parts_.blocking.user(), kMostStoppedByLoop)
       ? kill_all()
       : halt_beside_loop();
@@ -348,14 +329,6 @@ void Job::halt_beside_loop() {
                         is_halting_ = false;
                         kill_all();
                       }));
-}
-
-void Job::keep_leases() {
-  for (const auto& [number, process] : processes_) {
-    for (const Area& area : process->space().areas().within(job::kEverywhere)) {
-      if (area.file) kept_leases_.insert(area.file);
-    }
-  }
 }
 
 // The oldest go first, so that no parent sees its child die and acts on that.

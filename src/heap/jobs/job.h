@@ -82,7 +82,6 @@ class Job final : Process::Family {
   Timeline::Phase progress();
   void finish_if_due();
   void send_report();
-  void keep_leases();
   void halt_beside_loop();
   void kill_all();
   void reap();
@@ -96,11 +95,7 @@ class Job final : Process::Family {
   JobHistory history_;
   kept::Record<kept::Cgroup> cgroup_;
   kept::Record<kept::Terms> terms_;
-  RecentFiles recent_files_;
   MappedFiles files_;
-  /// No writer may get at these while a process could still read them: during a take-over, and
-  /// once the job has been ended.
-  std::set<std::shared_ptr<MappedFile>> kept_leases_;
   SpaceReaper reaper_;
   HeldUserfaults held_userfaults_;
   InheritedLatches latches_;

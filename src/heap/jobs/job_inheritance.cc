@@ -15,7 +15,6 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
     if (found.file == 0) return;
     std::shared_ptr<MappedFile>& file = files[found.file];
     if (!file) file = files_.inherit(earlier.estate().find<kept::File>(found.file));
-    kept_leases_.insert(file);
     area.file = file;
   };
 
@@ -43,7 +42,6 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   resume(earlier, all, heir);
   if (killed_) return;
   runner_->send({.kind = job::Kind::resume, .token = {record_->token[0], record_->token[1]}});
-  kept_leases_.clear();
   parts_.status.note("the node's daemon was replaced while it ran");
 }
 

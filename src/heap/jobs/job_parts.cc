@@ -15,7 +15,7 @@ JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& set
                    const std::function<void(const std::string&)>& fail, const kept::Place& place)
     : allowance{.user = user},
       blocking(node.blocking, user),
-      files(blocking, node.descriptors, node.leases, node.disk, node.indexes, allowance),
+      files(blocking, node.descriptors, node.disk, node.indexes, allowance),
       status(node.counters.paging, fail, place.owner),
       quota(node.cache.memory, node.cache.resident, std::move(caps)),
       tables(

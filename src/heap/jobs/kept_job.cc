@@ -1,12 +1,11 @@
 #include "heap/jobs/kept_job.h"
 
 #include <sys/socket.h>
+#include <sys/stat.h>
 
-#include "files/mapped/cut_files.h"
-#include "files/mapped/file_leases.h"
 #include "heap/linux/datagrams.h"
 #include "heap/linux/keeper_mark.h"
-#include "os/process_handle.h"
+#include "seal/seal.h"
 
 namespace pagelend::pager {
 namespace {
@@ -14,28 +13,12 @@ namespace {
 /// A keeper sends only a few, but its user could send any number.
 constexpr int kMaxMessages = 1024;
 
-void kill_peer(int socket) try {
-  ProcessHandle::peer_of(socket).kill();
-} catch (const std::system_error&) {
-  return;  // It has gone.
-}
-
 }  // namespace
 
 KeptJob::KeptJob(const kept::Found<kept::Job>& job, const std::function<int(int32_t)>& descriptor)
     : keeper(descriptor(job->descriptors[0])), token{job->token[0], job->token[1]} {
   if (const auto parked = job.newest<kept::ParkedFiles>(); parked && (*parked)->descriptors[1] >= 0)
     parked_files = descriptor((*parked)->descriptors[1]);
-  for (const auto& process : job.all<kept::Process>()) {
-    const auto agent = process.newest<kept::Agent>();
-    if (agent) agents.push_back(descriptor((*agent)->descriptors[0]));
-    has_process_without_agent |= !agent;
-  }
-  for (const auto& file : job.all<kept::File>()) {
-    if (!file->is_leased || file->descriptors[0] < 0) continue;
-    leased_files.push_back({descriptor(file->descriptors[0]), descriptor(file->descriptors[1]),
-                            file->bytes, file->ctime_ns, std::string(file.text())});
-  }
   for (const auto& index : job.all<kept::LeftIndex>()) {
     if (const auto file = index.newest<kept::File>())
       left_indexes.push_back(
@@ -43,25 +26,17 @@ KeptJob::KeptJob(const kept::Found<kept::Job>& job, const std::function<int(int3
   }
 }
 
-std::string KeptJob::unseen_change() const {
-  for (const LeasedFile& file : leased_files) {
-    if (has_been_cut(file.for_job, file.ctime_ns) || !has_kept_writers_out(file.fd, file.bytes))
-      return unseen_change_of(file.name);
-  }
-  return {};
-}
-
 // Only a daemon compares a file with its seal. A new ctime alone may hide a write too.
 std::string KeptJob::unchecked_change() const {
   for (const LeftIndex& index : left_indexes) {
-    struct stat status{};
+    struct stat status {};
     fstat(index.fd, &status);
     if (FileIdentity::of(status).ctime_ns != index.times.ctime_ns)
       return index.name +
              " may have changed while the job had it mapped, and no daemon can compare it with its "
              "seal";
   }
-  return unseen_change();
+  return {};
 }
 
 void KeptJob::release_if_finished() const {
@@ -87,7 +62,6 @@ void KeptJob::end() const {
   socklen_t bytes = sizeof peer;
   if (getsockopt(keeper, SOL_SOCKET, SO_PEERCRED, &peer, &bytes) == 0)
     halt_job(parked_files, peer.uid);
-  if (!leased_files.empty()) std::ranges::for_each(agents, kill_peer);
 }
 
 }  // namespace pagelend::pager

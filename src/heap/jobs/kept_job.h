@@ -12,15 +12,7 @@ namespace pagelend::pager {
 /// What a job's records tell a holder, or a daemon that has not taken it over. It owns none of the
 /// descriptors, and asks no file server.
 struct KeptJob {
-  struct LeasedFile {
-    int fd;
-    int for_job;
-    uint64_t bytes;
-    int64_t ctime_ns;
-    std::string name;
-  };
-
-  /// A sealed one that is left with the kernel.
+  /// A sealed index that is left with the kernel.
   struct LeftIndex {
     int fd;
     kept::LeftIndex times;
@@ -31,9 +23,7 @@ struct KeptJob {
   explicit KeptJob(const kept::Found<kept::Job>& job,
                    const std::function<int(int32_t)>& descriptor = std::identity());
 
-  /// Why the job must be ended, if a file of it may have changed while it was paged. Or empty.
-  std::string unseen_change() const;
-  /// The same for a job that no daemon will take over.
+  /// Why a job that no daemon will take over must fail, if an index may have changed. Or empty.
   std::string unchecked_change() const;
   /// Call it before giving the job up. If its keeper has said by now that the command has exited,
   /// that was none of our doing. It gets an empty report, and but for an unseen change the
@@ -41,16 +31,12 @@ struct KeptJob {
   void release_if_finished() const;
   void refuse(std::string_view reason) const;
   /// Gives it up, and halts its processes. A keeper that has been stopped would do so only after
-  /// they had run on for a moment, with nobody to see to their leases.
+  /// they had run on for a moment.
   void end() const;
 
   int keeper;
   int parked_files = -1;
   job::Token token;
-  bool has_process_without_agent = false;
-  /// Their connections.
-  std::vector<int> agents;
-  std::vector<LeasedFile> leased_files;
   std::vector<LeftIndex> left_indexes;
 };
 

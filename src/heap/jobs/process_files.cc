@@ -2,23 +2,8 @@
 
 namespace pagelend::pager {
 
-// An unsealed file must go back at a writer's wish, and nothing could keep a raw call from meeting
-// that.
-void ProcessFiles::offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file,
-                         size_t bytes) {
-  if (!agent_) return channel->refuse("the file cannot be paged");
-  if (!file.paged || file.paged->is_sealed()) return accept_offer(*channel, std::move(file));
-  agent_->code().run([this, channel, file, bytes](bool has_raw_calls) {
-    if (!has_raw_calls) return accept_offer(*channel, file);
-    status_.note(fmt::format(
-        "{} could not be paged: it has no seal, and the program has code that may make raw memory "
-        "calls; see 'pagelend seal'",
-        file.paged->name()));
-    accept_offer(*channel, {.left = std::make_shared<KernelMappings::Mapping>(nullptr, bytes)});
-  });
-}
-
-void ProcessFiles::accept_offer(Channel& channel, MappedFiles::Answer file) {
+void ProcessFiles::offer(Channel& channel, MappedFiles::Answer file) {
+  if (!agent_) return channel.refuse("the file cannot be paged");
   const auto accept = [&](job::Mapping mapping, int fd) {
     channel.send({.kind = job::Kind::accepted, .number = static_cast<uint64_t>(mapping)}, {}, fd);
   };
@@ -48,7 +33,7 @@ std::optional<int64_t> ProcessFiles::map_offered(const Call& call) {
   const auto has = [&](uint64_t flag) { return (call.value & flag) != 0; };
   std::shared_ptr<MappedFile> file = offered_;
   std::shared_ptr<Image> image = has(job::Call::kInImage) ? offered_image_ : nullptr;
-  if (!file || file->is_wanted() || (has(job::Call::kInImage) && !image)) return -EAGAIN;
+  if (!file || (has(job::Call::kInImage) && !image)) return -EAGAIN;
   const uint64_t offset = round_down(call.value, kOsPageBytes);
   const uint64_t end = round_up(file->bytes(), kOsPageBytes);
   if (offset > end || call.range.bytes() > end - offset) return -EINVAL;
@@ -71,11 +56,6 @@ void ProcessFiles::note_read(const Call& call) {
                 {static_cast<int>(from.fd), from.is_named != 0, call.range, from.position,
                  lifetime_.guard(used), options_.is_on(Option::lines)},
                 done);
-}
-
-void ProcessFiles::give_back_wanted() {
-  if (offered_ && offered_->is_wanted()) offered_.reset();
-  if (agent_) agent_->give_back({}, {});
 }
 
 void ProcessFiles::give_back_written(uintptr_t address) {

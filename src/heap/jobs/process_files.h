@@ -22,7 +22,7 @@ class ProcessFiles {
 
   /// Tells the agent on `channel` whether its new mapping of `bytes` is paged or left to the
   /// kernel.
-  void offer(const std::shared_ptr<Channel>& channel, MappedFiles::Answer file, size_t bytes);
+  void offer(Channel& channel, MappedFiles::Answer file);
   const Image* offered_image() const { return offered_image_.get(); }
   KernelMappings& kernel_mappings() { return kernel_mappings_; }
 
@@ -30,13 +30,10 @@ class ProcessFiles {
   void map_file(const Call& call);
   void note_read(const Call& call);
 
-  /// A writer waits for one of the job's files.
-  void give_back_wanted();
   /// The process has written to a paged file.
   void give_back_written(uintptr_t address);
 
  private:
-  void accept_offer(Channel& channel, MappedFiles::Answer file);
   std::optional<int64_t> map_offered(const Call& call);
 
   JobStatus& status_;

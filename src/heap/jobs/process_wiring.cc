@@ -92,7 +92,6 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   faults().predictors().add(*lines_);
   life_.attach();
   review_.cancel();
-  files_.give_back_wanted();
   if (earlier == nullptr) page_check_.start(process);
 }
 

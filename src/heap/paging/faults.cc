@@ -158,10 +158,8 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
     if (charge.pages() == 0) return wait_for_memory(fault, pages);
   }
   if (is_untouched(page)) return fill_with_zeros(fault, page, std::move(charge));
-  Miss miss = miss_of(fault, page);
-  miss.cold = page.chunk->file && !page.chunk->file->is_sealed() && !page->touched;
-  // A scout would have a cold file read from the disk piece by piece.
-  if (!is_exempt(fault) && !miss.cold && predictors_.hold(miss)) return;
+  const Miss miss = miss_of(fault, page);
+  if (!is_exempt(fault) && predictors_.hold(miss)) return;
   predictors_.missed(miss, [&] {
     // One page that is wrongly taken for written would keep its whole chunk from being shared.
     const bool writable =

@@ -272,8 +272,7 @@ void Loader::forget_stale() {
 void Loader::arrived(Load& load, const Fetched& fetched) {
   if (fetched.outcome == Outcome::damaged) {
     const PageRef page = space_.table().at_key(load.key);
-    // Whoever waits is woken when the mapping has gone, and gets the kernel's answer.
-    if (!page || (page.chunk->file && page.chunk->file->is_going_back())) return;
+    if (!page) return;
     // The job may never need it, and a fault tries again.
     if (load.faults.empty()) return abandon(load, page);
     if (page.chunk->file) status_.fail(page.chunk->file->damage());
@@ -383,7 +382,6 @@ void Loader::count(const Load& load, PageRef page) {
   const Time now = load.faults.empty() ? Time() : memory_.clock() + (load.lies_in ? kLieIn : 0us);
   // A page that the node has read ahead may be on a lender before the job first wants it.
   const bool was_read = load.outcome == Outcome::disk || !page->touched;
-  if (was_read && page->source == Page::Source::file) ++page.chunk->file->disk_reads;
   status_.count([&](PagingCounters& counters) {
     if (load.urgency != Urgency::fault) ++counters.prefetched;
     if (load.outcome == Outcome::local) {

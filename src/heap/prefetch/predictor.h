@@ -18,8 +18,6 @@ struct Miss {
   bool write = false;
   /// Something had asked for the page already.
   bool under_way = false;
-  /// It is the first touch of a page of a file that no other node has.
-  bool cold = false;
 };
 
 /// Guesses from a process's misses what it will need next, and has that fetched.

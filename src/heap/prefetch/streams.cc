@@ -35,22 +35,6 @@ void Streams::after_fetch(const Miss& miss) {
   fetch(miss.origin, read_ahead_.on_fault(page, walked_to(step, miss.origin, kMaxWalked)),
         miss.write);
   if (!miss.under_way) follow_crossing(step, miss.origin, miss.write);
-  if (miss.cold) read_on(miss.origin);
-}
-
-// The disk takes little longer for a megabyte than for a page. Only pages that the process has
-// never had are taken, so at worst the file is read once in vain.
-void Streams::read_on(uintptr_t origin) {
-  const Area* area = space_.areas().find(origin + kPageBytes - 1);
-  if (area == nullptr) return;
-  const size_t pages = quota_.tuning().cold_read;
-  const uintptr_t end = std::min(area->range.end, origin + pages * kPageBytes);
-  std::vector<uintptr_t> addresses;
-  for (uintptr_t next = origin + kPageBytes; next < end; next += kPageBytes) {
-    const PageRef page = space_.table().find(next);
-    if (!page || !page->touched) addresses.push_back(next);
-  }
-  loader_.prefetch(addresses, Urgency::ahead, false);
 }
 
 // How far a walk could have come without a miss, up to `most` pages. Negative if it goes down.

@@ -15,7 +15,6 @@ class Streams final : public Predictor {
   bool explains_misses() const override { return read_ahead_.is_streaming(); }
 
  private:
-  void read_on(uintptr_t origin);
   int64_t walked_to(int64_t step, uintptr_t origin, int64_t most);
   void follow_crossing(int64_t step, uintptr_t origin, bool write);
   void fetch(uintptr_t origin, ReadAhead::Pages pages, bool write);

@@ -73,22 +73,18 @@ bool has_exited(int handle, Duration patience) {
 }
 
 // The kernel sends the signal when the parent thread exits, whatever the others do.
-void await_main_threads_end(pid_t daemon, int handle, const Look& look) {
+void await_main_threads_end(pid_t daemon, int handle) {
   prctl(PR_SET_PDEATHSIG, SIGUSR1);
   if (getppid() != daemon || has_exited(handle)) return;
   sigset_t death;
   sigemptyset(&death);
   sigaddset(&death, SIGUSR1);
-  for (siginfo_t signal{}; signal.si_pid != daemon;) {
-    const Duration pause = look();
-    const timespec most{pause / 1s, pause % 1s / 1ns};
-    sigtimedwait(&death, &signal, &most);
-  }
+  for (siginfo_t signal{}; signal.si_pid != daemon;) sigwaitinfo(&death, &signal);
 }
 
 // The last thread frees all the memory. On a busy node that is a sitter, which hardly gets to run.
-bool await_last_write(pid_t daemon, int handle, Time deadline, const Look& look) {
-  for (; !has_exited(handle); look()) {
+bool await_last_write(pid_t daemon, int handle, Time deadline) {
+  while (!has_exited(handle)) {
     std::ranges::for_each(threads_of(daemon), end_idle_time_of);
     if (has_exited(handle, kPatience)) break;
     if (has_only_harmless_threads(daemon)) {

@@ -5,23 +5,18 @@
 
 #include <sys/types.h>
 
-#include <functional>
-
 #include "core/base/types.h"
 
 namespace pagelend::holder {
-
-/// Is called again within the time that it gives.
-using Look = std::function<Duration()>;
 
 bool has_exited(int handle, Duration patience = {});
 
 /// The caller is a child of the daemon's main thread, and blocks SIGUSR1. No record changes after
 /// this.
-void await_main_threads_end(pid_t daemon, int handle, const Look& look);
+void await_main_threads_end(pid_t daemon, int handle);
 
 /// Waits until no thread is left that could still write to the store or to a job. False if one is
 /// there at the deadline.
-bool await_last_write(pid_t daemon, int handle, Time deadline, const Look& look);
+bool await_last_write(pid_t daemon, int handle, Time deadline);
 
 }  // namespace pagelend::holder

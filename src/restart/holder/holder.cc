@@ -18,6 +18,7 @@
 #include <set>
 
 #include "admin/unix_socket.h"
+#include "heap/jobs/kept_job.h"
 #include "heap/limits/changed_cgroups.h"
 #include "os/processes.h"
 #include "os/thread_names.h"
@@ -26,7 +27,6 @@
 #include "restart/holder/handover.h"
 #include "restart/holder/mapped_memory.h"
 #include "restart/holder/orphans.h"
-#include "restart/holder/waiting_writers.h"
 #include "restart/kept/estate.h"
 
 namespace pagelend::holder {
@@ -35,8 +35,6 @@ namespace {
 /// A daemon reads the descriptors as fast as they come.
 constexpr long kSendSeconds = 10;
 constexpr unsigned kStartSeconds = 5;
-/// A daemon that has missed so many pulses is taken to have stalled.
-constexpr int kPulsesMissed = 3;
 
 Fd make_file(const char* name) { return Fd(must(memfd_create(name, MFD_CLOEXEC), "memfd_create")); }
 
@@ -49,14 +47,8 @@ std::array<Fd, 2> make_pipe() {
 }
 
 ino_t inode_of(const std::filesystem::path& path) {
-  struct stat status{};
+  struct stat status {};
   return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
-}
-
-/// Calls `look` first, and waits for no longer than that says.
-int poll_after(const Look& look, std::span<pollfd> ready, Duration most = 1h) {
-  const Duration time = std::max<Duration>(std::min(look(), most), 1ms);
-  return poll(ready.data(), ready.size(), static_cast<int>(time / 1ms));
 }
 
 // It would keep the memory of jobs that have gone.
@@ -84,7 +76,8 @@ void leave_daemon_behind() {
   mallinfo2();
   // A failed attempt takes the locks too, and a holder can do without threads.
   pthread_t thread{};
-  if (pthread_create(&thread, nullptr, [](void* none) { return none; }, nullptr) == 0)
+  if (pthread_create(
+          &thread, nullptr, [](void* none) { return none; }, nullptr) == 0)
     pthread_join(thread, nullptr);
   alarm(0);
 }
@@ -104,7 +97,6 @@ std::set<int> all_userfaultfds() {
 struct Held {
   std::set<int> descriptors;
   std::vector<pager::KeptJob> all;
-  WaitingWriters writers;
   Orphans orphans;
 };
 
@@ -114,7 +106,6 @@ Held find_jobs(int records_file) {
   Held held;
   for (const auto& job : estate.root().all<kept::Job>()) held.all.emplace_back(job);
   if (held.all.empty()) return {};
-  held.writers = WaitingWriters(estate);
   held.orphans = Orphans(estate);
   for (const auto& [descriptor, owners] : estate.named_descriptors())
     held.descriptors.insert(descriptor);
@@ -138,13 +129,14 @@ void restore_cgroups(const std::filesystem::path& run_dir) {
 }
 
 /// False if the time is up, or all jobs have ended, as they do when the machine shuts down.
-bool await_daemon(int listener, const Held& jobs, Time deadline, const Look& look) {
+bool await_daemon(int listener, const Held& jobs, Time deadline) {
   std::vector<pollfd> ready;
   ready.reserve(jobs.all.size() + 1);
   for (const pager::KeptJob& job : jobs.all) ready.push_back({job.keeper, POLLRDHUP});
   ready.push_back({listener, POLLIN});
   while (ready.size() > 1 && Time::clock::now() < deadline) {
-    if (poll_after(look, ready, deadline - Time::clock::now()) <= 0) continue;
+    const Duration time = std::clamp<Duration>(deadline - Time::clock::now(), 1ms, 1h);
+    if (poll(ready.data(), ready.size(), static_cast<int>(time / 1ms)) <= 0) continue;
     if (ready.back().revents != 0) return true;
     std::erase_if(ready, [](const pollfd& keeper) { return keeper.revents != 0; });
   }
@@ -164,8 +156,6 @@ Holder::Holder(const std::filesystem::path& run_dir, int run_lock, Duration wait
       wait_(wait),
       daemon_(open_process(getpid())),
       ready_(make_event()),
-      pulse_(make_event()),
-      pulse_interval_(WaitingWriters::interval()),
       presence_(make_pipe()) {
   // Before Linux 5.3 the node only lends and serves mounts, and so has nothing to hold.
   if (!daemon_ && errno == ENOSYS) return;
@@ -212,11 +202,6 @@ bool Holder::is_stuck() const {
 
 void Holder::take_office() const { rename(first_path_, path_); }
 
-Duration Holder::pulse() const {
-  eventfd_write(pulse_.get(), 1);
-  return pulse_interval_;
-}
-
 bool Holder::is_in_office() const { return inode_of(path_) == inode_; }
 
 // Whoever ends the daemon by its name or its process group must miss this process.
@@ -231,52 +216,32 @@ void Holder::live(pid_t daemon) const try {
   _exit(1);
 }
 
-// The records of a stalled daemon are as good as those of a dead one, but only until it goes on.
-void Holder::look_at_leases(Time& last_look) const try {
-  if (!is_in_office()) return;
-  const MappedMemory records(records_.get());
-  WaitingWriters(kept::Estate(records.bytes(), {}, {})).look(last_look);
-} catch (const std::exception&) {
-  return;  // It is tried again, and the jobs still need their holder.
-}
-
 void Holder::hold(pid_t daemon) const {
-  Time last_look = Time::clock::now();
-  Time last_pulse = last_look;
-  const Look stand_in = [&] {
-    const Time now = Time::clock::now();
-    if (eventfd_t count = 0; eventfd_read(pulse_.get(), &count) == 0) last_look = last_pulse = now;
-    if (now - last_pulse > kPulsesMissed * pulse_interval_) look_at_leases(last_look);
-    return pulse_interval_;
-  };
-  await_main_threads_end(daemon, daemon_.get(), stand_in);
+  await_main_threads_end(daemon, daemon_.get());
   const Time deadline = Time::clock::now() + wait_;
-  const bool has_stopped = await_last_write(daemon, daemon_.get(), deadline, stand_in);
+  const bool has_stopped = await_last_write(daemon, daemon_.get(), deadline);
   // The table may be full.
   close(daemon_.get());
 
   Held jobs = is_in_office() ? find_jobs(records_.get()) : Held();
-  auto& [held, all, writers, orphans] = jobs;
+  auto& [held, all, orphans] = jobs;
   // The locks stay with the daemon's threads, so no other daemon can have the jobs.
   if (!has_stopped) {
     give_up(jobs);
     return restore_cgroups(path_.parent_path());
   }
-  writers.look(last_look);
   const std::vector<int> descriptors(held.begin(), held.end());
   // The lock goes last, so that the next daemon finds the node's port free.
   held.insert({records_.get(), frames_.get(), listener_.get(), presence_[1].get(), run_lock_});
   close_all_but(held);
   close(run_lock_);
 
-  // Once a daemon has taken over, the leases are its business.
-  const Look look = [&] { return is_in_office() ? jobs.writers.look(last_look) : Duration(1h); };
-  while (is_in_office() && await_daemon(listener_.get(), jobs, deadline, look)) {
+  while (is_in_office() && await_daemon(listener_.get(), jobs, deadline)) {
     const Fd next(accept(listener_.get(), nullptr, nullptr));
     if (!next || peer_of(next.get()).uid != geteuid() || !hand_over(next.get(), descriptors))
       continue;
     // The daemon closes the connection when it has taken over, or dies.
-    for (std::array closed{pollfd{next.get(), POLLIN}}; poll_after(look, closed) != 1;) {
+    for (pollfd closed{next.get(), POLLIN}; poll(&closed, 1, -1) != 1;) {
     }
   }
   const bool is_last = is_in_office();

@@ -13,7 +13,7 @@ namespace pagelend::holder {
 /// That process has the same table of descriptors, so none closes when the daemon dies, not even
 /// one that the kernel has only just made. It then closes all that no record names, and hands the
 /// rest to the next daemon. If none comes in time it exits, and the jobs end as they would have
-/// without it. Whenever the daemon is stalled or away, it also sees to WaitingWriters.
+/// without it.
 class Holder {
  public:
   /// Make it on the main thread, before any record. `run_lock` is the descriptor by which the
@@ -26,8 +26,6 @@ class Holder {
 
   /// From now on the next daemon inherits from this one, and no longer from the one before.
   void take_office() const;
-  /// Tells the process that the daemon's loop runs. Gives the time until it must be told again.
-  Duration pulse() const;
   /// It becomes readable if the process is killed.
   int process() const { return process_.get(); }
   /// A pipe that has a writer until both the daemon and the process have gone.
@@ -43,7 +41,6 @@ class Holder {
   void reap();
   [[noreturn]] void live(pid_t daemon) const;
   void hold(pid_t daemon) const;
-  void look_at_leases(Time& last_look) const;
   bool is_in_office() const;
   bool hand_over(int socket, std::span<const int> descriptors) const;
 
@@ -62,9 +59,6 @@ class Holder {
   pid_t pid_ = 0;
   /// An eventfd, which the process makes readable.
   Fd ready_;
-  /// Another, which the daemon makes readable.
-  Fd pulse_;
-  Duration pulse_interval_;
   std::array<Fd, 2> presence_;
   kept::Heap heap_{records_.get(), frames_.get()};
 };

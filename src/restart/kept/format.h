@@ -38,7 +38,6 @@ enum class Kind : uint8_t {
   array,
   agent,
   file,
-  unsealed_pages,
   image = 22,
   left_mapping,
   scratch,
@@ -377,7 +376,6 @@ struct File {
   static constexpr Kind kKind = Kind::file;
   /// For the disk, for the job, and its seal. A file that is left has none.
   Descriptors<3> descriptors;
-  bool is_leased;
   /// Of an index: its file system shows every writer.
   bool has_true_ctime;
   uint32_t sealer;
@@ -411,12 +409,6 @@ struct WriteMark {
   int64_t ctime_ns;
   uint32_t user;
   int32_t watch;
-};
-
-/// It belongs to a File, and owns a Set.
-struct UnsealedPages {
-  static constexpr Kind kKind = Kind::unsealed_pages;
-  uint64_t unused;
 };
 
 /// Its tail is the name of its content.

@@ -42,7 +42,7 @@ ENDED = 125
 UNCHARGED_BYTES = 8 << 20  # Of what a process has outside the pager.
 STOPS = {"stop-job", "stop-process", "trace", "suspend-job", "freeze-job"}
 KERNELS_FILE = (
-    "went back to the kernel|could not be paged: it (is open for writing|has no seal)"
+    "went back to the kernel|could not be paged: it is (open for writing|no index)"
     "|it fitted when it was mapped, and may now pass the limit"
 )
 BY_FILE = ", with a file that was left to the kernel or went back to it"
@@ -50,7 +50,6 @@ BY_STOP = ", beside a job that was stopped"
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
 # What a job that is ended must be told, by the fault of its own node.
 NO_DAEMON = "daemon has stopped(?!.*cannot take it over)|node is not running|was killed"
-CHANGED = "may have changed unseen|is about to be written"
 OUTDATED = "index.* (changed|seal)"
 UNREADABLE = "could not be (read|copied)"
 REASONS = {
@@ -92,7 +91,6 @@ def replay(job, accesses, verdict):
     stamps = list(job["stamps"])
     heaps = {0: {}}
     ends = {}  # Of files that have been cut.
-    before = {}  # The stamps of files whose change may pass unseen.
     crashed = set()
     reads = 0
     for _, stamp, cell, _, process, region, act in accesses:
@@ -104,8 +102,6 @@ def replay(job, accesses, verdict):
                 expected = MISSING
             if stamp == 0 and isinstance(expected, Freed):
                 heap[cell] = 0
-            elif stamp != expected and stamp == before.get(region):
-                job["read_old"] = True
             elif stamp != expected:
                 place = f"job {job['number']}, process {process}, region {region}, cell {cell}"
                 got, wanted = (NAMES.get(x, x) for x in (stamp, expected))
@@ -150,9 +146,7 @@ def replay(job, accesses, verdict):
             verdict.require(stamp == wanted, NEWEST, what)
             verdict.counts[name] += 1
         elif act == ASK:
-            before[region] = stamps[region]
-            job["changed_unseen"] = job.get("changed_unseen") or bool(stamp)
-            verdict.counts["paged files changed behind their node"] += stamp
+            verdict.counts["mapped files changed behind their node"] += 1
         elif act == MAP:
             kind = "sealed" if job["sealed"][region - 1] else "unsealed"
             verdict.counts[f"{kind} files that were paged"] += stamp
@@ -187,9 +181,7 @@ def check_failure(job, excuses, verdict):
     caused = any(re.search(REASONS[kind], job["said"]) for kind in kinds & REASONS.keys())
     refused = not job["worked"] and kinds & set(DEATHS)
     with_machine = job["status"] in KILLED and kinds & (set(DEATHS) - {"kill-daemon"})
-    if told and job.get("changed_unseen") and re.search(CHANGED, job["said"]):
-        verdict.counts["jobs ended for a change of their file"] += 1
-    elif told and excuses.index_changed(job) and re.search(OUTDATED, job["said"]):
+    if told and excuses.index_changed(job) and re.search(OUTDATED, job["said"]):
         verdict.counts["jobs ended for a change of their index"] += 1
     elif with_machine or (told and (caused or refused)):
         verdict.counts["jobs ended by their own node's fault"] += 1
@@ -197,12 +189,6 @@ def check_failure(job, excuses, verdict):
         verdict.violation(CLEAR_END, what)
     else:
         verdict.violation(GOES_ON if kinds & set(REPLACEMENTS) else ONLY_SPEED, what)
-
-
-def check_old_bytes(job, verdict):
-    verdict.counts["jobs that read a changed file's old bytes"] += 1
-    what = f"{name_of(job)} read old bytes, and had status {job['status']}: {job['said']!r}"
-    verdict.require(job["status"] == ENDED, NEWEST, what)
 
 
 def check_sleep(job, excuses, verdict):
@@ -279,8 +265,6 @@ def check_job(record, job, excuses, verdict):
     if "number" in job:
         accesses = entries(record.jobs / str(job["number"]))
         unfinished = replay(job, accesses, verdict)
-    if "read_old" in job:
-        check_old_bytes(job, verdict)
     if "wake_ups" in job:
         check_sleep(job, excuses, verdict)
     if "faults" in job["report"]:

@@ -506,7 +506,7 @@ class Job {
     }
     read_changed(1, kHot);
     const uint64_t stamp = options_.empty ? kZeros : random_() & kPlainMask;
-    note_if_paged(1, Act::ask);
+    note({.region = 1, .act = Act::ask});
     ask_outsider(options_.outsider, stamp);
     note({.stamp = stamp, .region = 1, .act = options_.empty ? Act::truncate : Act::rewrite});
     read_changed(1, kHot);

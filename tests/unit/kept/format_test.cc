@@ -34,7 +34,6 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<SharedBlock>(54, 32);
   expect<Agent>(18, 24);
   expect<File>(19, 96);
-  expect<UnsealedPages>(20, 8);
   expect<Image>(22, 112);
   expect<LeftMapping>(23, 24);
   expect<Scratch>(24, 4);

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
-#include "files/mapped/unsealed_pages.h"
 #include "heap/jobs/space_reaper.h"
 #include "heap/limits/fork_room.h"
 #include "heap/linux/proc_maps.h"
@@ -25,7 +24,8 @@ struct ForkRoomTest : testing::Test, LiveJob {
     room.make([this] { ready = true; });
   }
   bool forks_within(Duration time) {
-    return turn_until(live.loop, [this] { return ready; }, time);
+    return turn_until(
+        live.loop, [this] { return ready; }, time);
   }
 
   static constexpr uintptr_t kStart = Chunk::kMaxBytes;
@@ -74,7 +74,8 @@ TEST_F(ForkRoomTest, AChildThatIsLargerThanItsRoomWaitsForTheRestEvenWithAnAgent
   const std::weak_ptr<int> paused = pause;
   ASSERT_TRUE(room.pass_to(child->residency(), std::move(pause)));
   child->residency().unpark();
-  EXPECT_FALSE(turn_until(live.loop, [&] { return paused.expired(); }, 50ms));
+  EXPECT_FALSE(turn_until(
+      live.loop, [&] { return paused.expired(); }, 50ms));
 
   space->discard({kStart, kStart + 100 * kPageBytes});
   ASSERT_TRUE(turn_until(live.loop, [&] { return paused.expired(); }));
@@ -117,58 +118,9 @@ TEST_F(ForkRoomTest, AForkIsNotHeldForRoomThatOnlyItsChildCanMake) {
   ASSERT_TRUE(room.pass_to(child->residency(), std::move(pause)));
   space->discard(job::kEverywhere);
   ASSERT_FALSE(paused.expired());
-  EXPECT_TRUE(turn_until(live.loop, [&] { return paused.expired(); }, 20s));
+  EXPECT_TRUE(turn_until(
+      live.loop, [&] { return paused.expired(); }, 20s));
   EXPECT_TRUE(child->residency().has_uncharged());
-}
-
-/// A small file, on a node that has an idle lender.
-struct SmallFileTest : testing::Test, LiveJob {
-  SmallFileTest() : LiveJob(2) {}
-
-  Config lender_config() const {
-    Config config = live.node.config;
-    config.self = 1;
-    config.memory_bytes *= 8;
-    config.run_dir = config.store_dir = lender_dir.path();
-    fuzz::write_file(config.run_dir / kLockFile, {});
-    return config;
-  }
-
-  std::unique_ptr<UnsealedPages> open_file() {
-    const auto path = live.run_dir.path() / "small";
-    fuzz::write_file(path, std::vector<std::byte>(kRunPages * kPageBytes, std::byte{1}));
-    const auto file = std::make_shared<OfferedFile>();
-    file->content = Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    file->is_leased = true;
-    fstat(file->content.get(), &file->status);
-    file->has_true_ctime = true;
-    return files.open(file, {});
-  }
-
-  /// Whether the page is on its way to a lender when the job gets it.
-  bool is_lent_by_fetch(PageSet& pages, PageIndex index) {
-    std::optional<bool> lent;
-    pages.fetch(index, Urgency::fault, [&](const Fetched&) { lent = !pages.wants_bytes(index); });
-    EXPECT_TRUE(turn_until(live.loop, [&] { return lent.has_value(); }));
-    return lent.value_or(false);
-  }
-
-  fuzz::Folder lender_dir;
-  Node lender{live.loop, lender_config()};
-  RecentFiles files{timers, cache.memory, cache.owner, job.files, job.tables};
-};
-
-TEST_F(SmallFileTest, IsLentAsItIsReadOnlyWhileTheNodeHasRoom) {
-  const size_t full = cache.memory.room();
-  ASSERT_TRUE(turn_until(live.loop, [this] {
-    return cache.owner.borrowing().placement.would_place(kAgeBuckets - 1);
-  }));
-  cache.owner.borrowing().always = true;
-  const auto pages = open_file();
-  cache.memory.force_charge(full);
-  EXPECT_FALSE(is_lent_by_fetch(*pages, 0));
-  cache.memory.release(full);
-  EXPECT_TRUE(is_lent_by_fetch(*pages, 1));
 }
 
 }  // namespace

@@ -135,8 +135,7 @@ TEST_F(OtherProcessTest, TheLastThreadOfADaemonGetsAnyCoreAndItsShareOfIt) {
   });
   const Fd handle = open_process(child);
   ASSERT_TRUE(comes_true([&] { return shared.steps == 1; }));
-  EXPECT_TRUE(holder::await_last_write(child, handle.get(), Time::clock::now() + kPatience,
-                                       [] { return Duration(); }));
+  EXPECT_TRUE(holder::await_last_write(child, handle.get(), Time::clock::now() + kPatience));
 }
 
 }  // namespace
