@@ -41,4 +41,14 @@ Letting the kernel do the last read of a file does not help. It tells where it b
 
 ## Speed
 
-See [the manual](../docs/reading.md#speed).
+A sealed index in lenders' memory, on nine nodes of 512 MiB under the test conditions. The machine had a load of 60 to 100 on 32 cores, so only the comparison counts. Each cell has three runs in MB/s, alternating with 0.5.0.
+
+| Reads | 0.5.0 | Now |
+|---|---|---|
+| 1 MiB | 633, 648, 688 | 693, 633, 756 |
+| The same by 8 threads | 908, 848, 894 | 926, 886, 798 |
+| 64 KiB | 561, 837, 767 | 705, 737, 762 |
+| 4 KiB | 462, 345, 378 | 497, 431, 432 |
+
+The first version gave 479 to 548 for 1 MiB, beside 854 to 950. The wrong guess was the further wake-up. So the ring grew from 256 to 512 KiB, the reader was woken once for each part, and requests grew to 16 MiB. Together that gave 543 to 606 beside 676 to 854, and a ring of 1 MiB gave no more.
+The daemon's CPU time showed the cause: 85 to 104 ticks against 59 to 66. GCC had compiled `std::ranges::copy` of bytes to a loop over single ones. `memcpy` closed the gap. The three earlier changes were not measured singly, nor again after it.

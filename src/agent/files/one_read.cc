@@ -136,8 +136,8 @@ Verdict OneRead::check_seal(const Piece& piece) {
 }
 
 OneRead::Status OneRead::from_node(Piece& piece) {
-  // Short reads in order share one request. What a seek leaves of it is wasted.
-  constexpr uint64_t kMostUnread = 1 << 20;
+  // Short reads in order share one request. A seek cancels it, and wastes only the ring.
+  constexpr uint64_t kMostUnread = 16 << 20;
   const uint64_t end = piece.offset + piece.bytes.size();
   ReadLane& way = lane(piece.offset);
   for (int attempt = 0; attempt < reads::kAttempts && opening_.handle != 0; ++attempt) {

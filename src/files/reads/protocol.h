@@ -100,7 +100,7 @@ struct alignas(64) Lane {
 };
 
 inline constexpr size_t kLanes = 32;
-inline constexpr size_t kRingBytes = 256 << 10;
+inline constexpr size_t kRingBytes = 512 << 10;
 
 /// What one process has for its threads. Only the parts in use take memory.
 struct Lanes {

@@ -5,6 +5,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cstring>
+
 namespace pagelend::reads {
 
 std::optional<Request> Ring::take_request(bool has_file) {
@@ -28,20 +30,22 @@ void Ring::answer(const Answer& answer) {
   wake_reader();
 }
 
-void Ring::begin(size_t pages, std::function<void()> ready) {
-  const size_t more = pages - std::min(pages, pages_);
-  const auto charged = [this, more, ready = std::move(ready)] {
-    pages_ += more;
-    all_pages_ += more;
-    lane_.ring_bytes = static_cast<uint32_t>(size());
-    lane_.given = 0;
-    lane_.wants_room = false;
-    lane_.begun = number_;
-    ready();
-  };
-  if (more == 0) return charged();
-  memory_.charge(more,
-                 lifetime_.guard(charged, [&memory = memory_, more] { memory.release(more); }));
+void Ring::begin(size_t pages, const std::function<void()>& ready) {
+  if (pages_ < pages) {
+    const size_t more = std::min<size_t>(pages - pages_, kRunPages);
+    const auto charged = [=, this] {
+      pages_ += more;
+      all_pages_ += more;
+      begin(pages, ready);
+    };
+    return memory_.charge(
+        more, lifetime_.guard(charged, [&memory = memory_, more] { memory.release(more); }));
+  }
+  lane_.ring_bytes = static_cast<uint32_t>(size());
+  lane_.given = 0;
+  lane_.wants_room = false;
+  lane_.begun = number_;
+  ready();
 }
 
 size_t Ring::room() const {
@@ -51,8 +55,9 @@ size_t Ring::room() const {
 void Ring::give(Bytes bytes) {
   const size_t place = given_ % size();
   const size_t first = std::min(bytes.size(), size() - place);
-  std::ranges::copy(bytes.first(first), bytes_.subspan(place).begin());
-  std::ranges::copy(bytes.subspan(first), bytes_.begin());
+  // GCC's std::ranges::copy goes byte by byte here.
+  std::memcpy(&bytes_[place], bytes.data(), first);
+  std::memcpy(bytes_.data(), bytes.data() + first, bytes.size() - first);
   given_ += bytes.size();
   idle_room_.reset();
 }
@@ -65,7 +70,7 @@ void Ring::tell() {
 
 bool Ring::await_room() {
   lane_.wants_room = true;
-  return room() < size() / 2;
+  return !is_half_free();
 }
 
 void Ring::wake_reader() {

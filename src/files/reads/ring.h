@@ -29,9 +29,10 @@ class Ring {
   uint32_t number() const { return number_; }
 
   void answer(const Answer& answer);
-  /// Calls `ready` once it has at least that many pages, which are at most kRunPages.
-  void begin(size_t pages, std::function<void()> ready);
+  /// Calls `ready` once it has at least that many pages.
+  void begin(size_t pages, const std::function<void()>& ready);
   size_t room() const;
+  bool is_half_free() const { return room() >= size() / 2; }
   /// There must be room. The reader sees them after `tell`.
   void give(Bytes bytes);
   void tell();

@@ -20,7 +20,8 @@ constexpr size_t kMostAheadPages = (size_t{6} << 20U) / kPageBytes;
 constexpr PageIndex kFewPages = 4;
 /// Reads of the disk are aligned to this.
 constexpr PageIndex kSpanPages = Backing::kMaxReadPages;
-static_assert(kRingBytes == kRunPages * kPageBytes);
+/// One part can be sent while the last is read.
+constexpr PageIndex kRingPages = kRingBytes / kPageBytes;
 
 PageIndex page_of(uint64_t offset) { return static_cast<PageIndex>(offset / kPageBytes); }
 PageIndex pages_before(uint64_t end) { return page_of(end + kPageBytes - 1); }
@@ -76,11 +77,14 @@ struct Server::Stream {
 };
 
 bool Server::Stream::send_pages(size_t& room, uint64_t& sent_bytes) {
-  for (is_waiting = false; next < part_end && room > 0;) {
+  // Each arrival would wake the reader for a few pages.
+  for (PageIndex page = end_of_pages(); page-- > page_of(next);) {
+    is_waiting = reading->pages->find(page) == nullptr;
+    if (is_waiting) return false;
+  }
+  while (next < part_end && room > 0) {
     const PageIndex page = page_of(next);
     const StagedPages::Page* staged = reading->pages->find(page);
-    is_waiting = staged == nullptr;
-    if (is_waiting) return false;
     if (staged->empty()) {
       reading->pages->drop(page);
       finish(Answer{Kind::damaged});
@@ -95,6 +99,7 @@ bool Server::Stream::send_pages(size_t& room, uint64_t& sent_bytes) {
     ticks_waited = 0;
     if (page_of(next) > page) reading->pages->drop(page);
   }
+  ring.tell();
   return next == part_end;
 }
 
@@ -113,7 +118,9 @@ Server::Server(EventLoop& loop, Memory& memory, pager::Indexes& indexes,
       pages_arrived_(loop.timers(),
                      [this] {
                        for (const auto& [key, stream] : streams_) {
-                         if (stream->reading && stream->is_waiting) go_on(*stream);
+                         // The loop is awake, so it need not wait for the bell that tells of room.
+                         if (stream->reading && (stream->is_waiting || stream->ring.is_half_free()))
+                           go_on(*stream);
                        }
                      }),
       hurry_(loop.timers(), [this] { hurry_awaited(); }),
@@ -266,7 +273,7 @@ void Server::start_read(Stream& stream, const std::shared_ptr<Opening>& opening)
   }
   stream.next = stream.part_end = request.offset;
   stream.expected_bytes = 8 * passes_.note(request, loop_.timers().now());
-  const PageIndex most = ring_pages_ < memory_.limit() / 16 ? kRunPages : kFewPages;
+  const PageIndex most = ring_pages_ < memory_.limit() / 16 ? kRingPages : kFewPages;
   stream.is_busy = true;
   stream.ring.begin(std::min(pages_before(request.bytes), most), [this, &stream, opening] {
     stream.is_busy = false;
@@ -320,7 +327,6 @@ void Server::go_on(Stream& stream) {
     stream.is_waiting = true;
     pages_arrived_.soon();
   }
-  stream.ring.tell();
   if (stream.is_waiting) hurry_.no_later_than(loop_.timers().now() + kBetweenHurries);
 }
 
@@ -348,7 +354,7 @@ void Server::tick() {
   const bool is_due = ++ticks_ % kTicksUnwanted == 0;
   bool has_work = staged_ > 0 || ring_pages_ > 0;
   for (const auto& [key, stream] : streams_) {
-    // A part's pages stay, however long the first of them takes.
+    // A part needs all its pages at once, however long the last of them takes.
     if (is_due && stream->is_waiting && stream->reading)
       stream->reading->pages->ask(page_of(stream->next), stream->end_of_pages(), Urgency::fault);
     // Its handle may have been closed.
