@@ -1,5 +1,7 @@
 # Changed build gets lines
 
+**Fixed:** [builds are known by their digests](listed-digests.md). Tests: `test_a_changed_build_gets_none` and `test_a_preload_finds_the_code_as_it_was`. The rest is of 0.5.0.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KW21, open.** By default, so does a changed kraken2, bwa or minimap2, or a foreign library with a usual name. Known by name and texts. Digests would be exact. Expected to fail: `test_a_library_with_a_usual_name_finds_the_code_as_it_was`. See [listed-programs](listed-programs.md).

@@ -1,5 +1,7 @@
 # Lines did not give way to the program
 
+**Closed:** by default, and by an entry, [only listed builds get lines](listed-digests.md). With `--lines` or a digest, this is [the user's word](../docs/lines.md#your-word). Test: `test_an_entry_changes_no_unlisted_program_that`. The rest is of 0.5.0.
+
 Found by the review of 0.2.0.
 
 | How it showed | Cause | Fix | Test |

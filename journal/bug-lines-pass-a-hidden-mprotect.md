@@ -1,5 +1,7 @@
 # Lines pass a hidden mprotect
 
+**Closed:** by default, and by an entry, [only listed builds get lines](listed-digests.md). With `--lines` or a digest, this is [the user's word](../docs/lines.md#your-word). Test: `test_an_entry_changes_no_unlisted_program_that`. The rest is of 0.5.0.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KW29, open.** A raw `mprotect` of generated or hidden code goes unseen, and lines still read that memory. The search reads code only as compilers write it. Expected to fail: `test_no_line_passes_a_hidden_mprotect`. See [lines](lines.md).

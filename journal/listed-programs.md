@@ -1,5 +1,7 @@
 # Lines for listed programs, and options for each process
 
+**Names and texts no longer identify a program:** [digests do](listed-digests.md). Who reads the entries, the advice, and how a source is searched still hold.
+
 ## The problem
 
 With 0.3.0's defaults, kraken2 took 286 s in the large night, and 35 s with every option on. Lines give most of that, and

@@ -1,19 +1,14 @@
 #include "config/default_options.h"
 
-#include <algorithm>
-#include <filesystem>
-
 namespace pagelend {
 namespace {
 
-// Its source reads none of its code. The texts are in each of its releases, and the names allow for
-// builds that are installed by version or by instruction set. None of these programs has use for
-// what `without` lists, so a build that has is another's work, and may look at itself.
-OptionRule never_reads_its_code(const std::string& name, std::vector<std::string> texts) {
+// The names allow for builds that are installed by version or by instruction set. A build with
+// another digest gets no lines, and is told how to be listed.
+OptionRule never_reads_its_code(const std::string& name, const std::string& digest) {
   OptionRule rule{.source = OptionSource::shipped,
                   .names = {name, name + "-*", name + ".*"},
-                  .texts = std::move(texts),
-                  .without = {"/proc/self", "dladdr", "dlopen", "mprotect"}};
+                  .digests = {digest}};
   rule.settings[Option::lines] = Setting::on;
   return rule;
 }
@@ -32,35 +27,20 @@ OptionRule for_every_other() {
 
 }  // namespace
 
-// journal/listed-programs.md says how a program gets onto the list.
+// These are Debian 12's. journal/listed-programs.md says how a build gets onto the list.
 OptionRules default_rules() {
   return {
-      // It does kraken2's work.
-      never_reads_its_code("classify", {"Usage: classify [options] <fasta/fastq file(s)>",
-                                        "Kraken 2 index filename"}),
-      never_reads_its_code("bwa", {"Program: bwa (alignment via Burrows-Wheeler transformation)",
-                                   "Usage: bwa mem [options] <idxbase>"}),
-      never_reads_its_code("minimap2", {"Usage: minimap2 [options] <target.fa>|<target.idx>",
-                                        "use homopolymer-compressed k-mer"}),
+      // It does the work of kraken2 2.1.2-2.
+      never_reads_its_code("classify",
+                           "5af3187d28767a5cdbfd94569ae13ffb70fd6895ff3ec0897a24e97c6a625197"),
+      // 0.7.17-7+b2
+      never_reads_its_code("bwa",
+                           "480b8cce7ac0704f685e2f22cfd34e5f02b520a4bc7ce2d8f30f30d5ccb9c72a"),
+      // 2.24+dfsg-3+b1
+      never_reads_its_code("minimap2",
+                           "a47bc8d7fa61b2e3cae1574a07a59571de4507e62c2fea666bfb23042d33d51c"),
       for_every_other(),
   };
-}
-
-// They are glibc, zlib and the runtimes of GCC, Clang and Intel's compilers. A file's version
-// stands after ".so", or on older systems before it, as in libm-2.17.so.
-bool is_usual_library(const std::string& path) {
-  constexpr std::string_view kNames[] = {
-      "ld",       "ld-linux-x86-64", "libc",    "libm",      "libmvec",   "libpthread",
-      "librt",    "libdl",           "libz",    "libz-ng",   "libstdc++", "libgcc_s",
-      "libgomp",  "libatomic",       "libc++",  "libc++abi", "libunwind", "libomp",
-      "libiomp5", "libimf",          "libsvml", "libintlc",  "libirng"};
-  const std::string file = std::filesystem::path(path).filename();
-  return std::ranges::any_of(kNames, [&](std::string_view name) {
-    if (!file.starts_with(name)) return false;
-    const std::string_view rest = std::string_view(file).substr(name.size());
-    return rest.starts_with(".so") ||
-           (rest.starts_with('-') && rest.find_first_of("0123456789") == 1);
-  });
 }
 
 }  // namespace pagelend

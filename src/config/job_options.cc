@@ -36,10 +36,8 @@ std::string_view choices_of(Option option) {
 
 std::string text_of(const OptionRules& rules) {
   nlohmann::json all = nlohmann::json::array();
-  for (const OptionRule& rule : rules) {
-    all.push_back({rule.source, rule.settings.values, rule.names, rule.texts, rule.without,
-                   rule.libraries, rule.ends_on});
-  }
+  for (const OptionRule& rule : rules)
+    all.push_back({rule.source, rule.settings.values, rule.names, rule.digests, rule.ends_on});
   return all.dump();
 }
 
@@ -50,10 +48,8 @@ OptionRules rules_of(std::string_view text) try {
     each.at(0).get_to(rule.source);
     each.at(1).get_to(rule.settings.values);
     each.at(2).get_to(rule.names);
-    each.at(3).get_to(rule.texts);
-    each.at(4).get_to(rule.without);
-    each.at(5).get_to(rule.libraries);
-    each.at(6).get_to(rule.ends_on);
+    each.at(3).get_to(rule.digests);
+    each.at(4).get_to(rule.ends_on);
     if (rule.source > OptionSource::built_in ||
         std::ranges::max(rule.settings.values) > Setting::always)
       return {};

@@ -36,8 +36,8 @@ enum class OptionOutcome : uint8_t {
   no_runner,
   // Of lines.
   no_hot_loads,
-  hot_loads_in_library,
-  unusual_library,
+  unreadable,
+  unlisted,
   traced,
   handles_signals,
   agent_refused,
@@ -59,17 +59,14 @@ struct ByOption {
 
 /// Sets options for the processes that run one program, or for all.
 struct OptionRule {
-  /// It holds whatever a process runs, and lets lines change any of its files.
+  /// It holds whatever a process runs.
   bool is_for_all() const { return names.empty(); }
 
   OptionSource source = OptionSource::built_in;
   /// The executable's name fits one of these, as in `name_fits`.
   std::vector<std::string> names;
-  /// The executable has each of the first, and none of the second.
-  std::vector<std::string> texts;
-  std::vector<std::string> without;
-  /// Lines may change the files that fit these, besides the executable.
-  std::vector<std::string> libraries;
+  /// Those of files that are known never to read a program's code, as sha256sum prints them.
+  std::vector<std::string> digests;
   /// Lines may be used beside handlers of these signals, which only tidy up and end the process.
   /// Signal 1 is the lowest bit.
   uint64_t ends_on = 0;

@@ -21,13 +21,18 @@ inline std::string text_of(const toml::node& value, std::string_view example) {
 }
 
 /// `example` is a setting, for the message if the file is no TOML.
-inline toml::table parse_file(const std::filesystem::path& file, std::string_view example) {
+inline toml::table parse_text(std::string_view text, const std::filesystem::path& file,
+                              std::string_view example) {
   try {
-    return toml::parse(read_text_file(file));
+    return toml::parse(text);
   } catch (const toml::parse_error& error) {
     reject("{}:{}: {}. Settings look like: {}", file.native(), error.source().begin.line,
            error.description(), example);
   }
+}
+
+inline toml::table parse_file(const std::filesystem::path& file, std::string_view example) {
+  return parse_text(read_text_file(file), file, example);
 }
 
 /// Takes the [[program]] entries out of the file's table. It is in programs_file.cc.

@@ -14,7 +14,8 @@ namespace {
 
 constexpr ByOption<const char*> kHelp{{
     "Patches its hot loads to fetch parts of pages: never (off), while that is quicker (auto), or "
-    "always (default: auto for listed programs, such as kraken2, and else off)",
+    "always. It is your word that no program of the job reads its own code (default: auto for "
+    "listed builds, and else off; see allow-lines)",
     "Runs ahead of its waiting threads, to fetch their next pages (default: on)",
     "Shares one resident copy of a mapped index with other processes (default: on)",
     "Lends an index that it reads into its heap once for all jobs (default: on)",
@@ -29,14 +30,18 @@ Setting checked(Option option, const std::string& word, std::string_view origin)
 
 // After `su` or `sudo`, the variables may name a folder that this user cannot enter.
 OptionRules users_rules() {
-  std::filesystem::path folder = variable("XDG_CONFIG_HOME");
-  if (!folder.is_absolute()) folder = home_folder() / ".config";
-  const std::filesystem::path file = folder / "pagelend" / "programs.toml";
+  const std::filesystem::path file = users_programs_file();
   std::error_code unknown;
   return file.is_absolute() && exists(file, unknown) ? read_programs_file(file) : OptionRules();
 }
 
 }  // namespace
+
+std::filesystem::path users_programs_file() {
+  std::filesystem::path folder = variable("XDG_CONFIG_HOME");
+  if (!folder.is_absolute()) folder = home_folder() / ".config";
+  return folder / "pagelend" / "programs.toml";
+}
 
 void RunRules::add_options(CLI::App& command) {
   for (const Option option : kOptions) {

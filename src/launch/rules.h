@@ -5,6 +5,8 @@
 
 namespace pagelend {
 
+std::filesystem::path users_programs_file();
+
 /// Gathers all that has a say in a job's options, from the command line to the defaults.
 class RunRules {
  public:

@@ -3,17 +3,15 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <pwd.h>
-#include <spawn.h>
-#include <sys/wait.h>
 
 #include <algorithm>
 #include <charconv>
-#include <vector>
 
 #include "agent/base/say.h"
 #include "agent/protocol.h"
 #include "launch/slurm/command.h"
-#include "os/socket_pair.h"
+#include "os/fd.h"
+#include "os/program_output.h"
 
 namespace pagelend {
 namespace {
@@ -35,43 +33,14 @@ int number_setting(const std::string& name, int least, int otherwise) {
                                           name, least, kMost, text));
 }
 
-struct Outcome {
-  bool has_failed = true;
-  /// Its standard output and error.
-  std::string text;
-};
-
-Outcome call(std::vector<const char*> words) {
-  auto [ours, theirs] = make_socket_pair(SOCK_STREAM);
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  for (const int output : {STDOUT_FILENO, STDERR_FILENO})
-    posix_spawn_file_actions_adddup2(&actions, theirs.get(), output);
-  words.push_back(nullptr);
-  pid_t child = 0;
-  const int error =
-      posix_spawnp(&child, words[0], &actions, nullptr, const_cast<char**>(words.data()), environ);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) return {.text = fmt::format("cannot run {}: {}", words[0], std::strerror(error))};
-  theirs = Fd();
-  std::string text;
-  std::array<char, 4096> part{};
-  for (ssize_t bytes = 0; (bytes = read(ours.get(), part.data(), part.size())) > 0;)
-    text.append(part.data(), bytes);
-  if (text.ends_with('\n')) text.pop_back();
-  int status = -1;
-  waitpid(child, &status, 0);
-  return {status != 0, text};
-}
-
 // `scontrol requeue` would also bring back a job that has been cancelled or has timed out.
-Outcome requeue_if_running(const std::string& id) {
-  Outcome job = call({"scontrol", "show", "job", id.c_str()});
+ProgramOutput requeue_if_running(const std::string& id) {
+  ProgramOutput job = output_of({"scontrol", "show", "job", id.c_str()});
   if (job.has_failed || job.text.find("\n   JobState=RUNNING ") == std::string::npos) return job;
-  return call({"scontrol", "requeue", id.c_str()});
+  return output_of({"scontrol", "requeue", id.c_str()});
 }
 
-bool lacks_controller(const Outcome& outcome) {
+bool lacks_controller(const ProgramOutput& outcome) {
   constexpr std::array kSigns{"Unable to contact slurm controller", "Socket timed out",
                               "Zero Bytes were transmitted", "in standby mode"};
   return outcome.has_failed && std::ranges::any_of(kSigns, [&](const char* sign) {
@@ -136,7 +105,7 @@ void SlurmEnding::requeue() const {
   const std::string id = variable("SLURM_ARRAY_JOB_ID") == job ? job + '_' + task : job;
   agent::say({"asking Slurm to requeue job ", id.c_str()});
   // Slurm waits as long to report the job's end, and keeps its node meanwhile.
-  Outcome outcome = requeue_if_running(id);
+  ProgramOutput outcome = requeue_if_running(id);
   if (lacks_controller(outcome))
     agent::say({"waiting for Slurm's controller for job ", id.c_str()});
   for (; lacks_controller(outcome); outcome = requeue_if_running(id)) sleep(1);

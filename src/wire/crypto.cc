@@ -43,6 +43,16 @@ Sha256 sha256(Bytes data) {
   return digest;
 }
 
+Sha256 sha256_of_parts(const std::function<Bytes()>& next) {
+  const std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> state(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  require(state && EVP_DigestInit(state.get(), EVP_sha256()) == 1);
+  for (Bytes part = next(); !part.empty(); part = next())
+    require(EVP_DigestUpdate(state.get(), part.data(), part.size()) == 1);
+  Sha256 digest;
+  require(EVP_DigestFinal(state.get(), raw(digest.data()), nullptr) == 1);
+  return digest;
+}
+
 Key derive_key(const Key& parent, std::string_view purpose, Bytes subject) {
   const Bytes label = std::as_bytes(std::span(purpose));
   std::vector<std::byte> input(label.size() + 1 + subject.size());

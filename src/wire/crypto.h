@@ -2,6 +2,7 @@
 
 // Keys, hashes and encryption. A failure inside a library is thrown as std::runtime_error.
 
+#include <functional>
 #include <memory>
 #include <string_view>
 
@@ -15,10 +16,12 @@ namespace pagelend {
 using Key = std::array<std::byte, 32>;
 using Sha256 = std::array<std::byte, 32>;
 
-/// These four may be called from any thread.
+/// These five may be called from any thread.
 Key random_key();
 BootId random_boot_id();
 Sha256 sha256(Bytes data);
+/// The same of all that `next` gives, until that is empty.
+Sha256 sha256_of_parts(const std::function<Bytes()>& next);
 /// A key of its own for each purpose and subject (HMAC-SHA-256). It tells nothing of `parent`.
 Key derive_key(const Key& parent, std::string_view purpose, Bytes subject = {});
 

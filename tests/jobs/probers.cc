@@ -120,6 +120,8 @@ void wait_until(const std::function<bool()>& condition) {
   }
 }
 
+bool gets_lines() { return is_job() && std::getenv("GETS_NO_LINES") == nullptr; }
+
 bool probes_right(const char* memory, size_t offset, uint64_t tag) {
   return probe(memory + offset) == word_of(tag, offset / 8);
 }
@@ -146,7 +148,8 @@ class Probers {
   }
 
   const Probers& patched() const {
-    if (is_job()) wait_until(is_patched);
+    if (gets_lines()) wait_until(is_patched);
+    if (is_job() && !gets_lines()) run_for(50'000);
     return *this;
   }
   void run_for(uint64_t count) const {
@@ -173,12 +176,12 @@ size_t read_from_line(char* memory, size_t bytes, uint64_t tag) {
   size_t offset = 0;
   wait_until([&] {
     offset = (offset + 5 * kPage + 264) % bytes;
-    if (is_job() && is_present(memory + offset / kHalf * kHalf)) {
+    if (gets_lines() && is_present(memory + offset / kHalf * kHalf)) {
       madvise(memory, bytes, MADV_PAGEOUT);
       return false;
     }
     EXPECT(probes_right(memory, offset, tag));
-    return !is_job() || !is_present(memory + offset / kHalf * kHalf);
+    return !gets_lines() || !is_present(memory + offset / kHalf * kHalf);
   });
   return offset;
 }
@@ -562,7 +565,7 @@ SCENARIO(handles_a_signal_only_at_first) {
 // Its threads are nearly always in stubs. Those that the signal finds elsewhere go on.
 template <bool kForks>
 void tidy_up_on_a_signal() {
-  struct sigaction action{};
+  struct sigaction action {};
   action.sa_flags = SA_SIGINFO | SA_RESTART;
   action.sa_sigaction = [](int /*signal*/, siginfo_t* /*info*/, void* context) {
     // A thread's descriptor lies at the top of its own stack.
@@ -578,7 +581,7 @@ void tidy_up_on_a_signal() {
   sigaction(SIGTERM, &action, nullptr);
   const Probers probers;
   probers.patched();
-  struct sigaction shown{};
+  struct sigaction shown {};
   EXPECT(sigaction(SIGTERM, nullptr, &shown) == 0 && shown.sa_sigaction == action.sa_sigaction);
   sigset_t all;
   sigfillset(&all);
@@ -813,7 +816,9 @@ SCENARIO(skips_a_prefix) {
 uint64_t probe_from_within(size_t skipped) {
   const Probers probers(filled(kTableBytes, kTableTag),
                         reinterpret_cast<Probers::Probe>(+prefixed_probe));
-  if (is_job()) wait_until([] { return *static_cast<volatile uint8_t*>(prefixed_probe) != 0x3e; });
+  if (is_job() && !gets_lines()) probers.run_for(50'000);
+  if (gets_lines())
+    wait_until([] { return *static_cast<volatile uint8_t*>(prefixed_probe) != 0x3e; });
   return reinterpret_cast<Probers::Probe>(prefixed_probe + skipped)(probers.table);
 }
 

@@ -210,9 +210,10 @@ class Jobs:
             command += ["--threads", draw.choice(style.threads), "--heap-mib", style.heap_mib]
             command += ["--write-percent", draw.choice(style.write_percents)]
         lines = draw.choice(style.lines) if style.lines else None
+        if style.entry:
+            lines = "always"  # An entry gives lines only to a listed build.
         container = draw.choice(style.containers) if style.containers else ""
         facts = {"number": number, "stamps": [stamp], "container": container}
-        facts["has_entry"] = bool(style.entry)
         return self.run(node, [*container.split(), *command], lines=lines, **facts)
 
     def run_meddler(self, node, file, draw):

@@ -148,14 +148,22 @@ def test_a_patched_program_reserves_half_of_all_addresses(lending, job):
     as_plain_run(lending, job, "reserves_half_of_all_addresses")
 
 
-@pytest.mark.open_bug("program-reads-its-redirected-code", "!is_patched", race=True)
-def test_a_program_that_reads_its_own_code_finds_it_unchanged(lending, job):
-    as_plain_run(lending, job, "reads_its_own_code")
-
-
-@pytest.mark.open_bug("lines-and-the-programs-own-calls", r"assert \(-(4|5|7|11), ", race=True)
-def test_a_program_may_run_the_end_of_a_load_as_another(lending, job):
-    as_plain_run(lending, job, "runs_the_end_of_a_load_as_another")
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        "reads_its_own_code",
+        "runs_the_end_of_a_load_as_another",
+        "reads_what_a_hidden_call_has_protected",
+    ],
+)
+def test_an_entry_changes_no_unlisted_program_that(start_cluster, job, work, monkeypatch, scenario):
+    """Only the user's word, by --lines or a digest, would let lines change these."""
+    monkeypatch.setenv("GETS_NO_LINES", "1")
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(work))
+    (work / "pagelend").mkdir()
+    (work / "pagelend/programs.toml").write_text('[[program]]\nname = "*"\nlines = "always"\n')
+    report = as_plain_run(start_cluster(9, memory="32M", disk="none"), job, scenario)
+    assert report["lines"]["patched_loads"] == 0 and report["faults"]["remote"] > 100
 
 
 def test_an_ordinary_users_heap_is_read_by_lines_which_count_as_misses(lending, job, ordinary_user):

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import re
+import shutil
 import subprocess
 import time
 from pathlib import Path
@@ -16,7 +17,7 @@ BASES = bytes(b"ACGT"[byte % 4] for byte in range(256))
 READS_A_ROUND = 400
 PRELOAD = "LD_PRELOAD=./job_checksum_library"
 CHANGED = "the code has changed"
-UNUSUAL = "it has a preload or another unusual library"
+UNLISTED = "its executable or a library is not listed"
 
 
 def tool(*words, **how):
@@ -118,7 +119,7 @@ def align_with(start_cluster, built_program, work):
 
     def is_decided(_):
         jobs = cluster.call("jobs", "--json", "--dir", cluster.dir)
-        return UNUSUAL in jobs or CHANGED in (work / "errors").read_text()
+        return UNLISTED in jobs or CHANGED in (work / "errors").read_text()
 
     def align(variable):
         report = align_until(is_decided, cluster, work, genome, command, ["env", variable])
@@ -129,14 +130,28 @@ def align_with(start_cluster, built_program, work):
 
 def assert_got_no_lines(report):
     assert report["lines"]["patched_loads"] == 0
-    assert report["programs"]["minimap2"]["lines"]["why_not"].startswith(UNUSUAL)
-    assert any(UNUSUAL in each and "'--lines auto'" in each for each in report["advice"])
+    assert report["programs"]["minimap2"]["lines"]["why_not"].startswith(UNLISTED)
+    assert any(UNLISTED in each and "pagelend allow-lines /" in each for each in report["advice"])
 
 
-def test_a_preload_finds_the_code_as_it_was(align_with):
-    report, errors = align_with(PRELOAD)
+@pytest.mark.parametrize("name", ["job_checksum_library", "libz-ng.so.2"])
+def test_a_preload_finds_the_code_as_it_was(align_with, work, name):
+    (work / "job_checksum_library").rename(work / name)
+    report, errors = align_with(f"LD_PRELOAD=./{name}")
     assert CHANGED not in errors and "the code is as it was" in errors
     assert_got_no_lines(report)
+
+
+def test_a_preload_of_the_systems_is_not_listed_either(align_with):
+    report, _ = align_with("LD_PRELOAD=libresolv.so.2")
+    assert_got_no_lines(report)
+    assert any("/libresolv." in each for each in report["advice"])
+
+
+def test_a_changed_build_gets_none(align_with, work):
+    (work / "minimap2").write_bytes(Path(shutil.which("minimap2")).read_bytes() + b"\0")
+    (work / "minimap2").chmod(0o755)
+    assert_got_no_lines(align_with(f"PATH={work}")[0])
 
 
 def test_nor_are_there_lines_beside_an_auditor(align_with, work):
@@ -145,10 +160,9 @@ def test_nor_are_there_lines_beside_an_auditor(align_with, work):
     assert_got_no_lines(align_with("LD_AUDIT=./libaudit.so")[0])
 
 
-def test_an_entry_gives_lines_beside_a_preload(align_with, work, monkeypatch):
+def test_a_listed_preload_sees_the_jumps(align_with, program, work, monkeypatch):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(work))
-    (work / "pagelend").mkdir()
-    (work / "pagelend/programs.toml").write_text('[[program]]\nname = "minimap2"\nlines = "auto"\n')
+    tool(program, "allow-lines", "minimap2", work / "job_checksum_library")
     report, errors = align_with(PRELOAD)
     lines = report["programs"]["minimap2"]["lines"]
     assert lines == {"setting": "auto", "set_by": "the user's file", "used": True}

@@ -1,9 +1,11 @@
 """Which options a process gets, from whom, and what its job's report says of them."""
 
 import contextlib
+import hashlib
 import json
 import os
 import resource
+import shlex
 import shutil
 import subprocess
 from pathlib import Path
@@ -13,8 +15,8 @@ from pager_kit import TIMEOUT, copy_job_program, run, run_job
 
 from pagelend.cluster import wait_for
 
-TEXT = "the prober that the tests know by this text"
-ENTRY = f'[[program]]\nname = "prober"\ntexts = ["{TEXT}"]\nlines = "always"\n'
+ENTRY = '[[program]]\nname = "prober"\nlines = "always"\n'
+NOT_LISTED = "{} got no lines: its executable or a library is not listed"
 UNLISTED = "'--lines auto' may make {} quicker, if no program of the job reads its own code"
 THREAD_AFTER_THREAD = """
 import os, random, threading
@@ -38,6 +40,15 @@ def users_file(work, monkeypatch):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(work / "config"))
     (work / "config/pagelend").mkdir(parents=True)
     return work / "config/pagelend/programs.toml"
+
+
+@pytest.fixture
+def entry(prober, work):
+    """An entry that lists the prober and its library."""
+    files = (Path(prober()), work / "job_probing_library")
+    return (
+        ENTRY + f"digests = {[hashlib.sha256(each.read_bytes()).hexdigest() for each in files]}\n"
+    )
 
 
 @pytest.fixture
@@ -85,10 +96,30 @@ def settings_in(report, program="prober"):
     return {name: (each["setting"], each["set_by"]) for name, each in options.items()}
 
 
-@pytest.mark.parametrize("name", ["prober", "bwa", "classify"])
-def test_an_unlisted_program_gets_scouts_and_advice_whatever_its_name(lending, prober, name):
+def follow_advice(program, report, *options):
+    """Runs the command that the job was told."""
+    (sentence,) = (each for each in report["advice"] if "run: pagelend allow-lines " in each)
+    done = run([program, *shlex.split(sentence.split("run: pagelend ")[1]), *options])
+    assert (done.returncode, done.stderr) == (0, "")
+    return done.stdout
+
+
+@pytest.mark.parametrize("name", ["bwa", "classify"])
+def test_a_name_gives_no_lines_but_the_command_that_does(lending, prober, users_file, name):
+    command = [prober(name), "own"]
+    with probing(lending, command) as job:
+        job.until_advised(NOT_LISTED.format(name))
+    assert follow_advice(lending.program, job.report).endswith(f"Listed in {users_file}.\n")
+    assert "Already listed" in follow_advice(lending.program, job.report)
+    with probing(lending, command, changes=True) as job:
+        job.until_changed()
+
+
+def test_an_unlisted_program_gets_scouts_and_advice(lending, prober, users_file):
+    name = "it's a $prober"
     with probing(lending, [prober(name), "own"]) as job:
         job.until_advised(UNLISTED.format(name))
+    assert f"/{name}\n" in follow_advice(lending.program, job.report)
     assert job.report["run_ahead"]["runs"] > 0
     assert any(sentence.startswith(UNLISTED.format(name)) for sentence in job.report["advice"])
     assert job.report["programs"][name]["lines"]["why_not"] == "it is not a listed program"
@@ -99,8 +130,10 @@ def test_an_unlisted_program_gets_scouts_and_advice_whatever_its_name(lending, p
     }
 
 
-def test_an_entry_reaches_its_program_behind_a_shell_and_an_exec(lending, prober, users_file):
-    users_file.write_text(ENTRY.replace('"prober"', '["other", "prober-*"]'))
+def test_an_entry_reaches_its_program_behind_a_shell_and_an_exec(
+    lending, prober, users_file, entry
+):
+    users_file.write_text(entry.replace('"prober"', '["other", "prober-*"]'))
     wrapped = ["sh", "-c", 'cat | perl -e "exec @ARGV" "$0" "$1"', prober("prober-avx2"), "own"]
     with probing(lending, wrapped, changes=True) as job:
         job.until_changed()
@@ -108,42 +141,63 @@ def test_an_entry_reaches_its_program_behind_a_shell_and_an_exec(lending, prober
     assert lines == {"setting": "always", "set_by": "the user's file", "used": True}
 
 
-@pytest.mark.parametrize(
-    "entry",
-    [
-        ENTRY.replace('"prober"', '"probe"'),
-        ENTRY.replace('"]', '", "a text of another program"]'),
-        ENTRY + 'without = "Usage: the"\n',
-    ],
-    ids=["name", "texts", "without"],
-)
-def test_an_entry_must_fit_in_every_point(lending, prober, users_file, entry):
+@pytest.mark.parametrize("changed", ["prober", "job_probing_library"])
+def test_an_entry_gives_no_lines_to_a_changed_build(lending, users_file, entry, work, changed):
     users_file.write_text(entry)
+    with (work / changed).open("ab") as file:
+        file.write(b"\0")
+    with probing(lending, [work / "prober", "own"]) as job:
+        job.until_advised(NOT_LISTED.format("prober"))
+
+
+def test_the_digest_is_that_of_the_file_that_is_mapped(lending, prober, users_file, entry, work):
+    """The program starts by a descriptor, and a listed build has the path that /proc shows."""
+    users_file.write_text(entry.replace('"prober"', '"prober*"'))
+    prober("prober (deleted)")
+    script = 'echo >>"$0" && exec 3<"$0" && rm "$0" && exec /proc/self/fd/3 "$1"'
+    with probing(lending, ["sh", "-c", script, work / "prober", "own"]) as job:
+        job.until_advised(NOT_LISTED.format("prober (deleted)"))
+
+
+def test_a_listed_library_is_changed(lending, prober, users_file, entry):
+    users_file.write_text(entry)
+    with probing(lending, [prober(), "library"], changes=True) as job:
+        job.until_changed()
+
+
+def test_a_partitions_setting_is_no_word_for_every_program(lending, prober, monkeypatch):
+    monkeypatch.setenv("PAGELEND_SLURM_LINES", "always")
     with probing(lending, [prober(), "own"]) as job:
-        job.until_advised(UNLISTED.format("prober"))
-
-
-def test_a_library_is_changed_only_if_the_entry_names_it(lending, prober, users_file):
-    users_file.write_text(ENTRY)
-    command = [prober(), "library"]
-    with probing(lending, command) as job:
-        job.until_advised("prober got no lines: it waits in a library that its entry does not name")
-    with probing(lending, command, ["--lines=always"], changes=True) as job:
-        job.until_changed()
-    users_file.write_text(ENTRY + 'libraries = ["job_probing_lib*"]\n')
-    with probing(lending, command, changes=True) as job:
+        job.until_advised(NOT_LISTED.format("prober"))
+    with probing(lending, [prober(), "own"], ["--lines=always"], changes=True) as job:
         job.until_changed()
 
 
-def test_a_program_with_a_handler_is_told_why_it_got_no_lines(lending, prober, users_file):
-    users_file.write_text(ENTRY)
+def test_a_site_lists_a_build_for_all_its_users(make_site, program, prober, users_file):
+    config = make_site(1).config(0)
+    before = config.read_text()
+    done = run([program, "allow-lines", "--site", "--config", config, prober()])
+    assert done.returncode == 0 and not users_file.exists(), done.stderr
+    assert config.read_text().startswith(before + "\n[[program]]\n")
+    digests = run(["sha256sum", prober(), Path(prober()).with_name("job_probing_library")]).stdout
+    assert done.stdout == f"{digests}Listed in {config}.\n"
+
+
+def test_a_script_is_not_listed(program, users_file):
+    done = run([program, "allow-lines", "kraken2"])
+    assert done.returncode != 0 and "name the program that does its work" in done.stderr
+    assert not users_file.exists()
+
+
+def test_a_program_with_a_handler_is_told_why_it_got_no_lines(lending, prober, users_file, entry):
+    users_file.write_text(entry)
     with probing(lending, [prober(), "handler"]) as job:
         job.until_advised("prober got no lines: it has signal handlers")
     assert job.report["programs"]["prober"]["lines"]["why_not"] == "it has signal handlers"
 
 
-def test_lines_come_once_the_agent_no_longer_refuses(lending, prober, users_file):
-    users_file.write_text(ENTRY)
+def test_lines_come_once_the_agent_no_longer_refuses(lending, prober, users_file, entry):
+    users_file.write_text(entry)
     limited = ["sh", "-c", 'ulimit -S -v 8000000 && echo $$ && exec "$0" "$1"', prober(), "own"]
     with probing(lending, limited, changes=True) as job:
         pid = int(job.process.stdout.readline())
@@ -185,9 +239,9 @@ def test_a_job_is_told_that_its_node_can_start_no_scout(lending, prober, built_p
 
 
 def test_an_entry_fits_a_program_that_only_its_container_can_open(
-    lending, prober, users_file, work
+    lending, prober, users_file, entry, work
 ):
-    users_file.write_text(ENTRY)
+    users_file.write_text(entry)
     inside = ["--tmpfs", "/mnt", "--ro-bind", prober("outside"), "/mnt/prober"]
     library = ["--setenv", "LD_LIBRARY_PATH", work]
     container = [
@@ -205,8 +259,8 @@ def test_an_entry_fits_a_program_that_only_its_container_can_open(
         job.until_changed()
 
 
-def test_the_entries_and_the_advice_outlive_the_daemon(lending, prober, users_file):
-    users_file.write_text(ENTRY.replace('"prober"', '"prober*"'))
+def test_the_entries_and_the_advice_outlive_the_daemon(lending, prober, users_file, entry):
+    users_file.write_text(entry.replace('"prober"', '"prober*"'))
     prober("prober-later")
     script = '"$0" handler < /dev/null > /dev/null && echo && read go && exec "$0-later" "$1"'
     with probing(lending, ["sh", "-c", script, prober(), "own"], changes=True) as job:
@@ -245,7 +299,7 @@ def test_the_nearest_setting_wins(make_site, prober, users_file, work):
 def test_a_wrong_file_stops_the_job_before_it_starts(cluster, users_file, work):
     users_file.write_text(ENTRY.replace("always", "on"))
     done, _ = run_job(cluster, work, ["echo", "started"])
-    message = f"pagelend: {users_file}:4: lines: write auto, always or off, in quotes\n"
+    message = f"pagelend: {users_file}:3: lines: write auto, always or off, in quotes\n"
     assert (done.returncode, done.stdout, done.stderr) == (125, "", message)
 
 

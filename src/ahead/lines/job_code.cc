@@ -13,7 +13,6 @@
 #include <thread>
 
 #include "ahead/span.h"
-#include "config/default_options.h"
 #include "heap/linux/proc_maps.h"
 #include "heap/linux/proc_threads.h"
 
@@ -75,13 +74,6 @@ std::vector<uint64_t> sample_waits(pid_t process, const Effort& effort) {
   return samples;
 }
 
-// In a container it may be a copy in memory. No thread of the program runs a scout's code.
-bool is_agent(const KernelMapping& code) {
-  return code.name.find("/libpagelend-agent.so") != std::string::npos ||
-         code.name.starts_with("/memfd:pagelend-agent") ||
-         code.name.starts_with(std::string("/memfd:") + ahead::kFileName);
-}
-
 // The agent has redirected the C library's memory calls, and the loader protects only what it
 // loads. A second copy, as dlmopen makes, has not been redirected.
 bool is_c_library(const KernelMapping& code, const std::vector<KernelMapping>& mappings) {
@@ -99,20 +91,11 @@ bool is_liburing(const KernelMapping& code) {
   return std::filesystem::path(code.name).filename().native().starts_with("liburing.so.");
 }
 
-// However it came: by a preload, as an auditor, by the linker or by dlopen.
-bool has_unusual_library(const std::vector<KernelMapping>& mappings,
-                         const PatchableFiles& patchable) {
-  return std::ranges::any_of(mappings, [&](const KernelMapping& code) {
-    return code.executable && !code.anonymous && code.file != patchable.executable &&
-           !is_agent(code) && !is_usual_library(code.name);
-  });
-}
-
 // Stubs call the agent, and the C library handles signals, so the loads of both are left alone.
 const KernelMapping* files_code_at(const std::vector<KernelMapping>& mappings, Range range) {
   const auto found = std::ranges::find_if(mappings, [&](const KernelMapping& mapping) {
     return mapping.range.within(range) == range && mapping.executable && !mapping.writable &&
-           !mapping.shared && !mapping.anonymous && !is_agent(mapping) &&
+           !mapping.shared && !mapping.anonymous && !is_agent(mapping.name) &&
            !is_c_library(mapping, mappings);
   });
   return found != mappings.end() ? &*found : nullptr;
@@ -188,7 +171,7 @@ Fd find_file(const ProcessHandle& process, const KernelMapping& code) {
       fmt::format("map_files/{:x}-{:x}", code.range.start, code.range.end).c_str(), O_PATH);
   if (found) return found;
   found = process.open(("root" + code.name).c_str(), O_PATH);
-  struct stat status{};
+  struct stat status {};
   if (fstat(found.get(), &status) != 0) return {};
   const KernelMapping::File named{
       fmt::format("{:02x}:{:02x}", major(status.st_dev), minor(status.st_dev)), status.st_ino};
@@ -215,18 +198,31 @@ Range instructions_in(const Fd& file, uint64_t bytes) {
   return found.empty() ? whole : found.within(whole);
 }
 
-// Opening a device could do something.
 bool file_may_make(lines::Calls calls, const ProcessHandle& process, const KernelMapping& code) {
-  const Fd found = find_file(process, code);
-  struct stat status{};
-  if (fstat(found.get(), &status) != 0 || !S_ISREG(status.st_mode)) return true;
-  const Fd file(open(fmt::format("/proc/self/fd/{}", found.get()).c_str(),
-                     O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const Fd file = open_mapped_file(process, code);
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) return true;
   const Range part{code.offset, code.offset + code.range.bytes()};
   return may_make(calls, file, part.within(instructions_in(file, status.st_size)));
 }
 
 }  // namespace
+
+// In a container it may be a copy in memory. No thread of the program runs a scout's code.
+bool is_agent(const std::string& path) {
+  return path.find("/libpagelend-agent.so") != std::string::npos ||
+         path.starts_with("/memfd:pagelend-agent") ||
+         path.starts_with(std::string("/memfd:") + ahead::kFileName);
+}
+
+// Opening a device could do something.
+Fd open_mapped_file(const ProcessHandle& process, const KernelMapping& code) {
+  const Fd found = find_file(process, code);
+  struct stat status {};
+  if (fstat(found.get(), &status) != 0 || !S_ISREG(status.st_mode)) return {};
+  return Fd(open(fmt::format("/proc/self/fd/{}", found.get()).c_str(),
+                 O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+}
 
 size_t bytes_of(std::span<const Range> codes) {
   size_t bytes = 0;
@@ -242,7 +238,7 @@ std::vector<Range> foreign_code(const std::vector<KernelMapping>& mappings, line
   // A page that has been patched is a mapping of its own, so neighbours are joined.
   std::vector<Range> codes;
   for (const KernelMapping& mapping : mappings) {
-    if (!mapping.executable || mapping.anonymous || is_agent(mapping) ||
+    if (!mapping.executable || mapping.anonymous || is_agent(mapping.name) ||
         is_c_library(mapping, mappings) ||
         (calls == lines::Calls::remapping && is_liburing(mapping))) {
       continue;
@@ -285,7 +281,7 @@ Hazard hazard_of(const ProcessHandle& process, uint64_t ends_on) {
 }
 
 Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known,
-                    const PatchableFiles& patchable, bool is_quick) {
+                    ListedCode* listed, bool is_quick) {
   const Effort& effort = is_quick ? kQuickSurvey : kThoroughSurvey;
   const Fd memory = open_memory(process);
   const std::vector<uint64_t> samples =
@@ -299,16 +295,21 @@ Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& kn
 
   const std::vector<KernelMapping> mappings = read_mappings(process, "maps");
   std::vector<Range> gaps = gaps_between(mappings);
-  Survey survey{.has_samples = true,
-                .has_unusual_library =
-                    patchable.needs_usual_libraries && has_unusual_library(mappings, patchable)};
+  Survey survey{.has_samples = true};
+  if (listed != nullptr) {
+    survey.unlisted = listed->unlisted(mappings);
+    survey.has_unreadable_file = listed->has_failed_to_read();
+  }
+  const bool is_unlisted = !survey.unlisted.empty();
   for (const auto& [share, address] : hottest) {
     Load::Code code{};
     const KernelMapping* file = files_code_at(mappings, {address, address + code.size()});
     if (share < effort.least_share || file == nullptr || !read_at(memory, address, code)) continue;
     const std::optional<Load> load = Load::decode(address, code);
     if (!load) continue;
-    if (survey.has_unusual_library || !patchable.has(*file)) {
+    if (is_unlisted || (listed != nullptr && !listed->has(*file))) {
+      if (std::ranges::count(survey.unlisted, file->name) == 0)
+        survey.unlisted.push_back(file->name);
       survey.forbidden_share += share;
       continue;
     }

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "agent/control.h"
+#include "ahead/lines/listed_code.h"
 #include "ahead/stubs/load.h"
 #include "ahead/stubs/system_calls.h"
-#include "heap/options/program_match.h"
 #include "os/process_handle.h"
 
 namespace pagelend::pager {
@@ -40,14 +40,20 @@ struct Survey {
   double forbidden_share = 0;
   /// The threads waited often enough to tell.
   bool has_samples = false;
-  /// Every file is forbidden, by `PatchableFiles::needs_usual_libraries`.
-  bool has_unusual_library = false;
+  /// The paths of the files that would have to be listed for those loads.
+  std::vector<std::string> unlisted;
+  bool has_unreadable_file = false;
 };
 
 /// Watches for some milliseconds where the threads wait. `known` loads keep their places.
-/// A quick survey takes every load that it sees.
+/// A quick survey takes every load that it sees. Without `listed`, any file may be changed.
 Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known,
-                    const PatchableFiles& patchable, bool is_quick);
+                    ListedCode* listed, bool is_quick);
+
+/// Whether a file with this path has pagelend's own code.
+bool is_agent(const std::string& path);
+/// The very file that is mapped there, for reading, or none.
+Fd open_mapped_file(const ProcessHandle& process, const KernelMapping& code);
 
 /// Where the process has code from files, but for that whose `calls` are known to do no harm.
 std::vector<job::Range> foreign_code(const ProcessHandle& process, lines::Calls calls);

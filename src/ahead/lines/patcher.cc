@@ -10,6 +10,14 @@ using job::Kind;
 /// A debugger takes much longer than this from stopping the threads to setting a breakpoint.
 constexpr Duration kLookInterval = 5ms;
 
+std::optional<OptionOutcome> refusal_of_code(const ProcessHandle& process, ListedCode* listed) {
+  if (!calls_only_through_agent(process, lines::Calls::protecting)) return OptionOutcome::raw_calls;
+  if (listed == nullptr) return std::nullopt;
+  const std::vector<KernelMapping> mappings = read_mappings(process, "maps");
+  if (mappings.empty() || !listed->unlisted(mappings).empty()) return OptionOutcome::unlisted;
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<ahead::PatchedLoad> Patcher::loads() const {
@@ -25,15 +33,16 @@ std::vector<ahead::PatchedLoad> Patcher::loads() const {
   return loads;
 }
 
-void Patcher::survey(const PatchableFiles& patchable, bool is_quick,
-                     std::function<void(Survey)> done) {
+void Patcher::survey(const Choices& choices, bool is_quick, std::function<void(Survey)> done) {
+  if (!choices.may_change_any_code && !listed_)
+    listed_ = std::make_shared<ListedCode>(process(), choices.digests);
   std::vector<HotLoad> known;
   known.reserve(sites_.size());
   for (const Site& site : sites_) known.push_back(site.hot);
   blocking_.fetch(
       process().user(),
-      [process = process(), known, patchable, is_quick] {
-        return survey_waits(process, known, patchable, is_quick);
+      [process = process(), known, listed = listed_, is_quick] {
+        return survey_waits(process, known, listed.get(), is_quick);
       },
       lifetime_.guard(std::move(done)));
 }
@@ -52,9 +61,12 @@ void Patcher::open(lines::SharedWindow& window, const Opened& done) {
                 .scratch = static_cast<int32_t>(seats.process)};
       if (answer.number == 0) return done(OptionOutcome::agent_refused);
       // From now on the agent has the window closed before the process gets more code.
-      search_code(lines::Calls::protecting, [done](bool lacks_them) {
-        done(lacks_them ? std::nullopt : std::optional(OptionOutcome::raw_calls));
-      });
+      blocking_.fetch(
+          process().user(),
+          [process = process(), listed = listed_] {
+            return refusal_of_code(process, listed.get());
+          },
+          lifetime_.guard(done));
     });
   });
 }

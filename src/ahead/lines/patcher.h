@@ -6,6 +6,7 @@
 #include "ahead/lines/job_code.h"
 #include "ahead/stubs/shared_window.h"
 #include "heap/jobs/channel.h"
+#include "heap/options/program_match.h"
 
 namespace pagelend::pager {
 
@@ -24,9 +25,10 @@ class Patcher {
   /// The loads that are patched now. Their ranges are empty.
   std::vector<ahead::PatchedLoad> loads() const;
 
-  void survey(const PatchableFiles& patchable, bool is_quick, std::function<void(Survey)> done);
+  void survey(const Choices& choices, bool is_quick, std::function<void(Survey)> done);
   /// Has the agent map the window, which must last until `close` is done. There is a `refusal` if
-  /// the agent refuses, or if the process could make memory unreadable behind its back.
+  /// the agent refuses, if the process could make memory unreadable behind its back, or if it has
+  /// loaded an unlisted library since the survey.
   using Opened = std::function<void(std::optional<OptionOutcome> refusal)>;
   void open(lines::SharedWindow& window, const Opened& done);
   /// The answer holds for as long as the window is open.
@@ -60,6 +62,8 @@ class Patcher {
 
   BlockingPool& blocking_;
   Channel& channel_;
+  /// It is null if any code may be changed.
+  std::shared_ptr<ListedCode> listed_;
   lines::SharedWindow* window_ = nullptr;
   lines::Load::Agent agent_{};
   /// In the order of the window's patches.

@@ -180,7 +180,7 @@ void ProcessLines::survey() {
   const Choices& choices = options_.choices();
   const bool is_on = options_.is_on(Option::lines);
   if (!is_on &&
-      (choices.program.empty() || choices.options[Option::lines].source != OptionSource::built_in ||
+      (choices.path.empty() || choices.options[Option::lines].source != OptionSource::built_in ||
        options_.outcome(Option::lines) == OptionOutcome::would_help)) {
     return trial_.rest(loop_.timers().now());
   }
@@ -191,7 +191,7 @@ void ProcessLines::survey() {
     return rest(hazard == Hazard::traced ? OptionOutcome::traced : OptionOutcome::handles_signals);
   is_busy_ = true;
   // Once lines pay, the faults that are left are mostly those of a growing heap.
-  patcher_.survey(is_on ? choices.patchable : PatchableFiles(), server_ && !trial_.has_paid(),
+  patcher_.survey(choices, server_ && !trial_.has_paid(),
                   [this](const Survey& survey) { use(survey); });
 }
 
@@ -212,9 +212,9 @@ void ProcessLines::use(const Survey& survey) {
     if (!survey.has_samples) return rest(OptionOutcome::not_needed);
     if (survey.share + survey.forbidden_share < Trial::kLeastShare)
       return rest(OptionOutcome::no_hot_loads);
-    if (survey.has_unusual_library) return rest(OptionOutcome::unusual_library);
-    return rest(options_.is_on(Option::lines) ? OptionOutcome::hot_loads_in_library
-                                              : OptionOutcome::would_help);
+    options_.set_unlisted(survey.unlisted);
+    if (!options_.is_on(Option::lines)) return rest(OptionOutcome::would_help);
+    return rest(survey.has_unreadable_file ? OptionOutcome::unreadable : OptionOutcome::unlisted);
   }
   // It leaves room for its own edits, and for the next process.
   const size_t room = run_ahead_.pool().room_for_lines();

@@ -49,7 +49,7 @@ void ProcessOptions::tell(Option option, OptionOutcome outcome) {
 void ProcessOptions::publish() {
   if (stalls_ >= kStallsWorthTelling ||
       std::ranges::count(outcomes_.values, OptionOutcome::used) > 0)
-    uses_.tell(choices(), outcomes_);
+    uses_.tell(choices(), outcomes_, unlisted_);
 }
 
 }  // namespace pagelend::pager

@@ -28,6 +28,8 @@ class ProcessOptions {
   /// A thread waits for a page that is no part of a stream.
   void stalled();
   void tell(Option option, OptionOutcome outcome);
+  /// The paths of the files that would have to be listed for lines. `tell` passes them on.
+  void set_unlisted(std::vector<std::string> paths) { unlisted_ = std::move(paths); }
   OptionOutcome outcome(Option option) const { return outcomes_[option]; }
 
  private:
@@ -44,6 +46,7 @@ class ProcessOptions {
   std::vector<std::function<void()>> waiting_;
   uint64_t stalls_ = 0;
   ByOption<OptionOutcome> outcomes_;
+  std::vector<std::string> unlisted_;
   Lifetime lifetime_;
 };
 

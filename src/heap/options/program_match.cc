@@ -3,17 +3,13 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <cstring>
 #include <filesystem>
-#include <functional>
 
 #include "config/name_pattern.h"
 
 namespace pagelend::pager {
 namespace {
 
-/// Searching makes them resident. A larger executable fits no rule that has texts.
-constexpr size_t kMaxSearchedBytes = size_t{32} << 20U;
 constexpr size_t kMaxEnvironmentBytes = size_t{2} << 20U;
 
 bool fits_any(const std::string& path, const std::vector<std::string>& patterns) {
@@ -27,66 +23,7 @@ std::string path_of_executable(const ProcessHandle& process) {
   });
 }
 
-/// A process's executable, which is read only if a rule has its name. It is read from the process's
-/// memory, since the node may have no right to open a file in a container or on a server.
-class Executable {
- public:
-  explicit Executable(const ProcessHandle& process)
-      : process_(process), path_(path_of_executable(process)) {}
-
-  const std::string& path() const { return path_; }
-
-  std::optional<KernelMapping::File> file() {
-    return mappings().empty() ? std::nullopt : std::optional(mappings().front().file);
-  }
-
-  bool fits(const OptionRule& rule) {
-    if (!fits_any(path_, rule.names)) return false;
-    if (rule.texts.empty() && rule.without.empty()) return true;
-    const std::string& all = content();
-    const auto has = [&all](const std::string& text) {
-      return memmem(all.data(), all.size(), text.data(), text.size()) != nullptr;
-    };
-    return !all.empty() && std::ranges::all_of(rule.texts, has) &&
-           std::ranges::none_of(rule.without, has);
-  }
-
- private:
-  const std::vector<KernelMapping>& mappings() {
-    if (mappings_) return *mappings_;
-    mappings_ = read_mappings(process_, "maps");
-    std::erase_if(*mappings_, [this](const KernelMapping& mapping) {
-      return mapping.name != path_ || mapping.writable || mapping.shared || !mapping.readable;
-    });
-    return *mappings_;
-  }
-
-  // It is empty unless all could be read.
-  const std::string& content() {
-    if (content_) return *content_;
-    std::string& content = content_.emplace();
-    const Fd memory = process_.open("mem", O_RDONLY);
-    for (const KernelMapping& mapping : mappings()) {
-      const size_t start = content.size();
-      const size_t bytes = mapping.range.bytes();
-      if (start + bytes > kMaxSearchedBytes) return content = {};
-      content.resize(start + bytes);
-      if (pread(memory.get(), &content[start], bytes, static_cast<off_t>(mapping.range.start)) !=
-          static_cast<ssize_t>(bytes)) {
-        return content = {};
-      }
-    }
-    return content;
-  }
-
-  const ProcessHandle& process_;
-  std::string path_;
-  std::optional<std::vector<KernelMapping>> mappings_;
-  std::optional<std::string> content_;
-};
-
-/// What a script exports for a program takes the place of what `pagelend run` had. An agent of
-/// 0.4.0 gives no `variables`.
+/// What a script exports for a program takes the place of what `pagelend run` had.
 OptionRules with_own_variables(const ProcessHandle& process, const std::string& variables,
                                OptionRules rules) {
   const auto rule = std::ranges::find(rules, OptionSource::environment, &OptionRule::source);
@@ -117,10 +54,6 @@ const OptionRule* first_to_set(Option option, const OptionRules& rules, Fits fit
 
 }  // namespace
 
-bool PatchableFiles::has(const KernelMapping& code) const {
-  return are_all || code.file == executable || fits_any(code.name, libraries);
-}
-
 Choices choose_for_any(const OptionRules& rules) {
   Choices choices;
   for (const Option option : kOptions) {
@@ -129,7 +62,8 @@ Choices choose_for_any(const OptionRules& rules) {
     // The process's own environment may yet forbid changes to its code.
     if (option == Option::lines && rule->source != OptionSource::command_line) continue;
     choices.options[option] = {rule->settings[option], rule->source};
-    if (option == Option::lines) choices.patchable.are_all = true;
+    if (option == Option::lines)
+      choices.may_change_any_code = rule->settings[option] != Setting::off;
   }
   return choices;
 }
@@ -137,23 +71,21 @@ Choices choose_for_any(const OptionRules& rules) {
 Choices choose_for(const ProcessHandle& process, const std::string& variables,
                    const OptionRules& rules) {
   const OptionRules own = with_own_variables(process, variables, rules);
-  Executable executable(process);
-  if (executable.path().empty()) return choose_for_any(own);
-  Choices choices{.program = std::filesystem::path(executable.path()).filename()};
+  Choices choices{.path = path_of_executable(process)};
+  if (choices.path.empty()) return choose_for_any(own);
+  const auto fits = [&](const OptionRule& rule) { return fits_any(choices.path, rule.names); };
   for (const Option option : kOptions) {
-    const OptionRule* rule =
-        first_to_set(option, own, std::bind_front(&Executable::fits, &executable));
-    if (rule == nullptr) continue;
-    choices.options[option] = {rule->settings[option], rule->source};
-    if (option != Option::lines) continue;
-    choices.patchable = rule->is_for_all() ? PatchableFiles{.are_all = true}
-                                           : PatchableFiles{.executable = executable.file(),
-                                                            .libraries = rule->libraries};
-    choices.patchable.needs_usual_libraries = rule->source == OptionSource::shipped;
+    if (const OptionRule* rule = first_to_set(option, own, fits))
+      choices.options[option] = {rule->settings[option], rule->source};
   }
-  // It is a fact about the program, so it holds also where the command line has set lines.
+  const auto [lines, source] = choices.options[Option::lines];
+  if (lines == Setting::off) return choices;
+  // An entry or a partition's setting only says when a listed build gets lines.
+  choices.may_change_any_code = source <= OptionSource::environment;
   for (const OptionRule& rule : rules) {
-    if (rule.ends_on != 0 && executable.fits(rule)) choices.ends_on |= rule.ends_on;
+    choices.digests.insert(choices.digests.end(), rule.digests.begin(), rule.digests.end());
+    // It is a fact about the program, so it holds also where the command line has set lines.
+    if (fits(rule)) choices.ends_on |= rule.ends_on;
   }
   return choices;
 }

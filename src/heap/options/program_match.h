@@ -1,21 +1,9 @@
 #pragma once
 
 #include "config/job_options.h"
-#include "heap/linux/proc_maps.h"
+#include "os/process_handle.h"
 
 namespace pagelend::pager {
-
-/// The files of a process whose code lines may change.
-struct PatchableFiles {
-  bool has(const KernelMapping& code) const;
-
-  bool are_all = false;
-  std::optional<KernelMapping::File> executable;
-  std::vector<std::string> libraries;
-  /// The shipped list vouches for a program and its usual libraries. Beside any other code, which
-  /// may read the executable, no file may be changed.
-  bool needs_usual_libraries = false;
-};
 
 /// What the rules say of one process.
 struct Choices {
@@ -24,10 +12,13 @@ struct Choices {
     OptionSource source = OptionSource::built_in;
   };
 
-  /// The name of its executable. It is empty while that is not known.
-  std::string program;
+  /// The path of its executable. It is empty while that is not known.
+  std::string path;
   ByOption<Choice> options;
-  PatchableFiles patchable;
+  /// The user has given their word that the process never reads its code, whatever it runs.
+  bool may_change_any_code = false;
+  /// Without that, these are the digests of all listed files. It is empty if lines are off.
+  std::vector<std::string> digests;
   /// As in OptionRule.
   uint64_t ends_on = 0;
 };

@@ -1,5 +1,6 @@
 #include "heap/options/program_uses.h"
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 namespace pagelend::pager {
@@ -8,6 +9,7 @@ namespace {
 /// A report must fit a datagram.
 constexpr size_t kMaxPrograms = 8;
 constexpr size_t kMaxNameBytes = 48;
+constexpr size_t kMaxPathsBytes = 400;
 
 struct Use {
   Use(const kept::ProgramUse& kept, Option option)
@@ -48,11 +50,10 @@ const char* clause_of(Option option, OptionOutcome outcome) {
       return "the processor or the kernel lacks rdfsbase";
     case OptionOutcome::no_hot_loads:
       return "most of its waits are not at a few instructions that can be redirected";
-    case OptionOutcome::hot_loads_in_library:
-      return "it waits in a library that its entry does not name";
-    case OptionOutcome::unusual_library:
-      return "it has a preload or another unusual library, which may read its code. If none does, "
-             "give it lines by an entry in programs.toml, or by '--lines auto'";
+    case OptionOutcome::unreadable:
+      return "the node cannot read its executable or a library, to see whether that is listed";
+    case OptionOutcome::unlisted:
+      return "its executable or a library is not listed";
     case OptionOutcome::cannot_watch:
       return "the node cannot start one, as without perf_event_open: see 'pagelend doctor'";
     case OptionOutcome::no_runner:
@@ -78,18 +79,52 @@ std::string why_unused(Option option, Use use) {
   return option == Option::lines ? "it is not a listed program" : "they are off by default";
 }
 
-std::string advice_of(const std::string& program, Option option, Use use) {
+std::string for_shell(const std::string& word) {
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || std::string_view("/._+-").find(letter) != std::string::npos;
+  };
+  if (std::ranges::all_of(word, is_plain)) return word;
+  std::string quoted = "'";
+  for (const char letter : word) quoted += letter == '\'' ? "'\\''" : std::string(1, letter);
+  return quoted + "'";
+}
+
+// The command finds most libraries by itself, so those that do not fit are left out.
+std::string paths_to_list(const std::string& program, const std::vector<std::string>& unlisted) {
+  std::string paths = for_shell(program);
+  if (paths.size() > kMaxPathsBytes) return "PROGRAM";
+  for (const std::string& path : unlisted) {
+    const std::string word = ' ' + for_shell(path);
+    if (path != program && paths.size() + word.size() <= kMaxPathsBytes) paths += word;
+  }
+  return paths;
+}
+
+// A record's text is the program's name, a slash, and what `paths_to_list` has given.
+std::string_view text_of(const kept::Record<kept::ProgramUse>& record) {
+  return {reinterpret_cast<const char*>(record.tail().data()), record.tail().size()};
+}
+
+std::string advice_of(std::string_view text, Option option, Use use) {
   if (use.outcome == OptionOutcome::not_needed || use.outcome == OptionOutcome::used) return {};
-  if (use.setting != Setting::off)
-    return fmt::format("{} got no {}: {}", program, name_of(option),
-                       clause_of(option, use.outcome));
+  const std::string_view program = text.substr(0, text.find('/'));
+  const std::string command =
+      fmt::format("pagelend allow-lines {}", text.substr(program.size() + 1));
+  if (use.setting != Setting::off) {
+    return fmt::format(
+        "{} got no {}: {}{}", program, name_of(option), clause_of(option, use.outcome),
+        use.outcome == OptionOutcome::unlisted ? ". If it never reads its own code, run: " + command
+                                               : "");
+  }
   if (use.outcome != OptionOutcome::would_help) return {};
-  return fmt::format("'--{} {}' may make {} quicker{}. It has none now, since {}", name_of(option),
-                     name_of(option, Setting::on), program,
-                     option == Option::lines ? ", if no program of the job reads its own code. An "
-                                               "entry in programs.toml gives lines to it alone"
-                                             : "",
-                     why_unused(option, use));
+  if (option == Option::lines) {
+    return fmt::format(
+        "'--lines auto' may make {} quicker, if no program of the job reads its own "
+        "code. To give lines to this build alone, run: {}",
+        program, command);
+  }
+  return fmt::format("'--{} {}' may make {} quicker. It has none now, since {}", name_of(option),
+                     name_of(option, Setting::on), program, why_unused(option, use));
 }
 
 }  // namespace
@@ -98,7 +133,8 @@ ProgramUses::ProgramUses(const kept::Place& place) : job_(place.owner) {
   if (!place.earlier) return;
   if (const auto rules = place.earlier->newest<kept::OptionRules>()) set_rules(rules->text());
   for (const auto& use : place.earlier->all<kept::ProgramUse>())
-    uses_.try_emplace(std::string(use.text()), job_, *use, kept::tail_of(use.text()));
+    uses_.try_emplace(std::string(use.text().substr(0, use.text().find('/'))), job_, *use,
+                      kept::tail_of(use.text()));
 }
 
 void ProgramUses::set_rules(std::string_view text) {
@@ -107,11 +143,16 @@ void ProgramUses::set_rules(std::string_view text) {
   rules_record_ = {job_, {}, kept::tail_of(text)};
 }
 
-void ProgramUses::tell(const Choices& choices, const ByOption<OptionOutcome>& outcomes) {
-  const std::string name = choices.program.substr(0, kMaxNameBytes);
+void ProgramUses::tell(const Choices& choices, const ByOption<OptionOutcome>& outcomes,
+                       const std::vector<std::string>& unlisted) {
+  const std::string name =
+      std::filesystem::path(choices.path).filename().native().substr(0, kMaxNameBytes);
   if (name.empty() || (uses_.size() == kMaxPrograms && !uses_.contains(name))) return;
-  kept::ProgramUse& use =
-      *uses_.try_emplace(name, job_, kept::ProgramUse{}, kept::tail_of(name)).first->second;
+  const std::string text = name + '/' + paths_to_list(choices.path, unlisted);
+  kept::Record<kept::ProgramUse>& record = uses_[name];
+  if (!record || (!unlisted.empty() && text != text_of(record)))
+    record = {job_, record ? *record : kept::ProgramUse{}, kept::tail_of(text)};
+  kept::ProgramUse& use = *record;
   for (const Option option : kOptions) {
     if (outcomes[option] < Use(use, option).outcome) continue;
     const auto at = static_cast<size_t>(option);
@@ -143,7 +184,7 @@ std::vector<std::string> ProgramUses::advice() const {
     const bool has_lines = Use(*record, Option::lines).outcome == OptionOutcome::used;
     for (const Option option : kOptions) {
       const Use use(*record, option);
-      std::string sentence = advice_of(name, option, use);
+      std::string sentence = advice_of(text_of(record), option, use);
       if (!sentence.empty() && !(has_lines && use.outcome == OptionOutcome::no_gain))
         advice.push_back(std::move(sentence));
     }

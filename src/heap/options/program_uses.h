@@ -19,7 +19,9 @@ class ProgramUses {
   const std::shared_ptr<const OptionRules>& rules() const { return rules_; }
 
   /// Processes of one program count together, by the outcome that says most.
-  void tell(const Choices& choices, const ByOption<OptionOutcome>& outcomes);
+  /// `unlisted` are the paths of the files that would have to be listed for it to get lines.
+  void tell(const Choices& choices, const ByOption<OptionOutcome>& outcomes,
+            const std::vector<std::string>& unlisted);
 
   /// The report's `programs`.
   nlohmann::json report() const;

@@ -237,8 +237,7 @@ def check_report(job, verdict):
         verdict.counts["jobs with default options"] += 1
         verdict.counts["pages that scouts fetched by default"] += report["run_ahead"]["prefetched"]
         verdict.counts["pages of split runs by default"] += report["run_ahead"]["followed"]
-    has_asked = job.get("lines") or job.get("has_entry")
-    if not has_asked and (redirected := report["lines"]["patched_loads"]):
+    if not job.get("lines") and (redirected := report["lines"]["patched_loads"]):
         verdict.counts[f"loads of {job['command'][0]} redirected by default"] += redirected
         verdict.require("plain_digest" in job, SAME_CODE, f"{who} is unlisted, but got lines")
     verdict.counts["pages fetched ahead"] += report["prefetched"]

@@ -35,9 +35,7 @@ TEST(ProgramsFile, ReadsEverySettingAndTheyReachTheNode) {
   const OptionRules rules = rules_of(text_of(read(R"(
       [[program]]
       name = ["a", "a-*"]
-      texts = "Usage:\na\u0000"
-      without = ["dlopen"]
-      libraries = "liba.so*"
+      digests = "480B8CCE7AC0704F685E2F22CFD34E5F02B520A4BC7CE2D8F30F30D5CCB9C72A"
       ends_on = ["SIGINT", "SIGTERM"]
       lines = "auto"
       scouts = "off"
@@ -48,9 +46,8 @@ TEST(ProgramsFile, ReadsEverySettingAndTheyReachTheNode) {
   ASSERT_EQ(rules.size(), 2);
   EXPECT_EQ(rules[0].source, OptionSource::user);
   EXPECT_THAT(rules[0].names, ElementsAre("a", "a-*"));
-  EXPECT_THAT(rules[0].texts, ElementsAre(std::string("Usage:\na\0", 9)));
-  EXPECT_THAT(rules[0].without, ElementsAre("dlopen"));
-  EXPECT_THAT(rules[0].libraries, ElementsAre("liba.so*"));
+  EXPECT_THAT(rules[0].digests,
+              ElementsAre("480b8cce7ac0704f685e2f22cfd34e5f02b520a4bc7ce2d8f30f30d5ccb9c72a"));
   EXPECT_EQ(rules[0].ends_on, 0x4002);
   using enum Setting;
   EXPECT_THAT(rules[0].settings.values, ElementsAre(on, off, unset, unset));
@@ -66,11 +63,14 @@ TEST(ProgramsFile, NamesTheLineAndTheFix) {
       {"name = '/bin/a'", ":2: name: write a file's name without its folder"},
       {"name = 'a '", ":2: name: remove the space"},
       {"name = 7", ":2: name: write it in quotes"},
-      {"name = 'a'\ntexts = ['']", ":3: texts: it is empty"},
+      {"name = 'a'\ndigests = ['']", ":3: digests: it is empty"},
+      {"name = 'a'\ndigests = '480b'", ":3: digests: \"480b\" is not the 64 digits"},
+      {"name = 'a'\ntexts = 'b'", ":3: texts: a build is now known by its digests. Remove this"},
+      {"name = 'a'\nwithout = 'b'", ":3: without: a build is now known"},
       {"name = 'a'\nscouts = true", ":3: scouts: write on, always or off, in quotes"},
       {"name = 'a'\nscouts = 'auto'", ":3: scouts: write on, always or off"},
       {"name = 'a'\nmemory = '4G'", ":3: memory: a program has only"},
-      {"name = 'a'\nlibraries = 'b'\nscouts = 'on'", "libraries count only beside lines"},
+      {"name = 'a'\nlibraries = 'b'\nscouts = 'on'", "run 'pagelend allow-lines PROGRAM'"},
       {"name = 'a'\nends_on = 'SIGINT'\nscouts = 'on'", "ends_on counts only beside lines"},
       {"name = 'a'\nends_on = 'SIGSEGV'", ":3: ends_on: write SIGHUP"},
       {"name = a", ":2: "},
@@ -100,23 +100,25 @@ TEST(OptionRules, TooManyAreRefused) {
 }
 
 TEST(OptionRules, NonsenseHasNone) {
-  for (const char* text : {"", "7", "[[]]", "[[9,[0,0,0,0],[],[],[],[]]]", "[[0,[0],[],[],[],[]]]",
-                           "[[0,[0,0,0,4],[],[],[],[]]]", "[[0,[0,0,0,0],[1],[],[],[]]]"}) {
+  for (const char* text : {"", "7", "[[]]", "[[9,[0,0,0,0],[],[],0]]", "[[0,[0],[],[],0]]",
+                           "[[0,[0,0,0,4],[],[],0]]", "[[0,[0,0,0,0],[1],[],0]]"}) {
     EXPECT_TRUE(rules_of(text).empty()) << text;
   }
 }
 
-TEST(ShippedList, KnowsTheUsualLibrariesWhereverTheyLie) {
-  for (const char* path :
-       {"/usr/lib/x86_64-linux-gnu/libz.so.1.2.13", "/usr/lib64/ld-2.17.so",
-        "/usr/lib64/libgcc_s-4.8.5-20150702.so.1", "/opt/conda/lib/libstdc++.so.6.0.33",
-        "/opt/conda/lib/libomp.so", "/usr/lib/libc.so.6 (deleted)"}) {
-    EXPECT_TRUE(is_usual_library(path)) << path;
-  }
-  for (const char* path : {"/usr/lib/libmemusage.so", "/usr/lib/libc-check.so", "/opt/libz.so.1/a",
-                           "/usr/lib/libc_malloc_debug.so.0", "/memfd:libc.so.6", "/lib/libm-"}) {
-    EXPECT_FALSE(is_usual_library(path)) << path;
-  }
+TEST(ProgramsFile, ListsABuildOnceWhateverItsName) {
+  const TemporaryFolder folder;
+  const auto file = folder.write("programs.toml", "# No end of line");
+  const std::vector<ListedFile> build{{"/opt/a\"'\n[b]", std::string(64, 'a')},
+                                      {"/opt/libb.so", std::string(64, 'b')}};
+  EXPECT_TRUE(list_build(file, build));
+  EXPECT_FALSE(list_build(file, build));
+  EXPECT_THROW(list_build(file, {{"/opt/ a", std::string(64, 'c')}}), std::invalid_argument);
+  const OptionRules rules = read_programs_file(file);
+  ASSERT_EQ(rules.size(), 1);
+  EXPECT_THAT(rules[0].names, ElementsAre("a\"'\n[b]"));
+  EXPECT_THAT(rules[0].digests, ElementsAre(build[0].digest, build[1].digest));
+  EXPECT_EQ(rules[0].settings[Option::lines], Setting::on);
 }
 
 }  // namespace
