@@ -1,5 +1,7 @@
 # A call that failed turned evicted pages to zeros
 
+**The zeros are fixed.** An unmap that no hook has confirmed [leaves a mark](#marks), and a fault on one ends the job. What stays open is that such a job is ended (KE33).
+
 **How it showed.** A tester of the core had `mmap` with `MAP_FIXED` fail under `ulimit -v`, and `munmap` fail on a range whose last page was sealed. A plain run keeps its memory. The job read 16 MB of zeros, with status 0.
 0.2.0 does the same.
 
@@ -168,3 +170,15 @@ The call stops at a mapping that is not watched. So zeros are still possible if 
 The simulator's stalls have changed what seed 4003400 does, so `AnUnmapHasFailedIfOneEndIsStillWatched` tests one end, and then both, on the real kernel.
 
 **KE33, open.** A failed raw unmap of evicted memory ends an interpreter, or a process that had threads or children. Without the filter it looks like growth. Expected to fail: `test_a_program[overflow_fail_join_and_lift_the_limit_without_the_filter]`.
+
+## Marks
+
+KW17 was not only the simulator's. With the daemon stopped, one thread fails to unmap an evicted megabyte at a seal, and another puts `shmat` segments over its first and last page, of which the kernel tells nobody.
+0.5.0 then gave zeros with status 0, in every run of `test_a_failure_that_loses_both_ends_leaves_no_zeros`.
+
+Each earlier fix added a look, and each look left a narrower race. Now no byte rests on the verdict "it has succeeded". The node lets the stored pages go, but remembers their chunks' addresses.
+Memory that is watched and has no area used to get zeros, as raw growth must. On a mark it ends the job. A mark goes when the node hears of a new mapping, a hook's growth, a move or a discard there.
+It follows moves and forks, and the next daemon inherits it. The look by `UFFDIO_WRITEPROTECT` is gone.
+
+**Cost.** A correct program is ended if it unmaps evicted memory by a raw call, grows a mapping over the same addresses by a raw `mremap`, and has no filter against that growth.
+Keeping the stored pages under the mark would not help: the fault cannot tell growth from survival, and they need different bytes.

@@ -1,5 +1,9 @@
 # A raw unmap passed for the agent's own
 
+**Fixed.** The guess of KW30 is gone. If the agent sleeps for 3 s in a replacement and `wchan` does not show where, the job is ended with that cause.
+That can end a correct job, but only under an ordinary user's daemon with an undumpable program, or on a kernel without symbols, and only when a part of an index goes back.
+The wait is that long because `wchan` is also empty for a sleeper that the scheduler has not yet taken off its queue. The test is `test_so_it_does_if_nothing_shows_where_the_agent_sleeps`. The rest is the history.
+
 **The bug.** The agent gives a file back by `mmap` over the paged mapping. If a raw call replaced that mapping just before, the agent's call caused no event, and the node heard the one unmap that it expected.
 The program then read the file's bytes in its own fresh memory. [Cutting each mapping at a secret page](decide-in-mmap.md) made that unlikely for large mappings, and did nothing for one of 4 KiB.
 

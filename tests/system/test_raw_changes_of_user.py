@@ -41,6 +41,20 @@ def test_a_program_stays_as_dumpable_as_it_has_chosen(cluster, built_program, wo
     assert output == "True\n", "its choice was undone"
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
+def test_the_agents_thread_gets_no_group_that_the_program_lacks(cluster, built_program, work):
+    copy_job_program(built_program, work, "raw_library")
+    command = cluster.job(0, [sys.executable, "-c", DROPS_ROOT % 0])
+    with heap_job(command, cwd=work, extra_groups=[]) as job:
+        tasks = os.listdir(f"/proc/{job.pid}/task")
+
+        def has_followed():
+            return all(status_of(task).get("Uid") in (None, ["65534"] * 4) for task in tasks)
+
+        wait_for(has_followed, "the agent's thread to follow", TIMEOUT)
+        assert len(tasks) > 1 and not any(status_of(task).get("Groups") for task in tasks)
+
+
 @pytest.mark.parametrize("number", [125, 228], ids=["capget", "clock_gettime"])
 def test_a_program_starts_under_a_filter_against(cluster, work, number):
     (work / "index").touch()

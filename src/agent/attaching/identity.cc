@@ -101,12 +101,15 @@ class Status {
     return {start, std::strcspn(start, "\n")};
   }
 
-  // One blank comes before each number.
+  // One blank comes before each number. An empty list has a blank too.
   long read(const char* name, auto& numbers, int base = 10) const {
     const std::string_view line = field(name);
     long count = 0;
-    for (const char* at = line.begin(); at + 1 < line.end() && count < std::ssize(numbers); ++count)
-      at = std::from_chars(at + 1, line.end(), numbers[count], base).ptr;
+    for (const char* at = line.begin(); at < line.end() && count < std::ssize(numbers); ++count) {
+      const auto [next, error] = std::from_chars(at + 1, line.end(), numbers[count], base);
+      if (error != std::errc()) break;
+      at = next;
+    }
     return count;
   }
 

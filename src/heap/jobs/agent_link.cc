@@ -28,6 +28,9 @@ constexpr Duration kPauseBetweenTries = 50ms;
 constexpr Duration kCalmTime = 1ms;
 
 constexpr const char* kBrokenLatch = "its userfaultfd does not work";
+constexpr const char* kUnseenReplacement =
+    "the node was replacing a mapped file, and /proc/PID/wchan does not show whose unmap the "
+    "kernel reports; run the daemon as root, on a kernel with symbols";
 
 Fd inherited(const kept::Found<kept::Agent>* earlier, size_t place) {
   return earlier != nullptr ? inherit_descriptor(*earlier, (*earlier)->descriptors.at(place))
@@ -201,25 +204,21 @@ void AgentLink::await_move() {
 
 // The kernel does not say whose unmap it reports, and after a raw call's the agent's causes none.
 // So the agent keeps its turn in `mmap`, and we end that only when it waits for an event of its
-// own. A kernel that hides where it sleeps leaves us to go by how long.
+// own. If the kernel hides where it sleeps, nothing tells whose event is next.
 void AgentLink::await_replacement() {
   if (!orders().is_giving_back()) return;
-  const std::string place = process_.look(sleeping_place);
-  guessed_sleep_.reset();
-  if (place.empty() && next_glance_ >= kFirstPatience) guessed_sleep_ = waits();
-  if (!place.starts_with("userfaultfd_") && !sleeps_on()) {
-    guessed_sleep_.reset();
-    next_glance_ = std::min(2 * next_glance_, kFirstPatience);
-    return await_replacement_.start_in(next_glance_);
+  if (process_.look(sleeping_place).starts_with("userfaultfd_")) {
+    orders().accept_replacement();
+    return paging_.changes().apply();
   }
-  orders().accept_replacement();
-  paging_.changes().apply();
-}
-
-// Reading an event wakes its thread at once. So if the agent sleeps on, the event was another's.
-bool AgentLink::sleeps_on() const {
-  const auto sleeps = [](pid_t agent) { return status_line(agent, "State:\t").starts_with('D'); };
-  return guessed_sleep_ && process_.look(sleeps) && waits() == guessed_sleep_;
+  const auto sleeps_unseen = [](pid_t agent) {
+    return status_line(agent, "State:\t").starts_with('D') && sleeping_place(agent).empty();
+  };
+  const Time now = Time::clock::now();
+  if (next_glance_ < kFirstPatience || !process_.look(sleeps_unseen)) last_seen_ = now;
+  if (now - last_seen_ > kMaxPatience) return fail_unless_dying(kUnseenReplacement);
+  next_glance_ = std::min(2 * next_glance_, kFirstPatience);
+  await_replacement_.start_in(next_glance_);
 }
 
 void AgentLink::batch_settled() {

@@ -76,7 +76,6 @@ class AgentLink final : AgentDriver::Thread {
   void start_batch(job::Kind kind, size_t first, size_t orders, int file) override;
   void await_move() override;
   void await_replacement();
-  bool sleeps_on() const override;
   void batch_settled() override;
   bool has_other_work() override;
   bool may_queue() override { return !giving_back_ && !is_replacing(); }
@@ -139,8 +138,8 @@ class AgentLink final : AgentDriver::Thread {
   Timer rest_;
   Duration next_glance_{};
   Timer await_replacement_;
-  /// The agent's `waits` when its turn was last ended, if that was on a guess.
-  std::optional<uint64_t> guessed_sleep_;
+  /// When the agent, in its turn, was last seen outside a sleep whose place the kernel hides.
+  Time last_seen_;
   /// The fork latch and its page, until that is watched.
   std::optional<std::pair<Userfault, uintptr_t>> new_latch_;
   Timer open_fork_latch_;

@@ -154,11 +154,6 @@ BlockingUserfault::Filled BlockingUserfault::fill_with_zeros(Range range, bool w
   return fill(range, zeros, true, wakes);
 }
 
-Status BlockingUserfault::protect(Range range) const {
-  uffdio_writeprotect request{.range = kernel_range(range), .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-  return ioctl(fd(), UFFDIO_WRITEPROTECT, &request) == 0 ? Status::done : status_of(errno);
-}
-
 Status BlockingUserfault::make_writable(Range range) const {
   uffdio_writeprotect request{.range = kernel_range(range)};
   if (ioctl(fd(), UFFDIO_WRITEPROTECT, &request) == 0) return Status::done;

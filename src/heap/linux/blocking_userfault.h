@@ -61,8 +61,6 @@ class BlockingUserfault {
   Status status_of_anonymous(Range range) const;
   /// The same for any number of mappings.
   Status status_of_all(Range range) const;
-  /// Against writes. It passes over holes, and fails without a mapping or at an unwatched one.
-  Status protect(Range range) const;
 
   /// The address that `is_dead` asks about, which must never map an image.
   static constexpr uintptr_t kProbed = 0x10000;

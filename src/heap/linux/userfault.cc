@@ -14,7 +14,7 @@ constexpr Duration kLifeOfAnswers = 5 * kLongestRetryDelay;
 constexpr size_t kMostAnswers = 4096;
 
 uint32_t inode_of(int fd) {
-  struct stat status{};
+  struct stat status {};
   fstat(fd, &status);
   return static_cast<uint32_t>(status.st_ino);
 }
@@ -130,12 +130,6 @@ std::optional<bool> Userfault::watches_as_one(Range range) {
       ask(Question::watches_as_one, range, &BlockingUserfault::status_of_anonymous)
           .value_or(Status::busy);
   return status != Status::busy ? std::optional(status != Status::unmapped) : std::nullopt;
-}
-
-std::optional<bool> Userfault::watches_remains(Range range) {
-  const Status status =
-      ask(Question::watches_remains, range, &BlockingUserfault::protect).value_or(Status::busy);
-  return status != Status::busy ? std::optional(status == Status::done) : std::nullopt;
 }
 
 }  // namespace pagelend::pager

@@ -49,10 +49,9 @@ class Userfault {
   Status status_at(Range range);
   /// As in ProcessMemory.
   std::optional<bool> watches_as_one(Range range);
-  std::optional<bool> watches_remains(Range range);
 
  private:
-  enum class Question : uint8_t { watch, watches, status_at, watches_as_one, watches_remains };
+  enum class Question : uint8_t { watch, watches, status_at, watches_as_one };
   struct Answer {
     Status status{};
     Time given;

@@ -47,9 +47,6 @@ class UserfaultMemory final : public ProcessMemory {
   std::optional<bool> watches_as_one(Range range) override {
     return userfault_.watches_as_one(range);
   }
-  std::optional<bool> watches_remains(Range range) override {
-    return userfault_.watches_remains(range);
-  }
 
   Time clock() const override { return Time::clock::now(); }
   Time polled_until() const override { return loop_.polling().until(); }

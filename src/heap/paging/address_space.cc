@@ -94,6 +94,18 @@ Range AddressSpace::first_slice_of_pages(Range range) const {
 void AddressSpace::map(const Area& area) {
   clear_and_erase(area.range);
   if (has_room()) put(area);
+  forget_unconfirmed(area.range);
+}
+
+void AddressSpace::mark_unconfirmed(Range range) {
+  unconfirmed_.put({.range = range, .is_unconfirmed = true});
+  kept_unconfirmed_.follow(unconfirmed_, range);
+}
+
+void AddressSpace::forget_unconfirmed(Range range) {
+  if (unconfirmed_.within(range).empty()) return;
+  unconfirmed_.erase(range);
+  kept_unconfirmed_.follow(unconfirmed_, range);
 }
 
 void AddressSpace::unmap(Range range) {
@@ -111,6 +123,9 @@ void AddressSpace::put(Area area) {
 
 void AddressSpace::move(Range from, uintptr_t to, const std::function<void()>& begin) {
   unmap({to, to + from.bytes()});
+  forget_unconfirmed({to, to + from.bytes()});
+  for (const Area& mark : unconfirmed_.within(from))
+    mark_unconfirmed({mark.range.start - from.start + to, mark.range.end - from.start + to});
   if (residency_.observer != nullptr) residency_.observer->changing(from);
   for (Area area : areas_.within(from)) {
     area.range = {area.range.start - from.start + to, area.range.end - from.start + to};
@@ -129,6 +144,7 @@ void AddressSpace::move(Range from, uintptr_t to, const std::function<void()>& b
 
 // Allocators discard the same chunks again and again, so these are split only to keep half a page.
 void AddressSpace::discard(Range range) {
+  forget_unconfirmed(range);
   if (residency_.observer != nullptr) residency_.observer->changing(range);
   for (const uintptr_t edge : {range.start, range.end}) {
     const PageRef page = table_.find(edge);
@@ -164,6 +180,7 @@ void AddressSpace::set_fork_advice(Range range, int advice) {
 void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
   residency_.park();
   if (parent.residency_.observer != nullptr) parent.residency_.observer->changing(slice);
+  for (const Area& mark : parent.unconfirmed_.within(slice)) mark_unconfirmed(mark.range);
   for (const Area& area : parent.areas_.within(slice)) {
     if (!has_room()) return;
     const Area& whole = *parent.areas_.find(area.range.start);
@@ -255,7 +272,7 @@ void AddressSpace::clear_and_erase(Range range, Range all) {
 }
 
 void AddressSpace::count_tables() {
-  const size_t bytes = table_bytes_ + areas_.size() * kBytesAnArea;
+  const size_t bytes = table_bytes_ + (areas_.size() + unconfirmed_.size()) * kBytesAnArea;
   tables_.add(bytes - std::exchange(counted_bytes_, bytes));
 }
 

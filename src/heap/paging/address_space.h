@@ -21,6 +21,9 @@ class AddressSpace {
   ~AddressSpace();
 
   const AreaMap& areas() const { return areas_; }
+  /// Where stored pages were let go for an unmap that may have failed. Memory that is watched there
+  /// and has no area may be what has survived, so it must not get zeros.
+  const AreaMap& unconfirmed() const { return unconfirmed_; }
   PageTable& table() { return table_; }
   Residency& residency() { return residency_; }
   Slots& slots() { return slots_; }
@@ -55,9 +58,13 @@ class AddressSpace {
   /// Replaces whatever is there with untouched pages.
   void map(const Area& area);
   void unmap(Range range);
+  /// These add to `unconfirmed` and take from it. A new mapping, a move and a discard take too.
+  void mark_unconfirmed(Range range);
+  void forget_unconfirmed(Range range);
   /// The pages go to `to`, clear of `from`, which stays mapped and is untouched again. It can
   /// be repeated up to the call of `begin`, after which only the chunks' addresses change.
-  void move(Range from, uintptr_t to, const std::function<void()>& begin = [] {});
+  void move(
+      Range from, uintptr_t to, const std::function<void()>& begin = [] {});
   /// No chunk, and so no page, reaches across this address afterwards.
   void split_at(uintptr_t address);
   /// The pages are untouched again.
@@ -91,6 +98,8 @@ class AddressSpace {
   kept::Record<kept::Space> record_{kept::kNobody, {}};
   AreaMap areas_;
   KeptAreas kept_areas_{record_.id()};
+  AreaMap unconfirmed_;
+  KeptAreas kept_unconfirmed_{record_.id()};
   /// What the table takes, and what we have told the job's account for it and the areas.
   size_t table_bytes_ = 0;
   size_t counted_bytes_ = 0;

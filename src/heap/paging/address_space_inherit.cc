@@ -19,6 +19,10 @@ void AddressSpace::inherit(const kept::Found<kept::Space>& earlier,
   *record_ = *earlier;
   for (const auto& found : earlier.all<kept::Area>()) {
     Area area = area_of(*found);
+    if (area.is_unconfirmed) {
+      mark_unconfirmed(area.range);
+      continue;
+    }
     find_content(*found, area);
     put(std::move(area));
   }

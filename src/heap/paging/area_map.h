@@ -28,6 +28,8 @@ struct Area {
   bool writable = false;
   bool wiped_on_fork = false;
   bool omitted_on_fork = false;
+  /// It is no mapping, but one of AddressSpace::unconfirmed.
+  bool is_unconfirmed = false;
 };
 
 /// Areas that do not overlap.

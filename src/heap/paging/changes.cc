@@ -241,11 +241,11 @@ FailedUnmaps::Others Changes::others_near(Range unmapped) const {
 
 // A hook that has failed waits for an answer, so no other's note can have replaced its own. So does
 // one that has grown a mapping, but that may begin while the node looks.
-UnmapOutcome Changes::outcome_of(const Unmapped& change) {
+UnmapOutcome Changes::outcome_of(Unmapped& change) {
   using State = job::LayoutCall::State;
   const State hook = change.is_of_hook ? listener_.layout_call() : State::none;
-  if (change.is_of_hook && (hook == State::trusted || hook == State::none))
-    return UnmapOutcome::done;
+  change.is_unconfirmed = !change.is_of_hook || (hook != State::trusted && hook != State::none);
+  if (!change.is_unconfirmed) return UnmapOutcome::done;
   const std::optional<Range> growth = listener_.growth();
   FailedUnmaps::Others others = others_near(change.range);
   others.are_complete = !doubt_;
@@ -288,9 +288,14 @@ bool Changes::apply(Unmapped& change) {
     if (parts.size() > 1) {
       // It goes with the part that is applied last.
       Record record = std::move(change.record);
+      const bool is_unconfirmed = change.is_unconfirmed;
       queue_.pop_front();
-      for (const Range part : parts)
-        queue_.emplace_front(Unmapped{part, true, std::exchange(record, {})});
+      for (const Range part : parts) {
+        queue_.emplace_front(Unmapped{.range = part,
+                                      .admitted = true,
+                                      .record = std::exchange(record, {}),
+                                      .is_unconfirmed = is_unconfirmed});
+      }
       apply_more_.ask();
       return false;
     }
@@ -298,6 +303,7 @@ bool Changes::apply(Unmapped& change) {
   listener_.vacating(change.range);
   if (!recall_near(change.range)) return false;
   const Range slice = space_.first_slice(change.range);
+  if (change.is_unconfirmed) failed_unmaps_.mark_stored(slice);
   space_.unmap(slice);
   return advance(change.range, slice) && finish(change.record);
 }

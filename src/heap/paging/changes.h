@@ -50,6 +50,8 @@ class Changes {
     /// Set if the kernel has told of it, which it does even if the call then fails.
     std::shared_ptr<UnmapOutcome> outcome;
     bool is_of_hook = false;
+    /// Only the look of FailedUnmaps says that it has succeeded.
+    bool is_unconfirmed = false;
   };
   struct Discarded {
     Range range;
@@ -122,7 +124,7 @@ class Changes {
   /// By a raw mremap, of which nothing tells.
   bool may_have_grown(Range range) const;
   FailedUnmaps::Others others_near(Range unmapped) const;
-  UnmapOutcome outcome_of(const Unmapped& change);
+  UnmapOutcome outcome_of(Unmapped& change);
   /// For an unmap that has failed. False while it waits.
   bool keep_range(Range range);
   void await_calm();

@@ -24,6 +24,13 @@ std::vector<Range> pieces_of(Range range, std::span<const Event> events) {
   return pieces;
 }
 
+// A page that has never been stored leaves the process as soon as the agent takes its order.
+bool has_stored_pages(const Chunk* chunk) {
+  return chunk->is_folded() || std::ranges::any_of(chunk->pages, [](const Page& page) {
+           return page.source != Page::Source::zeros || page.use.ordered;
+         });
+}
+
 }  // namespace
 
 bool FailedUnmaps::is_watched(Range range) {
@@ -47,21 +54,7 @@ std::vector<Range> FailedUnmaps::surviving_end(const std::vector<Area>& areas,
   for (const Range half : {Range{start, start + kOsPageBytes}, Range{end - kOsPageBytes, end}}) {
     if (is_watched(half) && cannot_have_come(half, others)) return {half};
   }
-  has_remains_ = std::ranges::any_of(
-      areas, [&](const Area& area) { return has_lost_only_ends(area.range, others); });
   return {};
-}
-
-// Growth would have come through the first half, and any move has been told.
-bool FailedUnmaps::has_lost_only_ends(Range part, const Others& others) {
-  const auto lands = [part](Event each) { return each.to.overlaps(part); };
-  if (std::ranges::any_of(others.before, lands) || !has_bytes_elsewhere(part) ||
-      is_watched({part.start, part.start + kOsPageBytes}) || was_busy_) {
-    return false;
-  }
-  const std::optional<bool> remains = memory_.watches_remains(part);
-  was_busy_ = !remains;
-  return remains == true;
 }
 
 // A hole that no later event explains shows a success, unless an end has survived. Each later unmap
@@ -107,16 +100,19 @@ bool FailedUnmaps::cannot_have_come(Range part, const Others& others) {
          !others.grown.overlaps(below) && !is_watched(below);
 }
 
-// A page that has never been stored leaves the process as soon as the agent takes its order.
 bool FailedUnmaps::has_bytes_elsewhere(Range part) const {
-  const auto stores = [](const Chunk* chunk) {
-    return chunk->is_folded() || std::ranges::any_of(chunk->pages, [](const Page& page) {
-             return page.source != Page::Source::zeros || page.use.ordered;
-           });
-  };
-  return std::ranges::any_of(space_.table().overlapping_as_they_are(part), stores) ||
+  return std::ranges::any_of(space_.table().overlapping_as_they_are(part), has_stored_pages) ||
          std::ranges::any_of(space_.areas().within(part),
                              [](const Area& area) { return area.file != nullptr; });
+}
+
+void FailedUnmaps::mark_stored(Range unmapped) {
+  for (const Area& area : space_.areas().within(unmapped)) {
+    if (area.file) space_.mark_unconfirmed(area.range);
+  }
+  for (const Chunk* chunk : space_.table().overlapping_as_they_are(unmapped)) {
+    if (has_stored_pages(chunk)) space_.mark_unconfirmed(chunk->range.within(unmapped));
+  }
 }
 
 // Nothing is read meanwhile, so the last look shows that none has met an event that is not known.
@@ -125,13 +121,13 @@ UnmapOutcome FailedUnmaps::judge(Range unmapped, const Others& others, State hoo
   if (std::ranges::count(others.before, unmapped, &Event::from) > 0 &&
       !has_bytes_elsewhere(unmapped))
     return UnmapOutcome::done;
-  was_busy_ = has_remains_ = false;
+  was_busy_ = false;
   const std::vector<Range> parts = watched_parts(unmapped, others);
   const auto is_proof = [&](Range part) { return cannot_have_come(part, others); };
   const bool has_failed =
       hook != State::none || (others.are_complete && std::ranges::any_of(parts, is_proof));
   if (was_busy_ || memory_.has_event()) return UnmapOutcome::undecided;
-  if (parts.empty()) return has_remains_ ? UnmapOutcome::unknown : UnmapOutcome::done;
+  if (parts.empty()) return UnmapOutcome::done;
   if (hook == State::under_way || others.is_growing) return UnmapOutcome::undecided;
   if (has_failed) return UnmapOutcome::failed;
   // Memory that has no area keeps its present pages and gets zeros for the others, which is right

@@ -38,6 +38,9 @@ class FailedUnmaps {
   /// another event, or a hook with its call. `hook` is `none` for a raw call. One that has failed
   /// may still have unmapped the range.
   UnmapOutcome judge(Range unmapped, const Others& others, job::LayoutCall::State hook);
+  /// `judge` looks at only a few pages, and other calls may have taken just those. So call this
+  /// before the tables forget a range that it has found unmapped.
+  void mark_stored(Range unmapped);
 
  private:
   /// Whether one watched mapping has it all. That means nothing once it has set `was_busy_`.
@@ -45,7 +48,6 @@ class FailedUnmaps {
   bool is_whole(Range part);
   /// The first or the last half of these areas, if it is certain that it was never unmapped.
   std::vector<Range> surviving_end(const std::vector<Area>& areas, const Others& others);
-  bool has_lost_only_ends(Range part, const Others& others);
   /// The parts of the range's areas that were still there after the call, or have grown back.
   std::vector<Range> watched_parts(Range unmapped, const Others& others);
   bool cannot_have_come(Range part, const Others& others);
@@ -55,8 +57,6 @@ class FailedUnmaps {
   AddressSpace& space_;
   ProcessMemory& memory_;
   bool was_busy_ = false;
-  /// Something in the range has survived, but it is not known what.
-  bool has_remains_ = false;
 };
 
 }  // namespace pagelend::pager

@@ -131,10 +131,11 @@ void Faults::serve_unknown(const Fault& fault) {
   const std::optional<bool> is_fresh =
       suspicion() == Suspicion::none ? true : is_anonymous_growth(half);
   if (!is_fresh) return hold_briefly(fault);
-  if (!*is_fresh) {
+  if (!*is_fresh || space_.unconfirmed().find(fault.address) != nullptr) {
     const Status status = memory_.status_at(half);
     if (status == Status::busy) return hold_briefly(fault);
     if (status == Status::unmapped || status == Status::dead) return memory_.wake(half);
+    if (*is_fresh) return status_.fail(kMayHaveSurvived);
     return status_.fail(suspicion() == Suspicion::file ? kGrewFile : kOvertookFork);
   }
   const auto filled = memory_.zero(half);

@@ -57,6 +57,8 @@ class Faults {
   static constexpr char kGrewFile[] = "it grew a file mapping behind the C library's back";
   static constexpr char kOvertookFork[] =
       "a child needs memory that a raw system call changed while another thread was inside fork";
+  static constexpr char kMayHaveSurvived[] =
+      "it needs memory where an unmap by a raw system call may have failed";
 
   using Suspicion = kept::Space::Suspicion;
 

@@ -14,7 +14,8 @@ kept::Area fields_of(const Area& area) {
           .shared = area.shared,
           .writable = area.writable,
           .wiped_on_fork = area.wiped_on_fork,
-          .omitted_on_fork = area.omitted_on_fork};
+          .omitted_on_fork = area.omitted_on_fork,
+          .is_unconfirmed = area.is_unconfirmed};
 }
 
 Area area_of(const kept::Area& fields) {
@@ -23,7 +24,8 @@ Area area_of(const kept::Area& fields) {
           .shared = fields.shared,
           .writable = fields.writable,
           .wiped_on_fork = fields.wiped_on_fork,
-          .omitted_on_fork = fields.omitted_on_fork};
+          .omitted_on_fork = fields.omitted_on_fork,
+          .is_unconfirmed = fields.is_unconfirmed};
 }
 
 // The areas on both sides may have been cut or joined.

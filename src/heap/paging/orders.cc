@@ -104,8 +104,7 @@ void Orders::accept_replacement() {
 bool Orders::meets_give_back(Range range, bool is_move) const {
   return busy() && std::ranges::any_of(control_->batches(), [&](const job::Order& order) {
            return order.range.overlaps(range) && order.is_giving_back() &&
-                  (is_move || order.range != range || (order.events & job::Order::kReplaced) == 0 ||
-                   agent_.sleeps_on());
+                  (is_move || order.range != range || (order.events & job::Order::kReplaced) == 0);
          });
 }
 

@@ -39,8 +39,6 @@ class Orders {
     virtual void start_batch(job::Kind kind, size_t first, size_t orders, int file) = 0;
     /// Returns once the agent has ended its move, or soon if it does not.
     virtual void await_move() = 0;
-    /// Whether it is still in the sleep that was taken for the wait for its own event.
-    virtual bool sleeps_on() const { return false; }
     /// The buffer's content is no longer needed.
     virtual void batch_settled() = 0;
   };

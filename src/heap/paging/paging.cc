@@ -229,6 +229,7 @@ std::optional<int64_t> Paging::map(const Area& area) {
 }
 
 std::optional<int64_t> Paging::grow(Range range) {
+  space_.forget_unconfirmed(range);
   const Area* below = space_.areas().find(range.start - 1);
   if (below == nullptr || below->file) return 0;
   Area added = *below;

@@ -164,9 +164,6 @@ class ProcessMemory {
   virtual Status status_at(Range range) = 0;
   /// One of the kernel's mappings has all of it, and is watched. Nothing while it is `busy`.
   virtual std::optional<bool> watches_as_one(Range range) = 0;
-  /// Whether the range has a mapping, and only watched ones, whatever holes lie between. It
-  /// write-protects those that it finds. Nothing while it is `busy`.
-  virtual std::optional<bool> watches_remains(Range range) = 0;
 
   /// The time now, which is later than the turn's by what the calls above have taken.
   virtual Time clock() const = 0;

@@ -129,11 +129,13 @@ void Adopter::adopt_growth_at(uintptr_t address) {
     for (const KernelMapping& mapping : mappings) {
       if (!mapping.anonymous || !mapping.range.contains(address) || loader_.paused()) continue;
       Range gap = mapping.range;
-      for (const Area& area : space_.areas().within(gap)) {
-        if (area.range.end <= address) gap.start = area.range.end;
-        if (area.range.start > address) gap.end = std::min(gap.end, area.range.start);
+      for (const AreaMap* taken : {&space_.areas(), &space_.unconfirmed()}) {
+        for (const Area& area : taken->within(gap)) {
+          if (area.range.end <= address) gap.start = area.range.end;
+          if (area.range.start > address) gap.end = std::min(gap.end, area.range.start);
+        }
       }
-      adopt(gap);
+      if (space_.unconfirmed().within(gap).empty()) adopt(gap);
     }
   };
   blocking_.fetch([process = process_] { return read_mappings(process, "maps"); },

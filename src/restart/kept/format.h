@@ -275,6 +275,7 @@ struct Area {
   bool writable;
   bool wiped_on_fork;
   bool omitted_on_fork;
+  bool is_unconfirmed;
 };
 
 /// Its tail is its page table entries, each of which ends with a slot of 4 bytes and a byte of

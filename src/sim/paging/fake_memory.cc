@@ -165,20 +165,6 @@ std::optional<bool> FakeMemory::watches_as_one(Range range) {
   return status != Status::busy ? std::optional(status != Status::unmapped) : std::nullopt;
 }
 
-std::optional<bool> FakeMemory::watches_remains(Range range) {
-  const Status status = attempt([this] { return Filled{begin_call()}; }).status;
-  if (status == Status::late || status == Status::busy) return std::nullopt;
-  if (status != Status::done) return false;
-  bool has_any = false;
-  for (OsPage& page : process_.pages(range)) {
-    if (!page.is_mapped) continue;
-    if (!page.is_watched) return false;
-    if (page.frame) page.is_protected = true;
-    has_any = true;
-  }
-  return has_any;
-}
-
 Status FakeMemory::status_at(Range range) {
   const Status status = attempt([this] { return Filled{begin_call()}; }).status;
   if (status == Status::late) return Status::busy;

@@ -28,7 +28,6 @@ class FakeMemory final : public pager::ProcessMemory {
   bool has_event() override { return begin_call() == Status::busy; }
   Status status_at(Range range) override;
   std::optional<bool> watches_as_one(Range range) override;
-  std::optional<bool> watches_remains(Range range) override;
   Time clock() const override { return host_.context().now(); }
   Time polled_until() const override { return kNever; }
 

@@ -72,13 +72,6 @@ TEST_F(LateEventTest, AnUnmapHasFailedIfOneEndIsStillWatched) {
   EXPECT_EQ(unmaps.judge(range, {}, {}), UnmapOutcome::failed);
   userfault.unwatch(range);
   EXPECT_EQ(unmaps.judge(range, {}, {}), UnmapOutcome::done);
-
-  // Other unmaps have taken both ends.
-  EXPECT_EQ(userfault.watch({range.start + kPageBytes, range.end - kPageBytes}), true);
-  munmap(std::bit_cast<void*>(range.start), kPageBytes);
-  munmap(std::bit_cast<void*>(range.end - kPageBytes), kPageBytes);
-  EXPECT_EQ(unmaps.judge(range, {}, {}), UnmapOutcome::unknown);
-  userfault.unwatch(range);
   space->page_at(range.start)->use.ordered = false;
   munmap(mapping, kBytes);
 }
