@@ -1,5 +1,7 @@
 # A stage commits half a result if run, keeper and relay are killed together
 
+**Fixed.** The pipe is gone, and [the node, the holder or the swap service ends the job by its mark](ending-a-job.md). `test_nor_if_all_its_companions_die_with_the_daemon` holds that. The rest of this entry is of 0.5.0.
+
 `command-dies-alone-with-its-companions` was found by the tester of the fixes to launching. It is in 0.4.0 too.
 
 **How it shows.** After one `kill -9` of all three, a stage that reads from the command sees the end of its input and goes on, in 8 of 8 tries. It did not if the keeper or `pagelend run` was spared.

@@ -1,5 +1,7 @@
 # An ended job committed half a result
 
+**Fixed.** The agent's lifeline is gone, and [nothing kills one process](ending-a-job.md). The last section is of 0.5.0.
+
 Found by the tester of Slurm: `ended-script-commits-half-a-result`. In `producer | cat > tmp && mv tmp result`, the shell renamed the half-written file after pagelend had killed the producer. The retry took it for finished.
 
 **Cause.** The node, the holder and the agents killed only processes that have an agent. The keeper then went through the others one generation at a time, and read all of `/proc` for each.

@@ -11,3 +11,5 @@ The test is `test_a_job_that_waits_for_a_full_disk_holds_up_no_reader`. See [wri
 
 **Open.** Six writers that are parked keep their heaps, and leave a reader nothing. A fix must set room aside for readers before the disk is full.
 `test_many_jobs_that_wait_for_a_full_disk_hold_up_no_reader` is expected to fail, and passes with room on the disk.
+
+That first test read a file without a seal, which is [no longer paged](only-indexes-are-paged.md). The reader of a sealed index is held up by one writer too, as it was in 0.5.0, so that test is now expected to fail as well.

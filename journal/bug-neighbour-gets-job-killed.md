@@ -1,5 +1,14 @@
 # The kernel killed a paged job when another program in its cgroup grew
 
+**A job in whose cgroup the kernel kills now has status 125.** Before, `stage | cat >tmp && mv tmp result` gave 0. The keeper reads the cgroup's count of kills when the command exits, and at the kernel's notice, at which it ends the job.
+**The script can still commit first,** since that is a race. The count names no victim, so a neighbour's death ends the job too. `test_a_job_fails_if_the_kernel_kills_a_stage_for_memory` holds the status.
+
+| To prevent the commit | Outcome |
+|---|---|
+| `memory.oom.group`, under v2 | Set where the cgroup is the job's own, under kernel swap. Anywhere else it would kill a user's terminal or a whole slice. |
+| `oom_kill_disable`, under v1 | System calls come back short instead, with status 0: see below. |
+| A decoy that the kernel kills first | Not built. The kernel picks its next victim as soon as the decoy has exited. |
+
 Found by the review of 0.2.0.
 
 **This is fixed under cgroup v2, and under v1 for Slurm's jobs and the cgroups that a site names.**

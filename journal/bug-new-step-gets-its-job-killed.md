@@ -1,5 +1,7 @@
 # A new step gets its job killed
 
+Such a job [no longer has status 0](bug-neighbour-gets-job-killed.md).
+
 **Partly fixed.** Found by the tester of clients. [The fix for skipped steps](bug-lifted-limit-fails-new-steps.md) foresaw it.
 
 **How it shows.** Under cgroup v1, a batch job of 200 MB has 260 MiB of heap, and fills 70 MiB of shared memory about once a second. Beside that it runs `srun true` in a loop.

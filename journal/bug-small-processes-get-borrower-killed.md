@@ -1,5 +1,7 @@
 # Small processes get borrower killed
 
+Such a job [no longer has status 0](bug-neighbour-gets-job-killed.md).
+
 This is `small-processes-get-borrower-killed`.
 
 **Fixed, but for children that start no program.** Found by the tester of Slurm. Runs that showed it: 3 of 3, control 0 of 2.

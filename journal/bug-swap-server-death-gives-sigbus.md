@@ -1,5 +1,9 @@
 # A job died of SIGBUS, and was not told that its swap server had died
 
+**No process dies alone any more, but all jobs that swap are still ended.** One stage used to get SIGBUS up to 200 ms before the rest were ended, and a damaged page gave it SIGBUS with a mere warning.
+The service now keeps a copy of the server's FUSE connection, so reads wait until it has ended the jobs. The server holds a damaged read back in the same way. A job whose service has gone gets 125.
+The service gives the connection up after 10 s, since it may itself be waiting for the dead device. A script could still commit then, or if both are killed, but its status is 125.
+
 **How it showed.** `test_the_death_of_the_server_ends_jobs_and_swap` in `tests/kernel/test_swap.py` failed in one guest of Debian's 6.12. The job's status was signal 7, where the manual promises 125 and a message.
 A script whose child had died so could have exited with 0.
 

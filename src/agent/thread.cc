@@ -3,21 +3,17 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
-#include <optional>
 #include <span>
 
 #include "agent/attaching/identity.h"
 #include "agent/attaching/last_thread.h"
-#include "agent/attaching/lifeline.h"
 #include "agent/attaching/link.h"
 #include "agent/attaching/memory_anchor.h"
 #include "agent/attaching/passage.h"
 #include "agent/attaching/tracing.h"
 #include "agent/base/apart.h"
-#include "agent/base/folder.h"
 #include "agent/base/places.h"
 #include "agent/base/userfaultfd.h"
 #include "agent/evicting/crew.h"
@@ -181,18 +177,6 @@ int programs_errors() {
   return static_cast<int>(take_descriptor(self, STDERR_FILENO));
 }
 
-// A child that has no agent yet would wait for its pages for ever, if the keeper has gone too.
-void kill_children() {
-  const auto has_child = [](idtype_t kind, int pid) {
-    siginfo_t unused{};
-    return sys(SYS_waitid, kind, pid, &unused, WEXITED | WNOHANG | WNOWAIT | __WALL, 0) == 0;
-  };
-  if (!has_child(P_ALL, 0)) return;
-  for_each_number("/proc", [&](long /*folder*/, const char* /*name*/, int pid) {
-    if (has_child(P_PID, pid)) sys(SYS_kill, pid, SIGKILL);
-  });
-}
-
 // It has been woken for the lock, which the next batch would take again before it had run.
 void let_hook_go_first() {
   constexpr timespec kPause{.tv_nsec = 10'000};
@@ -234,30 +218,25 @@ bool carry_out_batch(const Link::Received& request, Eviction& eviction, int user
 
 // The node holds every fault on a victim until it has heard that the batch is done.
 bool finish_batch(const Link::Received& request, Eviction& eviction, int userfaultfd,
-                  const Link& link, const std::optional<Lifeline>& lifeline) {
+                  const Link& link) {
   bool goes_on = false;
   run_untraced([&] {
     // A tracer that has come has the helpers too.
     size_crew(is_hiding_from_tracer() ? 1 : process->control->evicting_threads.load());
     goes_on = carry_out_batch(request, eviction, userfaultfd, link);
-    if (!goes_on) return;
-    if (lifeline) lifeline->disarm();
-    link.send({.kind = Kind::done});
+    if (goes_on) link.send({.kind = Kind::done});
   });
   return goes_on;
 }
 
 // The node sends only these before it has recorded the agent for the next daemon.
-bool is_preliminary(Kind kind) {
-  return kind == Kind::lifeline || kind == Kind::unsupervised || kind == Kind::idle;
-}
+bool is_preliminary(Kind kind) { return kind == Kind::unsupervised || kind == Kind::idle; }
 
 /// False if the daemon has died before it had recorded the agent.
 bool serve(const Link& link, const Userfaultfds& fds) {
   const int userfaultfd = fds.pages;
   Eviction eviction(userfaultfd, fds.guard, link);
   const LastThreadWatch threads;
-  std::optional<Lifeline> lifeline;
   bool supervised = true;
   bool is_recorded = false;
   link.limit_waits(kIdleSeconds);
@@ -273,9 +252,6 @@ bool serve(const Link& link, const Userfaultfds& fds) {
       case Kind::resume:
         give_up_lines();
         link.send(request.message);
-        continue;
-      case Kind::lifeline:
-        lifeline.emplace(request.fd);
         continue;
       case Kind::accepted:
         anchor_userfaultfds(request.fd);
@@ -295,14 +271,14 @@ bool serve(const Link& link, const Userfaultfds& fds) {
       default:
         if (serve_lines(link, request)) continue;
     }
-    if ((kind != Kind::evict && kind != Kind::give_back) || (lifeline && !lifeline->arm())) {
+    if (kind != Kind::evict && kind != Kind::give_back) {
       if (!supervised) {
         say_to_job({"a process was ended: its node's daemon has stopped, or has ended its job"},
                    programs_errors());
       }
       return true;
     }
-    if (!finish_batch(request, eviction, userfaultfd, link, lifeline)) return true;
+    if (!finish_batch(request, eviction, userfaultfd, link)) return true;
   }
 }
 
@@ -320,12 +296,6 @@ void undo_attachment(const Userfaultfds& fds, uint64_t inherited_number) {
   process->number = inherited_number;
 }
 
-[[noreturn]] void end_process() {
-  kill_children();
-  // The userfaultfd is still open, so no thread has seen zeros in place of a page.
-  kill_self();
-}
-
 /// Returns only if the process cannot be attached.
 void attach_and_serve() {
   const uint64_t inherited_number = process->number;
@@ -336,14 +306,9 @@ void attach_and_serve() {
     Userfaultfds fds;
     has_lost_node = false;
     const bool is_attached = attach(link, fds);
-    if (is_attached && serve(link, fds)) {
-      // The keeper stops the whole job first, if it is still there.
-      constexpr timespec kKeepersTime{.tv_sec = 3};
-      sys(SYS_nanosleep, &kKeepersTime, nullptr);
-      end_process();
-    }
+    if (is_attached && serve(link, fds)) await_end_of_job();
     if (attempt == job::kMaxAttempts || (!is_attached && !has_lost_node)) {
-      if (process->control != nullptr) end_process();
+      if (process->control != nullptr) end_job("a process has lost its link to the node");
       return;
     }
     undo_attachment(fds, inherited_number);

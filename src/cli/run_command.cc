@@ -189,7 +189,7 @@ int run(const RunOptions& options, bool& has_started) {
   launch.take_timers();
   Supervisor::Ending ending = supervisor.run(launch);
   nlohmann::json report = nlohmann::json::parse(ending.report.empty() ? "{}" : ending.report);
-  const std::string swap_failure = swap.account(report, launch.has_agent(), ending.wait_status);
+  const std::string swap_failure = swap.account(report, launch.has_agent());
   if (!swap_failure.empty()) ending.failure = swap_failure;
   for (const std::string& note : ending.notes) report["notes"].push_back(note);
   write_report(report, ending, file);

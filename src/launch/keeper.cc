@@ -11,6 +11,7 @@
 
 #include "ahead/span.h"
 #include "heap/linux/datagrams.h"
+#include "heap/linux/marked_processes.h"
 #include "launch/descendants.h"
 #include "launch/inheritance.h"
 #include "launch/stops.h"
@@ -43,7 +44,6 @@ void Keeper::live(const std::function<Relay::Started()>& start) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   // Whoever kills the job's process group, or all that is called pagelend, must miss us.
   prctl(PR_SET_NAME, kKeeperName);
-  lend_lifeline();
   try {
     notice_ = Fd(must(memfd_create(kNoticeName, MFD_CLOEXEC), "memfd_create"));
     started_ = start();
@@ -51,7 +51,9 @@ void Keeper::live(const std::function<Relay::Started()>& start) {
     fail(error.what());
   }
   setsid();
+  kills_->listen();
   follow_command();
+  kills_.reset();
   const bool stays = has_processes();
   if (stays) let_go_of_run();
   send_parcel(links_.run, {.kind = Kind::done, .number = stays ? 1U : 0U});
@@ -83,10 +85,9 @@ void Keeper::follow_command() {
   reap();
 }
 
-// If we die with `pagelend run` and the relay, the node stops the job before the command dies.
-void Keeper::lend_lifeline() const {
-  for (const size_t end : {0, 1})
-    send_parcel(links_.node, {.kind = Kind::hold, .number = end}, {}, links_.lifeline.at(end));
+void Keeper::look_for_kills() {
+  if (kills_ && kills_->any())
+    fail("the kernel has killed a process in its cgroup for lack of memory");
 }
 
 // A daemon answers the first before it reads the second. If it dies in between, the holder finds
@@ -115,12 +116,16 @@ void Keeper::stay() {
 }
 
 void Keeper::wait(int milliseconds) {
-  std::array<pollfd, 5> ready{{{links_.node, POLLIN},
+  const bool is_kill_imminent = kills_ && kills_->is_imminent();
+  std::array<pollfd, 6> ready{{{links_.node, POLLIN},
                                {exit_seen_ ? -1 : links_.run, POLLIN},
                                {links_.signals, POLLIN},
                                {links_.run_process, POLLIN},
-                               {links_.questions, POLLIN}}};
-  poll(ready.data(), ready.size(), milliseconds);
+                               {links_.questions, POLLIN},
+                               kills_ ? pollfd{kills_->fd(), kills_->events()} : pollfd{-1}}};
+  poll(ready.data(), ready.size(), is_kill_imminent ? 1 : milliseconds);
+  if (kills_ && ready[5].revents != 0) kills_->hear_notice();
+  if (is_kill_imminent || ready[5].revents != 0) look_for_kills();
   if (ready[0].revents != 0) on_node();
   if (ready[1].revents != 0) on_run();
   if (ready[2].revents != 0) on_signal();
@@ -142,7 +147,6 @@ void Keeper::on_node() {
   if (message.kind == Kind::refused) fail(parcel->text);
   if (message.kind == Kind::warning) send_parcel(links_.run, message, parcel->text);
   if (message.kind == Kind::resume && finish_) tell_finish();
-  if (message.kind == Kind::resume && !finish_) lend_lifeline();
   if (message.kind == Kind::report && awaits_report_) {
     awaits_report_ = false;
     send_parcel(links_.run, message, parcel->text);
@@ -221,6 +225,7 @@ void Keeper::reap() {
     }
     if (child != started_.command) continue;
     started_.command = 0;
+    look_for_kills();
     send_parcel(links_.run, {.kind = Kind::exited, .number = static_cast<uint64_t>(status)});
   }
   has_children_ = child == 0;
@@ -249,6 +254,8 @@ void Keeper::continue_command_if_due() {
 // Another program may wait for a page of the dead job, and keep its memory alive. It would read
 // zeros if the userfaultfd closed. Faults that the daemon had read come again once they are woken.
 void Keeper::refuse_faults() {
+  // Those that are no descendants must all be dead before one gets SIGBUS.
+  if (!std::exchange(has_hunted_, true)) pager::kill_all_marked(links_.token, getuid());
   for (auto& [number, userfault] : userfaults_) {
     for (Fd& child : userfault.refuse_faults()) {
       uint64_t unused = number;

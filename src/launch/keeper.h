@@ -6,6 +6,7 @@
 #include "heap/linux/blocking_userfault.h"
 #include "heap/linux/datagrams.h"
 #include "launch/launch.h"
+#include "launch/memory_kills.h"
 #include "launch/relay.h"
 
 namespace pagelend {
@@ -29,8 +30,7 @@ class Keeper {
     int questions;
     /// The socket in which the node parks all the job's userfaultfds. It may be negative.
     int parked_files;
-    /// The relay's.
-    std::array<int, 2> lifeline;
+    job::Token token;
   };
 
   explicit Keeper(Links links) : links_(links) {}
@@ -51,7 +51,7 @@ class Keeper {
   void heed_notice();
   void on_run_killed();
   void await_anchor() const;
-  void lend_lifeline() const;
+  void look_for_kills();
   void fail(const std::string& reason);
   void reap();
   void follow_relay(bool is_stopped);
@@ -60,6 +60,9 @@ class Keeper {
   bool has_processes() const;
 
   Links links_;
+  /// Until the job has its status.
+  std::optional<MemoryKills> kills_{std::in_place};
+  bool has_hunted_ = false;
   /// See os/notice.h.
   Fd notice_;
   std::map<uint64_t, pager::BlockingUserfault> userfaults_;

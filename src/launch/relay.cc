@@ -15,6 +15,7 @@
 #include "launch/inheritance.h"
 #include "launch/stops.h"
 #include "launch/terminal.h"
+#include "os/job_mark.h"
 #include "os/processes.h"
 #include "os/socket_pair.h"
 
@@ -63,16 +64,6 @@ std::array<Fd, 2> make_pipe() {
   return {Fd(ends[0]), Fd(ends[1])};
 }
 
-// The node cannot find the command before that has started, and nobody else may be left to. It must
-// not die with its parent alone, since the rest of the job would then see that.
-void die_when_closed(const std::array<Fd, 2>& pipe) {
-  for (const Fd& end : pipe) {
-    fcntl(end.get(), F_SETSIG, SIGKILL);
-    fcntl(end.get(), F_SETOWN, getpid());
-    fcntl(end.get(), F_SETFL, O_ASYNC);
-  }
-}
-
 bool is_slurms_task(pid_t run) {
   const char* task = std::getenv("SLURM_TASK_PID");
   return task != nullptr && task == std::to_string(run) && getpgrp() == run;
@@ -100,10 +91,9 @@ class Relay::Process {
         command_(command),
         run_leads_(run == getpgrp()) {}
 
-  void follow_command(const Fd& keeper, const std::array<Fd, 2>& lifeline) {
+  void follow_command(const Fd& keeper) {
     TerminalLoan terminal(command_, run_leads_);
-    close_all_but({socket_, copies_.answers(), terminal.fd(), keeper.get(), lifeline[0].get(),
-                   lifeline[1].get(), gate_.get()});
+    close_all_but({socket_, copies_.answers(), terminal.fd(), keeper.get(), gate_.get()});
     // Only now is there surely room for these.
     const Fd command = open_process(command_);
     Fd run = open_process(run_);
@@ -199,11 +189,9 @@ class Relay::Process {
   pid_t stopped_too_late_ = 0;
 };
 
-Relay::Relay() : lifeline_(make_pipe()), run_(getpid()) {
-  std::tie(ours_, theirs_) = make_socket_pair();
-}
+Relay::Relay() : run_(getpid()) { std::tie(ours_, theirs_) = make_socket_pair(); }
 
-Relay::Started Relay::start(const std::function<void()>& become_command) const {
+Relay::Started Relay::start(uint64_t mark, const std::function<void()>& become_command) const {
   auto [reader, writer] = make_pipe();
   auto [gate, gate_closer] = make_pipe();
   const Fd keeper = open_process(getpid());
@@ -219,16 +207,17 @@ Relay::Started Relay::start(const std::function<void()>& become_command) const {
     throw std::system_error(-command, std::generic_category(), "cannot start the command");
   }
   prctl(PR_SET_NAME, pager::kRelayName);
+  const uint64_t own_mark = set_job_mark(mark);
   command = fork();
   if (command < 0) command = -errno;
   if (command == 0) {
-    die_when_closed(lifeline_);
     writer = Fd();
     gate_closer = Fd();
     char nothing = 0;
     std::ignore = read(gate.get(), &nothing, 1);
     become_command();
   }
+  set_job_mark(own_mark);
   // The command has missed what came before its start.
   drop_pending_signals();
   const Started started{getpid(), std::max(command, 0)};
@@ -236,8 +225,7 @@ Relay::Started Relay::start(const std::function<void()>& become_command) const {
   std::ignore = write(writer.get(), &command, sizeof command);
   if (command < 0) _exit(0);
   replace_arguments();
-  Process(theirs_.get(), copies_, run_, command, std::move(gate_closer))
-      .follow_command(keeper, lifeline_);
+  Process(theirs_.get(), copies_, run_, command, std::move(gate_closer)).follow_command(keeper);
   if (is_slurms_task(run_)) stand_in_for_group(command);
   _exit(0);
 }

@@ -25,14 +25,12 @@ class Relay {
   /// Call it in `pagelend run`. Throws std::system_error.
   Relay();
 
-  /// Forks the relay, whose child calls `become_command`. It exits when the command does, and
-  /// leaves that to the caller to reap, who is a subreaper and blocks every signal. Throws
-  /// std::system_error.
-  Started start(const std::function<void()>& become_command) const;
+  /// Forks the relay, whose child has the job's `mark` and calls `become_command`. It exits when
+  /// the command does, and leaves that to the caller to reap, who is a subreaper and blocks every
+  /// signal. Throws std::system_error.
+  Started start(uint64_t mark, const std::function<void()>& become_command) const;
 
   const SignalCopies& copies() const { return copies_; }
-  /// The kernel kills the command once nobody has one of these ends any more.
-  std::array<int, 2> lifeline() const { return {lifeline_[0].get(), lifeline_[1].get()}; }
 
   /// These are for `pagelend run`. Once `greeting` is readable, call `hear_greeting`. After that,
   /// `is_ready` holds and `pass_on` may be called.
@@ -58,8 +56,6 @@ class Relay {
   Fd ours_;
   Fd theirs_;
   SignalCopies copies_;
-  /// A pipe that closes once `pagelend run`, the keeper, the relay and the node have all let go.
-  std::array<Fd, 2> lifeline_;
   pid_t run_;
   Started started_;
 };

@@ -6,11 +6,13 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <random>
 #include <thread>
 
 #include "admin/protocol.h"
 #include "admin/unix_socket.h"
 #include "heap/linux/keeper_mark.h"
+#include "heap/linux/marked_processes.h"
 #include "launch/advice.h"
 #include "launch/descendants.h"
 #include "launch/inheritance.h"
@@ -18,6 +20,7 @@
 #include "launch/last_signals.h"
 #include "launch/stops.h"
 #include "os/descriptor_limit.h"
+#include "os/job_mark.h"
 #include "os/processes.h"
 #include "os/socket_pair.h"
 
@@ -101,6 +104,9 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   Fd to_run;
   std::tie(to_keeper_, to_run) = make_socket_pair();
 
+  std::random_device random;
+  const uint64_t mark = node_ ? pager::mark_for(token_)
+                              : job_mark_for(std::uniform_int_distribution<uint64_t>()(random));
   started_ = std::chrono::steady_clock::now();
   keeper_ = static_cast<pid_t>(
       must(syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0), "cannot start a process"));
@@ -110,8 +116,8 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
       launch.become(run_dir_, token_);
     };
     Keeper({node_.get(), to_run.get(), self.get(), children.get(), relay_.copies().questions(),
-            parked_files_.get(), relay_.lifeline()})
-        .live([&] { return relay_.start(become_command); });
+            parked_files_.get(), token_})
+        .live([&] { return relay_.start(mark, become_command); });
   }
   Census census(launch.has_agent());
   follow_keeper(signals.get(), census);

@@ -1,11 +1,10 @@
 #include "launch/swap.h"
 
 #include <fmt/core.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <random>
 
 #include "admin/client.h"
@@ -14,6 +13,7 @@
 #include "agent/protocol.h"
 #include "config/units.h"
 #include "launch/summary.h"
+#include "os/fd.h"
 #include "swap/cgroup_files.h"
 #include "swap/client.h"
 #include "swap/protocol.h"
@@ -67,6 +67,10 @@ SwapFloor::SwapFloor(const std::filesystem::path& run_dir, uint64_t cap_bytes,
       or_unpaged_(or_unpaged),
       on_(!has_job_with_agent() && swap::is_on(run_dir)) {
   if (on_) name_ = fmt::format("{}-{}", getpid(), std::random_device()());
+  if (!on_) return;
+  void* shared = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  must(shared == MAP_FAILED ? -1 : 0, "mmap");
+  has_entered_ = {static_cast<bool*>(shared), [](bool* flag) { munmap(flag, 1); }};
 }
 
 bool SwapFloor::is_the_only_way() const { return on_ && is_inside_job(); }
@@ -80,6 +84,7 @@ void SwapFloor::enter() const {
                 {"description", description_},
                 {"cap_bytes", cap_bytes_},
                 {"step_bytes", step.rlim_cur}});
+    *has_entered_ = true;
     setenv(kCgroupVariable, swap::cgroup_of(getpid()).path.c_str(), 1);
   } catch (const std::exception& error) {
     agent::say({or_unpaged_ ? "this job runs unpaged: it" : "the job",
@@ -93,7 +98,7 @@ Json SwapFloor::figures() const {
   return answers[0].result.is_object() ? answers[0].result : Json::object();
 }
 
-std::string SwapFloor::account(Json& report, bool has_agent, int wait_status) const {
+std::string SwapFloor::account(Json& report, bool has_agent) const {
   report["way"] = has_agent ? "agent" : "swap";
   if (has_agent) {
     warn_of_unpaged_memory(report);
@@ -101,6 +106,9 @@ std::string SwapFloor::account(Json& report, bool has_agent, int wait_status) co
   }
   Json swap = figures();
   if (swap.empty() && or_unpaged_) report.erase("way");
+  // Only the service knows whether a process has died of a lost page, or of lack of memory.
+  if (swap.empty() && has_entered_ && *has_entered_)
+    return "its node's swap service has gone, and cannot say that every process got its pages";
   if (swap.empty()) return {};
   std::string failure = swap["error"];
   const Json escaped = swap["escaped"];
@@ -110,12 +118,6 @@ std::string SwapFloor::account(Json& report, bool has_agent, int wait_status) co
   report.update(swap);
   for (const std::string name : escaped) {
     warn(report, name + " left the job's cgroup, and kernel swap did not hold it to the limit");
-  }
-  if (swap["lost_pages"] != 0) {
-    const std::string lost = "its node's disk lost or damaged a page of the swap device";
-    const bool hit = WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGBUS;
-    if (hit && failure.empty()) failure = lost;
-    if (!hit) warn(report, lost + ", and any process that needed it got SIGBUS");
   }
   return failure;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
@@ -25,7 +26,7 @@ class SwapFloor {
 
   /// Says in the report which way the job was paged, with swap's figures, and names on standard
   /// error what escaped. Gives the reason if swap had to end the job.
-  std::string account(nlohmann::json& report, bool has_agent, int wait_status) const;
+  std::string account(nlohmann::json& report, bool has_agent) const;
 
  private:
   nlohmann::json figures() const;
@@ -36,6 +37,8 @@ class SwapFloor {
   bool or_unpaged_;
   bool on_;
   std::string name_;
+  /// In memory that is shared with the command's process, which sets it. Null unless it is on.
+  std::shared_ptr<bool> has_entered_;
 };
 
 }  // namespace pagelend

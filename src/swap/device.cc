@@ -3,15 +3,19 @@
 #include <fcntl.h>
 #include <linux/loop.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/swap.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <fstream>
+#include <thread>
 
 #include "os/processes.h"
+#include "os/socket_pair.h"
 #include "swap/blocks.h"
 #include "swap/fuse_file.h"
 
@@ -21,6 +25,7 @@ namespace {
 /// The kernel then discards each cluster of slots as it becomes free, which frees lenders' memory.
 constexpr int kDiscardFreedPages = SWAP_FLAG_DISCARD | 0x40000;
 constexpr int kServerExitMilliseconds = 5000;
+constexpr int kTimeToEndJobsMilliseconds = 10'000;
 
 /// The first block of a swap area, as mkswap(8) writes it.
 struct Header {
@@ -64,6 +69,7 @@ Device::Device(uint64_t bytes, const NodeFacts& node) : bytes_(bytes / kBlockByt
 }
 
 void Device::start_server(Fd fuse_connection, const NodeFacts& node) {
+  servers_connection_ = fuse_connection.get();
   server_ = must(fork(), "cannot start the swap server");
   if (server_ == 0) {
     // The file system must end with its last user, and signals for our group must miss the server.
@@ -117,9 +123,32 @@ bool Device::is_on() const { return std::ranges::count(areas_in_use(), name_) > 
 
 void Device::turn_on() {
   must(swapon(name_.c_str(), kDiscardFreedPages), "cannot swap to {}", name_);
+  hold_connection();
+}
+
+// A read that failed would give one process SIGBUS. But the service itself may be waiting for the
+// dead device, as it lowers a limit, so another thread gives the connection up in the end.
+void Device::hold_connection() {
+  Fd server = open_process(server_);
+  Fd connection(static_cast<int>(syscall(SYS_pidfd_getfd, server.get(), servers_connection_, 0)));
+  if (!connection) spdlog::warn("cannot hold the server's connection, so its death gives SIGBUS");
+  Fd release;
+  std::tie(release, holds_connection_) = make_socket_pair();
+  std::thread([server = std::move(server), connection = std::move(connection),
+               release = std::move(release)] {
+    std::array<pollfd, 2> ends{{{release.get(), POLLIN}, {server.get(), POLLIN}}};
+    while (poll(ends.data(), ends.size(), -1) < 1) continue;
+    poll(ends.data(), 1, kTimeToEndJobsMilliseconds);
+  }).detach();
+}
+
+void Device::let_reads_fail() {
+  settle_losses(UINT64_MAX);
+  holds_connection_ = {};
 }
 
 void Device::turn_off() {
+  let_reads_fail();
   if (is_on()) must(swapoff(name_.c_str()), "cannot stop swapping to {}", name_);
   loop_ = {};
   await_server();

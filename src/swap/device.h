@@ -27,6 +27,11 @@ class Device {
   /// The same, as the reason for a job's end.
   std::string failure_for_jobs() const;
 
+  /// No running job can see the first `lost` damaged reads fail.
+  void settle_losses(uint64_t lost) { counters_->lost_and_settled = lost; }
+  /// No job is left, and none can come. Until then, reads wait if the server has died.
+  void let_reads_fail();
+
   bool is_on() const;
   /// Both throw std::system_error. A device that stays on keeps its server, even if we exit.
   void turn_on();
@@ -35,12 +40,17 @@ class Device {
  private:
   void start_server(Fd fuse_connection, const NodeFacts& node);
   void attach_loop(const Fd& file);
+  void hold_connection();
   void write_header() const;
   void await_server() const;
 
   uint64_t bytes_;
   ServerCounters* counters_ = nullptr;
   pid_t server_ = 0;
+  /// The server's number for its connection.
+  int servers_connection_ = -1;
+  /// Our copy of that is kept until this closes.
+  Fd holds_connection_;
   std::string name_;
   Fd loop_;
 };

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "os/descendants.h"
+#include "os/job_mark.h"
 #include "os/stopped_processes.h"
 #include "swap/blocks.h"
 #include "swap/cgroup_files.h"
@@ -63,6 +64,8 @@ OwnCgroup::OwnCgroup(const MemoryCgroup& parent, const std::string& name)
   } else {
     // The parent's manager cannot take the controller away now, which would empty the account.
     limit_children_of(path());
+    // A stage that the kernel killed alone would pass for one that has finished.
+    write_word(path() / "memory.oom.group", "1");
     mkdir(leaf_.c_str(), 0755);
   }
 }
@@ -91,11 +94,13 @@ void OwnCgroup::set_limit(uint64_t bytes) {
              std::to_string(bytes));
 }
 
-BorrowedCgroup::BorrowedCgroup(MemoryCgroup cgroup, std::shared_ptr<Limits> limits, pid_t keeper)
+BorrowedCgroup::BorrowedCgroup(MemoryCgroup cgroup, std::shared_ptr<Limits> limits, pid_t keeper,
+                               uint64_t mark)
     : JobCgroup(std::move(cgroup)),
       limits_(std::move(limits)),
       keeper_(keeper),
-      keeper_handle_(open_process(keeper)) {
+      keeper_handle_(open_process(keeper)),
+      mark_(mark) {
   must(keeper_handle_.get(), "cannot follow the job's keeper");
   limits_->try_emplace(this);
 }
@@ -106,9 +111,10 @@ BorrowedCgroup::~BorrowedCgroup() {
 }
 
 std::vector<pid_t> BorrowedCgroup::processes() const {
-  if (has_exited(keeper_handle_)) return {};
-  std::vector<pid_t> all = descendants_of(keeper_);
-  std::erase_if(all, [this](pid_t process) {
+  const bool has_keeper = !has_exited(keeper_handle_);
+  std::vector<pid_t> all = has_keeper ? descendants_of(keeper_) : cgroup().processes();
+  std::erase_if(all, [&](pid_t process) {
+    if (!has_keeper && (mark_ == 0 || job_mark_of(process) != mark_)) return true;
     return stat_of(process).has_ended() || !lies_within(cgroup_of(process).path, path());
   });
   return all;
@@ -121,7 +127,7 @@ void BorrowedCgroup::kill() {
 
 // The keeper may be stopped.
 bool BorrowedCgroup::is_over() {
-  return has_exited(keeper_handle_) || (killed_ && processes().empty());
+  return (killed_ || has_exited(keeper_handle_)) && processes().empty();
 }
 
 std::optional<uint64_t> BorrowedCgroup::sum() const {

@@ -74,8 +74,9 @@ class BorrowedCgroup : public JobCgroup {
   /// The limit of each job in it, once that is known.
   using Limits = std::map<const BorrowedCgroup*, std::optional<uint64_t>>;
 
-  /// The job is the descendants of `keeper`, and ends with it. Throws std::system_error.
-  BorrowedCgroup(MemoryCgroup cgroup, std::shared_ptr<Limits> limits, pid_t keeper);
+  /// The job is the descendants of `keeper`, and once that has gone, whatever has its `mark`.
+  /// Throws std::system_error.
+  BorrowedCgroup(MemoryCgroup cgroup, std::shared_ptr<Limits> limits, pid_t keeper, uint64_t mark);
   ~BorrowedCgroup() override;
 
   bool is_own() const override { return false; }
@@ -93,6 +94,7 @@ class BorrowedCgroup : public JobCgroup {
   std::shared_ptr<Limits> limits_;
   pid_t keeper_;
   Fd keeper_handle_;
+  uint64_t mark_;
   bool killed_ = false;
 };
 

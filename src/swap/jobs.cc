@@ -95,6 +95,10 @@ size_t Jobs::running() const {
 
 void Jobs::end_all(const std::string& reason) {
   if (closed_for_.empty()) closed_for_ = reason;
+  end_running(reason);
+}
+
+void Jobs::end_running(const std::string& reason) {
   for (auto& [name, entry] : jobs_) entry.job.end(reason);
 }
 
@@ -114,7 +118,7 @@ void Jobs::balance() {
     used += job.used();
   }
   charge_node(used > 0 ? used + transit_bytes(node_.memory_bytes) / 2 : 0, running.size());
-  share_out(running);
+  if (device_.failure().empty()) share_out(running);
 
   std::erase_if(jobs_, [now](const auto& each) {
     const auto& [job, reported, logged] = each.second;

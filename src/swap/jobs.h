@@ -24,6 +24,8 @@ class Jobs {
   size_t running() const;
   /// Also refuses new ones.
   void end_all(const std::string& reason);
+  /// The same, but later jobs may come.
+  void end_running(const std::string& reason);
   /// Whether nobody is likely to ask for a report any more.
   bool are_reported() const { return jobs_.empty(); }
 

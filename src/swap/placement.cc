@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 
+#include "os/job_mark.h"
 #include "os/processes.h"
 #include "swap/cgroup_files.h"
 #include "swap/protocol.h"
@@ -69,7 +70,7 @@ std::unique_ptr<JobCgroup> Placement::place(const Caller& caller,
     throw std::runtime_error("the caller has gone, or is no command of pagelend run's");
   }
   const std::optional<MemoryCgroup> parent = parent_for(starters);
-  if (!parent) return borrow(starters, caller.uid, companions.back());
+  if (!parent) return borrow(starters, caller, companions.back());
   auto own = std::make_unique<OwnCgroup>(
       *parent, fmt::format("{}{}-{}", kJobCgroupPrefix, getpid(), ++made_));
   // systemd gives every unit this limit.
@@ -80,13 +81,14 @@ std::unique_ptr<JobCgroup> Placement::place(const Caller& caller,
   return own;
 }
 
-std::unique_ptr<JobCgroup> Placement::borrow(const MemoryCgroup& cgroup, uid_t user, pid_t keeper) {
+std::unique_ptr<JobCgroup> Placement::borrow(const MemoryCgroup& cgroup, const Caller& caller,
+                                             pid_t keeper) {
   if (read_word(cgroup.path / "memory.high").empty()) {
     throw std::runtime_error(
         fmt::format("its cgroup {} has no memory controller. Have the cgroup's manager enable that",
                     cgroup.path.native()));
   }
-  const auto may_swap = [user](pid_t process) { return was_started_by(process, user); };
+  const auto may_swap = [&](pid_t process) { return was_started_by(process, caller.uid); };
   if (lies_within(cgroup_of(getpid()).path, cgroup.path) ||
       !std::ranges::all_of(cgroup.processes(), may_swap)) {
     throw std::runtime_error(fmt::format(
@@ -97,7 +99,7 @@ std::unique_ptr<JobCgroup> Placement::borrow(const MemoryCgroup& cgroup, uid_t u
   std::erase_if(borrowed_, [](const auto& each) { return each.second.expired(); });
   auto limits = borrowed_[cgroup.path].lock();
   if (!limits) borrowed_[cgroup.path] = limits = std::make_shared<BorrowedCgroup::Limits>();
-  return std::make_unique<BorrowedCgroup>(cgroup, limits, keeper);
+  return std::make_unique<BorrowedCgroup>(cgroup, limits, keeper, job_mark_of(caller.pid));
 }
 
 }  // namespace pagelend::swap

@@ -14,7 +14,7 @@ class Placement {
   std::unique_ptr<JobCgroup> place(const Caller& caller, const std::vector<pid_t>& companions);
 
  private:
-  std::unique_ptr<JobCgroup> borrow(const MemoryCgroup& cgroup, uid_t user, pid_t keeper);
+  std::unique_ptr<JobCgroup> borrow(const MemoryCgroup& cgroup, const Caller& caller, pid_t keeper);
 
   std::map<std::filesystem::path, std::weak_ptr<BorrowedCgroup::Limits>> borrowed_;
   uint64_t made_ = 0;

@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <map>
 
 #include "config/machine_memory.h"
 #include "swap/area.h"
@@ -24,6 +25,7 @@ using Request = FuseFile::Request;
 constexpr size_t kRequestPages = FuseFile::kMaxRequestBytes / kPageBytes;
 /// So that answers are not held up by a long queue of requests.
 constexpr int kRequestsPerTurn = 32;
+constexpr Duration kLookInterval = 10ms;
 
 // The kernel waits for this process when memory is short, so it must never wait for the kernel.
 void become_independent_of_reclaim() {
@@ -78,6 +80,7 @@ class Server : SetOpener {
     std::vector<std::byte> data;
     size_t awaited = 0;
     bool lost = false;
+    bool is_damaged = false;
     bool waited = false;
   };
 
@@ -149,13 +152,26 @@ class Server : SetOpener {
     read.waited = read.waited || block.outcome != Outcome::local;
     // udev probes a new device, and nothing can be lost before anything has been swapped out.
     if (block.bytes.empty() && counters_.written > 0) {
-      counters_.lost += block.outcome == Outcome::damaged ? 1 : 0;
       read.lost = true;
+      read.is_damaged |= block.outcome == Outcome::damaged;
     }
     if (--read.awaited > 0) return;
+    if (read.is_damaged) {
+      damaged_.emplace(++counters_.lost, read.request.id);
+      return fail_damaged_.soon();
+    }
     if (read.lost) return file_.fail(read.request.id, EIO);
     file_.succeed(read.request, read.data);
     if (read.waited) counters_.waits.add(loop_.timers().now() - read.began);
+  }
+
+  // The error gives one process SIGBUS, so it waits until the service has ended the jobs.
+  void fail_damaged() {
+    const uint64_t settled = getppid() == service_ ? counters_.lost_and_settled : UINT64_MAX;
+    for (; !damaged_.empty() && damaged_.begin()->first <= settled;
+         damaged_.erase(damaged_.begin()))
+      file_.fail(damaged_.begin()->second, EIO);
+    if (!damaged_.empty()) fail_damaged_.start_in(kLookInterval);
   }
 
   ServerCounters& counters_;
@@ -168,6 +184,10 @@ class Server : SetOpener {
   Blocks blocks_;
   FuseFile file_;
   Watch watch_;
+  pid_t service_ = getppid();
+  /// Requests, by their place among the lost.
+  std::map<uint64_t, uint64_t> damaged_;
+  Timer fail_damaged_{loop_.timers(), [this] { fail_damaged(); }};
 };
 
 }  // namespace

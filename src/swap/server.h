@@ -25,6 +25,8 @@ struct ServerCounters {
   uint64_t written = 0;
   /// Blocks that had been written, and could not be read.
   uint64_t lost = 0;
+  /// The service's answer: no job is left that could see so many of those reads fail.
+  uint64_t lost_and_settled = 0;
   /// Of reads that waited for a lender or the disk.
   WaitHistogram waits;
   /// Why no more can be written, or empty.

@@ -69,7 +69,7 @@ Fd catch_stop_signals() {
 /// Lives while jobs may enter and ask for their reports.
 class Service {
  public:
-  Service(const NodeFacts& node, const Device& device, Fence& fence, int signals)
+  Service(const NodeFacts& node, Device& device, Fence& fence, int signals)
       : run_dir_(node.run_dir),
         device_(device),
         jobs_(loop_.timers(), node, device, fence),
@@ -107,10 +107,16 @@ class Service {
   void stop(const std::string& reason) {
     stopping_ = true;
     jobs_.end_all(reason);
+    device_.let_reads_fail();
   }
 
   void check() {
     if (const std::string failure = device_.failure_for_jobs(); !failure.empty()) stop(failure);
+    // The device does not know whose page it was.
+    if (const uint64_t lost = device_.counters().lost; lost > device_.counters().lost_and_settled) {
+      jobs_.end_running("its node's disk lost or damaged a page of the swap device");
+      device_.settle_losses(lost);
+    }
     if (!device_.is_on()) stop(kTurnedOff);
     // Nobody could reach us any more, as when a local cluster's folder has been deleted.
     if (access(service_dir(run_dir_).c_str(), F_OK) != 0) stop("its node's run_dir was deleted");
@@ -135,7 +141,7 @@ class Service {
   }
 
   fs::path run_dir_;
-  const Device& device_;
+  Device& device_;
   EventLoop loop_;
   Jobs jobs_;
   AdminServer admin_;

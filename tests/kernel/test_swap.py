@@ -305,7 +305,7 @@ def stop_between_turns(service):
 
 
 @pytest.mark.parametrize("_", range(2))
-def test_a_job_that_dies_of_the_servers_death_before_the_service_sees_it(swapping, work, _):
+def test_no_process_dies_of_the_servers_death_before_the_service_sees_it(swapping, work, _):
     service, victim = status(swapping)["pid"], server(swapping)
     with hold(swapping, work, "holder_static", "heap", 2 * NODE_MB) as job:
         job.process.send_signal(signal.SIGSTOP)
@@ -313,7 +313,8 @@ def test_a_job_that_dies_of_the_servers_death_before_the_service_sees_it(swappin
         try:
             os.kill(victim, signal.SIGKILL)
             print(file=job.process.stdin, flush=True)
-            wait_for(lambda: not Path(f"/proc/{job.pid}").exists(), "the job to die by itself")
+            time.sleep(3)
+            assert Path(f"/proc/{job.pid}/exe").exists(), "it died alone"
         finally:
             os.kill(service, signal.SIGCONT)
         wait_for(lambda: status(swapping)["jobs"] == 0, "the service to see the job's end")

@@ -74,7 +74,7 @@ def test_a_frozen_disk_holds_up_only_those_who_need_it(
 
 def real_node_on(disk, make_site):
     site = make_site(1, started=False)
-    site.configure(0, store_dir=str(disk / "store"), indexes=[str(disk / "index")])
+    site.configure(0, store_dir=str(disk / "store"))
     site.start(0)
     site.wait_until_joined()
     return site
@@ -105,6 +105,7 @@ def test_a_job_that_holds_its_files_lock_gets_its_pages(own_disk, make_site, res
     """A read holds it while it faults. `chmod` waits for that, and the node's reads for `chmod`."""
     site = real_node_on(own_disk, make_site)
     (own_disk / "index").write_bytes(random.Random(1).randbytes(64 * MIB))
+    subprocess.run([site.program, "seal", own_disk / "index"], check=True)
     job, _ = start_job(site, [sys.executable, "-c", READS_ITS_INDEX], cwd=own_disk)
     changes = subprocess.Popen(["sh", "-c", "while chmod 644 index; do :; done"], cwd=own_disk)
     try:
@@ -126,6 +127,7 @@ def test_a_daemon_that_crashes_beside_such_a_job_goes_away(own_disk, make_site):
     """A service manager starts the next one only then. Killing the job frees the lock."""
     site = real_node_on(own_disk, make_site)
     (own_disk / "index").write_bytes(random.Random(1).randbytes(64 * MIB))
+    subprocess.run([site.program, "seal", own_disk / "index"], check=True)
     script = READS_ITS_INDEX.replace("monotonic() + 3", "monotonic() + 1000")
     job, pid = start_job(site, [sys.executable, "-c", script], cwd=own_disk)
     changes = subprocess.Popen(["sh", "-c", "while chmod 644 index; do :; done"], cwd=own_disk)

@@ -81,7 +81,11 @@ print("passed")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it takes three users")
-@pytest.mark.open_bug("descriptors-at-a-restart", "take it over.*Too many open files", race=True)
+@pytest.mark.open_bug(
+    "descriptors-at-a-restart",
+    "take it over.*(Too many open files|temporarily unavailable)",
+    race=True,
+)
 def test_jobs_with_many_mapped_files_are_taken_over(start_cluster, built_program, work):
     """Without threads nobody closes the originals, as beside a hung server."""
     limit = 1200

@@ -99,7 +99,6 @@ def test_an_index_is_preloaded_at_round_trips_of_100_ms(start_cluster, index, ep
     far.call("preload", *far.target(0), index)
 
 
-@bug("orphan-without-environment-gets-sigbus", "it got SIGBUS", race=True)
 @pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
 def test_an_orphan_without_environment_is_killed(cluster, built_program, work):
     ptrace_seize = 0x4206

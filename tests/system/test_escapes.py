@@ -77,7 +77,7 @@ def test_a_starting_command_dies_with_its_companions(cluster, work):
             os.close(os.open(work / "library", os.O_RDWR))  # This lets a survivor go on and end.
 
 
-def test_so_does_a_command_that_the_node_cannot_find(cluster):
+def test_so_does_a_command_without_the_token(cluster):
     """It has no agent, and its new title has overwritten the job's token."""
     script = '$0 = "x" x 200000; $| = 1; print "$$\\n"; <STDIN>'
     pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)

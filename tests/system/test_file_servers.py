@@ -215,6 +215,7 @@ def test_a_hung_server_holds_up_no_restart(cluster, mirror, work, operation):
     victim = subprocess.Popen(cluster.job(0, [sys.executable, "-c", WAYS["map"], big]))
     try:
         assert server.stdout.readline() == "hung\n"
+        cluster.indexes = [work / "big"]
         other, _ = start_job(cluster, [sys.executable, "-c", WAITS, work / "big"])
         stop_daemon(cluster)
         cluster.restart(0)

@@ -36,7 +36,7 @@ def test_a_job_outlives_its_daemon_and_the_holder(cluster):
     assert_goes_on(job, "\n", "right\n")
 
 
-@pytest.mark.usefixtures("own_pages")
+@bug("full-disk-holds-up-other-jobs", "the reader was held up", race=True)
 def test_a_job_that_waits_for_a_full_disk_holds_up_no_reader(start_cluster, index):
     cluster = start_cluster(1, memory="32M", disk="none", full_disk_wait="5m")
     reader, _ = start_peeker(cluster, index)

@@ -87,14 +87,6 @@ def test_no_relay_stays_if_the_keeper_is_killed_as_it_ends_the_job(start_cluster
         pytest.fail("the relay stays")
 
 
-def pipes_of(pid):
-    names = set()
-    for link in Path(f"/proc/{pid}/fd").iterdir():
-        with contextlib.suppress(OSError):
-            names |= {os.readlink(link)} if int(link.name) > 2 else set()
-    return {name for name in names if name.startswith("pipe:")}
-
-
 @pytest.mark.parametrize("is_taken_over", [False, True])
 def test_a_job_ends_as_a_whole_if_run_keeper_and_relay_are_killed(
     start_cluster, work, is_taken_over
@@ -104,11 +96,7 @@ def test_a_job_ends_as_a_whole_if_run_keeper_and_relay_are_killed(
         if is_taken_over:
             cluster.kill_daemon(0)
             cluster.restart(0)
-            wait_for(
-                lambda: pipes_of(cluster.daemon(0)) & pipes_of(companions[2]),
-                "the keeper's answer",
-                30,
-            )
+            wait_for(lambda: cluster.nodes()[0]["jobs"] == 1, "the take-over", 30)
         daemon = cluster.daemon(0)
         os.kill(daemon, signal.SIGSTOP)  # The node is as late as it can be.
         try:
@@ -124,7 +112,6 @@ def test_a_job_ends_as_a_whole_if_run_keeper_and_relay_are_killed(
     assert not (work / "committed").exists(), "the stage went on"
 
 
-@pytest.mark.open_bug("command-dies-alone-with-its-companions", "the stage went on", race=True)
 def test_so_it_does_if_they_are_killed_while_no_daemon_runs(start_cluster, work):
     cluster = start_cluster(1, memory="32M", disk="none", restart_wait="5m")
     with script_job(cluster, work, FEEDS_ITS_CHILD, ["setsid", "-w"]) as companions:

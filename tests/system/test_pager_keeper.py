@@ -181,6 +181,7 @@ def test_an_orphan_that_nobody_can_find_does_not_wait_for_ever(
 ):
     holds = copy_job_program(built_program, work, "holds")
     job, child = start_job(cluster, [holds, "orphan_without_environment"])
+    assert run(["prlimit", f"--pid={child}", "--locks=unlimited"]).returncode == 0  # Its mark.
     relay = parent_of(parent_of(child))
     daemon = cluster.daemon(0)
     holder = holder_of(daemon)

@@ -10,7 +10,7 @@ import pytest
 from harness import proc
 from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
 
-from pagelend.cluster import wait_for
+from pagelend.cluster import holder_of, wait_for
 
 pytestmark = pytest.mark.usefixtures("own_pages")
 
@@ -106,7 +106,7 @@ def test_a_child_without_an_agent_waits_when_nobody_is_left(
     script = f"{scenarios} {name}; touch left; exec sleep 1000"
     job, child = start_job(cluster, ["sh", "-c", script], **ordinary_user)
     wait_for((work / "left").exists, "the child's parent to exit")
-    everybody = [job.pid, parent_of(child), cluster.nodes()[0]["pid"]]
+    everybody = [job.pid, parent_of(child), holder_of(cluster.daemon(0)), cluster.daemon(0)]
     proc.signal_all(everybody, signal.SIGSTOP, signal.SIGKILL)
     wait_for(lambda: all(map(is_gone, everybody)), "everybody to die")
     # The child now reads its evicted pages, and exits if they are wrong.

@@ -56,7 +56,10 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
     user = {"cwd": work} if name == "changes_its_user" else ordinary_user
     plain = run(command, **user)
     assert (plain.returncode, plain.stderr) == (0, "")
-    cluster.indexes = [work] if name in MAPPERS else []
+    if name in MAPPERS:
+        cluster.indexes = [work]
+        # A page of an image would count once for each mapping of it.
+        user = {**user, "env": {**os.environ, "PAGELEND_IMAGES": "off"}}
     done, report = run_job(cluster, work, command, **user)
     if name in MAY_BE_ENDED and done.returncode:
         assert (done.returncode, done.stdout) == (125, "") and "raw system call" in report["error"]

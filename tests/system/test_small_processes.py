@@ -62,7 +62,9 @@ def test_many_small_processes_may_pass_their_cgroups_limit(start_cluster, work, 
         command = [*prefix, *cluster.job(0, [work / "pool", way])]
         done = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT)
         counts = Path(f"/sys/fs/cgroup/memory{own_cgroups()['memory']}/{work.name}")
-        assert "oom_kill 0" in (counts / "memory.oom_control").read_text(), "the kernel killed"
+        is_spared = "oom_kill 0" in (counts / "memory.oom_control").read_text()
+        assert is_spared or done.returncode != 0, "it passed for a success"
+        assert is_spared, "the kernel killed"
     assert (done.returncode, done.stdout) == (0, "150\n"), done.stderr
 
 

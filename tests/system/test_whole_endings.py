@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from harness import proc
-from pager_kit import TIMEOUT, is_gone, parent_of
+from pager_kit import TIMEOUT, is_gone, parent_of, run
 
 from pagelend.cluster import holder_of, wait_for
 
@@ -73,9 +73,6 @@ def test_no_stage_commits_half_a_result(start_cluster, work, victims, is_keeper_
     assert not (work / "committed").exists(), "the stage saw its producer die"
 
 
-@pytest.mark.open_bug(
-    "ended-script-commits-half-a-result", "the stage saw its producer die", race=True
-)
 @pytest.mark.usefixtures("named_indexes")
 def test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder(start_cluster, work):
     """The keeper is stopped, and so as late as it can be."""
@@ -96,7 +93,7 @@ def test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder(start_clust
             for pid in (holder, daemon):
                 os.kill(pid, signal.SIGKILL)
             with contextlib.suppress(TimeoutError):
-                wait_for((work / "committed").exists, "the symptom", 2)
+                wait_for((work / "committed").exists, "the symptom", 4)
         finally:
             proc.signal_all([keeper], signal.SIGCONT)
         assert job.wait(TIMEOUT) == 125
@@ -133,3 +130,44 @@ os.write(1, table[:4])
             proc.signal_all(companions, signal.SIGCONT)
         assert job.wait(TIMEOUT) == 125
         assert job.stdout.read() != "old\n", "it printed old bytes"
+
+
+@pytest.mark.parametrize("is_holder_killed", [False, True])
+def test_nor_if_all_its_companions_die_with_the_daemon(start_cluster, work, is_holder_killed):
+    """The holder ends the job. Without that too, nobody can end all of it, so nothing dies."""
+    cluster = start_cluster(1, memory="16M", disk="none", restart_wait="5m")
+    (work / "stage").write_text(STAGE)
+    command = cluster.job(0, ["/usr/bin/python3", "-c", PRODUCER, "24"])
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    with subprocess.Popen(command, cwd=work, text=True, start_new_session=True, **pipes) as job:
+        producer = int(job.stdout.readline())
+        wait_for((work / "stage.pid").exists, "the stage", TIMEOUT)
+        processes, daemon = proc.family(producer), cluster.daemon(0)
+        victims = [parent_of(producer), parent_of(parent_of(producer)), job.pid]
+        victims += [holder_of(daemon)] * is_holder_killed + [daemon]
+        try:
+            proc.signal_all(victims, signal.SIGSTOP, signal.SIGKILL)
+            if is_holder_killed:
+                with contextlib.suppress(TimeoutError):
+                    wait_for(lambda: is_gone(producer), "the symptom", 5)
+                assert not is_gone(producer), "it died alone"
+            else:
+                wait_for(lambda: all(map(is_gone, processes)), "the job's end", TIMEOUT / 4)
+        finally:
+            proc.signal_all(processes[::-1], signal.SIGSTOP, signal.SIGKILL)
+    assert not (work / "committed").exists(), "the stage saw its producer die"
+
+
+# Shared memory is not paged, and this is more than its cgroup has.
+OUTGROWS = """
+import mmap
+print("first half", flush=True)
+mmap.mmap(-1, 256 << 20, mmap.MAP_SHARED | mmap.MAP_POPULATE)[:: 4096] = b"x" * (64 << 10)
+"""
+
+
+def test_a_job_fails_if_the_kernel_kills_a_stage_for_memory(in_cgroup, start_cluster, work):
+    cluster = start_cluster(1, memory="512M", disk="none")
+    script = ["sh", "-c", '/usr/bin/python3 -c "$0" | cat >tmp && mv tmp result', OUTGROWS]
+    done = run([*in_cgroup, *cluster.job(0, script)], cwd=work)
+    assert done.returncode == 125 and "for lack of memory" in done.stderr, done.stderr

@@ -9,6 +9,7 @@
 #include "agent/attaching/environment.h"
 #include "agent/attaching/passage.h"
 #include "agent/base/apart.h"
+#include "agent/process.h"
 #include "config/config.h"
 #include "launch/slurm/command.h"
 
@@ -70,6 +71,8 @@ std::string_view slurm_job_of_task(char** environment) {
   return {job, strnlen(job, kMaxBytes)};
 }
 
+constinit std::atomic<bool> awaits_end_of_job = false;
+
 // A node without room for the connection has not heard whose it is. Its refusal comes after the
 // news that the request was left unread. The process has no further use for its own descriptors.
 void ask_to_end_job(std::string_view reason) {
@@ -86,7 +89,9 @@ void ask_to_end_job(std::string_view reason) {
     sys(SYS_nanosleep, &kPause, nullptr);
   // The others are stopped before any is killed, and must not see this one go first.
   constexpr timespec kUntilKilled{.tv_sec = 5};
-  if (!answer.is_lost) sys(SYS_nanosleep, &kUntilKilled, nullptr);
+  const bool is_attached = process != nullptr && process->control != nullptr;
+  if (!answer.is_lost || is_attached) sys(SYS_nanosleep, &kUntilKilled, nullptr);
+  if (awaits_end_of_job) await_end_of_job();
 }
 
 }  // namespace
@@ -207,6 +212,12 @@ void warn(const char* subject, std::string_view text, const char* more) {
 
 void warn_unpaged(const char* path, const char* reason) {
   warn(path, " runs outside the node's memory limit: ", reason);
+}
+
+// The userfaultfd stays open, so no thread sees zeros in place of a page.
+void await_end_of_job() {
+  awaits_end_of_job = true;
+  for (;;) sys(SYS_pause);
 }
 
 void end_job(std::string_view reason) {

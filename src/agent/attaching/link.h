@@ -86,6 +86,9 @@ Link::Received ask_node(Ask ask) {
 
 /// Has the node end the whole job. `reason` is a clause about the job.
 [[noreturn]] void end_job(std::string_view reason);
+/// For the agent's thread, once the node has gone or has ended the job. A process that died by
+/// itself would pass for a finished stage, so it waits for whoever ends all of the job.
+[[noreturn]] void await_end_of_job();
 /// The same for a process that is about to end, and must not do so alone: the next stage would take
 /// that for the end of its input. `errors` is its standard error.
 void end_job_of_unpageable(const char* reason, int errors = 2);

@@ -30,7 +30,7 @@ constexpr int kMaxWaitsForReaders = 600'000;
 // Pages are out of their place, so the process cannot go on without its node.
 void wait_for_node(const Link& link) {
   constexpr timespec kPause{.tv_nsec = 50'000};
-  if (link.is_broken()) kill_self();
+  if (link.is_broken()) await_end_of_job();
   sys(SYS_nanosleep, &kPause, nullptr);
 }
 

@@ -5,7 +5,6 @@
 #include "files/mapped/mapped_file.h"
 #include "heap/linux/proc_threads.h"
 #include "os/inherit_descriptor.h"
-#include "os/socket_pair.h"
 #include "os/task_limits.h"
 
 namespace pagelend::pager {
@@ -62,7 +61,6 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
       userfault_(userfault),
       channel_(std::move(channel)),
       process_(channel_->process()),
-      lifeline_(inherited(earlier, 2)),
       control_(inherited(earlier, 1)),
       listener_(listener),
       code_({blocking, process_.user()}, process_, control_.get()),
@@ -87,7 +85,6 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
     process_.set_agent_thread(thread_);
   } else {
     channel_->send({.kind = job::Kind::control, .process = process}, {}, control_.fd());
-    send_lifeline();
   }
   paging_.attach(control_.get(), *this);
 }
@@ -117,8 +114,7 @@ void AgentLink::open_fork_latch() {
 // Until now the agent would start again if the daemon died, so it has been given no work.
 void AgentLink::finish_attaching(int parked_files) {
   const auto [process, latch] = listener_.kept_parts();
-  record_ = {process,
-             {{channel_->fd(), control_.fd(), lifeline_.get(), latch, process_.fd()}, thread_}};
+  record_ = {process, {{channel_->fd(), control_.fd(), -1, latch, process_.fd()}, thread_}};
   parked_files_ = parked_files;
   wake();
   let_program_start();
@@ -137,14 +133,6 @@ std::shared_ptr<void> AgentLink::hold_program() {
 void AgentLink::let_program_start() {
   if (program_holds_ > 0 || !parked_files_) return;
   channel_->send({.kind = job::Kind::accepted}, {}, *std::exchange(parked_files_, {}));
-}
-
-void AgentLink::send_lifeline() {
-  Fd theirs;
-  std::tie(theirs, lifeline_) = make_socket_pair(SOCK_STREAM);
-  // A job must not be able to queue descriptors that we would have to close.
-  shutdown(lifeline_.get(), SHUT_RD);
-  channel_->send({.kind = job::Kind::lifeline}, {}, theirs.get());
 }
 
 void AgentLink::give_back(Range range, std::function<void()> done, bool is_exact) {

@@ -67,7 +67,6 @@ class AgentLink final : AgentDriver::Thread {
 
  private:
   void on_message(Parcel* parcel);
-  void send_lifeline();
   void open_fork_latch();
   void finish_attaching(int parked_files);
   void let_program_start();
@@ -100,8 +99,6 @@ class AgentLink final : AgentDriver::Thread {
   Userfault& userfault_;
   std::unique_ptr<Channel> channel_;
   ProcessHandle process_;
-  /// Our end of the agent's Lifeline.
-  Fd lifeline_;
   ControlMemory control_;
   Listener& listener_;
   kept::Record<kept::Agent> record_;

@@ -14,7 +14,7 @@ namespace {
 
 using job::Kind;
 
-/// Its latch, a copy of its userfaultfd on the way to the keeper, its lifeline, its Control block
+/// Its latch, a copy of its userfaultfd on the way to the keeper, its Control block
 /// and a handle to kill it by. HeldUserfaults counts the userfaultfd itself.
 constexpr size_t kDescriptorsAProcess = 5;
 constexpr size_t kMaxProcesses = 8192;
@@ -266,12 +266,9 @@ void Job::on_runner(Parcel* parcel) {
     const auto kill_the_rest = [this] {
       held_userfaults_.hunt();
       kill_all();
-      commands_lifeline_ = {};
     };
     if (reported_ && !left_others_) return kill_the_rest();
     held_userfaults_.kill_unattached(kill_the_rest);
-  } else if (parcel->message.kind == Kind::hold) {
-    commands_lifeline_.at(parcel->message.number % 2) = parts_.blocking.keep(std::move(parcel->fd));
   } else if (parcel->message.kind == Kind::finish && !reported_) {
     left_others_ = parcel->message.number != 0;
     for (const auto& [number, process] : processes_) {

@@ -119,10 +119,6 @@ class Job final : Process::Family {
   bool killed_ = false;
   /// A thread is stopping its processes, which die afterwards.
   bool is_halting_ = false;
-  /// While it is open, the command outlives its companions. See launch/relay.h.
-  std::array<std::shared_ptr<Fd>, 2> commands_lifeline_;
-  DescriptorBudget::Ticket lifelines_ticket_ =
-      node_.descriptors.overdraw(parts_.blocking.user(), 2);
   Timer reap_;
   Timer shed_patches_;
   Lifetime lifetime_;

@@ -1,7 +1,6 @@
 #pragma once
 
-// A process without an agent is known only by its job's token, in its environment. These wait for
-// one that is in the middle of an exec.
+// A process without an agent is known only by its job's mark, or by the token in its environment.
 
 #include <sys/types.h>
 
@@ -9,7 +8,8 @@
 
 namespace pagelend::pager {
 
-/// Kills the user's processes that have the token, and their descendants.
+uint64_t mark_for(const job::Token& token);
+/// Kills the user's processes that have either, and their descendants.
 void kill_all_marked(const job::Token& token, uid_t user);
 
 }  // namespace pagelend::pager

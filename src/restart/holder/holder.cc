@@ -12,6 +12,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <functional>
@@ -20,6 +21,7 @@
 #include "admin/unix_socket.h"
 #include "heap/jobs/kept_job.h"
 #include "heap/limits/changed_cgroups.h"
+#include "heap/linux/marked_processes.h"
 #include "os/processes.h"
 #include "os/thread_names.h"
 #include "restart/holder/closing.h"
@@ -114,8 +116,19 @@ Held find_jobs(int records_file) {
   return held;
 }
 
+// Nobody else may be left to end it.
+void end_if_abandoned(const pager::KeptJob& job) {
+  pollfd gone{job.keeper, POLLRDHUP};
+  ucred keeper{};
+  socklen_t bytes = sizeof keeper;
+  if (poll(&gone, 1, 0) == 1 &&
+      getsockopt(job.keeper, SOL_SOCKET, SO_PEERCRED, &keeper, &bytes) == 0)
+    pager::kill_all_marked(job.token, keeper.uid);
+}
+
 void give_up(const Held& jobs) {
   for (const pager::KeptJob& job : jobs.all) {
+    end_if_abandoned(job);
     job.release_if_finished();
     job.end();
   }
@@ -138,6 +151,10 @@ bool await_daemon(int listener, const Held& jobs, Time deadline) {
     const Duration time = std::clamp<Duration>(deadline - Time::clock::now(), 1ms, 1h);
     if (poll(ready.data(), ready.size(), static_cast<int>(time / 1ms)) <= 0) continue;
     if (ready.back().revents != 0) return true;
+    for (const pager::KeptJob& job : jobs.all) {
+      const auto keeper = std::ranges::find(ready, job.keeper, &pollfd::fd);
+      if (keeper != ready.end() && keeper->revents != 0) end_if_abandoned(job);
+    }
     std::erase_if(ready, [](const pollfd& keeper) { return keeper.revents != 0; });
   }
   return false;
