@@ -1,5 +1,7 @@
 # A core file had zeros for evicted pages
 
+**Fixed but for early children and root's own doing.** No user can raise the limit any more, and no crash inside `exec` escapes. [The hard limit](#the-hard-limit) says how, and what is left. The sections before it are the history.
+
 **How it showed.** The review of 0.2.0 found that a debugger shows zeros as a crashed program's values, and that nothing says so.
 
 **Cause.** The kernel waits for no userfaultfd while it dumps core (`handle_userfault` returns for `PF_DUMPCORE`), and leaves a hole for each missing page.
@@ -149,3 +151,24 @@ An early child of `vfork` now leaves no core. As its first page leaves, a proces
 A first version asked about every process. The tester of this fix saw that a stranger who hangs in `exec` would then hang the job.
 Such a child is nearly always about to `exec`, and the next program must not keep the one byte. So the hook of `exec` notes its pid, and the search passes over that child, or puts its limit back. A child that then makes a raw `exec` does keep the byte.
 `test_an_early_child_of_vfork_leaves_a_whole_core_or_none` failed before, and `test_the_program_that_such_a_child_starts_has_its_limit` guards the other side. It costs one `getpid` for each `exec`.
+
+## The hard limit
+
+The tables above rejected both a hard limit and being undumpable, each for its cost. A wrong core is the greater harm, and each cost falls on only one kind of process.
+
+| Process | Once it lacks a page | Cost |
+|---|---|---|
+| A user's | Both limits are one byte, and stay so through `exec`. | The programs that it starts have no core. They see a limit of their own, so `ulimit -c unlimited` still succeeds unless the shell is static. |
+| Root's | It is undumpable, and its soft limit is one byte. That goes back before `exec`, which the flag makes safe. | None for root's debuggers. The flag ends at `exec`. |
+
+The hook that kept one process from raising another's limit is gone, as is the note of children that are inside `exec`.
+`test_nor_does_a_raw_call_let_a_core_out` and `test_an_outsider_raises_it_only_for_a_whole_core` show it for both.
+
+| Not built | Why |
+|---|---|
+| The node puts the hard limit back after `exec` | It takes `CAP_SYS_RESOURCE`, which root lacked on the machine at hand, so it could not be tested. |
+| Withhold the core at attaching | That is exact for early children, since the process has one thread then. But every program with threads would lose its core although it fits, and without the row above so would all that it starts. |
+| Drop the review each second | A pipe ignores a limit of 0, and any user can lower one byte to that. The review also caps a process that has given up root. |
+
+**Still open.** A child that passes no hook and is being made just as the first page leaves has the old limit. So has a user's earlier child of a raw `clone(CLONE_VM)`. Neither has a test.
+A limit that root raises from outside, or that is lowered to 0 under a pipe, lets a core out for up to a second, which is called incomplete.

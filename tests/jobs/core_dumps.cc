@@ -189,7 +189,7 @@ SCENARIO(crash_while_a_thread_tries_missing_programs) {
     rlimit real{};
     call(SYS_getrlimit, reinterpret_cast<void*>(RLIMIT_CORE), reinterpret_cast<long>(&real), 0, 0,
          0);
-    EXPECT(real.rlim_cur == 1);
+    EXPECT(real.rlim_cur == 1 || geteuid() == 0);
   }
   std::abort();
 }
@@ -198,8 +198,14 @@ SCENARIO(crash_right_after_a_raw_raise) {
   const SystemCall call = from_library();
   make_table();
   EXPECT(call(SYS_setrlimit, reinterpret_cast<void*>(RLIMIT_CORE),
-              reinterpret_cast<long>(&kAnyCore), 0, 0, 0) == 0);
+              reinterpret_cast<long>(&kAnyCore), 0, 0, 0) == (geteuid() == 0 ? 0 : -EPERM));
   std::abort();
+}
+
+SCENARIO(exec_a_script_that_sets_its_limit) {
+  make_table();
+  execl("/bin/sh", "sh", "-ec", "ulimit -c unlimited; ulimit -c; grep core /proc/$$/limits",
+        nullptr);
 }
 
 SCENARIO(exec_a_program_that_crashes) {

@@ -30,6 +30,14 @@ def cluster(start_cluster):
     return start_cluster(4, memory="16M", disk="none", net_delay=0, restart_wait="5m")
 
 
+@pytest.fixture(params=["own user", "ordinary user"])
+def user(request):
+    return request.getfixturevalue("ordinary_user") if request.param == "ordinary user" else {}
+
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+
+
 def crash(cluster, work, scenarios, name, script="exec {}", limit="unlimited", **options):
     script = f"ulimit -c {limit} && " + script.format(f"{scenarios} {name}")
     return run_job(cluster, work, ["sh", "-c", script], **options)
@@ -82,17 +90,17 @@ def test_a_process_that_fits_has_its_whole_core(cluster, work, scenarios):
         ("crash_after_a_failed_exec", signal.SIGABRT),
     ],
 )
-def test_a_process_with_pages_out_leaves_no_core(cluster, work, scenarios, name, number):
-    done, report = crash(cluster, work, scenarios, name)
+def test_a_process_with_pages_out_leaves_no_core(cluster, work, scenarios, name, number, user):
+    done, report = crash(cluster, work, scenarios, name, **user)
     assert (done.returncode, done.stdout) == (-number, "") and report["peak_resident_bytes"] > 0
     assert_is_said_to_be_absent(work, done.stderr)
     assert done.stderr.splitlines() == [f"pagelend: {note}" for note in report["notes"]]
 
 
-def test_nor_while_it_searches_for_a_program(built_program, cluster, work, scenarios):
+def test_nor_while_it_searches_for_a_program(built_program, cluster, work, scenarios, user):
     copy_job_program(built_program, work, "raw_library")
     name = "crash_while_a_thread_tries_missing_programs"
-    done = crash_with_pages_out(cluster, work, scenarios, name)
+    done = crash_with_pages_out(cluster, work, scenarios, name, **user)
     assert (done.returncode, done.stdout) == (-signal.SIGABRT, "")
     assert_is_said_to_be_absent(work, done.stderr)
 
@@ -125,9 +133,9 @@ def test_nor_does_a_forked_child(cluster, work, scenarios):
         "crash_in_a_child_of_vfork_with_its_own_limit",
     ],
 )
-def test_nor_does_a_child_without_an_agent(built_program, cluster, work, scenarios, name):
+def test_nor_does_a_child_without_an_agent(built_program, cluster, work, scenarios, name, user):
     copy_job_program(built_program, work, "raw_library")
-    done = crash_with_pages_out(cluster, work, scenarios, name)
+    done = crash_with_pages_out(cluster, work, scenarios, name, **user)
     assert (done.returncode, done.stdout, list(work.glob("core*"))) == (0, "passed\n", [])
 
 
@@ -154,6 +162,7 @@ def test_nor_after_a_signal_that_dumps_none(cluster, work, scenarios):
     assert job.returncode == 128 + signal.SIGTERM
 
 
+@needs_root
 @pytest.mark.parametrize("way, linking", [("exec", "-static"), ("fork", "-pie"), ("spawn", "-pie")])
 def test_the_next_program_has_its_core_again(cluster, work, scenarios, way, linking):
     source = """
@@ -170,6 +179,7 @@ def test_the_next_program_has_its_core_again(cluster, work, scenarios, way, link
     assert_is_whole(next(work.glob("core*")), 4096)
 
 
+@needs_root
 def test_a_limit_that_is_raised_from_outside_is_taken_back(cluster, work, scenarios):
     job, pid = start_waiting(cluster, work, scenarios, limit="-S 0")
     assert resource.prlimit(pid, resource.RLIMIT_CORE, ANY_CORE)[0] == 1
@@ -179,28 +189,28 @@ def test_a_limit_that_is_raised_from_outside_is_taken_back(cluster, work, scenar
 
 
 @pytest.mark.parametrize("is_paged", [False, True])
-def test_the_jobs_own_prlimit_raises_it_only_for_a_whole_core(cluster, work, scenarios, is_paged):
+def test_an_outsider_raises_it_only_for_a_whole_core(cluster, work, scenarios, is_paged, user):
     """The process is stopped, so that its agent takes nothing back."""
     waiter = f"{scenarios} wait_to_crash" if is_paged else "sh -c 'echo ready $$; read _'"
-    script = f"""ulimit -Sc 0; exec 3<&0; {waiter} <&3 | {{
-        read _ pid; kill -STOP $pid; prlimit --core=unlimited --pid $pid || exit
-        echo ready $pid; kill -ABRT $pid; kill -CONT $pid; }}"""
-    job, _ = start_job(cluster, ["sh", "-c", script], cwd=work)
-    assert job.wait(TIMEOUT) == 0
-    errors = job.communicate()[1]
-    assert bool(list(work.glob("core*"))) != is_paged and INCOMPLETE not in errors
-    assert ("was not raised; for a whole core, use pagelend run --swap" in errors) == is_paged
+    script = f"ulimit -Sc 0; exec {waiter}"
+    job, pid = start_job(cluster, ["sh", "-c", script], **{"cwd": work, **user})
+    raises = f"kill -STOP {pid}; prlimit --core=unlimited --pid {pid}; kill -ABRT {pid}"
+    run(["sh", "-c", f"{raises}; kill -CONT {pid}"], **user)
+    assert job.wait(TIMEOUT) == -signal.SIGABRT
+    assert INCOMPLETE not in job.communicate()[1] and bool(list(work.glob("core*"))) != is_paged
 
 
-@pytest.mark.open_bug("core-has-zeros", "a core with zeros got out", race=True)
-def test_a_core_that_gets_out_before_that_is_said_to_be_incomplete(
-    built_program, cluster, work, scenarios
-):
+def test_nor_does_a_raw_call_let_a_core_out(built_program, cluster, work, scenarios, user):
     copy_job_program(built_program, work, "raw_library")
-    done = crash_with_pages_out(cluster, work, scenarios, "crash_right_after_a_raw_raise")
-    has_core = bool(list(work.glob("core*")))
-    assert (INCOMPLETE in done.stderr, not NO_CORE.search(done.stderr)) == (has_core, has_core)
-    assert not has_core, "a core with zeros got out"
+    done = crash_with_pages_out(cluster, work, scenarios, "crash_right_after_a_raw_raise", **user)
+    assert (done.returncode, done.stdout) == (-signal.SIGABRT, "")
+    assert_is_said_to_be_absent(work, done.stderr)
+
+
+def test_a_users_next_program_sets_a_limit_of_its_own(cluster, work, scenarios, ordinary_user):
+    name = "exec_a_script_that_sets_its_limit"
+    done = crash_with_pages_out(cluster, work, scenarios, name, **ordinary_user)
+    assert done.stdout.split() == "unlimited Max core file size 1 1 bytes".split(), done.stderr
 
 
 def test_a_new_daemon_changes_nothing(cluster, work, scenarios):
@@ -219,13 +229,15 @@ def test_nor_does_a_crash_while_no_daemon_is_there(cluster, work, scenarios):
     assert_is_said_to_be_absent(work, job.communicate("\n", TIMEOUT)[1])
 
 
-def test_an_early_child_of_vfork_leaves_a_whole_core_or_none(cluster, work, scenarios):
-    done = crash_with_pages_out(cluster, work, scenarios, "crash_in_an_earlier_child_of_vfork")
+def test_an_early_child_of_vfork_leaves_a_whole_core_or_none(cluster, work, scenarios, user):
+    name = "crash_in_an_earlier_child_of_vfork"
+    done = crash_with_pages_out(cluster, work, scenarios, name, **user)
     assert (done.returncode, done.stdout) == (0, "passed\n")
     for core in work.glob("core*"):
         assert_is_whole(core, 32 * MIB)
 
 
+@needs_root
 def test_the_program_that_such_a_child_starts_has_its_limit(cluster, work, scenarios):
     done = crash_with_pages_out(cluster, work, scenarios, "exec_in_an_earlier_child_of_vfork")
     assert (done.returncode, done.stdout) == (0, "unlimited\npassed\n")

@@ -27,7 +27,7 @@ long execute(int folder, const char* path, char* const* arguments, char* const* 
       process != nullptr && process->control != nullptr && process->pid == sys(SYS_getpid);
   const WithoutScouts in_old_memory(is_attached);
   if (is_attached) ++process->control->execs;
-  release_core_limit(folder, path, flags);
+  release_core_limit();
   const long result = folder == AT_FDCWD && flags == 0
                           ? sys(SYS_execve, path, arguments, environment)
                           : sys(SYS_execveat, folder, path, arguments, environment, flags);

@@ -190,6 +190,7 @@ void before_own_filter() {
 
 long on_prctl(int option, long a, long b, long c, long d) {
   if (option == PR_SET_DUMPABLE) return on_set_dumpable(a);
+  if (option == PR_GET_DUMPABLE) return on_get_dumpable();
   if (option == PR_SET_CHILD_SUBREAPER && a != 0) before_inheriting_orphans();
   if (option == PR_SET_SECCOMP) before_own_filter();
   return sys(SYS_prctl, option, option == kSetMemoryMerge ? 0 : a, b, c, d);

@@ -2,9 +2,7 @@
 
 #include <linux/kcmp.h>
 #include <sys/prctl.h>
-#include <sys/stat.h>
 
-#include "agent/attaching/link.h"
 #include "agent/base/folder.h"
 #include "agent/base/proc_file.h"
 #include "agent/hooks/grant.h"
@@ -22,22 +20,22 @@ constinit std::atomic<bool> is_withheld = false;
 constinit std::atomic<bool> must_be_undumpable = false;
 constinit std::atomic<bool> has_shared_memory = false;
 constinit std::atomic<Core::Sink> sink = Core::Sink::file;
-/// What the program has chosen. The limit counts only once its core is withheld.
-constinit std::atomic<rlim_t> own_soft_limit = kNoCore;
+/// It has been made undumpable because it is root's.
+constinit std::atomic<bool> is_hidden = false;
 constinit std::atomic<bool> wants_to_be_dumpable = true;
-/// The same for the last child that has chosen a limit while it shared this memory.
+
+/// What a program has chosen. One that starts with a hard limit of one byte sees this default.
+struct OwnLimit {
+  std::atomic<rlim_t> soft = 0;
+  std::atomic<rlim_t> hard = RLIM_INFINITY;
+};
+constinit OwnLimit programs_limit;
+/// The last child that has chosen a limit while it shared this memory.
 constinit std::atomic<long> borrower = 0;
-constinit std::atomic<rlim_t> borrowers_soft_limit = kNoCore;
-/// Recent children that have begun an exec, each at its remainder.
-constinit std::array<std::atomic<int>, 64> leavers{};
+constinit OwnLimit borrowers_limit;
 
-std::atomic<int>& leaver_for(long pid) { return leavers[pid % leavers.size()]; }
-
-void note_leaving(bool leaves) {
-  if (!may_open_files()) return;
-  const auto self = static_cast<int>(sys(SYS_getpid));
-  leaver_for(self) = leaves ? self : 0;
-}
+// Only root can raise a hard limit, and being undumpable shuts out none of root's debuggers.
+bool is_root() { return sys(SYS_geteuid) == 0; }
 
 long change_limit(const rlimit* limit, rlimit* before = nullptr) {
   return sys(SYS_prlimit64, 0, RLIMIT_CORE, limit, before);
@@ -50,13 +48,20 @@ rlimit real_limit() {
   return limit;
 }
 
-rlimit as_program_sees(rlimit limit) {
-  if (is_withheld && limit.rlim_cur == kNoCore) {
+bool is_capped(rlimit real) { return real.rlim_cur == kNoCore && real.rlim_max == kNoCore; }
+
+rlimit as_program_sees(rlimit real) {
+  if (is_capped(real) || (is_withheld && real.rlim_cur == kNoCore)) {
     const bool is_borrower = borrower != 0 && borrower == sys(SYS_getpid);
-    limit.rlim_cur =
-        std::min<rlim_t>(is_borrower ? borrowers_soft_limit : own_soft_limit, limit.rlim_max);
+    const OwnLimit& own = is_borrower ? borrowers_limit : programs_limit;
+    return {own.soft, own.hard};
   }
-  return limit.rlim_cur == 0 && limit.rlim_max == kNoCore ? rlimit{} : limit;
+  return real.rlim_cur == 0 && real.rlim_max == kNoCore ? rlimit{} : real;
+}
+
+void remember(OwnLimit& own, rlimit limit) {
+  own.soft = limit.rlim_cur;
+  own.hard = limit.rlim_max;
 }
 
 bool stops_core(rlim_t soft_limit) {
@@ -70,22 +75,24 @@ void learn_sink() {
 
 void tell_node() {
   if (process->control == nullptr || !is_withheld) return;
-  const bool is_wanted = own_soft_limit >= kOsPageBytes && wants_to_be_dumpable;
+  const bool is_wanted = programs_limit.soft >= kOsPageBytes && wants_to_be_dumpable;
   process->control->core.state = is_wanted ? Core::State::withheld : Core::State::unwanted;
 }
 
 // A hard limit of 0 stops no pipe, and would forbid the one byte that does.
 long set_limit(rlimit own) {
   if (own.rlim_cur > own.rlim_max) return -EINVAL;
-  const rlimit real{is_withheld ? kNoCore : own.rlim_cur, sink == Core::Sink::pipe || is_withheld
-                                                              ? std::max(own.rlim_max, kNoCore)
-                                                              : own.rlim_max};
+  const rlimit before = real_limit();
+  const bool caps = is_capped(before) || (is_withheld && !is_root());
+  if (caps && own.rlim_max > as_program_sees(before).rlim_max) return -EPERM;
+  rlimit real{is_withheld || caps ? kNoCore : own.rlim_cur, caps ? kNoCore : own.rlim_max};
+  if (sink == Core::Sink::pipe || is_withheld) real.rlim_max = std::max(real.rlim_max, kNoCore);
   long result = change_limit(&real);
   if (failed(result) && own.rlim_max == 0) result = change_limit(&own);
-  if (failed(result) || !is_withheld) return result;
+  if (failed(result) || (!is_withheld && !is_capped(real))) return result;
   const bool borrows = borrows_memory();
   if (borrows) borrower = sys(SYS_getpid);
-  (borrows ? borrowers_soft_limit : own_soft_limit) = own.rlim_cur;
+  remember(borrows ? borrowers_limit : programs_limit, own);
   return result;
 }
 
@@ -94,16 +101,11 @@ bool has_this_memory(int pid) { return sys(SYS_kcmp, sys(SYS_gettid), pid, KCMP_
 // A process with this memory has the same holes, and a limit of its own. False if it can still
 // dump.
 bool limit_if_sharer(int pid) {
-  const auto stays = [pid] { return leaver_for(pid) != pid && has_this_memory(pid); };
-  if (!stays()) return true;
-  rlimit before{};
-  long result = sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, &before);
-  const rlimit limit{std::min(kNoCore, before.rlim_max), before.rlim_max};
-  if (limit.rlim_cur != before.rlim_cur) {
-    result = sys(SYS_prlimit64, pid, RLIMIT_CORE, &limit, nullptr);
-    // The next program must not keep the one byte.
-    if (!stays()) sys(SYS_prlimit64, pid, RLIMIT_CORE, &before, nullptr);
-  }
+  if (!has_this_memory(pid)) return true;
+  rlimit limit{};
+  long result = sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, &limit);
+  limit.rlim_cur = limit.rlim_max = std::min(kNoCore, limit.rlim_max);
+  if (!failed(result)) result = sys(SYS_prlimit64, pid, RLIMIT_CORE, &limit, nullptr);
   return result == -ESRCH || (!failed(result) && stops_core(limit.rlim_cur));
 }
 
@@ -157,11 +159,11 @@ void limit_children_of_vfork() {
   });
 }
 
-// Any other soft limit than ours is the program's latest choice.
+// Any other soft limit than ours is the program's latest choice. Root may have become a user.
 void enforce(rlimit real) {
-  if (real.rlim_cur != kNoCore) {
-    own_soft_limit = real.rlim_cur;
-    set_limit(real);
+  if (real.rlim_cur != kNoCore || (!is_capped(real) && !is_root())) {
+    if (real.rlim_cur != kNoCore) remember(programs_limit, real);
+    set_limit({programs_limit.soft, programs_limit.hard});
     real = real_limit();
   }
   if (!stops_core(real.rlim_cur)) must_be_undumpable = true;
@@ -169,19 +171,11 @@ void enforce(rlimit real) {
   tell_node();
 }
 
-// Its own agent would take the limit back too late for the signal that usually comes next.
-long set_anothers_limit(int pid, rlimit wanted, rlimit* before) {
-  rlimit now{};
-  sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, &now);
-  const bool keeps = now.rlim_cur == kNoCore && wanted.rlim_cur >= kOsPageBytes &&
-                     wanted.rlim_cur <= wanted.rlim_max;
-  if (keeps) wanted.rlim_cur = kNoCore;
-  const long result = sys(SYS_prlimit64, pid, RLIMIT_CORE, &wanted, before);
-  if (keeps && !failed(result)) {
-    warn("the core limit of a process that lacks pages was not raised",
-         "; for a whole core, use pagelend run --swap");
-  }
-  return result;
+// The flag belongs to the memory, so it also covers each process that shares that.
+void hide_if_root() {
+  if (!is_root()) return;
+  wants_to_be_dumpable = sys(SYS_prctl, PR_GET_DUMPABLE) == 1;
+  is_hidden = !failed(sys(SYS_prctl, PR_SET_DUMPABLE, 0));
 }
 
 bool is_own_thread(int pid) {
@@ -191,16 +185,19 @@ bool is_own_thread(int pid) {
 
 }  // namespace
 
-// A thread that is inside exec has put the program's limit back, for the next program.
+// A thread that is inside exec may have put the program's limit back, for the next program.
 void withhold_core() {
   learn_sink();
   const bool was_withheld = is_withheld.exchange(true);
-  if (!was_withheld && (has_shared_memory || borrows_memory()) && !limit_sharers())
+  if (!was_withheld) hide_if_root();
+  const bool has_sharers_to_limit = !was_withheld && !is_hidden;
+  if (has_sharers_to_limit && (has_shared_memory || borrows_memory()) && !limit_sharers())
     must_be_undumpable = true;
   const rlimit real = real_limit();
   if (!was_withheld || process->control == nullptr || process->control->execs == 0) enforce(real);
   // Any later child inherits the limit.
-  if (!was_withheld && !stops_core(real.rlim_cur) && may_open_files()) limit_children_of_vfork();
+  if (has_sharers_to_limit && real.rlim_max > kNoCore && may_open_files())
+    limit_children_of_vfork();
 }
 
 void withhold_core(const Session& /*session*/) {
@@ -212,7 +209,9 @@ void withhold_core(const Session& /*session*/) {
 }
 
 void inherit_core_limit() {
-  if (is_withheld) enforce(real_limit());
+  if (!is_withheld) return;
+  if (is_hidden && is_root()) sys(SYS_prctl, PR_SET_DUMPABLE, 0);
+  enforce(real_limit());
 }
 
 void review_core_limit() {
@@ -224,19 +223,16 @@ void review_core_limit() {
 
 void before_sharing_memory() { has_shared_memory = true; }
 
-// A signal that comes during a failed exec finds the old memory, and most fail in a search of PATH.
-void release_core_limit(int folder, const char* path, int flags) {
-  struct stat program{};
-  note_leaving(true);
-  if (!is_withheld || sys(SYS_newfstatat, folder, path, &program, flags) == -ENOENT) return;
+// A signal that comes during exec can find the old memory, so that must be undumpable.
+void release_core_limit() {
+  if (!is_withheld) return;
   rlimit limit = real_limit();
-  if (limit.rlim_cur != kNoCore) return;
+  if (limit.rlim_cur != kNoCore || is_capped(limit) || sys(SYS_prctl, PR_GET_DUMPABLE) != 0) return;
   limit.rlim_cur = as_program_sees(limit).rlim_cur;
   change_limit(&limit);
 }
 
 void reclaim_core_limit() {
-  note_leaving(false);
   if (!is_withheld) return;
   const rlimit limit{kNoCore, real_limit().rlim_max};
   change_limit(&limit);
@@ -246,10 +242,7 @@ long on_core_limit(int pid, const rlimit* limit, rlimit* before) {
   if (limit != nullptr && !(is_readable(&limit->rlim_cur) && is_readable(&limit->rlim_max)))
     return -EFAULT;
   const rlimit wanted = limit != nullptr ? *limit : rlimit{};
-  if (!is_own_thread(pid)) {
-    return limit != nullptr ? set_anothers_limit(pid, wanted, before)
-                            : sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, before);
-  }
+  if (!is_own_thread(pid)) return sys(SYS_prlimit64, pid, RLIMIT_CORE, limit, before);
   if (before != nullptr) {
     if (const long result = change_limit(nullptr, before); failed(result)) return result;
     *before = as_program_sees(*before);
@@ -268,11 +261,19 @@ long on_set_dumpable(long value) {
   if (value != 0 && value != 1) return -EINVAL;
   const SignalsBlocked signals;
   return between_evictions([value] {
-    const long result = sys(SYS_prctl, PR_SET_DUMPABLE, must_be_undumpable ? 0 : value);
+    if (is_withheld) enforce(real_limit());
+    is_hidden = is_withheld && is_root();
+    const long result =
+        sys(SYS_prctl, PR_SET_DUMPABLE, must_be_undumpable || is_hidden ? 0 : value);
     if (!failed(result)) wants_to_be_dumpable = value == 1;
     tell_node();
     return result;
   });
+}
+
+long on_get_dumpable() {
+  if (is_hidden && is_root()) return wants_to_be_dumpable ? 1 : 0;
+  return sys(SYS_prctl, PR_GET_DUMPABLE);
 }
 
 }  // namespace pagelend::agent

@@ -15,7 +15,7 @@ inline constexpr const char* kNoCore =
     "a process crashed and left no core, since some of its pages were not in memory; for a whole "
     "core, use pagelend run --swap";
 inline constexpr const char* kIncompleteCore =
-    "a core file of this job is incomplete: its limit was raised behind the C library's back, so "
+    "a core file of this job is incomplete: its limit was changed behind the C library's back, so "
     "it has zeros for pages that were not in memory; for a whole core, use pagelend run --swap";
 /// Before Linux 6.15, nothing tells how a reaped process has ended. `pagelend run` takes this note
 /// out, and goes by the command's status.
