@@ -1,5 +1,8 @@
 # Blocking userfaultfd stalls daemon
 
+**Fixed.** Where the kernel refuses `RWF_NOWAIT`, a timer of 1 ms runs during each read, so the stall is that long in place of 100 ms. It costs those kernels two more calls a read, and an idle daemon nothing.
+`test_a_read_that_may_block_has_a_timer_of_a_millisecond` has replaced the last test below. The rest is the history.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KS13, fixed from Linux 6.10.** A job stalled the daemon for 100 ms by making its userfaultfd block, and was then ended. The loop now reads with `RWF_NOWAIT`, which costs nothing. The test is `AReadDoesNotWaitThoughTheJobHasMadeItsUserfaultfdBlock`.

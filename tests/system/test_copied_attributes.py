@@ -46,3 +46,26 @@ def test_a_running_threads_id_stays(cluster, work, attributes):
     assert run(["cc", "-pthread", "-xc", "-", "-o", work / "job"], input=SOURCE).returncode == 0
     done, _ = run_job(cluster, work, [work / "job", attributes])
     assert (done.returncode, done.stdout) == (0, ""), done.stdout + done.stderr
+
+
+NEVER_DESTROYS = """
+#include <pthread.h>
+#include <sys/mman.h>
+static void* nothing(void* unused) { return unused; }
+int main(void) {
+  char* stacks = mmap(0, 4000L << 16, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  for (long i = 0; i < 4000; i++) {
+    pthread_attr_t attributes;
+    pthread_t thread;
+    pthread_attr_init(&attributes);
+    pthread_attr_setstack(&attributes, stacks + (i << 16), 1 << 16);
+    if (pthread_create(&thread, &attributes, nothing, 0) || pthread_join(thread, 0)) return 2;
+  }
+}
+"""
+
+
+def test_attributes_that_are_never_destroyed_do_not_pin_every_stack(cluster, work):
+    run(["cc", "-pthread", "-xc", "-", "-o", work / "stacks"], input=NEVER_DESTROYS, check=True)
+    done, report = run_job(cluster, work, [work / "stacks"])
+    assert (done.returncode, done.stderr) == (0, "") and report["evictions"]["dirty"] > 0

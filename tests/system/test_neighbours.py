@@ -107,34 +107,33 @@ OLD_PREADV2 = """
 long preadv2() { return errno = EOPNOTSUPP, -1; }
 long preadv64v2() { return preadv2(); }
 """
-READV, PIDFD_GETFD, PEEKUSER, RAX, ERESTARTSYS = 19, 438, 3, 80, 512
+READV, TIMER_SETTIME = 19, 223
 
 
 @needs_root
-@pytest.mark.open_bug("blocking-userfaultfd-stalls-daemon", "the loop has waited", race=True)
-def test_a_blocking_userfaultfd_stalls_no_daemon_before_linux_6_10(cluster, work):
-    """Just before the node reads, the test does what the job could do with its own descriptor."""
+def test_a_read_that_may_block_has_a_timer_of_a_millisecond(cluster, work):
+    """Before Linux 6.10 a job can take the event first, and make its userfaultfd block."""
     run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", work / "old"], input=OLD_PREADV2, check=True)
     cluster.kill(0)
     restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
     run(["env", f"LD_PRELOAD={work}/old", *restart], check=True)
     job, _ = start_job(cluster, [sys.executable, "-c", AWAITS_A_FAULT])
-    daemon, libc = cluster.daemon(0), ctypes.CDLL(None)
+    daemon, timers = cluster.daemon(0), [None]
+
+    def is_read(number, _):
+        if number == TIMER_SETTIME:
+            address = int(Path(f"/proc/{daemon}/syscall").read_text().split()[3], 16)
+            with open(f"/proc/{daemon}/mem", "rb", buffering=0) as memory:
+                timers.append(struct.unpack("4q", os.pread(memory.fileno(), 32, address)))
+        return number == READV
+
     with ExitStack() as cleanup:
         cleanup.callback(job.communicate, timeout=TIMEOUT)
         cleanup.callback(job.kill)
-        cleanup.callback(os.close, process := os.pidfd_open(daemon))
         cleanup.callback((loop := Tracer(daemon)).let_go)
         print(file=job.stdin, flush=True)
-        assert loop.run_to(lambda number, _: number == READV)
-        number = int(Path(f"/proc/{daemon}/syscall").read_text().split()[1], 16)
-        cleanup.callback(os.close, faults := libc.syscall(PIDFD_GETFD, process, number, 0))
-        with suppress(BlockingIOError):
-            os.read(faults, 4096)
-        os.set_blocking(faults, True)
-        assert loop.run_to(lambda *_: True)
-        result = libc.ptrace(PEEKUSER, daemon, ctypes.c_long(RAX), None)
-    assert result != -ERESTARTSYS, "the loop has waited in a read until a signal came"
+        assert loop.run_to(is_read)
+    assert timers[-1] == (0, 10**6, 0, 10**6)
 
 
 @needs_root

@@ -16,6 +16,7 @@ namespace {
 struct Named {
   std::atomic<uintptr_t> attributes;
   std::atomic<uintptr_t> top;
+  uint64_t serial;
 };
 constinit Named named[1024]{};
 constinit std::atomic<size_t> most_named = 0;
@@ -32,10 +33,26 @@ bool name(std::span<Named> places, uintptr_t attributes, uintptr_t top) {
   const auto place =
       std::ranges::find_if(places, [](const Named& each) { return each.attributes == 0; });
   if (place == places.end()) return false;
+  static constinit uint64_t namings = 0;
+  place->serial = ++namings;
   place->top = top;
   place->attributes = attributes;
   most_named = std::max<size_t>(most_named, place - places.begin() + 1);
   return true;
+}
+
+// Attributes that are initialised anew without being destroyed no longer name their stack. But a
+// copy of them may, so the latest few keep their pins.
+void forget_oldest_at(uintptr_t attributes) {
+  constexpr size_t kKept = 128;
+  size_t count = 0;
+  Named* oldest = nullptr;
+  for (Named& each : used()) {
+    if (each.attributes != attributes) continue;
+    ++count;
+    if (oldest == nullptr || each.serial < oldest->serial) oldest = &each;
+  }
+  if (count >= kKept) oldest->attributes = 0;
 }
 
 /// These belong to the Session.
@@ -115,6 +132,7 @@ void remember_pin(const Session& session, uintptr_t top) {
 void on_thread_stack(uintptr_t attributes, uintptr_t top) {
   if (process == nullptr) return;
   const Session session;
+  forget_oldest_at(attributes);
   if (!name(named, attributes, top)) return pin_for_good(session, pages_below(top));
   session.call(job::Call::Kind::pin, pages_below(top));
   remember_pin(session, top);

@@ -7,6 +7,8 @@
 
 #include <filesystem>
 
+#include "os/interrupter.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -67,11 +69,16 @@ bool BlockingUserfault::enable() const {
   return ioctl(fd(), UFFDIO_API, &api) == 0;
 }
 
-// The job can make its userfaultfd block, which before Linux 6.10 only the Interrupter ends.
+// The job can make its userfaultfd block, and before Linux 6.10 only a signal ends that wait.
 std::span<uffd_msg> BlockingUserfault::read(std::span<uffd_msg> room) const {
   const iovec all{room.data(), room.size_bytes()};
   ssize_t bytes = preadv2(fd(), &all, 1, -1, RWF_NOWAIT);
-  if (bytes < 0 && errno == EOPNOTSUPP) bytes = readv(fd(), &all, 1);
+  if (bytes < 0 && errno == EOPNOTSUPP) {
+    thread_local Interrupter interrupter(1ms);
+    interrupter.set_running(true);
+    bytes = readv(fd(), &all, 1);
+    interrupter.set_running(false);
+  }
   return room.first(static_cast<size_t>(std::max<ssize_t>(bytes, 0)) / sizeof(uffd_msg));
 }
 
