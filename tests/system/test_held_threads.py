@@ -14,7 +14,7 @@ import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, run, run_job, start_job
 from test_neighbours import JOIN
 from test_restart_moments import FREEZER
-from tracer import WITH_TRACEABLE_AGENT, Tracer, trace_agent
+from tracer import WITH_TRACEABLE_AGENT, trace_agent
 
 from pagelend.cluster import wait_for
 
