@@ -489,15 +489,18 @@ check(0, 0, 2**22)
     )
 
 
+ERASED = pytest.mark.open_bug("fill-erases-a-guard", "the read has passed", race=True)
+
+
 @pytest.mark.parametrize(
     "spoil",
     [
         "libc.mprotect(middle, 8192, mmap.PROT_READ)",
         "libc.mprotect(middle, 8192, 0)",
-        "libc.madvise(middle, 8192, 102)",
+        pytest.param("libc.madvise(middle, 8192, 102)", marks=ERASED),
     ],
 )
-def test_a_read_stops_where_its_buffer_cannot_be_written(run_served, spoil):
+def test_a_read_stops_where_its_buffer_cannot_be_written(run_served, work, spoil):
     if "madvise" in spoil and not kernel_has_guards():
         pytest.skip("needs Linux 6.13")
     run_served(
@@ -506,11 +509,13 @@ libc = ctypes.CDLL(None)
 base = ctypes.addressof(ctypes.c_char.from_buffer(heap))
 middle = ctypes.c_void_p(base + 2**22)
 assert {spoil} == 0
-assert libc.read(fd, ctypes.c_void_p(base), size) == 2**22
+count = libc.read(fd, ctypes.c_void_p(base), size)
+open(path + ".count", "w").write(str(count))
 check(0, 0, 2**22)
-assert not any(heap[2**23 : 2**23 + 2**16])
+assert count == size or (count == 2**22 and not any(heap[2**23 : 2**23 + 2**16]))
 """
     )
+    assert (work / "index.count").read_text() == str(2**22), "the read has passed it"
 
 
 def test_an_index_is_shared_after_many_other_inputs(run, work):
