@@ -200,9 +200,7 @@ Session::~Session() {
   process->caller = 0;
 }
 
-const Session* Session::of_this_thread() {
-  return process->caller == sys(SYS_gettid) ? process->session : nullptr;
-}
+bool Session::is_this_threads() { return process->caller == sys(SYS_gettid); }
 
 bool Session::attach() const {
   if (process->control != nullptr) return !is_orphan();

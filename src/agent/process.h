@@ -218,8 +218,8 @@ class Session {
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
-  /// Null if it has none. It may be so too in a program with one thread, or a filter of its own.
-  static const Session* of_this_thread();
+  /// It may be false in a program with one thread, or a filter of its own, although it has one.
+  static bool is_this_threads();
 
   /// None of the process's memory is paged. Only a call can change that within a session.
   bool is_granted() const {

@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <sched.h>
 
-#include <optional>
-
 #include "agent/attaching/passage.h"
 #include "agent/attaching/tracing.h"
 #include "agent/evicting/crew.h"
@@ -124,11 +122,14 @@ int count_threads() {
   return static_cast<int>(tasks.st_nlink) - (has_first ? 2 : 3);
 }
 
+ErrandsSession::ErrandsSession() {
+  if (needs_errand() && !Session::is_this_threads()) own_.emplace();
+}
+
 bool try_apart(void (*work)(const void*), const void* argument, int kept) {
   if (needs_errand()) {
-    std::optional<Session> own;
-    const Session& session =
-        Session::of_this_thread() != nullptr ? *Session::of_this_thread() : own.emplace();
+    const ErrandsSession own;
+    const Session& session = *process->session;
     if (process->control != nullptr && libc_clone.get() != nullptr) {
       // Another thread may replace the descriptor meanwhile.
       for (int attempt = 0; attempt < kAttempts; ++attempt) {

@@ -4,6 +4,8 @@
 // others only manage memory. So their hooks open nothing in the program's table. Nor do they copy
 // that, which would keep open what another thread closes.
 
+#include <optional>
+
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -14,6 +16,16 @@ bool may_have_threads();
 bool has_other_threads();
 /// The living ones, with the agent's. Zero without /proc. It takes no descriptor.
 int count_threads();
+
+/// The Session that `try_apart` needs, if the thread lacks it. Take it before any lock that the
+/// holder of a Session may wait for.
+class ErrandsSession {
+ public:
+  ErrandsSession();
+
+ private:
+  std::optional<Session> own_;
+};
 
 /// Runs `work`, on a thread with a table of its own if the program has others. Of the program's
 /// descriptors it may use `kept` and the passage. The caller may have a Session, but must not be

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "agent/base/apart.h"
 #include "agent/base/folder.h"
 #include "agent/process.h"
 #include "ahead/stubs/window.h"
@@ -188,7 +189,11 @@ KeptFree::~KeptFree() {
   }
 }
 
-bool wait_until_stubs_are_left() { return are_stubs_left_within(kLongestWait); }
+bool wait_until_stubs_are_left() {
+  bool are_left = false;
+  run_apart([&] { are_left = are_stubs_left_within(kLongestWait); });
+  return are_left;
+}
 
 void count_new_daemon() { ++last_daemon; }
 

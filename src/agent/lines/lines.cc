@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 
+#include "agent/base/apart.h"
 #include "agent/base/clock.h"
 #include "agent/base/libraries.h"
 #include "agent/hooks/libc.h"
@@ -104,6 +105,7 @@ class Pause {
 
  private:
   const SignalsBlocked signals_;
+  const ErrandsSession session_;
   const std::scoped_lock<Lock> lock_;
 };
 
