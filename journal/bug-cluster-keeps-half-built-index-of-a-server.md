@@ -1,5 +1,7 @@
 # The cluster kept a server's half-built index
 
+**Fixed:** [a node waits by its own clock, and the mtime counts for nothing](evidence-from-file-servers.md). See `test_a_later_job_gets_the_last_store`. What follows is the state of 0.5.0.
+
 **Found** by the tester of indexes, as `cluster-keeps-half-built-index-of-a-server`. Later jobs got a builder's first pass.
 
 **Cause.** A store to a dirty page moves no time, and no client can see the mapping.

@@ -1,5 +1,7 @@
 # First read is believed
 
+**Fixed:** [both reads go past the cache of FUSE](evidence-from-file-servers.md). See `test_a_server_gives_wrong_bytes_once`. The same wrong bits twice are [a stated limit](stated-limits.md). What follows is the state of 0.5.0.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KW8, partly fixed.** In 0.4.0, wrong bits in a server's first read of an unsealed index reached every node, since a server's page was read once. It is now read twice, as a disk's is, and a job that needs it is ended if the two differ.

@@ -1,5 +1,7 @@
 # A job read the file that had taken its own file's name
 
+**Fixed:** [a descriptor that was not opened anew gets no byte from the node](evidence-from-file-servers.md). See `test_replaced_files.py`. What follows is the state of 0.5.0.
+
 **How it showed.** A tester of imports had a job open an index on bindfs. On the server the index was moved aside, and a new one took its name and was sealed.
 The job's descriptor then gave the new file's bytes, or a mixture, with status 0. So did a mapping that had fitted at first and was paged later.
 

@@ -1,5 +1,7 @@
 # A seal outlasted a builder on the server
 
+**Fixed:** [`seal` waits from the ctime](evidence-from-file-servers.md). See `test_no_job_gets_what_was_sealed_before_the_last_store`. A server that keeps pages dirty for over a minute deceives NFS's own caches too. What follows is the state of 0.5.0.
+
 **How it showed.** Found by the tester of NFS, as `nfs/seal-outlasts-a-servers-builder`. A client sealed an index that the server was still filling through a mapping. The seal stayed good, and sealing again said "sealed already".
 
 **Cause.** No client sees that writer, and a store to a dirty page moves no time.

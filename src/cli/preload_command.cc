@@ -56,16 +56,6 @@ class Request {
   Fd node_;
 };
 
-/// No job would share a server's file before then, unless it has a seal of this version. The wait
-/// has a bound, since the server's clock may be far ahead.
-void await_write_back(const Fd& file, const Fd& seal) {
-  if (!FileSystem(file.get()).is_file_server()) return;
-  const FileIdentity identity = present_version(file.get()).file;
-  SealHeader header;
-  if (pread(seal.get(), &header, sizeof header, 0) > 0 && header.file == identity) return;
-  std::this_thread::sleep_for(std::min<Duration>(rest_of_write_back(identity), 2min));
-}
-
 // A pin follows only the links that its user has named.
 std::string path_to_pin(const IndexFiles::File& file) {
   const fs::path named = fs::absolute(file.argument).lexically_normal();
@@ -83,7 +73,6 @@ std::string preload(const fs::path& run_dir, const fs::path& path, PreloadStep s
   constexpr int kForReading = O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW | O_NOCTTY;
   const Fd file = open_index(path);
   const Fd seal(open(seal_path(path).c_str(), kForReading));
-  await_write_back(file, seal);
   const Request request(run_dir);
   if (seal) request.send(PreloadStep::show_seal, seal);
   request.send(step, file, text);
@@ -139,7 +128,8 @@ bool preload_all(const PreloadOptions& options, const std::vector<std::string>& 
     found.is_complete = false;
   };
   std::vector<IndexFiles::File> loaded;
-  for (const IndexFiles::File& file : found.files) {
+  std::vector<IndexFiles::File> young;
+  const auto load = [&](const IndexFiles::File& file, bool may_wait) {
     try {
       const std::string whom =
           options.pin
@@ -151,9 +141,13 @@ bool preload_all(const PreloadOptions& options, const std::vector<std::string>& 
       (void)std::fflush(stdout);
       if (!options.pin && found.files.size() > 1) loaded.push_back(file);
     } catch (const std::runtime_error& error) {
-      fail(file, error);
+      may_wait&& error.what() == pager::kMayBeUnfinished ? young.push_back(file)
+                                                         : fail(file, error);
     }
-  }
+  };
+  for (const IndexFiles::File& file : found.files) load(file, true);
+  if (!young.empty()) std::this_thread::sleep_for(kLongestWriteBack);
+  for (const IndexFiles::File& file : std::exchange(young, {})) load(file, false);
   for (const auto& [file, error] : make_sure_of(run_dir, loaded)) fail(file, error);
   return found.is_complete;
 }

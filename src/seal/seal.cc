@@ -5,8 +5,6 @@
 #include <sys/sysmacros.h>
 #include <sys/xattr.h>
 
-#include <map>
-
 #include "seal/file_system.h"
 #include "seal/nfs4_list.h"
 #include "seal/page_run.h"
@@ -41,20 +39,6 @@ std::vector<Sha256> hash_pages(int file, uint64_t file_bytes, uint64_t group) {
 
 bool reads_its_server(int file, const FileSystem& system) {
   return system.is_file_server() && (fcntl(file, F_GETFL) & O_DIRECT) != 0;
-}
-
-/// The digests of a few pages, from the first to the last. They show a builder on the server where
-/// `rest_of_write_back` is misled. They end at one that cannot be read.
-std::map<uint64_t, Sha256> sample(int file, uint64_t file_bytes) {
-  constexpr uint64_t kSteps = 7;
-  std::map<uint64_t, Sha256> digests;
-  for (uint64_t step = 0; step <= kSteps; ++step) try {
-      const PageRun run((SealLayout{file_bytes}.pages() - 1) * step / kSteps, 1, file_bytes);
-      if (run.read_from(file)) digests[run.first()] = sha256(run.page(0));
-    } catch (const std::system_error&) {
-      break;
-    }
-  return digests;
 }
 
 void require(bool condition, const char* otherwise) {
@@ -135,20 +119,11 @@ Seal::Seal(int file, const Trust& trust, Fd shown)
           fingerprint(), fingerprint_of_identity(file, status, file_path_).value_or(random_key())});
       maker_ = kRootAlone;
     }
-    if (reads_its_server(file, system)) compare_samples(file);
   } catch (const std::runtime_error&) {
     if (!trust.fingerprint && !trust.is_named && !lies_in(trust.folders, file_path_)) throw;
     trust.fingerprint ? take_fingerprint(status, trust) : take_word(file, system, status, trust);
   }
   if (!anybody_may_read(file_path_, status)) named_only_to_ = trust.user;
-}
-
-void Seal::compare_samples(int file) {
-  for (const auto& [page, digest] : sample(file, file_bytes())) {
-    const std::vector<Sha256> sealed = page_digests(page / SealLayout::kGroupPages);
-    is_refuted_ |= !sealed.empty() && sealed[page % SealLayout::kGroupPages] != digest;
-  }
-  if (is_refuted_) own_name_ = random_key();
 }
 
 // Whatever has been found beside the file is used only as far as it has that fingerprint.
@@ -168,17 +143,16 @@ void Seal::take_word(int file, const FileSystem& system, const struct stat& stat
   require(!system.is_in_memory(),
           "it is on a file system in memory, where a change can go unnoticed");
   require(!system.is_overlay(), "it is on an overlay, where a change can go unnoticed");
+  require(!system.is_unknown() || shows_own_ctime(status),
+          "it has no seal, and nothing shows that its file system keeps a ctime");
   watch_ = std::make_unique<ChangeWatch>(file, version());
-  const bool may_be_stale = system.is_file_server() && (!reads_its_server(file, system) ||
-                                                        rest_of_write_back(header_.file) > 0s);
+  is_young_ = system.is_file_server() && may_be_unfinished(version());
+  const bool may_be_stale =
+      is_young_ || (system.is_file_server() && !reads_its_server(file, system));
   const std::optional<Sha256> fingerprint =
       may_be_stale ? std::nullopt : fingerprint_of_identity(file, status, file_path_);
   is_shared_ = fingerprint.has_value();
   header_.fingerprint = fingerprint.value_or(random_key());
-  if (is_shared_ && system.is_file_server()) {
-    for (const auto& [page, digest] : sample(file, file_bytes()))
-      header_.fingerprint = digest_of_group(std::array{header_.fingerprint, digest});
-  }
   maker_ = lies_in(trust.folders, file_path_) ? 0 : trust.user;
   // The fingerprint of a server's file has that server's name.
   if (!system.is_file_server() && !system.has_true_owners() && !has_true_owners(file_path_, status))

@@ -62,6 +62,8 @@ class Seal {
   bool has_digests() const { return !watch_; }
   /// If not, nothing shows that another opening is of the same content, so each has a copy.
   bool is_shared() const { return is_shared_; }
+  /// It is not shared because it `may_be_unfinished`.
+  bool is_young() const { return is_young_; }
 
   /// The seals of root and of the named sealer are shared by all users, and anybody else's by that
   /// user alone. One that only claims to be theirs counts as the user's own, or as one of these if
@@ -69,9 +71,6 @@ class Seal {
   static constexpr uid_t kRootAlone = UINT32_MAX;
   static constexpr uid_t kSealerAlone = UINT32_MAX - 1;
   uid_t maker() const { return maker_; }
-  /// A sample of a server's file has differed from it. The file then gets no page of the cluster's
-  /// copy, and its own are still checked.
-  bool is_refuted() const { return is_refuted_; }
   const Sha256& sealed_fingerprint() const { return header_.fingerprint; }
   /// The name of its pages in the cluster.
   const Sha256& fingerprint() const { return own_name_ ? *own_name_ : header_.fingerprint; }
@@ -119,7 +118,6 @@ class Seal {
   };
 
   void find(const FileSystem& system, const struct stat& status, const Trust& trust, Fd shown);
-  void compare_samples(int file);
   void take_word(int file, const FileSystem& system, const struct stat& status, const Trust& trust);
   void take_fingerprint(const struct stat& status, const Trust& trust);
   void read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes);
@@ -136,10 +134,10 @@ class Seal {
   bool is_on_server_ = false;
   bool is_local_ = false;
   bool is_shared_ = true;
-  bool is_refuted_ = false;
+  bool is_young_ = false;
   std::optional<uid_t> named_only_to_;
   SealHeader header_;
-  /// See Trust::caller and `is_refuted`.
+  /// See Trust::caller and Trust::fingerprint.
   std::optional<Sha256> own_name_;
   std::unique_ptr<ChangeWatch> watch_;
   std::unique_ptr<Groups> groups_ = std::make_unique<Groups>();

@@ -84,9 +84,8 @@ class Source {
   /// just been made there tells its time.
   void outlast_write_back(int new_file, const std::function<void(uint64_t)>& progress) const {
     if (!system_.is_file_server()) return;
-    const Duration now(FileIdentity::of(fresh_status(new_file)).ctime_ns);
-    const Time end =
-        Time::clock::now() + std::min(rest_of_write_back(identity(), now), kLongestWriteBack);
+    const Duration age(FileIdentity::of(fresh_status(new_file)).ctime_ns - identity().ctime_ns);
+    const Time end = Time::clock::now() + kLongestWriteBack - std::max(age, Duration());
     for (; Time::clock::now() < end; std::this_thread::sleep_for(100ms)) progress(0);
   }
 
@@ -218,7 +217,7 @@ std::vector<Sha256> digest_groups(const Source& source, const Draft& draft, size
 
 std::optional<Seal> present_seal(const Source& source) try {
   Seal seal(source.fd(), {.user = geteuid()});
-  return seal.is_whole() && !seal.is_refuted() ? std::optional(std::move(seal)) : std::nullopt;
+  return seal.is_whole() ? std::optional(std::move(seal)) : std::nullopt;
 } catch (const std::runtime_error&) {
   return std::nullopt;
 }

@@ -39,10 +39,8 @@ nanoseconds FileIdentity::age() const {
 
 nanoseconds FileIdentity::rest_of_tick() const { return std::min(tick() - age(), tick()); }
 
-// Its owner may have given it any mtime.
-nanoseconds rest_of_write_back(const FileIdentity& file, nanoseconds now) {
-  const nanoseconds written(std::min(file.ctime_ns, file.mtime_ns));
-  return written < now - kLongestWriteBack ? 0ns : written - now + kLongestWriteBack;
+bool may_be_unfinished(const Version& version) {
+  return version.file.age() < kLongPast && time_since_first_seen(version) < kLongestWriteBack;
 }
 
 Version present_version(int file) { return Version::of(settled_status(file)); }

@@ -74,10 +74,9 @@ void require_no_writer(int file);
 /// Nothing shows a program that has a server's file mapped there, and its store to a dirty page
 /// moves no time. Linux cleans a page within 35 s.
 inline constexpr std::chrono::nanoseconds kLongestWriteBack = std::chrono::minutes(1);
-/// So for this much longer such a file may get other content under the same version. `now` should
-/// be the server's time, where that can be had.
-std::chrono::nanoseconds rest_of_write_back(
-    const FileIdentity& file,
-    std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch());
+/// So such a file may still get other content under this version, unless this process has seen the
+/// version for that long, or its ctime is a day old. The mtime counts for nothing, since its owner
+/// can set it, and the server's clock need not agree with this machine's.
+bool may_be_unfinished(const Version& version);
 
 }  // namespace pagelend

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -47,3 +48,13 @@ def nodes():
 
 def wait_until_joined():
     wait_for(lambda: [node.get("members") for node in nodes()] == [2, 2], "both nodes", 120)
+
+
+def make_old(path):
+    """Gives it a ctime of two days ago, so that nobody waits for a builder on its server."""
+    days = 2 * 86400
+    time.clock_settime(time.CLOCK_REALTIME, time.time() - days)
+    try:
+        os.utime(path, (time.time() - 60,) * 2)
+    finally:
+        time.clock_settime(time.CLOCK_REALTIME, time.time() + days)

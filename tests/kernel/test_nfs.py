@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from guest import AS_NOBODY, MB, attempt, needs_the_agent, shell
+from guest import AS_NOBODY, MB, attempt, make_old, needs_the_agent, shell
 
 from pagelend.site import Site
 
@@ -89,9 +89,9 @@ def make_sealed_index(nfs, mode, owner=OWNER):
         f"""
         head -c {INDEX_MB}M /dev/urandom >{EXPORT}/index
         chown {owner}:{GROUP} {EXPORT}/index; chmod {mode} {EXPORT}/index; sync {EXPORT}/index
-        touch -d '-1 minute' {EXPORT}/index
         """
     )
+    make_old(EXPORT / "index")
     shell(f"pagelend seal {nfs}/index", **user(owner))
     return digest(EXPORT / "index")
 

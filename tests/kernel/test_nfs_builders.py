@@ -14,9 +14,7 @@ pytestmark = [needs_the_agent, kit.only("3")]
 server, nfs = kit.server, kit.nfs
 
 INDEX = EXPORT / "index"
-UNSAMPLED = 10_000
-KEPT = pytest.mark.open_bug("cluster-keeps-half-built-index-of-a-server", "half built", race=True)
-OUTLASTS = pytest.mark.open_bug("seal-outlasts-a-servers-builder", "half built", race=True)
+PLACE = 10_000
 
 
 @pytest.fixture
@@ -33,24 +31,19 @@ def builder(cluster):
         yield content
 
 
-@pytest.mark.parametrize(
-    "between, place",
-    [("chmod", UNSAMPLED), ("utime", 0), pytest.param("utime", UNSAMPLED, marks=KEPT)],
-)
-def test_a_later_job_gets_the_last_store(nfs, cluster, builder, between, place):
-    """An old mtime is also what a server shows whose clock is behind."""
+@pytest.mark.parametrize("between", ["chmod", "utime"])
+def test_a_later_job_gets_the_last_store(nfs, cluster, builder, between):
     INDEX.chmod(0o640) if between == "chmod" else os.utime(INDEX, (1, 1))
     assert read_as_named_index(cluster, nfs, 0) == digest(INDEX)
-    builder[place] = 2
+    builder[PLACE] = 2
     assert read_as_named_index(cluster, nfs, 1) == digest(INDEX), "it is half built"
 
 
-@pytest.mark.parametrize("place", [0, pytest.param(UNSAMPLED, marks=OUTLASTS)])
-def test_no_job_gets_what_was_sealed_before_the_last_store(nfs, cluster, builder, place):
+def test_no_job_gets_what_was_sealed_before_the_last_store(nfs, cluster, builder):
     os.utime(INDEX, (1, 1))
     kit.seal(nfs / "index")
     assert read_as_named_index(cluster, nfs, 0) == digest(INDEX)
-    builder[place] = 2
+    builder[PLACE] = 2
     try:
         assert read_as_named_index(cluster, nfs, 1) == digest(INDEX), "it is half built"
     except subprocess.CalledProcessError as ended:

@@ -24,7 +24,7 @@ def start_reader(path, uid):
 def test_its_owner_reads_on_when_others_may_no_longer_read_a_file(nfs, mount, first_user):
     index = EXPORT / "index"
     shell(f"head -c 12M /dev/urandom >{index}; chown {OWNER}:{GROUP} {index}; chmod 644 {index}")
-    shell(f"touch -d '-1 minute' {index}")
+    shell(f"pagelend seal {index}")
     shown = mount(nfs) / "index"
     with start_reader(shown, first_user) as first, start_reader(shown, OWNER) as owner:
         first.communicate(timeout=300)

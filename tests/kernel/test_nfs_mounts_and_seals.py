@@ -5,12 +5,11 @@ import os
 import shutil
 import struct
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
 import test_nfs
-from guest import MB, attempt, shell
+from guest import MB, attempt, make_old, shell
 from test_nfs import EXPORT, GROUP, OWNER, READER, digest, user
 
 from pagelend.cluster import wait_for
@@ -28,7 +27,7 @@ def write_index(path, mode=0o644):
     path.write_bytes(content)
     os.chown(path, OWNER, GROUP)
     path.chmod(mode)
-    os.utime(path, (time.time() - 60,) * 2)
+    make_old(path)
     return content
 
 

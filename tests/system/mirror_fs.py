@@ -6,6 +6,7 @@ If SQUASH_ROOT is set, root can open nothing, and attributes are cached for an h
 If DIRECT_IO is set, reads bypass the kernel's cache.
 If MISREADS_ONCE is an offset, the first read of it gives a question mark.
 If NO_CTIME is set, the mtime stands for the ctime, as on sshfs.
+If WHOLE_SECONDS is set, the ctime has no fraction of a second.
 If NFS4_LISTS is set, NAME.acl is the NFSv4 access list of NAME, and inherited.acl that of others.
 If NAME.reads exists, each read of NAME adds its size to that, and waits while it is locked.
 If NAME.misread exists, every read of the offset that it has gives a question mark.
@@ -49,10 +50,11 @@ class Mirror(fusepy.Operations):
         status = os.lstat(path)
         names = ("mode", "ino", "size", "uid", "gid")
         plain = {f"st_{name}": getattr(status, f"st_{name}") for name in names}
+        ctime = status.st_mtime_ns if "NO_CTIME" in os.environ else status.st_ctime_ns
         return {
             **plain,
             "st_nlink": 1,
-            "st_ctime": status.st_mtime_ns if "NO_CTIME" in os.environ else status.st_ctime_ns,
+            "st_ctime": ctime - ctime % 10**9 * ("WHOLE_SECONDS" in os.environ),
             "st_mtime": status.st_mtime_ns,
         }
 

@@ -403,6 +403,7 @@ def test_a_containers_own_file_under_a_named_path_is_no_index(cluster, named, wo
 
 def test_a_mapped_write_on_fuse_reaches_no_mapper(cluster, named, mirror, work):
     named.write_bytes(LARGE)
+    os.utime(named, (10**9, 10**9))  # That shows its ctime.
     server, _ = mirror()
     enter, path = ["nsenter", "--mount", f"--target={server.pid}"], work / "mount/index"
     job = mapper(cluster, path, "print(is_image, data[-3:])", prefix=enter)
@@ -463,8 +464,8 @@ def test_no_job_gets_the_index_of_an_earlier_file_system_on_its_device(cluster, 
 def test_only_the_first_opening_waits_out_a_tick_of_whole_seconds(
     cluster, named, mirror, work, monkeypatch
 ):
-    monkeypatch.setenv("NO_CTIME", "1")
-    os.utime(named, (int(named.stat().st_mtime),) * 2)
+    monkeypatch.setenv("WHOLE_SECONDS", "1")
+    os.utime(named, (10**9, 10**9))
     beside = ["nsenter", "--mount", f"--target={mirror()[0].pid}"]
     script = """
 import sys, time

@@ -141,7 +141,7 @@ def test_without_a_ctime_no_job_gets_what_an_earlier_one_read(start, index, work
             pytest.skip("this machine lets nobody mount")
         how = {"prefix": ["nsenter", "--mount", f"--target={server.pid}"], "real": index}
         check(cluster, "map", work / "mount/index", "--index", work / "mount", **how)
-        assert cluster.nodes()[0]["directory"]["from_disk"] >= PAGES
+        assert cluster.nodes()[0]["directory"]["from_disk"] == 0
         change_and_set_time_back(index)
         check(cluster, "map", work / "mount/index", "--index", work / "mount", **how)
     finally:

@@ -44,10 +44,7 @@ def test_a_job_keeps_its_file_when_the_server_gives_the_name_to_another(cluster,
     assert any("replaced" in note for note in notes) == (way == "map")
 
 
-STILL_MIXES = pytest.mark.open_bug("replaced-on-fuse", "it has read two files", race=True)
-
-
-@pytest.mark.parametrize("lock", ["none", pytest.param("record", marks=STILL_MIXES)])
+@pytest.mark.parametrize("lock", ["none", "record"])
 def test_or_does_so_just_as_the_job_opens_it(cluster, mirror, work, monkeypatch, lock):
     monkeypatch.setenv("DIRECT_IO", "1")
     seen = name_on_a_server(cluster, mirror, work)
@@ -61,11 +58,10 @@ ctypes.CDLL("libc.so.6").pread(fd, own, 9, ctypes.c_long(0))
 print(own.raw == os.pread(fd, 9, 0))
 """
     done = run(cluster.job(0, [sys.executable, "-c", script, seen, lock]))
-    assert done.returncode == 0 and served(cluster) == 9, done.stderr
+    assert done.returncode == 0 and served(cluster) == (9 if lock == "none" else 0), done.stderr
     assert done.stdout == "True\n", "it has read two files through one descriptor"
 
 
-@STILL_MIXES
 def test_or_just_as_it_opens_a_small_one_to_map_it(cluster, mirror, work, monkeypatch):
     monkeypatch.setenv("DIRECT_IO", "1")
     seen = name_on_a_server(cluster, mirror, work)

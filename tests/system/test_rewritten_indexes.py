@@ -44,6 +44,7 @@ def test_a_mount_gives_no_half_written_file_of_a_server(source, on_server, unsea
 
 def test_nor_does_a_job_read_one(cluster, source, on_server):
     (on_server / "index").write_bytes(OLD)
+    os.utime(on_server / "index", (10**9, 10**9))  # That shows its ctime.
     index = source / "served/index"
     command = cluster.job(0, [sys.executable, "-c", READ, index])
     command[2:2] = ["--index", index]

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 from pager_kit import TIMEOUT, run, start_job
-from reads_kit import CONTENT, damage, overwrite, overwrite_behind_old_mtime, uncache
+from reads_kit import CONTENT, damage, overwrite, uncache
 from test_file_servers import mirror, pytestmark  # noqa: F401
 
 bug = pytest.mark.open_bug
@@ -152,12 +152,12 @@ def test_a_servers_page_is_read_twice(cluster, mirror, work, monkeypatch):  # no
     assert (job.returncode, output) in [(125, ""), (0, right)], errors
 
 
-@bug("first-read-is-believed", "it took wrong bytes", race=True)
 def test_a_server_gives_wrong_bytes_once(cluster, mirror, work, monkeypatch):  # noqa: F811
     monkeypatch.setenv("MISREADS_ONCE", str(PLACE))
     seen = name_on_a_server(cluster, mirror, work)
-    with start(cluster, seen, "os.read(fd, 8 << 20)"):
-        assert_never_succeeds_with(b"?" + CONTENT[PLACE + 1 : PLACE + 9], start(cluster, seen))
+    first = run(cluster.job(0, [sys.executable, "-c", f"open({str(seen)!r}, 'rb').read()"]))
+    assert first.returncode == 125 and "could not be read" in first.stderr, first.stderr
+    assert_never_succeeds_with(b"?" + CONTENT[PLACE + 1 : PLACE + 9], start(cluster, seen))
 
 
 @pytest.mark.parametrize(
@@ -176,11 +176,27 @@ def test_a_mapper_of_a_servers_index_outlasts(cluster, mirror, work, change):  #
     assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
 
 
-@bug("change-without-a-ctime", "it took wrong bytes", race=True)
-def test_a_mapped_index_changes_where_there_is_no_ctime(
-    cluster, mirror, work, monkeypatch  # noqa: F811
-):
+def test_a_file_without_a_ctime_is_no_index(cluster, mirror, work, monkeypatch):  # noqa: F811
+    """Nothing would show a change behind its old mtime, so it is left to the kernel."""
     monkeypatch.setenv("NO_CTIME", "1")
-    job = start(cluster, name_on_a_server(cluster, mirror, work), MAPS, "data[at : at + 9]")
-    overwrite_behind_old_mtime(work / "index", PLACE)
-    assert_never_succeeds_with(b"new bytes", job)
+    seen = name_on_a_server(cluster, mirror, work)
+    maps = f"{MAPS}; assert 'pagelend-image' not in open('/proc/self/maps').read()"
+    job = start(cluster, seen, maps, "data[at : at + 4] + os.pread(fd, 5, at + 4)")
+    output, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
+    assert cluster.nodes()[0]["index_read_bytes"] == 0
+    command = cluster.job(0, ["head", "-c0", seen])
+    command.insert(command.index("--index"), f"--report={work}/report")
+    assert run(command).returncode == 0 and "as a plain one" in (work / "report").read_text()
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_duplicate_on_fuse_is_checked(cluster, mirror, work, is_damaged):  # noqa: F811
+    seen = name_on_a_server(cluster, mirror, work)
+    cluster.call("seal", work / "index")
+    if is_damaged:
+        (work / "index.misread").write_text(str(PLACE))
+    job = start(cluster, seen, "fd = os.dup(fd)")
+    output, errors = job.communicate("\n", TIMEOUT)
+    right = (125, "") if is_damaged else (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n")
+    assert (job.returncode, output) == right, errors

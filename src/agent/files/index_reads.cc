@@ -94,7 +94,7 @@ bool find_index(Opening& opening, bool is_in_open, HandlersWait& waiter) {
   };
   lane.with_descriptors(look, opening.fd);
   opening.seal = reads::tag_of(opening.fingerprint);
-  if (opening.seal == 0 && !is_named_index(opening.fd)) return false;
+  if (opening.seal == 0 && (opening.is_doubted || !is_named_index(opening.fd))) return false;
   if (opening.seal == 0) outlast_tick(opening.version);
   opening.handle = is_node_full ? 0 : kNoHandleYet;
   return true;
@@ -112,6 +112,9 @@ bool open_index(int fd, const struct stat& file, bool is_in_open, HandlersWait& 
     if (keep_opening(opening)) return true;
   }
   ReadLane::close(opening.handle);
+  static constinit std::atomic<bool> has_noted = false;
+  if (is_in_open && may_have_server(file.st_dev) && is_named_index(fd) && !has_noted.exchange(true))
+    note("a named file was read as a plain one, since a change could pass unseen: seal it");
   return false;
 }
 

@@ -69,7 +69,7 @@ void OneRead::check_file(uint64_t offset, uint64_t end) {
     if (from_file(sent) <= 0) return void(fail(kDamaged));
     if (read_piece(sent) < 0) return;
     // The file may have had other bytes while the kernel copied it.
-    if (opening_.is_doubted) return void(fail(kChanged));
+    if (opening_.seal == 0 && opening_.is_doubted) return void(fail(kChanged));
     if (digest_of(sent.bytes, offset) != sent.digest) return void(fail(kDamaged));
     offset += sent.bytes.size();
   }

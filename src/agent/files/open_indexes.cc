@@ -81,8 +81,10 @@ Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter) {
     return was_sealed || (is_still_named(fd) && cached_version(fd) == version);
   };
   handle = 0;
-  const bool is_named = number != 0 || is_named_index(fd);
-  if (!has_version()) return Status::refused;
+  const bool is_same_file = has_version();
+  if (!is_same_file && number != 0) return Status::refused;
+  is_doubted |= !is_same_file;
+  const bool is_named = is_same_file && (number != 0 || is_named_index(fd));
   using enum reads::Request::Verb;
   reads::Client* client =
       lane.show(fd, {.verb = is_named ? open_named : open, .fingerprint = fingerprint});
@@ -90,7 +92,12 @@ Status Opening::open_at_node(ReadLane& lane, HandlersWait& waiter) {
   const Status status = client->opened(handle, version.file.size, &waiter);
   if (status != Status::ok) return client->met_writer() ? Status::damaged : status;
   if (number == 0) seal = reads::tag_of(fingerprint = client->fingerprint());
-  if (has_version()) return status;
+  if (is_same_file && has_version()) return status;
+  // The descriptor may read another file than the node has found, which only a seal can tell.
+  if (seal != 0) {
+    is_doubted = true;
+    return status;
+  }
   client->close(std::exchange(handle, 0));
   return Status::refused;
 }

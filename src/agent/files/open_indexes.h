@@ -30,8 +30,8 @@ struct Opening {
   bool is_direct;
   /// No lender is as quick as this machine's own page cache, which has it.
   bool is_cached;
-  /// It has no seal, and nothing shows that its new status is harmless. So it gives only what both
-  /// the file and the node's copy of the opened content have.
+  /// Nothing shows that the descriptor reads the content which the node has opened. So it gives
+  /// only what the file has, and what the seal or the node's copy has too.
   bool is_doubted;
   /// Where it is kept, and a number that no other has had. That is zero until it is kept.
   uint16_t place;

@@ -51,18 +51,20 @@ bool may_work_by_name(int fd, uint32_t device) {
 }
 
 // The cached status may have been fetched since the open, and so be that of a file which has taken
-// the name. After this, the descriptor is as if the program had opened it after the look.
-void open_after_look(int fd) {
+// the name. This makes an index's descriptor as if the program had opened it after the look, or
+// gives false.
+bool open_after_look(int fd) {
   HandlersWait waiter;
   waiter.may_wait();
-  if (waiter.on_own_stack([fd] { return is_named_or_sealed(fd); }) == 0) return;
+  if (waiter.on_own_stack([fd] { return is_named_or_sealed(fd); }) == 0) return true;
   const long flags = sys(SYS_fcntl, fd, F_GETFL);
-  if ((flags & O_ACCMODE) != O_RDONLY) return;
+  if ((flags & O_ACCMODE) != O_RDONLY) return false;
   const LocksKeptOut no_locks;
-  if (waiter.on_own_stack([fd] { return LocksKeptOut::may_close_twin_of(fd); }) == 0) return;
+  if (waiter.on_own_stack([fd] { return LocksKeptOut::may_close_twin_of(fd); }) == 0) return false;
   const long later = sys(SYS_open, name_in_proc(fd).data(), (flags & ~O_NOFOLLOW) | O_CLOEXEC);
   sys(SYS_dup3, later, fd, sys(SYS_fcntl, fd, F_GETFD) != 0 ? O_CLOEXEC : 0);
   sys(SYS_close, later);
+  return !failed(later);
 }
 
 }  // namespace
@@ -96,10 +98,9 @@ void note_opened(int fd) {
   struct stat status{};
   if (!look_at(fd, AT_STATX_DONT_SYNC, status)) return;
   if (may_be_served(status)) {
-    digest_place(fd) = digest_of(fd, status);
-    if (status.st_size > 0 && may_work_by_name(fd, minor(status.st_dev)) && has_own_streams()) {
-      open_after_look(fd);
-    }
+    const bool is_opened_file = !may_work_by_name(fd, minor(status.st_dev)) ||
+                                (status.st_size > 0 && has_own_streams() && open_after_look(fd));
+    digest_place(fd) = is_opened_file ? digest_of(fd, status) : 0;
   }
   look_for_index(fd, status);
 }

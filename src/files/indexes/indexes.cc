@@ -40,9 +40,14 @@ std::string find(Indexes::Request request, Seal::Trust trust, const FileDisk& di
     trust.is_named = false;
     trust.folders = {};
   }
-  const bool is_direct =
-      (!reader || open_anew(file, reader->rights)) && read_past_cache(file.get());
+  const bool is_own = !reader || open_anew(file, reader->rights);
+  bool is_direct = is_own && read_past_cache(file.get());
   Seal& seal = files.seal.emplace(file.get(), trust, std::move(request.seal));
+  // Without a seal each page is read twice, and the kernel's cache must not answer the second.
+  if (!seal.has_digests() && FileSystem(file.get()).is_unknown()) {
+    is_direct = is_own && fcntl(file.get(), F_SETFL, O_DIRECT) == 0;
+    if (!is_direct) return "it has no seal, and cannot be read past this machine's cache";
+  }
   files.content = is_direct ? std::move(file) : disk.reopen(file.get());
   seal.fall_back_on(files.content.get());
   return {};

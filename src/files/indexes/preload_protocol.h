@@ -24,6 +24,9 @@ enum class PreloadStep : uint8_t {
 inline constexpr std::string_view kEndOfLinks = "/./";
 /// As the text of a `load`, it has the node only count what is in memory.
 inline constexpr const char* kOnlyCount = "count";
+/// The refusal of a server's file that has no seal, until the node has known it for a minute.
+inline constexpr std::string_view kMayBeUnfinished =
+    "a program on its server may still be writing it";
 /// How a refusal begins after which another try may succeed.
 inline constexpr std::string_view kKeptLosing = "nodes or links keep failing";
 

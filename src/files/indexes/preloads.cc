@@ -55,11 +55,9 @@ void Preloads::opened(uint64_t id, std::shared_ptr<Index> index, const std::stri
   if (!clients_.contains(id)) return;
   if (!index) return refuse(id, why_not);
   if (index->shared() == nullptr) return refuse(id, "lending is off on this node");
-  if (!index->seal().is_shared()) {
-    return refuse(id,
-                  "nothing shows that its file system keeps a ctime, so no job could tell that "
-                  "it is the same file: seal it");
-  }
+  if (index->seal().is_young()) return refuse(id, kMayBeUnfinished);
+  if (!index->seal().is_shared())
+    return refuse(id, "no job could tell that it is the same file: seal it");
   Client& client = clients_.at(id);
   client.preload = index->shared()->preload();
   if (client.text == kOnlyCount) client.preload->only_count();

@@ -84,7 +84,7 @@ Time Content::settles_at() const {
 
 void Content::try_to_settle() try {
   const Version seen = Version::of(state_.status);
-  const bool is_young = system_.is_file_server() && rest_of_write_back(seen.file) > 0s;
+  const bool is_young = system_.is_file_server() && may_be_unfinished(seen);
   if (state_.is_settled ? is_young || !is_young_ : Time::clock::now() < settles_at()) return;
   if (!watch_) watch_ = std::make_unique<ChangeWatch>(file(), seen, Time::clock::now() - since_);
   state_.is_settled = true;
