@@ -1,5 +1,9 @@
 # Environment escapes borrow
 
+**Fixed where Slurm keeps jobs in cgroups:** a process that has left its ancestors and its session is found by the job's cgroup, which one of the step's tasks must share.
+Under `proctrack/linuxproc` Slurm itself has lost such a process. It is then like one of the user's logins, and has the node's default limit. Letting every such job borrow nothing was not built: the node cannot tell
+that Slurm has the plugin while no step runs. The rest is of 0.5.0.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KS14, fixed.** In 0.4.0, `env -i pagelend run`, or changed `SLURM_` variables, escaped the job's `--borrow`. [The first fix](bug-variables-escape-the-grant.md) left that open in a task with `PAGELEND_SLURM=off`.

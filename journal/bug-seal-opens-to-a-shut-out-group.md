@@ -1,5 +1,7 @@
 # A seal was open to a group that its file shuts out
 
+**Fixed:** on a mount with `noacl`, a seal is always its owner's alone. Other users need one that was made on the server. The test at the end is no longer expected to fail. The rest is of 0.5.0.
+
 **How it showed.** Found by the tester of NFS, as `nfs/seal-opens-to-a-shut-out-group`. A file of mode 600 with one more reader in its access list got a seal that its whole group could read. NFSv3 with `noacl` did the same. KS11 is alike: `status` named an index that only an NFSv4 list hides.
 
 **Cause.** With a list, the group's bits of the mode are only a mask.

@@ -97,7 +97,8 @@ bool is_mounted_without_lists(int file) {
 mode_t readers_within_nfs_lists(int file, int seal, mode_t readers) {
   const auto of_file = list_of(name_in_proc(file));
   const auto of_seal = list_of(name_in_proc(seal));
-  if (!of_file || !of_seal) return 0;
+  // Such a mount hides a list that denies one user a file which all others may read.
+  if (!of_file || !of_seal || is_mounted_without_lists(file)) return 0;
   readers &= holders_of(NFS4_ACE_READ_DATA, *of_file);
   if (readers == kAllReaders) return readers;
   const auto lets_other_in = [&](const Entry& entry) {
@@ -107,8 +108,7 @@ mode_t readers_within_nfs_lists(int file, int seal, mode_t readers) {
                     (own.rights & NFS4_ACE_READ_DATA) != 0;
            });
   };
-  return std::ranges::any_of(*of_seal, lets_other_in) || is_mounted_without_lists(file) ? 0
-                                                                                        : readers;
+  return std::ranges::any_of(*of_seal, lets_other_in) ? 0 : readers;
 }
 
 bool nfs4_list_shuts_anybody_out(const std::filesystem::path& path, bool is_folder) {

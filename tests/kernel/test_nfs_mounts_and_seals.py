@@ -98,17 +98,15 @@ def test_a_group_that_a_list_shuts_out_cannot_read_the_seal(nfs):
         assert "Permission denied" in attempt(f"cksum {nfs}/{name}", **user(READER)).stderr
 
 
-UNSEEN = pytest.mark.open_bug("seal-opens-to-a-shut-out-group", "the seal is open")
-
-
-@pytest.mark.parametrize("nfs", ["3", pytest.param("3,noacl", marks=UNSEEN)], indirect=True)
-def test_a_user_whom_a_list_shuts_out_cannot_read_the_seal(nfs):
+@pytest.mark.parametrize("nfs", ["3", "3,noacl"], indirect=True)
+def test_a_user_whom_a_list_shuts_out_cannot_read_the_seal(nfs, request):
     write_index(EXPORT / "index")
     give_list(EXPORT / "index", 0, 4, 4)
     seal(nfs / "index")
     assert "Permission denied" in attempt(f"cksum {nfs}/index", **user(2005)).stderr
     look = f"cksum {nfs}/.index.pagelend-seal"
-    assert attempt(look, **user(READER)).returncode == 0, "the file's readers have lost its seal"
+    sees_lists = request.node.callspec.params["nfs"] == "3"
+    assert (attempt(look, **user(READER)).returncode == 0) == sees_lists
     assert attempt(look, **user(2005)).returncode != 0, "the seal is open"
 
 

@@ -20,6 +20,17 @@ def test_the_units_use_no_credentials(program):
     assert units and not any("credential" in unit.read_text().lower() for unit in units)
 
 
+def test_systemd_gives_a_stuck_daemon_up_before_its_jobs_are_ended(program):
+    """It waits after the watchdog's signal, after SIGKILL, and after two final signals."""
+    (unit,) = program.parents[1].rglob("pagelend.service")
+    seconds = dict.fromkeys(("TimeoutStop", "TimeoutAbort"), 90)
+    seconds |= {name: int(n) for name, n in re.findall(r"(?m)^(\w+)Sec=(\d+)$", unit.read_text())}
+    waits = seconds["TimeoutAbort"] + 3 * seconds["TimeoutStop"]
+    example = Path(__file__).parents[2] / "packaging/pagelend.toml"
+    minutes = int(re.search(r'restart_wait = "(\d+)m"', example.read_text())[1])
+    assert seconds["Watchdog"] + waits + seconds["Restart"] < 60 * minutes
+
+
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/fuse"), reason="needs FUSE")
 def test_a_process_dies_in_the_place_of_a_daemon_that_cannot_exit(make_site, work, request):
     (unit,) = (site := make_site(1, started=False)).program.parents[1].rglob("pagelend.service")

@@ -110,6 +110,21 @@ def test_the_sites_and_the_users_entries_hold_for_a_task(as_user, site, work):
 
 
 @needs_slurm
+def test_a_job_of_another_partition_costs_the_controller_no_question(site, work, monkeypatch):
+    (work / "bin").mkdir()
+    logs = f'#!/bin/sh\necho "$*" >>{work}/asked\nexec /usr/bin/squeue "$@"\n'
+    (work / "bin/squeue").write_text(logs)
+    (work / "bin/squeue").chmod(0o755)
+    (work / "asked").touch()
+    monkeypatch.setenv("PATH", f"{work}/bin:{os.environ['PATH']}")
+    with Slurm(site, work, more="PrologFlags=contain") as contained:
+        contained.start()
+        for partition in ("all", "paged"):
+            assert contained.call("srun", "-p", partition, "true").returncode == 0
+            assert ("RestartCnt" in (work / "asked").read_text()) == (partition == "paged")
+
+
+@needs_slurm
 def test_a_task_is_the_program_that_slurm_finds_and_has_its_name(as_user, work):
     for folder in ("sub", "bin/sub"):
         (work / folder).mkdir(parents=True)

@@ -7,6 +7,7 @@ import shlex
 import shutil
 import subprocess
 import tempfile
+import threading
 from pathlib import Path
 
 import pytest
@@ -365,24 +366,49 @@ def test_a_step_borrows_less_than_its_job(slurm):
     assert [limit_in(slurm, name) for name in ("less.json", "all.json")] == [7 * MIB, 30 * MIB]
 
 
+@pytest.fixture
+def asks_for_cgroup(work):
+    """A pipe. A task writes its job and pid there, and is put in a cgroup that limits nothing."""
+    v1 = Path("/sys/fs/cgroup/pids")
+    path = (v1 if v1.is_dir() else v1.parent) / work.name
+    if not os.access(path.parent, os.W_OK):
+        pytest.skip("needs a cgroup of its own")
+    path.mkdir()
+
+    def serve():
+        job, task = (work / "ask").read_text().split()
+        (path / f"job_{job}").mkdir()
+        (path / f"job_{job}/cgroup.procs").write_text(task)
+        (work / "ask.done").write_text("")
+
+    for name in ("ask", "ask.done"):
+        os.mkfifo(work / name)
+        (work / name).chmod(0o666)
+    threading.Thread(target=serve, daemon=True).start()
+    yield work / "ask"
+    for each in (*path.glob("job_*"), path):
+        wait_for(lambda: subprocess.run(["rmdir", each]).returncode == 0, "an empty cgroup", 60)
+
+
 @pytest.mark.parametrize(
     "way",
     [
         'env -i "$@"',
         'PAGELEND_SLURM_JOB=9999 PAGELEND_SLURM_BORROW=1G "$@"',
         '(sh -c \'sleep 0.5; exec env -i "$@"\' sh "$@" &) | cat',
-        pytest.param(
-            'setsid -f sh -c \'sleep 0.5; exec env -i "$@"\' sh "$@" | cat',
-            marks=pytest.mark.open_bug("environment-escapes-borrow", "another limit", race=True),
-        ),
+        'echo $SLURM_JOB_ID $$ >"$ASK" && cat "$ASK.done" && '
+        'setsid -f sh -c \'sleep 0.5; exec env -i "$@"\' sh "$@" | cat',
     ],
     ids=["emptied", "changed", "in an orphan", "in an orphan with its own session"],
 )
-def test_a_task_that_is_not_paged_keeps_its_jobs_limit_without_its_variables(slurm, way):
+def test_a_task_that_is_not_paged_keeps_its_jobs_limit_without_its_variables(
+    slurm, asks_for_cgroup, way
+):
+    """The last one puts the task in a cgroup of its job, as proctrack/cgroup does."""
     inner = slurm.site.command(0, "run", "--report", "limit.json", "--", "/bin/true")
     step = ["srun", "-p", "paged", "-w", "n0", "--mem=100M", "--borrow=1M", "sh", "-c", way, "sh"]
     (slurm.work / "limit.json").unlink(missing_ok=True)
-    done = slurm.call("env", "PAGELEND_SLURM=off", *step, *inner)
+    done = slurm.call("env", "PAGELEND_SLURM=off", f"ASK={asks_for_cgroup}", *step, *inner)
     assert done.returncode == 0, done.stderr
     assert limit_in(slurm, "limit.json") == MIB, "it has another limit"
 

@@ -1,6 +1,9 @@
 #include "heap/limits/slurm_step.h"
 
+#include <algorithm>
 #include <filesystem>
+#include <fstream>
+#include <set>
 
 #include "config/config.h"
 #include "config/units.h"
@@ -11,6 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 using slurm::StepMark;
+
+constexpr int kMaxGenerations = 64;
 
 std::optional<StepMark> mark_of(pid_t process) {
   if (status_line(process, "Name:\t") != "slurmstepd" ||
@@ -35,10 +40,7 @@ uint64_t borrow_bytes(const std::string& size, uint32_t parts = 1) try {
   return 1;
 }
 
-}  // namespace
-
-std::optional<StepMark> step_around(pid_t process) {
-  constexpr int kMaxGenerations = 64;
+std::optional<StepMark> step_of_ancestors(pid_t process) {
   for (int generation = 0; generation < kMaxGenerations && process > 1; ++generation) {
     if (auto mark = mark_of(process)) return mark;
     const pid_t session = getsid(process);
@@ -51,6 +53,43 @@ std::optional<StepMark> step_around(pid_t process) {
     }
   }
   return {};
+}
+
+/// The process's lines in /proc/PID/cgroup that pass through a Slurm job's cgroup, as far as that.
+std::set<std::string> jobs_cgroups_of(pid_t process) {
+  std::set<std::string> found;
+  std::ifstream lines(fmt::format("/proc/{}/cgroup", process));
+  for (std::string line; std::getline(lines, line);) {
+    if (const size_t job = line.find("/job_"); job != std::string::npos)
+      found.insert(line.substr(0, line.find('/', job + 1)));
+  }
+  return found;
+}
+
+// A cgroup's name alone could be made up, so one of the step's tasks must be in it. An ancestor of
+// the process, such as init, has adopted each slurmstepd.
+std::optional<StepMark> step_in_same_cgroup(pid_t process) {
+  const std::set<std::string> own = jobs_cgroups_of(process);
+  const auto is_beside = [&](pid_t task) {
+    return std::ranges::any_of(jobs_cgroups_of(task),
+                               [&](auto& each) { return own.contains(each); });
+  };
+  for (int generation = 0; generation < kMaxGenerations && process > 1 && !own.empty();
+       ++generation) {
+    process = parent_of(process);
+    for (const pid_t child : listed_children_of(process)) {
+      auto mark = mark_of(child);
+      if (mark && std::ranges::any_of(listed_children_of(child), is_beside)) return mark;
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<StepMark> step_around(pid_t process) {
+  auto mark = step_of_ancestors(process);
+  return mark ? mark : step_in_same_cgroup(process);
 }
 
 kept::Terms terms_in(const StepMark& step, const kept::Terms& asked) {

@@ -9,7 +9,8 @@
 
 namespace pagelend::pager {
 
-/// The step that the process descends from, as Slurm's plugin has marked it. Only root finds one.
+/// The step that the process descends from, or else one of the job in whose cgroup it is, as
+/// Slurm's plugin has marked it. Only root finds one.
 std::optional<slurm::StepMark> step_around(pid_t process);
 
 /// Those of a job in that step, which has itself asked for `asked`.

@@ -17,6 +17,8 @@ inline constexpr const char* kStepVariable = "PAGELEND_SLURM_STEP";
 inline constexpr const char* kRestartsVariable = "PAGELEND_SLURM_RESTARTS";
 /// The numbers from here on stand for the batch script and Slurm's other own steps.
 inline constexpr unsigned kFirstSpecialStep = 0xfffffff0;
+/// The step that only holds a job's cgroups, with PrologFlags=contain.
+inline constexpr unsigned kExternStep = 0xfffffffc;
 
 /// The job has asked for memory for each CPU, and may have got it for each node. The submit filter
 /// sets it for a script, and the plugin for the command of `salloc`.

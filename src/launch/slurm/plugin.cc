@@ -319,6 +319,8 @@ int slurm_spank_init_post_opt(spank_t spank, int setting_count, char** settings)
     prepare_request(spank);
     return ESPANK_SUCCESS;
   }
+  // It runs no task, and has no variables that could spare the controller a question.
+  if (item<uint32_t>(spank, S_JOB_STEPID) == slurm::kExternStep) return ESPANK_SUCCESS;
   const std::string listed = settings_for(Settings(settings, setting_count))["PARTITIONS"];
   const auto is_listed = [&](const std::string& partition) {
     return listed.empty() || listed.find(',' + partition + ',') != std::string::npos;
