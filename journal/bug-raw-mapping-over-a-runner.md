@@ -1,5 +1,7 @@
 # A raw mapping over a runner's span received its stores
 
+**No runner starts beside raw calls that a search finds, and a starting one replaces nothing:** see [runners-beside-raw-calls](runners-beside-raw-calls.md), also for what is left. The rest is of 0.5.0.
+
 The verifier confines a runner's stores to its span, by address. A tester replaced a part of that span by a raw `mmap` with `MAP_FIXED`, and found the runner's bytes in the new mapping.
 The C library's calls end the runners first. No program that we know maps by a raw call over addresses that it has not reserved, but one that knows its own layout might.
 

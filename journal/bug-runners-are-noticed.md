@@ -1,5 +1,7 @@
 # Correct programs noticed their scouts' runners
 
+**A container's first process inherits no runner any more.** A static one could take a runner's status for its child's. See [runners-beside-raw-calls](runners-beside-raw-calls.md). The other traces below stay open, and change no result.
+
 A tester ran self-checking programs beside runners, with `--scouts off` for comparison. No byte was wrong, but four kinds of program behaved differently.
 
 | What showed | Cause | Fix |

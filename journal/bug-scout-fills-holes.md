@@ -1,5 +1,7 @@
 # A scout filled holes in shared memory
 
+**Fixed for raw calls that a search finds:** [such a process gets no runner](runners-beside-raw-calls.md). Open for a call that borrows another's instruction: `test_nor_of_shared_memory_that_a_hidden_call_has_just_mapped`. The rest is of 0.5.0.
+
 Found by its fixer.
 
 ## How it showed

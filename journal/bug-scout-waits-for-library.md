@@ -7,7 +7,7 @@ the server was back. A newer kernel let the job go on, without run-ahead.
 
 **Fix.** A scout has one way to read its job, which asks `pagemap` first.
 
-**Test.** `test_a_library_on_a_hung_server_holds_up_no_scout` fails without the fix.
+**Since then,** [all code is searched before a runner starts](runners-beside-raw-calls.md), so such a library costs the process its scouts. `test_a_library_on_a_hung_server_holds_up_no_job` shows that the job goes on.
 
 **Cost.** A forked child starts with none of its libraries' pages mapped, so its scouts do not find its allocator, and their runs may end in `malloc`. That was not measured.
 

@@ -1,5 +1,8 @@
 # Stubs overran small stacks, and could not be unwound
 
+**No handler runs in a stub any more:** a wait that runs out ends the job, and the guess of 200 ms without `/proc` has gone. There are two waits of 10 s, with a call to the node between them, so that a stopped job or an absent daemon ends nothing.
+**Open, with no wrong answer:** a correct program is ended if a thread sleeps in a stub for that long, as in `test_a_patched_program_throws_out_of_an_endless_fault`. The rest is of 0.5.0.
+
 Found by the review of 0.2.0.
 
 ## How it showed

@@ -6,6 +6,7 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <array>
 #include <string>
 
@@ -13,6 +14,7 @@
 #include "ahead/scout/job_thread.h"
 #include "ahead/scout/sandbox.h"
 #include "ahead/scout/scout.h"
+#include "os/notice.h"
 #include "os/process_handle.h"
 
 namespace pagelend::ahead {
@@ -51,6 +53,19 @@ Fd open_pagemap(pid_t process, pid_t thread) {
   return pagemap;
 }
 
+// A runner is an orphan. The first process of a container would inherit it, and might take its
+// status for that of its own child. That is ruled out only if the job's keeper comes first.
+bool would_go_to_first_of_container(pid_t process) {
+  const auto depth = [](pid_t each) {
+    return std::ranges::count(status_line(each, "NSpid:"), '\t');
+  };
+  const auto own_depth = depth(process);
+  if (own_depth == depth(getpid())) return false;
+  while (depth(process) == own_depth && status_line(process, "Name:\t") != kKeeperName)
+    process = parent_of(process);
+  return depth(process) != own_depth;
+}
+
 [[noreturn]] void serve(pid_t process, pid_t own_id, uid_t user, size_t data_bytes) {
   closefrom(kPresenceMap + 1);
   const pid_t thread = find_thread(process, own_id);
@@ -64,7 +79,7 @@ Fd open_pagemap(pid_t process, pid_t thread) {
   const Fd maps = open_thread_file(process, thread, "maps");
   const ProcessHandle handle(Fd(STDOUT_FILENO), process, user);
   if (!handle.look_inside([](pid_t /*thread*/) { return true; })) _exit(1);
-  if (maps_a_device(maps)) refuse(Refusal::no_runner);
+  if (maps_a_device(maps) || would_go_to_first_of_container(process)) refuse(Refusal::no_runner);
   charge_to_job(process);
   Runner runner(kRunnerSocket, kPresenceMap);
   tell(RunnerNews{});

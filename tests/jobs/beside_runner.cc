@@ -23,6 +23,8 @@
 #include <thread>
 #include <vector>
 
+#include "hidden_call.h"
+
 namespace {
 
 constexpr size_t kWords = size_t{6} << 20U;
@@ -102,13 +104,8 @@ bool maps_over_its_span() {
 bool maps_over_its_span_by_a_raw_call() {
   for (int round = 0; round < 10; ++round) {
     const uintptr_t at = await_runner();
-    char* own = nullptr;
-    asm volatile("mov %[flags], %%r10d; mov $-1, %%r8; xor %%r9d, %%r9d; syscall"
-                 : "=a"(own)
-                 : "a"(long{SYS_mmap}), "D"(at), "S"(kPage),
-                   "d"(PROT_READ | PROT_WRITE), [flags] "i"(kAnonymous | MAP_FIXED)
-                 : "rcx", "r8", "r9", "r10", "r11", "memory");
-    munmap(own, kPage);
+    hidden_call(SYS_mmap, at, kPage, PROT_READ | PROT_WRITE, kAnonymous | MAP_FIXED, -1);
+    munmap(reinterpret_cast<void*>(at), kPage);
   }
   return true;
 }
@@ -119,11 +116,7 @@ bool attaches_over_its_span_by_a_raw_call() {
   const auto* view = static_cast<const char*>(shmat(segment, nullptr, SHM_RDONLY));
   shmctl(segment, IPC_RMID, nullptr);
   for (int round = 0; round < 5; ++round) {
-    long result = SYS_shmat;
-    asm volatile("syscall"
-                 : "+a"(result)
-                 : "D"(segment), "S"(await_runner()), "d"(SHM_REMAP)
-                 : "rcx", "r11", "memory");
+    const long result = hidden_call(SYS_shmat, segment, await_runner(), SHM_REMAP);
     if (result < 0) std::cerr << "the segment was refused\n";
     await_probes(1000);
     if (std::count(view, view + kBytes, 0) != kBytes) return false;
@@ -201,6 +194,11 @@ bool gets_none() {
   return span() == 0;
 }
 
+bool has_none_after(const std::function<bool()>& gets_code) {
+  await_runner();
+  return gets_code() && span() == 0 && gets_none();
+}
+
 int run_as_only_child(char** command, bool reaps_late) {
   std::array<int, 2> cue{};
   char go = 0;
@@ -252,6 +250,25 @@ int main(int /*argc*/, char** argv) {
       {"discard", keeps_a_discarded_page_empty},
       {"unmap", outlives_loads_of_unmapped_memory},
       {"none", gets_none},
+      {"generate",
+       [] {
+         return has_none_after(
+             [] { return mprotect(map(kPage), kPage, PROT_READ | PROT_EXEC) == 0; });
+       }},
+      {"map-code",
+       [] {
+         return has_none_after(
+             [] { return mmap(nullptr, kPage, PROT_EXEC, kAnonymous, -1, 0) != MAP_FAILED; });
+       }},
+      {"load-raw",
+       [] {
+         return has_none_after([] { return dlopen("./job_raw_library", RTLD_NOW) != nullptr; });
+       }},
+      {"load-plain",
+       [] {
+         return await_runner() != 0 && dlopen("libresolv.so.2", RTLD_NOW) != nullptr &&
+                await_runner() != 0;
+       }},
       {"reap", gets_none},
       {"lock", [] { return await_runner() != 0 && mlockall(MCL_CURRENT | MCL_FUTURE) == 0; }},
       {"exec", [&] { return await_runner() != 0 && execl(argv[0], "", "wait", nullptr) == 0; }},

@@ -22,6 +22,8 @@
 #include <thread>
 #include <vector>
 
+#include "../jobs/hidden_call.h"
+
 namespace {
 
 struct Shared {
@@ -165,12 +167,16 @@ long count_filled_replacements() {
   (void)!ftruncate(file, kBytes);
   alignas(kBytes) static volatile char row[kBytes];
   const auto map_raw = [file](long flags) {
+#ifdef RAW_CALLS
     long call = SYS_mmap;
     asm volatile("mov %4, %%r10; mov %5, %%r8; xor %%r9, %%r9; syscall"
                  : "+a"(call)
                  : "D"(row), "S"(sizeof row), "d"(long{PROT_READ | PROT_WRITE}),
                    "r"(flags | MAP_FIXED), "r"(long{file})
                  : "rcx", "r8", "r9", "r10", "r11", "memory");
+#else
+    hidden_call(SYS_mmap, +row, sizeof row, PROT_READ | PROT_WRITE, flags | MAP_FIXED, file);
+#endif
   };
   long filled = 0;
   for (uint64_t next = 0; next < 100'000;) {
@@ -212,16 +218,9 @@ long count_hidden_kilobytes() {
     mincore(hidden, kBytes, present.data());
     return 4 * std::ranges::count(present, 1);
   };
-  const auto protect_raw = [&] {
-    long call = SYS_mprotect;
-    asm volatile("syscall"
-                 : "+a"(call)
-                 : "D"(hidden), "S"(kBytes), "d"(0L)
-                 : "rcx", "r11", "memory");
-  };
   probe(30'000);
   (void)words[0];
-  protect_raw();
+  hidden_call(SYS_mprotect, hidden, kBytes, PROT_NONE);
   const long before = resident();
   probe(30'000);
   return resident() - before;

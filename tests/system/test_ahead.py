@@ -296,8 +296,18 @@ def test_a_scout_fills_no_hole_of_shared_memory(start_cluster, job_program, work
     assert report["run_ahead"]["runs"] > 0
 
 
+def test_nor_of_shared_memory_that_a_raw_call_has_just_mapped(start_cluster, work):
+    source = Path(__file__).with_name("ahead_job.cc")
+    build = ["g++", "-std=c++20", "-O2", "-pthread", "-DRAW_CALLS", source, "-o", work / "raw"]
+    subprocess.run(build, check=True)
+    cluster = start_cluster(4, memory=MEMORY, disk="none")
+    done, report = run_job(cluster, work, [work / "raw", "replaces"])
+    assert (done.returncode, done.stdout) == (0, "pages 0\n"), done.stderr
+    assert "cannot safely share its memory" in report["programs"]["raw"]["scouts"]["why_not"]
+
+
 @pytest.mark.open_bug("scout-fills-holes", "a hole was filled", race=True)
-def test_nor_of_shared_memory_that_a_raw_call_has_just_mapped(start_cluster, job_program, work):
+def test_nor_of_shared_memory_that_a_hidden_call_has_just_mapped(start_cluster, job_program, work):
     cluster = start_cluster(4, memory=MEMORY, disk="none")
     done, report = run_job(cluster, work, [job_program, "replaces"])
     assert done.returncode == 0 and report["run_ahead"]["runs"] > 0, done.stderr

@@ -1,5 +1,6 @@
 """A job whose loads are patched to read lines does just what it does in a plain run."""
 
+import os
 import select
 import signal
 import subprocess
@@ -80,7 +81,6 @@ def ends_on_sigterm(job, work, monkeypatch):
         "has_no_room_on_its_stack",
         "probes_on_a_signal_stack",
         "throws_from_a_handler",
-        "throws_out_of_an_endless_fault",
         "is_cancelled_at_any_instruction",
         "maps_where_a_stub_is",
         "maps_over_a_stub",
@@ -278,14 +278,25 @@ int main() {
 """
 
 
-@pytest.mark.open_bug("stubs-on-the-programs-stack", "the handler ran in a stub", race=True)
+WAIT_FOR_THREADS = 0x40000000
+STAYED = "a thread was not seen to leave a redirected instruction"
+
+
+@pytest.mark.open_bug("stubs-on-the-programs-stack", STAYED)
+def test_a_patched_program_throws_out_of_an_endless_fault(lending, job):
+    as_plain_run(lending, job, "throws_out_of_an_endless_fault")
+
+
 def test_a_new_handler_runs_in_no_stub_of_a_starved_thread(lending, work):
-    """A tracer keeps the thread from running while `sigaction` waits for it, which takes 10 s."""
+    """A tracer keeps the thread from running while `sigaction` waits for it, which takes 20 s."""
 
     def hold_in_a_stub():
         tracer = Tracer(thread)
         top = int(Path(f"/proc/{thread}/syscall").read_text().split()[-2], 16)
         return tracer.let_go() if 0 <= top - stack < 1 << 20 else tracer
+
+    def has_spoken():
+        return select.select([running.stdout], [], [], 0)[0]
 
     running, thread = start_job(lending, [build(work, HANDLES_A_SIGNAL_LATE)])
     try:
@@ -294,11 +305,14 @@ def test_a_new_handler_runs_in_no_stub_of_a_starved_thread(lending, work):
         tracer = wait_for(hold_in_a_stub, "a moment in a stub", TIMEOUT)
         try:
             print(file=running.stdin, flush=True)
-            select.select([running.stdout], [], [], 30)  # The thread may hold a lock.
+            wait_for(lambda: has_spoken() or STAYED in lending.log(0), "the wait to end", 90)
         finally:
-            tracer.let_go()
+            try:
+                tracer.let_go()
+            except ProcessLookupError:
+                os.waitpid(thread, WAIT_FOR_THREADS)
         errors = running.communicate(timeout=TIMEOUT)[1]
     finally:
         running.kill()
     assert running.returncode != 3, "the handler ran in a stub"
-    assert running.returncode == 0, errors
+    assert running.returncode == 125 and STAYED in errors, errors

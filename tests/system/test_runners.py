@@ -60,9 +60,12 @@ def await_end(thread):
 
 
 @pytest.mark.parametrize(
-    "act", "wait fork exec map limit outside-limit reserve lock discard unmap".split()
+    "act",
+    "wait fork exec map limit outside-limit reserve lock discard unmap".split()
+    + ["generate", "load-raw", "load-plain"],
 )
-def test_the_program_acts_as_without_it(cluster, runner_job, work, act):
+def test_the_program_acts_as_without_it(cluster, runner_job, built_program, work, act):
+    copy_job_program(built_program, work, "raw_library")
     done, report = run_job(cluster, work, [runner_job, act])
     assert (done.returncode, done.stdout) == (0, UNDISTURBED), done.stderr
     assert report["run_ahead"]["runners"] > 0
@@ -112,6 +115,7 @@ def test_a_raw_mapping_over_its_memory_ends_the_job(cluster, runner_job, work):
         "exec $0 reaper-of $0 none",
         "exec $0 late-reaper-of $0 none",
         "exec unshare -rpf --mount-proc $0 parent-of $0 none",
+        "exec unshare -rpf --mount-proc sh -c '$0 none; exit' $0",
         "exec $0 sandbox-of $0 none",
         "ulimit -u 4000; exec $0 none",
         "ulimit -v 99999999; exec $0 none",
@@ -119,6 +123,26 @@ def test_a_raw_mapping_over_its_memory_ends_the_job(cluster, runner_job, work):
 )
 def test_a_process_that_it_could_disturb_gets_none(cluster, runner_job, work, script):
     done, report = run_job(cluster, work, ["bash", "-c", script, runner_job])
+    assert (done.returncode, done.stdout) == (0, UNDISTURBED), done.stderr
+    assert report["run_ahead"]["runners"] == 0 and report["faults"]["remote"] > 100
+
+
+WAITS_FOR_ITS_ONLY_CHILD = """
+#include <sys/wait.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  const pid_t child = fork();
+  if (child == 0) return execv(words[1], words + 1);
+  return wait(0) == child ? 0 : 3;
+}
+"""
+
+
+def test_a_static_first_process_gets_only_its_own_childs_status(cluster, runner_job, work):
+    build = ["gcc", "-static", "-xc", "-", "-o", work / "first"]
+    subprocess.run(build, input=WAITS_FOR_ITS_ONLY_CHILD, text=True, check=True)
+    container = ["unshare", "-rpf", "--mount-proc", work / "first"]
+    done, report = run_job(cluster, work, [*container, runner_job, "none"])
     assert (done.returncode, done.stdout) == (0, UNDISTURBED), done.stderr
     assert report["run_ahead"]["runners"] == 0 and report["faults"]["remote"] > 100
 

@@ -10,9 +10,10 @@ from test_long_reads import beside, next_line, started
 pytestmark, cluster, mirror = servers.pytestmark, servers.cluster, servers.mirror
 
 
-def test_a_library_on_a_hung_server_holds_up_no_scout(
+def test_a_library_on_a_hung_server_holds_up_no_job(
     cluster, mirror, built_program, work, monkeypatch
 ):
+    """It cannot be searched for raw calls, so the job may get no scout."""
     monkeypatch.setenv("PAGELEND_SCOUTS", "always")
     shutil.copy(built_program.parent / "job_plain_calls_library", work / "library")
     server, index = mirror("read-library")
@@ -22,4 +23,4 @@ def test_a_library_on_a_hung_server_holds_up_no_scout(
         assert next_line(job) == "ready\n"
         Path(index).with_name("library").open().close()  # On FUSE this drops its cached pages.
         assert job.communicate("\n", 12)[0] == "0 wrong\n"
-    assert json.loads((work / "report").read_text())["run_ahead"]["prefetched"] > 0
+    assert json.loads((work / "report").read_text())["faults"]["remote"] > 1000

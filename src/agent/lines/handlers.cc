@@ -1,7 +1,6 @@
 #include "agent/lines/handlers.h"
 
 #include <bit>
-#include <utility>
 
 #include "agent/base/system.h"
 #include "agent/lines/code_patches.h"
@@ -77,19 +76,6 @@ void wrap_handlers(uint64_t signals) {
     if (const Action last = exchange_action(number, &wrapped); last != own)
       exchange_action(number, &last);
   }
-}
-
-int set_wrapped(decltype(sigaction)* set, int number, const struct sigaction& action,
-                struct sigaction* before) {
-  if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN || number <= 0 || number >= NSIG)
-    return set(number, &action, before);
-  struct sigaction wrapped = action;
-  const Handler earlier =
-      programs_handlers[number].exchange(std::exchange(wrapped.sa_sigaction, run_handler));
-  const int result = set(number, &wrapped, before);
-  if (result == 0 && before != nullptr && before->sa_sigaction == run_handler)
-    before->sa_sigaction = earlier;
-  return result;
 }
 
 void unwrap_handler(int number, sighandler_t& handler) {

@@ -1,8 +1,7 @@
 #pragma once
 
-// A handler that an entry has in `ends_on` may interrupt a stub, as may a new one that could not
-// wait for all threads to leave them. So the kernel calls one of the agent's in its place, which
-// keeps the stub's registers and goes back to the program's stack.
+// A handler that an entry has in `ends_on` may interrupt a stub. So the kernel calls one of the
+// agent's in its place, which keeps the stub's registers and goes back to the program's stack.
 
 #include <csignal>
 #include <cstdint>
@@ -14,9 +13,6 @@ uintptr_t offset_of_scratch();
 
 /// It takes a bit for each signal. No hook may change their actions meanwhile.
 void wrap_handlers(uint64_t signals);
-/// `set`, for a time when a thread may still be inside a stub.
-int set_wrapped(decltype(sigaction)* set, int number, const struct sigaction& action,
-                struct sigaction* before);
 /// Turns what the kernel has told into what the program has set.
 void unwrap_handler(int number, sighandler_t& handler);
 

@@ -23,9 +23,7 @@ int on_sigaction(int number, const struct sigaction* action, struct sigaction* b
   }
   const NewAction change(action != nullptr ? number : 0);
   if (action != nullptr) prepare_lines_for_signal(number, action->sa_handler);
-  const int result = action != nullptr && may_be_in_stubs() && !borrows_memory()
-                         ? set_wrapped(inner_sigaction.get(), number, *action, before)
-                         : inner_sigaction.get()(number, action, before);
+  const int result = inner_sigaction.get()(number, action, before);
   if (result == 0 && before != nullptr) unwrap_handler(number, before->sa_handler);
   return result;
 }
@@ -43,7 +41,8 @@ void before_descriptor_limit(int pid, const rlimit* limit) {
 
 // The kernel tells the node nothing of what a segment replaces. Its size is not known here.
 long on_shmat(int segment, uintptr_t address, int flags) {
-  if ((flags & (SHM_REMAP | SHM_EXEC)) != 0) end_lines();
+  if ((flags & SHM_REMAP) != 0) end_lines();
+  if ((flags & SHM_EXEC) != 0) before_generated_code();
   const WithoutLines cleared(address != 0 ? Range{address, job::kEverywhere.end} : Range{});
   const WithoutScouts no_reader;
   const SignalsBlocked signals;

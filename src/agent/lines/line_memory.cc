@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "agent/attaching/link.h"
 #include "agent/base/apart.h"
 #include "agent/base/folder.h"
 #include "agent/process.h"
@@ -20,8 +21,6 @@ constexpr uint64_t kRunOfExit = kMillisecond;
 constexpr uint64_t kLongestWait = 10'000 * kMillisecond;
 /// Nothing is evicted while the agent's thread waits.
 constexpr uint64_t kAgentsWait = 100 * kMillisecond;
-/// Where /proc does not show a thread. It is twice the longest wait for a line.
-constexpr uint64_t kBlindWait = 200 * kMillisecond;
 
 constinit std::array<AtomicRange, 4 * lines::Window::kMaxPatches> mapped{};
 constinit std::atomic<size_t> mapped_count = 0;
@@ -78,19 +77,24 @@ bool sleeps_in_stub(std::string_view call) {
   });
 }
 
+/// In nanoseconds. It is 0 if the kernel does not count it.
+uint64_t time_on_cores(int thread) {
+  return number_at(ThreadFile(thread, "/schedstat").text(), 0, 10);
+}
+
 /// A thread that may be inside a stub. The kernel does not show where a thread is that can run, but
 /// only for how long it has run.
 struct Watched {
-  bool has_left(uint64_t start) {
+  bool has_left() {
     const ThreadFile call(thread, "/syscall");
     if (call.has_gone()) return true;
-    if (call.text().empty()) return now() > start + kBlindWait;
+    if (call.text().empty()) return false;
     if (call.text().front() != 'r') {
       goal = 0;
       return !sleeps_in_stub(call.text());
     }
-    const uint64_t run = number_at(ThreadFile(thread, "/schedstat").text(), 0, 10);
-    if (run == 0) return now() > start + kBlindWait;
+    const uint64_t run = time_on_cores(thread);
+    if (run == 0) return false;
     if (goal == 0) goal = run + kRunOfExit;
     return run >= goal;
   }
@@ -103,11 +107,11 @@ struct Watched {
 constinit std::array<Watched, 1024> watched{};
 
 // Each thread must get a turn on a core. One after another, each would wait for all the others'.
-bool wait_for_exits(std::span<Watched> threads, uint64_t start, uint64_t longest) {
+bool wait_for_exits(std::span<Watched> threads, uint64_t longest) {
   for (const uint64_t end = now() + longest; now() < end; rest()) {
     size_t staying = 0;
     for (Watched& each : threads) {
-      if (!each.has_left(start)) threads[staying++] = each;
+      if (!each.has_left()) threads[staying++] = each;
     }
     if (staying == 0) return true;
     threads = threads.first(staying);
@@ -116,12 +120,11 @@ bool wait_for_exits(std::span<Watched> threads, uint64_t start, uint64_t longest
 }
 
 bool are_stubs_left_within(uint64_t longest) {
-  const uint64_t start = now();
   bool is_blind = true;
   bool are_left = true;
   size_t count = 0;
   const auto wait = [&] {
-    are_left = are_left && wait_for_exits(std::span(watched).first(count), start, longest);
+    are_left = are_left && wait_for_exits(std::span(watched).first(count), longest);
     count = 0;
   };
   for_each_number("/proc/self/task", [&](long /*folder*/, const char* /*name*/, int thread) {
@@ -130,8 +133,7 @@ bool are_stubs_left_within(uint64_t longest) {
     if (count == watched.size()) wait();
   });
   wait();
-  while (is_blind && now() < start + kBlindWait) rest();
-  return are_left;
+  return are_left && !is_blind;
 }
 
 // A hook that finds its range free goes on at once, so each is forgotten only when it has gone.
@@ -189,10 +191,27 @@ KeptFree::~KeptFree() {
   }
 }
 
-bool wait_until_stubs_are_left() {
+bool can_watch_threads() {
+  bool has_time = false;
+  for_each_number("/proc/self/task", [&](long /*folder*/, const char* /*name*/, int thread) {
+    has_time = has_time || time_on_cores(thread) != 0;
+  });
+  return has_time;
+}
+
+// The first wait may run out because the job was stopped, or because a fault in a stub waits for a
+// node that is away. The call returns only once that is back.
+void wait_until_stubs_are_left() {
   bool are_left = false;
-  run_apart([&] { are_left = are_stubs_left_within(kLongestWait); });
-  return are_left;
+  const auto wait = [&] { are_left = are_stubs_left_within(kLongestWait); };
+  const auto call = [](const Session& session) { session.call(job::Call::Kind::wake_agent, {}); };
+  run_apart(wait);
+  if (are_left) return;
+  Session::is_this_threads() ? call(*process->session) : call(Session());
+  run_apart(wait);
+  if (!are_left)
+    end_job(
+        "a thread was not seen to leave a redirected instruction; see pagelend run --lines off");
 }
 
 void count_new_daemon() { ++last_daemon; }

@@ -26,9 +26,11 @@ class KeptFree {
   AtomicRange* place_ = nullptr;
 };
 
-/// Waits until each thread has been outside the stubs. False if one has stayed for seconds, since
-/// its fault may be waiting for the caller. Only one thread at a time may call it.
-bool wait_until_stubs_are_left();
+/// Whether /proc shows what the next one needs.
+bool can_watch_threads();
+/// Waits until each thread has been outside the stubs. It ends the job if one stays for seconds,
+/// since its fault may be waiting for the caller. Only one thread at a time may call it.
+void wait_until_stubs_are_left();
 
 void count_new_daemon();
 /// Unmaps the stubs that are at least `age` daemons old. False if a thread may be inside any stub.

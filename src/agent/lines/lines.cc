@@ -88,6 +88,8 @@ void forget_parents_window() {
   if (!process->lines.owns_window.exchange(true)) unmap_window();
 }
 
+bool may_be_in_stubs() { return left_after != removals; }
+
 /// Holds off other threads that would take lines away, and waits until the patches are out.
 class Pause {
  public:
@@ -100,7 +102,8 @@ class Pause {
       sys(SYS_nanosleep, &kRest, nullptr);
     }
     const uint64_t removed = removals;
-    if (may_be_in_stubs() && wait_until_stubs_are_left()) left_after = removed;
+    if (may_be_in_stubs()) wait_until_stubs_are_left();
+    left_after = removed;
   }
 
  private:
@@ -112,7 +115,6 @@ class Pause {
 void remove_lines() {
   has_ended = true;
   const Pause pause;
-  if (may_be_in_stubs()) return;
   line_reader.base = 0;
   unmap_all_for_lines();
 }
@@ -123,7 +125,7 @@ bool is_allowed() {
 }
 
 bool reserve() {
-  if (has_address_limit() || !hears_loader()) return false;
+  if (has_address_limit() || !hears_loader() || !can_watch_threads()) return false;
   if (line_reader.base != 0) return true;
   const Range own = pages_at(kBase, Layout::kOwnBytes);
   if (!map_for_lines(pages_at(kBase, Layout::kBytes), PROT_READ) ||
@@ -237,10 +239,13 @@ void move_barred_lines(Range from, Range to) {
 void prepare_lines_for(Range range, int protection, int key) {
   if ((protection & PROT_READ) == 0 || key != -1) line_reader.unreadable.add(range);
   if ((protection & PROT_WRITE) == 0) line_reader.unwritable.add(range);
-  if ((protection & PROT_EXEC) != 0) end_lines();
+  if ((protection & PROT_EXEC) != 0) before_generated_code();
 }
 
-bool may_be_in_stubs() { return left_after != removals; }
+void before_generated_code() {
+  end_lines();
+  end_runners_for_good();
+}
 
 void pause_lines() {
   if (process != nullptr && (process->lines.is_serving || has_window || may_be_in_stubs())) {

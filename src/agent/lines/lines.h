@@ -21,8 +21,9 @@ void move_barred_lines(Range from, Range to);
 void end_lines();
 /// The same for a while. The node searches the process's code before it patches again.
 void pause_lines();
-/// After one of those: whether its wait has run out.
-bool may_be_in_stubs();
+/// Call it before the program makes memory executable by itself. Nobody searches that for raw
+/// calls, so lines and scouts end for good.
+void before_generated_code();
 /// Call it before the program protects memory so. What may become unreadable gets no lines from
 /// then on. It may call `end_lines`.
 void prepare_lines_for(Range range, int protection, int key);

@@ -13,6 +13,7 @@
 
 #include <utility>
 
+#include "agent/base/proc_file.h"
 #include "agent/protocol.h"
 #include "agent/scouts/tripwire.h"
 #include "ahead/presence.h"
@@ -25,7 +26,6 @@ using ahead::Span;
 
 constexpr int kAutoDisarm = INT32_MIN;
 constexpr int kHasRestorer = 0x4000000;
-constexpr int kReserved = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 constexpr std::array kTraps{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP};
 
 constexpr uintptr_t span_of(size_t seat) {
@@ -226,10 +226,37 @@ int receive_file(int socket) {
   return size > 0 ? datagram.received_fd() : -1;
 }
 
-bool map(uintptr_t start, size_t bytes, int protection, int file, size_t offset,
-         int type = MAP_SHARED) {
-  return !failed(
-      sys(SYS_mmap, start, bytes, protection, type | MAP_FIXED | MAP_NORESERVE, file, offset));
+/// Maps a seat's addresses from the lowest on, and replaces nothing. Even what lies between the
+/// parts is mapped from the runner's file, so that `is_runners` can tell it from the program's.
+struct SpanMapper {
+  bool map(uintptr_t start, size_t bytes, int protection, int from, size_t offset,
+           int type = MAP_SHARED) {
+    return reserve_until(start) && extend(bytes, protection, type, from, offset);
+  }
+  bool reserve_until(uintptr_t end) {
+    return mapped.end == end || extend(end - mapped.end, PROT_NONE, MAP_PRIVATE, file, 0);
+  }
+  bool extend(size_t bytes, int protection, int type, int from, size_t offset) {
+    const int flags = type | MAP_FIXED_NOREPLACE | MAP_NORESERVE;
+    if (failed(sys(SYS_mmap, mapped.end, bytes, protection, flags, from, offset))) return false;
+    mapped.end += round_up(bytes, kOsPageBytes);
+    return true;
+  }
+
+  Range mapped;
+  int file;
+};
+
+/// Whether all of the range is mapped from runners' files.
+bool is_runners(Range range) {
+  for_each_line("/proc/thread-self/maps", [&](std::string_view line) {
+    const Range found = OwnMapping(line).range;
+    if (found.end <= range.start) return true;
+    if (found.start != range.start || line.find(ahead::kFileName) == line.npos) return false;
+    range.start = found.end;
+    return range.start < range.end;
+  });
+  return range.start == range.end;
 }
 
 bool keep_to_this_process(Range range) {
@@ -239,36 +266,49 @@ bool keep_to_this_process(Range range) {
 }
 
 // A shared mapping of a file that is sealed against writing would take no tripwire.
-bool map_files(size_t seat, int socket) {
+Range map_files(size_t seat, int socket) {
   const int file = receive_file(socket);
   const int presence = receive_file(socket);
+  const Range all = addresses_of(seat);
   const uintptr_t span = span_of(seat);
-  bool is_mapped =
-      map(addresses_of(seat).start, Span::kCodeBytes, PROT_READ | PROT_EXEC, file, 0) &&
-      map(span + Span::kPresence, sizeof(ahead::PresenceMap), PROT_READ, presence, 0, MAP_PRIVATE);
+  SpanMapper mapper{{all.start, all.start}, file};
+  bool is_mapped = mapper.map(all.start, Span::kCodeBytes, PROT_READ | PROT_EXEC, file, 0);
   for (uintptr_t at = span - verifier::kJumpTableBytes; at < span; at += Span::kTableBytes) {
-    is_mapped = is_mapped && map(at, Span::kTableBytes, PROT_READ, file, Span::kCodeBytes);
+    is_mapped = is_mapped && mapper.map(at, Span::kTableBytes, PROT_READ, file, Span::kCodeBytes);
   }
   for (const Range part :
        {Range{Span::kSignalStack, Span::kEndOfCopies}, Range{Span::kStacks, Span::kEndOfStacks}}) {
-    is_mapped = is_mapped && map(span + part.start, part.bytes(), PROT_READ | PROT_WRITE, file,
-                                 Span::kStartInFile + part.start);
+    is_mapped = is_mapped && mapper.map(span + part.start, part.bytes(), PROT_READ | PROT_WRITE,
+                                        file, Span::kStartInFile + part.start);
   }
+  if (is_mapped && mapper.map(span + Span::kPresence, sizeof(ahead::PresenceMap), PROT_READ,
+                              presence, 0, MAP_PRIVATE))
+    mapper.reserve_until(all.end);
   sys(SYS_close, file);
   sys(SYS_close, presence);
-  return keep_to_this_process(addresses_of(seat)) && is_mapped && lay_tripwire(addresses_of(seat));
+  return mapper.mapped;
+}
+
+// The check shows what the program has done before the tripwire was laid. If any of the addresses
+// have become its own, all stay as they are.
+bool take_addresses(size_t seat, int socket) {
+  const Range mapped = map_files(seat, socket);
+  const bool is_wired = mapped == addresses_of(seat) && lay_tripwire(mapped);
+  const bool is_ours = !mapped.empty() && is_runners(mapped);
+  if (is_wired && is_ours && keep_to_this_process(mapped)) return true;
+  if (is_wired) lift_tripwire(mapped);
+  if (is_ours) sys(SYS_munmap, mapped.start, mapped.bytes());
+  return false;
 }
 
 }  // namespace
 
 void Runner::start(size_t seat, int socket) {
-  const Range all = addresses_of(seat);
-  if (failed(sys(SYS_mmap, all.start, all.bytes(), PROT_NONE, kReserved | MAP_FIXED_NOREPLACE, -1)))
-    return;
+  if (!take_addresses(seat, socket)) return;
   process = 0;
   is_taken = true;
   std::array<int, 2> ends{};
-  if (!map_files(seat, socket) || failed(sys(SYS_pipe2, ends.data(), O_CLOEXEC))) return;
+  if (failed(sys(SYS_pipe2, ends.data(), O_CLOEXEC))) return;
   lifeline = ends[1] + 1;
   auto& start = *reinterpret_cast<Start*>(span_of(seat) + Span::kStartStacks);
   start = {this, seat, socket, ends[0]};

@@ -8,6 +8,7 @@
 
 #include "agent/attaching/launchers.h"
 #include "agent/base/clock.h"
+#include "agent/base/libraries.h"
 #include "agent/files/raw_reads.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/grant.h"
@@ -21,6 +22,9 @@ namespace {
 using job::Kind;
 
 constexpr timespec kRest{.tv_nsec = 500'000};
+
+/// A forked child inherits it, with the code.
+constinit std::atomic<bool> has_generated_code = false;
 
 bool inherits_orphans() {
   int is_reaper = 1;
@@ -48,8 +52,14 @@ bool may_have_runner(size_t seat) {
 // A fork would copy a span that is not yet kept to this process. It counts among the waiters first.
 bool would_be_seen_starting() { return process->scouts.waiters != 0 || process->forks != 0; }
 
+// A raw call could map memory where a runner reads or stores. The node has found none in the code
+// that the process had after `loads` libraries.
+bool is_all_code_searched(uint64_t loads) {
+  return !has_generated_code && hears_loader() && loads == process->control->loads_of_code;
+}
+
 // A thread that bars runners looks at `taken` next, so one of the two sees the other.
-void start_runner(uint32_t number, int socket) {
+void start_runner(uint32_t number, uint64_t loads, int socket) {
   Scouts& scouts = process->scouts;
   size_t seat = 0;
   while (seat < Runner::kSeats && scouts.runners[seat].is_taken) ++seat;
@@ -58,7 +68,8 @@ void start_runner(uint32_t number, int socket) {
   scouts.numbers[seat] = number;
   scouts.is_starting = 1;
   for (int left = 20; left > 0 && would_be_seen_starting(); --left) sys(SYS_nanosleep, &kRest, 0);
-  if (scouts.bars == 0 && !would_be_seen_starting() && may_have_runner(seat)) {
+  if (scouts.bars == 0 && !would_be_seen_starting() && is_all_code_searched(loads) &&
+      may_have_runner(seat)) {
     scouts.runners[seat].start(seat, socket);
   }
   scouts.is_starting = 0;
@@ -102,12 +113,17 @@ bool has_descriptors_for_runners(size_t count) {
 bool serve_scouts(const Link::Received& request) {
   review(request.message);
   if (request.message.kind != Kind::start_runner) return request.message.kind == Kind::end_runner;
-  start_runner(request.message.number, request.fd);
+  start_runner(request.message.number, request.message.process, request.fd);
   sys(SYS_close, request.fd);
   return true;
 }
 
 void end_runners() { review({.kind = Kind::resume}); }
+
+void end_runners_for_good() {
+  has_generated_code = true;
+  const WithoutScouts gone;
+}
 
 // The runners of an orphan have been killed with the agent's thread.
 WithoutScouts::WithoutScouts(bool is_needed) : is_needed_(is_needed && process != nullptr) {
@@ -168,7 +184,7 @@ void on_process_exit(int status) {
 bool reading_has_effects(int flags, int fd) {
   if ((flags & MAP_ANONYMOUS) != 0) return (flags & MAP_TYPE) != MAP_PRIVATE;
   if (process == nullptr || process->scouts.taken == 0) return false;
-  struct stat file{};
+  struct stat file {};
   sys(SYS_fstat, fd, &file);
   return !S_ISREG(file.st_mode) || !failed(sys(SYS_fcntl, fd, F_GET_SEALS));
 }

@@ -34,6 +34,9 @@ bool serve_scouts(const Link::Received& request);
 /// For the agent's thread.
 void end_runners();
 
+/// For a thread of the program, with no lock held. Its children get none either, until `exec`.
+void end_runners_for_good();
+
 /// The process has no runner while one of these `is_needed`. Make it with no lock held.
 class WithoutScouts {
  public:

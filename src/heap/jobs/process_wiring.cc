@@ -84,7 +84,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
       });
   freeze_watch_.emplace(node.loop.timers(), job.blocking, node.disk, faults(), process);
   run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead, job.status, options_,
-                     Runners::Parts{node.slicer, space_, agent_->channel()});
+                     Runners::Parts{node.slicer, space_, *agent_});
   lines_.emplace(node.loop, node.slicer, node.blocking, node.cache.resident, job.quota, job.status,
                  space_, ahead_pages_, *run_ahead_, *agent_, options_, job.missing_processes,
                  program_.makes_raw_calls);

@@ -1,5 +1,7 @@
 #include "heap/prefetch/runners.h"
 
+#include <fcntl.h>
+
 namespace pagelend::pager {
 namespace {
 
@@ -11,8 +13,18 @@ int Runners::presence() {
   return (marks_ ? *marks_ : marks_.emplace(parts_.slicer, parts_.space)).fd();
 }
 
+// A raw call could map memory where a runner reads or stores, so a process that may make one gets
+// none. Its scout then finds the socket closed.
 uint32_t Runners::start_runner(int socket) {
-  parts_.agent.send({.kind = job::Kind::start_runner, .number = ++last_number_}, {}, socket);
+  const auto start =
+      [this, number = ++last_number_,
+       end = std::make_shared<Fd>(fcntl(socket, F_DUPFD_CLOEXEC, 0))](CodeSearch::Found found) {
+        if (!found.lacks_calls || !*end) return;
+        parts_.agent.channel().send(
+            {.kind = job::Kind::start_runner, .process = found.loads, .number = number}, {},
+            end->get());
+      };
+  parts_.agent.code().search(lines::Calls::remapping, lifetime_.guard(start));
   return last_number_;
 }
 
@@ -25,7 +37,7 @@ void Runners::runner_started(uint32_t number, pid_t thread, int socket) {
 }
 
 void Runners::end_runner(uint32_t number) {
-  parts_.agent.send({.kind = job::Kind::end_runner, .number = number});
+  parts_.agent.channel().send({.kind = job::Kind::end_runner, .number = number});
   const auto runner = std::ranges::find(runners_, number, &Runner::number);
   if (runner == runners_.end()) return;
   runner->socket = -1;

@@ -3,7 +3,7 @@
 #include "ahead/counters.h"
 #include "ahead/job_pages.h"
 #include "ahead/scout_process.h"
-#include "heap/jobs/channel.h"
+#include "heap/jobs/agent_link.h"
 #include "heap/prefetch/presence_marks.h"
 
 namespace pagelend::pager {
@@ -15,7 +15,7 @@ class Runners : public ahead::RunnerHost {
   struct Parts {
     Slicer& slicer;
     AddressSpace& space;
-    Channel& agent;
+    AgentLink& agent;
   };
 
   Runners(Parts parts, ahead::JobPages& pages, ahead::Counters& counters)
@@ -44,6 +44,7 @@ class Runners : public ahead::RunnerHost {
   std::optional<PresenceMarks> marks_;
   std::vector<Runner> runners_;
   uint32_t last_number_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager
