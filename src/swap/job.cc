@@ -64,6 +64,7 @@ Job::Job(Terms terms, std::unique_ptr<JobCgroup> cgroup, const ServerCounters& d
 
 void Job::look(Time now, const Device& device) {
   if (!cgroup_) return;
+  last_seen_ = now;
   if (failure_.empty() && cgroup_->killed_for_memory() > 0) {
     failure_ = "the kernel killed one of its processes for lack of memory";
   }
@@ -85,7 +86,6 @@ void Job::look(Time now, const Device& device) {
     end("it is over its share, and no more of it can be swapped out: its memory is locked, the "
         "swap device is full, or its cgroup may not swap");
   }
-  last_seen_ = now;
   peak_needed_ = std::max(peak_needed_, needed_);
   peak_swapped_ = std::max(peak_swapped_, swapped_);
   peak_touched_ = std::max(peak_touched_, needed_ + swapped_);
