@@ -262,7 +262,7 @@ SCENARIO(socket_that_is_held_late) {
 }
 
 SCENARIO(signals_still_end_calls) {
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_handler = [](int /*signal*/) {};
   EXPECT(sigaction(SIGUSR1, &action, nullptr) == 0);
   const auto interrupt = [](const std::function<long()>& call) {

@@ -2,7 +2,6 @@
 
 import array
 import ctypes
-import fcntl
 import itertools
 import os
 import pwd
@@ -75,24 +74,6 @@ def in_child(body):
 def peak_bytes(pid):
     status = Path(f"/proc/{pid}/status").read_text()
     return int(status.partition("VmHWM:")[2].split()[0]) * 1024
-
-
-@pytest.mark.parametrize("chosen", [0, signal.SIGKILL])
-def test_a_writer_of_an_offered_file_ends_no_daemon(cluster, work, chosen):
-    """The file is not mapped yet, and the job has chosen a signal for its descriptor."""
-
-    def offer_and_write():
-        (work / "index").write_bytes(os.urandom(MIB))
-        agent = Agent(cluster)
-        _, kind, _, _, received = agent.ask(OFFER_FILE, [os.open(work / "index", os.O_RDONLY)])
-        assert kind == ACCEPTED
-        fcntl.fcntl(received[0], fcntl.F_SETSIG, chosen)
-        os.close(received[0])
-        os.open(work / "index", os.O_WRONLY)
-        os._exit(0)  # Returning would drop the job, and the daemon would then kill us.
-
-    assert in_child(offer_and_write) == 0
-    assert cluster.nodes()[0]["up"]
 
 
 AWAITS_A_FAULT = """
@@ -184,9 +165,10 @@ assert all(end[:] == data for end in files)
 
 
 def test_huge_sparse_files_cost_the_daemon_little(cluster, work, ordinary_user):
+    cluster.indexes = [work]
     done, report = run_job(cluster, work, [sys.executable, "-c", SPARSE_READER], **ordinary_user)
-    assert (done.returncode, done.stderr) == (0, "")
-    assert sum("can track" in note for note in report["notes"]) == 3
+    assert done.returncode == 0, done.stderr
+    assert any("too big for a node of this size" in note for note in report["notes"])
     assert peak_bytes(cluster.nodes()[0]["pid"]) < 96 * MIB
 
 

@@ -25,6 +25,8 @@ GIVING_BACK = {
     "write_to_a_read_only_page_that_is_on_its_way",
     "write_to_read_only_file_mapping",
 }
+# A file of theirs is no index, or they have more indexes than a user may have descriptors for.
+UNPAGED = {"another_process_writes", "files_by_the_thousand"}
 # The files that they map are named as indexes, and so are paged.
 MAPPERS = GIVING_BACK | {
     "a_mapping_keeps_its_flock",
@@ -69,9 +71,9 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
         done.stderr = re.sub(
             "pagelend: .* a locked file that is mapped past its end .*\n", "", done.stderr
         )
-    if name == "another_process_writes":  # Its file is no index.
+    if name in UNPAGED:
         done.stderr = re.sub("pagelend: This job has mapped .* has it paged.*\n", "", done.stderr)
-    if name in GIVING_BACK | {"another_process_writes"}:
+    if name in GIVING_BACK | UNPAGED:
         warning = "pagelend: a process had .* outside the node's memory limit: .*\n"
         done.stderr = re.sub(warning, "", done.stderr, count=1)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)

@@ -22,7 +22,7 @@ namespace pagelend::agent {
 namespace {
 
 bool is_in_proc(int fd) {
-  struct statfs system {};
+  struct statfs system{};
   return !failed(sys(SYS_fstatfs, fd, &system)) && system.f_type == PROC_SUPER_MAGIC;
 }
 

@@ -29,7 +29,7 @@ struct OfferedFile {
   Fd shown_seal;
   /// Set by `examine`.
   std::string name;
-  struct stat status {};
+  struct stat status{};
   /// Set only for a file that may be an index.
   bool is_on_server = false;
   /// Takes the place of `shown` once the file is known to be an index.

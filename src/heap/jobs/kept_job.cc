@@ -29,7 +29,7 @@ KeptJob::KeptJob(const kept::Found<kept::Job>& job, const std::function<int(int3
 // Only a daemon compares a file with its seal. A new ctime alone may hide a write too.
 std::string KeptJob::unchecked_change() const {
   for (const LeftIndex& index : left_indexes) {
-    struct stat status {};
+    struct stat status{};
     fstat(index.fd, &status);
     if (FileIdentity::of(status).ctime_ns != index.times.ctime_ns)
       return index.name +

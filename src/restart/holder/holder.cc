@@ -49,7 +49,7 @@ std::array<Fd, 2> make_pipe() {
 }
 
 ino_t inode_of(const std::filesystem::path& path) {
-  struct stat status {};
+  struct stat status{};
   return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
@@ -78,8 +78,7 @@ void leave_daemon_behind() {
   mallinfo2();
   // A failed attempt takes the locks too, and a holder can do without threads.
   pthread_t thread{};
-  if (pthread_create(
-          &thread, nullptr, [](void* none) { return none; }, nullptr) == 0)
+  if (pthread_create(&thread, nullptr, [](void* none) { return none; }, nullptr) == 0)
     pthread_join(thread, nullptr);
   alarm(0);
 }

@@ -24,8 +24,7 @@ struct ForkRoomTest : testing::Test, LiveJob {
     room.make([this] { ready = true; });
   }
   bool forks_within(Duration time) {
-    return turn_until(
-        live.loop, [this] { return ready; }, time);
+    return turn_until(live.loop, [this] { return ready; }, time);
   }
 
   static constexpr uintptr_t kStart = Chunk::kMaxBytes;
@@ -74,8 +73,7 @@ TEST_F(ForkRoomTest, AChildThatIsLargerThanItsRoomWaitsForTheRestEvenWithAnAgent
   const std::weak_ptr<int> paused = pause;
   ASSERT_TRUE(room.pass_to(child->residency(), std::move(pause)));
   child->residency().unpark();
-  EXPECT_FALSE(turn_until(
-      live.loop, [&] { return paused.expired(); }, 50ms));
+  EXPECT_FALSE(turn_until(live.loop, [&] { return paused.expired(); }, 50ms));
 
   space->discard({kStart, kStart + 100 * kPageBytes});
   ASSERT_TRUE(turn_until(live.loop, [&] { return paused.expired(); }));
@@ -118,8 +116,7 @@ TEST_F(ForkRoomTest, AForkIsNotHeldForRoomThatOnlyItsChildCanMake) {
   ASSERT_TRUE(room.pass_to(child->residency(), std::move(pause)));
   space->discard(job::kEverywhere);
   ASSERT_FALSE(paused.expired());
-  EXPECT_TRUE(turn_until(
-      live.loop, [&] { return paused.expired(); }, 20s));
+  EXPECT_TRUE(turn_until(live.loop, [&] { return paused.expired(); }, 20s));
   EXPECT_TRUE(child->residency().has_uncharged());
 }
 
