@@ -1,5 +1,7 @@
 # Fitting file outlasts a smaller node
 
+**Gone,** with its script: [an index is paged even if it fits](checked-copies.md). Any other mapped file is the kernel's, and outside the limit.
+
 **Open.** Found by the tester of the site's tools. Runs that showed it: 3 of 3, control 0 of 2.
 
 **How it showed.** After a restart with less `memory`, a mapped index that fitted the old node keeps the new one over its limit until the job ends.
@@ -13,5 +15,3 @@ A node stays within its limit, and the next daemon takes over a job's mapped fil
 **A possible fix,** not yet tried: trim such mappings with MADV_PAGEOUT while the node is over its limit. Or say in docs/site.md that `memory` should be lowered only without jobs.
 
 With CONTROL=1 the node has 64M before its restart too.
-
-**Test.** `tests/bugs/site/fitting-file-outlasts-a-smaller-node.py` is expected to fail.

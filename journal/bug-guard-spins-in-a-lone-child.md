@@ -1,5 +1,7 @@
 # A guard in an index hangs a child that cannot evict
 
+**No wrong answer is left.** Such a guard now ends the job with a message, which is still a lesser bug for a correct program. Test: `test_a_guard_of_a_child_that_cannot_evict_ends_the_job`. The rest is about the earlier fix, which is deleted.
+
 `guard-spins-in-a-lone-child` was found by the tester of the heap's fixes. It breaks J1, and is what the fix of `guard-in-an-index-spins` has left.
 
 **How it shows.** A child that was forked beyond its `ulimit -v` calls `madvise(MADV_GUARD_INSTALL)` on a page that its parent has read of a sealed index. The call does not return. It does for an unsealed file, or without that limit.
@@ -12,4 +14,4 @@
 
 **Test.** `test_a_child_that_cannot_evict_guards_an_index` in `test_threaded_hooks.py`.
 
-**Open.** A tester showed that lifting: after `mprotect`, the child reads a page that it has guarded. Expected to fail: `test_that_guard_outlasts_mprotect`. No fix was tried.
+**Open.** A tester showed that lifting: after `mprotect`, the child reads a page that it has guarded.

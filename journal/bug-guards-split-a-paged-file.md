@@ -1,5 +1,7 @@
 # Many guards in a paged file end the job
 
+**Fixed.** Only the block around a guard becomes a [checked copy](checked-copies.md). Test: `test_a_file_with_guards_stays_paged`.
+
 `guards-split-a-paged-file` was found by the tester of the heap's fixes. It breaks J1, and came with the fix of `line-passes-a-guard`.
 
 **How it shows.** A program guards every second page of an unsealed file of 320 MiB. 0.4.0 takes 2 s. Now it has placed under 16,000 of the 40,960 guards after 50 s.

@@ -1,5 +1,7 @@
 # Watched indexes use up descriptors
 
+**Gone,** with the check that caused it: [no index is left to the kernel](checked-copies.md).
+
 Found by the tester of reads, in the [check of sealed indexes that fit](bug-fitting-index-shows-changes.md). Release 0.4.0 has no such check.
 
 **Fixed.** The node kept two descriptors for each such index, out of the user's whole share for files. Under a hard limit of 400, a job mapped 40 of them, and its next large file was not paged.

@@ -1,5 +1,7 @@
 # A write after the mapper ends the job
 
+**Gone,** with the check that caused it: [no index is left to the kernel](checked-copies.md).
+
 Found by the tester of reads, in the [check of sealed indexes that fit](bug-fitting-index-shows-changes.md). Release 0.4.0 has no such check.
 
 **Open.** A job is ended if such an index is rewritten in place just after its last mapping has gone, although it has seen no new byte.
@@ -11,4 +13,4 @@ Found by the tester of reads, in the [check of sealed indexes that fit](bug-fitt
 Having `exit` and `munmap` wait for the node's verdict would hold every such process while the daemon is away, and miss `_exit`. A job's own writer could first ask the node to catch up. But a round trip is not enough, since the node finds a dead memory by a timer, and every open for writing would have to look for a seal.
 One epoll set with the mappers' pidfds and an inotify instance would keep the two events in order through a stall. It needs a pidfd for each forked child, and misses stores through a mapping. Neither was built. Replace an index by renaming.
 
-**Test.** Expected to fail: `test_an_index_is_written_after_its_mapper_has_exited`.
+**Test.**

@@ -42,11 +42,6 @@ def holder_of(daemon: int) -> int | None:
     return child_named(daemon, "page-holder")
 
 
-def gate_of(daemon: int) -> int | None:
-    """The process that sees each open of a leased file."""
-    return child_named(daemon, "page-gate")
-
-
 def as_options(options: dict[str, Word | bool]) -> list[str]:
     """net_delay=0 becomes --net-delay=0, and one_way=True becomes --one-way."""
     return [

@@ -56,9 +56,9 @@ struct Call {
     map,           ///< Page this anonymous memory, which is fresh unless `value` says no.
     map_file,      ///< Fill this fresh anonymous memory from the offered file, at offset `value`.
     grow,          ///< mremap added this to the mapping before it.
-    give_back,     ///< Return the files mapped here to the kernel, only here if `value` is 1.
+    give_back,     ///< Have the kernel serve copies of the indexes here, and of `value` more bytes.
     leave_file,    ///< The kernel's mapping of the offered file stays here.
-    forget_files,  ///< Such mappings have gone from here.
+    forget_files,  ///< Such mappings have gone from here, to `value` unless that is 0.
     on_fork,       ///< `value` is MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK or MADV_KEEPONFORK.
     lock,          ///< The result is 1 if the range may be locked in memory.
     pin,           ///< Never evict these pages: they hold a thread's id.

@@ -5,6 +5,7 @@
 
 #include <sys/socket.h>
 
+#include <array>
 #include <compare>
 #include <cstddef>
 #include <cstdint>
@@ -35,12 +36,29 @@ inline constexpr uint64_t kAttachAtOnce = 2;
 /// Added to the `number` of an offer if the user has named the file as an index.
 inline constexpr uint64_t kNamedIndex = 1;
 
+/// The text of an offer.
+struct OfferedPart {
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+  /// The process cannot have this mapping paged.
+  uint64_t needs_copy = 0;
+  /// Of the seal under which the process has opened the file, or zeros.
+  std::array<std::byte, 32> fingerprint{};
+};
+
 /// What becomes of an offered file.
 enum class Mapping : uint8_t {
   own_pages,
-  kernels,  ///< Call::Kind::leave_file follows.
+  kernels,  ///< It is no index. Call::Kind::leave_file follows.
   image,
+  copy,  ///< A checked copy of the part comes with the answer. Call::Kind::leave_file follows.
+  /// It is no index, and no memory is set aside for it.
+  unpaid,
 };
+
+/// The names of the memfds with checked copies of an index, by whether they reach its end.
+inline constexpr const char* kCopyToEndName = "pagelend-copy";
+inline constexpr const char* kPartialCopyName = "pagelend-part";
 
 /// Whoever knows it belongs to the job.
 struct Token {
@@ -68,7 +86,7 @@ enum class Kind : uint32_t {
   claim,       ///< A forked child, by the `process` that its doorbell showed.
   offer_seal,  ///< The seal of the file that follows on this connection. It has no answer.
   /// A descriptor for the process's next Call::Kind::map_file, of `number` bytes, plus kNamedIndex.
-  /// The answer's `number` is a Mapping.
+  /// The text is an OfferedPart, and the answer's `number` is a Mapping.
   offer_file,
   /// Answered with the part of the offered file's image that has byte `number`: its descriptor, the
   /// offset there in `process`, and in `number` how much follows.

@@ -69,7 +69,7 @@ std::set<pid_t> await(std::set<pid_t> pids, Duration timeout, Reached reached) {
 // The machine does not pause with a node, and nor do the programs that want its jobs' files.
 bool guards_files(pid_t pid) {
   const std::string name = status_line(pid, "Name:\t");
-  return name == kHolderName || name == kOpenGateName;
+  return name == kHolderName;
 }
 
 /// Looks again until no new process turns up, since a job may be forking.

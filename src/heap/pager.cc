@@ -94,7 +94,6 @@ class Pager::Lobby {
   }
 
   const PagerCounters& counters() const { return node_.counters; }
-  pager::OpenGate& open_gate() { return node_.gate; }
   pager::Rivals& rivals() { return node_.rivals; }
   pager::Allocations& allocations() { return allocations_; }
   const auto& jobs() const { return jobs_; }
@@ -207,7 +206,7 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
       return job.offer_seal(message.process, parcel.fd);
     case Kind::offer_file:
       return job.offer_file(std::move(channel), message.process, std::move(parcel.fd),
-                            message.number);
+                            message.number, parcel.text);
     case Kind::want_image:
       return job.send_image(*channel, message.process, message.number);
     case Kind::note:
@@ -358,8 +357,6 @@ Pager::Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
 void Pager::inherit(const kept::Estate& earlier, const TakenOver& taken_over) {
   lobby_->inherit(earlier, taken_over);
 }
-
-void Pager::start_open_gate(int presence) { lobby_->open_gate().start(presence); }
 
 void Pager::set_full_disk_wait(Duration wait) { lobby_->rivals().full_disk_wait = wait; }
 

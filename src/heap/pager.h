@@ -24,8 +24,6 @@ class Pager {
         const std::filesystem::path& run_dir, const kept::Estate* earlier = nullptr);
   ~Pager();
 
-  /// As pager::OpenGate::start. Call it before `inherit`.
-  void start_open_gate(int presence);
   /// As Config::full_disk_wait.
   void set_full_disk_wait(Duration wait);
   /// As Config::borrow_bytes.

@@ -93,7 +93,6 @@ struct Daemon {
                  config.self, config.hosts.size(), dotted(config.address().host),
                  config.address().port, format_size(config.memory_bytes));
     run_without_unwinding([&] {
-      node.pager.start_open_gate(holder.presence());
       handover.take_over(std::move(inheritance), progressed);
       loop.run();
     });

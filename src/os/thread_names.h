@@ -11,7 +11,5 @@ inline constexpr const char* kCallingThread = "page-c-";
 
 /// The process of holder::Holder.
 inline constexpr const char* kHolderName = "page-holder";
-/// That of pager::OpenGate.
-inline constexpr const char* kOpenGateName = "page-gate";
 
 }  // namespace pagelend

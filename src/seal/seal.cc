@@ -294,19 +294,6 @@ std::vector<Seal::Verdict> Seal::check_bytes(
   return verdicts;
 }
 
-Version Seal::version_now() const try {
-  return present_version(content_);
-} catch (const std::system_error&) {
-  return {};
-}
-
-bool Seal::matches_file() const {
-  for (uint64_t group = 0; group < SealLayout{file_bytes()}.groups(); ++group) {
-    if (digests_from_content(group).empty()) return false;
-  }
-  return true;
-}
-
 bool Seal::is_whole() const {
   for (uint64_t group = 0; group < SealLayout{file_bytes()}.groups(); ++group) {
     if (page_digests(group).empty()) return false;

@@ -99,10 +99,6 @@ class Seal {
   std::vector<Verdict> check(std::span<const PageRead> pages) const;
   /// The same for pages that are not in frames.
   std::vector<Verdict> check_bytes(std::span<const std::pair<uint64_t, Bytes>> pages) const;
-  /// Of the file, or an empty one. It asks the file's server.
-  Version version_now() const;
-  /// It reads all of the file.
-  bool matches_file() const;
   bool is_whole() const;
   /// Empty if there are none, or they are damaged.
   std::vector<Sha256> page_digests(uint64_t group) const;

@@ -54,7 +54,8 @@ SCENARIO(file_twice_at_odd_places) {
   EXPECT(close(file) == 0 && unlink("index") == 0);
   EXPECT(holds(whole, kBytes, 4) && holds(whole + kBytes, kHalf - 1000, 0));
   EXPECT(std::memcmp(whole + 3 * kHalf, part, kBytes - 3 * kHalf) == 0);
-  EXPECT(!is_job() || resident_bytes() < 24 * kMiB);
+  // The kernel counts a page of an image once for each of the two mappings.
+  EXPECT(!is_job() || resident_bytes() < 40 * kMiB);
   expect_bus_error(whole + kOverflow + kHalf);
 }
 
@@ -186,10 +187,11 @@ SCENARIO(a_mapping_keeps_its_flock) {
   EXPECT(munmap(mapped + 2 * kMiB, kOverflow - 2 * kMiB) == 0 && !is_locked());
 
   mapped = map_locked(false);
-  void* moved = mremap(mapped, kOverflow, 2 * kOverflow, MREMAP_MAYMOVE);
+  EXPECT(munmap(mapped + 2 * kMiB, kOverflow - 2 * kMiB) == 0);
+  void* moved = mremap(mapped, 2 * kMiB, 4 * kMiB, MREMAP_MAYMOVE);
   EXPECT(moved != MAP_FAILED && is_locked());
   const pid_t child = start_child(pause);
-  EXPECT(mmap(moved, 2 * kOverflow, PROT_NONE, kAnonymous | MAP_FIXED, -1, 0) == moved);
+  EXPECT(mmap(moved, 4 * kMiB, PROT_NONE, kAnonymous | MAP_FIXED, -1, 0) == moved);
   EXPECT(is_locked() && kill(child, SIGKILL) == 0 && status_of(child) != 0 && !is_locked());
 }
 
@@ -213,7 +215,7 @@ SCENARIO(file_mapping_changes) {
 
   void* grown =
       mremap(map(2 * kMiB, PROT_READ, MAP_SHARED, file), 2 * kMiB, 8 * kMiB, MREMAP_MAYMOVE);
-  EXPECT(grown != MAP_FAILED && holds(grown, 8 * kMiB, 4));
+  EXPECT(grown != MAP_FAILED && holds(grown, 8 * kMiB, 4) && munmap(grown, 8 * kMiB) == 0);
   grown = mremap(map(9 * kMiB, PROT_READ, MAP_SHARED, file), 9 * kMiB, 12 * kMiB, MREMAP_MAYMOVE);
   EXPECT(grown != MAP_FAILED && holds(grown, 8 * kMiB, 4));
 }

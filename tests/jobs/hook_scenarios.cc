@@ -592,7 +592,7 @@ SCENARIO(hooks_take_no_descriptor) {
   const std::jthread other([&] {
     for (int round = 0; round < 200; ++round) {
       for (char* memory : {map(kOverflow), map(kOverflow, PROT_READ, MAP_PRIVATE, file)}) {
-        if (round % 20 == 0) EXPECT(mprotect(memory, kOverflow, PROT_NONE) == 0);
+        if (round % 20 == 0) EXPECT(mprotect(memory, 4 * kMiB, PROT_NONE) == 0);
         EXPECT(munmap(memory, kOverflow) == 0);
       }
     }
@@ -613,7 +613,7 @@ SCENARIO(keep_guards_in_a_mapped_file) {
   char* guard = table + kOverflow - kHalf;
   EXPECT(madvise(guard, kHalf, kInstallGuard) == 0 && write(ends[1], guard, 1) == -1);
   EXPECT(std::count(table, guard, 7) == kOverflow - kHalf && resident_bytes() < 24 * kMiB);
-  EXPECT(mprotect(table, kOverflow, kReadWrite) == 0 && write(ends[1], guard, 1) == -1);
+  EXPECT(mprotect(guard - kMiB, kMiB + kHalf, kReadWrite) == 0 && write(ends[1], guard, 1) == -1);
   EXPECT(madvise(guard, kHalf, kRemoveGuard) == 0 && *guard == 7);
 }
 

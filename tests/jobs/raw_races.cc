@@ -62,7 +62,7 @@ SCENARIO(library_grows_a_file) { check_last_word(grown_file()); }
 
 SCENARIO(library_grows_a_file_that_goes_back) {
   char* mapped = grown_file();
-  EXPECT(mprotect(mapped, kOverflow, PROT_READ | PROT_EXEC) == 0);
+  EXPECT(mprotect(mapped + kOverflow - kMiB, kMiB, PROT_READ | PROT_EXEC) == 0);
   check_last_word(mapped);
 }
 

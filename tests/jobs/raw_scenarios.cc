@@ -37,7 +37,7 @@ SCENARIO(wait_while_a_file_goes_back) {
   char* file = map(48 * kMiB, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
   const std::jthread changer([file] {
     while (access("now", F_OK) != 0) usleep(1000);
-    EXPECT(mprotect(file, 48 * kMiB, kReadWrite) == 0);
+    EXPECT(mprotect(file, 2 * kMiB, kReadWrite) == 0);
   });
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
   for (char line = 0; read(STDIN_FILENO, &line, 1) == 1;) continue;

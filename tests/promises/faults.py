@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from harness import proc
-from pagelend.cluster import as_options, gate_of, holder_of, wait_for
+from pagelend.cluster import as_options, holder_of, wait_for
 
 from . import memory
 from .loads import HANG_S, SCRIPTS, in_thread, signal_all
@@ -208,13 +208,6 @@ class Injector:
         holder = wait_for(lambda: holder_of(daemon), "a holder")
         os.kill(holder, signal.SIGKILL)
         wait_for(lambda: holder_of(daemon) not in (None, holder), "another holder")
-        time.sleep(fault.for_s)
-
-    def kill_gate(self, fault):
-        """A node has one only from its first lease on."""
-        if gate := gate_of(self.cluster.daemon(fault.nodes[0])):
-            os.kill(gate, signal.SIGKILL)
-            self.record.note("gate")
         time.sleep(fault.for_s)
 
     def pause(self, fault, for_s=None):

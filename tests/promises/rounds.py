@@ -989,9 +989,9 @@ ROUNDS["storm-calls"] = replace(ROUNDS["storm-users"], style=CALLERS, variants=D
 ROUNDS["scheduled"] = replace(
     ROUNDS["restarts-calls"],
     style=replace(CALLERS, always=CALLERS.always[:-1]),  # A stop cuts a plain run's write short.
-    kinds=(*schedule.BY_SCHEDULER, *schedule.REPLACEMENTS, schedule.GATE, schedule.HOLDER),
+    kinds=(*schedule.BY_SCHEDULER, *schedule.REPLACEMENTS, schedule.HOLDER),
     gap_s=0.3,
-    reaches=("processes stopped", "processes frozen", "ignored signals sent", "gates killed"),
+    reaches=("processes stopped", "processes frozen", "ignored signals sent"),
 )
 ROUNDS["changing-index"] = replace(
     ROUNDS["restarts-one-copy"],

@@ -26,7 +26,6 @@ ON_INDEX = ("touch", "rewrite-index", "replace-index")
 BY_SCHEDULER = ("suspend-job", "freeze-job", "signal-job")
 NEIGHBOURS = ON_JOBS + ON_INDEX + BY_SCHEDULER
 HOLDER = "kill-holder"  # The daemon must start another. Only rounds that name it have it.
-GATE = "kill-gate"  # Likewise.
 VOLUME_FILE = "replace-volume-file"  # Under its running node. Only rounds that name it have it.
 # A volume's whole machine goes back to a snapshot. In between it was cut off, or lenders were
 # dead, or neither. Only rounds that name these have them.
@@ -127,7 +126,7 @@ def nodes_of(kind, draw, owners, lenders, spare_owners, racks):
         return [draw.choice(owners), *draw.sample(lenders, 2)]
     if kind == "snapshot-among-dead":
         return [draw.choice(owners), *draw.sample(lenders, draw.randint(1, len(lenders)))]
-    if kind in ("replace-at-once", HOLDER, GATE, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
+    if kind in ("replace-at-once", HOLDER, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
         return [draw.choice(owners)]
     if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS, SERVER, OUTAGE, FILLED):
         return [draw.choice(owners)]

@@ -354,7 +354,7 @@ def test_a_core_is_whole_or_absent(got, broken, tmp_path):
         (0, "loss", []),
         (2, "stop-job", []),
         (2, "touch", [UNSTOPPED]),
-        (2, "kill-gate", [UNSTOPPED]),
+        (2, "kill-holder", [UNSTOPPED]),
     ],
 )
 def test_only_another_program_may_stop_a_thread(wake_ups, kind, broken, tmp_path):

@@ -15,22 +15,6 @@ TIMEOUT = int(os.environ.get("PAGER_TIMEOUT", "240"))
 MIB = 1 << 20
 PROTOCOL_VERSION = 8  # Of the job socket.
 
-# For a job's script. A file that it maps `with no_room()` is paged, although it fits afterwards.
-BALLAST = """
-import contextlib, mmap, os
-@contextlib.contextmanager
-def no_room():
-    import tempfile
-    fd, path = tempfile.mkstemp()
-    os.close(fd)
-    os.truncate(path, 1 << 30)
-    with open(path, "rb") as file, contextlib.ExitStack() as ballast:
-        ballast.callback(os.unlink, path)
-        for size in [1 << bits for bits in range(28, 19, -1)] + [1 << 18] * 24:
-            ballast.enter_context(mmap.mmap(file.fileno(), size, prot=mmap.PROT_READ))
-        yield
-"""
-
 
 def kernel_has_guards():
     try:

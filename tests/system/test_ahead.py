@@ -15,7 +15,7 @@ from harness import proc
 from harness.proc import children
 from pager_kit import open_files, run_job
 
-from pagelend.cluster import gate_of, holder_of, wait_for
+from pagelend.cluster import holder_of, wait_for
 
 MB = 1 << 20
 MEMORY = 32 * MB
@@ -39,7 +39,7 @@ def job_program(program):
 
 
 def other_children(daemon):
-    return set(children(daemon)) - {holder_of(daemon), gate_of(daemon)}
+    return set(children(daemon)) - {holder_of(daemon)}
 
 
 def read(path):

@@ -107,6 +107,7 @@ def test_nor_while_it_searches_for_a_program(built_program, cluster, work, scena
 
 @pytest.mark.usefixtures("named_indexes")
 def test_nor_does_one_with_a_paged_file(cluster, work, scenarios):
+    (work / "table").touch()
     done, report = crash(cluster, work, scenarios, "crash_with_a_mapped_file")
     assert sum(report["evictions"].values()) == 0 and report["faults"]["disk"] > 0
     assert_is_said_to_be_absent(work, done.stderr)

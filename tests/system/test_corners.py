@@ -43,8 +43,8 @@ def runs_as_plainly(cluster, built_program, work):
         case("watches_its_heap_by_a_userfaultfd", "own-userfaultfd-is-refused", "Errno 16"),
         case("opens_a_file_anew_for_each_mapping", "anchors-use-up-mappings", "takes two"),
         case("reads_a_file_beside_raw_calls", "kernels-mappings-pass-the-limit", OVER),
-        case("writes_to_a_private_mapping", "kernels-mappings-pass-the-limit", OVER),
-        case("protects_a_mapped_file", "kernels-mappings-pass-the-limit", OVER),
+        case("writes_to_a_private_mapping", "large-copy-ends-job", ENDED + "does not fit"),
+        case("protects_a_mapped_file", "large-copy-ends-job", ENDED + "does not fit"),
         case("maps_its_heap_by_a_librarys_raw_call", "library-arrays-not-paged", OVER),
     ],
 )

@@ -13,7 +13,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import TIMEOUT, is_gone, run, run_job, start_job
+from pager_kit import TIMEOUT, copy_job_program, is_gone, run, run_job, start_job
 from test_one_copy import image_bytes
 
 from pagelend.cluster import wait_for
@@ -120,7 +120,7 @@ def test_a_real_node_reads_once_from_a_server_that_bypasses_the_cache(
 
 @pytest.mark.parametrize("root_can_open", [True, False])
 def test_a_real_node_leaves_no_read_ahead_of_fuse_in_the_kernels_cache(
-    make_site, cluster, mirror, work, monkeypatch, root_can_open
+    make_site, cluster, mirror, work, monkeypatch, root_can_open, built_program
 ):
     """Reads under way are in the cache too."""
     script = (
@@ -130,9 +130,11 @@ data = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
 for page in random.Random(1).choices(range(len(data) // 8192 - 4), k=60):
     data[page * 8192 : (page + 4) * 8192]
 pages = ctypes.create_string_buffer(len(data) // 4096)
-plain = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_WRITE)  # It stays the kernel's.
+raw = ctypes.CDLL(sys.argv[2]).raw_call
+raw.restype = ctypes.c_void_p
+plain = ctypes.c_void_p(raw(*map(ctypes.c_long, (9, 0, len(data), 1, 2, file.fileno(), 0))))
 for _ in range(200):
-    ctypes.CDLL(None).mincore(ctypes.byref(ctypes.c_char.from_buffer(plain)), len(data), pages)
+    ctypes.CDLL(None).mincore(plain, len(data), pages)
     if (cached := sum(page & 1 for page in pages.raw)) == 0:
         break
     time.sleep(0.05)
@@ -146,6 +148,7 @@ print(cached)
     site = make_site(1)
     server, _ = mirror()
     job = ["--memory", "8M", "--", sys.executable, "-c", script, work / "mount/index"]
+    job.append(copy_job_program(built_program, work, "raw_library"))
     enter = ["nsenter", "--mount", f"--target={server.pid}"]
     user = [] if root_can_open else ["--setuid=65534", "--setgid=65534"]
     done = run([*enter, *user, *site.command(0, "run", *job)])

@@ -1,4 +1,4 @@
-"""A mapped file that fits stays the kernel's for good, and other memory makes room for it."""
+"""A mapped file that is no index stays the kernel's, and other memory makes room for it."""
 
 import json
 import os
@@ -93,18 +93,12 @@ def assert_heap_has_made_room(mapper, cluster, limit_mib=64):
     assert cluster.nodes()[0]["excess_bytes"] == 0
 
 
-@pytest.mark.parametrize("sealed", [False, True])
-def test_it_stays_and_is_charged_when_the_heap_overflows(cluster, index, sealed):
-    if sealed:
-        cluster.call("seal", index)
+def test_it_stays_and_is_charged_when_the_heap_overflows(cluster, index):
     mapper = Mapper(cluster, index)
     assert_heap_has_made_room(mapper, cluster)
     with open(index, "r+b") as file:
-        old = file.read(3)
         os.pwrite(file.fileno(), b"new", 0)
         assert mapper.ask("data[:3]") == "b'new'"
-        if sealed:  # The job would be ended otherwise.
-            os.pwrite(file.fileno(), old, 0)
     assert mapper.ask("libc.munmap(at, size), heap.count(0) > 0") == "(0, True)"
     assert resident_mib(mapper.pid) > 56, "the heap has not got the file's room"
     mapper.finish()

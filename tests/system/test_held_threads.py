@@ -44,7 +44,7 @@ ANY_HOLD = [
 WITHOUT_RAW_CODE = [
     "plugins_come_and_go_beside_realloc",
     "file_goes_back_with_its_marks",
-    "file_goes_back_without_descriptors",
+    "file_stays_paged_without_descriptors",
 ]
 WITH_RAW_CODE = [
     "blocked_transfers",

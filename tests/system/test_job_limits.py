@@ -71,6 +71,5 @@ def test_a_file_of_over_4_tib_is_the_kernels(node, work):
 
 
 @pytest.mark.usefixtures("own_pages")
-def test_mappings_beyond_8192_are_the_kernels(node, work):
-    left, notes = map_files(node, work, [64 * MIB], times=8200)
-    assert left >= 8 and "too many files" in notes
+def test_mappings_beyond_8192_are_copies(node, work):
+    assert map_files(node, work, [MIB], times=8200)[0] == 0

@@ -61,11 +61,11 @@ def test_a_program_without_room_for_the_agent_says_that_it_is_not_paged(cluster,
 
 
 @pytest.mark.parametrize("is_job", [False, True])
-def test_only_pages_that_are_both_locked_and_writable_are_copies(cluster, work, is_job):
+def test_partly_locked_pages_of_an_index_show_no_write(cluster, work, is_job):
     (work / "table").write_bytes(b"o" * 64 * MIB)
     command = [build(work, LOCKS_PARTS)]
     done = run(cluster.job(0, command) if is_job else command, cwd=work)
-    assert (done.returncode, done.stdout) == (0, "nonnon"), done.stderr
+    assert (done.returncode, done.stdout) == (0, "oooooo" if is_job else "nonnon"), done.stderr
 
 
 def test_mlockall_spends_nothing_on_the_agents_data(start_cluster, work):

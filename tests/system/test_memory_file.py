@@ -64,7 +64,7 @@ stream = ctypes.c_void_p(libc.fopen(b"/proc/self/mem", b"r+"))
 data = mmap.mmap(os.open("file", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
 start = ctypes.c_long.from_address(id(data) + object.__basicsize__).value
 def is_the_kernels():
-    return any(" r--p " in line and line.endswith("/file\\n") for line in open("/proc/self/maps"))
+    return any(name in open("/proc/self/maps").read() for name in ("lend-copy", "lend-part"))
 assert data[0] == ord("x") and not is_the_kernels()
 if sys.argv[1] == "debugger":
     for protection in [mmap.PROT_WRITE, mmap.PROT_READ]:
@@ -86,14 +86,14 @@ print(data[:4].decode(), is_the_kernels())
 @pytest.mark.parametrize("call", ["pwrite", "pwritev", "fwrite"])
 @pytest.mark.usefixtures("named_indexes")
 def test_a_write_to_a_paged_files_mapping_stays(cluster, work, call):
-    (work / "file").write_bytes(b"x" * 32 * MIB)
+    (work / "file").write_bytes(b"x" * 4 * MIB)
     done, _ = run_job(cluster, work, [sys.executable, "-c", WRITES_A_FILES_MAPPING, call])
     assert (done.returncode, done.stdout) == (0, "word True\n"), done.stderr
 
 
 @pytest.mark.usefixtures("named_indexes")
 def test_a_debuggers_write_stays_since_a_file_that_has_gone_back_is_not_paged_again(cluster, work):
-    (work / "file").write_bytes(b"x" * 32 * MIB)
+    (work / "file").write_bytes(b"x" * 4 * MIB)
     command = [sys.executable, "-c", WRITES_A_FILES_MAPPING, "debugger"]
     job, pid = start_job(cluster, command, cwd=work)
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:

@@ -72,9 +72,11 @@ static void move_for_seconds(pthread_t* threads) {
 static volatile char* volatile file;
 static void* give_files_back(void* unused) {
   for (const int index = open("index", O_RDONLY);; usleep(5000)) {
+    char* last = (char*)file;
     file = mmap(0, 32 * kMiB, PROT_READ, MAP_PRIVATE, index, 0);
+    if (last) munmap(last, 32 * kMiB);
     usleep(5000);
-    assert(mprotect((char*)file, 32 * kMiB, PROT_READ | PROT_EXEC) == 0);
+    assert(mprotect((char*)file + 9 * kMiB, kMiB, PROT_READ | PROT_EXEC) == 0);
   }
 }
 static int joins(pthread_t thread) {

@@ -10,7 +10,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import BALLAST, MIB, open_files, run
+from pager_kit import MIB, open_files, run
 
 from pagelend.cluster import wait_for
 
@@ -18,7 +18,6 @@ SIZE = 48 * MIB
 CONTENT = random.Random(1).randbytes(SIZE)
 SUM = str(zlib.crc32(CONTENT))
 # It maps the file, and then evaluates each line of its input.
-# "page" maps it so that it is paged even if it fits.
 READER = """
 import ctypes, mmap, os, random, sys, threading, zlib
 from ctypes import c_long, c_void_p
@@ -26,8 +25,7 @@ libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype = libc.mremap.restype = c_void_p
 fd, size = os.open(sys.argv[1], os.O_RDONLY), os.path.getsize(sys.argv[1])
 kind = (3, mmap.MAP_PRIVATE) if sys.argv[2] == "writable" else (mmap.PROT_READ, mmap.MAP_SHARED)
-with no_room() if sys.argv[2] == "page" else contextlib.nullcontext():
-    base = start = libc.mmap(None, size + 4096, *kind, fd, c_long(0))
+base = start = libc.mmap(None, size + 4096, *kind, fd, c_long(0))
 view = lambda at=start: memoryview((ctypes.c_char * size).from_address(at)).cast("B")
 data = view()
 
@@ -56,7 +54,7 @@ both_ways = pytest.mark.parametrize("way", ["map", "writable"])
 
 class Reader:
     def __init__(self, cluster, index, way, options=(), **user):
-        job = cluster.job(0, [sys.executable, "-c", BALLAST + READER, index, way])
+        job = cluster.job(0, [sys.executable, "-c", READER, index, way])
         job[2:2] = options
         pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
         self.job = subprocess.Popen(job, text=True, **pipes, **user)
@@ -91,15 +89,14 @@ def index(work):
 def start(start_cluster, index, ordinary_user):
     """start(way, memory) gives a cluster, and readers of two users that share the index."""
 
-    def start_readers(way, memory="48M", count=3, sealed=True, options=()):
+    def start_readers(way, memory="48M", count=3, options=()):
         cluster = start_cluster(4, memory=memory, disk="none", net_delay=0, always_borrow=True)
-        if sealed:
-            cluster.call("seal", index)
+        cluster.call("seal", index)
         readers = [
             Reader(cluster, index, way, options, **(ordinary_user if i % 2 else {}))
             for i in range(count)
         ]
-        assert {reader.shared_bytes() for reader in readers} == {SIZE if sealed else 0}
+        assert {reader.shared_bytes() for reader in readers} == {SIZE}
         assert ask_all(readers, "zlib.crc32(data)") == {SUM}
         return cluster, readers
 
@@ -137,8 +134,8 @@ def test_a_job_can_turn_images_off(start, index):
         reader.finish()
 
 
-def test_a_named_index_needs_no_seal(start, index):
-    cluster, _ = start("map", count=1, sealed=False)
+def test_a_named_index_needs_no_seal(start_cluster, index):
+    cluster = start_cluster(4, memory="48M", disk="none", net_delay=0)
     readers = [Reader(cluster, index, "map", ["--index", index]) for _ in range(2)]
     files = image_files(cluster)
     assert {reader.shared_bytes() for reader in readers} == {SIZE}
@@ -147,7 +144,7 @@ def test_a_named_index_needs_no_seal(start, index):
 
 
 def test_copies_that_would_not_fit_are_one_that_does(start):
-    cluster, readers = start("page", memory="96M", count=4, options=["--lines=off"])
+    cluster, readers = start("map", memory="96M", count=4, options=["--lines=off"])
     assert ask_all(readers, "zlib.crc32(data)") == {SUM}
     assert SIZE - MIB < image_bytes(cluster) < cluster.nodes()[0]["own_bytes"] < 96 * MIB
     before = fetched(cluster)
@@ -155,7 +152,7 @@ def test_copies_that_would_not_fit_are_one_that_does(start):
         assert ask_all(readers, "probe(3000)") == {"True"}
         readers.pop(0).finish()
     assert fetched(cluster) - before < 500
-    wait_for(lambda: not image_files(cluster) and cluster.nodes()[0]["own_bytes"] < MIB, "its end")
+    wait_for(lambda: cluster.nodes()[0]["own_bytes"] < MIB, "its end")
 
 
 @both_ways
@@ -191,28 +188,29 @@ CHANGES = {
 }
 
 
-@pytest.mark.parametrize("sealed", [True, False])
 @pytest.mark.parametrize("change", CHANGES)
-def test_a_write_to_a_private_mapping_is_that_processs_alone(start, change, sealed):
-    cluster, (changer, other) = start("writable", count=2, sealed=sealed)
+def test_a_write_to_a_private_mapping_is_that_processs_alone(start, change):
+    """What is protected or moved is copied whole, and has to fit."""
+    memory = "80M" if change in ("write and protect", "write and move") else "48M"
+    cluster, (changer, other) = start("writable", memory, count=2)
     expression, new = CHANGES[change]
     expected = str(zlib.crc32(CONTENT[:AT] + new + CONTENT[AT + len(new) :]))
     other.tell("in_threads(2)")
     assert "-1" not in changer.ask(expression) and changer.ask("zlib.crc32(data)") == expected
     assert other.answer() == f"{{{SUM}}}" and fetched(cluster) * 8192 > SIZE
-    assert change != "write" or changer.shared_bytes() >= sealed * (SIZE - MIB)
+    assert change != "write" or changer.shared_bytes() >= SIZE - MIB
 
 
 def test_a_job_takes_over_no_more_than_its_cap_allows(start_cluster, index, work):
     cluster = start_cluster(3, memory="128M", disk="none", net_delay=0)
     cluster.call("seal", index)
     capped = Reader(cluster, index, "map", ["--memory", "24M", "--report", work / "report"])
-    other = Reader(cluster, index, "page")
+    other = Reader(cluster, index, "map")
     assert capped.ask("zlib.crc32(data)") == SUM
     wait_for(lambda: other.ask("zlib.crc32(data)") and capped.shared_bytes() == SIZE, "sharing")
     assert ask_all([other, capped], "zlib.crc32(data)") == {SUM}
     other.finish()
-    wait_for(lambda: image_bytes(cluster) < 24 * MIB, "the other's pages to go")
+    wait_for(lambda: cluster.nodes()[0]["own_bytes"] < 25 * MIB, "the other's pages to go")
     assert capped.ask("zlib.crc32(data)") == SUM
     capped.finish()
     assert json.loads((work / "report").read_text())["peak_resident_bytes"] <= 24 * MIB

@@ -172,7 +172,7 @@ def test_one_jobs_many_files_leave_room_for_another_jobs_processes_and_index(
 ):
     (work / "many").mkdir()
     for name in range(400):
-        (work / "many" / str(name)).write_bytes(bytes(1 << 16))
+        (work / "many" / str(name)).write_bytes(bytes(1 << 13))
     cluster = start_cluster(2, memory="16M", disk="none")
     cluster.indexes = [work / "many", index]
     cluster.kill(0)

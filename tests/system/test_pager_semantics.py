@@ -67,10 +67,6 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
         assert (done.returncode, done.stdout) == (125, "") and "raw system call" in report["error"]
         assert "does not hold" not in done.stderr
         return
-    if name == "locks_outlast_a_mapping":  # It says so if the node has had time to notice.
-        done.stderr = re.sub(
-            "pagelend: .* a locked file that is mapped past its end .*\n", "", done.stderr
-        )
     if name in UNPAGED:
         done.stderr = re.sub("pagelend: This job has mapped .* has it paged.*\n", "", done.stderr)
     if name in GIVING_BACK | UNPAGED:

@@ -130,6 +130,7 @@ def test_a_damaged_seal_costs_only_the_sharing(cluster, work):
 def test_wrong_bits_at_a_files_first_read_end_the_job(start_cluster, work, seal):
     cluster = start_cluster(1, memory="64M", disk="none")
     path = write_index(work / "index", 1, 3 * SIZE)
+    cluster.indexes = [path] * (seal == "none")
     if seal != "none":
         cluster.call("seal", path)
     if seal == "damaged":

@@ -1,7 +1,7 @@
 """What the agent's hooks do in a process with several threads, and to guards in paged files."""
 
 import pytest
-from pager_kit import MIB, needs_guards_in_files, run, run_briefly, run_job
+from pager_kit import MIB, needs_guards_in_files, run, run_job
 
 pytestmark = pytest.mark.usefixtures("named_indexes")
 
@@ -186,11 +186,10 @@ int main(int count, char** words) {
   return status;
 }
 """
-GOES_BACK = pytest.mark.open_bug("guards-split-a-paged-file", "the file is not paged", race=True)
 
 
 @needs_guards_in_files
-@pytest.mark.parametrize("guards", [200, pytest.param(300, marks=GOES_BACK)])
+@pytest.mark.parametrize("guards", [200, 300])
 def test_a_file_with_guards_stays_paged(cluster, work, guards):
     (work / "table").write_bytes(b"\7" * 64 * MIB)
     done, _ = run_job(cluster, work, [build(work, READS_BESIDE_GUARDS), guards])
@@ -199,17 +198,9 @@ def test_a_file_with_guards_stays_paged(cluster, work, guards):
 
 
 @needs_guards_in_files
-def test_a_child_that_cannot_evict_guards_an_index(cluster, work):
-    (work / "table").write_bytes(b"\7" * 32 * MIB)
-    cluster.call("seal", work / "table")
-    assert run_briefly(cluster.job(0, [build(work, GUARDS), "child"]), cwd=work)[0] == 0
-
-
-@needs_guards_in_files
-@pytest.mark.open_bug("guard-spins-in-a-lone-child", "it read past its guard", race=True)
-def test_that_guard_outlasts_mprotect(cluster, work):
+def test_a_guard_of_a_child_that_cannot_evict_ends_the_job(cluster, work):
     (work / "table").write_bytes(b"\7" * 32 * MIB)
     cluster.call("seal", work / "table")
     done = run(cluster.job(0, [build(work, GUARDS), "child", "protects"]), cwd=work)
-    assert done.returncode == 0, done.stderr
-    assert done.stdout == "", "it read past its guard"
+    assert (done.returncode, done.stdout) == (125, "")
+    assert "has put a guard into a mapped index" in done.stderr

@@ -58,7 +58,6 @@ def test_a_mapped_index_that_fits_is_written_to(cluster, index, then, restarts):
     assert_never_succeeds_with(b"new bytes", job)
 
 
-@bug("fitting-index-shows-changes", "it took wrong bytes")
 def test_or_has_no_seal(cluster, work):
     (work / "index").write_bytes(CONTENT)
     words = [cluster.program, "run", "--index", work / "index"]
@@ -66,20 +65,6 @@ def test_or_has_no_seal(cluster, work):
     job = start(cluster, work / "index", MAPS, "data[at : at + 9]")
     overwrite(work / "index", PLACE)
     assert_never_succeeds_with(b"new bytes", job)
-
-
-@pytest.mark.parametrize("comes_back", [False, True])
-def test_or_its_mapper_exits_while_no_daemon_runs(start_cluster, index, comes_back):
-    node = start_cluster(1, memory="96M", disk="none", restart_wait="5m" if comes_back else "3s")
-    job = start(node, index, MAPS, "[print(data[at : at + 9].hex(), flush=True), os._exit(0)]")
-    overwrite(index, PLACE)
-    node.kill_daemon(0)
-    print(file=job.stdin, flush=True)
-    job.stdout.readline()
-    if comes_back:
-        node.restart(0)
-    errors = job.communicate(timeout=TIMEOUT)[1]
-    assert job.returncode == 125, errors
 
 
 @pytest.mark.parametrize("change", ["touch -m index", "rm index .index.*", "date >a; mv a index"])
@@ -92,7 +77,6 @@ def test_or_keeps_its_content(cluster, index, work, change, restarts):
         cluster.restart(0)
     output, errors = job.communicate("\n", TIMEOUT)
     assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
-    assert cluster.nodes()[0]["disk"]["read_bytes"] == 0
 
 
 COPIES = {

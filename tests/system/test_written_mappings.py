@@ -22,7 +22,8 @@ def private(flags=0):
     return base, memoryview((ctypes.c_char * size).from_address(base)).cast("B")
 
 def is_kernels(base):
-    return any(line.startswith(f"{base:x}-") and path in line for line in open("/proc/self/maps"))
+    lines = open("/proc/self/maps")
+    return any(line.startswith(f"{base:x}-") and "pagelend-part" in line for line in lines)
 """
 
 
@@ -36,7 +37,7 @@ def command(script, file):
     return [sys.executable, "-c", PRELUDE + script, file]
 
 
-@pytest.mark.parametrize("megabytes", [4, 48])
+@pytest.mark.parametrize("megabytes", [4, 16])
 def test_one_that_is_populated_is_a_copy(start_cluster, work, table, megabytes):
     os.truncate(table, megabytes * MIB)
     script = """
@@ -49,7 +50,7 @@ assert data[-9:] == before
     assert done.returncode == 0, done.stderr
 
 
-def test_one_that_is_larger_than_the_machine_can_go_back(start_cluster, work, table):
+def test_a_part_of_one_that_is_larger_than_the_machine_can_go_back(start_cluster, work, table):
     with open("/proc/meminfo") as lines:
         sizes = dict(line.split()[:2] for line in lines)
     machine = 1024 * (int(sizes["MemTotal:"]) + int(sizes["SwapTotal:"]))
@@ -57,7 +58,7 @@ def test_one_that_is_larger_than_the_machine_can_go_back(start_cluster, work, ta
     script = """
 base, data = private()
 assert not is_kernels(base)
-assert libc.mprotect(c_void_p(base), c_long(size), mmap.PROT_READ) == 0
+assert libc.mprotect(c_void_p(base), c_long(1 << 20), mmap.PROT_READ) == 0
 assert is_kernels(base) and data[:9] == os.pread(fd, 9, 0)
 """
     cluster = start_cluster(1, memory=f"{machine // 8 // MIB}M", disk="none")

@@ -8,14 +8,20 @@
 #include <span>
 
 #include "agent/base/apart.h"
+#include "agent/base/proc_file.h"
 #include "agent/files/anchors.h"
+#include "agent/files/index_reads.h"
 #include "agent/files/offer.h"
+#include "agent/files/open_indexes.h"
+#include "agent/files/opened_files.h"
 #include "agent/files/stand_in.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/split_remap.h"
 
 namespace pagelend::agent {
 namespace {
+
+constexpr std::string_view kChanged = " may have changed since the job opened it as an index";
 
 /// Locales and the like stay with the kernel, up to this much a process: they count as its code.
 constexpr size_t kUnpagedBytes = size_t{1} << 20U;
@@ -24,6 +30,8 @@ size_t unpaged_bytes = 0;
 Range unpaged[1024];
 /// None of them beyond these has been used.
 size_t unpaged_count = 0;
+/// Only then can the process have a checked copy.
+bool has_replaced_a_file = false;
 
 // Telling the node of a file takes several round trips. The node keeps a 32nd of its memory free
 // of reservations, and charges small files as it finds them resident.
@@ -54,43 +62,81 @@ void expect_paged_file(Range range) {
   any_stretch(range, [](auto& word, uint64_t bit) { return (word |= bit) == 0; });
 }
 
-/// `range` is the part of the mapping that the file has. False if the daemon no longer knows the
-/// offer.
-bool try_to_page(const Session& session, FileMapping file, Range range) {
-  const auto [mapping, fd, offset, shared, writable] = file;
-  // The grant covers a writable mapping already.
-  const Range unpaid = writable && session.is_granted() ? pages_at(range.start, 1) : range;
-  const bool has_tail = range != mapping;
-  std::optional<LocksKeptOut> no_locks;
-  if (has_tail) no_locks.emplace();
-  const bool maps_tail = has_tail && LocksKeptOut::may_close_twin_of(fd);
-  if (has_tail && !maps_tail) note_split();
-  const Link::Received answer =
-      offer(session, {.kind = job::Kind::offer_file, .number = unpaid.bytes()}, fd, maps_tail);
-  if (answer.message.kind != job::Kind::accepted) {
-    release_anchors(mapping);
-    return true;
-  }
-  expect_paged_file(range);
-  const auto decided = static_cast<job::Mapping>(answer.message.number);
-  if (decided == job::Mapping::kernels) {
-    no_locks.reset();
-    return session.call(job::Call::Kind::leave_file, unpaid) != -EAGAIN;
-  }
-  if (maps_tail) {
-    sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ | (writable ? PROT_WRITE : 0),
-        (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED | (writable ? MAP_NORESERVE : 0), answer.fd,
-        offset + range.bytes());
-    sys(SYS_close, answer.fd);
-  }
-  no_locks.reset();
+/// False if it could not be replaced.
+bool map_in_place(const Session& session, const FileMapping& file, Range part, long fd) {
+  const int flags = (file.flags & ~MAP_FIXED_NOREPLACE) | MAP_FIXED;
+  const auto map = [part, flags, fd, protection = file.protection] {
+    return sys(SYS_mmap, part.start, part.bytes(), protection, flags, fd, 0);
+  };
+  const long result = failed(fd) ? fd : session.change_layout(part, {}, map, true);
+  sys(SYS_close, fd);
+  return !failed(result);
+}
 
-  if (writable) {
-    has_paged_a_writable_file = true;
-    note_split();
+enum class Outcome : uint8_t {
+  done,
+  /// The daemon has been replaced since the offer.
+  forgotten,
+  needs_copy,
+  failed
+};
+
+/// `range` is the part of the mapping that the file has.
+Outcome try_to_replace(const Session& session, FileMapping file, Range range, bool needs_copy) {
+  const Range mapping = file.range;
+  // The grant covers a writable mapping already.
+  const Range unpaid =
+      file.is_writable() && session.is_granted() ? pages_at(range.start, 1) : range;
+  const auto fingerprint = file.opened.value_or(OpenedIndex{}).fingerprint;
+  const Link::Received answer =
+      offer(session, unpaid.bytes(),
+            {static_cast<uint64_t>(file.offset), range.bytes(), needs_copy ? 1U : 0U, fingerprint},
+            file.fd);
+  const auto tell_of = [&](Range left) {
+    return session.call(job::Call::Kind::leave_file, left) == -EAGAIN ? Outcome::forgotten
+                                                                      : Outcome::done;
+  };
+  if (answer.message.kind != job::Kind::accepted) return Outcome::failed;
+  const auto decided = static_cast<job::Mapping>(answer.message.number);
+  const bool is_index = decided != job::Mapping::unpaid && decided != job::Mapping::kernels;
+  // Without a seal, the node has taken the file as it was just then.
+  if (file.opened &&
+      (!is_index || (fingerprint == Sha256{} && cached_version(file.fd) != file.opened->version))) {
+    end_job_about(file.fd, kChanged);
   }
+  if (decided == job::Mapping::unpaid) {
+    release_anchors(mapping);
+    return Outcome::done;
+  }
+  expect_paged_file(mapping);
+  if (decided == job::Mapping::kernels) return tell_of(unpaid);
+  has_replaced_a_file = true;
+  if (decided == job::Mapping::copy)
+    return map_in_place(session, file, mapping, answer.fd) ? tell_of(range) : Outcome::failed;
+
+  // What lies past the file's end raises SIGBUS, even if the file grows.
+  if (range != mapping && !map_in_place(session, file, {range.end, mapping.end},
+                                        sys(SYS_memfd_create, job::kCopyToEndName, MFD_CLOEXEC))) {
+    return Outcome::needs_copy;
+  }
+  if (file.is_writable()) has_paged_a_writable_file = true;
+  if (file.is_writable() || range != mapping) note_split();
   file.range = range;
-  return place_stand_in(session, file, decided == job::Mapping::image) != -EAGAIN;
+  const long placed = place_stand_in(session, file, decided == job::Mapping::image);
+  if (placed == -EAGAIN) return Outcome::forgotten;
+  return placed == 0 ? Outcome::done : Outcome::needs_copy;
+}
+
+/// Whether a small file that is no index can stay without the node's hearing of it.
+bool keep_quietly(const Session& session, Range range) {
+  if (range.bytes() == kOsPageBytes) return true;
+  if (!may_stay_unpaged(session, range.bytes())) return false;
+  unpaged_bytes += range.bytes();
+  Range* unused = std::ranges::find_if(unpaged, &Range::empty);
+  if (unused == std::end(unpaged)) return true;
+  *unused = range;
+  unpaged_count = std::max<size_t>(unpaged_count, unused - unpaged + 1);
+  return true;
 }
 
 }  // namespace
@@ -98,38 +144,47 @@ bool try_to_page(const Session& session, FileMapping file, Range range) {
 constinit std::atomic<bool> has_paged_a_file = false;
 constinit std::atomic<bool> has_paged_a_writable_file = false;
 
+// A read finds out whether a new status is harmless.
+std::optional<OpenedIndex> opened_index(int fd) {
+  const std::optional<Version> before = opened_version(fd);
+  const std::optional<Version> now = before ? cached_version(fd) : std::nullopt;
+  if (!now || !now->is_of_same_file(*before)) return std::nullopt;
+  if (now != before) IndexCopy(fd).check_part(0, 1);
+  const HandlersWait waiter;
+  const std::optional<Opening> opening = find_opening(fd);
+  if (opening && opening->is_doubted) end_job_about(fd, kChanged);
+  return opening ? std::optional(OpenedIndex{opening->version, opening->fingerprint})
+                 : std::nullopt;
+}
+
 void page_file(const Session& session, const FileMapping& file) {
-  const auto [mapping, fd, offset, shared, writable] = file;
   struct stat status{};
-  if (failed(sys(SYS_fstat, fd, &status)) || !S_ISREG(status.st_mode) || status.st_size <= offset ||
-      (writable && (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) != O_RDONLY)) {
+  if (failed(sys(SYS_fstat, file.fd, &status)) || !S_ISREG(status.st_mode) ||
+      status.st_size <= file.offset) {
     return;
   }
-  // What lies past the file's end stays the kernel's, and raises SIGBUS.
-  const Range range = mapping.within(pages_at(mapping.start, status.st_size - offset));
-  // Half a page is not worth the descriptors and the anchor that paging it would take.
-  if (range.bytes() == kOsPageBytes) return;
-  if (may_stay_unpaged(session, range.bytes())) {
-    unpaged_bytes += range.bytes();
-    Range* unused = std::ranges::find_if(unpaged, &Range::empty);
-    if (unused == std::end(unpaged)) return;
-    *unused = range;
-    unpaged_count = std::max<size_t>(unpaged_count, unused - unpaged + 1);
+  const bool only_reads = (sys(SYS_fcntl, file.fd, F_GETFL) & O_ACCMODE) == O_RDONLY;
+  const Range range = file.range.within(pages_at(file.range.start, status.st_size - file.offset));
+  const bool is_claimed = only_reads && (file.opened || is_named_or_sealed(session, file.fd));
+  if (!is_claimed &&
+      (!file.may_be_paged || (file.is_writable() && !only_reads) || keep_quietly(session, range))) {
     return;
   }
-  // That tail is mapped by the descriptor that would give the range back, so that the kernel then
-  // makes one mapping of both again. Closing it ends the program's record locks on the file.
-  if (range != mapping && is_locked(fd)) {
-    return note("a locked file that is mapped past its end could not be paged");
-  }
-  if (!anchor(mapping, fd, shared, writable))
-    return note("a process has mapped too many files to page them all");
-  const auto page = [&] {
+  const bool is_anchored = anchor(file.range, file.fd, file.is_shared(), file.is_writable());
+  const bool may_be_paged = is_anchored && session.attach() && file.may_be_paged;
+  if (!is_claimed && !may_be_paged) return void(release_anchors(file.range));
+  const auto replace = [&] {
+    bool needs_copy = !may_be_paged;
     for (int attempt = 0; attempt < job::kMaxAttempts; ++attempt) {
-      if (try_to_page(session, file, range)) return;
+      const Outcome outcome = try_to_replace(session, file, range, needs_copy);
+      if (outcome == Outcome::done) return;
+      if (outcome == Outcome::failed) break;
+      needs_copy |= outcome == Outcome::needs_copy;
     }
+    if (is_claimed) end_job_about(file.fd, " could neither be paged nor copied for a mapping");
+    release_anchors(file.range);
   };
-  run_apart(session, page, fd);
+  run_apart(session, replace, file.fd);
 }
 
 void forget_files(const Session& session, Range range) {
@@ -141,8 +196,32 @@ void forget_files(const Session& session, Range range) {
   if (release_anchors(range)) session.call(job::Call::Kind::forget_files, range);
 }
 
-void unpage_files(const Session& session, Range range) {
-  if (may_hold_paged_file(range)) session.call(job::Call::Kind::give_back, range);
+void unpage_files(const Session& session, Range range, size_t growth) {
+  if (!may_hold_paged_file(range)) return;
+  if (has_paged_a_file && has_anchor_in(range)) note_split();
+  session.call(job::Call::Kind::give_back, range, growth);
+}
+
+void tell_of_move(const Session& session, Range from, uintptr_t to) {
+  if (!has_replaced_a_file || to == from.start || !has_anchor_in(from)) return;
+  expect_paged_file(pages_at(to, from.bytes()));
+  session.call(job::Call::Kind::forget_files, from, to);
+}
+
+// Only its name tells a copy that ends early from one that ends with its index.
+void check_growth(const Session& session, Range added) {
+  const Range last{added.end - kOsPageBytes, added.end};
+  if (!has_replaced_a_file || !has_anchor_in(last) || !may_open_files()) return;
+  run_apart(session, [last] {
+    for_each_line("/proc/thread-self/maps", [last](std::string_view line) {
+      if (!OwnMapping(line).range.overlaps(last)) return true;
+      if (line.find(job::kPartialCopyName) != std::string_view::npos &&
+          failed(advise(last, MADV_POPULATE_READ))) {
+        end_job("it has enlarged a mapping of an index beyond the checked copy that it had got");
+      }
+      return false;
+    });
+  });
 }
 
 void before_new_code(bool is_from_file) {

@@ -7,7 +7,7 @@
 
 namespace pagelend::agent {
 
-/// Puts the kernel's own mappings of `file` in the place of paged ones, and closes it. It runs on
+/// Puts mappings of `file`, a checked copy, in the place of paged ones, and closes it. It runs on
 /// the agent's thread, while hooks wait at their barrier.
 void give_back(std::span<job::Order> orders, int file, int userfaultfd, const Link& link);
 

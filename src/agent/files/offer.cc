@@ -8,6 +8,7 @@
 #include "agent/base/proc_file.h"
 #include "agent/files/named_indexes.h"
 #include "agent/files/opened_files.h"
+#include "agent/hooks/grant.h"
 #include "seal/suffix.h"
 
 namespace pagelend::agent {
@@ -54,6 +55,16 @@ long at_seal(int fd, SealPath& room, Use use) {
   return use(path);
 }
 
+// The node may be able to search a folder that this process cannot.
+bool has_name_or_seal(int fd, SealPath& room) {
+  if (is_named_index(fd)) return true;
+  const long result = at_seal(fd, room, [](const char* path) {
+    struct stat seal{};
+    return sys(SYS_newfstatat, AT_FDCWD, path, &seal, AT_SYMLINK_NOFOLLOW);
+  });
+  return result == 0 || result == -EACCES;
+}
+
 }  // namespace
 
 std::array<char, 40> name_in_proc(int fd) {
@@ -67,19 +78,13 @@ long open_seal(int fd, SealPath& room) {
                  [](const char* path) { return sys(SYS_open, path, kForReading | O_NOFOLLOW); });
 }
 
-// The node may be able to search a folder that this process cannot.
-bool is_named_or_sealed(int fd, SealPath& room) {
-  if (is_named_index(fd)) return true;
-  const long result = at_seal(fd, room, [](const char* path) {
-    struct stat seal{};
-    return sys(SYS_newfstatat, AT_FDCWD, path, &seal, AT_SYMLINK_NOFOLLOW);
-  });
-  return result == 0 || result == -EACCES;
-}
-
 [[gnu::noinline]] bool is_named_or_sealed(int fd) {
   SealPath room;
-  return is_named_or_sealed(fd, room);
+  return has_name_or_seal(fd, room);
+}
+
+bool is_named_or_sealed(const Session& /*session*/, int fd) {
+  return may_open_files() && has_name_or_seal(fd, seal_path);
 }
 
 void end_job_about(int fd, std::string_view why) {
@@ -124,10 +129,14 @@ LocksKeptOut::LocksKeptOut() : counts_(!borrows_memory()) {
 LocksKeptOut::~LocksKeptOut() { openers -= counts_ ? 1 : 0; }
 bool LocksKeptOut::may_close_twin_of(int fd) { return !takes_record_locks && !is_locked(fd); }
 
-Link::Received offer(const Session& session, job::Message message, int fd, bool takes_nodes_fd) {
-  if (!session.attach() || !may_offer(fd)) return {};
-  message.process = process->number;
-  if (is_named_index(fd)) message.number |= job::kNamedIndex;
+Link::Received offer(const Session& session, size_t unpaid_bytes, job::OfferedPart part, int fd) {
+  constexpr Link::Received kNoIndex{
+      .message = {.kind = job::Kind::accepted,
+                  .number = static_cast<uint64_t>(job::Mapping::unpaid)}};
+  if (!may_offer(fd)) return kNoIndex;
+  const job::Message message{.kind = job::Kind::offer_file,
+                             .process = session.attach() ? process->number : 0,
+                             .number = unpaid_bytes | (is_named_index(fd) ? job::kNamedIndex : 0)};
   const Link::Received answer = ask_node([&](const Link& link) {
     const long seal = open_seal(fd, seal_path);
     if (!failed(seal)) {
@@ -135,13 +144,13 @@ Link::Received offer(const Session& session, job::Message message, int fd, bool 
                 static_cast<int>(seal));
       sys(SYS_close, seal);
     }
-    link.send(message, fd);
-    return link.receive(takes_nodes_fd);
+    link.send(message, fd, {reinterpret_cast<const char*>(&part), sizeof part});
+    return link.receive();
   });
   // The file may have been replaced while the node looked.
   if (answer.message.kind != job::Kind::accepted || may_offer(fd)) return answer;
   if (answer.fd >= 0) sys(SYS_close, answer.fd);
-  return {};
+  return kNoIndex;
 }
 
 }  // namespace pagelend::agent

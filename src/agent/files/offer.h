@@ -8,8 +8,9 @@
 namespace pagelend::agent {
 
 /// Shows the node a file, and the seal beside it if there is one, and gives the node's answer. The
-/// job opens both, since a file server may admit the user and refuse the daemon.
-Link::Received offer(const Session& session, job::Message message, int fd, bool takes_nodes_fd);
+/// job opens both, since a file server may admit the user and refuse the daemon. If the kernel's
+/// mapping stays, the node sets `unpaid_bytes` aside for it.
+Link::Received offer(const Session& session, size_t unpaid_bytes, job::OfferedPart part, int fd);
 
 /// The path by which its file can be opened anew.
 std::array<char, 40> name_in_proc(int fd);
@@ -19,8 +20,8 @@ using SealPath = std::array<char, PATH_MAX + 32>;
 long open_seal(int fd, SealPath& room);
 /// Whether the file is named as an index, or something lies where its seal would. Only the node can
 /// tell if it is an index. This takes no descriptor.
-bool is_named_or_sealed(int fd, SealPath& room);
-/// The same, with the room on the stack.
+bool is_named_or_sealed(const Session& session, int fd);
+/// The same, with the path on the stack.
 bool is_named_or_sealed(int fd);
 
 /// `why` follows the file's path in the message.

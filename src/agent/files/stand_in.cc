@@ -70,8 +70,8 @@ long place(const Session& session, Range range, const Source& source, uint64_t v
 }  // namespace
 
 long place_stand_in(const Session& session, const FileMapping& file, bool has_image) {
-  const uint64_t kind =
-      (file.shared ? Call::kSharedMapping : 0) | (file.writable ? Call::kWritableMapping : 0);
+  const uint64_t kind = (file.is_shared() ? Call::kSharedMapping : 0) |
+                        (file.is_writable() ? Call::kWritableMapping : 0);
   long result = 0;
   for (Range rest = file.range; !rest.empty() && result == 0;) {
     const uint64_t offset = file.offset + (rest.start - file.range.start);

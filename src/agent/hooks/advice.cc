@@ -37,22 +37,6 @@ long guard(Range range) {
   return low == 0 || low == -ENOMEM ? guard({middle, range.end}) : low;
 }
 
-/// MADV_GUARD_REMOVE.
-constexpr int kRemoveGuard = 103;
-constinit std::atomic<bool> has_hidden_for_guard = false;
-
-// The kernel never finishes a guard in an image, and without the agent's thread no file can go back
-// to it. So there a page of a file loses its access instead.
-long guard_around_files(Range range, int advice) {
-  if (!has_anchor_in(range)) return advice == kInstallGuard ? guard(range) : advise(range, advice);
-  has_hidden_for_guard = true;
-  if (range.bytes() == kOsPageBytes)
-    return sys(SYS_mprotect, range.start, 1, advice == kInstallGuard ? PROT_NONE : PROT_READ);
-  const uintptr_t middle = round_down(range.start + range.bytes() / 2, kOsPageBytes);
-  const long low = guard_around_files({range.start, middle}, advice);
-  return failed(low) ? low : guard_around_files({middle, range.end}, advice);
-}
-
 // A thread may discard its stack right up to its last frame, below which the hook has its own.
 size_t bytes_below_frames(Range range, const void* frame) {
   constexpr size_t kHookBytes = 512;
@@ -102,12 +86,9 @@ long discard(const Session& session, Range range, int advice) {
   if (advice == MADV_FREE) show_true_kind(session, range);
   // An image takes no guard, and neither lines nor a later replacement would keep one.
   if (advice == kInstallGuard && may_hold_paged_file(range) && has_anchor_in(range)) {
-    if (!session.attach()) return guard_around_files(range, advice);
-    // Each takes two mappings, so later ones take all of theirs along.
-    constexpr size_t kMostSplits = 256;
-    static size_t splits = 0;
-    note_split();
-    session.call(Kind::give_back, range, ++splits <= kMostSplits ? 1 : 0);
+    if (has_paged_a_file && !session.attach())
+      end_job("a process that cannot be paged has put a guard into a mapped index");
+    unpage_files(session, range);
   }
   reserve_for_discard(session, range);
   job::Grant& grant = own_grant();
@@ -152,12 +133,6 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
                        discard_part);
     case kInstallGuard:
       return discard_part(address, bytes);
-    case kRemoveGuard: {
-      const long result = pass_on();
-      if (!has_hidden_for_guard || failed(result)) return result;
-      const Session session;
-      return guard_around_files(range, advice);
-    }
     case MADV_POPULATE_READ:
     case MADV_POPULATE_WRITE:
       return in_slices(address, bytes, advise_part);

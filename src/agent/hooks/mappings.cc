@@ -116,6 +116,7 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   if ((protection & PROT_EXEC) != 0) end_lines();
   const bool is_fixed = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0;
   const WithoutLines cleared(pages_at(address, is_fixed ? bytes : 0));
+  const auto opened = (flags & MAP_ANONYMOUS) == 0 ? opened_index(fd) : std::nullopt;
   const WithoutScouts no_reader(reading_has_effects(flags, fd));
   const Session session;
   const bool anonymous = is_pageable(flags);
@@ -151,10 +152,9 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
     return refuse(session, pages_at(start, bytes), -EAGAIN);
   if (!locks && anonymous && adds_memory && locks_future())
     lock_new_memory(session, pages_at(start, bytes));
-  if (may_be_paged) {
+  if ((flags & MAP_ANONYMOUS) == 0)
     page_file(session,
-              {pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE, adds_memory});
-  }
+              {pages_at(start, bytes), protection, flags, fd, offset, may_be_paged, opened});
   return start;
 }
 
@@ -217,8 +217,10 @@ long remap_memory(uintptr_t address, size_t bytes, size_t new_bytes, int flags, 
   const size_t kept = (flags & MREMAP_DONTUNMAP) != 0 ? 0 : bytes;
   reserve_for_move(session, from);
   if (new_bytes > kept) ask_for(session, new_bytes - kept);
-  if (flags != 0 || new_bytes > bytes)
-    unpage_files(session, bytes == 0 ? pages_at(address, new_bytes) : from);
+  if ((flags & ~MREMAP_MAYMOVE) != 0 || new_bytes > bytes) {
+    unpage_files(session, bytes == 0 ? pages_at(address, new_bytes) : from,
+                 new_bytes - std::min(new_bytes, bytes));
+  }
   if (new_bytes > bytes) before_growth(session, from);
   const Range to = pages_at(target, new_bytes);
   const auto move = [=] { return remap(address, bytes, new_bytes, flags, target); };
@@ -226,12 +228,15 @@ long remap_memory(uintptr_t address, size_t bytes, size_t new_bytes, int flags, 
       session.change_layout(from, to, move, (flags & MREMAP_FIXED) != 0 || new_bytes < bytes);
   if (failed(start)) return (flags & MREMAP_MAYMOVE) != 0 ? explain_refusal(start) : start;
   move_barred_lines(from, pages_at(start, new_bytes));
+  if ((flags & MREMAP_DONTUNMAP) == 0) tell_of_move(session, from, start);
   move_anchor(from, pages_at(start, new_bytes), (flags & MREMAP_DONTUNMAP) != 0);
   const Range added{start + from.bytes(), pages_at(start, new_bytes).end};
   // Even for nothing: a call shows the node that no event is late.
   if (!session.is_granted()) session.call(Kind::grow, added);
   forget_growth();
-  if (!added.empty()) review_lock(session, added);
+  if (added.empty()) return start;
+  review_lock(session, added);
+  check_growth(session, added);
   return start;
 }
 

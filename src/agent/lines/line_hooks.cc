@@ -3,7 +3,6 @@
 #include <asm/prctl.h>
 #include <sys/shm.h>
 
-#include "agent/files/files.h"
 #include "agent/files/stand_in.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/lines/handlers.h"
@@ -26,15 +25,6 @@ int on_sigaction(int number, const struct sigaction* action, struct sigaction* b
   const int result = inner_sigaction.get()(number, action, before);
   if (result == 0 && before != nullptr) unwrap_handler(number, before->sa_handler);
   return result;
-}
-
-// A file goes back by a descriptor, which the agent's thread must be able to receive.
-void before_descriptor_limit(int pid, const rlimit* limit) {
-  constexpr rlim_t kEnoughForAgent = 16;
-  if ((pid == 0 || pid == sys(SYS_getpid)) && is_readable(&limit->rlim_cur) &&
-      limit->rlim_cur < kEnoughForAgent) {
-    unpage_files(Session(), job::kEverywhere);
-  }
 }
 
 }  // namespace
@@ -73,7 +63,6 @@ long on_setrlimit(int resource, const rlimit* limit) {
 long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
   if (resource == RLIMIT_CORE) return on_core_limit(pid, limit, before);
   const auto set = [=] { return sys(SYS_prlimit64, pid, resource, limit, before); };
-  if (limit != nullptr && resource == RLIMIT_NOFILE) before_descriptor_limit(pid, limit);
   const WithoutScouts within(
       limit != nullptr &&
       (resource == RLIMIT_AS || resource == RLIMIT_NPROC || resource == RLIMIT_NOFILE));

@@ -49,10 +49,11 @@ bool Import::keep_open() {
   has_been_opened_ = true;
   access_.find_again(file_, lifetime_.guard([this](const std::shared_ptr<OfferedFile>& file) {
     if (!file->why_not.empty()) return opened(nullptr);
-    access_.open_index(file, is_named_, lifetime_.guard([this, file](const auto& index) {
-      if (!index) file_.why_unsealed = file->why_unsealed;
-      opened(index);
-    }));
+    access_.open_index(file, {.is_named = is_named_},
+                       lifetime_.guard([this, file](const auto& index) {
+                         if (!index) file_.why_unsealed = file->why_unsealed;
+                         opened(index);
+                       }));
   }));
   return false;
 }

@@ -90,7 +90,7 @@ void Indexes::open(Request request, Opened done) {
       lifetime_.guard([this, user, caller = trust.caller, files, may_overdraw,
                        done = std::move(done)](const std::string& why_not) {
         if (!why_not.empty()) return done(nullptr, why_not);
-        const auto index = share(user, caller, files, may_overdraw && files->seal->is_local());
+        const auto index = share(user, caller, files, may_overdraw);
         done(index, index ? "" : kNoRoom);
       }),
       BlockingPool::Place::of(shown->file));

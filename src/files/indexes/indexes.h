@@ -31,7 +31,7 @@ class Indexes {
     std::optional<uid_t> caller;
     /// Without one, the file has been opened for the node alone.
     std::optional<Reader> reader;
-    /// A local file is given even without room, to one who then lets it go at once.
+    /// It is given even without room, to one who then lets it go at once.
     bool may_overdraw = false;
     /// As in Seal::Trust.
     std::optional<Sha256> fingerprint;

@@ -18,6 +18,8 @@ struct Offer {
   /// As an index.
   bool is_named = false;
   std::optional<Reader> reader;
+  /// As in Seal::Trust.
+  std::optional<Sha256> fingerprint;
 };
 
 /// What the seal and the hints of a shared file take, at most.
@@ -43,27 +45,22 @@ class FileAccess {
   /// The same for one that has been examined and closed, unless its name now leads elsewhere.
   void find_again(const OfferedFile& closed, Prepared done);
   /// Gives null and sets `why_unsealed` unless it is an index. `done` is called as Prepared is.
-  void open_index(const std::shared_ptr<OfferedFile>& file, bool is_named,
-                  std::function<void(std::shared_ptr<Index>)> done,
-                  const std::optional<Reader>& reader = {});
+  /// This fills in the request's descriptors and user.
+  void open_index(const std::shared_ptr<OfferedFile>& file, Indexes::Request request,
+                  std::function<void(std::shared_ptr<Index>)> done);
   /// When the last copy of the pointer that this gives has gone, the file is closed and emptied.
   /// Then `closed` is called.
   std::shared_ptr<OfferedFile> close_after_use(const std::shared_ptr<OfferedFile>& file,
                                                std::function<void()> closed);
 
   /// Takes over an earlier daemon's, and waits for no server. Throws std::runtime_error.
-  std::shared_ptr<OfferedFile> inherit(const kept::Found<kept::File>& earlier);
   std::shared_ptr<Index> inherit_index(const kept::Found<kept::File>& earlier) {
     return indexes_.inherit(earlier, user());
   }
 
-  /// Null if the user may not keep the file's descriptor.
-  DescriptorBudget::Ticket ticket_for(const OfferedFile& file) {
-    return descriptors_.take_for_file(blocking_.user(), 1, file.bytes());
-  }
-  /// False once the user is down to the descriptors that are kept for paging large files.
-  bool has_descriptors_to_spare() {
-    return descriptors_.take_for_file(user(), Index::Files::descriptors(), 0) != nullptr;
+  /// False if the user is over their share of descriptors, with those of this index.
+  bool may_keep(const Index& index) {
+    return descriptors_.take_for_file(user(), 0, index.bytes()) != nullptr;
   }
   Allowance& allowance() { return allowance_; }
   Indexes& indexes() { return indexes_; }

@@ -3,8 +3,8 @@
 #include <map>
 
 #include "files/images/image_catalog.h"
+#include "files/mapped/checked_copy.h"
 #include "files/mapped/file_access.h"
-#include "files/mapped/left_indexes.h"
 #include "heap/limits/quota.h"
 #include "heap/limits/table_budget.h"
 #include "heap/paging/job_status.h"
@@ -21,24 +21,24 @@ bool is_sealing_advice(std::string_view note);
 /// writer's changes in time.
 class MappedFile {
  public:
-  MappedFile(TableBudget::Account& tables, JobStatus& status, std::shared_ptr<OfferedFile> file,
-             std::shared_ptr<Index> index, DescriptorBudget::Ticket ticket);
+  MappedFile(const CheckedCopy::Parts& job, TableBudget::Account& tables,
+             std::shared_ptr<Index> index);
   MappedFile(const MappedFile&) = delete;
   MappedFile& operator=(const MappedFile&) = delete;
   ~MappedFile();
 
   PageSet& pages() { return index_->pages(); }
   kept::Id record() const { return record_.id(); }
-  uint64_t bytes() const { return file_->bytes(); }
-  const std::string& name() const { return file_->name; }
-  std::string damage() const { return file_->damage(); }
-  /// The only descriptor of the file that the job may be given.
-  int fd() const { return file_->for_job.get(); }
+  uint64_t bytes() const { return index_->bytes(); }
+  std::string name() const { return index_->name(); }
+  std::string damage() const { return damage_of(name()); }
+  std::unique_ptr<CheckedCopy> copy(FilePart part, std::function<void()> done) const {
+    return std::make_unique<CheckedCopy>(job_, index_, part, std::move(done));
+  }
 
  private:
+  CheckedCopy::Parts job_;
   TableBudget::Account& tables_;
-  DescriptorBudget::Ticket ticket_;
-  std::shared_ptr<OfferedFile> file_;
   std::shared_ptr<Index> index_;
   kept::Record<kept::File> record_;
 };
@@ -46,30 +46,33 @@ class MappedFile {
 /// The files that one job has mapped, each once however often it is mapped.
 class MappedFiles {
  public:
-  /// One of the first two is set, or else a note in the job's report says why the file cannot be
-  /// paged.
+  /// An index is paged or copied. Any other file is left with the kernel, and if not even that is
+  /// set, the node keeps no account of it.
   struct Answer {
     std::shared_ptr<MappedFile> paged;
     std::shared_ptr<KernelMappings::Mapping> left;
     /// A paged index may have one.
     std::shared_ptr<Image> image;
+    std::shared_ptr<CheckedCopy> copy;
   };
 
-  using Decided = std::function<void(Answer)>;
+  struct Wish {
+    FilePart part;
+    /// What to set aside if it stays the kernel's.
+    size_t unpaid_bytes = 0;
+    /// The process cannot have it paged.
+    bool needs_copy = false;
+    bool wants_image = false;
+    /// It is called later, unless this has been destroyed or the job is ended.
+    std::function<void(Answer)> done;
+  };
 
-  /// `checked` is called when `is_checking` may have become false.
-  MappedFiles(Timers& timers, FileAccess& access, Quota& quota, TableBudget::Account& tables,
-              JobStatus& status, KernelFileUsers& users, ImageCatalog& images,
-              std::function<void()> checked);
+  MappedFiles(const CheckedCopy::Parts& job, FileAccess& access, TableBudget::Account& tables,
+              ImageCatalog& images)
+      : job_(job), access_(access), tables_(tables), images_(images) {}
 
-  /// Decides about a mapping of `bytes`, where 0 means that it cannot stay the kernel's. `done` is
-  /// called later, unless this has been destroyed.
-  void offer(Offer offer, size_t bytes, bool wants_image, Decided done);
-  /// Call it after the command has exited. If so, its status has to wait.
-  bool is_checking() {
-    left_indexes_.check_all();
-    return left_indexes_.is_checking();
-  }
+  /// Decides about a new mapping.
+  void offer(Offer offer, Wish wish);
   size_t lent_pages() const;
   /// Takes over a file that an earlier daemon was paging. Throws std::runtime_error.
   std::shared_ptr<MappedFile> inherit(const kept::Found<kept::File>& earlier);
@@ -77,34 +80,23 @@ class MappedFiles {
   std::map<kept::Id, std::shared_ptr<KernelFile>> inherit_left(const kept::Estate::Node& job);
 
  private:
-  struct Wish {
-    std::shared_ptr<OfferedFile> file;
-    size_t bytes;
-    bool wants_image;
-    Decided done;
-  };
-
-  void page_index(const Wish& wish, const std::shared_ptr<Index>& index);
+  void serve_index(const std::shared_ptr<Index>& index, const Wish& wish);
+  void copy_index(const std::shared_ptr<Index>& index, const Wish& wish);
+  /// Null if the node has no room to page it.
+  std::shared_ptr<MappedFile> open(const std::shared_ptr<Index>& index);
   /// For a file that is no index. It stays the kernel's, even if it does not fit.
-  void leave_other(const Wish& wish);
-  void warn_of_overflow(const Wish& wish);
-  /// False unless it fits.
-  bool try_to_leave(const Wish& wish);
-  std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file,
-                                   const std::shared_ptr<Index>& index);
   std::shared_ptr<KernelMappings::Mapping> leave(const OfferedFile& file, size_t bytes);
+  void warn_of_overflow(const OfferedFile& file, size_t mapped_bytes);
   /// For a file that stays with the kernel, as in KernelFile.
   std::shared_ptr<KernelFile> add_left(const kept::File& file, std::string_view name);
 
-  Timers& timers_;
+  CheckedCopy::Parts job_;
   FileAccess& access_;
-  Quota& quota_;
   TableBudget::Account& tables_;
-  JobStatus& status_;
-  KernelFileUsers& users_;
   ImageCatalog& images_;
-  LeftIndexes left_indexes_;
-  std::map<std::pair<OfferedFile::Id, const Index*>, std::weak_ptr<MappedFile>> files_;
+  std::map<const Index*, std::weak_ptr<MappedFile>> files_;
+  /// Those that are being filled.
+  std::list<std::shared_ptr<CheckedCopy>> copies_;
   size_t sweep_at_ = 64;
   /// The largest mapping of each file that is no index and has not fitted, until the job is told.
   std::map<OfferedFile::Id, size_t> overflows_;

@@ -32,11 +32,11 @@ void OfferedFile::examine() {
   require(bytes() > 0, "it is empty");
 }
 
-std::string OfferedFile::damage() const {
+std::string damage_of(std::string_view index) {
   return fmt::format(
       "a page of {} could not be read: the file has changed, or its disk failed or returned other "
       "bytes",
-      name);
+      index);
 }
 
 }  // namespace pagelend::pager

@@ -8,6 +8,9 @@
 
 namespace pagelend::pager {
 
+/// Why a job is ended that needs a page which has failed its check.
+std::string damage_of(std::string_view index);
+
 /// A file that a job has shown, and what the node needs in order to page it. Every method waits for
 /// the file's server, and so does destruction, so they run in the BlockingPool.
 struct OfferedFile {
@@ -17,10 +20,7 @@ struct OfferedFile {
   /// Throws an exception whose message is a clause about the file.
   void examine();
 
-  /// One of its descriptors.
-  const Fd& any() const { return shown ? shown : for_job; }
-  /// Why a job is ended that needs a page which has failed its check.
-  std::string damage() const;
+  const Fd& any() const { return shown; }
   Id id() const { return {status.st_dev, FileIdentity::of(status)}; }
   uint64_t bytes() const { return static_cast<uint64_t>(status.st_size); }
 
@@ -30,10 +30,6 @@ struct OfferedFile {
   /// Set by `examine`.
   std::string name;
   struct stat status{};
-  /// Set only for a file that may be an index.
-  bool is_on_server = false;
-  /// Takes the place of `shown` once the file is known to be an index.
-  Fd for_job;
   /// The first such message, if any, and why it has no seal that counts.
   std::string why_not;
   std::string why_unsealed;

@@ -42,10 +42,18 @@ job::Order::Task task_for(const Area& file) {
   return file.writable ? Task::map_writable : Task::map_private;
 }
 
-// Each costs the writer about a millisecond, and the process two mappings, so they grow.
-Range block_around(uintptr_t written, size_t earlier_blocks) {
-  const size_t bytes = size_t{256} << (10U + std::min<size_t>(earlier_blocks / 32, 16));
-  return {round_down(written, bytes), round_down(written, bytes) + bytes};
+// Each costs about a millisecond, and the process two mappings, so they grow.
+Range blocks_around(Range range, size_t earlier_copies) {
+  if (range.empty()) return {};
+  const size_t bytes = size_t{64} << (10U + std::min<size_t>(earlier_copies / 256, 16));
+  range = range.within(job::kEverywhere);
+  return {round_down(range.start, bytes), round_up(range.end, bytes)};
+}
+
+Area joined(const std::vector<Area>& run) {
+  Area all = run.front();
+  all.range.end = run.back().range.end;
+  return all;
 }
 
 }  // namespace
@@ -135,19 +143,18 @@ void AgentLink::let_program_start() {
   channel_->send({.kind = job::Kind::accepted}, {}, *std::exchange(parked_files_, {}));
 }
 
-void AgentLink::give_back(Range range, std::function<void()> done, bool is_exact) {
+void AgentLink::give_back(Range range, uint64_t growth, std::function<void()> done) {
   giving_back_ = true;
-  if (done) {
-    to_give_back_ = range;
-    is_exact_ = is_exact;
-    given_back_ = std::move(done);
-  }
+  to_give_back_ = range;
+  growth_ = growth;
+  given_back_ = std::move(done);
   wake();
 }
 
 void AgentLink::give_back_written(uintptr_t address) {
+  giving_back_ = true;
   written_ = address;
-  give_back({}, {});
+  wake();
 }
 
 void AgentLink::on_message(Parcel* parcel) {
@@ -252,53 +259,91 @@ void AgentLink::look_for_stop() try {
   lone_agent_.reset();
 }
 
-std::vector<Orders::Entry> AgentLink::next_to_give_back(std::shared_ptr<MappedFile>& file) const {
-  std::vector<Orders::Entry> batch;
-  for (Area area : space_.areas().within(job::kEverywhere)) {
-    if (!area.file || (file && area.file != file)) continue;
-    if (!area.range.overlaps(to_give_back_)) {
-      if (!area.range.contains(written_)) continue;
-      if (area.writable) area = area.within(block_around(written_, written_blocks_));
-    } else if (is_exact_) {
-      area = area.within(to_give_back_);
+std::vector<Area> AgentLink::first_run_in(Range range) const {
+  std::vector<Area> run;
+  for (const Area& area : space_.areas().within(range)) {
+    if (run.empty() && !area.file) continue;
+    if (!run.empty() && (area.file != run.back().file || area.range.start != run.back().range.end ||
+                         area.offset != run.back().offset + run.back().range.bytes())) {
+      break;
     }
-    file = area.file;
-    batch.push_back({area.range, area.offset, task_for(area)});
-    if (batch.size() == job::Control::kMaxOrders) break;
+    run.push_back(area);
+    if (run.size() == job::Control::kMaxOrders) break;
   }
-  return batch;
+  return run;
+}
+
+// A copy that has been begun is finished, whatever is asked for meanwhile, unless its place
+// changes.
+std::vector<Area> AgentLink::next_to_give_back() {
+  if (copy_) {
+    std::vector<Area> run = first_run_in(copied_.range);
+    if (!run.empty() && joined(run).range == copied_.range && run[0].file == copied_.file &&
+        run[0].offset == copied_.offset) {
+      return run;
+    }
+    copy_.reset();
+  }
+  copied_ = {};
+  for (const Range wanted : {to_give_back_, Range{written_, written_ + (written_ != 0 ? 1 : 0)}}) {
+    const std::vector<Area> exact = first_run_in(wanted);
+    if (exact.empty()) continue;
+    // Other mappings in those blocks stay as they are.
+    Range blocks = blocks_around(joined(exact).range, copies_made_);
+    blocks.start = std::max(blocks.start, space_.areas().find(exact[0].range.start)->range.start);
+    return first_run_in(blocks);
+  }
+  return {};
+}
+
+// A mapping that grows once often grows again, so a short rest of the file is copied too.
+void AgentLink::start_copy(const std::vector<Area>& run) {
+  constexpr uint64_t kShortRestBytes = uint64_t{4} << 20U;
+  copied_ = joined(run);
+  FilePart part{copied_.offset, copied_.range.bytes()};
+  if (growth_ > 0 && copied_.range.end >= to_give_back_.end)
+    part.bytes += std::min(growth_, copied_.file->bytes());
+  if (growth_ > 0 && copied_.file->bytes() <= part.offset + part.bytes + kShortRestBytes)
+    part.bytes = copied_.file->bytes();
+  copy_ = copied_.file->copy(part, [this] { wake(); });
 }
 
 // The kernel's event for the agent's mmap removes the areas. True if nothing may be evicted now.
 bool AgentLink::post_give_back() {
   if (!giving_back_) return false;
-  std::shared_ptr<MappedFile> file;
-  std::vector<Orders::Entry> batch = next_to_give_back(file);
-  if (batch.empty()) {
+  const std::vector<Area> run = next_to_give_back();
+  if (run.empty()) {
     giving_back_ = false;
     release_hooks();
     to_give_back_ = {};
-    written_ = 0;
+    growth_ = written_ = 0;
     if (given_back_) std::exchange(given_back_, {})();
     return false;
   }
-  if (try_again_.running()) return false;
+  if (!copy_) {
+    release_hooks();
+    start_copy(run);
+  }
+  if (!copy_->is_done() || try_again_.running()) return false;
   if (!are_hooks_still(Need::may_pass)) return true;
-  for (const Orders::Entry& order : batch) {
-    const std::optional<bool> is_watched = userfault_.watches(order.range);
+  std::vector<Orders::Entry> batch;
+  for (const Area& area : run) {
+    batch.push_back({area.range, area.offset - copied_.offset, task_for(area)});
+    const std::optional<bool> is_watched = userfault_.watches(area.range);
     if (is_watched == true) continue;
     is_watched ? fail_unless_dying(
                      "a mapped file was replaced unseen, and could not go back to the kernel")
                : driver().wake_in(kRetryDelay);
     return true;
   }
+  listener_.giving_back(std::exchange(copied_, {}).range, copy_->charge());
+  ++copies_made_;
+  const std::unique_ptr<CheckedCopy> copy = std::move(copy_);
   const auto settle = [this](const Orders::Entry& /*order*/, Orders::State state) {
     if (state == Orders::State::kept)
       fail_unless_dying("a mapped file could not go back to the kernel");
   };
-  if (written_ != 0) ++written_blocks_;
-  for (const Orders::Entry& order : batch) listener_.giving_back(order.range);
-  orders().post(job::Kind::give_back, std::move(batch), settle, file->fd());
+  orders().post(job::Kind::give_back, std::move(batch), settle, copy->fd());
   driver().await_batch();
   return true;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "files/mapped/checked_copy.h"
 #include "heap/jobs/channel.h"
 #include "heap/jobs/code_search.h"
 #include "heap/jobs/control_memory.h"
@@ -12,7 +13,7 @@
 namespace pagelend::pager {
 
 /// The connection to the agent's thread in one process. Between batches of evictions, which Paging
-/// posts, it has the thread give files back.
+/// posts, it has the thread give parts of indexes back to the kernel, as checked copies.
 class AgentLink final : AgentDriver::Thread {
  public:
   class Listener {
@@ -22,8 +23,8 @@ class AgentLink final : AgentDriver::Thread {
     virtual void agent_gone(bool whole) = 0;
     /// Gives the descriptor that goes with the answer.
     virtual int open_fork_latch(Userfault latch) = 0;
-    /// The kernel is to serve the file that is paged here.
-    virtual void giving_back(Range range) = 0;
+    /// The kernel is to serve a copy of the index that is paged here.
+    virtual void giving_back(Range range, std::shared_ptr<KernelMappings::Mapping> charge) = 0;
     /// Gives the record of the process, and the descriptor of its fork latch if it has one.
     virtual std::pair<kept::Id, int> kept_parts() const = 0;
     virtual void lines_mapped(const job::Message& answer) = 0;
@@ -51,10 +52,10 @@ class AgentLink final : AgentDriver::Thread {
   /// Only the process itself maps this memfd, and any that shares its memory.
   uint64_t control_inode() const { return control_.inode(); }
 
-  /// Gives back the files that overlap `range`, or just their parts there if it `is_exact`.
-  /// Calls `done`, if there is one, when none is left.
-  void give_back(Range range, std::function<void()> done, bool is_exact = false);
-  /// The same for the file that is mapped at this address, or a block of it if it may be written.
+  /// Gives back the blocks of indexes that overlap `range`, whose mapping is about to grow by
+  /// `growth` bytes. Calls `done` when none is left.
+  void give_back(Range range, uint64_t growth, std::function<void()> done);
+  /// The same for the block at this address.
   void give_back_written(uintptr_t address);
   /// Keeps hooks at their barrier, and slows raw calls, until Changes has had its calm moment.
   void make_calm();
@@ -82,8 +83,11 @@ class AgentLink final : AgentDriver::Thread {
   bool is_stopped() const override;
   uint64_t waits() const override;
   void look_for_stop();
-  /// All are of one file, to which it sets `file`.
-  std::vector<Orders::Entry> next_to_give_back(std::shared_ptr<MappedFile>& file) const;
+  /// The first areas in the range that follow each other in one file.
+  std::vector<Area> first_run_in(Range range) const;
+  /// Empty if nothing is left to give back.
+  std::vector<Area> next_to_give_back();
+  void start_copy(const std::vector<Area>& run);
   bool post_give_back();
   void await_calm();
   bool is_replacing();
@@ -122,9 +126,12 @@ class AgentLink final : AgentDriver::Thread {
   job::Kind last_batch_ = job::Kind::evict;
   bool giving_back_ = false;
   Range to_give_back_;
-  bool is_exact_ = false;
+  uint64_t growth_ = 0;
   uintptr_t written_ = 0;
-  size_t written_blocks_ = 0;
+  size_t copies_made_ = 0;
+  /// What is to go back next, and its copy.
+  Area copied_;
+  std::unique_ptr<CheckedCopy> copy_;
   std::function<void()> given_back_;
   /// It exists while a stopped process has work for its agent, and a little longer.
   std::optional<LoneThread> lone_agent_;

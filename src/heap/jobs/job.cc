@@ -41,8 +41,8 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
       parts_(node, runner_->peer().uid, std::move(caps), node.compressed,
              std::bind_front(&Job::fail, this), {record_.id(), earlier}),
       history_(node.loop.timers(), parts_, earlier),
-      files_(node.loop.timers(), parts_.files, parts_.quota, parts_.tables, parts_.status,
-             node.kernel_files, node.images, [this] { finish_if_due(); }),
+      files_({node.loop.timers(), parts_.blocking, node.kernel_files, parts_.quota, parts_.status},
+             parts_.files, parts_.tables, node.images),
       reaper_(node.slicer, [this] { reap_.soon(); }),
       held_userfaults_(node.loop.timers(), parts_.blocking, node.descriptors, parts_.status,
                        {start.token[0], start.token[1]}, [this] { reap_.soon(); },
@@ -180,7 +180,7 @@ void Job::claim(std::unique_ptr<Channel>& channel, uint64_t process) {
 }
 
 void Job::offer_seal(uint64_t process, Fd& seal) {
-  if (processes_.contains(process)) {
+  if (process == 0 || processes_.contains(process)) {
     seals_[process] = parts_.blocking.keep(std::move(seal));
   }
 }
@@ -190,29 +190,34 @@ Offer Job::with_seal(uint64_t process, Fd file) {
   return {std::move(file), seal ? std::move(*seal.mapped()) : Fd()};
 }
 
-void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, uint64_t number) {
+void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, uint64_t number,
+                     std::string_view text) {
   channel->set_handler([](const Parcel*) {});
-  Reader reader{Rights::of_peer(channel->fd()), runner()};
-  const size_t bytes = number & ~job::kNamedIndex;
-  auto answer = [this, channel = std::move(channel), process](MappedFiles::Answer decided) {
-    const auto found = processes_.find(process);
-    if (found == processes_.end() || (!decided.paged && !decided.left)) {
-      return channel->refuse("the file cannot be paged");
-    }
-    found->second->files().offer(*channel, std::move(decided));
-  };
+  job::OfferedPart part;
+  text.copy(reinterpret_cast<char*>(&part), sizeof part);
+  const auto found = processes_.find(process);
+  MappedFiles::Wish wish{.part = {part.offset, part.bytes},
+                         .unpaid_bytes = number & ~job::kNamedIndex,
+                         .needs_copy = part.needs_copy != 0 || found == processes_.end()};
   Offer offer = with_seal(process, std::move(file));
   offer.is_named = (number & job::kNamedIndex) != 0;
-  offer.reader = std::move(reader);
-  const auto found = processes_.find(process);
-  if (found == processes_.end() || (!offer.seal && !offer.is_named))
-    return files_.offer(std::move(offer), bytes, false, std::move(answer));
+  if (part.fingerprint != Sha256{}) offer.fingerprint = part.fingerprint;
+  offer.reader = Reader{Rights::of_peer(channel->fd()), runner()};
+  wish.done = [this, channel = std::move(channel), process](MappedFiles::Answer decided) {
+    if (const auto asker = processes_.find(process); asker != processes_.end())
+      return asker->second->files().offer(*channel, std::move(decided));
+    if (decided.copy) copies_of_unattached_.push_back(decided.copy->charge());
+    ProcessFiles::answer(*channel, {.copy = decided.copy});
+  };
+  if (found == processes_.end() || (!offer.seal && !offer.is_named && !offer.fingerprint))
+    return files_.offer(std::move(offer), std::move(wish));
   // Closing a job's file can wait for its server.
   ProcessOptions& options = found->second->options();
-  options.when_known(
-      [this, &options, kept = parts_.blocking.keep(std::move(offer)), bytes, answer] {
-        files_.offer(std::move(*kept), bytes, options.is_on(Option::images), answer);
-      });
+  options.when_known([this, &options, kept = parts_.blocking.keep(std::move(offer)), wish] {
+    MappedFiles::Wish whole = wish;
+    whole.wants_image = options.is_on(Option::images);
+    files_.offer(std::move(*kept), std::move(whole));
+  });
 }
 
 void Job::send_image(Channel& channel, uint64_t process, uint64_t position) {
@@ -283,7 +288,7 @@ void Job::on_runner(Parcel* parcel) {
 void Job::finish_if_due() {
   if (!is_finishing_ || reported_ || killed_) return;
   for (const auto& [number, process] : processes_) process->note_core();
-  if (killed_ || files_.is_checking()) return;
+  if (killed_) return;
   send_report();
 }
 

@@ -48,7 +48,8 @@ class Job final : Process::Family {
   pid_t runner() const { return runner_ ? runner_->peer().pid : 0; }
   /// Takes the descriptor, for the process's next offer.
   void offer_seal(uint64_t process, Fd& seal);
-  void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, uint64_t number);
+  void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, uint64_t number,
+                  std::string_view text);
   void send_image(Channel& channel, uint64_t process, uint64_t position);
   void note(std::string_view text) { parts_.status.note(text); }
   void fail(const std::string& reason);
@@ -102,6 +103,8 @@ class Job final : Process::Family {
   std::map<uint64_t, std::unique_ptr<Process>> processes_;
   /// By process, until the offer of its file.
   std::map<uint64_t, std::shared_ptr<Fd>> seals_;
+  /// The node does not hear when a process that is not attached has done with its copy.
+  std::vector<std::shared_ptr<KernelMappings::Mapping>> copies_of_unattached_;
   std::vector<uint64_t> ended_;
   JobFacts facts_{.pid = runner_->peer().pid, .uid = parts_.blocking.user(), .way = "agent"};
   CpuMeter cpu_;

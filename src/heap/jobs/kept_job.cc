@@ -1,11 +1,9 @@
 #include "heap/jobs/kept_job.h"
 
 #include <sys/socket.h>
-#include <sys/stat.h>
 
 #include "heap/linux/datagrams.h"
 #include "heap/linux/keeper_mark.h"
-#include "seal/seal.h"
 
 namespace pagelend::pager {
 namespace {
@@ -19,24 +17,6 @@ KeptJob::KeptJob(const kept::Found<kept::Job>& job, const std::function<int(int3
     : keeper(descriptor(job->descriptors[0])), token{job->token[0], job->token[1]} {
   if (const auto parked = job.newest<kept::ParkedFiles>(); parked && (*parked)->descriptors[1] >= 0)
     parked_files = descriptor((*parked)->descriptors[1]);
-  for (const auto& index : job.all<kept::LeftIndex>()) {
-    if (const auto file = index.newest<kept::File>())
-      left_indexes.push_back(
-          {descriptor((*file)->descriptors[0]), *index, std::string(file->text())});
-  }
-}
-
-// Only a daemon compares a file with its seal. A new ctime alone may hide a write too.
-std::string KeptJob::unchecked_change() const {
-  for (const LeftIndex& index : left_indexes) {
-    struct stat status{};
-    fstat(index.fd, &status);
-    if (FileIdentity::of(status).ctime_ns != index.times.ctime_ns)
-      return index.name +
-             " may have changed while the job had it mapped, and no daemon can compare it with its "
-             "seal";
-  }
-  return {};
 }
 
 void KeptJob::release_if_finished() const {
@@ -47,9 +27,7 @@ void KeptJob::release_if_finished() const {
        left > 0 && recv(keeper, &message, sizeof message, MSG_DONTWAIT) == sizeof message; --left) {
     has_finished |= message.kind == job::Kind::finish;
   }
-  if (!has_finished) return;
-  const std::string change = unchecked_change();
-  change.empty() ? void(send_parcel(keeper, {.kind = job::Kind::report})) : refuse(change);
+  if (has_finished) send_parcel(keeper, {.kind = job::Kind::report});
 }
 
 void KeptJob::refuse(std::string_view reason) const {

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <string>
-#include <vector>
 
 #include "agent/protocol.h"
 #include "restart/kept/estate.h"
@@ -12,22 +11,12 @@ namespace pagelend::pager {
 /// What a job's records tell a holder, or a daemon that has not taken it over. It owns none of the
 /// descriptors, and asks no file server.
 struct KeptJob {
-  /// A sealed index that is left with the kernel.
-  struct LeftIndex {
-    int fd;
-    kept::LeftIndex times;
-    std::string name;
-  };
-
   /// `descriptor` gives this process's number for one that a record names.
   explicit KeptJob(const kept::Found<kept::Job>& job,
                    const std::function<int(int32_t)>& descriptor = std::identity());
 
-  /// Why a job that no daemon will take over must fail, if an index may have changed. Or empty.
-  std::string unchecked_change() const;
   /// Call it before giving the job up. If its keeper has said by now that the command has exited,
-  /// that was none of our doing. It gets an empty report, and but for an unseen change the
-  /// command's own status stands.
+  /// that was none of our doing. It gets an empty report, and the command's own status stands.
   void release_if_finished() const;
   void refuse(std::string_view reason) const;
   /// Gives it up, and halts its processes. A keeper that has been stopped would do so only after
@@ -37,7 +26,6 @@ struct KeptJob {
   int keeper;
   int parked_files = -1;
   job::Token token;
-  std::vector<LeftIndex> left_indexes;
 };
 
 }  // namespace pagelend::pager

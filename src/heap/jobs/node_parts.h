@@ -5,7 +5,6 @@
 #include "core/cache.h"
 #include "files/images/image_catalog.h"
 #include "files/indexes/indexes.h"
-#include "files/mapped/open_gate.h"
 #include "heap/limits/fixed_pages.h"
 #include "heap/limits/rivals.h"
 #include "heap/limits/table_budget.h"
@@ -27,7 +26,6 @@ struct NodeParts {
   Cache& cache;
   FileDisk& disk;
   SealOpener& seals;
-  OpenGate gate = OpenGate(loop);
   KernelFileUsers kernel_files;
   DescriptorBudget descriptors;
   BlockingPool blocking{loop, descriptors};

@@ -185,8 +185,7 @@ void Process::carry_out(const Call& call) {
     case Kind::note_read:
       return options_.when_known([this, call] { files_.note_read(call); });
     case Kind::give_back:
-      return agent_->give_back(
-          call.range, [this] { answer(0); }, call.value == 1 && call.has_valid_range());
+      return agent_->give_back(call.range, call.value, [this] { answer(0); });
     case Kind::wake_agent:
       agent_->channel().send({.kind = job::Kind::idle});
       return answer(0);

@@ -128,7 +128,9 @@ class Process final : Paging::Listener, AgentLink::Listener {
   // These are what AgentLink tells.
   void agent_gone(bool whole) override;
   int open_fork_latch(Userfault latch) override;
-  void giving_back(Range range) override { files_.kernel_mappings().add_unpaid(range); }
+  void giving_back(Range range, std::shared_ptr<KernelMappings::Mapping> charge) override {
+    files_.kernel_mappings().add(range, std::move(charge));
+  }
   std::pair<kept::Id, int> kept_parts() const override { return {record_.id(), forks_.latch_fd()}; }
   void lines_mapped(const job::Message& answer) override { lines_->answered(answer); }
 

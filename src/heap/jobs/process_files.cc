@@ -2,17 +2,20 @@
 
 namespace pagelend::pager {
 
+void ProcessFiles::answer(Channel& channel, const MappedFiles::Answer& file) {
+  using enum job::Mapping;
+  job::Mapping mapping = file.left ? kernels : unpaid;
+  if (file.paged) mapping = file.image ? image : own_pages;
+  if (file.copy) mapping = copy;
+  channel.send({.kind = job::Kind::accepted, .number = static_cast<uint64_t>(mapping)}, {},
+               file.copy ? file.copy->fd() : -1);
+}
+
 void ProcessFiles::offer(Channel& channel, MappedFiles::Answer file) {
-  if (!agent_) return channel.refuse("the file cannot be paged");
-  const auto accept = [&](job::Mapping mapping, int fd) {
-    channel.send({.kind = job::Kind::accepted, .number = static_cast<uint64_t>(mapping)}, {}, fd);
-  };
-  if (file.left) {
-    accept(job::Mapping::kernels, -1);
-    return kernel_mappings_.offer(std::move(file.left));
-  }
+  if (!agent_) return channel.refuse("the process has no agent");
+  answer(channel, file);
+  if (!file.paged) return kernel_mappings_.offer(file.copy ? file.copy->charge() : file.left);
   file.paged->pages();  // From now on the status lists an index, though no page has been touched.
-  accept(file.image ? job::Mapping::image : job::Mapping::own_pages, file.paged->fd());
   if (file.image) options_.tell(Option::images, OptionOutcome::used);
   offered_image_ = std::move(file.image);
   offered_ = std::move(file.paged);

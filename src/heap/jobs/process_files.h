@@ -20,9 +20,10 @@ class ProcessFiles {
         agent_(agent),
         kernel_mappings_(space, status) {}
 
-  /// Tells the agent on `channel` whether its new mapping of `bytes` is paged or left to the
-  /// kernel.
+  /// Tells the agent on `channel` what becomes of its new mapping.
   void offer(Channel& channel, MappedFiles::Answer file);
+  /// Only the message to the agent.
+  static void answer(Channel& channel, const MappedFiles::Answer& file);
   const Image* offered_image() const { return offered_image_.get(); }
   KernelMappings& kernel_mappings() { return kernel_mappings_; }
 

@@ -60,6 +60,13 @@ bool KernelFile::add_mapping(size_t bytes) {
   return fits;
 }
 
+bool KernelFile::hold_whole() {
+  set_mapped(touched_bytes_ = file_bytes_);
+  if (!quota_.can_charge_files() || needed_pages() > quota_.room_for_firm()) return false;
+  stand_firm();
+  return true;
+}
+
 void KernelFile::inherit_mapping(size_t bytes) {
   set_mapped(mapped_bytes_ + bytes);
   start_paying_.soon();

@@ -40,6 +40,9 @@ class KernelFile {
   /// Sets memory aside for one more mapping, unless that would take an eviction, or could not be
   /// kept up.
   bool add_mapping(size_t bytes);
+  /// For a file that only memory has: sets all of it aside, whatever that evicts. False if that
+  /// would leave too little to page in.
+  bool hold_whole();
   /// For one that an earlier daemon had left. What fits is known only once all jobs have their
   /// pages again.
   void inherit_mapping(size_t bytes);

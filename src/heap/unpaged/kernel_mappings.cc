@@ -21,7 +21,7 @@ void KernelMappings::inherit(const kept::Found<kept::Space>& earlier,
     const Range range{found->start, found->end};
     const auto file = files.find(found->file);
     if (file == files.end()) {
-      add_unpaid(range);
+      add(range, nullptr);
       continue;
     }
     file->second->inherit_mapping(range.bytes());
@@ -32,10 +32,20 @@ void KernelMappings::inherit(const kept::Found<kept::Space>& earlier,
 bool KernelMappings::follow(const Call& call) {
   using Kind = job::Call::Kind;
   if (call.kind == Kind::give_back) follow_change(call.range);
-  if (call.kind == Kind::forget_files) erase(call.range);
+  if (call.kind == Kind::forget_files) {
+    std::vector<std::pair<Range, std::shared_ptr<Mapping>>> moved;
+    for (const Part& part : parts_) {
+      const Range old = part.range.within(call.range);
+      if (call.value == 0 || old.empty()) continue;
+      const uintptr_t start = call.value + (old.start - call.range.start);
+      moved.emplace_back(Range{start, start + old.bytes()}, part.mapping);
+    }
+    erase(call.range);
+    for (auto& [range, mapping] : moved) add(range, std::move(mapping));
+  }
   if (call.kind != Kind::leave_file) return true;
   const auto mapping = std::exchange(offered_, {});
-  if (!mapping || mapping->bytes != call.range.bytes()) return false;
+  if (!mapping || round_up(mapping->bytes, kOsPageBytes) != call.range.bytes()) return false;
   add(call.range, mapping->file ? mapping : nullptr);
   return true;
 }
@@ -44,13 +54,14 @@ bool KernelMappings::follow(const Call& call) {
 void KernelMappings::follow_change(Range range) {
   std::vector<Range> changed;
   for (const Part& part : parts_) {
-    if (part.mapping && part.range.overlaps(range)) changed.push_back(part.range.within(range));
+    if (part.mapping && !part.mapping->is_copy && part.range.overlaps(range))
+      changed.push_back(part.range.within(range));
   }
-  for (const Range part : changed) add_unpaid(part);
+  for (const Range part : changed) add(part, nullptr);
   for (const Area& part : space_.areas().within(range)) {
     if (!part.file) continue;
     status_.note(
-        fmt::format("{} went back to the kernel: the program changed its mapping or its limits",
+        fmt::format("a copy of {} went back to the kernel: the program changed its mapping",
                     part.file->name()));
   }
 }

@@ -23,6 +23,8 @@ class KernelMappings {
 
     std::shared_ptr<KernelFile> file;
     size_t bytes;
+    /// A CheckedCopy keeps its memory, whatever the program does with its mapping.
+    bool is_copy = false;
   };
 
   KernelMappings(AddressSpace& space, JobStatus& status) : space_(space), status_(status) {}
@@ -36,8 +38,8 @@ class KernelMappings {
   /// Call it for each call of the agent's. False if it lacks its offer, which an earlier daemon
   /// had.
   bool follow(const Call& call);
-  /// A paged file goes back to the kernel here.
-  void add_unpaid(Range range) { add(range, nullptr); }
+  /// Without a `mapping`, no memory is set aside for it.
+  void add(Range range, std::shared_ptr<Mapping> mapping);
 
   /// The process has this much resident of all its files. Which files those are would take a walk
   /// of its page tables, so it counts for each.
@@ -56,7 +58,6 @@ class KernelMappings {
     size_t touched_bytes = 0;
   };
 
-  void add(Range range, std::shared_ptr<Mapping> mapping);
   void append(Range range, std::shared_ptr<Mapping> mapping);
   void erase(Range range);
   void follow_change(Range range);

@@ -63,7 +63,6 @@ enum class Kind : uint8_t {
   shared_block = 54,
   write_marks = 60,
   write_mark,
-  left_index,
 };
 
 /// The memory is cut into slabs. Each starts with this, and then has cells of one size.
@@ -386,15 +385,6 @@ struct File {
   int64_t ctime_ns;
   int64_t mtime_ns;
   std::array<std::byte, 32> fingerprint;
-};
-
-/// It belongs to a Job, and owns the File of a sealed index that is left with the kernel. Release
-/// 0.4.0 kept none.
-struct LeftIndex {
-  static constexpr Kind kKind = Kind::left_index;
-  /// Those of the last version that is known to have the sealed content.
-  int64_t ctime_ns;
-  int64_t mtime_ns;
 };
 
 /// An inotify instance. It owns each WriteMark. Release 0.4.0 kept none.

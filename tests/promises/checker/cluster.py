@@ -182,7 +182,6 @@ def check_cluster(record, excuses, verdict):
     verdict.counts["processes frozen"] = sum(e["processes"] for e in record.events("freeze"))
     verdict.counts["ignored signals sent"] = sum(e["sent"] for e in record.events("signals"))
     verdict.counts["scouts signalled"] = sum(e["processes"] for e in record.events("scouts"))
-    verdict.counts["gates killed"] = len(record.events("gate"))
     verdict.counts["files changed from outside"] = len(record.events("change"))
     for node in boots:
         verdict.counts["pages from lenders"] += node["owner"]["fetched_remote"]
