@@ -1,6 +1,6 @@
 # A duplicated descriptor on FUSE passed the seal
 
-**Fixed.** Found by the tester of promises. Release 0.5.0 has it.
+**Fixed for reads.** A mapping of such a descriptor is still the kernel's, and unchecked. Found by the tester of promises. Release 0.5.0 has it.
 
 **How it showed.** A sealed index on FUSE had a damaged page. After `dup`, or as `grep x <index`, a job read that page with status 0.
 

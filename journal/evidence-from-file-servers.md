@@ -20,3 +20,6 @@
 ## A wrong guess
 
 A trial failed `test_only_the_first_opening_waits_out_a_tick_of_whole_seconds`, and whole seconds were suspected. The test's server hid the ctime in order to get them, so its file was rightly no index. That server now rounds the ctime instead.
+
+The tester of promises then found that a cached status which was out of date made an index on FUSE a plain file, and that a replaced file's new inode number passed for a new descriptor.
+The agent now asks the server before it opens an index anew, and believes no inode number there. A mount reads such a source with `O_DIRECT` too.

@@ -78,3 +78,15 @@ print(os.pread(fd, 9, 0) == maps[-1][:9])
     done = run(cluster.job(0, [sys.executable, "-c", script, seen]))
     assert done.returncode == 0, done.stderr
     assert done.stdout == "True\n", "it has read two files through one descriptor"
+
+
+def test_a_stale_status_does_not_make_an_index_a_plain_file(cluster, mirror, work):
+    seen = name_on_a_server(cluster, mirror, work)
+    script = """
+import os, sys, time
+seen, real = sys.argv[1:]
+os.stat(seen), time.sleep(0.05), os.utime(real, (9, 9))
+os.read(os.open(seen, os.O_RDONLY), 9)
+"""
+    done = run(cluster.job(0, [sys.executable, "-c", script, seen, work / "index"]))
+    assert (done.returncode, served(cluster)) == (0, 9), done.stderr

@@ -156,7 +156,7 @@ long take_position(const Opening& opening, size_t& bytes) {
   }
   // Another thread may have put another file on that number.
   const std::optional<Version> now = cached_version(opening.fd);
-  if (!now || !now->is_of_same_file(opening.version)) return -EBADF;
+  if (!now || !may_be_same_file(opening.fd, opening.version, *now)) return -EBADF;
   end_job_about(opening.fd,
                 " had its position moved in the middle of a read, by a program without the agent "
                 "that shares its descriptor");
@@ -182,7 +182,7 @@ std::optional<long> serve(int fd, std::span<const iovec> parts, std::optional<of
                           int flags, const std::optional<Version>& now, HandlersWait& waiter) {
   if (!has_own_streams() || !now) return std::nullopt;
   const std::optional<Opening> opening = find_opening(fd);
-  if (!opening || !opening->version.is_of_same_file(*now)) {
+  if (!opening || !may_be_same_file(fd, opening->version, *now)) {
     known[fd] = Known::nothing;
     return std::nullopt;
   }
@@ -282,7 +282,7 @@ void IndexCopy::take(Step step) {
   HandlersWait waiter;
   waiter.on_own_stack([&] {
     const std::optional<Opening> opening = has_own_streams() ? find_opening(fd_) : std::nullopt;
-    if (now && opening && opening->version.is_of_same_file(*now))
+    if (now && opening && may_be_same_file(fd_, opening->version, *now))
       step(OneRead(*opening, *now, waiter));
     return 0;
   });

@@ -203,7 +203,7 @@ void OneRead::judge_change() {
 long OneRead::fail(const char* why) {
   waiter_.waits();
   const std::optional<Version> now = cached_version(opening_.fd);
-  if (!now || !now->is_of_same_file(opening_.version)) return -EBADF;
+  if (!now || !may_be_same_file(opening_.fd, opening_.version, *now)) return -EBADF;
   char* text = reinterpret_cast<char*>(lane().seal_check().room().data());
   const long length = sys(SYS_readlink, name_in_proc(opening_.fd).data(), text, PATH_MAX);
   end_job({text, stpcpy(failed(length) ? stpcpy(text, "an index") : text + length, why)});

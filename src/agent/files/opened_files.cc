@@ -50,10 +50,10 @@ bool may_work_by_name(int fd, uint32_t device) {
   return false;
 }
 
-// The cached status may have been fetched since the open, and so be that of a file which has taken
-// the name. This makes an index's descriptor as if the program had opened it after the look, or
-// gives false.
-bool open_after_look(int fd) {
+// The cached status may be out of date, or be that of a file which has taken the name since the
+// open. So this looks at an index again, and makes its descriptor as if the program had opened it
+// after that look. False if it cannot.
+bool open_after_look(int fd, struct stat& status) {
   HandlersWait waiter;
   waiter.may_wait();
   if (waiter.on_own_stack([fd] { return is_named_or_sealed(fd); }) == 0) return true;
@@ -61,6 +61,7 @@ bool open_after_look(int fd) {
   if ((flags & O_ACCMODE) != O_RDONLY) return false;
   const LocksKeptOut no_locks;
   if (waiter.on_own_stack([fd] { return LocksKeptOut::may_close_twin_of(fd); }) == 0) return false;
+  if (!look_at(fd, AT_STATX_FORCE_SYNC, status)) return false;
   const long later = sys(SYS_open, name_in_proc(fd).data(), (flags & ~O_NOFOLLOW) | O_CLOEXEC);
   sys(SYS_dup3, later, fd, sys(SYS_fcntl, fd, F_GETFD) != 0 ? O_CLOEXEC : 0);
   sys(SYS_close, later);
@@ -93,13 +94,13 @@ std::optional<Version> fresh_version(int fd) {
   return Version::of(status);
 }
 
-// A status that is out of date costs only the paging of the file.
 void note_opened(int fd) {
   struct stat status{};
   if (!look_at(fd, AT_STATX_DONT_SYNC, status)) return;
   if (may_be_served(status)) {
-    const bool is_opened_file = !may_work_by_name(fd, minor(status.st_dev)) ||
-                                (status.st_size > 0 && has_own_streams() && open_after_look(fd));
+    const bool is_opened_file =
+        !may_work_by_name(fd, minor(status.st_dev)) ||
+        (status.st_size > 0 && has_own_streams() && open_after_look(fd, status));
     digest_place(fd) = is_opened_file ? digest_of(fd, status) : 0;
   }
   look_for_index(fd, status);
@@ -108,6 +109,12 @@ void note_opened(int fd) {
 void forget_opened(int fd) {
   if (digest_place(fd) != 0) digest_place(fd) = 0;
   forget_index(fd);
+}
+
+bool may_be_same_file(int fd, const Version& opened, const Version& now) {
+  return opened.is_of_same_file(now) ||
+         (opened.device == now.device && may_have_server(now.device) &&
+          may_work_by_name(fd, minor(now.device)));
 }
 
 bool is_still_named(int fd) {

@@ -23,6 +23,9 @@ std::optional<Version> fresh_version(int fd);
 void note_opened(int fd);
 void forget_opened(int fd);
 
+/// False if the descriptor has been replaced. A server that works by name shows the number of
+/// whichever file has the name now.
+bool may_be_same_file(int fd, const Version& opened, const Version& now);
 /// Whether the node would find the file that the descriptor reads. It asks the server.
 bool is_still_named(int fd);
 

@@ -77,7 +77,7 @@ void check_after_raw_reads(int fd) {
   if (!makes_raw_reads) return;
   const std::optional<Version> opened = opened_version(fd);
   const std::optional<Version> now = opened ? fresh_version(fd) : std::nullopt;
-  if (!now || !now->is_of_same_file(*opened) || now == opened) return;
+  if (!now || !may_be_same_file(fd, *opened, *now) || now == opened) return;
   if (now->file.mtime_ns != opened->file.mtime_ns || now->file.size != opened->file.size)
     end_job_about(fd, " has changed while the job could read it by raw or asynchronous calls");
   check_whole(fd, *now);

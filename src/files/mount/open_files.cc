@@ -1,5 +1,7 @@
 #include "files/mount/open_files.h"
 
+#include <fcntl.h>
+
 #include <thread>
 
 #include "files/mount/errors.h"
@@ -14,10 +16,11 @@ constexpr Duration kWatchInterval = 100ms;
 /// `close` does not wait until the mount has heard of it.
 constexpr Duration kLongestRelease = 1s;
 
-// A file server's client may keep old pages under a new status.
+// A file server's client, or FUSE, may keep old pages under a new status.
 Fd open_past_cache(int found) {
   Fd file = open_for_reading(found);
-  read_past_cache(file.get());
+  if (!read_past_cache(file.get()) && FileSystem(file.get()).is_unknown())
+    fcntl(file.get(), F_SETFL, O_DIRECT);
   return file;
 }
 
