@@ -1090,6 +1090,8 @@ def use_earlier_release(plan, jobs, volumes, shared):
             volume.crashed()
             jobs.record.note("fault", kind="power-loss", nodes=[node], began=began)
             volume.cluster = cluster
+            # The next cluster has other addresses, so the file counts as moved after a crash.
+            volume.replaced = True
     cluster.up()
 
 
