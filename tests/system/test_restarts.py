@@ -376,6 +376,10 @@ def test_a_daemon_leaves_the_jobs_of_another_release_to_their_own(make_site, wor
         site.daemons[0].terminate()
         site.daemons[0].wait(TIMEOUT)
         (path,) = site.dir.rglob("holder.sock")
+        # The true holder does not look at its socket's name while it is handing over.
+        visit = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        visit.connect(str(path))
+        assert visit.recv(8)
         path.rename(work / "aside")
         with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as holder:
             holder.settimeout(TIMEOUT)
@@ -388,6 +392,7 @@ def test_a_daemon_leaves_the_jobs_of_another_release_to_their_own(make_site, wor
                 assert b"jobs of another release are waiting" in daemon.communicate()[1]
         assert daemon.returncode == 1 and path.stat().st_ino == before
         (work / "aside").rename(path)
+        visit.close()
         site.start(0)
         job.check()
 
