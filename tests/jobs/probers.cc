@@ -565,7 +565,7 @@ SCENARIO(handles_a_signal_only_at_first) {
 // Its threads are nearly always in stubs. Those that the signal finds elsewhere go on.
 template <bool kForks>
 void tidy_up_on_a_signal() {
-  struct sigaction action {};
+  struct sigaction action{};
   action.sa_flags = SA_SIGINFO | SA_RESTART;
   action.sa_sigaction = [](int /*signal*/, siginfo_t* /*info*/, void* context) {
     // A thread's descriptor lies at the top of its own stack.
@@ -581,7 +581,7 @@ void tidy_up_on_a_signal() {
   sigaction(SIGTERM, &action, nullptr);
   const Probers probers;
   probers.patched();
-  struct sigaction shown {};
+  struct sigaction shown{};
   EXPECT(sigaction(SIGTERM, nullptr, &shown) == 0 && shown.sa_sigaction == action.sa_sigaction);
   sigset_t all;
   sigfillset(&all);

@@ -62,7 +62,7 @@ def await_end(thread):
 @pytest.mark.parametrize(
     "act",
     "wait fork exec map limit outside-limit reserve lock discard unmap".split()
-    + ["generate", "load-raw", "load-plain"],
+    + ["generate", "map-code", "load-raw", "load-plain"],
 )
 def test_the_program_acts_as_without_it(cluster, runner_job, built_program, work, act):
     copy_job_program(built_program, work, "raw_library")

@@ -113,7 +113,7 @@ void populate(Range mapping, int protection, int flags) {
 
 long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
                 bool is_thread_stack) {
-  if ((protection & PROT_EXEC) != 0) end_lines();
+  if ((protection & PROT_EXEC) != 0) before_generated_code();
   const bool is_fixed = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0;
   const WithoutLines cleared(pages_at(address, is_fixed ? bytes : 0));
   const auto opened = (flags & MAP_ANONYMOUS) == 0 ? opened_index(fd) : std::nullopt;

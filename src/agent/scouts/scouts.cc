@@ -184,7 +184,7 @@ void on_process_exit(int status) {
 bool reading_has_effects(int flags, int fd) {
   if ((flags & MAP_ANONYMOUS) != 0) return (flags & MAP_TYPE) != MAP_PRIVATE;
   if (process == nullptr || process->scouts.taken == 0) return false;
-  struct stat file {};
+  struct stat file{};
   sys(SYS_fstat, fd, &file);
   return !S_ISREG(file.st_mode) || !failed(sys(SYS_fcntl, fd, F_GET_SEALS));
 }

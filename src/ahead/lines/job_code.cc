@@ -171,7 +171,7 @@ Fd find_file(const ProcessHandle& process, const KernelMapping& code) {
       fmt::format("map_files/{:x}-{:x}", code.range.start, code.range.end).c_str(), O_PATH);
   if (found) return found;
   found = process.open(("root" + code.name).c_str(), O_PATH);
-  struct stat status {};
+  struct stat status{};
   if (fstat(found.get(), &status) != 0) return {};
   const KernelMapping::File named{
       fmt::format("{:02x}:{:02x}", major(status.st_dev), minor(status.st_dev)), status.st_ino};
@@ -200,7 +200,7 @@ Range instructions_in(const Fd& file, uint64_t bytes) {
 
 bool file_may_make(lines::Calls calls, const ProcessHandle& process, const KernelMapping& code) {
   const Fd file = open_mapped_file(process, code);
-  struct stat status {};
+  struct stat status{};
   if (fstat(file.get(), &status) != 0) return true;
   const Range part{code.offset, code.offset + code.range.bytes()};
   return may_make(calls, file, part.within(instructions_in(file, status.st_size)));
@@ -218,7 +218,7 @@ bool is_agent(const std::string& path) {
 // Opening a device could do something.
 Fd open_mapped_file(const ProcessHandle& process, const KernelMapping& code) {
   const Fd found = find_file(process, code);
-  struct stat status {};
+  struct stat status{};
   if (fstat(found.get(), &status) != 0 || !S_ISREG(status.st_mode)) return {};
   return Fd(open(fmt::format("/proc/self/fd/{}", found.get()).c_str(),
                  O_RDONLY | O_NONBLOCK | O_CLOEXEC));

@@ -41,7 +41,7 @@ std::string text_at(const Fd& file, const std::vector<Elf64_Phdr>& parts, uint64
 
 CodeFile::CodeFile(std::string path, const Fd& file) : path(std::move(path)) {
   const auto header = read_at<Elf64_Ehdr>(file, 0, 1);
-  struct stat status {};
+  struct stat status{};
   is_elf = !header.empty() && std::memcmp(header[0].e_ident, ELFMAG, SELFMAG) == 0;
   if (!is_elf || fstat(file.get(), &status) != 0) return;
   is_systems = status.st_uid == 0 && std::ranges::any_of(kSystemsFolders, [&](const char* folder) {
@@ -69,7 +69,7 @@ bool needs_digest(const CodeFile& file, const std::vector<CodeFile>& build) {
 }
 
 std::string digest_of(const Fd& file) {
-  struct stat status {};
+  struct stat status{};
   if (fstat(file.get(), &status) != 0 || status.st_size > kMaxBytes) return {};
   std::vector<std::byte> part(size_t{64} << 10U);
   off_t done = 0;
