@@ -67,7 +67,7 @@ void MappedFiles::serve_index(const std::shared_ptr<Index>& index, const Wish& w
 void MappedFiles::copy_index(const std::shared_ptr<Index>& index, const Wish& wish) {
   const auto place = copies_.emplace(copies_.end());
   *place = std::make_shared<CheckedCopy>(job_, index, wish.part, [this, place, done = wish.done] {
-    const std::shared_ptr<CheckedCopy> copy = *place;
+    const std::shared_ptr<CheckedCopy> copy = std::move(*place);
     copies_.erase(place);
     done({.copy = copy});
   });
