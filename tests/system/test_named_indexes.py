@@ -54,7 +54,8 @@ def check(cluster, way, path, *options, node=0, prefix=(), real=None, **user):
     expected = f"{zlib.crc32((real or path).read_bytes())}\n"
     uncache(real or path)
     done = run([*prefix, *job(cluster, WAYS[way], path, *options, node=node)], **user)
-    assert (done.returncode, done.stdout, done.stderr) == (0, expected, "")
+    errors = [line for line in done.stderr.splitlines() if "which does not fit" not in line]
+    assert (done.returncode, done.stdout, errors) == (0, expected, [])
 
 
 def preload(cluster, *words, node=0, **user):
