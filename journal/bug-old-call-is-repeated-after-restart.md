@@ -1,5 +1,7 @@
 # A reader of a job's memory made the node repeat a call
 
+**Fixed.** What was left concerned only agents of 0.4.0, which [0.6.0 does not serve](upgrade-without-take-over.md). So the call's number and `rings_again` have gone.
+
 The tester of genomics programs found `old-call-is-repeated-after-restart`, `dump-after-restart-empties-heap` and `dumper-waits-at-the-doorbell`.
 
 **How it showed.** Another program read a job's memory by `process_vm_readv`. After a daemon's restart, the job's evicted heap became zeros, mostly with status 0.

@@ -104,8 +104,6 @@ struct Call {
   /// a call that has it, since any program that reads the doorbell makes the same fault.
   static constexpr int64_t kUnanswered = INT64_MIN;
 
-  /// Counts calls for a daemon of 0.4.0, and is written last.
-  std::atomic<uint32_t> number;
   Kind kind;
   Range range;
   uint64_t value;
@@ -333,16 +331,13 @@ struct Control {
   Core core;
   /// Set by the node: how many threads may share the batch.
   std::atomic<uint8_t> evicting_threads;
-  /// Set by the agent: it rings again if it finds the doorbell filled and its call unanswered. One
-  /// of 0.4.0 gives up.
-  std::atomic<uint8_t> rings_again;
   Sketching sketching;
   /// Set by the agent.
   Variables variables;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
 };
 static_assert(Sketching{}.results.size() * 2 * kOsPageBytes == Control::kBufferBytes);
-static_assert(sizeof(Control) == 4'390'912, "running agents of 0.4.0 have this layout");
+static_assert(sizeof(Control) == 4'390'912, "another layout needs a new kProtocolVersion");
 
 /// The agent's staging area follows its doorbell. It has room for a whole batch.
 inline constexpr size_t kStagingBytes = 2 * Control::kMaxOrders * kOsPageBytes;

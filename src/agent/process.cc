@@ -223,7 +223,6 @@ int64_t Session::call(job::Call::Kind kind, Range range, uint64_t value) const {
   call.range = range;
   call.value = value;
   call.result = kUnanswered;
-  ++call.number;
   ring_doorbell();
   // The node may just have filled it for another reader. It does so no more while the call is open.
   if (call.result == kUnanswered && !is_orphan()) {

@@ -146,9 +146,6 @@ bool attach(const Link& link, Userfaultfds& fds) {
   sys(SYS_close, answer.fd);
   if (failed(control)) return fail("it has no address space or descriptor left");
   process->control = reinterpret_cast<job::Control*>(control);
-  process->control->rings_again = 1;
-  // Another program may have read the doorbell before the node knew that.
-  sys(SYS_ioctl, userfaultfd, UFFDIO_WAKE, &special.range);
   process->control->variables = membership.variables;
   filter_at_attaching();
   return true;

@@ -49,7 +49,6 @@ class Orders {
 
   job::Grant& grant() { return control_->grant; }
   job::Call& call() { return control_->call; }
-  bool rings_again() const { return control_->rings_again != 0; }
   job::LayoutCall& layout_call() { return control_->layout_call; }
   job::Sketching& sketching() { return control_->sketching; }
   void share_among(size_t threads) { control_->evicting_threads = static_cast<uint8_t>(threads); }

@@ -107,10 +107,7 @@ void Paging::inherit_events(const std::vector<kept::Found<kept::Event>>& recorde
 void Paging::on_event(KernelMessage event, const HookNote& before) {
   // The agent empties its doorbell by a discard, or else by a move over the page below.
   const uintptr_t rung = doorbell_.address - (event.kind == Kind::unmap ? kOsPageBytes : 0);
-  if (event.kind != Kind::fork && event.range.start == rung) {
-    if (call_ == CallStage::answered) call_ = CallStage::expected;
-    return;
-  }
+  if (event.kind != Kind::fork && event.range.start == rung) return;
   if (event.kind == Kind::unmap) event.outcome = std::make_shared<UnmapOutcome>();
   if (!listener_.admit_event(event)) return;
   const auto mark = [this](Range range, uint8_t what) {
@@ -153,7 +150,7 @@ void Paging::on_doorbell() {
   if (memory_.has_event()) return hear_call_.start_in(loader_.retry_delay());
   const job::Call& call = agent_->orders().call();
   if (call.result != job::Call::kUnanswered) return ring_back();
-  if (std::exchange(call_, CallStage::heard) == CallStage::heard) return;
+  if (std::exchange(has_heard_call_, true)) return;
   const Call copy{call.kind, call.range, call.value};
   if (listener_.admit_call(copy)) changes_.add(copy);
 }
@@ -202,16 +199,13 @@ void Paging::answer(std::optional<int64_t> result) {
     agent_->orders().call().result = *result;
     agent_->orders().layout_call().state = job::LayoutCall::State::none;
   }
-  call_ = CallStage::answered;
+  has_heard_call_ = false;
   ring_back();
 }
 
 // A reader that is no caller waits for the answer to the call that has begun, if one has.
 void Paging::ring_back() {
-  if (agent_ && (agent_->orders().call().result == job::Call::kUnanswered ||
-                 (call_ == CallStage::expected && !agent_->orders().rings_again()))) {
-    return;
-  }
+  if (agent_ && agent_->orders().call().result == job::Call::kUnanswered) return;
   const std::array<uint64_t, kOsPageBytes / sizeof(uint64_t)> page{doorbell_.number};
   const auto filled = memory_.fill(doorbell_.page(), std::as_bytes(std::span(page)));
   if (filled.status == ProcessMemory::Status::busy)

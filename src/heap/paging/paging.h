@@ -124,8 +124,8 @@ class Paging : Changes::Listener {
   Faults faults_;
   Changes changes_;
   std::optional<AgentDriver> agent_;
-  /// How far the agent's present call has come. An `expected` one has emptied the doorbell.
-  enum class CallStage : uint8_t { answered, expected, heard } call_ = CallStage::answered;
+  /// The agent's present call is being carried out.
+  bool has_heard_call_ = false;
   Timer hear_call_;
   Timer ring_back_;
 };

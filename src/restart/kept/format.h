@@ -336,7 +336,7 @@ struct ForkDoubt {
   uint64_t end;
 };
 
-/// Its Areas are the blocks that the process has not touched. Release 0.4.0 kept none.
+/// Its Areas are the blocks that the process has not touched.
 struct Grant {
   static constexpr Kind kKind = Kind::grant;
   /// A job::Grant::Holder.
@@ -350,7 +350,7 @@ struct Array {
   uint64_t end;
 };
 
-/// Memory that a Grant's process shares with its relatives. Release 0.4.0 kept none.
+/// Memory that a Grant's process shares with its relatives.
 struct SharedBlock {
   static constexpr Kind kKind = Kind::shared_block;
   /// These two are the same in the records of all who have it.
@@ -387,7 +387,7 @@ struct File {
   std::array<std::byte, 32> fingerprint;
 };
 
-/// An inotify instance. It owns each WriteMark. Release 0.4.0 kept none.
+/// An inotify instance. It owns each WriteMark.
 struct WriteMarks {
   static constexpr Kind kKind = Kind::write_marks;
   Descriptors<1> descriptors;
@@ -461,7 +461,7 @@ struct Set {
   Wide id;
 };
 
-/// A Set's place in the queue for lent memory. Release 0.4.0 kept none.
+/// A Set's place in the queue for lent memory.
 struct Turn {
   static constexpr Kind kKind = Kind::turn;
   uint64_t rank;
