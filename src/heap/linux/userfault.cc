@@ -14,7 +14,7 @@ constexpr Duration kLifeOfAnswers = 5 * kLongestRetryDelay;
 constexpr size_t kMostAnswers = 4096;
 
 uint32_t inode_of(int fd) {
-  struct stat status {};
+  struct stat status{};
   fstat(fd, &status);
   return static_cast<uint32_t>(status.st_ino);
 }

@@ -63,8 +63,7 @@ class AddressSpace {
   void forget_unconfirmed(Range range);
   /// The pages go to `to`, clear of `from`, which stays mapped and is untouched again. It can
   /// be repeated up to the call of `begin`, after which only the chunks' addresses change.
-  void move(
-      Range from, uintptr_t to, const std::function<void()>& begin = [] {});
+  void move(Range from, uintptr_t to, const std::function<void()>& begin = [] {});
   /// No chunk, and so no page, reaches across this address afterwards.
   void split_at(uintptr_t address);
   /// The pages are untouched again.
