@@ -1,6 +1,6 @@
 # A guard in an index hangs a child that cannot evict
 
-**No wrong answer is left.** Such a guard now ends the job with a message, which is still a lesser bug for a correct program. Test: `test_a_guard_of_a_child_that_cannot_evict_ends_the_job`. The rest is about the earlier fix, which is deleted.
+**Gone.** A job [can make no such guard](bug-fill-erases-a-guard.md) any more, and the tests went with that. The rest is about an earlier fix, which is deleted.
 
 `guard-spins-in-a-lone-child` was found by the tester of the heap's fixes. It breaks J1, and is what the fix of `guard-in-an-index-spins` has left.
 

@@ -1,6 +1,6 @@
 # Many guards in a paged file end the job
 
-**Fixed.** Only the block around a guard becomes a [checked copy](checked-copies.md). Test: `test_a_file_with_guards_stays_paged`.
+**Gone.** A job [can make no such guard](bug-fill-erases-a-guard.md) any more, and the tests went with that.
 
 `guards-split-a-paged-file` was found by the tester of the heap's fixes. It breaks J1, and came with the fix of `line-passes-a-guard`.
 

@@ -24,7 +24,7 @@ So a job that opens every second 4 KB of a long reserve was still ended. We thou
 The cut also misses pages that were first touched while the process fitted: 5,000 such blocks with guards ended a job of 32 MiB. Reading `smaps` is slow with that many mappings, so 20,000 took over two minutes, against 18 s in 0.2.0.
 Each guard takes two mappings, so under the usual `vm.max_map_count` only a job of under 512 MiB can be ended by them.
 
-A page whose other half is a region of `MADV_GUARD_INSTALL` cannot be filled whole, so it stays resident outside the limit, as in 0.2.0. `test_memory_between_guard_regions_is_paged` is expected to fail.
+A page whose other half is a region of `MADV_GUARD_INSTALL` cannot be filled whole, so it stays resident outside the limit, as in 0.2.0.
 The cut does not reach it, since such a guard makes no mapping, and shows only when the fill has already put the other half in place.
 
 **What is left.** A page of which one half has lost its access and the other is then used cannot leave, so a job that hides much in pieces of 4 or 12 KB is still ended. The hook
@@ -42,4 +42,4 @@ The cut was kept, since pools of stacks with guards are more common. That case h
 
 **KE23, open.** Memory that a raw `mprotect`, or one under an own filter, has hidden cannot leave, and ends the job. Pages without access cannot be moved. Expected to fail: `test_a_script[hides_its_heap_by_raw_calls]`.
 
-**KP20, open.** A page beside a `MADV_GUARD_INSTALL` guard stays resident, outside the limit. Only whole pages are evicted. Expected to fail: `test_memory_between_guard_regions_is_paged`.
+**KP20, gone.** A page beside a `MADV_GUARD_INSTALL` guard stayed resident, outside the limit. That advice is [now refused](bug-fill-erases-a-guard.md).

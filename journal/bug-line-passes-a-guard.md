@@ -1,5 +1,7 @@
 # Guards in a paged file did not hold
 
+**Gone.** A job [can make no such guard](bug-fill-erases-a-guard.md) any more, and the tests went with that.
+
 The tester of scouts and lines found `line-passes-a-guard`, and the tester of heaps `guard-in-an-index-spins` and `give-back-drops-guards`.
 
 **How it showed.** `MADV_GUARD_INSTALL` in a mapped index spun for ever. In another paged file a redirected load read through the guard, and `mprotect` made all guards vanish.

@@ -605,18 +605,6 @@ SCENARIO(hooks_take_no_descriptor) {
   }
 }
 
-SCENARIO(keep_guards_in_a_mapped_file) {
-  const int file = open("table", O_RDONLY);
-  char* table = map(kOverflow, PROT_READ, MAP_PRIVATE, file);
-  int ends[2];
-  EXPECT(pipe(ends) == 0 && std::count(table, table + kOverflow, 7) == kOverflow);
-  char* guard = table + kOverflow - kHalf;
-  EXPECT(madvise(guard, kHalf, kInstallGuard) == 0 && write(ends[1], guard, 1) == -1);
-  EXPECT(std::count(table, guard, 7) == kOverflow - kHalf && resident_bytes() < 24 * kMiB);
-  EXPECT(mprotect(guard - kMiB, kMiB + kHalf, kReadWrite) == 0 && write(ends[1], guard, 1) == -1);
-  EXPECT(madvise(guard, kHalf, kRemoveGuard) == 0 && *guard == 7);
-}
-
 // Each is held inside fork until all are, and for longer than the node keeps their room.
 SCENARIO(many_threads_fork_at_once) {
   constexpr int kThreads = 8;

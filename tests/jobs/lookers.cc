@@ -149,11 +149,6 @@ SCENARIO(protects_what_they_read) {
   });
 }
 
-// Older kernels refuse it, which changes nothing.
-SCENARIO(guards_what_they_read) {
-  read_under_lock([](char* memory) { madvise(memory, kHalf, kInstallGuard); });
-}
-
 }  // namespace
 
 int main(int count, char** arguments) { return kit::run_scenario(count, arguments); }

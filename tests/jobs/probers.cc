@@ -941,18 +941,6 @@ SCENARIO(writes_to_a_mapped_file_on_many_threads) {
   }
 }
 
-SCENARIO(reads_what_it_has_guarded_in_a_file) {
-  constexpr size_t kBytes = kTableBytes + kVictimBytes;
-  char* table = map(kBytes, PROT_READ, MAP_PRIVATE, make_file("table", kBytes, kTableTag));
-  char* guard = table + kTableBytes + 2 * kPage;
-  EXPECT(holds(table, kBytes, kTableTag) && holds(table, kTableBytes, kTableTag));
-  const Probers probers(table);
-  probers.patched();
-  EXPECT(madvise(guard, kHalf, kInstallGuard) == 0);
-  probers.run_for(20'000);
-  probe(guard);
-}
-
 SCENARIO(probes_a_file_that_it_has_read_when_told) {
   char* table = map(kTableBytes);
   EXPECT(read(open("index", O_RDONLY), table, kTableBytes) == kTableBytes);

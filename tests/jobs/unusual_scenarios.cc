@@ -151,8 +151,8 @@ SCENARIO(ring_discards) {
   char* memory = evicted(kMiB, 1);
   Ring ring;
   if (!ring.exists()) return;
-  // Where the kernel has guards, a job's rings take no advice.
-  const bool refused = is_job() && madvise(nullptr, 0, kInstallGuard) == 0;
+  // A job's rings take no advice.
+  const bool refused = is_job();
   EXPECT(ring.run(advice_request(memory, kMiB, MADV_DONTNEED)) == (refused ? -EACCES : 0));
   EXPECT(holds(memory, kMiB, refused ? 1 : 0));
 }

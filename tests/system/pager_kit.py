@@ -2,30 +2,15 @@
 
 import contextlib
 import json
-import mmap
 import os
 import shutil
 import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 TIMEOUT = int(os.environ.get("PAGER_TIMEOUT", "240"))
 MIB = 1 << 20
 PROTOCOL_VERSION = 8  # Of the job socket.
-
-
-def kernel_has_guards():
-    try:
-        mmap.mmap(-1, mmap.PAGESIZE).madvise(102)
-    except OSError:
-        return False
-    return True
-
-
-# `kernel_has_guards` asks about shared memory, which got them together with files.
-needs_guards_in_files = pytest.mark.skipif(not kernel_has_guards(), reason="needs Linux 6.15")
 
 
 def copy_job_program(built_program, folder, name):

@@ -3,7 +3,7 @@
 import sys
 
 import pytest
-from pager_kit import kernel_has_guards, run_briefly, run_job
+from pager_kit import run_briefly, run_job
 
 PRELUDE = """
 import ctypes, mmap
@@ -91,18 +91,3 @@ for at in range(0, len(memory), 8192):
     memory[at] = 2
 """
     assert run_briefly(cluster.job(0, [sys.executable, "-c", PRELUDE + script]), 12) == (0, "")
-
-
-@pytest.mark.skipif(not kernel_has_guards(), reason="it needs Linux 6.13")
-@pytest.mark.open_bug("hidden-scraps-end-job", r"assert \d+ < \(24 << 20")
-def test_memory_between_guard_regions_is_paged(cluster, work):
-    script = """
-memory, start, size = make(48 << 20)
-for at in range(0, len(memory), 8192):
-    memory.madvise(102, at, 4096)
-for at in range(4096, len(memory), 8192):
-    memory[at] = 1
-print(int(open("/proc/self/status").read().partition("RssAnon:")[2].split()[0]) << 10)
-"""
-    done, _ = run_job(cluster, work, [sys.executable, "-c", PRELUDE + script])
-    assert int(done.stdout) < 24 << 20

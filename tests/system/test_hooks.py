@@ -12,7 +12,6 @@ import pytest
 from pager_kit import (
     TIMEOUT,
     copy_job_program,
-    needs_guards_in_files,
     run,
     run_briefly,
     run_job,
@@ -340,12 +339,27 @@ def test_a_thread_gets_the_lowest_descriptor_beside_anothers_hooks(
     assert passes(done), done
 
 
-@needs_guards_in_files
-@pytest.mark.parametrize("is_sealed", [True, False], ids=["sealed", "unsealed"])
-def test_a_guard_in_a_paged_file_is_placed_and_stays(cluster, work, scenarios, is_sealed):
+GUARDS = """
+import ctypes, errno, mmap, os
+libc = ctypes.CDLL(None, use_errno=True)
+heap = mmap.mmap(-1, 32 << 20, mmap.MAP_PRIVATE)
+for at in range(0, len(heap), 4096):
+    heap[at] = 7
+table = mmap.mmap(os.open("table", os.O_RDONLY), 0, mmap.MAP_PRIVATE)
+child = os.fork()
+for memory in heap, table:
+    start = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(memory)))
+    for size in 0, 8192:
+        for call in libc.madvise, lambda *words: libc.syscall(28, *words):
+            assert call(start, ctypes.c_size_t(size), 102) == -1
+            assert ctypes.get_errno() == errno.EINVAL
+    assert memory[0] == memory[4096] == 7
+assert child == 0 or os.wait()[1] == 0
+"""
+
+
+def test_a_guard_is_refused_as_by_an_older_kernel(cluster, work):
     (work / "table").write_bytes(b"\7" * (32 << 20))
-    if is_sealed:
-        cluster.call("seal", work / "table")
-    done, report = run_job(cluster, work, [scenarios, "keep_guards_in_a_mapped_file"])
-    assert passes(done), done
-    assert was_paged(report)
+    cluster.call("seal", work / "table")
+    done, report = run_job(cluster, work, [sys.executable, "-c", GUARDS])
+    assert (done.returncode, done.stderr) == (0, "") and was_paged(report)

@@ -13,7 +13,6 @@ from test_lines import lending  # noqa: F401
         "serves_its_own_faults",
         "unmaps_what_they_read",
         "protects_what_they_read",
-        "guards_what_they_read",
     ],
 )
 def test_a_program_that(lending, built_program, work, scenario):  # noqa: F811

@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from pager_kit import TIMEOUT, copy_job_program, needs_guards_in_files, run, run_job, start_job
+from pager_kit import TIMEOUT, copy_job_program, run, run_job, start_job
 from test_threaded_hooks import build
 from tracer import Tracer
 
@@ -92,7 +92,6 @@ def ends_on_sigterm(job, work, monkeypatch):
         "attaches_a_segment_over_lines",
         "attaches_a_segment_where_another_thread_unmaps",
         "writes_to_a_mapped_file_on_many_threads",
-        pytest.param("reads_what_it_has_guarded_in_a_file", marks=needs_guards_in_files),
         "limits_its_addresses_later",
         "forbids_the_calls_of_stubs",
         "shares_its_thread_storage",

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from pager_kit import kernel_has_guards, run_job, start_job
+from pager_kit import run_job, start_job
 from reads_kit import uncache
 
 from pagelend.cluster import wait_for
@@ -489,20 +489,15 @@ check(0, 0, 2**22)
     )
 
 
-ERASED = pytest.mark.open_bug("fill-erases-a-guard", "the read has passed", race=True)
-
-
 @pytest.mark.parametrize(
     "spoil",
     [
         "libc.mprotect(middle, 8192, mmap.PROT_READ)",
         "libc.mprotect(middle, 8192, 0)",
-        pytest.param("libc.madvise(middle, 8192, 102)", marks=ERASED),
+        "(libc.madvise(middle, 8192, 102) and libc.mprotect(middle, 8192, 0))",
     ],
 )
 def test_a_read_stops_where_its_buffer_cannot_be_written(run_served, work, spoil):
-    if "madvise" in spoil and not kernel_has_guards():
-        pytest.skip("needs Linux 6.13")
     run_served(
         f"""
 libc = ctypes.CDLL(None)

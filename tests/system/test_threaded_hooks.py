@@ -1,7 +1,7 @@
-"""What the agent's hooks do in a process with several threads, and to guards in paged files."""
+"""What the agent's hooks do in a process with several threads."""
 
 import pytest
-from pager_kit import MIB, needs_guards_in_files, run, run_job
+from pager_kit import MIB, run, run_job
 
 pytestmark = pytest.mark.usefixtures("named_indexes")
 
@@ -141,66 +141,3 @@ def test_a_thread_maps_a_file_under_a_filter_against_debuggers(cluster, work):
     (work / "table").write_bytes(b"\7" * 32 * MIB)
     done, _ = run_job(cluster, work, [build(work, INHERITS_A_FILTER)])
     assert (done.returncode, done.stdout) == (0, "7")
-
-
-GUARDS = """
-int main(int count, char** words) {
-  char* table = mmap(0, 32 << 20, PROT_READ, MAP_PRIVATE, open("table", O_RDONLY), 0);
-  int status = 0;
-  for (int i = 0; i < 32 << 20; i += 4096) status |= table[i] != 7;
-  if (*words[1] == 'c') {
-    setrlimit(RLIMIT_AS, &(struct rlimit){0, RLIM_INFINITY});
-    char* last = table + (32 << 20) - 4096;
-    if (fork() == 0) {
-      status |= madvise(last, 4096, 102) || write(1, last, 1) != -1;
-      if (count > 2 && mprotect(last, 4096, PROT_READ) == 0) write(1, last, 1);
-      return status || madvise(last, 4096, 103) || *last != 7;
-    }
-    return wait(&status) < 0 || status != 0;
-  }
-  for (int i = 0; i < 1000; ++i) status |= madvise(table + i * 8192, 4096, 102);
-  FILE* maps = fopen("/proc/self/maps", "r");
-  for (int letter; (letter = getc(maps)) != EOF;) putchar(letter);
-  return status;
-}
-"""
-
-
-@needs_guards_in_files
-def test_guards_in_a_paged_file_take_no_mappings(cluster, work):
-    (work / "table").write_bytes(b"\7" * 32 * MIB)
-    done, report = run_job(cluster, work, [build(work, GUARDS), "many"])
-    assert done.returncode == 0 and sum(report["evictions"].values()) > 0, done.stderr
-    assert done.stdout.count("\n") < 1000, "each guard took mappings"
-
-
-READS_BESIDE_GUARDS = """
-int main(int count, char** words) {
-  char* table = mmap(0, 64 << 20, PROT_READ, MAP_PRIVATE, open("table", O_RDONLY), 0);
-  int status = *table != 7, guards = atoi(words[1]);
-  for (int i = 0; i < guards; ++i) status |= madvise(table + i * 8192, 4096, 102);
-  for (int i = guards * 8192; i < 64 << 20; i += 4096) status |= table[i] != 7;
-  long pages = 0;
-  status |= fscanf(fopen("/proc/self/statm", "r"), "%*d %ld", &pages) != 1;
-  printf("%ld", pages * 4096);
-  return status;
-}
-"""
-
-
-@needs_guards_in_files
-@pytest.mark.parametrize("guards", [200, 300])
-def test_a_file_with_guards_stays_paged(cluster, work, guards):
-    (work / "table").write_bytes(b"\7" * 64 * MIB)
-    done, _ = run_job(cluster, work, [build(work, READS_BESIDE_GUARDS), guards])
-    assert done.returncode == 0, done.stderr
-    assert int(done.stdout) < 40 * MIB, "the file is not paged"
-
-
-@needs_guards_in_files
-def test_a_guard_of_a_child_that_cannot_evict_ends_the_job(cluster, work):
-    (work / "table").write_bytes(b"\7" * 32 * MIB)
-    cluster.call("seal", work / "table")
-    done = run(cluster.job(0, [build(work, GUARDS), "child", "protects"]), cwd=work)
-    assert (done.returncode, done.stdout) == (125, "")
-    assert "has put a guard into a mapped index" in done.stderr

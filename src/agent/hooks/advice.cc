@@ -23,20 +23,6 @@ using Kind = job::Call::Kind;
 
 constexpr timespec kPause{.tv_nsec = 500'000};
 
-// The kernel stops at the first mapping that refuses, so the node must not forget what lies after
-// it. The discard tells the node, and takes away what that has put in the guard's place meanwhile.
-long guard(Range range) {
-  const long result = advise(range, kInstallGuard);
-  if (result == 0 || result == -ENOMEM) {
-    advise(range, MADV_DONTNEED);
-    return advise(range, kInstallGuard);
-  }
-  if (range.bytes() == kOsPageBytes) return result;
-  const uintptr_t middle = round_down(range.start + range.bytes() / 2, kOsPageBytes);
-  const long low = guard({range.start, middle});
-  return low == 0 || low == -ENOMEM ? guard({middle, range.end}) : low;
-}
-
 // A thread may discard its stack right up to its last frame, below which the hook has its own.
 size_t bytes_below_frames(Range range, const void* frame) {
   constexpr size_t kHookBytes = 512;
@@ -84,18 +70,11 @@ long advise_between_forks(Range range, int advice) {
 // That leaves a page that is pinned or shared, which the node must find again.
 long discard(const Session& session, Range range, int advice) {
   if (advice == MADV_FREE) show_true_kind(session, range);
-  // An image takes no guard, and neither lines nor a later replacement would keep one.
-  if (advice == kInstallGuard && may_hold_paged_file(range) && has_anchor_in(range)) {
-    if (has_paged_a_file && !session.attach())
-      end_job("a process that cannot be paged has put a guard into a mapped index");
-    unpage_files(session, range);
-  }
   reserve_for_discard(session, range);
   job::Grant& grant = own_grant();
   grant.discard_start = range.start;
   grant.discard_end = range.end;
   const long discarded = session.change_layout(range, {}, [=] {
-    if (advice == kInstallGuard) return guard(range);
     const long result = advise(range, advice);
     if (advice == MADV_FREE && result == 0) advise(range, MADV_PAGEOUT);
     return result;
@@ -109,6 +88,9 @@ long discard(const Session& session, Range range, int advice) {
 }
 
 long on_madvise(uintptr_t address, size_t bytes, int advice) {
+  // The kernel lets a page that the node installs replace a guard. A program asks whether there
+  // are guards by an empty range, so that is refused too.
+  if (advice == kInstallGuard) return -EINVAL;
   const auto pass_on = [&] { return pass_filter(SYS_madvise, address, bytes, advice); };
   const auto advise_part = [&](uintptr_t at, size_t part) {
     return advise(pages_at(at, part), advice);
@@ -131,8 +113,6 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
     case MADV_FREE:
       return in_slices(address, bytes_below_frames(range, __builtin_frame_address(0)),
                        discard_part);
-    case kInstallGuard:
-      return discard_part(address, bytes);
     case MADV_POPULATE_READ:
     case MADV_POPULATE_WRITE:
       return in_slices(address, bytes, advise_part);
