@@ -24,6 +24,12 @@ endif()
 include(CTest)
 include(GNUInstallDirs)
 include(GoogleTest)
+
+# Where the commands find the agent, which is the only way in which they depend on it.
+set(agent_name pagelend-agent)
+file(RELATIVE_PATH agent_folder ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR}/pagelend)
+set(agent_place PAGELEND_AGENT_FOLDER="${agent_folder}" PAGELEND_AGENT_FILE="lib${agent_name}.so")
+
 find_package(Threads REQUIRED)
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
@@ -70,6 +76,7 @@ function(add_folders pattern)
 endfunction()
 
 add_folders(src)
+add_dependencies(pagelend_jobs pagelend_agent)
 add_folders(packaging)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)

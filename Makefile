@@ -7,7 +7,7 @@ NEED := scripts/install-packages.sh
 # in an emulated guest, since turning kernel swap on would change this machine.
 IN_GUEST ?= $(shell dpkg --compare-versions $$(uname -r | cut -d- -f1) lt 6.8 && echo yes)
 
-.PHONY: build everything demo bench test sanitize fuzz lint package rpm test-kernel test-upgrade clean
+.PHONY: build everything demo bench test-programs test test-area sanitize fuzz lint package rpm test-kernel test-upgrade clean
 
 build: build/build.ninja
 	cmake --build build --target pagelend pagelend-static
@@ -33,18 +33,25 @@ bench: everything
 	@$(NEED) demo bench
 	bench/run night
 
-test: everything
+test-programs: everything
 	@$(NEED) demo bench test
 	@scripts/install-containers.sh
 	$(if $(shell command -v micromamba),$(MAKE) rpm)
+
+test: test-programs
 	ctest --test-dir build --parallel $$(nproc) --output-on-failure --output-junit ctest.xml
 ifeq ($(IN_GUEST),yes)
 	$(MAKE) test-kernel
 else
-	$(PYTEST) --junitxml build/pytest.xml --ignore tests/bugs --ignore tests/system/test_stalls.py
+	$(PYTEST) --junitxml build/pytest.xml --ignore tests/bugs --ignore tests/system/heap/test_stalls.py
 	@# Apart, since some of them fill every core, or hold up whoever reads /proc.
-	$(PYTEST) --junitxml build/bugs.xml tests/bugs tests/system/test_stalls.py
+	$(PYTEST) --junitxml build/bugs.xml tests/bugs tests/system/heap/test_stalls.py
 endif
+
+# The system tests of one folder of src, as in `make test-area AREA=heap`.
+test-area: test-programs
+	@test -d "tests/system/$(or $(AREA),?)" || { echo "AREA must be a folder of tests/system." >&2; exit 2; }
+	$(PYTEST) tests/system/$(AREA)
 
 sanitize:
 	@$(NEED) build

@@ -8,4 +8,4 @@ This was `accepted-clone-stops-the-live-volume`.
 
 **Fix.** Word of a move counts only before the copy has been served.
 
-**Test.** `test_a_restored_volume_goes_on_though_its_backup_was_accepted_elsewhere` in `tests/system/test_volume_upkeep.py`.
+**Test.** `test_a_restored_volume_goes_on_though_its_backup_was_accepted_elsewhere` in `tests/system/volume/test_volume_upkeep.py`.

@@ -8,7 +8,7 @@ The cgroup has a limit of 200M, like a Slurm job or a user's slice. Its only pag
 
 The node lowers memory.high only "meanwhile" (docs/jobs.md), and programs that it did not start "need no protection from it" (docs/site.md).
 
-**Cause,** from reading the code of 0.4.0: only Brake's destructor restores the setting (src/heap/limits/brake.cc:20), and a daemon that leaves jobs behind runs none. The holder exits when its last job has gone (src/restart/holder/holder.cc:264), so the next daemon never hears of the cgroup. The same follows when `restart_wait` passes.
+**Cause,** from reading the code of 0.4.0: only Brake's destructor restores the setting (src/heap/limits/brake.cc:20), and a daemon that leaves jobs behind runs none. The holder exits when its last job has gone (src/restart/holder.cc:264), so the next daemon never hears of the cgroup. The same follows when `restart_wait` passes.
 
 **Fix.** `ChangedCgroups` notes each cgroup as a link in `run_dir` before it is changed. The last holder restores them all, and each daemon those in which it has no job. Sweeping all cgroups for the mark would also undo the work of another node on the same machine.
 

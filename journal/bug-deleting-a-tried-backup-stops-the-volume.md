@@ -8,4 +8,4 @@ This was `deleting-a-tried-backup-stops-the-volume`.
 
 **Fix.** [The witnesses say where the volume last ran](bug-deleting-older-copy-stops-moved-strict-volume.md).
 
-**Test.** `test_deleting_a_backup_on_another_node_spares_the_strict_volume` in `tests/system/test_volumes_moved_again.py`.
+**Test.** `test_deleting_a_backup_on_another_node_spares_the_strict_volume` in `tests/system/volume/test_volumes_moved_again.py`.

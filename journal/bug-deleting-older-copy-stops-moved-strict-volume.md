@@ -12,4 +12,4 @@ This was `deleting-older-copy-stops-moved-strict-volume`.
 
 **Cost.** If the newest copy last ran at another address or under 0.4.0, and is lost, only the ordinary checks keep it from returning after an old copy was deleted.
 
-**Test.** `test_deleting_an_older_backup_leaves_the_moved_strict_volume` in `tests/system/test_volume_upkeep.py`, and `test_deleting_a_backup_spares_a_moved_strict_volume_that_has_saved_nothing`.
+**Test.** `test_deleting_an_older_backup_leaves_the_moved_strict_volume` in `tests/system/volume/test_volume_upkeep.py`, and `test_deleting_a_backup_spares_a_moved_strict_volume_that_has_saved_nothing`.

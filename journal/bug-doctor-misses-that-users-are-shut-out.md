@@ -8,4 +8,4 @@ This was `doctor-misses-that-users-are-shut-out`.
 
 **Fix.** `doctor` names the first part of either path that is closed to others. It is no failure, since a site may admit only a group.
 
-**Test.** `test_doctor_names_a_configuration_that_users_cannot_read` in `tests/system/test_doctor_for_users.py`.
+**Test.** `test_doctor_names_a_configuration_that_users_cannot_read` in `tests/system/doctor/test_doctor_for_users.py`.

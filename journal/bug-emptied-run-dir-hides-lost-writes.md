@@ -16,8 +16,8 @@ The volume's file has a copy of each promise, with the ids of the boot and of `r
 **A store that is too full for the copy** at first did without it, and so hid the loss. Such a write is now saved before it is answered, from the volume's reserve. `test_nor_does_one_on_a_store_that_is_too_full_to_note_them` fails without that.
 
 **Some files passed for all,** since the copy had no length. It now has the number of files, and their bytes as the last one began, and is written once for each new file. Bytes alone would not do: a large last file would hide a missing small one.
-`test_some_files_of_writes_do_not_pass_for_all_in_a_new_run_dir` in `tests/system/test_unsaved_writes.py` fails without that.
+`test_some_files_of_writes_do_not_pass_for_all_in_a_new_run_dir` in `tests/system/volume/test_unsaved_writes.py` fails without that.
 
 **What remains.** If `run_dir`'s promises are gone and the last file is also cut short after its first change, as by a broken copy to another node, the rest is not missed. That would take a write to the store for every answer.
 
-**Test.** `test_no_flush_confirms_writes_that_run_dir_has_lost` in `tests/system/test_volume_folders.py`.
+**Test.** `test_no_flush_confirms_writes_that_run_dir_has_lost` in `tests/system/volume/test_volume_folders.py`.

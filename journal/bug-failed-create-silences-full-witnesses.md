@@ -8,4 +8,4 @@ This was `failed-create-silences-full-witnesses`.
 
 **Fix.** A trial of room is made with the very sync that its answer waits for, and is not repeated.
 
-**Test.** `test_a_failed_create_leaves_other_strict_volumes_their_witnesses` in `tests/system/test_volume_upkeep.py`.
+**Test.** `test_a_failed_create_leaves_other_strict_volumes_their_witnesses` in `tests/system/volume/test_volume_upkeep.py`.

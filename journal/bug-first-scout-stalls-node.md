@@ -8,7 +8,7 @@ What happens: with default options, a job maps a (sparse) file of 600 GB and beg
 
 What should: a fault ends within 50 ms plus disk time, and run-ahead changes nothing else. The control has `--scouts off`.
 
-**Cause,** from reading the code of 0.4.0: PresenceMarks::mark_some (src/heap/prefetch/presence_marks.cc:65-68) limits a slice by chunks, and an untouched part of a file has none. `set` (:45-59) then marks the whole mapping, 4 KB at a time.
+**Cause,** from reading the code of 0.4.0: PresenceMarks::mark_some (src/ahead/prefetch/presence_marks.cc:65-68) limits a slice by chunks, and an untouched part of a file has none. `set` (:45-59) then marks the whole mapping, 4 KB at a time.
 
 **Fix.** A slice has at most 16 MiB of files, for scouts and for lines. An unmap had the same loop, so a whole gigabyte is now forgotten by giving up its leaf of the map, which is wiped when it is next used.
 

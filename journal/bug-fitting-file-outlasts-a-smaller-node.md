@@ -10,7 +10,7 @@ The node goes from 400M to 64M. The job keeps all 200 MB of its sealed index res
 
 A node stays within its limit, and the next daemon takes over a job's mapped files. docs/restarts.md allows a daemon with less memory. The known excess in that case is of patches, and passes.
 
-**Cause,** from reading the code of 0.4.0: whether a file is paged is decided only in `mmap`. The take-over charges the files that were left to the kernel as they were (src/heap/jobs/job_inheritance.cc:34), without asking whether they still fit.
+**Cause,** from reading the code of 0.4.0: whether a file is paged is decided only in `mmap`. The take-over charges the files that were left to the kernel as they were (src/jobs/job_inheritance.cc:34), without asking whether they still fit.
 
 **A possible fix,** not yet tried: trim such mappings with MADV_PAGEOUT while the node is over its limit. Or say in docs/site.md that `memory` should be lowered only without jobs.
 

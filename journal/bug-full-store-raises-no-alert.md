@@ -8,4 +8,4 @@ This was `full-store-raises-no-alert`.
 
 **Fix.** A write that is refused on a store with under 128 MiB free counts among the disk's errors. One that meets only a limit of tables or of a user's share does not.
 
-**Test.** `test_a_store_that_is_too_full_for_a_volume_counts_for_the_alert` in `tests/system/test_untold_volume_troubles.py`.
+**Test.** `test_a_store_that_is_too_full_for_a_volume_counts_for_the_alert` in `tests/system/volume/test_untold_volume_troubles.py`.

@@ -14,6 +14,6 @@ This was `incomplete-is-forgotten`.
 
 **What remains.** If such a file is moved to another node before a later daemon has opened it, nothing there can tell of the loss. 0.4.0 left it neither in the file nor with witnesses, so no fix is possible. The changelog says to check such volumes.
 
-**Tests.** `test_a_volume_stays_incomplete_in_a_new_run_dir` in `tests/system/test_untold_volume_troubles.py`, and `test_a_renamed_volume_tells_of_writes_that_a_daemon_of_0_4_0_has_lost` in `test_unsaved_writes.py`.
+**Tests.** `test_a_volume_stays_incomplete_in_a_new_run_dir` in `tests/system/volume/test_untold_volume_troubles.py`, and `test_a_renamed_volume_tells_of_writes_that_a_daemon_of_0_4_0_has_lost` in `test_unsaved_writes.py`.
 
 **Test of what remains.** `test_a_strict_volume_that_is_moved_after_a_crash_confirms_no_lost_write[0.4.0]`, which erases the promise's copy from the file.

@@ -10,4 +10,4 @@ This was `late-reserves-take-the-jobs-share`. 0.4.0 did not have it.
 
 **What remains.** A TRIM of such a volume still takes its 2 MiB.
 
-**Test.** `test_refused_writes_to_restored_volumes_leave_jobs_their_share` in `tests/system/test_volumes_without_reserves.py`.
+**Test.** `test_refused_writes_to_restored_volumes_leave_jobs_their_share` in `tests/system/volume/test_volumes_without_reserves.py`.

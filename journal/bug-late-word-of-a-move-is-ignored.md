@@ -11,4 +11,4 @@ The node keeps its note that the file was away for as long. A witness now gives 
 
 **What remains.** The file is served until a witness answers, [like a snapshot](bug-old-disk.md).
 
-**Test.** `test_a_file_from_before_a_move_is_refused_once_its_witnesses_start` in `tests/system/test_volumes_moved_again.py`.
+**Test.** `test_a_file_from_before_a_move_is_refused_once_its_witnesses_start` in `tests/system/volume/test_volumes_moved_again.py`.

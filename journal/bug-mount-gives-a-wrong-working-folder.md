@@ -24,7 +24,7 @@ Numbering folders by identity alone was rejected: a bind mount in the source giv
 
 **Cost.** A thread, an inotify instance and up to 1,024 watches. A folder takes a second record, and each record 4 more bytes.
 
-**Tests.** tests/system/test_mount_working_folders.py. At first the old name was tried as root, whom NFS refused: `test_a_working_folders_path_follows_where_root_cannot_look` showed that.
+**Tests.** tests/system/files/test_mount_working_folders.py. At first the old name was tried as root, whom NFS refused: `test_a_working_folders_path_follows_where_root_cannot_look` showed that.
 
 **What is left.**
 

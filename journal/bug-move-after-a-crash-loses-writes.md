@@ -11,4 +11,4 @@ An extended attribute was rejected, since `scp` and `rsync` drop it. Writing thr
 
 **Cost.** The first write without FUA after each commit waits for one direct write of 8 KiB, with no sync.
 
-**Test.** `test_a_strict_volume_that_is_moved_after_a_crash_confirms_no_lost_write` in `tests/system/test_untold_volume_troubles.py`.
+**Test.** `test_a_strict_volume_that_is_moved_after_a_crash_confirms_no_lost_write` in `tests/system/volume/test_untold_volume_troubles.py`.

@@ -11,4 +11,4 @@ Writing the origin at the upgrade was rejected: that commit would make every ear
 
 **Cost.** Among 1,000 nodes, the word may take four minutes to arrive.
 
-**Test.** `test_a_backup_from_before_a_move_is_refused_though_its_root_had_no_origin` in `tests/system/test_volumes_moved_again.py`, with a file of 0.2.0.
+**Test.** `test_a_backup_from_before_a_move_is_refused_though_its_root_had_no_origin` in `tests/system/volume/test_volumes_moved_again.py`, with a file of 0.2.0.

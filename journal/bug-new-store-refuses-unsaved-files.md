@@ -8,4 +8,4 @@
 
 **Fix.** It allows both.
 
-**Test.** `test_a_new_store_takes_a_volume_with_its_unsaved_writes` in `tests/system/test_volume_folders.py`.
+**Test.** `test_a_new_store_takes_a_volume_with_its_unsaved_writes` in `tests/system/volume/test_volume_folders.py`.

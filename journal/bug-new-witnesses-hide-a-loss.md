@@ -10,4 +10,4 @@
 
 **Cost.** `accept-loss` waits for one more write. If that fails, or 0.4.0 accepts the loss, a move can make the volume `incomplete` once more.
 
-**Test.** `test_a_volume_stays_incomplete_in_a_new_run_dir` in `tests/system/test_untold_volume_troubles.py`.
+**Test.** `test_a_volume_stays_incomplete_in_a_new_run_dir` in `tests/system/volume/test_untold_volume_troubles.py`.

@@ -8,4 +8,4 @@ This was `older-clone-hides-a-move`.
 
 **Fix.** A witness keeps the highest commit from which the volume has moved, as it does for commits.
 
-**Test.** `test_a_backup_from_before_a_move_is_refused_beside_an_older_clone` in `tests/system/test_volumes_moved_again.py`.
+**Test.** `test_a_backup_from_before_a_move_is_refused_beside_an_older_clone` in `tests/system/volume/test_volumes_moved_again.py`.

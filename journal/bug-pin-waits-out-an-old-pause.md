@@ -8,4 +8,4 @@
 
 **Fix.** A new file ends the pause. So does free memory, if the last load lacked room and the file is pinned. One that has never fitted keeps its pause: its pages give way, so it would be read again and again.
 
-**Test.** `test_a_replacement_is_loaded_soon_though_earlier_loads_failed` in `tests/system/test_pins_and_their_status.py`.
+**Test.** `test_a_replacement_is_loaded_soon_though_earlier_loads_failed` in `tests/system/files/test_pins_and_their_status.py`.

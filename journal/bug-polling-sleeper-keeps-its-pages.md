@@ -14,4 +14,4 @@
 
 **Why the fix stays.** Without it a light job loses pages that it uses, although a node's own demand must win. Keeping those pages only once it has missed them would cost each such job that loss once. Nothing else was tried.
 
-**Test.** Expected to fail: `test_so_does_one_that_polls` in `tests/system/test_sleepers.py`. It passes in 5 s if the job looks once an hour.
+**Test.** Expected to fail: `test_so_does_one_that_polls` in `tests/system/core/test_sleepers.py`. It passes in 5 s if the job looks once an hour.

@@ -18,7 +18,7 @@ The map of present pages is sealed against writing, and the kernel registers no 
 
 **What is left.** A raw mapping that is made there in the moment while a span is being set up or taken down is itself replaced or unmapped.
 
-**Test.** `test_a_raw_mapping_over_its_memory_ends_the_job` in `tests/system/test_runners.py`.
+**Test.** `test_a_raw_mapping_over_its_memory_ends_the_job` in `tests/system/ahead/test_runners.py`.
 
 **KW18, partly fixed.** A raw `shmat(SHM_REMAP)` over a runner got its stores. The filter of an attached process now gives such a call EINVAL, at the runners' addresses and in the terabyte below. No program is known to attach segments at random addresses, as V8 maps them.
 `test_a_raw_segment_gets_none_of_its_stores` shows it. A plain run has no such error, so `test_a_raw_mapping_over_its_memory_is_the_programs_own[raw-attach]` is still expected to fail. A raw `MAP_FIXED` as a runner starts or ends stays open, for the reasons in the table.

@@ -8,4 +8,4 @@ This was `removed-run-dir-stops-the-next-daemon`. 0.4.0 has it too.
 
 **Fix.** It knows the files that a running node makes again, in `run_dir` and in the store.
 
-**Test.** `test_a_node_starts_although_run_dir_was_removed_under_a_writer` in `tests/system/test_volume_folders.py`.
+**Test.** `test_a_node_starts_although_run_dir_was_removed_under_a_writer` in `tests/system/volume/test_volume_folders.py`.

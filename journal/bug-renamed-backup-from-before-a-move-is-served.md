@@ -8,4 +8,4 @@ This was `renamed-backup-from-before-a-move-is-served`.
 
 **Fix.** A move names the former name too. A node that starts without a volume's file notes that, and word of a move then counts for that file as for a copy. One that never left the store of a starting node is still taken for a volume of its own.
 
-**Test.** `test_a_backup_from_before_a_move_is_refused_despite_renaming` in `tests/system/test_volume_upkeep.py`.
+**Test.** `test_a_backup_from_before_a_move_is_refused_despite_renaming` in `tests/system/volume/test_volume_upkeep.py`.

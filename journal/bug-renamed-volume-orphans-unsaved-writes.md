@@ -10,4 +10,4 @@ This was `renamed-volume-orphans-unsaved-writes`.
 
 **Cost.** The old files stay until a volume of that name is opened or created.
 
-**Test.** `test_a_renamed_volume_keeps_its_unsaved_writes` in `tests/system/test_volume_folders.py`.
+**Test.** `test_a_renamed_volume_keeps_its_unsaved_writes` in `tests/system/volume/test_volume_folders.py`.

@@ -8,4 +8,4 @@ This was `reserves-take-the-jobs-share`.
 
 **Fix.** On a tight disk, an empty volume refuses a write before it takes a reserve, and needs none for an erasure.
 
-**Test.** `test_refused_writes_leave_jobs_their_share_of_the_disk` in `tests/system/test_volume_upkeep.py`.
+**Test.** `test_refused_writes_leave_jobs_their_share_of_the_disk` in `tests/system/volume/test_volume_upkeep.py`.

@@ -11,4 +11,4 @@ This was `restart-skips-a-clones-lease`.
 **A second restart** within that same 0.55 s found the note, and did not wait. Now no daemon serves a strict volume in the first 0.55 s after it has found it. A lease from before the note has ended by then. Later claims do not wait, so twins still settle.
 `QuorumTest.ARestartOutlastsTheLeasesThatBeganBeforeItsLastNote` fails without that. Two restarts of real nodes did not show it.
 
-**Test.** `test_a_flush_after_a_restart_outlasts_a_clones_lease` in `tests/system/test_volume_leases_and_shares.py`.
+**Test.** `test_a_flush_after_a_restart_outlasts_a_clones_lease` in `tests/system/volume/test_volume_leases_and_shares.py`.

@@ -8,4 +8,4 @@ This was `reused-name-drops-unsaved-writes`.
 
 **Fix.** The file of the old name owns them only if it has their commit or a later one of that generation, or cannot be read.
 
-**Test.** `test_a_renamed_volume_keeps_its_writes_though_another_has_its_name` in `tests/system/test_volume_leases_and_shares.py`.
+**Test.** `test_a_renamed_volume_keeps_its_writes_though_another_has_its_name` in `tests/system/volume/test_volume_leases_and_shares.py`.

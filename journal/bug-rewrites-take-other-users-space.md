@@ -10,4 +10,4 @@ This is `rewrites-take-other-users-space`.
 
 **Why it is open.** Holding rewrites to the share would let anybody stop the rewrites of a large volume by creating an empty one. A fix has to give dead slots back earlier, as a full disk does.
 
-**Test.** `test_one_users_rewrites_leave_room_for_anothers` in `tests/system/test_volume_leases_and_shares.py`.
+**Test.** `test_one_users_rewrites_leave_room_for_anothers` in `tests/system/volume/test_volume_leases_and_shares.py`.

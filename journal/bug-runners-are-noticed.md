@@ -21,7 +21,7 @@ A tester ran self-checking programs beside runners, with `--scouts off` for comp
 **What is left** is in [the limits](../docs/run-ahead.md#limits): a killed process still outlives itself (its `flock` was held in 5 of 5 runs), `RUSAGE_CHILDREN` shows the job's own
 peak, and a program that reads every mapping in `/proc/self/maps` crashes if a runner's has gone meanwhile.
 
-**Tests.** `test_it_has_gone_when_its_process_is_seen_to_exit` and `test_a_process_that_it_could_disturb_gets_none` in `tests/system/test_runners.py`. The race with `fork` has none, since it
+**Tests.** `test_it_has_gone_when_its_process_is_seen_to_exit` and `test_a_process_that_it_could_disturb_gets_none` in `tests/system/ahead/test_runners.py`. The race with `fork` has none, since it
 showed in only one of 1,646 forks.
 
 **KH19, open.** A program that reads all mappings in `/proc/self/maps` crashes when a runner's goes. Try leaving the span mapped. Expected to fail: `test_no_mapping_goes_with_it`.

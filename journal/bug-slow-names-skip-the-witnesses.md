@@ -10,4 +10,4 @@ This was `slow-names-skip-the-witnesses`. It came with [the fix for slow name se
 
 **Cost.** If a name never resolves and no other node is up, the first connection waits 20 s longer. Look-ups that take longer still count as [silent witnesses](bug-old-disk.md).
 
-**Test.** `test_a_node_waits_for_witnesses_whose_names_resolve_late` in `tests/system/test_volumes_and_slow_names.py`, with look-ups that fail at first.
+**Test.** `test_a_node_waits_for_witnesses_whose_names_resolve_late` in `tests/system/volume/test_volumes_and_slow_names.py`, with look-ups that fail at first.

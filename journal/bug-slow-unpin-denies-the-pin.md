@@ -8,4 +8,4 @@
 
 **Fix.** After 8 s the request says that it is overdue. A node that has removed pins then answers at once that they are not saved, and the command says so. 0.4.0 ignores the new field.
 
-**Test.** `test_an_unpin_on_a_frozen_disk_says_that_it_is_not_saved` in `tests/system/test_pins_and_their_status.py`.
+**Test.** `test_an_unpin_on_a_frozen_disk_says_that_it_is_not_saved` in `tests/system/files/test_pins_and_their_status.py`.

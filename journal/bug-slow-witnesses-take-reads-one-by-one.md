@@ -8,4 +8,4 @@ This was `slow-witnesses-take-reads-one-by-one`.
 
 **Fix.** A round counts for all requests that the node had received from that connection when it asked. Each of them was sent before the round began, so it may not miss any earlier save.
 
-**Test.** `test_reads_that_came_together_share_an_answer_of_slow_witnesses` in `tests/system/test_volume_leases_and_shares.py`.
+**Test.** `test_reads_that_came_together_share_an_answer_of_slow_witnesses` in `tests/system/volume/test_volume_leases_and_shares.py`.

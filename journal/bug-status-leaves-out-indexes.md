@@ -8,4 +8,4 @@
 
 **Cause.** `shared_status` reports a node's 24 largest sets, so that they fit one message. Nodes choose different ones, and the reader adds up what it gets. `licensable_bytes` takes the pinned memory from that list.
 
-**Test.** `test_status_lists_sixty_pinned_files` in `tests/system/test_pins_and_their_status.py`.
+**Test.** `test_status_lists_sixty_pinned_files` in `tests/system/files/test_pins_and_their_status.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a name has the port too, unless it is the default. So has that of an unlisted coordinator.
 
-**Test.** `test_a_dead_node_is_not_taken_for_one_that_was_added_at_its_address` in `tests/system/test_missed_promises.py`.
+**Test.** `test_a_dead_node_is_not_taken_for_one_that_was_added_at_its_address` in `tests/system/jobs/test_missed_promises.py`.

@@ -8,4 +8,4 @@ This was `stop-fails-reconnecting-clients`.
 
 **Fix.** A stopping node leaves later requests unread, so the client sends them again.
 
-**Test.** `test_a_client_that_reconnects_gets_no_error_from_a_restart` in `tests/system/test_volume_upkeep.py`.
+**Test.** `test_a_client_that_reconnects_gets_no_error_from_a_restart` in `tests/system/volume/test_volume_upkeep.py`.

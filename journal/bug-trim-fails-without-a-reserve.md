@@ -10,4 +10,4 @@ This was `trim-fails-without-a-reserve`. 0.4.0 did not have it.
 
 **What remains.** With less than 136 KiB free, or for a smaller TRIM, the answer is still ENOSPC.
 
-**Test.** `test_a_restored_volume_can_be_trimmed_on_a_full_disk` in `tests/system/test_volumes_without_reserves.py`.
+**Test.** `test_a_restored_volume_can_be_trimmed_on_a_full_disk` in `tests/system/volume/test_volumes_without_reserves.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A node answers only once it has saved its list, and says if it could not. The command then fails and says so. The pin is off all the same, and the node keeps trying to save.
 
-**Test.** `test_a_confirmed_unpin_on_a_full_disk_outlasts_a_restart` in `tests/system/test_pins_and_their_status.py`.
+**Test.** `test_a_confirmed_unpin_on_a_full_disk_outlasts_a_restart` in `tests/system/files/test_pins_and_their_status.py`.

@@ -8,4 +8,4 @@ This was `unsaved-writes-hang-a-smaller-node`.
 
 **Fix.** While a volume is being restored, only a commit's usual nodes are charged. The rest take memory with that commit, so such a node can pass its limit until they are written.
 
-**Test.** `test_a_smaller_node_takes_over_scattered_writes` in `tests/system/test_volume_upkeep.py`.
+**Test.** `test_a_smaller_node_takes_over_scattered_writes` in `tests/system/volume/test_volume_upkeep.py`.

@@ -4,7 +4,7 @@ Near the end, the owner, the lender, the ledger, the pager, the agent, the scrat
 were read through with four questions: can a job get a wrong byte, can a saved write be lost, can a job
 hang, and can an ordinary user end or stall the daemon, or reach what is another's? Each suspicion
 became a test on running nodes before anything was changed. They are in
-`tests/system/test_neighbours.py` and, for the first two rows, `tests/jobs`.
+`tests/system/jobs/test_neighbours.py` and, for the first two rows, `tests/jobs`.
 
 A [second reading](second-review.md) took volumes, seals, the directory and the command line.
 
@@ -48,7 +48,7 @@ logic in other words, and now exist once:
 
 | Logic | Copies | Now |
 |---|---|---|
-| Accepting clients, with a pause when descriptors run out | 3 | `admin/listener` |
+| Accepting clients, with a pause when descriptors run out | 3 | `os/listener` |
 | Raising the descriptor limit | 4 | `os/descriptor_limit.h` |
 | A token that lets a callback outlive its object | 4 in the pager | `core/base/lifetime.h` |
 

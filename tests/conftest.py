@@ -11,6 +11,10 @@ from open_bugs import pytest_configure, pytest_runtest_makereport  # noqa: F401
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 
+# Tests use the kits in tests/system, and each other's helpers across its folders.
+SYSTEM = REPOSITORY / "tests" / "system"
+sys.path += sorted({str(file.parent) for file in SYSTEM.rglob("*.py")})
+
 
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_setupnodes(specs):

@@ -151,7 +151,7 @@ def skew(options: Namespace, work: Path) -> None:
                 if any(each["hosted_bytes"] + each["kept_bytes"] for each in new["shared"])
             ]
             unevenness = max(served) / statistics.mean(served)
-            show(f"busiest of {len(served)} holders over the mean, {name}", f"{unevenness:.2f}")
+            show(f"busiest of {len(served)} providers over the mean, {name}", f"{unevenness:.2f}")
             before = after
         copies = total(after, "directory", "copied") * PAGE_BYTES / index.stat().st_size
         show("extra copies made, over the index", f"{copies:.2f}")
@@ -160,7 +160,7 @@ def skew(options: Namespace, work: Path) -> None:
 
 
 def churn(options: Namespace, work: Path) -> None:
-    """For a minute, while kraken2 runs on every reader, a holder dies and joins every 6 s."""
+    """For a minute, while kraken2 runs on every reader, a provider dies and joins every 6 s."""
     job = Kraken2Mapped(scale=options.scale)
     index, size = prepare(options, job, work)
     dice = random.Random(1)

@@ -3,9 +3,9 @@
 #include <list>
 #include <optional>
 
-#include "admin/unix_socket.h"
 #include "os/descriptor_limit.h"
 #include "os/event_loop.h"
+#include "os/unix_socket.h"
 
 namespace pagelend {
 namespace {

@@ -6,8 +6,8 @@
 #include <filesystem>
 #include <map>
 
-#include "admin/listener.h"
 #include "admin/protocol.h"
+#include "os/listener.h"
 
 namespace pagelend {
 

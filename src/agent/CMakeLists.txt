@@ -1,7 +1,7 @@
 # Loaded into other people's programs: it needs libc alone, and runs before every other library.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-add_library(pagelend_agent MODULE ${sources} ../files/reads/client.cc ../store/sketch.cc)
-set_target_properties(pagelend_agent PROPERTIES OUTPUT_NAME pagelend-agent CXX_VISIBILITY_PRESET hidden
+add_library(pagelend_agent MODULE ${sources})
+set_target_properties(pagelend_agent PROPERTIES OUTPUT_NAME ${agent_name} CXX_VISIBILITY_PRESET hidden
                                                 VISIBILITY_INLINES_HIDDEN ON)
 target_compile_options(pagelend_agent PRIVATE -fno-exceptions -fno-rtti -fno-threadsafe-statics
                                               -fno-stack-protector -fno-sanitize=all -U_GLIBCXX_ASSERTIONS)
@@ -15,5 +15,5 @@ set_target_properties(pagelend_agent PROPERTIES LINK_DEPENDS ${CMAKE_CURRENT_SOU
 # that is hidden from tracers dies there. Take this out to debug the agent itself.
 target_link_options(pagelend_agent PRIVATE LINKER:--strip-all)
 # A container may have no C++ library, so any use of it must fail here.
-target_link_libraries(pagelend_agent PRIVATE -nodefaultlibs c gcc)
+target_link_libraries(pagelend_agent PRIVATE pagelend_abi_sources -nodefaultlibs c gcc)
 install(TARGETS pagelend_agent DESTINATION ${CMAKE_INSTALL_LIBDIR}/pagelend)

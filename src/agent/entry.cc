@@ -7,12 +7,13 @@
 
 #include <utility>
 
+#include "abi/loadable.h"
+#include "abi/self_sizing.h"
 #include "agent/attaching/apptainer.h"
 #include "agent/attaching/environment.h"
 #include "agent/attaching/identity.h"
 #include "agent/attaching/last_thread.h"
 #include "agent/attaching/link.h"
-#include "agent/attaching/loadable.h"
 #include "agent/attaching/namespaces.h"
 #include "agent/attaching/passage.h"
 #include "agent/attaching/tools.h"
@@ -33,7 +34,6 @@
 #include "agent/hooks/marks.h"
 #include "agent/hooks/memory_file.h"
 #include "agent/hooks/program_break.h"
-#include "agent/hooks/self_sizing.h"
 #include "agent/lines/line_hooks.h"
 #include "agent/lines/lines.h"
 #include "agent/thread.h"

@@ -7,6 +7,7 @@
 
 #include <utility>
 
+#include "abi/protocol.h"
 #include "agent/attaching/link.h"
 #include "agent/attaching/passage.h"
 #include "agent/attaching/tracing.h"
@@ -19,7 +20,6 @@
 #include "agent/filter/rings.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
-#include "agent/protocol.h"
 #include "agent/thread.h"
 
 // The linker's names for this library's zeroed data.

@@ -4,7 +4,7 @@
 #include <new>
 #include <type_traits>
 
-#include "agent/base/say.h"
+#include "abi/say.h"
 #include "agent/base/system.h"
 #include "agent/hooks/signals.h"
 #include "agent/lines/line_calls.h"
@@ -224,7 +224,7 @@ class Session {
   /// None of the process's memory is paged. Only a call can change that within a session.
   bool is_granted() const {
     return process->control == nullptr ||
-           process->control->grant.holder != job::Grant::Holder::node;
+           process->control->grant.manager != job::Grant::Manager::node;
   }
   /// Attaches the process if need be, as `call` does. False in a child of vfork, which cannot,
   /// in an orphan, in a root that has no way to the node, and behind Process::obstacle.

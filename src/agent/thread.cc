@@ -7,6 +7,7 @@
 
 #include <span>
 
+#include "abi/userfaultfd.h"
 #include "agent/attaching/identity.h"
 #include "agent/attaching/last_thread.h"
 #include "agent/attaching/link.h"
@@ -15,7 +16,6 @@
 #include "agent/attaching/tracing.h"
 #include "agent/base/apart.h"
 #include "agent/base/places.h"
-#include "agent/base/userfaultfd.h"
 #include "agent/evicting/crew.h"
 #include "agent/evicting/eviction.h"
 #include "agent/files/give_back.h"

@@ -6,10 +6,10 @@
 #include <cstdint>
 #include <optional>
 
+#include "abi/line_window.h"
 #include "ahead/lines.h"
 #include "ahead/registers.h"
 #include "ahead/sighting.h"
-#include "ahead/stubs/window.h"
 #include "core/base/types.h"
 
 /// What the daemon and a scout say to each other, one message a packet, on a socket that is the

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ahead/span.h"
+#include "abi/span.h"
 
 namespace pagelend::ahead {
 namespace {

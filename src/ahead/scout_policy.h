@@ -10,9 +10,9 @@
 #include "ahead/messages.h"
 #include "ahead/payoff.h"
 #include "ahead/split_policy.h"
-#include "config/job_options.h"
 #include "core/base/lifetime.h"
 #include "core/base/timers.h"
+#include "heap/options/job_options.h"
 
 namespace pagelend::ahead {
 

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "agent/protocol.h"
+#include "abi/protocol.h"
 #include "ahead/launcher.h"
 #include "os/socket_pair.h"
 

@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "/main[.]cc$")
 add_library(pagelend_cli OBJECT ${sources})
-target_link_libraries(pagelend_cli PUBLIC CLI11::CLI11 pagelend_mount)
+target_link_libraries(pagelend_cli PUBLIC CLI11::CLI11)
 
 # It links the library of every folder in src, but those that are no part of the program.
 file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/src/*)
@@ -33,10 +33,10 @@ install(TARGETS pagelend)
 if(NOT SANITIZE)
   add_program(pagelend-static run)
   target_sources(pagelend-static PRIVATE static/libraries.cc static/without_modules.cc
-    "$<FILTER:$<TARGET_OBJECTS:pagelend_cli>,INCLUDE,/run_command[.]cc[.]o$>")
+    "$<FILTER:$<TARGET_OBJECTS:pagelend_cli>,INCLUDE,/(rules|run_command|target)[.]cc[.]o$>")
   target_compile_definitions(pagelend-static PRIVATE
     $<TARGET_PROPERTY:pagelend_cli,INTERFACE_COMPILE_DEFINITIONS> TOML_HEADER_ONLY=0)
-  set(archives admin ahead cluster config core launch os pager store swap wire)
+  set(archives abi admin cluster config core heap jobs launch os seal store swap wire)
   list(TRANSFORM archives PREPEND pagelend_)
   add_dependencies(pagelend-static ${archives})
   list(TRANSFORM archives REPLACE ".+" "$<TARGET_FILE:\\0>")

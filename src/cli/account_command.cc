@@ -3,7 +3,7 @@
 #include "admin/accounts.h"
 #include "admin/client.h"
 #include "cli/options.h"
-#include "launch/target.h"
+#include "cli/target.h"
 
 namespace pagelend {
 

@@ -5,9 +5,9 @@
 
 #include "ahead/lines/job_code.h"
 #include "cli/options.h"
+#include "cli/rules.h"
 #include "config/programs_file.h"
 #include "heap/options/code_file.h"
-#include "launch/rules.h"
 #include "launch/settings.h"
 #include "os/program_output.h"
 

@@ -2,10 +2,10 @@
 
 #include "cli/options.h"
 #include "config/config_file.h"
-#include "config/machine_memory.h"
 #include "config/name_lookups.h"
 #include "config/resolve.h"
 #include "doctor/checks.h"
+#include "os/machine_memory.h"
 
 namespace pagelend {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "admin/client.h"
 #include "cli/options.h"
-#include "launch/target.h"
+#include "cli/target.h"
 
 namespace pagelend {
 namespace {

@@ -1,6 +1,6 @@
 #include "admin/client.h"
 #include "cli/options.h"
-#include "launch/target.h"
+#include "cli/target.h"
 
 namespace pagelend {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "config/units.h"
+#include "os/units.h"
 #include "seal/format.h"
 
 namespace pagelend {

@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "agent/protocol.h"
+#include "abi/protocol.h"
 #include "cli/decimal.h"
 #include "os/fd.h"
 

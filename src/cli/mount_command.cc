@@ -1,12 +1,12 @@
 #include <CLI/CLI.hpp>
 
 #include "admin/client.h"
+#include "cli/target.h"
 #include "cluster/layout.h"
 #include "config/config_file.h"
-#include "config/machine_memory.h"
 #include "files/mount/mount.h"
 #include "files/mount/server.h"
-#include "launch/target.h"
+#include "os/machine_memory.h"
 
 namespace pagelend {
 namespace {

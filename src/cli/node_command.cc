@@ -2,9 +2,9 @@
 
 #include "cli/options.h"
 #include "config/config_file.h"
-#include "config/machine_memory.h"
 #include "config/resolve.h"
 #include "node/daemon.h"
+#include "os/machine_memory.h"
 
 namespace pagelend {
 namespace {

@@ -3,7 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "config/config.h"
-#include "config/units.h"
+#include "os/units.h"
 
 namespace pagelend {
 

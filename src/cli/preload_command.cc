@@ -4,13 +4,13 @@
 #include <set>
 #include <thread>
 
-#include "admin/unix_socket.h"
 #include "cli/index_files.h"
 #include "cli/options.h"
 #include "cli/progress.h"
+#include "cli/target.h"
 #include "files/indexes/preload_protocol.h"
 #include "heap/linux/datagrams.h"
-#include "launch/target.h"
+#include "os/unix_socket.h"
 #include "seal/file_system.h"
 #include "seal/sealer.h"
 

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include "config/units.h"
+#include "os/units.h"
 
 namespace pagelend {
 

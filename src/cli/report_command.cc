@@ -4,9 +4,9 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "config/text_file.h"
 #include "launch/settings.h"
 #include "launch/summary.h"
+#include "os/text_file.h"
 
 namespace pagelend {
 namespace {

@@ -5,20 +5,20 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "abi/say.h"
+#include "abi/self_sizing.h"
 #include "admin/client.h"
 #include "admin/job_facts.h"
-#include "agent/base/say.h"
-#include "agent/hooks/self_sizing.h"
 #include "cli/options.h"
-#include "config/units.h"
-#include "heap/jobs/core_notes.h"
+#include "cli/rules.h"
+#include "cli/target.h"
+#include "core/kept/format.h"
+#include "jobs/core_notes.h"
 #include "launch/last_signals.h"
 #include "launch/named_indexes.h"
-#include "launch/rules.h"
 #include "launch/summary.h"
 #include "launch/supervisor.h"
-#include "launch/target.h"
-#include "restart/kept/format.h"
+#include "os/units.h"
 
 namespace pagelend {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "admin/client.h"
 #include "cli/options.h"
-#include "launch/target.h"
+#include "cli/target.h"
 #include "node/service_manager.h"
 #include "swap/client.h"
 #include "swap/device.h"

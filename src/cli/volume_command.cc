@@ -3,8 +3,8 @@
 #include <CLI/CLI.hpp>
 
 #include "admin/client.h"
-#include "config/units.h"
-#include "launch/target.h"
+#include "cli/target.h"
+#include "os/units.h"
 
 namespace pagelend {
 namespace {

@@ -1,1 +1,1 @@
-pagelend_library(pagelend_cluster pagelend_admin pagelend_config pagelend_store pagelend_wire)
+pagelend_library(pagelend_cluster pagelend_admin pagelend_config pagelend_files)

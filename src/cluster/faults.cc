@@ -8,9 +8,9 @@
 
 #include "admin/client.h"
 #include "cluster/processes.h"
-#include "config/text_file.h"
 #include "os/fd.h"
 #include "os/processes.h"
+#include "os/text_file.h"
 
 template <>
 struct nlohmann::adl_serializer<pagelend::Duration> {

@@ -9,8 +9,8 @@
 #include "admin/protocol.h"
 #include "config/host_list.h"
 #include "config/node_lock.h"
-#include "config/text_file.h"
 #include "core/epochs/epochs.h"
+#include "os/text_file.h"
 #include "wire/key_file.h"
 
 namespace pagelend {

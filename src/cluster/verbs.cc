@@ -8,8 +8,8 @@
 #include "cluster/faults.h"
 #include "cluster/launch.h"
 #include "cluster/processes.h"
-#include "config/machine_memory.h"
-#include "config/units.h"
+#include "os/machine_memory.h"
+#include "os/units.h"
 
 namespace pagelend {
 namespace {

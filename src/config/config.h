@@ -5,9 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "config/index_folders.h"
-#include "config/job_options.h"
+#include "abi/names.h"
 #include "core/epochs/racks.h"
+#include "heap/options/job_options.h"
+#include "seal/index_folders.h"
 
 namespace pagelend {
 
@@ -16,10 +17,6 @@ inline constexpr const char* kDefaultKeyFile = "/etc/pagelend/key";
 inline constexpr const char* kDefaultRunDir = "/run/pagelend";
 inline constexpr const char* kDefaultStoreDir = "/var/lib/pagelend";
 inline constexpr uint16_t kDefaultPort = 7468;
-
-/// The environment variable that holds the node's run_dir in every process of a job. A local
-/// cluster knows by it which processes are on which node.
-inline constexpr const char* kRunDirVariable = "PAGELEND_RUN_DIR";
 
 /// The file in run_dir that says which volumes have answered writes that are not saved yet.
 inline constexpr const char* kPromisesFile = "promises";

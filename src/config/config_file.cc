@@ -11,8 +11,8 @@
 #include "config/host_list.h"
 #include "config/rack_list.h"
 #include "config/toml_file.h"
-#include "config/units.h"
 #include "core/epochs/epochs.h"
+#include "os/units.h"
 
 namespace pagelend {
 namespace {

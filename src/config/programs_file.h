@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "config/job_options.h"
+#include "heap/options/job_options.h"
 
 namespace pagelend {
 

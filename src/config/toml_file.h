@@ -5,8 +5,8 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
-#include "config/job_options.h"
-#include "config/text_file.h"
+#include "heap/options/job_options.h"
+#include "os/text_file.h"
 
 namespace pagelend {
 

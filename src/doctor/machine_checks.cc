@@ -10,10 +10,10 @@
 
 #include "admin/client.h"
 #include "ahead/scout/fault_sampler.h"
-#include "config/units.h"
 #include "doctor/checks.h"
 #include "os/kernel_features.h"
 #include "os/socket_pair.h"
+#include "os/units.h"
 #include "store/file_disk.h"
 #include "swap/client.h"
 #include "wire/key_file.h"

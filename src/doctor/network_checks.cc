@@ -3,10 +3,10 @@
 
 #include <fstream>
 
-#include "config/units.h"
 #include "core/base/cipher.h"
 #include "core/base/router.h"
 #include "doctor/checks.h"
+#include "os/units.h"
 #include "status/cluster_status.h"
 #include "status/totals.h"
 #include "wire/paths.h"

@@ -4,9 +4,9 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include "abi/say.h"
 #include "admin/client.h"
-#include "agent/base/say.h"
-#include "config/units.h"
+#include "os/units.h"
 
 namespace pagelend {
 namespace {

@@ -5,10 +5,10 @@
 #include <fstream>
 #include <vector>
 
+#include "abi/names.h"
+#include "abi/say.h"
+#include "abi/self_sizing.h"
 #include "admin/job_facts.h"
-#include "agent/attaching/environment.h"
-#include "agent/base/say.h"
-#include "agent/hooks/self_sizing.h"
 #include "heap/linux/proc_maps.h"
 #include "heap/linux/proc_threads.h"
 #include "os/cpu_meter.h"
@@ -58,7 +58,7 @@ bool has_agent(pid_t process, const std::string& name) {
 }
 
 bool is_named_by_agent(pid_t process) {
-  return has_variable(process, fmt::format("{}={}", agent::kNamedVariable, own_id_of(process)));
+  return has_variable(process, fmt::format("{}={}", kNamedVariable, own_id_of(process)));
 }
 
 std::vector<std::string> words_in(pid_t process, const char* name) {

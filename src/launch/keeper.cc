@@ -9,7 +9,7 @@
 #include <climits>
 #include <set>
 
-#include "ahead/span.h"
+#include "abi/span.h"
 #include "heap/linux/datagrams.h"
 #include "heap/linux/marked_processes.h"
 #include "launch/descendants.h"

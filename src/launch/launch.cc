@@ -4,17 +4,17 @@
 
 #include <ranges>
 
-#include "agent/attaching/loadable.h"
-#include "agent/attaching/passage.h"
-#include "agent/base/say.h"
+#include "abi/loadable.h"
+#include "abi/names.h"
+#include "abi/say.h"
+#include "abi/slurm_command.h"
 #include "config/config.h"
-#include "config/machine_memory.h"
-#include "config/units.h"
 #include "heap/limits/allocations.h"
 #include "heap/linux/datagrams.h"
 #include "launch/settings.h"
-#include "launch/slurm/command.h"
 #include "os/kernel_features.h"
+#include "os/machine_memory.h"
+#include "os/units.h"
 
 namespace pagelend {
 namespace {
@@ -101,7 +101,7 @@ void Launch::become(const fs::path& run_dir, const job::Token& token) const {
   if (has_agent()) {
     std::string preload = variable("LD_PRELOAD");
     // In another job's container, that job's agent comes first.
-    if (preload.starts_with(agent::kPassagePrefix) && !variable(job::kTokenVariable).empty()) {
+    if (preload.starts_with(kPassagePrefix) && !variable(job::kTokenVariable).empty()) {
       preload.erase(0, std::min(preload.find(':'), preload.size() - 1) + 1);
     }
     if (preload.find(agent_) == std::string::npos) {

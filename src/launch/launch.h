@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "agent/protocol.h"
+#include "abi/protocol.h"
 #include "launch/swap.h"
 
 namespace pagelend {

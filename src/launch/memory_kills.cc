@@ -5,7 +5,7 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 
-#include "config/machine_memory.h"
+#include "os/machine_memory.h"
 #include "swap/cgroup_files.h"
 
 namespace pagelend {

@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "agent/files/named_indexes.h"
-#include "config/index_folders.h"
+#include "abi/names.h"
+#include "seal/index_folders.h"
 
 namespace pagelend {
 
@@ -24,12 +24,12 @@ void name_indexes(const std::vector<std::string>& users,
     }
   }
   if (names.empty()) return;
-  const char* inherited = std::getenv(agent::kIndexesVariable);
+  const char* inherited = std::getenv(kIndexesVariable);
   if (inherited != nullptr && *inherited == '/') names.insert(inherited);
   const std::string list = fmt::to_string(fmt::join(names, ":"));
-  if (list.size() > agent::kMaxIndexesBytes)
+  if (list.size() > kMaxIndexesBytes)
     throw std::invalid_argument("the paths of the indexes take over 16 KiB: name their folders");
-  setenv(agent::kIndexesVariable, list.c_str(), 1);
+  setenv(kIndexesVariable, list.c_str(), 1);
 }
 
 }  // namespace pagelend

@@ -33,7 +33,7 @@ constexpr int kMayStop = -1;
 void replace_arguments() {
   std::ifstream file("/proc/self/cmdline");
   const auto bytes = std::distance(std::istreambuf_iterator<char>(file), {});
-  if (bytes > 0) std::strncpy(program_invocation_name, pager::kRelayName, bytes - 1);
+  if (bytes > 0) std::strncpy(program_invocation_name, kRelayName, bytes - 1);
 }
 
 // Slurm may know a task only by its group, and kill that when the job ends. So while the command's
@@ -206,7 +206,7 @@ Relay::Started Relay::start(uint64_t mark, const std::function<void()>& become_c
     if (command > 0) return {relay, command};
     throw std::system_error(-command, std::generic_category(), "cannot start the command");
   }
-  prctl(PR_SET_NAME, pager::kRelayName);
+  prctl(PR_SET_NAME, kRelayName);
   const uint64_t own_mark = set_job_mark(mark);
   command = fork();
   if (command < 0) command = -errno;

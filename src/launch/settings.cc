@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <charconv>
 
-#include "agent/base/say.h"
-#include "agent/protocol.h"
-#include "launch/slurm/command.h"
+#include "abi/protocol.h"
+#include "abi/say.h"
+#include "abi/slurm_command.h"
 #include "os/fd.h"
 #include "os/program_output.h"
 

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/job_facts.h"
-#include "config/units.h"
+#include "os/units.h"
 
 namespace pagelend {
 namespace {

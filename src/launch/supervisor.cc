@@ -10,7 +10,6 @@
 #include <thread>
 
 #include "admin/protocol.h"
-#include "admin/unix_socket.h"
 #include "heap/linux/keeper_mark.h"
 #include "heap/linux/marked_processes.h"
 #include "launch/advice.h"
@@ -23,6 +22,7 @@
 #include "os/job_mark.h"
 #include "os/processes.h"
 #include "os/socket_pair.h"
+#include "os/unix_socket.h"
 
 namespace pagelend {
 namespace {

@@ -7,13 +7,13 @@
 
 #include <random>
 
+#include "abi/protocol.h"
+#include "abi/say.h"
 #include "admin/client.h"
 #include "admin/job_facts.h"
-#include "agent/base/say.h"
-#include "agent/protocol.h"
-#include "config/units.h"
 #include "launch/summary.h"
 #include "os/fd.h"
+#include "os/units.h"
 #include "swap/cgroup_files.h"
 #include "swap/client.h"
 #include "swap/protocol.h"

@@ -1,1 +1,1 @@
-pagelend_library(pagelend_node pagelend_admin pagelend_config pagelend_holder pagelend_status pagelend_nbd pagelend_pager pagelend_seal pagelend_store pagelend_swap pagelend_wire)
+pagelend_library(pagelend_node pagelend_jobs pagelend_restart pagelend_status pagelend_swap pagelend_volume)

@@ -12,7 +12,6 @@
 #include "cluster/faults.h"
 #include "config/node_lock.h"
 #include "config/resolve.h"
-#include "config/units.h"
 #include "node/controls.h"
 #include "node/handover.h"
 #include "node/headroom.h"
@@ -20,6 +19,7 @@
 #include "node/service_manager.h"
 #include "os/descriptor_limit.h"
 #include "os/time_slice.h"
+#include "os/units.h"
 #include "status/late_names.h"
 #include "swap/node_share.h"
 

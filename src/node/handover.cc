@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "config/units.h"
 #include "os/progress_watch.h"
+#include "os/units.h"
 
 namespace pagelend {
 namespace {

@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "node/node.h"
-#include "restart/holder/holder.h"
-#include "restart/holder/inheritance.h"
+#include "restart/holder.h"
+#include "restart/inheritance.h"
 
 namespace pagelend {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "config/machine_memory.h"
 #include "core/memory/memory.h"
+#include "os/machine_memory.h"
 
 namespace pagelend {
 

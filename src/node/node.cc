@@ -47,7 +47,12 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
                         .racks = config.racks()},
              .always_borrow = config.always_borrow}),
       disk(loop, config.store_dir, disk_model(config)),
-      seals(loop, disk, cache.memory, cache.directory, cache.owner, config),
+      seals(loop, disk, cache.memory, cache.directory, cache.owner,
+            {.key_file = config.key_file,
+             .lend = config.lend,
+             .sealer = config.sealer,
+             .indexes = config.indexes,
+             .file_servers = config.file_servers}),
       admin(loop, config.run_dir),
       volumes(loop, cache, disk, admin, config),
       pager(loop, cache, disk, seals, config.run_dir, earlier) {

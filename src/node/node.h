@@ -3,7 +3,7 @@
 #include "admin/server.h"
 #include "config/config.h"
 #include "core/cache.h"
-#include "heap/pager.h"
+#include "jobs/pager.h"
 #include "os/event_loop.h"
 #include "os/footprint.h"
 #include "seal/sealed_files.h"

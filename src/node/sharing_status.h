@@ -6,7 +6,7 @@
 
 namespace pagelend {
 
-/// The directory's counters, and how many of the holders that it names are not live members.
+/// The directory's counters, and how many of the providers that it names are not live members.
 Json directory_status(const Directory& directory, const Epochs& epochs);
 
 /// This node's part in each of the largest shared sets, and totals of the rest. The parts of all

@@ -2,8 +2,8 @@
 
 #include <fcntl.h>
 
+#include "core/kept/estate.h"
 #include "os/fd.h"
-#include "restart/kept/estate.h"
 
 namespace pagelend {
 

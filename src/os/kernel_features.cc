@@ -9,7 +9,7 @@
 #include <fstream>
 #include <iterator>
 
-#include "agent/base/userfaultfd.h"
+#include "abi/userfaultfd.h"
 #include "os/fd.h"
 
 namespace pagelend::kernel {

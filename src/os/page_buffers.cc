@@ -28,10 +28,10 @@ PageBuffers::PageBuffers(Timers& timers)
 PageBuffers::~PageBuffers() { munmap(memory_.data(), memory_.size()); }
 
 PageBuffers::Buffer PageBuffers::take() {
-  const std::span rest = std::span(holders_).subspan(first_free_);
+  const std::span rest = std::span(users_).subspan(first_free_);
   first_free_ += static_cast<size_t>(std::find(rest.begin(), rest.end(), 0) - rest.begin());
   if (first_free_ >= limit_) return {nullptr, {this}};
-  holders_.at(first_free_) = 1;
+  users_.at(first_free_) = 1;
   reached_ = std::max(reached_, first_free_ + 1);
   if (!trim_.running()) trim_.start_in(kTrimInterval);
   return {&memory_[first_free_ * kPageBytes], {this}};
@@ -40,8 +40,8 @@ PageBuffers::Buffer PageBuffers::take() {
 PageBuffers::Buffer PageBuffers::hold(Bytes page) {
   if (const size_t number = number_of(page.data());
       number < kMost && page.data() == &memory_[number * kPageBytes]) {
-    PL_CHECK(holders_.at(number) > 0);
-    ++holders_.at(number);
+    PL_CHECK(users_.at(number) > 0);
+    ++users_.at(number);
     return {&memory_[number * kPageBytes], {this}};
   }
   Buffer copy = take();
@@ -55,12 +55,12 @@ size_t PageBuffers::number_of(const std::byte* page) const {
 
 void PageBuffers::release(const std::byte* page) {
   const size_t number = number_of(page);
-  if (--holders_.at(number) == 0) first_free_ = std::min(first_free_, number);
+  if (--users_.at(number) == 0) first_free_ = std::min(first_free_, number);
 }
 
 void PageBuffers::trim() {
   size_t kept = kMost;
-  while (kept > reached_ && holders_.at(kept - 1) == 0) --kept;
+  while (kept > reached_ && users_.at(kept - 1) == 0) --kept;
   const MutableBytes rest = memory_.subspan(kept * kPageBytes);
   madvise(rest.data(), rest.size(), MADV_DONTNEED);
   reached_ = 0;

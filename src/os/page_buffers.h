@@ -42,7 +42,7 @@ class PageBuffers {
 
   MutableBytes memory_;
   size_t limit_ = kMost;
-  std::array<uint16_t, kMost> holders_{};
+  std::array<uint16_t, kMost> users_{};
   /// All before this are in use.
   size_t first_free_ = 0;
   /// None from here on has been taken since the last trim.

@@ -6,10 +6,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include "os/cache_line.h"
 
 namespace pagelend {
-
-inline constexpr size_t kCacheLine = 64;
 
 /// Tasks that the loop posts, any thread runs, and the loop then collects. It takes no lock and
 /// allocates nothing, and a task's storage is reused as it was left. Only `take` and `finish` may

@@ -1,1 +1,1 @@
-pagelend_library(pagelend_seal pagelend_config pagelend_store pagelend_wire)
+pagelend_library(pagelend_seal pagelend_store)

@@ -79,7 +79,7 @@ class ChangeWatch::Events {
     }
   }
 
-  /// It takes no lease, which would refuse a writer that does not wait.
+  /// It takes no file lease, which would refuse a writer that does not wait.
   void look_at_stirred() {
     for (ChangeWatch* watch : std::exchange(stirred_, {})) watch->has_same_ctime(watch->followed_);
   }

@@ -5,8 +5,8 @@
 
 #include "core/base/lifetime.h"
 #include "os/event_loop.h"
+#include "os/workers.h"
 #include "seal/matched_pages.h"
-#include "store/workers.h"
 
 namespace pagelend {
 

@@ -18,7 +18,7 @@ class FileSystem {
   /// It may wait for a server. Throws std::system_error.
   explicit FileSystem(int file);
 
-  /// Whether a read lease hears of every writer. Some file servers grant one that sees only this
+  /// Whether a file lease hears of every writer. Some file servers grant one that sees only this
   /// machine, NFS loses its own in a partition, and on overlayfs it misses a writable mapping.
   bool shows_every_writer() const;
   /// Whether it is known to give a file a new ctime, by this machine's clock, before any change.
@@ -30,8 +30,8 @@ class FileSystem {
   bool is_file_server() const;
   /// FUSE, for one. Its ctime may be made up, and may not wait for what a mapping has written.
   bool is_unknown() const { return !shows_every_writer() && !is_file_server(); }
-  /// An overlay hides mappings from a lease and may have a layer in memory, so nothing on it is
-  /// sealed. Any user can mount one, without nosuid, whose layers claim anything.
+  /// An overlay hides mappings from a file lease and may have a layer in memory, so nothing on it
+  /// is sealed. Any user can mount one, without nosuid, whose layers claim anything.
   bool is_overlay() const;
   /// Whether a file that claims to be root's is. Whatever a user may mount, such as a disk image or
   /// FUSE, is mounted nosuid, since it can claim anything. So is a server that autofs mounts under

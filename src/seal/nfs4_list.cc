@@ -66,7 +66,7 @@ std::optional<List> list_of(const std::filesystem::path& file) {
 
 /// S_IRGRP if all of the file's group have that right, and S_IROTH unless the list takes it from
 /// any other user. The group's bits of the mode do not tell, since they may be a mask.
-mode_t holders_of(uint32_t right, const List& list) {
+mode_t classes_with(uint32_t right, const List& list) {
   if (list.empty()) return kAllReaders;
   mode_t allowed = 0;
   mode_t denied = 0;
@@ -99,7 +99,7 @@ mode_t readers_within_nfs_lists(int file, int seal, mode_t readers) {
   const auto of_seal = list_of(name_in_proc(seal));
   // Such a mount hides a list that denies one user a file which all others may read.
   if (!of_file || !of_seal || is_mounted_without_lists(file)) return 0;
-  readers &= holders_of(NFS4_ACE_READ_DATA, *of_file);
+  readers &= classes_with(NFS4_ACE_READ_DATA, *of_file);
   if (readers == kAllReaders) return readers;
   const auto lets_other_in = [&](const Entry& entry) {
     return entry.allows && entry.is_named() &&
@@ -113,8 +113,8 @@ mode_t readers_within_nfs_lists(int file, int seal, mode_t readers) {
 
 bool nfs4_list_shuts_anybody_out(const std::filesystem::path& path, bool is_folder) {
   const auto list = list_of(path);
-  return !list || holders_of(NFS4_ACE_READ_DATA, *list) != kAllReaders ||
-         (is_folder && holders_of(NFS4_ACE_EXECUTE, *list) != kAllReaders);
+  return !list || classes_with(NFS4_ACE_READ_DATA, *list) != kAllReaders ||
+         (is_folder && classes_with(NFS4_ACE_EXECUTE, *list) != kAllReaders);
 }
 
 }  // namespace pagelend

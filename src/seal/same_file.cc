@@ -9,8 +9,8 @@
 #include <fstream>
 #include <sstream>
 
-#include "config/text_file.h"
 #include "core/base/codec.h"
+#include "os/text_file.h"
 #include "seal/file_system.h"
 
 namespace pagelend {

@@ -5,12 +5,12 @@
 #include <mutex>
 #include <optional>
 
-#include "config/index_folders.h"
 #include "core/owner/backing.h"
 #include "os/fd.h"
 #include "seal/change_watch.h"
 #include "seal/file_system.h"
 #include "seal/format.h"
+#include "seal/index_folders.h"
 
 namespace pagelend {
 

@@ -61,7 +61,7 @@ class SealedContent final : public SharedContent {
     }
 
     // A damaged seal says nothing against the file, which is then read as an unsealed one is, if
-    // a lease vouches for it.
+    // a file lease vouches for it.
     void judge(std::vector<PageRead> pages, std::span<const Seal::Verdict> verdicts,
                const std::shared_ptr<const Precedence>& precedence, const ReadDone& done) {
       std::vector<PageRead> unknown;
@@ -120,16 +120,16 @@ Label label_of(const Seal& seal) {
 }  // namespace
 
 SealedFiles::SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Directory& directory,
-                         SetOpener& private_sets, const Config& config)
+                         SetOpener& private_sets, const Settings& settings)
     : disk_(disk),
       memory_(memory),
       directory_(directory),
       private_sets_(private_sets),
-      key_(load_indexes_key(config.key_file)),
-      lend_(config.lend),
-      sealer_(config.sealer),
-      folders_(config.indexes),
-      servers_(config.file_servers),
+      key_(load_indexes_key(settings.key_file)),
+      lend_(settings.lend),
+      sealer_(settings.sealer),
+      folders_(settings.indexes),
+      servers_(settings.file_servers),
       checker_(std::make_shared<Checker>(loop, memory.limit())) {}
 
 Seal::Trust SealedFiles::trust_of(uid_t user) const {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "config/config.h"
 #include "core/directory/directory.h"
 #include "seal/checker.h"
 #include "seal/opener.h"
@@ -11,9 +10,18 @@ namespace pagelend {
 /// The daemon's SealOpener. It outlives the pages that it opens.
 class SealedFiles final : public SealOpener {
  public:
+  /// As in the node's Config.
+  struct Settings {
+    std::filesystem::path key_file;
+    bool lend = true;
+    uid_t sealer = 0;
+    IndexFolders indexes;
+    std::vector<std::string> file_servers;
+  };
+
   /// Throws if the key file cannot be read.
   SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Directory& directory,
-              SetOpener& private_sets, const Config& config);
+              SetOpener& private_sets, const Settings& settings);
 
   /// As from `load_indexes_key`. Sets keep the keys that they were opened with.
   void set_key(const Key& key) { key_number_ += std::exchange(key_, key) != key ? 1 : 0; }

@@ -51,7 +51,7 @@ bool still_has(int file, const Version& version) try {
   return false;
 }
 
-// The kernel gives a read lease only then. It ends with the descriptor. A writer that comes in that
+// The kernel gives a file lease only then. It ends with the descriptor. A writer that comes in that
 // moment raises a signal, which must be one that ends no process.
 void require_no_writer(int file) {
   const Fd own(must(open(name_in_proc(file).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK),

@@ -7,7 +7,7 @@
 
 #include "admin/job_facts.h"
 #include "config/host_list.h"
-#include "config/units.h"
+#include "os/units.h"
 #include "status/totals.h"
 
 namespace pagelend {

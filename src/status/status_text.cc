@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "config/host_list.h"
-#include "config/units.h"
+#include "os/units.h"
 #include "status/totals.h"
 
 namespace pagelend {

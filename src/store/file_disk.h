@@ -3,10 +3,10 @@
 #include <filesystem>
 
 #include "os/event_loop.h"
+#include "os/workers.h"
 #include "store/disk.h"
 #include "store/disk_space.h"
 #include "store/short_reads.h"
-#include "store/workers.h"
 
 namespace pagelend {
 

@@ -65,7 +65,7 @@ void MemoryFile::discard(uint64_t offset, size_t bytes) {
   });
 }
 
-// Contents are shared with `earlier_` and with images, so a change makes a copy.
+// Contents are shared with `earlier_` and with remnants, so a change makes a copy.
 MemoryFile::Sector& MemoryFile::change(uint64_t sector) {
   Content& content = sectors_[sector];
   if (remembers_unsynced) earlier_[sector].push_back(content);
@@ -81,18 +81,18 @@ std::byte& MemoryFile::byte_at(uint64_t offset) {
 }
 
 std::shared_ptr<MemoryFile> MemoryFile::after_power_loss(Random& random) const {
-  auto image = std::make_shared<MemoryFile>();
-  image->sectors_ = sectors_;
-  image->size_ = size_;
+  auto remnant = std::make_shared<MemoryFile>();
+  remnant->sectors_ = sectors_;
+  remnant->size_ = size_;
   // From nearly nothing lost to everything, since each finds mistakes that the other hides.
   const uint64_t one_in = uint64_t{1} << (random() % 8);
   for (const auto& [sector, contents] : earlier_) {
     if (random() % one_in != 0) continue;
     const Content& content = contents[random() % contents.size()];
-    image->sectors_.erase(sector);
-    if (content) image->sectors_[sector] = content;
+    remnant->sectors_.erase(sector);
+    if (content) remnant->sectors_[sector] = content;
   }
-  return image;
+  return remnant;
 }
 
 std::shared_ptr<DiskFile> MemoryDisk::create_temporary() {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "store/sketch.h"
+#include "abi/sketch.h"
 
 namespace pagelend {
 

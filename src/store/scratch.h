@@ -3,9 +3,9 @@
 #include <memory>
 #include <string>
 
+#include "core/kept/estate.h"
 #include "core/owner/backing.h"
 #include "core/owner/page_set.h"
-#include "restart/kept/estate.h"
 #include "store/disk.h"
 
 namespace pagelend {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/base/lifetime.h"
-#include "restart/kept/record.h"
+#include "core/kept/record.h"
 #include "store/disk.h"
 
 namespace pagelend {

@@ -8,8 +8,8 @@
 
 #include "core/base/lifetime.h"
 #include "os/event_loop.h"
+#include "os/workers.h"
 #include "store/disk.h"
-#include "store/workers.h"
 
 namespace pagelend {
 

@@ -1,1 +1,1 @@
-pagelend_library(pagelend_swap pagelend_admin pagelend_config pagelend_pager pagelend_store)
+pagelend_library(pagelend_swap pagelend_admin pagelend_config)

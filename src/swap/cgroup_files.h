@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "config/cgroup_settings.h"
-#include "config/machine_memory.h"
+#include "os/cgroup_settings.h"
 #include "os/fd.h"
+#include "os/machine_memory.h"
 
 namespace pagelend::swap {
 

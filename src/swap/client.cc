@@ -3,8 +3,8 @@
 #include <poll.h>
 
 #include "admin/client.h"
-#include "admin/unix_socket.h"
 #include "os/processes.h"
+#include "os/unix_socket.h"
 #include "swap/device.h"
 #include "swap/protocol.h"
 

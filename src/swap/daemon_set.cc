@@ -1,7 +1,7 @@
 #include "swap/daemon_set.h"
 
-#include "admin/unix_socket.h"
 #include "core/base/check.h"
+#include "os/unix_socket.h"
 #include "store/checksum.h"
 
 namespace pagelend::swap {

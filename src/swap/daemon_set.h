@@ -7,7 +7,7 @@
 #include "core/base/sparse_array.h"
 #include "core/owner/backing.h"
 #include "core/owner/page_set.h"
-#include "store/workers.h"
+#include "os/workers.h"
 #include "swap/page_link.h"
 
 namespace pagelend::swap {

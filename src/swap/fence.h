@@ -3,9 +3,9 @@
 #include <map>
 #include <set>
 
-#include "config/cgroup_settings.h"
-#include "config/machine_memory.h"
+#include "os/cgroup_settings.h"
 #include "os/fd.h"
+#include "os/machine_memory.h"
 
 namespace pagelend::swap {
 

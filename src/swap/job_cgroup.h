@@ -4,8 +4,8 @@
 #include <memory>
 #include <optional>
 
-#include "config/machine_memory.h"
 #include "os/fd.h"
+#include "os/machine_memory.h"
 
 namespace pagelend::swap {
 

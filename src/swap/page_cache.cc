@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "admin/unix_socket.h"
 #include "core/owner/backing.h"
+#include "os/unix_socket.h"
 #include "swap/page_link.h"
 
 namespace pagelend::swap {

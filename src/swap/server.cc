@@ -10,7 +10,7 @@
 #include <fstream>
 #include <map>
 
-#include "config/machine_memory.h"
+#include "os/machine_memory.h"
 #include "swap/area.h"
 #include "swap/blocks.h"
 #include "swap/daemon_set.h"

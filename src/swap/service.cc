@@ -10,8 +10,8 @@
 
 #include "admin/client.h"
 #include "config/node_lock.h"
-#include "config/units.h"
 #include "os/descriptor_limit.h"
+#include "os/units.h"
 #include "store/scratch.h"
 #include "swap/device.h"
 #include "swap/jobs.h"

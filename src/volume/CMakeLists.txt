@@ -1,3 +1,1 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cc)
-add_library(pagelend_volume STATIC ${sources})
-target_link_libraries(pagelend_volume PUBLIC pagelend_store)
+pagelend_library(pagelend_volume pagelend_admin pagelend_config)

@@ -32,12 +32,12 @@ void answer_all(const auto& waiters, std::error_code error) {
 
 }  // namespace
 
-Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image, User user)
+Log::Log(Resources& resources, std::string name, std::unique_ptr<Contents> contents, User user)
     : resources_(resources),
       name_(std::move(name)),
-      image_(std::move(image)),
+      contents_(std::move(contents)),
       user_(std::move(user)),
-      file_(resources.disk, image_->file),
+      file_(resources.disk, contents_->file),
       slots_(resources.opener.open(*this)),
       writer_(resources.timers, file_, resources.memory.tuning().write_batch,
               {.written =
@@ -48,11 +48,11 @@ Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image, U
                .committed = [this] { synced(); },
                .failed = [this](std::error_code error) { failed(error); }}),
       cleaner_(
-          resources.timers, resources.memory, file_, image_->segments, slots_,
+          resources.timers, resources.memory, file_, contents_->segments, slots_,
           [this](Name moved, Frame frame) { return move(moved, std::move(frame)); },
           [this] { advance_.soon(); }),
-      reserve_(file_, image_->segments, [this] { advance_.soon(); }),
-      unannounced_(image_->segments.end()),
+      reserve_(file_, contents_->segments, [this] { advance_.soon(); }),
+      unannounced_(contents_->segments.end()),
       advance_(resources.timers, [this] { advance(); }),
       announce_(resources.timers, [this] { announce_some(); }) {
   announce_.soon();
@@ -66,7 +66,7 @@ void Log::announce_some() {
 }
 
 void Log::announce(Slot slot) {
-  const std::optional<Name> name = image_->segments.name_of(slot);
+  const std::optional<Name> name = contents_->segments.name_of(slot);
   if (name && name->level == 0 && !slots_.holds(slot) && !user_.resident(name->index)) {
     slots_.on_disk(slot);
   }
@@ -74,18 +74,20 @@ void Log::announce(Slot slot) {
 
 Log::~Log() {
   resources_.unwritten_pages -= unwritten_pages_;
-  if (image_->root.strict) resources_.strict_nodes -= charged_;
+  if (contents_->root.strict) resources_.strict_nodes -= charged_;
   resources_.stuck_pages -= stuck_pages_;
   resources_.leaves -= leaves_;
   resources_.memory.release(charged_);
 }
 
-bool Log::is_hole(PageIndex page) const { return slot_of(page) == 0 && !image_->map.is_lost(page); }
+bool Log::is_hole(PageIndex page) const {
+  return slot_of(page) == 0 && !contents_->map.is_lost(page);
+}
 
 PageIndex Log::end_of_extent(PageIndex page, PageIndex end) const {
   const bool hole = is_hole(page);
   while (page < end && is_hole(page) == hole) {
-    page = image_->map.has_leaf_for(page) ? page + 1 : (page / kFanout + 1) * kFanout;
+    page = contents_->map.has_leaf_for(page) ? page + 1 : (page / kFanout + 1) * kFanout;
   }
   return std::min(page, end);
 }
@@ -100,7 +102,7 @@ bool Log::has_much_data(PageIndex first, PageIndex end) const {
 
 // What has been reserved for writes to come is no longer free, and they take nothing more.
 bool Log::disk_has_room_for(PageIndex page) const {
-  const size_t reserved = image_->segments.reserved_slots();
+  const size_t reserved = contents_->segments.reserved_slots();
   const uint64_t ahead = (reserved - std::min(reserved, least_reserve(Need::write))) * kPageBytes;
   const uint64_t to_leave = is_hole(page) ? left_by_new_data() : Resources::kReserveBytes / 2;
   return std::min(resources_.free_disk_bytes(), to_leave) + ahead >= to_leave;
@@ -113,13 +115,13 @@ bool Log::has_room_for(PageIndex page) const {
 // The free segments of a file that was just opened may be holes, so its size on disk decides.
 bool Log::would_reserve_in_vain(PageIndex page) const {
   if (has_slots_for(Need::write) || disk_has_room_for(page)) return false;
-  const size_t slots = image_->segments.live_slots() + least_reserve(Need::write);
+  const size_t slots = contents_->segments.live_slots() + least_reserve(Need::write);
   return (leaves() == 0 && !is_freeing()) ||
-         (!is_for_writing_ && image_->file->stored_bytes() < slots * kPageBytes);
+         (!is_for_writing_ && contents_->file->stored_bytes() < slots * kPageBytes);
 }
 
 bool Log::has_tables_for(PageIndex page) const {
-  return image_->map.has_leaf_for(page) || resources_.leaves < resources_.most_leaves();
+  return contents_->map.has_leaf_for(page) || resources_.leaves < resources_.most_leaves();
 }
 
 bool Log::holds_dead_slots() const { return dead_slots_.size() >= kCommitFromDead; }
@@ -144,11 +146,11 @@ void Log::read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> pr
                ReadDone done) {
   std::vector<std::pair<Name, Pointer>> expected;
   for (const PageRead& page : pages) {
-    const std::optional<Name> name = image_->segments.name_of(page.index);
-    expected.emplace_back(name.value_or(Name{}), name ? image_->map.get(*name) : Pointer{});
+    const std::optional<Name> name = contents_->segments.name_of(page.index);
+    expected.emplace_back(name.value_or(Name{}), name ? contents_->map.get(*name) : Pointer{});
   }
   auto differs = lifetime_.guard([this](Name name, Pointer pointer) {
-    if (pointer && image_->map.get(name) == pointer) resources_.disk.count_error();
+    if (pointer && contents_->map.get(name) == pointer) resources_.disk.count_error();
   });
   file_.read(std::move(pages), std::move(precedence),
              [differs, expected = std::move(expected),
@@ -180,21 +182,21 @@ void Log::erase(PageIndex first, PageIndex end, const std::function<void(PageInd
 }
 
 void Log::store(Name name, Frame frame) {
-  const Slot old = image_->map.get(name).slot;
+  const Slot old = contents_->map.get(name).slot;
   if (old == 0 && !frame) return;
   Pointer pointer;
   if (frame) {
     pointer = {old, checksum_of(name, frame.bytes())};
     if (!writer_.replace(old, frame)) {
-      pointer.slot = image_->segments.allocate(name);
+      pointer.slot = contents_->segments.allocate(name);
       writer_.append(pointer.slot, frame);
     }
     if (name.level == 0) slots_.hold(pointer.slot, std::move(frame));
   }
-  image_->map.set(name, pointer);
+  contents_->map.set(name, pointer);
   changed();
   if (old == 0 || old == pointer.slot) return;
-  image_->segments.release(old);
+  contents_->segments.release(old);
   if (disk_is_full_ && dead_slots_.size() < kMostDead) dead_slots_.push_back(old);
   // Last, since its fetches ask again at once.
   if (name.level == 0) slots_.forget(old);
@@ -202,7 +204,7 @@ void Log::store(Name name, Frame frame) {
 
 bool Log::move(Name name, Frame frame) {
   if (name.level > 0) {
-    image_->map.mark_changed(name);
+    contents_->map.mark_changed(name);
     changed();
   } else if (Frame resident = user_.resident(name.index)) {
     store(name, std::move(resident));
@@ -224,19 +226,19 @@ void Log::changed() {
 // Changed nodes and the root will need frames, which a commit cannot wait for. So they are charged
 // for now.
 void Log::account() {
-  size_t nodes = image_->map.changed_nodes() + (commit_due_ == kNever ? 0 : 1);
+  size_t nodes = contents_->map.changed_nodes() + (commit_due_ == kNever ? 0 : 1);
   // A larger node may have changed more than this one holds, and no commit can come between.
   if (restoring_) nodes = std::min(nodes, most_changed_nodes(resources_.memory));
   if (nodes > charged_) resources_.memory.force_charge(nodes - charged_);
   if (nodes < charged_) resources_.memory.release(charged_ - nodes);
-  if (image_->root.strict) resources_.strict_nodes += nodes - charged_;
+  if (contents_->root.strict) resources_.strict_nodes += nodes - charged_;
   charged_ = nodes;
   resources_.unwritten_pages -= std::exchange(unwritten_pages_, writer_.buffered() + nodes);
   resources_.unwritten_pages += unwritten_pages_;
   resources_.stuck_pages -=
       std::exchange(stuck_pages_, writer_.behind() || sync_failed() ? unwritten_pages_ : 0);
   resources_.stuck_pages += stuck_pages_;
-  resources_.leaves -= std::exchange(leaves_, image_->map.leaves());
+  resources_.leaves -= std::exchange(leaves_, contents_->map.leaves());
   resources_.leaves += leaves_;
 }
 
@@ -249,18 +251,19 @@ bool Log::has_buffer_room() const {
   const size_t most = resources_.memory.limit() / (awaits_witnesses_ ? 8 : 4);
   return (unwritten_pages_ < kRunPages && resources_.unwritten_pages < most) ||
          (resources_.unwritten_pages < room &&
-          (!image_->root.strict || resources_.strict_nodes < for_strict));
+          (!contents_->root.strict || resources_.strict_nodes < for_strict));
 }
 
 // The last few segments of the allowance are for the roots, and for what has been admitted.
 ptrdiff_t Log::room_in_file() const {
-  return Cleaner::kAllowanceSegments - 6 - image_->segments.excess() -
-         static_cast<ptrdiff_t>(retired() + image_->segments.reserved_slots() / Segments::kSlots);
+  return Cleaner::kAllowanceSegments - 6 - contents_->segments.excess() -
+         static_cast<ptrdiff_t>(retired() +
+                                contents_->segments.reserved_slots() / Segments::kSlots);
 }
 
 // For so many pages, and the nodes above them.
 size_t Log::slots_for(size_t pages) const {
-  return 2 * pages + std::min(pages, image_->root.top_nodes());
+  return 2 * pages + std::min(pages, contents_->root.top_nodes());
 }
 
 // What the next commit and the changes under way can take, and what such a change must leave.
@@ -269,7 +272,7 @@ size_t Log::least_reserve(Need need) const {
   if (leaves() == 0 && (need == Need::erasure || need == Need::large_erasure)) return 0;
   const size_t pages =
       expected_writes_ + cleaner_.pages_to_move() + (need == Need::write ? Cleaner::kMostMoved : 2);
-  return image_->map.changed_nodes() + slots_for(pages) +
+  return contents_->map.changed_nodes() + slots_for(pages) +
          (need > Need::large_erasure ? kSlotsForLargeErasures : 0);
 }
 
@@ -320,7 +323,7 @@ void Log::mend(DiskDone done) {
   if (!has_stale_root() || !read_only().empty()) return done({});
   awaiting_mending_.push_back(std::move(done));
   if (awaiting_mending_.size() > 1) return;
-  mend_root(resources_.memory, file_, *image_, [this](std::error_code error) {
+  mend_root(resources_.memory, file_, *contents_, [this](std::error_code error) {
     error ? failed(error) : failure_.clear();
     advance_.soon();
     answer_all(std::exchange(awaiting_mending_, {}), error);
@@ -357,9 +360,9 @@ void Log::begin_generation(uint64_t generation, std::function<void()> begun, Dis
   DiskDone begin = [this, generation, begun = std::move(begun),
                     done = std::move(done)](std::error_code error) {
     if (error) return done(error);
-    if (generation > image_->root.id.generation) {
-      image_->root.id = {generation, 0};
-      image_->root.past = {};
+    if (generation > contents_->root.id.generation) {
+      contents_->root.id = {generation, 0};
+      contents_->root.past = {};
     }
     begun();
     changed();
@@ -368,7 +371,7 @@ void Log::begin_generation(uint64_t generation, std::function<void()> begun, Dis
   if (!loaded_read_only() || doubts_its_root()) return admit(Need::large_erasure, std::move(begin));
   // The main root must be safe before the spare is written over.
   file_.sync([this, begin = std::move(begin)](std::error_code error) {
-    if (error) image_->note_failed_sync(error);
+    if (error) contents_->note_failed_sync(error);
     begin(error);
   });
 }
@@ -440,20 +443,20 @@ void Log::answer_admissions(bool tight) {
 // A damaged map would save what it has lost as zeros, so its root keeps the pointers that it has.
 void Log::commit() {
   if (is_writable())
-    image_->map.save(
+    contents_->map.save(
         [this](Name node, Bytes content) {
           store(node, content.empty() ? Frame() : resources_.memory.copy_to_frame(content));
           if (content.empty() && node.level == 1) user_.emptied(node.index);
         },
-        image_->root);
-  resources_.number_commit(name_, image_->root);
-  image_->root.version = kFormatVersion;
-  this_commit_ = image_->root.id;
+        contents_->root);
+  resources_.number_commit(name_, contents_->root);
+  contents_->root.version = kFormatVersion;
+  this_commit_ = contents_->root.id;
   Frame root = resources_.memory.take_frame();
-  encode_root(image_->root, root.bytes());
+  encode_root(contents_->root, root.bytes());
   commit_due_ = kNever;
   commit_began_ = resources_.timers.now();
-  freed_by_commit_ = image_->segments.take_retired();
+  freed_by_commit_ = contents_->segments.take_retired();
   dead_by_commit_ = std::exchange(dead_slots_, {});
   awaiting_this_commit_ = std::exchange(awaiting_next_commit_, {});
   writer_.commit(std::move(root));
@@ -464,7 +467,7 @@ void Log::synced() {
   last_commit_ = this_commit_;
   resources_.committed(name_, last_commit_);
   awaits_witnesses_ = true;
-  resources_.witness(name_, image_->root, lifetime_.guard([this] { committed(); }));
+  resources_.witness(name_, contents_->root, lifetime_.guard([this] { committed(); }));
 }
 
 // Without the wait, clients that flush after each write fall into two groups that take turns.
@@ -475,7 +478,7 @@ void Log::committed() {
   gather_until_ = now + (now - commit_began_) / kGatheringPart;
   if (std::exchange(failure_, {})) spdlog::info("volume {} is being saved again", name_);
   cleaner_.discard_slots(std::exchange(dead_by_commit_, {}));
-  image_->segments.free(std::exchange(freed_by_commit_, {}));
+  contents_->segments.free(std::exchange(freed_by_commit_, {}));
   reserve_.try_again();
   file_.set_urgent(!awaiting_next_commit_.empty());
   advance_.soon();
@@ -484,7 +487,7 @@ void Log::committed() {
 
 void Log::failed(std::error_code error) {
   if (writer_.sync_failed() && !sync_failed()) {
-    image_->note_failed_sync(error);
+    contents_->note_failed_sync(error);
     spdlog::error("volume {} is read-only until the node restarts: {}", name_, read_only());
   } else if (!std::exchange(failure_, error)) {
     spdlog::error("cannot write volume {}, and will try again: {}", name_, error.message());

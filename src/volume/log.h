@@ -4,7 +4,7 @@
 
 #include "store/unwritten_slots.h"
 #include "volume/cleaner.h"
-#include "volume/image.h"
+#include "volume/contents.h"
 #include "volume/log_writer.h"
 #include "volume/reserve.h"
 
@@ -83,14 +83,14 @@ class Log : Backing {
   /// What is to be admitted. The earlier it stands, the more of the reserve it may use.
   enum class Need : uint8_t { restoration, large_erasure, erasure, write };
 
-  Log(Resources& resources, std::string name, std::unique_ptr<Image> image, User user);
+  Log(Resources& resources, std::string name, std::unique_ptr<Contents> contents, User user);
   ~Log() override;
 
-  const Root& root() const { return image_->root; }
-  uint64_t size_bytes() const { return image_->root.size_bytes; }
+  const Root& root() const { return contents_->root; }
+  uint64_t size_bytes() const { return contents_->root.size_bytes; }
   /// Why it cannot be written, or empty.
-  const std::string& read_only() const { return image_->read_only; }
-  bool sync_failed() const { return image_->sync_failed; }
+  const std::string& read_only() const { return contents_->read_only; }
+  bool sync_failed() const { return contents_->sync_failed; }
   /// It is read-only for a damaged map or damaged roots, so the file has all that it knows.
   bool loaded_read_only() const { return !read_only().empty() && !sync_failed(); }
   /// Its root is a doubted draft, or the spare with a damaged map. That may be a commit that was
@@ -102,14 +102,14 @@ class Log : Backing {
   bool is_failing() const { return failure_ || sync_failed(); }
   /// That of a write since the last commit.
   std::error_code failure() const { return failure_; }
-  bool has_stale_root() const { return !image_->stale_roots.empty(); }
+  bool has_stale_root() const { return !contents_->stale_roots.empty(); }
   bool gives_space_back() const { return cleaner_.discards_segments(); }
   void confirm_read(std::function<void()> confirmed) const {
     resources_.confirm_read(name_, root(), std::move(confirmed));
   }
   /// Of its pages and its map.
-  uint64_t live_bytes() const { return uint64_t{image_->segments.live_slots()} * kPageBytes; }
-  size_t leaves() const { return image_->map.leaves(); }
+  uint64_t live_bytes() const { return uint64_t{contents_->segments.live_slots()} * kPageBytes; }
+  size_t leaves() const { return contents_->map.leaves(); }
   /// Whether it is sure to hold zeros and takes no space.
   bool is_hole(PageIndex page) const;
   /// Where the run of holes, or of other pages, that starts at `page` ends; `end` at the latest.
@@ -132,7 +132,7 @@ class Log : Backing {
   bool has_room_for(PageIndex page) const;
   bool has_tables_for(PageIndex page) const;
   /// A commit would free tables.
-  bool has_empty_leaf() const { return image_->map.has_empty_leaf(); }
+  bool has_empty_leaf() const { return contents_->map.has_empty_leaf(); }
   /// The disk is tight, and `admit` waits for space that is on its way back.
   bool awaits_room() const { return is_freeing() && disk_is_tight(); }
   /// A write would take a reserve from the disk, only to be refused.
@@ -152,7 +152,7 @@ class Log : Backing {
   /// the only commit that a damaged map allows, and changes nothing but the root's id.
   void begin_generation(uint64_t generation, std::function<void()> begun, DiskDone done);
   /// For whoever frees its tables after the log's end.
-  std::shared_ptr<Image> image() const { return image_; }
+  std::shared_ptr<Contents> contents() const { return contents_; }
   /// The last commit that was saved, or the one that was loaded.
   CommitId last_commit() const { return last_commit_; }
 
@@ -170,7 +170,7 @@ class Log : Backing {
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;
 
-  Slot slot_of(PageIndex page) const { return image_->map.get(Name::of(0, page)).slot; }
+  Slot slot_of(PageIndex page) const { return contents_->map.get(Name::of(0, page)).slot; }
   void announce_some();
   void announce(Slot slot);
   void store(Name name, Frame frame);
@@ -179,7 +179,7 @@ class Log : Backing {
   void account();
   bool is_writable() const { return read_only().empty() && !has_stale_root(); }
   bool has_buffer_room() const;
-  size_t retired() const { return image_->segments.retired() + freed_by_commit_.size(); }
+  size_t retired() const { return contents_->segments.retired() + freed_by_commit_.size(); }
   bool is_freeing() const { return retired() > 0 || cleaner_.has_work(); }
   uint64_t left_by_new_data() const {
     return Resources::kReserveBytes + resources_.others_disk_bytes(root().owner_uid);
@@ -190,7 +190,7 @@ class Log : Backing {
   size_t slots_for(size_t pages) const;
   size_t least_reserve(Need need) const;
   bool has_slots_for(Need need) const {
-    return image_->segments.reserved_slots() >= least_reserve(need);
+    return contents_->segments.reserved_slots() >= least_reserve(need);
   }
   bool admits(Need need, bool tight) const;
   std::error_code refusal(Need need) const;
@@ -205,7 +205,7 @@ class Log : Backing {
 
   Resources& resources_;
   std::string name_;
-  std::shared_ptr<Image> image_;
+  std::shared_ptr<Contents> contents_;
   User user_;
   LogFile file_;
   UnwrittenSlots slots_;
@@ -229,7 +229,7 @@ class Log : Backing {
   /// How many were flushing when the last commit ended, and how long the next waits for as many.
   size_t flushers_ = 1;
   Time gather_until_{};
-  CommitId last_commit_ = image_->root.id;
+  CommitId last_commit_ = contents_->root.id;
   CommitId this_commit_;
   /// Until a client asks for a change, nothing is cleaned. A commit on an old copy of the disk
   /// would get the newest one refused.

@@ -72,7 +72,7 @@ Term Quorum::next_term() {
 
 bool Quorum::is_from_elsewhere(const Note& note) const {
   return note.term != Term{} &&
-         ((note.term.holder ^ Hash()(context_.self.address)) & kClaimantBits) != 0;
+         ((note.term.claimant ^ Hash()(context_.self.address)) & kClaimantBits) != 0;
 }
 
 // The clock tells twins apart: machines that were resumed from one snapshot of their memory.

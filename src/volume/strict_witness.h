@@ -12,10 +12,10 @@ namespace pagelend::volume {
 struct Term {
   uint64_t number = 0;
   /// Mostly random, so that no two copies have one term. The rest tells their nodes apart.
-  uint64_t holder = 0;
+  uint64_t claimant = 0;
 
   auto operator<=>(const Term&) const = default;
-  static auto fields(auto& self) { return std::tie(self.number, self.holder); }
+  static auto fields(auto& self) { return std::tie(self.number, self.claimant); }
 };
 
 /// Says which commit of a strict volume is the newest.

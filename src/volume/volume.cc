@@ -14,13 +14,13 @@ constexpr size_t kTablePagesOfLeaf =
     kFanout * (sizeof(Pointer) + sizeof(Frame) + sizeof(PageUse)) / kPageBytes;
 
 Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
-               std::unique_ptr<Image> image)
+               std::unique_ptr<Contents> contents)
     : resources_(resources),
       memory_(resources.memory),
       resident_(resident),
       id_(resident.attach(*this)),
       log_(std::make_unique<Log>(
-          resources, std::move(name), std::move(image),
+          resources, std::move(name), std::move(contents),
           Log::User{.resident = [this](PageIndex page) { return resident_frame(page); },
                     .emptied =
                         [this](uint32_t leaf) {
@@ -40,7 +40,7 @@ Volume::~Volume() {
 
 void Volume::close() {
   if (!log_) return;
-  closed_ = log_->image();
+  closed_ = log_->contents();
   lifetime_.reset();
   loads_.clear();
   log_.reset();

@@ -15,7 +15,7 @@ class Volume : Residence {
   using ReadDone = std::function<void(std::error_code, const Frame&)>;
 
   Volume(Resources& resources, ResidentSet& resident, std::string name,
-         std::unique_ptr<Image> image);
+         std::unique_ptr<Contents> contents);
   ~Volume() override;
 
   const Log& log() const { return *log_; }
@@ -85,7 +85,7 @@ class Volume : Residence {
   ResidentSet::ResidenceId id_;
   std::unique_ptr<Log> log_;
   /// What `close` has left of the log.
-  std::shared_ptr<Image> closed_;
+  std::shared_ptr<Contents> closed_;
   SparseArray<Frame> frames_;
   SparseArray<PageUse> uses_;
   std::unordered_map<PageIndex, Load> loads_;

@@ -14,7 +14,6 @@ struct gcm_key_data;  // NOLINT(readability-identifier-naming): the library name
 namespace pagelend {
 
 using Key = std::array<std::byte, 32>;
-using Sha256 = std::array<std::byte, 32>;
 
 /// These five may be called from any thread.
 Key random_key();

@@ -2,9 +2,9 @@
 // message, or gives a value within the stated limits. No name is looked up.
 #include "config/config_file.h"
 #include "config/host_list.h"
-#include "config/units.h"
 #include "fuzz/input.h"
 #include "fuzz/surroundings.h"
+#include "os/units.h"
 #include "wire/key_file.h"
 
 namespace pagelend::fuzz {

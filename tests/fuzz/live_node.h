@@ -3,11 +3,11 @@
 #include <csignal>
 #include <list>
 
-#include "admin/unix_socket.h"
 #include "config/node_lock.h"
 #include "fuzz/surroundings.h"
 #include "node/controls.h"
 #include "node/node.h"
+#include "os/unix_socket.h"
 #include "wire/key_file.h"
 
 namespace pagelend::fuzz {

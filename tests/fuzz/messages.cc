@@ -1,6 +1,6 @@
 // Whole caches at work on a simulated network get distorted copies of each other's messages, just
-// ahead of the true ones. Whatever a holder of the cluster key says, every fault ends in good time
-// with the right bytes.
+// ahead of the true ones. Whatever a provider of the cluster key says, every fault ends in good
+// time with the right bytes.
 #include "core/directory/messages.h"
 
 #include "core/cache.h"
@@ -18,7 +18,7 @@ using AllMessages =
     std::tuple<FetchPages, FetchedPages, PushPages, PushedPages, ReleasePages, DroppedPages,
                RenewLease, LeaseRenewed, MovedPages, PassOn, Probe, Probed, AskRoom, RoomGranted,
                Poll, Working, Report, Plan, AskPlan, AskRoster, RosterPart, Hello, Join, Announce,
-               AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun, StillLoading, Noted,
+               AskProvider, LookUp, Entries, GiveUpRun, DropRun, RetireRun, StillLoading, Noted,
                PinnedSets, PinnedSetShrank, MakeWay, Vacancy, FetchLines, FetchedLines, Mirrors,
                MirrorState, EndMirror, LeaseLapsed, OrphanReplicas, ReplicaChanges, WithdrawnPages,
                WithdrawReplicas, LostReplicas, AdoptReplicas, AdoptedReplicas, ExpectedPages,
@@ -154,8 +154,8 @@ class Cluster {
     if constexpr (requires { message.set; }) {
       if (!message.set || input.one_in(8)) message.set = a_set(input);
     }
-    if constexpr (requires { message.shard; }) {
-      if (!message.shard.set) message.shard.set = a_set(input);
+    if constexpr (requires { message.section; }) {
+      if (!message.section.set) message.section.set = a_set(input);
     }
     distort(message, input, peers_);
     confine(message);

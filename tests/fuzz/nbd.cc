@@ -1,8 +1,8 @@
 // An NBD client sends options and requests, well formed or not, and hangs up. The server must end
 // the connection, and let go of the volume.
-#include "admin/unix_socket.h"
 #include "fuzz/input.h"
 #include "fuzz/surroundings.h"
+#include "os/unix_socket.h"
 #include "unit/store/rig.h"
 #include "volume/nbd/server.h"
 
@@ -19,9 +19,9 @@ class OneVolume : public nbd::Exports, Transport {
  public:
   explicit OneVolume(EventLoop& loop) : timers_(loop.timers()) {
     const auto file = std::make_shared<MemoryFile>();
-    volume::create_image(memory, disk, file, {.size_bytes = kVolumeBytes}, [=, this](auto) {
-      volume::load_image(memory, disk, file, file->size(), [this](auto image, const auto&) {
-        volume = std::make_shared<volume::Volume>(resources_, resident_, "v", std::move(image));
+    volume::create_contents(memory, disk, file, {.size_bytes = kVolumeBytes}, [=, this](auto) {
+      volume::load_contents(memory, disk, file, file->size(), [this](auto contents, const auto&) {
+        volume = std::make_shared<volume::Volume>(resources_, resident_, "v", std::move(contents));
       });
     });
     PL_CHECK(turn_until(loop, [this] { return volume != nullptr; }));

@@ -9,7 +9,7 @@
 
 #include <csignal>
 
-#include "agent/control.h"
+#include "abi/control.h"
 #include "fuzz/surroundings.h"
 #include "heap/linux/datagrams.h"
 

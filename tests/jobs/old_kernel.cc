@@ -8,7 +8,7 @@
 
 #include <string_view>
 
-#include "agent/base/userfaultfd.h"
+#include "abi/userfaultfd.h"
 #include "kit.h"
 
 int main(int /*count*/, char** arguments) {

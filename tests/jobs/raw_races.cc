@@ -1,5 +1,5 @@
 // Calls that the agent does not see meet a fork, or a file that goes back to the kernel.
-// tests/system/test_pager_raw_races.py says which of them end the job.
+// tests/system/heap/test_pager_raw_races.py says which of them end the job.
 
 #include <linux/userfaultfd.h>
 #include <poll.h>

@@ -1,5 +1,5 @@
-// Programs that tests/system/test_restart_moments.py catches at one moment. Each says "ready PID",
-// and most go on after a line of input.
+// Programs that tests/system/restart/test_restart_moments.py catches at one moment. Each says
+// "ready PID", and most go on after a line of input.
 
 #include <sys/syscall.h>
 

@@ -1,5 +1,5 @@
-// Programs that make an io_uring ring, each in another way. tests/system/test_pager_rings.py runs
-// them, linked to liburing statically and dynamically.
+// Programs that make an io_uring ring, each in another way. tests/system/agent/test_pager_rings.py
+// runs them, linked to liburing statically and dynamically.
 
 #include <liburing.h>
 

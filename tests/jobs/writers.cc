@@ -13,7 +13,7 @@
 #include <thread>
 #include <utility>
 
-#include "ahead/stubs/window.h"
+#include "abi/line_window.h"
 #include "kit.h"
 
 // Each function starts with its one access.

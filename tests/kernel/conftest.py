@@ -2,18 +2,14 @@
 
 import os
 import shutil
-import sys
 import tempfile
 from pathlib import Path
 
 import pytest
 from guest import shell, wait_until_joined
+from swap_kit import CGROUPS, NODE_MB, areas, settings, swap
 
 from pagelend.cluster import Cluster, wait_for
-
-sys.path.append(str(Path(__file__).parents[1] / "system"))
-
-from swap_kit import CGROUPS, NODE_MB, areas, settings, swap  # noqa: E402
 
 # Every run of pytest loads this file, and the other tests must get the default options.
 if os.environ.get("THROW_AWAY_MACHINE"):

@@ -7,11 +7,11 @@
 #include <cstring>
 #include <utility>
 
+#include "abi/names.h"
 #include "agent/attaching/link.h"
 #include "agent/base/system.h"
 #include "agent/files/named_indexes.h"
 #include "agent/hooks/libc.h"
-#include "config/config.h"
 
 namespace pagelend::agent {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <initializer_list>
 #include <string_view>
+#include "abi/names.h"
 
 namespace pagelend::agent {
 
@@ -11,8 +12,6 @@ char* find_entry(char* const* environment, std::string_view name, std::string_vi
 const char* value_of(const char* entry);
 
 inline constexpr const char* kPreload = "LD_PRELOAD";
-/// It holds the id of a process that has been named as unpaged, so that nobody names it again.
-inline constexpr const char* kNamedVariable = "PAGELEND_UNPAGED";
 
 // Some programs set LD_PRELOAD and start themselves anew, until it has exactly that value. So one
 // that sets it to the libraries that it already has beside the agent gets it as it has asked.

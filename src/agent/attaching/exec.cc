@@ -2,18 +2,17 @@
 #include <fcntl.h>
 #include <sys/prctl.h>
 
+#include "abi/loadable.h"
+#include "abi/names.h"
 #include "agent/attaching/environment.h"
 #include "agent/attaching/exec_room.h"
 #include "agent/attaching/link.h"
-#include "agent/attaching/loadable.h"
 #include "agent/attaching/passage.h"
 #include "agent/files/raw_reads.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/hooks.h"
 #include "agent/hooks/libc.h"
-#include "config/config.h"
-#include "heap/linux/keeper_mark.h"
 
 namespace pagelend::agent {
 namespace {
@@ -58,7 +57,7 @@ bool is_for_another_job(char* const* environment) {
   if (!is_ready(environment, PAGELEND_AGENT_FILE) || names_our_job(environment)) return false;
   char name[16] = {};
   sys(SYS_prctl, PR_GET_NAME, name);
-  return std::strcmp(name, pager::kRelayName) == 0;
+  return std::strcmp(name, kRelayName) == 0;
 }
 
 }  // namespace

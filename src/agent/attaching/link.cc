@@ -6,12 +6,12 @@
 #include <charconv>
 #include <ranges>
 
+#include "abi/names.h"
+#include "abi/slurm_command.h"
 #include "agent/attaching/environment.h"
 #include "agent/attaching/passage.h"
 #include "agent/base/apart.h"
 #include "agent/process.h"
-#include "config/config.h"
-#include "launch/slurm/command.h"
 
 namespace pagelend::agent {
 namespace {

@@ -4,8 +4,9 @@
 
 #include <string_view>
 
-#include "agent/base/say.h"
-#include "agent/protocol.h"
+#include "abi/control.h"
+#include "abi/protocol.h"
+#include "abi/say.h"
 
 namespace pagelend::agent {
 

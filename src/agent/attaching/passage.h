@@ -6,11 +6,9 @@
 // a file that could be written, so they open nothing else of the machine to the container.
 
 #include <string_view>
+#include "abi/names.h"
 
 namespace pagelend::agent {
-
-/// How an entry of LD_PRELOAD starts that loads the agent through a passage.
-inline constexpr std::string_view kPassagePrefix = "/proc/self/fd/";
 
 /// Call it when the program starts. It finds the passage by which the agent was loaded, if any.
 void adopt_passage();

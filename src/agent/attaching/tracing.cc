@@ -7,11 +7,11 @@
 #include <charconv>
 #include <string_view>
 
+#include "abi/protocol.h"
 #include "agent/base/proc_file.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
-#include "agent/protocol.h"
 
 namespace pagelend::agent {
 namespace {

@@ -5,7 +5,7 @@
 #include <bit>
 #include <cstring>
 
-#include "agent/base/userfaultfd.h"
+#include "abi/userfaultfd.h"
 #include "agent/evicting/held_pages.h"
 #include "agent/evicting/move_turn.h"
 #include "agent/evicting/protections.h"

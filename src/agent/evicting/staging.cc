@@ -10,9 +10,9 @@
 #include <cstring>
 #include <utility>
 
+#include "abi/sketch.h"
+#include "abi/userfaultfd.h"
 #include "agent/attaching/link.h"
-#include "agent/base/userfaultfd.h"
-#include "store/sketch.h"
 
 namespace pagelend::agent {
 namespace {

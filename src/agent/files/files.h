@@ -5,8 +5,8 @@
 
 #include <optional>
 
+#include "abi/version.h"
 #include "agent/process.h"
-#include "seal/version.h"
 
 namespace pagelend::agent {
 

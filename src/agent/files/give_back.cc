@@ -2,7 +2,7 @@
 
 #include <sys/mman.h>
 
-#include "agent/base/userfaultfd.h"
+#include "abi/userfaultfd.h"
 #include "agent/evicting/move_turn.h"
 #include "agent/hooks/marks.h"
 #include "agent/process.h"

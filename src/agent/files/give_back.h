@@ -2,8 +2,8 @@
 
 #include <span>
 
+#include "abi/control.h"
 #include "agent/attaching/link.h"
-#include "agent/control.h"
 
 namespace pagelend::agent {
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "abi/read_client.h"
 #include "agent/process.h"
-#include "files/reads/client.h"
 
 namespace pagelend::agent {
 

@@ -11,7 +11,7 @@
 #include <optional>
 #include <span>
 
-#include "seal/version.h"
+#include "abi/version.h"
 
 namespace pagelend::agent {
 

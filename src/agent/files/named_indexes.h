@@ -1,12 +1,9 @@
 #pragma once
 
 #include <string_view>
+#include "abi/names.h"
 
 namespace pagelend::agent {
-
-/// The files and folders that have been named as the job's indexes, without links, between colons.
-inline constexpr const char* kIndexesVariable = "PAGELEND_INDEXES";
-inline constexpr size_t kMaxIndexesBytes = 16384;
 
 /// Call it once, as the program starts.
 void read_named_indexes(char** environment);

@@ -5,11 +5,11 @@
 #include <charconv>
 #include <utility>
 
+#include "abi/seal_suffix.h"
 #include "agent/base/proc_file.h"
 #include "agent/files/named_indexes.h"
 #include "agent/files/opened_files.h"
 #include "agent/hooks/grant.h"
-#include "seal/suffix.h"
 
 namespace pagelend::agent {
 namespace {

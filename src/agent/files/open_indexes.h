@@ -4,9 +4,9 @@
 
 #include <optional>
 
+#include "abi/version.h"
 #include "agent/files/handlers_wait.h"
 #include "agent/files/read_lanes.h"
-#include "seal/version.h"
 
 namespace pagelend::agent {
 

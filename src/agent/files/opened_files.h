@@ -6,7 +6,7 @@
 
 #include <optional>
 
-#include "seal/version.h"
+#include "abi/version.h"
 
 namespace pagelend::agent {
 

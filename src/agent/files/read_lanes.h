@@ -1,8 +1,8 @@
 #pragma once
 
+#include "abi/read_client.h"
 #include "agent/base/apart.h"
 #include "agent/files/seal_check.h"
-#include "files/reads/client.h"
 
 namespace pagelend::agent {
 

@@ -6,8 +6,8 @@
 
 #include <atomic>
 
+#include "abi/version.h"
 #include "agent/files/digest.h"
-#include "seal/version.h"
 
 namespace pagelend::agent {
 

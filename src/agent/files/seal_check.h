@@ -3,9 +3,9 @@
 #include <array>
 #include <span>
 
+#include "abi/read_client.h"
+#include "abi/seal_layout.h"
 #include "agent/files/offer.h"
-#include "files/reads/client.h"
-#include "seal/format.h"
 
 namespace pagelend::agent {
 

@@ -12,7 +12,7 @@
 namespace pagelend::agent {
 namespace {
 
-using Holder = job::Grant::Holder;
+using Manager = job::Grant::Manager;
 
 /// With less than this to spare, counting again and again would cost more than asking.
 constexpr size_t kWorthCountingBytes = size_t{256} << 10U;
@@ -140,7 +140,7 @@ void leave_counting_to_node(const Session& session) {
 bool may_open_files() { return !may_not_open; }
 
 bool may_be_granted() {
-  return process->control == nullptr || process->control->grant.holder != Holder::node;
+  return process->control == nullptr || process->control->grant.manager != Manager::node;
 }
 
 void enter_grant(const Session& session) {
@@ -149,7 +149,7 @@ void enter_grant(const Session& session) {
   grant.protected_bytes.store(protected_bytes, std::memory_order_relaxed);
   grant.agent_bytes.store(sizeof(Process) + own_data().bytes(), std::memory_order_relaxed);
   ++grant.hooks;
-  if (grant.holder == Holder::changing) session.call(job::Call::Kind::grant, {});
+  if (grant.manager == Manager::changing) session.call(job::Call::Kind::grant, {});
   follow_takeover();
 }
 

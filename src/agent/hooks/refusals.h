@@ -2,9 +2,9 @@
 
 // Requests for memory that the kernel refuses for their size.
 
+#include "abi/overcommit.h"
 #include "agent/attaching/link.h"
 #include "agent/base/apart.h"
-#include "agent/hooks/overcommit.h"
 
 namespace pagelend::agent {
 

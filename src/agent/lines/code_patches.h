@@ -2,8 +2,8 @@
 
 // These change code while the program's threads run. One thread at a time may call them.
 
+#include "abi/line_window.h"
 #include "agent/base/system.h"
-#include "ahead/stubs/window.h"
 
 namespace pagelend::agent {
 

@@ -6,11 +6,11 @@
 #include <string_view>
 #include <utility>
 
+#include "abi/line_window.h"
 #include "agent/attaching/link.h"
 #include "agent/base/apart.h"
 #include "agent/base/folder.h"
 #include "agent/process.h"
-#include "ahead/stubs/window.h"
 
 namespace pagelend::agent {
 namespace {

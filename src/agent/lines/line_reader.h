@@ -1,7 +1,7 @@
 #pragma once
 
+#include "abi/line_window.h"
 #include "agent/lines/line_calls.h"
-#include "ahead/stubs/window.h"
 
 namespace pagelend::agent {
 

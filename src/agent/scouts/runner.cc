@@ -13,11 +13,11 @@
 
 #include <utility>
 
+#include "abi/presence.h"
+#include "abi/protocol.h"
+#include "abi/span.h"
 #include "agent/base/proc_file.h"
-#include "agent/protocol.h"
 #include "agent/scouts/tripwire.h"
-#include "ahead/presence.h"
-#include "ahead/span.h"
 
 namespace pagelend::agent {
 namespace {

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include "abi/late_heir.h"
 #include "agent/attaching/launchers.h"
 #include "agent/base/clock.h"
 #include "agent/base/libraries.h"
@@ -13,7 +14,6 @@
 #include "agent/filter/filters.h"
 #include "agent/hooks/grant.h"
 #include "agent/process.h"
-#include "agent/scouts/late_heir.h"
 #include "agent/scouts/tripwire.h"
 
 namespace pagelend::agent {

@@ -5,10 +5,10 @@
 
 #include <vector>
 
-#include "agent/control.h"
+#include "abi/control.h"
 #include "ahead/lines/listed_code.h"
 #include "ahead/stubs/load.h"
-#include "ahead/stubs/system_calls.h"
+#include "heap/link/foreign_code.h"
 #include "os/process_handle.h"
 
 namespace pagelend::pager {
@@ -49,26 +49,6 @@ struct Survey {
 /// A quick survey takes every load that it sees. Without `listed`, any file may be changed.
 Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known,
                     ListedCode* listed, bool is_quick);
-
-/// Whether a file with this path has pagelend's own code.
-bool is_agent(const std::string& path);
-/// The very file that is mapped there, for reading, or none.
-Fd open_mapped_file(const ProcessHandle& process, const KernelMapping& code);
-
-/// Where the process has code from files, but for that whose `calls` are known to do no harm.
-std::vector<job::Range> foreign_code(const ProcessHandle& process, lines::Calls calls);
-std::vector<job::Range> foreign_code(const std::vector<KernelMapping>& mappings,
-                                     lines::Calls calls);
-size_t bytes_of(std::span<const job::Range> codes);
-/// False if that code may make such system calls, or is too large to search.
-bool lacks_calls(const ProcessHandle& process, std::span<const job::Range> codes,
-                 lines::Calls calls);
-/// The same, but the code is read from its files and so does not become resident.
-/// It misses what the process has changed in it, and leaves out the data among it.
-bool files_lack_calls(const ProcessHandle& process, std::span<const job::Range> codes,
-                      lines::Calls calls);
-/// False if some code that the process has loaded may make such system calls by itself.
-bool calls_only_through_agent(const ProcessHandle& process, lines::Calls calls);
 
 /// `address` is in memory that the agent has just mapped for it.
 bool write_stub(const ProcessHandle& process, uint64_t address, std::span<const uint8_t> code);

@@ -5,7 +5,7 @@
 #include "ahead/lines.h"
 #include "ahead/lines/job_code.h"
 #include "ahead/stubs/shared_window.h"
-#include "heap/jobs/channel.h"
+#include "heap/link/channel.h"
 #include "heap/options/program_match.h"
 
 namespace pagelend::pager {

@@ -5,7 +5,7 @@
 
 #include <bit>
 
-#include "files/mapped/mapped_file.h"
+#include "heap/paging/chunk_content.h"
 
 namespace pagelend::pager {
 namespace {

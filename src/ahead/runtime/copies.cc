@@ -4,7 +4,7 @@
 #include <bit>
 #include <utility>
 
-#include "ahead/stubs/window.h"
+#include "abi/line_window.h"
 
 namespace pagelend::ahead::runtime {
 namespace {

@@ -1,7 +1,7 @@
 #include "ahead/runtime/job_view.h"
 
-#include "ahead/presence.h"
-#include "ahead/stubs/window.h"
+#include "abi/line_window.h"
+#include "abi/presence.h"
 
 namespace pagelend::ahead::runtime {
 namespace {

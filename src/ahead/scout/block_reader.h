@@ -2,9 +2,9 @@
 
 #include <vector>
 
+#include "abi/line_window.h"
 #include "ahead/scout/instruction.h"
 #include "ahead/scout/job_memory.h"
-#include "ahead/stubs/window.h"
 
 namespace pagelend::ahead {
 

@@ -54,8 +54,8 @@ Fd open_thread_file(pid_t process, pid_t thread, std::string_view name) {
   return Fd(must(open(path.c_str(), O_RDONLY | O_CLOEXEC), "cannot open {}", path));
 }
 
-std::vector<uint64_t> images_in(const Fd& maps) {
-  std::vector<uint64_t> images;
+std::vector<uint64_t> objects_in(const Fd& maps) {
+  std::vector<uint64_t> objects;
   uint64_t first_byte = 0;
   for_each_line(maps, [&](std::string_view line) {
     if (line.find('/') == std::string_view::npos) return;
@@ -63,9 +63,9 @@ std::vector<uint64_t> images_in(const Fd& maps) {
       std::from_chars(line.begin(), line.end(), first_byte, 16);
     }
     const bool is_code = line.find(" r-xp ") != std::string_view::npos;
-    if (is_code && first_byte != 0) images.push_back(std::exchange(first_byte, 0));
+    if (is_code && first_byte != 0) objects.push_back(std::exchange(first_byte, 0));
   });
-  return images;
+  return objects;
 }
 
 std::vector<JobMemory::Span> files_without_holes(const Fd& maps) {

@@ -16,7 +16,7 @@ pid_t find_thread(pid_t process, pid_t own_id);
 Fd open_thread_file(pid_t process, pid_t thread, std::string_view name);
 
 /// Where the text of a /proc maps file shows the first byte of a file that also has code mapped.
-std::vector<uint64_t> images_in(const Fd& maps);
+std::vector<uint64_t> objects_in(const Fd& maps);
 
 /// Its mappings of files in which a read fills no hole: all but the program's shared memory.
 std::vector<JobMemory::Span> files_without_holes(const Fd& maps);

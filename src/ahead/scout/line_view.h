@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ahead/stubs/window.h"
+#include "abi/line_window.h"
 
 namespace pagelend::ahead {
 

@@ -31,8 +31,8 @@ class Machine {
   size_t code_bytes() const { return code_.here(); }
 
   /// Runs do without the `malloc` and the locks of the program or library that is loaded at
-  /// `image`, if it has any. Call it before the first run.
-  void stand_in_for(uint64_t image) { stand_ins_.replace_in(job_, image); }
+  /// `object`, if it has any. Call it before the first run.
+  void stand_in_for(uint64_t object) { stand_ins_.replace_in(job_, object); }
 
   /// Runs take the program's own code in place of these patches. Ends the present run.
   /// False if that ends the present run.

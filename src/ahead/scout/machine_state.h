@@ -4,9 +4,9 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "abi/span.h"
 #include "ahead/registers.h"
 #include "ahead/sighting.h"
-#include "ahead/span.h"
 
 namespace pagelend::ahead {
 

@@ -3,7 +3,7 @@
 #include <linux/seccomp.h>
 #include <sys/ioctl.h>
 
-#include "agent/protocol.h"
+#include "abi/protocol.h"
 #include "os/processes.h"
 
 namespace pagelend::ahead {

@@ -4,8 +4,8 @@
 #include <optional>
 #include <span>
 
-#include "ahead/presence.h"
-#include "ahead/span.h"
+#include "abi/presence.h"
+#include "abi/span.h"
 #include "core/base/types.h"
 #include "os/shared_file.h"
 

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "agent/protocol.h"
+#include "abi/protocol.h"
 #include "ahead/scout/job_thread.h"
 
 namespace pagelend::ahead {
@@ -52,7 +52,7 @@ Scout::Scout(int socket, JobMemory& job, Runner& runner, const Fd& maps,
 
 void Scout::serve() {
   if (!job_has_device()) {
-    for (const uint64_t image : images_in(maps_)) machine_.stand_in_for(image);
+    for (const uint64_t object : objects_in(maps_)) machine_.stand_in_for(object);
   }
   while (take_orders()) run_split();
 }

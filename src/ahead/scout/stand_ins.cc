@@ -7,8 +7,8 @@
 
 namespace pagelend::ahead {
 
-void StandIns::replace_in(const JobMemory& job, uint64_t image) {
-  const Symbols symbols(job, image);
+void StandIns::replace_in(const JobMemory& job, uint64_t object) {
+  const Symbols symbols(job, object);
   for (const auto& [name, call] : {std::pair("malloc", StandIn::malloc),
                                    {"calloc", StandIn::calloc},
                                    {"realloc", StandIn::realloc},

@@ -12,8 +12,8 @@ namespace pagelend::ahead {
 /// Knows what a run does without: the job's `malloc` and its kin, its locks and its clocks.
 class StandIns {
  public:
-  /// Replaces the functions of the program or library that is loaded at `image`, if one is.
-  void replace_in(const JobMemory& job, uint64_t image);
+  /// Replaces the functions of the program or library that is loaded at `object`, if one is.
+  void replace_in(const JobMemory& job, uint64_t object);
   /// The function that starts at this address, if it is replaced.
   std::optional<StandIn> call_at(uint64_t address) const;
 

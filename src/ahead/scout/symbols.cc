@@ -21,13 +21,13 @@ Value element(const JobMemory& job, uint64_t array, uint64_t index = 0) {
 
 }  // namespace
 
-Symbols::Symbols(const JobMemory& job, uint64_t image) : job_(job) {
-  const auto header = element<Elf64_Ehdr>(job, image);
+Symbols::Symbols(const JobMemory& job, uint64_t object) : job_(job) {
+  const auto header = element<Elf64_Ehdr>(job, object);
   if (std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0) return;
-  bias_ = header.e_type == ET_DYN ? image : 0;
+  bias_ = header.e_type == ET_DYN ? object : 0;
   uint64_t dynamic = 0;
   for (uint64_t i = 0; dynamic == 0 && i < std::min<uint64_t>(header.e_phnum, kMaxEntries); ++i) {
-    const auto segment = element<Elf64_Phdr>(job, image + header.e_phoff, i);
+    const auto segment = element<Elf64_Phdr>(job, object + header.e_phoff, i);
     if (segment.p_type == PT_DYNAMIC) dynamic = bias_ + segment.p_vaddr;
   }
   for (uint64_t i = 0; i < kMaxEntries; ++i) {

@@ -7,11 +7,11 @@
 
 namespace pagelend::ahead {
 
-/// What the program or library loaded at `image` exports. The job's memory may hold anything there.
-/// Nothing is found in tables that are not present.
+/// What the program or library loaded at `object` exports. The job's memory may hold anything
+/// there. Nothing is found in tables that are not present.
 class Symbols {
  public:
-  Symbols(const JobMemory& job, uint64_t image);
+  Symbols(const JobMemory& job, uint64_t object);
 
   /// Where the function starts.
   std::optional<uint64_t> find(std::string_view name) const;

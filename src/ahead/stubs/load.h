@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "agent/control.h"
-#include "ahead/stubs/window.h"
+#include "abi/control.h"
+#include "abi/line_window.h"
 
 namespace pagelend::lines {
 

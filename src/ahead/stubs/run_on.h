@@ -2,7 +2,7 @@
 
 #include <emmintrin.h>
 
-#include "ahead/stubs/window.h"
+#include "abi/line_window.h"
 
 namespace pagelend::lines {
 

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
-#include "agent/control.h"
-#include "ahead/stubs/window.h"
+#include "abi/control.h"
+#include "abi/line_window.h"
 #include "core/base/types.h"
 #include "os/fd.h"
 

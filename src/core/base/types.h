@@ -9,6 +9,7 @@
 #include <random>
 #include <span>
 #include <tuple>
+#include "abi/bytes.h"
 
 namespace pagelend {
 
@@ -21,12 +22,6 @@ inline constexpr Time kNever = Time::max();
 
 /// Seeded by whoever drives the core. Never used for keys or boot ids.
 using Random = std::mt19937_64;
-
-using Bytes = std::span<const std::byte>;
-using MutableBytes = std::span<std::byte>;
-
-/// The daemon's page size. The core asks Memory::page_bytes(), so a simulation can use less.
-inline constexpr size_t kPageBytes = 8192;
 
 /// A page's position in its set, which is also its position in the set's backing store.
 using PageIndex = uint32_t;

@@ -85,7 +85,7 @@ bool Claims::claim(PageIndex first, PageIndex end) {
     const bool missed = missed_.erase(run) != 0;
     if (granted_.erase(run) != 0) {
       granted.push_back(run);
-    } else if ((has_room || missed) && !hints_.holder(run) && !hints_.loading(run) &&
+    } else if ((has_room || missed) && !hints_.provider(run) && !hints_.loading(run) &&
                !share_.held(run * kRunPages)) {
       holes.push_back(run);
     }
@@ -185,7 +185,7 @@ void Claims::loaded(PageIndex index, const Fetched& fetched) {
   has_failed_ = !std::ranges::all_of(frames, &Frame::operator bool);
   if (has_failed()) return share_.give_up(run);
   (fetched.outcome == Outcome::disk ? counters_.loaded : counters_.copied) += frames.size();
-  share_.place(run, std::move(frames), hints_.holders(run));
+  share_.place(run, std::move(frames), hints_.providers(run));
 }
 
 }  // namespace pagelend

@@ -41,7 +41,7 @@ class Claims : BulkLoader::Source {
   /// This node has read the file.
   void note_read(Duration taken);
 
-  /// A job needs a page of a run without a holder.
+  /// A job needs a page of a run without a provider.
   void missed(Run run, bool fault);
   /// A preload lacks the run. It takes only memory that is free or stale, and `presses` as one
   /// miss.
@@ -101,7 +101,7 @@ class Claims : BulkLoader::Source {
   /// Until then, some loader is thought to hang.
   Time is_wary_until_ = Time::min();
   bool has_failed_ = false;
-  /// A reader does not know how many runs have no holder, so all count as its holes.
+  /// A reader does not know how many runs have no provider, so all count as its holes.
   Need need_;
   BulkLoader loader_;
   Timer ask_again_;

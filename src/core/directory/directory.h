@@ -6,8 +6,8 @@
 
 namespace pagelend {
 
-/// A node's three parts in sharing: it is the home of some entries, the holder of some runs, and a
-/// reader of the sets that are open on it. It outlives those sets.
+/// A node's three parts in sharing: it is the home of some entries, the provider of some runs, and
+/// a reader of the sets that are open on it. It outlives those sets.
 class Directory {
  public:
   /// `members` is as `homes_of` needs it, and outlives the directory.

@@ -3,7 +3,7 @@
 namespace pagelend {
 namespace {
 
-/// How long the lack of a holder is believed, while a shard is being loaded and otherwise.
+/// How long the lack of a provider is believed, while a section is being loaded and otherwise.
 constexpr Duration kTrustChanging = 2ms;
 constexpr Duration kTrustSteady = 100ms;
 /// So that readers which wait for one load ask its home 10,000 times a second at most.
@@ -26,83 +26,83 @@ Hints::Hints(Context& context, Links& links, const Homes& homes, DirectoryCounte
       label_(label),
       reader_(reader),
       can_copy_(std::move(can_copy)),
-      shards_(layout_.shards()) {}
+      sections_(layout_.sections()) {}
 
 std::span<const Entries::Copy> Hints::copies(Run run) const {
-  const std::span<const Entries::Copy> all = shards_[layout_.shard_of(run).number].copies;
+  const std::span<const Entries::Copy> all = sections_[layout_.section_of(run).number].copies;
   const size_t first = run < places_.size() ? std::min<size_t>(places_[run], all.size()) : 0;
   size_t end = first;
   while (end < all.size() && all[end].run == run) ++end;
   return all.subspan(first, end - first);
 }
 
-// Choosing the holder that this reader has asked least lets a popular run's copies even out the
+// Choosing the provider that this reader has asked least lets a popular run's copies even out the
 // load.
-std::optional<Peer> Hints::holder(Run run) const {
+std::optional<Peer> Hints::provider(Run run) const {
   const auto cost = [this](const Entries::Copy& copy) {
-    return std::pair(links_.health(copy.holder), holders_.at(copy.holder).fetches);
+    return std::pair(links_.health(copy.provider), providers_.at(copy.provider).fetches);
   };
   const auto all = copies(run);
   const auto best = std::ranges::min_element(all, {}, cost);
-  if (best == all.end() || links_.health(best->holder) == Health::lost) return std::nullopt;
-  return best->holder;
+  if (best == all.end() || links_.health(best->provider) == Health::lost) return std::nullopt;
+  return best->provider;
 }
 
-std::vector<Peer> Hints::holders(Run run) const {
+std::vector<Peer> Hints::providers(Run run) const {
   std::vector<Peer> peers;
-  for (const Entries::Copy& copy : copies(run)) peers.push_back(copy.holder);
+  for (const Entries::Copy& copy : copies(run)) peers.push_back(copy.provider);
   return peers;
 }
 
-std::optional<Peer> Hints::former_holder(Run run) const {
-  if (const auto lost = copies(run); !lost.empty()) return lost.front().holder;
+std::optional<Peer> Hints::former_provider(Run run) const {
+  if (const auto lost = copies(run); !lost.empty()) return lost.front().provider;
   const auto found = former_.find(run);
   return found == former_.end() ? std::nullopt : std::optional(found->second);
 }
 
 bool Hints::loading(Run run) const {
-  const Known& shard = shards_[layout_.shard_of(run).number];
-  return context_.now() < shard.answered + kTrustSteady &&
-         std::ranges::binary_search(shard.loading, run);
+  const Known& section = sections_[layout_.section_of(run).number];
+  return context_.now() < section.answered + kTrustSteady &&
+         std::ranges::binary_search(section.loading, run);
 }
 
-void Hints::used(Run run, const Peer& holder) {
+void Hints::used(Run run, const Peer& provider) {
   const Time now = context_.now();
   if (now >= epoch_ends_) {
     fetches_before_ = std::exchange(fetches_, 0);
     epoch_ends_ = now + epoch_;
-    for (auto& [peer, each] : holders_) each.fetches /= 2;
+    for (auto& [peer, each] : providers_) each.fetches /= 2;
   }
   ++fetches_;
-  ++holders_.at(holder).fetches;
-  const Known& shard = known(run);
-  if (now < shard.awaited_until) return;
-  if (links_.health(holder) != Health::answering) {
-    if (now > shard.answered + kBetweenDoubts) ask(run, {.doubted = holder});
-  } else if (now > shard.answered + (shard.changing ? kTrustSteady : epoch_)) {
+  ++providers_.at(provider).fetches;
+  const Known& section = known(run);
+  if (now < section.awaited_until) return;
+  if (links_.health(provider) != Health::answering) {
+    if (now > section.answered + kBetweenDoubts) ask(run, {.doubted = provider});
+  } else if (now > section.answered + (section.changing ? kTrustSteady : epoch_)) {
     ask(run, {});
   }
 }
 
-void Hints::refute(Run run, const Peer& holder) {
-  Known& shard = known(run);
-  std::vector<Entries::Copy> rest = shard.copies;
-  std::erase(rest, Entries::Copy{run, holder});
-  replace_copies(shard, std::move(rest));
-  shard.changing = true;
-  if (refuted_.try_emplace({run, holder}, context_.now() + kRefutedFor).second) {
-    shard.answered = Time::min();
-    ask(run, {.doubted = holder});
+void Hints::refute(Run run, const Peer& provider) {
+  Known& section = known(run);
+  std::vector<Entries::Copy> rest = section.copies;
+  std::erase(rest, Entries::Copy{run, provider});
+  replace_copies(section, std::move(rest));
+  section.changing = true;
+  if (refuted_.try_emplace({run, provider}, context_.now() + kRefutedFor).second) {
+    section.answered = Time::min();
+    ask(run, {.doubted = provider});
   }
 }
 
 void Hints::drop_guesses(Run run) {
-  Known& shard = known(run);
-  if (shard.guessed.empty()) return;
+  Known& section = known(run);
+  if (section.guessed.empty()) return;
   std::vector<Entries::Copy> named;
-  std::ranges::set_difference(shard.copies, std::exchange(shard.guessed, {}),
+  std::ranges::set_difference(section.copies, std::exchange(section.guessed, {}),
                               std::back_inserter(named));
-  replace_copies(shard, std::move(named));
+  replace_copies(section, std::move(named));
 }
 
 Duration Hints::trust_while_changing() const {
@@ -110,11 +110,12 @@ Duration Hints::trust_while_changing() const {
 }
 
 bool Hints::inquire(Run run) {
-  const Known& shard = known(run);
-  if (context_.now() < shard.answered + (shard.changing ? trust_while_changing() : kTrustSteady))
+  const Known& section = known(run);
+  if (context_.now() <
+      section.answered + (section.changing ? trust_while_changing() : kTrustSteady))
     return false;
-  if (context_.now() >= shard.awaited_until) ask(run, {});
-  return links_.health(homes_.for_reading(layout_.shard_of(run))) == Health::answering;
+  if (context_.now() >= section.awaited_until) ask(run, {});
+  return links_.health(homes_.for_reading(layout_.section_of(run))) == Health::answering;
 }
 
 void Hints::claim(std::vector<Run> runs) {
@@ -123,20 +124,21 @@ void Hints::claim(std::vector<Run> runs) {
 }
 
 void Hints::renew_claim(Run run) {
-  context_.router.send(homes_.for_reading(layout_.shard_of(run)), StillLoading{layout_.set(), run});
+  context_.router.send(homes_.for_reading(layout_.section_of(run)),
+                       StillLoading{layout_.set(), run});
 }
 
 void Hints::ask(Run run, LookUp request) {
   for (const Entries::Copy& copy : copies(run)) {
-    if (links_.health(copy.holder) == Health::lost) request.doubted = copy.holder;
+    if (links_.health(copy.provider) == Health::lost) request.doubted = copy.provider;
   }
-  request.shard = layout_.shard_of(run);
+  request.section = layout_.section_of(run);
   request.label = label_;
   request.reader = reader_;
   request.can_copy = can_copy_();
   request.fetches = std::max(fetches_, fetches_before_);
-  request.holders = static_cast<uint32_t>(holders_.size());
-  const Peer home = homes_.for_reading(request.shard);
+  request.providers = static_cast<uint32_t>(providers_.size());
+  const Peer home = homes_.for_reading(request.section);
   context_.router.send(home, request);
   links_.asked(home);
   known(run).awaited_until = context_.now() + links_.patience(home);
@@ -151,42 +153,43 @@ void Hints::receive(const Peer& from, Entries& entries) {
   bool disputed = false;
   std::erase_if(entries.copies, [&](const Entries::Copy& copy) {
     disputed |= refuted_.contains(copy);
-    return refuted_.contains(copy) || !copy.holder.boot;
+    return refuted_.contains(copy) || !copy.provider.boot;
   });
-  Known& shard = shards_.at(entries.shard.number);
-  shard.guessed.clear();
+  Known& section = sections_.at(entries.section.number);
+  section.guessed.clear();
   if (!entries.settled) {
     std::ranges::sort(entries.copies);
-    std::ranges::set_difference(shard.copies, entries.copies, std::back_inserter(shard.guessed));
-    // A new home may not have heard from a holder that this reader knows to be there.
-    for (const Entries::Copy& copy : shard.guessed) {
-      if (links_.health(copy.holder) != Health::lost) entries.copies.push_back(copy);
+    std::ranges::set_difference(section.copies, entries.copies,
+                                std::back_inserter(section.guessed));
+    // A new home may not have heard from a provider that this reader knows to be there.
+    for (const Entries::Copy& copy : section.guessed) {
+      if (links_.health(copy.provider) != Health::lost) entries.copies.push_back(copy);
     }
   }
   std::ranges::sort(entries.copies);
   entries.copies.erase(std::ranges::unique(entries.copies).begin(), entries.copies.end());
   std::ranges::sort(entries.loading);
-  for (const Entries::Copy& copy : shard.copies) {
+  for (const Entries::Copy& copy : section.copies) {
     if (!std::ranges::binary_search(entries.copies, copy.run, {}, &Entries::Copy::run)) {
-      former_[copy.run] = copy.holder;
+      former_[copy.run] = copy.provider;
     }
   }
   for (const Entries::Copy& copy : entries.copies) former_.erase(copy.run);
-  replace_copies(shard, std::move(entries.copies));
-  shard.loading = std::move(entries.loading);
-  if (!shard.loading.empty()) saw_loading_ = now;
-  shard.answered = now;
-  shard.awaited_until = {};
-  shard.changing = disputed || !shard.loading.empty();
+  replace_copies(section, std::move(entries.copies));
+  section.loading = std::move(entries.loading);
+  if (!section.loading.empty()) saw_loading_ = now;
+  section.answered = now;
+  section.awaited_until = {};
+  section.changing = disputed || !section.loading.empty();
 }
 
-void Hints::replace_copies(Known& shard, std::vector<Entries::Copy> copies) {
-  for (const Entries::Copy& copy : copies) ++holders_[copy.holder].copies;
-  for (const Entries::Copy& copy : std::exchange(shard.copies, std::move(copies))) {
-    if (--holders_.at(copy.holder).copies == 0) holders_.erase(copy.holder);
+void Hints::replace_copies(Known& section, std::vector<Entries::Copy> copies) {
+  for (const Entries::Copy& copy : copies) ++providers_[copy.provider].copies;
+  for (const Entries::Copy& copy : std::exchange(section.copies, std::move(copies))) {
+    if (--providers_.at(copy.provider).copies == 0) providers_.erase(copy.provider);
   }
-  for (size_t at = shard.copies.size(); at-- > 0;) {
-    if (const Run run = shard.copies[at].run; run < places_.size() && &known(run) == &shard)
+  for (size_t at = section.copies.size(); at-- > 0;) {
+    if (const Run run = section.copies[at].run; run < places_.size() && &known(run) == &section)
       places_[run] = static_cast<uint16_t>(at);
   }
 }

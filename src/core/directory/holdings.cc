@@ -33,21 +33,21 @@ Holdings::Holdings(Context& context, const Homes& homes, Placement& placement,
       drops_(context.timers),
       announce_(context.timers,
                 [this] {
-                  for (const ShardId& id : std::exchange(changed_, {})) announce(id);
+                  for (const SectionId& id : std::exchange(changed_, {})) announce(id);
                 }),
       repeat_(context.timers,
               [this] {
-                for (const ShardId& id : std::exchange(grown_, {})) changed(id);
+                for (const SectionId& id : std::exchange(grown_, {})) changed(id);
               }),
       drop_retired_(context.timers, [this] { drop_retired(); }),
       look_for_wiped_(context.timers, [this] { look_for_wiped(); }),
       end_epoch_(context.timers, [this] { end_epoch(); }) {
   lender.set_sharing(*this);
   Router& router = context.router;
-  router.on<AskHolder>([this](const Peer& from, const AskHolder& ask, Bytes) {
+  router.on<AskProvider>([this](const Peer& from, const AskProvider& ask, Bytes) {
     // The asker may be a home only in its own view of the members.
-    if (HeldShard* shard = find(ask.shard)) shard->told.back() = from;
-    changed(ask.shard);
+    if (HeldSection* section = find(ask.section)) section->told.back() = from;
+    changed(ask.section);
   });
   router.on<Noted>([this](const Peer& from, const Noted& note, Bytes) { noted(from, note); });
   router.on<DropRun>([this](const Peer&, const DropRun& order, Bytes) {
@@ -67,11 +67,11 @@ Holdings::Store* Holdings::store(const SetId& set) const {
   return found == stores_.end() ? nullptr : found->second;
 }
 
-Holdings::HeldShard* Holdings::find(const ShardId& id) {
+Holdings::HeldSection* Holdings::find(const SectionId& id) {
   const auto set = sets_.find(id.set);
   if (set == sets_.end()) return nullptr;
-  const auto shard = set->second.shards.find(id.number);
-  return shard == set->second.shards.end() ? nullptr : &shard->second;
+  const auto section = set->second.sections.find(id.number);
+  return section == set->second.sections.end() ? nullptr : &section->second;
 }
 
 Bytes Holdings::find_elsewhere(const HostedPages::Key& key) {
@@ -94,20 +94,20 @@ void Holdings::stored(const HostedPages::Key& key) {
 
 void Holdings::served(const HostedPages::Key& key) {
   const Run run = key.index / kRunPages;
-  HeldShard* shard = find(Layout(key.set).shard_of(run));
-  if (shard == nullptr) return;
-  const auto found = shard->runs.find(run);
-  if (found == shard->runs.end()) return;
+  HeldSection* section = find(Layout(key.set).section_of(run));
+  if (section == nullptr) return;
+  const auto found = section->runs.find(run);
+  if (found == section->runs.end()) return;
   ++found->second.now;
   ++sets_.at(key.set).load.now;
   ++counters_.served;
 }
 
 void Holdings::add(const SetId& set, Run run) {
-  const ShardId id = Layout(set).shard_of(run);
+  const SectionId id = Layout(set).section_of(run);
   arriving_.erase({set, run});
   overdue_.erase({set, run});
-  if (sets_[set].shards[id.number].runs.try_emplace(run).second) {
+  if (sets_[set].sections[id.number].runs.try_emplace(run).second) {
     changed(id);
     sets_.at(set).grew = context_.now();
     grown_.insert(id);
@@ -118,13 +118,13 @@ void Holdings::add(const SetId& set, Run run) {
 }
 
 bool Holdings::holds(const SetId& set, Run run) {
-  const HeldShard* shard = find(Layout(set).shard_of(run));
-  return shard != nullptr && shard->runs.contains(run);
+  const HeldSection* section = find(Layout(set).section_of(run));
+  return section != nullptr && section->runs.contains(run);
 }
 
 void Holdings::retire(const SetId& set, Run run) {
   if (!holds(set, run)) return;
-  const ShardId id = Layout(set).shard_of(run);
+  const SectionId id = Layout(set).section_of(run);
   find(id)->runs.erase(run);
   changed(id);
   if (Store* found = store(set)) found->retire(run);
@@ -141,10 +141,10 @@ void Holdings::drop_retired() {
 }
 
 void Holdings::drop(const SetId& set, Run run) {
-  const ShardId id = Layout(set).shard_of(run);
+  const SectionId id = Layout(set).section_of(run);
   erase_hosted(set, run);
   if (Store* found = store(set)) found->drop(run);
-  if (HeldShard* shard = find(id); shard != nullptr && shard->runs.erase(run) != 0) {
+  if (HeldSection* section = find(id); section != nullptr && section->runs.erase(run) != 0) {
     changed(id);
     if (pinned_.contains(set)) shrunk_.insert(set);
   }
@@ -154,17 +154,17 @@ void Holdings::set_pinned(std::set<SetId> sets) {
   const std::set<SetId> before = std::exchange(pinned_, std::move(sets));
   for (const auto& [set, held] : sets_) {
     if (before.contains(set) == pinned_.contains(set)) continue;
-    for (const auto& [number, shard] : held.shards) {
-      drops_.add(std::ssize(shard.runs) * kToPinRun,
-                 [this, id = ShardId{set, number}] { apply_pin(id); });
+    for (const auto& [number, section] : held.sections) {
+      drops_.add(std::ssize(section.runs) * kToPinRun,
+                 [this, id = SectionId{set, number}] { apply_pin(id); });
     }
   }
 }
 
-void Holdings::apply_pin(const ShardId& id) {
-  const HeldShard* shard = find(id);
-  if (shard == nullptr) return;
-  for (const auto& [run, served] : shard->runs) pages_.pin(id.set, run, pinned_.contains(id.set));
+void Holdings::apply_pin(const SectionId& id) {
+  const HeldSection* section = find(id);
+  if (section == nullptr) return;
+  for (const auto& [run, served] : section->runs) pages_.pin(id.set, run, pinned_.contains(id.set));
 }
 
 void Holdings::erase_hosted(const SetId& set, Run run) {
@@ -173,36 +173,36 @@ void Holdings::erase_hosted(const SetId& set, Run run) {
   }
 }
 
-void Holdings::changed(const ShardId& id) {
+void Holdings::changed(const SectionId& id) {
   changed_.insert(id);
   announce_.soon();
 }
 
 void Holdings::members_changed() {
   for (const auto& [set, held] : sets_) {
-    for (const auto& [number, shard] : held.shards) {
-      if (shard.told != homes_.of({set, number})) changed({set, number});
+    for (const auto& [number, section] : held.sections) {
+      if (section.told != homes_.of({set, number})) changed({set, number});
     }
   }
 }
 
 // Former homes hear of it once more, so that they do not go on naming a run that has just left.
-void Holdings::announce(const ShardId& id, bool is_reminder) {
+void Holdings::announce(const SectionId& id, bool is_reminder) {
   const std::array<Peer, 2> homes = homes_.of(id);
   std::set<Peer> listeners(homes.begin(), homes.end());
-  Announce message{.shard = id, .reads = store(id.set) != nullptr};
-  if (HeldShard* shard = find(id)) {
-    for (const Peer& former : std::exchange(shard->told, homes)) {
+  Announce message{.section = id, .reads = store(id.set) != nullptr};
+  if (HeldSection* section = find(id)) {
+    for (const Peer& former : std::exchange(section->told, homes)) {
       if (former.boot) listeners.insert(former);
     }
     HeldSet& held = sets_.at(id.set);
     message.load = held.load.before;
-    for (const auto& [run, served] : shard->runs) message.runs.push_back({run, served.before});
-    message.serial = shard->serial = ++last_serial_;
-    shard->noted = {};
-    shard->is_reminder = is_reminder;
-    if (held.idle_epochs > 0 || shard->runs.empty()) {
-      message.rest = static_cast<uint32_t>(held.shards.size());
+    for (const auto& [run, served] : section->runs) message.runs.push_back({run, served.before});
+    message.serial = section->serial = ++last_serial_;
+    section->noted = {};
+    section->is_reminder = is_reminder;
+    if (held.idle_epochs > 0 || section->runs.empty()) {
+      message.rest = static_cast<uint32_t>(held.sections.size());
       message.label = held.label;
     }
   }
@@ -211,17 +211,18 @@ void Holdings::announce(const ShardId& id, bool is_reminder) {
 
 // A home that has forgotten this node took it for dead, and so have the others.
 void Holdings::noted(const Peer& from, const Noted& noted) {
-  HeldShard* shard = find(noted.shard);
-  if (shard == nullptr || shard->serial != noted.serial) return;
-  HeldSet& held = sets_.at(noted.shard.set);
+  HeldSection* section = find(noted.section);
+  if (section == nullptr || section->serial != noted.serial) return;
+  HeldSet& held = sets_.at(noted.section.set);
   held.label.learn(noted.label);
-  for (size_t i = 0; i < shard->told.size(); ++i) shard->noted.at(i) |= shard->told.at(i) == from;
-  if (!noted.was_known && shard->is_reminder) {
-    for (auto& [number, each] : held.shards) each.noted = {};
+  for (size_t i = 0; i < section->told.size(); ++i)
+    section->noted.at(i) |= section->told.at(i) == from;
+  if (!noted.was_known && section->is_reminder) {
+    for (auto& [number, each] : held.sections) each.noted = {};
   }
-  if (shard->rests() && shard->runs.empty() && !changed_.contains(noted.shard))
-    held.shards.erase(noted.shard.number);
-  if (held.shards.empty()) sets_.erase(noted.shard.set);
+  if (section->rests() && section->runs.empty() && !changed_.contains(noted.section))
+    held.sections.erase(noted.section.number);
+  if (held.sections.empty()) sets_.erase(noted.section.set);
 }
 
 void Holdings::end_epoch() {
@@ -238,15 +239,15 @@ void Holdings::end_epoch() {
         context_.now() >= held.grew + kEpochsToUnused * epoch_ && !lender_.is_mostly_free())
       make_way(set, held);
     if (behind) continue;
-    const auto next = held.shards.upper_bound(held.last_reminded);
-    held.last_reminded = (next != held.shards.end() ? next : held.shards.begin())->first;
-    for (auto& [number, shard] : held.shards) {
-      if (held.idle_epochs > 0 && shard.rests()) {
+    const auto next = held.sections.upper_bound(held.last_reminded);
+    held.last_reminded = (next != held.sections.end() ? next : held.sections.begin())->first;
+    for (auto& [number, section] : held.sections) {
+      if (held.idle_epochs > 0 && section.rests()) {
         if (number == held.last_reminded) announce({set, number}, true);
         continue;
       }
-      tending_.add(kToAnnounce + std::ssize(shard.runs) * kToTouchRun,
-                   [this, id = ShardId{set, number}] { end_epoch(id); });
+      tending_.add(kToAnnounce + std::ssize(section.runs) * kToTouchRun,
+                   [this, id = SectionId{set, number}] { end_epoch(id); });
     }
   }
   if (!sets_.empty() || !overdue_.empty()) end_epoch_.start_in(epoch_);
@@ -258,8 +259,8 @@ void Holdings::end_epoch() {
 void Holdings::make_way(const SetId& set, const HeldSet& held) {
   if (store(set) != nullptr || pinned_.contains(set)) return;
   std::vector<Run> runs;
-  for (const auto& [number, shard] : held.shards) {
-    for (const auto& [run, served] : shard.runs) runs.push_back(run);
+  for (const auto& [number, section] : held.sections) {
+    for (const auto& [run, served] : section.runs) runs.push_back(run);
   }
   std::ranges::sort(runs);
   for (const Run run : std::span(runs).last((runs.size() + 3) / 4)) {
@@ -275,43 +276,43 @@ void Holdings::make_way_for(const SetId& wanted) {
 }
 
 void Holdings::look_for_wiped() {
-  size_t shards = 0;
-  for (const auto& [set, held] : sets_) shards += held.shards.size();
-  if (shards == 0) return;
+  size_t sections = 0;
+  for (const auto& [set, held] : sets_) sections += held.sections.size();
+  if (sections == 0) return;
   std::vector<RunName> wiped;
-  for (size_t runs = 0, left = shards; runs < kRunsInLook && left > 0;) {
+  for (size_t runs = 0, left = sections; runs < kRunsInLook && left > 0;) {
     auto set = sets_.lower_bound(looked_at_.set);
     if (set != sets_.end() && set->first == looked_at_.set &&
-        set->second.shards.rbegin()->first <= looked_at_.number)
+        set->second.sections.rbegin()->first <= looked_at_.number)
       ++set;
     const bool goes_on = set != sets_.end() && set->first == looked_at_.set;
     if (set == sets_.end()) set = sets_.begin();
-    const auto& [number, shard] =
-        *set->second.shards.lower_bound(goes_on ? looked_at_.number + 1 : 0);
+    const auto& [number, section] =
+        *set->second.sections.lower_bound(goes_on ? looked_at_.number + 1 : 0);
     looked_at_ = {set->first, number};
-    for (const auto& [run, served] : shard.runs) {
+    for (const auto& [run, served] : section.runs) {
       if (pages_.is_wiped(set->first, run)) wiped.emplace_back(set->first, run);
     }
-    runs += shard.runs.size() + 1;
+    runs += section.runs.size() + 1;
     --left;
-    suspect_shards_ -= std::min<size_t>(suspect_shards_, 1);
+    suspect_sections_ -= std::min<size_t>(suspect_sections_, 1);
   }
   for (const RunName& name : wiped) {
     drops_.add(kToDropRun, [this, name] {
       if (pages_.is_wiped(name.first, name.second)) drop(name.first, name.second);
     });
   }
-  if (!wiped.empty()) suspect_shards_ = shards;
-  look_for_wiped_.start_in(suspect_shards_ > 0
+  if (!wiped.empty()) suspect_sections_ = sections;
+  look_for_wiped_.start_in(suspect_sections_ > 0
                                ? kBetweenLooksAfterLoss + std::ssize(wiped) * 2 * kToDropRun
                                : kBetweenLooks);
 }
 
 // A run goes with its oldest page, so the use of one page counts for them all.
-void Holdings::end_epoch(const ShardId& id) {
-  HeldShard* shard = find(id);
-  if (shard == nullptr) return;
-  for (auto& [run, served] : shard->runs) {
+void Holdings::end_epoch(const SectionId& id) {
+  HeldSection* section = find(id);
+  if (section == nullptr) return;
+  for (auto& [run, served] : section->runs) {
     served.before = std::exchange(served.now, 0);
     if (served.before == 0) continue;
     for (PageIndex page = 0; page < kRunPages; ++page) pages_.get({id.set, run * kRunPages + page});

@@ -12,7 +12,7 @@ namespace pagelend {
 /// by the lender or kept by a local reader. It counts only while it is whole: when the lender gives
 /// up one page, the rest go too.
 ///
-/// A set that is not in use rests: each shard is announced until its homes have noted that, and
+/// A set that is not in use rests: each section is announced until its homes have noted that, and
 /// then only one in each epoch, whatever the set's size.
 class Holdings final : Lender::Sharing {
  public:
@@ -60,7 +60,7 @@ class Holdings final : Lender::Sharing {
     uint32_t now = 0;
     uint32_t before = 0;
   };
-  struct HeldShard {
+  struct HeldSection {
     std::map<Run, Served> runs;
     std::array<Peer, 2> told;
     /// Of the last announcement, and which of the homes have noted it.
@@ -72,7 +72,7 @@ class Holdings final : Lender::Sharing {
     bool rests() const { return noted[0] && noted[1]; }
   };
   struct HeldSet {
-    std::map<uint32_t, HeldShard> shards;
+    std::map<uint32_t, HeldSection> sections;
     Served load;
     uint32_t idle_epochs = 0;
     Time grew;
@@ -82,22 +82,22 @@ class Holdings final : Lender::Sharing {
   using RunName = std::pair<SetId, Run>;
 
   Store* store(const SetId& set) const;
-  HeldShard* find(const ShardId& id);
+  HeldSection* find(const SectionId& id);
   void stored(const HostedPages::Key& key) override;
   void served(const HostedPages::Key& key) override;
   void dropped(const HostedPages::Key& key) override { drop(key.set, key.index / kRunPages); }
   Bytes find_elsewhere(const HostedPages::Key& key) override;
-  void changed(const ShardId& id);
-  void announce(const ShardId& id, bool is_reminder = false);
+  void changed(const SectionId& id);
+  void announce(const SectionId& id, bool is_reminder = false);
   void noted(const Peer& from, const Noted& noted);
-  void apply_pin(const ShardId& id);
+  void apply_pin(const SectionId& id);
   void drop_retired();
   void make_way(const SetId& set, const HeldSet& held);
   void make_way_for(const SetId& wanted);
-  /// Goes on through the shards, and drops the runs of which the kernel has taken some.
+  /// Goes on through the sections, and drops the runs of which the kernel has taken some.
   void look_for_wiped();
   void end_epoch();
-  void end_epoch(const ShardId& id);
+  void end_epoch(const SectionId& id);
 
   Context& context_;
   const Homes& homes_;
@@ -115,14 +115,14 @@ class Holdings final : Lender::Sharing {
   std::set<SetId> pinned_;
   std::set<SetId> shrunk_;
   uint32_t last_serial_ = 0;
-  std::set<ShardId> changed_;
-  /// The last shard that was looked at, and how many more follow at once, since one was wiped.
-  ShardId looked_at_;
-  size_t suspect_shards_ = 0;
+  std::set<SectionId> changed_;
+  /// The last section that was looked at, and how many more follow at once, since one was wiped.
+  SectionId looked_at_;
+  size_t suspect_sections_ = 0;
   Backlog tending_;
   Backlog drops_;
   Timer announce_;
-  std::set<ShardId> grown_;
+  std::set<SectionId> grown_;
   Timer repeat_;
   Timer drop_retired_;
   Timer look_for_wiped_;

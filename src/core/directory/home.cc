@@ -16,8 +16,8 @@ Home::Home(Context& context, const Homes& homes, DirectoryCounters& counters, Du
       sweep_(context.timers, [this] { sweep(); }) {
   Router& router = context.router;
   router.on<Announce>([this](const Peer& from, Announce& announce, Bytes) {
-    if (announce.runs.size() > Layout::kMaxShardRuns) return;
-    Shard* found = shard(announce.shard);
+    if (announce.runs.size() > Layout::kMaxSectionRuns) return;
+    Section* found = section(announce.section);
     if (found == nullptr) return;
     const bool rests = announce.rest != 0;
     const Noted noted = found->announced(from, std::move(announce), context_.now());
@@ -25,37 +25,39 @@ Home::Home(Context& context, const Homes& homes, DirectoryCounters& counters, Du
   });
   router.on<LookUp>([this, &router](const Peer& from, const LookUp& request, Bytes) {
     if (request.claims.size() > Layout::kSpanRuns) return;
-    Shard* found = shard(request.shard);
+    Section* found = section(request.section);
     if (found == nullptr) return;
     router.send(from, found->look_up(from, request, context_.now()));
     if (found->doubt(request.doubted, context_.now())) {
-      router.send(request.doubted, AskHolder{request.shard});
+      router.send(request.doubted, AskProvider{request.section});
     }
   });
   router.on<StillLoading>([this](const Peer& from, const StillLoading& message, Bytes) {
-    const auto found = shards_.find(Layout(message.set).shard_of(message.run));
-    if (found != shards_.end()) found->second.renew(from, message.run, context_.now());
+    const auto found = sections_.find(Layout(message.set).section_of(message.run));
+    if (found != sections_.end()) found->second.renew(from, message.run, context_.now());
   });
   router.on<GiveUpRun>([this](const Peer&, const GiveUpRun& message, Bytes) {
-    const auto found = shards_.find(Layout(message.set).shard_of(message.run));
-    if (found != shards_.end()) found->second.give_up(message.run);
+    const auto found = sections_.find(Layout(message.set).section_of(message.run));
+    if (found != sections_.end()) found->second.give_up(message.run);
   });
 }
 
-Shard* Home::shard(const ShardId& id) {
-  if (shards_.size() >= kMaxShards && !shards_.contains(id)) return nullptr;
+Section* Home::section(const SectionId& id) {
+  if (sections_.size() >= kMaxSections && !sections_.contains(id)) return nullptr;
   sweep_.no_later_than(context_.now() + epoch_ / 2);
-  return &shards_.try_emplace(id, id, epoch_, context_.now()).first->second;
+  return &sections_.try_emplace(id, id, epoch_, context_.now()).first->second;
 }
 
-bool Home::is_first_home(const ShardId& id) const { return homes_.of(id).front() == context_.self; }
+bool Home::is_first_home(const SectionId& id) const {
+  return homes_.of(id).front() == context_.self;
+}
 
 void Home::sweep() {
   balancing_ = !balancing_ && balances_.empty();
-  for (auto each = shards_.begin(); each != shards_.end();) {
+  for (auto each = sections_.begin(); each != sections_.end();) {
     auto& [id, entries] = *each;
     if (!entries.expire(homes_, context_.now())) {
-      each = shards_.erase(each);
+      each = sections_.erase(each);
       continue;
     }
     if (balancing_ && is_first_home(id)) {
@@ -63,22 +65,22 @@ void Home::sweep() {
     }
     ++each;
   }
-  if (!shards_.empty()) sweep_.start_in(epoch_ / 2);
+  if (!sections_.empty()) sweep_.start_in(epoch_ / 2);
 }
 
-void Home::balance(const ShardId& id) {
-  const auto found = shards_.find(id);
-  if (found == shards_.end()) return;
+void Home::balance(const SectionId& id) {
+  const auto found = sections_.find(id);
+  if (found == sections_.end()) return;
   std::set<Peer> unheard;
-  for (const auto& [run, holder] : found->second.balance(context_.now(), unheard)) {
-    context_.router.send(holder, RetireRun{id.set, run});
+  for (const auto& [run, provider] : found->second.balance(context_.now(), unheard)) {
+    context_.router.send(provider, RetireRun{id.set, run});
     counters_.surplus_dropped += Layout(id.set).pages_in(run);
   }
-  for (const Peer& holder : unheard) context_.router.send(holder, AskHolder{id});
+  for (const Peer& provider : unheard) context_.router.send(provider, AskProvider{id});
 }
 
 void Home::report(SharedSetReports& reports) const {
-  for (const auto& [id, entries] : shards_) entries.report(reports[id.set], is_first_home(id));
+  for (const auto& [id, entries] : sections_) entries.report(reports[id.set], is_first_home(id));
 }
 
 }  // namespace pagelend

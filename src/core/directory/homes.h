@@ -5,16 +5,16 @@
 
 namespace pagelend {
 
-/// Finds the nodes that keep a shard's entries.
+/// Finds the nodes that keep a section's entries.
 class Homes {
  public:
   /// `members` are the live nodes, as `homes_of` needs them. They may change between events.
   Homes(const std::vector<Peer>& members, const Links& links) : members_(members), links_(links) {}
 
-  std::array<Peer, 2> of(const ShardId& shard) const { return homes_of(shard, members_); }
+  std::array<Peer, 2> of(const SectionId& section) const { return homes_of(section, members_); }
   /// The first, unless it is lost.
-  Peer for_reading(const ShardId& shard) const {
-    const auto [first, second] = of(shard);
+  Peer for_reading(const SectionId& section) const {
+    const auto [first, second] = of(section);
     return links_.health(first) == Health::lost ? second : first;
   }
   const std::vector<Peer>& members() const { return members_; }

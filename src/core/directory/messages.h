@@ -1,14 +1,14 @@
 #pragma once
 
-// What readers, holders and homes say to each other. All of it is hints.
+// What readers, providers and homes say to each other. All of it is hints.
 
 #include "core/directory/layout.h"
 #include "core/directory/report.h"
 
 namespace pagelend {
 
-/// From a holder to a shard's homes, after each change and in each epoch of the set's use: all that
-/// it has of the shard.
+/// From a provider to a section's homes, after each change and in each epoch of the set's use: all
+/// that it has of the section.
 struct Announce {
   static constexpr uint8_t kType = 64;
   static constexpr bool kIsReply = false;
@@ -19,20 +19,20 @@ struct Announce {
     static auto fields(auto& self) { return std::tie(self.run, self.served); }
   };
 
-  ShardId shard;
+  SectionId section;
   /// Pages of the whole set that it served in the last epoch.
   uint32_t load = 0;
   /// It reads the set itself, and so has better uses for the memory than a lender has.
   bool reads = false;
   std::vector<Held> runs;
-  /// Unless this is zero, the set is unused. The holder wants a Noted, and may then be silent about
-  /// the shard for this many epochs.
+  /// Unless this is zero, the set is unused. The provider wants a Noted, and may then be silent
+  /// about the section for this many epochs.
   uint32_t rest = 0;
   uint32_t serial = 0;
-  /// Readers tell it to homes. Homes and holders of an unused set pass it to each other.
+  /// Readers tell it to homes. Homes and providers of an unused set pass it to each other.
   Label label;
   static auto fields(auto& self) {
-    return std::tie(self.shard, self.load, self.reads, self.runs, self.rest, self.serial,
+    return std::tie(self.section, self.load, self.reads, self.runs, self.rest, self.serial,
                     self.label);
   }
 };
@@ -42,23 +42,23 @@ struct Noted {
   static constexpr uint8_t kType = 72;
   static constexpr bool kIsReply = true;
 
-  ShardId shard;
+  SectionId section;
   uint32_t serial = 0;
-  /// The home had an entry for this holder.
+  /// The home had an entry for this provider.
   bool was_known = false;
   Label label;
   static auto fields(auto& self) {
-    return std::tie(self.shard, self.serial, self.was_known, self.label);
+    return std::tie(self.section, self.serial, self.was_known, self.label);
   }
 };
 
-/// From a home to a holder that a reader doubts. It announces the shard again at once.
-struct AskHolder {
+/// From a home to a provider that a reader doubts. It announces the section again at once.
+struct AskProvider {
   static constexpr uint8_t kType = 65;
   static constexpr bool kIsReply = false;
 
-  ShardId shard;
-  static auto fields(auto& self) { return std::tie(self.shard); }
+  SectionId section;
+  static auto fields(auto& self) { return std::tie(self.section); }
 };
 
 /// From a reader to a home.
@@ -66,42 +66,42 @@ struct LookUp {
   static constexpr uint8_t kType = 66;
   static constexpr bool kIsReply = false;
 
-  ShardId shard;
+  SectionId section;
   /// Tells the node's readers apart.
   uint32_t reader = 0;
   /// Runs that it offers to read from its disk, if nobody has them or is reading them.
   std::vector<Run> claims;
   /// It could find a place for another copy of a popular run.
   bool can_copy = false;
-  /// A holder that let it down, or zero.
+  /// A provider that let it down, or zero.
   Peer doubted;
-  /// Of the whole set: the pages that it fetches in an epoch, and the holders that it knows.
+  /// Of the whole set: the pages that it fetches in an epoch, and the providers that it knows.
   uint32_t fetches = 0;
-  uint32_t holders = 0;
+  uint32_t providers = 0;
   Label label;
   static auto fields(auto& self) {
-    return std::tie(self.shard, self.reader, self.claims, self.can_copy, self.doubted, self.fetches,
-                    self.holders, self.label);
+    return std::tie(self.section, self.reader, self.claims, self.can_copy, self.doubted,
+                    self.fetches, self.providers, self.label);
   }
 };
 
-/// Answers a LookUp with the whole shard.
+/// Answers a LookUp with the whole section.
 struct Entries {
   static constexpr uint8_t kType = 67;
   static constexpr bool kIsReply = true;
-  static constexpr size_t kMaxCopies = 2 * size_t{Layout::kMaxShardRuns};
+  static constexpr size_t kMaxCopies = 2 * size_t{Layout::kMaxSectionRuns};
   struct Copy {
     Run run = 0;
-    Peer holder;
+    Peer provider;
     auto operator<=>(const Copy&) const = default;
-    static auto fields(auto& self) { return std::tie(self.run, self.holder); }
+    static auto fields(auto& self) { return std::tie(self.run, self.provider); }
   };
 
-  ShardId shard;
+  SectionId section;
   uint32_t reader = 0;
   /// The LookUp's claims.
   std::vector<Run> claimed;
-  /// The home has had time to hear from every holder.
+  /// The home has had time to hear from every provider.
   bool settled = false;
   /// How many nodes have asked lately.
   uint32_t readers = 0;
@@ -110,8 +110,8 @@ struct Entries {
   std::vector<Run> loading;
   std::vector<Run> granted;
   static auto fields(auto& self) {
-    return std::tie(self.shard, self.reader, self.claimed, self.settled, self.readers, self.copies,
-                    self.loading, self.granted);
+    return std::tie(self.section, self.reader, self.claimed, self.settled, self.readers,
+                    self.copies, self.loading, self.granted);
   }
 };
 
@@ -127,9 +127,9 @@ struct AboutRun {
 
 /// From a reader to a home: it found no place for a run that it was granted.
 using GiveUpRun = AboutRun<68>;
-/// From a reader to a holder: its copy fails its check.
+/// From a reader to a provider: its copy fails its check.
 using DropRun = AboutRun<69>;
-/// From a home to a holder: its copy is surplus.
+/// From a home to a provider: its copy is surplus.
 using RetireRun = AboutRun<70>;
 /// From a reader to a home: it still waits for the server to give a run that it was granted.
 using StillLoading = AboutRun<71>;
@@ -143,7 +143,7 @@ struct PinnedSets {
   static auto fields(auto& self) { return std::tie(self.sets); }
 };
 
-/// From a holder to that node: it has had to drop some runs.
+/// From a provider to that node: it has had to drop some runs.
 struct PinnedSetShrank {
   static constexpr uint8_t kType = 74;
   static constexpr bool kIsReply = false;

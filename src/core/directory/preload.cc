@@ -37,22 +37,22 @@ Preload::Preload(Borrowing& borrowing, const Homes& homes, Hints& hints, Claims&
 
 void Preload::only_count() { pass_ = kMaxPasses - 1; }
 
-// A home that has forgotten an empty shard answers like a new one. Homes and the list of members
-// keep a dead holder for epochs, so only one that has answered is counted.
+// A home that has forgotten an empty section answers like a new one. Homes and the list of members
+// keep a dead provider for epochs, so only one that has answered is counted.
 bool Preload::is_held(Run run) {
   hints_.drop_guesses(run);
-  return std::ranges::any_of(hints_.holders(run), [this](const Peer& holder) {
-    return homes_.is_member(holder) &&
-           (loads() || believed_.contains(holder) || links_.heard_since(holder, pass_began_));
+  return std::ranges::any_of(hints_.providers(run), [this](const Peer& provider) {
+    return homes_.is_member(provider) &&
+           (loads() || believed_.contains(provider) || links_.heard_since(provider, pass_began_));
   });
 }
 
-bool Preload::awaits_holder(Run run) {
+bool Preload::awaits_provider(Run run) {
   bool awaits = false;
-  for (const Peer& holder : hints_.holders(run)) {
-    if (!homes_.is_member(holder)) continue;
-    links_.asked(holder);
-    asked_.insert(holder);
+  for (const Peer& provider : hints_.providers(run)) {
+    if (!homes_.is_member(provider)) continue;
+    links_.asked(provider);
+    asked_.insert(provider);
     awaits = true;
   }
   return awaits;
@@ -60,16 +60,16 @@ bool Preload::awaits_holder(Run run) {
 
 bool Preload::believe_the_silent() {
   const size_t before = believed_.size();
-  for (const Peer& holder : asked_) {
-    if (homes_.is_member(holder) && !links_.heard_since(holder, pass_began_))
-      believed_.insert(holder);
+  for (const Peer& provider : asked_) {
+    if (homes_.is_member(provider) && !links_.heard_since(provider, pass_began_))
+      believed_.insert(provider);
   }
   return believed_.size() > before;
 }
 
 void Preload::step() {
   const auto is_settled = [this](Run run) {
-    return is_known(run) && (is_held(run) || (!loads() && !awaits_holder(run)));
+    return is_known(run) && (is_held(run) || (!loads() && !awaits_provider(run)));
   };
   for (; next_ < layout_.runs() && is_settled(next_); ++next_) {
     found_ += is_held(next_) ? layout_.pages_in(next_) : 0;
@@ -82,7 +82,7 @@ void Preload::step() {
   // A dead coordinator stays a member until another has taken over.
   const Duration patience = !loads() && is_known(next_) ? 3 * patience_ : patience_;
   if (timers_.now() > advanced_ + patience && !awaits_read) {
-    // A holder that is still a member answers the others. The count begins again.
+    // A provider that is still a member answers the others. The count begins again.
     if (is_known(next_) && believe_the_silent()) return begin_pass();
     has_stalled_ = true;
     return end_pass();
@@ -115,7 +115,7 @@ void Preload::end_pass() {
     // Where much is gone and no node is, the set's end has displaced its beginning.
     const bool all_answer = std::ranges::all_of(
         std::exchange(asked_, {}),
-        [this](const Peer& holder) { return links_.heard_since(holder, pass_began_); });
+        [this](const Peer& provider) { return links_.heard_since(provider, pass_began_); });
     const bool is_too_big = std::exchange(members_, homes_.members()) == homes_.members() &&
                             all_answer && has_lacked_ && pages_ < layout_.pages() / 8 * 7;
     const bool has_stalled = std::exchange(has_stalled_, false);

@@ -33,8 +33,8 @@ class Preload {
   bool is_known(Run run) const { return hints_.answered(run) > pass_began_; }
   bool loads() const { return pass_ % 2 == 0; }
   bool is_held(Run run);
-  /// Asks the run's holders for a sign of life, and says whether any is still a member.
-  bool awaits_holder(Run run);
+  /// Asks the run's providers for a sign of life, and says whether any is still a member.
+  bool awaits_provider(Run run);
   /// False if it believes them all already.
   bool believe_the_silent();
 

@@ -10,11 +10,11 @@ namespace pagelend {
 
 /// Since the node started.
 struct DirectoryCounters {
-  /// Requests for a shared page that were sent to a holder.
+  /// Requests for a shared page that were sent to a provider.
   uint64_t fetches = 0;
-  /// Those that the holder could not meet: it lacked the page, or never answered.
+  /// Those that the provider could not meet: it lacked the page, or never answered.
   uint64_t wasted_fetches = 0;
-  /// Shared pages that came from a holder, and those of them that took more than one round trip.
+  /// Shared pages that came from a provider, and those of them that took more than one round trip.
   uint64_t arrived = 0;
   uint64_t arrived_indirectly = 0;
   /// Shared pages that came from this node's disk, for a job or to be loaded.
@@ -24,7 +24,7 @@ struct DirectoryCounters {
   uint64_t loaded = 0;
   uint64_t copied = 0;
   uint64_t served = 0;
-  /// Pages that holders were told to drop, because others have them too.
+  /// Pages that providers were told to drop, because others have them too.
   uint64_t surplus_dropped = 0;
 };
 
@@ -54,12 +54,12 @@ struct SharedSetReport {
   uint64_t kept = 0;
   /// What it hosts of a set that is pinned.
   uint64_t pinned = 0;
-  /// Of the shards for which this node is the first home: pages with at least one copy, further
+  /// Of the sections for which this node is the first home: pages with at least one copy, further
   /// copies that their popularity calls for, and copies beyond those.
   uint64_t in_memory = 0;
   uint64_t popular_copies = 0;
   uint64_t surplus_copies = 0;
-  /// Every holder that this node's entries name.
+  /// Every provider that this node's entries name.
   std::set<Peer> named;
 };
 

@@ -9,9 +9,9 @@ constexpr size_t kMaxFailedPages = 2 * kMaxPagesInMessage;
 
 }  // namespace
 
-void RunPushes::push(Run run, std::vector<Frame> frames, std::vector<Peer> holders) {
+void RunPushes::push(Run run, std::vector<Frame> frames, std::vector<Peer> providers) {
   const auto [place, is_new] = runs_.try_emplace(run, Transit{.frames = std::move(frames),
-                                                              .avoided = std::move(holders),
+                                                              .avoided = std::move(providers),
                                                               .number = runs_pushed_++});
   if (is_new) start_over(run, place->second);
 }

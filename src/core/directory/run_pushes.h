@@ -14,8 +14,8 @@ class RunPushes : PushQueue {
   RunPushes(Borrowing& borrowing, const SetId& set, PageCipher& cipher, Done done)
       : PushQueue(borrowing, set, true, cipher), done_(std::move(done)) {}
 
-  /// Does nothing if the run is on its way already. It goes to none of `holders`.
-  void push(Run run, std::vector<Frame> frames, std::vector<Peer> holders);
+  /// Does nothing if the run is on its way already. It goes to none of `providers`.
+  void push(Run run, std::vector<Frame> frames, std::vector<Peer> providers);
   /// Null unless the run is on its way.
   const std::vector<Frame>* frames(Run run) const;
   size_t runs() const { return runs_.size(); }

@@ -127,12 +127,12 @@ bool Share::has_place(Age age, size_t coming) const {
          (may_keep(pushes_.runs() + 1) && memory_allows(pushes_.runs() + coming + 1));
 }
 
-void Share::place(Run run, std::vector<Frame> frames, std::vector<Peer> holders) {
-  pushes_.push(run, std::move(frames), std::move(holders));
+void Share::place(Run run, std::vector<Frame> frames, std::vector<Peer> providers) {
+  pushes_.push(run, std::move(frames), std::move(providers));
 }
 
 void Share::give_up(Run run) {
-  borrowing_.context.router.send(homes_.for_reading(layout_.shard_of(run)),
+  borrowing_.context.router.send(homes_.for_reading(layout_.section_of(run)),
                                  GiveUpRun{layout_.set(), run});
 }
 

@@ -49,7 +49,7 @@ class Share : Holdings::Store {
   /// Whether a run would find a place, after `coming` others. The age is as for
   /// Placement::would_place.
   bool has_place(Age age, size_t coming) const;
-  void place(Run run, std::vector<Frame> frames, std::vector<Peer> holders);
+  void place(Run run, std::vector<Frame> frames, std::vector<Peer> providers);
   /// Tells the run's home that this node will not load it after all.
   void give_up(Run run);
   size_t runs_in_transit() const { return pushes_.runs(); }

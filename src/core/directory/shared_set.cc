@@ -40,7 +40,7 @@ SharedSet::~SharedSet() {
   readers_.erase(reader_);
 }
 
-// A page's worth of lines counts as one fetch, as it does for the holder.
+// A page's worth of lines counts as one fetch, as it does for the provider.
 void SharedSet::fetch_lines(std::span<LineRequest> requests,
                             const std::shared_ptr<LineReceiver>& receiver) {
   fetches_.choice().wants_line();
@@ -53,11 +53,11 @@ bool SharedSet::fetch_line(const LineRequest& request,
                            const std::shared_ptr<LineReceiver>& receiver) {
   if (request.page >= layout_.pages()) return false;
   const Run run = request.page / kRunPages;
-  const std::optional<Peer> holder = hints_.holder(run);
+  const std::optional<Peer> provider = hints_.provider(run);
   const bool counts = ++lines_ % (kPageBytes / kLineBytes) == 0;
-  if (holder) {
-    if (counts) hints_.used(run, *holder);
-    return borrowing_.lines.ask(*this, *holder, 0, request, receiver);
+  if (provider) {
+    if (counts) hints_.used(run, *provider);
+    return borrowing_.lines.ask(*this, *provider, 0, request, receiver);
   }
   const bool asking = hints_.inquire(run);
   const auto lost = lost_copy(request.page);
@@ -69,9 +69,9 @@ bool SharedSet::fetch_line(const LineRequest& request,
 }
 
 std::optional<Fetches::Copy> SharedSet::lost_copy(PageIndex index) {
-  const auto holder =
-      index < layout_.pages() ? hints_.former_holder(index / kRunPages) : std::nullopt;
-  return holder ? std::optional(Fetches::Copy{*holder}) : std::nullopt;
+  const auto provider =
+      index < layout_.pages() ? hints_.former_provider(index / kRunPages) : std::nullopt;
+  return provider ? std::optional(Fetches::Copy{*provider}) : std::nullopt;
 }
 
 void SharedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
@@ -88,10 +88,10 @@ void SharedSet::hurry(PageIndex index) {
 Fetches::Whereabouts SharedSet::locate(PageIndex index, Urgency urgency) {
   if (index >= layout_.pages()) return {};
   const Run run = index / kRunPages;
-  if (const std::optional<Peer> holder = hints_.holder(run)) {
-    hints_.used(run, *holder);
+  if (const std::optional<Peer> provider = hints_.provider(run)) {
+    hints_.used(run, *provider);
     ++counters_.fetches;
-    return {.copy = Fetches::Copy{*holder}};
+    return {.copy = Fetches::Copy{*provider}};
   }
   const bool looking =
       !claims_.reading(run) && (content_->is_on_server() ? worth_sparing_server(index, urgency)
@@ -131,7 +131,7 @@ bool SharedSet::worth_sparing_server(PageIndex index, Urgency urgency) {
 bool SharedSet::worth_waiting(PageIndex index, Urgency urgency) {
   const Run run = index / kRunPages;
   const bool home_answers =
-      borrowing_.links.health(homes_.for_reading(layout_.shard_of(run))) == Health::answering;
+      borrowing_.links.health(homes_.for_reading(layout_.section_of(run))) == Health::answering;
   if (urgency == Urgency::fault && home_answers && claims_.covers_fault(run)) {
     detour(index);
     return true;
@@ -152,7 +152,7 @@ bool SharedSet::worth_waiting(PageIndex index, Urgency urgency) {
 
 bool SharedSet::awaits_load(PageIndex index) const {
   const Run run = index / kRunPages;
-  return !hints_.former_holder(run) && (hints_.loading(run) || claims_.busy());
+  return !hints_.former_provider(run) && (hints_.loading(run) || claims_.busy());
 }
 
 void SharedSet::hasten_span(Run run) {
@@ -170,7 +170,7 @@ SharedSet::Detour& SharedSet::detour(PageIndex index) {
   return detours_.try_emplace(index, Detour{now + patience, now}).first->second;
 }
 
-// A page that fails its check once was damaged on its way. If it fails twice, the holder's kernel
+// A page that fails its check once was damaged on its way. If it fails twice, the provider's kernel
 // has taken it.
 void SharedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) {
   const Run run = index / kRunPages;
@@ -197,18 +197,18 @@ void SharedSet::arrived(PageIndex index, const Fetched& fetched, Urgency /*urgen
 }
 
 void SharedSet::receive(const Peer& from, Entries& entries) {
-  if (entries.shard.set != layout_.set() || entries.shard.number >= layout_.shards()) return;
+  if (entries.section.set != layout_.set() || entries.section.number >= layout_.sections()) return;
   share_->set_readers(entries.readers);
   hints_.receive(from, entries);
   claims_.receive(entries);
-  look_again(entries.shard);
+  look_again(entries.section);
 }
 
 std::unique_ptr<Preload> SharedSet::preload() {
   return std::make_unique<Preload>(borrowing_, homes_, hints_, claims_, layout_, epoch_);
 }
 
-void SharedSet::look_again(std::optional<ShardId> only) {
+void SharedSet::look_again(std::optional<SectionId> only) {
   std::erase_if(detours_, [this](const auto& each) { return !fetches_.pending(each.first); });
   std::erase_if(own_reads_, [this](PageIndex index) { return !detours_.contains(index); });
   if (detours_.empty()) return;
@@ -216,7 +216,7 @@ void SharedSet::look_again(std::optional<ShardId> only) {
   std::vector<PageIndex> indexes;
   indexes.reserve(detours_.size());
   for (const auto& [index, way] : detours_) {
-    if (!only || layout_.shard_of(index / kRunPages) == *only) indexes.push_back(index);
+    if (!only || layout_.section_of(index / kRunPages) == *only) indexes.push_back(index);
   }
   // Thousands of pages may be awaited, and all read-ahead in one run gets the same answer.
   std::pair<Run, Detour> still_waits{layout_.runs(), {}};

@@ -5,8 +5,9 @@
 
 namespace pagelend {
 
-/// One opening of a shared set. Its pages come from their holders, or else from this node's disk.
-/// What holders get is read from disk and checked, never taken from a job, so an eviction is free.
+/// One opening of a shared set. Its pages come from their providers, or else from this node's disk.
+/// What providers get is read from disk and checked, never taken from a job, so an eviction is
+/// free.
 class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
  public:
   /// The open sets of a node, by the number that their lookups carry.
@@ -29,12 +30,12 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   /// It goes before the set does.
   std::unique_ptr<Preload> preload();
   const Layout& layout() const { return layout_; }
-  /// Whether the page has had no holder, and a load that is under way will bring it.
+  /// Whether the page has had no provider, and a load that is under way will bring it.
   bool awaits_load(PageIndex index) const;
   bool has_failed_to_load() const { return claims_.has_failed(); }
 
  private:
-  /// A fetch that did not go straight to a holder that had the page.
+  /// A fetch that did not go straight to a provider that had the page.
   struct Detour {
     /// It waits for other nodes until then at most.
     Time until;
@@ -54,7 +55,9 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   Frame held(PageIndex index) override { return share_->held(index); }
   Fetches::Whereabouts locate(PageIndex index, Urgency urgency) override;
   std::optional<Fetches::Copy> lost_copy(PageIndex index) override;
-  void replica_failed(PageIndex index) override { hints_.forget_former_holder(index / kRunPages); }
+  void replica_failed(PageIndex index) override {
+    hints_.forget_former_provider(index / kRunPages);
+  }
   void failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) override;
   void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) override;
 
@@ -62,7 +65,7 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   bool worth_waiting(PageIndex index, Urgency urgency);
   bool worth_sparing_server(PageIndex index, Urgency urgency);
   void hasten_span(Run run);
-  void look_again(std::optional<ShardId> only = {});
+  void look_again(std::optional<SectionId> only = {});
 
   Borrowing& borrowing_;
   const Homes& homes_;

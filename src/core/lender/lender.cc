@@ -74,7 +74,7 @@ void Lender::send_away(size_t wanted, size_t needed) {
   for (size_t left = std::min(needed, DroppedPages::kMaxPages); left > 0; --left) drop_oldest();
 }
 
-// The news leaves before any answer that lacks the pages. A shared run's new holder announces it.
+// The news leaves before any answer that lacks the pages. A shared run's new provider announces it.
 void Lender::passed(const SetId& set, RunMask pages, const Peer& to) {
   for (const PageIndex index : pages) pages_.erase({set, index});
   counters_.returned += count_of(pages.pages);
@@ -110,8 +110,8 @@ size_t Lender::forsaken() const { return leases_.lapsed(kForsakenAfter); }
 
 void Lender::drop_forsaken() { leases_.abandon(kRunPages, kForsakenAfter); }
 
-// No link carries such pages, so they use none of the intake. Their holder may only be cut off, so
-// they leave an eighth of the memory free.
+// No link carries such pages, so they use none of the intake. Their provider may only be cut off,
+// so they leave an eighth of the memory free.
 bool Lender::can_inherit() const {
   return sharing_ != nullptr && terms_.intake > 0 && memory_.awaited() == 0 &&
          memory_.room_to_host() >= terms_.keep_free + pages_.size() / 7 + 2 * kRunPages;

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "core/base/types.h"
-#include "restart/kept/heap.h"
+#include "core/kept/heap.h"
 
 namespace pagelend {
 

@@ -4,8 +4,8 @@
 #include <memory>
 #include <vector>
 
+#include "core/kept/estate.h"
 #include "core/memory/memory.h"
-#include "restart/kept/estate.h"
 
 namespace pagelend {
 

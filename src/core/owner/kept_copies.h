@@ -1,7 +1,7 @@
 #pragma once
 
-#include "restart/kept/estate.h"
-#include "restart/kept/record.h"
+#include "core/kept/estate.h"
+#include "core/kept/record.h"
 
 namespace pagelend {
 

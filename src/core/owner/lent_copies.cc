@@ -23,26 +23,26 @@ LentCopies::LentCopies(Borrowing& borrowing, const SetId& set, kept::Eras& eras,
 LentCopies::~LentCopies() { release_all(); }
 
 std::optional<Fetches::Copy> LentCopies::usable(PageIndex index) const {
-  const HolderId id = holder_of(index);
-  return id == 0 || lost(holders_[id]) ? std::nullopt : recorded(index);
+  const RowId id = row_of(index);
+  return id == 0 || lost(rows_[id]) ? std::nullopt : recorded(index);
 }
 
 std::optional<Fetches::Copy> LentCopies::recorded(PageIndex index) const {
-  const HolderId id = holder_of(index);
+  const RowId id = row_of(index);
   if (id == 0) return std::nullopt;
-  return Fetches::Copy{holders_[id].lender, block_of(index).version(index)};
+  return Fetches::Copy{rows_[id].lender, block_of(index).version(index)};
 }
 
 std::pair<const Peer*, uint64_t> LentCopies::at_lender(PageIndex index) const {
   const auto block = blocks_.find(index / Block::kPages);
-  const uint64_t id = block != blocks_.end() ? block->second.holders[index % Block::kPages] : 0;
-  if (id == 0 || holders_[id].written_off) return {};
-  return {&holders_[id].lender, block->second.version(index)};
+  const uint64_t id = block != blocks_.end() ? block->second.rows[index % Block::kPages] : 0;
+  if (id == 0 || rows_[id].written_off) return {};
+  return {&rows_[id].lender, block->second.version(index)};
 }
 
 bool LentCopies::is_at(PageIndex index, const Peer& lender) const {
-  const HolderId id = holder_of(index);
-  return id != 0 && holders_[id].lender == lender && !holders_[id].written_off;
+  const RowId id = row_of(index);
+  return id != 0 && rows_[id].lender == lender && !rows_[id].written_off;
 }
 
 std::optional<Peer> LentCopies::lender_of_run(PageIndex index) const {
@@ -58,21 +58,21 @@ std::optional<Peer> LentCopies::lender_of_run(PageIndex index) const {
 size_t LentCopies::count_held() const {
   size_t pages = 0;
   for (const auto& [lender, id] : ids_) {
-    if (!lost(holders_[id]) || borrowing_.placement.plans_for(lender)) pages += holders_[id].pages;
+    if (!lost(rows_[id]) || borrowing_.placement.plans_for(lender)) pages += rows_[id].pages;
   }
   return pages;
 }
 
 size_t LentCopies::count_usable() const {
   size_t pages = 0;
-  for (const auto& [lender, id] : ids_) pages += lost(holders_[id]) ? 0 : holders_[id].pages;
+  for (const auto& [lender, id] : ids_) pages += lost(rows_[id]) ? 0 : rows_[id].pages;
   return pages;
 }
 
 size_t LentCopies::count_claimed() const {
   size_t pages = 0;
   for (const auto* ids : {&ids_, &orphan_ids_}) {
-    for (const auto& [lender, id] : *ids) pages += holders_[id].pages;
+    for (const auto& [lender, id] : *ids) pages += rows_[id].pages;
   }
   return pages;
 }
@@ -81,7 +81,7 @@ size_t LentCopies::count_claimed() const {
 void LentCopies::make_way() {
   std::vector<Peer> in_the_way;
   for (const auto& [lender, id] : ids_) {
-    if (holders_[id].pages == 0 || (!lost(holders_[id]) && borrowing_.placement.plans_for(lender)))
+    if (rows_[id].pages == 0 || (!lost(rows_[id]) && borrowing_.placement.plans_for(lender)))
       in_the_way.push_back(lender);
   }
   if (in_the_way.size() == ids_.size()) return release_all();
@@ -93,12 +93,12 @@ void LentCopies::make_way() {
 
 size_t LentCopies::count_at(const Peer& lender) const {
   const auto found = ids_.find(lender);
-  return found == ids_.end() ? 0 : holders_[found->second].pages;
+  return found == ids_.end() ? 0 : rows_[found->second].pages;
 }
 
 bool LentCopies::names(const Peer& lender) const {
-  return std::ranges::any_of(
-      holders_, [&](const Holder& holder) { return holder.pages > 0 && holder.lender == lender; });
+  return std::ranges::any_of(rows_,
+                             [&](const Row& row) { return row.pages > 0 && row.lender == lender; });
 }
 
 // Slots are written in turn, so a block sees millions of pushes before it loses its copies.
@@ -121,58 +121,58 @@ void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
   if (!blocks_.contains(index / Block::kPages) || version != block_of(index).version(index)) {
     return borrowing_.pushes.release(lender, set_, index);
   }
-  const HolderId id = holder_for(lender, ids_);
+  const RowId id = row_for(lender, ids_);
   if (id == 0) return;
-  set_holder(index, id);
+  set_row(index, id);
   kept_.add({index, id, static_cast<uint32_t>(version >> kGenerationShift),
              static_cast<uint16_t>(version)},
             block_of(index).era);
-  ++holders_[id].pages;
+  ++rows_[id].pages;
   ++size_;
 }
 
-LentCopies::HolderId LentCopies::holder_for(const Peer& lender, std::map<Peer, HolderId>& ids) {
+LentCopies::RowId LentCopies::row_for(const Peer& lender, std::map<Peer, RowId>& ids) {
   if (const auto found = ids.find(lender); found != ids.end()) return found->second;
-  if (free_holders_.empty()) {
-    if (holders_.size() > std::numeric_limits<HolderId>::max()) return 0;
-    free_holders_.push_back(static_cast<HolderId>(holders_.size()));
-    holders_.emplace_back();
+  if (free_rows_.empty()) {
+    if (rows_.size() > std::numeric_limits<RowId>::max()) return 0;
+    free_rows_.push_back(static_cast<RowId>(rows_.size()));
+    rows_.emplace_back();
   }
-  const HolderId id = ids[lender] = free_holders_.back();
-  free_holders_.pop_back();
-  holders_[id] = {.lender = lender};
+  const RowId id = ids[lender] = free_rows_.back();
+  free_rows_.pop_back();
+  rows_[id] = {.lender = lender};
   kept_.name_lender(id, lender);
   return id;
 }
 
 void LentCopies::orphan(PageIndex index) {
-  const Peer lender = holders_[holder_of(index)].lender;
+  const Peer lender = rows_[row_of(index)].lender;
   erase(index);
-  const HolderId id = holder_for(lender, orphan_ids_);
+  const RowId id = row_for(lender, orphan_ids_);
   if (id == 0) return;
-  set_holder(index, id);
-  holders_[id].written_off = true;
-  ++holders_[id].pages;
+  set_row(index, id);
+  rows_[id].written_off = true;
+  ++rows_[id].pages;
   ++size_;
 }
 
 void LentCopies::erase(PageIndex index) {
-  const HolderId id = holder_of(index);
+  const RowId id = row_of(index);
   if (id == 0) return;
-  set_holder(index, 0);
+  set_row(index, 0);
   kept_.erase(index);
   --size_;
-  if (--holders_[id].pages > 0 || !holders_[id].written_off) return;
-  free_holders_.push_back(id);
+  if (--rows_[id].pages > 0 || !rows_[id].written_off) return;
+  free_rows_.push_back(id);
   std::erase_if(orphan_ids_, [id](const auto& each) { return each.second == id; });
 }
 
 void LentCopies::release(PageIndex index) {
-  const HolderId id = holder_of(index);
+  const RowId id = row_of(index);
   if (id == 0) return;
-  if (!holders_[id].written_off) {
-    borrowing_.pushes.release(holders_[id].lender, set_, index);
-    if (!lost(holders_[id])) borrowing_.placement.freed(holders_[id].lender, 1);
+  if (!rows_[id].written_off) {
+    borrowing_.pushes.release(rows_[id].lender, set_, index);
+    if (!lost(rows_[id])) borrowing_.placement.freed(rows_[id].lender, 1);
   }
   erase(index);
 }
@@ -185,29 +185,29 @@ void LentCopies::release_all() {
   orphan_ids_.clear();
   blocks_.clear();
   kept_.clear();
-  holders_.resize(1);
-  free_holders_.clear();
+  rows_.resize(1);
+  free_rows_.clear();
   size_ = 0;
 }
 
 void LentCopies::write_off(const Peer& lender) {
   const auto id = ids_.extract(lender);
   if (id.empty()) return;
-  holders_[id.mapped()].written_off = true;
-  if (holders_[id.mapped()].pages == 0) free_holders_.push_back(id.mapped());
+  rows_[id.mapped()].written_off = true;
+  if (rows_[id.mapped()].pages == 0) free_rows_.push_back(id.mapped());
 }
 
 void LentCopies::served(PageIndex index, size_t hosted) {
-  Holder& holder = holders_[holder_of(index)];
-  if (hosted == holder.pages) holder.in_order = borrowing_.context.now();
+  Row& row = rows_[row_of(index)];
+  if (hosted == row.pages) row.in_order = borrowing_.context.now();
 }
 
 void LentCopies::renew_leases(size_t in_flight, Time lately, bool asleep) {
   std::vector<Peer> emptied;
   for (const auto& [lender, id] : ids_) {
-    if (holders_[id].in_order > lately && holders_[id].pages > 0) continue;
-    const auto expected = static_cast<uint32_t>(holders_[id].pages + in_flight);
-    if (holders_[id].pages == 0) emptied.push_back(lender);
+    if (rows_[id].in_order > lately && rows_[id].pages > 0) continue;
+    const auto expected = static_cast<uint32_t>(rows_[id].pages + in_flight);
+    if (rows_[id].pages == 0) emptied.push_back(lender);
     borrowing_.pushes.flush_releases(lender, set_);
     borrowing_.context.router.send(lender, RenewLease{set_, expected, asleep});
     if (expected > 0) borrowing_.links.asked(lender);
@@ -215,8 +215,8 @@ void LentCopies::renew_leases(size_t in_flight, Time lately, bool asleep) {
   for (const Peer& lender : emptied) write_off(lender);
 }
 
-bool LentCopies::lost(const Holder& holder) const {
-  return holder.written_off || borrowing_.links.health(holder.lender) == Health::lost;
+bool LentCopies::lost(const Row& row) const {
+  return row.written_off || borrowing_.links.health(row.lender) == Health::lost;
 }
 
 }  // namespace pagelend

@@ -53,7 +53,7 @@ class LentCopies {
   /// Its lender no longer has the copy, but a mirror may. It stays recorded, and is not usable.
   void orphan(PageIndex index);
   /// Whether the recorded copy's lender is known not to have it.
-  bool is_orphan(PageIndex index) const { return holders_[holder_of(index)].written_off; }
+  bool is_orphan(PageIndex index) const { return rows_[row_of(index)].written_off; }
   /// The lender and version of a copy that is no orphan, by one look-up, or else null.
   std::pair<const Peer*, uint64_t> at_lender(PageIndex index) const;
   /// Forgets the copy and tells its lender.
@@ -70,7 +70,7 @@ class LentCopies {
   void renew_leases(size_t in_flight, Time lately, bool asleep);
 
  private:
-  using HolderId = uint16_t;
+  using RowId = uint16_t;
   struct Block {
     static constexpr PageIndex kPages = 1024;
 
@@ -82,9 +82,9 @@ class LentCopies {
     PackedNumbers<kPages> pushes;
     PackedNumbers<kPages> generations;
     /// Zero if there is no copy.
-    PackedNumbers<kPages> holders;
+    PackedNumbers<kPages> rows;
   };
-  struct Holder {
+  struct Row {
     Peer lender;
     uint32_t pages = 0;
     bool written_off = false;
@@ -92,29 +92,29 @@ class LentCopies {
   };
 
   const Block& block_of(PageIndex index) const { return blocks_.at(index / Block::kPages); }
-  void set_holder(PageIndex index, HolderId id) {
-    blocks_.at(index / Block::kPages).holders.set(index % Block::kPages, id);
+  void set_row(PageIndex index, RowId id) {
+    blocks_.at(index / Block::kPages).rows.set(index % Block::kPages, id);
   }
-  HolderId holder_of(PageIndex index) const {
+  RowId row_of(PageIndex index) const {
     const auto block = blocks_.find(index / Block::kPages);
     if (block == blocks_.end()) return 0;
-    return static_cast<HolderId>(block->second.holders[index % Block::kPages]);
+    return static_cast<RowId>(block->second.rows[index % Block::kPages]);
   }
-  /// The lender's holder among `ids`, which is added if need be. Zero if there are too many.
-  HolderId holder_for(const Peer& lender, std::map<Peer, HolderId>& ids);
-  bool lost(const Holder& holder) const;
+  /// The lender's row among `ids`, which is added if need be. Zero if there are too many.
+  RowId row_for(const Peer& lender, std::map<Peer, RowId>& ids);
+  bool lost(const Row& row) const;
 
   Borrowing& borrowing_;
   SetId set_;
   kept::Eras& eras_;
   KeptCopies kept_;
   tsl::robin_map<PageIndex, Block, Hash> blocks_;
-  std::vector<Holder> holders_{1};
-  std::vector<HolderId> free_holders_;
-  /// Holders that are not written off. One that has no pages left is dropped at the next renewal.
-  std::map<Peer, HolderId> ids_;
-  /// For each lender, a written-off holder that has its orphans.
-  std::map<Peer, HolderId> orphan_ids_;
+  std::vector<Row> rows_{1};
+  std::vector<RowId> free_rows_;
+  /// Rows that are not written off. One that has no pages left is dropped at the next renewal.
+  std::map<Peer, RowId> ids_;
+  /// For each lender, a written-off row that has its orphans.
+  std::map<Peer, RowId> orphan_ids_;
   size_t size_ = 0;
 };
 

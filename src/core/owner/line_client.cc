@@ -23,8 +23,8 @@ void prefetch_for_writing(const std::byte* line) {
   for (size_t at = 0; at < kLineBytes; at += 64) asm volatile("prefetchw (%0)" : : "r"(line + at));
 }
 
-uint64_t key_of(const void* source, const Peer& holder, uint64_t mirror) {
-  return holder.boot.low ^ mirror ^ std::hash<const void*>()(source);
+uint64_t key_of(const void* source, const Peer& target, uint64_t mirror) {
+  return target.boot.low ^ mirror ^ std::hash<const void*>()(source);
 }
 
 }  // namespace
@@ -63,15 +63,15 @@ bool LineClient::ask(Source& source, const Peer& lender, uint64_t version,
   return true;
 }
 
-LineClient::Batch* LineClient::batch_for(Source& source, const Mirror& holder) {
-  if (links_.health(holder.peer) != Health::answering) return nullptr;
-  Batch& batch = open_[key_of(&source, holder.peer, holder.id)];
+LineClient::Batch* LineClient::batch_for(Source& source, const Mirror& target) {
+  if (links_.health(target.peer) != Health::answering) return nullptr;
+  Batch& batch = open_[key_of(&source, target.peer, target.id)];
   if (batch.source == &source) return &batch;
   close(batch);
   batch.source = &source;
   batch.cipher = &source.cipher();
   batch.set = source.set_id();
-  batch.holder = holder;
+  batch.target = target;
   batch.changes = changes_;
   batch.lines.reserve(FetchLines::kMaxLines);
   batch.due = context_.now() + kLinger;
@@ -144,8 +144,8 @@ void LineClient::start(Batch batch) {
 }
 
 void LineClient::transmit(Ticket ticket, Batch& batch) {
-  const Peer& lender = batch.holder.peer;
-  FetchLines message{.ticket = ticket, .set = batch.holder.name_of(batch.set)};
+  const Peer& lender = batch.target.peer;
+  FetchLines message{.ticket = ticket, .set = batch.target.name_of(batch.set)};
   message.lines.reserve(batch.lines.size());
   for (const Line& line : batch.lines) {
     message.lines.push_back({line.request.page, line.request.line});
@@ -160,11 +160,11 @@ void LineClient::transmit(Ticket ticket, Batch& batch) {
 void LineClient::ask_again() {
   std::vector<Ticket> hopeless;
   for (auto& [ticket, batch] : sent_) {
-    const Time due = batch.sent + links_.patience(batch.holder.peer);
+    const Time due = batch.sent + links_.patience(batch.target.peer);
     if (due > context_.now()) {
       ask_again_.no_later_than(due);
     } else if (batch.tries < kMaxTries && batch.source != nullptr) {
-      links_.late(batch.holder.peer);
+      links_.late(batch.target.peer);
       transmit(ticket, batch);
     } else if (recall(ticket)) {
       hopeless.push_back(ticket);
@@ -179,7 +179,7 @@ void LineClient::ask_again() {
 void LineClient::receive(const Peer& from, const FetchedLines& reply, Bytes payload) {
   links_.heard(from);
   const auto found = sent_.find(reply.ticket);
-  if (found == sent_.end() || found->second.holder.peer != from || !recall(reply.ticket)) return;
+  if (found == sent_.end() || found->second.target.peer != from || !recall(reply.ticket)) return;
   Batch& batch = found->second;
   if (batch.tries == 1) {
     window_.answered(batch.pages(), links_.timed(from, context_.now() - batch.sent));

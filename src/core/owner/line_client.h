@@ -61,7 +61,7 @@ class LineClient {
     /// The source's, for other threads.
     PageCipher* cipher = nullptr;
     SetId set;
-    Mirror holder;
+    Mirror target;
     /// `changes_` when it began.
     uint64_t changes = 0;
     /// It keeps those of its lines.
@@ -78,8 +78,8 @@ class LineClient {
   };
 
   uint64_t& last_change(PageIndex page) { return last_changes_.at(page % last_changes_.size()); }
-  /// Null if the holder is not answering.
-  Batch* batch_for(Source& source, const Mirror& holder);
+  /// Null if the target is not answering.
+  Batch* batch_for(Source& source, const Mirror& target);
   void hasten(Batch& batch, Urgency urgency);
   void close(Batch& batch);
   void send_ready();

@@ -2,12 +2,12 @@
 
 #include <map>
 
+#include "core/kept/record.h"
 #include "core/owner/borrowing.h"
 #include "core/owner/distances.h"
 #include "core/owner/page_set.h"
 #include "core/owner/refill.h"
 #include "core/owner/victim_cache.h"
-#include "restart/kept/record.h"
 
 namespace pagelend {
 

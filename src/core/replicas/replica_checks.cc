@@ -1,6 +1,6 @@
 // No replica stays for lack of a message. A mirror compares its replicas with their lender. Of
-// those that the lender no longer answers for, it asks the owner, or becomes the holder if they are
-// shared.
+// those that the lender no longer answers for, it asks the owner, or becomes the provider if they
+// are shared.
 
 #include "core/replicas/replicas.h"
 

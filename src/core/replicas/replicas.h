@@ -30,7 +30,7 @@ class Replicas final : private Memory::Guest {
     virtual void drop_forsaken() = 0;
     /// Also asks that node for a sign of life.
     virtual bool is_lost(const Peer& lender) = 0;
-    /// Whether it has free memory for a shared run that has lost its holder.
+    /// Whether it has free memory for a shared run that has lost its provider.
     virtual bool can_inherit() const = 0;
     virtual void inherit(const HostedPages::Key& key, Bytes page) = 0;
   };
@@ -148,7 +148,7 @@ class Replicas final : private Memory::Guest {
   /// Sets that their owners have no use for.
   std::set<SetId> ended_;
   Walk to_list_;
-  /// Shared runs whose holder is lost, and those that their holder has dropped.
+  /// Shared runs whose provider is lost, and those that their provider has dropped.
   Walk to_inherit_;
   std::set<std::pair<SetId, uint32_t>> dropped_runs_;
   Timer tidy_;

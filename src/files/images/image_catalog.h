@@ -3,8 +3,8 @@
 #include <map>
 
 #include "core/memory/resident_set.h"
-#include "files/images/image.h"
 #include "files/indexes/index.h"
+#include "heap/images/image.h"
 #include "heap/linux/blocking_pool.h"
 
 namespace pagelend::pager {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "files/images/image.h"
+#include "heap/images/image.h"
 #include "heap/paging/loader.h"
 
 namespace pagelend::pager {

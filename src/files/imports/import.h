@@ -7,8 +7,9 @@ namespace pagelend::pager {
 /// A file that a job has read into its heap, where page i starts at byte `shift` + i × the page
 /// size. If it is an index, the cluster has one set of those pages for all such jobs.
 ///
-/// The program may unmount or lease the file once its read has returned, so no descriptor is kept.
-/// The file is opened by its name, and only while pages are being loaded from it.
+/// The program may unmount the file or take a file lease once its read has returned, so no
+/// descriptor is kept. The file is opened by its name, and only while pages are being loaded from
+/// it.
 class Import {
  public:
   /// The job has shown a descriptor of `file`.

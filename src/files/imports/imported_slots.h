@@ -3,11 +3,11 @@
 #include <deque>
 #include <map>
 
+#include "abi/sketch.h"
 #include "core/base/sparse_array.h"
 #include "files/imports/import.h"
 #include "files/imports/line_checks.h"
 #include "heap/limits/table_budget.h"
-#include "store/sketch.h"
 
 namespace pagelend::pager {
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "abi/sketch.h"
 #include "core/base/sparse_array.h"
 #include "core/owner/page_set.h"
-#include "store/sketch.h"
 
 namespace pagelend::pager {
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "core/kept/estate.h"
+#include "core/kept/record.h"
 #include "heap/limits/descriptors.h"
-#include "restart/kept/estate.h"
-#include "restart/kept/record.h"
 #include "seal/opener.h"
 #include "store/file_disk.h"
 
@@ -10,7 +10,7 @@ namespace pagelend::pager {
 
 /// An open index: a file that somebody has sealed, or has named as one. It gives the content that
 /// the file had when it was opened, or damaged pages, whatever happens to the file. It has no
-/// lease. The loop's thread only, and no member waits for the file's server.
+/// file lease. The loop's thread only, and no member waits for the file's server.
 class Index {
  public:
   /// Equal for indexes that have the same bytes and may share a resident copy.

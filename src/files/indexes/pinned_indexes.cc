@@ -5,8 +5,8 @@
 
 #include <fstream>
 
-#include "config/text_file.h"
 #include "files/indexes/preload_protocol.h"
+#include "os/text_file.h"
 
 namespace pagelend::pager {
 namespace {
@@ -119,14 +119,14 @@ bool PinnedIndexes::add(const std::string& given_path, std::shared_ptr<Index> in
   pin.real_path = index->name();
   looked(path, Look{}, std::move(index), true);
   pin.has_fitted = true;
-  tell_holders();
+  tell_providers();
   awaiting_save_.push_back(std::move(saved));
   save();
   return true;
 }
 
 void PinnedIndexes::review() {
-  tell_holders();
+  tell_providers();
   for (auto& [path, pin] : pins_) {
     if (pin.index) keep_whole(pin);
     if (!std::exchange(pin.is_looking, true)) look_at(path, pin);
@@ -208,7 +208,7 @@ void PinnedIndexes::keep_whole(Pin& pin) {
   }
 }
 
-void PinnedIndexes::tell_holders() {
+void PinnedIndexes::tell_providers() {
   std::vector<SetId> sets;
   for (const auto& [path, pin] : pins_) {
     if (pin.set && pin.has_fitted) sets.push_back(*pin.set);
@@ -259,7 +259,7 @@ void PinnedIndexes::tell_of_removal(const std::shared_ptr<Taken>& taken) {
     --taken->undecided;
     taken->is_unsaved = static_cast<bool>(error);
   });
-  tell_holders();
+  tell_providers();
   cache_.directory.pins().tell_anew();
   save();
 }

@@ -72,7 +72,7 @@ class PinnedIndexes {
   void looked(const std::string& path, std::optional<Look> look, std::shared_ptr<Index> index,
               bool has_fitted = false);
   void keep_whole(Pin& pin);
-  void tell_holders();
+  void tell_providers();
   Taken remove_own(uint64_t id, const std::string& path);
   void remove_if_it_leads_to(const std::string& path, const Pin& pin,
                              const std::shared_ptr<Taken>& taken);

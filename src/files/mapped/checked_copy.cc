@@ -4,8 +4,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
-#include "config/units.h"
 #include "files/mapped/offered_file.h"
+#include "os/units.h"
 
 namespace pagelend::pager {
 namespace {

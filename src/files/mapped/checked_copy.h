@@ -2,20 +2,14 @@
 
 #include "files/indexes/index.h"
 #include "heap/linux/blocking_calls.h"
-#include "heap/unpaged/kernel_mappings.h"
+#include "heap/paging/chunk_content.h"
 
 namespace pagelend::pager {
-
-/// Some bytes of a file, from a boundary of the kernel's pages. They may reach past its end.
-struct FilePart {
-  uint64_t offset = 0;
-  uint64_t bytes = 0;
-};
 
 /// A part of an index in a file in memory, which the kernel serves where the index cannot be paged.
 /// The index's own file would show whatever its disk has by then, unchecked. The copy has no holes,
 /// so a mapping that reaches past it gets SIGBUS and never zeros.
-class CheckedCopy {
+class CheckedCopy final : public ChunkContent::Copy {
  public:
   /// Of one job.
   struct Parts {
@@ -31,11 +25,9 @@ class CheckedCopy {
   CheckedCopy(const Parts& parts, std::shared_ptr<Index> index, FilePart part,
               std::function<void()> done);
 
-  bool is_done() const { return !done_; }
-  /// Read-only. The part starts at its offset 0.
-  int fd() const { return files_->for_job.get(); }
-  /// The job pays for the copy while this exists.
-  const std::shared_ptr<KernelMappings::Mapping>& charge() const { return charge_; }
+  bool is_done() const override { return !done_; }
+  int fd() const override { return files_->for_job.get(); }
+  const std::shared_ptr<KernelMappings::Mapping>& charge() const override { return charge_; }
 
  private:
   struct Files {

@@ -1,6 +1,6 @@
 #include "files/mapped/mapped_file.h"
 
-#include "config/units.h"
+#include "os/units.h"
 
 namespace pagelend::pager {
 namespace {

@@ -19,20 +19,20 @@ bool is_sealing_advice(std::string_view note);
 
 /// An index that a job has mapped. No other file is paged, since nothing could show the job a
 /// writer's changes in time.
-class MappedFile {
+class MappedFile final : public ChunkContent {
  public:
   MappedFile(const CheckedCopy::Parts& job, TableBudget::Account& tables,
              std::shared_ptr<Index> index);
   MappedFile(const MappedFile&) = delete;
   MappedFile& operator=(const MappedFile&) = delete;
-  ~MappedFile();
+  ~MappedFile() override;
 
-  PageSet& pages() { return index_->pages(); }
-  kept::Id record() const { return record_.id(); }
-  uint64_t bytes() const { return index_->bytes(); }
-  std::string name() const { return index_->name(); }
-  std::string damage() const { return damage_of(name()); }
-  std::unique_ptr<CheckedCopy> copy(FilePart part, std::function<void()> done) const {
+  PageSet& pages() override { return index_->pages(); }
+  kept::Id record() const override { return record_.id(); }
+  uint64_t bytes() const override { return index_->bytes(); }
+  std::string name() const override { return index_->name(); }
+  std::string damage() const override { return damage_of(name()); }
+  std::unique_ptr<Copy> copy(FilePart part, std::function<void()> done) const override {
     return std::make_unique<CheckedCopy>(job_, index_, part, std::move(done));
   }
 

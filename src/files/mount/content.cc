@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "abi/read_protocol.h"
 #include "files/mount/errors.h"
-#include "files/reads/protocol.h"
 #include "seal/same_file.h"
 #include "store/checksum.h"
 
@@ -49,7 +49,7 @@ Content::Content(const FuseConnection& kernel, Checksums& checksums, NodeId node
   cached_era_ = state_.era;
 }
 
-// A local file is leased, which takes root. To a server, root may be nobody.
+// A local file gets a file lease, which takes root. To a server, root may be nobody.
 std::optional<AsCaller> Content::as(const Rights& caller) const {
   if (system_.shows_every_writer()) return std::nullopt;
   return std::optional<AsCaller>(std::in_place, caller);

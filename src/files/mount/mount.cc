@@ -7,9 +7,10 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 
-#include "config/config.h"
+#include "abi/names.h"
 #include "os/detached.h"
 
 namespace pagelend::mount {

@@ -2,9 +2,9 @@
 
 #include <poll.h>
 
-#include "admin/unix_socket.h"
 #include "heap/linux/datagrams.h"
 #include "os/shared_file.h"
+#include "os/unix_socket.h"
 
 namespace pagelend::mount {
 namespace {

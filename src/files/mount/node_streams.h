@@ -5,8 +5,8 @@
 #include <mutex>
 #include <vector>
 
+#include "abi/read_client.h"
 #include "core/base/types.h"
-#include "files/reads/client.h"
 #include "os/fd.h"
 
 namespace pagelend::mount {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "files/reads/protocol.h"
+#include "abi/read_protocol.h"
 #include "os/event_loop.h"
 
 namespace pagelend::reads {

@@ -2,8 +2,8 @@
 
 #include <array>
 
+#include "abi/read_protocol.h"
 #include "core/base/types.h"
-#include "files/reads/protocol.h"
 
 namespace pagelend::reads {
 

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "core/kept/record.h"
 #include "files/indexes/indexes.h"
 #include "files/reads/bell.h"
-#include "heap/jobs/channel.h"
+#include "heap/link/channel.h"
 #include "os/shared_file.h"
-#include "restart/kept/record.h"
 
 namespace pagelend::reads {
 

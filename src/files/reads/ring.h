@@ -2,9 +2,9 @@
 
 #include <optional>
 
+#include "abi/read_protocol.h"
 #include "core/base/lifetime.h"
 #include "core/memory/memory.h"
-#include "files/reads/protocol.h"
 
 namespace pagelend::reads {
 

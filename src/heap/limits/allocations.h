@@ -6,13 +6,13 @@
 #include <memory>
 #include <set>
 
-#include "config/machine_memory.h"
+#include "core/kept/format.h"
 #include "core/owner/allowance.h"
 #include "heap/limits/allocation.h"
 #include "heap/limits/brake.h"
 #include "heap/limits/kernel_tables.h"
 #include "heap/limits/lift.h"
-#include "restart/kept/format.h"
+#include "os/machine_memory.h"
 
 namespace pagelend::pager {
 

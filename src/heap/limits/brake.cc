@@ -22,7 +22,7 @@ Brake::Brake(MemoryCgroup cgroup, Workers& writer, ChangedCgroups changed)
 
 Brake::~Brake() {
   shared_->released = true;
-  if (!high_.has_other_holder()) high_.restore();
+  if (!high_.has_other_setter()) high_.restore();
 }
 
 uint64_t Brake::update(Time now, uint64_t limit, uint64_t used, size_t held) {
@@ -45,7 +45,7 @@ uint64_t Brake::update(Time now, uint64_t limit, uint64_t used, size_t held) {
 void Brake::put(std::optional<uint64_t> bytes) {
   const std::string value = bytes ? std::to_string(*bytes) : "";
   const bool is_there = bytes ? read_word(high_.file()) == value : !high_.is_in_force();
-  if (is_there || high_.has_other_holder() || shared_->writing.exchange(true)) return;
+  if (is_there || high_.has_other_setter() || shared_->writing.exchange(true)) return;
   writer_.run([high = high_, changed = changed_, path = cgroup_.path, value, shared = shared_] {
     if (!value.empty()) changed.change(path, [&](bool /*is_noted*/) { high.set(value); });
     if (value.empty() || shared->released) high.restore();

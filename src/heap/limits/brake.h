@@ -2,10 +2,10 @@
 
 #include <atomic>
 
-#include "config/machine_memory.h"
 #include "core/base/types.h"
 #include "heap/limits/changed_cgroups.h"
-#include "store/workers.h"
+#include "os/machine_memory.h"
+#include "os/workers.h"
 
 namespace pagelend::pager {
 

@@ -4,8 +4,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include "config/machine_memory.h"
 #include "os/fd.h"
+#include "os/machine_memory.h"
 
 namespace pagelend::pager {
 namespace {
@@ -29,7 +29,7 @@ bool restore(const fs::path& cgroup) {
   const HeldSettings settings(cgroup);
   bool is_done = true;
   for (const Override& each : {settings.high, settings.limit, settings.limit_with_swap}) {
-    if (each.has_other_holder()) continue;
+    if (each.has_other_setter()) continue;
     each.restore();
     is_done = is_done && !each.is_in_force();
   }

@@ -7,7 +7,7 @@
 #include <functional>
 #include <set>
 
-#include "config/cgroup_settings.h"
+#include "os/cgroup_settings.h"
 #include "os/fd.h"
 
 namespace pagelend::pager {

@@ -1,6 +1,6 @@
 #include "heap/limits/kernel_tables.h"
 
-#include "config/cgroup_settings.h"
+#include "os/cgroup_settings.h"
 #include "os/processes.h"
 
 namespace pagelend::pager {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "config/machine_memory.h"
 #include "core/base/types.h"
+#include "os/machine_memory.h"
 
 namespace pagelend::pager {
 

@@ -5,9 +5,9 @@
 #include <fstream>
 #include <set>
 
-#include "config/config.h"
-#include "config/units.h"
+#include "abi/names.h"
 #include "os/processes.h"
+#include "os/units.h"
 
 namespace pagelend::pager {
 namespace {

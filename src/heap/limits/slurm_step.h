@@ -4,8 +4,8 @@
 
 #include <optional>
 
-#include "launch/slurm/step_mark.h"
-#include "restart/kept/format.h"
+#include "core/kept/format.h"
+#include "heap/limits/step_mark.h"
 
 namespace pagelend::pager {
 

@@ -7,7 +7,7 @@
 #include "core/base/lifetime.h"
 #include "heap/limits/descriptors.h"
 #include "os/event_loop.h"
-#include "store/workers.h"
+#include "os/workers.h"
 
 namespace pagelend::pager {
 

@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
-#include "admin/client_socket.h"
-#include "agent/protocol.h"
+#include "abi/protocol.h"
+#include "os/client_socket.h"
 
 namespace pagelend::pager {
 

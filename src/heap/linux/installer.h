@@ -1,6 +1,6 @@
 #pragma once
 
-#include "files/images/image_files.h"
+#include "heap/images/image_files.h"
 #include "heap/linux/userfault.h"
 #include "os/event_loop.h"
 

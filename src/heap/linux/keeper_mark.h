@@ -7,11 +7,9 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include "abi/names.h"
 
 namespace pagelend::pager {
-
-/// The keeper's child that lasts as long as the command.
-inline constexpr const char* kRelayName = "page-relay";
 
 void mark_keeper(int parked_files, pid_t keeper);
 /// Zero if there is none.

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "agent/control.h"
+#include "abi/control.h"
 #include "heap/linux/blocking_calls.h"
 #include "os/process_handle.h"
 

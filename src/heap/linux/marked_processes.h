@@ -4,7 +4,7 @@
 
 #include <sys/types.h>
 
-#include "agent/protocol.h"
+#include "abi/protocol.h"
 
 namespace pagelend::pager {
 

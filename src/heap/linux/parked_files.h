@@ -2,8 +2,8 @@
 
 #include <span>
 
+#include "core/kept/record.h"
 #include "heap/linux/blocking_calls.h"
-#include "restart/kept/record.h"
 
 namespace pagelend::pager {
 

@@ -6,7 +6,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "ahead/span.h"
+#include "abi/span.h"
 #include "os/hung_processes.h"
 
 namespace pagelend::pager {

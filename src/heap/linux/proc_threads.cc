@@ -9,7 +9,7 @@
 #include <iterator>
 #include <map>
 
-#include "agent/control.h"
+#include "abi/control.h"
 #include "heap/linux/mapping_lock.h"
 
 namespace pagelend::pager {

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "core/kept/record.h"
 #include "heap/linux/installer.h"
 #include "os/event_loop.h"
-#include "restart/kept/record.h"
 
 namespace pagelend::pager {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "config/name_pattern.h"
+#include "heap/options/name_pattern.h"
 
 namespace pagelend::pager {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/job_options.h"
+#include "heap/options/job_options.h"
 #include "os/process_handle.h"
 
 namespace pagelend::pager {

@@ -3,8 +3,8 @@
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 
+#include "core/kept/record.h"
 #include "heap/options/program_match.h"
-#include "restart/kept/record.h"
 
 namespace pagelend::pager {
 

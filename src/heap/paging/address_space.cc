@@ -1,6 +1,6 @@
 #include "heap/paging/address_space.h"
 
-#include "files/mapped/mapped_file.h"
+#include "heap/paging/chunk_content.h"
 
 namespace pagelend::pager {
 namespace {

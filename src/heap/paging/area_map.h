@@ -9,7 +9,7 @@
 namespace pagelend::pager {
 
 class Image;
-class MappedFile;
+class ChunkContent;
 
 /// A stretch of a process's addresses that is paged.
 struct Area {
@@ -18,7 +18,7 @@ struct Area {
 
   Range range;
   /// Null for anonymous memory.
-  std::shared_ptr<MappedFile> file;
+  std::shared_ptr<ChunkContent> file;
   /// Only a file can have one. Without it, the pages are the process's own.
   std::shared_ptr<Image> image;
   /// Of `range.start` in the file, and in the image.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "files/images/image.h"
+#include "heap/images/image.h"
 
 namespace pagelend::pager {
 namespace {

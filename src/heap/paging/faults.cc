@@ -1,6 +1,6 @@
 #include "heap/paging/faults.h"
 
-#include "files/mapped/mapped_file.h"
+#include "heap/paging/chunk_content.h"
 
 namespace pagelend::pager {
 namespace {

@@ -5,11 +5,11 @@
 #include <set>
 #include <string>
 
-#include "agent/protocol.h"
+#include "abi/protocol.h"
 #include "core/base/tally.h"
+#include "core/kept/record.h"
 #include "heap/paging/counters.h"
 #include "heap/paging/refaults.h"
-#include "restart/kept/record.h"
 
 namespace pagelend::pager {
 

@@ -1,7 +1,7 @@
 #include "heap/paging/kept_areas.h"
 
-#include "files/images/image.h"
-#include "files/mapped/mapped_file.h"
+#include "heap/images/image.h"
+#include "heap/paging/chunk_content.h"
 
 namespace pagelend::pager {
 

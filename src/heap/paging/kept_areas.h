@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/kept/record.h"
 #include "heap/paging/area_map.h"
-#include "restart/kept/record.h"
 
 namespace pagelend::pager {
 
@@ -21,7 +21,7 @@ class KeptAreas {
  private:
   struct Entry {
     /// Their own records must outlast this one.
-    std::shared_ptr<MappedFile> file;
+    std::shared_ptr<ChunkContent> file;
     std::shared_ptr<Image> image;
     kept::Record<kept::Area> record;
   };

@@ -2,7 +2,7 @@
 
 #include "core/base/lifetime.h"
 #include "core/base/pool.h"
-#include "files/images/image.h"
+#include "heap/images/image.h"
 #include "heap/paging/address_space.h"
 #include "heap/paging/held_page.h"
 #include "heap/paging/known_access.h"

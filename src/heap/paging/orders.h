@@ -3,7 +3,7 @@
 #include <functional>
 #include <optional>
 
-#include "agent/protocol.h"
+#include "abi/protocol.h"
 #include "heap/paging/process_memory.h"
 
 namespace pagelend::pager {

@@ -2,9 +2,9 @@
 
 #include <tsl/robin_map.h>
 
+#include "core/kept/record.h"
 #include "core/memory/resident_set.h"
 #include "heap/paging/area_map.h"
-#include "restart/kept/record.h"
 #include "store/scratch.h"
 
 namespace pagelend::pager {
@@ -61,7 +61,7 @@ struct Chunk {
   uintptr_t origin = 0;
   /// In a table, they are the record's tail.
   std::span<Page> pages;
-  std::shared_ptr<MappedFile> file;
+  std::shared_ptr<ChunkContent> file;
   std::shared_ptr<Image> image;
   /// Page 0's index in the file, and in the image.
   PageIndex file_page = 0;

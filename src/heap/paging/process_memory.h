@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "agent/control.h"
+#include "abi/control.h"
 #include "core/base/types.h"
-#include "restart/kept/format.h"
+#include "core/kept/format.h"
 
 namespace pagelend::pager {
 

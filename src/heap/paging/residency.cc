@@ -1,6 +1,6 @@
 #include "heap/paging/residency.h"
 
-#include "files/images/image.h"
+#include "heap/images/image.h"
 
 namespace pagelend::pager {
 namespace {
@@ -36,7 +36,7 @@ Residency::~Residency() {
 void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge& charge) {
   PL_CHECK(!page->resident());
   charge.spend_one();
-  if (page.chunk->image) page.chunk->image->add_holder(page.file_page());
+  if (page.chunk->image) page.chunk->image->add_payer(page.file_page());
   if (!parked_ && page->use.evicted == 1) learn_from_return(page, arrival);
   page->state = state;
   kept::in_order();
@@ -140,7 +140,7 @@ Age Residency::leave(PageRef page) {
     --shared_;
     return age;
   }
-  if (page.chunk->image) page.chunk->image->remove_holder(page.file_page());
+  if (page.chunk->image) page.chunk->image->remove_payer(page.file_page());
   status_.refaults.left(name_of(page, id_));
   leaving_ -= page->leaving ? 1 : 0;
   page->leaving = false;

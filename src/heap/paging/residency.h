@@ -50,9 +50,9 @@ class Residency : private Residence {
   void adopt_half(PageRef page, Page::State state);
   void charge_halves();
   size_t unpaid_halves() const { return unpaid_halves_; }
-  /// As `adopt`, for a page of an image, which the process does not become the holder of.
+  /// As `adopt`, for a page of an image, which the process does not become the payer of.
   void share(PageRef page);
-  /// It becomes the holder of such a page after all, if it can evict and its job has room.
+  /// It becomes the payer of such a page after all, if it can evict and its job has room.
   bool take_charge(PageRef page, Arrival arrival);
   void touch(PageRef page);
   /// The page is about to be used, so it stays, once it is here. The agent has no order for it.

@@ -1,6 +1,6 @@
 #include "heap/unpaged/grant.h"
 
-#include "agent/hooks/overcommit.h"
+#include "abi/overcommit.h"
 
 namespace pagelend::pager {
 namespace {
@@ -44,9 +44,9 @@ Grant::Grant(Timers& timers, BlockingCalls blocking, Memory& memory, Quota& quot
         for_children_.shrink(SIZE_MAX);
       }) {}
 
-void Grant::set_holder(Holder holder) {
-  holder_ = holder;
-  record_->holder = static_cast<uint64_t>(holder);
+void Grant::set_manager(Manager manager) {
+  manager_ = manager;
+  record_->manager = static_cast<uint64_t>(manager);
 }
 
 void Grant::add_array(Range range) {
@@ -57,16 +57,16 @@ void Grant::add_array(Range range) {
 
 void Grant::inherit(const kept::Found<kept::Grant>& earlier, size_t adopted_pages,
                     SharedBlocks::Known& shared) {
-  const auto holder = static_cast<Holder>(earlier->holder);
+  const auto manager = static_cast<Manager>(earlier->manager);
   // A daemon may have died as it let go of a paged process's blocks. Writes there would never pass.
-  if (holder != Holder::node) {
+  if (manager != Manager::node) {
     shared_blocks_.inherit(earlier, shared);
     untouched_.inherit(earlier);
   }
   adopted_pages_ = adopted_pages;
   for (const auto& array : earlier.all<kept::Array>()) add_array({array->start, array->end});
   is_inherited_ = awaits_other_jobs_ = true;
-  holder == Holder::changing ? take_over() : set_holder(holder);
+  manager == Manager::changing ? take_over() : set_manager(manager);
 }
 
 void Grant::reserve_inherited() {
@@ -98,9 +98,9 @@ size_t Grant::inherit(Grant& parent) {
   } else if (parent.is_open()) {
     reservation_.try_grow(parent.pages());
   }
-  if (parent.holder_ == Holder::changing) take_over();
+  if (parent.manager_ == Manager::changing) take_over();
   if (parent.is_open()) return 0;
-  set_holder(Holder::node);
+  set_manager(Manager::node);
   const size_t in_vain = pages();
   spend(in_vain);
   return in_vain;
@@ -112,7 +112,7 @@ void Grant::attach(job::Grant& shared, const ProcessHandle& process) {
   // A strict kernel drops the flag by which a takeover finds the memory, so that must come first.
   if (is_kernels() && agent::overcommit_policy() == agent::Overcommit::strict) take_over();
   if (!awaits_other_jobs_) reserve_first();
-  if (holder_ == Holder::changing) await_hooks_.soon();
+  if (manager_ == Manager::changing) await_hooks_.soon();
 }
 
 void Grant::detach() {
@@ -126,7 +126,7 @@ void Grant::publish(size_t pages) {
   shared_->bytes = job::Grant::kUnchargedBytes + (pages + shared_blocks_.pages()) * kPageBytes +
                    untouched_.bytes();
   shared_->untouched_bytes = untouched_.bytes();
-  shared_->holder = holder_;
+  shared_->manager = manager_;
 }
 
 bool Grant::prepay(uintptr_t address) {
@@ -337,11 +337,11 @@ void Grant::lapse() {
 void Grant::review(const ProcessSize& size) {
   // What it waits for may be a look into /proc, which waits for the mapping lock. Any call that
   // needs the lock makes a stall of that, for which the process is parked.
-  if (holder_ == Holder::changing || paging_.loader().paused() || paging_.agent()->is_silent())
+  if (manager_ == Manager::changing || paging_.loader().paused() || paging_.agent()->is_silent())
     std::ignore = userfault_.is_dead();
   // Under a new daemon, a frozen process stays like this.
   const bool waits = paging_.loader().is_stalled() || paging_.loader().paused();
-  if (holder_ == Holder::changing && waits && paging_.agent()->is_silent()) lapse();
+  if (manager_ == Manager::changing && waits && paging_.agent()->is_silent()) lapse();
   if (!is_kernels() || call_ || size.writable == 0) return;
   const size_t needed = pages_for(size, 0);
   count_used(std::min(own_pages_in(size), needed));
@@ -377,7 +377,7 @@ void Grant::shrink_to_need() {
 
 void Grant::take_over() {
   if (!is_kernels()) return;
-  set_holder(Holder::changing);
+  set_manager(Manager::changing);
   revoked_at_ = timers_.now();
   publish();
   await_hooks_.soon();
@@ -408,7 +408,7 @@ void Grant::release_all() {
 }
 
 void Grant::on_taken_over() {
-  set_holder(Holder::node);
+  set_manager(Manager::node);
   release_all();
   publish();
   if (!call_) return;

@@ -24,9 +24,9 @@ class Grant {
   ~Grant() { count_used(0); }
 
   /// None of the process's memory is paged.
-  bool is_kernels() const { return holder_ == Holder::kernel; }
+  bool is_kernels() const { return manager_ == Manager::kernel; }
   /// The memory is, or is still, the kernel's in part.
-  bool is_open() const { return holder_ != Holder::node; }
+  bool is_open() const { return manager_ != Manager::node; }
   /// What has not been adopted yet is charged as memory outside the pager.
   bool has_lapsed() const { return has_lapsed_ && is_open(); }
   /// What is reserved for it, alone or with its relatives.
@@ -70,9 +70,9 @@ class Grant {
   void review(const ProcessSize& size);
 
  private:
-  using Holder = job::Grant::Holder;
+  using Manager = job::Grant::Manager;
 
-  void set_holder(Holder holder);
+  void set_manager(Manager manager);
   void add_array(Range range);
   void reserve_first();
   size_t pages() const { return reservation_.pages(); }
@@ -108,8 +108,8 @@ class Grant {
   Userfault& userfault_;
   bool makes_raw_calls_;
   Paging& paging_;
-  Holder holder_ = Holder::kernel;
-  kept::Record<kept::Grant> record_{kept::kNobody, {static_cast<uint64_t>(holder_)}};
+  Manager manager_ = Manager::kernel;
+  kept::Record<kept::Grant> record_{kept::kNobody, {static_cast<uint64_t>(manager_)}};
   /// From an earlier daemon, whose reservation has gone with it.
   bool is_inherited_ = false;
   /// The pages that the earlier one had taken over.

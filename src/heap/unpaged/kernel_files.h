@@ -6,8 +6,8 @@
 #include <list>
 #include <map>
 
+#include "core/kept/record.h"
 #include "heap/unpaged/reservation.h"
-#include "restart/kept/record.h"
 
 namespace pagelend::pager {
 

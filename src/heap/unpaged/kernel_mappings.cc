@@ -1,8 +1,10 @@
 #include "heap/unpaged/kernel_mappings.h"
 
+#include <fmt/core.h>
+
 #include <set>
 
-#include "files/mapped/mapped_file.h"
+#include "heap/paging/chunk_content.h"
 
 namespace pagelend::pager {
 namespace {

@@ -23,7 +23,7 @@ class KernelMappings {
 
     std::shared_ptr<KernelFile> file;
     size_t bytes;
-    /// A CheckedCopy keeps its memory, whatever the program does with its mapping.
+    /// A ChunkContent::Copy keeps its memory, whatever the program does with its mapping.
     bool is_copy = false;
   };
 

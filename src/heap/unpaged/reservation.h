@@ -9,7 +9,7 @@ namespace pagelend::pager {
 class Reservation {
  public:
   struct Hooks {
-    /// The job has to give memory up. The holder pages what this stands for, and shrinks or
+    /// The job has to give memory up. The client pages what this stands for, and shrinks or
     /// destroys it as that goes on, or else holds it firmly. It is called once, from the loop.
     std::function<void()> revoke;
     /// How many pages of anonymous memory it really stands for at present. Unset for a file.

@@ -3,11 +3,11 @@
 #include <map>
 #include <set>
 
+#include "core/kept/record.h"
 #include "heap/linux/blocking_calls.h"
 #include "heap/linux/userfault.h"
 #include "heap/unpaged/reservation.h"
 #include "os/process_handle.h"
-#include "restart/kept/record.h"
 
 namespace pagelend::pager {
 

@@ -1,10 +1,10 @@
 #include "heap/unpaged/unpaged_watch.h"
 
-#include "ahead/span.h"
-#include "ahead/stubs/window.h"
-#include "config/units.h"
+#include "abi/line_window.h"
+#include "abi/span.h"
 #include "heap/linux/installer.h"
 #include "heap/linux/proc_maps.h"
+#include "os/units.h"
 
 namespace pagelend::pager {
 namespace {

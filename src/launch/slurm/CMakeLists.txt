@@ -1,6 +1,6 @@
 # The plugin is loaded into Slurm, which accepts it only if it was built for the same release.
-add_library(slurm_plugin MODULE plugin.cc lift_pause.cc ../../config/cgroup_settings.cc
-  ../../config/machine_memory.cc)
+add_library(slurm_plugin MODULE plugin.cc lift_pause.cc ../../os/cgroup_settings.cc
+  ../../os/machine_memory.cc)
 target_link_libraries(slurm_plugin PRIVATE fmt::fmt-header-only)
 set(SLURM_HEADERS "" CACHE PATH "The folder with slurm/spank.h, if not this machine's own")
 target_include_directories(slurm_plugin PRIVATE ${SLURM_HEADERS})

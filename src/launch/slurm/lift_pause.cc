@@ -5,8 +5,8 @@
 #include <chrono>
 #include <thread>
 
-#include "config/machine_memory.h"
 #include "heap/limits/changed_cgroups.h"
+#include "os/machine_memory.h"
 
 namespace pagelend::slurm {
 namespace {

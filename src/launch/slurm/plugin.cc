@@ -21,10 +21,10 @@
 #include <string>
 #include <vector>
 
-#include "agent/protocol.h"
-#include "launch/slurm/command.h"
+#include "abi/protocol.h"
+#include "abi/slurm_command.h"
+#include "heap/limits/step_mark.h"
 #include "launch/slurm/lift_pause.h"
-#include "launch/slurm/step_mark.h"
 
 extern "C" {
 #include <slurm/spank.h>

@@ -10,8 +10,8 @@
 #include <string>
 #include <vector>
 
-#include "agent/protocol.h"
-#include "launch/slurm/command.h"
+#include "abi/protocol.h"
+#include "abi/slurm_command.h"
 
 namespace {
 

@@ -1,1 +1,1 @@
-pagelend_library(pagelend_sim_paging pagelend_sim_trials pagelend_pager)
+pagelend_library(pagelend_sim_paging pagelend_sim_trials pagelend_heap)

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "heap/jobs/space_reaper.h"
 #include "heap/limits/fork_room.h"
 #include "heap/paging/fork_order.h"
 #include "heap/paging/paging.h"
+#include "heap/paging/space_reaper.h"
 #include "heap/prefetch/advice.h"
 #include "heap/prefetch/foresight.h"
 #include "sim/paging/fake_agent.h"

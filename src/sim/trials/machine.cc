@@ -172,7 +172,7 @@ void Machine::count_probes() {
   verdict_.probe("guest abandoned by its owner", lender.abandoned);
   const DirectoryCounters& directory = cache.directory.counters();
   verdict_.probe("shared page fetched", directory.arrived);
-  verdict_.probe("shared page not at its holder", directory.wasted_fetches);
+  verdict_.probe("shared page not at its provider", directory.wasted_fetches);
   verdict_.probe("shared page copied", directory.copied);
   verdict_.probe("surplus copy dropped", directory.surplus_dropped);
 }

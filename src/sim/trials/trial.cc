@@ -125,10 +125,10 @@ class Trial {
     expect_within(faults_ended_ + kEpochsToRecover * epoch_ - world_.now(), Promise::recovers,
                   [this](Machine& machine) {
                     for (const auto& [set, report] : machine.node()->cache.directory.report()) {
-                      for (const Peer& holder : report.named) {
-                        if (world_.host(node_of(holder.address))->peer() == holder) continue;
+                      for (const Peer& provider : report.named) {
+                        if (world_.host(node_of(provider.address))->peer() == provider) continue;
                         return fmt::format("an entry names a dead boot of node {}",
-                                           node_of(holder.address));
+                                           node_of(provider.address));
                       }
                     }
                     return std::string();

@@ -27,14 +27,15 @@ VolumeClient::VolumeClient(Node& node, SetOpener& opener, const EpochOptions& ep
     return;
   }
   const auto file = std::make_shared<MemoryFile>();
-  volume::create_image(node.cache.memory, node.disk, file,
-                       {.size_bytes = stored.record.size() * kPageBytes, .id = {stored.generation}},
-                       lifetime_.guard([this, file](std::error_code error) {
-                         if (error) return fail_to_open(error.message());
-                         stored_.file = file;
-                         witnesses_.began(kName, {stored_.generation});
-                         open();
-                       }));
+  volume::create_contents(
+      node.cache.memory, node.disk, file,
+      {.size_bytes = stored.record.size() * kPageBytes, .id = {stored.generation}},
+      lifetime_.guard([this, file](std::error_code error) {
+        if (error) return fail_to_open(error.message());
+        stored_.file = file;
+        witnesses_.began(kName, {stored_.generation});
+        open();
+      }));
 }
 
 Time VolumeClient::waiting_since() const {
@@ -44,13 +45,13 @@ Time VolumeClient::waiting_since() const {
 }
 
 void VolumeClient::open() {
-  volume::load_image(
+  volume::load_contents(
       node_.cache.memory, node_.disk, stored_.file, stored_.file->size(),
-      lifetime_.guard([this](std::unique_ptr<volume::Image> image, const std::string& error) {
-        if (!image) return fail_to_open(error);
-        witnesses_.found(kName, image->root.id, {.past = image->root.past});
-        if (image->synced) witnesses_.saved(kName, image->root.id);
-        volume_.emplace(resources_, node_.cache.resident, kName, std::move(image));
+      lifetime_.guard([this](std::unique_ptr<volume::Contents> contents, const std::string& error) {
+        if (!contents) return fail_to_open(error);
+        witnesses_.found(kName, contents->root.id, {.past = contents->root.past});
+        if (contents->synced) witnesses_.saved(kName, contents->root.id);
+        volume_.emplace(resources_, node_.cache.resident, kName, std::move(contents));
         begin_if_allowed();
       }));
 }

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "core/base/sparse_array.h"
+#include "core/kept/record.h"
 #include "core/memory/memory.h"
-#include "restart/kept/record.h"
 
 namespace pagelend {
 

@@ -4,7 +4,7 @@
 
 #include "admin/server.h"
 #include "config/node_lock.h"
-#include "config/units.h"
+#include "os/units.h"
 
 namespace pagelend::nbd {
 namespace {
@@ -513,35 +513,36 @@ void Catalog::load_more() {
   }
 }
 
-void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> image,
+void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Contents> contents,
                      const std::string& error) {
   Entry& entry = entries_.at(name);
   entry.error = error;
   // The file may have been written over, or a store mounted, since its identity was checked.
-  if (image && (image->root.owner_uid != entry.owner ||
-                image->root.strict.id != (entry.quorum ? entry.quorum->root().id : 0))) {
+  if (contents && (contents->root.owner_uid != entry.owner ||
+                   contents->root.strict.id != (entry.quorum ? entry.quorum->root().id : 0))) {
     entry.error = VolumeFolder::explain(make_error_code(std::errc::file_exists));
-  } else if (image && !make_room_for(image->map.leaves())) {
+  } else if (contents && !make_room_for(contents->map.leaves())) {
     if (can_close_a_volume()) {
-      entry.image = std::move(image);
+      entry.contents = std::move(contents);
       return offer_again_.no_later_than(resources_.timers.now() + 100ms);
     }
-    if (image->sync_failed && !entry.sync_error)
+    if (contents->sync_failed && !entry.sync_error)
       entry.sync_error = make_error_code(std::errc::io_error);
     entry.error =
         "the node's memory was too small for it beside the volumes in use: disconnect "
         "their clients first, and let the disk save their writes";
-  } else if (image) {
-    if (entry.sync_error) image->note_failed_sync(entry.sync_error);
-    if (!image->read_only.empty()) {
-      spdlog::error("volume {} is read-only: {}", name, image->read_only);
+  } else if (contents) {
+    if (entry.sync_error) contents->note_failed_sync(entry.sync_error);
+    if (!contents->read_only.empty()) {
+      spdlog::error("volume {} is read-only: {}", name, contents->read_only);
     }
-    found(name, image->root, image->synced && !entry.sync_error);
-    unsaved_.loaded(name, image->root.id, image->file);
+    found(name, contents->root, contents->synced && !entry.sync_error);
+    unsaved_.loaded(name, contents->root.id, contents->file);
     entry.is_restored = false;
     entry.map_charge.reset();
-    entry.file = image->file;
-    entry.volume = std::make_shared<volume::Volume>(resources_, resident_, name, std::move(image));
+    entry.file = contents->file;
+    entry.volume =
+        std::make_shared<volume::Volume>(resources_, resident_, name, std::move(contents));
   }
   entry.map_charge.reset();
   small_maps_.erase(name);
@@ -599,7 +600,7 @@ void Catalog::offer_again() {
   if (!awaiting_tables_.empty()) make_room_for(1);
   for (const auto& try_again : std::exchange(awaiting_tables_, {})) try_again();
   for (auto& [name, entry] : entries_) {
-    if (entry.image) loaded(name, std::move(entry.image), "");
+    if (entry.contents) loaded(name, std::move(entry.contents), "");
   }
 }
 

@@ -36,7 +36,7 @@ class Catalog : public Exports {
     uint64_t found_bytes = 0;
     std::weak_ptr<DiskFile> file;
     /// It has been read, and waits for another volume to come to rest and make room.
-    std::unique_ptr<volume::Image> image;
+    std::unique_ptr<volume::Contents> contents;
     /// Its map's memory, until the volume takes that over.
     std::unique_ptr<volume::TableCharge> map_charge;
     /// Those who wait for it to be loaded, and then those who wait for its witnesses.
@@ -129,7 +129,7 @@ class Catalog : public Exports {
   Done with_patience(const std::string& name, Done done);
   void tend();
   void open_unasked(const std::string& name);
-  void loaded(const std::string& name, std::unique_ptr<volume::Image> image,
+  void loaded(const std::string& name, std::unique_ptr<volume::Contents> contents,
               const std::string& error);
   bool make_room_for(size_t leaves);
   bool can_close_a_volume() const;

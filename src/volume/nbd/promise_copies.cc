@@ -1,8 +1,8 @@
 #include "volume/nbd/promise_copies.h"
 
 #include "config/node_lock.h"
-#include "config/text_file.h"
 #include "core/base/codec.h"
+#include "os/text_file.h"
 #include "volume/format.h"
 
 namespace pagelend::nbd {

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <list>
 
-#include "admin/listener.h"
+#include "os/listener.h"
 #include "volume/nbd/session.h"
 
 namespace pagelend::nbd {

@@ -3,8 +3,8 @@
 #include <deque>
 #include <optional>
 
-#include "admin/client_socket.h"
 #include "core/memory/memory.h"
+#include "os/client_socket.h"
 #include "os/event_loop.h"
 #include "volume/nbd/protocol.h"
 

@@ -124,19 +124,19 @@ void VolumeFolder::create(const std::string& name, const volume::Root& empty, co
   const DiskDone rename = step([=, this] { disk_.offload(give_name, save_name); });
   const auto write = lifetime_.guard(
       [=, this](std::error_code error, const std::shared_ptr<DiskFile>& file, uint64_t /*bytes*/) {
-        error ? give_up(error) : volume::create_image(memory_, disk_, file, *root, rename);
+        error ? give_up(error) : volume::create_contents(memory_, disk_, file, *root, rename);
       });
   disk_.offload([=] { root->file_id = id_of(must_open(unfinished, O_CREAT | O_TRUNC | O_WRONLY)); },
                 step([=, this] { disk_.open_durable(unfinished, write); }));
 }
 
-void VolumeFolder::load(const std::string& name, uint64_t file_id, const volume::ImageLoaded& done,
-                        const volume::ChargeNode& charge) {
+void VolumeFolder::load(const std::string& name, uint64_t file_id,
+                        const volume::ContentsLoaded& done, const volume::ChargeNode& charge) {
   const auto opened = [this, done, charge](std::error_code error,
                                            const std::shared_ptr<DiskFile>& file, uint64_t bytes) {
     error ? done(nullptr, error.message())
-          : volume::load_image(memory_, disk_, file, bytes, lifetime_.guard(done),
-                               lifetime_.guard(charge));
+          : volume::load_contents(memory_, disk_, file, bytes, lifetime_.guard(done),
+                                  lifetime_.guard(charge));
   };
   const fs::path path = path_of(name);
   disk_.offload([=] { refuse_other_file(AT_FDCWD, path, file_id); },

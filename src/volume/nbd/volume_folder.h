@@ -2,7 +2,7 @@
 
 #include "core/base/lifetime.h"
 #include "store/file_disk.h"
-#include "volume/image.h"
+#include "volume/contents.h"
 
 namespace pagelend::nbd {
 
@@ -40,7 +40,7 @@ class VolumeFolder {
   /// Leaves either a whole, synced volume or nothing. It fails if the file exists.
   void create(const std::string& name, const volume::Root& empty, const Created& done);
   /// These two fail likewise if another file than `file_id` has the name, unless that is 0.
-  void load(const std::string& name, uint64_t file_id, const volume::ImageLoaded& done,
+  void load(const std::string& name, uint64_t file_id, const volume::ContentsLoaded& done,
             const volume::ChargeNode& charge);
   void remove(const std::string& name, uint64_t file_id, const Removed& done);
   /// The message for an error of those three.

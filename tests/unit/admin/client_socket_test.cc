@@ -1,4 +1,4 @@
-#include "admin/client_socket.h"
+#include "os/client_socket.h"
 
 #include <gtest/gtest.h>
 

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "admin/client.h"
-#include "admin/unix_socket.h"
+#include "os/unix_socket.h"
 #include "unit/config/temporary_folder.h"
 
 namespace pagelend {

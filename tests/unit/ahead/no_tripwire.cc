@@ -1,4 +1,5 @@
-// These tests have no node that could end them. tests/system/test_runners.py trips the real one.
+// These tests have no node that could end them. tests/system/ahead/test_runners.py trips the real
+// one.
 
 #include "agent/scouts/tripwire.h"
 

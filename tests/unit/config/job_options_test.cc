@@ -1,11 +1,11 @@
-#include "config/job_options.h"
+#include "heap/options/job_options.h"
 
 #include <gmock/gmock.h>
 
 #include "config/config_file.h"
-#include "config/default_options.h"
-#include "config/name_pattern.h"
 #include "config/programs_file.h"
+#include "heap/options/default_options.h"
+#include "heap/options/name_pattern.h"
 #include "unit/config/temporary_folder.h"
 
 namespace pagelend {

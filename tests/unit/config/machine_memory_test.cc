@@ -1,4 +1,4 @@
-#include "config/machine_memory.h"
+#include "os/machine_memory.h"
 
 #include "unit/config/fake_machine.h"
 

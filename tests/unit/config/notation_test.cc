@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "config/host_list.h"
-#include "config/units.h"
+#include "os/units.h"
 
 namespace pagelend {
 namespace {

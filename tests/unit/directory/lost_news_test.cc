@@ -195,13 +195,13 @@ TEST_F(LostNews, ARebootedOwnerLeavesNoCopiesOfADeadLendersPages) {
   expect_order();
 }
 
-TEST_F(LostNews, ANewReaderFindsTheRunsOfADeadHolder) {
+TEST_F(LostNews, ANewReaderFindsTheRunsOfADeadProvider) {
   nodes[fullest()].reset();
   world.run_for(1500ms);
   EXPECT_EQ(read_index(), 0);
 }
 
-TEST_F(LostNews, ANewReaderFindsTheRunsThatAHolderHasDropped) {
+TEST_F(LostNews, ANewReaderFindsTheRunsThatAProviderHasDropped) {
   squeeze();
   EXPECT_EQ(read_index(), 0);
 }
@@ -211,7 +211,7 @@ class LostNewsWithStripes : public LostNews {
   LostNewsWithStripes() : LostNews(4) {}
 };
 
-TEST_F(LostNewsWithStripes, ANewReaderFindsTheRunsOfADeadHolder) {
+TEST_F(LostNewsWithStripes, ANewReaderFindsTheRunsOfADeadProvider) {
   ASSERT_LT(replicas(), hosted() * 2 / 3);
   nodes[fullest()].reset();
   world.run_for(1500ms);

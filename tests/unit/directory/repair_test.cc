@@ -20,7 +20,7 @@ class Repair : public ReadingCluster {
     }
     return named.size();
   }
-  /// The most that a holder serves in the next while, over the mean of the holders.
+  /// The most that a provider serves in the next while, over the mean of the providers.
   double unevenness(Duration time) {
     std::vector<uint64_t> before;
     before.reserve(nodes.size());
@@ -35,7 +35,7 @@ class Repair : public ReadingCluster {
   }
 };
 
-TEST_F(Repair, ADrainedHolderPassesItsRunsOnWhileTheyAreRead) {
+TEST_F(Repair, ADrainedProviderPassesItsRunsOnWhileTheyAreRead) {
   warm_up(4, 6);
   world.run_for(2s);
   const uint64_t read = pages_read();
@@ -131,7 +131,7 @@ TEST_F(Repair, RunsFindLendersInAShortageWhereRoomHasToBeAskedFor) {
   EXPECT_EQ(reported(&SharedSetReport::hosted), kSetPages);
 }
 
-TEST_F(Repair, APageThatTheHoldersKernelTookIsReplaced) {
+TEST_F(Repair, APageThatTheProvidersKernelTookIsReplaced) {
   warm_up(4, 1 + 2);
   HostedPages& pages = nodes[5]->cache.lender.pages();
   const PageIndex index = pages.runs(kSet, 1).front().run * kRunPages;
@@ -168,7 +168,7 @@ TEST_F(Repair, LostLateRepeatedAndDamagedPacketsCostLittle) {
 struct Skew : Repair, testing::WithParamInterface<size_t> {};
 INSTANTIATE_TEST_SUITE_P(Lenders, Skew, testing::Values(40, 120));
 
-TEST_P(Skew, PopularRunsGetCopiesUntilNoHolderServesThreeTimesTheMeanAndLoseThemAgain) {
+TEST_P(Skew, PopularRunsGetCopiesUntilNoProviderServesThreeTimesTheMeanAndLoseThemAgain) {
   const auto zipf = [](Random& random) {
     return static_cast<PageIndex>(std::pow(kSetPages, std::uniform_real_distribution()(random)));
   };

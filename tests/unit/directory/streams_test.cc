@@ -48,7 +48,7 @@ class Stream {
 
 using Streams = ReadingCluster;
 
-TEST_F(Streams, NoReadWaitsLongForDeadHolders) {
+TEST_F(Streams, NoReadWaitsLongForDeadProviders) {
   start(1, 8);
   nodes[0]->disk.model = {.latency = 2ms, .at_once = 32, .bytes_a_second = 2e9};
   const Stream first(*nodes[0]);

@@ -66,11 +66,11 @@ TEST_F(Unused, APreloadOutlastsALossBeforeEachOfSeveralCounts) {
   EXPECT_EQ(load->pages(), kSetPages);
 }
 
-TEST_F(Unused, APreloadWaitsOnceForAHolderThatOnlyTheOthersCanReach) {
+TEST_F(Unused, APreloadWaitsOnceForAProviderThatOnlyTheOthersCanReach) {
   rest(10);
   constexpr sim::NodeIndex kCut = 5;
   ASSERT_GT(nodes[kCut]->cache.memory.hosted(), 0);
-  restart(0);  // So it is not the coordinator, which would remove the holder.
+  restart(0);  // So it is not the coordinator, which would remove the provider.
   world.run_for(12 * kEpoch);
   world.network.filter = [](const sim::Packet& packet) {
     return std::set{sim::node_of(packet.from.address), sim::node_of(packet.to.address)} !=
@@ -100,7 +100,7 @@ TEST_F(Unused, ItStaysOnFullLendersWhileNobodyWantsTheirMemory) {
   EXPECT_EQ(held(), kSetPages);
 }
 
-TEST_F(Unused, AHolderAnnouncesOneShardAnEpoch) {
+TEST_F(Unused, AProviderAnnouncesOneSectionAnEpoch) {
   rest(4);
   size_t announced = 0;
   world.network.filter = [&](const sim::Packet& packet) {
@@ -126,7 +126,7 @@ TEST_F(Unused, EntriesStayTrueThroughLostPackets) {
   for (int epoch = 0; epoch < 100; ++epoch, world.run_for(kEpoch)) ASSERT_EQ(listed(), held());
 }
 
-TEST_F(Unused, AHolderThatWasCutOffIsListedAgain) {
+TEST_F(Unused, AProviderThatWasCutOffIsListedAgain) {
   rest(8);
   world.network.isolate({5});
   world.run_for(12 * kEpoch);

@@ -1,1 +1,1 @@
-pagelend_test(kept_test pagelend_holder pagelend_pager pagelend_sim_world pagelend_wire)
+pagelend_test(kept_test pagelend_restart pagelend_jobs pagelend_sim_world pagelend_wire)

@@ -1,4 +1,4 @@
-#include "restart/kept/format.h"
+#include "core/kept/format.h"
 
 #include <gtest/gtest.h>
 

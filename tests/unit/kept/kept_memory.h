@@ -2,8 +2,8 @@
 
 #include <sys/mman.h>
 
-#include "restart/holder/mapped_memory.h"
-#include "restart/kept/record.h"
+#include "core/kept/record.h"
+#include "restart/mapped_memory.h"
 
 namespace pagelend::test {
 

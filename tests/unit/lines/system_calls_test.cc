@@ -1,4 +1,4 @@
-#include "ahead/stubs/system_calls.h"
+#include "heap/link/system_calls.h"
 
 #include <gtest/gtest.h>
 #include <sys/syscall.h>

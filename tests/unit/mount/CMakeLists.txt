@@ -1,1 +1,1 @@
-pagelend_test(mount_test pagelend_mount)
+pagelend_test(mount_test pagelend_files)

@@ -120,7 +120,7 @@ TEST_F(Fetch, AnOlderVersionIsNeverAccepted) {
   world.network.filter = [&](const sim::Packet& packet) {
     if (const auto push = packet.as<PushPages>()) {
       world.scheduler.in(100us, [this, ticket = push->ticket] {
-        holder()->host.context().router.send(host.peer(), PushedPages{ticket, 100, 1});
+        provider()->host.context().router.send(host.peer(), PushedPages{ticket, 100, 1});
       });
     }
     return !packet.as<PushPages>() && !packet.as<ReleasePages>();
@@ -158,7 +158,7 @@ TEST_F(Fetch, AWaiterThatForgetsThePageSupersedesTheNext) {
 
 TEST_F(Fetch, ADeadLenderCostsTenMillisecondsOnce) {
   lend(2);
-  holder().reset();
+  provider().reset();
   const Result first = fetch(0);
   EXPECT_EQ(first.outcome, Outcome::disk);
   EXPECT_EQ(first.content, backing.file().at(0));
@@ -178,13 +178,13 @@ TEST_F(Fetch, AReadIsWithdrawnOnceLendersHaveSentAllItsPages) {
   lend(2);
   const Precedence* read = nullptr;
   backing.on_read = [&](auto, const Precedence& precedence) { read = &precedence; };
-  holder()->host.pause();
+  provider()->host.pause();
   for (const PageIndex index : {0U, 1U}) set->fetch(index, Urgency::fault, [](auto&) {});
   world.run_for(10ms);
   ASSERT_NE(read, nullptr);
   set->forget(0);
   EXPECT_FALSE(read->withdrawn);
-  holder()->host.resume();
+  provider()->host.resume();
   world.run_for(1ms);
   EXPECT_TRUE(read->withdrawn);
 }

@@ -84,7 +84,7 @@ TEST_F(Replication, PagesThatMirrorsServeButDoNotAdoptAreLentAnewAtAGentlePace) 
   EXPECT_EQ(hosted() + other.memory.hosted(), kLent - 2);
 }
 
-// tests/system/test_simulated_gaps.py runs it, and expects it to fail.
+// tests/system/core/test_simulated_gaps.py runs it, and expects it to fail.
 TEST_F(Replication, DISABLED_ARefillThatIsRefusedKeepsItsSecondCopies) {
   LenderNode other(world, 4);
   kill_lender();

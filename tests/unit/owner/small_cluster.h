@@ -119,7 +119,7 @@ class SmallCluster : public testing::Test {
     return pages;
   }
   /// The lender that has pages, where only one has.
-  std::unique_ptr<LenderNode>& holder() {
+  std::unique_ptr<LenderNode>& provider() {
     return *std::ranges::find_if(lenders, [](auto& node) { return node->memory.hosted() > 0; });
   }
 

@@ -76,7 +76,7 @@ class Striped : public SmallCluster {
 
 TEST_F(Striped, ALendersDeathIsHidden) { EXPECT_LT(reads_after_a_death(), kLent / 100); }
 
-// tests/system/test_simulated_gaps.py runs it, and expects it to fail.
+// tests/system/core/test_simulated_gaps.py runs it, and expects it to fail.
 TEST_F(Striped, DISABLED_ALendersDeathIsHiddenAfterASweepOfDuplicates) {
   for (PageIndex index = 1; index < kLent; index += 2) set->at_home(index);
   placement.is_scarce = true;

@@ -1,6 +1,6 @@
 // What a scout's guesses may do to a process's tables.
 
-#include "heap/prefetch/ahead_pages.h"
+#include "ahead/prefetch/ahead_pages.h"
 
 #include <gtest/gtest.h>
 

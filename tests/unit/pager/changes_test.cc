@@ -5,8 +5,8 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
-#include "heap/jobs/space_reaper.h"
 #include "heap/linux/userfault_memory.h"
+#include "heap/paging/space_reaper.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "fuzz/live_node.h"
-#include "heap/jobs/job_parts.h"
-#include "heap/jobs/node_parts.h"
+#include "jobs/job_parts.h"
+#include "jobs/node_parts.h"
 
 namespace pagelend::pager {
 

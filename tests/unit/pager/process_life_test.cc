@@ -1,4 +1,4 @@
-#include "heap/jobs/process_life.h"
+#include "jobs/process_life.h"
 
 #include <gtest/gtest.h>
 

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
-#include "heap/jobs/space_reaper.h"
 #include "heap/limits/fork_room.h"
 #include "heap/linux/proc_maps.h"
+#include "heap/paging/space_reaper.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "heap/jobs/space_reaper.h"
-#include "heap/prefetch/presence_marks.h"
+#include "ahead/prefetch/presence_marks.h"
+#include "heap/paging/space_reaper.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {
@@ -45,7 +45,8 @@ TEST_F(SlicesTest, AnUntouchedFileIsMarkedForScoutsInManyTurns) {
   using ahead::Presence;
   constexpr Range kFile{size_t{64} << 30U, size_t{80} << 30U};
   // Nothing reads the file.
-  const std::shared_ptr<MappedFile> file(std::shared_ptr<void>(), std::bit_cast<MappedFile*>(this));
+  const std::shared_ptr<ChunkContent> file(std::shared_ptr<void>(),
+                                           std::bit_cast<ChunkContent*>(this));
   space->map({.range = kFile, .file = file});
   const PresenceMarks marks(node.slicer, *space);
   auto* map = static_cast<ahead::PresenceMap*>(

@@ -12,7 +12,7 @@
 #include "heap/linux/lone_thread.h"
 #include "heap/linux/proc_threads.h"
 #include "os/cores.h"
-#include "restart/holder/daemon_end.h"
+#include "restart/daemon_end.h"
 
 namespace pagelend::pager {
 namespace {

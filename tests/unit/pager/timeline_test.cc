@@ -1,4 +1,4 @@
-#include "heap/jobs/timeline.h"
+#include "jobs/timeline.h"
 
 #include <gtest/gtest.h>
 

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "heap/jobs/space_reaper.h"
 #include "heap/paging/changes.h"
 #include "heap/paging/fork_order.h"
+#include "heap/paging/space_reaper.h"
 #include "sim/paging/fake_memory.h"
 #include "unit/pager/live_job.h"
 

@@ -51,17 +51,18 @@ class VolumeRig : public Rig, Transport {
   static std::shared_ptr<MemoryFile> create(uint64_t pages) {
     VolumeRig rig(std::make_shared<MemoryFile>());
     EXPECT_FALSE(rig.await([&](const DiskDone& done) {
-      create_image(rig.memory, rig.disk, rig.file, {.size_bytes = pages * kPageBytes}, done);
+      create_contents(rig.memory, rig.disk, rig.file, {.size_bytes = pages * kPageBytes}, done);
     }));
     return rig.file;
   }
 
   void start_opening() {
-    load_image(memory, disk, std::make_shared<ShuffledFile>(timers, random, file, bad_byte),
-               file->size(), [this](std::unique_ptr<Image> image, const std::string& error) {
-                 open_error = error;
-                 if (image) volume.emplace(resources, resident, "test", std::move(image));
-               });
+    load_contents(memory, disk, std::make_shared<ShuffledFile>(timers, random, file, bad_byte),
+                  file->size(),
+                  [this](std::unique_ptr<Contents> contents, const std::string& error) {
+                    open_error = error;
+                    if (contents) volume.emplace(resources, resident, "test", std::move(contents));
+                  });
   }
   bool open() {
     start_opening();

@@ -80,9 +80,9 @@ TEST_F(VolumeTest, AStrictVolumeThatWaitsForItsWitnessesLeavesBuffersToOthers) {
   };
   std::optional<Volume> strict;
   const auto file = VolumeRig::create(1U << 20U);
-  load_image(rig->memory, rig->disk, file, file->size(), [&](auto image, const auto&) {
-    image->root.strict.id = 1;
-    strict.emplace(rig->resources, rig->resident, "strict", std::move(image));
+  load_contents(rig->memory, rig->disk, file, file->size(), [&](auto contents, const auto&) {
+    contents->root.strict.id = 1;
+    strict.emplace(rig->resources, rig->resident, "strict", std::move(contents));
   });
   ASSERT_TRUE(rig->run_until([&] { return strict.has_value(); }));
   PageIndex written = 0;
@@ -474,14 +474,14 @@ TEST_F(VolumeTest, AVolumeOpensWithinTheMemoryOfAFullNode) {
 
   std::optional<TableCharge> charge(std::in_place, rig->resources, rig->resident);
   std::optional<Volume> second;
-  const auto loaded = [&](auto image, const auto&) {
+  const auto loaded = [&](auto contents, const auto&) {
     EXPECT_EQ(rig->resources.table_pages, before + kLeaves + 1);
     charge.reset();
-    second.emplace(rig->resources, rig->resident, "second", std::move(image));
+    second.emplace(rig->resources, rig->resident, "second", std::move(contents));
     EXPECT_LE(rig->memory.own(), rig->memory.limit());
   };
-  load_image(rig->memory, rig->disk, file, file->size(), loaded,
-             std::bind_front(&TableCharge::add_page, &*charge));
+  load_contents(rig->memory, rig->disk, file, file->size(), loaded,
+                std::bind_front(&TableCharge::add_page, &*charge));
   EXPECT_TRUE(
       rig->run_until([&] { return rig->resources.table_pages == before + size_t{4} * kLeaves; }));
 }
@@ -489,16 +489,16 @@ TEST_F(VolumeTest, AVolumeOpensWithinTheMemoryOfAFullNode) {
 TEST_F(VolumeTest, AClosedVolumeFreesItsMapInSlices) {
   restart_on(rig->file, 8192);
   for (PageIndex leaf = 0; leaf < 300; ++leaf) ASSERT_FALSE(rig->write(leaf * kFanout, 1));
-  const std::shared_ptr<Image> image = rig->volume->log().image();
+  const std::shared_ptr<Contents> contents = rig->volume->log().contents();
   rig->volume->close();
-  ASSERT_EQ(image->map.leaves(), 300);
+  ASSERT_EQ(contents->map.leaves(), 300);
   for (bool has_more = true; has_more; rig->run_for(10ms)) {
-    const size_t before = image->map.leaves();
+    const size_t before = contents->map.leaves();
     has_more = rig->volume->dismantle_some();
-    EXPECT_LT(before - image->map.leaves(), 100);
+    EXPECT_LT(before - contents->map.leaves(), 100);
   }
-  EXPECT_EQ(image->map.leaves(), 0);
-  EXPECT_EQ(image->segments.end(), 0);
+  EXPECT_EQ(contents->map.leaves(), 0);
+  EXPECT_EQ(contents->segments.end(), 0);
   rig->volume.reset();
   rig->run_for(1s);
   EXPECT_EQ(rig->memory.own(), 0);

@@ -1,0 +1,1 @@
+pagelend_library(pagelend_files pagelend_heap)

@@ -1,1 +1,0 @@
-pagelend_library(pagelend_mount pagelend_pager)

@@ -1,0 +1,37 @@
+#include "heap/link/code_search.h"
+
+#include "heap/link/foreign_code.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// A search in memory makes code resident, outside the node's limit.
+constexpr size_t kMaxResidentBytes = size_t{16} << 20U;
+
+struct Result {
+  bool lacks_calls = false;
+  size_t resident_bytes = 0;
+};
+
+// The node may have no right to open a file in a container or on a server. It then reads memory.
+Result search_now(const ProcessHandle& process, lines::Calls calls) {
+  const std::vector<job::Range> code = foreign_code(process, calls);
+  if (files_lack_calls(process, code, calls)) return {.lacks_calls = true};
+  if (bytes_of(code) > kMaxResidentBytes) return {};
+  return {lacks_calls(process, code, calls), bytes_of(code)};
+}
+
+}  // namespace
+
+void CodeSearch::search(lines::Calls calls, std::function<void(Found)> done) {
+  const uint32_t loads = control_.loads_of_code;
+  if (const auto last = found_.find(calls); last != found_.end() && last->second.loads == loads)
+    return done(last->second);
+  blocking_.fetch([process = process_, calls] { return search_now(process, calls); },
+                  lifetime_.guard([=, this, done = std::move(done)](const Result& result) {
+                    searched_bytes_ = std::max(searched_bytes_, result.resident_bytes);
+                    done(found_[calls] = {result.lacks_calls, loads});
+                  }));
+}
+
+}  // namespace pagelend::pager

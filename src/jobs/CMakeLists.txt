@@ -1,0 +1,2 @@
+pagelend_library(pagelend_jobs pagelend_admin pagelend_ahead pagelend_config pagelend_files)
+target_compile_definitions(pagelend_jobs INTERFACE ${agent_place})

@@ -1,0 +1,1 @@
+pagelend_library(pagelend_restart pagelend_jobs)

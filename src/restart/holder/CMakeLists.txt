@@ -1,1 +1,0 @@
-pagelend_library(pagelend_holder pagelend_admin pagelend_os pagelend_pager)

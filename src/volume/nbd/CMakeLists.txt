@@ -1,1 +1,0 @@
-pagelend_library(pagelend_nbd pagelend_volume pagelend_admin pagelend_config)
