@@ -1,6 +1,8 @@
 #!/bin/bash
+# Usage: sanitize.sh [untimed|timed]
 # Runs the unit tests and the simulator under AddressSanitizer and UndefinedBehaviorSanitizer, and
 # all that has threads under ThreadSanitizer. Every part runs, even after one has failed.
+# `untimed` only builds and runs the simulator, which a busy machine cannot fail. `timed` is the rest.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 cores=${JOBS:-$(nproc)}
@@ -18,15 +20,19 @@ run_tests() {
 }
 
 build address address,undefined unit-tests pagelend-sim
-# The first runs its seeds one after another, and the simulator runs the same ones on all cores.
-# The second is about the C library's allocator, which the sanitizer replaces.
-run_tests address 'Trials\.KeepEveryPromise|MachineTest\.AllocatesWithoutTheJobsHeap'
-build/address/pagelend-sim check --seeds 500 --threads "$cores" || status=1
-build/address/pagelend-sim check --paging --seeds 40 --threads "$cores" || status=1
-
 build thread thread unit-tests
-# These run on one thread. A scout runs the C library's own code, which the sanitizer replaces,
-# at addresses that the sanitizer reserves. The last count a child's threads, to which it adds one.
-suites='(Machine|Scout|SplitRun|Translator|OtherProcess)Test'
-run_tests thread "^(directory|epochs|owner|paging|replacement|sim)_test|$suites"
+
+if [[ ${1-} != timed ]]; then
+  build/address/pagelend-sim check --seeds 500 --threads "$cores" || status=1
+  build/address/pagelend-sim check --paging --seeds 40 --threads "$cores" || status=1
+fi
+if [[ ${1-} != untimed ]]; then
+  # The first runs its seeds one after another, and the simulator runs the same ones on all cores.
+  # The second is about the C library's allocator, which the sanitizer replaces.
+  run_tests address 'Trials\.KeepEveryPromise|MachineTest\.AllocatesWithoutTheJobsHeap'
+  # These run on one thread. A scout runs the C library's own code, which the sanitizer replaces,
+  # at addresses that the sanitizer reserves. The last count a child's threads, to which it adds one.
+  suites='(Machine|Scout|SplitRun|Translator|OtherProcess)Test'
+  run_tests thread "^(directory|epochs|owner|paging|replacement|sim)_test|$suites"
+fi
 exit $status
