@@ -1,0 +1,1 @@
+pagelend_library(pagelend_sim_shards pagelend_heap)

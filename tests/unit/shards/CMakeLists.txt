@@ -1,0 +1,1 @@
+pagelend_test(shards_test pagelend_sim_shards)
