@@ -5,7 +5,9 @@ import os
 import signal
 import statistics
 import subprocess
+import sys
 import time
+from pathlib import Path
 
 import pytest
 from guest import KERNEL, MB, NOBODY, ON_PEER, needs_the_agent, nodes, shell, wait_until_joined
@@ -73,6 +75,34 @@ def test_the_watchdog_replaces_a_node_that_hangs():
     hung = nodes()[0]["pid"]
     os.kill(hung, signal.SIGSTOP)
     wait_for(lambda: nodes()[0]["pid"] not in (None, hung), "a new node", timeout=200)
+    wait_until_joined()
+
+
+@pytest.mark.parametrize("cause", ["watchdog", "restart"])
+def test_a_job_outlasts_a_daemon_that_a_hung_server_keeps_from_exiting(work, cause, request):
+    """systemd must give that daemon up within restart_wait."""
+    shell("mkdir source mount; truncate --size 256M source/index", cwd=work)
+    mirror = Path(__file__).parents[1] / "system/mirror_fs.py"
+    serve = [sys.executable, mirror, work / "source", work / "mount", "statfs"]
+    server = subprocess.Popen(serve, stdout=subprocess.PIPE)
+    request.addfinalizer(lambda: shell(f"kill -9 {server.pid}; umount -cl {work}/mount"))
+    assert server.stdout.readline().startswith(b"ready")
+    maps = "import mmap, os; mmap.mmap(os.open('mount/index', 0), 0, prot=1)[0]"
+    with heap_job(["pagelend", "run", "--memory", "24M", "--", *heap_command(40)], **NOBODY) as job:
+        old = nodes()[0]["pid"]
+        command = ["pagelend", "run", "--index", "mount", "--", sys.executable, "-c", maps]
+        request.addfinalizer(subprocess.Popen(command, cwd=work).kill)
+        assert server.stdout.readline().startswith(b"hung")
+        started = time.monotonic()
+        if cause == "watchdog":
+            os.kill(old, signal.SIGSTOP)
+        else:
+            shell("systemctl restart pagelend")
+        wait_for(lambda: nodes()[0]["pid"] not in (None, old), "a new node", timeout=200)
+        print(f"a new daemon answered after {time.monotonic() - started:.0f} s")
+        assert Path(f"/proc/{old}").exists(), "the old daemon was not held"
+        job.check()
+    assert job.process.returncode == 0
     wait_until_joined()
 
 

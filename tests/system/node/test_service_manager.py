@@ -2,6 +2,8 @@
 
 import os
 import re
+import resource
+import signal
 import socket
 import subprocess
 import sys
@@ -28,11 +30,16 @@ def test_systemd_gives_a_stuck_daemon_up_before_its_jobs_are_ended(program):
     waits = seconds["TimeoutAbort"] + 3 * seconds["TimeoutStop"]
     example = Path(__file__).parents[3] / "packaging/pagelend.toml"
     minutes = int(re.search(r'restart_wait = "(\d+)m"', example.read_text())[1])
+    assert seconds["TimeoutStop"] > 10, "a daemon would be killed while it saves its volumes"
     assert seconds["Watchdog"] + waits + seconds["Restart"] < 60 * minutes
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/fuse"), reason="needs FUSE")
-def test_a_process_dies_in_the_place_of_a_daemon_that_cannot_exit(make_site, work, request):
+@pytest.mark.parametrize("end", ["SIGKILL", "SIGABRT", "SIGSEGV"])
+def test_a_process_dies_in_the_place_of_a_daemon_that_cannot_exit(make_site, work, request, end):
+    cores = resource.getrlimit(resource.RLIMIT_CORE)
+    request.addfinalizer(lambda: resource.setrlimit(resource.RLIMIT_CORE, cores))
+    resource.setrlimit(resource.RLIMIT_CORE, (0, cores[1]))  # As in the unit.
     (unit,) = (site := make_site(1, started=False)).program.parents[1].rglob("pagelend.service")
     assert "\nNotifyAccess=all\n" in unit.read_text()
     systemd = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
@@ -63,7 +70,7 @@ def test_a_process_dies_in_the_place_of_a_daemon_that_cannot_exit(make_site, wor
             assert server.stdout.readline().startswith(b"hung")
             daemon = site.daemons[0]
             holder = holder_of(daemon.pid)
-            daemon.kill()
+            daemon.send_signal(signal.Signals[end])
             text, (receipt,), _, _ = socket.recv_fds(systemd, 99, 1)
             stand_in = int(re.fullmatch(rb"MAINPID=(\d+)", text)[1])
             os.close(receipt)
