@@ -42,11 +42,24 @@ void add_file(std::vector<CodeFile>& build, const std::string& path) {
   if (std::ranges::count(build, code.path, &CodeFile::path) == 0) build.push_back(code);
 }
 
+// Without it the build would be called listed, and get no lines.
+void demand_library(const std::vector<CodeFile>& build, const std::string& name) {
+  const auto is_it = [&](const CodeFile& file) {
+    return file.library_name == name || fs::path(file.path).filename() == fs::path(name).filename();
+  };
+  if (std::ranges::any_of(build, is_it)) return;
+  throw std::runtime_error(fmt::format(
+      "{} needs {}, which is not found here. Set LD_LIBRARY_PATH as its jobs do, or add the "
+      "library's path to this command",
+      build.front().path, name));
+}
+
 // A line of ldd is "NAME => PATH (ADDRESS)", or "PATH (ADDRESS)" for a preload and the loader.
 void add_libraries(std::vector<CodeFile>& build) {
   std::istringstream lines(output_of({"ldd", build.front().path.c_str()}).text);
   for (std::string line; std::getline(lines, line);) {
     const size_t arrow = line.find(" => ");
+    if (line.ends_with(" => not found")) demand_library(build, line.substr(1, arrow - 1));
     const size_t start = arrow == std::string::npos ? 1 : arrow + 4;
     const size_t end = line.rfind(" (0x");
     const std::string path = end == std::string::npos ? "" : line.substr(start, end - start);
@@ -90,10 +103,14 @@ void add_allow_lines_command(CLI::App& app) {
       "It adds the digests of the program and of the libraries that it would load here to\n"
       "~/.config/pagelend/programs.toml. Lines change a few of a program's instructions in "
       "memory,\n"
-      "so one that reads or copies its own code would go wrong. kraken2, bwa and minimap2 do not.\n"
+      "so one that reads or copies its own code would go wrong, as would one that jumps into the\n"
+      "middle of an instruction or hides system calls. kraken2, bwa and minimap2 do none of that.\n"
       "Run it again after the program has been rebuilt.");
   command.callback([=] {
-    if (*for_site) return allow_lines(words(), fs::canonical(*config_file));
+    if (*for_site) {
+      open_file(*config_file);  // A site's configuration is never begun here.
+      return allow_lines(words(), *config_file);
+    }
     const fs::path file = users_programs_file();
     create_directories(file.parent_path());
     allow_lines(words(), file);

@@ -14,8 +14,9 @@ namespace {
 
 constexpr ByOption<const char*> kHelp{{
     "Patches its hot loads to fetch parts of pages: never (off), while that is quicker (auto), or "
-    "always. It is your word that no program of the job reads its own code (default: auto for "
-    "listed builds, and else off; see allow-lines)",
+    "always. It is your word that no program of the job reads its own code, jumps into the middle "
+    "of an instruction or hides system calls (default: auto for listed builds, and else off; see "
+    "allow-lines)",
     "Runs ahead of its waiting threads, to fetch their next pages (default: on)",
     "Shares one resident copy of a mapped index with other processes (default: on)",
     "Lends an index that it reads into its heap once for all jobs (default: on)",

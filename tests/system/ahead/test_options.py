@@ -189,6 +189,25 @@ def test_a_script_is_not_listed(program, users_file):
     assert not users_file.exists()
 
 
+def test_a_build_is_not_listed_without_a_library_that_it_needs(program, users_file, work):
+    """As when its module is not loaded, or sudo has dropped LD_LIBRARY_PATH."""
+    library, tool = work / "libpart.so", work / "tool"
+    run(["gcc", "-shared", "-xc", "-", "-o", library], input="int part() { return 0; }")
+    source = "int part(); int main() { return part(); }"
+    run(["gcc", "-xc", "-", f"-L{work}", "-lpart", "-o", tool], input=source)
+    done = run([program, "allow-lines", tool])
+    assert done.returncode != 0 and "needs libpart.so, which is not found" in done.stderr
+    assert not users_file.exists()
+    done = run([program, "allow-lines", tool, library])
+    assert done.stdout == f"{run(['sha256sum', tool, library]).stdout}Listed in {users_file}.\n"
+
+
+def test_nor_for_a_site_that_has_no_configuration(program, work):
+    done = run([program, "allow-lines", "--site", "--config", work / "missing.toml", "bwa"])
+    assert done.returncode != 0 and f"cannot read {work}/missing.toml" in done.stderr
+    assert not (work / "missing.toml").exists()
+
+
 def test_a_program_with_a_handler_is_told_why_it_got_no_lines(lending, prober, users_file, entry):
     users_file.write_text(entry)
     with probing(lending, [prober(), "handler"]) as job:
