@@ -1,10 +1,25 @@
 # A dead mount's error passes for the end of a file
 
-**Open.** It can give a short result with status 0, if both of a mount's processes are killed at once, or after `umount -f`.
+**Narrowed.** A job whose mount is killed now ends with status 125. Its script can still commit a short result in the moment before that. Only `umount -f` can still leave status 0.
 
-**How it shows.** The kernel then fails each read with ENOTCONN, and each load from a mapping with SIGBUS. The agent ends a job whose `read`, `pread`, `readv` or stdio gets that error.
-A static program has no agent, and the agent sees no SIGBUS. So `program | cat >draft && mv draft result` commits what it has.
+**How it showed.** Once both of a mount's processes are killed, the kernel fails each read with ENOTCONN, and each load from a mapping with SIGBUS. The agent ends a job whose `read`, `pread`, `readv` or stdio gets that error.
+A static program has no agent, and the agent sees no SIGBUS. So `program | cat >draft && mv draft result` committed what it had, with status 0.
 
-**Why it stays.** Nobody is left to tell the job's keeper. A third holder of the connection would make those reads wait, but it must be root's, and must know which jobs use the mount.
+**Fix.** Both processes hold a pipe. Before the mount answers a job, it sends the reading end to that job's keeper. The keeper ends the job when the pipe ends, and looks once more before the job gets its status.
+An exiting process lets go of the pipe before the connection, so that look cannot come too early. A mount that has been unmounted says so by the pipe's mode, which only root can set.
 
-**Test.** Expected to fail: the static case of `test_nor_does_a_mount_whose_processes_are_both_killed`.
+| Option | Verdict |
+|---|---|
+| The keeper holds the connection, so that reads wait | It would close the rest, but its user could then answer for the mount. |
+| A third process holds it | What kills two kills three. |
+| The keeper watches every mount | It would end jobs that never used it. |
+| The keeper counts the job's open files | The last `close` after `umount -l` never reaches the mount, so a correct job would be ended. |
+
+**What stays.**
+
+- The keeper needs a few milliseconds to stop the job. A static or mapping program that fails meanwhile can let its script go on that long.
+- `umount -f` of a mount in use ends its jobs too, but the mount learns of it no sooner than they do. With `-l` as well, it cannot be told from an orderly unmounting.
+- A job that has finished with the mount is ended all the same.
+- Before Linux 5.6 the mount cannot reach the keeper's socket.
+
+**Tests.** `test_a_job_ends_with_both_of_its_mounts_processes`, and those after it. Expected to fail: `test_and_commits_nothing_if_its_keeper_is_late`, which still demands status 125.

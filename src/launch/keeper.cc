@@ -1,12 +1,10 @@
 #include "launch/keeper.h"
 
 #include <poll.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
-#include <climits>
 #include <set>
 
 #include "abi/span.h"
@@ -45,7 +43,7 @@ void Keeper::live(const std::function<Relay::Started()>& start) {
   // Whoever kills the job's process group, or all that is called pagelend, must miss us.
   prctl(PR_SET_NAME, kKeeperName);
   try {
-    notice_ = Fd(must(memfd_create(kNoticeName, MFD_CLOEXEC), "memfd_create"));
+    mounts_.emplace();
     started_ = start();
   } catch (const std::system_error& error) {
     fail(error.what());
@@ -66,7 +64,7 @@ void Keeper::follow_command() {
     wait(continue_at_ == kNever ? kForEver : kLookMilliseconds);
     continue_command_if_due();
   }
-  heed_notice();
+  heed_mounts();
   // Runners have been killed with their processes, but may take a while to free the memory.
   if (has_children_ && are_runners(listed_children_of(getpid()))) {
     for (const pid_t child : children_of(getpid())) {
@@ -98,7 +96,8 @@ void Keeper::tell_finish() const {
 
 // Whoever reads the job's output, or wants to unmount its folder, must not wait for us.
 void Keeper::let_go_of_run() {
-  std::set<int> kept{links_.node, links_.run, links_.signals, links_.parked_files, notice_.get()};
+  std::set<int> kept{links_.node, links_.run, links_.signals, links_.parked_files};
+  if (mounts_) kept.merge(mounts_->descriptors());
   for (const auto& [number, userfault] : userfaults_) kept.insert(userfault.fd());
   // Containers forbid `unshare`.
   if (close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE) == 0) close_all_but(kept);
@@ -117,13 +116,15 @@ void Keeper::stay() {
 
 void Keeper::wait(int milliseconds) {
   const bool is_kill_imminent = kills_ && kills_->is_imminent();
-  std::array<pollfd, 6> ready{{{links_.node, POLLIN},
+  std::array<pollfd, 7> ready{{{links_.node, POLLIN},
                                {exit_seen_ ? -1 : links_.run, POLLIN},
                                {links_.signals, POLLIN},
                                {links_.run_process, POLLIN},
                                {links_.questions, POLLIN},
-                               kills_ ? pollfd{kills_->fd(), kills_->events()} : pollfd{-1}}};
+                               kills_ ? pollfd{kills_->fd(), kills_->events()} : pollfd{-1},
+                               {mounts_ ? mounts_->fd() : -1, POLLIN}}};
   poll(ready.data(), ready.size(), is_kill_imminent ? 1 : milliseconds);
+  if (ready[6].revents != 0) heed_mounts();
   if (kills_ && ready[5].revents != 0) kills_->hear_notice();
   if (is_kill_imminent || ready[5].revents != 0) look_for_kills();
   if (ready[0].revents != 0) on_node();
@@ -166,14 +167,12 @@ void Keeper::on_run() { exit_seen_ = !pager::receive_parcel(links_.run) && errno
 void Keeper::on_signal() {
   signalfd_siginfo signal{};
   std::ignore = read(links_.signals, &signal, sizeof signal);
-  heed_notice();
+  heed_mounts();
   reap();
 }
 
-void Keeper::heed_notice() {
-  std::string reason(PATH_MAX, '\0');
-  if (pread(notice_.get(), reason.data(), reason.size() - 1, 0) > 0)
-    fail(reason.substr(0, reason.find('\0')));
+void Keeper::heed_mounts() {
+  if (const auto reason = mounts_ ? mounts_->failure() : std::nullopt) fail(*reason);
 }
 
 // The node then kills those that are no descendants.

@@ -7,6 +7,7 @@
 #include "heap/linux/datagrams.h"
 #include "launch/launch.h"
 #include "launch/memory_kills.h"
+#include "launch/mount_watch.h"
 #include "launch/relay.h"
 
 namespace pagelend {
@@ -48,7 +49,7 @@ class Keeper {
   void hold(uint64_t process, Fd userfault);
   void on_run();
   void on_signal();
-  void heed_notice();
+  void heed_mounts();
   void on_run_killed();
   void await_anchor() const;
   void look_for_kills();
@@ -63,8 +64,7 @@ class Keeper {
   /// Until the job has its status.
   std::optional<MemoryKills> kills_{std::in_place};
   bool has_hunted_ = false;
-  /// See os/notice.h.
-  Fd notice_;
+  std::optional<MountWatch> mounts_;
   std::map<uint64_t, pager::BlockingUserfault> userfaults_;
   /// Each is zero once it has exited.
   Relay::Started started_;

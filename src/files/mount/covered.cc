@@ -1,5 +1,7 @@
 #include "files/mount/covered.h"
 
+#include <sys/sysmacros.h>
+
 #include <algorithm>
 #include <fstream>
 #include <map>
@@ -14,6 +16,7 @@ namespace {
 
 struct Line {
   int parent = 0;
+  std::string device;
   /// What it shows of its file system, and where. Both end in a slash.
   std::string root;
   std::string place;
@@ -25,9 +28,8 @@ std::map<int, Line> table_of(pid_t process) {
   std::ifstream lines(fmt::format("/proc/{}/mountinfo", process));
   for (std::string text; std::getline(lines, text);) {
     int id = 0;
-    std::string device;
     Line line{.is_ours = text.find(fmt::format(" - {} ", kType)) != std::string::npos};
-    std::istringstream(text) >> id >> line.parent >> device >> line.root >> line.place;
+    std::istringstream(text) >> id >> line.parent >> line.device >> line.root >> line.place;
     for (std::string* path : {&line.root, &line.place}) {
       if (!path->ends_with('/')) *path += '/';
     }
@@ -72,6 +74,13 @@ BoundPaths::BoundPaths() {
 bool BoundPaths::has(std::string_view path) const {
   const std::string root = as_in_a_table(path);
   return roots_.contains(root) || roots_.contains(root + "/deleted/");
+}
+
+bool is_mounted(dev_t device) {
+  const std::string wanted = fmt::format("{}:{}", major(device), minor(device));
+  return std::ranges::any_of(table_of(getpid()), [&](const auto& each) {
+    return each.second.is_ours && each.second.device == wanted;
+  });
 }
 
 bool is_covered(std::string_view path) {

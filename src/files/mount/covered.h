@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <set>
 #include <string>
 
@@ -18,5 +20,8 @@ class BoundPaths {
  private:
   std::set<std::string> roots_;
 };
+
+/// Whether this process's mount table has the mount.
+bool is_mounted(dev_t device);
 
 }  // namespace pagelend::mount

@@ -1,11 +1,15 @@
 #include "files/mount/failed_jobs.h"
 
 #include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
 
+#include <charconv>
 #include <csignal>
 #include <thread>
 
 #include "files/mount/errors.h"
+#include "heap/linux/datagrams.h"
 #include "os/notice.h"
 #include "os/processes.h"
 #include "seal/file_system.h"
@@ -15,30 +19,57 @@ namespace {
 
 /// Any program can pass for a keeper. A true one that is this late still fails its job.
 constexpr Duration kPatience = 30s;
+constexpr Duration kRecent = 1s;
+
+struct JobsKeeper {
+  pid_t process = 0;
+  Fd notice;
+  /// Its own number for it.
+  int socket = -1;
+};
 
 // The process may replace a descriptor at any time, so each is examined through one of ours.
-Fd open_notice(pid_t keeper) {
-  const std::string wanted = fmt::format("/memfd:{} (deleted)", kNoticeName);
+JobsKeeper as_keeper(pid_t process) {
+  const std::string wanted = fmt::format("/memfd:{}", kNoticeName);
   std::error_code has_gone;
-  std::filesystem::directory_iterator each(fmt::format("/proc/{}/fd", keeper), has_gone);
+  std::filesystem::directory_iterator each(fmt::format("/proc/{}/fd", process), has_gone);
   for (; each != end(each); each.increment(has_gone)) {
-    if (std::filesystem::read_symlink(*each, has_gone) != wanted) continue;
+    const std::string name = std::filesystem::read_symlink(*each, has_gone);
+    if (!name.starts_with(wanted)) continue;
     const Fd named(open(each->path().c_str(), O_PATH | O_CLOEXEC));
     const std::string own = name_in_proc(named.get());
-    if (std::filesystem::read_symlink(own, has_gone) == wanted)
-      return Fd(open(own.c_str(), O_WRONLY | O_CLOEXEC | O_NONBLOCK));
+    if (std::filesystem::read_symlink(own, has_gone) != name) continue;
+    JobsKeeper keeper{process, Fd(open(own.c_str(), O_WRONLY | O_CLOEXEC | O_NONBLOCK))};
+    std::from_chars(name.data() + wanted.size(), name.data() + name.size(), keeper.socket);
+    return keeper;
+  }
+  return {};
+}
+
+/// That thread, or else the nearest above it. It has no notice if there is none.
+JobsKeeper keeper_from(pid_t thread) {
+  for (pid_t above = thread; above > 1; above = parent_of(above)) {
+    if (status_line(above, "Name:\t") != kKeeperName) continue;
+    if (JobsKeeper keeper = as_keeper(above); keeper.notice) return keeper;
   }
   return {};
 }
 
 /// False if the thread has no keeper above it.
 bool tell_keeper(pid_t thread, std::string_view reason) {
-  for (pid_t above = parent_of(thread); above > 1; above = parent_of(above)) {
-    const Fd notice = status_line(above, "Name:\t") == kKeeperName ? open_notice(above) : Fd();
-    if (notice && pwrite(notice.get(), reason.data(), reason.size(), 0) > 0)
-      return kill(above, SIGCHLD) == 0;
-  }
-  return false;
+  const JobsKeeper keeper = keeper_from(parent_of(thread));
+  return pwrite(keeper.notice.get(), reason.data(), reason.size(), 0) > 0 &&
+         kill(keeper.process, SIGCHLD) == 0;
+}
+
+// Root's message must reach nobody but that process, which has made both ends of its socket.
+bool send_pipe(const JobsKeeper& keeper, int pipe) {
+  const Fd process = open_process(keeper.process);
+  const Fd socket(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), keeper.socket, 0)));
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         peer.pid == keeper.process && pager::send_parcel(socket.get(), {}, {}, pipe);
 }
 
 }  // namespace
@@ -58,6 +89,21 @@ void end_job_of(pid_t thread, std::string_view reason) try {
 bool is_killed(pid_t thread) {
   const std::string pending = "0" + status_line(thread, "SigPnd:\t");
   return (std::stoull(pending, nullptr, 16) & 1U << (SIGKILL - 1U)) != 0;
+}
+
+void UsingJobs::add(pid_t thread) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (const Time now = Time::clock::now(); now > forget_at_) {
+      recent_.clear();
+      forget_at_ = now + kRecent;
+    }
+    if (thread == 0 || recent_.contains(thread)) return;
+  }
+  if (const JobsKeeper keeper = keeper_from(thread); keeper.notice && !send_pipe(keeper, pipe_))
+    return;
+  const std::scoped_lock lock(mutex_);
+  recent_.insert(thread);
 }
 
 }  // namespace pagelend::mount

@@ -2,7 +2,11 @@
 
 #include <sys/types.h>
 
+#include <mutex>
+#include <set>
 #include <string_view>
+
+#include "core/base/types.h"
 
 namespace pagelend::mount {
 
@@ -12,5 +16,22 @@ void end_job_of(pid_t thread, std::string_view reason);
 
 /// Whether a fatal signal waits for it.
 bool is_killed(pid_t thread);
+
+/// Lets the jobs that use a mount see its death. Any thread may use it.
+class UsingJobs {
+ public:
+  /// `pipe` is the reading end of the pipe of os/notice.h.
+  explicit UsingJobs(int pipe) : pipe_(pipe) {}
+
+  /// Call it before the thread gets an answer. It need not belong to a job.
+  void add(pid_t thread);
+
+ private:
+  int pipe_;
+  std::mutex mutex_;
+  /// They have been added lately. No thread's id is used again so soon.
+  std::set<pid_t> recent_;
+  Time forget_at_{};
+};
 
 }  // namespace pagelend::mount

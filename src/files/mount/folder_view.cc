@@ -5,7 +5,6 @@
 
 #include "files/mount/covered.h"
 #include "files/mount/errors.h"
-#include "files/mount/failed_jobs.h"
 #include "files/mount/working_folder.h"
 
 namespace pagelend::mount {
@@ -29,6 +28,12 @@ bool is_part_of_a_read(FuseRequest request) {
   return (request.take<fuse_getattr_in>().getattr_flags & FUSE_GETATTR_FH) != 0;
 }
 
+/// `df`, or a listing of the folder above, is none.
+bool is_a_use(const fuse_in_header& request) {
+  return request.nodeid != FUSE_ROOT_ID || request.opcode == FUSE_LOOKUP ||
+         request.opcode == FUSE_READDIR;
+}
+
 }  // namespace
 
 fuse_attr FolderView::attributes_of(const struct stat& file) {
@@ -49,9 +54,11 @@ fuse_attr FolderView::attributes_of(const struct stat& file) {
           .blksize = kBlockBytes};
 }
 
-FolderView::FolderView(const FuseConnection& kernel, Ledger& ledger, const Settings& settings)
+FolderView::FolderView(const FuseConnection& kernel, Ledger& ledger, const Settings& settings,
+                       UsingJobs& jobs)
     : kernel_(kernel),
       settings_(settings),
+      jobs_(jobs),
       records_(ledger),
       openings_(ledger),
       inodes_(ledger, records_, settings.source),
@@ -63,6 +70,7 @@ FolderView::FolderView(const FuseConnection& kernel, Ledger& ledger, const Setti
 
 // After one ENOSYS the kernel would grant all requests of that kind unasked.
 void FolderView::answer(const FuseRequest& request) try {
+  if (is_a_use(request.header())) jobs_.add(static_cast<pid_t>(request.header().pid));
   FuseRequest rest = request;
   dispatch(rest);
 } catch (const std::system_error& failure) {
@@ -200,7 +208,7 @@ struct stat FolderView::status_of(NodeId node, const Rights& caller) {
 
 void FolderView::describe(FuseRequest& request) {
   const auto asked = request.take<fuse_getattr_in>();
-  struct stat status{};
+  struct stat status {};
   if ((asked.getattr_flags & FUSE_GETATTR_FH) != 0) {
     const auto file = files_.at(asked.fh);
     const Content::State state = file->content()->refresh(file->opener(), true);

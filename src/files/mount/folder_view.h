@@ -1,6 +1,7 @@
 #pragma once
 
 #include "files/mount/bound_files.h"
+#include "files/mount/failed_jobs.h"
 #include "files/mount/locks.h"
 #include "files/mount/open_files.h"
 #include "files/mount/open_folder.h"
@@ -12,7 +13,8 @@ namespace pagelend::mount {
 class FolderView {
  public:
   /// The source is absolute, and has no link in it.
-  FolderView(const FuseConnection& kernel, Ledger& ledger, const Settings& settings);
+  FolderView(const FuseConnection& kernel, Ledger& ledger, const Settings& settings,
+             UsingJobs& jobs);
 
   /// Any thread may call it, and it waits for the source. It can answer what an earlier server has
   /// taken, and half done.
@@ -39,6 +41,7 @@ class FolderView {
 
   const FuseConnection& kernel_;
   Settings settings_;
+  UsingJobs& jobs_;
   Records records_;
   Openings openings_;
   Inodes inodes_;

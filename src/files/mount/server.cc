@@ -3,23 +3,29 @@
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
 #include <thread>
 
+#include "files/mount/covered.h"
 #include "files/mount/failed_jobs.h"
 #include "files/mount/folder_view.h"
 #include "os/descriptor_limit.h"
+#include "os/notice.h"
 #include "os/processes.h"
 
 namespace pagelend::mount {
 namespace {
 
 constexpr timespec kLookInterval{.tv_nsec = 250'000'000};
-/// A standby inherits it.
+/// A standby inherits these. The pipe is that of os/notice.h. An exiting process lets go of its
+/// higher descriptors first, so the pipe ends before the kernel fails any request.
 constexpr int kLedgerFd = STDERR_FILENO + 1;
+constexpr int kPipeFd = kLedgerFd + 1;
+constexpr int kPipeWriterFd = kPipeFd + 1;
 /// After a standby could not be started.
 constexpr Duration kPause = 100ms;
 
@@ -73,7 +79,7 @@ void stand_by(const FuseConnection& kernel, const Ledger& ledger) {
   sigaddset(&died, SIGUSR1);
   sigprocmask(SIG_BLOCK, &died, nullptr);
   prctl(PR_SET_PDEATHSIG, SIGUSR1);
-  closefrom(kLedgerFd + 1);
+  closefrom(kPipeWriterFd + 1);
   while (getppid() == server && !stat_of_thread(server).is_exiting()) {
     for (const Ledger::Desk& desk : std::span(ledger.desks).first(ledger.used_desks)) {
       const fuse_in_header request = desk.header;
@@ -92,9 +98,17 @@ void stand_by(const FuseConnection& kernel, const Ledger& ledger) {
     std::this_thread::sleep_for(1ms);
 }
 
-bool is_unmounted(const FuseConnection& kernel) {
+bool is_disconnected(const FuseConnection& kernel) {
   pollfd ended{.fd = kernel.fd()};
   return poll(&ended, 1, 0) == 1;
+}
+
+// New descriptors get the lowest numbers.
+void make_inherited_descriptors() {
+  closefrom(kLedgerFd);
+  must(memfd_create("ledger", 0), "memfd_create");
+  std::array<int, 2> ends{};
+  must(pipe(ends.data()), "pipe");
 }
 
 // A child of a process with threads may have copies of their locks, so it runs the program anew.
@@ -116,10 +130,10 @@ void serve(Fd fuse_connection, const Settings& settings, bool stands_by) {
   prctl(PR_SET_NAME, "page-mount");
   raise_descriptor_limit();
   const FuseConnection kernel(std::move(fuse_connection));
-  if (!stands_by) must(dup2(must(memfd_create("ledger", 0), "memfd_create"), kLedgerFd), "dup2");
+  if (!stands_by) make_inherited_descriptors();
   Ledger& ledger = Ledger::map(kLedgerFd);
   if (stands_by) stand_by(kernel, ledger);
-  for (bool serves = false; !is_unmounted(kernel);) {
+  for (bool serves = false; !is_disconnected(kernel);) {
     ledger.server = getpid();
     const pid_t standby = start_standby(settings, serves);
     if (standby == 0) {
@@ -128,11 +142,15 @@ void serve(Fd fuse_connection, const Settings& settings, bool stands_by) {
     }
     // They last as long as the process.
     if (!std::exchange(serves, true))
-      new Threads(kernel, ledger, *new FolderView(kernel, ledger, settings));
+      new Threads(kernel, ledger,
+                  *new FolderView(kernel, ledger, settings, *new UsingJobs(kPipeFd)));
     int status = 0;
     if (standby < 0 || waitpid(standby, &status, 0) < 0 || WIFEXITED(status))
       std::this_thread::sleep_for(kPause);
   }
+  // `umount -f` cuts the connection of a mount that is in use, and leaves it there.
+  if (Openings(ledger).all().empty() || !is_mounted(settings.device))
+    fchmod(kPipeFd, kUnmountedMode);
   _exit(0);
 }
 
