@@ -1,6 +1,5 @@
-// The kernel copies from an index to a file itself, and each part is checked before the call goes
-// on. A pipe or a socket would keep the file's own pages, and show later writes, so it gets an
-// excerpt, which is a checked copy in memory.
+// The kernel would copy an index's own pages, which a pipe or a socket keeps, and which may change
+// before any check. So the target gets excerpts, which are checked copies in memory.
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -19,8 +18,6 @@ namespace {
 
 /// So much goes into one message of the kernel's `sendfile`.
 constexpr size_t kExcerptBytes = 64 << 10;
-/// Handlers wait while a part is checked.
-constexpr size_t kPartBytes = 4 << 20;
 
 /// The kernel's hashes and ciphers take each call for a whole message, of any size.
 bool takes_whole_messages(int socket) {
@@ -32,8 +29,10 @@ bool takes_whole_messages(int socket) {
 
 /// What a call has beyond those of `sendfile`.
 struct Splice {
-  const off_t* target_position;
+  off_t* target_position;
   unsigned flags;
+  /// It is no `copy_file_range`.
+  bool needs_pipe;
 };
 
 // The pipe is filled only once, as by the program's own call. Only `splice` can be cancelled.
@@ -89,7 +88,7 @@ ssize_t checked(int from, off_t* position, int to, size_t bytes, std::optional<S
     return copy(bytes);
   // `cp` tries a call that fails between file systems, which must not cost a read of the file.
   if (copy(0) < 0) return -1;
-  struct stat target{};
+  struct stat target {};
   sys(SYS_fstat, to, &target);
   IndexCopy index(from);
   // `splice` looks at nothing if the count is zero. The kernel refuses what is left out here.
@@ -100,18 +99,21 @@ ssize_t checked(int from, off_t* position, int to, size_t bytes, std::optional<S
     return send_excerpt(index, position, bytes,
                         [=](auto excerpt) { return fill_pipe(to, excerpt, splice); });
   }
-  const bool is_socket = S_ISSOCK(target.st_mode) && !splice;
+  if (splice && splice->needs_pipe) return copy(bytes);
   bytes = std::min(bytes, kMaxReadBytes);
-  if (is_socket && takes_whole_messages(to)) return copy_part(index, position, bytes, copy);
+  if (S_ISSOCK(target.st_mode) && takes_whole_messages(to))
+    return copy_part(index, position, bytes, copy);
+  off_t* at = splice ? splice->target_position : nullptr;
   for (ssize_t done = 0;;) {
-    const size_t part = std::min(bytes - done, is_socket ? kExcerptBytes : kPartBytes);
+    const size_t part = std::min(bytes - done, kExcerptBytes);
     const auto send = [&](std::span<std::byte> excerpt) {
-      return done > 0 && index.was_interrupted()
-                 ? 0
-                 : sys(SYS_write, to, excerpt.data(), excerpt.size());
+      if (done > 0 && index.was_interrupted()) return 0L;
+      if (at == nullptr) return sys(SYS_write, to, excerpt.data(), excerpt.size());
+      const long count = sys(SYS_pwrite64, to, excerpt.data(), excerpt.size(), *at);
+      if (!failed(count)) *at += count;
+      return count;
     };
-    const ssize_t count = is_socket ? send_excerpt(index, position, part, send)
-                                    : copy_part(index, position, part, copy);
+    const ssize_t count = send_excerpt(index, position, part, send);
     if (count < 0) return done > 0 ? done : count;
     done += count;
     if (std::cmp_less(count, part) || std::cmp_equal(done, bytes) || index.was_interrupted())
@@ -137,7 +139,7 @@ ssize_t checked(int from, off_t* position, int to, size_t bytes, std::optional<S
 #define SPLICE(name, symbol, number)                                                 \
   COPY(name, symbol, number,                                                         \
        (int from, off_t* position, int to, off_t* at, size_t bytes, unsigned flags), \
-       Splice(at, flags), from, position, to, at, most, flags)
+       Splice(at, flags, (number) == SYS_splice), from, position, to, at, most, flags)
 
 SEND(wrap_sendfile, "sendfile")
 SEND(wrap_sendfile64, "sendfile64")

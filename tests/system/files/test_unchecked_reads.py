@@ -184,3 +184,16 @@ def test_a_duplicate_on_fuse_is_checked(cluster, mirror, work, is_damaged):  # n
     output, errors = job.communicate("\n", TIMEOUT)
     right = (125, "") if is_damaged else (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n")
     assert (job.returncode, output) == right, errors
+
+
+def test_a_copy_to_a_file_has_the_bytes_that_were_checked(cluster, mirror, work, monkeypatch):  # noqa: F811
+    """The server gives a wrong byte once."""
+    monkeypatch.setenv("MISREADS_ONCE", str(PLACE))
+    monkeypatch.setenv("DIRECT_IO", "1")
+    seen = name_on_a_server(cluster, mirror, work)
+    cluster.call("seal", work / "index")
+    copy = f"os.sendfile(os.open({str(work / 'copy')!r}, os.O_CREAT | os.O_WRONLY), fd, at, 9)"
+    job = start(cluster, seen, "", f"bytes({copy})")
+    errors = job.communicate("\n", TIMEOUT)[1]
+    right = [(125, b""), (0, CONTENT[PLACE : PLACE + 9])]
+    assert (job.returncode, (work / "copy").read_bytes()) in right, errors
