@@ -9,4 +9,4 @@
 **Fix.** A file gets checked excerpts, [as a pipe or a socket does](bug-sent-pages-change-after-their-check.md). So `copy_file_range` of an index no longer clones blocks.
 Only the kernel's hashes and ciphers, which [need whole messages](bug-copy-in-parts-splits-a-message.md), are still checked afterwards.
 
-**Test.** `test_a_copy_to_a_file_has_the_bytes_that_were_checked`.
+**Test.** `test_a_copy_to_a_file_is_checked_first`.

@@ -146,8 +146,8 @@ WAITS = ["sh", "-c", "echo ready $$; read line"]
 
 
 def test_so_does_one_that_has_only_inherited_a_file(cluster, source, unsealed):
-    plain = cluster.job
-    cluster.job = lambda *words: ["sh", "-c", 'exec "$@" 7<"$0"', unsealed / "index", *plain(*words)]
+    plain, opens = cluster.job, ["sh", "-c", 'exec "$@" 7<"$0"', unsealed / "index"]
+    cluster.job = lambda *words: [*opens, *plain(*words)]
     job = start_job(cluster, WAITS)[0]
     kill_both(source)
     check_ended_at_once(job)

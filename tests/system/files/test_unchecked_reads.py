@@ -186,7 +186,7 @@ def test_a_duplicate_on_fuse_is_checked(cluster, mirror, work, is_damaged):  # n
     assert (job.returncode, output) == right, errors
 
 
-def test_a_copy_to_a_file_has_the_bytes_that_were_checked(cluster, mirror, work, monkeypatch):  # noqa: F811
+def test_a_copy_to_a_file_is_checked_first(cluster, mirror, work, monkeypatch):  # noqa: F811
     """The server gives a wrong byte once."""
     monkeypatch.setenv("MISREADS_ONCE", str(PLACE))
     monkeypatch.setenv("DIRECT_IO", "1")
