@@ -27,10 +27,15 @@ void CodeSearch::search(lines::Calls calls, std::function<void(Found)> done) {
   const uint32_t loads = control_.loads_of_code;
   if (const auto last = found_.find(calls); last != found_.end() && last->second.loads == loads)
     return done(last->second);
+  const auto key = std::pair(calls, loads);
+  waiting_[key].push_back(std::move(done));
+  if (waiting_[key].size() > 1) return;
   blocking_.fetch([process = process_, calls] { return search_now(process, calls); },
-                  lifetime_.guard([=, this, done = std::move(done)](const Result& result) {
+                  lifetime_.guard([=, this](const Result& result) {
                     searched_bytes_ = std::max(searched_bytes_, result.resident_bytes);
-                    done(found_[calls] = {result.lacks_calls, loads});
+                    const Found found = found_[calls] = {result.lacks_calls, loads};
+                    const auto waiting = waiting_.extract(key);
+                    for (const auto& each : waiting.mapped()) each(found);
                   }));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "abi/control.h"
 #include "core/base/lifetime.h"
@@ -34,6 +35,8 @@ class CodeSearch {
   const ProcessHandle& process_;
   const job::Control& control_;
   std::map<lines::Calls, Found> found_;
+  /// By the calls and the count of loads. One search answers the scouts of all threads.
+  std::map<std::pair<lines::Calls, uint32_t>, std::vector<std::function<void(Found)>>> waiting_;
   size_t searched_bytes_ = 0;
   Lifetime lifetime_;
 };
