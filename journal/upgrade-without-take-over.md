@@ -33,3 +33,6 @@ Waiting is what such a volume does in any cut, and loses nothing. The manual say
 ## Tests
 
 `test_a_daemon_leaves_the_jobs_of_another_release_to_their_own` and `test_the_package_does_not_replace_a_release_that_runs` use stand-ins for the earlier release. `make test-upgrade` has the real one.
+
+The two real packages were tried once under dpkg and systemd, on Linux 6.12. The new one was refused beside a job and a mount, beside a job whose daemon had stopped, and beside the swap service alone. The job then finished rightly, and the manual's steps went through.
+rpm runs the same script, and was not tried.

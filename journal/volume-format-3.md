@@ -28,6 +28,12 @@ The node's own note of the generation now decides. A node without `--state` lose
 
 **The length is a change that no volume can have,** at the head of the file. So files of 0.5.0 need no other reader. The promise in `run_dir` now changes only with each new file, and not with each write.
 
+**Files of 0.5.0 have no length, which a test with the real release showed to be a remainder.** One that was cut short and then moved passed for whole, and a FLUSH succeeded.
+Refusing only a file that ends inside a change would miss a cut between two. So such a volume is `incomplete` whenever its promise is known only from the copy in its own file, even if nothing was cut. Its writes are still taken over.
+An upgrade in place has the promise in `run_dir`, and is not touched.
+
+**A missing draft is no sign of 0.4.0 by itself.** A volume that 0.5.0 had created and never saved to has none either, and was `incomplete` after a renaming. Its root has an origin, which now clears it.
+
 ## Cost
 
 Five nodes with `nvme` disks, on a machine with a load of 60 on 32 cores. Each figure is the median of 1,000 requests of 8 KiB to a strict volume, one at a time. The releases took turns.

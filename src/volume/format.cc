@@ -70,8 +70,9 @@ ChosenRoot choose_root(Bytes main, Bytes spare, Bytes draft) {
   throw std::runtime_error("all copies of its root are damaged");
 }
 
+// A volume has no draft until its first commit. Origins came with drafts, and are there at once.
 bool predates_drafts(const Root& root, Bytes draft) {
-  if (root.version == kFormatVersion) return false;
+  if (root.version == kFormatVersion || root.origin) return false;
   const std::optional<Root> drafted = decode_root(draft);
   return !drafted || drafted->id < root.id;
 }

@@ -1093,6 +1093,8 @@ def use_earlier_release(plan, jobs, volumes, shared):
             # The next cluster has other addresses, so the file counts as moved after a crash.
             volume.replaced = True
     cluster.up()
+    for volume in volumes.values():  # Or accepting the loss would hide a refusal.
+        wait_for(volume.knock, "an earlier release's volume to open", SETTLE_S)
 
 
 def run_genomics(jobs, node, job, lines):

@@ -4,6 +4,7 @@
 """
 
 import contextlib
+import errno
 import functools
 import hashlib
 import itertools
@@ -22,7 +23,7 @@ import nbd
 import pytest
 from pager_kit import MIB, TIMEOUT, run
 from test_package import before_installing
-from test_volumes import PAGE, connect
+from test_volumes import PAGE, connect, error_of
 
 from pagelend.cluster import wait_for
 from pagelend.site import Site
@@ -301,7 +302,7 @@ def test_so_does_a_mount(start_site, start_load, releases):
     reader.finish()
 
 
-def test_writes_that_the_earlier_daemon_left_unsaved_are_saved(start_site, releases):
+def leave_writes_unsaved(start_site, releases):
     """The volume is strict, and cannot be saved once its witnesses have gone ahead."""
     site, _ = start_site(releases[0])
     client = nbd.NBD()
@@ -311,12 +312,28 @@ def test_writes_that_the_earlier_daemon_left_unsaved_are_saved(start_site, relea
     client.pwrite(b"one", 0)
     wait_for(lambda: not list(site.dir.glob("run0/unsaved/*")), "a commit")
     client.pwrite(b"two", PAGE)
+    client.pwrite(b"three", 2 * PAGE)
     site.stop(0)
     assert list(site.dir.glob("store0/*.unsaved"))
+    return site, uri
+
+
+def test_writes_that_the_earlier_daemon_left_unsaved_are_saved(start_site, releases):
+    site, uri = leave_writes_unsaved(start_site, releases)
     site.start_with(0, releases[1])
     with connect(uri) as client:
         client.flush()
         assert client.pread(3, 0) + client.pread(3, PAGE) == b"onetwo"
+
+
+def test_no_flush_confirms_them_if_their_file_was_cut_and_run_dir_is_gone(start_site, releases):
+    site, uri = leave_writes_unsaved(start_site, releases)
+    shutil.rmtree(site.dir / "run0")
+    (file,) = site.dir.glob("store0/*.unsaved")
+    os.truncate(file, file.stat().st_size - 1)
+    site.start_with(0, releases[1])
+    with connect(uri) as client:
+        assert error_of(client.flush) == errno.EIO
 
 
 def test_the_earlier_release_leaves_a_volume_of_this_one_alone(start_site, releases):

@@ -179,7 +179,7 @@ void Catalog::adopt(const VolumeFolder::Found& file) {
   // A spare root may be of a commit that was never finished.
   found(name, *root, !file.sync_error && !file.roots_differ);
   if (stands(name, Standing::outdated)) standing_changed(name);
-  unsaved_.found(name, root->id, file.promise_slot);
+  unsaved_.found(name, *root, file.promise_slot);
   if (may_hide_loss) unsaved_.doubt(name);
   if (!may_hide_loss && !file.roots_differ && !unsaved_.concerns(name, root->id)) return;
   entry.opening_due = context_.now();
@@ -398,8 +398,7 @@ std::string Catalog::state_of(const std::string& name) const {
     return fmt::format(
         "incomplete: writes that were not flushed may have been lost with an earlier daemon, so "
         "the first FLUSH of each connection fails. Write them again, and run 'pagelend volume "
-        "accept-loss "
-        "{}'",
+        "accept-loss {}'",
         name);
   }
   if (entry.quorum) return entry.quorum->state();

@@ -15,15 +15,17 @@ class Promises {
       : file_(context.timers, disk, run_dir / kPromisesFile, RecordFile::Saving::at_once),
         copies_(disk, run_dir, context.self.address) {}
 
-  /// A volume's file has this commit and this kPromiseSlot.
-  void found(const std::string& name, volume::CommitId id, Bytes slot) {
+  /// A volume's file has this commit and this kPromiseSlot. Returns whether the promise is now
+  /// known only from that copy.
+  bool found(const std::string& name, volume::CommitId id, Bytes slot) {
     auto [orphan, extent] = copies_.orphan(name, slot);
     // This may be a backup, and the file that replaces it may have had the loss accepted.
     if (orphan == kLoss) orphan.generation = id.generation;
     // It may have been here before with this commit, and have been changed elsewhere since.
     const bool needs_more = has_writes(name) && extent.needed(id).files > needed(name, id).files;
-    if (orphan > id && (orphan > promised(name) || needs_more))
-      file_.put(name, KeptPromise{{std::max(orphan, promised(name)), is_broken(name)}, extent});
+    if (orphan <= id || (orphan <= promised(name) && !needs_more)) return false;
+    file_.put(name, KeptPromise{{std::max(orphan, promised(name)), is_broken(name)}, extent});
+    return true;
   }
   void loaded(const std::string& name, const std::shared_ptr<DiskFile>& file) {
     copies_.loaded(name, file);

@@ -60,9 +60,15 @@ void UnsavedWrites::follow_renaming(
   }
 }
 
+// A file of changes of 0.5.0 lacks its length, and the promise's copy has only its first bytes.
+void UnsavedWrites::found(Name name, const volume::Root& root, Bytes slot) {
+  if (promises_.found(name, root.id, slot) && root.version < volume::kFormatVersion &&
+      promises_.needed(name, root.id).bytes > 0)
+    doubt(name);
+}
+
 void UnsavedWrites::doubt(Name name) {
-  spdlog::warn("volume {} may have been moved, and its release left no word of unsaved writes",
-               name);
+  spdlog::warn("volume {} may have been moved, and cannot tell if it lacks answered writes", name);
   promises_.note_broken(name);
 }
 

@@ -25,8 +25,8 @@ class UnsavedWrites {
   /// waits for the disk, so it is only for the node's start.
   void follow_renaming(Name name, volume::CommitId found,
                        const std::function<bool(const ChangeFiles::Label&)>& has_owner);
-  /// As in Promises.
-  void found(Name name, volume::CommitId id, Bytes slot) { promises_.found(name, id, slot); }
+  /// A volume's file has this root and this kPromiseSlot.
+  void found(Name name, const volume::Root& root, Bytes slot);
   /// Its file has come from elsewhere, and cannot tell whether it lacks answered writes.
   void doubt(Name name);
   /// Whether an earlier daemon has left something to do for a volume with this commit.

@@ -50,14 +50,18 @@ def test_a_volume_opens_whole_and_takes_writes(cluster, release):
         assert client.pread(VOLUME_BYTES, 0) == b"more" + content[4:]
 
 
+@pytest.mark.parametrize("is_moved", [False, True])
 @pytest.mark.parametrize("is_cut", [False, True])
-def test_answered_writes_that_a_daemon_has_left_are_saved_or_missed(cluster, is_cut):
+def test_answered_writes_that_a_daemon_has_left_are_saved_or_missed(cluster, is_cut, is_moved):
+    """Only the note in its run_dir has the length of a file of 0.5.0, and that stays in a move."""
     cluster.kill_daemon(0)
     node = cluster.store_dir(0).parent
     subprocess.run(["tar", "-xf", FIXTURES / "0.5.0.unsaved.tar.xz", "-C", node], check=True)
     (file,) = node.glob("run/unsaved/*")
     if is_cut:
         os.truncate(file, file.stat().st_size - 1)
+    if is_moved:
+        (node / "run/promises").unlink()
     cluster.restart(0)
     cluster.call("volume", "accept-loss", *cluster.target(0), "v")  # The file is a copy.
     cluster.power_loss(0)
@@ -65,7 +69,8 @@ def test_answered_writes_that_a_daemon_has_left_are_saved_or_missed(cluster, is_
     with connect(listing(cluster)["v"]["uri"]) as client:
         assert client.pread(5, 0) + client.pread(8, PAGE) == b"savedanswered"
         assert client.pread(4, 2 * PAGE) == (bytes(4) if is_cut else b"last")
-    assert ("has lost writes" in cluster.log(0)) == is_cut
+    assert ("has lost writes" in cluster.log(0)) == (is_cut and not is_moved)
+    assert ("cannot tell if it lacks answered writes" in cluster.log(0)) == is_moved
 
 
 @pytest.mark.parametrize("release", RELEASES)

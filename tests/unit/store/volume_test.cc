@@ -176,6 +176,12 @@ TEST(VolumeFormat, ADraftStandsInAloneOnlyIfNoReleaseWithoutDraftsCanHaveWritten
   EXPECT_EQ(choose_root(garbage, damaged, draft).root.size_bytes, 5);
 }
 
+TEST(VolumeFormat, AFileThatWasNeverSavedToIsKnownByItsOriginToBeOfAReleaseWithDrafts) {
+  const std::vector<std::byte> no_draft(kPageBytes);
+  EXPECT_TRUE(predates_drafts({.version = 1}, no_draft));
+  EXPECT_FALSE(predates_drafts({.origin = Origin::of("v", {1, 1}), .version = 1}, no_draft));
+}
+
 TEST_F(VolumeTest, ErasuresOnAFullNodeStayWithinItsMemory) {
   constexpr PageIndex kLeaves = 64;
   for (PageIndex leaf = 0; leaf < kLeaves; ++leaf) {
