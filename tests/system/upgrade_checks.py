@@ -69,10 +69,12 @@ class Machines(Site):
         wait_for(lambda: run(self.command(node, "drain", "--undo")).returncode == 0, "a start")
 
     def assert_is_refused(self, node, jobs, mounts):
-        done = before_installing(self.root(node))
-        assert (
-            done.returncode == 1 and f"Jobs: {jobs}. Processes of mounts: {mounts}." in done.stderr
-        )
+        def names_them():  # A mount's processes leave a moment after `umount` has returned.
+            done = before_installing(self.root(node))
+            assert done.returncode == 1
+            return f"Jobs: {jobs}. Processes of mounts: {mounts}." in done.stderr
+
+        wait_for(names_them, "a refusal that counts the jobs and mounts")
 
     def upgrade(self, node, prefix):
         self.assert_is_refused(node, jobs=0, mounts=0)
