@@ -1,5 +1,9 @@
 # An ignored signal interrupted another thread's wait
 
+**KW34 is fixed.** Hooks leave ignored signals open only if the node's search has found no raw `rt_sigaction` or `clone` in the program or its libraries, and no code has been generated.
+New code waits for the hooks that have left some open. `test_a_handler_that_a_raw_call_sets_runs_in_no_hook` holds it.
+**The stray EINTR of KE54 stays open,** and now also meets those programs, and any with threads for the moment after a `dlopen`. The rest is the history.
+
 **How it showed.** A tester found that `epoll_wait` gave EINTR in a program without any handler, if a child exited while another thread made memory calls. 0.2.0 does the same.
 
 **Cause.** Each hook blocked all signals. The kernel drops an ignored signal only if the thread that it is aimed at has not blocked it. So SIGCHLD was queued, and woke another thread.

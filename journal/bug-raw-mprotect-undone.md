@@ -1,4 +1,11 @@
-# Eviction undid a raw `mprotect` (partly open)
+# Eviction undid a raw `mprotect`
+
+**No call is undone any more.** A read-only page leaves only if the node's search has found no raw `mprotect` in the program or any library, and no code has been generated.
+That search decodes the code, and counts a call whose number it cannot see. A `dlopen` waits for the eviction that is under way. The node no longer insists, and a hook that takes access away frees only its own range.
+`test_a_librarys_raw_mprotect_is_not_undone` holds it.
+
+**What is open instead:** such a process is ended if read-only pages fill half of its job's memory, as `test_a_raw_program_outgrows_its_node_with_a_read_only_table` shows.
+Each program also waits for one search as it is attached. Later ones run behind it, and one that a daemon's death cuts short is made again only at the next `dlopen`. The rest is the history.
 
 **How it showed.** The review of 0.2.0 made read-only pages writable by a `syscall` instruction just as they left, and then got SIGSEGV.
 

@@ -83,6 +83,7 @@ struct Call {
     /// A file is about to be read into the range, and `value` is a ReadSource. With an empty range,
     /// the node opens no such file any more. Gives -ENOTSUP if it wants no further notes.
     note_read,
+    search_code,  ///< Renew Control::loads_without. With a `value` of 1 the answer waits for that.
     skip_untouched,  ///< Gives a count of bytes at the range's start that have no paged content.
   };
   /// The value of `map` for static data, which may have been written already.
@@ -270,6 +271,11 @@ struct Sketching {
 /// The program may write its title over the originals.
 using Variables = std::array<char, 512>;
 
+/// Raw calls for which the node searches the code. `sigaction` includes a clone that shares
+/// actions.
+enum class RawCall : uint8_t { mprotect, sigaction };
+inline constexpr size_t kRawCalls = 2;
+
 struct Control {
   /// A batch may wait behind another, so that the agent need not wait for the node.
   static constexpr size_t kBatches = 2;
@@ -315,8 +321,8 @@ struct Control {
   Call call;
   std::array<Order, kBatches * kMaxOrders> orders;
   Barrier barrier;
-  /// Set by the node: what the agent would rather keep must leave, since nothing else does.
-  std::atomic<uint8_t> insists;
+  /// Set by the node, for each RawCall: one more than the last `loads_of_code` that lacked it.
+  std::array<std::atomic<uint32_t>, kRawCalls> loads_without;
   /// Set by the agent. A thread whose stack is here may have the lock that evictions take. It runs
   /// the agent's code with signals blocked, until a system call that it makes on its own stack.
   Range hook_stack;

@@ -20,6 +20,7 @@
 #include "agent/filter/rings.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
+#include "agent/hooks/raw_code.h"
 #include "agent/thread.h"
 
 // The linker's names for this library's zeroed data.
@@ -212,6 +213,7 @@ bool Session::attach() const {
     return stay_unattached(process->obstacle);
   }
   enter_grant(*this);
+  search_code(*this);
   return true;
 }
 

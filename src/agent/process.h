@@ -103,8 +103,12 @@ struct Process {
   const char* obstacle;
   /// The first thread has ended while others were running.
   std::atomic<bool> outlived_first_thread;
-  /// Threads that wait for pages to leave, from which they will then take all access.
-  std::atomic<uint32_t> hidings;
+  /// Where threads wait for pages to leave, from which they will then take all access. A free
+  /// place ends at 0.
+  struct Hiding {
+    std::atomic<uintptr_t> start;
+    std::atomic<uintptr_t> end;
+  } hidings[16];
   /// Threads that are inside fork.
   std::atomic<uint32_t> forks;
   /// The agent's thread sets it once it has attached, or has said why not in `failure`.

@@ -186,6 +186,10 @@ void Process::carry_out(const Call& call) {
       return options_.when_known([this, call] { files_.note_read(call); });
     case Kind::give_back:
       return agent_->give_back(call.range, call.value, [this] { answer(0); });
+    case Kind::search_code:
+      if (call.value == 1) return agent_->code().tell_agent([this] { answer(0); });
+      agent_->code().tell_agent([] {});
+      return answer(0);
     case Kind::wake_agent:
       agent_->channel().send({.kind = job::Kind::idle});
       return answer(0);

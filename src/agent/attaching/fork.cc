@@ -8,6 +8,7 @@
 #include "agent/hooks/futexes.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/hooks.h"
+#include "agent/hooks/raw_code.h"
 #include "agent/hooks/split_remap.h"
 #include "agent/lines/lines.h"
 
@@ -42,6 +43,7 @@ void before_fork() {
   const Session session;
   if (process->control == nullptr) return;
   note_fork();
+  bequeath_searched_code();
   session.call(job::Call::Kind::fork, {}, has_held_pages() ? 0 : job::Call::kMayProtect);
   if (process->control->grant.untouched_bytes != 0) note_split();
   // An eviction that is under way may have made read-only memory writable. Later ones do not.

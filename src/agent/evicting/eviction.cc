@@ -10,6 +10,7 @@
 #include "agent/evicting/move_turn.h"
 #include "agent/evicting/protections.h"
 #include "agent/hooks/marks.h"
+#include "agent/hooks/raw_code.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -61,6 +62,12 @@ bool has_been_written(const Victim& victim) {
 
 bool is_read_only(const Victim& victim) {
   return victim.protection != 0 && (victim.protection & PROT_WRITE) == 0;
+}
+
+bool is_being_hidden(const Victim& victim) {
+  return std::ranges::any_of(process->hidings, [&](const Process::Hiding& place) {
+    return Range{place.start, place.end}.contains(victim.address);
+  });
 }
 
 long write_protect(int userfaultfd, Range range, uint64_t mode = UFFDIO_WRITEPROTECT_MODE_WP) {
@@ -317,16 +324,21 @@ void Eviction::take_unmatched(Victims victims) {
 // the userfaultfd's write protection, which holds up any write until they are read-only again.
 // Nothing could hold up a read, so memory without access stays.
 void Eviction::take_protected(Victims victims, int protection) {
+  const bool read_only = (protection & PROT_WRITE) == 0;
+  // A raw mprotect that came meanwhile would be undone.
+  if (read_only && !lacks_raw(job::RawCall::mprotect)) {
+    for (Victim& victim : victims) {
+      if (victim.protection == protection && victim.fate == Fate::unmatched &&
+          !is_being_hidden(victim))
+        victim = {victim.order, victim.address, nullptr, Fate::stays};
+    }
+  }
   const auto is_wanted = [&](const Victim& victim) {
     return victim.protection == protection && victim.fate == Fate::unmatched;
   };
   if (std::ranges::none_of(victims, is_wanted)) return;
-  const bool read_only = (protection & PROT_WRITE) == 0;
-  // A child would inherit them writable, and a raw mprotect that came meanwhile would be undone.
-  const bool is_risky =
-      process->forks > 0 ||
-      (makes_raw_protections && process->control->insists == 0 && process->hidings == 0);
-  if ((read_only && (is_risky || !can_split_mappings())) ||
+  // A child would inherit them writable.
+  if ((read_only && (process->forks > 0 || !can_split_mappings())) ||
       !staging_.protect(protection | PROT_WRITE, -1))
     return;
   for_each_run(victims, is_wanted, [&](Victims run) {

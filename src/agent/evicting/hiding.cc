@@ -71,12 +71,26 @@ size_t count_hidden(Range range) {
 
 int64_t count_leaving() { return Session().call(Kind::hide, {}); }
 
-/// Meanwhile read-only pages leave even in a program that makes raw calls, as they never can later.
-struct LastChance {
-  LastChance() { ++process->hidings; }
+/// Meanwhile its read-only pages leave even beside raw calls, since the hook then overrides those.
+class LastChance {
+ public:
+  explicit LastChance(Range range) {
+    for (Process::Hiding& place : process->hidings) {
+      if (uintptr_t free = 0; !place.end.compare_exchange_strong(free, 1)) continue;
+      place.start = range.start;
+      place.end = range.end;
+      place_ = &place;
+      break;
+    }
+  }
   LastChance(const LastChance&) = delete;
   LastChance& operator=(const LastChance&) = delete;
-  ~LastChance() { --process->hidings; }
+  ~LastChance() {
+    if (place_ != nullptr) place_->end = 0;
+  }
+
+ private:
+  Process::Hiding* place_ = nullptr;
 };
 
 // It gives up when the pages stop leaving, as pinned ones do.
@@ -108,7 +122,7 @@ void evict_if_crowded(Range range) {
     bytes_until_count = answer < 0 ? -answer : answer;
   }
   if (!is_crowded) return;
-  const LastChance chance;
+  const LastChance chance(range);
   Session().call(Kind::page_out, range);
   if (range.bytes() >= kLargeBytes) return void(await_departure(count_leaving));
   // A page that reaches beyond the range may have a half that stays, so it is not awaited.
@@ -123,7 +137,7 @@ void tell_of_hiding(Range range) {
   if (range.empty()) return;
   // The node evicts nothing for a small one.
   if (range.bytes() < kLargeBytes) return void(Session().call(Kind::hide, range));
-  const LastChance chance;
+  const LastChance chance(range);
   if (Session().call(Kind::hide, range) > 0) await_departure(count_leaving);
 }
 

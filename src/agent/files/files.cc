@@ -16,6 +16,7 @@
 #include "agent/files/opened_files.h"
 #include "agent/files/stand_in.h"
 #include "agent/hooks/grant.h"
+#include "agent/hooks/raw_code.h"
 #include "agent/hooks/split_remap.h"
 
 namespace pagelend::agent {
@@ -226,6 +227,7 @@ void check_growth(const Session& session, Range added) {
 
 void before_new_code(bool is_from_file) {
   if (is_from_file && process->control != nullptr) ++process->control->loads_of_code;
+  forget_searched_code(is_from_file);
   await_open_barrier();
 }
 

@@ -4,6 +4,7 @@
 
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
+#include "agent/hooks/raw_code.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -39,11 +40,12 @@ constinit Found<char, find_libc_variable> has_one_thread("__libc_single_threaded
 /// fork has blocked SIGCONT, so with several threads all are 0.
 constinit std::atomic<uint64_t> blockers_of_continues = 0;
 
-// Asking is left out where no other thread could be woken, or a filter might forbid it.
+// Asking is left out where no other thread could be woken, or a filter might forbid it. A raw call
+// that sets a handler would wait for no hook.
 uint64_t ignored_signals() {
   uint64_t ignored = 0;
   if (!sees_new_actions || !may_open_files() || has_one_thread.get() == nullptr ||
-      *has_one_thread.get() != 0) {
+      *has_one_thread.get() != 0 || !lacks_raw(job::RawCall::sigaction)) {
     return ignored;
   }
   for (uint64_t left = perhaps_ignored; left != 0; left &= left - 1) {
@@ -67,6 +69,23 @@ bool update(Change change) {
     if (!change(after)) return false;
     if (process->open_signals.compare_exchange_weak(before, after)) return true;
   }
+}
+
+// A child of vfork shares the count of hooks, but has actions of its own. And its parent's threads
+// may have died inside theirs.
+void begin_change(const auto& must_wait) {
+  constexpr timespec kPause{.tv_nsec = 100'000};
+  update([](OpenSignals& open) {
+    ++open.changes_begun;
+    return ++open.changes > 0;
+  });
+  while (process->open_signals.load().hooks > 0 && must_wait() && !borrows_memory())
+    sys(SYS_nanosleep, &kPause, nullptr);
+}
+
+// A handler may have forked meanwhile, and a child's count starts at zero.
+void end_change() {
+  update([](OpenSignals& open) { return open.changes-- > 0; });
 }
 
 }  // namespace
@@ -95,24 +114,19 @@ SignalsBlocked::~SignalsBlocked() {
   sys(SYS_rt_sigprocmask, SIG_SETMASK, &before_, 0, sizeof before_);
 }
 
-// A child of vfork shares the count of hooks, but has actions of its own. And its parent's threads
-// may have died inside theirs.
 NewAction::NewAction(int number) : signal_(bit_of(number)) {
-  constexpr timespec kPause{.tv_nsec = 100'000};
-  if (signal_ == 0) return;
-  update([](OpenSignals& open) {
-    ++open.changes_begun;
-    return ++open.changes > 0;
-  });
-  while (process->open_signals.load().hooks > 0 && is_ignored(number) && !borrows_memory())
-    sys(SYS_nanosleep, &kPause, nullptr);
+  if (signal_ != 0) begin_change([number] { return is_ignored(number); });
 }
 
-// A handler may have forked meanwhile, and a child's count starts at zero.
 NewAction::~NewAction() {
   if (signal_ == 0) return;
   perhaps_ignored |= signal_ & ~kOfLibc;
-  update([](OpenSignals& open) { return open.changes-- > 0; });
+  end_change();
+}
+
+void await_hooks_with_open_signals() {
+  begin_change([] { return true; });
+  end_change();
 }
 
 void begin_queueing_continues() {

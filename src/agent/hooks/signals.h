@@ -49,6 +49,9 @@ class NewAction {
   uint64_t signal_;
 };
 
+/// Call it outside any hook.
+void await_hooks_with_open_signals();
+
 /// A child is born with a stop that its group has got during the fork, unless a SIGCONT has been
 /// queued since. One without a handler is queued only while it is blocked. These two block it in a
 /// process with one thread, where that wakes no other.

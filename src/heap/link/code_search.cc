@@ -39,4 +39,20 @@ void CodeSearch::search(lines::Calls calls, std::function<void(Found)> done) {
                   }));
 }
 
+void CodeSearch::tell_agent(std::function<void()> done) {
+  if (std::exchange(is_telling_agent_, true)) return done();
+  const auto tell = [this](job::RawCall call, Found found) {
+    if (found.lacks_calls) control_.loads_without.at(static_cast<size_t>(call)) = found.loads + 1;
+  };
+  search(lines::Calls::mprotecting, [=, this](Found first) {
+    tell(job::RawCall::mprotect, first);
+    search(lines::Calls::signalling, [=, this](Found second) {
+      tell(job::RawCall::sigaction, second);
+      is_telling_agent_ = false;
+      if (first.loads != control_.loads_of_code) tell_agent([] {});
+      done();
+    });
+  });
+}
+
 }  // namespace pagelend::pager

@@ -22,22 +22,25 @@ class CodeSearch {
   };
 
   /// The process must outlive it, as must the Control block.
-  CodeSearch(BlockingCalls blocking, const ProcessHandle& process, const job::Control& control)
+  CodeSearch(BlockingCalls blocking, const ProcessHandle& process, job::Control& control)
       : blocking_(blocking), process_(process), control_(control) {}
 
   /// Calls `done` at once if no code has been loaded since the last search for these calls began.
   void search(lines::Calls calls, std::function<void(Found)> done);
+  /// Renews Control::loads_without. If that is under way already, `done` is called at once.
+  void tell_agent(std::function<void()> done);
   /// The code that a search has made resident, for which the job must not be charged.
   size_t searched_bytes() const { return searched_bytes_; }
 
  private:
   BlockingCalls blocking_;
   const ProcessHandle& process_;
-  const job::Control& control_;
+  job::Control& control_;
   std::map<lines::Calls, Found> found_;
   /// By the calls and the count of loads. One search answers the scouts of all threads.
   std::map<std::pair<lines::Calls, uint32_t>, std::vector<std::function<void(Found)>>> waiting_;
   size_t searched_bytes_ = 0;
+  bool is_telling_agent_ = false;
   Lifetime lifetime_;
 };
 

@@ -25,6 +25,7 @@ constexpr uint32_t kForking[] = {SYS_fork};
 constexpr uint32_t kRemapping[] = {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap,  SYS_mremap,
                                    SYS_munmap,   SYS_brk,           SYS_shmat, SYS_madvise,
                                    SYS_clone,    SYS_clone3,        SYS_fork};
+constexpr uint32_t kMprotecting[] = {SYS_mprotect, SYS_pkey_mprotect};
 constexpr uint32_t kSignalling[] = {SYS_rt_sigaction, SYS_clone, SYS_clone3};
 /// The kernel restarts a sequence only at an address that follows these bytes, which glibc chose.
 constexpr uint8_t kRestartSignature[] = {0x53, 0x30, 0x05, 0x53};
@@ -44,6 +45,7 @@ using Numbers = std::span<const uint32_t>;
 
 Numbers numbers_of(Calls calls) {
   if (calls == Calls::protecting) return kProtecting;
+  if (calls == Calls::mprotecting) return kMprotecting;
   if (calls == Calls::signalling) return kSignalling;
   return calls == Calls::forking ? Numbers(kForking) : kRemapping;
 }

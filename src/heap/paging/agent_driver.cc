@@ -172,10 +172,10 @@ void AgentDriver::rest() {
   unpark_.start_in(kRestWhenFruitless);
   count_stuck(residency_.size());
   const bool crowds = status_.stuck_pages() > quota_.limit() / 2 || status_.crowds_node();
-  if (crowds && evictor_.fruitless_rounds() > 1) orders_.insist();
   if (crowds && evictor_.fruitless_rounds() >= kMaxFruitlessRounds) {
     status_.fail(
-        "over half of its memory is locked or pinned, or without access, and cannot leave");
+        "over half of its memory is locked or pinned, or without access, or read-only beside "
+        "raw system calls, and cannot leave");
   }
 }
 

@@ -60,7 +60,6 @@ class Orders {
   /// As in Changes::Listener.
   std::optional<Range> growth() const;
   bool distrusts_clean_pages() const { return control_->distrusts_clean_pages != 0; }
-  void insist() { control_->insists = 1; }
   bool busy() const { return !batches_.empty(); }
   bool is_full() const { return batches_.size() == job::Control::kBatches; }
   /// Which part of the orders, and of the buffer, the next batch gets.

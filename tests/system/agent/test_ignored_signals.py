@@ -135,7 +135,6 @@ int main(void) {
 """
 
 
-@pytest.mark.open_bug("hook-lets-ignored-signal-through", "inside a hook", race=True)
 def test_a_handler_that_a_raw_call_sets_runs_in_no_hook(cluster, work):
     """A hook waits for the stopped daemon, with its locks held and SIGTERM blocked."""
     build = ["cc", "-w", "-pthread", "-xc", "-", "-o", work / "raw"]

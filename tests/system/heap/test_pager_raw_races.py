@@ -134,11 +134,6 @@ def test_without_io_uring_such_a_child_ends_the_job(
     assert_ended(done, report, "io_uring")
 
 
-@pytest.mark.open_bug(
-    "raw-mprotect-undone",
-    r"read\(zeros|assert \(-11, |the job was ended: .*(raw|protect)",
-    race=True,
-)
 def test_a_librarys_raw_mprotect_is_not_undone(run_scenario, work):
     done, _ = run_scenario("overflow_and_protect_in_a_library", cwd=work)
     assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr

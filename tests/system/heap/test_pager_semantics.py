@@ -13,7 +13,7 @@ SCENARIOS = [
     ("raw_scenarios" if source.name.startswith("raw") else "scenarios", name)
     for source in sorted(SOURCES.glob("*scenarios.cc"))
     for name in re.findall(r"^SCENARIO\((\w+)\)", source.read_text(), re.MULTILINE)
-    if not name.startswith(("keep_", "wait_", "overflow"))
+    if not name.startswith(("keep_", "wait_", "overflow", "raw_program_outgrows"))
 ]
 # These fit in the node, or page out too little to count on a fetch.
 NOT_OVERFLOWING = {"writer_came_first", "file_is_truncated", "own_thread_stack"}
@@ -195,3 +195,11 @@ def test_stress_ng(cluster, work, ordinary_user, name):
     done, report = run_job(cluster, work, command, **ordinary_user)
     assert done.returncode == 0 and "fail" not in done.stderr, done.stderr
     assert sum(report["evictions"].values()) > 0
+
+
+@pytest.mark.open_bug("raw-mprotect-undone", "the job was ended: .*read-only beside raw")
+def test_a_raw_program_outgrows_its_node_with_a_read_only_table(cluster, built_program, work):
+    program = copy_job_program(built_program, work, "raw_scenarios")
+    name = "raw_program_outgrows_its_node_with_a_read_only_table"
+    done, _ = run_job(cluster, work, [program, name])
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
