@@ -80,6 +80,9 @@ class AgentLink final : AgentDriver::Thread {
   bool has_other_work() override;
   bool may_queue() override { return !giving_back_ && !is_replacing(); }
   bool may_hire() override;
+  void search_code() override {
+    code_.tell_agent([] {});
+  }
   bool is_stopped() const override;
   uint64_t waits() const override;
   void look_for_stop();

@@ -172,6 +172,8 @@ void AgentDriver::rest() {
   unpark_.start_in(kRestWhenFruitless);
   count_stuck(residency_.size());
   const bool crowds = status_.stuck_pages() > quota_.limit() / 2 || status_.crowds_node();
+  // A fork or a daemon's death may have cut the last search short.
+  thread_.search_code();
   if (crowds && evictor_.fruitless_rounds() >= kMaxFruitlessRounds) {
     status_.fail(
         "over half of its memory is locked or pinned, or without access, or read-only beside "

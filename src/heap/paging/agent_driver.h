@@ -18,6 +18,8 @@ class AgentDriver {
     virtual bool may_queue() { return true; }
     /// Whether further threads would leave the program all that it may want to start.
     virtual bool may_hire() { return false; }
+    /// Read-only pages leave only once the process's code has been searched.
+    virtual void search_code() {}
     virtual bool is_stopped() const = 0;
     /// How often it has slept or stopped.
     virtual uint64_t waits() const = 0;
