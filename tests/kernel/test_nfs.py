@@ -199,7 +199,7 @@ def test_a_clients_stale_cache_reaches_no_job(nfs, start_cluster):
     with subprocess.Popen(["bash", "-c", holds], text=True, **pipes, **user(OWNER)) as holder:
         old = holder.stdout.readline().split()[0]
         shell(f"dd if=/dev/urandom of={EXPORT}/index bs=1M count=2 conv=notrunc,fsync")
-        shell(f"sleep 0.1; touch -d '-1 minute' {EXPORT}/index")
+        make_old(EXPORT / "index")
         for node in (0, 1):
             assert read_as_named_index(cluster, nfs, node) == digest(EXPORT / "index") != old
     assert len(cluster.status()["shared"]) == 1
