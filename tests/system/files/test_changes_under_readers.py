@@ -112,9 +112,11 @@ if os.fork():
     os.kill(daemon, signal.SIGSTOP)
     try:
         print(file=job.stdin, flush=True)
-        # The parent may need the daemon before it can say so.
-        if select.select([job.stdout], [], [], 5)[0]:
-            overwrite(index)
+        # Either process may need the daemon first, for a page.
+        if not select.select([job.stdout], [], [], 5)[0]:
+            os.kill(daemon, signal.SIGCONT)
+        assert job.stdout.readline() == "gone\n"
+        overwrite(index)
     finally:
         os.kill(daemon, signal.SIGCONT)
     errors = job.communicate("\n", TIMEOUT)[1]

@@ -171,7 +171,7 @@ def test_damage_is_found_in_a_file_that_is(cluster, index, ordinary_user, case):
 
 def test_a_reader_checks_the_seal_itself_while_its_daemon_stands_still(cluster, index):
     damage(cluster, index, 5 * MIB)
-    first = "buffer = bytearray(2 << 20); data = mmap.mmap(fd, 0, prot=mmap.PROT_READ)\n"
+    first = "buffer = bytearray(2 << 20)\n"  # A paged process would wait at its next fault.
     then = """
 print(os.preadv(fd, [buffer], 77) and content.startswith(buffer, 77), flush=True)
 print(os.pread(fd, 9, 5 << 20), flush=True)
