@@ -23,6 +23,7 @@ The tests had always used SIGKILL.
 | **Under systemd with no cores allowed, a handler exits with 128 plus the signal** | Built. A stack overflow, or a site that allows cores, still meets the wait. |
 
 Tests: `test_a_process_dies_in_the_place_of_a_daemon_that_cannot_exit`, and in the guest `test_a_job_outlasts_a_daemon_that_a_hung_server_keeps_from_exiting`.
+There the next daemon answered 95 s after the old one had hung, and 63 s after `systemctl restart`, in one emulated run each. The other job went on.
 
 ## The `extern` step has no variables
 
