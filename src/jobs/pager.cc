@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
 
+#include "abi/passage_socket.h"
 #include "files/reads/server.h"
 #include "heap/limits/allocations.h"
 #include "heap/limits/slurm_step.h"
@@ -45,11 +46,28 @@ std::string_view take_part(std::string_view& text) {
   return part;
 }
 
-Fd inherit_listener(const kept::Estate* earlier) {
+Fd inherit_listener(const kept::Estate* earlier, std::string_view name) {
   if (earlier == nullptr) return {};
-  const auto listener = earlier->root().the<kept::Listener>();
-  return inherit_descriptor(listener, listener->descriptors[0]);
+  for (const auto& listener : earlier->root().all<kept::Listener>()) {
+    if (listener.text() == name) return inherit_descriptor(listener, listener->descriptors[0]);
+  }
+  throw std::runtime_error("a record of it is missing");
 }
+
+/// A socket in `run_dir` that stays the same from one daemon to the next.
+struct KeptListener {
+  KeptListener(EventLoop& loop, const std::filesystem::path& run_dir, std::string_view name,
+               Listener::Hooks hooks, const kept::Estate* earlier)
+      : listener(loop, run_dir / name, SOCK_SEQPACKET, std::move(hooks),
+                 inherit_listener(earlier, name)),
+        record(0, {{listener.fd()}}, kept::tail_of(name)) {}
+
+  Listener listener;
+  kept::Record<kept::Listener> record;
+};
+
+/// The socket by which a connection has come.
+enum class Way : uint8_t { job_socket, passage };
 
 std::vector<MemoryCgroup> cgroups_of(const kept::Found<kept::Cgroup>& innermost) {
   std::vector<MemoryCgroup> all{{innermost.text(), innermost->is_v1}};
@@ -67,15 +85,8 @@ class Pager::Lobby {
         const std::filesystem::path& run_dir, const kept::Estate* earlier)
       : node_{.loop = loop, .cache = cache, .disk = disk, .seals = seals},
         device_(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
-        listener_(loop, run_dir / job::kSocketName, SOCK_SEQPACKET,
-                  {.accepted = [this](ClientSocket socket,
-                                      const ucred& peer) { admit(std::move(socket), peer); },
-                   .has_clients =
-                       [this] {
-                         return !jobs_.empty() || !visitors_.empty() || !reads_.peers().empty() ||
-                                preloads_.has_clients();
-                       }},
-                  inherit_listener(earlier)),
+        passage_(loop, run_dir, job::kPassageSocketName, hooks_for(Way::passage), earlier),
+        job_socket_(loop, run_dir, job::kSocketName, hooks_for(Way::job_socket), earlier),
         reads_(loop, cache.memory, node_.indexes, node_.blocking, node_.descriptors,
                node_.counters.index_read_bytes),
         reap_(loop.timers(), [this] { reap(); }) {
@@ -104,9 +115,10 @@ class Pager::Lobby {
   void inherit(const kept::Estate& earlier, const TakenOver& taken_over);
 
  private:
-  void admit(ClientSocket socket, const ucred& peer);
+  Listener::Hooks hooks_for(Way way);
+  void admit(ClientSocket socket, const ucred& peer, Way way);
   void reap();
-  void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
+  void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel, Way way);
   void turn_away(Channel& channel, const job::Message& message, const char* reason);
   /// The user's innermost job that the process descends from, or null.
   Job* job_around(const ucred& process) const;
@@ -119,8 +131,8 @@ class Pager::Lobby {
   NodeParts node_;
   pager::Allocations allocations_{node_.loop.timers(), node_.cache.memory.limit()};
   Fd device_;
-  Listener listener_;
-  kept::Record<kept::Listener> record_{0, {{listener_.fd()}}};
+  KeptListener passage_;
+  KeptListener job_socket_;
   reads::Server reads_;
   pager::Preloads preloads_{node_.cache, node_.disk, node_.blocking, node_.indexes, node_.seals};
   std::map<const Channel*, std::unique_ptr<Channel>> visitors_;
@@ -132,7 +144,18 @@ class Pager::Lobby {
   Timer reap_;
 };
 
-void Pager::Lobby::admit(ClientSocket socket, const ucred& peer) {
+Listener::Hooks Pager::Lobby::hooks_for(Way way) {
+  const auto accepted = [this, way](ClientSocket socket, const ucred& peer) {
+    admit(std::move(socket), peer, way);
+  };
+  const auto has_clients = [this] {
+    return !jobs_.empty() || !visitors_.empty() || !reads_.peers().empty() ||
+           preloads_.has_clients();
+  };
+  return {accepted, has_clients};
+}
+
+void Pager::Lobby::admit(ClientSocket socket, const ucred& peer, Way way) {
   DescriptorBudget::Ticket ticket = node_.descriptors.take_for_connection(peer.uid);
   if (!ticket) {
     send_parcel(socket.get(), kNodeIsFull, kTooManyProcesses);
@@ -140,9 +163,9 @@ void Pager::Lobby::admit(ClientSocket socket, const ucred& peer) {
   }
   auto channel = std::make_unique<Channel>(node_.loop, node_.blocking, std::move(socket), peer,
                                            std::move(ticket));
-  channel->set_handler([this, key = channel.get()](Parcel* parcel) {
+  channel->set_handler([this, way, key = channel.get()](Parcel* parcel) {
     std::unique_ptr<Channel>& visitor = visitors_.at(key);
-    if (parcel != nullptr) on_message(visitor, *parcel);
+    if (parcel != nullptr) on_message(visitor, *parcel, way);
     if (parcel == nullptr || !visitor || !has_sequel(parcel->message.kind) ||
         visitor->has_unsent()) {
       visitors_.erase(key);
@@ -167,15 +190,20 @@ std::vector<JobFacts> Pager::Lobby::facts() const {
   return all;
 }
 
-void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel) {
+void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel, Way way) {
   const job::Message& message = parcel.message;
+  const auto found = jobs_.find(message.token);
+  if (way == Way::passage) {
+    if (message.kind == Kind::start || message.kind == Kind::preload)
+      return channel->refuse("this socket serves only the processes of running jobs");
+    if (found == jobs_.end()) return turn_away(*channel, message, "its job is over");
+  }
   const bool is_full = !node_.descriptors.has_room(channel->peer().uid, 0);
   if (message.kind == Kind::start) {
     return is_full ? channel->send(kNodeIsFull, kTooManyProcesses)
                    : start_job(std::move(channel), parcel);
   }
   if (message.kind == Kind::preload) return preloads_.add(std::move(channel), parcel);
-  const auto found = jobs_.find(message.token);
   if (message.kind == Kind::show_seal || message.kind == Kind::show_file)
     return reads_.show(*channel, parcel);
   if (message.kind == Kind::want_reads && message.token == job::Token{})
@@ -302,8 +330,9 @@ void Pager::Lobby::inherit(const kept::Estate& earlier, const TakenOver& taken_o
                            [this](Fd connection) {
                              const ucred peer = peer_of(connection.get());
                              return std::make_unique<Channel>(
-                                 node_.loop, node_.blocking, listener_.adopt(std::move(connection)),
-                                 peer, node_.descriptors.overdraw(peer.uid, 1));
+                                 node_.loop, node_.blocking,
+                                 job_socket_.listener.adopt(std::move(connection)), peer,
+                                 node_.descriptors.overdraw(peer.uid, 1));
                            },
                        .image =
                            [&](kept::Id id) {

@@ -8,6 +8,7 @@
 
 #include <charconv>
 
+#include "abi/passage_socket.h"
 #include "agent/attaching/link.h"
 #include "agent/base/system.h"
 #include "agent/hooks/libc.h"
@@ -70,6 +71,12 @@ long sealed_copy_of_agent() {
   return -1;
 }
 
+long open_passage_socket() {
+  sockaddr_un address = node_address();
+  stpcpy(std::strrchr(address.sun_path, '/') + 1, job::kPassageSocketName);
+  return sys(SYS_open, address.sun_path, O_PATH | O_CLOEXEC);
+}
+
 // Copies both to free neighbouring numbers, and gives the first of those, or -1.
 int place(long agent, long socket) {
   rlimit limit{};
@@ -115,7 +122,7 @@ void adopt_passage() {
 void open_passage() {
   if (!membership.has_job() || came_through_passage() || is_whole()) return;
   const long agent = sealed_copy_of_agent();
-  const long socket = sys(SYS_open, node_address().sun_path, O_PATH | O_CLOEXEC);
+  const long socket = open_passage_socket();
   if (!failed(agent) && !failed(socket)) {
     if (const int first = place(agent, socket); first >= 0) remember(first);
   }

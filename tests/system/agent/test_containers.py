@@ -182,7 +182,7 @@ for name in sorted(os.listdir("/proc/self/fd"), key=int):
 """
     command = [*inside("bwrap --unshare-all"), "/usr/bin/python3", "-c", script]
     done, _ = run_job(cluster, work, command)
-    assert done.stdout == "- libpagelend-agent.so (deleted)\ns jobs.sock\n"
+    assert done.stdout == "- libpagelend-agent.so (deleted)\ns agents.sock\n"
 
 
 def test_a_containers_first_process_ends_itself_with_its_daemon(cluster, inside, user):

@@ -5,8 +5,18 @@ import sys
 
 import pytest
 from heap_job import heap_job
-from pager_kit import MIB, TIMEOUT, copy_job_program, open_files, run_job
+from pager_kit import (
+    MIB,
+    PROTOCOL_VERSION,
+    TIMEOUT,
+    copy_job_program,
+    open_files,
+    run,
+    run_job,
+    start_job,
+)
 from test_ahead import status_of
+from test_neighbours import KINDS
 
 from pagelend.cluster import wait_for
 
@@ -14,16 +24,62 @@ bug = pytest.mark.open_bug
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
 
 
-@bug("sandbox-reaches-the-node", "the sandbox has started a job")
-def test_a_sandbox_inside_a_job_starts_no_other_job(cluster, work, ordinary_user):
-    """The node's folder is hidden, and the sandbox has only the descriptor that the agent needs."""
-    (work / "jobs.sock").symlink_to("/proc/self/fd/1001")
+PASSAGE = "/proc/self/fd/1001"
+NOT_SERVED = "this socket serves only the processes of running jobs"
+
+
+def sandbox_of(cluster, work):
+    """It hides the node's folder. Its node.toml leads to the descriptor that the agent needs."""
+    (work / "jobs.sock").symlink_to(PASSAGE)
     (work / "node.toml").write_text(f'hosts = "localhost"\nrun_dir = "{work}"\n')
-    sandbox = ["bwrap", "--dev-bind", "/", "/", "--tmpfs", cluster.dir]
+    return ["bwrap", "--dev-bind", "/", "/", "--tmpfs", cluster.dir]
+
+
+def test_a_sandbox_inside_a_job_starts_no_other_job(cluster, work, ordinary_user):
     inner = ["env", "PAGELEND_JOB=", cluster.program, "run", "--config", "node.toml", "--", "true"]
-    done, _ = run_job(cluster, work, [*sandbox, *inner], **ordinary_user)
+    done, _ = run_job(cluster, work, [*sandbox_of(cluster, work), *inner], **ordinary_user)
     assert cluster.nodes()[0]["jobs_started"] == 1, "the sandbox has started a job"
-    assert done.stderr.startswith("pagelend: ")
+    assert done.stderr.startswith("pagelend: ") and NOT_SERVED in done.stderr
+
+
+def test_a_sandbox_in_a_job_of_root_removes_no_pin(cluster, work):
+    (work / "index").write_bytes(os.urandom(MIB))
+    cluster.call("preload", *cluster.target(0), "--pin", work / "index")
+    unpin = [cluster.program, "preload", "--config", "node.toml", "--unpin", "index"]
+    done, _ = run_job(cluster, work, [*sandbox_of(cluster, work), *unpin])
+    assert done.returncode == 1 and NOT_SERVED in done.stderr
+    unpin = [cluster.program, "preload", *cluster.target(0), "--unpin", work / "index"]
+    assert "removed 1 pin" in run(unpin).stdout
+
+
+def test_a_sandbox_is_served_only_with_its_jobs_token_under_each_daemon(start_cluster, work):
+    """On the socket for jobs, root may read without a job, as a mount does."""
+    script = f"""
+import os, socket, struct
+def ask(kind, token):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as node:
+        node.connect("{PASSAGE}")
+        words = int(token[:16], 16), int(token[16:], 16)
+        node.send(struct.pack("IIQQQQ", kind, {PROTOCOL_VERSION}, *words, 0, 0))
+        return struct.unpack_from("I", node.recv(4096))[0]
+def check():
+    own = os.environ["PAGELEND_JOB"]
+    assert ask({KINDS.index("want_device")}, own) == {KINDS.index("accepted")}
+    assert ask({KINDS.index("want_reads")}, "0" * 32) == {KINDS.index("refused")}
+    assert ask({KINDS.index("start")}, own) == {KINDS.index("refused")}
+check()
+print("ready", os.getpid(), flush=True)
+os.read(0, 1)
+check()
+"""
+    cluster = start_cluster(1, memory="64M", disk="none", restart_wait="5m")
+    job, _ = start_job(cluster, [*sandbox_of(cluster, work), sys.executable, "-c", script])
+    with job:
+        for _ in range(2):
+            cluster.kill_daemon(0)
+            cluster.restart(0)
+        assert job.communicate("\n", TIMEOUT) == ("", "")
+    assert job.returncode == 0
 
 
 def test_locked_memory_stays_out_of_the_store(cluster):
