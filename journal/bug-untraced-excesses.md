@@ -8,6 +8,10 @@ Found by reading the manual and journal of 0.4.0 against its promises.
 Our guess was [the tops of new stacks](bug-stack-tops-are-charged-late.md), for which no room can be made then. But jobs of four threads have it too, and 16 threads that started on a full disk had none.
 Expected to fail: `test_a_node_whose_disk_is_full_has_no_excess`, which showed it in 3 runs of 6.
 
+**In `mixed` and `upgrade`, traced.** With seed 1 a node of 16 MiB had excesses of 40 KiB to 2.8 MiB, on sound disks too. In two runs the daemon wrote a backtrace at each charge that left an excess.
+All 81 came from `UnpagedWatch::check`, which charges what the kernel has already given a process outside the pager. They left at most 624 KiB. The statuses with more had memory that was not charged at all, and those runs' reports named a file that was left to the kernel.
+So this is [that bug](bug-kernels-mappings-pass-the-limit.md). The first guess, a volume's start on a full disk, was wrong: no volume's charge was among them. The eight rounds in which CI allows no excess never made such a charge, in one run each.
+
 **Others of that run,** which have no test:
 
 | Rounds | Excess |
