@@ -1,5 +1,6 @@
 """io_uring can give advice unseen, so a job's rings take no advice. They do everything else."""
 
+import itertools
 import os
 import re
 import shlex
@@ -17,12 +18,16 @@ pytestmark = pytest.mark.skipif(
     not SWITCH.exists() or SWITCH.read_text() != "0\n",
     reason="needs io_uring",
 )
+NUMBERS = itertools.count()
 
 
 @pytest.fixture(params=["root", "ordinary"])
 def user(request, ordinary_user, work):
     """Root's processes get the filter for nothing, and others' with no_new_privs."""
-    return {"cwd": work} if request.param == "root" else ordinary_user
+    if request.param == "root" or "user" not in ordinary_user:
+        return {"cwd": work}
+    # All of a user's rings share one `ulimit -l`, until some time after they are closed.
+    return {**ordinary_user, "user": 30_000 + (64 * os.getpid() + next(NUMBERS)) % 30_000}
 
 
 @pytest.fixture
