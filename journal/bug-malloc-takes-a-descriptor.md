@@ -30,3 +30,18 @@ A note, a request that the kernel refuses for its size, and a new signal handler
 So does the rarer work where no thread can be started, or the program has a seccomp filter, as in most containers.
 
 **Test.** `test_a_thread_gets_the_lowest_descriptor_beside_anothers_hooks`, whose two cases fail on 0.4.0, and `test_a_thread_gets_the_lowest_number_beside_first_reads`, whose raw case is expected to fail.
+
+## What a tester found after the fix
+
+Six more calls took a low number for a moment, and a thread that counted on it got another. Each is a case of `test_a_thread_gets_the_lowest_number_beside_anothers`, which failed before.
+
+| Call | Now |
+|---|---|
+| An `exec` that fails, whose hook reads the program's file | Done apart. |
+| A limit on data, after which the hook lists the mappings | Done apart. |
+| A mapping of a file under the program's own seccomp filter | Done apart, so the filter must allow a thread's start. It had to allow sockets and files already. |
+| A note under such a filter | It is dropped if the program has had threads. |
+| `chroot` and `unshare`, which open the passage into a container | A process with several threads [gets none](bug-threads-get-no-passage.md). |
+
+The thread apart also needed an attached process, and a thread with a small stack and no guard attaches none. Such a reader was ended. It is now attached first.
+The agent still takes numbers inside the program's `open` and `dlopen`, which take one themselves, and while it ends the job.

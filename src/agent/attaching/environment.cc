@@ -9,6 +9,7 @@
 
 #include "abi/names.h"
 #include "agent/attaching/link.h"
+#include "agent/base/apart.h"
 #include "agent/base/system.h"
 #include "agent/files/named_indexes.h"
 #include "agent/hooks/libc.h"
@@ -39,9 +40,12 @@ uint64_t digest_of(std::string_view libraries) {
 }
 
 FileIdentity own_program() {
-  const long file = sys(SYS_open, "/proc/self/exe", O_PATH | O_CLOEXEC);
-  const FileIdentity identity = identity_of(static_cast<int>(file));
-  sys(SYS_close, file);
+  FileIdentity identity{};
+  try_apart([&] {
+    const long file = sys(SYS_open, "/proc/self/exe", O_PATH | O_CLOEXEC);
+    identity = identity_of(static_cast<int>(file));
+    sys(SYS_close, file);
+  });
   return identity;
 }
 

@@ -8,6 +8,7 @@
 #include "agent/attaching/exec_room.h"
 #include "agent/attaching/link.h"
 #include "agent/attaching/passage.h"
+#include "agent/base/apart.h"
 #include "agent/files/raw_reads.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/core_limit.h"
@@ -67,7 +68,8 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
                  int flags) {
   note_offspring();
   check_after_raw_reads();
-  const char* reason = why_not_loadable(folder, path, flags);
+  const char* reason = nullptr;
+  try_apart([&] { reason = why_not_loadable(folder, path, flags); }, std::max(folder, -1));
   // A program with musl loads the agent, which then says so itself.
   bool is_named = reason != nullptr;
   if (reason == kGainsPrivileges && has_paid_for_filter()) {

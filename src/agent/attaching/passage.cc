@@ -10,6 +10,7 @@
 
 #include "abi/passage_socket.h"
 #include "agent/attaching/link.h"
+#include "agent/base/apart.h"
 #include "agent/base/system.h"
 #include "agent/hooks/libc.h"
 
@@ -121,6 +122,12 @@ void adopt_passage() {
 
 void open_passage() {
   if (!membership.has_job() || came_through_passage() || is_whole()) return;
+  // A descriptor enters a table only at its lowest free number, on which another thread may count.
+  // Such a process goes on as one whose passage has been closed.
+  if (may_share_descriptors()) {
+    if (!has_passage()) passage.agent = kUsualDescriptorLimit - kLeftToShells;
+    return;
+  }
   const long agent = sealed_copy_of_agent();
   const long socket = open_passage_socket();
   if (!failed(agent) && !failed(socket)) {
@@ -137,7 +144,7 @@ int passage_to_node() { return is_in_passage(passage.agent + 1) ? passage.agent 
 const char* preloadable_agent() {
   if (!has_passage()) return agent_path();
   const auto is_readable = [](const char* path) { return sys(SYS_access, path, R_OK) == 0; };
-  if (!is_whole()) {
+  if (!is_whole() && !may_share_descriptors()) {
     take_from_parent(passage.agent, O_RDONLY);
     take_from_parent(passage.agent + 1, O_PATH);
   }

@@ -13,6 +13,7 @@ namespace pagelend::agent {
 /// Call it when the program starts. It finds the passage by which the agent was loaded, if any.
 void adopt_passage();
 /// Call it before anything that may change the process's view of files. A failure shows at `exec`.
+/// A process with several threads gets none.
 void open_passage();
 /// Whether this process or an ancestor has opened one. It may have been closed since.
 bool has_passage();

@@ -25,12 +25,6 @@ bool is_on_agents_stack() {
          frame < std::end(process->hook_stack);
 }
 
-// The C library's flag stays set when threads have ended, and in a forked child.
-bool is_callers_table_shared() {
-  return process->control == nullptr ? count_threads() > 1
-                                     : without_crew([] { return long{count_threads()}; }) > 2;
-}
-
 std::array<char, 80> name_in_caller(int fd) {
   std::array<char, 80> name{};
   char* number =
@@ -87,9 +81,10 @@ bool send_errand(const Session& session, void (*work)(const void*), const void* 
   errand.work = work;
   errand.argument = argument;
   errand.kept = describe(kept);
-  errand.passage = describe(passage_to_node());
   errand.caller = {};
   sys(SYS_readlink, "/proc/thread-self", errand.caller.data(), errand.caller.size() - 1);
+  // The passage leads through /proc.
+  errand.passage = describe(errand.caller[0] != '\0' ? passage_to_node() : -1);
   errand.storage = __builtin_thread_pointer();
   errand.is_done = false;
   errand.runs = 1;
@@ -102,9 +97,8 @@ bool send_errand(const Session& session, void (*work)(const void*), const void* 
   return errand.is_done;
 }
 
-bool needs_errand() {
-  return process != nullptr && may_have_threads() && may_open_files() && !borrows_memory() &&
-         !is_on_agents_stack();
+bool may_be_among_threads() {
+  return process != nullptr && may_have_threads() && !is_on_agents_stack();
 }
 
 }  // namespace
@@ -122,24 +116,36 @@ int count_threads() {
   return static_cast<int>(tasks.st_nlink) - (has_first ? 2 : 3);
 }
 
-ErrandsSession::ErrandsSession() {
-  if (needs_errand() && !Session::is_this_threads()) own_.emplace();
+// The C library's flag stays set when threads have ended, and in a forked child. Without /proc, the
+// count is zero.
+bool may_share_descriptors() {
+  if (!may_be_among_threads() || borrows_memory()) return false;
+  if (process->control == nullptr) return count_threads() != 1;
+  return without_crew([] { return long{count_threads()}; }) != 2;
 }
 
-bool try_apart(void (*work)(const void*), const void* argument, int kept) {
-  if (needs_errand()) {
-    const ErrandsSession own;
-    const Session& session = *process->session;
-    if (process->control != nullptr && libc_clone.get() != nullptr) {
-      // Another thread may replace the descriptor meanwhile.
-      for (int attempt = 0; attempt < kAttempts; ++attempt) {
-        if (send_errand(session, work, argument, kept)) return true;
-      }
-    }
-    if (is_callers_table_shared()) return false;
+ErrandsSession::ErrandsSession() {
+  if (may_be_among_threads() && may_open_files() && !borrows_memory() &&
+      !Session::is_this_threads()) {
+    own_.emplace();
   }
-  work(argument);
-  return true;
+}
+
+bool try_apart(const Session* session, void (*work)(const void*), const void* argument, int kept) {
+  // The program's own filter might kill for any further call.
+  if (session == nullptr && may_be_among_threads() && !may_open_files()) return false;
+  if (!may_share_descriptors()) {
+    work(argument);
+    return true;
+  }
+  std::optional<Session> own;
+  if (session == nullptr) session = Session::is_this_threads() ? process->session : &own.emplace();
+  if (libc_clone.get() == nullptr || !session->attach()) return false;
+  // Another thread may replace the descriptor meanwhile.
+  for (int attempt = 0; attempt < kAttempts; ++attempt) {
+    if (send_errand(*session, work, argument, kept)) return true;
+  }
+  return false;
 }
 
 void start_errand() {

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "agent/attaching/link.h"
+#include "agent/base/apart.h"
 #include "agent/base/proc_file.h"
 #include "agent/files/anchors.h"
 #include "agent/hooks/core_limit.h"
@@ -88,13 +89,14 @@ void fit_stand_ins_to_limit() {
   // A raw call may have put other memory where an anchor still is.
   if (!has_paged_a_file || makes_raw_calls || !may_open_files() || may_add_data()) return;
   const Session session;
-  for_each_mapping([](const OwnMapping& mapping) {
+  const auto fit = [](const OwnMapping& mapping) {
     if (mapping.has_file || mapping.protection != (PROT_READ | PROT_WRITE)) return true;
     for_each_read_only_anchored(mapping.range, [](Range part) {
       between_evictions([=] { return sys(SYS_mprotect, part.start, part.bytes(), PROT_READ); });
     });
     return true;
-  });
+  };
+  try_apart([&] { for_each_mapping(fit); });
 }
 
 }  // namespace pagelend::agent

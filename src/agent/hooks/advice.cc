@@ -137,10 +137,10 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
 void before_own_filter() {
   const WithoutScouts for_good;
   bar_runners();
+  end_lines();
   leave_counting_to_node(Session());
   await_look_at_identity();
   await_crews_end();
-  end_lines();
 }
 
 long on_prctl(int option, long a, long b, long c, long d) {

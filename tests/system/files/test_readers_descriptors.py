@@ -284,3 +284,70 @@ def test_a_thread_starts_beside_a_hung_servers_file(cluster, index, mirror, work
             raise AssertionError("it waits for the server") from None
         finally:
             server.send_signal(signal.SIGCONT)
+
+
+BESIDE_A_CALL = """
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+static int file;
+static void filter() {
+  struct sock_filter rule = BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW);
+  if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &rule})) exit(1);
+}
+static void map() { munmap(mmap(0, 6 << 20, PROT_READ, MAP_PRIVATE, file, 0), 6 << 20); }
+static void limit_data() { setrlimit(RLIMIT_DATA, &(struct rlimit){1 << 20, RLIM_INFINITY}); }
+static void* call(void* unused) {
+  %s;
+  for (int i = 0; i < 300; ++i) %s;
+  is_done = 1;
+  return 0;
+}
+int main() {
+  int misses = 0;
+  file = open("index", O_RDONLY);
+  close(0);
+  pthread_create(&thread, 0, call, 0);
+  while (!is_done) {
+    const int got = dup(1);
+    misses += got != 0;
+    close(got);
+  }
+  dprintf(1, "%%d", misses);
+}
+"""
+OTHER_CALLS = {
+    "failed_exec": ("", 'execl("/etc", "", NULL)'),
+    "chroot": ("", 'chroot("/"), dup2(1, 1000)'),
+    "unshare": ("", "unshare(CLONE_NEWNS), dup2(1, 1000)"),
+    "note_under_a_filter": ("filter()", "unshare(CLONE_NEWUSER)"),
+    "mapping_under_a_filter": ("filter()", "map()"),
+    "data_limit": ("mmap(0, 6 << 20, PROT_READ, MAP_PRIVATE, file, 0)", "limit_data()"),
+}
+
+
+@pytest.mark.parametrize("call", OTHER_CALLS)
+def test_a_thread_gets_the_lowest_number_beside_anothers(cluster, index, work, call):
+    done, _ = run_job(cluster, work, [build(work, BESIDE_A_CALL % OTHER_CALLS[call])])
+    assert (done.returncode, done.stdout) == (0, "0"), done.stderr
+
+
+HAS_A_SMALL_THREAD = """
+static void* rest(void* unused) { return (void*)(long)pause(); }
+int main() {
+  pthread_attr_t small;
+  pthread_attr_init(&small);
+  pthread_attr_setguardsize(&small, 0);
+  pthread_attr_setstacksize(&small, 32 << 10);
+  char byte;
+  return pthread_create(&thread, &small, rest, 0) ||
+         read(dup(open("index", O_RDONLY)), &byte, 1) != 1;
+}
+"""
+
+
+def test_a_reader_goes_on_whose_thread_was_too_small_to_attach_it(cluster, index, work):
+    done, _ = run_job(cluster, work, [build(work, HAS_A_SMALL_THREAD)])
+    assert done.returncode == 0 and served(cluster) > 0, done.stderr
