@@ -223,7 +223,8 @@ class Jobs:
 
     def run_genomics(self, node, job, lines=None):
         command = job.command(job.index())
-        return self.run(node, command, job.digest, lines, plain_digest=job.plain().digest)
+        named = str(job.index()) if job.naming(job.index()) else None
+        return self.run(node, command, job.digest, lines, named, plain_digest=job.plain().digest)
 
     def end_stalls(self):
         self.calm.set()
@@ -245,7 +246,8 @@ class Jobs:
 
 class StampedJobs:
     """One node's jobs. They use a sealed file that all nodes share, and a file of their own that
-    is rewritten in place between jobs, with its size and time kept, and at times an old seal."""
+    is rewritten in place between jobs, with its size and time kept, and at times an old seal.
+    A job that maps its file without a seal names it, unless it changes it."""
 
     def __init__(self, jobs, number, node, shared, seed, style):
         self.jobs = jobs
@@ -278,10 +280,11 @@ class StampedJobs:
         if style.loads_own:
             load, maps = load and draw.choice((load, own)), []
         # A mapped index must not change. So its job leaves it alone, or else its seal is outdated.
-        if "--truncate" in (*style.always, *style.options) or style.outsider:
+        is_changed = "--truncate" in (*style.always, *style.options) or style.outsider
+        if is_changed:
             os.utime(self.path, (1_000_000_000, 1_000_000_000))
             own.pop("sealed", None)
-        if style.seals and (own not in maps or "sealed" not in own):
+        if is_changed or own not in maps:
             options += ["--rewrite", self.path]
         options += [option for option in style.options if draw.random() < 0.8]
         options += style.always
@@ -291,7 +294,7 @@ class StampedJobs:
         plain = style.plain or (own in maps and not needs_raw_calls)
         ways = {"lines": lines, "container": container, "plain": plain}
         ways["name"] = draw.choice(style.names) if style.names else None
-        ways["index"] = None if style.seals else own["path"]
+        ways["index"] = own["path"] if own in maps and not (is_changed or "sealed" in own) else None
         with self.outsider() if style.outsider else contextlib.nullcontext(()) as asks:
             return self.jobs.run_stamped(self.node, *options, *asks, load=load, maps=maps, **ways)
 
