@@ -1,13 +1,26 @@
 # The kernel killed a paged job when another program in its cgroup grew
 
 **A job in whose cgroup the kernel kills now has status 125.** Before, `stage | cat >tmp && mv tmp result` gave 0. The keeper reads the cgroup's count of kills when the command exits, and at the kernel's notice, at which it ends the job.
-**The script can still commit first,** since that is a race. The count names no victim, so a neighbour's death ends the job too. `test_a_job_fails_if_the_kernel_kills_a_stage_for_memory` holds the status.
+The count names no victim, so a neighbour's death ends the job too. `test_a_job_fails_if_the_kernel_kills_a_stage_for_memory` holds the status.
 
-| To prevent the commit | Outcome |
+**Nor does a shell commit.** The keeper's notice alone loses that race. But the kernel counts a kill before it sends the signal, so whoever has seen the death can also see the count.
+The node therefore reads it whenever a program of the job starts, which asks the node anyway, and whenever `waitpid`, `wait3` or `wait4` gives a child that died of SIGKILL. If it has risen, the call never returns.
+The first holds `mv`, also inside a stage, and the second a shell's own `: >result`. The count at the job's start is kept for the next daemon.
+`test_nor_does_its_script_commit` stops the keeper, and committed in all 8 cases without this. It costs the node one small file for each program.
+
+**Still open, with status 125:** a program that is already running and commits by itself at the end of its input, as in `stage | python3 commit.py`, races with the keeper.
+So does a script without the agent, under kernel swap, unless its cgroup is its own under v2. A kill in a cgroup below that of `pagelend run` is not seen at all.
+
+| To prevent every commit | Outcome |
 |---|---|
 | `memory.oom.group`, under v2 | Set where the cgroup is the job's own, under kernel swap. Anywhere else it would kill a user's terminal or a whole slice. |
 | `oom_kill_disable`, under v1 | System calls come back short instead, with status 0: see below. |
-| A decoy that the kernel kills first | Not built. The kernel picks its next victim as soon as the decoy has exited. |
+| `oom_score_adj` of -1000 for the job | Not built. Its neighbours would die for it, and without any the kernel fails calls as above. |
+| A decoy that the kernel kills first | Not built. The kernel picks its next victim as soon as the decoy has exited. A tracer could hold that exit for 2 s, but a shortage of the whole machine would then end every job first, however small. |
+| Keep the dead stage's pipes open | Not built. Only a process that shares its table of descriptors could, without also hiding an ordinary `close`. That is one more process for each program, and every normal exit would wait for it. |
+| Ask the node whenever a pipe's `read` gives 0 | Not built. Every pipeline would wait for an absent daemon at its end, and raw reads would pass. |
+
+**A wrong guess.** The first tests filled shared memory. That outlasts its process for a moment, and in 1 run of 20 the kernel then killed `pagelend run` too. They also stopped only the keeper, which its companions soon continued.
 
 Found by the review of 0.2.0.
 

@@ -33,6 +33,11 @@ inline constexpr uint64_t kNewProgram = 1;
 /// too small to be attached.
 inline constexpr uint64_t kAttachAtOnce = 2;
 
+/// The `number` of that answer if the job must be ended for kMemoryKill.
+inline constexpr uint64_t kHasMemoryKill = 3;
+inline constexpr const char* kMemoryKill =
+    "the kernel has killed a process in its cgroup for lack of memory";
+
 /// Added to the `number` of an offer if the user has named the file as an index.
 inline constexpr uint64_t kNamedIndex = 1;
 

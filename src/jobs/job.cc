@@ -81,13 +81,15 @@ Job::~Job() {
   facts().log_as_finished(failure_);
 }
 
-void Job::keep_cgroups(std::span<const MemoryCgroup> cgroups) {
+void Job::keep_cgroups(std::span<const MemoryCgroup> cgroups, std::optional<uint64_t> kills) {
   // A user can nest cgroups more deeply than any path may be.
   while (cgroups.back().path.native().size() > PATH_MAX)
     cgroups = cgroups.first(cgroups.size() - 1);
+  innermost_ = cgroups.back();
   cgroup_ = {record_.id(),
-             {static_cast<uint32_t>(cgroups.size() - 1), cgroups.back().v1},
-             kept::tail_of(cgroups.back().path.native())};
+             {static_cast<uint32_t>(cgroups.size() - 1), innermost_.v1,
+              kills.value_or(innermost_.kills())},
+             kept::tail_of(innermost_.path.native())};
 }
 
 void Job::keep_terms(const kept::Terms& terms, const Allowance& allowed) {

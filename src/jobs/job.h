@@ -55,7 +55,8 @@ class Job final : Process::Family {
   void fail(const std::string& reason);
 
   /// Records them for the next daemon, since `pagelend run` may be gone by then. Outermost first.
-  void keep_cgroups(std::span<const MemoryCgroup> cgroups);
+  /// `kills` is the innermost one's count, if an earlier daemon has recorded that.
+  void keep_cgroups(std::span<const MemoryCgroup> cgroups, std::optional<uint64_t> kills);
   /// Call it before the job has a page.
   void keep_terms(const kept::Terms& terms, const Allowance& allowed);
   void save_history() { history_.save(); }
@@ -63,6 +64,8 @@ class Job final : Process::Family {
   pid_t keeper() const { return marked_keeper(held_userfaults_.parked_files()); }
   bool is_in(const Allocation& allocation) const { return allocation.has_member(parts_.quota); }
   bool is_squeezed() const { return parts_.quota.is_squeezed(); }
+  /// Whether the kernel has killed in its cgroup. That counts only until the command has exited.
+  bool has_memory_kill() const { return !left_others_ && innermost_.kills() > cgroup_->kills; }
   bool awaits_disk() const { return parts_.scratch.counters().waiting_pages > 0; }
   const kept::Terms& terms() const { return *terms_; }
 
@@ -94,6 +97,7 @@ class Job final : Process::Family {
   NodeParts& node_;
   JobParts parts_;
   JobHistory history_;
+  MemoryCgroup innermost_;
   kept::Record<kept::Cgroup> cgroup_;
   kept::Record<kept::Terms> terms_;
   MappedFiles files_;

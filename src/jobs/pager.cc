@@ -218,6 +218,9 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel,
       if (message.number == job::kNewProgram) reads_.peers().forget_process(channel->peer().pid);
       if (!parcel.text.empty() && !(job.facts().slurm_id + '.').starts_with(parcel.text + '.'))
         return turn_away(*channel, message, "its job is another Slurm job's");
+      if (job.has_memory_kill())
+        return channel->send({.kind = Kind::accepted, .number = job::kHasMemoryKill}, {},
+                             device_.get());
       return channel->send(
           {.kind = Kind::accepted, .number = job.is_squeezed() ? job::kAttachAtOnce : 0}, {},
           device_.get());
@@ -305,8 +308,8 @@ Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& sta
   const std::string step(description.substr(0, description.find('\n')));
   pager::Allocations::Origin origin = allocations_.origin_of(runner->peer());
   origin.is_inherited = earlier.has_value();
-  if (const auto cgroup = earlier ? earlier->newest<kept::Cgroup>() : std::nullopt)
-    origin.cgroups = cgroups_of(*cgroup);
+  const auto cgroup = earlier ? earlier->newest<kept::Cgroup>() : std::nullopt;
+  if (cgroup) origin.cgroups = cgroups_of(*cgroup);
   auto caps = allocations_.around(origin, step, start.step_bytes, terms.slurm_job_bytes);
   if (start.cap_bytes != 0) {
     caps.push_back(std::make_shared<pager::Allocation>(
@@ -318,7 +321,7 @@ Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& sta
   };
   auto job = std::make_unique<Job>(node_, std::move(runner), start, description, rules,
                                    std::move(caps), over, earlier);
-  job->keep_cgroups(origin.cgroups);
+  job->keep_cgroups(origin.cgroups, cgroup ? std::optional((*cgroup)->kills) : std::nullopt);
   job->keep_terms(terms, allocations_.allowance_for(origin.user, step, terms));
   return *jobs_.emplace(token, std::move(job)).first->second;
 }

@@ -84,8 +84,7 @@ void Keeper::follow_command() {
 }
 
 void Keeper::look_for_kills() {
-  if (kills_ && kills_->any())
-    fail("the kernel has killed a process in its cgroup for lack of memory");
+  if (kills_ && kills_->any()) fail(job::kMemoryKill);
 }
 
 // A daemon answers the first before it reads the second. If it dies in between, the holder finds

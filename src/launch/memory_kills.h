@@ -1,19 +1,16 @@
 #pragma once
 
-#include <filesystem>
-
 #include "core/base/types.h"
 #include "os/fd.h"
+#include "os/machine_memory.h"
 
 namespace pagelend {
 
 /// Whether the kernel has killed for lack of memory in this process's cgroup. It does not say whom,
-/// and a stage that dies so looks to a script like one that has finished.
+/// and a stage that dies so looks to a script like one that has finished. It counts from its
+/// making.
 class MemoryKills {
  public:
-  /// Counts from now on.
-  MemoryKills();
-
   /// Asks for a notice of each kill. Without one, `any` is still right.
   void listen();
   /// For `poll`. The descriptor may be negative.
@@ -25,9 +22,8 @@ class MemoryKills {
   bool any() const;
 
  private:
-  std::filesystem::path file_;
-  bool v1_ = false;
-  uint64_t before_ = 0;
+  MemoryCgroup cgroup_ = MachineMemory().cgroups().back();
+  uint64_t before_ = cgroup_.kills();
   Fd notice_;
   Time imminent_until_{};
 };

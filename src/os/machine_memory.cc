@@ -78,6 +78,12 @@ uint64_t MemoryCgroup::unreclaimable() const {
          stat[prefix + "unevictable"] + kernel + stat["sock"];
 }
 
+fs::path MemoryCgroup::kills_file() const {
+  return path / (v1 ? "memory.oom_control" : "memory.events.local");
+}
+
+uint64_t MemoryCgroup::kills() const { return read_table(kills_file())["oom_kill"]; }
+
 std::vector<pid_t> MemoryCgroup::processes() const {
   std::ifstream list(path / "cgroup.procs");
   std::vector<pid_t> all{std::istream_iterator<pid_t>(list), {}};

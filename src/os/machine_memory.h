@@ -21,6 +21,10 @@ struct MemoryCgroup {
   uint64_t needed() const;
   /// What the kernel cannot take back without swap. Under v1 the kernel's own memory is missing.
   uint64_t unreclaimable() const;
+  /// How many of its own processes the kernel has killed for lack of memory. It counts each before
+  /// that dies. Zero if the file cannot be read.
+  uint64_t kills() const;
+  std::filesystem::path kills_file() const;
   /// Those of the cgroups below it too.
   std::vector<pid_t> processes() const;
 

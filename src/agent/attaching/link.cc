@@ -11,6 +11,7 @@
 #include "agent/attaching/environment.h"
 #include "agent/attaching/passage.h"
 #include "agent/base/apart.h"
+#include "agent/hooks/grant.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -125,11 +126,23 @@ bool confirm_job(char** environment, int& device) {
     return link.receive();
   });
   const job::Message& answer = received.message;
+  if (answer.number == job::kHasMemoryKill) end_job(job::kMemoryKill);
   device = received.fd;
   membership.attaches_at_once = answer.number == job::kAttachAtOnce;
   if (answer.kind == job::Kind::accepted || answer.number == job::kNodeIsFull) return true;
   leave_job(environment);
   return false;
+}
+
+void after_child_is_killed() {
+  if (!membership.has_job() || !may_open_files()) return;
+  try_apart([] {
+    const Link::Received answer = ask_node([](const Link& link) {
+      link.send({.kind = job::Kind::want_device});
+      return link.receive(false);
+    });
+    if (answer.message.number == job::kHasMemoryKill) end_job(job::kMemoryKill);
+  });
 }
 
 bool Membership::read(char** environment) {

@@ -40,6 +40,9 @@ bool names_job(const char* entry);
 /// log says so, since nothing tells what descriptor 2 is.
 /// `device` is set to /dev/userfaultfd, for the caller to close, or to a negative number.
 bool confirm_job(char** environment, int& device);
+/// Ends the job if the kernel may have done that for lack of memory, so that a shell does not go on
+/// with half of a pipeline's result. `confirm_job` does the same for a new program.
+void after_child_is_killed();
 /// Makes that change, so that the programs which this one starts do nothing about the job either.
 void leave_job(char** environment);
 

@@ -5,6 +5,7 @@
 
 #include "agent/attaching/identity.h"
 #include "agent/attaching/last_thread.h"
+#include "agent/attaching/link.h"
 #include "agent/attaching/namespaces.h"
 #include "agent/attaching/passage.h"
 #include "agent/files/index_reads.h"
@@ -45,6 +46,8 @@ bool sets_write_lease(int command, long type) {
   constexpr int kForWriting = 1;
   return command == kSetLease && static_cast<int>(type) == kForWriting;
 }
+
+bool is_kill(long status) { return status != 0 && *reinterpret_cast<int*>(status) == SIGKILL; }
 
 struct CloneStart {
   int (*function)(void*);
@@ -215,16 +218,22 @@ SETS_HANDLER(signal)
 SETS_HANDLER(sigset)
 SETS_HANDLER(sysv_signal)
 
-#define WAITS(symbol, options)                          \
-  WRAPPER(symbol, (long a, long b, long c, long d)) {   \
-    const WaitForChild wait(static_cast<int>(options)); \
-    return NEXT(symbol, a, b, c, d);                    \
+/// `status` is where the child's goes, or zero.
+#define WAITS(symbol, options, status)                         \
+  WRAPPER(symbol, (long a, long b, long c, long d)) {          \
+    int child = 0;                                             \
+    {                                                          \
+      const WaitForChild wait(static_cast<int>(options));      \
+      child = NEXT(symbol, a, b, c, d);                        \
+    }                                                          \
+    if (child > 0 && is_kill(status)) after_child_is_killed(); \
+    return child;                                              \
   }
 
-WAITS(wait3, b)
-WAITS(wait4, c)
-WAITS(waitid, d)
-WAITS(waitpid, c)
+WAITS(wait3, b, a)
+WAITS(wait4, c, b)
+WAITS(waitid, d, 0)
+WAITS(waitpid, c, b)
 
 // A thread that is cancelled inside a stub could not be unwound.
 WRAPPER(pthread_setcanceltype, (int type, long before)) {

@@ -173,6 +173,8 @@ struct Cgroup {
   /// How many are above it.
   uint32_t depth;
   bool is_v1;
+  /// MemoryCgroup::kills at the job's start.
+  uint64_t kills;
 };
 
 /// What a Job's report is made of. It lags by a moment.

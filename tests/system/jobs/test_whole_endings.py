@@ -5,6 +5,7 @@ import os
 import select
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from harness import proc
@@ -28,6 +29,14 @@ echo $$ >stage.new; mv stage.new stage.pid
 read line; : >committed
 """
 VICTIMS = ["disk", "run", "keeper", "relay", "daemon", "run keeper", "holder daemon"]
+
+
+def stop_keeper(keeper):
+    """`pagelend run` would hear of that and have it continued, so it is stopped first."""
+    for pid in (parent_of(keeper), keeper):
+        os.kill(pid, signal.SIGSTOP)
+        stat = Path(f"/proc/{pid}/stat")
+        wait_for(lambda stat=stat: ") T " in stat.read_text(), "its stop", TIMEOUT)
 
 
 def fail_the_disk(cluster, job):
@@ -54,7 +63,7 @@ def test_no_stage_commits_half_a_result(start_cluster, work, victims, is_keeper_
         pids = {"run": job.pid, "keeper": parent_of(relay), "relay": relay}
         pids |= {"daemon": cluster.daemon(0), "holder": holder_of(cluster.daemon(0))}
         if is_keeper_stopped:
-            os.kill(pids["keeper"], signal.SIGSTOP)
+            stop_keeper(pids["keeper"])
         if victims == "disk":
             fail_the_disk(cluster, job)
         else:
@@ -66,7 +75,7 @@ def test_no_stage_commits_half_a_result(start_cluster, work, victims, is_keeper_
             try:
                 wait_for(lambda: is_gone(stage), "the stage's end without the keeper", TIMEOUT / 4)
             finally:
-                proc.signal_all([pids["keeper"]], signal.SIGCONT)
+                proc.signal_all([pids["keeper"], job.pid], signal.SIGCONT)
         assert job.wait(TIMEOUT) == (-signal.SIGKILL if "run" in victims else 125)
         # The command would exit by itself if its input were closed.
         wait_for(lambda: is_gone(stage), "the stage to be ended", TIMEOUT)
@@ -88,14 +97,14 @@ def test_nor_if_a_producer_with_a_paged_file_loses_daemon_and_holder(start_clust
         daemon = cluster.daemon(0)
         holder = holder_of(daemon)
         try:
-            for pid in (keeper, daemon):
-                os.kill(pid, signal.SIGSTOP)
+            stop_keeper(keeper)
+            os.kill(daemon, signal.SIGSTOP)
             for pid in (holder, daemon):
                 os.kill(pid, signal.SIGKILL)
             with contextlib.suppress(TimeoutError):
                 wait_for((work / "committed").exists, "the symptom", 4)
         finally:
-            proc.signal_all([keeper], signal.SIGCONT)
+            proc.signal_all([keeper, job.pid], signal.SIGCONT)
         assert job.wait(TIMEOUT) == 125
     assert not (work / "committed").exists(), "the stage saw its producer die"
 
@@ -158,16 +167,67 @@ def test_nor_if_all_its_companions_die_with_the_daemon(start_cluster, work, is_h
     assert not (work / "committed").exists(), "the stage saw its producer die"
 
 
-# Shared memory is not paged, and this is more than its cgroup has.
-OUTGROWS = """
-import mmap
-print("first half", flush=True)
-mmap.mmap(-1, 256 << 20, mmap.MAP_SHARED | mmap.MAP_POPULATE)[:: 4096] = b"x" * (64 << 10)
+OUTGROWS = r"""
+#include <sys/mman.h>
+#include <unistd.h>
+int main() {
+  write(1, "first half\n", 11);
+  mmap(0, 256 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+}
 """
 
 
-def test_a_job_fails_if_the_kernel_kills_a_stage_for_memory(in_cgroup, start_cluster, work):
+@pytest.fixture
+def outgrows(work):
+    """A static program is not paged, and this one takes more than its cgroup has. Shared memory
+    would outlast its process for a moment, in which the kernel may kill another."""
+    build = ["cc", "-static", "-xc", "-", "-o", work / "outgrows"]
+    assert run(build, input=OUTGROWS).returncode == 0
+    return work / "outgrows"
+
+
+def test_a_job_fails_if_the_kernel_kills_a_stage_for_memory(
+    in_cgroup, outgrows, start_cluster, work
+):
     cluster = start_cluster(1, memory="512M", disk="none")
-    script = ["sh", "-c", '/usr/bin/python3 -c "$0" | cat >tmp && mv tmp result', OUTGROWS]
+    script = ["sh", "-c", f"{outgrows} | cat >tmp && mv tmp result"]
     done = run([*in_cgroup, *cluster.job(0, script)], cwd=work)
     assert done.returncode == 125 and "for lack of memory" in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("is_daemon_replaced", [False, True])
+@pytest.mark.parametrize("shell", ["sh", "bash"])
+@pytest.mark.parametrize("commit", ["cat >tmp && : >result", "(cat >tmp && mv tmp result)"])
+def test_nor_does_its_script_commit(
+    in_cgroup, outgrows, start_cluster, work, commit, shell, is_daemon_replaced
+):
+    """The keeper is stopped, and so as late as it can be."""
+    cluster = start_cluster(1, memory="512M", disk="none", restart_wait="5m")
+    command = [
+        *in_cgroup,
+        *cluster.job(0, [shell, "-c", f"echo $$; read go; {outgrows} | {commit}"]),
+    ]
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    with subprocess.Popen(command, cwd=work, text=True, **pipes) as job:
+        script = int(job.stdout.readline())
+        keeper = parent_of(parent_of(script))
+        try:
+            stop_keeper(keeper)
+            if is_daemon_replaced:
+                cluster.kill_daemon(0)
+                cluster.restart(0)
+            print(file=job.stdin, flush=True)
+            wait_for(lambda: is_gone(script), "the script's end", TIMEOUT)
+        finally:
+            proc.signal_all([keeper, job.pid], signal.SIGCONT)
+        assert job.wait(TIMEOUT) == 125 and "for lack of memory" in job.stderr.read()
+    assert not (work / "result").exists(), "it committed half a result"
+
+
+def test_a_child_that_the_program_kills_ends_no_job(in_cgroup, outgrows, start_cluster, work):
+    """The kernel has killed in the cgroup before the job began."""
+    cluster = start_cluster(1, memory="512M", disk="none")
+    assert run([*in_cgroup, "sh", "-c", f"{outgrows}; echo $?"]).stdout.endswith("137\n")
+    script = ["sh", "-c", "sleep 100 & kill -9 $!; wait $!; /bin/echo $?"]
+    done = run([*in_cgroup, *cluster.job(0, script)], cwd=work)
+    assert (done.returncode, done.stdout) == (0, "137\n"), done.stderr
