@@ -4,6 +4,12 @@
 The service now keeps a copy of the server's FUSE connection, so reads wait until it has ended the jobs. The server holds a damaged read back in the same way. A job whose service has gone gets 125.
 The service gives the connection up after 10 s, since it may itself be waiting for the dead device. A script could still commit then, or if both are killed, but its status is 125.
 
+| To prevent that commit too | Why it is not built |
+|---|---|
+| Each job's keeper holds the connection | Whoever has it can read other users' swapped pages. And while anybody holds it, every read of the dead device waits, so one stopped keeper would keep swap from going off. |
+| A third process of root's holds it | Whatever kills both, such as `systemctl kill`, kills that too. |
+| The check at [a kill for memory](bug-neighbour-gets-job-killed.md) | These jobs have no agent. |
+
 **How it showed.** `test_the_death_of_the_server_ends_jobs_and_swap` in `tests/kernel/test_swap.py` failed in one guest of Debian's 6.12. The job's status was signal 7, where the manual promises 125 and a message.
 A script whose child had died so could have exited with 0.
 
