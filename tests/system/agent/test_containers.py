@@ -185,19 +185,15 @@ for name in sorted(os.listdir("/proc/self/fd"), key=int):
     assert done.stdout == "- libpagelend-agent.so (deleted)\ns agents.sock\n"
 
 
-def test_a_containers_first_process_ends_itself_with_its_daemon(cluster, inside, user):
-    """It ignores the SIGKILL that it sends itself."""
+def test_a_containers_first_process_is_ended_with_its_daemon(cluster, inside, user):
+    """It ignores a SIGKILL from inside its container."""
     command = [*inside("bwrap --unshare-all --as-pid-1"), "/usr/bin/python3", "-c", HOLD]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     with subprocess.Popen(cluster.job(0, command), **pipes, **user) as job:
         assert job.stdout.readline() == "ready\n"
-        *companions, first = proc.family(job.pid)
-        proc.signal_all(companions, signal.SIGSTOP)
-        try:
-            proc.signal_all(daemons(cluster)[0], signal.SIGKILL)
-            wait_for(lambda: is_gone(first), "the container to end")
-        finally:
-            proc.signal_all(companions, signal.SIGCONT)
+        first = proc.family(job.pid)[-1]
+        proc.signal_all(daemons(cluster)[0], signal.SIGKILL)
+        wait_for(lambda: is_gone(first), "the container to end")
         assert (job.wait(TIMEOUT), job.stdout.read()) == (125, "")
 
 

@@ -1,6 +1,8 @@
 """Programs that limit themselves by the machine are told how to use lent memory, and then do."""
 
 import json
+import shutil
+from pathlib import Path
 
 import pytest
 from pager_kit import MIB, run, run_job
@@ -32,6 +34,8 @@ def test_java_in_a_cgroup_that_is_smaller_than_its_heap(cluster, work, in_cgroup
     done, _ = run_job(cluster, work, ["sh", "-c", "java Heap; exit $?"], prefix=in_cgroup)
     assert done.returncode == 1 and "OutOfMemoryError" in done.stderr
     assert "give it -XmxSIZE" in done.stderr.splitlines()[-1]
+    # Java maps all 123 MiB of its classes, and would be told that they do not fit.
+    cluster.indexes = [Path(shutil.which("java")).resolve().parents[1] / "lib" / "modules"]
     done, report = run_job(cluster, work, ["java", "-Xmx1g", "Heap"], prefix=in_cgroup)
     assert (done.stdout, done.stderr) == (f"{8192 * sum(range(4800))}\n", "")
     assert report["faults"]["remote"] > 0 and report["peak_touched_bytes"] > 300 * MIB
