@@ -174,7 +174,7 @@ os.wait()
 
 @pytest.mark.parametrize("limit", [5, 6])
 def test_one_with_just_enough_descriptors_attaches_to_the_next_daemon(start_cluster, limit):
-    """The first dies in socketpair, when it has just given the child its Control block."""
+    """The first dies when it has just given the child its Control block."""
     script = f"""
 import os, resource
 heap = b"x" * (8 << 20)
@@ -187,7 +187,9 @@ print(os.wait()[1]) if os.fork() else os._exit(0)
     job, _ = start_job(cluster, [sys.executable, "-c", script])
     daemon = Tracer(cluster.daemon(0))
     print(file=job.stdin, flush=True)
-    assert daemon.run_to(lambda number, _: number == 53)
+    memfd_create, sendmsg = 319, 46
+    for call in memfd_create, sendmsg, sendmsg:  # The last is that call's end.
+        assert daemon.run_to(lambda number, _, call=call: number == call)
     time.sleep(0.2)  # The agent goes as far as it can.
     daemon.kill()
     cluster.restart(0)
