@@ -10,7 +10,7 @@ import signal
 import socket
 import struct
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -208,16 +208,28 @@ def lingering_socket(deaf):
     return lingering
 
 
+def has_urgent_data():
+    """A kernel may be built without it for unix sockets."""
+    sender, receiver = socket.socketpair()
+    with sender, receiver, suppress(OSError):
+        return sender.send(b"x", socket.MSG_OOB) == 1
+    return False
+
+
 @pytest.mark.parametrize(
     "name, before, flags",
     [
-        *itertools.product(["admin.sock", "nbd.sock", "jobs.sock"], [b"", b"nonsense\n"], [0]),
+        *itertools.product(
+            ["admin.sock", "nbd.sock", "jobs.sock", "agents.sock"], [b"", b"nonsense\n"], [0]
+        ),
         ("admin.sock", b"", socket.MSG_OOB),
     ],
 )
 def test_descriptors_that_are_slow_to_close_stall_no_daemon(cluster, name, before, flags):
     """After nonsense, they are unread when the daemon hangs up. It must keep none of them."""
-    kind = socket.SOCK_SEQPACKET if name == "jobs.sock" else socket.SOCK_STREAM
+    if flags == socket.MSG_OOB and not has_urgent_data():
+        pytest.skip("this kernel has no urgent data on unix sockets")
+    kind = socket.SOCK_STREAM if name in ("admin.sock", "nbd.sock") else socket.SOCK_SEQPACKET
     daemon = cluster.nodes()[0]["pid"]
     open_files = Path(f"/proc/{daemon}/fd")
     usual = len(os.listdir(open_files))
