@@ -2,6 +2,10 @@
 
 **This is a [stated limit](../docs/limits.md), and no open bug.** [stated-limits](stated-limits.md) has the verdict. See `test_an_ordinary_users_job_has_a_userfaultfd_that_serves_the_kernel`.
 
+Since 0.6.0 an administrator can name `userfaultfd_group`, and the node then refuses any other user's `start`: see `test_only_root_and_the_userfaultfd_group_start_paged_jobs`.
+The node looks at whoever starts a job, and not at each process, since a job of root's that becomes another user must go on being paged. A refused job does not turn to kernel swap by itself.
+Before that, the only way was a closed folder around `run_dir`, which also takes volumes away.
+
 Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KS3.** Every job gets a userfaultfd that stalls the kernel's own accesses, whatever the sysctl says. That eases kernel exploits. Needed for system calls on evicted pages. Try a list of allowed users.

@@ -44,6 +44,6 @@ if(NOT SANITIZE)
                         -Wl,--end-group crypto IPSec_MB lz4 xxhash)
   target_link_options(pagelend-static PRIVATE
                       LINKER:--wrap=dlopen,--wrap=getaddrinfo,--wrap=gethostbyname
-                      LINKER:--wrap=getpwnam,--wrap=getpwuid)
+                      LINKER:--wrap=getgrnam,--wrap=getpwnam,--wrap=getpwuid)
   install(TARGETS pagelend-static OPTIONAL)
 endif()

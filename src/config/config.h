@@ -91,6 +91,8 @@ struct Config {
   Duration full_disk_wait{};
   /// The cgroups of v1 whose limits the node may lift: patterns of paths, or "slurm".
   std::vector<std::string> lift_cgroups;
+  /// If there is one, only root and its members may start jobs that get a userfaultfd.
+  std::optional<uint32_t> userfaultfd_group;
 
   /// The most Gb/s of pages that the node fetches, and that it pushes. Zero for no cap.
   double max_gbps = 0;

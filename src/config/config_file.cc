@@ -1,6 +1,7 @@
 #include "config/config_file.h"
 
 #include <fmt/format.h>
+#include <grp.h>
 #include <pwd.h>
 
 #include <charconv>
@@ -105,6 +106,17 @@ uid_t sealer_of(const toml::node& value) {
   return parse_sealer(number ? std::to_string(*number) : text_of(value, "refdata"));
 }
 
+gid_t group_of(const toml::node& value) {
+  auto number = value.value_exact<int64_t>();
+  if (!number) {
+    const group* named = getgrnam(text_of(value, "paging").c_str());  // NOLINT(*-mt-unsafe)
+    number = named != nullptr ? named->gr_gid : int64_t{-1};
+  }
+  if (*number < 0 || *number >= UINT32_MAX)
+    reject("write the name of a group on this machine, or a number without quotes");
+  return static_cast<gid_t>(*number);
+}
+
 IndexFolders indexes_of(const toml::node& value) {
   constexpr std::string_view kExample = "/data/indexes";
   const toml::array* list = value.as_array();
@@ -174,6 +186,8 @@ Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, 
       {"lend_when_busy", [&](Value value) { config.lend_when_busy = switch_of(value); }},
       {"borrow", [&](Value value) { config.borrow_bytes = parse_borrow(text_of(value, "8G")); }},
       {"sealer", [&](Value value) { config.sealer = is_node ? sealer_of(value) : 0; }},
+      {"userfaultfd_group",
+       [&](Value value) { config.userfaultfd_group = is_node ? group_of(value) : 0; }},
       {"file_servers", [&](Value value) { config.file_servers = servers_of(value); }},
       {"indexes", [&](Value value) { config.indexes = indexes_of(value); }},
       {"epoch", [&](Value value) { config.epoch = parse_epoch(text_of(value, "5s")); }},

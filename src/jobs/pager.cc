@@ -39,6 +39,10 @@ bool has_sequel(Kind kind) {
   return kind == Kind::want_device || kind == Kind::offer_seal || kind == Kind::show_seal;
 }
 
+bool is_root_or_in(gid_t group, const Rights& rights) {
+  return rights.user == 0 || rights.group == group || std::ranges::count(rights.groups, group) > 0;
+}
+
 /// Up to the next zero byte, which goes too.
 std::string_view take_part(std::string_view& text) {
   const std::string_view part = text.substr(0, text.find('\0'));
@@ -107,6 +111,7 @@ class Pager::Lobby {
   const PagerCounters& counters() const { return node_.counters; }
   pager::Rivals& rivals() { return node_.rivals; }
   pager::Allocations& allocations() { return allocations_; }
+  void set_userfaultfd_group(gid_t group) { userfaultfd_group_ = group; }
   const auto& jobs() const { return jobs_; }
   std::vector<JobFacts> facts() const;
   std::vector<Account> accounts() const {
@@ -139,6 +144,7 @@ class Pager::Lobby {
   std::map<job::Token, std::unique_ptr<Job>> jobs_;
   std::vector<job::Token> over_;
   Accounts accounts_;
+  std::optional<gid_t> userfaultfd_group_;
   /// By user. Any user can make the node log, so that happens at most once a second.
   std::map<uid_t, Time> next_log_;
   Timer reap_;
@@ -200,6 +206,14 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel,
   }
   const bool is_full = !node_.descriptors.has_room(channel->peer().uid, 0);
   if (message.kind == Kind::start) {
+    // Only a job's token gets a process the device that makes userfaultfds.
+    if (userfaultfd_group_ && !is_root_or_in(*userfaultfd_group_, Rights::of_peer(channel->fd()))) {
+      return channel->refuse(
+          fmt::format("only members of group {} may use the agent on this node "
+                      "(userfaultfd_group): see pagelend run "
+                      "--swap",
+                      *userfaultfd_group_));
+    }
     return is_full ? channel->send(kNodeIsFull, kTooManyProcesses)
                    : start_job(std::move(channel), parcel);
   }
@@ -399,6 +413,8 @@ void Pager::set_default_borrow(uint64_t bytes) {
 void Pager::set_lift_cgroups(std::vector<std::string> names) {
   lobby_->allocations().lift_cgroups = std::move(names);
 }
+
+void Pager::set_userfaultfd_group(gid_t group) { lobby_->set_userfaultfd_group(group); }
 
 Pager::~Pager() = default;
 

@@ -30,6 +30,8 @@ class Pager {
   void set_default_borrow(uint64_t bytes);
   /// As Config::lift_cgroups.
   void set_lift_cgroups(std::vector<std::string> names);
+  /// As Config::userfaultfd_group.
+  void set_userfaultfd_group(gid_t group);
 
   /// The job needs none of the estate's descriptors any more.
   using TakenOver = std::function<void(kept::Id job)>;

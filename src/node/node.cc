@@ -65,6 +65,7 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
   cache.owner.borrowing().fetches.land_at(transport.landing());
   cache.owner.borrowing().lines.land_at(transport.landing());
   pager.set_lift_cgroups(config.lift_cgroups);
+  if (config.userfaultfd_group) pager.set_userfaultfd_group(*config.userfaultfd_group);
   pager.set_full_disk_wait(config.full_disk_wait);
   cache.owner.borrowing().links.inward.cap(config.max_gbps * 1e9);
   cache.owner.borrowing().links.outward.cap(config.max_gbps * 1e9);

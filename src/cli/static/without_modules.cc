@@ -2,6 +2,7 @@
 // another version. The client resolves no host or account and loads no library, so the linker sends
 // them here.
 
+#include <grp.h>
 #include <netdb.h>
 #include <pwd.h>
 
@@ -11,6 +12,7 @@ extern "C" {
 void* __wrap_dlopen() { return nullptr; }
 hostent* __wrap_gethostbyname() { return nullptr; }
 int __wrap_getaddrinfo() { return EAI_FAIL; }
+group* __wrap_getgrnam() { return nullptr; }
 passwd* __wrap_getpwnam() { return nullptr; }
 passwd* __wrap_getpwuid() { return nullptr; }
 }

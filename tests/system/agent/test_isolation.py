@@ -1,5 +1,6 @@
 """What a user or a sandbox must not gain through pagelend."""
 
+import grp
 import os
 import sys
 
@@ -80,6 +81,26 @@ check()
             cluster.restart(0)
         assert job.communicate("\n", TIMEOUT) == ("", "")
     assert job.returncode == 0
+
+
+def test_only_root_and_the_userfaultfd_group_start_paged_jobs(make_site, ordinary_user):
+    site = make_site(1, userfaultfd_group=61000)
+    job = site.job(0, [sys.executable, "-c", "assert (b'x' * (64 << 20)).count(b'x') == 64 << 20"])
+    refused = run(job, **ordinary_user)
+    assert refused.returncode == 125 and "only members of group 61000" in refused.stderr
+    assert site.nodes()[0]["jobs_started"] == 0
+    for member in ({"group": 61000}, {"extra_groups": [61001, 61000]}):
+        assert run(job, **{**ordinary_user, **member}).returncode == 0
+    assert run(job).returncode == 0
+    assert site.nodes()[0]["jobs_started"] == 3
+
+
+def test_an_userfaultfd_group_is_found_by_its_name(make_site, ordinary_user):
+    site = make_site(1, userfaultfd_group=grp.getgrgid(0).gr_name)
+    assert "only members of group 0" in run(site.job(0, ["true"]), **ordinary_user).stderr
+    site.configure(0, userfaultfd_group="no such group")
+    done = run(site.command(0, "node"))
+    assert done.returncode != 0 and "the name of a group on this machine" in done.stderr
 
 
 def test_locked_memory_stays_out_of_the_store(cluster):
