@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "ahead/prefetch/presence_marks.h"
+#include "heap/paging/chunk_content.h"
 #include "heap/paging/space_reaper.h"
 #include "unit/pager/live_job.h"
 
@@ -41,13 +42,22 @@ TEST_F(SlicesTest, ACopyInSlicesHasEveryPageAndTheSameAreas) {
   EXPECT_EQ(child->areas().size(), 1);
 }
 
+class UnreadFile final : public ChunkContent {
+ public:
+  PageSet& pages() override { std::abort(); }
+  uint64_t bytes() const override { return 0; }
+  kept::Id record() const override { return 0; }
+  std::string name() const override { return {}; }
+  std::string damage() const override { return {}; }
+  std::unique_ptr<Copy> copy(FilePart /*part*/, std::function<void()> /*done*/) const override {
+    return nullptr;
+  }
+};
+
 TEST_F(SlicesTest, AnUntouchedFileIsMarkedForScoutsInManyTurns) {
   using ahead::Presence;
   constexpr Range kFile{size_t{64} << 30U, size_t{80} << 30U};
-  // Nothing reads the file.
-  const std::shared_ptr<ChunkContent> file(std::shared_ptr<void>(),
-                                           std::bit_cast<ChunkContent*>(this));
-  space->map({.range = kFile, .file = file});
+  space->map({.range = kFile, .file = std::make_shared<UnreadFile>()});
   const PresenceMarks marks(node.slicer, *space);
   auto* map = static_cast<ahead::PresenceMap*>(
       mmap(nullptr, sizeof(ahead::PresenceMap), PROT_READ, MAP_SHARED, marks.fd(), 0));
