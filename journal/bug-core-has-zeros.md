@@ -1,6 +1,6 @@
 # A core file had zeros for evicted pages
 
-**Fixed but for early children and root's own doing.** No user can raise the limit any more, and no crash inside `exec` escapes. [The hard limit](#the-hard-limit) says how, and what is left. The sections before it are the history.
+**Fixed, but for a change of the limit from outside, which is a stated limit, and for an early child whose limit is raised past the hooks.** A process leaves no core from the moment that it is attached. [At attaching](#at-attaching) says how, and what is left. The sections before it are the history.
 
 **How it showed.** The review of 0.2.0 found that a debugger shows zeros as a crashed program's values, and that nothing says so.
 
@@ -170,5 +170,33 @@ The hook that kept one process from raising another's limit is gone, as is the n
 | Withhold the core at attaching | That is exact for early children, since the process has one thread then. But every program with threads would lose its core although it fits, and without the row above so would all that it starts. |
 | Drop the review each second | A pipe ignores a limit of 0, and any user can lower one byte to that. The review also caps a process that has given up root. |
 
-**Still open.** A child that passes no hook and is being made just as the first page leaves has the old limit. So has a user's earlier child of a raw `clone(CLONE_VM)`. Neither has a test.
+**Open after this step.** A child that passes no hook and is being made just as the first page leaves has the old limit. So has a user's earlier child of a raw `clone(CLONE_VM)`. Neither has a test.
 A limit that root raises from outside, or that is lowered to 0 under a pipe, lets a core out for up to a second, which is called incomplete.
+
+## At attaching
+
+The soft limit is now set as the process is attached, while its one thread waits. So every later child has it, however it is made. It goes back for `exec` while no page is missing. The hard limit and the flag still come with the first missing page.
+
+| Case | What closes it | Test |
+|---|---|---|
+| A child that is being made as the first page leaves | It inherits the limit. | `test_a_process_leaves_no_core_once_it_is_attached` |
+| A raw child that had the memory before | `unshare(CLONE_VM)` changes nothing, but gives EINVAL if another task has the memory. The agent tries it at attaching, and only then asks `kcmp` about every process. | `test_nor_does_a_raw_child_that_had_the_memory_before_the_attaching` |
+| A crash inside `exec` | Once a page is missing, a user's limit never goes back, and root's memory is undumpable. A lease holds the call for the test. | `test_nor_inside_exec` |
+| A raw call lowers the limit to 0 under a pipe | A filter answers it with success. The objection above was a core that the program had forbidden, and under a hard limit of one byte there is none. | `test_a_piped_core_is_whole_or_absent`, in the guest |
+
+**Cost.** A program that fits loses its core too. `--swap` gives one.
+
+**Wrong guess.** The hard limit was set at attaching at first, which is exact and 40 lines shorter. Ten cases of an ordinary user then failed. Any `ulimit` attaches the shell of a job's script,
+so no program of the job learned of the script's `ulimit -c`, none had a core, static ones included, and nothing said why.
+
+**A regression of the hard limit.** Root without `CAP_SYS_PTRACE`, as in a container, could no longer read its own paged processes, which MPI needs. It now counts as a user.
+`test_root_without_the_right_to_trace_still_reads_its_own_processes` shows it.
+
+| Not built | Why |
+|---|---|
+| Set the limit at the first eviction, and wait until every thread has been seen outside `fork` | It would keep the cores of programs that fit. But it takes `/proc`, a tick of each running thread and a timeout, and each of those leaves a remainder. |
+| Be undumpable wherever cores are piped | That alone stops `prlimit --pid`. But most machines pipe their cores, so nearly every user would lose `gdb -p` and MPI's `process_vm_readv`. |
+
+**What is left.** Another program can change the limit, which `docs/limits.md` states. A user's child that is being made as the first page leaves, or that a raw `clone(CLONE_VM)` has made since the attaching, keeps its hard limit, so a raw call or an outsider can raise its one byte.
+And a seccomp filter can hide a child that is older than the attaching, or that is inside `exec`. None of these has a test.
+A raw lowering under a pipe also gets through in a process that has a filter of its own, and in a shell that has only a paged file.

@@ -18,6 +18,7 @@
 #include "agent/filter/raw_calls.h"
 #include "agent/filter/ring_sites.h"
 #include "agent/filter/rings.h"
+#include "agent/hooks/core_limit.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
 #include "agent/hooks/raw_code.h"
@@ -52,6 +53,7 @@ constexpr const char* kJobIsOver = "its job is over";
 bool start_thread() {
   constexpr int kFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
                          CLONE_SYSVSEM | CLONE_CHILD_CLEARTID;
+  look_for_sharers();
   process->has_thread = 1;
   const auto libc_clone = reinterpret_cast<decltype(&clone)>(find_in_libc("clone"));
   if (libc_clone == nullptr ||

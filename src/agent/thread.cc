@@ -252,7 +252,7 @@ bool serve(const Link& link, const Userfaultfds& fds) {
         continue;
       case Kind::accepted:
         anchor_userfaultfds(request.fd);
-        review_core_limit();
+        withhold_core_at_attaching();
         let_program_start();
         continue;
       case Kind::unsupervised:

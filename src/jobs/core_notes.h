@@ -12,8 +12,8 @@ namespace pagelend::pager {
 
 /// `pagelend run` also prints these two.
 inline constexpr const char* kNoCore =
-    "a process crashed and left no core, since some of its pages were not in memory; for a whole "
-    "core, use pagelend run --swap";
+    "a process crashed and left no core, since one would lack the pages that are not in memory; "
+    "for a whole core, use pagelend run --swap";
 inline constexpr const char* kIncompleteCore =
     "a core file of this job is incomplete: its limit was changed behind the C library's back, so "
     "it has zeros for pages that were not in memory; for a whole core, use pagelend run --swap";

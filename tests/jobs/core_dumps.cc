@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include <atomic>
+#include <fstream>
 #include <thread>
 
 #include "kit.h"
@@ -191,6 +192,32 @@ SCENARIO(crash_while_a_thread_tries_missing_programs) {
          0);
     EXPECT(real.rlim_cur == 1 || geteuid() == 0);
   }
+  std::abort();
+}
+
+// The kernel opens the file inside exec, and waits there for this process to give up its lease.
+SCENARIO(crash_inside_exec) {
+  make_table();
+  close(open("held", O_WRONLY | O_CREAT, 0755));
+  EXPECT(signal(SIGIO, SIG_IGN) != SIG_ERR);
+  EXPECT(fcntl(open("held", O_RDONLY), F_SETLEASE, F_WRLCK) == 0);
+  static std::atomic<pid_t> thread;
+  std::thread([] {
+    thread = gettid();
+    execl("./held", "held", nullptr);
+  }).detach();
+  for (int call = 0; call != SYS_execve; usleep(1000))
+    std::ifstream("/proc/self/task/" + std::to_string(thread) + "/syscall") >> call;
+  std::abort();
+}
+
+SCENARIO(crash_right_after_a_raw_lowering) {
+  const SystemCall call = from_library();
+  make_table();
+  const rlimit none{};
+  const auto limit = reinterpret_cast<long>(&none);
+  EXPECT(call(SYS_prlimit64, nullptr, RLIMIT_CORE, limit, 0, 0) == 0);
+  EXPECT(call(SYS_setrlimit, reinterpret_cast<void*>(RLIMIT_CORE), limit, 0, 0, 0) == 0);
   std::abort();
 }
 

@@ -1,6 +1,7 @@
 """The pager's main scenarios, on this kernel. Each checks what it reads."""
 
 import json
+import shlex
 import shutil
 import signal
 import subprocess
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from guest import AS_NOBODY, BUILD, KERNEL, attempt, needs_the_agent, shell
-from test_core_files import NO_CORE, assert_is_whole
+from test_core_files import NO_CORE
 from test_runners import UNDISTURBED
 
 from pagelend.cluster import wait_for
@@ -73,6 +74,7 @@ def set_core_pattern():
         ("unlimited", "crash"),
         ("0", "crash"),
         ("unlimited", "crash_after_forbidding_cores"),
+        ("0", "crash_right_after_a_raw_lowering"),
     ],
 )
 def test_a_piped_core_is_whole_or_absent(set_core_pattern, start_cluster, work, user, limit, name):
@@ -80,19 +82,22 @@ def test_a_piped_core_is_whole_or_absent(set_core_pattern, start_cluster, work, 
     set_core_pattern(f"|/bin/dd of={work}/core status=none")
     cluster, scenarios = start_cluster(3, "16M"), shutil.copy(BUILD / "job_scenarios", work)
 
-    def crash_in(scenario):
-        job = " ".join(cluster.job(0, [scenarios, scenario], work / "report"))
+    shutil.copy(BUILD / "job_raw_library", work)
+
+    def crash_in(*command):
+        job = shlex.join(cluster.job(0, command, work / "report"))
         done = attempt(f"ulimit -c {limit}; exec {user} {job}", cwd=work)
         wait_for(lambda: attempt("pgrep -x dd").returncode != 0, "the core's end")
         assert done.returncode == -signal.SIGABRT, done
         return done.stderr
 
-    errors = crash_in(name)
+    errors = crash_in(scenarios, name)
     assert json.loads((work / "report").read_text())["evictions"]["dirty"] > 0
     assert not (work / "core").exists()
     assert NO_CORE.search(errors) if (limit, name) == ("unlimited", "crash") else errors == ""
-    assert crash_in("crash_while_it_fits") == ""
-    assert_is_whole(work / "core")
+    small = "ulimit -Ss 8192; exec sh -c 'kill -ABRT $$'"
+    assert crash_in("sh", "-c", small) == "", "a small process is not attached"
+    assert (work / "core").read_bytes().startswith(b"\x7fELF")
 
 
 @needs_the_agent

@@ -361,7 +361,7 @@ ROUNDS = {
         variants=DEFAULTS,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
-        reaches=("cores read", "crashes that left no core"),
+        reaches=("crashes that left no core",),
     ),
     "unlisted": Round(
         6,

@@ -22,7 +22,7 @@ using job::round_down;
 using job::round_up;
 
 /// The agent's filters let a call pass that has this in an argument which the kernel ignores: the
-/// sixth of mremap, and the fourth of madvise and pidfd_getfd.
+/// sixth of mremap and prlimit64, and the fourth of madvise and pidfd_getfd.
 inline constexpr uint32_t kPassword = 0x706c6e64;
 /// MADV_GUARD_INSTALL, of Linux 6.13.
 inline constexpr int kInstallGuard = 102;

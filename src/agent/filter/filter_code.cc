@@ -3,6 +3,7 @@
 #include <linux/audit.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sys/resource.h>
 #include <sys/shm.h>
 
 #include "agent/base/system.h"
@@ -152,6 +153,36 @@ void refuse_growth(Code& code) {
   });
 }
 
+void ignore_core_limits(Code& code) {
+  const auto answer_if_null = [&](uint32_t argument, uint32_t action) {
+    code.load(low_of(argument));
+    code.when_equal(0, [&] {
+      code.load(high_of(argument));
+      code.answer_if(0, action);
+    });
+  };
+  code.load(offsetof(seccomp_data, arch));
+  code.answer_if(AUDIT_ARCH_I386, kAllow);
+  code.load_number();
+  code.when_equal(SYS_setrlimit, [&] {
+    code.load(low_of(0));
+    code.answer_if(RLIMIT_CORE, refuse(0));
+    code.answer(kAllow);
+  });
+  code.when_equal(SYS_prlimit64, [&] {
+    code.load(low_of(5));
+    code.answer_if(kPassword, kAllow);
+    answer_if_null(2, kAllow);
+    code.load(low_of(0));
+    code.when(BPF_JGT | BPF_K, 0, [&] { code.answer(kAllow); });
+    code.load(low_of(1));
+    code.when_equal(RLIMIT_CORE, [&] {
+      answer_if_null(3, refuse(0));
+      code.answer(refuse(EPERM));
+    });
+  });
+}
+
 }  // namespace
 
 bool install(Filter filter) {
@@ -172,6 +203,9 @@ bool install(Filter filter) {
       break;
     case Filter::growth:
       refuse_growth(code);
+      break;
+    case Filter::core_limit:
+      ignore_core_limits(code);
       break;
     case Filter::no_runners:
       break;

@@ -18,6 +18,9 @@ enum class Filter : uint8_t {
   growth,
   /// It refuses nothing. It marks a process, and all that it starts, as unfit for scouts' runners.
   no_runners,
+  /// Where cores go to a program, a limit of one byte stops them and one of 0 does not. So a change
+  /// of the caller's own limit succeeds without effect, or gives EPERM if it asks for the old one.
+  core_limit,
 };
 
 /// For all threads. It takes CAP_SYS_ADMIN or no_new_privs.

@@ -16,7 +16,7 @@ namespace pagelend::agent {
 namespace {
 
 // A forked child inherits these with the filters.
-constinit std::array<bool, 4> in_force{};
+constinit std::array<bool, 5> in_force{};
 constinit bool is_ready_for_paging = false;
 constinit bool puts_filters_off = false;
 constinit std::atomic<bool> has_offspring = false;
@@ -41,7 +41,7 @@ void end_job_if_a_ring_is_unrestricted() {
 // The folder has a link for each thread, and the second is the agent's.
 bool has_one_thread() {
   constexpr nlink_t kLinksOfTwoThreads = 4;
-  struct stat folder{};
+  struct stat folder {};
   const auto count_links = [&] {
     const long result = sys(SYS_newfstatat, AT_FDCWD, "/proc/self/task", &folder, 0);
     return failed(result) ? 0 : static_cast<long>(folder.st_nlink);
@@ -95,6 +95,10 @@ bool filter_before_paging() {
 void bar_runners() { get(Filter::no_runners); }
 
 bool are_runners_barred() { return has(Filter::no_runners); }
+
+void keep_core_limit() {
+  if (may_open_files()) get(Filter::core_limit);
+}
 
 void note_offspring() { has_offspring = true; }
 

@@ -28,6 +28,10 @@ bool filter_before_paging();
 void bar_runners();
 bool are_runners_barred();
 
+/// From now on no raw call changes the limit on cores, here or in any later program. It does
+/// nothing for a launcher that has put its filters off, nor under a filter of the program's own.
+void keep_core_limit();
+
 /// The process is about to make a child or to start a program, and so may well do that again.
 void note_offspring();
 

@@ -1,10 +1,13 @@
 #include "agent/hooks/core_limit.h"
 
+#include <linux/capability.h>
 #include <linux/kcmp.h>
+#include <sched.h>
 #include <sys/prctl.h>
 
 #include "agent/base/folder.h"
 #include "agent/base/proc_file.h"
+#include "agent/filter/filters.h"
 #include "agent/hooks/grant.h"
 #include "agent/process.h"
 
@@ -17,8 +20,10 @@ constexpr rlim_t kNoCore = 1;
 
 // A forked child inherits these together with the missing pages.
 constinit std::atomic<bool> is_withheld = false;
+constinit std::atomic<bool> lacks_pages = false;
 constinit std::atomic<bool> must_be_undumpable = false;
 constinit std::atomic<bool> has_shared_memory = false;
+constinit std::atomic<bool> may_trace_all = false;
 constinit std::atomic<Core::Sink> sink = Core::Sink::file;
 /// It has been made undumpable because it is root's.
 constinit std::atomic<bool> is_hidden = false;
@@ -34,11 +39,13 @@ constinit OwnLimit programs_limit;
 constinit std::atomic<long> borrower = 0;
 constinit OwnLimit borrowers_limit;
 
-// Only root can raise a hard limit, and being undumpable shuts out none of root's debuggers.
-bool is_root() { return sys(SYS_geteuid) == 0; }
+// Only root can raise a hard limit, and being undumpable shuts out none of root's debuggers. In a
+// container root may lack that right, and then counts as a user.
+bool is_root() { return may_trace_all && sys(SYS_geteuid) == 0; }
 
 long change_limit(const rlimit* limit, rlimit* before = nullptr) {
-  return sys(SYS_prlimit64, 0, RLIMIT_CORE, limit, before);
+  return pass_filter(SYS_prlimit64, 0, RLIMIT_CORE, reinterpret_cast<uintptr_t>(limit),
+                     reinterpret_cast<uintptr_t>(before));
 }
 
 // The program's own filter may refuse the call.
@@ -76,14 +83,15 @@ void learn_sink() {
 void tell_node() {
   if (process->control == nullptr || !is_withheld) return;
   const bool is_wanted = programs_limit.soft >= kOsPageBytes && wants_to_be_dumpable;
-  process->control->core.state = is_wanted ? Core::State::withheld : Core::State::unwanted;
+  const Core::State otherwise = lacks_pages ? Core::State::unwanted : Core::State::ordinary;
+  process->control->core.state = is_wanted ? Core::State::withheld : otherwise;
 }
 
 // A hard limit of 0 stops no pipe, and would forbid the one byte that does.
 long set_limit(rlimit own) {
   if (own.rlim_cur > own.rlim_max) return -EINVAL;
   const rlimit before = real_limit();
-  const bool caps = is_capped(before) || (is_withheld && !is_root());
+  const bool caps = is_capped(before) || (lacks_pages && !is_root());
   if (caps && own.rlim_max > as_program_sees(before).rlim_max) return -EPERM;
   rlimit real{is_withheld || caps ? kNoCore : own.rlim_cur, caps ? kNoCore : own.rlim_max};
   if (sink == Core::Sink::pipe || is_withheld) real.rlim_max = std::max(real.rlim_max, kNoCore);
@@ -161,21 +169,33 @@ void limit_children_of_vfork() {
 
 // Any other soft limit than ours is the program's latest choice. Root may have become a user.
 void enforce(rlimit real) {
-  if (real.rlim_cur != kNoCore || (!is_capped(real) && !is_root())) {
-    if (real.rlim_cur != kNoCore) remember(programs_limit, real);
+  if (real.rlim_cur != kNoCore || (lacks_pages && !is_capped(real) && !is_root())) {
+    if (real.rlim_cur != kNoCore) remember(programs_limit, as_program_sees(real));
     set_limit({programs_limit.soft, programs_limit.hard});
     real = real_limit();
   }
   if (!stops_core(real.rlim_cur)) must_be_undumpable = true;
   if (must_be_undumpable) sys(SYS_prctl, PR_SET_DUMPABLE, 0);
+  if (sink == Core::Sink::pipe && lacks_pages && is_capped(real)) keep_core_limit();
   tell_node();
 }
 
 // The flag belongs to the memory, so it also covers each process that shares that.
 void hide_if_root() {
+  may_trace_all = sys(SYS_geteuid) == 0 && sys(SYS_prctl, PR_CAPBSET_READ, CAP_SYS_PTRACE) == 1;
   if (!is_root()) return;
-  wants_to_be_dumpable = sys(SYS_prctl, PR_GET_DUMPABLE) == 1;
+  if (!must_be_undumpable) wants_to_be_dumpable = sys(SYS_prctl, PR_GET_DUMPABLE) == 1;
   is_hidden = !failed(sys(SYS_prctl, PR_SET_DUMPABLE, 0));
+}
+
+// A filter of the program's own may kill it for our calls, so those wait until a page is missing.
+bool may_enforce() { return lacks_pages || may_open_files(); }
+
+// A thread that is inside exec may have put the program's limit back, for the next program.
+void renew() {
+  if (!may_enforce()) return;
+  learn_sink();
+  if (process->control == nullptr || process->control->execs == 0) enforce(real_limit());
 }
 
 bool is_own_thread(int pid) {
@@ -185,23 +205,35 @@ bool is_own_thread(int pid) {
 
 }  // namespace
 
-// A thread that is inside exec may have put the program's limit back, for the next program.
-void withhold_core() {
+// The kernel refuses this call if another task has the memory, and otherwise does nothing.
+void look_for_sharers() {
+  if (!is_withheld && may_open_files() && sys(SYS_unshare, CLONE_VM) == -EINVAL)
+    has_shared_memory = true;
+}
+
+void withhold_core_at_attaching() {
+  if (!may_enforce() || is_withheld.exchange(true)) return review_core_limit();
   learn_sink();
-  const bool was_withheld = is_withheld.exchange(true);
-  if (!was_withheld) hide_if_root();
-  const bool has_sharers_to_limit = !was_withheld && !is_hidden;
-  if (has_sharers_to_limit && (has_shared_memory || borrows_memory()) && !limit_sharers())
+  const rlimit real = real_limit();
+  if (!is_capped(real)) programs_limit.hard = real.rlim_max;
+  enforce(real);
+}
+
+void withhold_core() {
+  is_withheld = true;
+  if (lacks_pages.exchange(true)) return renew();
+  learn_sink();
+  hide_if_root();
+  if (!is_hidden && (has_shared_memory || borrows_memory()) && !limit_sharers())
     must_be_undumpable = true;
   const rlimit real = real_limit();
-  if (!was_withheld || process->control == nullptr || process->control->execs == 0) enforce(real);
+  enforce(real);
   // Any later child inherits the limit.
-  if (has_sharers_to_limit && real.rlim_max > kNoCore && may_open_files())
-    limit_children_of_vfork();
+  if (!is_hidden && real.rlim_max > kNoCore && may_open_files()) limit_children_of_vfork();
 }
 
 void withhold_core(const Session& /*session*/) {
-  if (is_withheld) return;
+  if (lacks_pages) return;
   between_evictions([] {
     withhold_core();
     return 0;
@@ -209,7 +241,7 @@ void withhold_core(const Session& /*session*/) {
 }
 
 void inherit_core_limit() {
-  if (!is_withheld) return;
+  if (!lacks_pages) return;
   if (is_hidden && is_root()) sys(SYS_prctl, PR_SET_DUMPABLE, 0);
   enforce(real_limit());
 }
@@ -218,17 +250,20 @@ void review_core_limit() {
   if (!is_withheld) return;
   tell_node();
   const std::unique_lock lock(process->layout, std::try_to_lock);
-  if (lock) withhold_core();
+  if (lock) renew();
 }
 
 void before_sharing_memory() { has_shared_memory = true; }
 
-// A signal that comes during exec can find the old memory, so that must be undumpable.
+// A signal that comes during exec can find the old memory, so that must be whole or undumpable.
 void release_core_limit() {
   if (!is_withheld) return;
   rlimit limit = real_limit();
-  if (limit.rlim_cur != kNoCore || is_capped(limit) || sys(SYS_prctl, PR_GET_DUMPABLE) != 0) return;
-  limit.rlim_cur = as_program_sees(limit).rlim_cur;
+  const rlimit own = as_program_sees(limit);
+  if (limit.rlim_cur != kNoCore || (is_capped(limit) && (lacks_pages || own.rlim_max > kNoCore)))
+    return;
+  if (lacks_pages && sys(SYS_prctl, PR_GET_DUMPABLE) != 0) return;
+  limit.rlim_cur = own.rlim_cur;
   change_limit(&limit);
 }
 
@@ -261,8 +296,8 @@ long on_set_dumpable(long value) {
   if (value != 0 && value != 1) return -EINVAL;
   const SignalsBlocked signals;
   return between_evictions([value] {
-    if (is_withheld) enforce(real_limit());
-    is_hidden = is_withheld && is_root();
+    if (lacks_pages) enforce(real_limit());
+    is_hidden = lacks_pages && is_root();
     const long result =
         sys(SYS_prctl, PR_SET_DUMPABLE, must_be_undumpable || is_hidden ? 0 : value);
     if (!failed(result)) wants_to_be_dumpable = value == 1;

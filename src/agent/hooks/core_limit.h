@@ -1,10 +1,11 @@
 #pragma once
 
-// The kernel waits for no page while it dumps core, and writes zeros for each that is missing. So a
-// process leaves no core once it lacks a page. Its limit is then one byte, which is too small for a
-// file and which the kernel takes as a ban on pipes. For a user that is the hard limit too, which
-// later programs inherit. Root could raise that, so root's process is made undumpable instead. So
-// is one that no limit can stop, although that shuts its user's debuggers out.
+// The kernel waits for no page while it dumps core, and writes zeros for each that is missing. So
+// an attached process leaves no core: at its first eviction it would be too late for a child that
+// is being made just then. Its soft limit is one byte, which is too small for a file and which the
+// kernel takes as a ban on pipes. Once it lacks a page, a user's hard limit is that too, and later
+// programs inherit it. Root could raise that, so root's process is made undumpable instead. So is
+// one that no limit can stop, although that shuts its user's debuggers out.
 //
 // The program goes on seeing and setting a limit of its own.
 
@@ -14,6 +15,10 @@ namespace pagelend::agent {
 
 class Session;
 
+/// Call it before the agent's thread starts. Processes that have this memory need the limit too.
+void look_for_sharers();
+/// For the agent's thread, before the program goes on.
+void withhold_core_at_attaching();
 /// Call one of these before the process can lack a page. The first is for the agent's thread, while
 /// that keeps hooks from changing mappings.
 void withhold_core();

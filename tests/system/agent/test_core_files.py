@@ -1,4 +1,4 @@
-"""A core is whole or absent: a process that lacks a page leaves none, and its user is told."""
+"""A core is whole or absent: an attached process leaves none, and its user is told."""
 
 import array
 import os
@@ -6,6 +6,7 @@ import re
 import resource
 import signal
 import struct
+import sys
 from pathlib import Path
 
 import pytest
@@ -74,10 +75,11 @@ def assert_is_said_to_be_absent(work, errors):
     assert len(NO_CORE.findall(errors)) == errors.count("pagelend:") == 1, errors
 
 
-def test_a_process_that_fits_has_its_whole_core(cluster, work, scenarios):
-    done, report = crash(cluster, work, scenarios, "crash_while_it_fits")
-    assert (done.returncode, done.stderr) == (-signal.SIGABRT, "") and report["processes"] > 0
-    assert_is_whole(next(work.glob("core*")))
+def test_a_process_leaves_no_core_once_it_is_attached(cluster, work, scenarios, user):
+    """So a child that is being made as the first page leaves has the limit already."""
+    done, report = crash(cluster, work, scenarios, "crash_while_it_fits", **user)
+    assert done.returncode == -signal.SIGABRT and sum(report["evictions"].values()) == 0
+    assert_is_said_to_be_absent(work, done.stderr)
 
 
 @pytest.mark.parametrize(
@@ -103,6 +105,11 @@ def test_nor_while_it_searches_for_a_program(built_program, cluster, work, scena
     done = crash_with_pages_out(cluster, work, scenarios, name, **user)
     assert (done.returncode, done.stdout) == (-signal.SIGABRT, "")
     assert_is_said_to_be_absent(work, done.stderr)
+
+
+def test_nor_inside_exec(cluster, work, scenarios, user):
+    done = crash_with_pages_out(cluster, work, scenarios, "crash_inside_exec", **user)
+    assert (done.returncode, done.stdout, list(work.glob("core*"))) == (-signal.SIGABRT, "", [])
 
 
 @pytest.mark.usefixtures("named_indexes")
@@ -138,6 +145,42 @@ def test_nor_does_a_child_without_an_agent(built_program, cluster, work, scenari
     copy_job_program(built_program, work, "raw_library")
     done = crash_with_pages_out(cluster, work, scenarios, name, **user)
     assert (done.returncode, done.stdout, list(work.glob("core*"))) == (0, "passed\n", [])
+
+
+RAW_CLONE = r"""
+#include <stdlib.h>
+#include <string.h>
+#include <sys/wait.h>
+static volatile int is_due;
+static volatile long clone_call = 56;
+char* volatile heap;
+int main(void) {
+  long child = clone_call;
+  /* The child uses no stack. It waits, and then traps. */
+  asm volatile("syscall; test %%rax, %%rax; jnz 2f; 1: pause; cmpl $0, %1; je 1b; ud2; 2:"
+               : "+a"(child) : "m"(is_due), "D"(0x100 | SIGCHLD), "S"(0) : "rcx", "r11", "memory");
+  heap = memset(malloc(48 << 20), 1, 48 << 20);
+  is_due = 1;
+  int status;
+  return waitpid(child, &status, 0) != child || WTERMSIG(status) != SIGILL;
+}
+"""
+
+
+def test_nor_does_a_raw_child_that_had_the_memory_before_the_attaching(cluster, work, user):
+    assert run(["cc", "-xc", "-", "-o", work / "raw"], input=RAW_CLONE).returncode == 0
+    done = crash_with_pages_out(cluster, work, "./raw", "", **user)
+    assert (done.returncode, list(work.glob("core*"))) == (0, [])
+
+
+@needs_root
+def test_root_without_the_right_to_trace_still_reads_its_own_processes(cluster, work):
+    """As the ranks of MPI do in a container."""
+    script = "import os; heap = b'x' * (48 << 20); os.system(f'wc -l /proc/{os.getpid()}/maps')"
+    rights = ["setpriv", "--bounding-set=-sys_ptrace"]
+    done, report = run_job(cluster, work, [*rights, sys.executable, "-c", script])
+    assert report["evictions"]["dirty"] > 0 and done.stderr == ""
+    assert int(done.stdout.split()[0]) > 0
 
 
 @pytest.mark.parametrize(
@@ -178,6 +221,15 @@ def test_the_next_program_has_its_core_again(cluster, work, scenarios, way, link
     assert done.returncode == (-signal.SIGILL if way == "exec" else 0)
     assert "core" not in done.stderr.replace(str(work), "")
     assert_is_whole(next(work.glob("core*")), 4096)
+
+
+def test_a_static_program_has_its_core_below_an_attached_shell(cluster, work, user):
+    source = "int main() { __builtin_trap(); }"
+    assert run(["gcc", "-static", "-xc", "-", "-o", work / "crash"], input=source).returncode == 0
+    script = "exec bash -ec 'ulimit -c unlimited; ./crash; exit'"
+    done, report = run_job(cluster, work, ["sh", "-c", script], **user)
+    assert done.returncode == 128 + signal.SIGILL and report["processes"] > 0
+    assert len(list(work.glob("core*"))) == 1
 
 
 @needs_root
