@@ -70,6 +70,15 @@ bool is_being_hidden(const Victim& victim) {
   });
 }
 
+// A raw mprotect that came during their eviction would be undone.
+void spare_unless_hidden(std::span<Victim> victims, int protection) {
+  for (Victim& victim : victims) {
+    if (victim.protection == protection && victim.fate == Fate::unmatched &&
+        !is_being_hidden(victim))
+      victim = {victim.order, victim.address, nullptr, Fate::stays};
+  }
+}
+
 long write_protect(int userfaultfd, Range range, uint64_t mode = UFFDIO_WRITEPROTECT_MODE_WP) {
   uffdio_writeprotect request{.range = {range.start, range.bytes()}, .mode = mode};
   return sys(SYS_ioctl, userfaultfd, UFFDIO_WRITEPROTECT, &request);
@@ -325,14 +334,7 @@ void Eviction::take_unmatched(Victims victims) {
 // Nothing could hold up a read, so memory without access stays.
 void Eviction::take_protected(Victims victims, int protection) {
   const bool read_only = (protection & PROT_WRITE) == 0;
-  // A raw mprotect that came meanwhile would be undone.
-  if (read_only && !lacks_raw(job::RawCall::mprotect)) {
-    for (Victim& victim : victims) {
-      if (victim.protection == protection && victim.fate == Fate::unmatched &&
-          !is_being_hidden(victim))
-        victim = {victim.order, victim.address, nullptr, Fate::stays};
-    }
-  }
+  if (read_only && !lacks_raw(job::RawCall::mprotect)) spare_unless_hidden(victims, protection);
   const auto is_wanted = [&](const Victim& victim) {
     return victim.protection == protection && victim.fate == Fate::unmatched;
   };

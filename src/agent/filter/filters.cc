@@ -41,7 +41,7 @@ void end_job_if_a_ring_is_unrestricted() {
 // The folder has a link for each thread, and the second is the agent's.
 bool has_one_thread() {
   constexpr nlink_t kLinksOfTwoThreads = 4;
-  struct stat folder {};
+  struct stat folder{};
   const auto count_links = [&] {
     const long result = sys(SYS_newfstatat, AT_FDCWD, "/proc/self/task", &folder, 0);
     return failed(result) ? 0 : static_cast<long>(folder.st_nlink);

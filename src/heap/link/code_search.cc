@@ -39,7 +39,7 @@ void CodeSearch::search(lines::Calls calls, std::function<void(Found)> done) {
                   }));
 }
 
-void CodeSearch::tell_agent(std::function<void()> done) {
+void CodeSearch::tell_agent(const std::function<void()>& done) {
   if (std::exchange(is_telling_agent_, true)) return done();
   const auto tell = [this](job::RawCall call, Found found) {
     if (found.lacks_calls) control_.loads_without.at(static_cast<size_t>(call)) = found.loads + 1;

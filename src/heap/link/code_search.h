@@ -28,7 +28,7 @@ class CodeSearch {
   /// Calls `done` at once if no code has been loaded since the last search for these calls began.
   void search(lines::Calls calls, std::function<void(Found)> done);
   /// Renews Control::loads_without. If that is under way already, `done` is called at once.
-  void tell_agent(std::function<void()> done);
+  void tell_agent(const std::function<void()>& done);
   /// The code that a search has made resident, for which the job must not be charged.
   size_t searched_bytes() const { return searched_bytes_; }
 
