@@ -95,7 +95,7 @@ def test_only_root_and_the_userfaultfd_group_start_paged_jobs(make_site, ordinar
     assert site.nodes()[0]["jobs_started"] == 3
 
 
-def test_an_userfaultfd_group_is_found_by_its_name(make_site, ordinary_user):
+def test_a_userfaultfd_group_is_found_by_its_name(make_site, ordinary_user):
     site = make_site(1, userfaultfd_group=grp.getgrgid(0).gr_name)
     assert "only members of group 0" in run(site.job(0, ["true"]), **ordinary_user).stderr
     site.configure(0, userfaultfd_group="no such group")
