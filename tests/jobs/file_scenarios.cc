@@ -70,6 +70,7 @@ SCENARIO(files_by_the_thousand) {
   for (size_t i = 0; i < 2 * files.size(); ++i) {
     EXPECT(holds(files[i % files.size()], kBytes, i % files.size() + 1));
   }
+  EXPECT(!is_job() || resident_bytes() < 24 * kMiB);
 }
 
 SCENARIO(another_process_writes) {

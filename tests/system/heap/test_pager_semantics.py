@@ -25,8 +25,8 @@ GIVING_BACK = {
     "write_to_a_read_only_page_that_is_on_its_way",
     "write_to_read_only_file_mapping",
 }
-# A file of theirs is no index, or they have more indexes than a user may have descriptors for.
-UNPAGED = {"another_process_writes", "files_by_the_thousand"}
+# A file of theirs is no index.
+UNPAGED = {"another_process_writes"}
 # The files that they map are named as indexes, and so are paged.
 MAPPERS = GIVING_BACK | {
     "a_mapping_keeps_its_flock",
