@@ -123,3 +123,4 @@ def test_a_writer_that_does_not_wait_can_open_an_index(file, start):
     # Such an opener could have written through a mapping.
     out, errors = job.communicate("\n", TIMEOUT)
     assert (job.returncode, out) in [(0, "True\n"), (125, "")], errors
+    assert job.returncode == 0 or "has changed" in errors, errors
