@@ -9,7 +9,7 @@ The first holds `mv`, also inside a stage, and the second a shell's own `: >resu
 `test_nor_does_its_script_commit` stops the keeper, and committed in all 8 cases without this. It costs the node one small file for each program.
 
 **Still open, with status 125:** a program that is already running and commits by itself at the end of its input, as in `stage | python3 commit.py`, races with the keeper.
-So does a script without the agent, under kernel swap, unless its cgroup is its own under v2. A kill in a cgroup below that of `pagelend run` is not seen at all.
+So does a script without the agent, under kernel swap, unless its cgroup is its own under v2. If the stage has moved to another cgroup than that of `pagelend run`, its kill is not seen at all, and the job has the script's status.
 
 | To prevent every commit | Outcome |
 |---|---|

@@ -243,7 +243,7 @@ def test_a_hung_server_holds_up_no_scout(cluster, mirror, work, monkeypatch):
     source, prober = Path(__file__).parents[1] / "ahead_job.cc", work / "ahead_job"
     subprocess.run(["g++", "-std=c++20", "-O2", "-pthread", source, "-o", prober], check=True)
     done, report = run_job(cluster, work, [prober, "independent", "48", "150000", "1"])
-    assert done.returncode == 0 and report["run_ahead"]["prefetched"] > 0
+    assert done.returncode == 0 and report["run_ahead"]["prefetched"] > 0, report["programs"]
     stop_daemon(cluster)
     cluster.restart(0)
     server.send_signal(signal.SIGCONT)
