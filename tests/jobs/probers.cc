@@ -451,7 +451,10 @@ SCENARIO(has_had_its_code_changed_from_outside) {
   const uint8_t same_meaning[] = {0x48, 0x8b, 0xc2};
   EXPECT(pwrite(open("/proc/self/mem", O_RDWR), same_meaning, sizeof same_meaning,
                 reinterpret_cast<off_t>(probe_next)) == sizeof same_meaning);
+  const uint8_t* page = probe_load;
+  const std::vector<uint8_t> before(page, page + kHalf);
   expect_no_patch();
+  EXPECT(std::memcmp(before.data(), page, before.size()) == 0);
 }
 
 SCENARIO(reads_what_it_has_unmapped) {

@@ -125,11 +125,16 @@ def test_an_entry_allows_just_the_handlers_that_it_names(lending, job, ends_on_s
         "has_unloaded_a_library",
         "has_an_address_limit",
         "skips_a_prefix",
-        "has_had_its_code_changed_from_outside",
     ],
 )
 def test_no_load_is_patched_in_a_program_that(lending, job, scenario):
     assert as_plain_run(lending, job, scenario)["lines"]["patched_loads"] == 0
+
+
+def test_a_page_of_code_that_was_changed_from_outside_is_left_alone(lending, job):
+    """The job compares that page. An instruction on another may be redirected."""
+    report = as_plain_run(lending, job, "has_had_its_code_changed_from_outside")
+    assert report["faults"]["remote"] > 10_000
 
 
 @pytest.mark.open_bug("ending-handler-goes-on", "it got no lines")
