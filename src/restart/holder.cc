@@ -42,14 +42,8 @@ Fd make_file(const char* name) { return Fd(must(memfd_create(name, MFD_CLOEXEC),
 
 Fd make_event() { return Fd(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")); }
 
-std::array<Fd, 2> make_pipe() {
-  std::array<int, 2> ends{};
-  must(pipe2(ends.data(), O_CLOEXEC), "pipe");
-  return {Fd(ends[0]), Fd(ends[1])};
-}
-
 ino_t inode_of(const std::filesystem::path& path) {
-  struct stat status{};
+  struct stat status {};
   return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
@@ -78,7 +72,8 @@ void leave_daemon_behind() {
   mallinfo2();
   // A failed attempt takes the locks too, and a holder can do without threads.
   pthread_t thread{};
-  if (pthread_create(&thread, nullptr, [](void* none) { return none; }, nullptr) == 0)
+  if (pthread_create(
+          &thread, nullptr, [](void* none) { return none; }, nullptr) == 0)
     pthread_join(thread, nullptr);
   alarm(0);
 }
@@ -171,8 +166,7 @@ Holder::Holder(const std::filesystem::path& run_dir, int run_lock, Duration wait
       run_lock_(run_lock),
       wait_(wait),
       daemon_(open_process(getpid())),
-      ready_(make_event()),
-      presence_(make_pipe()) {
+      ready_(make_event()) {
   // Before Linux 5.3 the node only lends and serves mounts, and so has nothing to hold.
   if (!daemon_ && errno == ENOSYS) return;
   must(daemon_.get(), "pidfd_open");
@@ -248,7 +242,7 @@ void Holder::hold(pid_t daemon) const {
   }
   const std::vector<int> descriptors(held.begin(), held.end());
   // The lock goes last, so that the next daemon finds the node's port free.
-  held.insert({records_.get(), frames_.get(), listener_.get(), presence_[1].get(), run_lock_});
+  held.insert({records_.get(), frames_.get(), listener_.get(), run_lock_});
   close_all_but(held);
   close(run_lock_);
 

@@ -28,8 +28,6 @@ class Holder {
   void take_office() const;
   /// It becomes readable if the process is killed.
   int process() const { return process_.get(); }
-  /// A pipe that has a writer until both the daemon and the process have gone.
-  int presence() const { return presence_[0].get(); }
   /// It is alive, and has shown that it can do its work.
   bool is_ready() const;
   /// It waits for a lock that another thread had when it was cloned, and will never be ready.
@@ -59,7 +57,6 @@ class Holder {
   pid_t pid_ = 0;
   /// An eventfd, which the process makes readable.
   Fd ready_;
-  std::array<Fd, 2> presence_;
   kept::Heap heap_{records_.get(), frames_.get()};
 };
 

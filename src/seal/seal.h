@@ -55,9 +55,9 @@ class Seal {
   Seal(int file, const Trust& trust, Fd shown = {});
 
   /// One that an earlier daemon had found for the file as it was then. It is not read until a page
-  /// is checked, and counts as damaged unless it still has this fingerprint.
+  /// is checked, and counts as damaged unless it still has the `sealed` fingerprint.
   Seal(Fd seal, std::filesystem::path file_path, const Version& version, bool is_local, uid_t maker,
-       const Sha256& fingerprint);
+       const Sha256& fingerprint, const Sha256& sealed);
   int fd() const { return seal_.get(); }
   bool has_digests() const { return !watch_; }
   /// If not, nothing shows that another opening is of the same content, so each has a copy.
@@ -71,7 +71,8 @@ class Seal {
   static constexpr uid_t kRootAlone = UINT32_MAX;
   static constexpr uid_t kSealerAlone = UINT32_MAX - 1;
   uid_t maker() const { return maker_; }
-  const Sha256& sealed_fingerprint() const { return header_.fingerprint; }
+  /// Zeros without digests.
+  Sha256 sealed_fingerprint() const { return has_digests() ? header_.fingerprint : Sha256{}; }
   /// The name of its pages in the cluster.
   const Sha256& fingerprint() const { return own_name_ ? *own_name_ : header_.fingerprint; }
   const FileIdentity& file() const { return header_.file; }

@@ -14,6 +14,7 @@
 #include "agent/files/offer.h"
 #include "agent/files/open_indexes.h"
 #include "agent/files/opened_files.h"
+#include "agent/files/raw_reads.h"
 #include "agent/files/stand_in.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/raw_code.h"
@@ -145,21 +146,26 @@ bool keep_quietly(const Session& session, Range range) {
 constinit std::atomic<bool> has_paged_a_file = false;
 constinit std::atomic<bool> has_paged_a_writable_file = false;
 
-// A read finds out whether a new status is harmless.
-std::optional<OpenedIndex> opened_index(int fd) {
-  const std::optional<Version> before = opened_version(fd);
+// A read finds out whether a new status is harmless. If the node may have found another file than
+// the descriptor reads, its pages will do only where the descriptor has the sealed bytes too.
+std::optional<OpenedIndex> opened_index(int fd, uint64_t offset, size_t bytes) {
+  const std::optional<Version> before = is_index(fd) ? opened_version(fd) : std::nullopt;
   const std::optional<Version> now = before ? cached_version(fd) : std::nullopt;
-  if (!now || !now->is_of_same_file(*before)) return std::nullopt;
+  if (!now || !may_be_same_file(fd, *before, *now)) return std::nullopt;
   if (now != before) IndexCopy(fd).check_part(0, 1);
-  const HandlersWait waiter;
-  const std::optional<Opening> opening = find_opening(fd);
-  if (opening && opening->is_doubted) end_job_about(fd, kChanged);
+  const std::optional<Opening> opening = [fd] {
+    const HandlersWait waiter;
+    return find_opening(fd);
+  }();
+  if (opening && opening->seal == 0 && opening->is_doubted) end_job_about(fd, kChanged);
+  if (opening && opening->is_doubted)
+    check_in_parts(fd, offset, std::min(offset + bytes, opening->version.file.size));
   return opening ? std::optional(OpenedIndex{opening->version, opening->fingerprint})
                  : std::nullopt;
 }
 
 void page_file(const Session& session, const FileMapping& file) {
-  struct stat status{};
+  struct stat status {};
   if (failed(sys(SYS_fstat, file.fd, &status)) || !S_ISREG(status.st_mode) ||
       status.st_size <= file.offset) {
     return;

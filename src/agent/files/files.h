@@ -22,8 +22,9 @@ struct OpenedIndex {
   /// Zeros without a seal.
   std::array<std::byte, 32> fingerprint;
 };
-/// Call it outside a session. It ends the job if the file may no longer have that content.
-std::optional<OpenedIndex> opened_index(int fd);
+/// Call it outside a session, before that part is mapped. It ends the job if the file may no longer
+/// have that content.
+std::optional<OpenedIndex> opened_index(int fd, uint64_t offset, size_t bytes);
 
 /// The arguments of an mmap of a file.
 struct FileMapping {

@@ -30,9 +30,10 @@ long own_openers(long all) {
   return all / kMostOpeners == sys(SYS_getpid) ? all % kMostOpeners : 0;
 }
 
-bool may_offer(int fd) {
+// With a fingerprint, the node gives the opened content or none, whichever file it finds.
+bool may_offer(int fd, const job::OfferedPart& part) {
   static bool has_noted = false;
-  if (is_still_named(fd)) return true;
+  if (part.fingerprint != decltype(part.fingerprint){} || is_still_named(fd)) return true;
   if (!std::exchange(has_noted, true))
     note("a file could not be paged: its server may have replaced it since it was opened");
   return false;
@@ -59,7 +60,7 @@ long at_seal(int fd, SealPath& room, Use use) {
 bool has_name_or_seal(int fd, SealPath& room) {
   if (is_named_index(fd)) return true;
   const long result = at_seal(fd, room, [](const char* path) {
-    struct stat seal{};
+    struct stat seal {};
     return sys(SYS_newfstatat, AT_FDCWD, path, &seal, AT_SYMLINK_NOFOLLOW);
   });
   return result == 0 || result == -EACCES;
@@ -107,7 +108,9 @@ bool is_locked(int fd) {
     });
     return is_listed;
   }
-  struct flock lock{.l_type = F_WRLCK};
+  struct flock lock {
+    .l_type = F_WRLCK
+  };
   return !failed(sys(SYS_fcntl, fd, F_OFD_GETLK, &lock)) && lock.l_type != F_UNLCK;
 }
 
@@ -133,7 +136,7 @@ Link::Received offer(const Session& session, size_t unpaid_bytes, job::OfferedPa
   constexpr Link::Received kNoIndex{
       .message = {.kind = job::Kind::accepted,
                   .number = static_cast<uint64_t>(job::Mapping::unpaid)}};
-  if (!may_offer(fd)) return kNoIndex;
+  if (!may_offer(fd, part)) return kNoIndex;
   const job::Message message{.kind = job::Kind::offer_file,
                              .process = session.attach() ? process->number : 0,
                              .number = unpaid_bytes | (is_named_index(fd) ? job::kNamedIndex : 0)};
@@ -148,7 +151,7 @@ Link::Received offer(const Session& session, size_t unpaid_bytes, job::OfferedPa
     return link.receive();
   });
   // The file may have been replaced while the node looked.
-  if (answer.message.kind != job::Kind::accepted || may_offer(fd)) return answer;
+  if (answer.message.kind != job::Kind::accepted || may_offer(fd, part)) return answer;
   if (answer.fd >= 0) sys(SYS_close, answer.fd);
   return kNoIndex;
 }

@@ -31,8 +31,7 @@ void check_whole(int fd, const Version& version) {
   }
   std::atomic<uint64_t>& place = passed[name % std::size(passed)];
   if (place == name) return;
-  for (uint64_t done = 0; done < version.file.size; done += kPartBytes)
-    IndexCopy(fd).check_part(done, kPartBytes);
+  check_in_parts(fd, 0, version.file.size);
   place = name;
 }
 
@@ -51,6 +50,11 @@ int highest_descriptor() {
 bool may_look() { return process != nullptr && may_open_files() && !borrows_memory(); }
 
 }  // namespace
+
+void check_in_parts(int fd, uint64_t offset, uint64_t end) {
+  for (; offset < end; offset += kPartBytes)
+    IndexCopy(fd).check_part(offset, std::min(kPartBytes, end - offset));
+}
 
 // Each caller checks, so that none goes on while another thread is still at it.
 void expect_raw_reads() {

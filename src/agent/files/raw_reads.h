@@ -4,7 +4,12 @@
 // process that may make one has each index checked whole before it could read any of it, and again
 // at the end if the file has a new version by then.
 
+#include <cstdint>
+
 namespace pagelend::agent {
+
+/// Ends the job unless the descriptor reads the index's content there.
+void check_in_parts(int fd, uint64_t offset, uint64_t end);
 
 /// Call it before the process can make its first such read.
 void expect_raw_reads();

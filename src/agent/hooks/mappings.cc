@@ -116,7 +116,7 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   if ((protection & PROT_EXEC) != 0) before_generated_code();
   const bool is_fixed = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0;
   const WithoutLines cleared(pages_at(address, is_fixed ? bytes : 0));
-  const auto opened = (flags & MAP_ANONYMOUS) == 0 ? opened_index(fd) : std::nullopt;
+  const auto opened = (flags & MAP_ANONYMOUS) == 0 ? opened_index(fd, offset, bytes) : std::nullopt;
   const WithoutScouts no_reader(reading_has_effects(flags, fd));
   const Session session;
   const bool anonymous = is_pageable(flags);
@@ -162,8 +162,8 @@ long unmap_memory(uintptr_t address, size_t bytes) {
   const WithoutLines cleared(pages_at(address, bytes));
   const Session session;
   const Range range = pages_at(address, bytes);
-  const long result =
-      session.change_layout(range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
+  const long result = session.change_layout(
+      range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
   if (failed(result)) return result;
   count_unmapped(session, range);
   forget_files(session, range);

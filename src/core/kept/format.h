@@ -61,8 +61,6 @@ enum class Kind : uint8_t {
   turn = 50,
   job_page,
   shared_block = 54,
-  write_marks = 60,
-  write_mark,
 };
 
 /// The memory is cut into slabs. Each starts with this, and then has cells of one size.
@@ -129,7 +127,8 @@ struct Job {
   uint64_t step_bytes;
   uint32_t processes_started;
   uint32_t takeovers;
-  uint8_t unused;
+  /// See job::Kind::unseen_reads.
+  bool has_unseen_reads;
 };
 
 /// What a job's readers of indexes share: see reads::JobPage.
@@ -150,6 +149,8 @@ struct Terms {
   uint64_t slurm_job_bytes;
   /// 1 if the submit filter has granted what that job may borrow.
   uint64_t is_licensed;
+  /// 1 if its user has named indexes for it.
+  uint64_t has_own_indexes;
 };
 
 /// Its tail has a Job's rules, as in `rules_of`. Without it, each of the job's options is off.
@@ -376,8 +377,8 @@ struct Agent {
 /// A file that is paged or left with the kernel. Its tail is its name.
 struct File {
   static constexpr Kind kKind = Kind::file;
-  /// For the disk, for the job, and its seal. A file that is left has none.
-  Descriptors<3> descriptors;
+  /// Of the file, and of its seal. A file that is left has none.
+  Descriptors<2> descriptors;
   /// Of an index: its file system shows every writer.
   bool has_true_ctime;
   uint32_t sealer;
@@ -386,22 +387,10 @@ struct File {
   uint64_t bytes;
   int64_t ctime_ns;
   int64_t mtime_ns;
+  /// The name of its pages in the cluster.
   std::array<std::byte, 32> fingerprint;
-};
-
-/// An inotify instance. It owns each WriteMark.
-struct WriteMarks {
-  static constexpr Kind kKind = Kind::write_marks;
-  Descriptors<1> descriptors;
-};
-
-/// A version of a local file that a user has read as an index. Its watch ends at the first write.
-struct WriteMark {
-  static constexpr Kind kKind = Kind::write_mark;
-  uint64_t name;
-  int64_t ctime_ns;
-  uint32_t user;
-  int32_t watch;
+  /// What they are checked against, even if the seal has gone. Zeros if it never had one.
+  std::array<std::byte, 32> sealed_fingerprint;
 };
 
 /// Its tail is the name of its content.

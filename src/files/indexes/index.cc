@@ -22,7 +22,7 @@ std::unique_ptr<SharedContent> Index::read(size_t shift) const {
 kept::Record<kept::File> Index::keep(kept::Id owner) const {
   const FileIdentity& file = seal().file();
   return {owner,
-          {.descriptors = {files_->content.get(), -1, seal().fd()},
+          {.descriptors = {files_->content.get(), seal().fd()},
            .has_true_ctime = seal().is_local(),
            .sealer = seal().maker(),
            .device = seal().device(),
@@ -30,7 +30,8 @@ kept::Record<kept::File> Index::keep(kept::Id owner) const {
            .bytes = file.size,
            .ctime_ns = file.ctime_ns,
            .mtime_ns = file.mtime_ns,
-           .fingerprint = seal().fingerprint()},
+           .fingerprint = seal().fingerprint(),
+           .sealed_fingerprint = seal().sealed_fingerprint()},
           kept::tail_of(seal().file_path().native())};
 }
 

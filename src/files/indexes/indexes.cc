@@ -16,7 +16,7 @@ bool has_its_path_outside(int file, const struct stat& status, const Reader& rea
   const Fd root(open(fmt::format("/proc/{}/root", *reader.runner).c_str(), O_PATH | O_CLOEXEC));
   const auto is_there = [&] {
     return std::ranges::any_of(std::array{root.get(), AT_FDCWD}, [&](int view) {
-      struct stat found{};
+      struct stat found {};
       return find_regular_file(path, found, view) &&
              Version::of(found).is_of_same_file(Version::of(status));
     });
@@ -101,10 +101,11 @@ std::shared_ptr<Index> Indexes::inherit(const kept::Found<kept::File>& earlier, 
                         {earlier->bytes, earlier->inode, earlier->ctime_ns, earlier->mtime_ns}};
   const auto files = blocking_.keep(user, Index::Files{});
   files->content = inherit_descriptor(earlier, earlier->descriptors[0]);
-  const int seal = earlier->descriptors[2];
+  const int seal = earlier->descriptors[1];
   files->seal
       .emplace(seal < 0 ? Fd() : inherit_descriptor(earlier, seal), earlier.text(), version,
-               earlier->has_true_ctime, earlier->sealer, earlier->fingerprint)
+               earlier->has_true_ctime, earlier->sealer, earlier->fingerprint,
+               earlier->sealed_fingerprint)
       .fall_back_on(files->content.get());
   return share(user, {}, files, true);
 }

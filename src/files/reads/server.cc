@@ -215,8 +215,7 @@ void Server::open(Stream& stream, Fd file, Fd shown_seal) {
       openings_[handle] =
           std::make_shared<Opening>(Opening{&stream.peer, stream.user, std::move(ticket), index});
     }
-    stream.finish(Answer{Kind::opened, 0, handle, index->bytes(),
-                         seal.has_digests() ? seal.sealed_fingerprint() : Sha256{}});
+    stream.finish(Answer{Kind::opened, 0, handle, index->bytes(), seal.sealed_fingerprint()});
   };
   stream.is_busy = true;
   pager::Indexes::Request shown{std::move(file), std::move(shown_seal), stream.user,

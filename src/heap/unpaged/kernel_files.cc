@@ -23,7 +23,7 @@ KernelFile::KernelFile(Timers& timers, KernelFileUsers& users, Quota& quota, kep
     : all_users_(users),
       users_(users.try_emplace({file.device, file.inode}).first),
       record_(job,
-              {.descriptors = {-1, -1, -1},
+              {.descriptors = {-1, -1},
                .device = file.device,
                .inode = file.inode,
                .bytes = file.bytes},

@@ -79,6 +79,17 @@ def test_or_keeps_its_content(cluster, index, work, change, restarts):
     assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
 
 
+@pytest.mark.parametrize("change", ["touch index", "mv index a; mv a index", "rm index .index.*"])
+def test_so_does_one_that_is_mapped_only_after_that(cluster, index, work, change):
+    maps = f"os.system('cd {work}; {change}'); {MAPS}"
+    job = start(cluster, index, maps, "data[at : at + 9]")
+    for _ in range(2):
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+    output, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
+
+
 COPIES = {
     "sendfile": "os.read(r, os.sendfile(w, fd, at, 9))",
     "splice": "os.lseek(fd, at, 0) and os.read(r, os.splice(fd, w, 9))",
@@ -175,15 +186,17 @@ def test_a_file_without_a_ctime_is_no_index(cluster, mirror, work, monkeypatch):
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])
-def test_a_duplicate_on_fuse_is_checked(cluster, mirror, work, is_damaged):  # noqa: F811
+@pytest.mark.parametrize("then", ["os.pread(fd, 9, at)", "mmap.mmap(fd, 0, prot=1)[at : at + 9]"])
+def test_a_duplicate_on_fuse_is_checked(cluster, mirror, work, is_damaged, then):  # noqa: F811
     seen = name_on_a_server(cluster, mirror, work)
     cluster.call("seal", work / "index")
     if is_damaged:
         (work / "index.misread").write_text(str(PLACE))
-    job = start(cluster, seen, "fd = os.dup(fd)")
-    output, errors = job.communicate("\n", TIMEOUT)
-    right = (125, "") if is_damaged else (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n")
-    assert (job.returncode, output) == right, errors
+    for first in ("", "os.pread(fd, 1, 0)"):
+        job = start(cluster, seen, f"fd = os.dup(fd); {first}", then)
+        output, errors = job.communicate("\n", TIMEOUT)
+        right = (125, "") if is_damaged else (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n")
+        assert (job.returncode, output) == right, errors
 
 
 def test_a_copy_to_a_file_is_checked_first(cluster, mirror, work, monkeypatch):  # noqa: F811
