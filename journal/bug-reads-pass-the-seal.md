@@ -1,6 +1,7 @@
 # Reads pass the seal
 
 **Fixed** for reads by `syscall`, io_uring, AIO and an executable's own instructions: [the index is checked whole](raw-reads-are-checked-whole.md). Tests: `test_raw_reads.py`.
+For a program that opens it unseen, [`pagelend run` checks what the user has named](run-checks-named-files.md). The rest is a [stated limit](../docs/limits.md#indexes).
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
@@ -14,6 +15,6 @@ An index on a server was also read unchecked once its user had all the descripto
 
 **Cost.** That takes 14 MB of addresses, and each read searches the table. A copy of an index is read and hashed, even where a server or a reflink made it.
 
-**What remains.** A file that a program opens by its own `syscall` instruction, as Go's do, and a library's own instruction for a read. A disk that goes bad after the whole check. Wrong bytes of a copy have reached its target when the job is ended.
+**What remains.** A disk that goes bad after the whole check. Wrong bytes of a copy have reached its target when the job is ended.
 
 **Test.** `test_a_copy_of_an_index_is_checked`, `test_so_is_one_on_a_server` and `test_the_last_of_many_open_indexes_is_checked`.

@@ -83,7 +83,8 @@ enum class Kind : uint32_t {
   report,  ///< The text is JSON.
 
   // From an agent, each with the job's token.
-  /// Answered by `accepted`, with /dev/userfaultfd if there is one. A task of Slurm's gives the id
+  /// Answered by `accepted`, with /dev/userfaultfd if there is one, and with `process` 1 if the
+  /// user has named indexes for the job. A task of Slurm's gives the id
   /// of its Slurm job as text, and is refused if it has the token from another's environment.
   want_device,
   join,        ///< A new program: its userfaultfd, and its doorbell in `number`.
@@ -153,7 +154,13 @@ enum class Kind : uint32_t {
   // reads::Showing.
   show_seal,  ///< It has no answer.
   show_file,  ///< Answered by `accepted`, and then in the lane.
+
+  /// From an agent: a process of the job can read files where no hook sees it. Answered by
+  /// `accepted`. The `report` then has kUnseenReadsKey.
+  unseen_reads,
 };
+
+inline constexpr const char* kUnseenReadsKey = "has_unseen_reads";
 
 /// One datagram starts with this. Text may follow it, and one descriptor may come with it.
 struct Message {

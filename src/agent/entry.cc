@@ -205,7 +205,9 @@ void note_self_sizing(char** arguments, char** environment) {
 __attribute__((constructor)) void start(int count, char** arguments, char** environment) {
   if (has_gnu_libc()) return start_agent(count, arguments, environment);
   adopt_passage();
-  if (membership.read(environ)) warn_unpaged(program_invocation_name, kLacksGnuLibc);
+  if (!membership.read(environ)) return;
+  read_named_indexes(environ);
+  warn_unpaged(program_invocation_name, kLacksGnuLibc);
 }
 
 long remap_unpaged(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
@@ -290,6 +292,7 @@ void enter_job(int count, char** arguments, char** environment) {
   if (!has_tracer() || !meets_breakpoint(exits)) redirect_libc(exits);
   follow_loader();
   if (has_raw_reads_in_code) expect_raw_reads();
+  if (makes_raw_calls || has_replaced_reads()) expect_unseen_reads();
 }
 
 }  // namespace

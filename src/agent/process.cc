@@ -119,7 +119,7 @@ bool can_afford_thread() {
 
 bool stay_unattached(const char* reason) {
   static bool has_warned = false;
-  if (!std::exchange(has_warned, true)) warn_unpaged("a process", reason);
+  if (!std::exchange(has_warned, true)) warn("a process", kUnpagedStart, reason);
   return false;
 }
 

@@ -68,7 +68,8 @@ std::string terms_of(const RunOptions& options) {
   const kept::Terms terms{.borrow_bytes = borrow_bytes_of(options.borrow),
                           .slurm_borrow_bytes = step.borrow_bytes,
                           .slurm_job_bytes = step.job_bytes,
-                          .is_licensed = step.is_licensed ? 1U : 0U};
+                          .is_licensed = step.is_licensed ? 1U : 0U,
+                          .has_own_indexes = options.indexes.empty() ? 0U : 1U};
   const auto bytes = std::bit_cast<std::array<char, sizeof terms>>(terms);
   return {bytes.begin(), bytes.end()};
 }
@@ -168,18 +169,30 @@ int run_unpaged(const RunOptions& options, const char* reason) {
   return status;
 }
 
+// A signal that cuts the check short must not leave the command's status.
+void check_named_files(const NamedFiles& named, const RunOptions& options,
+                       Supervisor::Ending& ending) {
+  if (!ending.failure.empty() || !WIFEXITED(ending.wait_status)) return;
+  ending.failure = "its indexes were not checked";
+  keep_status_through_signals(ending.final_status());
+  ending.failure = named.check(options.target.sealer());
+  keep_status_through_signals(ending.final_status());
+}
+
 int run(const RunOptions& options, bool& has_started) {
   const SlurmEnding slurm;
   const OptionRules rules = options.rules.gather(options.target);
   const std::string rules_text = text_of(rules) + '\0' + terms_of(options);
   const std::filesystem::path run_dir = options.target.run_dir();
-  name_indexes(options.indexes, options.target.indexes());
+  const NamedFiles named(name_indexes(options.indexes, options.target.indexes()));
   const uint64_t cap_bytes = cap_of(options);
   const std::string description =
       fmt::format("{}\n{:.{}}", slurm_step().name, fmt::to_string(fmt::join(options.command, " ")),
                   JobFacts::kMaxCommandBytes);
   const SwapFloor swap(run_dir, asked_bytes(options), description, options.or_unpaged);
   Launch launch(options.command, swap, options.swap);
+  if (!launch.has_agent() && !named.why_unknown().empty())
+    throw RunFailure(job::kFailureStatus, named.why_unknown());
   if (options.or_unpaged && !launch.has_agent())
     admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
   Supervisor supervisor(run_dir, cap_bytes, launch.has_agent(), description + '\0' + rules_text,
@@ -189,8 +202,12 @@ int run(const RunOptions& options, bool& has_started) {
   launch.take_timers();
   Supervisor::Ending ending = supervisor.run(launch);
   nlohmann::json report = nlohmann::json::parse(ending.report.empty() ? "{}" : ending.report);
+  // Without the node's report, nothing shows that the job had none.
+  const bool has_unseen_reads = report.value(job::kUnseenReadsKey, true);
+  report.erase(job::kUnseenReadsKey);
   const std::string swap_failure = swap.account(report, launch.has_agent());
   if (!swap_failure.empty()) ending.failure = swap_failure;
+  if (has_unseen_reads && !named.empty()) check_named_files(named, options, ending);
   for (const std::string& note : ending.notes) report["notes"].push_back(note);
   write_report(report, ending, file);
   const bool has_fitted =

@@ -36,6 +36,10 @@ Duration Target::restart_wait() const {
   return (dir.empty() ? site_of(config_file) : ClusterLayout::open(dir).config(node)).restart_wait;
 }
 
+uid_t Target::sealer() const {
+  return (dir.empty() ? site_of(config_file) : ClusterLayout::open(dir).config(node)).sealer;
+}
+
 OptionRules Target::programs() const {
   return dir.empty() ? site_of(config_file).programs : OptionRules();
 }

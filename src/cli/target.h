@@ -23,6 +23,7 @@ struct Target {
   OptionRules programs() const;
   IndexFolders indexes() const;
   Duration restart_wait() const;
+  uid_t sealer() const;
 
   std::string dir;
   size_t node = 0;

@@ -303,6 +303,7 @@ void Job::send_report() {
   report["forecast"] = timeline_.forecast();
   report["processes"] = record_->processes_started;
   report["takeovers"] = record_->takeovers;
+  report[job::kUnseenReadsKey] = record_->has_unseen_reads;
   runner_->send({.kind = Kind::report},
                 report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }

@@ -52,6 +52,7 @@ class Job final : Process::Family {
                   std::string_view text);
   void send_image(Channel& channel, uint64_t process, uint64_t position);
   void note(std::string_view text) { parts_.status.note(text); }
+  void note_unseen_reads() { record_->has_unseen_reads = true; }
   void fail(const std::string& reason);
 
   /// Records them for the next daemon, since `pagelend run` may be gone by then. Outermost first.

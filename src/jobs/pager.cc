@@ -235,9 +235,10 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel,
       if (job.has_memory_kill())
         return channel->send({.kind = Kind::accepted, .number = job::kHasMemoryKill}, {},
                              device_.get());
-      return channel->send(
-          {.kind = Kind::accepted, .number = job.is_squeezed() ? job::kAttachAtOnce : 0}, {},
-          device_.get());
+      return channel->send({.kind = Kind::accepted,
+                            .process = job.terms().has_own_indexes,
+                            .number = job.is_squeezed() ? job::kAttachAtOnce : 0},
+                           {}, device_.get());
     case Kind::join:
     case Kind::join_raw:
       if (!pager::is_userfaultfd(parcel.fd.get()))
@@ -256,6 +257,9 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel,
       return job.send_image(*channel, message.process, message.number);
     case Kind::note:
       return job.note(parcel.text);
+    case Kind::unseen_reads:
+      job.note_unseen_reads();
+      return channel->send({.kind = Kind::accepted});
     case Kind::end_job:
       return job.fail(parcel.text);
     default:
@@ -299,6 +303,7 @@ void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& requ
   const std::string_view rules = take_part(rest);
   kept::Terms terms{};
   if (rest.size() == sizeof terms) std::memcpy(&terms, rest.data(), sizeof terms);
+  const uint64_t has_own_indexes = terms.has_own_indexes;
   // Whatever its variables say, it is part of the Slurm job whose step or task has started it.
   if (const auto step = pager::step_around(runner->peer().pid)) {
     description.replace(0, description.find('\n'), step->name);
@@ -310,6 +315,7 @@ void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& requ
                         id.find('.') == std::string::npos ? id + '.' : id);
     terms.borrow_bytes = std::exchange(terms, outer->terms()).borrow_bytes;
   }
+  terms.has_own_indexes = has_own_indexes;
   description.resize(std::min(description.size(), kMaxDescriptionBytes));
   add_job(std::move(runner), start, terms, description, rules, {});
 }

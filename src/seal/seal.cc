@@ -295,6 +295,13 @@ std::vector<Seal::Verdict> Seal::check_bytes(
   return verdicts;
 }
 
+bool Seal::matches_content() const {
+  for (uint64_t group = 0; group < SealLayout{file_bytes()}.groups(); ++group) {
+    if (digests_from_content(group).empty()) return false;
+  }
+  return true;
+}
+
 bool Seal::is_whole() const {
   for (uint64_t group = 0; group < SealLayout{file_bytes()}.groups(); ++group) {
     if (page_digests(group).empty()) return false;

@@ -101,6 +101,8 @@ class Seal {
   /// The same for pages that are not in frames.
   std::vector<Verdict> check_bytes(std::span<const std::pair<uint64_t, Bytes>> pages) const;
   bool is_whole() const;
+  /// Reads all of the file of `fall_back_on`.
+  bool matches_content() const;
   /// Empty if there are none, or they are damaged.
   std::vector<Sha256> page_digests(uint64_t group) const;
   /// The same, but those that the seal no longer gives are made again from the file.

@@ -1,4 +1,5 @@
 #include "agent/attaching/link.h"
+#include "agent/files/named_indexes.h"
 
 #include <poll.h>
 #include <unistd.h>
@@ -129,6 +130,8 @@ bool confirm_job(char** environment, int& device) {
   if (answer.number == job::kHasMemoryKill) end_job(job::kMemoryKill);
   device = received.fd;
   membership.attaches_at_once = answer.number == job::kAttachAtOnce;
+  // A full node has not looked at the job.
+  membership.has_own_indexes = answer.process != 0 || answer.number == job::kNodeIsFull;
   if (answer.kind == job::Kind::accepted || answer.number == job::kNodeIsFull) return true;
   leave_job(environment);
   return false;
@@ -223,8 +226,24 @@ void warn(const char* subject, std::string_view text, const char* more) {
   note(line);
 }
 
+void tell_of_unseen_reads() {
+  static constinit std::atomic<bool> has_told = false;
+  if (has_told || *named_indexes() == '\0') return;
+  try_apart([] {
+    const Link::Received answer = ask_node([](const Link& link) {
+      link.send({.kind = job::Kind::unseen_reads});
+      return link.receive();
+    });
+    // Any other refusal says that the job is over.
+    has_told = !answer.is_lost && answer.message.number != job::kNodeIsFull;
+  });
+  if (!has_told && membership.has_own_indexes)
+    end_job("a process may read its indexes unchecked, and could not tell the node");
+}
+
 void warn_unpaged(const char* path, const char* reason) {
-  warn(path, " runs outside the node's memory limit: ", reason);
+  tell_of_unseen_reads();
+  warn(path, kUnpagedStart, reason);
 }
 
 // The userfaultfd stays open, so no thread sees zeros in place of a page.

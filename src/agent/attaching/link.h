@@ -25,6 +25,8 @@ struct Membership {
   job::Variables variables;
   /// See job::kAttachAtOnce.
   bool attaches_at_once;
+  /// The user has named indexes for the job, and not only the site.
+  bool has_own_indexes;
 };
 extern constinit Membership membership;  // NOLINT(*-dynamic-static-initializers)
 
@@ -102,7 +104,11 @@ bool say_to_job(std::initializer_list<const char*> parts, int fd = 2);
 void note(std::string_view text);
 /// The same for `subject` and then `text`, which the job's standard error shows too.
 void warn(const char* subject, std::string_view text, const char* more = "");
-/// Warns that the program is not paged.
+/// Call it before the process, or a program that it starts, can read a file where no hook sees it.
+/// `pagelend run` then checks the job's named indexes itself.
+void tell_of_unseen_reads();
+inline constexpr const char* kUnpagedStart = " runs outside the node's memory limit: ";
+/// Warns that the program is not paged, since it will have no hooks.
 void warn_unpaged(const char* path, const char* reason);
 
 }  // namespace pagelend::agent

@@ -6,6 +6,7 @@
 
 #include "agent/evicting/page_map.h"
 #include "agent/files/files.h"
+#include "agent/files/raw_reads.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
 #include "agent/hooks/program_break.h"
@@ -53,7 +54,7 @@ std::optional<dl_phdr_info> next_new_object() {
   const auto visit = [](dl_phdr_info* object, size_t /*size*/, void* data) {
     Walk& state = *static_cast<Walk*>(data);
     if (state.objects++ < known_objects) return 0;
-    state.found = {object->dlpi_addr, nullptr, object->dlpi_phdr, object->dlpi_phnum};
+    state.found = {object->dlpi_addr, object->dlpi_name, object->dlpi_phdr, object->dlpi_phnum};
     return 1;
   };
   visit_objects(visit, &walk);
@@ -63,6 +64,7 @@ std::optional<dl_phdr_info> next_new_object() {
 
 void page_new_objects(void (*page)(const Session&, Range, int)) {
   while (const std::optional<dl_phdr_info> object = next_new_object()) {
+    look_at_library(object->dlpi_name);
     for (const Elf64_Phdr& part : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
       if (part.p_type != PT_LOAD || part.p_memsz < part.p_filesz + kMinPagedStaticBytes) continue;
       const uintptr_t start = object->dlpi_addr + part.p_vaddr;
@@ -81,9 +83,7 @@ void on_loader() {
   pause_lines();
   if (_r_debug.r_state != r_debug::RT_CONSISTENT) return;
   before_new_code(true);
-  {
-    const WithoutScouts until_it_is_searched;
-  }
+  { const WithoutScouts until_it_is_searched; }
   redirect_break_of_ucx();
   page_new_objects(page_later_array);
 }

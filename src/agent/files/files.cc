@@ -147,8 +147,9 @@ constinit std::atomic<bool> has_paged_a_file = false;
 constinit std::atomic<bool> has_paged_a_writable_file = false;
 
 // A read finds out whether a new status is harmless. If the node may have found another file than
-// the descriptor reads, its pages will do only where the descriptor has the sealed bytes too.
-std::optional<OpenedIndex> opened_index(int fd, uint64_t offset, size_t bytes) {
+// the descriptor reads, its pages will do only where the descriptor has the sealed bytes too. And
+// at a fixed address, another thread may read the kernel's mapping before that is replaced.
+std::optional<OpenedIndex> opened_index(int fd, uint64_t offset, size_t bytes, int flags) {
   const std::optional<Version> before = is_index(fd) ? opened_version(fd) : std::nullopt;
   const std::optional<Version> now = before ? cached_version(fd) : std::nullopt;
   if (!now || !may_be_same_file(fd, *before, *now)) return std::nullopt;
@@ -158,7 +159,8 @@ std::optional<OpenedIndex> opened_index(int fd, uint64_t offset, size_t bytes) {
     return find_opening(fd);
   }();
   if (opening && opening->seal == 0 && opening->is_doubted) end_job_about(fd, kChanged);
-  if (opening && opening->is_doubted)
+  const bool may_be_seen = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0 && may_have_threads();
+  if (opening && (opening->is_doubted || may_be_seen))
     check_in_parts(fd, offset, std::min(offset + bytes, opening->version.file.size));
   return opening ? std::optional(OpenedIndex{opening->version, opening->fingerprint})
                  : std::nullopt;

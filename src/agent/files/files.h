@@ -24,7 +24,7 @@ struct OpenedIndex {
 };
 /// Call it outside a session, before that part is mapped. It ends the job if the file may no longer
 /// have that content.
-std::optional<OpenedIndex> opened_index(int fd, uint64_t offset, size_t bytes);
+std::optional<OpenedIndex> opened_index(int fd, uint64_t offset, size_t bytes, int flags);
 
 /// The arguments of an mmap of a file.
 struct FileMapping {

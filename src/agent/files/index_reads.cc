@@ -133,9 +133,20 @@ void examine(int fd, const struct stat& file, bool is_in_open) {
 }
 
 [[gnu::noinline]] void examine(int fd) {
-  struct stat file{};
+  struct stat file {};
   look_at(fd, AT_STATX_DONT_SYNC, file);
   examine(fd, file, false);
+}
+
+// The agent has no room to keep an opening of such a number.
+[[gnu::noinline]] void refuse_high_index(int fd) {
+  struct stat file {};
+  if (!look_at(fd, AT_STATX_DONT_SYNC, file) || !S_ISREG(file.st_mode) || file.st_size == 0 ||
+      (sys(SYS_fcntl, fd, F_GETFL) & (O_ACCMODE | O_PATH)) != O_RDONLY || Written(file)) {
+    return;
+  }
+  if (HandlersWait().on_own_stack([fd] { return is_named_or_sealed(fd); }) != 0)
+    end_job_about(fd, " is an index, and cannot be checked on a descriptor over 65,535");
 }
 
 /// Moves the position as the kernel's read would, and gives where it was. A program that takes no
@@ -224,7 +235,7 @@ void look_for_index(int fd, const struct stat& file) {
 }
 
 void note_writer(int fd) {
-  struct stat file{};
+  struct stat file {};
   if (!look_at(fd, AT_STATX_DONT_SYNC, file)) return;
   // A file that grows has no good seal.
   if (file.st_size > 0 || is_named_index(fd)) Written(file).note();
@@ -271,6 +282,7 @@ std::optional<Version> opened_version(int fd) {
 }
 
 bool is_index(int fd) {
+  if (process != nullptr && std::cmp_greater_equal(fd, known.size())) refuse_high_index(fd);
   if (!may_serve(fd)) return false;
   if (known[fd] == Known::nothing) examine(fd);
   return known[fd] == Known::index;

@@ -1,13 +1,18 @@
 #include "agent/files/raw_reads.h"
 
+#include <fcntl.h>
+
 #include <cerrno>
 
+#include "agent/attaching/link.h"
 #include "agent/base/apart.h"
 #include "agent/base/folder.h"
 #include "agent/files/index_reads.h"
+#include "agent/files/named_indexes.h"
 #include "agent/files/offer.h"
 #include "agent/files/open_indexes.h"
 #include "agent/files/opened_files.h"
+#include "agent/filter/raw_calls.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
 
@@ -56,11 +61,47 @@ void check_in_parts(int fd, uint64_t offset, uint64_t end) {
     IndexCopy(fd).check_part(offset, std::min(kPartBytes, end - offset));
 }
 
+void expect_unseen_reads() {
+  if (process != nullptr && membership.has_own_indexes) tell_of_unseen_reads();
+}
+
+bool has_replaced_reads() {
+  return membership.has_own_indexes &&
+         std::ranges::any_of(std::array{"read", "pread", "pread64"}, [](const char* name) {
+           return find_next(name) != find_in_libc(name);
+         });
+}
+
+// Searching reads all of a library's code, so only jobs with indexes of their own pay for it. The
+// C library's reads are hooked. The loader maps a library without the hooks, and that may be named.
+void look_at_library(const char* path) {
+  constexpr const char* kKnown[] = {"libc.so",  "libpthread.so", "librt.so",
+                                    "ld-linux", "linux-vdso",    PAGELEND_AGENT_FILE};
+  if (!membership.has_own_indexes || makes_raw_reads || !may_look() || *path == '\0') return;
+  const char* slash = std::strrchr(path, '/');
+  const std::string_view name = slash != nullptr ? slash + 1 : path;
+  if (std::strcmp(path, agent_path()) == 0 ||
+      std::ranges::any_of(kKnown, [name](const char* start) { return name.starts_with(start); }))
+    return;
+  bool is_unseen = true;
+  RawCalls calls;
+  try_apart([&] {
+    const long file = sys(SYS_open, path, O_RDONLY | O_CLOEXEC);
+    if (failed(file)) return;
+    calls.search_file(file);
+    is_unseen = calls.changes_memory || is_named_index(static_cast<int>(file));
+    sys(SYS_close, file);
+  });
+  if (is_unseen) expect_unseen_reads();
+  if (calls.reads || !calls.ring_sites[0].empty()) expect_raw_reads();
+}
+
 // Each caller checks, so that none goes on while another thread is still at it.
 void expect_raw_reads() {
   static constinit std::atomic<bool> has_checked = false;
   if (has_checked) return;
   makes_raw_reads = true;
+  expect_unseen_reads();
   for (int fd = may_look() ? highest_descriptor() : -1; fd >= 0; --fd) {
     if (!failed(sys(SYS_fcntl, fd, F_GETFD)) && is_index(fd)) check_before_raw_reads(fd);
   }

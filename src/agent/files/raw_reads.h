@@ -11,8 +11,16 @@ namespace pagelend::agent {
 /// Ends the job unless the descriptor reads the index's content there.
 void check_in_parts(int fd, uint64_t offset, uint64_t end);
 
-/// Call it before the process can make its first such read.
+/// Call it before the process can open or read a file behind the hooks in any way. `pagelend run`
+/// then answers for the indexes that the user has named.
+void expect_unseen_reads();
+/// Call it before the process can make its first such read. It does the same, and more.
 void expect_raw_reads();
+/// Whether a preloaded library has taken the place of the C library's reads, in a job with indexes
+/// of its own.
+bool has_replaced_reads();
+/// For a library that has been loaded and not yet started.
+void look_at_library(const char* path);
 /// For a new descriptor, which no read may ever show to the agent.
 void examine_for_raw_reads(int fd);
 /// The descriptor has just turned out to be an index's.

@@ -74,9 +74,9 @@ bool ends_in_read(Code code) {
     const unsigned char wide[] = {0x48, 0xc7, 0xc0, low, high, 0, 0};
     return site_bytes(code, narrow) != 0 || site_bytes(code, wide) != 0;
   };
-  constexpr unsigned kNumbers[] = {SYS_read,   SYS_pread64,         SYS_readv,
-                                   SYS_preadv, SYS_preadv2,         SYS_sendfile,
-                                   SYS_splice, SYS_copy_file_range, SYS_io_submit};
+  constexpr unsigned kNumbers[] = {SYS_read,      SYS_pread64,  SYS_readv,  SYS_preadv,
+                                   SYS_preadv2,   SYS_sendfile, SYS_splice, SYS_copy_file_range,
+                                   SYS_io_submit, SYS_mmap};
   return site_bytes(code, kLoadZero) != 0 || std::ranges::any_of(kNumbers, is_loaded);
 }
 
@@ -87,7 +87,8 @@ unsigned matches(const unsigned char* sixteen, char byte) {
 
 void search_segment(RawCalls& calls, long file, const Elf64_Phdr& part) {
   constexpr size_t kStepBytes = 32768;
-  unsigned char code[kStepBytes + 2 * kReach];
+  // A thread that loads a library may have a small stack.
+  static unsigned char code[kStepBytes + 2 * kReach];
   for (size_t done = 0; done < part.p_filesz; done += kStepBytes) {
     const long bytes = sys(SYS_pread64, file, code,
                            std::min(sizeof code, part.p_filesz - done + 16), part.p_offset + done);
@@ -118,19 +119,23 @@ void RawCalls::search(Code code, uintptr_t address) {
 }
 
 // Reading the file leaves the process no larger, as reading its mapping would.
+void RawCalls::search_file(long file) {
+  Elf64_Ehdr header{};
+  sys(SYS_pread64, file, &header, sizeof header, 0);
+  for (size_t i = 0; i < header.e_phnum; ++i) {
+    Elf64_Phdr part{};
+    sys(SYS_pread64, file, &part, sizeof part, header.e_phoff + i * sizeof part);
+    if (part.p_type == PT_LOAD && (part.p_flags & PF_X) != 0) search_segment(*this, file, part);
+  }
+}
+
 RawCalls raw_calls_of_program() {
   RawCalls calls;
   // The dynamic loader, run by name, is not the program.
   if (getauxval(AT_BASE) == 0) return calls;
   const long file = sys(SYS_open, "/proc/self/exe", O_RDONLY | O_CLOEXEC);
   if (failed(file)) return calls;
-  Elf64_Ehdr header{};
-  sys(SYS_pread64, file, &header, sizeof header, 0);
-  for (size_t i = 0; i < header.e_phnum; ++i) {
-    Elf64_Phdr part{};
-    sys(SYS_pread64, file, &part, sizeof part, header.e_phoff + i * sizeof part);
-    if (part.p_type == PT_LOAD && (part.p_flags & PF_X) != 0) search_segment(calls, file, part);
-  }
+  calls.search_file(file);
   sys(SYS_close, file);
   return calls;
 }

@@ -10,12 +10,14 @@ namespace pagelend::agent {
 struct RawCalls {
   /// Adds what it finds in `code`, which is loaded at `address`.
   void search(std::span<const unsigned char> code, uintptr_t address);
+  /// The same for all the code in an ELF file. Only one thread at a time may call it.
+  void search_file(long file);
 
   /// mmap or madvise. Go's programs call them so, and some of Rust's.
   bool changes_memory = false;
   bool calls_mprotect = false;
   bool calls_mremap = false;
-  /// Any call that reads a file, or submits AIO.
+  /// Any call that reads or maps a file, or submits AIO.
   bool reads = false;
   /// Each loads io_uring_setup's number, goes on with instructions that would do the same at
   /// another address, and ends just before the `syscall`. Unused ones are empty.

@@ -6,6 +6,7 @@
 #include "agent/evicting/move_turn.h"
 #include "agent/files/anchors.h"
 #include "agent/files/files.h"
+#include "agent/files/raw_reads.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/grant.h"
@@ -135,6 +136,7 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
 
 // Stubs make system calls too.
 void before_own_filter() {
+  expect_raw_reads();
   const WithoutScouts for_good;
   bar_runners();
   end_lines();

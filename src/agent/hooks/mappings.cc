@@ -116,7 +116,8 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   if ((protection & PROT_EXEC) != 0) before_generated_code();
   const bool is_fixed = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0;
   const WithoutLines cleared(pages_at(address, is_fixed ? bytes : 0));
-  const auto opened = (flags & MAP_ANONYMOUS) == 0 ? opened_index(fd, offset, bytes) : std::nullopt;
+  const auto opened =
+      (flags & MAP_ANONYMOUS) == 0 ? opened_index(fd, offset, bytes, flags) : std::nullopt;
   const WithoutScouts no_reader(reading_has_effects(flags, fd));
   const Session session;
   const bool anonymous = is_pageable(flags);

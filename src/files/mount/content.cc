@@ -41,7 +41,7 @@ Content::Content(const FuseConnection& kernel, Checksums& checksums, NodeId node
   state_.status = settled_status(file);
   version_ = latest_ = Version::of(state_.status);
   since_ = Time::clock::now();
-  if (state_.status.st_size >= reads::kMinIndexBytes) std::this_thread::sleep_until(settles_at());
+  std::this_thread::sleep_until(settles_at());
   try_to_settle();
   if (!settled_name_ || settled_name_ != legacy.version) return;
   given_ = legacy.given;
@@ -125,7 +125,7 @@ void Content::judge(const struct stat& status) {
 Content::State Content::look(const Rights& caller, Look how) {
   const auto acting = as(caller);
   const std::scoped_lock lock(looking_);
-  struct stat status{};
+  struct stat status {};
   try {
     if (how == Look::cached) must(fstat(file(), &status), "fstat");
     if (how == Look::fresh)

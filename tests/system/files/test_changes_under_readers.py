@@ -9,7 +9,7 @@ import sys
 
 import pytest
 import test_unchecked_reads as unchecked
-from pager_kit import TIMEOUT, run
+from pager_kit import TIMEOUT, run, run_job
 from reads_kit import CONTENT, damage, overwrite, served, uncache
 from test_file_servers import mirror, pytestmark  # noqa: F401
 from test_unchecked_reads import COPIES, MAPS, PLACE, TARGETS, name_on_a_server
@@ -232,3 +232,22 @@ def test_open_indexes_leave_another_reader_its_lanes(node, named):
         output, errors = job.communicate("\n", TIMEOUT)
     assert (job.returncode, output) == (0, f"{CONTENT[PLACE : PLACE + 9].hex()}\n"), errors
     first.communicate("\n", TIMEOUT)
+
+
+@pytest.mark.parametrize("then", ["os.close(fd)", "pass"])
+def test_indexes_that_fit_leave_descriptors_for_one_that_does_not(node, work, then):
+    files = [work / f"index{number}" for number in range(41)]
+    for file in files:
+        file.write_bytes(b"x")
+        os.truncate(file, 1 << 30 if file == files[-1] else 1 << 20)
+    node.indexes = files
+    script = f"""
+import mmap, os, sys
+def mapped(name):
+    data = mmap.mmap(fd := os.open(name, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+    {then}
+    return data
+print([mapped(name) for name in sys.argv[1:]][-1][:1])
+"""
+    done, _ = run_job(node, work, [sys.executable, "-c", script, *files])
+    assert (done.returncode, done.stdout) == (0, "b'x'\n"), done.stderr

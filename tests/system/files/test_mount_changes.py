@@ -179,6 +179,16 @@ def test_a_damaged_page_of_a_sealed_file_gives_eio(
     shell(f"cmp -n {MIB} {source}/index disk/index", unsealed, **reader)
 
 
+def test_so_does_a_small_one(cluster, source, unsealed):
+    for name in "small", "other":
+        (source / name).write_bytes(name.encode())
+    cluster.call("seal", source / "small", source / "other")
+    seal, others = source / ".small.pagelend-seal", source / ".other.pagelend-seal"
+    seal.write_bytes(seal.read_bytes()[:48] + others.read_bytes()[48:])
+    assert (unsealed / "other").read_bytes() == b"other"
+    assert error_of((unsealed / "small").read_bytes) == "EIO"
+
+
 @pytest.mark.parametrize("is_sealed", [True, False])
 def test_a_new_mode_does_not_excuse_cached_bytes(cluster, source, unsealed, is_sealed):
     if is_sealed:

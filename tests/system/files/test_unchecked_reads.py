@@ -67,6 +67,19 @@ def test_or_has_no_seal(cluster, work):
     assert_never_succeeds_with(b"new bytes", job)
 
 
+@pytest.mark.parametrize("comes_back", [False, True])
+def test_or_is_read_while_no_daemon_runs(start_cluster, index, comes_back):
+    node = start_cluster(1, memory="96M", disk="none", restart_wait="5m" if comes_back else "3s")
+    job = start(node, index, MAPS, "[print(data[at : at + 9].hex(), flush=True), os._exit(0)]")
+    overwrite(index, PLACE)
+    node.kill_daemon(0)
+    print(file=job.stdin, flush=True)
+    if comes_back:
+        node.restart(0)
+    output, errors = job.communicate(timeout=TIMEOUT)
+    assert (job.returncode, output) == (125, ""), errors
+
+
 @pytest.mark.parametrize("change", ["touch -m index", "rm index .index.*", "date >a; mv a index"])
 @pytest.mark.parametrize("restarts", [False, True])
 def test_or_keeps_its_content(cluster, index, work, change, restarts):
