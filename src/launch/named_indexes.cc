@@ -25,7 +25,7 @@ std::optional<Seal> seal_of(int file, uid_t sealer) try {
 
 void check_file(const fs::path& path, const Version& version, uid_t sealer) {
   constexpr const char* kChanged = "that file has changed since the job started";
-  struct stat status {};
+  struct stat status{};
   const Fd place = find_regular_file(path, status);
   if (!place) throw std::runtime_error(kChanged);
   // One that the user may not read is judged by its status alone.

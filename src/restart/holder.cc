@@ -43,7 +43,7 @@ Fd make_file(const char* name) { return Fd(must(memfd_create(name, MFD_CLOEXEC),
 Fd make_event() { return Fd(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")); }
 
 ino_t inode_of(const std::filesystem::path& path) {
-  struct stat status {};
+  struct stat status{};
   return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
@@ -72,8 +72,7 @@ void leave_daemon_behind() {
   mallinfo2();
   // A failed attempt takes the locks too, and a holder can do without threads.
   pthread_t thread{};
-  if (pthread_create(
-          &thread, nullptr, [](void* none) { return none; }, nullptr) == 0)
+  if (pthread_create(&thread, nullptr, [](void* none) { return none; }, nullptr) == 0)
     pthread_join(thread, nullptr);
   alarm(0);
 }

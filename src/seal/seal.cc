@@ -47,7 +47,7 @@ void require(bool condition, const char* otherwise) {
 
 // Anybody may have put anything under the seal's name, so it is examined before it is opened.
 Fd open_beside(const std::filesystem::path& file, dev_t device, bool may_fail) {
-  struct stat seal {};
+  struct stat seal{};
   const Fd named = find_regular_file(seal_path(file), seal);
   if (!named || seal.st_dev != device) return {};
   const int opened = open(name_in_proc(named.get()).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
@@ -57,7 +57,7 @@ Fd open_beside(const std::filesystem::path& file, dev_t device, bool may_fail) {
 // Root owns other files whose content a user may have chosen, and a mount can give one any name.
 // Only Linux 5.8 and later show that.
 bool is_named_as_seal_of(int seal, const std::filesystem::path& file, uid_t shown_by) {
-  struct statx status {};
+  struct statx status{};
   return statx(seal, "", AT_EMPTY_PATH, 0, &status) == 0 &&
          (shown_by == 0 || (status.stx_attributes_mask & STATX_ATTR_MOUNT_ROOT) != 0) &&
          (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
@@ -78,7 +78,7 @@ SealHeader header_without_seal(const struct stat& status, const Seal::Trust& tru
 
 // A job may have a view of its own, in which every mount is nosuid.
 bool has_true_owners(const std::filesystem::path& path, const struct stat& file) {
-  struct stat found {};
+  struct stat found{};
   const Fd named = find_regular_file(path, found);
   return named && found.st_dev == file.st_dev && FileSystem(named.get()).has_true_owners();
 }
@@ -86,7 +86,7 @@ bool has_true_owners(const std::filesystem::path& path, const struct stat& file)
 // A group or an access list may have fewer rights than others. A container's path may lead
 // elsewhere here.
 bool anybody_may_read(std::filesystem::path path, const struct stat& file) {
-  struct stat status {};
+  struct stat status{};
   if (stat(path.c_str(), &status) != 0 || status.st_dev != file.st_dev ||
       status.st_ino != file.st_ino) {
     return false;
@@ -133,6 +133,7 @@ void Seal::take_fingerprint(const struct stat& status, const Trust& trust) {
   header_.fingerprint = trust.fingerprint.value_or(Sha256{});
   groups_->digests.reset();
   own_name_ = random_key();
+  is_outlived_ = true;
   maker_ = alone(trust);
 }
 

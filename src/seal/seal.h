@@ -64,6 +64,8 @@ class Seal {
   bool is_shared() const { return is_shared_; }
   /// It is not shared because it `may_be_unfinished`.
   bool is_young() const { return is_young_; }
+  /// Only Trust::fingerprint is left of it.
+  bool is_outlived() const { return is_outlived_; }
 
   /// The seals of root and of the named sealer are shared by all users, and anybody else's by that
   /// user alone. One that only claims to be theirs counts as the user's own, or as one of these if
@@ -134,6 +136,7 @@ class Seal {
   bool is_local_ = false;
   bool is_shared_ = true;
   bool is_young_ = false;
+  bool is_outlived_ = false;
   std::optional<uid_t> named_only_to_;
   SealHeader header_;
   /// See Trust::caller and Trust::fingerprint.

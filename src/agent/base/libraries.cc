@@ -83,7 +83,9 @@ void on_loader() {
   pause_lines();
   if (_r_debug.r_state != r_debug::RT_CONSISTENT) return;
   before_new_code(true);
-  { const WithoutScouts until_it_is_searched; }
+  {
+    const WithoutScouts until_it_is_searched;
+  }
   redirect_break_of_ucx();
   page_new_objects(page_later_array);
 }

@@ -167,7 +167,7 @@ std::optional<OpenedIndex> opened_index(int fd, uint64_t offset, size_t bytes, i
 }
 
 void page_file(const Session& session, const FileMapping& file) {
-  struct stat status {};
+  struct stat status{};
   if (failed(sys(SYS_fstat, file.fd, &status)) || !S_ISREG(status.st_mode) ||
       status.st_size <= file.offset) {
     return;

@@ -133,14 +133,14 @@ void examine(int fd, const struct stat& file, bool is_in_open) {
 }
 
 [[gnu::noinline]] void examine(int fd) {
-  struct stat file {};
+  struct stat file{};
   look_at(fd, AT_STATX_DONT_SYNC, file);
   examine(fd, file, false);
 }
 
 // The agent has no room to keep an opening of such a number.
 [[gnu::noinline]] void refuse_high_index(int fd) {
-  struct stat file {};
+  struct stat file{};
   if (!look_at(fd, AT_STATX_DONT_SYNC, file) || !S_ISREG(file.st_mode) || file.st_size == 0 ||
       (sys(SYS_fcntl, fd, F_GETFL) & (O_ACCMODE | O_PATH)) != O_RDONLY || Written(file)) {
     return;
@@ -235,7 +235,7 @@ void look_for_index(int fd, const struct stat& file) {
 }
 
 void note_writer(int fd) {
-  struct stat file {};
+  struct stat file{};
   if (!look_at(fd, AT_STATX_DONT_SYNC, file)) return;
   // A file that grows has no good seal.
   if (file.st_size > 0 || is_named_index(fd)) Written(file).note();

@@ -60,7 +60,7 @@ long at_seal(int fd, SealPath& room, Use use) {
 bool has_name_or_seal(int fd, SealPath& room) {
   if (is_named_index(fd)) return true;
   const long result = at_seal(fd, room, [](const char* path) {
-    struct stat seal {};
+    struct stat seal{};
     return sys(SYS_newfstatat, AT_FDCWD, path, &seal, AT_SYMLINK_NOFOLLOW);
   });
   return result == 0 || result == -EACCES;
@@ -108,9 +108,7 @@ bool is_locked(int fd) {
     });
     return is_listed;
   }
-  struct flock lock {
-    .l_type = F_WRLCK
-  };
+  struct flock lock{.l_type = F_WRLCK};
   return !failed(sys(SYS_fcntl, fd, F_OFD_GETLK, &lock)) && lock.l_type != F_UNLCK;
 }
 

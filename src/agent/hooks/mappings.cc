@@ -163,8 +163,8 @@ long unmap_memory(uintptr_t address, size_t bytes) {
   const WithoutLines cleared(pages_at(address, bytes));
   const Session session;
   const Range range = pages_at(address, bytes);
-  const long result = session.change_layout(
-      range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
+  const long result =
+      session.change_layout(range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
   if (failed(result)) return result;
   count_unmapped(session, range);
   forget_files(session, range);

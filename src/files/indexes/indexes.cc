@@ -16,7 +16,7 @@ bool has_its_path_outside(int file, const struct stat& status, const Reader& rea
   const Fd root(open(fmt::format("/proc/{}/root", *reader.runner).c_str(), O_PATH | O_CLOEXEC));
   const auto is_there = [&] {
     return std::ranges::any_of(std::array{root.get(), AT_FDCWD}, [&](int view) {
-      struct stat found {};
+      struct stat found{};
       return find_regular_file(path, found, view) &&
              Version::of(found).is_of_same_file(Version::of(status));
     });
@@ -40,6 +40,7 @@ std::string find(Indexes::Request request, Seal::Trust trust, const FileDisk& di
     trust.is_named = false;
     trust.folders = {};
   }
+  Fd users(trust.fingerprint ? must(fcntl(file.get(), F_DUPFD_CLOEXEC, 0), "dup") : -1);
   const bool is_own = !reader || open_anew(file, reader->rights);
   bool is_direct = is_own && read_past_cache(file.get());
   Seal& seal = files.seal.emplace(file.get(), trust, std::move(request.seal));
@@ -48,7 +49,12 @@ std::string find(Indexes::Request request, Seal::Trust trust, const FileDisk& di
     is_direct = is_own && fcntl(file.get(), F_SETFL, O_DIRECT) == 0;
     if (!is_direct) return "it has no seal, and cannot be read past this machine's cache";
   }
-  files.content = is_direct ? std::move(file) : disk.reopen(file.get());
+  // On FUSE, a new opening reaches whichever file has the name now.
+  if (seal.is_outlived() && FileSystem(file.get()).is_unknown()) {
+    files.content = std::move(users);
+  } else {
+    files.content = is_direct ? std::move(file) : disk.reopen(file.get());
+  }
   seal.fall_back_on(files.content.get());
   return {};
 } catch (const std::runtime_error& error) {

@@ -125,7 +125,7 @@ void Content::judge(const struct stat& status) {
 Content::State Content::look(const Rights& caller, Look how) {
   const auto acting = as(caller);
   const std::scoped_lock lock(looking_);
-  struct stat status {};
+  struct stat status{};
   try {
     if (how == Look::cached) must(fstat(file(), &status), "fstat");
     if (how == Look::fresh)

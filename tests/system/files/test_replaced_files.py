@@ -17,7 +17,6 @@ pytestmark, cluster, mirror = servers.pytestmark, servers.cluster, servers.mirro
 
 READY = "import os; print('ready', os.getpid(), flush=True); input(); "
 MAP = "data = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ); "
-# The mapping fits, and stays the kernel's although the heap overflows.
 OVERFLOW = "heap = b'x' * (64 << 20); "
 AFTER_A_WAIT = {
     "read": OPEN + READY + "heap = b'x' * (64 << 20); print(zlib.crc32(file.read()))",
@@ -41,7 +40,7 @@ def test_a_job_keeps_its_file_when_the_server_gives_the_name_to_another(cluster,
     time.sleep(1.1)  # The kernel forgets what it has heard of the seal.
     assert job.communicate("\n", TIMEOUT)[0] == SUM
     notes = json.loads((work / "report").read_text())["notes"]
-    assert any("replaced" in note for note in notes) == (way == "map")
+    assert not any("replaced" in note for note in notes)
 
 
 @pytest.mark.parametrize("lock", ["none", "record"])
