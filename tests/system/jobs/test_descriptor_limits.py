@@ -71,7 +71,7 @@ mmap, places = ctypes.CDLL(None).mmap, []
 mmap.restype = ctypes.c_void_p
 for name in sys.argv[1:]:
     file = os.open(name, os.O_RDONLY)
-    places.append(mmap(None, ctypes.c_size_t(64 << 20), 1, 2, file, ctypes.c_long(0)))
+    places.append(mmap(None, ctypes.c_size_t(8192), 1, 2, file, ctypes.c_long(0)))
     os.close(file)
 print("ready", flush=True)
 sys.stdin.read()

@@ -10,7 +10,7 @@ from test_neighbours import peak_bytes
 
 MAP_ALL = """
 import mmap, sys
-maps = [mmap.mmap(file.fileno(), 8 << 20, prot=mmap.PROT_READ) for file in map(open, sys.argv[1:])]
+maps = [mmap.mmap(file.fileno(), 1 << 20, prot=mmap.PROT_READ) for file in map(open, sys.argv[1:])]
 print(sum(each[0] for each in maps))
 """
 
