@@ -131,7 +131,8 @@ bool confirm_job(char** environment, int& device) {
   device = received.fd;
   membership.attaches_at_once = answer.number == job::kAttachAtOnce;
   // A full node has not looked at the job.
-  membership.has_own_indexes = answer.process != 0 || answer.number == job::kNodeIsFull;
+  membership.has_own_indexes =
+      answer.process != 0 || (answer.number == job::kNodeIsFull && *named_indexes() != '\0');
   if (answer.kind == job::Kind::accepted || answer.number == job::kNodeIsFull) return true;
   leave_job(environment);
   return false;

@@ -118,6 +118,22 @@ def test_limit_nothing_shows_that_a_job_has_read_an_unnamed_one(
     assert (done.returncode, done.stdout.split()[-1]) == (0, RIGHT), "it is the file's own content"
 
 
+SPAWNS = """
+import subprocess, sys, threading, time
+threading.Thread(target=time.sleep, args=[99], daemon=True).start()
+sys.exit(subprocess.call(sys.argv[1:]))
+"""
+
+
+def test_a_process_with_threads_tells_of_its_static_child(cluster, index, work):  # noqa: F811
+    cluster.indexes = [index]
+    command = cluster.job(0, [sys.executable, "-c", SPAWNS, *reader(work, "static", index)[-2:]])
+    assert run(command, input="\n").returncode == 0
+    damage(cluster, index, PLACE)
+    done = run(command, input="\n")
+    assert done.returncode == 125 and "differs from its seal" in done.stderr
+
+
 def test_a_named_library_is_checked(cluster, work):  # noqa: F811
     path = library(work / "libtable.so", "char table[9000] = {1};")
     cluster.indexes = [path]
