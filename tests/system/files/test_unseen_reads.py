@@ -3,10 +3,13 @@
 import sys
 
 import pytest
+import test_unchecked_reads as unchecked
 from pager_kit import TIMEOUT, run, start_job
 from reads_kit import CONTENT, damage, overwrite, overwrite_behind_old_mtime
 from test_missed_bounds import compiled
-from test_unchecked_reads import PLACE, cluster, index, pytestmark  # noqa: F401
+from test_unchecked_reads import PLACE
+
+pytestmark, cluster, index = unchecked.pytestmark, unchecked.cluster, unchecked.index
 
 READER = r"""
 #include <fcntl.h>
@@ -76,7 +79,7 @@ def reader(work, way, path):
 
 
 @pytest.mark.parametrize("way", WAYS)
-def test_a_damaged_index_ends_the_job(cluster, index, work, way):  # noqa: F811
+def test_a_damaged_index_ends_the_job(cluster, index, work, way):
     cluster.indexes = [index]
     command = cluster.job(0, reader(work, way, index))
     done = run(command, input="\n")
@@ -87,7 +90,7 @@ def test_a_damaged_index_ends_the_job(cluster, index, work, way):  # noqa: F811
 
 
 @pytest.mark.parametrize("way", WAYS)
-def test_so_does_a_write_even_beside_a_restart(cluster, work, way):  # noqa: F811
+def test_so_does_a_write_even_beside_a_restart(cluster, work, way):
     (work / "folder/below").mkdir(parents=True)
     (path := work / "folder/below/index").write_bytes(CONTENT)
     cluster.indexes = [work / "folder"]
@@ -99,9 +102,7 @@ def test_so_does_a_write_even_beside_a_restart(cluster, work, way):  # noqa: F81
     assert job.returncode == 125 and "index past the agent, and that file has changed" in errors
 
 
-def test_a_job_whose_reads_are_all_seen_may_open_the_new_content(
-    cluster, index, work
-):  # noqa: F811
+def test_a_job_whose_reads_are_all_seen_may_open_the_new_content(cluster, index, work):
     cluster.indexes = [index]
     program = compiled(work, READER.replace("READ;", PLAIN + ";"))
     job, _ = start_job(cluster, [program, index])
@@ -110,9 +111,7 @@ def test_a_job_whose_reads_are_all_seen_may_open_the_new_content(
 
 
 @pytest.mark.parametrize("way", ["instructions", "library", "static"])
-def test_limit_nothing_shows_that_a_job_has_read_an_unnamed_one(
-    cluster, index, work, way
-):  # noqa: F811
+def test_limit_nothing_shows_that_a_job_has_read_an_unnamed_one(cluster, index, work, way):
     damage(cluster, index, PLACE)
     done = run(cluster.job(0, reader(work, way, index)), input="\n")
     assert (done.returncode, done.stdout.split()[-1]) == (0, RIGHT), "it is the file's own content"
@@ -125,7 +124,7 @@ sys.exit(subprocess.call(sys.argv[1:]))
 """
 
 
-def test_a_process_with_threads_tells_of_its_static_child(cluster, index, work):  # noqa: F811
+def test_a_process_with_threads_tells_of_its_static_child(cluster, index, work):
     cluster.indexes = [index]
     command = cluster.job(0, [sys.executable, "-c", SPAWNS, *reader(work, "static", index)[-2:]])
     assert run(command, input="\n").returncode == 0
@@ -134,7 +133,7 @@ def test_a_process_with_threads_tells_of_its_static_child(cluster, index, work):
     assert done.returncode == 125 and "differs from its seal" in done.stderr
 
 
-def test_a_named_library_is_checked(cluster, work):  # noqa: F811
+def test_a_named_library_is_checked(cluster, work):
     path = library(work / "libtable.so", "char table[9000] = {1};")
     cluster.indexes = [path]
     script = f"import ctypes; ctypes.CDLL('{path}'); print('ready', 1, flush=True); input()"
@@ -152,7 +151,7 @@ def test_a_named_library_is_checked(cluster, work):  # noqa: F811
     ],
     ids=["mapping", "filter"],
 )
-def test_an_index_that_the_agent_saw_opened_needs_no_name(cluster, index, work, read):  # noqa: F811
+def test_an_index_that_the_agent_saw_opened_needs_no_name(cluster, index, work, read):
     source = READER.replace("READ;", f"int {read};") + MMAP * ("own_mmap" in read)
     command = cluster.job(0, [compiled(work, source), index])
     assert run(command, input="\n").stdout.split()[-1] == RIGHT
@@ -170,7 +169,7 @@ ctypes.CDLL(None).mmap(place, 8192, 1, 0x12, os.open(sys.argv[1], 0), 5 << 20)  
 """
 
 
-def test_a_fixed_mapping_is_checked_before_another_thread_can_see_it(cluster, index):  # noqa: F811
+def test_a_fixed_mapping_is_checked_before_another_thread_can_see_it(cluster, index):
     command = cluster.job(0, [sys.executable, "-c", FIXED, index])
     assert run(command).returncode == 0
     damage(cluster, index, PLACE)
@@ -185,7 +184,7 @@ print(len(os.pread(os.dup2(os.open(sys.argv[1], 0), 70000), 9, 0)))
 """
 
 
-def test_an_index_on_a_high_descriptor_ends_the_job(cluster, index):  # noqa: F811
+def test_an_index_on_a_high_descriptor_ends_the_job(cluster, index):
     if run([sys.executable, "-c", HIGH, index]).returncode != 0:
         pytest.skip("needs a limit of over 70,000 descriptors")
     assert run(cluster.job(0, [sys.executable, "-c", HIGH, sys.executable])).stdout == "9\n"
