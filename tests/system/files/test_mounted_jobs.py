@@ -153,6 +153,17 @@ def test_so_does_one_that_has_only_inherited_a_file(cluster, source, unsealed):
     check_ended_at_once(job)
 
 
+@pytest.mark.parametrize("is_run_inside", [False, True])
+def test_or_one_in_a_container(cluster, start, source, unsealed, is_run_inside):
+    plain, enter = cluster.job, ["unshare", "--pid", "--fork", "--mount-proc"]
+    cluster.job = lambda node, command: (
+        [*enter, *plain(node, command)] if is_run_inside else plain(node, [*enter, *command])
+    )
+    job = start(unsealed / "index", options=["-static"])
+    kill_both(source)
+    check_ended_at_once(job)
+
+
 def test_or_whose_mount_is_cut_off_by_force(start, unsealed):
     job = start(unsealed / "index", options=["-static"])
     assert "busy" in run(["umount", "--force", unsealed]).stderr
