@@ -231,14 +231,14 @@ def test_a_child_without_an_agent_ends_when_nobody_is_left(cluster, leave_child)
 def test_an_orphan_ends_although_the_holder_is_killed_too(cluster, built_program, work):
     holds = copy_job_program(built_program, work, "holds")
     job, child = start_job(cluster, [holds, "orphan_without_environment"])
-    relay, daemon = parent_of(parent_of(child)), cluster.daemon(0)
+    command, daemon = parent_of(child), cluster.daemon(0)
+    relay = parent_of(command)
     try:
         kill_at_once([job.pid, parent_of(relay), relay, holder_of(daemon), daemon])
         job.stdin.close()
         wait_for(lambda: is_gone(child), "the orphan to end", 4)
     finally:
-        with suppress(ProcessLookupError):
-            os.kill(child, signal.SIGKILL)
+        kill_at_once([child, command])
     assert "does not hold" not in job.stderr.read()
 
 
