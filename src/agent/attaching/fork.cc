@@ -3,6 +3,7 @@
 
 #include "agent/attaching/namespaces.h"
 #include "agent/evicting/held_pages.h"
+#include "agent/files/index_reads.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/futexes.h"
@@ -78,7 +79,10 @@ bool before_clone(uint64_t flags, uintptr_t child_id) {
   const bool forks = (flags & CLONE_VM) == 0;
   // A stub needs the thread's own storage. Such a child may share its parent's, or have none.
   if (!forks) end_lines();
-  if ((flags & (CLONE_VM | CLONE_THREAD | CLONE_VFORK)) == CLONE_VM) before_sharing_memory();
+  if ((flags & (CLONE_VM | CLONE_THREAD | CLONE_VFORK)) == CLONE_VM) {
+    before_sharing_memory();
+    before_borrower();
+  }
   forks ? before_fork() : attach_now();
   return forks;
 }

@@ -46,6 +46,7 @@ class Written {
 };
 
 constinit std::atomic<int> highest_examined = 0;
+constinit std::atomic<bool> has_borrowers = false;
 
 bool may_serve(int fd) {
   return process != nullptr && static_cast<size_t>(fd) < known.size() && may_open_files();
@@ -138,15 +139,15 @@ void examine(int fd, const struct stat& file, bool is_in_open) {
   examine(fd, file, false);
 }
 
-// The agent has no room to keep an opening of such a number.
-[[gnu::noinline]] void refuse_high_index(int fd) {
+// For a descriptor of which the agent can keep no opening.
+[[gnu::noinline]] void refuse_index(int fd, const char* why) {
   struct stat file{};
   if (!look_at(fd, AT_STATX_DONT_SYNC, file) || !S_ISREG(file.st_mode) || file.st_size == 0 ||
       (sys(SYS_fcntl, fd, F_GETFL) & (O_ACCMODE | O_PATH)) != O_RDONLY || Written(file)) {
     return;
   }
   if (HandlersWait().on_own_stack([fd] { return is_named_or_sealed(fd); }) != 0)
-    end_job_about(fd, " is an index, and cannot be checked on a descriptor over 65,535");
+    end_job_about(fd, why);
 }
 
 /// Moves the position as the kernel's read would, and gives where it was. A program that takes no
@@ -231,7 +232,7 @@ void be_cancellation_point() {
 }  // namespace
 
 void look_for_index(int fd, const struct stat& file) {
-  if (may_serve(fd) && (known[fd] != Known::index || !borrows_memory())) examine(fd, file, true);
+  if (may_serve(fd) && !borrows_memory()) examine(fd, file, true);
 }
 
 void note_writer(int fd) {
@@ -281,9 +282,18 @@ std::optional<Version> opened_version(int fd) {
   return opening ? std::optional(opening->version) : std::nullopt;
 }
 
+void before_borrower() { has_borrowers = true; }
+
+// A child that shares this memory has other files under the same numbers, so it must neither
+// believe nor change what is known of those.
 bool is_index(int fd) {
-  if (process != nullptr && std::cmp_greater_equal(fd, known.size())) refuse_high_index(fd);
-  if (!may_serve(fd)) return false;
+  if (process != nullptr && std::cmp_greater_equal(fd, known.size()))
+    refuse_index(fd, " is an index, and cannot be checked on a descriptor over 65,535");
+  if (!may_serve(fd) || (known[fd] == Known::plain && !has_borrowers)) return false;
+  if (borrows_memory()) {
+    refuse_index(fd, " is an index, and cannot be checked in a child of vfork or CLONE_VM");
+    return false;
+  }
   if (known[fd] == Known::nothing) examine(fd);
   return known[fd] == Known::index;
 }
@@ -329,7 +339,8 @@ bool is_index_of_silent_node(int fd) {
 }
 
 std::optional<long> seek_index(int fd, off_t offset, int whence) {
-  if (!is_index(fd)) return std::nullopt;
+  if (!may_serve(fd) || known[fd] == Known::plain || borrows_memory() || !is_index(fd))
+    return std::nullopt;
   HandlersWait waiter;
   const std::optional<Opening> opening = has_own_streams() ? find_opening(fd) : std::nullopt;
   if (!opening) return std::nullopt;

@@ -109,7 +109,7 @@ void expect_raw_reads() {
 }
 
 void examine_for_raw_reads(int fd) {
-  if (makes_raw_reads) is_index(fd);
+  if (makes_raw_reads && may_look()) is_index(fd);
 }
 
 void check_before_raw_reads(int fd) {

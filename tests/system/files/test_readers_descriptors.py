@@ -1,5 +1,6 @@
 """Reads of an index leave the program's descriptors and positions as the kernel's would."""
 
+import hashlib
 import os
 import signal
 import subprocess
@@ -7,7 +8,7 @@ import subprocess
 import pytest
 import test_index_reads as reads
 from pager_kit import TIMEOUT, run, run_job
-from reads_kit import CONTENT, served
+from reads_kit import CONTENT, damage, served
 from test_threaded_hooks import build
 from test_unchecked_reads import name_on_a_server
 from tracer import Tracer
@@ -351,3 +352,59 @@ int main() {
 def test_a_reader_goes_on_whose_thread_was_too_small_to_attach_it(cluster, index, work):
     done, _ = run_job(cluster, work, [build(work, HAS_A_SMALL_THREAD)])
     assert done.returncode == 0 and served(cluster) > 0, done.stderr
+
+
+SHARES_MEMORY = """
+#include <sched.h>
+#include <signal.h>
+static int file;
+static char byte, stack[1 << 16];
+static int look(void* unused) { return pread(file, &byte, 1, 5 << 20) != 1; }
+static int open_and_look(void* unused) {
+  close(file);
+  file = open("index", O_RDONLY);
+  while (!is_done) sched_yield();
+  return look(0);
+}
+static int start(int (*child)(void*)) {
+  return clone(child, stack + sizeof stack, CLONE_VM | SIGCHLD, 0);
+}
+int main() {
+  int status = 0;
+  file = dup(open("index", O_RDONLY));
+  %s;
+  wait(&status);
+  return status != 0;
+}
+"""
+SHARERS = {
+    "clone": "start(look)",
+    "vfork": "if (!vfork()) _exit(look(0))",
+    "parents_plain_file": 'dup2(open("/dev/null", O_RDONLY), file), start(open_and_look);'
+    "usleep(100000), read(file, &byte, 1), is_done = 1",
+    "childs_plain_file": 'if (!vfork()) close(file), open("/dev/null", 0), _exit(0); look(0)',
+    "childs_seek": "if (!vfork()) lseek(file, 0, SEEK_SET), _exit(0); look(0)",
+}
+
+
+@pytest.mark.parametrize("case", SHARERS)
+def test_a_child_that_shares_memory_lets_no_damage_pass(cluster, index, work, case):
+    damage(cluster, index, 5 << 20)
+    done = run(cluster.job(0, [build(work, SHARES_MEMORY % SHARERS[case])]), cwd=work)
+    assert done.returncode == 125 and f"ended: {index} " in done.stderr, done.stderr
+
+
+def test_such_a_child_may_open_an_index_for_its_next_program(cluster, index, work):
+    redirects = """if (!vfork()) {
+    dup2(open("index", O_RDONLY), 0), lseek(0, 0, SEEK_SET);
+    _exit(execlp("md5sum", "md5sum", NULL));
+  }"""
+    done, _ = run_job(cluster, work, [build(work, SHARES_MEMORY % redirects)])
+    assert done.returncode == 0 and served(cluster) > 0, done.stderr
+    assert done.stdout.split()[0] == hashlib.md5(CONTENT).hexdigest()
+
+
+@bug("child-of-vfork-reads-unchecked", "ended: .*cannot be checked in a child")
+def test_such_a_child_reads_an_index(cluster, index, work):
+    done = run(cluster.job(0, [build(work, SHARES_MEMORY % SHARERS["clone"])]), cwd=work)
+    assert done.returncode == 0, done.stderr
