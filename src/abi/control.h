@@ -110,6 +110,9 @@ struct Call {
   uint64_t value;
   /// A negative errno for a failure.
   std::atomic<int64_t> result;
+  /// Any thread may set it and ring, also during another's call. It is for a process that has no
+  /// way to the node's socket.
+  std::atomic<bool> ends_job;
 };
 
 struct ReadSource {

@@ -186,6 +186,15 @@ bool attach_program() {
   return true;
 }
 
+void end_job_by_doorbell() {
+  if (process != nullptr && process->control != nullptr) {
+    process->control->call.ends_job = true;
+    empty_doorbell();
+    ring_doorbell();
+  }
+  await_end_of_job();
+}
+
 void attach_now() {
   if (process != nullptr && process->control == nullptr) Session().attach();
 }

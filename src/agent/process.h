@@ -166,6 +166,8 @@ extern constinit bool has_raw_reads_in_code;  // NOLINT(*-dynamic-static-initial
 bool attach_program();
 /// Call it before anything that could keep the process from attaching later, or hide its growth.
 void attach_now();
+/// For a process that cannot reach the node's socket. One that is not attached can only wait.
+[[noreturn]] void end_job_by_doorbell();
 /// This library's zeroed data.
 Range own_data();
 [[noreturn]] void give_up(const char* reason);

@@ -89,6 +89,12 @@ void ask_to_end_job(std::string_view reason) {
   Link::Received answer = ask_node(ask);
   for (; answer.message.number == job::kNodeIsFull; answer = ask_node(ask))
     sys(SYS_nanosleep, &kPause, nullptr);
+  if (answer.is_lost && has_passage() && !can_reach_node()) {
+    char text[400] = {};
+    std::ranges::copy(reason | std::views::take(sizeof text - 1), text);
+    say_to_job({"the job must end: ", text});
+    end_job_by_doorbell();
+  }
   // The others are stopped before any is killed, and must not see this one go first.
   constexpr timespec kUntilKilled{.tv_sec = 5};
   const bool is_attached = process != nullptr && process->control != nullptr;

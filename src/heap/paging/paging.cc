@@ -147,6 +147,8 @@ void Paging::on_fault(Fault fault) {
 // event.
 void Paging::on_doorbell() {
   if (!agent_) return ring_back();
+  if (agent_->orders().call().ends_job)
+    return status_.fail("a process has failed in a root from which it cannot reach its node");
   if (memory_.has_event()) return hear_call_.start_in(loader_.retry_delay());
   const job::Call& call = agent_->orders().call();
   if (call.result != job::Call::kUnanswered) return ring_back();
