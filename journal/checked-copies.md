@@ -30,4 +30,7 @@ The first job pays the disk. The second reads nothing from it, but still takes a
 
 A program that changes the protection of all of a large index, or moves it, [is ended](bug-large-copy-ends-job.md).
 
+**Dead children kept copies charged.** The node looks for the exit of a raw `fork`'s child twice a second. A program that made a copy of 1 MiB every 10 ms, forked and unmapped it was ended after 0.4 s on a node of 16 MiB, since the next copy did not fit.
+A child that has inherited copies is now looked at every 10 ms. Copies that come much faster than that can still fill the job's memory. `test_an_odd_program[has_raw_children_that_inherit_copies]` holds it.
+
 **Tests.** `test_checked_copies.py`.

@@ -31,6 +31,7 @@ void Process::inherit(Process& parent) {
   start();
   faults().inherit(parent.faults());
   files_.kernel_mappings().copy_from(parent.files_.kernel_mappings());
+  look_for_exit_.start_in({});
   forks_.flush().inherit(parent.forks_.flush());
   images_.follow_areas();
   record_->is_anchored =
@@ -228,6 +229,14 @@ void Process::review() {
         "a child needs memory, and cannot evict: it was forked behind the C library's back, in a "
         "root without /proc or at a ulimit");
   }
+}
+
+// A child of a raw fork says nothing when it exits. Until we notice, the job pays for the copies of
+// indexes that it has inherited, and the next copy may not fit.
+void Process::look_for_exit() {
+  constexpr Duration kInterval = 10ms;
+  if (!awaits_agent() || !files_.kernel_mappings().has_copies()) return;
+  is_dead() ? review_.start_in({}) : look_for_exit_.start_in(kInterval);
 }
 
 void Process::follow(ProcessLife::Step step) {

@@ -141,6 +141,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   /// Ends the job, unless the agent has gone and no other process shares the memory.
   void fail_if_in_use(const char* reason);
   void review();
+  void look_for_exit();
   void follow(ProcessLife::Step step);
   void go_on_without_agent();
 
@@ -181,6 +182,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   bool is_asking_if_shared_ = false;
   bool has_counted_threads_ = false;
   Timer review_;
+  Timer look_for_exit_{loop_.timers(), [this] { look_for_exit(); }};
   Timer read_again_;
   std::optional<Watch> watch_;
   Lifetime lifetime_;

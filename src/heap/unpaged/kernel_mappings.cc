@@ -109,6 +109,11 @@ size_t KernelMappings::paid_bytes() const {
   return paid;
 }
 
+bool KernelMappings::has_copies() const {
+  return std::ranges::any_of(
+      parts_, [](const Part& part) { return part.mapping && part.mapping->is_copy; });
+}
+
 bool KernelMappings::has_unpaid() {
   std::set<const KernelFile*> too_large;
   for (const Part& part : parts_) {

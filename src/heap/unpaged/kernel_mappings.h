@@ -45,6 +45,7 @@ class KernelMappings {
   /// of its page tables, so it counts for each.
   void saw_resident(size_t bytes);
   size_t paid_bytes() const;
+  bool has_copies() const;
   /// It names in the job's report each file that no longer fits.
   bool has_unpaid();
 

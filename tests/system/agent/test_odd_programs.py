@@ -127,6 +127,15 @@ int main(int count, char** arguments) {
       assert(wait(&status) > 0 && status == 0);
     }
   }
+  PROGRAM("has_raw_children_that_inherit_copies") {
+    const int index = open("index", O_RDONLY);
+    for (int left = 30; left > 0; --left, usleep(10000)) {
+      char* mapping = mmap(0, 32 * kMiB, PROT_READ, MAP_PRIVATE, index, 0);
+      assert(mprotect(mapping + 8 * kMiB, 2 * kMiB, PROT_READ | PROT_EXEC) == 0);
+      if (raw_call(SYS_fork, 0, 0, 0, 0, 0) == 0) _exit(mapping[9 * kMiB] != 'i');
+      assert(wait(&status) > 0 && status == 0 && munmap(mapping, 32 * kMiB) == 0);
+    }
+  }
   PROGRAM("has_a_raw_child_that_maps_much") {
     filled(32 * kMiB);
     if (raw_call(SYS_fork, 0, 0, 0, 0, 0) == 0) {
@@ -167,6 +176,7 @@ def odd_program(built_program, work):
             ENDED + "raw",
             race=True,
         ),
+        "has_raw_children_that_inherit_copies",
         case("has_a_raw_child_that_maps_much", "child-spins-on-protected-heap", OVER),
     ],
 )
