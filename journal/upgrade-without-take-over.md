@@ -34,5 +34,8 @@ Waiting is what such a volume does in any cut, and loses nothing. The manual say
 
 `test_a_daemon_leaves_the_jobs_of_another_release_to_their_own` and `test_the_package_does_not_replace_a_release_that_runs` use stand-ins for the earlier release. `make test-upgrade` has the real one.
 
-The two real packages were tried once under dpkg and systemd, on Linux 6.12. The new one was refused beside a job and a mount, beside a job whose daemon had stopped, and beside the swap service alone. The job then finished rightly, and the manual's steps went through.
+The two real packages were tried under dpkg and systemd, on Linux 6.12. The new one was refused beside a job and a mount, a job whose daemon had stopped, a job in kernel swap, and the swap service alone. The jobs then finished rightly, and the manual's steps went through.
 rpm runs the same script, and was not tried.
+
+`make test-upgrade` failed twice on a busy machine, as the refusal's count did not fall to zero after `umount`. The first guess was that a mount's processes leave a moment late, but the second failure lasted 30 s.
+A mount namespace that is made meanwhile keeps a copy of the mount, and so both processes: a trial showed that, and other tests were starting containers. The test now has a namespace of its own, and the manual names the cause.

@@ -19,4 +19,6 @@ if [[ ! -e $folder/installed ]]; then
   cmake --install "$folder/build" --prefix "$folder/usr" >/dev/null
   touch "$folder/installed"
 fi
-PAGELEND_EARLIER=$folder/usr exec /usr/bin/python3 -B -m pytest tests/system/upgrade_checks.py "$@"
+# A container that started meanwhile would keep a copy of the tests' mounts, and so their processes.
+PAGELEND_EARLIER=$folder/usr exec unshare --mount /usr/bin/python3 -B -m pytest \
+  tests/system/upgrade_checks.py "$@"
