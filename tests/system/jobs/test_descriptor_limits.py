@@ -31,7 +31,7 @@ def test_no_worker_dies_in_silence_at_the_daemons_limit(start_cluster, work, wor
 def test_jobs_that_have_over_half_of_the_daemons_descriptors_are_taken_over(
     start_cluster, workers, built_program, work, has_threads
 ):
-    limit = 3200
+    limit = 3000
     cluster = start_cluster(1, memory="64M", disk="none", restart_wait="5m")
     restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
     cluster.kill(0)

@@ -33,7 +33,7 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<Array>(17, 16);
   expect<SharedBlock>(54, 32);
   expect<Agent>(18, 24);
-  expect<File>(19, 96);
+  expect<File>(19, 120);
   expect<Image>(22, 112);
   expect<LeftMapping>(23, 24);
   expect<Scratch>(24, 4);
@@ -46,7 +46,7 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<Lender>(32, 32);
   expect<LentBlock>(33, 4112);
   expect<LineEdits>(34, 8);
-  expect<Cgroup>(35, 8);
+  expect<Cgroup>(35, 16);
   expect<History>(36, 12648);
   expect<Note>(37, 8);
   expect<ExpectedForks>(38, 8);
