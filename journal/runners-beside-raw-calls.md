@@ -12,9 +12,13 @@ And a runner is an orphan, whose status [a static first process](bug-runners-are
 | Part | How |
 |---|---|
 | Raw calls | The node searches the code's files before it passes a request for a runner on. The request names the count of libraries that was searched, and the agent refuses if that has risen. A new library ends all runners before it is started. |
-| Generated code | Any memory that a hook makes executable ends runners for good. Searching it would prove nothing, since it can change. |
+| Generated code | Any memory that a hook makes executable ends runners for good. Searching it would prove nothing, since it can change. A new stack is excepted, as the first thread's always was: the C library makes each executable if the program has a nested function, and wtdbg2 had lost its scouts so. |
 | Setting a span up | It was reserved, and then its parts were mapped with `MAP_FIXED`. Now each part and gap is mapped with `MAP_FIXED_NOREPLACE` from the runner's files, the tripwire is laid, and `/proc/self/maps` must show nothing else there. |
 | Containers | The scout walks up the process's ancestors, and refuses if it leaves their PID namespace before it meets the keeper. |
+
+## What it cost
+
+The twelve tools of `bench/tools` ran for up to 10 s each on small inputs, with 0.5.0 and then with this. All but Java still get runners. Java's had fetched 110 pages beside 27,556 faults.
 
 ## What is left
 
@@ -25,3 +29,5 @@ The search misses a call that jumps to another's `syscall` instruction. Such a c
 | Never unmap or reuse a span | There are 256 seats, and bwa makes new threads for each batch. And `ulimit -v` and large reservations need the addresses back. |
 | Give a kept span to the next scout | The last scout may still be writing its jump table, on which the verifier's proof rests. |
 | Unmap with the tripwire on | A second task must read the event. In a stopped job only the agent's thread runs, so it would hang. |
+| Let a process of its own unmap with the tripwire on, and kill it once its event shows | Nobody reads an event, so this would close it. But that process is the program's child, whose status a thread in `wait4` with `__WALL` would get. A start can be put off for such a thread, and an end cannot. |
+| Move the span's parts aside by `mremap`, and check them there | It needs gigabytes of addresses and `/proc`, just when `ulimit -v` or `chroot` has taken them. |

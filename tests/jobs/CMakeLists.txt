@@ -4,6 +4,9 @@ foreach(name holds long_reads lookers probers writers memory_model over_ram scen
   add_executable(job_${name} ${name}.cc)
   target_link_libraries(job_${name} PRIVATE Threads::Threads)
 endforeach()
+add_executable(job_with_executable_stacks beside_runner.cc)
+target_link_libraries(job_with_executable_stacks PRIVATE Threads::Threads)
+target_link_options(job_with_executable_stacks PRIVATE -z execstack)
 target_sources(job_scenarios PRIVATE file_scenarios.cc hidden_scenarios.cc large_scenarios.cc
                pin_scenarios.cc process_scenarios.cc racing_scenarios.cc
                reference_scenarios.cc raw_races.cc unusual_scenarios.cc)

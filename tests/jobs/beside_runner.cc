@@ -3,6 +3,7 @@
 
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <spawn.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -91,6 +92,16 @@ bool forks_without_it() {
   while (signals == 0) usleep(1000);
   --signals;
   return status == 0;
+}
+
+bool gets_one_after_a_spawn() {
+  std::string name = "/bin/true";
+  const std::array<char*, 2> words{name.data(), nullptr};
+  if (posix_spawn(nullptr, words[0], nullptr, nullptr, words.data(), environ) != 0) return false;
+  wait(nullptr);
+  while (signals == 0) usleep(1000);
+  --signals;
+  return await_runner() != 0;
 }
 
 bool maps_over_its_span() {
@@ -240,6 +251,7 @@ int main(int /*argc*/, char** argv) {
   const std::map<std::string, std::function<bool()>> acts{
       {"wait", sees_no_child_while_one_starts},
       {"fork", forks_without_it},
+      {"spawn", gets_one_after_a_spawn},
       {"map", maps_over_its_span},
       {"raw-map", maps_over_its_span_by_a_raw_call},
       {"raw-attach", attaches_over_its_span_by_a_raw_call},

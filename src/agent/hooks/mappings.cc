@@ -113,7 +113,7 @@ void populate(Range mapping, int protection, int flags) {
 
 long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
                 bool is_thread_stack) {
-  if ((protection & PROT_EXEC) != 0) before_generated_code();
+  if ((protection & PROT_EXEC) != 0) before_executable_memory((flags & MAP_STACK) != 0);
   const bool is_fixed = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0;
   const WithoutLines cleared(pages_at(address, is_fixed ? bytes : 0));
   const auto opened =
@@ -142,6 +142,7 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
                          ? session.change_layout(pages_at(address, bytes), {}, map, true)
                          : add();
   if (failed(start)) return explain_refusal(start);
+  if ((flags & MAP_STACK) != 0) note_new_stack(pages_at(start, bytes));
   forget_files(session, pages_at(start, bytes));
   if (anonymous) note_protection(session, pages_at(start, bytes), protection);
   if (asks_later) ask_for_mapping(session, pages_at(start, bytes));

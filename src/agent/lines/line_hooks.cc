@@ -32,7 +32,7 @@ int on_sigaction(int number, const struct sigaction* action, struct sigaction* b
 // The kernel tells the node nothing of what a segment replaces. Its size is not known here.
 long on_shmat(int segment, uintptr_t address, int flags) {
   if ((flags & SHM_REMAP) != 0) end_lines();
-  if ((flags & SHM_EXEC) != 0) before_generated_code();
+  if ((flags & SHM_EXEC) != 0) before_executable_memory(false);
   const WithoutLines cleared(address != 0 ? Range{address, job::kEverywhere.end} : Range{});
   const WithoutScouts no_reader;
   const SignalsBlocked signals;

@@ -41,6 +41,8 @@ constinit std::atomic<long> next_look = 0;
 constexpr long kSecondsForLook = 3;
 
 constinit uintptr_t stack_top = 0;
+/// See `note_new_stack`.
+constinit std::atomic<uintptr_t> end_of_new_stack = 0;
 
 rlim_t limit_of(int resource) {
   rlimit limit{};
@@ -239,13 +241,17 @@ void move_barred_lines(Range from, Range to) {
 void prepare_lines_for(Range range, int protection, int key) {
   if ((protection & PROT_READ) == 0 || key != -1) line_reader.unreadable.add(range);
   if ((protection & PROT_WRITE) == 0) line_reader.unwritable.add(range);
-  if ((protection & PROT_EXEC) != 0) before_generated_code();
+  uintptr_t end = range.end;
+  const bool is_stack = end_of_new_stack.compare_exchange_strong(end, 0);
+  if ((protection & PROT_EXEC) != 0) before_executable_memory(is_stack);
 }
 
-void before_generated_code() {
+void before_executable_memory(bool is_stack) {
   end_lines();
-  end_runners_for_good();
+  if (!is_stack) end_runners_for_good();
 }
+
+void note_new_stack(Range stack) { end_of_new_stack = stack.end; }
 
 void pause_lines() {
   if (process != nullptr && (process->lines.is_serving || has_window || may_be_in_stubs())) {

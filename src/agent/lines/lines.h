@@ -22,8 +22,11 @@ void end_lines();
 /// The same for a while. The node searches the process's code before it patches again.
 void pause_lines();
 /// Call it before the program makes memory executable by itself. Nobody searches that for raw
-/// calls, so lines and scouts end for good.
-void before_generated_code();
+/// calls, so lines and scouts end for good. A stack costs no scouts: the C library makes every one
+/// executable in a program with nested functions, whose code there only jumps.
+void before_executable_memory(bool is_stack);
+/// The C library maps a thread's stack without access, and protects it next.
+void note_new_stack(Range stack);
 /// Call it before the program protects memory so. What may become unreadable gets no lines from
 /// then on. It may call `end_lines`.
 void prepare_lines_for(Range range, int protection, int key);

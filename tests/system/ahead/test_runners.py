@@ -71,6 +71,14 @@ def test_the_program_acts_as_without_it(cluster, runner_job, built_program, work
     assert report["run_ahead"]["runners"] > 0
 
 
+def test_a_program_with_executable_stacks_gets_one(cluster, built_program, work):
+    """One nested function or file of assembly gives a program those, as wtdbg2 has them."""
+    job = copy_job_program(built_program, work, "with_executable_stacks")
+    done, report = run_job(cluster, work, [job, "spawn"])
+    assert (done.returncode, done.stdout) == (0, UNDISTURBED), done.stderr
+    assert report["run_ahead"]["runners"] > 0
+
+
 @pytest.mark.open_bug(
     "raw-mapping-over-a-runner",
     "replaced a scout's memory|no longer reach its node|the segment was refused",
