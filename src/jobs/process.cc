@@ -188,7 +188,7 @@ void Process::carry_out(const Call& call) {
     case Kind::give_back:
       return agent_->give_back(call.range, call.value, [this] { answer(0); });
     case Kind::search_code:
-      if (call.value == 1) return agent_->code().tell_agent([this] { answer(0); });
+      if (call.value == 1) return answer_after_search();
       agent_->code().tell_agent([] {});
       return answer(0);
     case Kind::wake_agent:
@@ -323,6 +323,17 @@ void Process::resume_events(const Earlier& earlier, const std::function<int(int3
                          child);
   if (agent_) page_check_.start(agent_->process());
   userfault_.wake_all();
+}
+
+// A library's server may hang. Until the search ends, the agent reckons with raw calls.
+void Process::answer_after_search() {
+  constexpr Duration kLongestWait = 5s;
+  search_wait_.start_in(kLongestWait);
+  agent_->code().tell_agent([this] {
+    if (!search_wait_.running()) return;
+    search_wait_.cancel();
+    answer(0);
+  });
 }
 
 }  // namespace pagelend::pager

@@ -141,6 +141,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   /// Ends the job, unless the agent has gone and no other process shares the memory.
   void fail_if_in_use(const char* reason);
   void review();
+  void answer_after_search();
   void look_for_exit();
   void follow(ProcessLife::Step step);
   void go_on_without_agent();
@@ -184,6 +185,8 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Timer review_;
   Timer look_for_exit_{loop_.timers(), [this] { look_for_exit(); }};
   Timer read_again_;
+  /// It runs while a call waits for the search of the code.
+  Timer search_wait_;
   std::optional<Watch> watch_;
   Lifetime lifetime_;
 };

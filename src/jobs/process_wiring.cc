@@ -42,7 +42,8 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
                    node.cache.epochs.placement()),
       images_({node.slicer, job.quota, job.status, space_, memory_, loader()}),
       review_(node.loop.timers(), [this] { review(); }),
-      read_again_(node.loop.timers(), [this] { set_reading(true); }) {
+      read_again_(node.loop.timers(), [this] { set_reading(true); }),
+      search_wait_(node.loop.timers(), [this] { answer(0); }) {
   memory_.record().set_owner(record_.id());
   space_.record().set_owner(record_.id());
   grant_.record().set_owner(record_.id());
