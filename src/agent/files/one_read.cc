@@ -113,12 +113,16 @@ long OneRead::fetch(Piece& piece) {
   if (count < 0 && count != -EIO && count != -ESTALE && count != -ENOENT) return count;
   const Verdict verdict = is_sealed && count > 0 ? check_seal(piece) : Verdict::unknown;
   if (verdict == Verdict::matches) return count;
-  if (count > 0 && !is_sealed && !has_moved) {
+  // There an older descriptor can fill the kernel's cache from the file that had the name before.
+  const bool needs_node =
+      is_sealed ? verdict == Verdict::unknown
+                : !has_moved && opening_.handle != 0 && is_served_by_name(opening_.fd, now_.device);
+  if (count > 0 && !is_sealed && !has_moved && !needs_node) {
     if (may_have_server(opening_.version.device)) waiter_.waits();
     if (fresh_version(opening_.fd) == opening_.version) return count;
   }
   // The node can do without a seal's file, and may have a page that this disk has lost or damaged.
-  status = is_sealed && verdict == Verdict::unknown ? from_next_daemon(nodes) : from_node(nodes);
+  status = needs_node ? from_next_daemon(nodes) : from_node(nodes);
   if (status != Status::ok) return fail(is_sealed || count < 0 ? kDamaged : kChanged);
   const bool differs = count > 0 && digest_of(piece.bytes, piece.offset) != piece.digest;
   return has_moved && differs ? fail(kChanged) : std::ssize((piece = nodes).bytes);

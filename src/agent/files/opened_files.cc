@@ -111,10 +111,13 @@ void forget_opened(int fd) {
   forget_index(fd);
 }
 
+bool is_served_by_name(int fd, dev_t device) {
+  return may_have_server(device) && may_work_by_name(fd, minor(device));
+}
+
 bool may_be_same_file(int fd, const Version& opened, const Version& now) {
   return opened.is_of_same_file(now) ||
-         (opened.device == now.device && may_have_server(now.device) &&
-          may_work_by_name(fd, minor(now.device)));
+         (opened.device == now.device && is_served_by_name(fd, now.device));
 }
 
 bool is_still_named(int fd) {

@@ -23,6 +23,8 @@ std::optional<Version> fresh_version(int fd);
 void note_opened(int fd);
 void forget_opened(int fd);
 
+/// As on FUSE, CIFS and 9p.
+bool is_served_by_name(int fd, dev_t device);
 /// False if the descriptor has been replaced. A server that works by name shows the number of
 /// whichever file has the name now.
 bool may_be_same_file(int fd, const Version& opened, const Version& now);

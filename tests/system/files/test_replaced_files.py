@@ -2,13 +2,14 @@
 
 import json
 import os
+import select
 import subprocess
 import sys
 import time
 
 import pytest
 import test_file_servers as servers
-from pager_kit import TIMEOUT, run
+from pager_kit import TIMEOUT, run, start_job
 from reads_kit import served
 from test_file_servers import CONTENT, OPEN, SUM
 from test_unchecked_reads import name_on_a_server
@@ -89,3 +90,26 @@ os.read(os.open(seen, os.O_RDONLY), 9)
 """
     done = run(cluster.job(0, [sys.executable, "-c", script, seen, work / "index"]))
     assert (done.returncode, served(cluster)) == (0, 9), done.stderr
+
+
+def test_nor_does_an_old_descriptor_feed_a_new_one(cluster, mirror, work):
+    seen = name_on_a_server(cluster, mirror, work)
+    script = f"""
+import ctypes, os, sys
+seen, real = sys.argv[1:]
+old = ctypes.CDLL("libc.so.6").open(seen.encode(), os.O_RDONLY)
+with open(real + ".new", "wb") as new:
+    new.write(b"n" * os.path.getsize(real))
+os.utime(new.name, (9, 9)), os.rename(new.name, real)
+fd = os.open(seen, os.O_RDONLY)
+own = ctypes.create_string_buffer(9)
+{READY}ctypes.CDLL("libc.so.6").pread(old, own, 9, ctypes.c_long(4 << 20))
+print(os.pread(fd, 9, 4 << 20))
+"""
+    job = start_job(cluster, [sys.executable, "-c", script, seen, work / "index"])[0]
+    cluster.kill_daemon(0)
+    print(file=job.stdin, flush=True)
+    select.select([job.stdout], [], [], 3)
+    cluster.restart(0)
+    out, errors = job.communicate(timeout=TIMEOUT)
+    assert (job.returncode, out) == (0, f"{b'n' * 9}\n"), errors
