@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -80,6 +81,13 @@ def own_wait(action):
         action()
         waits.append(time.monotonic() - started)
     return min(waits)
+
+
+def without_peak_warning(errors):
+    """A job that overflows by a file that is not paged ends with this warning, but only if the
+    node has happened to measure the job while enough of the file was resident."""
+    warning = r"^pagelend: a process had .* outside the node's memory limit: .*\n"
+    return re.sub(warning, "", errors, count=1, flags=re.MULTILINE)
 
 
 def was_paged(report):

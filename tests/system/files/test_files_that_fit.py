@@ -12,7 +12,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, start_job
+from pager_kit import MIB, TIMEOUT, start_job, without_peak_warning
 
 from pagelend.cluster import wait_for
 
@@ -284,4 +284,5 @@ def test_a_file_on_tmpfs_is_charged_where_slurm_adds_up_mappings(cluster, in_mem
     }
     mapper = Mapper(cluster, in_memory, **in_step)
     assert mapper.is_the_kernels() and "does not fit" in mapper.job.stderr.readline()
-    mapper.finish()
+    output, errors = mapper.job.communicate("", 60)
+    assert (mapper.job.returncode, output, without_peak_warning(errors)) == (0, "", "")

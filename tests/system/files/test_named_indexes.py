@@ -11,7 +11,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import TIMEOUT, run
+from pager_kit import TIMEOUT, run, without_peak_warning
 from reads_kit import overwrite_behind_old_mtime, uncache
 
 from pagelend.cluster import wait_for
@@ -54,6 +54,8 @@ def check(cluster, way, path, *options, node=0, prefix=(), real=None, **user):
     expected = f"{zlib.crc32((real or path).read_bytes())}\n"
     uncache(real or path)
     done = run([*prefix, *job(cluster, WAYS[way], path, *options, node=node)], **user)
+    if "which does not fit" in done.stderr:
+        done.stderr = without_peak_warning(done.stderr)
     errors = [line for line in done.stderr.splitlines() if "which does not fit" not in line]
     assert (done.returncode, done.stdout, errors) == (0, expected, [])
 

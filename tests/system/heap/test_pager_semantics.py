@@ -6,7 +6,7 @@ import re
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, copy_job_program, run, run_job, was_paged
+from pager_kit import MIB, copy_job_program, run, run_job, was_paged, without_peak_warning
 
 SOURCES = Path(__file__).resolve().parents[2] / "jobs"
 SCENARIOS = [
@@ -70,8 +70,7 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
     if name in UNPAGED:
         done.stderr = re.sub("pagelend: This job has mapped .* has it paged.*\n", "", done.stderr)
     if name in GIVING_BACK | UNPAGED:
-        warning = "pagelend: a process had .* outside the node's memory limit: .*\n"
-        done.stderr = re.sub(warning, "", done.stderr, count=1)
+        done.stderr = without_peak_warning(done.stderr)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
     assert name in NOT_OVERFLOWING or sum(report["evictions"].values()) > 0
 
