@@ -380,8 +380,6 @@ void Loader::await_install(const ProcessMemory::Install& install,
 
 void Loader::count(const Load& load, PageRef page) {
   const Time now = load.faults.empty() ? Time() : memory_.clock() + (load.lies_in ? kLieIn : 0us);
-  // A page that the node has read ahead may be on a lender before the job first wants it.
-  const bool was_read = load.outcome == Outcome::disk || !page->touched;
   status_.count([&](PagingCounters& counters) {
     if (load.urgency != Urgency::fault) ++counters.prefetched;
     if (load.outcome == Outcome::local) {
