@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include <cstring>
-
 namespace pagelend {
 namespace {
 

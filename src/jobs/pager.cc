@@ -124,6 +124,7 @@ class Pager::Lobby {
   void admit(ClientSocket socket, const ucred& peer, Way way);
   void reap();
   void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel, Way way);
+  void admit_job(std::unique_ptr<Channel>& channel, Parcel& parcel, bool is_full);
   void turn_away(Channel& channel, const job::Message& message, const char* reason);
   /// The user's innermost job that the process descends from, or null.
   Job* job_around(const ucred& process) const;
@@ -196,6 +197,18 @@ std::vector<JobFacts> Pager::Lobby::facts() const {
   return all;
 }
 
+void Pager::Lobby::admit_job(std::unique_ptr<Channel>& channel, Parcel& parcel, bool is_full) {
+  // Only a job's token gets a process the device that makes userfaultfds.
+  if (userfaultfd_group_ && !is_root_or_in(*userfaultfd_group_, Rights::of_peer(channel->fd()))) {
+    return channel->refuse(
+        fmt::format("only members of group {} may use the agent on this node (userfaultfd_group): "
+                    "see pagelend run --swap",
+                    *userfaultfd_group_));
+  }
+  if (is_full) return channel->send(kNodeIsFull, kTooManyProcesses);
+  start_job(std::move(channel), parcel);
+}
+
 void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel, Way way) {
   const job::Message& message = parcel.message;
   const auto found = jobs_.find(message.token);
@@ -205,18 +218,7 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel,
     if (found == jobs_.end()) return turn_away(*channel, message, "its job is over");
   }
   const bool is_full = !node_.descriptors.has_room(channel->peer().uid, 0);
-  if (message.kind == Kind::start) {
-    // Only a job's token gets a process the device that makes userfaultfds.
-    if (userfaultfd_group_ && !is_root_or_in(*userfaultfd_group_, Rights::of_peer(channel->fd()))) {
-      return channel->refuse(
-          fmt::format("only members of group {} may use the agent on this node "
-                      "(userfaultfd_group): see pagelend run "
-                      "--swap",
-                      *userfaultfd_group_));
-    }
-    return is_full ? channel->send(kNodeIsFull, kTooManyProcesses)
-                   : start_job(std::move(channel), parcel);
-  }
+  if (message.kind == Kind::start) return admit_job(channel, parcel, is_full);
   if (message.kind == Kind::preload) return preloads_.add(std::move(channel), parcel);
   if (message.kind == Kind::show_seal || message.kind == Kind::show_file)
     return reads_.show(*channel, parcel);

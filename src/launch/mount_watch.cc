@@ -16,7 +16,7 @@ namespace pagelend {
 namespace {
 
 struct stat status_of(int fd) {
-  struct stat status {};
+  struct stat status{};
   fstat(fd, &status);
   return status;
 }

@@ -88,7 +88,7 @@ ssize_t checked(int from, off_t* position, int to, size_t bytes, std::optional<S
     return copy(bytes);
   // `cp` tries a call that fails between file systems, which must not cost a read of the file.
   if (copy(0) < 0) return -1;
-  struct stat target {};
+  struct stat target{};
   sys(SYS_fstat, to, &target);
   IndexCopy index(from);
   // `splice` looks at nothing if the count is zero. The kernel refuses what is left out here.

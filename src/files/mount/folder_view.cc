@@ -208,7 +208,7 @@ struct stat FolderView::status_of(NodeId node, const Rights& caller) {
 
 void FolderView::describe(FuseRequest& request) {
   const auto asked = request.take<fuse_getattr_in>();
-  struct stat status {};
+  struct stat status{};
   if ((asked.getattr_flags & FUSE_GETATTR_FH) != 0) {
     const auto file = files_.at(asked.fh);
     const Content::State state = file->content()->refresh(file->opener(), true);
