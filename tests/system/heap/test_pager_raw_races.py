@@ -103,19 +103,26 @@ def has_io_uring():
 def test_a_child_without_an_agent_waits_when_nobody_is_left(
     cluster, scenarios, work, ordinary_user, name
 ):
-    script = f"{scenarios} {name}; touch left; exec sleep 1000"
+    script = f"echo $$ > command; {scenarios} {name}; touch left; exec sleep 1000"
     job, child = start_job(cluster, ["sh", "-c", script], **ordinary_user)
     wait_for((work / "left").exists, "the child's parent to exit")
-    everybody = [job.pid, parent_of(child), holder_of(cluster.daemon(0)), cluster.daemon(0)]
-    proc.signal_all(everybody, signal.SIGSTOP, signal.SIGKILL)
-    wait_for(lambda: all(map(is_gone, everybody)), "everybody to die")
-    # The child now reads its evicted pages, and exits if they are wrong.
-    job.stdin.close()
-    time.sleep(0.5)
-    waited = not is_gone(child)
-    if waited:
-        call = Path(f"/proc/{child}/syscall").read_text()
-        os.kill(child, signal.SIGKILL)
+    command, daemon = int((work / "command").read_text()), cluster.daemon(0)
+    # The relay would kill the child, if it saw the keeper die before `pagelend run`.
+    relay = parent_of(command)
+    everybody = [job.pid, parent_of(child), relay, command, holder_of(daemon), daemon]
+    syscall = Path(f"/proc/{child}/syscall")
+    try:
+        proc.signal_all(everybody, signal.SIGSTOP, signal.SIGKILL)
+        wait_for(lambda: all(map(is_gone, everybody)), "everybody to die")
+        # The child now reads its evicted pages, and exits if they are wrong.
+        job.stdin.close()
+        wait_for(lambda: is_gone(child) or syscall.read_text().startswith("-1 "), "its fault")
+        time.sleep(0.5)
+        waited = not is_gone(child)
+        if waited:
+            call = syscall.read_text()
+    finally:
+        proc.signal_all([child], signal.SIGKILL)
     assert "does not hold" not in job.stderr.read()
     assert waited and call.startswith("-1 "), "it is not waiting for a page"
 

@@ -181,22 +181,20 @@ def test_an_orphan_that_nobody_can_find_does_not_wait_for_ever(
 ):
     holds = copy_job_program(built_program, work, "holds")
     job, child = start_job(cluster, [holds, "orphan_without_environment"])
-    assert run(["prlimit", f"--pid={child}", "--locks=unlimited"]).returncode == 0  # Its mark.
-    relay = parent_of(parent_of(child))
-    daemon = cluster.daemon(0)
-    holder = holder_of(daemon)
-    kill_at_once([job.pid, parent_of(relay), relay] + [daemon] * with_daemon)
-    job.stdin.close()
+    command, daemon = parent_of(child), cluster.daemon(0)
+    relay, holder = parent_of(command), holder_of(daemon)
     try:
+        assert run(["prlimit", f"--pid={child}", "--locks=unlimited"]).returncode == 0  # Its mark.
+        kill_at_once([job.pid, parent_of(relay), relay] + [daemon] * with_daemon)
+        job.stdin.close()
         wait_for(lambda: is_gone(child), "the orphan to end", TIMEOUT / 4)
+        assert "does not hold" not in job.stderr.read()
+        if with_daemon:
+            wait_for(lambda: is_gone(holder), "the holder to leave", TIMEOUT)
+        else:
+            wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the job to be over", TIMEOUT)
     finally:
-        with suppress(ProcessLookupError):
-            os.kill(child, signal.SIGKILL)
-    assert "does not hold" not in job.stderr.read()
-    if with_daemon:
-        wait_for(lambda: is_gone(holder), "the holder to leave", TIMEOUT)
-    else:
-        wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the job to be over", TIMEOUT)
+        kill_at_once([child, command])
 
 
 def test_a_program_that_is_just_starting_ends_with_its_job(cluster):
