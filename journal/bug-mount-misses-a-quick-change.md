@@ -6,4 +6,4 @@
 
 **Fix.** The mount settles every file itself. A small one is read meanwhile with nothing cached, since waiting would cost each open 2 s. See [mount-contents.md](mount-contents.md).
 
-**Test.** `test_two_writes_within_one_tick_both_show`.
+**Test.** `test_quick_writes_all_show_where_times_have_whole_seconds`.

@@ -4,7 +4,7 @@
 That search decodes the code, and counts a call whose number it cannot see. A `dlopen` waits for the eviction that is under way. The node no longer insists, and a hook that takes access away frees only its own range.
 `test_a_librarys_raw_mprotect_is_not_undone` holds it.
 
-**What is open instead:** such a process is ended if read-only pages fill half of its job's memory, as `test_a_raw_program_outgrows_its_node_with_a_read_only_table` shows.
+**What is open instead:** such a process is ended if read-only pages fill half of its job's memory, as `test_a_raw_program_outgrows_its_node_with_a_read_only_table` shows. So is one with a large executable heap, as in the scenario `table_of_code`. Release 0.5.0 ran both.
 Each program also waits for one search as it is attached. Later ones run behind it. A child that is forked meanwhile has no result, and neither has a process whose daemon dies, so the node also searches when a process's evictions are fruitless. The rest is the history.
 
 **How it showed.** The review of 0.2.0 made read-only pages writable by a `syscall` instruction just as they left, and then got SIGSEGV.

@@ -83,18 +83,15 @@ def test_a_builders_stores_show_though_no_time_moves(source, unsealed, size):
     assert set((unsealed / "new").read_bytes()) == set(b"3")
 
 
-def test_two_writes_within_one_tick_both_show(source, unsealed, mount_on, work):
+def test_quick_writes_all_show_where_times_have_whole_seconds(source, unsealed, mount_on, work):
     state = mount_on(source / "seconds", disk(work, "disk", "-I 128")) / "state"
 
-    def has_written_twice_within_a_tick():
-        times = set()
-        for text in "building", "complete":
-            state.write_text(text)
-            times.add(state.stat().st_ctime_ns)
-            assert (unsealed / "seconds/state").read_text() == text
-        return len(times) == 1
-
-    wait_for(has_written_twice_within_a_tick, "two writes within a second")
+    times = set()
+    for text in "building", "complete", "building", "complete":
+        state.write_text(text)
+        times.add(state.stat().st_ctime_ns)
+        assert (unsealed / "seconds/state").read_text() == text
+    assert len(times) == 4, "each opening waits until a further write would get another ctime"
 
 
 def test_an_unchanged_index_stays_in_the_kernels_cache(cluster, target):

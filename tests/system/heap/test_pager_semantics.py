@@ -52,7 +52,10 @@ def node_state(request, monkeypatch):
 
 @pytest.mark.usefixtures("node_state")
 @pytest.mark.parametrize("program_name, name", SCENARIOS, ids=[name for _, name in SCENARIOS])
-def test_scenario(cluster, built_program, work, ordinary_user, program_name, name):
+def test_scenario(request, cluster, built_program, work, ordinary_user, program_name, name):
+    if name == "table_of_code":
+        symptom = "the job was ended: .*read-only beside raw"
+        request.applymarker(pytest.mark.open_bug("raw-mprotect-undone", symptom))
     command = [copy_job_program(built_program, work, program_name), name]
     copy_job_program(built_program, work, "raw_library")
     user = {"cwd": work} if name == "changes_its_user" else ordinary_user
@@ -60,6 +63,11 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
     assert (plain.returncode, plain.stderr) == (0, "")
     if name in MAPPERS:
         cluster.indexes = [work]
+        if name.startswith("ring_"):
+            # Every named file is checked after such a job, so none may be the cluster's log.
+            (files := work / "files").mkdir()
+            files.chmod(0o1777)
+            cluster.indexes, user = [files], {**user, "cwd": files}
         # A page of an image would count once for each mapping of it.
         user = {**user, "env": {**os.environ, "PAGELEND_IMAGES": "off"}}
     done, report = run_job(cluster, work, command, **user)
@@ -71,7 +79,7 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
         done.stderr = re.sub("pagelend: This job has mapped .* has it paged.*\n", "", done.stderr)
     if name in GIVING_BACK | UNPAGED:
         done.stderr = without_peak_warning(done.stderr)
-    assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout), done.stderr
     assert name in NOT_OVERFLOWING or sum(report["evictions"].values()) > 0
 
 
