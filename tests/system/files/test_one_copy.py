@@ -197,7 +197,12 @@ def test_a_write_to_a_private_mapping_is_that_processs_alone(start, change):
     expected = str(zlib.crc32(CONTENT[:AT] + new + CONTENT[AT + len(new) :]))
     other.tell("in_threads(2)")
     assert "-1" not in changer.ask(expression) and changer.ask("zlib.crc32(data)") == expected
-    assert other.answer() == f"{{{SUM}}}" and fetched(cluster) * 8192 > SIZE
+    assert other.answer() == f"{{{SUM}}}"
+    # The larger node overflows only once the copy is made, and the other may have finished by then.
+    # Less than two thirds of the index fit beside the copy, so four more passes fetch over SIZE.
+    for _ in range(4):
+        assert other.ask("zlib.crc32(data)") == SUM
+    assert fetched(cluster) * 8192 > SIZE
     assert change != "write" or changer.shared_bytes() >= SIZE - MIB
 
 
