@@ -1,5 +1,7 @@
 # A core file had zeros for evicted pages
 
+**Open** also where cores are piped and `prlimit --pid` lowers the limit to 0. That was first filed as a limit, but an undumpable process would be safe from it.
+
 **Fixed, but for a change of the limit from outside, which is a stated limit, and for an early child whose limit is raised past the hooks.** A process leaves no core from the moment that it is attached. [At attaching](#at-attaching) says how, and what is left. The sections before it are the history.
 
 **How it showed.** The review of 0.2.0 found that a debugger shows zeros as a crashed program's values, and that nothing says so.

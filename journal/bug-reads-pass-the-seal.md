@@ -1,5 +1,8 @@
 # Reads pass the seal
 
+**Open** for a library's own instruction or a preloaded `read`, where `--index` does not name the file, and for an instruction that is generated or takes its call's number from a variable.
+Those were first filed as limits. An independent check disagreed, since the agent sees the `open`, and got bytes that differ from the seal, with status 0.
+
 **Fixed** for reads by `syscall`, io_uring, AIO and an executable's own instructions: [the index is checked whole](raw-reads-are-checked-whole.md). Tests: `test_raw_reads.py`.
 For a program that opens it unseen, [`pagelend run` checks what the user has named](run-checks-named-files.md). The rest is a [stated limit](../docs/limits.md#indexes).
 

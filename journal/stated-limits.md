@@ -30,3 +30,11 @@ Each is now an ordinary test in `test_stated_limits.py`, which asserts the limit
 - **Who gets a userfaultfd.** A setting could name a group, and give all others kernel swap. The folder shuts them out of volumes and swap as well.
 - **Space for volumes.** A lone user could be held to four fifths, as one beside another is. The second user would then find room, and a node of one user would lose a fifth.
 - **Forged pages** of a sealed index, by a seal whose pages carry their own path to the fingerprint. Its entry has the numbers.
+
+## A second check
+
+Testers of the fixes added four more rows, and somebody who wrote no fix judged them. An unnamed index that is opened unseen stays a limit, and so does a core after root has raised its limit.
+[Reads past the hooks after an `open` that the agent sees](bug-reads-pass-the-seal.md), and [a piped core whose limit is lowered from outside](bug-core-has-zeros.md), went back to the open bugs.
+
+The same check ran the scenarios of files, mounts, volumes, take-overs and endings under faults, on 57594e8b. None gave a wrong byte or lost a write, but the restored snapshot.
+Three things showed once in two runs, and were not traced: 8.52 MiB lent under `--borrow 8M`, a volume that was `degraded` after the cluster's restart, and a preload that lacked room.
