@@ -9,7 +9,7 @@ from xml.etree import ElementTree
 
 OUTCOMES = ("passed", "failed", "skipped", "showed an open bug")
 # The reasons for a skip that even root cannot remove by installing something.
-BEYOND_INSTALLING = r"kernel|Linux \d|AF_XDP|cgroup v1|too busy"
+BEYOND_INSTALLING = r"kernel|Linux \d|AF_XDP|cgroup v1|too busy|needs a hard limit"
 
 
 def outcome(case: ElementTree.Element, has_everything: bool) -> str:

@@ -186,7 +186,7 @@ print(len(os.pread(os.dup2(os.open(sys.argv[1], 0), 70000), 9, 0)))
 
 def test_an_index_on_a_high_descriptor_ends_the_job(cluster, index):
     if run([sys.executable, "-c", HIGH, index]).returncode != 0:
-        pytest.skip("needs a limit of over 70,000 descriptors")
+        pytest.skip("needs a hard limit of over 70,000 descriptors")
     assert run(cluster.job(0, [sys.executable, "-c", HIGH, sys.executable])).stdout == "9\n"
     done = run(cluster.job(0, [sys.executable, "-c", HIGH, index]))
     assert (done.returncode, done.stdout) == (125, "") and "over 65,535" in done.stderr
