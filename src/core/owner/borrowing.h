@@ -4,6 +4,7 @@
 #include "core/owner/fetch_client.h"
 #include "core/owner/line_client.h"
 #include "core/owner/push_client.h"
+#include "core/owner/shard_link.h"
 #include "core/replicas/known_mirrors.h"
 
 namespace pagelend {
@@ -30,6 +31,8 @@ struct Borrowing {
   PushClient pushes;
   KnownMirrors mirrors{context, links};
   LineClient lines{context, links, mirrors, counters};
+  /// Empty on a node without a real network. It throws if the machine has no socket to spare.
+  std::function<std::unique_ptr<ShardLink>()> open_shard_link;
   /// Room for one decrypted page, and for one message's encrypted pages. Each is used within a
   /// call.
   std::vector<std::byte> plain = std::vector<std::byte>(memory.page_bytes());

@@ -7,6 +7,7 @@
 #include "core/base/ages.h"
 #include "core/base/lines.h"
 #include "core/memory/memory.h"
+#include "core/owner/locators.h"
 
 namespace pagelend {
 
@@ -113,6 +114,13 @@ class PageSet {
                            const std::shared_ptr<LineReceiver>& receiver) {
     receiver->refuse(requests);
   }
+
+  /// Where shards can fetch its pages, or null if they never can. The table is made and charged at
+  /// the first call, and fills within moments. Any thread may keep it, also beyond the set's life.
+  virtual std::shared_ptr<Locators> locators() { return nullptr; }
+  /// Shards have asked for these pages by that table. Those that were found count as fetched, so
+  /// leave out any that were not installed after all. The others need a `fetch` if they are wanted.
+  virtual void fetched_by_shards(std::span<const ShardFetch> /*fetches*/) {}
 
   /// Whether `evicted` has a use for the page's bytes. If not, evicting it costs nothing.
   virtual bool wants_bytes(PageIndex index) = 0;

@@ -7,11 +7,11 @@
 
 #include <variant>
 
+#include "core/owner/shard_link.h"
 #include "heap/shards/credit.h"
 #include "heap/shards/lane.h"
 #include "heap/shards/rest.h"
 #include "heap/shards/ring.h"
-#include "heap/shards/shard_link.h"
 #include "heap/shards/shard_pages.h"
 
 namespace pagelend::pager {

@@ -2,16 +2,10 @@
 
 #include <optional>
 
-#include "core/base/cipher.h"
+#include "core/owner/locators.h"
 #include "heap/paging/process_memory.h"
 
 namespace pagelend::pager {
-
-/// Where a lender has a page's newest version.
-struct Locator {
-  PageName name;
-  Peer lender;
-};
 
 /// One shard's right to load one absent page.
 struct PageClaim {

@@ -43,7 +43,7 @@ void FakeLane::wake(Range range) {
   std::erase_if(waiting_, [&](uintptr_t at) { return at >= range.start && at < range.end; });
 }
 
-void FakePages::offer(uint64_t key, const pager::Locator& locator) {
+void FakePages::offer(uint64_t key, const Locator& locator) {
   const std::scoped_lock lock(mutex_);
   Entry& entry = entries_[key];
   PL_CHECK(entry.state == State::loops || entry.state == State::resident);
@@ -106,7 +106,7 @@ void FakeShardLink::answer_all() {
   }
 }
 
-bool FakeShardLink::ask(Ticket ticket, const pager::Locator& locator) {
+bool FakeShardLink::ask(Ticket ticket, const Locator& locator, bool /*is_awaited*/) {
   if (open_.size() == window_) return false;
   PL_CHECK(open_.emplace(ticket, locator.name).second);
   batch_.push_back(ticket);
@@ -120,8 +120,9 @@ void FakeShardLink::flush() {
 void FakeShardLink::receive(const Answered& answered) {
   while (!answers_.empty()) {
     const auto answer = answers_.extract(answers_.begin());
-    open_.erase(answer.key());
-    answered(answer.key(), answer.mapped());
+    const PageName name = open_.extract(answer.key()).mapped();
+    const auto end = answer.mapped().empty() ? ShardFetch::End::missing : ShardFetch::End::found;
+    answered(answer.key(), answer.mapped(), {end, name.index, name.version});
   }
 }
 

@@ -39,7 +39,7 @@ class FakeLane final : public pager::Lane {
 /// A page's key is its address divided by its size. Any thread may call it.
 class FakePages final : public pager::ShardPages, public pager::OfferedPages {
  public:
-  void offer(uint64_t key, const pager::Locator& locator) override;
+  void offer(uint64_t key, const Locator& locator) override;
   bool take_back(uint64_t key) override;
   bool is_resident(uint64_t key) const;
 
@@ -52,7 +52,7 @@ class FakePages final : public pager::ShardPages, public pager::OfferedPages {
   struct Entry {
     State state = State::loops;
     uint64_t serial = 0;
-    pager::Locator locator;
+    Locator locator;
   };
 
   mutable std::mutex mutex_;
@@ -60,7 +60,7 @@ class FakePages final : public pager::ShardPages, public pager::OfferedPages {
 };
 
 /// One lender, which answers when the test says so.
-class FakeShardLink final : public pager::ShardLink {
+class FakeShardLink final : public ShardLink {
  public:
   explicit FakeShardLink(size_t window) : window_(window) {}
 
@@ -70,7 +70,9 @@ class FakeShardLink final : public pager::ShardLink {
   void answer_all();
   void lose_all() { sent_.clear(); }
 
-  bool ask(Ticket ticket, const pager::Locator& locator) override;
+  bool ask(Ticket ticket, const Locator& locator, bool is_awaited) override;
+  bool has_room_ahead() const override { return open_.size() < window_; }
+  Wait wait() const override { return {}; }
   void flush() override;
   void receive(const Answered& answered) override;
   void forget(Ticket ticket) override;

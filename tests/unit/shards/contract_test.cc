@@ -17,7 +17,8 @@ class PlainShard final : public Shard {
     if (!parts_.desk.rest.begin()) return {};
     now_ = now;
     const size_t room = parts_.desk.news.room();
-    parts_.link.receive([this](Ticket ticket, Bytes page) { end_load(ticket, page); });
+    parts_.link.receive(
+        [this](Ticket ticket, Bytes page, const ShardFetch&) { end_load(ticket, page); });
     while (!loads_.empty() && loads_.begin()->second.began + kPatience <= now)
       end_load(loads_.begin()->first, {});
     if (has_room()) parts_.desk.hints.drain([this](PageHint hint) { load(hint.address, {}); }, 1);
@@ -52,7 +53,7 @@ class PlainShard final : public Shard {
   bool load(uintptr_t address, std::optional<Fault> fault) {
     if (!parts_.desk.credit.take_one()) return false;
     const std::optional<PageClaim> claim = parts_.pages.claim(address);
-    if (claim && parts_.link.ask(++last_ticket_, claim->locator)) {
+    if (claim && parts_.link.ask(++last_ticket_, claim->locator, fault.has_value())) {
       loads_[last_ticket_] = {*claim, fault, now_};
       return true;
     }

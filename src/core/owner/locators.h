@@ -1,0 +1,81 @@
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "core/base/cipher.h"
+#include "core/base/published_words.h"
+
+namespace pagelend {
+
+/// Where a lender has a page. It lasts as long as the Locators that gave it.
+struct Locator {
+  PageName name;
+  Peer lender;
+  /// Any thread may decrypt with it.
+  const std::shared_ptr<PageCipher>* cipher = nullptr;
+};
+
+/// What became of a shard's request for a page. The page's set hears of it.
+struct ShardFetch {
+  enum class End : uint8_t { found, missing, rejected, late };
+
+  End end = End::late;
+  PageIndex index = 0;
+  uint64_t version = 0;
+  Peer lender;
+  /// These three say nothing if it is `late`. The last two are as in FetchedPages.
+  Duration round_trip{};
+  uint32_t room = 0;
+  uint32_t hosted = 0;
+};
+
+/// A set's lent copies, for other threads to read. Only the loop writes, and nobody waits.
+///
+/// A copy is withdrawn before its index gets other content. So whoever knows that the index has
+/// kept its content since before `find` gets that content or a miss, however stale the answer is.
+class Locators {
+ public:
+  /// Each `pages_in_entry` neighbours have one lender and version.
+  Locators(const SetId& set, std::shared_ptr<PageCipher> cipher, PageIndex pages_in_entry = 1)
+      : set_(set), cipher_(std::move(cipher)), pages_in_entry_(pages_in_entry) {}
+
+  /// For any thread, and any index.
+  std::optional<Locator> find(PageIndex index) const;
+
+  void publish(PageIndex index, const Peer& lender, uint64_t version);
+  void withdraw(PageIndex index);
+  /// All that has been published of that lender so far.
+  void withdraw_at(const Peer& lender);
+  /// A hidden page is not found, whatever is published of it.
+  void hide(PageIndex index, bool is_hidden);
+  size_t bytes() const { return entries_.bytes() + places_.bytes(); }
+
+ private:
+  /// A lender, and the high bits of versions. An entry has its number and the low bits.
+  using Place = std::pair<Peer, uint64_t>;
+  struct PlaceHash {
+    size_t operator()(const Place& place) const { return Hash{}(place.first) ^ place.second; }
+  };
+  struct Use {
+    Place place;
+    size_t entries = 0;
+  };
+
+  /// Zero if there are too many.
+  uint32_t number_of(const Place& place);
+  void replace(PageIndex index, uint64_t copy);
+
+  const SetId set_;
+  const std::shared_ptr<PageCipher> cipher_;
+  const PageIndex pages_in_entry_;
+  PublishedWords entries_;
+  PublishedWords places_;
+  tsl::robin_map<Place, uint32_t, PlaceHash> numbers_;
+  std::vector<Use> uses_{1};
+  std::vector<uint32_t> free_numbers_;
+};
+
+}  // namespace pagelend
