@@ -105,7 +105,8 @@ def threads(options: Namespace) -> Figures:
 def crowded(options: Namespace) -> Figures:
     """Dependent, skewed reads by a job of four threads for each core."""
     jobs = len(os.sched_getaffinity(0))
-    program: list[Word] = [BUILD / "pagelend-access", "skewed", RANDOM_MIB, 4, options.seconds]
+    program: list[Word] = [BUILD / "pagelend-access", "random", RANDOM_MIB, 4, options.seconds]
+    program.append("skewed")
     with local_cluster(options.pagelend, 3 * jobs) as cluster, ThreadPoolExecutor(jobs) as pool:
         commands = [cluster.job(node, program) for node in range(jobs)]
         walks = list(pool.map(lambda command: walk(command, RANDOM_MIB), commands))
