@@ -5,7 +5,7 @@ foreach(name promise_job promise_poker)
   target_compile_definitions(${name} PRIVATE RAW_FORKS=$<STREQUAL:${name},promise_job>)
 endforeach()
 
-foreach(name meddler reader table)
+foreach(name blocks meddler reader table)
   add_executable(promise_${name} clients/${name}.cc)
   target_include_directories(promise_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(promise_${name} PRIVATE Threads::Threads)

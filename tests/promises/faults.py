@@ -15,7 +15,7 @@ from pathlib import Path
 from harness import proc
 from pagelend.cluster import as_options, holder_of, wait_for
 
-from . import memory
+from . import memory, threads
 from .loads import HANG_S, SCRIPTS, in_thread, signal_all
 from .schedule import (
     DEATHS,
@@ -373,6 +373,10 @@ class Injector:
         scouts = [pid for pid in family if "scout" in proc.read(Path(f"/proc/{pid}/comm"))]
         signal_all(scouts, signal.Signals[fault.options["signal"]])
         self.record.note("scouts", processes=len(scouts))
+
+    def stop_shard(self, fault):
+        stopped = threads.stop_busiest_shard(self.cluster.daemon(fault.nodes[0]), fault.for_s)
+        self.record.note("shard", threads=int(stopped))
 
     def stop_server(self, fault):
         own = {pid: proc.read(Path(f"/proc/{pid}/cmdline")) for pid in proc.family(os.getpid())}

@@ -49,6 +49,7 @@ class Style:
     seconds: tuple[float, float] = (1, 5)
     loading: float = 0.4  # The share of jobs that read the sealed file into their heap.
     loads_own: bool = False  # Half of those read their own file instead, and then rewrite it.
+    maps_shared: bool = False  # Jobs of blocks map the sealed file.
     file_mib: int = 8  # Of their own file.
     always: tuple[str, ...] = ()  # Options that every job gets.
     lines: tuple[str, ...] = ()  # Each job draws one for `pagelend run --lines`.
@@ -215,6 +216,20 @@ class Jobs:
         container = draw.choice(style.containers) if style.containers else ""
         facts = {"number": number, "stamps": [stamp], "container": container}
         return self.run(node, [*container.split(), *command], lines=lines, **facts)
+
+    def run_blocks(self, node, *options, file=None):
+        number = next(self.numbers)
+        command = [self.client.with_name("promise_blocks"), "--record"]
+        command += [self.record.jobs / str(number), *options]
+        command += ["--map", file["path"]] if file else []
+        return self.run(node, command, number=number, stamps=[0, file["stamp"] if file else 0])
+
+    def run_drawn_blocks(self, node, draw, style, shared):
+        options = ["--seed", draw.getrandbits(62), "--threads", draw.choice(style.threads)]
+        options += ["--write-percent", draw.choice(style.write_percents)]
+        options += ["--seconds", draw.uniform(*style.seconds), "--heap-mib", style.heap_mib]
+        options += [*style.always, *(each for each in style.options if draw.random() < 0.5)]
+        return self.run_blocks(node, *options, file=shared if style.maps_shared else None)
 
     def run_meddler(self, node, file, draw):
         meddler = self.client.with_name("promise_meddler")

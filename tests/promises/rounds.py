@@ -11,6 +11,7 @@ import threading
 import time
 from dataclasses import dataclass, replace
 from pathlib import Path
+from unittest import mock
 
 from harness import proc
 from harness.jobs import Bwa, Kraken2, Kraken2Mapped, Minimap2
@@ -28,7 +29,9 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("PAGELEND", REPOSITORY / "build" / "pagelend")).resolve()
 SETTLE_S = 30
 UPLINK_GBPS = 2
-CLIENTS = ("promise_job", "promise_poker", "promise_meddler", "promise_reader", "promise_table")
+FORCED_SHARDS = (("PAGELEND_LANES", "4"),)
+BY_SHARDS = "pages that shards served"
+CLIENTS = [f"promise_{name}" for name in ("job", "poker", "blocks", "meddler", "reader", "table")]
 PARTS = ("pagelend", "libpagelend-agent.so", "pagelend-scout", *CLIENTS)
 
 
@@ -39,11 +42,14 @@ class Round:
     volume_nodes: tuple[int, ...] = ()
     page_out_nodes: tuple[int, ...] = ()
     table_nodes: tuple[int, ...] = ()  # Where ordinary jobs run.
+    block_nodes: tuple[int, ...] = ()  # Where jobs change their blocks beside their faults.
     meddler_nodes: tuple[int, ...] = ()  # Where the user `games` tries to spoil what jobs share.
     genomics: tuple = ()  # One job a node, from node 0 on.
     reading: Reading = Reading()
     memory: str = "16M"
+    shared_mib: int = FILE_MIB  # The size of the sealed file.
     disk: str = "nvme"
+    settings: tuple[tuple[str, str], ...] = ()  # In the daemons' environment.
     workers: int = 0  # That each daemon keeps, whatever its size and load.
     racks: int = 0  # Of equal size, behind thin uplinks.
     always_borrow: bool = True  # Or so quick a disk would leave the lenders idle.
@@ -71,6 +77,7 @@ class Round:
             self.volume_nodes,
             self.page_out_nodes,
             self.table_nodes,
+            self.block_nodes,
             self.reading.job_nodes,
             self.reading.mount_nodes,
             range(len(self.genomics)),
@@ -1009,6 +1016,81 @@ ROUNDS |= {
     for name in THREADED.split()
 }
 
+# Shards serve these jobs. The nodes are small, so they are told to have shards all the same.
+BLOCKS = Style(
+    threads=(16, 32, 64),
+    heap_mib=96,
+    options=("--light",),
+    write_percents=(0, 5, 30),
+    seconds=(2, 5),
+)
+CHANGING_BLOCKS = replace(BLOCKS, always=("--change-ms=60",), options=("--light", "--forks"))
+ROUNDS["shards"] = Round(
+    5,
+    block_nodes=(0,),
+    memory="48M",
+    settings=FORCED_SHARDS,
+    style=BLOCKS,
+    variants=DEFAULTS,
+    kinds=(*OF_LENDERS, "kill", "long-pause", "one-way", "stutter", "damage", "spike", "demand"),
+    spare_owners=True,
+    gap_s=0.4,
+    reaches=(BY_SHARDS,),
+)
+ROUNDS["shards-changes"] = replace(
+    ROUNDS["shards"],
+    style=replace(CHANGING_BLOCKS, always=(*CHANGING_BLOCKS.always, "--forks")),
+    reaches=(BY_SHARDS, "heaps grown by mremap", "forks"),
+)
+ROUNDS["shards-index"] = replace(
+    ROUNDS["shards"],
+    block_nodes=(0, 0, 0, 1),
+    shared_mib=96,
+    users=(None, "nobody"),
+    style=replace(
+        BLOCKS,
+        threads=(8, 16),
+        heap_mib=0,
+        maps_shared=True,
+        options=("--change-ms=300", "--forks"),
+    ),
+    reaches=(BY_SHARDS, "readings with one copy of an index"),
+)
+# Nothing is forced here.
+ROUNDS["shards-large"] = replace(
+    ROUNDS["shards"],
+    block_nodes=(0, 0),
+    memory="512M",
+    shared_mib=512,
+    settings=(),
+    style=replace(CHANGING_BLOCKS, heap_mib=384, maps_shared=True, seconds=(6, 12)),
+    gap_s=0.8,
+)
+ROUNDS["shards-old-kernel"] = replace(
+    ROUNDS["shards-changes"],
+    shared_mib=48,
+    settings=(*FORCED_SHARDS, ("PAGELEND_OLD_KERNEL", "1")),
+    style=replace(CHANGING_BLOCKS, maps_shared=True),
+    reaches=(BY_SHARDS, "heaps grown by mremap"),
+)
+SHARDED = ("shards", "shards-changes", "shards-index", "shards-large", "shards-old-kernel")
+ROUNDS |= {f"restarts-{name}": replace(with_restarts(ROUNDS[name]), gap_s=1) for name in SHARDED}
+ROUNDS |= {
+    f"stopped-{name}": replace(
+        ROUNDS[name],
+        kinds=(*[schedule.SHARD] * 6, *OF_LENDERS),
+        gap_s=0.2,
+        reaches=(*ROUNDS[name].reaches, "shards stopped"),
+    )
+    for name in ("shards-changes", "shards-index")
+}
+ROUNDS["watched-shards"] = replace(
+    ROUNDS["restarts-shards-changes"],
+    kinds=(*WATCHED, *schedule.BY_SCHEDULER),
+    gap_s=0.5,
+    reaches=(BY_SHARDS, "processes traced", "processes stopped", "processes frozen"),
+)
+
 
 def note_status(cluster, record):
     record.note("status", began=time.monotonic(), status=cluster.status())
@@ -1115,6 +1197,11 @@ def job_loads(plan, jobs, shared, seed, prefix):
         draw = random.Random(f"{seed}/tables/{number}")
         user = plan.users[number % len(plan.users)] if plan.users else None
         loads.append(functools.partial(jobs.of(user, prefix).run_table, node, draw, plan.style))
+    for number, node in enumerate(plan.block_nodes):
+        draw = random.Random(f"{seed}/blocks/{number}")
+        user = plan.users[number % len(plan.users)] if plan.users else None
+        run = jobs.of(user, prefix).run_drawn_blocks
+        loads.append(functools.partial(run, node, draw, plan.style, shared))
     for node in plan.page_out_nodes:
         options = ("--page-out", "--heap-mib", 1, "--seconds", 2, "--seed", seed)
         loads.append(functools.partial(jobs.run_stamped, node, *options))
@@ -1163,6 +1250,7 @@ def play(plan, record, seed, faults):
     limit = memory.cgroup(record.folder.name, plan.cgroup_mib)
     with (
         cores_of(plan),
+        mock.patch.dict(os.environ, plan.settings),
         contextlib.ExitStack() as cleanup,
         limit if plan.cgroup_mib else contextlib.nullcontext(()) as prefix,
         plan.cluster(program, folder, size, restart_wait=plan.restart_wait, **options) as cluster,
@@ -1180,7 +1268,7 @@ def play(plan, record, seed, faults):
             node: Volume(cluster, record, node, seed, plan.leaving, plan.strict)
             for node in plan.volume_nodes
         }
-        shared = jobs.stamp(cluster.dir / "shared", FILE_MIB, seed + 1)
+        shared = jobs.stamp(cluster.dir / "shared", plan.shared_mib, seed + 1)
         if plan.earlier:
             use_earlier_release(plan, jobs, volumes, shared)
         else:

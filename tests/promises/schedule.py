@@ -36,6 +36,7 @@ FORGOTTEN = "snapshot-forgotten"  # The same. One lender was dead, and another t
 RENAME, OVERWRITE, MOUNT, SILENCE = "rename-index", "overwrite-index", "kill-mount", "stop-daemon"
 PRELOAD = "preload"  # Of that index, which may be pinned meanwhile. Likewise.
 SCOUTS = "signal-scouts"  # They crash, are killed or stand still. Likewise.
+SHARD = "stop-shard"  # One thread of the daemon loses its core. Likewise.
 SERVER = "stop-server"  # The index's file server stands still. Likewise.
 OUTAGE = "outage"  # An owner's link is down for longer than a lease, one way or both. Likewise.
 # Jobs start on a third of the lenders, unannounced or after a prolog. Likewise.
@@ -50,6 +51,7 @@ LENGTHS_S = {
     "stop-job": (1, 3),
     "replace-at-once": (0, 0.02),
     SLOW: (1, 3),
+    SHARD: (0.01, 0.4),
     "long-pause": (2, 4),
     "spike": (0.02, 0.06),
 }
@@ -128,7 +130,7 @@ def nodes_of(kind, draw, owners, lenders, spare_owners, racks):
         return [draw.choice(owners), *draw.sample(lenders, draw.randint(1, len(lenders)))]
     if kind in ("replace-at-once", HOLDER, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
         return [draw.choice(owners)]
-    if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS, SERVER, OUTAGE, FILLED):
+    if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS, SERVER, OUTAGE, FILLED, SHARD):
         return [draw.choice(owners)]
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))

@@ -182,6 +182,7 @@ def check_cluster(record, excuses, verdict):
     verdict.counts["processes frozen"] = sum(e["processes"] for e in record.events("freeze"))
     verdict.counts["ignored signals sent"] = sum(e["sent"] for e in record.events("signals"))
     verdict.counts["scouts signalled"] = sum(e["processes"] for e in record.events("scouts"))
+    verdict.counts["shards stopped"] = sum(e["threads"] for e in record.events("shard"))
     verdict.counts["files changed from outside"] = len(record.events("change"))
     for node in boots:
         verdict.counts["pages from lenders"] += node["owner"]["fetched_remote"]

@@ -28,6 +28,7 @@ BORROW = "borrow"
 KEPT = "kept"
 GIVEN_BACK = "given-back"
 OLDEST_FIRST = "oldest-first"
+ASLEEP = "asleep"
 EVIDENCE = "evidence"  # The run itself was sound, and exercised what it is meant to.
 
 
