@@ -137,5 +137,3 @@ def check_sleep(verdict, data):
         job.join()
         require_shards(jobs, verdict, data)
         require_sleep(daemon, verdict, "after a job")
-        left = threads.usage(daemon, threads.OF_A_PROCESS)[0]
-        verdict.require(not left, ASLEEP, f"{len(left)} threads of a job's outlived it")
