@@ -11,31 +11,10 @@
 #include <cstdint>
 #include <span>
 
+#include "abi/arena.h"
+#include "abi/range.h"
+
 namespace pagelend::job {
-
-/// The kernel's page, of which pagelend's is two.
-inline constexpr size_t kOsPageBytes = 4096;
-
-constexpr uintptr_t round_down(uintptr_t value, size_t unit) { return value - value % unit; }
-constexpr uintptr_t round_up(uintptr_t value, size_t unit) {
-  return round_down(value + unit - 1, unit);
-}
-
-/// Addresses in a job, from `start` to just before `end`.
-struct Range {
-  uintptr_t start = 0;
-  uintptr_t end = 0;
-
-  bool operator==(const Range&) const = default;
-  size_t bytes() const { return end - start; }
-  bool empty() const { return end <= start; }
-  bool contains(uintptr_t address) const { return start <= address && address < end; }
-  bool overlaps(Range other) const { return !within(other).empty(); }
-  Range within(Range other) const {
-    return {std::max(start, other.start), std::min(end, other.end)};
-  }
-};
-inline constexpr Range kEverywhere{0, uintptr_t{1} << 57U};
 
 /// Where the agent's filter keeps a raw mremap from adding anything. It lets 32-bit calls pass,
 /// which reach only what is below this, and a probe of the main stack, which is above.
@@ -311,6 +290,11 @@ struct Control {
   std::atomic<uint8_t> needs_filter;
   /// Set by the agent: all of its threads have the filter against a raw mremap that grows.
   std::atomic<uint8_t> refuses_raw_growth;
+  /// Set by the agent: all of its threads have the filter against raw calls that map in the arena.
+  std::atomic<uint8_t> guards_arena;
+  /// Set by the node, only under that filter, and before it watches a stripe. No hook may be past
+  /// the barrier then. A forked child's must be set before its first Call is answered.
+  std::atomic<Stripes> stripes;
   /// Set by the agent: a clean page may have been written without a fault.
   std::atomic<uint8_t> distrusts_clean_pages;
   /// While it is not 0, a new daemon waits for the answer to this Kind::resume. The lines of the

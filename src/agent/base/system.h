@@ -22,7 +22,8 @@ using job::round_down;
 using job::round_up;
 
 /// The agent's filters let a call pass that has this in an argument which the kernel ignores: the
-/// sixth of mremap and prlimit64, and the fourth of madvise and pidfd_getfd.
+/// sixth of mremap and prlimit64, and the fourth of madvise and pidfd_getfd. For mmap it is the
+/// upper half of the descriptor.
 inline constexpr uint32_t kPassword = 0x706c6e64;
 /// MADV_GUARD_INSTALL, of Linux 6.13.
 inline constexpr int kInstallGuard = 102;
@@ -38,6 +39,21 @@ inline long pass_filter(long number, uint64_t a, uint64_t b, uint64_t c, uint64_
                : "D"(a), "S"(b), "d"(c), "r"(r8)
                : "rcx", "r11", "memory", "cc");
   return number;
+}
+
+/// mmap, for an address that may be in the arena.
+inline long map_at(uintptr_t address, size_t bytes, int protection, int flags, long fd = -1,
+                   uint64_t offset = 0) {
+  if (address == 0) return sys(SYS_mmap, 0, bytes, protection, flags, fd, offset);
+  long result = SYS_mmap;
+  register long r10 asm("r10") = flags;
+  register uint64_t r8 asm("r8") = uint64_t{kPassword} << 32U | static_cast<uint32_t>(fd);
+  register uint64_t r9 asm("r9") = offset;
+  asm volatile("syscall; xor %k1, %k1"
+               : "+a"(result), "+r"(r8)
+               : "D"(address), "S"(bytes), "d"(long{protection}), "r"(r10), "r"(r9)
+               : "rcx", "r11", "memory", "cc");
+  return result;
 }
 
 inline long advise(Range range, int advice) {
