@@ -22,13 +22,18 @@ inline constexpr size_t kMostLanes = 8;
 
 /// How one process's arena is divided among its lanes. All zeros if it has none.
 struct alignas(2) Stripes {
+  /// A move by a multiple of this leaves each page in its lane, whatever the process has or gets.
+  static constexpr size_t kPeriod = size_t{1} << 30U;
+
   /// For a process that may come to have this much. Each stripe is one of the kernel's mappings, of
   /// which a process may have 65,530.
   static constexpr Stripes for_memory(uint64_t bytes, size_t lanes) {
     constexpr uint64_t kMostStripes = 16384;
     constexpr uint64_t kLeastBytes = uint64_t{2} << 20U;
-    const uint64_t stripe = std::bit_ceil(std::max(bytes / kMostStripes, kLeastBytes));
-    return {static_cast<uint8_t>(lanes), static_cast<uint8_t>(std::countr_zero(stripe))};
+    const uint64_t stripe =
+        std::bit_ceil(std::clamp(bytes / kMostStripes, kLeastBytes, kPeriod / kMostLanes));
+    return {static_cast<uint8_t>(std::bit_floor(lanes)),
+            static_cast<uint8_t>(std::countr_zero(stripe))};
   }
 
   bool operator==(const Stripes&) const = default;
@@ -43,6 +48,7 @@ struct alignas(2) Stripes {
     return {round_down(address, bytes()), round_down(address, bytes()) + bytes()};
   }
 
+  /// A power of two.
   uint8_t lanes = 0;
   uint8_t bits = 0;
 };

@@ -26,6 +26,17 @@
 // A hook takes its locks in this order: `calls`, `hook_stack_user`, the barrier, `layout`. It must
 // not fault on paged memory under the last, since that fault could wait for an eviction.
 //
+// In the arena
+// ------------
+// Hooks place large mappings in job::kArena, where the kernel chooses no address
+// (agent/hooks/arena.h). Once job::Control::guards_arena is set, a raw call can only unmap, shrink,
+// discard or protect there. So other memory takes a page's place only by a hook, which uses an
+// address again only after its own unmap has returned, and by then every userfaultfd's event has
+// been read. A program that fixes an address itself gets it at any time.
+//
+// A hook's mremap moves a stripe at a time, to where each page keeps its lane, unless the program
+// names the target or the arena is full. What it adds is at first watched like the page before it.
+//
 // In the node
 // -----------
 // Only the loop's thread touches an AddressSpace. Its areas are changed by

@@ -11,7 +11,11 @@ target_sources(job_scenarios PRIVATE file_scenarios.cc hidden_scenarios.cc large
                pin_scenarios.cc process_scenarios.cc racing_scenarios.cc
                reference_scenarios.cc raw_races.cc unusual_scenarios.cc)
 target_sources(job_scenarios PRIVATE exit_scenarios.cc futex_scenarios.cc move_races.cc
-               hook_scenarios.cc failure_scenarios.cc core_dumps.cc stack_scenarios.cc crew.cc)
+               hook_scenarios.cc failure_scenarios.cc core_dumps.cc stack_scenarios.cc crew.cc
+               arena_scenarios.cc)
+add_executable(job_guarded guarded.cc ${PROJECT_SOURCE_DIR}/src/agent/filter/filter_code.cc)
+target_include_directories(job_guarded PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_include_directories(job_scenarios PRIVATE ${PROJECT_SOURCE_DIR}/src)
 foreach(name discarding_library no_threads slow_reads stuck_holder turn_meter)
   add_library(job_${name} MODULE ${name}.cc)
   set_target_properties(job_${name} PROPERTIES PREFIX "" SUFFIX "")

@@ -44,7 +44,9 @@ inline long pass_filter(long number, uint64_t a, uint64_t b, uint64_t c, uint64_
 /// mmap, for an address that may be in the arena.
 inline long map_at(uintptr_t address, size_t bytes, int protection, int flags, long fd = -1,
                    uint64_t offset = 0) {
-  if (address == 0) return sys(SYS_mmap, 0, bytes, protection, flags, fd, offset);
+  // A program's own filter may look at all of the descriptor.
+  if (address == 0 || address >= job::kArena.end)
+    return sys(SYS_mmap, address, bytes, protection, flags, fd, offset);
   long result = SYS_mmap;
   register long r10 asm("r10") = flags;
   register uint64_t r8 asm("r8") = uint64_t{kPassword} << 32U | static_cast<uint32_t>(fd);

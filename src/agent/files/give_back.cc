@@ -33,8 +33,8 @@ bool replace(const Order& order, int file, const Link& link) {
   for (;; await_reading()) {
     const MoveTurn turn(link);
     if (!turn.is_held()) continue;
-    if (failed(sys(SYS_mmap, order.range.start, order.range.bytes(), protection, flags, file,
-                   order.offset))) {
+    if (failed(map_at(order.range.start, order.range.bytes(), protection, flags, file,
+                      order.offset))) {
       return false;
     }
     if ((order.events & Order::kReplaced) == 0) return false;

@@ -7,8 +7,10 @@
 #include "agent/base/apart.h"
 #include "agent/base/proc_file.h"
 #include "agent/files/anchors.h"
+#include "agent/hooks/arena.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/grant.h"
+#include "agent/hooks/split_remap.h"
 
 namespace pagelend::agent {
 namespace {
@@ -44,9 +46,11 @@ bool may_add_data() {
 // It is set up elsewhere and moved into place, so that no thread can see it empty.
 long place(const Session& session, Range range, const Source& source, uint64_t value) {
   const bool is_image = source.image >= 0;
-  const long spare = sys(SYS_mmap, 0, range.bytes(), PROT_NONE,
-                         MAP_PRIVATE | MAP_NORESERVE | (is_image ? 0 : MAP_ANONYMOUS), source.image,
-                         source.offset);
+  const int flags = MAP_PRIVATE | MAP_NORESERVE | (is_image ? 0 : MAP_ANONYMOUS);
+  const auto in_arena = map_like(range, PROT_NONE, flags, source.image, source.offset);
+  const long spare = in_arena
+                         ? *in_arena
+                         : map_at(0, range.bytes(), PROT_NONE, flags, source.image, source.offset);
   if (is_image) sys(SYS_close, source.image);
   if (failed(spare)) return -ENOMEM;
   const Range from = pages_at(spare, range.bytes());
@@ -60,9 +64,9 @@ long place(const Session& session, Range range, const Source& source, uint64_t v
   session.change_layout(from, range, [=] {
     // A debugger that looked before the node had the range has left zeros there.
     const bool moved = paged == 0 && !failed(advise(from, MADV_DONTNEED)) && !is_orphan() &&
-                       !failed(sys(SYS_mremap, spare, from.bytes(), from.bytes(),
-                                   MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
-    return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
+                       !failed(remap(spare, from.bytes(), from.bytes(),
+                                     MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
+    return moved ? 0 : unmap(spare, from.bytes());
   });
   if (paged == 0) has_paged_a_file = true;
   return paged;

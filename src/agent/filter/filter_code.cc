@@ -3,6 +3,7 @@
 #include <linux/audit.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
 
@@ -50,6 +51,11 @@ class Code {
     then();
     jump.jf = static_cast<uint8_t>(count_ - start);
   }
+  void unless(uint16_t test, uint32_t value, const auto& then) {
+    sock_filter& jump = steps_[count_];
+    when(test, value, then);
+    std::swap(jump.jt, jump.jf);
+  }
   void when_equal(uint32_t value, const auto& then) { when(BPF_JEQ | BPF_K, value, then); }
   void answer_if(uint32_t value, uint32_t action) {
     when_equal(value, [&] { answer(action); });
@@ -65,7 +71,7 @@ class Code {
   sock_fprog program() { return {count_, steps_.data()}; }
 
  private:
-  std::array<sock_filter, 96> steps_{};
+  std::array<sock_filter, 128> steps_{};
   uint16_t count_ = 0;
 };
 
@@ -106,21 +112,82 @@ void refuse_rings(Code& code) {
   });
 }
 
-// The kernel reports no such replacement, and a runner would go on storing there. A segment that
-// starts further below would need more than a terabyte.
+// For shmat. A segment that starts further below would need more than a terabyte.
+void refuse_segment_at(Code& code, Range addresses) {
+  code.load(low_of(3));
+  code.answer_if(kPassword, kAllow);
+  code.load(high_of(1));
+  code.when(BPF_JGE | BPF_K, addresses.end >> 32U, [&] { code.answer(kAllow); });
+  code.when(BPF_JGE | BPF_K, (addresses.start - (uintptr_t{1} << 40U)) >> 32U,
+            [&] { code.answer(refuse(EINVAL)); });
+  code.answer(kAllow);
+}
+
+// The kernel reports no such replacement, and a runner would go on storing there.
 void refuse_segments_over_runners(Code& code) {
-  constexpr uint32_t kLowest = (Runner::kAddresses.start - (uintptr_t{1} << 40U)) >> 32U;
   code.load_number();
   code.when_equal(SYS_shmat, [&] {
-    code.load(low_of(3));
-    code.answer_if(kPassword, kAllow);
     code.load(low_of(2));
-    code.when(BPF_JSET | BPF_K, SHM_REMAP, [&] {
-      code.load(high_of(1));
-      code.when(BPF_JGE | BPF_K, Runner::kAddresses.end >> 32U, [&] { code.answer(kAllow); });
-      code.when(BPF_JGE | BPF_K, kLowest, [&] { code.answer(refuse(EINVAL)); });
+    code.when(BPF_JSET | BPF_K, SHM_REMAP, [&] { refuse_segment_at(code, Runner::kAddresses); });
+  });
+}
+
+// It counts in units of 4 GiB, and so errs by up to two of them below the arena. A range that
+// covers all of it passes: sanitizers close their gaps so as they start. A null address is no hint.
+void when_in_arena(Code& code, uint32_t address, uint32_t bytes, const auto& then) {
+  constexpr uint32_t kStart = job::kArena.start >> 32U;
+  constexpr uint32_t kEnd = job::kArena.end >> 32U;
+  code.load(high_of(address));
+  code.unless(BPF_JGE | BPF_K, kEnd, [&] {
+    code.when(BPF_JGE | BPF_K, kStart, then);
+    code.add(BPF_MISC | BPF_TAX);
+    code.load(low_of(address));
+    code.add(BPF_ALU | BPF_OR | BPF_X);
+    code.unless(BPF_JEQ | BPF_K, 0, [&] {
+      code.load(high_of(bytes));
+      code.add(BPF_ALU | BPF_ADD | BPF_X);
+      code.unless(BPF_JGE | BPF_K, kEnd, [&] { code.when(BPF_JGE | BPF_K, kStart - 1, then); });
     });
   });
+}
+
+// For mremap.
+void allow_unless_growing(Code& code) {
+  const auto allow = [&] { code.answer(kAllow); };
+  code.compare(high_of(1), BPF_JGT, high_of(2), allow);
+  code.compare(high_of(1), BPF_JEQ, high_of(2),
+               [&] { code.compare(low_of(1), BPF_JGE, low_of(2), allow); });
+}
+
+void refuse_mapping_in_arena(Code& code) {
+  const auto lack_memory = [&] { code.answer(refuse(ENOMEM)); };
+  code.load(offsetof(seccomp_data, arch));
+  code.answer_if(AUDIT_ARCH_I386, kAllow);
+  code.load_number();
+  code.when_equal(SYS_mmap, [&] {
+    code.load(high_of(4));
+    code.answer_if(kPassword, kAllow);
+    when_in_arena(code, 0, 1, [&] {
+      code.load(low_of(3));
+      code.when(BPF_JSET | BPF_K, MAP_FIXED_NOREPLACE, [&] { code.answer(refuse(EEXIST)); });
+      lack_memory();
+    });
+    code.answer(kAllow);
+  });
+  code.when_equal(SYS_mremap, [&] {
+    code.load(low_of(5));
+    code.answer_if(kPassword, kAllow);
+    code.load(low_of(3));
+    code.when(BPF_JSET | BPF_K, MREMAP_FIXED | MREMAP_DONTUNMAP, [&] {
+      when_in_arena(code, 0, 1, lack_memory);
+      when_in_arena(code, 4, 2, lack_memory);
+      code.answer(kAllow);
+    });
+    allow_unless_growing(code);
+    when_in_arena(code, 0, 2, lack_memory);
+    code.answer(kAllow);
+  });
+  code.when_equal(SYS_shmat, [&] { refuse_segment_at(code, job::kArena); });
 }
 
 // musl measures the main stack by trying to make one page after another into two, for as long as
@@ -138,16 +205,13 @@ void spare_probe_of_stack(Code& code) {
 }
 
 void refuse_growth(Code& code) {
-  const auto allow = [&] { code.answer(kAllow); };
   code.load(offsetof(seccomp_data, arch));
   code.answer_if(AUDIT_ARCH_I386, kAllow);
   code.load_number();
   code.when_equal(SYS_mremap, [&] {
     code.load(low_of(5));
     code.answer_if(kPassword, kAllow);
-    code.compare(high_of(1), BPF_JGT, high_of(2), allow);
-    code.compare(high_of(1), BPF_JEQ, high_of(2),
-                 [&] { code.compare(low_of(1), BPF_JGE, low_of(2), allow); });
+    allow_unless_growing(code);
     spare_probe_of_stack(code);
     code.answer(refuse(ENOMEM));
   });
@@ -206,6 +270,9 @@ bool install(Filter filter) {
       break;
     case Filter::core_limit:
       ignore_core_limits(code);
+      break;
+    case Filter::arena:
+      refuse_mapping_in_arena(code);
       break;
     case Filter::no_runners:
       break;

@@ -3,6 +3,7 @@
 // The agent's seccomp filters. Each refuses calls that change memory without an event, unless they
 // carry the password of system.h. filters.h says when a process gets which.
 
+#include <cstddef>
 #include <cstdint>
 
 namespace pagelend::agent {
@@ -21,7 +22,11 @@ enum class Filter : uint8_t {
   /// Where cores go to a program, a limit of one byte stops them and one of 0 does not. So a change
   /// of the caller's own limit succeeds without effect, or gives EPERM if it asks for the old one.
   core_limit,
+  /// A call that would map memory in job::kArena, or move any into it or out of it, fails as if the
+  /// addresses were taken or memory were short.
+  arena,
 };
+inline constexpr size_t kKindsOfFilter = static_cast<size_t>(Filter::arena) + 1;
 
 /// For all threads. It takes CAP_SYS_ADMIN or no_new_privs.
 bool install(Filter filter);

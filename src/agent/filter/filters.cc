@@ -9,6 +9,7 @@
 #include "agent/evicting/crew.h"
 #include "agent/filter/filter_code.h"
 #include "agent/filter/ring_census.h"
+#include "agent/hooks/arena.h"
 #include "agent/hooks/grant.h"
 #include "agent/process.h"
 
@@ -16,7 +17,7 @@ namespace pagelend::agent {
 namespace {
 
 // A forked child inherits these with the filters.
-constinit std::array<bool, 5> in_force{};
+constinit std::array<bool, kKindsOfFilter> in_force{};
 constinit bool is_ready_for_paging = false;
 constinit bool puts_filters_off = false;
 constinit std::atomic<bool> has_offspring = false;
@@ -60,6 +61,7 @@ bool gains_by_refusing_growth() {
 void tell_node() {
   process->control->needs_filter = has(Filter::guards_and_rings) ? 0 : 1;
   process->control->refuses_raw_growth = has(Filter::growth) ? 1 : 0;
+  process->control->guards_arena = has(Filter::arena) ? 1 : 0;
 }
 
 }  // namespace
@@ -91,6 +93,15 @@ bool filter_before_paging() {
   tell_node();
   return is_ready_for_paging = true;
 }
+
+bool guard_arena() {
+  const std::scoped_lock lock(process->filter);
+  if (uses_arena() && may_open_files()) pay_for(Filter::arena);
+  if (process->control != nullptr) tell_node();
+  return has(Filter::arena);
+}
+
+bool is_arena_guarded() { return has(Filter::arena); }
 
 void bar_runners() { get(Filter::no_runners); }
 

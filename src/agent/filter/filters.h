@@ -23,6 +23,12 @@ void filter_at_attaching();
 /// filters that it needs.
 bool filter_before_paging();
 
+/// Call it only once something is to rely on the arena, since a few correct programs suffer by it:
+/// see journal/arena.md. False for one that does not use the arena or has a filter of its own,
+/// unless it has inherited this one.
+bool guard_arena();
+bool is_arena_guarded();
+
 /// From now on no runner starts in this process, nor in any child or later program of it. It takes
 /// the same rights as a filter of the program's own.
 void bar_runners();

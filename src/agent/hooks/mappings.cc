@@ -4,6 +4,7 @@
 #include "agent/evicting/hiding.h"
 #include "agent/files/anchors.h"
 #include "agent/files/files.h"
+#include "agent/hooks/arena.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/hooks.h"
 #include "agent/hooks/locked_memory.h"
@@ -76,8 +77,7 @@ int flags_for_kernel(const Session& session, size_t bytes, int protection, int f
 }
 
 long refuse(const Session& session, Range mapping, long error) {
-  session.change_layout(mapping, {},
-                        [=] { return sys(SYS_munmap, mapping.start, mapping.bytes()); });
+  session.change_layout(mapping, {}, [=] { return unmap(mapping.start, mapping.bytes()); });
   return error;
 }
 
@@ -88,8 +88,8 @@ bool page_anonymous(const Session& session, Range mapping, int protection, int f
   if (is_thread_stack) {
     paged.end -= std::min(job::kStackTopBytes, mapping.bytes());
     if (session.is_granted()) {
-      sys(SYS_mmap, paged.end, mapping.end - paged.end, protection,
-          (flags & ~(MAP_NORESERVE | MAP_FIXED_NOREPLACE)) | MAP_FIXED, -1, 0);
+      map_at(paged.end, mapping.end - paged.end, protection,
+             (flags & ~(MAP_NORESERVE | MAP_FIXED_NOREPLACE)) | MAP_FIXED);
     }
     advise({paged.end, mapping.end}, job::kNeverPagedAdvice);
     note_split();
@@ -135,13 +135,19 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   const bool locks = anonymous && (flags & MAP_LOCKED) != 0;
   const bool may_be_paged = is_file_to_read(bytes, protection, flags);
   flags = flags_for_kernel(session, bytes, protection, flags);
-  const auto map = [=] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
+  const bool may_be_placed = !is_fixed && (anonymous || may_be_paged);
+  const auto map = [=] {
+    const auto placed =
+        may_be_placed ? map_in_arena(address, bytes, protection, flags, fd, offset) : std::nullopt;
+    return placed ? *placed : map_at(address, bytes, protection, flags, fd, offset);
+  };
   // A stand-in may lie for a moment at the address that is asked for.
   const auto add = [=] { return address != 0 ? past_barrier(map) : map(); };
   const long start = (flags & MAP_FIXED) != 0
                          ? session.change_layout(pages_at(address, bytes), {}, map, true)
                          : add();
   if (failed(start)) return explain_refusal(start);
+  note_mapped(pages_at(start, bytes));
   if ((flags & MAP_STACK) != 0) note_new_stack(pages_at(start, bytes));
   forget_files(session, pages_at(start, bytes));
   if (anonymous) note_protection(session, pages_at(start, bytes), protection);
@@ -164,8 +170,7 @@ long unmap_memory(uintptr_t address, size_t bytes) {
   const WithoutLines cleared(pages_at(address, bytes));
   const Session session;
   const Range range = pages_at(address, bytes);
-  const long result =
-      session.change_layout(range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
+  const long result = session.change_layout(range, {}, [=] { return unmap(address, bytes); }, true);
   if (failed(result)) return result;
   count_unmapped(session, range);
   forget_files(session, range);

@@ -2,6 +2,10 @@
 
 #include <sys/mman.h>
 
+#include <bit>
+
+#include "agent/filter/filters.h"
+#include "agent/hooks/arena.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/marks.h"
 #include "agent/process.h"
@@ -35,13 +39,14 @@ bool has_no_hole(Range range) {
 }
 
 // From Linux 6.17 a move of several mappings can fail halfway, and does not say how far it came.
+// A range is cut at its roundest address, so each stripe takes one move.
 bool move_pieces(Range from, uintptr_t to, int flags) {
   if (from.empty()) return true;
   if (!spans_mappings(from))
-    return !failed(sys(SYS_mremap, from.start, from.bytes(), from.bytes(), flags, to));
-  const size_t low = round_down(from.bytes() / 2, kOsPageBytes);
-  return move_pieces({from.start, from.start + low}, to, flags) &&
-         move_pieces({from.start + low, from.end}, to + low, flags);
+    return !failed(pass_filter(SYS_mremap, from.start, from.bytes(), from.bytes(), flags, to));
+  const uintptr_t cut = round_down(from.end - 1, std::bit_floor(from.start ^ (from.end - 1)));
+  return move_pieces({from.start, cut}, to, flags) &&
+         move_pieces({cut, from.end}, to + (cut - from.start), flags);
 }
 
 // The last page carries the growth. It goes first, since only that step may lack memory.
@@ -56,9 +61,9 @@ long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) 
     if (flags == 0) return grown;
   }
   const bool is_fixed = (flags & MREMAP_FIXED) != 0;
-  const long to = is_fixed ? static_cast<long>(target)
-                           : sys(SYS_mmap, target, new_bytes, PROT_NONE,
-                                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  const long to =
+      is_fixed ? static_cast<long>(target)
+               : map_at(target, new_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE);
   if (failed(to)) return to;
   flags |= MREMAP_FIXED;
   const long grown =
@@ -83,10 +88,42 @@ long remap_whole(uintptr_t address, size_t bytes, size_t new_bytes, int flags, u
   const bool is_plain_move =
       (flags & MREMAP_FIXED) != 0 && to.bytes() == from.bytes() && !to.overlaps(from);
   // The kernel moves several mappings at once only if no userfaultfd watches them.
-  const bool may_be_refused = is_split || (is_plain_move && process->control != nullptr);
+  const bool may_be_refused =
+      is_split || is_arena_guarded() || (is_plain_move && process->control != nullptr);
   if (!may_be_refused || may_be_sealed(from) || !has_no_hole(from)) return ask_kernel();
   const long moved = is_plain_move && spans_mappings(from) ? -EFAULT : ask_kernel();
   return moved == -EFAULT ? remap_in_pieces(from, new_bytes, flags, target) : moved;
+}
+
+// The kernel would choose a target outside the arena, where pages have no lanes.
+long remap_within_arena(Range from, size_t new_bytes, int flags) {
+  const Range grown = pages_at(from.start, new_bytes);
+  const auto remap_to = [=](int how, uintptr_t target) {
+    return remap_whole(from.start, from.bytes(), new_bytes, how, target);
+  };
+  if (flags == MREMAP_MAYMOVE && may_take({from.end, grown.end})) {
+    if (const long stayed = remap_to(0, 0); stayed != -ENOMEM) return stayed;
+  }
+  const std::optional<long> target = reserve_like(grown);
+  if (!target) return remap_to(flags, 0);
+  const long moved = remap_to(flags | MREMAP_FIXED, *target);
+  if (failed(moved)) unmap(*target, new_bytes);
+  return moved;
+}
+
+long remap_anywhere(uintptr_t address, size_t bytes, size_t new_bytes, int flags,
+                    uintptr_t target) {
+  const Range from = pages_at(address, bytes);
+  const bool may_choose = flags == MREMAP_MAYMOVE
+                              ? pages_at(address, new_bytes).end > from.end
+                              : flags == (MREMAP_MAYMOVE | MREMAP_DONTUNMAP) && target == 0;
+  const long start = may_choose && job::is_in_arena(from) && address % kOsPageBytes == 0
+                         ? remap_within_arena(from, new_bytes, flags)
+                         : remap_whole(address, bytes, new_bytes, flags, target);
+  if (failed(start)) return start;
+  if ((flags & MREMAP_DONTUNMAP) == 0) note_unmapped(from);
+  note_mapped(pages_at(start, new_bytes));
+  return start;
 }
 
 }  // namespace
@@ -95,10 +132,10 @@ void note_split() { is_split = true; }
 
 long remap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
   if (process->control == nullptr || new_bytes <= bytes)
-    return remap_whole(address, bytes, new_bytes, flags, target);
+    return remap_anywhere(address, bytes, new_bytes, flags, target);
   job::Growth& growth = process->control->growth;
   growth.is_under_way = 1;
-  const long start = remap_whole(address, bytes, new_bytes, flags, target);
+  const long start = remap_anywhere(address, bytes, new_bytes, flags, target);
   if (!failed(start)) {
     growth.start = pages_at(start, bytes).end;
     growth.end = pages_at(start, new_bytes).end;

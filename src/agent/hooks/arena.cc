@@ -1,0 +1,132 @@
+#include "agent/hooks/arena.h"
+
+#include <sys/mman.h>
+
+#include <utility>
+
+#include "agent/filter/filters.h"
+#include "agent/hooks/grant.h"
+#include "agent/hooks/vacancies.h"
+
+namespace pagelend::agent {
+namespace {
+
+using job::kArena;
+
+/// malloc's least mapping, which realloc may grow to any size. No page can change its userfaultfd.
+constexpr size_t kLeastBytes = size_t{128} << 10U;
+/// More is a reservation, of which little will be used.
+constexpr size_t kMostBytes = kArena.bytes() / 4;
+constexpr size_t kHugeBytes = size_t{2} << 20U;
+
+constinit bool places_all = false;
+constinit bool is_open = false;
+constinit Vacancies vacancies;
+
+// The top is as random as the kernel's own choice, so a debugger sees the same addresses each time.
+Vacancies& free_addresses() {
+  constexpr size_t kSpread = size_t{1} << 40U;
+  if (!std::exchange(is_open, true))
+    vacancies.add({kArena.start, kArena.end - reinterpret_cast<uintptr_t>(process) % kSpread});
+  return vacancies;
+}
+
+struct Request {
+  // A program's own filter may know no MAP_FIXED_NOREPLACE. A mere hint is the second best, since
+  // the kernel may want room for a huge page behind it.
+  long map(uintptr_t address) const {
+    const int exactly = may_open_files() ? MAP_FIXED_NOREPLACE : 0;
+    const long start = map_at(address, bytes, protection, flags | exactly, fd, offset);
+    if (failed(start) || start == static_cast<long>(address)) return start;
+    sys(SYS_munmap, start, bytes);
+    return -EEXIST;
+  }
+
+  size_t bytes;
+  int protection;
+  int flags;
+  int fd;
+  uint64_t offset;
+};
+
+/// Gives what `map` has made of the first place that was not taken.
+std::optional<long> place(size_t bytes, size_t unit, uintptr_t like, const auto& map) {
+  constexpr int kMaxTries = 4;
+  for (int tries = 0; tries < kMaxTries && bytes <= kMostBytes; ++tries) {
+    const Range range = free_addresses().find(round_up(bytes, kOsPageBytes), unit, like);
+    if (!job::is_in_arena(range)) break;
+    const long start = map(range.start);
+    if (failed(start) && start != -EEXIST) break;
+    note_mapped(range);
+    if (start != -EEXIST) return start;
+  }
+  return std::nullopt;
+}
+
+std::optional<long> place_like(Range like, const auto& map) {
+  if (!kArena.contains(like.start) || like.empty()) return std::nullopt;
+  return place(like.bytes(), job::Stripes::kPeriod, like.start, map);
+}
+
+}  // namespace
+
+void place_all_in_arena() { places_all = true; }
+
+bool uses_arena() { return places_all || (!makes_raw_calls && !makes_raw_remaps); }
+
+// Generated code may count on being near the libraries, and a stack is mostly untouched.
+std::optional<long> map_in_arena(uintptr_t hint, size_t bytes, int protection, int flags, int fd,
+                                 uint64_t offset) {
+  const bool gains =
+      bytes >= kLeastBytes && (protection & PROT_EXEC) == 0 && (flags & MAP_STACK) == 0;
+  if (!uses_arena() || !(gains || places_all) || (flags & MAP_32BIT) != 0) return std::nullopt;
+  const Request request{bytes, protection, flags, fd, offset};
+  if (hint != 0) {
+    if (!kArena.contains(hint)) return std::nullopt;
+    const Range wanted = pages_at(round_down(hint, kOsPageBytes), bytes);
+    if (const long start = may_take(wanted) ? request.map(wanted.start) : -EEXIST; !failed(start))
+      return start;
+  }
+  // The kernel's rules, by which these can have huge pages.
+  const bool is_anonymous = (flags & MAP_ANONYMOUS) != 0;
+  const bool aligns = is_anonymous ? bytes % kHugeBytes == 0 : bytes >= kHugeBytes;
+  return place(bytes, aligns ? kHugeBytes : kOsPageBytes, is_anonymous ? 0 : offset,
+               [&](uintptr_t address) { return request.map(address); });
+}
+
+std::optional<long> map_like(Range like, int protection, int flags, int fd, uint64_t offset) {
+  const Request request{like.bytes(), protection, flags, fd, offset};
+  return place_like(like, [&](uintptr_t address) { return request.map(address); });
+}
+
+// A limit on addresses may leave room for the growth alone. The kernel looks at that only once it
+// has found the place free, and under the filter nobody else can take it.
+std::optional<long> reserve_like(Range like) {
+  const Request request{like.bytes(), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0};
+  return place_like(like, [&](uintptr_t address) {
+    const long start = request.map(address);
+    const bool stays_free = start == -ENOMEM && may_open_files() && is_arena_guarded();
+    return stays_free ? static_cast<long>(address) : start;
+  });
+}
+
+// Without the filter, nothing relies on how addresses are used again.
+bool may_take(Range range) {
+  return job::is_in_arena(range) && (!is_arena_guarded() || free_addresses().contain(range));
+}
+
+long unmap(uintptr_t address, size_t bytes) {
+  const long result = sys(SYS_munmap, address, bytes);
+  if (!failed(result)) note_unmapped(pages_at(address, bytes));
+  return result;
+}
+
+void note_mapped(Range range) {
+  if (range.overlaps(kArena)) free_addresses().remove(range.within(kArena));
+}
+
+void note_unmapped(Range range) {
+  if (range.overlaps(kArena)) free_addresses().add(range.within(kArena));
+}
+
+}  // namespace pagelend::agent

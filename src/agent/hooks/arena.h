@@ -1,0 +1,44 @@
+#pragma once
+
+// Hands out the addresses of job::kArena, from the top down as the kernel would. Nothing is
+// reserved there, so a limit on addresses is spared, and each mapping is made so that it replaces
+// no other.
+//
+// An address is free again only once a hook's own call has unmapped it. That call returns after
+// every userfaultfd's event has been read. What a raw call unmaps is not used again.
+//
+// All but the first two are for a Session.
+
+#include <optional>
+
+#include "agent/base/system.h"
+
+namespace pagelend::agent {
+
+/// From now on all private anonymous memory and all indexes go there, however small, and whatever
+/// raw calls the program has. Only what it asks for elsewhere does not. Call it at its start.
+void place_all_in_arena();
+/// False for a program that may well follow the C library's mmap with a raw one of its own.
+bool uses_arena();
+
+/// mmap without a fixed address, of memory that may be paged. It gives nothing if the kernel is to
+/// choose: for a small mapping, a hint that lies elsewhere, or an arena that is full or taken.
+std::optional<long> map_in_arena(uintptr_t hint, size_t bytes, int protection, int flags, int fd,
+                                 uint64_t offset);
+/// The same, at a place from which pages can move to `like`, or come from there, and keep their
+/// lanes. It gives nothing if that is outside the arena.
+std::optional<long> map_like(Range like, int protection, int flags, int fd = -1,
+                             uint64_t offset = 0);
+/// Such a place for a move by MREMAP_FIXED. The caller unmaps it if the move fails.
+std::optional<long> reserve_like(Range like);
+
+/// Whether a mapping may be put there, or grow there, if the kernel finds it free.
+bool may_take(Range range);
+
+/// munmap, for any addresses.
+long unmap(uintptr_t address, size_t bytes);
+/// Call these after another call of a hook has succeeded, wherever the range is.
+void note_mapped(Range range);
+void note_unmapped(Range range);
+
+}  // namespace pagelend::agent
