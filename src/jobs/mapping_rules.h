@@ -34,8 +34,8 @@
 // address again only after its own unmap has returned, and by then every userfaultfd's event has
 // been read. A program that fixes an address itself gets it at any time.
 //
-// A hook's mremap moves a stripe at a time, to where each page keeps its lane, unless the program
-// names the target or the arena is full. What it adds is at first watched like the page before it.
+// A hook's mremap moves a stripe at a time, to where each page keeps its lane. If the program names
+// another target, the hook copies. What it adds is at first watched like the page before it.
 //
 // In the node
 // -----------

@@ -162,6 +162,34 @@ SCENARIO(overflow_guarded_and_move_stripes) {
   }
 }
 
+SCENARIO(overflow_guarded_and_copy_to_other_lanes) {
+  constexpr int kMove = MREMAP_MAYMOVE | MREMAP_FIXED;
+  char* memory = filled(kOverflow, 1);
+  char* target = filled(2 * kOverflow, 2) + kHalf;
+  fill(memory + kMiB, kMiB, 3);
+  fill(memory + 2 * kMiB, kMiB, 4);
+  fill(memory + 3 * kMiB, kOverflow - 3 * kMiB, 5);
+  EXPECT(mprotect(memory + kMiB, kMiB, PROT_NONE) == 0);
+  EXPECT(madvise(memory + 2 * kMiB, kMiB, MADV_WIPEONFORK) == 0);
+  EXPECT(remap(memory, kOverflow, kOverflow + kMiB, kMove, target) == target);
+  EXPECT(count_mappings(memory, kOverflow) == 0 && holds(target, kMiB, 1));
+  EXPECT(holds(target + 3 * kMiB, kOverflow - 3 * kMiB, 5) && holds(target + kOverflow, kMiB, 0));
+  in_child([=] { EXPECT(holds(target + 2 * kMiB, kMiB, 0) && holds(target, kMiB, 1)); });
+  EXPECT(access(target + kMiB, F_OK) == -1 && errno == EFAULT);
+  EXPECT(mprotect(target + kMiB, kMiB, PROT_READ) == 0 && holds(target + kMiB, kMiB, 3));
+
+  EXPECT(remap(target, kMiB, kMiB, kMove | MREMAP_DONTUNMAP, memory) == memory);
+  EXPECT(holds(memory, kMiB, 1) && holds(target, kMiB, 0));
+  EXPECT(remap(memory, 2 * kMiB, 2 * kMiB, kMove, target) == MAP_FAILED && errno == EFAULT);
+  EXPECT(remap(memory, kMiB, kHalf, kMove, target) == target && holds(target, kHalf, 1));
+  EXPECT(count_mappings(memory, kMiB) == 0);
+
+  char* shared = map(kMiB, kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
+  EXPECT(remap(shared, kMiB, kMiB, kMove, target) == target);
+  in_child([=] { fill(target, kMiB, 6); });
+  EXPECT(holds(target, kMiB, 6));
+}
+
 // As in a plain run, the limit needs room only for what is added.
 SCENARIO(overflow_guarded_and_grow_at_a_limit) {
   char* memory = striped(kOverflow, 1);

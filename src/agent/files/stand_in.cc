@@ -48,9 +48,10 @@ long place(const Session& session, Range range, const Source& source, uint64_t v
   const bool is_image = source.image >= 0;
   const int flags = MAP_PRIVATE | MAP_NORESERVE | (is_image ? 0 : MAP_ANONYMOUS);
   const auto in_arena = map_like(range, PROT_NONE, flags, source.image, source.offset);
-  const long spare = in_arena
-                         ? *in_arena
-                         : map_at(0, range.bytes(), PROT_NONE, flags, source.image, source.offset);
+  const bool may_be_elsewhere = !range.overlaps(job::kArena) || !may_have_lanes();
+  long spare = in_arena.value_or(-ENOMEM);
+  if (!in_arena && may_be_elsewhere)
+    spare = map_at(0, range.bytes(), PROT_NONE, flags, source.image, source.offset);
   if (is_image) sys(SYS_close, source.image);
   if (failed(spare)) return -ENOMEM;
   const Range from = pages_at(spare, range.bytes());

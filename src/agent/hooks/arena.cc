@@ -74,6 +74,14 @@ void place_all_in_arena() { places_all = true; }
 
 bool uses_arena() { return places_all || (!makes_raw_calls && !makes_raw_remaps); }
 
+bool has_used_arena() { return is_open && uses_arena(); }
+
+// A child that could not be attached has its parent's.
+bool may_have_lanes() {
+  return (process->control != nullptr && process->control->stripes.load().lanes != 0) ||
+         (is_arena_guarded() && !places_all);
+}
+
 // Generated code may count on being near the libraries, and a stack is mostly untouched.
 std::optional<long> map_in_arena(uintptr_t hint, size_t bytes, int protection, int flags, int fd,
                                  uint64_t offset) {
@@ -110,9 +118,9 @@ std::optional<long> reserve_like(Range like) {
   });
 }
 
-// Without the filter, nothing relies on how addresses are used again.
 bool may_take(Range range) {
-  return job::is_in_arena(range) && (!is_arena_guarded() || free_addresses().contain(range));
+  const bool is_relied_on = is_arena_guarded() || may_have_lanes();
+  return job::is_in_arena(range) && (!is_relied_on || free_addresses().contain(range));
 }
 
 long unmap(uintptr_t address, size_t bytes) {

@@ -7,7 +7,7 @@
 // An address is free again only once a hook's own call has unmapped it. That call returns after
 // every userfaultfd's event has been read. What a raw call unmaps is not used again.
 //
-// All but the first two are for a Session.
+// Only the first four need no Session.
 
 #include <optional>
 
@@ -20,6 +20,9 @@ namespace pagelend::agent {
 void place_all_in_arena();
 /// False for a program that may well follow the C library's mmap with a raw one of its own.
 bool uses_arena();
+bool has_used_arena();
+/// If so, a mapping there may be several to the kernel, and pages must keep their lanes.
+bool may_have_lanes();
 
 /// mmap without a fixed address, of memory that may be paged. It gives nothing if the kernel is to
 /// choose: for a small mapping, a hint that lies elsewhere, or an arena that is full or taken.

@@ -9,6 +9,7 @@
 #include "agent/hooks/hooks.h"
 #include "agent/hooks/locked_memory.h"
 #include "agent/hooks/marks.h"
+#include "agent/hooks/move_by_copy.h"
 #include "agent/hooks/refusals.h"
 #include "agent/hooks/slices.h"
 #include "agent/hooks/split_remap.h"
@@ -214,7 +215,9 @@ long protect_memory(uintptr_t address, size_t bytes, int protection, int key) {
   return protect();
 }
 
-long remap_memory(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+// It gives EXDEV for a move that needs a copy. Any call to the node may have brought lanes.
+long remap_memory(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target,
+                  bool minds_lanes = true) {
   const bool stays = (flags & MREMAP_MAYMOVE) == 0;
   const WithoutLines cleared(pages_at(address, stays ? std::max(bytes, new_bytes) : bytes));
   const WithoutLines cleared_target(pages_at(target, (flags & MREMAP_FIXED) != 0 ? new_bytes : 0));
@@ -230,6 +233,7 @@ long remap_memory(uintptr_t address, size_t bytes, size_t new_bytes, int flags, 
   }
   if (new_bytes > bytes) before_growth(session, from);
   const Range to = pages_at(target, new_bytes);
+  if (minds_lanes && changes_lanes(from, to, flags)) return -EXDEV;
   const auto move = [=] { return remap(address, bytes, new_bytes, flags, target); };
   const long start =
       session.change_layout(from, to, move, (flags & MREMAP_FIXED) != 0 || new_bytes < bytes);
@@ -292,7 +296,13 @@ long on_munmap(uintptr_t address, size_t bytes) {
 
 long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
   const auto move = [=] { return remap_memory(address, bytes, new_bytes, flags, target); };
-  return flags == MREMAP_MAYMOVE ? with_all_addresses(move) : move();
+  const long start = flags == MREMAP_MAYMOVE ? with_all_addresses(move) : move();
+  if (start != -EXDEV) return start;
+  return move_by_copy(pages_at(address, bytes), pages_at(target, new_bytes), flags,
+                      [](Range from, Range to, int how) {
+                        return remap_memory(from.start, from.bytes(), to.bytes(), how, to.start,
+                                            false);
+                      });
 }
 
 long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) {

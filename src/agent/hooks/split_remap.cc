@@ -4,7 +4,6 @@
 
 #include <bit>
 
-#include "agent/filter/filters.h"
 #include "agent/hooks/arena.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/marks.h"
@@ -89,7 +88,7 @@ long remap_whole(uintptr_t address, size_t bytes, size_t new_bytes, int flags, u
       (flags & MREMAP_FIXED) != 0 && to.bytes() == from.bytes() && !to.overlaps(from);
   // The kernel moves several mappings at once only if no userfaultfd watches them.
   const bool may_be_refused =
-      is_split || is_arena_guarded() || (is_plain_move && process->control != nullptr);
+      is_split || may_have_lanes() || (is_plain_move && process->control != nullptr);
   if (!may_be_refused || may_be_sealed(from) || !has_no_hole(from)) return ask_kernel();
   const long moved = is_plain_move && spans_mappings(from) ? -EFAULT : ask_kernel();
   return moved == -EFAULT ? remap_in_pieces(from, new_bytes, flags, target) : moved;
@@ -104,8 +103,8 @@ long remap_within_arena(Range from, size_t new_bytes, int flags) {
   if (flags == MREMAP_MAYMOVE && may_take({from.end, grown.end})) {
     if (const long stayed = remap_to(0, 0); stayed != -ENOMEM) return stayed;
   }
-  const std::optional<long> target = reserve_like(grown);
-  if (!target) return remap_to(flags, 0);
+  const std::optional<long> target = job::is_in_arena(from) ? reserve_like(grown) : std::nullopt;
+  if (!target) return may_have_lanes() ? -ENOMEM : remap_to(flags, 0);
   const long moved = remap_to(flags | MREMAP_FIXED, *target);
   if (failed(moved)) unmap(*target, new_bytes);
   return moved;
@@ -114,10 +113,13 @@ long remap_within_arena(Range from, size_t new_bytes, int flags) {
 long remap_anywhere(uintptr_t address, size_t bytes, size_t new_bytes, int flags,
                     uintptr_t target) {
   const Range from = pages_at(address, bytes);
+  const bool meets_arena = from.overlaps(job::kArena) || job::kArena.contains(target);
+  if ((flags & MREMAP_FIXED) == 0 && target % kOsPageBytes == 0 && meets_arena && may_have_lanes())
+    target = 0;
   const bool may_choose = flags == MREMAP_MAYMOVE
                               ? pages_at(address, new_bytes).end > from.end
                               : flags == (MREMAP_MAYMOVE | MREMAP_DONTUNMAP) && target == 0;
-  const long start = may_choose && job::is_in_arena(from) && address % kOsPageBytes == 0
+  const long start = may_choose && from.overlaps(job::kArena) && address % kOsPageBytes == 0
                          ? remap_within_arena(from, new_bytes, flags)
                          : remap_whole(address, bytes, new_bytes, flags, target);
   if (failed(start)) return start;

@@ -1,0 +1,74 @@
+# The arena, and what its filter refuses
+
+## Problem
+
+[Several userfaultfds](deputy.md) for one process, and evicting by `mremap`, both fail if other memory can take a page's address before the node has heard that the page has gone.
+The kernel gives a freed address to the next `mmap` at once, and a raw `MAP_FIXED` or `mremap` replaces memory without asking. A mapping that several descriptors watch is also several to the kernel, whose `mremap` refuses that.
+
+## Where it lies
+
+Children without an agent inherit the filter, so the range must be one that no program asks for by a raw call. In units of 2^40 bytes:
+
+| User | Addresses | Known from |
+|---|---|---|
+| V8's random hints | below 0x40 | its source |
+| Go's heap, also with a random base | below 0x40. Its experimental arenas lie above, and try the next hint after a failure. | its source |
+| The kernel with `ulimit -s unlimited`; its legacy layout | down from 0x15; up from 0x2a to 0x3a | memory |
+| MemorySanitizer | closes 0x40 to 0x50 in one call | its source |
+| ThreadSanitizer; AddressSanitizer | closes all from below 0x40 to 0x55 in one call; has its heap at 0x50 or 0x60 | a test starts both |
+| The agent's runners; its far memory | 0x28 to 0x2a; 0x4a | |
+| Programs, and then the kernel's usual choice | from 0x55; down from 0x7f | |
+
+So it is 0x41 to 0x49, and **a call that covers all of it passes**. The prototype's 0x20 would have hit V8 and both sanitizers' shadows. Java's ZGC maps through the C library, which always passes.
+
+Nothing is reserved there. A reservation would count against `ulimit -v`, and every mapping would have to replace a part of it. Each is made with `MAP_FIXED_NOREPLACE` instead, so wrong books cost a retry and never a byte,
+and a fork may copy them in the middle of a change. A mere hint would do but for huge pages: the kernel ignores one for a file unless 2 MB behind it are free too.
+
+## Which addresses are used again
+
+| Option | Verdict |
+|---|---|
+| Never, until the arena wraps | A loop of `malloc` and `free` of 64 MB wraps after 131,000 rounds, and then needs books after all. |
+| A bitmap | Half a megabyte at 2 MB a bit, and neighbours would not merge into one of the kernel's mappings. |
+| **A list of free ranges, highest fit first** | It behaves as the kernel does: mappings are adjacent, and one that `realloc` has moved has room above it. |
+
+Only a hook's own unmap frees an address, since only its return shows that all events have been read. Under the filter, a hint at any other address is ignored: `malloc` keeps a stale one for its next heap.
+The least size is `malloc`'s 128 KB and not some megabytes, since `realloc` grows such a block to any size and its pages cannot change descriptors.
+
+## Moves
+
+A hook moves by a multiple of 1 GB, which keeps the lanes of any 1, 2, 4 or 8 stripes of up to 128 MB. I first read the process's own period. But a stand-in's place is chosen before the call that may give the process its lanes.
+
+The old search for the kernel's mappings halved a range, so each border cost about nine more moves, each with two events. It now cuts at the roundest address, and a stripe takes one.
+The target is reserved first, which under `ulimit -v` would need room for both copies. Under the filter the kernel's ENOMEM is as good, since it says EEXIST first.
+
+`MREMAP_FIXED` can name a target in other lanes. Letting the stripes stray was the first plan, but outside the arena a raw `mmap` can take a stray's place while its event is unread.
+So the hook copies to a spare mapping with the target's lanes, and moves that. A copy would lose another thread's write under `MREMAP_DONTUNMAP`, so that is refused beside threads.
+
+## The filter's price
+
+A correct program may get memory from the C library and then replace, move or grow it by a `syscall` instruction of its own. The filter fails that call.
+
+| Option | Verdict |
+|---|---|
+| Trap it, and do it in a handler | SIGSYS kills a thread that blocks signals, and any child without the agent. |
+| Notify the node, and let it pass afterwards | A process can have one listener, which runners and container runtimes need. The node would not hear when the call has ended. |
+| Refuse by the caller's address, to spare children | It misses libraries that are loaded later, and generated code. |
+| Let hints pass | A hint takes a freed address just as a fixed one does. |
+| **Refuse, but seldom** | Chosen. |
+
+- A process gets the filter only when something is about to rely on it. One that fits its node never does.
+- A program whose own file has a raw `mmap`, `madvise` or `mremap` does not use the arena, and so its calls pass even under an inherited filter. It keeps one descriptor.
+- Memory that a raw call has mapped is outside the arena. So an allocator that makes all its calls itself notices nothing.
+- The errors are those that callers expect: ENOMEM, on which `realloc` copies, and EEXIST, on which a prober tries elsewhere.
+
+`mmap` has no spare argument for the agent's password, but the kernel ignores the upper half of the descriptor.
+
+## What is left
+
+- A library that mixes the two kinds of call on one large mapping gets ENOMEM in a process with the filter. We know of none.
+- A child without the agent that draws hints from all 47 bits gets ENOMEM for one in 16.
+- The kernel does choose the arena once about 50 TB above it are taken, and no filter sees that. The hazards are then back for raw unmaps that race with such a mapping.
+- So they are if a program names an address in the arena, by `MAP_FIXED_NOREPLACE` or growth in place, while another thread's raw unmap of it has not returned. And a raw call that has begun passes a later filter.
+- A copy leaves a device or a ring with the old pages, if the program has registered them and then moves them to other lanes.
+- Runners [stay outside](bug-raw-mapping-over-a-runner.md). Their tripwire is needed for raw unmaps in any case, and most jobs that have runners would get the filter for nothing else.
