@@ -64,6 +64,9 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
   loop.buffers().limit_to(cache.memory.tuning().page_buffers);
   cache.owner.borrowing().fetches.land_at(transport.landing());
   cache.owner.borrowing().lines.land_at(transport.landing());
+  cache.owner.borrowing().open_shard_link = [this] {
+    return transport.open_shard_link(cache.owner.borrowing().fetches.shard_room());
+  };
   pager.set_lift_cgroups(config.lift_cgroups);
   if (config.userfaultfd_group) pager.set_userfaultfd_group(*config.userfaultfd_group);
   pager.set_full_disk_wait(config.full_disk_wait);

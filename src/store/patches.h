@@ -101,6 +101,11 @@ class Patches : public PageSet, private Rebuild::Client {
     receiver->refuse(baseless);
     scratch_.pages().fetch_lines({requests.data(), baseless.data()}, receiver);
   }
+  /// A slot with a patch is beyond the table.
+  std::shared_ptr<Locators> locators() override { return scratch_.pages().locators(); }
+  void fetched_by_shards(std::span<const ShardFetch> fetches) override {
+    scratch_.pages().fetched_by_shards(fetches);
+  }
   bool wants_bytes(Slot slot) override;
   void evicted(Slot slot, Frame frame, Age age) override;
   void at_home(Slot slot) override;

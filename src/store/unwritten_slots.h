@@ -33,6 +33,10 @@ class UnwrittenSlots : public PageSet {
   void hurry(PageIndex slot) override;
   void fetch_lines(std::span<LineRequest> requests,
                    const std::shared_ptr<LineReceiver>& receiver) override;
+  std::shared_ptr<Locators> locators() override { return set_->locators(); }
+  void fetched_by_shards(std::span<const ShardFetch> fetches) override {
+    set_->fetched_by_shards(fetches);
+  }
   bool wants_bytes(PageIndex slot) override { return !holds(slot) && set_->wants_bytes(slot); }
   void evicted(PageIndex slot, Frame frame, Age age) override;
   void at_home(PageIndex slot) override { set_->at_home(slot); }

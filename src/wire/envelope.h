@@ -44,6 +44,8 @@ class Envelope {
 
   Envelope(const Peer& self, const KeyRing& keys, WireCounters& counters);
   void set_keys(const KeyRing& keys);
+  /// Answers are to go there from now on.
+  void move_to(const Address& address) { self_.address = address; }
 
   static size_t size_of(const Outgoing& message);
   /// `datagram` is `size_of(message)` long.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "wire/socket_address.h"
+
 namespace pagelend {
 namespace {
 
@@ -53,6 +55,17 @@ MutableBytes join_in_place(MutableBytes packets, size_t each) {
                  std::min<size_t>(due.step, bytes - at));
   }
   return packets.first(bytes);
+}
+
+Packets packets_in(msghdr& message, size_t bytes) {
+  int each = static_cast<int>(bytes);
+  if (const cmsghdr* several = CMSG_FIRSTHDR(&message))
+    std::memcpy(&each, CMSG_DATA(several), sizeof each);
+  const Address from = to_address(*static_cast<sockaddr_in*>(message.msg_name));
+  const MutableBytes all(static_cast<std::byte*>(message.msg_iov->iov_base), bytes);
+  const MutableBytes joined = join_in_place(all, static_cast<size_t>(each));
+  return joined.empty() ? Packets{from, all, static_cast<size_t>(each)}
+                        : Packets{from, joined, joined.size()};
 }
 
 std::optional<std::vector<std::byte>> Joiner::add(const Address& from, Bytes packet, Time now) {

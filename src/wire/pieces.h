@@ -3,6 +3,8 @@
 // Datagrams that exceed the MTU travel in pieces of ours, not in IP fragments. The kernel keeps an
 // incomplete set of fragments for 30 s, and once it has 4 MB of them it takes no more from anyone.
 
+#include <sys/socket.h>
+
 #include <optional>
 #include <vector>
 
@@ -39,6 +41,17 @@ bool is_piece(Bytes packet);
 /// makes that datagram of them. Otherwise it changes nothing, and gives nothing.
 MutableBytes join_in_place(MutableBytes packets, size_t each);
 
+/// What one call has taken: packets of one sender, all but the last `each` bytes long.
+struct Packets {
+  Address from;
+  MutableBytes bytes;
+  size_t each = 0;
+  size_t unloaded = 0;
+};
+
+/// Those that the kernel has put into a message of one part, joined in place if they can be.
+Packets packets_in(msghdr& message, size_t bytes);
+
 /// Puts datagrams together again, whatever the order of their pieces. It does no I/O.
 class Joiner {
  public:
@@ -48,6 +61,20 @@ class Joiner {
 
   /// Gives the datagram that this piece completes, if it does.
   std::optional<std::vector<std::byte>> add(const Address& from, Bytes packet, Time now);
+  /// Calls `use(datagram)` for each that is among the packets, or that they complete.
+  template <class Use>
+  void unpack(const Packets& packets, Time now, Use use) {
+    for (MutableBytes rest = packets.bytes; !rest.empty();) {
+      const MutableBytes packet = rest.first(std::min(packets.each, rest.size()));
+      rest = rest.subspan(packet.size());
+      if (!is_piece(packet)) {
+        use(packet);
+      } else if (auto joined = add(packets.from, packet, now)) {
+        use(*joined);
+      }
+    }
+    expire(now);
+  }
   /// Gives up on datagrams whose pieces have long stopped coming.
   void expire(Time now);
 

@@ -32,23 +32,14 @@ void Receiver::listen() {
   readable_.set_events(EPOLLIN);
 }
 
-std::optional<Receiver::Packets> Receiver::read(Room& room) const {
+std::optional<Packets> Receiver::read(Room& room) const {
   sockaddr_in from{};
   iovec part{room.data(), room.size()};
   Control control{};
   msghdr message{&from, sizeof from, &part, 1, &control, sizeof control};
   const ssize_t bytes = recvmsg(socket_, &message, 0);
   if (bytes < 0) return std::nullopt;
-  int each = static_cast<int>(bytes);
-  if (const cmsghdr* several = CMSG_FIRSTHDR(&message))
-    std::memcpy(&each, CMSG_DATA(several), sizeof each);
-  Packets packets{to_address(from), MutableBytes(room).first(static_cast<size_t>(bytes)),
-                  static_cast<size_t>(each)};
-  if (const MutableBytes joined = join_in_place(packets.bytes, packets.each); !joined.empty()) {
-    packets.bytes = joined;
-    packets.each = joined.size();
-  }
-  return packets;
+  return packets_in(message, static_cast<size_t>(bytes));
 }
 
 void Receiver::receive() {
@@ -107,20 +98,11 @@ void Receiver::empty_inbox() {
 }
 
 void Receiver::hand_over(const Packets& packets) {
-  for (MutableBytes rest = packets.bytes; !rest.empty();) {
-    MutableBytes packet = rest.first(std::min(packets.each, rest.size()));
-    rest = rest.subspan(packet.size());
-    std::optional<std::vector<std::byte>> joined;
-    if (is_piece(packet)) {
-      joined = joiner_.add(packets.from, packet, timers_.now());
-      if (!joined) continue;
-      packet = *joined;
-    }
+  joiner_.unpack(packets, timers_.now(), [&](MutableBytes datagram) {
     ++counters_.received;
-    counters_.received_bytes += packet.size() + packets.unloaded;
-    arrived_(packets.from, packet, packets.unloaded);
-  }
-  joiner_.expire(timers_.now());
+    counters_.received_bytes += datagram.size() + packets.unloaded;
+    arrived_(packets.from, datagram, packets.unloaded);
+  });
   counters_.incomplete = joiner_.lost();
 }
 

@@ -26,13 +26,6 @@ class Receiver final : WorkerPool::Queue {
   bool is_left_to_workers() const { return is_left_to_workers_; }
 
  private:
-  /// What one call has taken: packets of one sender, all but the last `each` bytes long.
-  struct Packets {
-    Address from;
-    MutableBytes bytes;
-    size_t each = 0;
-    size_t unloaded = 0;
-  };
   /// Packets whose bytes lie one after another.
   struct Inbox {
     std::vector<Packets> packets;

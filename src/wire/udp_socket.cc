@@ -18,7 +18,9 @@ bool set_option(const Fd& socket, int level, int option, int value) {
   return setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
 }
 
-Fd bind_socket(const Address& address) {
+}  // namespace
+
+Fd bind_udp(const Address& address) {
   Fd fd(must(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
   for (const auto [forced, capped] :
        {std::array{SO_RCVBUFFORCE, SO_RCVBUF}, std::array{SO_SNDBUFFORCE, SO_SNDBUF}}) {
@@ -41,33 +43,33 @@ Fd bind_socket(const Address& address) {
   return fd;
 }
 
-}  // namespace
+Address address_of(const Fd& socket) {
+  sockaddr_in local{};
+  socklen_t size = sizeof local;
+  must(getsockname(socket.get(), generic(local), &size), "getsockname");
+  return to_address(local);
+}
+
+void set_dscp(const Fd& socket, int dscp) { set_option(socket, IPPROTO_IP, IP_TOS, dscp * 4); }
 
 UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, PageLanding& landing,
                      Arrived arrived)
     : timers_(loop.timers()),
       counters_(counters),
-      fd_(bind_socket(address)),
+      fd_(bind_udp(address)),
       loose_(loop.workers(), fd(), counters.unsent, Sender::Order::any),
       ordered_(loop.workers(), fd(), counters.unsent, Sender::Order::kept),
       receiver_(loop, fd(), counters, landing, std::move(arrived)) {}
 
 void UdpSocket::shape_packets(int dscp, std::optional<int> mtu) {
-  set_option(fd_, IPPROTO_IP, IP_TOS, dscp * 4);
+  set_dscp(fd_, dscp);
   paths_.most_mtu = mtu.value_or(paths_.most_mtu);
-}
-
-Address UdpSocket::address() const {
-  sockaddr_in local{};
-  socklen_t size = sizeof local;
-  must(getsockname(fd(), generic(local), &size), "getsockname");
-  return to_address(local);
 }
 
 MutableBytes UdpSocket::prepare(size_t bytes, const Outgoing& message) {
   PL_CHECK(bytes <= kMaxDatagramBytes);
   // What threads wait for is asked for singly.
-  constexpr size_t kShortRequest = 160;
+  constexpr size_t kShortRequest = 190;
   const bool awaited = message.any_order && !message.is_reply && bytes <= kShortRequest;
   return sender_of(message).prepare(bytes, awaited);
 }

@@ -12,6 +12,11 @@
 
 namespace pagelend {
 
+/// A socket that never blocks, with large buffers. Throws if the address cannot be bound.
+Fd bind_udp(const Address& address);
+Address address_of(const Fd& socket);
+void set_dscp(const Fd& socket, int dscp);
+
 /// A UDP socket. It is never connected, so it hears nothing of a
 /// peer's death. What exceeds the MTU goes in pieces.
 class UdpSocket final : public Link {
@@ -26,7 +31,7 @@ class UdpSocket final : public Link {
   UdpSocket& operator=(const UdpSocket&) = delete;
   ~UdpSocket() override = default;
 
-  Address address() const;
+  Address address() const { return address_of(fd_); }
   /// As the settings of these names.
   void shape_packets(int dscp, std::optional<int> mtu);
 

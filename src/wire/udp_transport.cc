@@ -1,11 +1,13 @@
 #include "wire/udp_transport.h"
 
+#include "wire/udp_shard_link.h"
+
 namespace pagelend {
 
 UdpTransport::UdpTransport(EventLoop& loop, const Peer& self, const KeyRing& keys,
                            std::optional<NetworkShape> shape)
     : timers_(loop.timers()),
-      landing_(loop.workers(), loop.buffers(), shape ? LocalNetwork::kStampBytes : 0),
+      landing_(loop.workers(), loop.buffers(), shape ? LinkModel::kStampBytes : 0),
       socket_(loop, self.address, counters_, landing_,
               [this](const Address& from, MutableBytes datagram, size_t unloaded) {
                 local_ ? local_->arrived(from, datagram, unloaded) : receive(from, datagram);
@@ -15,14 +17,31 @@ UdpTransport::UdpTransport(EventLoop& loop, const Peer& self, const KeyRing& key
   if (shape) {
     local_.emplace(loop, socket_, *shape,
                    [this](const Address& from, MutableBytes datagram) { receive(from, datagram); });
+    shard_ports_.model = &local_->model();
   }
+  shard_ports_.settings.keys = keys;
+}
+
+void UdpTransport::set_keys(const KeyRing& keys) {
+  envelope_.set_keys(keys);
+  shard_ports_.change([&](auto& settings) { settings.keys = keys; });
+}
+
+void UdpTransport::shape_packets(int dscp, std::optional<int> mtu) {
+  socket_.shape_packets(dscp, mtu);
+  shard_ports_.change([&](auto& settings) { settings.dscp = dscp; });
+}
+
+std::unique_ptr<ShardLink> UdpTransport::open_shard_link(ShardRoom& room) {
+  return std::make_unique<UdpShardLink>(shard_ports_, room);
 }
 
 void UdpTransport::set_faults(NetworkFaults faults) {
   if (!local_) throw std::runtime_error("network faults can be injected in a local cluster only");
   damages_ = faults.damage > 0;
   landing_.set_closed(covers_ || damages_);  // Or pages would escape it.
-  local_->set_faults(std::move(faults));
+  shard_ports_.change([&](auto& settings) { settings.faults = faults; });
+  local_->model().set_faults(std::move(faults));
 }
 
 // A page lands before any message vouches for it, so an earlier key could forge it.

@@ -5,11 +5,12 @@
 #include "wire/envelope.h"
 #include "wire/local_network.h"
 #include "wire/page_landing.h"
+#include "wire/shard_ports.h"
 
 namespace pagelend {
 
 /// The daemon's Transport. Every message is wrapped and opened on the loop's thread, so nonces
-/// and replay windows are its alone.
+/// and replay windows are its alone. Each shard's link has its own.
 ///
 /// A message for a zero boot id first asks the address for its boot, and follows one round trip
 /// later. So every message is bound to one boot, and none can be replayed to a later one.
@@ -26,19 +27,22 @@ class UdpTransport final : public Transport {
   void send(const Peer& to, const Outgoing& message) override;
 
   /// Takes effect at once. No message in flight is lost if the key that it used stays in the ring.
-  void set_keys(const KeyRing& keys) { envelope_.set_keys(keys); }
+  void set_keys(const KeyRing& keys);
 
   /// Whether payloads are encrypted and authenticated with their messages: see `has_changed_key`.
   void cover_payloads(bool covers);
 
-  void shape_packets(int dscp, std::optional<int> mtu) { socket_.shape_packets(dscp, mtu); }
+  void shape_packets(int dscp, std::optional<int> mtu);
 
   /// Replaces the faults. Throws unless this is a node of a local cluster.
   void set_faults(NetworkFaults faults);
 
+  /// As Borrowing::open_shard_link.
+  std::unique_ptr<ShardLink> open_shard_link(ShardRoom& room);
+
   Landing& landing() { return landing_; }
   const Peer& self() const { return self_; }
-  const WireCounters& counters() const { return counters_; }
+  WireCounters counters() const { return shard_ports_.counters_with(counters_); }
 
  private:
   /// Messages for a zero boot id that wait for an answer. The oldest is lost to make room.
@@ -67,6 +71,7 @@ class UdpTransport final : public Transport {
   std::optional<LocalNetwork> local_;
   Peer self_;
   Envelope envelope_;
+  ShardPorts shard_ports_{self_};
   Router* router_ = nullptr;
   std::map<uint64_t, Unbound> unbound_;
   uint64_t last_question_ = 0;

@@ -74,7 +74,8 @@ void Hints::used(Run run, const Peer& provider) {
     for (auto& [peer, each] : providers_) each.fetches /= 2;
   }
   ++fetches_;
-  ++providers_.at(provider).fetches;
+  if (const auto found = providers_.find(provider); found != providers_.end())
+    ++found->second.fetches;
   const Known& section = known(run);
   if (now < section.awaited_until) return;
   if (links_.health(provider) != Health::answering) {
@@ -184,6 +185,9 @@ void Hints::receive(const Peer& from, Entries& entries) {
 }
 
 void Hints::replace_copies(Known& section, std::vector<Entries::Copy> copies) {
+  std::vector<Entries::Copy> changes;
+  if (changed)
+    std::ranges::set_symmetric_difference(section.copies, copies, std::back_inserter(changes));
   for (const Entries::Copy& copy : copies) ++providers_[copy.provider].copies;
   for (const Entries::Copy& copy : std::exchange(section.copies, std::move(copies))) {
     if (--providers_.at(copy.provider).copies == 0) providers_.erase(copy.provider);
@@ -191,6 +195,9 @@ void Hints::replace_copies(Known& section, std::vector<Entries::Copy> copies) {
   for (size_t at = section.copies.size(); at-- > 0;) {
     if (const Run run = section.copies[at].run; run < places_.size() && &known(run) == &section)
       places_[run] = static_cast<uint16_t>(at);
+  }
+  for (const Entries::Copy& copy : changes) {
+    if (copy.run < layout_.runs()) changed(copy.run);
   }
 }
 

@@ -33,7 +33,7 @@ class Hints {
   /// How long the lack of a provider is believed while a section is being loaded.
   Duration trust_while_changing() const;
 
-  /// A fetch is going to that provider.
+  /// A fetch is going to that provider, or a shard's has gone to what then was one.
   void used(Run run, const Peer& provider);
   /// The provider did not have the run, whatever its home says for a while.
   void refute(Run run, const Peer& provider);
@@ -48,6 +48,9 @@ class Hints {
   void claim(std::vector<Run> runs);
   void renew_claim(Run run);
   void receive(const Peer& from, Entries& entries);
+
+  /// If set, it hears of each run that has gained or lost a provider.
+  std::function<void(Run)> changed;
 
  private:
   struct Known {

@@ -42,6 +42,7 @@ class Share : Holdings::Store {
   std::shared_ptr<Share> open();
 
   PageCipher& cipher() { return *cipher_; }
+  const std::shared_ptr<PageCipher>& shared_cipher() const { return cipher_; }
   const Label& label() const { return label_; }
   /// The page, if it is kept here or on its way to a lender.
   Frame held(PageIndex index) const;
@@ -83,7 +84,7 @@ class Share : Holdings::Store {
   Duration epoch_;
   Holdings& holdings_;
   Layout layout_;
-  std::unique_ptr<PageCipher> cipher_;
+  std::shared_ptr<PageCipher> cipher_;
   Label label_;
   std::map<Run, std::vector<Frame>> kept_;
   std::map<Run, std::vector<Frame>> retired_;

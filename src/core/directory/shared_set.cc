@@ -68,6 +68,41 @@ bool SharedSet::fetch_line(const LineRequest& request,
   return borrowing_.lines.ask(*this, lost->lender, 0, request, receiver);
 }
 
+std::shared_ptr<Locators> SharedSet::locators() {
+  if (!locators_.table()) {
+    hints_.changed = [this](Run run) { publish(run); };
+    locators_.start(std::make_shared<Locators>(set_id(), share_->shared_cipher(), kRunPages),
+                    layout_.runs(), hints_.changed);
+  }
+  return locators_.table();
+}
+
+// Each reader draws its own provider of a popular run, so that its copies share the load. What this
+// node provides itself, the loop has at hand.
+void SharedSet::publish(Run run) {
+  std::vector<Peer> all = hints_.providers(run);
+  std::erase_if(all,
+                [this](const Peer& each) { return borrowing_.links.health(each) == Health::lost; });
+  const Peer& self = borrowing_.context.self;
+  if (all.empty() || std::ranges::count(all, self) > 0)
+    return locators_.table()->withdraw(run * kRunPages);
+  locators_.table()->publish(run * kRunPages, all[mix(Hash{}(self) + run) % all.size()], 0);
+  locators_.grew();
+}
+
+// A page that failed its check is fetched again by the loop, which tells the two causes apart.
+void SharedSet::fetched_by_shards(std::span<const ShardFetch> fetches) {
+  borrowing_.fetches.heard_from_shards(fetches);
+  for (const ShardFetch& fetch : fetches) {
+    if (fetch.index >= layout_.pages()) continue;
+    const Run run = fetch.index / kRunPages;
+    hints_.used(run, fetch.lender);
+    ++counters_.fetches;
+    ++(fetch.end == ShardFetch::End::found ? counters_.arrived : counters_.wasted_fetches);
+    if (fetch.end == ShardFetch::End::missing) hints_.refute(run, fetch.lender);
+  }
+}
+
 std::optional<Fetches::Copy> SharedSet::lost_copy(PageIndex index) {
   const auto provider =
       index < layout_.pages() ? hints_.former_provider(index / kRunPages) : std::nullopt;

@@ -2,6 +2,7 @@
 
 #include "core/directory/preload.h"
 #include "core/directory/report.h"
+#include "core/owner/charged_locators.h"
 
 namespace pagelend {
 
@@ -22,6 +23,8 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   void hurry(PageIndex index) override;
   void fetch_lines(std::span<LineRequest> requests,
                    const std::shared_ptr<LineReceiver>& receiver) override;
+  std::shared_ptr<Locators> locators() override;
+  void fetched_by_shards(std::span<const ShardFetch> fetches) override;
   size_t readers() const override { return share_->readers(); }
   bool wants_bytes(PageIndex /*index*/) override { return false; }
   void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
@@ -61,6 +64,7 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   void failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) override;
   void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) override;
 
+  void publish(Run run);
   Detour& detour(PageIndex index);
   bool worth_waiting(PageIndex index, Urgency urgency);
   bool worth_sparing_server(PageIndex index, Urgency urgency);
@@ -84,6 +88,7 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   std::set<PageIndex> own_reads_;
   size_t lines_ = 0;
   Timer look_again_;
+  ChargedLocators locators_{borrowing_.context.timers, borrowing_.memory};
 };
 
 }  // namespace pagelend

@@ -159,8 +159,9 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
   const auto later = [&] { return [this, from, fetch] { serve(from, fetch); }; };
   if (replicas_.defers(fetch.set, fetch.pages, &FetchPages::Page::index, later)) return;
   const bool leased = leases_.owner_of(fetch.set) != nullptr;
-  if (leased && !leases_.extend(fetch.set, from)) return;
-  HostedPages& store = store_for(from, fetch.set);
+  const Peer& owner = fetch.owner.boot ? fetch.owner : from;
+  if (leased && !leases_.extend(fetch.set, owner)) return;
+  HostedPages& store = store_for(owner, fetch.set);
   FetchedPages reply{room_to_tell(), static_cast<uint32_t>(store.size(fetch.set))};
   std::array<Bytes, 2 * kMaxPagesInMessage> payload;
   size_t pieces = 0;
@@ -189,7 +190,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
       payload.at(pieces++) = own;
       send();
     } else {
-      if (leased) repeat_moves(from, fetch.set, {index / kRunPages, bit_of(index)});
+      if (leased) repeat_moves(owner, fetch.set, {index / kRunPages, bit_of(index)});
       reply.missing.push_back(ticket);
       continue;
     }

@@ -28,7 +28,9 @@ struct FetchPages {
 
   SetId set;
   std::vector<Page> pages;
-  static auto fields(auto& self) { return std::tie(self.set, self.pages); }
+  /// Zero, unless a shard asks in the name of this node, from a port and a boot id of its own.
+  Peer owner;
+  static auto fields(auto& self) { return std::tie(self.set, self.pages, self.owner); }
 };
 
 /// One of several answers to a FetchPages. The payload has the encrypted pages of `found`.

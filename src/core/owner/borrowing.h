@@ -4,7 +4,6 @@
 #include "core/owner/fetch_client.h"
 #include "core/owner/line_client.h"
 #include "core/owner/push_client.h"
-#include "core/owner/shard_link.h"
 #include "core/replicas/known_mirrors.h"
 
 namespace pagelend {

@@ -51,7 +51,14 @@ void Congestion::wake() {
 
 void Congestion::sent(size_t pages) {
   in_flight_ += static_cast<double>(pages);
-  round_.most_in_flight = std::max(round_.most_in_flight, in_flight_);
+  carried(pages, 0);
+}
+
+Time Congestion::open_at() const { return page_time_ == 0ns ? Time() : paid_at_ - kBurst; }
+
+void Congestion::carried(size_t pages, size_t in_flight) {
+  round_.most_in_flight =
+      std::max(round_.most_in_flight, in_flight_ + static_cast<double>(in_flight));
   if (page_time_ == 0ns) return;
   // Lines that pass the cap leave a bounded debt.
   const Time now = timers_.now();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "core/base/timers.h"
@@ -26,6 +27,13 @@ class Congestion {
   bool has_room_for_fault() { return (limit_ >= kWide && page_time_ == 0ns) || has_room(); }
   void sent(size_t pages);
   void finished(size_t pages);
+
+  /// Shards have fetched these pages, and have `in_flight` more on their way.
+  void carried(size_t pages, size_t in_flight);
+  /// What `has_room` leaves to shards, and `has_room_for_fault`. They have none before `open_at`.
+  size_t room() const { return static_cast<size_t>(std::max(limit_ - in_flight_, 0.0)); }
+  size_t room_for_faults() const { return limit_ >= kWide ? SIZE_MAX : room(); }
+  Time open_at() const;
 
   /// Pages were answered after `delay` more than the path's shortest round trip.
   void answered(size_t pages, Duration delay);

@@ -218,6 +218,28 @@ void FetchClient::receive(const Peer& from, const FetchedPages& reply, Bytes pay
   }
 }
 
+// A lender that was late is probed from now on, whether or not the loop asks it for the page.
+void FetchClient::heard_from_shards(std::span<const ShardFetch> fetches) {
+  using End = ShardFetch::End;
+  links_.inward.carried(fetches.size(), shard_room_.in_flight);
+  for (const ShardFetch& fetch : fetches) {
+    if (fetch.end == End::lost || fetch.end == End::late) {
+      ++counters_.asked_again;
+      window_.late();
+      fetch.end == End::lost ? links_.inward.missed(1) : links_.asked(fetch.lender);
+      continue;
+    }
+    links_.heard(fetch.lender, fetch.room, 0);
+    window_.answered(1, links_.timed(fetch.lender, fetch.round_trip));
+    ++(fetch.end == End::found     ? counters_.fetched_remote
+       : fetch.end == End::missing ? counters_.wasted_fetches
+                                   : counters_.rejected);
+  }
+  shard_room_.for_faults = links_.inward.room_for_faults();
+  shard_room_.ahead = window_.room();
+  shard_room_.closed_until = links_.inward.open_at();
+}
+
 void FetchClient::health_fell(const Peer& lender, Health health) {
   for (const Handle handle : requests_.all()) {
     const Request* request = find(handle);

@@ -6,6 +6,7 @@
 #include "core/lender/messages.h"
 #include "core/owner/landing.h"
 #include "core/owner/links.h"
+#include "core/owner/shard_link.h"
 #include "core/owner/window.h"
 
 namespace pagelend {
@@ -42,6 +43,10 @@ class FetchClient {
   void cancel(Handle handle);
   /// An asker that has cancelled its requests calls it before its cipher goes.
   void settle();
+
+  ShardRoom& shard_room() { return shard_room_; }
+  /// Learns from shards' requests as it does from its own.
+  void heard_from_shards(std::span<const ShardFetch> fetches);
 
  private:
   struct Request {
@@ -101,6 +106,7 @@ class FetchClient {
   Ticket last_ticket_ = 0;
   /// 25 Gb/s for a millisecond, and less than a switch holds for one port.
   Window window_{links_.inward, 384};
+  ShardRoom shard_room_{.ahead = window_.room()};
   tsl::robin_map<Peer, Queue, Hash> held_for_;
   size_t held_ = 0;
   /// Those lenders, in the order of their turns.

@@ -101,6 +101,28 @@ bool LentCopies::names(const Peer& lender) const {
                              [&](const Row& row) { return row.pages > 0 && row.lender == lender; });
 }
 
+// The cipher is the node's, which outlives all shards.
+std::shared_ptr<Locators> LentCopies::locators(PageCipher& cipher, size_t end) {
+  if (!locators_.table()) {
+    const std::shared_ptr<PageCipher> unowned(std::shared_ptr<void>(), &cipher);
+    locators_.start(std::make_shared<Locators>(set_, unowned), end,
+                    [this](PageIndex index) { publish(index); });
+  }
+  return locators_.table();
+}
+
+void LentCopies::publish(PageIndex index) {
+  if (!locators_.table()) return;
+  const auto [lender, version] = at_lender(index);
+  if (lender == nullptr) return locators_.table()->withdraw(index);
+  locators_.table()->publish(index, *lender, version);
+  locators_.grew();
+}
+
+void LentCopies::withdraw_at(const Peer& lender) {
+  if (locators_.table()) locators_.table()->withdraw_at(lender);
+}
+
 // Slots are written in turn, so a block sees millions of pushes before it loses its copies.
 uint64_t LentCopies::next_version(PageIndex index, const Peer& lender) {
   is_at(index, lender) ? erase(index) : release(index);
@@ -127,6 +149,7 @@ void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
   kept_.add({index, id, static_cast<uint32_t>(version >> kGenerationShift),
              static_cast<uint16_t>(version)},
             block_of(index).era);
+  publish(index);
   ++rows_[id].pages;
   ++size_;
 }
@@ -161,6 +184,7 @@ void LentCopies::erase(PageIndex index) {
   if (id == 0) return;
   set_row(index, 0);
   kept_.erase(index);
+  publish(index);
   --size_;
   if (--rows_[id].pages > 0 || !rows_[id].written_off) return;
   free_rows_.push_back(id);
@@ -181,6 +205,7 @@ void LentCopies::release(PageIndex index) {
 void LentCopies::release_all() {
   for (const auto& [lender, id] : std::exchange(ids_, {})) {
     borrowing_.context.router.send(lender, RenewLease{set_, 0});
+    withdraw_at(lender);
   }
   orphan_ids_.clear();
   blocks_.clear();
@@ -193,6 +218,7 @@ void LentCopies::release_all() {
 void LentCopies::write_off(const Peer& lender) {
   const auto id = ids_.extract(lender);
   if (id.empty()) return;
+  withdraw_at(lender);
   rows_[id.mapped()].written_off = true;
   if (rows_[id.mapped()].pages == 0) free_rows_.push_back(id.mapped());
 }

@@ -3,6 +3,7 @@
 #include <tsl/robin_map.h>
 
 #include "core/base/packed_numbers.h"
+#include "core/owner/charged_locators.h"
 #include "core/owner/fetches.h"
 #include "core/owner/kept_copies.h"
 
@@ -43,6 +44,9 @@ class LentCopies {
   size_t count_at(const Peer& lender) const;
   /// Whether any copy is recorded at it, be it written off or an orphan.
   bool names(const Peer& lender) const;
+
+  /// As in PageSet. No copy is at `end` or beyond.
+  std::shared_ptr<Locators> locators(PageCipher& cipher, size_t end);
 
   /// For a push to that lender. The page's present copy is given up.
   uint64_t next_version(PageIndex index, const Peer& lender);
@@ -103,6 +107,8 @@ class LentCopies {
   /// The lender's row among `ids`, which is added if need be. Zero if there are too many.
   RowId row_for(const Peer& lender, std::map<Peer, RowId>& ids);
   bool lost(const Row& row) const;
+  void publish(PageIndex index);
+  void withdraw_at(const Peer& lender);
 
   Borrowing& borrowing_;
   SetId set_;
@@ -116,6 +122,7 @@ class LentCopies {
   /// For each lender, a written-off row that has its orphans.
   std::map<Peer, RowId> orphan_ids_;
   size_t size_ = 0;
+  ChargedLocators locators_{borrowing_.context.timers, borrowing_.memory};
 };
 
 }  // namespace pagelend

@@ -20,13 +20,14 @@ struct Locator {
 
 /// What became of a shard's request for a page. The page's set hears of it.
 struct ShardFetch {
-  enum class End : uint8_t { found, missing, rejected, late };
+  /// One is `lost` if its lender has answered a later request, and else `late`.
+  enum class End : uint8_t { found, missing, rejected, lost, late };
 
   End end = End::late;
   PageIndex index = 0;
   uint64_t version = 0;
   Peer lender;
-  /// These three say nothing if it is `late`. The last two are as in FetchedPages.
+  /// These three say nothing without an answer. The last two are as in FetchedPages.
   Duration round_trip{};
   uint32_t room = 0;
   uint32_t hosted = 0;

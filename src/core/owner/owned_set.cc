@@ -59,6 +59,21 @@ void OwnedSet::fetch_lines(std::span<LineRequest> requests,
   }
 }
 
+void OwnedSet::fetched_by_shards(std::span<const ShardFetch> fetches) {
+  using End = ShardFetch::End;
+  borrowing_.fetches.heard_from_shards(fetches);
+  for (const ShardFetch& fetch : fetches) {
+    const Fetches::Copy copy{fetch.lender, fetch.version};
+    if (fetch.end == End::missing) failed(fetch.index, copy, Fetches::Failure::missing);
+    if (fetch.end == End::rejected) failed(fetch.index, copy, Fetches::Failure::rejected);
+    if (fetch.end != End::found) continue;
+    activity_.count();
+    need_.fetched();
+    set_away(fetch.index, false);
+    arrived(fetch.index, {.outcome = Outcome::remote, .hosted = fetch.hosted}, Urgency::fault);
+  }
+}
+
 PageCipher& OwnedSet::cipher() { return owner_.cipher_; }
 
 bool OwnedSet::is_current(PageIndex index, uint64_t version) const {

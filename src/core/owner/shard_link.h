@@ -1,11 +1,22 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "core/lender/messages.h"
 #include "core/owner/locators.h"
 
 namespace pagelend {
+
+/// How many pages all of a node's shards may have on their way. The loop sets the limits, by the
+/// same windows as its own fetches have.
+struct ShardRoom {
+  std::atomic<size_t> for_faults = SIZE_MAX;
+  std::atomic<size_t> ahead = 0;
+  /// Until then the node is over the site's cap on bandwidth.
+  std::atomic<Time> closed_until;
+  alignas(64) std::atomic<size_t> in_flight = 0;
+};
 
 /// A shard's own socket and nonces, over which it asks lenders in its owner's name. It tries once:
 /// retries, mirrors, the disk and the deadline are the loop's. The loop makes and destroys it, by
@@ -14,7 +25,7 @@ class ShardLink {
  public:
   /// Tickets are below this.
   static constexpr Ticket kTickets = 256;
-  /// A request that has had no answer for so long is `late`.
+  /// A request that has had no answer for so long is `lost` or `late`.
   static constexpr Duration kPatience = 5ms;
 
   /// The page is empty unless it was `found`: it has then decrypted under exactly the name that was

@@ -19,6 +19,7 @@ class Window {
   bool wide_open(size_t pages) const { return in_flight_ + std::min(pages, size_ / 4) <= size_; }
   /// Whether it has room for a page that would otherwise need a message of its own.
   bool ajar() const { return in_flight_ < size_ + size_ / 4 && congestion_.has_room(); }
+  size_t room() const { return std::min(size_ - std::min(size_, in_flight_), congestion_.room()); }
   void sent(size_t pages) {
     in_flight_ += pages;
     congestion_.sent(pages);

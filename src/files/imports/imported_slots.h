@@ -35,6 +35,11 @@ class ImportedSlots final : public PrivateSet {
   void hurry(PageIndex slot) override;
   void fetch_lines(std::span<LineRequest> requests,
                    const std::shared_ptr<LineReceiver>& receiver) override;
+  /// A slot that is fetched from an import has no copy of its own.
+  std::shared_ptr<Locators> locators() override { return behind_->locators(); }
+  void fetched_by_shards(std::span<const ShardFetch> fetches) override {
+    behind_->fetched_by_shards(fetches);
+  }
   bool wants_bytes(PageIndex slot) override;
   void evicted(PageIndex slot, Frame frame, Age age) override;
   size_t lent_pages() const override { return behind_->lent_pages(); }

@@ -52,6 +52,7 @@ class CompressedTier::Set : public PrivateSet {
   void fetch(PageIndex index, Urgency urgency, FetchDone done) override {
     const Bytes packed = find(index);
     if (packed.empty()) {
+      hide(index, false);
       if (urgency == Urgency::fault) tier_.faulted(false, left_lately(index));
       return behind_->fetch(index, urgency, std::move(done));
     }
@@ -71,6 +72,12 @@ class CompressedTier::Set : public PrivateSet {
   void fetch_lines(std::span<LineRequest> requests,
                    const std::shared_ptr<LineReceiver>& receiver) override {
     behind_->fetch_lines(requests, receiver);
+  }
+
+  // A page that is kept here is quicker had through the loop.
+  std::shared_ptr<Locators> locators() override { return locators_ = behind_->locators(); }
+  void fetched_by_shards(std::span<const ShardFetch> fetches) override {
+    behind_->fetched_by_shards(fetches);
   }
 
   bool wants_bytes(PageIndex index) override {
@@ -133,9 +140,15 @@ class CompressedTier::Set : public PrivateSet {
     if (bytes == 0) return;
     if (!copies_) copies_.emplace(Copies{Shelves(tier_.memory_)});
     copies_->shelves.put(index, std::span(packed).first(bytes));
+    hide(index, true);
+  }
+
+  void hide(PageIndex index, bool is_hidden) {
+    if (locators_) locators_->hide(index, is_hidden);
   }
 
   void erase(PageIndex index) {
+    hide(index, false);
     if (!copies_) return;
     copies_->shelves.erase(index);
     settle();
@@ -159,6 +172,7 @@ class CompressedTier::Set : public PrivateSet {
 
   CompressedTier& tier_;
   std::unique_ptr<PrivateSet> behind_;
+  std::shared_ptr<Locators> locators_;
   PageCodec codec_;
   std::optional<Copies> copies_;
   size_t pages_ = 0;
