@@ -18,6 +18,7 @@ from harness import proc
 from harness.cache import BUILD, tool
 from harness.cluster import local_cluster, resize
 from harness.histogram import quantile
+from micro import kernel
 
 PAGE_BITS = 8 * 8192
 DATA = ("heap", "index")
@@ -37,6 +38,7 @@ TEST = Site({}, 10, 100, 2)
 NVME = Site({"disk": "nvme"}, 10, 50, 2)
 FAST = Site(FAST_OPTIONS, 100, 25, 2.5)
 FAST_OFF = Site({**FAST_OPTIONS, "lend": "off"}, 100, 25, 2.5)
+UNDELAYED = Site({"net_delay": 0, "disk": "none"}, 100, 10, 2)
 FAST_BORROWING = Site({**FAST_OPTIONS, "always_borrow": True}, 100, 25, 4)
 
 
@@ -61,7 +63,11 @@ ROWS = {
     "ahead": Row(FAST, "probes", 8),
     "scan": Row(FAST, "sequential", 1, reads=["uniform"]),
     "crowd": Row(TEST, "crowded", 64, reads=["uniform"]),
-    "lender": Row(FAST_BORROWING, "sequential", 1, data=["heap"], reads=["uniform"]),
+    "serve": Row(FAST_BORROWING, "sequential", 1, data=["heap"], reads=["uniform"]),
+}
+ON_REQUEST = {
+    "bare": Row(UNDELAYED, "random", 32, data=["index"]),
+    "kernel": Row(UNDELAYED, "random", 32, data=["index"]),
 }
 
 
@@ -105,6 +111,11 @@ def measure(
         raise RuntimeError(f"the walks exited with {[run.returncode for run in runs]}")
     if seconds < 0.5:
         raise RuntimeError("the walks hardly ran together: give more --seconds")
+    return result_of(lines, site, reads, [amount / seconds for amount in amounts])
+
+
+def result_of(lines: Sequence[bytes], site: Site, reads: str, rates: Sequence[float]) -> Result:
+    """The rates are of fetches, and of the CPU of the daemon and of its loop."""
     pages = 0.0
     waits: Counter[int] = Counter()
     for done in map(json.loads, lines):
@@ -112,7 +123,7 @@ def measure(
         pages += sum(by_us) / done["seconds"] * misses_an_access(site, reads)
         waits.update({us + 1: n for us, n in enumerate(by_us[:-1]) if n and us >= site.wait_us})
         waits.update(dict(done["long_accesses_by_us"]))
-    fetched, daemon_s, loop_s = (amount / seconds / pages for amount in amounts)
+    fetched, daemon_s, loop_s = (rate / pages for rate in rates)
     share = pages * PAGE_BITS / (site.link_gbit_s * 1e9)
     wait_us = [quantile(waits, each) for each in (0.5, 0.99, 1)]
     return Result(pages, share, wait_us, 1e6 * daemon_s, 1e6 * loop_s, fetched)
@@ -148,14 +159,32 @@ def one_lender(options: argparse.Namespace, row: Row) -> Result:
         return measure(cluster, owners, walk, len(owners), row.site, "uniform")
 
 
+def by_the_kernel(options: argparse.Namespace, row: Row, reads: str) -> Result:
+    """It pages the index from the disk that holds build/, in a cgroup of the node's size."""
+    if not options.cgroup:
+        raise RuntimeError("the kernel row needs --cgroup")
+    mib = int(options.mib * row.site.times_the_node)
+    with tempfile.TemporaryDirectory(dir=BUILD) as name:
+        (made := Path(name) / "made").mkdir()
+        tool(BUILD / "pagelend-read-index", "make", made / "file", mib << 20)
+        index = kernel.cold_copy(made, Path(name)) / "file"
+        walk = [row.pattern, mib, row.threads, options.seconds, "settled", f"index={index}"]
+        walk += [reads] if reads == "skewed" else []
+        with kernel.limited_cgroup(options.cgroup, options.mib << 20) as group:
+            said = tool(*kernel.within(group), BUILD / "pagelend-access", *walk)
+    return result_of(said.splitlines()[1:], row.site, reads, [0, 0, 0])
+
+
 def results(options: argparse.Namespace, work: Path) -> Iterator[tuple[str, Result]]:
     for name in options.rows:
-        row = ROWS[name]
+        row = (ROWS | ON_REQUEST)[name]
         for data in (each for each in options.data if each in row.data):
             for reads in (each for each in options.reads if each in row.reads):
                 label = f"{name} {data[0]}{reads[0]}"
-                if name == "lender":
+                if name == "serve":
                     yield label, one_lender(options, row)
+                elif name == "kernel":
+                    yield label, by_the_kernel(options, row, reads)
                 else:
                     yield label, one_owner(options, row, data, reads, work)
 
@@ -173,18 +202,20 @@ def line_of(label: str, result: Result) -> str:
 
 
 def row_name(text: str) -> str:
-    if text not in ROWS:
-        raise argparse.ArgumentTypeError(f"choose among {', '.join(ROWS)}")
+    if text not in ROWS | ON_REQUEST:
+        raise argparse.ArgumentTypeError(f"choose among {', '.join(ROWS | ON_REQUEST)}")
     return text
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
-    add("rows", nargs="*", type=row_name, default=list(ROWS), metavar="ROW", help=", ".join(ROWS))
+    rows = f"default: {', '.join(ROWS)}; also: {', '.join(ON_REQUEST)}"
+    add("rows", nargs="*", type=row_name, default=list(ROWS), metavar="ROW", help=rows)
     add("--data", nargs="+", choices=DATA, default=DATA)
     add("--reads", nargs="+", choices=READS, default=READS)
     add("--mib", type=int, default=512, help="a node's memory")
     add("--seconds", type=float, default=3, help="how long to measure each")
+    add("--cgroup", type=Path, metavar="DIR", help="a memory cgroup to make a child of, for kernel")
     add("--json", type=Path, metavar="FILE", help="also write the figures here")
 
 

@@ -67,7 +67,7 @@ def machines_stalls():
 
 
 def longest_waits(verdict, data, how, node_mib, lost_s=MEASURED_S, **options):
-    """In milliseconds by the job's own clock: just before the fault, during it, and the machine's."""
+    """In milliseconds: the job's just before the fault and during it, and the machine's."""
     options |= {"memory": f"{node_mib}M", "disk": "nvme", "always_borrow": True}
     with checked_jobs(verdict, **options) as jobs:
         job, accesses = start_job(jobs, data, 2 * node_mib, "--seconds", WARM_UP_S + lost_s + 1)
