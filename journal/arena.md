@@ -39,7 +39,8 @@ The least size is `malloc`'s 128 KB and not some megabytes, since `realloc` grow
 
 A hook moves by a multiple of 1 GB, which keeps the lanes of any 1, 2, 4 or 8 stripes of up to 128 MB. I first read the process's own period. But a stand-in's place is chosen before the call that may give the process its lanes.
 
-The old search for the kernel's mappings halved a range, so each border cost about nine more moves, each with two events. It now cuts at the roundest address, and a stripe takes one.
+The old search for the kernel's mappings halved a range, which by count costs about nine more moves for each border, each with two events. It now cuts at the roundest address, and a stripe takes one.
+On a VM at a load of 80, growing 4 GB in 2,048 mappings took 62, 82, 143 and 224 ms, against 1.2 to 2.3 ms for one mapping. One page in each was touched, and one userfaultfd watched them all.
 The target is reserved first, which under `ulimit -v` would need room for both copies. Under the filter the kernel's ENOMEM is as good, since it says EEXIST first.
 
 `MREMAP_FIXED` can name a target in other lanes. Letting the stripes stray was the first plan, but outside the arena a raw `mmap` can take a stray's place while its event is unread.

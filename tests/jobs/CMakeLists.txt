@@ -15,6 +15,9 @@ target_sources(job_scenarios PRIVATE exit_scenarios.cc futex_scenarios.cc move_r
                arena_scenarios.cc)
 add_executable(job_guarded guarded.cc ${PROJECT_SOURCE_DIR}/src/agent/filter/filter_code.cc)
 target_include_directories(job_guarded PRIVATE ${PROJECT_SOURCE_DIR}/src)
+# The file's other function has a raw call, for which the node would distrust the whole job.
+target_compile_options(job_guarded PRIVATE -ffunction-sections)
+target_link_options(job_guarded PRIVATE LINKER:--gc-sections)
 target_include_directories(job_scenarios PRIVATE ${PROJECT_SOURCE_DIR}/src)
 foreach(name discarding_library no_threads slow_reads stuck_holder turn_meter)
   add_library(job_${name} MODULE ${name}.cc)

@@ -190,6 +190,15 @@ SCENARIO(overflow_guarded_and_copy_to_other_lanes) {
   EXPECT(holds(target, kMiB, 6));
 }
 
+// The agent replaces the mapping twice: by memory that is paged, and by a checked copy.
+SCENARIO(overflow_guarded_with_an_index) {
+  const int file = make_file("index", kOverflow, 1);
+  char* index = map(kOverflow, PROT_READ, MAP_PRIVATE, file);
+  EXPECT(is_placed(index) && holds(index, kOverflow, 1) && resident_bytes() < 24 * kMiB);
+  char* grown = remap(index, kMiB, 2 * kMiB, MREMAP_MAYMOVE);
+  EXPECT(keeps_lanes(index, grown) && holds(grown, 2 * kMiB, 1));
+}
+
 // As in a plain run, the limit needs room only for what is added.
 SCENARIO(overflow_guarded_and_grow_at_a_limit) {
   char* memory = striped(kOverflow, 1);

@@ -42,7 +42,7 @@ inline long pass_filter(long number, uint64_t a, uint64_t b, uint64_t c, uint64_
 }
 
 /// mmap, for an address that may be in the arena.
-inline long map_at(uintptr_t address, size_t bytes, int protection, int flags, long fd = -1,
+inline long map_at(uintptr_t address, size_t bytes, int protection, int flags, int fd = -1,
                    uint64_t offset = 0) {
   // A program's own filter may look at all of the descriptor.
   if (address == 0 || address >= job::kArena.end)

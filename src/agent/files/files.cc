@@ -68,7 +68,7 @@ void expect_paged_file(Range range) {
 bool map_in_place(const Session& session, const FileMapping& file, Range part, long fd) {
   const int flags = (file.flags & ~MAP_FIXED_NOREPLACE) | MAP_FIXED;
   const auto map = [part, flags, fd, protection = file.protection] {
-    return map_at(part.start, part.bytes(), protection, flags, fd);
+    return map_at(part.start, part.bytes(), protection, flags, static_cast<int>(fd));
   };
   const long result = failed(fd) ? fd : session.change_layout(part, {}, map, true);
   sys(SYS_close, fd);

@@ -83,23 +83,24 @@ bool may_have_lanes() {
 }
 
 // Generated code may count on being near the libraries, and a stack is mostly untouched.
-std::optional<long> map_in_arena(uintptr_t hint, size_t bytes, int protection, int flags, int fd,
-                                 uint64_t offset) {
+long map_in_arena(uintptr_t address, size_t bytes, int protection, int flags, int fd,
+                  uint64_t offset) {
   const bool gains =
       bytes >= kLeastBytes && (protection & PROT_EXEC) == 0 && (flags & MAP_STACK) == 0;
-  if (!uses_arena() || !(gains || places_all) || (flags & MAP_32BIT) != 0) return std::nullopt;
+  const bool has_its_place = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_32BIT)) != 0 ||
+                             (address != 0 && !kArena.contains(address));
+  if (!uses_arena() || !(gains || places_all) || has_its_place)
+    return map_at(address, bytes, protection, flags, fd, offset);
   const Request request{bytes, protection, flags, fd, offset};
-  if (hint != 0) {
-    if (!kArena.contains(hint)) return std::nullopt;
-    const Range wanted = pages_at(round_down(hint, kOsPageBytes), bytes);
-    if (const long start = may_take(wanted) ? request.map(wanted.start) : -EEXIST; !failed(start))
-      return start;
+  if (const Range hint = pages_at(round_down(address, kOsPageBytes), bytes); may_take(hint)) {
+    if (const long start = request.map(hint.start); !failed(start)) return start;
   }
   // The kernel's rules, by which these can have huge pages.
   const bool is_anonymous = (flags & MAP_ANONYMOUS) != 0;
   const bool aligns = is_anonymous ? bytes % kHugeBytes == 0 : bytes >= kHugeBytes;
-  return place(bytes, aligns ? kHugeBytes : kOsPageBytes, is_anonymous ? 0 : offset,
-               [&](uintptr_t address) { return request.map(address); });
+  const auto placed = place(bytes, aligns ? kHugeBytes : kOsPageBytes, is_anonymous ? 0 : offset,
+                            [&](uintptr_t start) { return request.map(start); });
+  return placed ? *placed : map_at(0, bytes, protection, flags, fd, offset);
 }
 
 std::optional<long> map_like(Range like, int protection, int flags, int fd, uint64_t offset) {

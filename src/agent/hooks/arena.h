@@ -24,12 +24,12 @@ bool has_used_arena();
 /// If so, a mapping there may be several to the kernel, and pages must keep their lanes.
 bool may_have_lanes();
 
-/// mmap without a fixed address, of memory that may be paged. It gives nothing if the kernel is to
-/// choose: for a small mapping, a hint that lies elsewhere, or an arena that is full or taken.
-std::optional<long> map_in_arena(uintptr_t hint, size_t bytes, int protection, int flags, int fd,
-                                 uint64_t offset);
-/// The same, at a place from which pages can move to `like`, or come from there, and keep their
-/// lanes. It gives nothing if that is outside the arena.
+/// mmap, of memory that may be paged. It lies elsewhere if it is small, if the program asks for
+/// that, or if the arena is full or taken.
+long map_in_arena(uintptr_t address, size_t bytes, int protection, int flags, int fd,
+                  uint64_t offset);
+/// Maps at a place from which pages can move to `like`, or come from there, and keep their lanes.
+/// It gives nothing if that is outside the arena, or if there is none.
 std::optional<long> map_like(Range like, int protection, int flags, int fd = -1,
                              uint64_t offset = 0);
 /// Such a place for a move by MREMAP_FIXED. The caller unmaps it if the move fails.

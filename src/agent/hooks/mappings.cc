@@ -136,11 +136,9 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   const bool locks = anonymous && (flags & MAP_LOCKED) != 0;
   const bool may_be_paged = is_file_to_read(bytes, protection, flags);
   flags = flags_for_kernel(session, bytes, protection, flags);
-  const bool may_be_placed = !is_fixed && (anonymous || may_be_paged);
   const auto map = [=] {
-    const auto placed =
-        may_be_placed ? map_in_arena(address, bytes, protection, flags, fd, offset) : std::nullopt;
-    return placed ? *placed : map_at(address, bytes, protection, flags, fd, offset);
+    return (anonymous || may_be_paged ? map_in_arena : map_at)(address, bytes, protection, flags,
+                                                               fd, offset);
   };
   // A stand-in may lie for a moment at the address that is asked for.
   const auto add = [=] { return address != 0 ? past_barrier(map) : map(); };

@@ -13,7 +13,7 @@ SCENARIOS = re.findall(r"^SCENARIO\((\w+)\)", SOURCE.read_text(), re.MULTILINE)
 @pytest.mark.parametrize("name", SCENARIOS)
 def test_scenario(start_cluster, built_program, work, ordinary_user, name):
     cluster = start_cluster(1, memory="16M", disk="none")
-    if name == "overflow_in_the_arena":
+    if name in ("overflow_in_the_arena", "overflow_guarded_with_an_index"):
         cluster.indexes = [work]
     programs = ["guarded", "scenarios"] if "guarded" in name else ["scenarios"]
     command = [copy_job_program(built_program, work, program) for program in programs]
