@@ -188,6 +188,11 @@ SCENARIO(overflow_guarded_and_copy_to_other_lanes) {
   EXPECT(remap(shared, kMiB, kMiB, kMove, target) == target);
   in_child([=] { fill(target, kMiB, 6); });
   EXPECT(holds(target, kMiB, 6));
+
+  std::thread([] {}).join();
+  char* source = target + 2 * kMiB;
+  EXPECT(remap(source, kMiB, kMiB, kMove | MREMAP_DONTUNMAP, target) == MAP_FAILED);
+  EXPECT(errno == ENOMEM && holds(source, kMiB, 4) && holds(target, kMiB, 6));
 }
 
 // The agent replaces the mapping twice: by memory that is paged, and by a checked copy.
