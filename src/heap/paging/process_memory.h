@@ -17,6 +17,7 @@ using job::round_down;
 using job::round_up;
 
 class ImageFiles;
+class Lane;
 
 /// How soon to try again when the kernel is busy with an event.
 inline constexpr Duration kRetryDelay = 50us;
@@ -164,6 +165,19 @@ class ProcessMemory {
   virtual Status status_at(Range range) = 0;
   /// One of the kernel's mappings has all of it, and is watched. Nothing while it is `busy`.
   virtual std::optional<bool> watches_as_one(Range range) = 0;
+
+  /// How the arena is divided among the process's lanes. They come before any of it is paged, or
+  /// never, and then stay as they are.
+  virtual job::Stripes stripes() const { return {}; }
+  /// In the order of Stripes::lane_of.
+  virtual std::vector<std::shared_ptr<Lane>> lanes() { return {}; }
+  /// Leaves the reading of all lanes to shards. Call it only while no change waits. False if they
+  /// cannot have them now.
+  virtual bool lend_lanes() { return false; }
+  /// `read` serves them again, and no shard's call begins on them. `read` does this by itself
+  /// before it gives an event, and when a Lane has found one.
+  virtual void take_lanes_back() {}
+  virtual bool are_lanes_lent() const { return false; }
 
   /// The time now, which is later than the turn's by what the calls above have taken.
   virtual Time clock() const = 0;
