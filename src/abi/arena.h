@@ -19,6 +19,9 @@ inline constexpr Range kArena{uintptr_t{0x41} << 40U, uintptr_t{0x49} << 40U};
 constexpr bool is_in_arena(Range range) { return !range.empty() && range.within(kArena) == range; }
 
 inline constexpr size_t kMostLanes = 8;
+/// The kernel reports a fork in the order of addresses. In a process with lanes the main
+/// userfaultfd watches this page, and so comes before them all.
+inline constexpr Range kFirstAnchor{kArena.start - kOsPageBytes, kArena.start};
 
 /// How one process's arena is divided among its lanes. All zeros if it has none.
 struct alignas(2) Stripes {

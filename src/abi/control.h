@@ -284,6 +284,14 @@ struct Control {
   /// It is added for each further thread that has joined the turn. None joins once the node waits.
   static constexpr uint8_t kAlsoMoving = 8;
 
+  /// Shards read lanes outside that turn. Each sets its lane's bit meanwhile, and leaves it set
+  /// until the node has dealt with an event that it has read. A move to the staging area need not
+  /// care: the guard keeps other memory out of a victim's place. Whatever else needs the turn, and
+  /// a hook that changes the arena, adds `kWantsLanesStill`. No shard reads then, and the bits
+  /// clear.
+  std::atomic<uint32_t> lanes_turn;
+  static constexpr uint32_t kWantsLanesStill = 1U << kMostLanes;
+
   /// Set by the agent: its memory keeps the userfaultfds open, as memory_anchor.h describes.
   std::atomic<uint8_t> is_anchored;
   /// Set by the agent: its first eviction will leave the process unable to gain privileges.

@@ -77,7 +77,9 @@ enum class Kind : uint32_t {
   /// `number` is the job's cap in bytes, or 0. The text is for JobFacts, and after a zero byte has
   /// the job's OptionRules. Answered by `accepted`, with the token.
   start,
-  hold,    ///< Keep this userfaultfd open, under `process`, until the job's processes are dead.
+  /// Keep this userfaultfd open, under `process`, until the job's processes are dead. `number` is
+  /// one more than its lane's.
+  hold,
   let_go,  ///< That process is gone.
   finish,  ///< The command has exited, leaving others if `number` is 1. Answered by `report`.
   report,  ///< The text is JSON.
@@ -158,6 +160,13 @@ enum class Kind : uint32_t {
   /// From an agent: a process of the job can read files where no hook sees it. Answered by
   /// `accepted`. The `report` then has kUnseenReadsKey.
   unseen_reads,
+
+  /// To an agent's thread, with /dev/userfaultfd if there is one: make `number` lanes. Answered by
+  /// a
+  /// `lane` for each, whose anchor is the page at `process`, or by one without a descriptor.
+  want_lanes,
+  /// Also follows `control` for each lane that a forked child has, with its `number`.
+  lane,
 };
 
 inline constexpr const char* kUnseenReadsKey = "has_unseen_reads";

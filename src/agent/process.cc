@@ -80,7 +80,7 @@ bool is_cut_off() { return has_passage() && !can_reach_node(); }
 const char* obstacle_to_attaching() {
   rlimit descriptors{RLIM_INFINITY, RLIM_INFINITY};
   if (may_open_files()) sys(SYS_getrlimit, RLIMIT_NOFILE, &descriptors);
-  if (descriptors.rlim_cur < kDescriptorsOfAgent)
+  if (descriptors.rlim_cur < kDescriptorsOfAgent + most_inherited_lanes())
     return "it has too few descriptors; see ulimit -n";
   if (is_cut_off()) return kNoWay;
   return reserve_control_again() ? nullptr : "it has no address space left; see ulimit -v";

@@ -5,6 +5,7 @@
 #include <type_traits>
 
 #include "abi/say.h"
+#include "agent/attaching/lanes.h"
 #include "agent/base/system.h"
 #include "agent/hooks/signals.h"
 #include "agent/lines/line_calls.h"
@@ -127,6 +128,9 @@ struct Process {
   std::atomic<bool> has_own_read_lanes;
   /// One of them is held while the position in an index moves.
   Lock positions[61];
+  /// See lanes.h.
+  int lanes[job::kMostLanes];
+  size_t lane_count;
   LineCalls lines;
   Scouts scouts;
   Crew crew;
@@ -138,6 +142,8 @@ struct Process {
   volatile uint64_t doorbell[kOsPageBytes / sizeof(uint64_t)];
   /// Pages are moved here on their way out.
   std::byte staging[job::kStagingBytes];
+  /// Never written. Each lane watches one, and so hears of every fork before the latch does.
+  std::byte lane_anchors[job::kMostLanes][kOsPageBytes];
   /// Never written. The node watches it with a second userfaultfd, which so hears of every fork.
   std::byte fork_latch[kOsPageBytes];
   std::byte stack[32 * kOsPageBytes];
@@ -250,6 +256,9 @@ class Session {
     const Announcement announcement(*this, from);
     const auto change_and_cancel = [=] {
       using State = job::LayoutCall::State;
+      const LanesStill still(!from.empty() &&
+                             (from.overlaps(job::kArena) || to.overlaps(job::kArena)));
+      still.await();
       job::LayoutCall& told = process->control->layout_call;
       told.from = from;
       told.to = to;

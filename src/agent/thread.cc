@@ -9,6 +9,7 @@
 
 #include "abi/userfaultfd.h"
 #include "agent/attaching/identity.h"
+#include "agent/attaching/lanes.h"
 #include "agent/attaching/last_thread.h"
 #include "agent/attaching/link.h"
 #include "agent/attaching/memory_anchor.h"
@@ -57,13 +58,6 @@ struct Userfaultfds {
   /// Nobody reads it: see Staging.
   int guard = -1;
 };
-
-// Only the device lets an ordinary user's faults inside system calls be served.
-int make_userfaultfd(int device, int flags = 0) {
-  flags |= O_CLOEXEC | O_NONBLOCK;
-  return static_cast<int>(device < 0 ? sys(SYS_userfaultfd, flags)
-                                     : sys(SYS_ioctl, device, USERFAULTFD_IOC_NEW, flags));
-}
 
 // Nobody would answer another program that found this page missing.
 void map_zeros_at(const volatile void* page) {
@@ -227,7 +221,9 @@ bool finish_batch(const Link::Received& request, Eviction& eviction, int userfau
 }
 
 // The node sends only these before it has recorded the agent for the next daemon.
-bool is_preliminary(Kind kind) { return kind == Kind::unsupervised || kind == Kind::idle; }
+bool is_preliminary(Kind kind) {
+  return kind == Kind::unsupervised || kind == Kind::idle || kind == Kind::lane;
+}
 
 /// False if the daemon has died before it had recorded the agent.
 bool serve(const Link& link, const Userfaultfds& fds) {
@@ -244,10 +240,11 @@ bool serve(const Link& link, const Userfaultfds& fds) {
     is_recorded |= !is_preliminary(kind);
     follow_raw_identity();
     review_stubs();
-    if (serve_scouts(request)) continue;
+    if (serve_scouts(request) || serve_lanes(link, request)) continue;
     switch (kind) {
       case Kind::resume:
         give_up_lines();
+        drop_unopened_lanes();
         link.send(request.message);
         continue;
       case Kind::accepted:
@@ -290,6 +287,7 @@ void undo_attachment(const Userfaultfds& fds, uint64_t inherited_number) {
   sys(SYS_close, fds.pages);
   sys(SYS_close, fds.fork_latch);
   sys(SYS_close, fds.guard);
+  process->lane_count = 0;
   process->number = inherited_number;
 }
 

@@ -1,6 +1,7 @@
 #include "jobs/held_userfaults.h"
 
 #include "heap/linux/marked_processes.h"
+#include "os/inherit_descriptor.h"
 
 namespace pagelend::pager {
 namespace {
@@ -9,6 +10,14 @@ constexpr Duration kMaxPause = 10s;
 /// Being killed is the better end, so that gets this long.
 constexpr Duration kTimeToDie = 1s;
 constexpr Duration kRefusalInterval = 100ms;
+/// A process with lanes also has an epoll descriptor and an eventfd.
+constexpr size_t kDescriptorsBesideLanes = 2;
+
+void add_lanes(Userfault& userfault, std::vector<Fd> descriptors) {
+  std::vector<Userfault> lanes;
+  for (Fd& lane : descriptors) lanes.emplace_back(std::move(lane));
+  userfault.add_lanes(lanes);
+}
 
 }  // namespace
 
@@ -19,6 +28,7 @@ HeldUserfaults::HeldUserfaults(Timers& timers, BlockingCalls blocking,
     : blocking_(blocking),
       descriptors_(descriptors),
       status_(status),
+      job_(place.owner),
       token_(token),
       gone_(std::move(gone)),
       parked_(blocking, place),
@@ -26,24 +36,72 @@ HeldUserfaults::HeldUserfaults(Timers& timers, BlockingCalls blocking,
       kill_marked_(timers, [this] { kill_marked(); }),
       refuse_faults_(timers, [this] { refuse_faults(); }) {}
 
-Userfault HeldUserfaults::inherit(Fd userfault) {
+Userfault HeldUserfaults::add(Fd userfault) {
   Userfault held(std::move(userfault));
   held_.emplace(held.fd(), Held{held, descriptors_.overdraw(blocking_.user(), 1)});
   return held;
 }
 
 Userfault HeldUserfaults::hold(Fd userfault) {
-  Userfault held = inherit(std::move(userfault));
-  if (!park(held.fd())) status_.fail("the node cannot keep another of its userfaultfds");
+  Userfault held = add(std::move(userfault));
+  park(std::array{held.fd()});
   return held;
 }
 
-bool HeldUserfaults::park(int userfault) {
-  if (!parked_.is_due_for_renewal()) return parked_.add({&userfault, 1});
+Userfault HeldUserfaults::hold_child(int userfault, std::vector<Fd> lanes, job::Stripes stripes) {
+  const auto known = held_.find(userfault);
+  Userfault held = known != held_.end() ? known->second.userfault : add(Fd(userfault));
+  if (!lanes.empty()) {
+    add_lanes(held, std::move(lanes));
+    keep_lanes(held, stripes);
+  }
+  park(held.blocking().descriptors());
+  return held;
+}
+
+Userfault HeldUserfaults::inherit(const kept::Estate::Node& job, int32_t earlier) {
+  Userfault held = add(inherit_descriptor(job, earlier));
+  for (const auto& found : job.all<kept::Lanes>()) {
+    if (found->main != earlier) continue;
+    std::vector<Fd> lanes;
+    for (const int32_t lane : std::span(found->descriptors).first(found->count))
+      lanes.push_back(inherit_descriptor(found, lane));
+    add_lanes(held, std::move(lanes));
+    keep_lanes(held, {found->count, found->bits});
+  }
+  return held;
+}
+
+bool HeldUserfaults::has_room_for_lanes() const {
+  constexpr size_t kSpare = 512;
+  return descriptors_.has_room(blocking_.user(), kSpare);
+}
+
+// The agent has them too, and the next daemon must know of any that is parked.
+void HeldUserfaults::open_lanes(const Userfault& userfault, job::Stripes stripes) {
+  keep_lanes(userfault, stripes);
+  park(userfault.blocking().descriptors());
+}
+
+void HeldUserfaults::keep_lanes(const Userfault& userfault, job::Stripes stripes) {
+  Held& held = held_.at(userfault.fd());
+  kept::Lanes record{.main = userfault.fd(), .count = stripes.lanes, .bits = stripes.bits};
+  record.descriptors.fill(-1);
+  std::ranges::transform(userfault.blocking().lanes(), record.descriptors.begin(),
+                         &BlockingUserfault::fd);
+  held.lanes = {job_, record};
+  held.ticket =
+      descriptors_.overdraw(blocking_.user(), 1 + stripes.lanes + kDescriptorsBesideLanes);
+  userfault.blocking().set_stripes(stripes);
+}
+
+void HeldUserfaults::park(std::span<const int> userfaults) {
   std::vector<int> all;
-  all.reserve(held_.size());
-  for (const auto& [fd, held] : held_) all.push_back(fd);
-  return parked_.keep_only(all);
+  const bool renews = parked_.is_due_for_renewal();
+  for (auto next = held_.begin(); renews && next != held_.end(); ++next)
+    std::ranges::copy(next->second.userfault.blocking().descriptors(), std::back_inserter(all));
+  if (!(renews ? parked_.keep_only(all) : parked_.add(userfaults)))
+    status_.fail("the node cannot keep another of its userfaultfds");
 }
 
 void HeldUserfaults::abandon(int userfault) {

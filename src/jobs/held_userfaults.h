@@ -23,8 +23,15 @@ class HeldUserfaults {
 
   /// Call it before the process can run.
   Userfault hold(Fd userfault);
-  /// The same for one that an earlier daemon has held, and so has parked.
-  Userfault inherit(Fd userfault);
+  /// The same for a forked child's, unless it is held already. It has `lanes` if its parent has
+  /// `stripes`.
+  Userfault hold_child(int userfault, std::vector<Fd> lanes, job::Stripes stripes);
+  /// Holds one of the earlier daemon's, with its lanes. Throws std::runtime_error.
+  Userfault inherit(const kept::Estate::Node& job, int32_t earlier);
+  /// Lanes are a help, so they leave most of a user's descriptors to what is needed.
+  bool has_room_for_lanes() const;
+  /// Holds the lanes that have been added to a held one, and gives it these stripes.
+  void open_lanes(const Userfault& userfault, job::Stripes stripes);
   /// Its memory is dead, or none of it is watched any more.
   void let_go(int userfault) { held_.erase(userfault); }
   /// Nobody serves it any more. If its memory stays alive, whoever waits for a page gets an error,
@@ -43,9 +50,12 @@ class HeldUserfaults {
     Userfault userfault;
     DescriptorBudget::Ticket ticket;
     bool is_abandoned = false;
+    kept::Record<kept::Lanes> lanes;
   };
 
-  bool park(int userfault);
+  Userfault add(Fd userfault);
+  void keep_lanes(const Userfault& userfault, job::Stripes stripes);
+  void park(std::span<const int> userfaults);
   bool any_left();
   void kill_marked();
   void refuse_faults();
@@ -53,6 +63,7 @@ class HeldUserfaults {
   BlockingCalls blocking_;
   DescriptorBudget& descriptors_;
   JobStatus& status_;
+  kept::Id job_;
   job::Token token_;
   std::function<void()> gone_;
   ParkedFiles parked_;

@@ -233,18 +233,30 @@ void Job::send_image(Channel& channel, uint64_t process, uint64_t position) {
 }
 
 // The keeper holds each userfaultfd too, so that none closes before its process is dead.
+void Job::tell_keeper(uint64_t process, const Userfault& userfault) {
+  for (uint64_t place = 0; const int each : userfault.blocking().descriptors()) {
+    if (runner_)
+      runner_->send({.kind = Kind::hold, .process = process, .number = place++}, {}, each);
+  }
+}
+
 Process* Job::add_process(Userfault userfault, Process::Program program, uint64_t number) {
-  if (runner_) runner_->send({.kind = Kind::hold, .process = number}, {}, userfault.fd());
+  tell_keeper(number, userfault);
   DescriptorBudget::Ticket ticket =
       node_.descriptors.take(parts_.blocking.user(), kDescriptorsAProcess);
   if (!ticket || processes_.size() == kMaxProcesses) fail("it has too many processes for its node");
   if (killed_) return nullptr;
   ++record_->processes_started;
-  auto process =
-      std::make_unique<Process>(node_, parts_, number, std::move(userfault), program,
-                                reaper_.share(parts_.make_space(node_), std::move(ticket)),
-                                held_userfaults_, latches_, static_cast<Family&>(*this));
-  return processes_.emplace(number, std::move(process)).first->second.get();
+  try {
+    auto process =
+        std::make_unique<Process>(node_, parts_, number, std::move(userfault), program,
+                                  reaper_.share(parts_.make_space(node_), std::move(ticket)),
+                                  held_userfaults_, latches_, static_cast<Family&>(*this));
+    return processes_.emplace(number, std::move(process)).first->second.get();
+  } catch (const std::system_error& error) {
+    fail(fmt::format("the node cannot take another of its processes: {}", error.what()));
+    return nullptr;
+  }
 }
 
 Process* Job::add_child(const Process& parent, Userfault userfault) {
@@ -348,12 +360,14 @@ void Job::kill_all() {
 
 void Job::reap() {
   for (const uint64_t number : std::exchange(ended_, {})) {
+    bool has_lanes = false;
     if (const auto ended = processes_.extract(number)) {
+      has_lanes = ended.mapped()->has_lanes();
       ended.mapped()->note_core();
       held_userfaults_.let_go(ended.mapped()->userfault_fd());
     }
     seals_.erase(number);
-    if (!runner_ || killed_ || runner_->withdraw(Kind::hold, number)) continue;
+    if (!runner_ || killed_ || (runner_->withdraw(Kind::hold, number) && !has_lanes)) continue;
     runner_->send({.kind = Kind::let_go, .process = number});
   }
   finish_if_due();

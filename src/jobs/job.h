@@ -80,6 +80,7 @@ class Job final : Process::Family {
   Process* add_process(Userfault userfault, Process::Program program, uint64_t number);
   Process* add_child(const Process& parent, Userfault userfault) override;
   void ended(const Process& process) override;
+  void tell_keeper(uint64_t process, const Userfault& userfault) override;
   void attach(Process& process, std::unique_ptr<Channel> channel);
   Offer with_seal(uint64_t process, Fd file);
   void on_runner(Parcel* parcel);

@@ -21,9 +21,8 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   Inherited all;
   SharedBlocks::Known shared;
   for (const auto& found : earlier.all<kept::Process>()) {
-    Process* process =
-        add_process(held_userfaults_.inherit(inherit_descriptor(found, found->descriptors[0])),
-                    {found->doorbell, found->makes_raw_calls}, found->number);
+    Process* process = add_process(held_userfaults_.inherit(earlier, found->descriptors[0]),
+                                   {found->doorbell, found->makes_raw_calls}, found->number);
     if (process == nullptr) return;
     process->inherit_tables(found, find_content, shared);
     all.emplace_back(process, found);
@@ -68,7 +67,7 @@ void Job::resume(const kept::Estate::Node& earlier, const Inherited& all, const 
   for (const auto& [process, found] : all) userfaultfds.insert(found->descriptors[0]);
   for (const auto& [process, found] : all) {
     process->resume_events(found, [&](int32_t child) {
-      return userfaultfds.contains(child) ? -1 : inherit_descriptor(earlier, child).release();
+      return userfaultfds.contains(child) ? -1 : held_userfaults_.inherit(earlier, child).fd();
     });
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fcntl.h>
+
 #include "ahead/run_ahead.h"
 #include "core/base/slicer.h"
 #include "core/cache.h"
@@ -12,6 +14,7 @@
 #include "heap/linux/installer.h"
 #include "heap/paging/counters.h"
 #include "heap/unpaged/kernel_files.h"
+#include "jobs/process_lanes.h"
 #include "seal/opener.h"
 #include "store/compressed/tier.h"
 #include "store/file_disk.h"
@@ -26,6 +29,8 @@ struct NodeParts {
   Cache& cache;
   FileDisk& disk;
   SealOpener& seals;
+  Fd device{open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)};
+  LaneSetting lanes = LaneSetting::for_node(cache.memory.limit() * kPageBytes);
   KernelFileUsers kernel_files;
   DescriptorBudget descriptors;
   BlockingPool blocking{loop, descriptors};

@@ -88,7 +88,6 @@ class Pager::Lobby {
   Lobby(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
         const std::filesystem::path& run_dir, const kept::Estate* earlier)
       : node_{.loop = loop, .cache = cache, .disk = disk, .seals = seals},
-        device_(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
         passage_(loop, run_dir, job::kPassageSocketName, hooks_for(Way::passage), earlier),
         job_socket_(loop, run_dir, job::kSocketName, hooks_for(Way::job_socket), earlier),
         reads_(loop, cache.memory, node_.indexes, node_.blocking, node_.descriptors,
@@ -136,7 +135,6 @@ class Pager::Lobby {
 
   NodeParts node_;
   pager::Allocations allocations_{node_.loop.timers(), node_.cache.memory.limit()};
-  Fd device_;
   KeptListener passage_;
   KeptListener job_socket_;
   reads::Server reads_;
@@ -236,11 +234,11 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel,
         return turn_away(*channel, message, "its job is another Slurm job's");
       if (job.has_memory_kill())
         return channel->send({.kind = Kind::accepted, .number = job::kHasMemoryKill}, {},
-                             device_.get());
+                             node_.device.get());
       return channel->send({.kind = Kind::accepted,
                             .process = job.terms().has_own_indexes,
                             .number = job.is_squeezed() ? job::kAttachAtOnce : 0},
-                           {}, device_.get());
+                           {}, node_.device.get());
     case Kind::join:
     case Kind::join_raw:
       if (!pager::is_userfaultfd(parcel.fd.get()))

@@ -83,6 +83,8 @@ void Process::kill() {
   if (agent_) agent_->process().kill();
   life_.kill();
   held_userfaults_.abandon(userfault_.fd());
+  for (Fd& child : memory_.inboxes().abandon_fork())
+    held_userfaults_.abandon(held_userfaults_.hold(std::move(child)).fd());
   watch_.reset();
   if (!has_latch) return;
   Fd copy(fcntl(forks_.latch_fd(), F_DUPFD_CLOEXEC, 0));
@@ -145,7 +147,9 @@ bool Process::admit_call(const Call& call) {
 }
 
 Changes::MakeChild Process::forked(int userfaultfd) {
-  return [this, child = held_userfaults_.hold(Fd(userfaultfd))] { return make_child(child); };
+  const Userfault child =
+      held_userfaults_.hold_child(userfaultfd, memory_.inboxes().child_lanes(), memory_.stripes());
+  return [this, child] { return make_child(child); };
 }
 
 // The filter comes late, so another thread may have been past it already, and a process that shares
@@ -239,15 +243,19 @@ void Process::look_for_exit() {
   is_dead() ? review_.start_in({}) : look_for_exit_.start_in(kInterval);
 }
 
+void Process::watch_messages() {
+  watch_.emplace(loop_, memory_.inboxes().fd(), EPOLLIN, [this](uint32_t events) {
+    // The kernel reports an error on a userfaultfd that the job has made blocking.
+    (events & EPOLLERR) != 0 ? status_.fail(kTampered) : paging_.read_messages();
+  });
+}
+
 void Process::follow(ProcessLife::Step step) {
   using Kind = ProcessLife::Step::Kind;
   if (!life_.is_served()) {
     watch_.reset();
   } else if (!watch_) {
-    watch_.emplace(loop_, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
-      // The kernel reports an error on a userfaultfd that the job has made blocking.
-      (events & EPOLLERR) != 0 ? status_.fail(kTampered) : paging_.read_messages();
-    });
+    watch_messages();
   }
   if (step.failure != nullptr) status_.fail(step.failure);
   if (step.failure_if_shared != nullptr) fail_if_in_use(step.failure_if_shared);
@@ -274,6 +282,7 @@ void Process::go_on_without_agent() {
   agent_->forget_record();
   forks_.drop_latch();
   end_job_if_exposed();
+  memory_.set_control(nullptr);
   agent_.reset();
   changes().drop_calls();
   evictor().keep_all();
@@ -317,10 +326,10 @@ void Process::resume_fork(Process* parent) {
 // The faults that the earlier daemon had read come again once their threads are woken.
 void Process::resume_events(const Earlier& earlier, const std::function<int(int32_t)>& child) {
   const auto recorded = earlier.the<kept::Space>().all<kept::Event>();
-  paging_.inherit_events(recorded,
-                         UserfaultMemory::unheard(*earlier.the<kept::Messages>(),
-                                                  recorded.empty() ? nullptr : &*recorded.back()),
-                         child);
+  paging_.inherit_events(
+      recorded, memory_.inboxes().inherit(earlier, recorded.empty() ? nullptr : &*recorded.back()),
+      child);
+  if (agent_) agent_->control().get().lanes_turn &= ~(job::Control::kWantsLanesStill - 1);
   if (agent_) page_check_.start(agent_->process());
   userfault_.wake_all();
 }

@@ -16,6 +16,7 @@
 #include "jobs/page_check.h"
 #include "jobs/process_files.h"
 #include "jobs/process_forks.h"
+#include "jobs/process_lanes.h"
 #include "jobs/process_life.h"
 
 namespace pagelend::pager {
@@ -37,6 +38,8 @@ class Process final : Paging::Listener, AgentLink::Listener {
     virtual Process* add_child(const Process& parent, Userfault userfault) = 0;
     /// The process may be destroyed, but not before this returns.
     virtual void ended(const Process& process) = 0;
+    /// The process has these userfaultfds now.
+    virtual void tell_keeper(uint64_t process, const Userfault& userfault) = 0;
   };
 
   /// What a forked child has in common with its parent.
@@ -46,7 +49,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
     bool makes_raw_calls = false;
   };
 
-  /// `number` is the secret by which a forked child claims it.
+  /// `number` is the secret by which a forked child claims it. Throws std::system_error.
   Process(NodeParts& node, JobParts& job, uint64_t number, Userfault userfault, Program program,
           SpaceReaper::Space space, HeldUserfaults& held_userfaults, InheritedLatches& latches,
           Family& family);
@@ -56,6 +59,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Time known_since() const { return known_since_; }
   Program program() const { return program_; }
   int userfault_fd() const { return userfault_.fd(); }
+  bool has_lanes() const { return memory_.stripes().lanes != 0; }
   /// Zero until it is attached.
   pid_t pid() const { return calls_.pid; }
   bool awaits_agent() const { return life_.stage() == ProcessLife::Stage::unattached; }
@@ -133,6 +137,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   }
   std::pair<kept::Id, int> kept_parts() const override { return {record_.id(), forks_.latch_fd()}; }
   void lines_mapped(const job::Message& answer) override { lines_->answered(answer); }
+  void lane_made(Parcel& answer) override { lanes_.receive(answer); }
 
   Changes& changes() { return paging_.changes(); }
   Faults& faults() { return paging_.faults(); }
@@ -143,6 +148,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void review();
   void answer_after_search();
   void look_for_exit();
+  void watch_messages();
   void follow(ProcessLife::Step step);
   void go_on_without_agent();
 
@@ -162,6 +168,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   SpaceReaper::Space own_space_;
   AddressSpace& space_ = *own_space_;
   UserfaultMemory memory_;
+  ProcessLanes lanes_;
   Paging paging_;
   PageCheck page_check_;
   Calls calls_;

@@ -14,6 +14,7 @@ ProcessForks::ProcessForks(EventLoop& loop, BlockingCalls blocking, Quota& quota
       inherited_(inherited),
       space_(space),
       userfault_(userfault),
+      memory_(memory),
       paging_(paging),
       record_(record),
       advice_(space, memory, paging),
@@ -37,6 +38,7 @@ void ProcessForks::admit_event(const KernelMessage& event) {
 
 void ProcessForks::events_read() {
   if (latch_) latch_->settle();
+  mid_fork_ = memory_.is_mid_fork() ? pause() : nullptr;
 }
 
 void ProcessForks::admit_call() {

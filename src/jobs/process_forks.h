@@ -58,12 +58,15 @@ class ProcessForks {
   InheritedLatches& inherited_;
   AddressSpace& space_;
   Userfault& userfault_;
+  ProcessMemory& memory_;
   Paging& paging_;
   kept::Process& record_;
   ForkAdvice advice_;
   ForkFlush flush_;
   ForkRoom room_;
   std::optional<ForkLatch> latch_;
+  /// A shard may read a fork's last event, and the latch its own, before the loop has heard of it.
+  std::shared_ptr<void> mid_fork_;
   Lifetime lifetime_;
 };
 

@@ -24,7 +24,11 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
       held_userfaults_(held_userfaults),
       family_(family),
       own_space_(std::move(space)),
-      memory_(userfault_, node.installer, node.loop),
+      memory_(userfault_, node.installer, node.loop,
+              [this](const char* reason) { status_.fail(reason); }),
+      lanes_({node.loop.timers(), node.lanes.stripes, node.device.get(), held_userfaults, space_,
+              userfault_, memory_, [this] { watch_ ? watch_messages() : void(); },
+              [this] { family_.tell_keeper(number_, userfault_); }}),
       paging_(node.slicer, job.quota, job.status, space_, memory_,
               {program.doorbell, number, job::kStagingBytes}, *this),
       page_check_(node.loop.timers(), job.blocking, job.status, space_, memory_, paging_),
@@ -44,7 +48,9 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
       review_(node.loop.timers(), [this] { review(); }),
       read_again_(node.loop.timers(), [this] { set_reading(true); }),
       search_wait_(node.loop.timers(), [this] { answer(0); }) {
-  memory_.record().set_owner(record_.id());
+  if (has_lanes()) memory_.inboxes().add_lanes();
+  memory_.inboxes().set_owner(record_.id());
+  grant_.settle_lanes = [this] { return !agent_ || lanes_.settle(*agent_); };
   space_.record().set_owner(record_.id());
   grant_.record().set_owner(record_.id());
   forks_.room().record().set_owner(record_.id());
@@ -63,6 +69,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   }
   agent_.emplace(node.loop, node.blocking, job.status, space_, paging_, userfault_,
                  std::move(channel), number_, static_cast<AgentLink::Listener&>(*this), earlier);
+  memory_.set_control(agent_->control().shared());
   prepare_core_limit(*agent_);
   const ProcessHandle& process = agent_->process();
   adopter_.attach(process);

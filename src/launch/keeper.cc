@@ -142,8 +142,11 @@ void Keeper::on_node() {
     return fail("its node's daemon has stopped, and the job's pages have gone with it");
   }
   const job::Message& message = parcel->message;
-  if (message.kind == Kind::hold) hold(message.process, std::move(parcel->fd));
-  if (message.kind == Kind::let_go) userfaults_.erase(message.process);
+  if (message.kind == Kind::hold) hold(message, std::move(parcel->fd));
+  if (message.kind == Kind::let_go) {
+    userfaults_.erase(userfaults_.lower_bound({message.process, 0}),
+                      userfaults_.upper_bound({message.process, UINT64_MAX}));
+  }
   if (message.kind == Kind::refused) fail(parcel->text);
   if (message.kind == Kind::warning) send_parcel(links_.run, message, parcel->text);
   if (message.kind == Kind::resume && finish_) tell_finish();
@@ -155,10 +158,10 @@ void Keeper::on_node() {
 
 // A job may have more processes than descriptors, and the table must keep room for other uses. The
 // parked files keep the rest open, and only a process that is no descendant then goes unseen.
-void Keeper::hold(uint64_t process, Fd userfault) {
+void Keeper::hold(const job::Message& message, Fd userfault) {
   const bool has_room = std::cmp_less(userfault.get(), raise_descriptor_limit() / 2);
   if (userfault && (has_room || links_.parked_files < 0))
-    userfaults_.emplace(process, std::move(userfault));
+    userfaults_.emplace(std::pair(message.process, message.number), std::move(userfault));
 }
 
 void Keeper::on_run() { exit_seen_ = !pager::receive_parcel(links_.run) && errno != EAGAIN; }
@@ -256,8 +259,8 @@ void Keeper::refuse_faults() {
   if (!std::exchange(has_hunted_, true)) pager::kill_all_marked(links_.token, getuid());
   for (auto& [number, userfault] : userfaults_) {
     for (Fd& child : userfault.refuse_faults()) {
-      uint64_t unused = number;
-      while (userfaults_.contains(unused)) ++unused;
+      auto unused = number;
+      while (userfaults_.contains(unused)) ++unused.second;
       userfaults_.emplace(unused, std::move(child));
     }
   }

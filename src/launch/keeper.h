@@ -46,7 +46,7 @@ class Keeper {
   void let_go_of_run();
   void wait(int milliseconds);
   void on_node();
-  void hold(uint64_t process, Fd userfault);
+  void hold(const job::Message& message, Fd userfault);
   void on_run();
   void on_signal();
   void heed_mounts();
@@ -65,7 +65,8 @@ class Keeper {
   std::optional<MemoryKills> kills_{std::in_place};
   bool has_hunted_ = false;
   std::optional<MountWatch> mounts_;
-  std::map<uint64_t, pager::BlockingUserfault> userfaults_;
+  /// By the `process` and the `number` of Kind::hold.
+  std::map<std::pair<uint64_t, uint64_t>, pager::BlockingUserfault> userfaults_;
   /// Each is zero once it has exited.
   Relay::Started started_;
   /// `pagelend run` has outlived the command, so it was not killed together with that.

@@ -81,7 +81,7 @@ void spare_unless_hidden(std::span<Victim> victims, int protection) {
 
 long write_protect(int userfaultfd, Range range, uint64_t mode = UFFDIO_WRITEPROTECT_MODE_WP) {
   uffdio_writeprotect request{.range = {range.start, range.bytes()}, .mode = mode};
-  return sys(SYS_ioctl, userfaultfd, UFFDIO_WRITEPROTECT, &request);
+  return sys(SYS_ioctl, userfaultfd_at(range.start, userfaultfd), UFFDIO_WRITEPROTECT, &request);
 }
 
 Range range_of(std::span<Victim> run) { return {run.front().address, run.back().range().end}; }
@@ -140,12 +140,6 @@ bool can_split_mappings() {
 }
 
 }  // namespace
-
-// The kernel looks for one before it looks at the request.
-bool has_unread_event(int userfaultfd) {
-  uffdio_writeprotect nothing{};
-  return sys(SYS_ioctl, userfaultfd, UFFDIO_WRITEPROTECT, &nothing) == -EAGAIN;
-}
 
 Eviction::Eviction(int userfaultfd, int guard, const Link& link)
     : userfaultfd_(userfaultfd), link_(link), staging_(userfaultfd, guard) {
@@ -262,10 +256,11 @@ void Eviction::take(Victims victims) {
 // has been read, none is read during the turn, and the kernel refuses the move while one is unread.
 long Eviction::stage(Victims run, Staging::Place place) {
   if (node_is_stopped_) return -EAGAIN;
-  const MoveTurn turn(link_);
+  const MoveTurn turn(link_, MoveTurn::Lanes::may_be_read);
   if (!turn.is_held()) node_is_stopped_ = true;
   if (node_is_stopped_ || any_has_events(run)) return -EAGAIN;
-  return is_paged(range_of(run)) ? staging_.take(run, place) : -ENOENT;
+  const long look = look_at(range_of(run));
+  return look == -ENOENT || look == -EAGAIN ? look : staging_.take(run, place);
 }
 
 void Eviction::take_one(Victim& victim) {
@@ -414,10 +409,10 @@ void Eviction::await_events() const {
 
 // The kernel does not report all that it unmaps, shmat's SHM_REMAP for one, so other memory may be
 // in a victim's place. The request does nothing, and says ENOENT unless one watched mapping has it
-// all.
-bool Eviction::is_paged(Range range) const {
+// all. It says EAGAIN while the victims' lane has an event, which no move would notice.
+long Eviction::look_at(Range range) const {
   uffdio_continue nothing{.range = {range.start, range.bytes()}};
-  return sys(SYS_ioctl, userfaultfd_, UFFDIO_CONTINUE, &nothing) != -ENOENT;
+  return sys(SYS_ioctl, userfaultfd_at(range.start, userfaultfd_), UFFDIO_CONTINUE, &nothing);
 }
 
 }  // namespace pagelend::agent

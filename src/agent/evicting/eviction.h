@@ -36,7 +36,7 @@ class Eviction {
   bool make_writable(Victims run) const;
   void restore_protection(Victims victims, int protection);
   void await_events() const;
-  bool is_paged(Range range) const;
+  long look_at(Range range) const;
 
   int userfaultfd_;
   const Link& link_;
@@ -46,8 +46,5 @@ class Eviction {
   /// The process is no longer as its program left it, so the job must be ended.
   bool damaged_ = false;
 };
-
-/// Whether a thread waits for the node to read of an unmap, a discard, a move or a fork.
-bool has_unread_event(int userfaultfd);
 
 }  // namespace pagelend::agent

@@ -15,12 +15,13 @@ constexpr int kYields = 1000;
 
 }  // namespace
 
-MoveTurn::MoveTurn(const Link& link) : link_(link) {
+// The node needs its turn to deal with what a shard has read, so the lanes come first.
+MoveTurn::MoveTurn(const Link& link, Lanes lanes) : link_(link), still_(lanes == Lanes::still) {
   std::atomic<uint8_t>& turn = process->control->turn;
   for (int tries = 0; tries < kSpins + kYields; ++tries) {
     uint8_t before = turn;
     const uint8_t ours = before == 0 ? Control::kMoving : Control::kAlsoMoving;
-    is_held_ = (before & (Control::kReading | Control::kAwaited)) == 0 &&
+    is_held_ = still_.is_reached() && (before & (Control::kReading | Control::kAwaited)) == 0 &&
                turn.compare_exchange_strong(before, before + ours);
     if (is_held_) return;
     tries < kSpins ? _mm_pause() : void(sys(SYS_sched_yield));
@@ -40,6 +41,7 @@ MoveTurn::~MoveTurn() {
 
 void await_reading() {
   constexpr timespec kPause{.tv_nsec = 20'000};
+  LanesStill().await();
   while (process->control != nullptr && (process->control->turn & Control::kReading) != 0)
     sys(SYS_nanosleep, &kPause, nullptr);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/attaching/lanes.h"
 #include "agent/attaching/link.h"
 
 namespace pagelend::agent {
@@ -8,9 +9,12 @@ namespace pagelend::agent {
 /// userfaultfd, so its holder must not fault on paged memory.
 class MoveTurn {
  public:
+  /// Shards may go on reading beside a move to the staging area: see Control::lanes_turn.
+  enum class Lanes : uint8_t { still, may_be_read };
+
   /// Waits for a read that the node has begun, unless the node seems to have been stopped. The link
   /// is the agent's own.
-  explicit MoveTurn(const Link& link);
+  explicit MoveTurn(const Link& link, Lanes lanes = Lanes::still);
   MoveTurn(const MoveTurn&) = delete;
   MoveTurn& operator=(const MoveTurn&) = delete;
   ~MoveTurn();
@@ -19,6 +23,7 @@ class MoveTurn {
 
  private:
   const Link& link_;
+  LanesStill still_;
   bool is_held_ = false;
 };
 

@@ -178,7 +178,8 @@ Staging::Zone Staging::zone_of(const Victim& victim) {
 }
 
 bool Staging::are_neighbours(const Victim& earlier, const Victim& later) {
-  return later.address == earlier.range().end && zone_of(later) == zone_of(earlier);
+  return later.address == earlier.range().end && zone_of(later) == zone_of(earlier) &&
+         !starts_stripe(later.address);
 }
 
 // The kernel unmaps a page for swapping even if it still refers to it. MADV_FREE and mbind take no
@@ -412,7 +413,7 @@ long Staging::put_back(const Victim& victim) const {
   const Range from = pages_at(address_of(victim.staged), kOsPageBytes);
   for (int tries = 1;; ++tries) {
     if (has_swap_) touch(from.start);
-    const long moved = move(userfaultfd_, from, victim.address);
+    const long moved = move(userfaultfd_at(victim.address, userfaultfd_), from, victim.address);
     if (moved != -EBUSY || !has_swap_ || tries == kMaxTries) return std::min(0L, moved);
   }
 }

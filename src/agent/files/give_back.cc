@@ -2,7 +2,6 @@
 
 #include <sys/mman.h>
 
-#include "abi/userfaultfd.h"
 #include "agent/evicting/move_turn.h"
 #include "agent/hooks/marks.h"
 #include "agent/process.h"
@@ -12,13 +11,10 @@ namespace {
 
 using job::Order;
 
-// UFFDIO_CONTINUE does nothing to anonymous memory, but first looks whether an event is on its way.
-// The node then keeps its turn until it has compared the event with the orders.
+// The node keeps its turn until it has compared an event with the orders.
 void await_events(int userfaultfd) {
   constexpr timespec kPause{.tv_nsec = 20'000};
-  uffdio_continue probe{.range = {reinterpret_cast<uintptr_t>(process->staging), kOsPageBytes}};
-  while (sys(SYS_ioctl, userfaultfd, UFFDIO_CONTINUE, &probe) == -EAGAIN)
-    sys(SYS_nanosleep, &kPause, nullptr);
+  while (has_unread_event(userfaultfd)) sys(SYS_nanosleep, &kPause, nullptr);
   await_reading();
 }
 

@@ -34,6 +34,7 @@ enum class Kind : uint8_t {
   chunk,
   event,
   fork_doubt,
+  lanes,
   grant = 16,
   array,
   agent,
@@ -239,21 +240,32 @@ struct Process {
   Wide announced;
 };
 
+/// The further userfaultfds of a process, or of a child that is still an Event. A Job owns it.
+struct Lanes {
+  static constexpr Kind kKind = Kind::lanes;
+  Descriptors<8> descriptors;
+  /// The main one, which another record names.
+  int32_t main;
+  /// As in job::Stripes.
+  uint8_t count;
+  uint8_t bits;
+};
+
 /// Threads of a Process that have been let into the C library's fork, and have no child yet.
 struct ExpectedForks {
   static constexpr Kind kKind = Kind::expected_forks;
   uint64_t count;
 };
 
-/// The last read of a process's userfaultfd.
+/// The last read of a process's userfaultfd. The main one's is the oldest, and its lanes' follow.
 struct Messages {
   static constexpr Kind kKind = Kind::messages;
   static constexpr size_t kMessageBytes = 32;
   static constexpr size_t kMessages = 64;
 
-  /// One more than the place of the message that is being made an Event. Those before have one.
+  /// One more than the place of the message that is being made an Event, or 0.
   uint64_t hearing;
-  /// The kernel puts the userfaultfd's messages here. Events are wiped when all have been heard.
+  /// The kernel puts the userfaultfd's messages here. Each event is wiped when it has been heard.
   std::array<std::byte, kMessages * kMessageBytes> messages;
 };
 

@@ -88,11 +88,16 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
       open_fork_latch_(loop.timers(), [this] { open_fork_latch(); }) {
   channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
   space_.residency().charge_inherited(0, hold_program());
+  const job::Stripes stripes = control_.get().stripes = userfault.blocking().stripes();
   if (earlier != nullptr) {
     thread_ = (*earlier)->thread;
     process_.set_agent_thread(thread_);
   } else {
     channel_->send({.kind = job::Kind::control, .process = process}, {}, control_.fd());
+    for (size_t lane = 0; lane < stripes.lanes; ++lane) {
+      channel_->send({.kind = job::Kind::lane, .number = lane}, {},
+                     userfault.blocking().lanes()[lane].fd());
+    }
   }
   paging_.attach(control_.get(), *this);
 }
@@ -175,6 +180,7 @@ void AgentLink::on_message(Parcel* parcel) {
   }
   if (parcel->message.kind == job::Kind::lines_mapped)
     return listener_.lines_mapped(parcel->message);
+  if (parcel->message.kind == job::Kind::lane) return listener_.lane_made(*parcel);
   if (parcel->message.kind == job::Kind::read_events) return paging_.changes().apply();
   if (parcel->message.kind == job::Kind::done) driver().batch_done();
 }

@@ -28,6 +28,7 @@ class AgentLink final : AgentDriver::Thread {
     /// Gives the record of the process, and the descriptor of its fork latch if it has one.
     virtual std::pair<kept::Id, int> kept_parts() const = 0;
     virtual void lines_mapped(const job::Message& answer) = 0;
+    virtual void lane_made(Parcel& answer) = 0;
   };
 
   /// `earlier` is null unless an earlier daemon has attached the agent. Throws std::runtime_error.
@@ -43,6 +44,9 @@ class AgentLink final : AgentDriver::Thread {
   void resume(int parked_files);
   /// Call it before the fork latch closes.
   void forget_record() { record_ = {}; }
+
+  /// The next daemon would find the agent, and that has caught up with this one.
+  bool is_ready() const { return record_ && resuming_ == 0; }
 
   Orders& orders() { return driver().orders(); }
   Channel& channel() { return *channel_; }

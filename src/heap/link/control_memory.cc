@@ -21,10 +21,9 @@ ControlMemory::ControlMemory(Fd inherited) : file_(inherited ? std::move(inherit
   void* mapped =
       mmap(nullptr, sizeof(job::Control), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
   must(mapped == MAP_FAILED ? -1 : 0, "mmap");
-  control_ = static_cast<job::Control*>(mapped);
+  control_.reset(static_cast<job::Control*>(mapped),
+                 [](job::Control* control) { munmap(control, sizeof *control); });
 }
-
-ControlMemory::~ControlMemory() { munmap(control_, sizeof(job::Control)); }
 
 uint64_t ControlMemory::inode() const {
   struct stat status{};

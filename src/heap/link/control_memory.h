@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "abi/control.h"
 #include "os/fd.h"
 
@@ -12,17 +14,19 @@ class ControlMemory {
   explicit ControlMemory(Fd inherited);
   ControlMemory(const ControlMemory&) = delete;
   ControlMemory& operator=(const ControlMemory&) = delete;
-  ~ControlMemory();
+  ~ControlMemory() = default;
 
   int fd() const { return file_.get(); }
   uint64_t inode() const;
   job::Control& get() { return *control_; }
+  /// It stays mapped for as long as anybody has this.
+  const std::shared_ptr<job::Control>& shared() const { return control_; }
   /// Gives the buffer's pages back to the kernel.
   void free_buffer();
 
  private:
   Fd file_;
-  job::Control* control_;
+  std::shared_ptr<job::Control> control_;
 };
 
 }  // namespace pagelend::pager

@@ -38,18 +38,23 @@ uffdio_range kernel_range(Range range) { return {range.start, range.bytes()}; }
 
 // UFFDIO_CONTINUE does nothing to anonymous memory, but first looks whether an event is on its way,
 // and whether the process is there.
-Status probe(int userfaultfd,
-             Range range = {kAllMappable.start, kAllMappable.start + kOsPageBytes}) {
+Status probe(int userfaultfd, Range range) {
   uffdio_continue request{.range = kernel_range(range)};
   return ioctl(userfaultfd, UFFDIO_CONTINUE, &request) == 0 ? Status::done : status_of(errno);
 }
 
-// Where it may be an image, UFFDIO_CONTINUE would map whatever that holds. This copy cannot be
-// made.
-Status probe_any(int userfaultfd, Range range) {
-  uffdio_copy request{.dst = range.start, .src = kNeverMapped, .len = range.bytes()};
-  ioctl(userfaultfd, UFFDIO_COPY, &request);
-  return status_of(errno);
+bool register_with(int userfaultfd, Range range, uint64_t modes) {
+  uffdio_register request{.range = kernel_range(range), .mode = modes};
+  return ioctl(userfaultfd, UFFDIO_REGISTER, &request) == 0;
+}
+
+bool call_on_range(int userfaultfd, unsigned long number, Range range) {
+  uffdio_range request = kernel_range(range);
+  return ioctl(userfaultfd, number, &request) == 0;
+}
+
+uintptr_t middle_of(Range range) {
+  return round_down(range.start + range.bytes() / 2, kOsPageBytes);
 }
 
 }  // namespace
@@ -82,26 +87,91 @@ std::span<uffd_msg> BlockingUserfault::read(std::span<uffd_msg> room) const {
   return room.first(static_cast<size_t>(std::max<ssize_t>(bytes, 0)) / sizeof(uffd_msg));
 }
 
+BlockingUserfault BlockingUserfault::for_shard() const {
+  BlockingUserfault copy = *this;
+  copy.who_ = UserfaultGate::Who::shard;
+  return copy;
+}
+
+std::span<const BlockingUserfault> BlockingUserfault::open_lanes() const {
+  return stripes().lanes != 0 ? lanes() : std::span<const BlockingUserfault>();
+}
+
+std::vector<int> BlockingUserfault::descriptors() const {
+  std::vector<int> all{fd()};
+  std::ranges::transform(open_lanes(), std::back_inserter(all), &BlockingUserfault::fd);
+  return all;
+}
+
+const BlockingUserfault& BlockingUserfault::watcher_of(uintptr_t address) const {
+  const job::Stripes all = stripes();
+  return all.cover(address) ? lanes()[all.lane_of(address)] : *this;
+}
+
+Range BlockingUserfault::first_piece(Range range) const {
+  const job::Stripes all = stripes();
+  if (all.lanes == 0 || range.start >= job::kArena.end) return range;
+  if (!all.cover(range.start)) return range.within({0, job::kArena.start});
+  return range.within(all.lanes == 1 ? job::kArena : all.stripe_of(range.start));
+}
+
+template <class Visit>
+bool BlockingUserfault::all_pieces(Range range, Visit visit) const {
+  for (Range piece; !range.empty(); range.start = piece.end) {
+    piece = first_piece(range);
+    if (!visit(piece)) return false;
+  }
+  return true;
+}
+
+Status BlockingUserfault::call(uintptr_t address, unsigned long number, void* request) const {
+  const BlockingUserfault& watcher = watcher_of(address);
+  if (!watcher.gate().begin_call(who_)) return status_of(errno = EAGAIN);
+  const int result = ioctl(watcher.fd(), number, request);
+  watcher.gate().end_call();
+  return result == 0 ? Status::done : status_of(errno);
+}
+
+// Memory that is not paged yet may have another of our watchers: the main one from before there
+// were lanes, or that of the mapping which it has grown from. Only that one can register it again.
+bool BlockingUserfault::watch_piece(Range piece, uint64_t modes) const {
+  const int own = watcher_of(piece.start).fd();
+  if (register_with(own, piece, modes)) return true;
+  if (errno != EBUSY || stripes().lanes == 0) return false;
+  const auto lets_go = [&](const BlockingUserfault& other) {
+    return register_with(other.fd(), piece, modes) &&
+           call_on_range(other.fd(), UFFDIO_UNREGISTER, piece);
+  };
+  if (lets_go(*this) || std::ranges::any_of(lanes(), lets_go))
+    return register_with(own, piece, modes);
+  return piece.bytes() > kOsPageBytes && watch_piece({piece.start, middle_of(piece)}, modes) &&
+         watch_piece({middle_of(piece), piece.end}, modes);
+}
+
 bool BlockingUserfault::watch_writes(Range range) const {
-  uffdio_register request{.range = kernel_range(range), .mode = UFFDIO_REGISTER_MODE_WP};
-  return ioctl(fd(), UFFDIO_REGISTER, &request) == 0;
+  return all_pieces(range,
+                    [&](Range piece) { return watch_piece(piece, UFFDIO_REGISTER_MODE_WP); });
 }
 
 bool BlockingUserfault::write_protect(Range range) const {
-  uffdio_writeprotect request{.range = kernel_range(range), .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-  return ioctl(fd(), UFFDIO_WRITEPROTECT, &request) == 0;
+  return all_pieces(range, [&](Range piece) {
+    uffdio_writeprotect request{.range = kernel_range(piece), .mode = UFFDIO_WRITEPROTECT_MODE_WP};
+    return call(piece.start, UFFDIO_WRITEPROTECT, &request) == Status::done;
+  });
 }
 
 bool BlockingUserfault::watch(Range range, uint64_t more_modes) const {
-  uffdio_register request{
-      .range = kernel_range(range),
-      .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP | more_modes};
-  return ioctl(fd(), UFFDIO_REGISTER, &request) == 0;
+  const uint64_t modes = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP | more_modes;
+  return all_pieces(range, [&](Range piece) { return watch_piece(piece, modes); });
 }
 
+// It may be from before there were lanes.
 void BlockingUserfault::unwatch(Range range) const {
-  uffdio_range request = kernel_range(range);
-  ioctl(fd(), UFFDIO_UNREGISTER, &request);
+  all_pieces(range, [&](Range piece) {
+    if (!call_on_range(watcher_of(piece.start).fd(), UFFDIO_UNREGISTER, piece))
+      call_on_range(fd(), UFFDIO_UNREGISTER, piece);
+    return true;
+  });
 }
 
 // The kernel fills within one mapping at a time, and mprotect splits mappings without an event.
@@ -110,7 +180,7 @@ BlockingUserfault::Filled BlockingUserfault::fill_by(Range range, Request reques
   Filled filled;
   size_t step = range.bytes();
   for (uintptr_t at = range.start; at < range.end && filled.status == Status::done;) {
-    const size_t asked = std::min(step, range.end - at);
+    const size_t asked = std::min(step, first_piece({at, range.end}).bytes());
     const int64_t done = request(Range{at, at + asked});
     if (done > 0) {
       filled.progress = true;
@@ -140,7 +210,7 @@ BlockingUserfault::Filled BlockingUserfault::fill(Range range, const std::byte* 
         .src = reinterpret_cast<uintptr_t>(bytes + (part.start - range.start)),
         .len = part.bytes(),
         .mode = (writable ? 0 : UFFDIO_COPY_MODE_WP) | (wakes ? 0 : UFFDIO_COPY_MODE_DONTWAKE)};
-    ioctl(fd(), UFFDIO_COPY, &copy);
+    call(part.start, UFFDIO_COPY, &copy);
     return copy.copy;
   });
 }
@@ -151,7 +221,7 @@ BlockingUserfault::Filled BlockingUserfault::map_image(Range range) const {
   return fill_by(range, [&](Range part) {
     uffdio_continue request{.range = kernel_range(part),
                             .mode = UFFDIO_CONTINUE_MODE_DONTWAKE | kWriteProtected};
-    ioctl(fd(), UFFDIO_CONTINUE, &request);
+    call(part.start, UFFDIO_CONTINUE, &request);
     return request.mapped;
   });
 }
@@ -162,17 +232,22 @@ BlockingUserfault::Filled BlockingUserfault::fill_with_zeros(Range range, bool w
 }
 
 Status BlockingUserfault::make_writable(Range range) const {
-  uffdio_writeprotect request{.range = kernel_range(range)};
-  if (ioctl(fd(), UFFDIO_WRITEPROTECT, &request) == 0) return Status::done;
-  const Status status = status_of(errno);
+  Status status = Status::done;
+  all_pieces(range,
+             [&](Range piece) { return (status = make_piece_writable(piece)) != Status::busy; });
+  return status;
+}
+
+Status BlockingUserfault::make_piece_writable(Range piece) const {
+  uffdio_writeprotect request{.range = kernel_range(piece)};
+  const Status status = call(piece.start, UFFDIO_WRITEPROTECT, &request);
   if (status != Status::unmapped) return status;
-  if (range.bytes() == kOsPageBytes) {
-    wake(range);
+  if (piece.bytes() == kOsPageBytes) {
+    wake(piece);
     return status;
   }
-  const uintptr_t middle = round_down(range.start + range.bytes() / 2, kOsPageBytes);
-  const Status first = make_writable({range.start, middle});
-  return first == Status::busy ? first : make_writable({middle, range.end});
+  const Status first = make_piece_writable({piece.start, middle_of(piece)});
+  return first == Status::busy ? first : make_piece_writable({middle_of(piece), piece.end});
 }
 
 // UFFDIO_POISON, of Linux 6.6, has the layout of UFFDIO_CONTINUE.
@@ -194,36 +269,65 @@ std::vector<Fd> BlockingUserfault::refuse_faults(const MakeCall& make) const {
     const uintptr_t half = round_down(message.arg.pagefault.address, kOsPageBytes);
     const bool is_missing = (message.arg.pagefault.flags & UFFD_PAGEFAULT_FLAG_WP) == 0;
     make([*this, half, is_missing] {
-      is_missing ? poison(half) : void(make_writable({half, half + kOsPageBytes}));
+      uffdio_writeprotect writable{.range = {half, kOsPageBytes}};
+      is_missing ? poison(half) : void(ioctl(fd(), UFFDIO_WRITEPROTECT, &writable));
     });
   }
+  for (const BlockingUserfault& lane : lanes())
+    std::ranges::move(lane.refuse_faults(make), std::back_inserter(children));
   wake_all();
   return children;
 }
 
 void BlockingUserfault::wake(Range range) const {
-  uffdio_range request = kernel_range(range);
-  ioctl(fd(), UFFDIO_WAKE, &request);
+  call_on_range(watcher_of(range.start).fd(), UFFDIO_WAKE, range);
+  if (first_piece(range) == range) return;
+  for (const BlockingUserfault& lane : lanes()) lane.wake(range);
+  if (stripes().cover(range.start)) call_on_range(fd(), UFFDIO_WAKE, range);
 }
 
 void BlockingUserfault::wake_all() const { wake(kAllMappable); }
 
-bool BlockingUserfault::is_dead() const { return probe(fd()) == Status::dead; }
+bool has_dead_memory(int userfaultfd) {
+  return probe(userfaultfd, {kAllMappable.start, kAllMappable.start + kOsPageBytes}) ==
+         Status::dead;
+}
 
-// The kernel looks for an event before it refuses an empty range, and for that takes no lock.
-bool BlockingUserfault::has_event() const { return probe(fd(), {}) == Status::busy; }
+// The kernel looks for an event before it refuses an empty range, and for that takes no lock. A
+// reader closes the gate before the kernel forgets the event, so the gate is asked second.
+bool BlockingUserfault::has_event() const {
+  return probe(fd(), {}) == Status::busy || gate().may_hide_event() ||
+         std::ranges::any_of(open_lanes(), &BlockingUserfault::has_event);
+}
 
-Status BlockingUserfault::status_at(Range range) const { return probe_any(fd(), range); }
+// Where it may be an image, UFFDIO_CONTINUE would map whatever that holds. This copy cannot be
+// made.
+Status BlockingUserfault::status_at(Range range) const {
+  uffdio_copy request{.dst = range.start, .src = kNeverMapped, .len = range.bytes()};
+  return call(range.start, UFFDIO_COPY, &request);
+}
 
-Status BlockingUserfault::status_of_anonymous(Range range) const { return probe(fd(), range); }
+Status BlockingUserfault::status_of_anonymous(Range range) const {
+  uffdio_continue request{.range = kernel_range(range)};
+  return call(range.start, UFFDIO_CONTINUE, &request);
+}
 
 Status BlockingUserfault::status_of_all(Range range) const {
-  const Status whole = status_at(range);
-  if (whole != Status::unmapped || range.bytes() == kOsPageBytes) return whole;
-  const uintptr_t middle = round_down(range.start + range.bytes() / 2, kOsPageBytes);
-  const Status first = status_of_all({range.start, middle});
-  return first == Status::unmapped || first == Status::busy ? first
-                                                            : status_of_all({middle, range.end});
+  Status status = Status::done;
+  all_pieces(range, [&](Range piece) {
+    status = status_of_piece(piece);
+    return status != Status::unmapped && status != Status::busy;
+  });
+  return status;
+}
+
+Status BlockingUserfault::status_of_piece(Range piece) const {
+  const Status whole = status_at(piece);
+  if (whole != Status::unmapped || piece.bytes() == kOsPageBytes) return whole;
+  const Status first = status_of_piece({piece.start, middle_of(piece)});
+  return first == Status::unmapped || first == Status::busy
+             ? first
+             : status_of_piece({middle_of(piece), piece.end});
 }
 
 }  // namespace pagelend::pager

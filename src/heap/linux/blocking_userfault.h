@@ -7,21 +7,43 @@
 #include <span>
 #include <vector>
 
+#include "heap/linux/userfault_gate.h"
 #include "heap/paging/process_memory.h"
 #include "os/fd.h"
 
 namespace pagelend::pager {
 
+/// It can wait for the process's mapping lock.
+bool has_dead_memory(int userfaultfd);
+
 /// One process's userfaultfd. No call throws, since the process can change or die at any time.
 /// Most wait for as long as the process holds its mapping lock, and no signal ends that. So the
 /// daemon's loop and its workers use a Userfault instead.
+///
+/// It may have lanes, which are further userfaultfds of the process. Each call then goes through
+/// the one that watches its address, and only `fd`, `gate`, `enable` and `read` are its own.
 class BlockingUserfault {
  public:
   using Status = ProcessMemory::Status;
   using Filled = ProcessMemory::Filled;
 
-  explicit BlockingUserfault(Fd fd) : fd_(std::make_shared<Fd>(std::move(fd))) {}
-  int fd() const { return fd_->get(); }
+  explicit BlockingUserfault(Fd fd) : shared_(std::make_shared<Shared>(std::move(fd))) {}
+  int fd() const { return shared_ ? shared_->fd.get() : -1; }
+  UserfaultGate& gate() const { return shared_->gate; }
+  /// The same userfaultfd, whose calls are `busy` unless it is lent.
+  BlockingUserfault for_shard() const;
+
+  /// Each may be called once, in this order. The lanes watch nothing until the second.
+  void add_lanes(std::vector<BlockingUserfault> lanes) const { shared_->lanes = std::move(lanes); }
+  void set_stripes(job::Stripes stripes) const { shared_->stripes = stripes; }
+  job::Stripes stripes() const { return shared_->stripes; }
+  /// Other threads than the one that adds them may look only once there are stripes.
+  std::span<const BlockingUserfault> lanes() const { return shared_->lanes; }
+  /// Its own, and then those of the lanes if there are stripes.
+  std::vector<int> descriptors() const;
+  const BlockingUserfault& watcher_of(uintptr_t address) const;
+  /// As much of the range's start as has one watcher.
+  Range first_piece(Range range) const;
 
   // These never wait.
 
@@ -54,7 +76,7 @@ class BlockingUserfault {
   /// The parts that can wait are left to `make`.
   using MakeCall = std::function<void(const std::function<void()>&)>;
   std::vector<Fd> refuse_faults(const MakeCall& make = &std::function<void()>::operator()) const;
-  bool is_dead() const;
+  bool is_dead() const { return has_dead_memory(fd()); }
   /// Does nothing, and gives `failed` or `done` if one watched mapping has the whole range.
   Status status_at(Range range) const;
   /// The same for a range that has no image, which is quicker.
@@ -67,12 +89,31 @@ class BlockingUserfault {
   static constexpr size_t kMaxZeroBytes = 64 * kOsPageBytes;
 
  private:
+  struct Shared {
+    explicit Shared(Fd fd) : fd(std::move(fd)) {}
+
+    UserfaultGate gate;
+    Fd fd;
+    std::vector<BlockingUserfault> lanes;
+    std::atomic<job::Stripes> stripes;
+  };
+
+  std::span<const BlockingUserfault> open_lanes() const;
+  /// Stops at the first piece for which `visit` gives false, and gives that.
+  template <class Visit>
+  bool all_pieces(Range range, Visit visit) const;
+  /// Makes an ioctl that an event must keep out, through the address's watcher.
+  Status call(uintptr_t address, unsigned long number, void* request) const;
+  bool watch_piece(Range piece, uint64_t modes) const;
+  Status make_piece_writable(Range piece) const;
+  Status status_of_piece(Range piece) const;
   void poison(uintptr_t half) const;
   /// `request` fills part of the range, and gives the bytes that it has, or 0 with errno set.
   template <class Request>
   Filled fill_by(Range range, Request request) const;
 
-  std::shared_ptr<Fd> fd_;
+  std::shared_ptr<Shared> shared_;
+  UserfaultGate::Who who_ = UserfaultGate::Who::loop;
 };
 
 inline bool is_event(const uffd_msg& message) { return message.event != UFFD_EVENT_PAGEFAULT; }

@@ -81,18 +81,15 @@ void Installer::install(Client& client, Userfault& userfault, const Install& ins
   client.installed(install, filled, page);
 }
 
-std::span<uffd_msg> Installer::read(Client& client, Userfault& userfault,
-                                    std::span<uffd_msg> room) {
-  if (ring_.empty()) return userfault.read(room);
-  if (now() < next_read_) return {};
+void Installer::read(Client& client, const std::function<bool()>& read) {
+  if (ring_.empty()) return void(read());
+  if (now() < next_read_) return;
   report(&client);
-  if (!close_turnstile(now() + kLongestWaitToRead)) return {};
+  if (!close_turnstile(now() + kLongestWaitToRead)) return;
   report(&client);
-  const std::span<uffd_msg> messages = userfault.read(room);
-  if (std::ranges::any_of(messages, is_event)) refuse_waiting(client);
+  if (read()) refuse_waiting(client);
   open_turnstile();
   next_read_ = now() + kBetweenReads;
-  return messages;
 }
 
 void Installer::withdraw(Client& client) {

@@ -28,10 +28,11 @@ class Installer final : WorkerPool::Queue {
 
   /// The client hears of the result once, perhaps before this returns. `userfault` lasts till then.
   void install(Client& client, Userfault& userfault, const Install& install, Bytes page);
-  /// As Userfault::read, but gives nothing if that would hold the workers up for long or often.
+  /// Calls `read`, which says whether it has read an event, unless that would hold the workers up
+  /// for long or often.
   /// Every page that was installed before the messages were read has been reported, and after an
   /// event no install of the client's is left.
-  std::span<uffd_msg> read(Client& client, Userfault& userfault, std::span<uffd_msg> room);
+  void read(Client& client, const std::function<bool()>& read);
   /// Ends the client's installs, one way or the other, before it returns.
   void withdraw(Client& client);
 

@@ -167,7 +167,8 @@ void LocalWakers::expect(const Userfault& userfault, pid_t process, const Fault&
     thread.core = -1;  // The node may have no more threads.
     return;
   }
-  const Wait wait{userfault.fd(), round_down(fault.address, kOsPageBytes), &thread,
+  const Wait wait{userfault.blocking().watcher_of(fault.address).fd(),
+                  round_down(fault.address, kOsPageBytes), &thread,
                   time + kLongestWait * patience_};
   wait_at(wait.userfaultfd, wait.half) = wait;
   if (sitter->stay_until(wait.until)) loop_.waker().run(sitter->notifier());
@@ -178,10 +179,12 @@ LocalWakers::Wait& LocalWakers::wait_at(int userfaultfd, uintptr_t half) {
 }
 
 LocalWakers::Wait* LocalWakers::find(const Userfault& userfault, Range page) {
-  if (waits_.empty() || page.bytes() > kPageBytes) return nullptr;
+  if (waits_.empty() || page.bytes() > kPageBytes || userfault.blocking().first_piece(page) != page)
+    return nullptr;
+  const int watcher = userfault.blocking().watcher_of(page.start).fd();
   for (uintptr_t half = page.start; half < page.end; half += kOsPageBytes) {
-    Wait& wait = wait_at(userfault.fd(), half);
-    if (wait.userfaultfd == userfault.fd() && wait.half == half) return &wait;
+    Wait& wait = wait_at(watcher, half);
+    if (wait.userfaultfd == watcher && wait.half == half) return &wait;
   }
   return nullptr;
 }

@@ -60,10 +60,16 @@ Userfault::Filled Userfault::change(Call call) {
       Filled{.status = attempt.late ? Status::late : Status::busy, .late = attempt.late});
 }
 
+void Userfault::add_lanes(const std::vector<Userfault>& lanes) {
+  std::vector<BlockingUserfault> all;
+  std::ranges::transform(lanes, std::back_inserter(all), &Userfault::blocking);
+  blocking().add_lanes(std::move(all));
+}
+
 std::span<uffd_msg> Userfault::read(std::span<uffd_msg> room) {
   if (lock().is_stalled()) return {};
   const std::span<uffd_msg> messages = blocking().read(room);
-  if (std::ranges::any_of(messages, is_event)) shared_->answers.clear();
+  if (std::ranges::any_of(messages, is_event)) forget_answers();
   return messages;
 }
 

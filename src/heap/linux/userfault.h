@@ -27,8 +27,11 @@ class Userfault {
   const MappingLock& lock() const { return shared_->lock; }
 
   bool enable() { return blocking().enable(); }
+  void add_lanes(const std::vector<Userfault>& lanes);
   /// Gives nothing while the process is stalled.
   std::span<uffd_msg> read(std::span<uffd_msg> room);
+  /// Call it when an event has been read in any other way.
+  void forget_answers() { shared_->answers.clear(); }
 
   std::optional<bool> watch(Range range, uint64_t more_modes = 0);
   /// False if the process is stalled already. Otherwise it is done before the next message is read.

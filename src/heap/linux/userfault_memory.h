@@ -1,25 +1,41 @@
 #pragma once
 
-#include "core/kept/record.h"
+#include "heap/linux/inboxes.h"
 #include "heap/linux/installer.h"
 #include "os/event_loop.h"
 
 namespace pagelend::pager {
 
-/// A real process's memory: its userfaultfd, and the node's workers that copy pages into it.
+/// A real process's memory: its userfaultfds, and the node's workers that copy pages into it.
 class UserfaultMemory final : public ProcessMemory {
  public:
-  UserfaultMemory(Userfault& userfault, Installer& installer, EventLoop& loop)
-      : userfault_(userfault), installer_(installer), loop_(loop) {}
+  /// `fail` ends the job.
+  UserfaultMemory(
+      Userfault& userfault, Installer& installer, EventLoop& loop,
+      std::function<void(const char*)> fail = [](const char* /*reason*/) {})
+      : userfault_(userfault),
+        installer_(installer),
+        loop_(loop),
+        inboxes_(loop, userfault, std::move(fail)) {}
 
-  /// It counts once it has been given an owner.
-  kept::Record<kept::Messages>& record() { return record_; }
-  /// The events that an earlier daemon had read, and had not made records of. `last` is the newest
-  /// record that it has made.
-  static std::vector<KernelMessage> unheard(const kept::Messages& earlier, const kept::Event* last);
+  UserfaultMemory(const UserfaultMemory&) = delete;
+  UserfaultMemory& operator=(const UserfaultMemory&) = delete;
+  ~UserfaultMemory() override { take_lanes_back(); }
 
-  std::span<const KernelMessage> read(Client& client) override;
-  void hearing(const KernelMessage* event) override;
+  Inboxes& inboxes() { return inboxes_; }
+  /// The agent's, without which no lane is lent.
+  void set_control(std::shared_ptr<job::Control> control) {
+    take_lanes_back();
+    control_ = std::move(control);
+  }
+
+  std::span<const KernelMessage> read(Client& client) override {
+    inboxes_.clear();
+    installer_.read(client, [this] { return inboxes_.gather(); });
+    return inboxes_.messages();
+  }
+  void hearing(const KernelMessage* event) override { inboxes_.hearing(event); }
+  bool is_mid_fork() const override { return inboxes_.is_mid_fork(); }
   bool has_event() override { return userfault_.has_event(); }
   bool is_stalled() const override { return userfault_.lock().is_stalled(); }
 
@@ -48,6 +64,12 @@ class UserfaultMemory final : public ProcessMemory {
     return userfault_.watches_as_one(range);
   }
 
+  job::Stripes stripes() const override { return userfault_.blocking().stripes(); }
+  std::vector<std::shared_ptr<Lane>> lanes() override { return inboxes_.lanes(); }
+  bool lend_lanes() override { return !is_stalled() && inboxes_.lend(control_); }
+  void take_lanes_back() override { inboxes_.take_back(); }
+  bool are_lanes_lent() const override { return inboxes_.are_lent(); }
+
   Time clock() const override { return Time::clock::now(); }
   Time polled_until() const override { return loop_.polling().until(); }
 
@@ -55,8 +77,8 @@ class UserfaultMemory final : public ProcessMemory {
   Userfault& userfault_;
   Installer& installer_;
   EventLoop& loop_;
-  kept::Record<kept::Messages> record_{kept::kNobody, {}};
-  std::vector<KernelMessage> messages_;
+  Inboxes inboxes_;
+  std::shared_ptr<job::Control> control_;
 };
 
 }  // namespace pagelend::pager

@@ -77,7 +77,7 @@ void Paging::read_messages() {
     doorbell |= message.kind == Kind::fault && doorbell_.page().contains(message.fault.address);
   }
   memory_.hearing(nullptr);
-  if (agent_) agent_->orders().end_reading();
+  if (agent_ && !memory_.is_mid_fork()) agent_->orders().end_reading();
   listener_.events_read();
   if (doorbell) on_doorbell();
   if (!changes_.empty()) changes_.apply();
@@ -99,7 +99,7 @@ void Paging::inherit_events(const std::vector<kept::Found<kept::Event>>& recorde
     event->stage == kept::Event::Stage::heard ? hear(message_of(*event)) : changes_.inherit(event);
   }
   for (const KernelMessage& event : unheard) hear(event);
-  if (agent_) agent_->orders().end_reading();
+  if (agent_ && !memory_.is_mid_fork()) agent_->orders().end_reading();
   listener_.events_read();
   changes_.apply_later();
 }

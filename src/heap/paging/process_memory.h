@@ -136,6 +136,9 @@ class ProcessMemory {
   /// The next daemon finds the events of the last read, until it has been told that each in turn
   /// is being heard, and then null.
   virtual void hearing(const KernelMessage* /*event*/) {}
+  /// Only some of a fork's events have been read. Until a later read gives the fork, the node keeps
+  /// its turn, and the child must not run.
+  virtual bool is_mid_fork() const { return false; }
   /// A thread has changed the mappings, and its event is unread or has only just been read.
   virtual bool has_event() = 0;
   virtual bool is_stalled() const = 0;

@@ -75,6 +75,9 @@ void Adopter::adopt_all(Everything everything, std::function<void()> done) {
 
 bool Adopter::adopt_early(Range range) {
   if (!done_ || loader_.is_stalled() || loader_.paused()) return false;
+  // It may have been watched before there were lanes.
+  if (userfault_.blocking().stripes().cover(range.start) && userfault_.watch(range) != true)
+    return false;
   watch_gaps(range);
   return true;
 }

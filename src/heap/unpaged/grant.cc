@@ -394,6 +394,9 @@ void Grant::await_hooks() {
     return untouched_.open_all(adopter_.adopted()) ? release_all()
                                                    : await_hooks_.start_in(kLongestRetryDelay);
   }
+  // Memory that changes its watcher loses the protection by which shared blocks are charged.
+  if (shared_blocks_.pages() == 0 && !settle_lanes())
+    return await_hooks_.start_in(kRetryDelay + std::min(waited, kMaxHookTime) / 4);
   count_used(0);
   adopter_.adopt_all({arrays_, makes_raw_calls_, shared_blocks_.pages() > 0},
                      [this] { on_taken_over(); });

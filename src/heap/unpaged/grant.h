@@ -23,6 +23,9 @@ class Grant {
   Grant& operator=(const Grant&) = delete;
   ~Grant() { count_used(0); }
 
+  /// As ProcessLanes::settle.
+  std::function<bool()> settle_lanes = [] { return true; };
+
   /// None of the process's memory is paged.
   bool is_kernels() const { return manager_ == Manager::kernel; }
   /// The memory is, or is still, the kernel's in part.

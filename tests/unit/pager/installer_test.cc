@@ -55,9 +55,16 @@ struct InstallerTest : testing::Test, Installer::Client {
   /// Another thread discards all pages. `meanwhile` is repeated until its event has been read.
   void discard(const std::function<void()>& meanwhile) {
     const std::jthread discarder([this] { madvise(memory, kPages * kPageBytes, MADV_DONTNEED); });
-    std::array<uffd_msg, 4> room{};
     do meanwhile();
-    while (installer.read(*this, userfault, room).empty());
+    while (!read());
+  }
+  /// False if there was no message.
+  bool read() {
+    std::array<uffd_msg, 4> room{};
+    std::span<uffd_msg> messages;
+    installer.read(*this,
+                   [&] { return std::ranges::any_of(messages = userfault.read(room), is_event); });
+    return !messages.empty();
   }
   void drain() {
     WorkerPool& workers = loop.workers();
@@ -79,8 +86,7 @@ TEST_F(InstallerTest, AWorkerInstallsThePageAndWakesItsThread) {
   loop.workers().fix_size(2);
   std::byte seen{};
   std::jthread reader([&] { seen = static_cast<volatile std::byte*>(memory)[kPageBytes + 5]; });
-  std::array<uffd_msg, 4> room{};
-  while (installer.read(*this, userfault, room).empty()) std::this_thread::yield();
+  while (!read()) std::this_thread::yield();
   install(1);
   reader.join();
   drain();
