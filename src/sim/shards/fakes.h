@@ -14,7 +14,7 @@ namespace pagelend::sim {
 using PageBytes = std::vector<std::byte>;
 
 /// The test plays the process and its kernel, on the shard's thread or while the shard rests.
-class FakeLane final : public pager::Lane {
+class FakeLane {
  public:
   /// What a thread would read, or null if it now waits in a fault.
   const PageBytes* touch(uintptr_t address);
@@ -24,9 +24,9 @@ class FakeLane final : public pager::Lane {
   void applied() { has_open_event_ = false; }
   size_t waiting_threads() const { return waiting_.size(); }
 
-  std::span<pager::KernelMessage> read(std::span<pager::KernelMessage> room) override;
-  pager::ProcessMemory::Filled install(pager::Range range, Bytes bytes, bool is_writable) override;
-  void wake(pager::Range range) override;
+  std::span<pager::KernelMessage> read(std::span<pager::KernelMessage> room);
+  pager::ProcessMemory::Filled install(pager::Range range, Bytes bytes, bool is_writable);
+  void wake(pager::Range range);
 
  private:
   std::map<uintptr_t, PageBytes> present_;
