@@ -34,8 +34,8 @@ bool make_lanes(size_t count, int device) {
     return false;
   }
   has_first_anchor =
-      has_first_anchor || !failed(sys(SYS_mmap, job::kFirstAnchor.start, kOsPageBytes, PROT_NONE,
-                                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0));
+      has_first_anchor || !failed(map_at(job::kFirstAnchor.start, kOsPageBytes, PROT_NONE,
+                                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE));
   while (has_first_anchor && process->lane_count < count) {
     const int lane = make_userfaultfd(device);
     if (lane < 0) return false;
