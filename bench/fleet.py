@@ -106,7 +106,7 @@ def prepare(_: argparse.Namespace) -> None:
 class Machine(Site):
     """This machine's daemons, which are numbered from 0."""
 
-    def __init__(self, options: argparse.Namespace) -> None:
+    def __init__(self, options: argparse.Namespace, node_mib: int = NODE_MIB) -> None:
         ports = range(FIRST_PORT, FIRST_PORT + options.daemons)
         self.program = options.pagelend
         self.dir = options.dir.resolve()
@@ -116,7 +116,7 @@ class Machine(Site):
         self.settings = {
             "hosts": [f"{host}:{port}" for host in hosts for port in ports],
             "racks": [",".join(hosts[at : at + rack]) for at in range(0, len(hosts), rack)],
-            "memory": f"{NODE_MIB}M",
+            "memory": f"{node_mib}M",
             "key_file": str(options.key.resolve()),
             "always_borrow": True,
         }

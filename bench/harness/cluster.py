@@ -37,3 +37,18 @@ def resize(cluster: Cluster, node: int, memory_bytes: int) -> None:
 def daemons(cluster: Cluster) -> list[list[int]]:
     """For each node, the processes that are not jobs."""
     return [proc.family(node["pid"]) if node["up"] else [] for node in cluster.nodes()]
+
+
+def node_clocks(cluster: Cluster, node: int) -> dict[str, float]:
+    """The seconds for which parts of a node have been busy so far, under the test conditions."""
+    status = cluster.nodes()[node]
+    disk, wire = status["disk"], status["wire"]
+    link_bytes_a_s, disk_bytes_a_s, disk_requests_a_s = 10e9 / 8, 200e6, 4 / 8e-3
+    return {
+        "loop": proc.main_thread_cpu_s(status["pid"]),
+        "daemon": proc.own_cpu_s([status["pid"]]),
+        "link in": wire["received_bytes"] / link_bytes_a_s,
+        "link out": wire["sent_bytes"] / link_bytes_a_s,
+        "disk's bytes": (disk["read_bytes"] + disk["written_bytes"]) / disk_bytes_a_s,
+        "disk's requests": (disk["reads"] + disk["writes"]) / disk_requests_a_s,
+    }

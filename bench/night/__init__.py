@@ -29,6 +29,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--churn", type=float, default=0, metavar="N", help="lenders killed and restarted a minute")
     add("--seed", type=int, default=1, help="draws the reads, the queue's order and all times")
     add("--json", type=Path, metavar="FILE", help="also write the figures and every job's report")
+    add("--time-use", action="store_true", help="also show where each program's time goes")
     add("--prepare", action="store_true", help="only make the inputs and the plain runs")
 
 
@@ -62,9 +63,13 @@ def main(options: argparse.Namespace) -> None:
         copies = stack.enter_context(sealed_indexes(options.pagelend, jobs))
         lending = cluster(site.lenders.stop, options.lend)
         control = cluster(len(site.lenders), "off") if site.own_jobs_a_minute else None
-        record = Shift(site, lending, control, copies).run(queue, options.seed, options.churn)
+        shift = Shift(site, lending, control, copies)
+        shift.watches_time = options.time_use
+        record = shift.run(queue, options.seed, options.churn)
     night = summary.figures(record, site)
     print(summary.text(night))
+    if options.time_use:
+        print(summary.time_table(record))
     if options.json:
         outcomes = (done for entry in record.entries for done in entry)
         reports = [{"job": done.job.name, "node": done.node, **done.report} for done in outcomes]

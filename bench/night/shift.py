@@ -13,8 +13,9 @@ from queue import SimpleQueue
 from pagelend.cluster import Cluster
 
 from harness import proc
-from harness.cluster import daemons
+from harness.cluster import daemons, node_clocks
 from harness.running import Allocation, Outcome, RunningJob
+from harness.time_use import Look, TimeUse
 
 from . import mix
 
@@ -30,6 +31,7 @@ class Record:
     worker_cpu_s: float = 0.0
     lender_cpu_s: float = 0.0  # Since their last restart.
     machine_cpu_s: float = 0.0
+    looks: dict[str, list[Look]] = field(default_factory=dict)  # By an entry's first job.
 
 
 class Shift:
@@ -43,6 +45,7 @@ class Shift:
         self._cluster = cluster
         self._control = control
         self._indexes = indexes
+        self.watches_time = False
         self._record = Record()
         self._over = threading.Event()
         self._free_lenders = set(self._site.lenders)
@@ -84,7 +87,8 @@ class Shift:
     def _work(self, node: int, entry: mix.Entry, free_workers: SimpleQueue[int]) -> list[Outcome]:
         node_mib = self._site.node_mib if self._site.capped else None
         try:
-            jobs = Allocation(self._cluster, node, entry, self._indexes, node_mib).finish()
+            allocation = Allocation(self._cluster, node, entry, self._indexes, node_mib)
+            jobs = self._watch(node, allocation) if self.watches_time else allocation.finish()
         finally:
             free_workers.put(node)
         for done in jobs:
@@ -93,6 +97,12 @@ class Shift:
                 f"{at:5.0f} s  node {node:2}  {program} took {done.wall_s:.1f} s", file=sys.stderr
             )
         return jobs
+
+    def _watch(self, node: int, allocation: Allocation) -> list[Outcome]:
+        pids = [job.pid for job in allocation.jobs]
+        with TimeUse(pids, lambda: node_clocks(self._cluster, node)) as use:
+            self._record.looks[allocation.jobs[0].job.name] = use.looks
+            return allocation.finish()
 
     def _visit_lenders(
         self, rates: dict[Callable[[int], None], float], draw: random.Random

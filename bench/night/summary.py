@@ -4,6 +4,7 @@ from collections import defaultdict
 from statistics import mean, median
 from typing import Any
 
+from harness import time_use
 from harness.running import Outcome, page_waits_us
 
 from . import mix
@@ -58,6 +59,20 @@ def figures(record: Record, site: mix.Site) -> dict[str, Any]:
         "plain_cpu_s": plain_cpu_s,
         "programs": {name: program_figures(group) for name, group in sorted(programs.items())},
     }
+
+
+def time_table(record: Record) -> str:
+    """A row for each entry of the queue, in the order in which they ended."""
+    rows = {}
+    for entry in sorted(record.entries, key=lambda entry: max(done.ended for done in entry)):
+        job = entry[0].job
+        rows[f"{len(rows) + 1} {job.program}" + (f" x{len(entry)}" if entry[1:] else "")] = {
+            "ended": max(done.ended for done in entry) - record.began,
+            "s": max(done.wall_s for done in entry),
+            "s in RAM": job.plain().wall_s,
+            **time_use.shares(time_use.used_until(record.looks[job.name])),
+        }
+    return time_use.table(rows)
 
 
 def text(night: dict[str, Any]) -> str:
