@@ -38,10 +38,10 @@ void HostedPages::expect_lines(const SetId& set, std::span<const LineName> names
   const auto found_set = sets_.find(set);
   if (found_set == sets_.end()) return;
   for (const LineName name : names) {
-    const auto found = found_set->second.runs.find(name.page / kRunPages);
-    if (found == found_set->second.runs.end()) continue;
-    __builtin_prefetch(&runs_[found->second].mask);
-    __builtin_prefetch(&runs_[found->second].cells.at(name.page % kRunPages));
+    const RunId* found = found_set->second.runs.find(name.page / kRunPages);
+    if (found == nullptr) continue;
+    __builtin_prefetch(&runs_[*found].mask);
+    __builtin_prefetch(&runs_[*found].cells.at(name.page % kRunPages));
   }
 }
 
@@ -105,7 +105,7 @@ bool HostedPages::erase_some(const SetId& set, size_t pages) {
   const size_t before = size_;
   for (const RunMask run : runs(set, pages)) {
     if (before - size_ >= pages) break;
-    const auto cells = runs_[sets_.at(set).runs.at(run.run)].cells;
+    const auto cells = runs_[find_run(set, run.run).value()].cells;
     for (uint32_t left = run.pages; left != 0; left &= left - 1) {
       erase(cells.at(static_cast<size_t>(std::countr_zero(left))));
     }
@@ -140,25 +140,24 @@ uint32_t HostedPages::mask(const SetId& set, uint32_t run) const {
   return id ? runs_[*id].mask.pages : 0;
 }
 
-std::vector<RunMask> HostedPages::runs(const SetId& set, size_t limit, size_t skip) const {
+std::vector<RunMask> HostedPages::runs(const SetId& set, size_t limit, uint32_t first) const {
   const auto found = sets_.find(set);
   if (found == sets_.end()) return {};
-  const auto& all = found->second.runs;
-  std::vector<RunMask> masks(std::min(limit, all.size()));
-  auto next = std::next(all.begin(), static_cast<ptrdiff_t>(skip % all.size()));
-  for (RunMask& mask : masks) {
-    mask = runs_[next->second].mask;
-    if (++next == all.end()) next = all.begin();
-  }
+  const RunTable<RunId>& all = found->second.runs;
+  std::vector<RunMask> masks;
+  for (const uint32_t run : all.runs(first, limit)) masks.push_back(runs_[*all.find(run)].mask);
   return masks;
+}
+
+std::optional<uint32_t> HostedPages::last_run(const SetId& set) const {
+  const auto found = sets_.find(set);
+  return found == sets_.end() ? std::nullopt : found->second.runs.last();
 }
 
 std::optional<HostedPages::RunId> HostedPages::find_run(const SetId& set, uint32_t run) const {
   const auto found_set = sets_.find(set);
-  if (found_set == sets_.end()) return std::nullopt;
-  const auto found = found_set->second.runs.find(run);
-  if (found == found_set->second.runs.end()) return std::nullopt;
-  return found->second;
+  const RunId* found = found_set == sets_.end() ? nullptr : found_set->second.runs.find(run);
+  return found == nullptr ? std::nullopt : std::optional(*found);
 }
 
 std::optional<Arena::Cell> HostedPages::find(const Key& key) const {
@@ -170,21 +169,23 @@ std::optional<Arena::Cell> HostedPages::find(const Key& key) const {
 
 Arena::Cell HostedPages::add(const Key& key) {
   auto& set = *sets_.try_emplace(key.set).first;
-  const auto [place, is_new] = set.second.runs.try_emplace(key.index / kRunPages);
-  if (is_new) {
+  const uint32_t number = key.index / kRunPages;
+  const RunId* known = set.second.runs.find(number);
+  if (known == nullptr) {
     if (free_runs_.empty()) {
       free_runs_.push_back(static_cast<RunId>(runs_.size()));
       runs_.emplace_back();
     }
-    place.value() = free_runs_.back();
+    known = &(set.second.runs[number] = free_runs_.back());
     free_runs_.pop_back();
-    runs_[place->second] = {.set = &set, .mask = {.run = place->first}};
+    runs_[*known] = {.set = &set, .mask = {.run = number}};
   }
+  const RunId id = *known;
   const Arena::Cell cell = arena_.take();
   if (cell == pages_.size()) pages_.emplace_back();
   const PageIndex position = key.index % kRunPages;
-  pages_[cell] = {.run = place->second, .position = position};
-  Run& run = runs_[place->second];
+  pages_[cell] = {.run = id, .position = position};
+  Run& run = runs_[id];
   run.cells.at(position) = cell;
   run.mask.pages |= 1U << position;
   ++set.second.pages;
@@ -195,6 +196,7 @@ Arena::Cell HostedPages::add(const Key& key) {
 
 void HostedPages::erase(Arena::Cell cell) {
   if (changed) changed(key_of(cell), false);
+  if (erasing) erasing(key_of(cell));
   const Page& page = pages_[cell];
   Run& run = runs_[page.run];
   Set& set = run.set->second;

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <tsl/robin_map.h>
-
 #include <unordered_map>
 #include <utility>
 
 #include "core/base/cipher.h"
+#include "core/base/run_table.h"
 #include "core/lender/age_queues.h"
 #include "core/lender/messages.h"
 #include "core/memory/dense_arena.h"
@@ -32,6 +31,8 @@ class HostedPages {
 
   /// A page has been stored, or else is about to be erased or replaced. It must change no page.
   std::function<void(const Key&, bool stored)> changed;
+  /// The same for a page that is about to be erased.
+  std::function<void(const Key&)> erasing;
 
   /// Replaces any page of that name. Without the tags of its lines, only the whole page is of use.
   void put(const Key& key, Bytes encrypted, Age age);
@@ -69,8 +70,9 @@ class HostedPages {
   uint32_t mask(const SetId& set, uint32_t run) const;
   /// Whether the kernel has taken any of them.
   bool is_wiped(const SetId& set, uint32_t run) const;
-  /// Up to `limit` of the set's runs, in no order, after skipping some and wrapping around.
-  std::vector<RunMask> runs(const SetId& set, size_t limit, size_t skip = 0) const;
+  /// Up to `limit` of the set's runs, in order, from `first` on.
+  std::vector<RunMask> runs(const SetId& set, size_t limit, uint32_t first = 0) const;
+  std::optional<uint32_t> last_run(const SetId& set) const;
   AgeHistogram ages() const { return queues_.histogram(timers_.now()); }
   /// The fetches since the last call, by the age that their page had reached.
   AgeHistogram take_fetches() { return std::exchange(fetches_, {}); }
@@ -78,7 +80,7 @@ class HostedPages {
  private:
   using RunId = uint32_t;
   struct Set {
-    tsl::robin_map<uint32_t, RunId, Hash> runs;
+    RunTable<RunId> runs;
     size_t pages = 0;
   };
   using Sets = std::unordered_map<SetId, Set, Hash>;

@@ -9,21 +9,25 @@ constexpr Duration kBetweenSlices = 200us;
 
 }  // namespace
 
+LapsedSets::LapsedSets(Timers& timers, HostedPages& pages, Tell tell_dropped)
+    : timers_(timers),
+      pages_(pages),
+      tell_dropped_(std::move(tell_dropped)),
+      timer_(timers, [this] { tell_some(); }) {
+  pages.erasing = [this](const HostedPages::Key& key) {
+    const auto lapsed = lapsed_.find(key.set);
+    if (lapsed != lapsed_.end()) lapsed->second.gone[key.index / kRunPages] |= bit_of(key.index);
+  };
+}
+
 bool LapsedSets::add(const SetId& set) {
-  const auto [entry, is_new] = lapsed_.try_emplace(set);
-  if (!is_new) return false;
-  auto& [runs, end, since] = entry->second;
-  since = timers_.now();
-  runs = pages_.runs(set, SIZE_MAX);
-  std::ranges::sort(runs, {}, &RunMask::run);
-  end = runs.size();
-  return true;
+  return lapsed_.try_emplace(set, Lapsed{.since = timers_.now()}).second;
 }
 
 bool LapsedSets::revive(const SetId& set) {
   auto entry = lapsed_.extract(set);
   if (entry.empty()) return false;
-  untold_.emplace(set, std::move(entry.mapped().runs));
+  untold_.emplace(set, std::move(entry.mapped().gone));
   timer_.soon();
   return true;
 }
@@ -36,7 +40,7 @@ void LapsedSets::forget(const SetId& set) {
 size_t LapsedSets::pages(Duration lapsed_for) const {
   size_t pages = 0;
   for (const auto& [set, lapsed] : lapsed_) {
-    if (lapsed.end > 0 && lapsed.since + lapsed_for <= timers_.now()) pages += pages_.size(set);
+    if (lapsed.since + lapsed_for <= timers_.now()) pages += pages_.size(set);
   }
   return pages;
 }
@@ -44,26 +48,22 @@ size_t LapsedSets::pages(Duration lapsed_for) const {
 std::optional<HostedPages::Key> LapsedSets::next_to_go(Duration lapsed_for) {
   for (auto& [set, lapsed] : lapsed_) {
     if (lapsed.since + lapsed_for > timers_.now()) continue;
-    for (; lapsed.end > 0; --lapsed.end) {
-      const uint32_t run = lapsed.runs[lapsed.end - 1].run;
-      if (const uint32_t left = pages_.mask(set, run); left != 0) {
-        return {{set, run * kRunPages + static_cast<PageIndex>(std::countr_zero(left))}};
-      }
-    }
+    if (pages_.mask(set, lapsed.going) == 0) lapsed.going = pages_.last_run(set).value_or(0);
+    if (const RunMask left{lapsed.going, pages_.mask(set, lapsed.going)}; left.pages != 0)
+      return {{set, *left}};
   }
   return std::nullopt;
 }
 
 void LapsedSets::tell_some() {
   if (untold_.empty()) return;
-  auto& [set, runs] = *untold_.begin();
-  for (size_t turns = std::min(kRunsInSlice, runs.size()); turns > 0; --turns, runs.pop_back()) {
-    const auto [run, had] = runs.back();
-    for (uint32_t gone = had & ~pages_.mask(set, run); gone != 0; gone &= gone - 1) {
-      tell_dropped_({set, run * kRunPages + static_cast<PageIndex>(std::countr_zero(gone))});
-    }
+  auto& [set, gone] = *untold_.begin();
+  for (const uint32_t run : gone.runs(0, kRunsInSlice)) {
+    for (const PageIndex index : RunMask{run, gone[run] & ~pages_.mask(set, run)})
+      tell_dropped_({set, index});
+    gone.erase(run);
   }
-  if (runs.empty()) untold_.erase(untold_.begin());
+  if (gone.empty()) untold_.erase(untold_.begin());
   if (!untold_.empty()) timer_.start_in(kBetweenSlices);
 }
 

@@ -13,11 +13,10 @@ class LapsedSets {
  public:
   using Tell = std::function<void(const HostedPages::Key&)>;
 
-  LapsedSets(Timers& timers, HostedPages& pages, Tell tell_dropped)
-      : timers_(timers),
-        pages_(pages),
-        tell_dropped_(std::move(tell_dropped)),
-        timer_(timers, [this] { tell_some(); }) {}
+  LapsedSets(Timers& timers, HostedPages& pages, Tell tell_dropped);
+  LapsedSets(const LapsedSets&) = delete;
+  LapsedSets& operator=(const LapsedSets&) = delete;
+  ~LapsedSets() { pages_.erasing = nullptr; }
 
   /// No page is added to the set while it is here. Both say whether they changed anything.
   bool add(const SetId& set);
@@ -30,11 +29,12 @@ class LapsedSets {
   std::optional<HostedPages::Key> next_to_go(Duration lapsed_for);
 
  private:
+  /// As in RunMask.
+  using Gone = RunTable<uint32_t>;
   struct Lapsed {
-    /// What it had when it lapsed.
-    std::vector<RunMask> runs;
-    /// Nothing is left of the runs from here on.
-    size_t end = 0;
+    Gone gone;
+    /// The run whose pages go now.
+    uint32_t going = 0;
     Time since;
   };
 
@@ -44,7 +44,7 @@ class LapsedSets {
   HostedPages& pages_;
   Tell tell_dropped_;
   std::map<SetId, Lapsed> lapsed_;
-  std::multimap<SetId, std::vector<RunMask>> untold_;
+  std::multimap<SetId, Gone> untold_;
   Timer timer_;
 };
 

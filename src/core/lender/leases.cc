@@ -70,8 +70,10 @@ void Leases::renew(const Peer& owner, const RenewLease& renewal) {
     }
     reply.pages = static_cast<uint32_t>(pages_.size(renewal.set));
     if (reply.pages > renewal.pages) {
-      reply.inventory = pages_.runs(renewal.set, LeaseRenewed::kMaxRuns, found->second.runs_listed);
-      found.value().runs_listed += reply.inventory.size();
+      uint32_t& next = found.value().next_listed;
+      if (next > pages_.last_run(renewal.set)) next = 0;
+      reply.inventory = pages_.runs(renewal.set, LeaseRenewed::kMaxRuns, next);
+      next = reply.inventory.back().run + 1;
     }
   }
   context_.router.send(owner, reply);

@@ -38,7 +38,8 @@ class Leases {
     /// When it lapses, or when its owner is next asked.
     Time end;
     Time heard;
-    size_t runs_listed = 0;
+    /// Where its next inventory begins.
+    uint32_t next_listed = 0;
     bool asleep = false;
   };
 

@@ -10,17 +10,19 @@ constexpr Duration kBetweenSlices = 200us;
 }  // namespace
 
 void Redating::start(const SetId& set, Age age) {
-  tasks_[set] = {age, pages_.runs(set, SIZE_MAX)};
+  tasks_[set] = {age};
   timer_.no_later_than(timers_.now());
 }
 
 void Redating::redate_some() {
   auto& [set, task] = *tasks_.begin();
-  for (size_t left = std::min(kRunsInSlice, task.runs.size()); left > 0; --left) {
-    pages_.redate(set, {task.runs.back().run, ~0U}, task.age);
-    task.runs.pop_back();
+  const std::vector<RunMask> runs = pages_.runs(set, kRunsInSlice, task.next_run);
+  for (const RunMask run : runs) pages_.redate(set, run, task.age);
+  if (runs.size() < kRunsInSlice) {
+    tasks_.erase(tasks_.begin());
+  } else {
+    task.next_run = runs.back().run + 1;
   }
-  if (task.runs.empty()) tasks_.erase(tasks_.begin());
   if (!tasks_.empty()) timer_.start_in(kBetweenSlices);
 }
 

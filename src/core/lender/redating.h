@@ -19,7 +19,7 @@ class Redating {
  private:
   struct Task {
     Age age = 0;
-    std::vector<RunMask> runs;
+    uint32_t next_run = 0;
   };
 
   void redate_some();

@@ -24,15 +24,23 @@ uint32_t Replicas::orphans_in(const SetId& set, uint32_t run) const {
 
 // Sets take turns, since the first may be added again before the last is reached.
 std::optional<MirrorsList::Run> Replicas::next_of(Walk& walk) const {
+  constexpr size_t kRunsInSlice = 256;
   while (walk.runs.empty() || !origins_.contains(walk.set)) {
-    if (walk.sets.empty()) {
-      walk = {};
-      return std::nullopt;
+    if (!walk.rest || !origins_.contains(walk.set)) {
+      if (walk.sets.empty()) {
+        walk = {};
+        return std::nullopt;
+      }
+      const auto next = walk.sets.upper_bound(walk.set);
+      walk.set = walk.sets.extract(next != walk.sets.end() ? next : walk.sets.begin()).value();
+      walk.rest = 0;
     }
-    const auto next = walk.sets.upper_bound(walk.set);
-    walk.set = walk.sets.extract(next != walk.sets.end() ? next : walk.sets.begin()).value();
-    walk.runs = pages_.runs(walk.set, SIZE_MAX);
-    std::ranges::copy(stripes_.runs(walk.set), std::back_inserter(walk.runs));
+    walk.runs = pages_.runs(walk.set, kRunsInSlice, *walk.rest);
+    std::ranges::copy(stripes_.runs(walk.set, kRunsInSlice, *walk.rest),
+                      std::back_inserter(walk.runs));
+    std::ranges::sort(walk.runs, {}, &RunMask::run);
+    walk.runs.resize(std::min(walk.runs.size(), kRunsInSlice));
+    walk.rest = walk.runs.empty() ? std::nullopt : std::optional(walk.runs.back().run + 1);
   }
   const uint32_t run = walk.runs.back().run;
   walk.runs.pop_back();
@@ -128,6 +136,7 @@ void Replicas::inherit_some() {
     inherit(run->set, run->pages.run);
   } else {
     to_inherit_.runs.clear();
+    to_inherit_.rest.reset();
   }
 }
 

@@ -78,9 +78,10 @@ class Replicas final : private Memory::Guest {
   /// The runs of some sets, one after another.
   struct Walk {
     std::set<SetId> sets;
-    /// What is left of the one that it has begun.
+    /// The one that it has begun, its next few runs, and where those after them begin.
     SetId set;
     std::vector<RunMask> runs;
+    std::optional<uint32_t> rest;
   };
 
   struct Orphans {

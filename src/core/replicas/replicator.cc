@@ -47,9 +47,9 @@ Replicator::Replicator(Context& context, Lender& lender, Links& links, Placement
       send_changes_(context.timers, [this] { send_all_changes(); }) {
   pages_.changed = std::bind_front(&Replicator::changed, this);
   lender.orphaning = [this](const HostedPages::Key& key) {
-    const auto run = runs_.find({key.set, key.index / kRunPages});
+    Run* run = find({key.set, key.index / kRunPages});
     const Mirror& mirror = mirrors_.all.at(Mirrors::place_of(key.set, key.index));
-    if (run == runs_.end() || !part_with(key, run->second)) return;
+    if (run == nullptr || !part_with(key, *run)) return;
     orphans_.add(mirror.peer, mirror.name_of(key.set), key.index);
     orphans_until_ = context_.now() + Replicas::kKeptFor;
   };
@@ -65,6 +65,42 @@ Replicator::Replicator(Context& context, Lender& lender, Links& links, Placement
       [this](const Peer& from, auto& list, Bytes) { compare(from, list); });
   context.router.on<MirrorState>(
       [this](const Peer& from, const MirrorState& state, Bytes) { receive(from, state); });
+}
+
+Replicator::Run* Replicator::find(const RunName& name) {
+  const auto set = runs_.find(name.first);
+  Run* run = set == runs_.end() ? nullptr : set->second.find(name.second);
+  if (run == nullptr) return nullptr;
+  const uint16_t generation =
+      generations_.at(Mirrors::place_of(name.first, name.second * kRunPages));
+  if (std::exchange(run->generation, generation) != generation &&
+      std::exchange(run->copied, 0) != 0) {
+    queue(name, *run);
+  }
+  return run;
+}
+
+void Replicator::erase(const RunName& name) {
+  const auto set = runs_.find(name.first);
+  set->second.erase(name.second);
+  if (set->second.empty()) runs_.erase(set);
+  --run_count_;
+}
+
+std::vector<Replicator::RunName> Replicator::next_runs(RunName& next, size_t most) const {
+  std::vector<RunName> names;
+  for (auto set = runs_.lower_bound(next.first); set != runs_.end() && names.size() < most; ++set) {
+    const uint32_t first = set->first == next.first ? next.second : 0;
+    for (const uint32_t run : set->second.runs(first, most - names.size()))
+      names.emplace_back(set->first, run);
+  }
+  next = names.size() < most ? RunName() : RunName(names.back().first, names.back().second + 1);
+  return names;
+}
+
+void Replicator::requeue_some() {
+  for (const RunName& name : next_runs(next_requeued_, kMaxTurnsAtOnce)) find(name);
+  if (next_requeued_ != RunName()) requeue_.start_in(kBetweenLooks);
 }
 
 bool Replicator::part_with(const HostedPages::Key& key, Run& run) {
@@ -115,9 +151,10 @@ void Replicator::uncover(const Peer& from, const PageList<Type>& list) {
     const SetId set = mirror.name_of(list.set);
     for (const PageIndex index : list.pages) {
       if (Mirrors::place_of(set, index) != place) continue;
-      const auto run = runs_.find({set, index / kRunPages});
-      const bool was_copied = run != runs_.end() && part_with({set, index}, run->second);
-      if (was_copied) queue(run->first, run->second);
+      const RunName name{set, index / kRunPages};
+      Run* run = find(name);
+      const bool was_copied = run != nullptr && part_with({set, index}, *run);
+      if (was_copied) queue(name, *run);
       // Another of its places here may be the one that is meant.
       if (kWithdraws && (was_copied || lender_.owner_of(set) != nullptr))
         note<WithdrawnPages>({set, index}, was_copied ? ReplicaChanges::Kind::take_out
@@ -130,8 +167,10 @@ void Replicator::uncover(const Peer& from, const PageList<Type>& list) {
 }
 
 void Replicator::changed(const HostedPages::Key& key, bool stored) {
-  const auto found = runs_.try_emplace({key.set, key.index / kRunPages}).first;
-  Run& run = found->second;
+  const RunName name{key.set, key.index / kRunPages};
+  Run* known = find(name);
+  run_count_ += known == nullptr ? 1 : 0;
+  Run& run = known != nullptr ? *known : runs_[name.first][name.second];
   if (part_with(key, run)) {
     const Mirror& mirror = mirrors_.all.at(Mirrors::place_of(key.set, key.index));
     const bool sends = mirror.folds() && awaited_ < kMaxAwaited && !lender_.is_dropping();
@@ -142,9 +181,9 @@ void Replicator::changed(const HostedPages::Key& key, bool stored) {
   departures_ += stored ? 0 : 1;
   if (stored) {
     run.fresh |= bit_of(key.index);
-    queue(found->first, run);
+    queue(name, run);
   } else if (!run.queued && run.copied == 0) {
-    runs_.erase(found);
+    erase(name);
   }
 }
 
@@ -168,7 +207,7 @@ void Replicator::take_turns() {
        ++turns) {
     const RunName name = queue_.front().second;
     queue_.pop_front();
-    Run& run = runs_.at(name);
+    Run& run = *find(name);
     const uint32_t hosted = pages_.mask(name.first, name.second);
     const uint32_t fresh = std::exchange(run.fresh, 0);
     const uint32_t copied = copy(name, hosted & ~run.copied & ~(folds_ ? 0 : fresh));
@@ -176,7 +215,7 @@ void Replicator::take_turns() {
     run.copied |= copied;
     run.queued = false;
     if (run.copied != hosted) queue(name, run);
-    if (hosted == 0) runs_.erase(name);
+    if (hosted == 0) erase(name);
   }
   if (sent > 0) send_all_changes();
   is_timed_ = sent > 0;
@@ -258,26 +297,19 @@ std::optional<size_t> Replicator::place_of(const Peer& peer, uint64_t mirror) co
   return static_cast<size_t>(found - mirrors_.all.begin());
 }
 
-// A table that grows meanwhile hides some runs. The counts then still differ.
+// Runs that are added meanwhile may keep it from the last ones. The counts then still differ.
 void Replicator::list_some() {
   std::array<LendersList, Mirrors::kCount> lists;
-  size_t buckets = 0;
-  for (size_t runs = 0;
-       runs < LendersList::kUsualRuns && buckets < std::min(kMaxTurnsAtOnce, runs_.bucket_count());
-       ++buckets) {
-    const size_t bucket = next_bucket_++ % runs_.bucket_count();
-    for (auto each = runs_.begin(bucket); each != runs_.end(bucket); ++each) {
-      const auto& [set, run] = each->first;
-      const size_t place = Mirrors::place_of(set, run * kRunPages);
-      if (each->second.copied == 0 || progress_.at(place).unlisted == 0) continue;
-      lists.at(place).runs.push_back(
-          {mirrors_.all.at(place).name_of(set), {run, each->second.copied}});
-      ++runs;
-    }
+  const std::vector<RunName> names = next_runs(next_listed_, LendersList::kUsualRuns);
+  for (const auto& [set, run] : names) {
+    const size_t place = Mirrors::place_of(set, run * kRunPages);
+    const uint32_t copied = find({set, run})->copied;
+    if (copied != 0 && progress_.at(place).unlisted > 0)
+      lists.at(place).runs.push_back({mirrors_.all.at(place).name_of(set), {run, copied}});
   }
   for (size_t place = 0; place < Mirrors::kCount; ++place) {
     Progress& progress = progress_.at(place);
-    progress.unlisted -= std::min(progress.unlisted, buckets);
+    progress.unlisted -= std::min(progress.unlisted, std::max<size_t>(names.size(), 1));
     if (progress.unlisted > 0) list_.start_in(LendersList::kInterval);
     if (lists.at(place).runs.empty()) continue;
     lists.at(place).mirror = mirrors_.all.at(place).id;
@@ -291,15 +323,14 @@ void Replicator::compare(const Peer& from, const MirrorsList& list) {
   LendersList answer{.mirror = list.mirror, .is_answer = true};
   for (auto [name, pages] : list.runs) {
     const SetId set = Mirror{.id = list.mirror}.name_of(name);
-    const auto run = place == Mirrors::place_of(set, pages.run * kRunPages)
-                         ? runs_.find({set, pages.run})
-                         : runs_.end();
+    Run* run =
+        place == Mirrors::place_of(set, pages.run * kRunPages) ? find({set, pages.run}) : nullptr;
     if (!list.is_answer) {
-      if (run != runs_.end()) pages.pages &= ~run->second.copied;
+      if (run != nullptr) pages.pages &= ~run->copied;
       if (pages.pages != 0) answer.runs.push_back({name, pages});
-    } else if (run != runs_.end()) {
-      for (const PageIndex index : pages) part_with({set, index}, run->second);
-      queue(run->first, run->second);
+    } else if (run != nullptr) {
+      for (const PageIndex index : pages) part_with({set, index}, *run);
+      queue({set, pages.run}, *run);
     }
   }
   if (answer.runs.empty()) return;
@@ -326,7 +357,7 @@ void Replicator::receive(const Peer& from, const MirrorState& state) {
   Progress& progress = progress_.at(place);
   progress.takes = state.takes;
   if (state.wants_list && progress.unlisted == 0 && progress.copied > 0) {
-    progress.unlisted = runs_.bucket_count();
+    progress.unlisted = run_count_ + 1;
     list_.no_later_than(context_.now() + LendersList::kInterval);
   }
   const size_t lacking = progress.copied - std::min<size_t>(progress.copied, state.pages);
@@ -403,11 +434,9 @@ void Replicator::end(size_t place) {
   orphans_.flush();
   context_.router.send(mirror.peer, EndMirror{mirror.id});
   if (std::exchange(progress_.at(place), {}).copied == 0) return;
-  for (auto& [name, run] : runs_) {
-    if (Mirrors::place_of(name.first, name.second * kRunPages) != place) continue;
-    run.copied = 0;
-    queue(name, run);
-  }
+  ++generations_.at(place);
+  next_requeued_ = {};
+  requeue_.soon();
 }
 
 void Replicator::tell(const Peer& user) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <deque>
-#include <unordered_map>
+#include <map>
 #include <unordered_set>
 
 #include "core/epochs/placement.h"
@@ -30,16 +30,13 @@ class Replicator {
 
  private:
   using RunName = std::pair<SetId, uint32_t>;
-  struct RunHash {
-    size_t operator()(const RunName& name) const {
-      return mix(name.first.high + name.first.low * 3 + (uint64_t{name.second} << 32U));
-    }
-  };
   /// Sets of a run's pages, as in RunMask.
   struct Run {
     uint32_t copied = 0;
     /// Stored since the run's last turn.
     uint32_t fresh = 0;
+    /// That of its place when `copied` was last looked at.
+    uint16_t generation = 0;
     bool queued = false;
   };
   struct Progress {
@@ -47,12 +44,19 @@ class Replicator {
     size_t takes = 0;
     Time started{};
     ChangeStream stream;
-    /// The buckets of `runs_` that are yet to be listed for it.
+    /// The runs that are yet to be listed for it.
     size_t unlisted = 0;
     /// It has been asked whether it has room to take this mirror's place.
     Mirror successor;
   };
 
+  /// Null if there is none. Its copies are void if their mirror has been ended since, and it is
+  /// then queued.
+  Run* find(const RunName& name);
+  void erase(const RunName& name);
+  /// Up to this many, from `next` on, which is advanced. After the last it is the first again.
+  std::vector<RunName> next_runs(RunName& next, size_t most) const;
+  void requeue_some();
   /// No longer counts on the page's replica. False if it had none.
   bool part_with(const HostedPages::Key& key, Run& run);
   template <class Message = ReplicaChanges>
@@ -97,7 +101,10 @@ class Replicator {
   std::array<Progress, Mirrors::kCount> progress_;
   /// The hosted pages that belong to each place.
   std::array<size_t, Mirrors::kCount> parts_{};
-  std::unordered_map<RunName, Run, RunHash> runs_;
+  /// How many mirrors have been ended in each place.
+  std::array<uint16_t, Mirrors::kCount> generations_{};
+  std::map<SetId, RunTable<Run>> runs_;
+  size_t run_count_ = 0;
   /// Runs with pages to copy, each with the time of its turn.
   std::deque<std::pair<Time, RunName>> queue_;
   /// Those who have been told of the mirrors since the last review.
@@ -115,7 +122,9 @@ class Replicator {
   PageLists<OrphanReplicas> orphans_;
   /// Until then owners may come for orphans, and must find the same mirrors.
   Time orphans_until_{};
-  size_t next_bucket_ = 0;
+  RunName next_listed_;
+  RunName next_requeued_;
+  Timer requeue_{context_.timers, [this] { requeue_some(); }};
   Timer list_;
   Timer turns_;
   Timer review_;

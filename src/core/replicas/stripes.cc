@@ -44,6 +44,7 @@ void Stripes::add(const Peer& lender, uint64_t rack, const Key& key, Bytes page,
   stripes_[*stripe].members.push_back({set, key.index, sum_of(page)});
   stripes_[*stripe].racks |= set->second.rack_bit;
   ++members_;
+  ++set->second.pages;
   list(*stripe);
   fold(*stripe, page);
 }
@@ -108,7 +109,7 @@ void Stripes::remove(PageIndex stripe, size_t member) {
   uint32_t& run = set->second.runs[index / kRunPages];
   run &= ~bit_of(index);
   if (run == 0) set->second.runs.erase(index / kRunPages);
-  if (set->second.stripe_of.empty()) sets_.erase(set);
+  if (--set->second.pages == 0) sets_.erase(set);
 }
 
 void Stripes::dissolve(PageIndex stripe) {
@@ -122,12 +123,7 @@ void Stripes::dissolve(PageIndex stripe) {
 
 bool Stripes::erase_some(const SetId& set, size_t pages) {
   if (!sets_.contains(set)) return true;
-  std::vector<PageIndex> some;
-  auto& all = sets_.at(set).stripe_of;
-  if (all.load_factor() < 0.1F) all.rehash(0);
-  for (auto each = all.begin(); each != all.end() && some.size() < pages; ++each)
-    some.push_back(each->first);
-  for (const PageIndex index : some) take_out({set, index});
+  for (const PageIndex index : sets_.at(set).stripe_of.runs(0, pages)) take_out({set, index});
   return !sets_.contains(set);
 }
 
@@ -210,28 +206,29 @@ bool Stripes::is_rebuilding(const Key& key) const {
 std::optional<PageIndex> Stripes::stripe_of(const Key& key) const {
   const auto set = sets_.find(key.set);
   if (set == sets_.end()) return std::nullopt;
-  const auto found = set->second.stripe_of.find(key.index);
-  return found == set->second.stripe_of.end() ? std::nullopt : std::optional(found->second);
+  const PageIndex* found = set->second.stripe_of.find(key.index);
+  return found == nullptr ? std::nullopt : std::optional(*found);
 }
 
 uint32_t Stripes::mask(const SetId& set, uint32_t run) const {
   const auto found = sets_.find(set);
   if (found == sets_.end()) return 0;
-  const auto pages = found->second.runs.find(run);
-  return pages == found->second.runs.end() ? 0 : pages->second;
+  const uint32_t* pages = found->second.runs.find(run);
+  return pages == nullptr ? 0 : *pages;
 }
 
-std::vector<RunMask> Stripes::runs(const SetId& set) const {
+std::vector<RunMask> Stripes::runs(const SetId& set, size_t limit, uint32_t first) const {
   std::vector<RunMask> all;
   if (const auto found = sets_.find(set); found != sets_.end()) {
-    for (const auto& [run, pages] : found->second.runs) all.push_back({run, pages});
+    for (const uint32_t run : found->second.runs.runs(first, limit))
+      all.push_back({run, mask(set, run)});
   }
   return all;
 }
 
 size_t Stripes::size(const SetId& set) const {
   const auto found = sets_.find(set);
-  return found == sets_.end() ? 0 : found->second.stripe_of.size();
+  return found == sets_.end() ? 0 : found->second.pages;
 }
 
 }  // namespace pagelend

@@ -42,7 +42,7 @@ class Stripes {
   size_t size(const SetId& set) const;
   /// As in HostedPages.
   uint32_t mask(const SetId& set, uint32_t run) const;
-  std::vector<RunMask> runs(const SetId& set) const;
+  std::vector<RunMask> runs(const SetId& set, size_t limit, uint32_t first) const;
   /// What their tables take.
   size_t table_pages() const { return members_ / (kPageBytes / 64); }
 
@@ -50,9 +50,10 @@ class Stripes {
   struct Set {
     Peer lender;
     uint32_t rack_bit = 0;
-    tsl::robin_map<PageIndex, PageIndex, Hash> stripe_of;
-    /// The same pages by run, as in RunMask.
-    tsl::robin_map<uint32_t, uint32_t, Hash> runs;
+    /// By page, and the same pages by run, as in RunMask.
+    RunTable<PageIndex> stripe_of;
+    RunTable<uint32_t> runs;
+    size_t pages = 0;
   };
   using Sets = std::map<SetId, Set>;
   struct Member {

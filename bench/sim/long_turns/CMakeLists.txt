@@ -1,0 +1,2 @@
+add_executable(sim_long_turns main.cc)
+target_link_libraries(sim_long_turns PRIVATE pagelend_sim_world)
