@@ -13,6 +13,8 @@ constexpr size_t kMaxListed = 24;
 constexpr Duration kStarvedBetweenFaults = 32ms;
 /// A shorter time tells too little, so the last verdict stands.
 constexpr Duration kShortestLook = 100ms;
+/// The last free pages are too scattered to be refilled, so this part more is made free.
+constexpr uint64_t kSparePart = 8;
 
 uint32_t saturated(uint64_t pages) {
   return static_cast<uint32_t>(std::min<uint64_t>(pages, std::numeric_limits<uint32_t>::max()));
@@ -59,6 +61,20 @@ Rank choose_admitted(const std::vector<StarvedJobs>& starved, uint64_t free_page
     admitted = jobs.rank;
   }
   return kLastRank;
+}
+
+uint8_t choose_given_up(const std::vector<StarvedJobs>& starved, uint64_t free_pages,
+                        Rank admitted) {
+  uint64_t lacking = 0;
+  uint64_t of_waiting = 0;
+  for (const StarvedJobs& jobs : starved) {
+    if (jobs.rank > admitted) of_waiting += jobs.lent;
+    if (jobs.rank <= admitted) lacking += jobs.evicted - std::min(jobs.evicted, jobs.lent);
+  }
+  const uint64_t wanted = lacking + lacking / kSparePart;
+  if (wanted <= free_pages) return 0;
+  if (wanted - free_pages >= of_waiting) return kAllPages;
+  return static_cast<uint8_t>((wanted - free_pages) * kAllPages / of_waiting + 1);
 }
 
 Rank Admission::join(Applicant& applicant, std::optional<Rank> earlier) {
@@ -115,13 +131,17 @@ std::vector<UserJobs> Admission::users() const {
   return users;
 }
 
-void Admission::adopt(uint64_t epoch, Rank admitted, const std::vector<UserLimit>& limits) {
+void Admission::adopt(uint64_t epoch, Rank admitted, const std::vector<UserLimit>& limits,
+                      uint8_t given_up) {
   epoch_ = epoch;
   for (Entry& entry : entries_) {
     entry.over_share = std::ranges::any_of(limits, [&](const UserLimit& limit) {
       return entry.applicant->user() == limit.user && entry.rank > limit.last;
     });
-    entry.applicant->set_waiting(entry.over_share || (entry.starved && entry.rank > admitted));
+    const bool waits = entry.over_share || (entry.starved && entry.rank > admitted);
+    entry.applicant->set_waiting(waits);
+    const size_t lent = entry.applicant->lent_pages();
+    if (waits) entry.applicant->give_up(entry.over_share ? lent : lent * given_up / kAllPages);
   }
 }
 

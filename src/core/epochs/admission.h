@@ -2,7 +2,7 @@
 
 // A job that lacks a place for even one page in a hundred runs at the disk's speed. So a shortage
 // is not shared equally: the oldest jobs get places for all their pages and finish, while the
-// others give theirs up and wait on the disk. Each becomes the oldest in time.
+// others give up what those lack and wait on the disk. Each becomes the oldest in time.
 
 #include <optional>
 
@@ -29,6 +29,12 @@ void merge(std::vector<StarvedJobs>& into, const std::vector<StarvedJobs>& other
 Rank choose_admitted(const std::vector<StarvedJobs>& starved, uint64_t free_pages,
                      Rank oldest_running = kLastRank);
 
+/// What a job that waits gives up of its lent pages, in parts of this.
+inline constexpr uint8_t kAllPages = UINT8_MAX;
+/// As much as makes room for the admitted jobs.
+uint8_t choose_given_up(const std::vector<StarvedJobs>& starved, uint64_t free_pages,
+                        Rank admitted);
+
 /// One node's part: it reports its starved jobs, and tells them whose turn it is.
 class Admission {
  public:
@@ -45,6 +51,8 @@ class Admission {
     virtual std::optional<uint32_t> user() const { return std::nullopt; }
     /// While it waits, it lends nothing.
     virtual void set_waiting(bool waiting) = 0;
+    /// Follows that, for one that waits. It may give up a little more.
+    virtual void give_up(size_t lent_pages) = 0;
   };
 
   explicit Admission(const BootId& self) : tie_breaker_(static_cast<uint16_t>(self.low)) {}
@@ -59,7 +67,8 @@ class Admission {
   /// As of the last report.
   Rank oldest_running() const;
   std::vector<UserJobs> users() const;
-  void adopt(uint64_t epoch, Rank admitted, const std::vector<UserLimit>& limits = {});
+  void adopt(uint64_t epoch, Rank admitted, const std::vector<UserLimit>& limits = {},
+             uint8_t given_up = kAllPages);
 
  private:
   struct Entry {

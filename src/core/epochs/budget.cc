@@ -61,7 +61,7 @@ void Budget::adopt(const Plan& plan) {
   totals_.free -= own;
   totals_.pool -= own;
   needs_.adopt(plan.relief);
-  admission_.adopt(plan.round.number, plan.admitted, plan.user_limits);
+  admission_.adopt(plan.round.number, plan.admitted, plan.user_limits, plan.given_up);
   contested_ = totals_.shortage || totals_.demand > totals_.weight;
   fleeting_ = totals_.shortage && plan.hurry;
   // Places that were earned while victims were too old would otherwise all be taken at once.

@@ -164,11 +164,13 @@ struct Plan {
   Age next_cutoff = kAgeBuckets;
   Address heir;
   bool hurry = false;
+  /// By the jobs that wait, as from `choose_given_up`.
+  uint8_t given_up = kAllPages;
 
   static auto fields(auto& self) {
     return std::tie(self.round, self.cutoff, self.admitted, self.user_limits, self.relief,
                     self.totals, self.sample, self.roster, self.next_number, self.next_cutoff,
-                    self.heir, self.hurry);
+                    self.heir, self.hurry, self.given_up);
   }
 };
 

@@ -38,6 +38,8 @@ void relieve(Plan& plan, const Summary& cluster, Duration epoch) {
   Age& stale_from = plan.relief.stale_from;
   plan.admitted = choose_admitted(cluster.starved, cluster.free + held.at_least(stale_from),
                                   cluster.oldest_running);
+  plan.given_up =
+      choose_given_up(cluster.starved, cluster.free + held.at_least(stale_from), plan.admitted);
   if (turns_gain_nothing(plan, cluster.starved, held.at_least(stale_from)))
     plan.relief.served_in_turn_below = plan.relief.served_below;
   plan.user_limits = choose_limits(cluster.users, cluster.free + held.at_least(stale_from));

@@ -32,7 +32,8 @@ void Distances::review() {
     }
   }
   timed.empty() ? far_for_.clear() : watch();
-  if (far.empty() || placement.scarce()) return;
+  // Nobody else's pages make way for these.
+  if (far.empty() || !placement.would_place(kAgeBuckets - 1)) return;
   const auto is_near = [&](const Peer& lender) {
     const auto known = last_timed_.find(lender.address);
     return known != last_timed_.end() && 2 * known->second + kFurtherBy < least_far &&

@@ -78,11 +78,14 @@ size_t LentCopies::count_claimed() const {
 }
 
 // A node that is cut off finds no room in its own plans, though its lenders may have plenty.
-void LentCopies::make_way() {
+void LentCopies::make_way(size_t pages) {
   std::vector<Peer> in_the_way;
   for (const auto& [lender, id] : ids_) {
-    if (rows_[id].pages == 0 || (!lost(rows_[id]) && borrowing_.placement.plans_for(lender)))
-      in_the_way.push_back(lender);
+    const Row& row = rows_[id];
+    if (pages == 0 || (row.pages > 0 && (lost(row) || !borrowing_.placement.plans_for(lender))))
+      continue;
+    in_the_way.push_back(lender);
+    pages -= std::min<size_t>(pages, row.pages);
   }
   if (in_the_way.size() == ids_.size()) return release_all();
   for (const Peer& lender : in_the_way) {

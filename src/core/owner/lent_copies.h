@@ -36,8 +36,9 @@ class LentCopies {
   size_t count_held() const;
   /// Without those that have been written off.
   size_t count_claimed() const;
-  /// Gives up the copies whose room the plan could give to another job.
-  void make_way();
+  /// Gives up about this many of the copies whose room the plan could give to another job: all
+  /// that one lender after another has.
+  void make_way(size_t pages);
   /// For the next daemon.
   void keep_rank(Rank rank) { kept_.keep_rank(rank); }
   /// How many copies are recorded at the lender.

@@ -156,7 +156,6 @@ void OwnedSet::set_away(PageIndex index, bool is_away) {
 void OwnedSet::set_waiting(bool waiting) {
   waiting_ = waiting && !need_.exempt();
   need_.set_in_turn(!waiting_);
-  if (waiting_) copies_.make_way();
 }
 
 void OwnedSet::forget(PageIndex index) {

@@ -100,6 +100,9 @@ class OwnedSet : public PrivateSet,
   size_t evicted_pages() const override { return away_count_ - holes() + fillable_holes(); }
   std::optional<uint32_t> user() const override { return allowed_.user(); }
   void set_waiting(bool waiting) override;
+  void give_up(size_t lent_pages) override {
+    if (waiting_) copies_.make_way(lent_pages);
+  }
 
   void release_stray(PageIndex index, const Peer& lender);
   void set_away(PageIndex index, bool is_away);

@@ -40,6 +40,8 @@ struct Job : Admission::Applicant {
   size_t evicted_pages() const override { return 100; }
   size_t lent_pages() const override { return 60; }
   void set_waiting(bool now) override { waiting = now; }
+  void give_up(size_t lent_pages) override { given_up += lent_pages; }
+  size_t given_up = 0;
   size_t faults = 0;
   bool busy = true;
   bool waiting = false;
@@ -63,6 +65,24 @@ TEST(Admission, OnlyAYoungerJobThatTheDiskHoldsBackWaitsAndOnlyUntilItsTurn) {
   admission.leave(jobs[0]);
   admission.adopt(4, choose_admitted(admission.report(Time(2s)), 0));
   EXPECT_FALSE(jobs[1].waiting);
+}
+
+TEST(Admission, AWaitingJobGivesUpLittleMoreThanTheAdmittedOnesLack) {
+  const auto given_up = [](uint32_t lacking, uint64_t free) {
+    Admission admission(BootId{1, 2});
+    Job job{};
+    job.faults = 100;
+    const Rank rank = admission.join(job);
+    std::vector<StarvedJobs> starved = admission.report(Time(1s));
+    merge(starved, {{rank - 1, 500, 500 - lacking}});
+    admission.adopt(1, rank - 1, {}, choose_given_up(starved, free, rank - 1));
+    EXPECT_TRUE(job.waiting);
+    return job.given_up;
+  };
+  EXPECT_EQ(given_up(16, 0), 18);
+  EXPECT_EQ(given_up(16, 8), 10);
+  EXPECT_EQ(given_up(16, 30), 0);
+  EXPECT_EQ(given_up(400, 0), 60);
 }
 
 TEST(Admission, JobsOfOneEpochTakeTurns) {

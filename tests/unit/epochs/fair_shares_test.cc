@@ -15,9 +15,10 @@ struct Job : Admission::Applicant {
   size_t evicted_pages() const override { return pages; }
   size_t lent_pages() const override { return lent; }
   std::optional<uint32_t> user() const override { return owner; }
-  void set_waiting(bool now) override {
-    waiting = now;
-    if (waiting) given_up += std::exchange(lent, 0);
+  void set_waiting(bool now) override { waiting = now; }
+  void give_up(size_t lent_pages) override {
+    given_up += lent_pages;
+    lent -= lent_pages;
   }
   uint32_t owner;
   size_t pages;

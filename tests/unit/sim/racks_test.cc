@@ -49,6 +49,41 @@ TEST_P(InRacks, PagesLeaveLendersThatAreFarAway) {
   EXPECT_EQ(total(&OwnerCounters::fetched_disk), read);
 }
 
+TEST_P(InRacks, PagesLeaveASlowLenderThoughLittleMemoryIsFree) {
+  start(9, 1, 15 * kNodePages / 2);
+  const double usual = speed();
+  const size_t had = hosted(8);
+  ASSERT_GT(had, kNodePages * 3 / 4);
+  world.network.filter = [&](const Packet& packet) {
+    if (node_of(packet.from.address) != 8) return true;
+    world.network.admit(packet, world.now() + 8ms);
+    return false;
+  };
+  world.run_for(10s);
+  EXPECT_LT(hosted(8), had / 10);
+  EXPECT_GT(speed(), 0.9 * usual);
+}
+
+TEST_P(InRacks, ADeathInAFullClusterCostsLittleMoreThanWasLost) {
+  constexpr size_t kOwners = 4;
+  start(kOwners + 16, kOwners, 5 * kNodePages);
+  world.run_for(20s);
+  const auto lent = [this](size_t owner) { return nodes[owner]->cache.owner.lent_pages(); };
+  std::array<size_t, kOwners> before{};
+  for (size_t owner = 0; owner < kOwners; ++owner) before.at(owner) = lent(owner);
+  const size_t lost = hosted(kOwners + 15);
+  ASSERT_GT(lost, kNodePages * 3 / 4);
+  const uint64_t refilled = total(&OwnerCounters::refilled);
+  nodes.back()->host.cut_off();
+  nodes.pop_back();
+  for (int look = 0; look < 100; ++look) {
+    world.run_for(200ms);
+    for (size_t owner = 0; owner < kOwners; ++owner)
+      ASSERT_GT(lent(owner) + 3 * lost / 2, before.at(owner)) << owner << " at look " << look;
+  }
+  EXPECT_LT(total(&OwnerCounters::refilled) - refilled, 2 * lost);
+}
+
 TEST_P(InRacks, SecondCopiesOutliveARack) {
   start(12, 1, 5 * kNodePages, {.racks = racks_for(12, 3)});
   world.run_for(8s);
