@@ -31,6 +31,7 @@ bool UdpShardLink::is_answering(const Peer& peer) {
   if (const Time now = clock_now(); now >= lender.next_probe && peer != owner_) {
     lender.between_probes = std::clamp(2 * lender.between_probes, kPatience, kLongestBetweenProbes);
     lender.next_probe = now + lender.between_probes;
+    probes_until_ = now + kPatience;
     socket_.send(Envelope::Kind::who, {peer.address}, std::as_bytes(std::span(&now, 1)));
   }
   return false;
@@ -84,7 +85,7 @@ void UdpShardLink::flush() {
   socket_.flush();
 }
 
-// A request is late only if its answer was not there when the socket was emptied. So a shard that
+// A request or a probe is late only if its answer was not there when the socket was emptied. So a shard that
 // has been kept from running blames no lender.
 void UdpShardLink::receive(const Answered& answered) {
   deliver(answered);
@@ -95,6 +96,7 @@ void UdpShardLink::receive(const Answered& answered) {
       deliver(answered);
     });
     if (has_more) continue;
+    emptied_at_ = now;
     give_up_on_late(now);
     return deliver(answered);
   }
@@ -103,15 +105,15 @@ void UdpShardLink::receive(const Answered& answered) {
 void UdpShardLink::arrived(const Envelope::Opened& message, Time due) {
   Bytes header = message.header;
   if (Duration::rep asked = 0; message.kind == Envelope::Kind::me && decode(header, asked)) {
-    if (std::max(due, clock_now()) - Time(Duration(asked)) < kPatience)
-      lenders_[message.from] = {.is_answering = true};
+    if (std::max(due, emptied_at_) - Time(Duration(asked)) < kPatience)
+      lenders_[message.from].is_answering = true;
     return;
   }
   constexpr size_t kEach = kPageBytes + kTagBytes;
   uint8_t type = 0;
   if (message.kind != Envelope::Kind::message || !decode(header, type) ||
       type != FetchedPages::kType || !decode(header, reply_) ||
-      message.payload.size() != reply_.found.size() * kEach) {
+      message.payload.size() != reply_.found.size() * kEach || reply_.found.size() > free_pages_.size()) {
     return;
   }
   for (size_t place = 0; const Ticket number : reply_.found) {
@@ -135,8 +137,9 @@ UdpShardLink::Request* UdpShardLink::hold(Ticket number, const Peer& from, Time 
     return nullptr;
   // A real network would not have brought it in time.
   if (due > std::max(request.sent + kPatience, clock_now())) return nullptr;
-  Time& newest = lenders_[from].newest_answered;
-  newest = std::max(newest, request.sent);
+  Lender& lender = lenders_[from];
+  lender.newest_answered = std::max(lender.newest_answered, request.sent);
+  lender.between_probes = {};
   request.due = due;
   request.fetch.end = end;
   request.fetch.room = reply_.room;
@@ -186,6 +189,7 @@ ShardLink::Wait UdpShardLink::wait() const {
   Time until = kNever;
   for (const Ticket ticket : held_) until = std::min(until, requests_.at(ticket).due);
   if (held_.size() >= kMostHeld) return {.until = until};
+  if (emptied_at_ < probes_until_) until = std::min(until, probes_until_);
   if (sent_.empty()) return {socket_.descriptor(), until};
   const Time oldest = requests_.at(sent_.front()).sent;
   const Time soonest = oldest + socket_.least_round_trip();

@@ -11,7 +11,7 @@ class UdpShardLink final : public ShardLink {
  public:
   UdpShardLink(ShardPorts& ports, ShardRoom& room)
       : owner_(ports.owner), room_(room), socket_(ports) {
-    for (size_t page = kTickets; page-- > 0;) free_pages_.push_back(&pages_->at(page));
+    for (size_t page = pages_->size(); page-- > 0;) free_pages_.push_back(&pages_->at(page));
   }
   UdpShardLink(const UdpShardLink&) = delete;
   UdpShardLink& operator=(const UdpShardLink&) = delete;
@@ -26,6 +26,8 @@ class UdpShardLink final : public ShardLink {
 
  private:
   struct alignas(4096) Page : std::array<std::byte, kPageBytes> {};
+  /// Enough for the answers that are held, and one batch of the socket's.
+  using Pages = std::array<Page, 128>;
   struct Request {
     /// What lenders know it by: its ticket, and a count that tells it from that ticket's others.
     Ticket number = 0;
@@ -65,10 +67,12 @@ class UdpShardLink final : public ShardLink {
   std::vector<Ticket> sent_;
   std::vector<Ticket> held_;
   /// They are resident only as far as they have been used.
-  std::unique_ptr<std::array<Page, kTickets>> pages_ =
-      std::make_unique_for_overwrite<std::array<Page, kTickets>>();
+  std::unique_ptr<Pages> pages_ = std::make_unique_for_overwrite<Pages>();
   std::vector<Page*> free_pages_;
   tsl::robin_map<Peer, Lender, Hash> lenders_;
+  /// When the socket was last found empty, and when the last probe will be late.
+  Time emptied_at_;
+  Time probes_until_;
   FetchPages request_{.owner = owner_};
   FetchedPages reply_;
   std::vector<std::byte> header_;

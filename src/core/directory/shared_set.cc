@@ -73,6 +73,7 @@ std::shared_ptr<Locators> SharedSet::locators() {
     hints_.changed = [this](Run run) { publish(run); };
     locators_.start(std::make_shared<Locators>(set_id(), share_->shared_cipher(), kRunPages),
                     layout_.runs(), hints_.changed);
+    fetches_.choice().serve_shards(locators_.table());
   }
   return locators_.table();
 }
@@ -92,7 +93,7 @@ void SharedSet::publish(Run run) {
 
 // A page that failed its check is fetched again by the loop, which tells the two causes apart.
 void SharedSet::fetched_by_shards(std::span<const ShardFetch> fetches) {
-  borrowing_.fetches.heard_from_shards(fetches);
+  fetches_.heard_from_shards(fetches);
   for (const ShardFetch& fetch : fetches) {
     if (fetch.index >= layout_.pages()) continue;
     const Run run = fetch.index / kRunPages;

@@ -204,6 +204,7 @@ void Fetches::deliver(PageIndex index, const Fetched& fetched) {
   ++(fetched.outcome == Outcome::remote ? counters.fetched_remote
      : fetched.outcome == Outcome::disk ? counters.fetched_disk
                                         : counters.fetched_local);
+  if (fetched.outcome == Outcome::remote) choice_.fetched(1);
   locator_.arrived(index, fetched, pending.urgency);
   for (size_t next = 0; pool_.find(handle) != nullptr; ++next) {
     if (next > pending.other_waiters.size()) return remove(pending);

@@ -57,6 +57,11 @@ class Fetches : FetchClient::Asker {
   void supersede(PageIndex index);
   /// Asks the locator again for a fetch that was told `looking`.
   void look_again(PageIndex index);
+  /// What every set learns from shards' fetches.
+  void heard_from_shards(std::span<const ShardFetch> fetches) {
+    borrowing_.fetches.heard_from_shards(fetches);
+    choice_.fetched(fetches.size());
+  }
   bool pending(PageIndex index) const { return pending_.contains(index); }
   size_t faults_on_disk() const { return disk_.urgent_pages(); }
 

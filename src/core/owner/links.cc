@@ -89,6 +89,7 @@ Duration Links::timed(const Peer& peer, Duration round_trip) {
   Link& link = links_[peer];
   if (link.shortest == Duration::max()) link.smoothed = round_trip;
   link.shortest = std::min(link.shortest, round_trip);
+  if (peer != context_.self) shortest_ = std::min(shortest_, round_trip);
   link.quickest_lately = std::min(link.quickest_lately, round_trip);
   link.deviation += (std::chrono::abs(round_trip - link.smoothed) - link.deviation) / 4;
   link.smoothed += (round_trip - link.smoothed) / 8;
@@ -141,6 +142,7 @@ bool Links::avoid(const Peer& peer) {
 
 // A probe can queue behind pages, so short times count for more.
 void Links::note_round_trip(Duration round_trip) {
+  shortest_ = std::min(shortest_, round_trip);
   round_trip_ += std::min((round_trip - round_trip_) / 2, round_trip_ / 4);
 }
 

@@ -51,6 +51,10 @@ class Links {
 
   /// What a probe of a lender has taken lately.
   Duration round_trip() const { return round_trip_; }
+  /// The shortest that any other node has ever taken, which no busy loop has lengthened.
+  Duration shortest_round_trip() const {
+    return shortest_ == Duration::max() ? round_trip_ : shortest_;
+  }
   /// Times a probe of some lender, unless `round_trip` is up to date.
   void keep_timed();
 
@@ -101,6 +105,7 @@ class Links {
   std::vector<std::pair<Peer, Time>> slow_;
   Time congested_until_{};
   Duration round_trip_ = 150us;
+  Duration shortest_ = Duration::max();
   Time timed_until_{};
   /// The probe that is being timed.
   std::optional<std::pair<Peer, Time>> timing_;

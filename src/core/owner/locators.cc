@@ -20,7 +20,7 @@ uint32_t number_in(uint64_t entry) { return static_cast<uint32_t>((entry & ~kHid
 
 std::optional<Locator> Locators::find(PageIndex index) const {
   const uint64_t entry = entries_[index / pages_in_entry_];
-  if (entry == 0 || entry >= kHidden) return std::nullopt;
+  if (entry == 0 || entry >= kHidden || is_closed_) return std::nullopt;
   const uint32_t at = number_in(entry) * kWordsInPlace;
   const uint64_t head = places_[at];
   if (head == 0) return std::nullopt;

@@ -52,6 +52,10 @@ class Locators {
   void withdraw_at(const Peer& lender);
   /// A hidden page is not found, whatever is published of it.
   void hide(PageIndex index, bool is_hidden);
+  /// While it is closed, no page is.
+  void set_closed(bool is_closed) {
+    if (is_closed_ != is_closed) is_closed_ = is_closed;
+  }
   size_t bytes() const { return entries_.bytes() + places_.bytes(); }
 
  private:
@@ -72,6 +76,7 @@ class Locators {
   const SetId set_;
   const std::shared_ptr<PageCipher> cipher_;
   const PageIndex pages_in_entry_;
+  std::atomic<bool> is_closed_ = false;
   PublishedWords entries_;
   PublishedWords places_;
   tsl::robin_map<Place, uint32_t, PlaceHash> numbers_;

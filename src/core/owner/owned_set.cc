@@ -59,9 +59,15 @@ void OwnedSet::fetch_lines(std::span<LineRequest> requests,
   }
 }
 
+std::shared_ptr<Locators> OwnedSet::locators() {
+  auto table = copies_.locators(cipher(), away_.size());
+  fetches_.choice().serve_shards(table);
+  return table;
+}
+
 void OwnedSet::fetched_by_shards(std::span<const ShardFetch> fetches) {
   using End = ShardFetch::End;
-  borrowing_.fetches.heard_from_shards(fetches);
+  fetches_.heard_from_shards(fetches);
   for (const ShardFetch& fetch : fetches) {
     const Fetches::Copy copy{fetch.lender, fetch.version};
     if (fetch.end == End::missing) failed(fetch.index, copy, Fetches::Failure::missing);
@@ -323,8 +329,8 @@ size_t OwnedSet::allowed_more() const {
 BulkLoader::Room OwnedSet::room() const {
   const bool free =
       !waiting_ && allowed_more() > 0 && borrowing_.placement.would_place(need_.age_of_loads());
-  return free && !fetches_.choice().disk_is_quick() ? BulkLoader::Room::free
-                                                    : BulkLoader::Room::none;
+  return free && !fetches_.choice().prefers_disk() ? BulkLoader::Room::free
+                                                   : BulkLoader::Room::none;
 }
 
 // A page that stays only briefly is unlikely to save a read, so it takes several to pay for one.

@@ -29,7 +29,7 @@ class OwnedSet : public PrivateSet,
   void hurry(PageIndex index) override { fetches_.hurry(index); }
   void fetch_lines(std::span<LineRequest> requests,
                    const std::shared_ptr<LineReceiver>& receiver) override;
-  std::shared_ptr<Locators> locators() override { return copies_.locators(cipher(), away_.size()); }
+  std::shared_ptr<Locators> locators() override;
   void fetched_by_shards(std::span<const ShardFetch> fetches) override;
   bool wants_bytes(PageIndex index) override;
   void evicted(PageIndex index, Frame frame, Age age) override;

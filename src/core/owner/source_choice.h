@@ -1,13 +1,15 @@
 #pragma once
 
 #include "core/owner/borrowing.h"
+#include "core/owner/shard_choice.h"
 
 namespace pagelend {
 
 /// Whether one set's pages are better had from its disk or from lenders. Each read is timed against
 /// what lenders would have taken. Those that win widen a window of pages that are read from the
 /// disk although lenders may have them, and those that lose narrow it. A slow disk has no window,
-/// and lenders get everything. A quick one that is saturated shares its load with them.
+/// and lenders get everything. A quick one that is saturated shares its load with them, and one
+/// that the loop cannot keep up with leaves it to shards.
 class SourceChoice {
  public:
   /// `spares_disk` is as Backing::is_on_server.
@@ -18,7 +20,9 @@ class SourceChoice {
 
   /// While this holds, holes are no loss, and even a guess may read them.
   bool disk_is_quick() const { return window_ > 0; }
-  bool worth_refilling() const { return window_ == kNarrowest; }
+  bool worth_refilling() const { return window_ == kNarrowest || shards_.prefers_shards(); }
+  /// Whether the disk is read although lenders may have the page.
+  bool prefers_disk() const { return disk_is_quick() && !shards_.prefers_shards(); }
   bool lenders_have_room() const;
   /// Call it for each line that is asked for. Only lenders give lines, so the set borrows for as
   /// long as that goes on, whatever the speed of its disk.
@@ -26,8 +30,13 @@ class SourceChoice {
   /// Decides a fetch, while `reading` pages are being read. One that it leaves to lenders earns a
   /// push.
   bool choose_disk(size_t reading);
-  bool worth_pushing() const { return !disk_is_quick() || pushes_earned_ > 0; }
+  bool worth_pushing() const { return !prefers_disk() || pushes_earned_ > 0; }
   void pushed() { pushes_earned_ -= std::min<size_t>(pushes_earned_, 1); }
+
+  /// Shards fetch the set's pages by this table, which is closed while the disk is preferred.
+  void serve_shards(const std::shared_ptr<Locators>& table);
+  /// Pages have come from lenders.
+  void fetched(size_t pages);
 
   /// A read of `pages` took this long, and `backlog` pages were being read, its own included.
   /// For `busy` of that time, the node had other work.
@@ -44,6 +53,8 @@ class SourceChoice {
 
   bool must_borrow() const;
   Duration allowance(size_t backlog) const;
+  void vote(size_t pages, size_t backlog, Duration took, Duration busy);
+  void review_shards();
 
   Borrowing& borrowing_;
   bool spares_disk_;
@@ -51,6 +62,8 @@ class SourceChoice {
   size_t pushes_earned_ = 0;
   Time timed_until_{};
   Time borrows_until_{};
+  std::shared_ptr<Locators> table_;
+  ShardChoice shards_;
 };
 
 }  // namespace pagelend

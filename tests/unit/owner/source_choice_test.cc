@@ -1,3 +1,5 @@
+#include "core/owner/source_choice.h"
+
 #include "unit/owner/small_cluster.h"
 
 namespace pagelend::test {
@@ -127,6 +129,57 @@ TEST_F(Choice, ADiskThatFailsAtOnceIsNotPreferred) {
   lend(kSet);
   world.run_for(100ms);
   EXPECT_GT(remote_part(5s), 0.999);
+}
+
+/// The disk's quick reads queue for a loop that takes 30 µs for each.
+class ChoiceOfShards : public Choice {
+ protected:
+  ChoiceOfShards() {
+    choice.serve_shards(table);
+    table->publish(0, lenders[0]->host.peer(), 1);
+  }
+
+  /// Returns the part of the time in which shards were preferred. They then get `rate` a second.
+  double run(Duration time, int threads, int rate) {
+    const Duration took = std::max<Duration>(110us, threads * 30us);
+    int preferred = 0;
+    for (Duration passed{}; passed < time; passed += 1ms, world.run_for(1ms)) {
+      EXPECT_EQ(table->find(0).has_value(), !choice.prefers_disk());
+      if (choice.disk_is_quick() && !choice.prefers_disk()) {
+        ++preferred;
+        EXPECT_TRUE(choice.worth_pushing() && !choice.choose_disk(0));
+        choice.fetched(rate / 1000);
+      } else {
+        for (auto reads = threads * 1ms / took; reads > 0; --reads)
+          choice.timed(1, 1, took, took - 110us);
+        for (int samples = 3; !choice.disk_is_quick() && samples > 0; --samples)
+          choice.sampled(110us);
+      }
+    }
+    return 1ms * static_cast<double>(preferred) / time;
+  }
+
+  SourceChoice choice{owner.borrowing()};
+  std::shared_ptr<Locators> table = std::make_shared<Locators>(SetId{}, nullptr);
+};
+
+TEST_F(ChoiceOfShards, ManyThreadsGetThemAndFewGoBackToTheDisk) {
+  EXPECT_EQ(run(2s, 2, 9'000), 0);
+  EXPECT_GT(run(5s, 64, 150'000), 0.9);
+  run(500ms, 1, 4'000);
+  EXPECT_EQ(run(2s, 1, 4'000), 0);
+  EXPECT_GT(run(5s, 64, 150'000), 0.9);
+}
+
+TEST_F(ChoiceOfShards, TheyAreSeldomTriedWhereTheyGainNothing) {
+  const double tried = run(2min, 64, 25'000);
+  EXPECT_GT(tried, 0);
+  EXPECT_LT(tried, 0.03);
+}
+
+TEST_F(ChoiceOfShards, TheyAreNotTriedWithoutRoom) {
+  placement.lenders.clear();
+  EXPECT_EQ(run(2s, 64, 150'000), 0);
 }
 
 }  // namespace

@@ -200,6 +200,24 @@ TEST_F(ShardLinkTest, ALenderThatIsCutOffIsAskedOnceAndAgainWhenItAnswers) {
   }
 }
 
+TEST_F(ShardLinkTest, AShardThatWasKeptFromRunningBlamesNoLender) {
+  start(std::nullopt);
+  const auto pause = [&] {
+    const uint64_t before = other->transport.counters().sent;
+    link->flush();
+    run_until([&] { return other->transport.counters().sent > before; });
+    std::this_thread::sleep_for(4 * ShardLink::kPatience);
+  };
+  EXPECT_FALSE(link->ask(0, table.find(1).value(), true));
+  pause();
+  link->receive({});
+  ASSERT_TRUE(link->ask(0, table.find(1).value(), true));
+  pause();
+  std::optional<End> end;
+  link->receive([&](Ticket, Bytes, const ShardFetch& fetch) { end = fetch.end; });
+  EXPECT_EQ(end, End::found);
+}
+
 TEST_F(ShardLinkTest, ItFollowsAChangeOfKey) {
   start();
   fetch(1);
