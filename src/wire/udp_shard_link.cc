@@ -85,8 +85,8 @@ void UdpShardLink::flush() {
   socket_.flush();
 }
 
-// A request or a probe is late only if its answer was not there when the socket was emptied. So a shard that
-// has been kept from running blames no lender.
+// A request or a probe is late only if its answer was not there when the socket was emptied. So a
+// shard that has been kept from running blames no lender.
 void UdpShardLink::receive(const Answered& answered) {
   deliver(answered);
   for (int batches = 0; batches < kMostBatches && held_.size() < kMostHeld; ++batches) {
@@ -113,7 +113,8 @@ void UdpShardLink::arrived(const Envelope::Opened& message, Time due) {
   uint8_t type = 0;
   if (message.kind != Envelope::Kind::message || !decode(header, type) ||
       type != FetchedPages::kType || !decode(header, reply_) ||
-      message.payload.size() != reply_.found.size() * kEach || reply_.found.size() > free_pages_.size()) {
+      message.payload.size() != reply_.found.size() * kEach ||
+      reply_.found.size() > free_pages_.size()) {
     return;
   }
   for (size_t place = 0; const Ticket number : reply_.found) {

@@ -127,6 +127,7 @@ Fetches::Whereabouts SharedSet::locate(PageIndex index, Urgency urgency) {
   if (const std::optional<Peer> provider = hints_.provider(run)) {
     hints_.used(run, *provider);
     ++counters_.fetches;
+    if (locators_.table()) publish(run);  // A provider may have been lost, or have come back.
     return {.copy = Fetches::Copy{*provider}};
   }
   const bool looking =

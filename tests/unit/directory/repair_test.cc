@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "unit/directory/reading_cluster.h"
 
 namespace pagelend::test {
@@ -45,6 +47,41 @@ TEST_F(Repair, ADrainedProviderPassesItsRunsOnWhileTheyAreRead) {
   world.run_for(3s);
   EXPECT_EQ(nodes[9]->cache.lender.counters().returned, guests);
   EXPECT_EQ(pages_read(), read);
+}
+
+TEST_F(Repair, ShardsAloneKeepTheirLocatorsUpWithRunsThatMove) {
+  warm_up(1, 4);
+  world.run_for(2s);
+  nodes[0]->next.cancel();
+  const auto table = nodes[0]->set->locators();
+  // Plays a shard that asks for a page of each run, and gives how many it did not get.
+  const auto sweep = [&] {
+    size_t failed = 0;
+    for (PageIndex index = 0; index < kSetPages; index += kRunPages, world.run_for(1ms)) {
+      const std::optional<Locator> locator = table->find(index);
+      failed += locator ? 0 : 1;
+      if (!locator) continue;
+      const auto lender = std::ranges::find(nodes, locator->lender,
+                                            [](const auto& node) { return node->host.peer(); });
+      const bool has = (*lender)->cache.lender.pages().contains({kSet, index});
+      failed += has ? 0 : 1;
+      const ShardFetch fetch{has ? ShardFetch::End::found : ShardFetch::End::missing, index, 0,
+                             locator->lender, 200us};
+      nodes[0]->host.turn([&] { nodes[0]->set->fetched_by_shards({&fetch, 1}); });
+    }
+    return failed;
+  };
+  world.run_for(5ms);
+  EXPECT_EQ(sweep(), 0);
+  ASSERT_GT(nodes[4]->cache.memory.hosted(), 0);
+  nodes[4]->host.turn([&] { nodes[4]->cache.epochs.drain(true); });
+  world.run_for(3s);
+  ASSERT_EQ(nodes[4]->cache.memory.hosted(), 0);
+  EXPECT_TRUE(std::ranges::any_of(std::views::iota(PageIndex{0}, kSetPages), [&](PageIndex index) {
+    return table->find(index).value().lender == nodes[4]->host.peer();
+  }));
+  sweep();
+  EXPECT_EQ(sweep(), 0);
 }
 
 TEST_F(Repair, ChurnWastesFewFetchesAndLeavesNoDeadBootInAnEntry) {

@@ -83,6 +83,9 @@ class CompressedTierTest : public testing::Test, private SetOpener, private Back
       done({.outcome = Outcome::remote, .bytes = pages.at(index)});
     }
     void hurry(PageIndex /*index*/) override {}
+    std::shared_ptr<Locators> locators() override {
+      return std::make_shared<Locators>(SetId{}, nullptr);
+    }
     bool wants_bytes(PageIndex index) override { return !pages.contains(index); }
     void evicted(PageIndex index, Frame frame, Age /*age*/) override {
       if (frame) std::ranges::copy(frame.bytes(), pages[index].begin());
@@ -125,6 +128,22 @@ TEST_F(CompressedTierTest, GivesTheLatestContentWithinAQuarterOfMemory) {
   set_.reset();
   pass(10ms);
   EXPECT_EQ(tier_.pages(), 0);
+}
+
+TEST_F(CompressedTierTest, ShardsAreLeftOnlyThePagesThatItLacks) {
+  const auto table = set_->locators();
+  for (PageIndex index = 0; index < 1400; ++index) write(index, 500);
+  read_at_random(1400);
+  size_t kept = 0;
+  for (PageIndex index = 0; index < 1400; ++index) {
+    table->publish(index, {{1, 1}}, 1);
+    const uint64_t hits = tier_.hits();
+    if (!set_->wants_bytes(index) || !table->find(index))
+      set_->fetch(index, Urgency::guess, [](const Fetched&) {});
+    EXPECT_EQ(table->find(index).has_value(), tier_.hits() == hits) << index;
+    kept += tier_.hits() - hits;
+  }
+  EXPECT_GT(kept, 100);
 }
 
 // A victim's frame is not free until its lender has answered.
