@@ -10,8 +10,8 @@ constexpr Duration kMaxPause = 10s;
 /// Being killed is the better end, so that gets this long.
 constexpr Duration kTimeToDie = 1s;
 constexpr Duration kRefusalInterval = 100ms;
-/// A process with lanes also has an epoll descriptor and an eventfd.
-constexpr size_t kDescriptorsBesideLanes = 2;
+/// A process with lanes also has an epoll descriptor, an eventfd and a file of /proc.
+constexpr size_t kDescriptorsBesideLanes = 3;
 
 void add_lanes(Userfault& userfault, std::vector<Fd> descriptors) {
   std::vector<Userfault> lanes;

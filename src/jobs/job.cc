@@ -234,6 +234,7 @@ void Job::send_image(Channel& channel, uint64_t process, uint64_t position) {
 
 // The keeper holds each userfaultfd too, so that none closes before its process is dead.
 void Job::tell_keeper(uint64_t process, const Userfault& userfault) {
+  if (userfault.blocking().stripes().lanes != 0) ++processes_with_lanes_;
   for (uint64_t place = 0; const int each : userfault.blocking().descriptors()) {
     if (runner_)
       runner_->send({.kind = Kind::hold, .process = process, .number = place++}, {}, each);
@@ -314,6 +315,7 @@ void Job::send_report() {
   report["lost_s"] = timeline_.lost() / 1.0s;
   report["forecast"] = timeline_.forecast();
   report["processes"] = record_->processes_started;
+  report["processes_with_lanes"] = processes_with_lanes_;
   report["takeovers"] = record_->takeovers;
   report[job::kUnseenReadsKey] = record_->has_unseen_reads;
   runner_->send({.kind = Kind::report},

@@ -112,6 +112,8 @@ class Job final : Process::Family {
   /// The node does not hear when a process that is not attached has done with its copy.
   std::vector<std::shared_ptr<KernelMappings::Mapping>> copies_of_unattached_;
   std::vector<uint64_t> ended_;
+  /// Under this daemon.
+  size_t processes_with_lanes_ = 0;
   JobFacts facts_{.pid = runner_->peer().pid, .uid = parts_.blocking.user(), .way = "agent"};
   CpuMeter cpu_;
   /// These two are the timeline's.

@@ -282,7 +282,7 @@ void Process::go_on_without_agent() {
   agent_->forget_record();
   forks_.drop_latch();
   end_job_if_exposed();
-  memory_.set_control(nullptr);
+  memory_.detach();
   agent_.reset();
   changes().drop_calls();
   evictor().keep_all();

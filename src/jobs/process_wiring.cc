@@ -69,7 +69,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   }
   agent_.emplace(node.loop, node.blocking, job.status, space_, paging_, userfault_,
                  std::move(channel), number_, static_cast<AgentLink::Listener&>(*this), earlier);
-  memory_.set_control(agent_->control().shared());
+  memory_.attach(agent_->process(), agent_->control().shared());
   prepare_core_limit(*agent_);
   const ProcessHandle& process = agent_->process();
   adopter_.attach(process);

@@ -1,6 +1,7 @@
 #include "heap/linux/proc_maps.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 
 #include <filesystem>
 #include <fstream>
@@ -77,6 +78,20 @@ bool does_another_map(const ProcessHandle& process, uintptr_t address, uint64_t 
 
 size_t locked_bytes(pid_t thread) {
   return std::strtoull(status_line(thread, "VmLck:\t").c_str(), nullptr, 10) * 1024;
+}
+
+// PROCMAP_QUERY came after the headers that we build with.
+std::optional<Range> readable_mapping_at(const Fd& maps, uintptr_t address) {
+  constexpr uint64_t kOnlyIfReadable = 1;
+  struct Query {
+    uint64_t bytes = sizeof(Query);
+    uint64_t flags = kOnlyIfReadable;
+    uint64_t address;
+    Range found;
+    std::array<uint64_t, 8> unused{};
+  } query{.address = address};
+  if (ioctl(maps.get(), _IOWR('f', 17, Query), &query) == 0) return query.found;
+  return errno == ENOENT ? std::optional(Range{}) : std::nullopt;
 }
 
 Fd open_pagemap(const ProcessHandle& process) { return process.open("pagemap", O_RDONLY); }

@@ -58,6 +58,10 @@ struct ProcessSize {
 ProcessSize size_of(const ProcessHandle& process);
 size_t locked_bytes(pid_t thread);
 
+/// The mapping at the address, by an open "maps" file. It is empty unless it is readable. Gives
+/// nothing before Linux 6.11.
+std::optional<Range> readable_mapping_at(const Fd& maps, uintptr_t address);
+
 Fd open_pagemap(const ProcessHandle& process);
 /// The addresses of the first half pages in the range that are in memory or swapped out.
 std::vector<uintptr_t> populated_halves(const Fd& pagemap, Range range, size_t most);

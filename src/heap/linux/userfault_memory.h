@@ -3,6 +3,7 @@
 #include "heap/linux/inboxes.h"
 #include "heap/linux/installer.h"
 #include "os/event_loop.h"
+#include "os/process_handle.h"
 
 namespace pagelend::pager {
 
@@ -23,11 +24,9 @@ class UserfaultMemory final : public ProcessMemory {
   ~UserfaultMemory() override { take_lanes_back(); }
 
   Inboxes& inboxes() { return inboxes_; }
-  /// The agent's, without which no lane is lent.
-  void set_control(std::shared_ptr<job::Control> control) {
-    take_lanes_back();
-    control_ = std::move(control);
-  }
+  /// No lane is lent while the process has no agent.
+  void attach(const ProcessHandle& process, std::shared_ptr<job::Control> control);
+  void detach();
 
   std::span<const KernelMessage> read(Client& client) override {
     inboxes_.clear();
@@ -60,6 +59,7 @@ class UserfaultMemory final : public ProcessMemory {
 
   std::optional<bool> watch(Range range) override { return userfault_.watch(range); }
   Status status_at(Range range) override { return userfault_.status_at(range); }
+  Range readable_around(uintptr_t address) override;
   std::optional<bool> watches_as_one(Range range) override {
     return userfault_.watches_as_one(range);
   }
@@ -79,6 +79,9 @@ class UserfaultMemory final : public ProcessMemory {
   EventLoop& loop_;
   Inboxes inboxes_;
   std::shared_ptr<job::Control> control_;
+  ProcessHandle process_;
+  /// The process's "maps", from its first use. It is null once that has given no answer.
+  std::shared_ptr<Fd> maps_;
 };
 
 }  // namespace pagelend::pager

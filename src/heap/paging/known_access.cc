@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kProofsInMostGuesses = 32;
 constexpr size_t kRepeatsForOne = 16;
+/// An answer takes about 5 µs. After a raw mprotect, so many pages of each stripe can go astray.
+constexpr size_t kGuessesOnOneAnswer = 32;
 
 }  // namespace
 
@@ -29,7 +31,23 @@ void KnownAccess::sort_in() {
   for (; unsorted_ < next_; ++unsorted_) halves_.insert(recent_[unsorted_ % recent_.size()].half);
 }
 
+// A page that lies across two stripes goes by the first.
+bool KnownAccess::is_readable_stripe(Range range) {
+  if (!memory_.stripes().cover(range.start)) return false;
+  range = range.within(memory_.stripes().stripe_of(range.start));
+  auto known = stripes_.upper_bound(range.start);
+  if (known == stripes_.end() || known->second.start > range.start) {
+    const Range found = memory_.readable_around(range.start);
+    if (found.empty()) return false;
+    known = stripes_.insert_or_assign(found.end, Answer{found.start, kGuessesOnOneAnswer}).first;
+  }
+  const bool is_whole = range.end <= known->first;
+  if (--known->second.guesses_left == 0) stripes_.erase(known);
+  return is_whole;
+}
+
 bool KnownAccess::admit_guess(Range range) {
+  if (is_readable_stripe(range)) return true;
   while (oldest_ < next_ &&
          guesses_ - recent_[oldest_ % recent_.size()].guesses_before >= most_guesses_) {
     forget_oldest();
@@ -42,6 +60,8 @@ bool KnownAccess::admit_guess(Range range) {
 
 void KnownAccess::forget(Range range) {
   if (range.empty()) return;
+  auto last = stripes_.upper_bound(range.start);
+  while (last != stripes_.end() && last->second.start < range.end) last = stripes_.erase(last);
   proven_.clear();
   sort_in();
   halves_.erase(halves_.lower_bound(range.start), halves_.lower_bound(range.end));

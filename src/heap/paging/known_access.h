@@ -12,6 +12,8 @@ namespace pagelend::pager {
 /// Tells which anonymous memory a process can read or write. The kernel installs pages in memory
 /// without access too, from which none can be evicted, and no event reports mprotect. But a fault
 /// shows that its address has access, and with it all of the kernel's mapping there.
+///
+/// Lanes cut memory into more mappings than faults could vouch for, so there the kernel is asked.
 class KnownAccess {
  public:
   /// A raw call can take the access away unseen. So a fault is recent only until `most_guesses`
@@ -31,6 +33,12 @@ class KnownAccess {
     size_t guesses_before = 0;
   };
 
+  struct Answer {
+    uintptr_t start = 0;
+    size_t guesses_left = 0;
+  };
+
+  bool is_readable_stripe(Range range);
   bool covers(Range range);
   bool prove(Range range);
   void forget_oldest();
@@ -50,6 +58,8 @@ class KnownAccess {
   /// The starts, by their ends, of ranges that the kernel has just shown to lie in one mapping with
   /// such a fault. They spare the next few guesses three system calls each.
   std::map<uintptr_t, uintptr_t> proven_;
+  /// Stripes, or parts of them, that the kernel has called readable, by their ends.
+  std::map<uintptr_t, Answer> stripes_;
 };
 
 }  // namespace pagelend::pager

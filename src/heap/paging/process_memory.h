@@ -166,6 +166,8 @@ class ProcessMemory {
   virtual std::optional<bool> watch(Range range) = 0;
   /// Does nothing, and gives `failed` or `done` if one watched mapping has the whole range.
   virtual Status status_at(Range range) = 0;
+  /// The kernel's mapping at the address, if that is known to be readable. Otherwise it is empty.
+  virtual Range readable_around(uintptr_t /*address*/) { return {}; }
   /// One of the kernel's mappings has all of it, and is watched. Nothing while it is `busy`.
   virtual std::optional<bool> watches_as_one(Range range) = 0;
 

@@ -1,0 +1,146 @@
+// For a node whose processes have eight lanes, with stripes of 256 KB.
+
+#include <sched.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+#include <utility>
+
+#include "cues.h"
+#include "hidden_call.h"
+#include "kit.h"
+
+using namespace kit;  // NOLINT(google-build-using-namespace)
+
+namespace {
+
+constexpr size_t kStripe = kMiB / 4;
+/// It has a stripe of each lane.
+constexpr size_t kPeriod = 8 * kStripe;
+
+void stamp_stripes(char* memory, uint64_t tag) {
+  for (size_t at = 0; at < kPeriod; at += kStripe) fill(memory + at, 2 * kHalf, tag);
+}
+
+bool stripes_hold(const char* memory, uint64_t tag) {
+  bool is_right = true;
+  for (size_t at = 0; at < kPeriod; at += kStripe) is_right &= holds(memory + at, 2 * kHalf, tag);
+  return is_right;
+}
+
+void in_raw_child(const auto& is_right) {
+  const long child = hidden_call(SYS_fork, 0, 0);
+  if (child == 0) hidden_call(SYS_exit_group, is_right() ? 0 : 1, 0);
+  EXPECT(child > 0 && status_of(static_cast<pid_t>(child)) == 0);
+}
+
+/// Threads that fault on all lanes for as long as it exists.
+class Readers {
+ public:
+  Readers() {
+    for (size_t each = 1; each <= 4; ++each) {
+      threads_.emplace_back([this, each](const std::stop_token& stop) {
+        for (uint64_t step = 1; !stop.stop_requested(); ++step) {
+          const size_t word = word_of(each, step) % (kOverflow / 8);
+          EXPECT(reinterpret_cast<const uint64_t*>(memory_)[word] == word_of(1, word));
+        }
+      });
+    }
+  }
+
+ private:
+  const char* memory_ = filled(kOverflow, 1);
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+// A child that got a lane of another's would wait for ever, or see that one's pages.
+SCENARIO(overflow_and_fork_from_four_threads) {
+  churn();
+  std::vector<std::jthread> threads;
+  for (uint64_t each = 1; each <= 4; ++each) {
+    threads.emplace_back([each, memory = map(kPeriod)] {
+      for (uint64_t tag = each; tag <= 60; tag += 4) {
+        stamp_stripes(memory, tag);
+        madvise(memory, kPeriod, MADV_PAGEOUT);
+        const auto is_right = [=] { return stripes_hold(memory, tag); };
+        if (each == 1) {
+          in_child([=] { in_raw_child(is_right); });
+        } else {
+          in_raw_child(is_right);
+        }
+      }
+    });
+  }
+}
+
+SCENARIO(overflow_and_empty_stripes_beside_readers) {
+  const Readers readers;
+  for (uint64_t tag = 2; tag < 60; ++tag) {
+    char* memory = map(kPeriod + 3 * kHalf) + 3 * kHalf;
+    stamp_stripes(memory, tag);
+    madvise(memory, kPeriod, MADV_PAGEOUT);
+    usleep(tag % 4 * 300);
+    EXPECT(hidden_call(SYS_madvise, memory, kPeriod, MADV_DONTNEED) == 0);
+    EXPECT(stripes_hold(memory, 0));
+    stamp_stripes(memory, tag);
+    madvise(memory, kPeriod, MADV_PAGEOUT);
+    memory = static_cast<char*>(mremap(memory, kPeriod, 2 * kPeriod, MREMAP_MAYMOVE));
+    EXPECT(stripes_hold(memory, tag) && stripes_hold(memory + kPeriod, 0));
+    stamp_stripes(memory + kPeriod, tag);
+    EXPECT(hidden_call(SYS_munmap, memory, kPeriod) == 0);
+    EXPECT(mmap(memory, kPeriod, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == memory);
+    EXPECT(stripes_hold(memory, 0) && stripes_hold(memory + kPeriod, tag));
+    EXPECT(munmap(memory, 2 * kPeriod) == 0);
+  }
+}
+
+// It spends most of its time between the events of its forks. The others never come.
+SCENARIO(overflow_and_kill_a_sharer_that_forks) {
+  char* memory = map(kPeriod);
+  stamp_stripes(memory, 1);
+  churn();
+  char* stack = map(16 * kHalf, kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
+  const auto fork_for_ever = [](void* /*unused*/) -> int {
+    for (;;) {
+      if (hidden_call(SYS_fork, 0, 0) == 0) hidden_call(SYS_exit_group, 0, 0);
+      hidden_call(SYS_wait4, -1, 0);
+    }
+  };
+  hidden_call(SYS_getpid, 0, 0);
+  for (uint64_t tag = 1; tag <= 30; ++tag) {
+    const pid_t sharer = clone(fork_for_ever, stack + 16 * kHalf, CLONE_VM | SIGCHLD, nullptr);
+    usleep(200 + 60 * tag);
+    EXPECT(kill(sharer, SIGKILL) == 0 && status_of(sharer) == SIGKILL);
+    EXPECT(stripes_hold(memory, tag));
+    stamp_stripes(memory, tag + 1);
+    madvise(memory, kPeriod, MADV_PAGEOUT);
+  }
+  in_child([=] { EXPECT(stripes_hold(memory, 31)); });
+}
+
+// Each line of input starts one.
+SCENARIO(wait_and_change_all_lanes) {
+  char* memory = map(2 * kPeriod);
+  stamp_stripes(memory, 1);
+  stamp_stripes(memory + kPeriod, 2);
+  churn();
+  say_ready();
+  for (int what = getchar(); what != EOF; what = getchar()) {
+    if (what == '\n') continue;
+    if (what == 'f') in_raw_child([=] { return stripes_hold(memory, 1); });
+    if (what == 'd')
+      EXPECT(hidden_call(SYS_madvise, memory + kPeriod, kPeriod, MADV_DONTNEED) == 0);
+    if (what == 'm') {
+      char* moved = static_cast<char*>(
+          mremap(memory, 2 * kPeriod, 2 * kPeriod, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, nullptr));
+      EXPECT(munmap(std::exchange(memory, moved), 2 * kPeriod) == 0);
+    }
+    EXPECT(stripes_hold(memory, 1) && stripes_hold(memory + kPeriod, what == 'd' ? 0 : 2));
+    stamp_stripes(memory + kPeriod, 2);
+    churn();
+    dprintf(STDOUT_FILENO, "done\n");
+  }
+}
