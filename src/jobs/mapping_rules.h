@@ -37,6 +37,21 @@
 // A hook's mremap moves a stripe at a time, to where each page keeps its lane. If the program names
 // another target, the hook copies. What it adds is at first watched like the page before it.
 //
+// With lanes
+// ----------
+// A process may have further userfaultfds, each for its stripes of the arena. It gets them before
+// any of that is paged (ProcessLanes), and from then on an address has one watcher for good. A move
+// that would break this ends the job.
+//
+// A call        goes through the watcher of its address, and that one's UserfaultGate. So it is
+//               refused from a change there until the loop has heard of it, whoever has read it.
+// An unmap      is reported by each lane that it meets, each time with the whole range, and is
+//               applied each time. No hook puts anything there until the last has been heard.
+// A shard       may read an event, but never a hook's: hooks, and the agent for all but its moves
+//               to the staging area, first have the lanes still (job::Control::lanes_turn).
+// A fork        is reported by the main userfaultfd first, and then by every lane. Inboxes lets one
+//               at a time pass the first, and gives it as one event after the last.
+//
 // In the node
 // -----------
 // Only the loop's thread touches an AddressSpace. Its areas are changed by

@@ -9,6 +9,7 @@ namespace {
 
 /// An agent that takes longer belongs to a stopped process, whose memory others may be waiting for.
 constexpr Duration kPatience = 1s;
+constexpr uint64_t kMostStripes = 16384;
 
 }  // namespace
 
@@ -53,6 +54,9 @@ void ProcessLanes::receive(Parcel& parcel) try {
   is_settled_ = !lane.enable();
   anchors_.emplace_back(lane.blocking(), parcel.message.process);
   if (is_settled_ || received_.size() < parts_.stripes.lanes) return;
+  // It may have reserved far more addresses than any job could fill.
+  if (const uint64_t mapped = parcel.message.number; mapped > kMostStripes * parts_.stripes.bytes())
+    parts_.stripes = job::Stripes::for_memory(mapped, parts_.stripes.lanes);
   parts_.userfault.add_lanes(std::exchange(received_, {}));
   parts_.memory.inboxes().add_lanes();
   parts_.added();

@@ -121,6 +121,19 @@ SCENARIO(overflow_and_kill_a_sharer_that_forks) {
   in_child([=] { EXPECT(stripes_hold(memory, 31)); });
 }
 
+// Their stripes would be more mappings than the kernel allows.
+SCENARIO(overflow_between_vast_reserves) {
+  constexpr size_t kVast = 200'000 * kMiB;
+  std::vector<char*> reserves;
+  for (uint64_t tag = 1; tag <= 3; ++tag) {
+    reserves.push_back(map(kVast, PROT_NONE, kAnonymous | MAP_NORESERVE) + kVast / 2);
+    EXPECT(mprotect(reserves.back(), kPeriod, kReadWrite) == 0);
+    stamp_stripes(reserves.back(), tag);
+    churn();
+  }
+  for (uint64_t tag = 1; const char* memory : reserves) EXPECT(stripes_hold(memory, tag++));
+}
+
 // Each line of input starts one.
 SCENARIO(wait_and_change_all_lanes) {
   char* memory = map(2 * kPeriod);

@@ -5,6 +5,7 @@
 #include "abi/userfaultfd.h"
 #include "agent/attaching/launchers.h"
 #include "agent/filter/filters.h"
+#include "agent/hooks/arena.h"
 #include "agent/hooks/grant.h"
 #include "agent/process.h"
 
@@ -26,11 +27,12 @@ void close_lanes() {
   process->lane_count = 0;
 }
 
-// The guard would pass to all that a launcher starts. The others leave room for an eviction's own.
+// The guard would pass to all that a launcher starts. An eviction needs descriptors too.
 bool make_lanes(size_t count, int device) {
   constexpr unsigned kPlentyOfDescriptors = 64;
-  if (count > job::kMostLanes || is_launcher() || !may_open_files() ||
-      has_limit_below(RLIMIT_NOFILE, kPlentyOfDescriptors) || !guard_arena()) {
+  constexpr size_t kMostStripedBytes = size_t{2} << 40U;
+  if (count > job::kMostLanes || used_of_arena() > kMostStripedBytes || is_launcher() ||
+      !may_open_files() || has_limit_below(RLIMIT_NOFILE, kPlentyOfDescriptors) || !guard_arena()) {
     return false;
   }
   has_first_anchor =
@@ -68,8 +70,12 @@ bool serve_lanes(const Link& link, const Link::Received& request) {
     link.send({.kind = job::Kind::lane});
   }
   sys(SYS_close, request.fd);
-  for (const auto* anchor = process->lane_anchors; const int lane : lanes())
-    link.send({.kind = job::Kind::lane, .process = reinterpret_cast<uintptr_t>(anchor++)}, lane);
+  for (const auto* anchor = process->lane_anchors; const int lane : lanes()) {
+    link.send({.kind = job::Kind::lane,
+               .process = reinterpret_cast<uintptr_t>(anchor++),
+               .number = used_of_arena()},
+              lane);
+  }
   return true;
 }
 

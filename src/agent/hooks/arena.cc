@@ -24,10 +24,13 @@ constinit bool is_open = false;
 constinit Vacancies vacancies;
 
 // The top is as random as the kernel's own choice, so a debugger sees the same addresses each time.
-Vacancies& free_addresses() {
+Range all_addresses() {
   constexpr size_t kSpread = size_t{1} << 40U;
-  if (!std::exchange(is_open, true))
-    vacancies.add({kArena.start, kArena.end - reinterpret_cast<uintptr_t>(process) % kSpread});
+  return {kArena.start, kArena.end - reinterpret_cast<uintptr_t>(process) % kSpread};
+}
+
+Vacancies& free_addresses() {
+  if (!std::exchange(is_open, true)) vacancies.add(all_addresses());
   return vacancies;
 }
 
@@ -74,7 +77,19 @@ void place_all_in_arena() { places_all = true; }
 
 bool uses_arena() { return places_all || (!makes_raw_calls && !makes_raw_remaps); }
 
-bool has_used_arena() { return is_open && uses_arena(); }
+size_t used_of_arena() {
+  const size_t all = all_addresses().bytes();
+  return is_open ? all - std::min(all, vacancies.bytes()) : 0;
+}
+
+// Half of the kernel's usual limit on mappings is left to the program.
+bool has_stripes_for(size_t bytes) {
+  constexpr size_t kMostStripes = 32768;
+  if (process->control == nullptr) return true;
+  const job::Stripes stripes = process->control->stripes;
+  return stripes.lanes <= 1 ||
+         used_of_arena() / stripes.bytes() + bytes / stripes.bytes() <= kMostStripes;
+}
 
 // A child that could not be attached has its parent's.
 bool may_have_lanes() {
@@ -89,7 +104,7 @@ long map_in_arena(uintptr_t address, size_t bytes, int protection, int flags, in
       bytes >= kLeastBytes && (protection & PROT_EXEC) == 0 && (flags & MAP_STACK) == 0;
   const bool has_its_place = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE | MAP_32BIT)) != 0 ||
                              (address != 0 && !kArena.contains(address));
-  if (!uses_arena() || !(gains || places_all) || has_its_place)
+  if (!uses_arena() || !(gains || places_all) || has_its_place || !has_stripes_for(bytes))
     return map_at(address, bytes, protection, flags, fd, offset);
   const Request request{bytes, protection, flags, fd, offset};
   if (const Range hint = pages_at(round_down(address, kOsPageBytes), bytes); may_take(hint)) {

@@ -20,7 +20,8 @@ namespace pagelend::agent {
 void place_all_in_arena();
 /// False for a program that may well follow the C library's mmap with a raw one of its own.
 bool uses_arena();
-bool has_used_arena();
+/// No less than is mapped there.
+size_t used_of_arena();
 /// If so, a mapping there may be several to the kernel, and pages must keep their lanes.
 bool may_have_lanes();
 
@@ -37,6 +38,9 @@ std::optional<long> reserve_like(Range like);
 
 /// Whether a mapping may be put there, or grow there, if the kernel finds it free.
 bool may_take(Range range);
+
+/// Whether the process can afford the stripes of so many more bytes there.
+bool has_stripes_for(size_t bytes);
 
 /// munmap, for any addresses.
 long unmap(uintptr_t address, size_t bytes);

@@ -100,6 +100,9 @@ long remap_within_arena(Range from, size_t new_bytes, int flags) {
   const auto remap_to = [=](int how, uintptr_t target) {
     return remap_whole(from.start, from.bytes(), new_bytes, how, target);
   };
+  // realloc then copies, to a mapping outside the arena.
+  if (job::is_in_arena(from) && grown.end > from.end && !has_stripes_for(grown.end - from.end))
+    return -ENOMEM;
   if (flags == MREMAP_MAYMOVE && may_take({from.end, grown.end})) {
     if (const long stayed = remap_to(0, 0); stayed != -ENOMEM) return stayed;
   }

@@ -33,6 +33,12 @@ class Vacancies {
                                [=](Range free) { return range.within(free) == range; });
   }
 
+  size_t bytes() const {
+    size_t all = 0;
+    for (const Range free : std::span(ranges_).first(count_)) all += free.bytes();
+    return all;
+  }
+
   void remove(Range range) {
     const Range around = take_touching(range);
     insert({around.start, range.start});

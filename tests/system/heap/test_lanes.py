@@ -3,10 +3,12 @@
 import json
 import os
 import re
+import subprocess
 from pathlib import Path
+from subprocess import PIPE
 
 import pytest
-from pager_kit import TIMEOUT, copy_job_program, run_job, start_job
+from pager_kit import TIMEOUT, copy_job_program, run_job
 from tracer import Tracer
 
 SOURCE = Path(__file__).resolve().parents[2] / "jobs" / "lane_scenarios.cc"
@@ -50,7 +52,9 @@ def test_a_process_with_few_descriptors_goes_without(start_cluster, built_progra
 def test_the_daemon_dies_between_the_events_of_a_change(start_cluster, scenarios, work, change):
     """It dies as a read begins, or has just ended. A fork has nine events, and then the latch's."""
     cluster = start_cluster(1, memory="16M", disk="none", restart_wait="5m")
-    job, _ = start_job(cluster, [scenarios, "wait_and_change_all_lanes"], report=work / "report")
+    command = cluster.job(0, [scenarios, "wait_and_change_all_lanes"], work / "report")
+    job = subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=PIPE, text=True)
+    assert job.stdout.readline().startswith("ready")
     stops = [2, 5, 10, 16] + ([18, 20] if change == "fork" else [])
     for stop in stops:
         daemon = Tracer(cluster.daemon(0))
