@@ -43,6 +43,7 @@ class RunAhead::Escort {
   ~Escort() { --lines_.scouts; }
 
   OptionOutcome outcome() const { return policy_.outcome(); }
+  bool would_split() const { return policy_.would_split(); }
 
   // Only a fault can be left unanswered for a survey.
   void stalled(pid_t thread, const Stall& stall) {
@@ -115,6 +116,12 @@ void RunAhead::has_not_come(uint64_t hint) {
 void RunAhead::offer_again() {
   const std::set<uint64_t> hints = std::exchange(refused_hints_, {});
   pages_.foresee(std::vector(hints.begin(), hints.end()));
+}
+
+bool RunAhead::would_split(pid_t thread) const {
+  const auto found = threads_.find(thread);
+  return found != threads_.end() && found->second.escort && found->second.escort->would_split() &&
+         hooks_.setting() != Setting::off;
 }
 
 bool RunAhead::splits_at(pid_t thread, uint64_t address) {

@@ -12,6 +12,7 @@
 #include "heap/limits/table_budget.h"
 #include "heap/linux/blocking_pool.h"
 #include "heap/linux/installer.h"
+#include "heap/linux/shard_threads.h"
 #include "heap/paging/counters.h"
 #include "heap/unpaged/kernel_files.h"
 #include "jobs/process_lanes.h"
@@ -38,6 +39,10 @@ struct NodeParts {
   ImageCatalog images{loop, blocking, descriptors, cache.memory, cache.resident};
   Slicer slicer{loop.timers()};
   Installer installer{loop};
+  ShardThreads shard_threads{loop, [this] {
+                               const auto& open = cache.owner.borrowing().open_shard_link;
+                               return open ? open() : nullptr;
+                             }};
   TableBudget tables{cache.memory, cache.resident};
   Rivals rivals{loop.timers(), disk, cache.memory.limit()};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);

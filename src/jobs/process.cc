@@ -137,7 +137,7 @@ bool Process::admit_fault(Fault& fault) {
   if (!fault.protection && grant_.is_open() && space_.areas().find(fault.address) == nullptr &&
       grant_.intercept_touch(fault.address))
     return false;
-  if (lines_) fault.seen = lines_->wait_began(fault.thread, fault.address);
+  if (lines_) fault.seen = std::min(fault.seen, lines_->wait_began(fault.thread, fault.address));
   return true;
 }
 

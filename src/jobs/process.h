@@ -117,6 +117,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   bool turns_away(const Fault& fault) override {
     return run_ahead_ && run_ahead_->turns_away(fault);
   }
+  bool allows_shards() override { return life_.is_served(); }
   bool admit_fault(Fault& fault) override;
   bool admit_call(const Call& call) override;
   Changes::MakeChild forked(int userfaultfd) override;

@@ -51,6 +51,9 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
   if (has_lanes()) memory_.inboxes().add_lanes();
   memory_.inboxes().set_owner(record_.id());
   grant_.settle_lanes = [this] { return !agent_ || lanes_.settle(*agent_); };
+  paging_.shards().use({.hire = std::bind_front(&ShardThreads::hire, &node.shard_threads,
+                                                userfault_.lock().thread_name()),
+                        .is_forced = node.lanes.is_forced});
   space_.record().set_owner(record_.id());
   grant_.record().set_owner(record_.id());
   forks_.room().record().set_owner(record_.id());
@@ -94,8 +97,8 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead, job.status, options_,
                      Runners::Parts{node.slicer, space_, *agent_});
   lines_.emplace(node.loop, node.slicer, node.blocking, node.cache.resident, job.quota, job.status,
-                 space_, ahead_pages_, *run_ahead_, *agent_, options_, job.missing_processes,
-                 program_.makes_raw_calls);
+                 space_, ahead_pages_, *run_ahead_, *agent_, options_, paging_.shards(),
+                 job.missing_processes, program_.makes_raw_calls);
   faults().predictors().add(*run_ahead_);
   faults().predictors().add(*lines_);
   life_.attach();

@@ -33,6 +33,7 @@ nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks)
   return {
       {"faults", {{"local", counters.local}, {"remote", counters.remote}, {"disk", counters.disk}}},
       {"prefetched", counters.prefetched},
+      {"by_shards", counters.by_shards},
       {"first_reads", counters.first_reads},
       {"run_ahead",
        {{"runs", job.run_ahead.runs},

@@ -7,4 +7,8 @@ namespace pagelend {
 /// The thread also gets the priority of its process's first.
 void ask_for_short_time_slices();
 
+/// The same for a thread that others wait for. It also gets nine times the share of one of those,
+/// if the daemon has the right to that.
+void ask_for_precedence();
+
 }  // namespace pagelend

@@ -368,6 +368,20 @@ bool Patches::would_watch(Slot slot) {
   return base_of(slot) != kZeros && (paid_ >= kLeastPaid || ++unwatched_ % kTrialPeriod == 0);
 }
 
+uint32_t Patches::watch_period() const {
+  if (most_words() == 0) return 0;
+  return paid_ >= kLeastPaid ? 1 : kTrialPeriod;
+}
+
+void Patches::watch_fetched(Slot slot, const Sketch& sketch) {
+  const struct {
+    Sketch sketch;
+    Words none;
+  } watched{sketch, {}};
+  watch(slot,
+        std::as_bytes(std::span(&watched, 1)).first(sizeof sketch + watched.none.bytes().size()));
+}
+
 // Nothing has been charged for its frame.
 void Patches::watch(Slot slot, Bytes watch) {
   if (most_words() == 0 || !memory_.can_spare_frame()) return;

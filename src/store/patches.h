@@ -54,6 +54,11 @@ class Patches : public PageSet, private Rebuild::Client {
   /// It may have been `sketched` already, under `key`.
   std::optional<Slot> store(std::optional<Slot> before, Bytes page, Age age,
                             const Sketcher::Result* sketched = nullptr);
+  /// For a slot without a patch that was fetched past this. One such page in `watch_period` is
+  /// worth it, and none if that is 0.
+  void watch_fetched(Slot slot, const Sketch& sketch);
+  uint32_t watch_period() const;
+  const Sketcher& sketcher();
   /// Empty while sketches would be of little use.
   Bytes key() const;
   /// After `expect`, these bring what `store` reads into the processor's cache, one after the
@@ -147,7 +152,6 @@ class Patches : public PageSet, private Rebuild::Client {
   void write_out(Slot slot, Urgency urgency);
   size_t budget() const;
   void use(std::unique_ptr<Sketcher> sketcher);
-  const Sketcher& sketcher();
   Sketcher::Result sketch(Bytes page) { return sketcher()(page); }
   bool would_watch(Slot slot);
   void watch(Slot slot, Bytes watch);

@@ -39,10 +39,4 @@ class AbsenceMarks {
   SlicedTask mark_some_;
 };
 
-/// Whether its content is in a set, and nowhere in the process.
-inline bool is_stored_only(PageRef page) {
-  return page->state == Page::State::absent && page->source != Page::Source::zeros &&
-         !page->incomplete;
-}
-
 }  // namespace pagelend::pager

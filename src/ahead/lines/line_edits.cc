@@ -13,20 +13,13 @@ static_assert(lines::Edit::kOfLine <= Patches::kMaxAmendedInLine);
 
 bool is_in_scratch(PageRef page) { return page->source == Page::Source::scratch; }
 
-// The page's entry is right at every instant, for the sake of a daemon that takes over.
 bool fold(AddressSpace& space, uint64_t address, Bytes before, Bytes after) {
   const PageRef page = space.table().find(address);
   if (!page || !is_stored_only(page) || !is_in_scratch(page) || page.is_read_only()) return false;
-  Patches& patches = space.slots().patches();
-  const Patches::Slot old = page->slot;
-  const auto amended = patches.amend(old, address - page.origin(), before, after);
-  if (!amended) return false;
-  kept::in_order();
-  page->slot = *amended;
-  kept::in_order();
-  page.chunk->is_forked = false;
-  patches.release(old);
-  return true;
+  const auto amended =
+      space.slots().patches().amend(page->slot, address - page.origin(), before, after);
+  if (amended) space.replace_slot(page, *amended);
+  return amended.has_value();
 }
 
 }  // namespace

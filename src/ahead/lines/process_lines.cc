@@ -65,8 +65,8 @@ Range whole_of(const Area& area) {
 ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocking,
                            ResidentSet& resident, Quota& quota, JobStatus& status,
                            AddressSpace& space, ahead::JobPages& pages, ahead::RunAhead& run_ahead,
-                           AgentLink& agent, ProcessOptions& options, size_t& missing_processes,
-                           bool makes_raw_calls)
+                           AgentLink& agent, ProcessOptions& options, Shards& shards,
+                           size_t& missing_processes, bool makes_raw_calls)
     : loop_(loop),
       slicer_(slicer),
       blocking_(blocking),
@@ -77,6 +77,7 @@ ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocki
       pages_(pages),
       run_ahead_(run_ahead),
       options_(options),
+      shards_(shards),
       missing_processes_(missing_processes),
       patcher_(loop.timers(), blocking, agent.channel()),
       refusal_(refusal_from_the_start(makes_raw_calls)),
@@ -221,7 +222,9 @@ void ProcessLines::use(const Survey& survey) {
   size_t lines = lines_for(quota_, missing_processes_);
   while (lines > kMinLines && pages_for(lines) > room / 4) lines /= 2;
   if (pages_for(lines) > room) return rest(OptionOutcome::no_seat);
-  take_room(pages_for(lines), [this, lines, loads = survey.loads] { open(lines, loads); });
+  take_room(pages_for(lines), [this, lines, loads = survey.loads] {
+    shards_away_ = shards_.keep_away(lifetime_.guard([this, lines, loads] { open(lines, loads); }));
+  });
 }
 
 void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
@@ -314,6 +317,7 @@ void ProcessLines::end() {
 void ProcessLines::finish() {
   if (server_ && server_->window().drop_editable(kLinesDroppedAtOnce)) return finish_.ask();
   server_.reset();
+  shards_away_.reset();
   release_charges();
   trial_.ended(loop_.timers().now());
   is_busy_ = false;

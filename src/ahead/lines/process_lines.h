@@ -9,6 +9,7 @@
 #include "heap/options/process_options.h"
 #include "heap/paging/job_status.h"
 #include "heap/prefetch/predictor.h"
+#include "heap/shards/shards.h"
 
 namespace pagelend::pager {
 
@@ -20,7 +21,7 @@ class ProcessLines final : public Predictor, private PageObserver {
   ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocking, ResidentSet& resident,
                Quota& quota, JobStatus& status, AddressSpace& space, ahead::JobPages& pages,
                ahead::RunAhead& run_ahead, AgentLink& agent, ProcessOptions& options,
-               size_t& missing_processes, bool makes_raw_calls);
+               Shards& shards, size_t& missing_processes, bool makes_raw_calls);
   ~ProcessLines() override;
 
   /// Call it with false before reading the userfaultfd, which lets a thread that has changed its
@@ -70,6 +71,9 @@ class ProcessLines final : public Predictor, private PageObserver {
   ahead::RunAhead& run_ahead_;
   ProcessOptions& options_;
   /// How many of the job's processes miss pages or lines at present, and whether this is one.
+  Shards& shards_;
+  /// A shard would make a page writable before its lines have been withdrawn.
+  std::shared_ptr<void> shards_away_;
   size_t& missing_processes_;
   bool is_missing_ = false;
   /// For the window.

@@ -57,6 +57,8 @@ struct Tuning {
   size_t page_buffers = 160 + part(192);
   /// What one process's guesses may wait to be charged for. Further ones are dropped.
   size_t queued_prefetch = part(8);
+  /// What is charged in advance for one process's shards. The most lasts a millisecond or two.
+  size_t shard_credit = part(256, 4, 512);
   /// One process's foreseen pages that are on their way, or wait for memory.
   size_t foreseen_fetches = part(128, 1, 512);
   /// The pages of all scouts that await their use. More would be evicted first, and would cut

@@ -19,9 +19,10 @@ Charge::~Charge() {
   if (pages_ > 0) quota_->release(pages_);
 }
 
-Charge Charge::split_off_one() {
-  spend_one();
-  return {*quota_, 1};
+Charge Charge::split_off(size_t pages) {
+  PL_CHECK(pages_ >= pages);
+  pages_ -= pages;
+  return {*quota_, pages};
 }
 
 void Charge::spend_one() {

@@ -27,7 +27,10 @@ class Charge {
   ~Charge();
 
   size_t pages() const { return pages_; }
-  Charge split_off_one();
+  Charge split_off(size_t pages);
+  Charge split_off_one() { return split_off(1); }
+  /// It is of the same job.
+  void add(Charge other) { pages_ += std::exchange(other.pages_, 0); }
   /// The page is now resident, and Residency releases it.
   void spend_one();
 

@@ -18,7 +18,7 @@ namespace {
 
 constexpr Duration kLongestSpin = 5ms;
 
-std::string thread_name(uint32_t name) { return fmt::format("{}{:08x}", kCallingThread, name); }
+std::string name_of_thread(uint32_t name) { return fmt::format("{}{:08x}", kCallingThread, name); }
 
 // A daemon whose first thread has ended stays a zombie until the last one has.
 std::map<std::string, std::vector<pid_t>> threads_of_dead_daemons() {
@@ -107,7 +107,7 @@ class MappingLock::Caller {
       while (desk.state == State::idle) desk.wait(State::idle);
       if (desk.state == State::dismissed) return;
       if (std::exchange(name, desk.name) != desk.name)
-        pthread_setname_np(pthread_self(), thread_name(desk.name).c_str());
+        pthread_setname_np(pthread_self(), name_of_thread(desk.name).c_str());
       std::exchange(desk.call, {})();
       if (!desk.change(State::asked, State::idle)) return desk.end_stall();
     }
@@ -156,9 +156,11 @@ bool MappingLock::run(std::function<void()> call) const {
   return false;
 }
 
+std::string MappingLock::thread_name() const { return name_of_thread(name_); }
+
 void MappingLock::await_earlier_daemons() const {
   static const auto kLeft = threads_of_dead_daemons();
-  const auto found = kLeft.find(thread_name(name_));
+  const auto found = kLeft.find(thread_name());
   if (found == kLeft.end()) return;
   run([name = found->first, threads = found->second] {
     const auto lives = [&](pid_t thread) { return status_line(thread, "Name:\t") == name; };

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "core/base/types.h"
 
@@ -44,6 +45,8 @@ class MappingLock {
     if (run([result, call = std::move(call)]() mutable { *result = call(); })) return {*result};
     return {.late = result};
   }
+  /// Any other thread that makes such calls must have this name.
+  std::string thread_name() const;
   /// Not even its daemon's death ends such a call. The process is stalled while one of those lasts.
   void await_earlier_daemons() const;
 

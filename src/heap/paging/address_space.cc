@@ -1,6 +1,7 @@
 #include "heap/paging/address_space.h"
 
 #include "heap/paging/chunk_content.h"
+#include "heap/shards/offers.h"
 
 namespace pagelend::pager {
 namespace {
@@ -69,9 +70,21 @@ void AddressSpace::make_dirty(PageRef page) {
   if (had_slot) slots_.release(page->slot);
 }
 
+// The page's entry is right at every instant, for the sake of a daemon that takes over.
+void AddressSpace::replace_slot(PageRef page, Slots::Slot slot) {
+  take_offers_back(page.range());
+  const Slots::Slot old = page->slot;
+  kept::in_order();
+  page->slot = slot;
+  kept::in_order();
+  page.chunk->is_forked = false;
+  slots_.release(old);
+}
+
 // No half of an image's page is the process's own.
 void AddressSpace::mark_incomplete(PageRef page) {
   if (page.chunk->image) return;
+  take_offers_back(page.range());
   page->incomplete = true;
   incomplete_.insert(page.key());
 }
@@ -115,6 +128,16 @@ void AddressSpace::unmap(Range range) {
   count_tables();
 }
 
+void AddressSpace::changing(Range range) {
+  take_offers_back(range);
+  if (residency_.observer != nullptr) residency_.observer->changing(range);
+}
+
+void AddressSpace::take_offers_back(Range range) {
+  if (offers != nullptr && !offers->take_back(range))
+    status_.fail("its mappings changed while a page was being installed there");
+}
+
 void AddressSpace::put(Area area) {
   const Range range = area.range;
   areas_.put(std::move(area));
@@ -126,7 +149,7 @@ void AddressSpace::move(Range from, uintptr_t to, const std::function<void()>& b
   forget_unconfirmed({to, to + from.bytes()});
   for (const Area& mark : unconfirmed_.within(from))
     mark_unconfirmed({mark.range.start - from.start + to, mark.range.end - from.start + to});
-  if (residency_.observer != nullptr) residency_.observer->changing(from);
+  changing(from);
   for (Area area : areas_.within(from)) {
     area.range = {area.range.start - from.start + to, area.range.end - from.start + to};
     put(std::move(area));
@@ -145,7 +168,7 @@ void AddressSpace::move(Range from, uintptr_t to, const std::function<void()>& b
 // Allocators discard the same chunks again and again, so these are split only to keep half a page.
 void AddressSpace::discard(Range range) {
   forget_unconfirmed(range);
-  if (residency_.observer != nullptr) residency_.observer->changing(range);
+  changing(range);
   for (const uintptr_t edge : {range.start, range.end}) {
     const PageRef page = table_.find(edge);
     if (page && page.range().start != edge &&
@@ -220,6 +243,7 @@ bool AddressSpace::has_scratch_pages() {
 void AddressSpace::split_at(uintptr_t address) {
   const PageRef first = table_.find(address);
   if (!first || first.chunk->range.start == address) return;
+  take_offers_back({address, first.chunk->range.end});
   const auto backup = table_.back_up(*first.chunk);
   Chunk& rest = table_.copy(*first.chunk, {address, first.chunk->range.end});
   const PageRef replaced = first.origin() == address ? first : first.next();
@@ -261,7 +285,7 @@ void AddressSpace::clear(PageRef page, Range all) {
 }
 
 void AddressSpace::clear_and_erase(Range range, Range all) {
-  if (residency_.observer != nullptr) residency_.observer->changing(range);
+  changing(range);
   split_at(range.start);
   split_at(range.end);
   for (Chunk* chunk : table_.overlapping(range)) {

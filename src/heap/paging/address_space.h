@@ -8,6 +8,8 @@
 
 namespace pagelend::pager {
 
+class Offers;
+
 /// What one process has mapped, and where each page's content is. It follows the kernel's mappings
 /// and makes no system call. Before a change, the caller recalls the agent's orders for every page
 /// within a chunk's length of the range, and it makes a long change in slices.
@@ -27,6 +29,8 @@ class AddressSpace {
   PageTable& table() { return table_; }
   Residency& residency() { return residency_; }
   Slots& slots() { return slots_; }
+  TableBudget::Account& tables() { return tables_; }
+  size_t table_bytes() const { return table_bytes_; }
   /// It owns all that is kept of the address space, and counts once it has been given an owner.
   kept::Record<kept::Space>& record() { return record_; }
 
@@ -44,6 +48,8 @@ class AddressSpace {
   Stored stored(PageRef page);
   /// The resident page is about to be written, so its stored copies are dead.
   void make_dirty(PageRef page);
+  /// The absent page of the heap has other content from now on. It takes over the reference.
+  void replace_slot(PageRef page, Slots::Slot slot);
   /// The process may have a half of this page, which is stored and not resident. Whoever keeps
   /// lines of it has been told.
   void mark_incomplete(PageRef page);
@@ -77,11 +83,17 @@ class AddressSpace {
   /// A relative by fork has this dirty page too.
   void count_forked(PageRef page);
 
+  /// What the process's shards may load, if it has any. They must rest during a change.
+  Offers* offers = nullptr;
+
  private:
   /// Whether the page there is to have a chunk of its own.
   bool is_sparse(const Area& area, uintptr_t address);
   using Adopt = void (Residency::*)(PageRef, Page::State);
 
+  /// Every change to absent pages begins with one of these.
+  void changing(Range range);
+  void take_offers_back(Range range);
   void put(Area area);
   void inherit_chunk(const kept::Found<kept::Chunk>& earlier, uintptr_t origin);
   void take_over(PageRef page, Adopt adopt = &Residency::adopt);

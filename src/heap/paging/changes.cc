@@ -182,8 +182,8 @@ void Changes::apply() {
   loader_.end_stall();
   for (size_t left = kMaxChangesAtOnce; !queue_.empty() && !given_up_; --left) {
     if (left == 0) apply_more_.ask();
-    loader_.withdraw();
-    if (left == 0 || is_stalled() || !std::visit(apply_any, queue_.front())) break;
+    if (!loader_.withdraw() || left == 0 || is_stalled() || !std::visit(apply_any, queue_.front()))
+      break;
     queue_.pop_front();
     loader_.forget_stale();
   }

@@ -90,6 +90,17 @@ void Faults::serve_held() {
   }
 }
 
+void Faults::hear(const PageMissed& missed) {
+  const PageRef page = loader_.paused() ? PageRef{} : space_.table().find(missed.fault.address);
+  if (!page) return;
+  Miss miss = miss_of(missed.fault, page);
+  miss.under_way = missed.was_under_way;
+  misses_forked_ = page.chunk->is_forked;
+  if (!miss.under_way && !missed.is_written && !page.is_read_only())
+    write_habit_.arrives_protected(miss.origin);
+  predictors_.missed(miss, [] {});
+}
+
 void Faults::exempt(std::vector<pid_t> threads) {
   exempt_ = std::move(threads);
   if (!exempt_.empty()) memory_.wake_all();

@@ -8,6 +8,7 @@
 #include "heap/prefetch/streaks.h"
 #include "heap/prefetch/streams.h"
 #include "heap/prefetch/write_habit.h"
+#include "heap/shards/desk.h"
 
 namespace pagelend::pager {
 
@@ -38,6 +39,10 @@ class Faults {
   /// Call it when the agent has finished a batch, the loader has resumed or the process is
   /// unparked.
   void serve_held();
+  /// A shard serves this one, and the predictors hear of it.
+  void hear(const PageMissed& missed);
+  /// As in ShardCommons.
+  uint32_t clean_period() const { return misses_forked_ ? 1 : write_habit_.trial_period(); }
 
   /// Called when a fault begins to wait for memory.
   std::function<void()> awaits_memory = [] {};
@@ -102,6 +107,7 @@ class Faults {
   Streams streams_;
   Predictors predictors_;
   WriteHabit write_habit_;
+  bool misses_forked_ = false;
   FreshMappings fresh_mappings_;
   Streaks first_touches_;
   Streaks first_writes_;

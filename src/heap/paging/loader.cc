@@ -1,6 +1,7 @@
 #include "heap/paging/loader.h"
 
 #include "heap/paging/chunk_content.h"
+#include "heap/shards/crew.h"
 
 namespace pagelend::pager {
 
@@ -57,9 +58,11 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
     observer->loading(page.range(),
                       !page.chunk->image || !page.chunk->image->has(page.file_page()));
   }
+  load.is_ordered = crew != nullptr && crew->takes(page, fault.has_value(), writable);
   page->state = State::loading;
   const Handle handle = load.handle;
   loads_.insert_or_assign(page.key(), OwnedLoad(&load));
+  if (load.is_ordered) return;
   if (page.chunk->image) {
     load.claim.emplace(page.chunk->image, page.file_page(),
                        static_cast<Image::Claim::Client&>(*this), page.key());
@@ -85,6 +88,7 @@ void Loader::complete_marked() {
 }
 
 void Loader::fetch(const Load& load, PageRef page) {
+  if (on_fetch) on_fetch(page);
   const auto [set, index] = space_.stored(page);
   set.fetch(index, load.faults.empty() ? load.urgency : Urgency::fault,
             [handle = load.handle](const Fetched& fetched) {
@@ -121,7 +125,7 @@ void Loader::join(PageRef page, bool writable, Time fault) {
   if (writable) expect_write(page);
   if (std::exchange(load.woken, false)) return;
   if (load.faults.size() < kMaxWaiters) load.faults.push_back(fault);
-  if (load.faults.size() > 1 || load.outcome) return;
+  if (load.faults.size() > 1 || load.outcome || load.is_ordered) return;
   load.lies_in = load.urgency == Urgency::ahead && is_in_long_stream(page.origin());
   load.claim ? load.claim->hurry() : hurry(load.key);
 }
@@ -162,7 +166,53 @@ void Loader::heard_fault(uintptr_t address) {
     early_.too_soon();
 }
 
-void Loader::expect_write(PageRef page) { loads_.at(page.key())->writable |= !page.is_read_only(); }
+void Loader::expect_write(PageRef page) {
+  Load& load = *loads_.at(page.key());
+  load.writable |= !page.is_read_only();
+  if (load.is_ordered) crew->entry_of(page).order(load.writable);
+}
+
+void Loader::installed_by_shard(PageRef page, const PageEnded& ended, Charge charge) {
+  const OwnedLoad load = page->state == State::loading ? take(page.key()) : nullptr;
+  PageObserver* observer = space_.residency().observer;
+  if (!load && observer != nullptr) observer->loading(page.range(), true);
+  const bool has_waiters = load && !load->faults.empty();
+  if (has_waiters) memory_.wake(page.range());
+  if (load && load->receipt) load->receipt->installed = true;
+  status_.count([&](PagingCounters& counters) {
+    ++counters.remote;
+    ++counters.by_shards;
+    if (!ended.is_on_credit) ++counters.prefetched;
+    if (!page->touched) ++counters.first_reads;
+    for (size_t left = ended.waiters; left > 0; --left) counters.waits.add(ended.wait);
+    if (!has_waiters) return;
+    for (const Time fault : load->faults) counters.waits.add(timers_.now() - fault);
+  });
+  const bool is_dirty = ended.end == PageEnded::End::dirty;
+  const auto arrival = has_waiters || ended.waiters > 0 ? Residency::Arrival::demanded
+                                                        : Residency::Arrival::prefetched;
+  PL_CHECK(ended.is_on_credit || load);
+  space_.residency().arrive(page, is_dirty ? State::dirty : State::clean, arrival,
+                            ended.is_on_credit ? charge : load->charge);
+  if (is_dirty) space_.make_dirty(page);
+}
+
+void Loader::take_order_back(uint64_t key) {
+  const auto found = loads_.find(key);
+  if (found == loads_.end() || !found->second->is_ordered) return;
+  const PageRef page = space_.table().at_key(key);
+  if (!crew->entry_of(page).take_back()) return;
+  found->second->is_ordered = false;
+  fetch(*found->second, page);
+}
+
+void Loader::take_orders_back() {
+  std::vector<uint64_t> keys;
+  for (const auto& [key, load] : loads_) {
+    if (load->is_ordered) keys.push_back(key);
+  }
+  for (const uint64_t key : keys) take_order_back(key);
+}
 
 void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable,
                       const std::shared_ptr<Receipt>& receipt) {
@@ -221,9 +271,18 @@ void Loader::prefetch_charged(std::span<const uintptr_t> addresses, Charge charg
   }
 }
 
+// Whoever hears of the shards' last pages must not have others installed.
+bool Loader::withdraw() {
+  memory_.withdraw(*this);
+  const bool was_paused = std::exchange(paused_, true);
+  const bool do_shards_rest = !rest_shards || rest_shards();
+  paused_ = was_paused;
+  return do_shards_rest;
+}
+
 void Loader::pause() {
   paused_ = true;
-  withdraw();
+  (void)withdraw();
 }
 
 void Loader::resume() {
@@ -262,6 +321,10 @@ void Loader::forget_stale() {
   for (auto at = loads_.begin(); at != loads_.end();) {
     const PageRef page = space_.table().at_key(at->first);
     const Load& load = *at->second;
+    if (load.is_ordered && page && page->state == State::loading &&
+        crew->entry_of(page).get().is_ordered == 0) {
+      page->state = State::absent;
+    }
     const bool stale = !page || page->state != State::loading;
     awaited |= !load.faults.empty() && (stale || page.range() != load.range);
     at = stale ? loads_.erase(at) : std::next(at);

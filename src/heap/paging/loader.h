@@ -10,6 +10,9 @@
 
 namespace pagelend::pager {
 
+class Crew;
+struct PageEnded;
+
 /// Calls `done` when its last owner lets go, which is when a prefetch is over.
 struct Receipt {
   explicit Receipt(std::function<void(bool installed)> done) : done(std::move(done)) {}
@@ -58,8 +61,9 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
 
   /// As ProcessMemory::read, for which it is the client.
   std::span<const KernelMessage> read() { return memory_.read(*this); }
-  /// Takes back the pages that wait for a worker. Call it before a change to the address space.
-  void withdraw() { memory_.withdraw(*this); }
+  /// Takes back the pages that wait for a worker, and has shards rest. No change to the address
+  /// space may begin until this has given true. Shards says when it would.
+  [[nodiscard]] bool withdraw();
   /// While paused, the kernel's mappings have changed and ours have not, so nothing is installed.
   void pause();
   /// It also starts on the pages that are incomplete.
@@ -67,6 +71,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   bool paused() const { return paused_; }
   /// While the tables may have pages that the process should not, only faults get any.
   void set_only_faults(bool only_faults) { only_faults_ = only_faults; }
+  bool takes_only_faults() const { return only_faults_; }
   /// Gives up the loads of pages that are gone. Call it after a change to the address space.
   void forget_stale();
 
@@ -87,6 +92,18 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   void note_unmapped(Range page) { unmapped_ = page; }
   Range take_unmapped() { return std::exchange(unmapped_, {}); }
 
+  /// The process's shards, if it has any. They get the loads that nobody waits for yet.
+  Crew* crew = nullptr;
+  std::function<bool()> rest_shards;
+  /// Hears of each page that the loop itself fetches.
+  std::function<void(PageRef)> on_fetch;
+  /// `charge` is empty if the page was ordered here.
+  void installed_by_shard(PageRef page, const PageEnded& ended, Charge charge);
+  /// The loop fetches this page, or all, if it has left them to a shard that has not installed
+  /// them.
+  void take_order_back(uint64_t key);
+  void take_orders_back();
+
  private:
   struct Load {
     Handle handle;
@@ -105,6 +122,8 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
     bool woken = false;
     /// Its waiters are woken only a little after it has come.
     bool lies_in = false;
+    /// A shard has it in hand.
+    bool is_ordered = false;
     /// For a page of an image.
     std::optional<Image::Claim> claim;
   };

@@ -98,6 +98,12 @@ struct PageRef {
   size_t index = 0;
 };
 
+/// Whether its content is in a set, and nowhere in the process.
+inline bool is_stored_only(PageRef page) {
+  return page->state == Page::State::absent && page->source != Page::Source::zeros &&
+         !page->incomplete;
+}
+
 /// A process's chunks, which exist only where it has touched its areas. This is the data structure
 /// alone: AddressSpace sees to what the pages hold.
 class PageTable {

@@ -32,6 +32,7 @@ Paging::Paging(Slicer& slicer, Quota& quota, JobStatus& status, AddressSpace& sp
       faults_(timers_, quota, status, space, memory, loader_, evictor_, doorbell.staging(),
               listener),
       changes_(slicer, status, space, memory, loader_, evictor_, *this),
+      shards_(timers_, quota, space, memory, loader_, *this),
       hear_call_(timers_,
                  [this] {
                    on_doorbell();
@@ -79,11 +80,13 @@ void Paging::read_messages() {
   memory_.hearing(nullptr);
   if (agent_ && !memory_.is_mid_fork()) agent_->orders().end_reading();
   listener_.events_read();
+  if (shards_.are_running() && !memory_.are_lanes_lent()) (void)loader_.withdraw();
   if (doorbell) on_doorbell();
   if (!changes_.empty()) changes_.apply();
   listener_.set_current(changes_.empty());
   for (const KernelMessage& message : messages) {
-    if (message.kind == Kind::fault) on_fault(message.fault);
+    if (message.kind == Kind::fault && !listener_.turns_away(message.fault))
+      on_fault(message.fault);
   }
 }
 
@@ -132,10 +135,28 @@ void Paging::on_event(KernelMessage event, const HookNote& before) {
                                        .is_of_hook = is_of_hook(event.range, before)});
 }
 
+bool Paging::may_lend() {
+  return agent_ && changes_.empty() && !loader_.paused() && !loader_.takes_only_faults() &&
+         !space_.residency().parked() && listener_.allows_shards();
+}
+
+bool Paging::handed_back(const Fault& fault) {
+  if (listener_.turns_away(fault)) return true;
+  on_fault(fault);
+  return faults_.predictors().may_hold(fault.thread);
+}
+
+bool Paging::missed(const PageMissed& miss) {
+  if (listener_.turns_away(miss.fault)) return true;
+  loader_.known_access().faulted(miss.fault.address);
+  faults_.hear(miss);
+  return faults_.predictors().may_hold(miss.fault.thread);
+}
+
 void Paging::on_fault(Fault fault) {
-  if (listener_.turns_away(fault) || doorbell_.page().contains(fault.address)) return;
+  if (doorbell_.page().contains(fault.address)) return;
   if (doorbell_.staging().contains(fault.address)) return faults_.serve(fault);
-  fault.seen = timers_.now();
+  if (fault.seen == Time()) fault.seen = timers_.now();
   if (!listener_.admit_fault(fault)) return;
   loader_.known_access().faulted(fault.address);
   if (!fault.protection) loader_.heard_fault(fault.address);

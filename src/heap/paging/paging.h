@@ -3,13 +3,14 @@
 #include "heap/paging/agent_driver.h"
 #include "heap/paging/changes.h"
 #include "heap/paging/faults.h"
+#include "heap/shards/shards.h"
 
 namespace pagelend::pager {
 
 /// Pages one process. It reads the kernel's messages, and passes faults to Faults, and events and
 /// the agent's calls to Changes. Faults wait while changes do. It does no I/O of its own, so the
 /// simulator runs it as the daemon does.
-class Paging : Changes::Listener {
+class Paging : Changes::Listener, Shards::Listener {
  public:
   /// The process that is paged. None of these may destroy the Paging.
   class Listener : public Faults::Listener {
@@ -24,6 +25,8 @@ class Paging : Changes::Listener {
     virtual void events_read() = 0;
     /// True if the fault is no thread's of the program, but a scout's, and needs nothing more.
     virtual bool turns_away(const Fault& /*fault*/) { return false; }
+    /// False if no fault may be served that `admit_fault` has not seen.
+    virtual bool allows_shards() { return true; }
     /// These two give false if they have seen to it. A call comes when no event is on its way.
     virtual bool admit_fault(Fault& fault) = 0;
     virtual bool admit_call(const Call& call) = 0;
@@ -63,6 +66,7 @@ class Paging : Changes::Listener {
   Evictor& evictor() { return evictor_; }
   Faults& faults() { return faults_; }
   Changes& changes() { return changes_; }
+  Shards& shards() { return shards_; }
   /// Null while the process has no agent.
   AgentDriver* agent() { return agent_ ? &*agent_ : nullptr; }
 
@@ -105,6 +109,11 @@ class Paging : Changes::Listener {
   std::optional<Range> growth() override;
   bool rules_out_raw_growth() override { return listener_.rules_out_raw_growth(); }
   void applied() override;
+  bool may_lend() override;
+  void shards_rest() override { changes_.apply(); }
+  bool handed_back(const Fault& fault) override;
+  bool missed(const PageMissed& miss) override;
+  uint32_t clean_period() override { return faults_.clean_period(); }
   HookNote hook_note();
   /// `before` is from before the event was read.
   void on_event(KernelMessage event, const HookNote& before);
@@ -123,6 +132,7 @@ class Paging : Changes::Listener {
   Evictor evictor_;
   Faults faults_;
   Changes changes_;
+  Shards shards_;
   std::optional<AgentDriver> agent_;
   /// The agent's present call is being carried out.
   bool has_heard_call_ = false;

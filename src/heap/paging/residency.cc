@@ -133,6 +133,7 @@ Age Residency::leave(PageRef page) {
   const Age age = set_.age(page->use);
   if (page->use.resident != 0) unlist(page);
   if (observer != nullptr) observer->leaving(page.range());
+  if (on_leave) on_leave(page);
   if (presence != nullptr) presence->mark(page.range(), false);
   page->state = Page::State::absent;
   if (page->use.is_shared != 0) {

@@ -81,6 +81,8 @@ class Residency : private Residence {
   std::function<void(PageRef)> on_victim;
   /// It may be empty, and must change nothing.
   std::function<void(PageRef)> on_arrival;
+  /// The same, as a page is made absent.
+  std::function<void(PageRef)> on_leave;
   /// Whether a page would be pushed. For a dirty one, that is a guess.
   std::function<bool(PageRef)> needs_push;
 

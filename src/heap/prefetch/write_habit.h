@@ -15,10 +15,16 @@ class WriteHabit {
   /// learnt.
   bool expects_write(uintptr_t page) {
     if (written_ > kLeastWritten && ++expected_ % kTrialPeriod != 0) return true;
-    Trial& trial = trials_[next_++ % trials_.size()];
-    written_ += ((trial.written ? 1 : 0) - written_) / kMemory;
-    trial = {.page = page};
+    try_out(page);
     return false;
+  }
+
+  /// For shards, which decide by themselves: one page in this many is to arrive protected.
+  uint32_t trial_period() const { return written_ > kLeastWritten ? kTrialPeriod : 1; }
+  /// Call it for each of those. They come so quickly that a trial of all would end before the
+  /// write.
+  void arrives_protected(uintptr_t page) {
+    if (written_ > kLeastWritten || ++expected_ % kTrialPeriod == 0) try_out(page);
   }
 
   /// Call it for each first write to a protected page.
@@ -37,6 +43,12 @@ class WriteHabit {
     uintptr_t page = 0;
     bool written = false;
   };
+
+  void try_out(uintptr_t page) {
+    Trial& trial = trials_[next_++ % trials_.size()];
+    written_ += ((trial.written ? 1 : 0) - written_) / kMemory;
+    trial = {.page = page};
+  }
 
   std::array<Trial, 16> trials_{};
   uint32_t next_ = 0;

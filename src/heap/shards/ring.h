@@ -25,6 +25,10 @@ class Ring {
   }
   void publish() { published_.store(pushed_, std::memory_order_release); }
 
+  /// For the reader.
+  bool empty() const {
+    return published_.load(std::memory_order_acquire) == read_.load(std::memory_order_relaxed);
+  }
   /// For the reader: gives `use` up to `most` items, in order, and says how many there were.
   template <class Use>
   size_t drain(Use use, size_t most = kSlots) {

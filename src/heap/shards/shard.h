@@ -1,78 +1,92 @@
 #pragma once
 
-// A shard takes a fault of one process from start to end: it reads the fault or a hint, asks a
-// lender, decrypts, installs and wakes. The node's loop keeps everything rare, and hears from its
-// shards in batches. This folder has what the two share. The daemon runs no shard yet.
-// journal/shard-interfaces.md has the reasons, and src/sim/shards the fakes.
-
-#include <variant>
-
 #include "core/owner/shard_link.h"
-#include "heap/shards/credit.h"
-#include "heap/shards/lane.h"
-#include "heap/shards/rest.h"
-#include "heap/shards/ring.h"
-#include "heap/shards/shard_pages.h"
+#include "heap/shards/desk.h"
 
 namespace pagelend::pager {
 
-/// From the loop: a page that a scout or a stream has foreseen, in one of the shard's lanes.
-struct PageHint {
-  uintptr_t address = 0;
-};
-
-/// The page is in the process, and one page of the shard's credit has paid for it.
-struct PageArrived {
-  uint64_t key = 0;
-  bool is_writable = false;
-  bool was_awaited = false;
-  Duration round_trip{};
-};
-/// The loop must serve this fault. The shard has no claim on its page, and has spent no credit.
-struct FaultHandedBack {
-  Fault fault;
-};
-/// A change of mappings that the shard has read. It rests until the loop has applied it.
-struct EventRead {
-  size_t lane = 0;
-  KernelMessage event;
-};
-using ShardNews = std::variant<PageArrived, FaultHandedBack, EventRead>;
-
-/// All the memory that one shard and the loop both change, apart from the pages' own states.
-struct ShardDesk {
-  /// From the loop. A hint that does not fit is dropped.
-  Ring<PageHint, 1024> hints;
-  /// To the loop. No news is dropped: a shard reads a message or takes a hint only if there is room
-  /// for all that it may then have to tell.
-  Ring<ShardNews, 1024> news;
-  Credit credit;
-  Rest rest;
-};
-
-/// What a shard works with. All of it outlives the shard.
-struct ShardParts {
-  ShardDesk& desk;
-  std::span<Lane* const> lanes;
-  ShardPages& pages;
-  ShardLink& link;
-};
-
-/// A state machine that does no I/O but through its ShardParts, and takes no lock that another
-/// shard takes. A thread of the daemon drives it, or the simulator, one step at a time.
+/// Takes faults of one process from start to end: it reads a fault or an order, asks a lender,
+/// decrypts, installs and wakes. It tries once, and hands all else back to the loop.
+///
+/// It is a state machine that does no I/O but through its lanes and its link, and takes no lock. A
+/// thread of the daemon drives it, or the simulator, one step at a time.
 class Shard {
  public:
+  /// A bit for each of the process's lanes.
+  using Lanes = uint32_t;
   struct Stepped {
-    /// The loop has news, or waits to hear that the shard now rests.
-    bool must_wake_loop = false;
-    /// Until then it needs a step only if a lane, the link or the hints have something, or the loop
-    /// has resumed it.
-    Time idle_until = kNever;
+    /// The loop has news that cannot wait, or is to hear that the shard now rests.
+    bool must_ring = false;
+    /// It has pages under way, or has just had.
+    bool is_busy = false;
+    /// The next step is due when one of these has something, or the loop asks for one.
+    Lanes lanes = 0;
+    ShardLink::Wait link;
   };
 
-  virtual ~Shard() = default;
-  /// Does a bounded batch of work, between Rest::begin and Rest::end.
-  virtual Stepped step(Time now) = 0;
+  /// It rests at first.
+  Shard(std::shared_ptr<ShardCommons> commons, std::unique_ptr<ShardLink> link,
+        std::function<Time()> clock);
+  Shard(const Shard&) = delete;
+  Shard& operator=(const Shard&) = delete;
+
+  ShardDesk& desk() { return desk_; }
+  const ShardCommons& commons() const { return *commons_; }
+  /// Does a bounded batch of work, unless it must rest. `readable` lanes may have messages.
+  Stepped step(Lanes readable);
+
+  /// These two are for the loop, while it rests. Its lanes change only while it has no work.
+  void assign(Lanes lanes) { lanes_ = lanes; }
+  /// Drops its faults and orders without a word. The loop must wake all threads.
+  void drop_work();
+
+ private:
+  struct Claim {
+    /// Empty while the ticket is free.
+    Offers::Entry entry;
+    uint8_t lane = 0;
+    bool is_on_credit = false;
+    bool is_written = false;
+    uint16_t waiters = 0;
+    /// The first of those.
+    Fault fault;
+  };
+  enum class Start : uint8_t { asked, refused, needs_credit, changed };
+
+  size_t claims() const { return claims_.size() - free_.size(); }
+  bool has_room_for(size_t faults) const;
+  void tell(const ShardNews& news, bool is_urgent);
+  void read(size_t lane);
+  void serve(const Fault& fault, size_t lane);
+  bool try_to_serve(const Fault& fault, size_t lane);
+  void take_orders();
+  void follow(uintptr_t order);
+  Start start(Offers::Entry entry, Offers::Offer seen, const Fault* fault);
+  void answered(Ticket ticket, Bytes page, const ShardFetch& fetch);
+  PageEnded::End install(const Claim& claim, uint8_t ticket, Bytes page);
+  bool sketch(Offers::Offer offer, Bytes page);
+  void release(Ticket ticket, bool is_installed);
+
+  std::shared_ptr<ShardCommons> commons_;
+  std::unique_ptr<ShardLink> link_;
+  std::function<Time()> clock_;
+  const ShardLink::Answered answered_ = std::bind_front(&Shard::answered, this);
+  ShardDesk desk_;
+  Lanes lanes_ = 0;
+  /// Those that were busy, and are to be tried again.
+  Lanes unread_ = 0;
+  std::array<Claim, ShardLink::kTickets> claims_;
+  std::vector<uint8_t> free_;
+  /// Faults that wait for credit, with their lanes.
+  std::vector<std::pair<Fault, size_t>> hungry_;
+  uint8_t last_ticket_ = 0;
+  uint32_t reads_ = 0;
+  uint32_t unsketched_ = 0;
+  /// These are of the present step.
+  Time now_;
+  bool has_worked_ = false;
+  bool must_ring_ = false;
+  bool must_flush_ = false;
 };
 
 }  // namespace pagelend::pager

@@ -13,50 +13,32 @@ namespace pagelend::sim {
 
 using PageBytes = std::vector<std::byte>;
 
-/// The test plays the process and its kernel, on the shard's thread or while the shard rests.
-class FakeLane {
+/// The test plays the process and its kernel, on any thread.
+class FakeLane final : public pager::Lane {
  public:
-  /// What a thread would read, or null if it now waits in a fault.
-  const PageBytes* touch(uintptr_t address);
-  /// The pages go at once, and the event waits to be read.
-  void unmap(pager::Range range);
-  /// The loop has dealt with the event that was read last.
-  void applied() { has_open_event_ = false; }
-  size_t waiting_threads() const { return waiting_.size(); }
-
-  std::span<pager::KernelMessage> read(std::span<pager::KernelMessage> room);
-  pager::ProcessMemory::Filled install(pager::Range range, Bytes bytes, bool is_writable);
-  void wake(pager::Range range);
-
- private:
-  std::map<uintptr_t, PageBytes> present_;
-  std::vector<uintptr_t> waiting_;
-  std::deque<pager::KernelMessage> messages_;
-  size_t unread_events_ = 0;
-  bool has_open_event_ = false;
-};
-
-/// A page's key is its address divided by its size. Any thread may call it.
-class FakePages final : public pager::ShardPages, public pager::OfferedPages {
- public:
-  void offer(uint64_t key, const Locator& locator) override;
-  bool take_back(uint64_t key) override;
-  bool is_resident(uint64_t key) const;
-
-  std::optional<pager::PageClaim> claim(uintptr_t address) override;
-  bool commit(const pager::PageClaim& claim) override;
-  void finish(const pager::PageClaim& claim, bool was_installed) override;
-
- private:
-  enum class State : uint8_t { loops, offered, claimed, installing, resident };
-  struct Entry {
-    State state = State::loops;
-    uint64_t serial = 0;
-    Locator locator;
+  struct Present {
+    PageBytes bytes;
+    bool is_writable = false;
   };
 
+  /// What a thread would find, or nothing if it now waits in a fault.
+  std::optional<Present> touch(const pager::Fault& access);
+  void evict(uintptr_t page);
+  size_t waiting_threads() const;
+  /// While it has one, nothing is read or installed.
+  std::atomic<bool> has_event = false;
+
+  Read read(std::span<pager::Fault> room) override;
+  pager::ProcessMemory::Filled install(pager::Range range, Bytes bytes, bool is_writable) override;
+  pager::ProcessMemory::Filled map_image(pager::Range range) override;
+  void wake(pager::Range range) override;
+  int fd() const override { return -1; }
+
+ private:
   mutable std::mutex mutex_;
-  std::map<uint64_t, Entry> entries_;
+  std::map<uintptr_t, Present> present_;
+  std::vector<uintptr_t> waiting_;
+  std::deque<pager::Fault> unread_;
 };
 
 /// One lender, which answers when the test says so.

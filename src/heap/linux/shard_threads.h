@@ -1,0 +1,39 @@
+#pragma once
+
+#include <list>
+
+#include "heap/shards/shard_host.h"
+#include "os/event_loop.h"
+
+namespace pagelend::pager {
+
+/// The threads of all of a node's shards. One may wait for its process's mapping lock for ever, so
+/// the loop never waits for any. All methods are for the loop's thread.
+class ShardThreads {
+ public:
+  using OpenLink = std::function<std::unique_ptr<ShardLink>()>;
+
+  ShardThreads(EventLoop& loop, OpenLink open_link);
+  ShardThreads(const ShardThreads&) = delete;
+  ShardThreads& operator=(const ShardThreads&) = delete;
+  ~ShardThreads();
+
+  /// As in ShardHost. The thread gets this name.
+  std::unique_ptr<ShardDriver> hire(const std::string& name, std::shared_ptr<ShardCommons> commons,
+                                    std::function<void()> rung);
+
+ private:
+  class Thread;
+  class Driver;
+
+  void answer_bell();
+
+  EventLoop& loop_;
+  OpenLink open_link_;
+  /// These two come with the first thread.
+  std::shared_ptr<const Fd> bell_;
+  std::optional<Watch> watch_;
+  std::list<std::unique_ptr<Thread>> threads_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,225 @@
+#include "heap/shards/shard.h"
+
+#include <bit>
+
+#include "core/base/check.h"
+
+namespace pagelend::pager {
+namespace {
+
+using State = Offers::State;
+using End = PageEnded::End;
+
+constexpr size_t kFaultsAtOnce = 32;
+/// A fault behind this many orders waits for about a round trip more.
+constexpr size_t kOrdersAtOnce = 64;
+constexpr size_t kTicketsForFaults = 64;
+/// A miss, the end of its claim, and the fault again if that has failed.
+constexpr size_t kNewsOfFault = 3;
+/// Evictions that are under way make room sooner. After that the fault takes its turn among all
+/// that wait for the node's memory.
+constexpr Duration kLongestHunger = 4ms;
+/// For credit, room in a ring or on the link, and a lane that the agent is moving pages out of.
+constexpr Duration kLookInterval = 25us;
+
+}  // namespace
+
+Shard::Shard(std::shared_ptr<ShardCommons> commons, std::unique_ptr<ShardLink> link,
+             std::function<Time()> clock)
+    : commons_(std::move(commons)), link_(std::move(link)), clock_(std::move(clock)) {
+  static_assert(ShardLink::kTickets <= 256);
+  for (size_t ticket = claims_.size(); ticket-- > 0;) free_.push_back(static_cast<uint8_t>(ticket));
+  PL_CHECK(desk_.rest.ask());
+}
+
+// Requests leave first, since their round trips can pass while other pages are installed.
+Shard::Stepped Shard::step(Lanes readable) {
+  if (!desk_.rest.begin()) return {};
+  now_ = clock_();
+  desk_.stepped_at.store(now_, std::memory_order_relaxed);
+  has_worked_ = must_ring_ = false;
+  for (const auto& [fault, lane] : std::exchange(hungry_, {})) serve(fault, lane);
+  for (Lanes left = (std::exchange(unread_, 0) | readable) & lanes_; left != 0; left &= left - 1)
+    read(static_cast<size_t>(std::countr_zero(left)));
+  take_orders();
+  if (std::exchange(must_flush_, false)) link_->flush();
+  desk_.news.publish();
+  link_->receive(answered_);
+  desk_.sketches.publish();
+  desk_.news.publish();
+  if (has_worked_) desk_.worked.store(desk_.worked.load() + (clock_() - now_));
+
+  Stepped stepped{.must_ring = must_ring_,
+                  .is_busy = has_worked_ || claims() > 0,
+                  .lanes = lanes_ & ~unread_,
+                  .link = link_->wait()};
+  const bool is_held_up = unread_ != 0 || !hungry_.empty() || !desk_.orders.empty();
+  stepped.link.until =
+      std::min(stepped.link.until, now_ + (is_held_up ? kLookInterval : ShardDesk::kHeartbeat));
+  return desk_.rest.end() ? Stepped{.must_ring = true} : stepped;
+}
+
+void Shard::drop_work() {
+  for (Ticket ticket = 0; ticket < claims_.size(); ++ticket) {
+    if (!claims_.at(ticket).entry) continue;
+    link_->forget(ticket);
+    release(ticket, false);
+  }
+  hungry_.clear();
+  desk_.orders.drain([](uintptr_t /*order*/) {});
+}
+
+bool Shard::has_room_for(size_t faults) const {
+  return desk_.news.room() >= kNewsOfFault * (claims() + hungry_.size() + faults);
+}
+
+void Shard::tell(const ShardNews& news, bool is_urgent) {
+  PL_CHECK(desk_.news.push(news));
+  has_worked_ = true;
+  must_ring_ |= is_urgent;
+}
+
+void Shard::read(size_t lane) {
+  std::array<Fault, kFaultsAtOnce> room;
+  const bool has_room = has_room_for(room.size());
+  must_ring_ |= !has_room;
+  const Lane::Read got =
+      has_room ? commons_->lanes[lane]->read(room) : Lane::Read{Lane::Found::busy};
+  if (got.found == Lane::Found::busy) unread_ |= Lanes{1} << lane;
+  if (got.found == Lane::Found::event) {
+    desk_.has_event = true;
+    desk_.rest.stop();
+  }
+  for (Fault& fault : got.faults) {
+    fault.seen = now_;
+    serve(fault, lane);
+  }
+}
+
+void Shard::serve(const Fault& fault, size_t lane) {
+  const bool is_loops =
+      fault.protection || (fault.thread != 0 && commons_->place_of(fault.thread) == fault.thread);
+  if (is_loops || !try_to_serve(fault, lane)) tell(FaultHandedBack{fault}, true);
+}
+
+// Only this shard claims in its lanes, and it installs right after a commit.
+bool Shard::try_to_serve(const Fault& fault, size_t lane) {
+  const Offers::Entry entry = commons_->offers.find(fault.address);
+  const Offers::Offer offer = entry.get();
+  if (offer.state == State::none || offer.lane != lane) return false;
+  if (offer.state == State::committed) {
+    commons_->lanes[lane]->wake(entry.page());
+  } else if (offer.state == State::claimed) {
+    Claim& claim = claims_.at(offer.ticket);
+    if (claim.waiters == 0) claim.fault = fault;
+    if (claim.waiters < UINT16_MAX) ++claim.waiters;
+    claim.is_written |= fault.write;
+  } else if (const Start started = start(entry, offer, &fault); started != Start::asked) {
+    if (started == Start::changed) return try_to_serve(fault, lane);
+    if (started == Start::refused || now_ - fault.seen > kLongestHunger) return false;
+    must_ring_ |= fault.seen == now_;
+    hungry_.emplace_back(fault, lane);
+    return true;
+  }
+  const bool was_under_way = offer.state != State::offered || offer.is_ordered != 0;
+  tell(PageMissed{fault, was_under_way, !was_under_way && claims_.at(last_ticket_).is_written},
+       commons_->rings_for_misses);
+  return true;
+}
+
+void Shard::take_orders() {
+  for (size_t left = kOrdersAtOnce; left > 0; --left) {
+    if (desk_.orders.empty() || free_.size() <= kTicketsForFaults ||
+        !has_room_for(kFaultsAtOnce + 1) || !link_->has_room_ahead()) {
+      return;
+    }
+    desk_.orders.drain([this](uintptr_t order) { follow(order); }, 1);
+  }
+}
+
+// A fault may have claimed the page since, and the loop may have taken it back.
+void Shard::follow(uintptr_t order) {
+  const Offers::Entry entry = commons_->offers.find(order);
+  const Offers::Offer offer = entry.get();
+  if (offer.state != State::offered || offer.is_ordered == 0 || (lanes_ >> offer.lane & 1U) == 0)
+    return;
+  const Start started = start(entry, offer, nullptr);
+  if (started == Start::changed) return follow(order);
+  if (started == Start::refused) tell(PageEnded{.address = order}, true);
+}
+
+// The copy is looked up under the claim. Should its slot get other content, the claim is void.
+Shard::Start Shard::start(Offers::Entry entry, Offers::Offer seen, const Fault* fault) {
+  if (free_.empty()) return Start::refused;
+  const bool is_on_credit = seen.is_ordered == 0;
+  if (is_on_credit && !commons_->credit.take_one())
+    return commons_->offers.locate(seen) ? Start::needs_credit : Start::refused;
+  const uint8_t ticket = last_ticket_ = free_.back();
+  free_.pop_back();
+  Claim& claim = claims_.at(ticket);
+  claim = {.entry = entry, .lane = seen.lane, .is_on_credit = is_on_credit};
+  if (!entry.claim(seen, ticket)) {
+    release(ticket, false);
+    return Start::changed;
+  }
+  const std::optional<Locator> locator = commons_->offers.locate(seen);
+  must_flush_ = has_worked_ = true;
+  if (!locator || !link_->ask(ticket, *locator, fault != nullptr)) {
+    release(ticket, false);
+    // The loop may have ordered it during the claim.
+    if (fault != nullptr) tell(PageEnded{.address = fault->address}, true);
+    return Start::refused;
+  }
+  if (fault == nullptr) return Start::asked;
+  claim.waiters = 1;
+  claim.fault = *fault;
+  claim.is_written = fault->write || (is_on_credit && ++reads_ % commons_->clean_period != 0);
+  return Start::asked;
+}
+
+void Shard::answered(Ticket ticket, Bytes page, const ShardFetch& fetch) {
+  const Claim& claim = claims_.at(ticket);
+  const Range range = claim.entry.page();
+  PageEnded ended{.address = range.start, .is_on_credit = claim.is_on_credit};
+  if (!page.empty()) ended.end = install(claim, static_cast<uint8_t>(ticket), page);
+  const bool has_come = ended.end >= End::clean;
+  // If it has not come, one fault goes to the loop, and the other threads fault again.
+  if (claim.waiters > (has_come ? 0 : 1)) commons_->lanes[claim.lane]->wake(range);
+  if (has_come && claim.waiters > 0) {
+    ended.waiters = claim.waiters;
+    ended.wait = clock_() - claim.fault.seen;
+  }
+  if (has_come || page.empty()) ended.fetch = fetch;
+  ended.is_sketched = has_come && sketch(claim.entry.get(), page);
+  tell(ended, !has_come);
+  if (!has_come && claim.waiters > 0) tell(FaultHandedBack{claim.fault}, true);
+  release(ticket, ended.end != End::declined);
+}
+
+End Shard::install(const Claim& claim, uint8_t ticket, Bytes page) {
+  const std::optional<Offers::Offer> offer = claim.entry.commit(ticket);
+  if (!offer) return End::declined;
+  const bool may_write = offer->is_read_only == 0;
+  const bool is_writable = may_write && (claim.is_written || offer->is_written != 0);
+  const auto filled = commons_->lanes[claim.lane]->install(claim.entry.page(), page, is_writable);
+  if (filled.status != ProcessMemory::Status::done)
+    return filled.progress ? End::incomplete : End::declined;
+  return is_writable || (may_write && filled.overlap) ? End::dirty : End::clean;
+}
+
+bool Shard::sketch(Offers::Offer offer, Bytes page) {
+  const uint32_t period = commons_->sketch_period;
+  if (offer.is_read_only != 0 || period == 0 || ++unsketched_ % period != 0) return false;
+  return desk_.sketches.room() > 0 && desk_.sketches.push(commons_->sketcher(page).sketch);
+}
+
+// A page that the process has a part of stays committed, with its credit, until the loop hears.
+void Shard::release(Ticket ticket, bool is_installed) {
+  const Claim claim = std::exchange(claims_.at(ticket), {});
+  free_.push_back(static_cast<uint8_t>(ticket));
+  if (is_installed) return;
+  claim.entry.give_up(static_cast<uint8_t>(ticket));
+  if (claim.is_on_credit) commons_->credit.add(1);
+}
+
+}  // namespace pagelend::pager
