@@ -59,10 +59,13 @@ MutableBytes Sender::prepare(size_t bytes, bool awaited) {
     prepared_ = find_space(bytes);
     helped = prepared_.empty() && run_one();
   }
-  if (!prepared_.empty()) return prepared_;
+  return prepared_.empty() ? prepare_own(bytes) : prepared_;
+}
+
+MutableBytes Sender::prepare_own(size_t bytes) {
   is_for_worker_ = false;
-  spare_.resize(bytes);
-  return prepared_ = spare_;
+  if (spare_.size() < bytes) spare_.resize(bytes);
+  return prepared_ = MutableBytes(spare_).first(bytes);
 }
 
 MutableBytes Sender::find_space(size_t bytes) {

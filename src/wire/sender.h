@@ -22,6 +22,8 @@ class Sender final : WorkerPool::Queue {
 
   /// Space for the next datagram. Fill it, and call `send`.
   MutableBytes prepare(size_t bytes, bool awaited);
+  /// The same for one that the caller sends itself, ahead of any that workers still have.
+  MutableBytes prepare_own(size_t bytes);
   /// Gives its length. `paths` says how much one packet may carry.
   size_t send(const Address& to, Paths& paths, Time now);
 
@@ -54,7 +56,7 @@ class Sender final : WorkerPool::Queue {
   /// as far as it has been used.
   std::unique_ptr<Space> space_ = std::make_unique_for_overwrite<Space>();
   size_t next_ = 0;
-  /// For a datagram that finds no space there.
+  /// For a datagram that finds no space there, or is not for workers.
   std::vector<std::byte> spare_;
   MutableBytes prepared_;
   bool is_for_worker_ = false;

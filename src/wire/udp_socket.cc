@@ -68,6 +68,9 @@ void UdpSocket::shape_packets(int dscp, std::optional<int> mtu) {
 
 MutableBytes UdpSocket::prepare(size_t bytes, const Outgoing& message) {
   PL_CHECK(bytes <= kMaxDatagramBytes);
+  // Threads wait for an answer of a page or two, and a worker that naps would hold it up.
+  if (message.any_order && message.labels.front() != 0 && bytes < 3 * kPageBytes)
+    return loose_.prepare_own(bytes);
   // What threads wait for is asked for singly.
   constexpr size_t kShortRequest = 190;
   const bool awaited = message.any_order && !message.is_reply && bytes <= kShortRequest;

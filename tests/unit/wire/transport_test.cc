@@ -78,6 +78,18 @@ TEST_F(TransportTest, WaitingForAWorkerIsNoPartOfARoundTrip) {
   EXPECT_GE(x.pongs.at(1) - left, 20ms);
 }
 
+TEST_F(TransportTest, AnAnswerOfOnePageOvertakesThoseThatWaitForAWorker) {
+  Node x(loop, key, {});
+  Node y(loop, key, {});
+  std::vector<Ticket> order;
+  y.router.on<FetchedPages>([&](auto&, auto& reply, Bytes) { order.push_back(reply.found[0]); });
+  loop.workers().fix_size(1, true);
+  x.router.send(y.transport.self(), FetchedPages{.found = {1, 2, 3, 4}}, pages);
+  x.router.send(y.transport.self(), FetchedPages{.found = {5}}, std::span(pages).first(1));
+  run_until([&] { return order.size() == 2; });
+  EXPECT_EQ(order, (std::vector<Ticket>{5, 1}));
+}
+
 TEST_F(TransportTest, DatagramsOfAnySizeKeepTheirOrderAndBytesWhileWorkersLag) {
   constexpr uint32_t kMessages = 600;
   Node x(loop, key, {});
