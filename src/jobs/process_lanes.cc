@@ -14,7 +14,7 @@ constexpr uint64_t kMostStripes = 16384;
 }  // namespace
 
 LaneSetting LaneSetting::for_node(size_t memory_bytes) {
-  constexpr size_t kLeastBytes = SIZE_MAX;
+  constexpr size_t kLeastBytes = size_t{100} << 20U;
   constexpr size_t kCoresForEach = 2;
   constexpr size_t kLargestJobInNodes = 4;
   if (const char* text = std::getenv("PAGELEND_LANES")) {  // NOLINT(concurrency-mt-unsafe)

@@ -95,7 +95,13 @@ def test_a_thread_maps_memory_while_the_pager_takes_its_process_over(cluster, wo
     assert has_mapped, "it waits for the search"
 
 
-def test_a_paged_heap_is_discarded_in_slices(cluster, work):
+@pytest.fixture
+def no_lanes(monkeypatch):
+    """With them the kernel would report each stripe by itself, whatever the call's size."""
+    monkeypatch.setenv("PAGELEND_LANES", "0")
+
+
+def test_a_paged_heap_is_discarded_in_slices(no_lanes, cluster, work):
     """The process gets no page until the node has followed each call."""
     done, report = run_job(cluster, work, [sys.executable, "-c", OUTGROWS])
     assert done.returncode == 0 and report["evictions"]["dirty"] > 0, done.stderr
