@@ -23,7 +23,9 @@ A throw-away program with no network and no evictions, and 16 faulting threads. 
 The kernel wakes a thread, interrupt and all, while it holds the lock that faulting and reading take too. So
 one userfaultfd ends near 80,000 a second here, and the target of six times UMap needs several.
 
-## Why faults are not sharded
+## Why faults were not sharded
+
+[lanes.md](lanes.md) has what became of this.
 
 Each shard is a mapping of its own, and memory cannot change shards without an instant in which it reads as
 zeros. So every large mapping of every program would be split when it is made.
