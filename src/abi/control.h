@@ -232,6 +232,22 @@ struct Growth {
   std::atomic<uintptr_t> end;
 };
 
+/// On a kernel without UFFDIO_MOVE, pages are staged by mremap. No userfaultfd then reports a move.
+/// Memory that is moved loses its watch, and the node hears only that its old place was unmapped.
+struct Remapping {
+  enum class Return : uint8_t { none, under_way, reported };
+
+  /// Set by the node.
+  std::atomic<uint8_t> is_on;
+  /// The agent is putting `returning` back, in its turn. The node ends that turn once the agent
+  /// waits for its own event, and goes back to `none` when it has heard and dropped that.
+  std::atomic<Return> put_back;
+  Range returning;
+  /// Set by a hook, until the node has answered its Call: an unmap here is a move.
+  Range moving;
+  uintptr_t moving_to;
+};
+
 /// The agent's thread and its helpers, which have this name.
 inline constexpr size_t kMostEvictingThreads = 3;
 inline constexpr const char* kHelpersName = "pagelend-evict";
@@ -323,6 +339,9 @@ struct Control {
   Range hook_stack;
   LayoutCall layout_call;
   Growth growth;
+  Remapping remapping;
+  /// Set by the node: an image's page is not write-protected from the moment that it is mapped.
+  std::atomic<uint8_t> has_only_read_only_images;
   /// Set by the agent: how often code from a file has been loaded. The thread that counts then
   /// waits at the barrier, so the code cannot run beside a replacement that has not seen the count.
   std::atomic<uint32_t> loads_of_code;
@@ -342,5 +361,8 @@ static_assert(sizeof(Control) == 4'390'912, "another layout needs a new kProtoco
 
 /// The agent's staging area follows its doorbell. It has room for a whole batch.
 inline constexpr size_t kStagingBytes = 2 * Control::kMaxOrders * kOsPageBytes;
+/// Remapping has this one instead. An mremap that fails may leave a hole there, which the kernel
+/// must not give to anybody. The node takes no notice of what is mapped here.
+inline constexpr Range kRemapStaging{0x4c80'0000'0000, 0x4c80'0000'0000 + kStagingBytes};
 
 }  // namespace pagelend::job

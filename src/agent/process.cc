@@ -100,8 +100,9 @@ void attach_child() {
 void empty_doorbell() {
   const Range doorbell = pages_at(reinterpret_cast<uintptr_t>(process->doorbell), kOsPageBytes);
   if (failed(advise(doorbell, MADV_DONTNEED)) && failed(advise(doorbell, MADV_DONTNEED_LOCKED))) {
-    sys(SYS_mremap, doorbell.start, kOsPageBytes, kOsPageBytes,
-        MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, process->old_doorbell);
+    pass_filter(SYS_mremap, doorbell.start, kOsPageBytes, kOsPageBytes,
+                MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP,
+                reinterpret_cast<uintptr_t>(process->old_doorbell));
   }
 }
 

@@ -23,6 +23,7 @@
 #include "agent/filter/filters.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/grant.h"
+#include "agent/hooks/unwatched.h"
 #include "agent/lines/lines.h"
 #include "agent/process.h"
 #include "agent/scouts/tripwire.h"
@@ -63,9 +64,6 @@ struct Userfaultfds {
 void map_zeros_at(const volatile void* page) {
   [[maybe_unused]] const char zero = *static_cast<const volatile char*>(page);
 }
-
-/// Below where programs are loaded. If anything is there, the process is merely attached at once.
-constexpr uintptr_t kUnmappedAddress = 0x100000;
 
 // A kernel that knows the request finds nothing to move, unless a reader has left zeros there.
 bool can_move(int userfaultfd, uintptr_t empty) {
@@ -127,11 +125,6 @@ bool attach(const Link& link, Userfaultfds& fds) {
   if (failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &special))) {
     return fail("its userfaultfd does not work");
   }
-  if (!can_move(userfaultfd, special.range.start + kOsPageBytes)) {
-    return fail(
-        "this kernel cannot move pages safely: upgrade to Linux 6.8 or later, or turn kernel swap "
-        "on (pagelend swap on)");
-  }
   // It stays a mapping of its own, so that an eviction needs no new one.
   advise(pages_at(reinterpret_cast<uintptr_t>(process->staging), sizeof process->staging),
          MADV_SEQUENTIAL);
@@ -139,8 +132,12 @@ bool attach(const Link& link, Userfaultfds& fds) {
   const long control = map_control(answer.fd);
   sys(SYS_close, answer.fd);
   if (failed(control)) return fail("it has no address space or descriptor left");
-  process->control = reinterpret_cast<job::Control*>(control);
+  auto* const shared = reinterpret_cast<job::Control*>(control);
+  if (shared->remapping.is_on == 0 && !can_move(userfaultfd, special.range.start + kOsPageBytes))
+    return fail("its sandbox forbids UFFDIO_MOVE, by which its node has pages taken");
+  process->control = shared;
   process->control->variables = membership.variables;
+  learn_of_moves();
   filter_at_attaching();
   return true;
 }
@@ -190,6 +187,10 @@ bool carry_out_batch(const Link::Received& request, Eviction& eviction, int user
   if (!filter_before_paging()) {
     end_job_of_unpageable("it must be paged out, and the kernel gives it no seccomp filter",
                           programs_errors());
+    return false;
+  }
+  if (const char* obstacle = moves_lose_watch() ? Remapping::prepare() : nullptr) {
+    end_job_of_unpageable(obstacle, programs_errors());
     return false;
   }
   follow_takeover();
@@ -315,8 +316,7 @@ void attach_and_serve() {
 bool can_page(int device) {
   const int userfaultfd = make_userfaultfd(device);
   uffdio_api api{.api = UFFD_API};
-  const bool works =
-      sys(SYS_ioctl, userfaultfd, UFFDIO_API, &api) == 0 && can_move(userfaultfd, kUnmappedAddress);
+  const bool works = sys(SYS_ioctl, userfaultfd, UFFDIO_API, &api) == 0;
   sys(SYS_close, userfaultfd);
   return works;
 }

@@ -8,7 +8,7 @@ set_property(SOURCE ${runtime_sources} PROPERTY COMPILE_OPTIONS -O2 -fno-builtin
              -U_GLIBCXX_ASSERTIONS -fno-tree-vectorize -mno-sse -mno-mmx)
 add_library(pagelend_scout STATIC ${scout_sources} ${runtime_sources} ../os/processes.cc)
 target_link_libraries(pagelend_scout PUBLIC pagelend_verifier seccomp fmt::fmt-header-only)
-add_executable(pagelend-scout scout_main.cc ../os/process_handle.cc)
+add_executable(pagelend-scout scout_main.cc ../os/process_handle.cc ../os/kernel_features.cc)
 target_link_libraries(pagelend-scout PRIVATE pagelend_scout)
 # A node may have many scouts, and each shared library costs each of them private memory.
 target_link_options(pagelend-scout PRIVATE -static-libstdc++ -static-libgcc -Wl,--as-needed)

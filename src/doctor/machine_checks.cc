@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <linux/magic.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>
@@ -65,8 +66,11 @@ Finding check_kernel() {
     return lacking == nullptr ? "yes" : fmt::format("no, it lacks {}", lacking);
   };
   const char* lacking = kernel::lacks_for_agent();
+  std::string agent = verdict(lacking);
+  if (const auto slower = kernel::lacks_for_speed(); lacking == nullptr && !slower.empty())
+    agent += fmt::format(", in the older way without {}", fmt::join(slower, ", "));
   const std::string ways =
-      fmt::format("Linux {}. Agent: {}. Swap: {}. Mount: {}", system.release, verdict(lacking),
+      fmt::format("Linux {}. Agent: {}. Swap: {}. Mount: {}", system.release, agent,
                   verdict(kernel::lacks_for_swap()), verdict(kernel::lacks_for_mount()));
   if (lacking != nullptr) {
     if (swap::is_on(kDefaultRunDir)) return fine(ways + ". Kernel swap pages all jobs");

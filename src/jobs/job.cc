@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "jobs/report.h"
+#include "os/kernel_features.h"
 
 namespace pagelend::pager {
 namespace {
@@ -217,7 +218,7 @@ void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file
   ProcessOptions& options = found->second->options();
   options.when_known([this, &options, kept = parts_.blocking.keep(std::move(offer)), wish] {
     MappedFiles::Wish whole = wish;
-    whole.wants_image = options.is_on(Option::images);
+    whole.wants_image = options.is_on(Option::images) && kernel::has_images();
     files_.offer(std::move(*kept), std::move(whole));
   });
 }

@@ -1,6 +1,7 @@
 #include "os/kernel_features.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -8,6 +9,7 @@
 #include <array>
 #include <fstream>
 #include <iterator>
+#include <string_view>
 
 #include "abi/userfaultfd.h"
 #include "os/fd.h"
@@ -27,18 +29,51 @@ bool lacks_fault_device() {
   return first != end && std::find(first, end, "userfaultfd") == end;
 }
 
-bool lacks_moves() {
-  const Fd faults(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY)));
-  uffdio_api api{.api = UFFD_API};
-  return ioctl(faults.get(), UFFDIO_API, &api) == 0 &&
-         fails_with(EINVAL, ioctl(faults.get(), agent::kMoveIoctl, nullptr));
+bool is_taken_for_old() {
+  const char* setting = std::getenv("PAGELEND_OLD_KERNEL");
+  return setting != nullptr && std::string_view(setting) == "1";
 }
 
-bool lacks_peer_pidfd() {
-  constexpr int kPeerPidfd = 77;
-  const Fd alone(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  socklen_t bytes = 0;
-  return fails_with(ENOPROTOOPT, getsockopt(alone.get(), SOL_SOCKET, kPeerPidfd, nullptr, &bytes));
+/// A userfaultfd that watches nothing. It has no features if it could not be had.
+struct Trial {
+  Trial() {
+    constexpr int kFlags = O_CLOEXEC | UFFD_USER_MODE_ONLY;
+    faults = Fd(static_cast<int>(syscall(SYS_userfaultfd, kFlags)));
+    if (!faults) {
+      const Fd device(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC));
+      faults = Fd(ioctl(device.get(), USERFAULTFD_IOC_NEW, kFlags));
+    }
+    uffdio_api api{.api = UFFD_API};
+    if (ioctl(faults.get(), UFFDIO_API, &api) == 0) features = api.features;
+  }
+
+  bool lacks(uint64_t wanted) const { return features != 0 && (features & wanted) != wanted; }
+  bool knows(unsigned long request, void* argument = nullptr) const {
+    return features == 0 || !fails_with(EINVAL, ioctl(faults.get(), request, argument));
+  }
+
+  Fd faults;
+  uint64_t features = 0;
+};
+
+// The agent takes a page that the kernel has freed for one to which nothing refers. Before Linux
+// 5.18 that need not be so.
+bool frees_pages_in_use() {
+  const size_t bytes = sysconf(_SC_PAGESIZE);
+  void* page = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (page == MAP_FAILED) return false;
+  std::array<int, 2> ends{-1, -1};
+  const bool has_pipe = pipe2(ends.data(), O_CLOEXEC) == 0;
+  const Fd out(ends[0]);
+  const Fd in(ends[1]);
+  volatile char& first = *static_cast<char*>(page);
+  first = 1;
+  const iovec held{page, 1};
+  const bool is_freed = has_pipe && vmsplice(in.get(), &held, 1, 0) == 1 &&
+                        madvise(page, bytes, MADV_FREE) == 0 &&
+                        madvise(page, bytes, MADV_PAGEOUT) == 0 && first == 0;
+  munmap(page, bytes);
+  return is_freed;
 }
 
 bool lacks_file(const char* path) { return fails_with(ENOENT, access(path, F_OK)); }
@@ -54,8 +89,56 @@ const char* lacks_for_any_job() {
 const char* lacks_for_agent() {
   if (const char* feature = lacks_for_any_job()) return feature;
   if (lacks_fault_device()) return "/dev/userfaultfd";
-  if (lacks_moves()) return "UFFDIO_MOVE";
-  return lacks_peer_pidfd() ? "SO_PEERPIDFD" : nullptr;
+  const Trial trial;
+  if (trial.lacks(UFFD_FEATURE_PAGEFAULT_FLAG_WP)) return "UFFDIO_WRITEPROTECT";
+  if (trial.lacks(UFFD_FEATURE_EXACT_ADDRESS)) return "UFFD_FEATURE_EXACT_ADDRESS";
+  if (has_moves()) return nullptr;
+  if (lacks_call(SYS_mbind)) return "both UFFDIO_MOVE and mbind";
+  return frees_pages_in_use() ? "a MADV_FREE that spares pages in use" : nullptr;
+}
+
+bool has_moves() {
+  static const bool has = !is_taken_for_old() && Trial().knows(agent::kMoveIoctl);
+  return has;
+}
+
+bool has_poison() {
+  static const bool has = !is_taken_for_old() && Trial().knows(agent::kPoisonIoctl);
+  return has;
+}
+
+bool has_peer_pidfd() {
+  static const bool has = [] {
+    const Fd alone(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    socklen_t bytes = 0;
+    return !is_taken_for_old() && !fails_with(ENOPROTOOPT, getsockopt(alone.get(), SOL_SOCKET,
+                                                                      kPeerPidfd, nullptr, &bytes));
+  }();
+  return has;
+}
+
+bool maps_write_protected() {
+  static const bool has = [] {
+    uffdio_continue nowhere{.range = {1U << 20U, 1U << 20U}, .mode = agent::kMapWriteProtected};
+    return !is_taken_for_old() && Trial().knows(UFFDIO_CONTINUE, &nowhere);
+  }();
+  return has;
+}
+
+bool has_images() {
+  static const bool has =
+      !Trial().lacks(UFFD_FEATURE_MINOR_SHMEM | UFFD_FEATURE_WP_HUGETLBFS_SHMEM);
+  return has;
+}
+
+std::vector<const char*> lacks_for_speed() {
+  std::vector<const char*> lacking;
+  if (!has_moves()) lacking.push_back("UFFDIO_MOVE");
+  if (!has_poison()) lacking.push_back("UFFDIO_POISON");
+  if (!has_peer_pidfd()) lacking.push_back("SO_PEERPIDFD");
+  if (!maps_write_protected()) lacking.push_back("UFFDIO_CONTINUE_MODE_WP");
+  if (!has_images()) lacking.push_back("UFFD_FEATURE_WP_HUGETLBFS_SHMEM");
+  return lacking;
 }
 
 const char* lacks_for_swap() {
@@ -68,9 +151,9 @@ const char* lacks_for_mount() { return lacks_file("/dev/fuse") ? "/dev/fuse" : n
 
 const char* advice_without_agent() {
   return lacks_for_swap() == nullptr
-             ? "upgrade to Linux 6.8 or later, or turn kernel swap on (pagelend swap on, or "
+             ? "upgrade to Linux 6.1 or later, or turn kernel swap on (pagelend swap on, or "
                "pagelend-swap.service)"
-             : "upgrade to Linux 6.8 or later. Until then, the node can only lend and serve mounts";
+             : "upgrade to Linux 6.1 or later. Until then, the node can only lend and serve mounts";
 }
 
 }  // namespace pagelend::kernel

@@ -16,11 +16,10 @@
 #include <iterator>
 #include <sstream>
 
+#include "os/kernel_features.h"
+
 namespace pagelend {
 namespace {
-
-/// SO_PEERPIDFD, of Linux 6.5.
-constexpr int kPeerPidfd = 77;
 
 /// The first version of `struct pidfd_info`, with what PIDFD_INFO_EXIT of Linux 6.15 asks for.
 struct PidfdInfo {
@@ -56,16 +55,26 @@ bool has_started_with_more_rights(pid_t thread) {
   return true;
 }
 
+// The number is another's only once the peer has died, and its end of the socket has then closed.
+// A peer that has passed that end on gains nothing, since only its user's processes are touched.
+Fd pidfd_by_number(int socket, pid_t peer) {
+  Fd pidfd(static_cast<int>(syscall(SYS_pidfd_open, peer, 0)));
+  if (!pidfd && (errno == EMFILE || errno == ENFILE || errno == ENOMEM)) must(-1, "pidfd_open");
+  pollfd closed{.fd = socket};
+  return poll(&closed, 1, 0) == 0 ? std::move(pidfd) : Fd();
+}
+
 }  // namespace
 
 ProcessHandle ProcessHandle::peer_of(int socket) {
   ucred peer{};
   socklen_t bytes = sizeof peer;
   must(getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &bytes), "SO_PEERCRED");
+  if (!kernel::has_peer_pidfd()) return {pidfd_by_number(socket, peer.pid), peer.pid, peer.uid};
   int pidfd = -1;
   bytes = sizeof pidfd;
   // Kernels differ in how they say that the process has gone.
-  const int result = getsockopt(socket, SOL_SOCKET, kPeerPidfd, &pidfd, &bytes);
+  const int result = getsockopt(socket, SOL_SOCKET, kernel::kPeerPidfd, &pidfd, &bytes);
   if (errno == EMFILE || errno == ENFILE || errno == ENOMEM) must(result, "SO_PEERPIDFD");
   return {Fd(pidfd), peer.pid, peer.uid};
 }

@@ -183,3 +183,23 @@ SCENARIO(library_wipes_and_forks) {
   }
   EXPECT(holds(wiped, kMiB, 1));
 }
+
+// The kernel joins the three again. Where a move loses its watch, all of them then do.
+SCENARIO(moves_back_between_hidden_neighbours) {
+  char* memory = filled(3 * kMiB, 1);
+  char* middle = memory + kMiB;
+  char* away = map(kMiB);
+  constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
+  madvise(memory, 3 * kMiB, MADV_PAGEOUT);
+  churn();
+  EXPECT(mremap(middle, kMiB, kMiB, kFlags, away) == away);
+  for (char* side : {memory, middle + kMiB}) EXPECT(mprotect(side, kMiB, PROT_NONE) == 0);
+  EXPECT(mremap(away, kMiB, kMiB, kFlags, middle) == middle);
+  for (char* side : {memory, middle + kMiB}) EXPECT(mprotect(side, kMiB, kReadWrite) == 0);
+  EXPECT(holds(memory, 3 * kMiB, 1));
+  // Its pages have come back clean, and no write to them may go unnoticed.
+  EXPECT(mremap(middle, kMiB, kMiB, kFlags, away) == away);
+  fill(away, kMiB, 2);
+  churn();
+  EXPECT(holds(away, kMiB, 2));
+}

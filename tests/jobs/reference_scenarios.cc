@@ -1,5 +1,6 @@
 // The kernel refers to pages that are being evicted, or they are not simply readable and writable.
 
+#include <linux/mempolicy.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
@@ -555,4 +556,48 @@ SCENARIO(long_call_with_a_signal_waiting) {
   const iovec to{target, kOverflow};
   EXPECT(process_vm_writev(getpid(), &from, 1, &to, 1, 0) == kOverflow);
   EXPECT(holds(target, kOverflow, 7));
+}
+
+// A migration passes over such a page in silence. Only memory that once fitted has huge pages.
+SCENARIO(pipe_holds_a_huge_page_without_its_head) {
+  constexpr size_t kHuge = 2 * kMiB;
+  char* memory = map(2 * kHuge);
+  memory += -reinterpret_cast<uintptr_t>(memory) % kHuge;
+  madvise(memory, kHuge, MADV_HUGEPAGE);
+  fill(memory, kHuge, 1);
+  EXPECT(munmap(memory, 2 * kHalf) == 0);
+  char* held = memory + kHuge / 2;
+  const Holder holder(held);
+  churn();
+  evict(held, kHeldBytes);
+  fill(held, kHeldBytes, 2);
+  EXPECT(holder.sees(2));
+}
+
+SCENARIO(held_pages_keep_their_mapping_as_it_was) {
+  constexpr size_t kBytes = 8 * kHeldBytes;
+  char* memory = filled(kBytes, 1);
+  const uint64_t first_node = 1;
+  const bool has_policy = syscall(SYS_mbind, memory, kBytes, MPOL_BIND, &first_node, 2, 0) == 0;
+  char* held = memory + 3 * kHeldBytes;
+  const Holder holder(held);
+  EXPECT(mprotect(memory, kBytes, kReadWrite | PROT_EXEC) == 0);
+  const auto count_parts = [&] {
+    return std::ranges::count_if(mappings_with(" ex"), [&](const auto& mapping) {
+      return mapping.first < memory + kBytes && memory < mapping.first + mapping.second;
+    });
+  };
+  churn();
+  const auto parts = count_parts();
+  evict(memory, kBytes);
+  int policy = MPOL_BIND;
+  EXPECT(!has_policy || syscall(SYS_get_mempolicy, &policy, nullptr, 0, held, MPOL_F_ADDR) == 0);
+  EXPECT(policy == MPOL_BIND && count_parts() == parts && parts <= 3);
+  EXPECT(holds(memory, kBytes, 1));
+  // It is watched again, or it would read as zeros once it has left.
+  fill(held, kHeldBytes, 2);
+  EXPECT(holder.sees(2));
+  evict(memory, kBytes);
+  EXPECT(!is_job() || !is_present(held));
+  EXPECT(holds(held, kHeldBytes, 2));
 }

@@ -7,8 +7,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from pagelend.cluster import wait_for
 
 MB = 1 << 20
@@ -18,8 +16,6 @@ KERNEL = tuple(int(part) for part in re.findall(r"\d+", os.uname().release)[:2])
 NOBODY = {"user": "nobody", "group": "nogroup", "extra_groups": [], "cwd": "/tmp"}
 AS_NOBODY = "setpriv --reuid=nobody --regid=nogroup --clear-groups"
 ON_PEER = ["pagelend", "run", "--config", "/etc/pagelend/peer.toml", "--"]
-
-needs_the_agent = pytest.mark.skipif(KERNEL < (6, 8), reason="the agent needs Linux 6.8")
 
 
 def attempt(script, timeout=SECONDS_A_COMMAND, **how):

@@ -4,9 +4,8 @@ import hashlib
 import os
 import subprocess
 
-from guest import MB, needs_the_agent, shell
+from guest import MB, shell
 
-pytestmark = needs_the_agent
 
 HASHES = """
 import os, socket, sys

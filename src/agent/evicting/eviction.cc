@@ -11,6 +11,7 @@
 #include "agent/evicting/protections.h"
 #include "agent/hooks/marks.h"
 #include "agent/hooks/raw_code.h"
+#include "agent/hooks/unwatched.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -105,6 +106,8 @@ bool any_is(std::span<Victim> victims, Fate fate) {
 }
 
 bool is_dirty(const Victim& victim) { return victim.order->task == Task::take_dirty; }
+
+bool is_staged(const Victim& victim) { return victim.fate == Fate::staged; }
 
 bool has_left(const Victim& half) { return half.fate == Fate::gone || half.fate == Fate::missing; }
 
@@ -238,6 +241,7 @@ void Eviction::take(Victims victims) {
   });
   for (int left = kMaxReleases; left > 0; --left) {
     staging_.release(victims);
+    for_each_run(victims, is_staged, [this](Victims run) { put_back_at_once(run); });
     for (Victim& victim : victims) {
       if (victim.fate == Fate::staged) put_back(victim);
     }
@@ -249,6 +253,7 @@ void Eviction::take(Victims victims) {
     victim.order->events |= Order::kAbandoned;
     victim.fate = Fate::gone;
   }
+  damaged_ |= staging_.has_taken_a_stranger();
   staging_.clear();
 }
 
@@ -281,6 +286,25 @@ void Eviction::take_one(Victim& victim) {
   if (result == -EAGAIN) victim.fate = Fate::busy;
   if (result == -ENOENT) victim.fate = Fate::missing;
   if (result == -EINVAL) victim.fate = Fate::unmatched;
+}
+
+// mremap stages whole buffers that are pinned, and each return waits for the node.
+void Eviction::put_back_at_once(Victims run) {
+  const auto has_changed = [](const Victim& victim) {
+    return (victim.order->events & ~Order::kForked) != 0;
+  };
+  if (!moves_lose_watch()) return;
+  for (;; wait_for_node(link_)) {
+    const MoveTurn turn(link_);
+    if (!turn.is_held()) continue;
+    const long result =
+        std::ranges::any_of(run, has_changed) ? -ENOENT : staging_.put_back_at_once(run);
+    if (result == -EAGAIN) continue;
+    if (result == -ENOENT) return;
+    damaged_ |= failed(result);
+    for (Victim& victim : run) victim.fate = Fate::put_back;
+    return;
+  }
 }
 
 // Another program that reads the staging area pins the victim, for as long as its call lasts.

@@ -29,6 +29,7 @@ class Eviction {
   /// As Staging::take.
   long stage(Victims run, Staging::Place place = Staging::Place::any);
   void take_one(Victim& victim);
+  void put_back_at_once(Victims run);
   void put_back(Victim& victim);
   long try_to_put_back(Victim& victim);
   void take_unmatched(Victims victims);

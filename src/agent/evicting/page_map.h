@@ -38,6 +38,9 @@ class PageMap {
   }
   /// The top two bits mean present and swapped.
   static bool has_content(uint64_t entry) { return entry >> 62U != 0; }
+  static bool is_present(uint64_t entry) { return entry >> 63U != 0; }
+  /// It is present, and mapped nowhere else.
+  static bool is_own(uint64_t entry) { return is_present(entry) && (entry >> 56U & 1U) != 0; }
   static bool is_swapped(uint64_t entry) { return entry >> 62U == 1; }
 
  private:

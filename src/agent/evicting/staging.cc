@@ -13,6 +13,7 @@
 #include "abi/sketch.h"
 #include "abi/userfaultfd.h"
 #include "agent/attaching/link.h"
+#include "agent/hooks/unwatched.h"
 
 namespace pagelend::agent {
 namespace {
@@ -24,18 +25,13 @@ constexpr size_t kAllHalves = sizeof(Process::staging) / kOsPageBytes;
 /// What an ordinary user's pipe can hold.
 constexpr size_t kMostInPart = 256;
 /// Each takes about a millisecond. What they have not cleared of suspicion is put back.
-constexpr int kMaxMigrations = 12;
+constexpr int kMaxMigrations = 18;
 
 uintptr_t address_of(const std::byte* bytes) { return reinterpret_cast<uintptr_t>(bytes); }
 
-Range all_staging() { return pages_at(address_of(process->staging), sizeof process->staging); }
-
-// Undoes MADV_FREE and swapping by writing to a page without changing it. A futex operation fails
-// on a page that is missing or write-protected, where any other write would wait for the node.
-bool touch(uintptr_t half) {
-  uint32_t unawaited = 0;
-  return sys(SYS_futex, &unawaited, FUTEX_WAKE_OP_PRIVATE, 0, 0, half,
-             FUTEX_OP(FUTEX_OP_OR, 0, FUTEX_OP_CMP_EQ, 0)) != -EFAULT;
+Range all_staging() {
+  return moves_lose_watch() ? job::kRemapStaging
+                            : pages_at(address_of(process->staging), sizeof process->staging);
 }
 
 // A swapped page keeps its frame for as long as anything refers to it.
@@ -163,6 +159,12 @@ void sketch_copies(std::span<Victim*> dirty) {
 
 }  // namespace
 
+bool touch(uintptr_t half) {
+  uint32_t unawaited = 0;
+  return sys(SYS_futex, &unawaited, FUTEX_WAKE_OP_PRIVATE, 0, 0, half,
+             FUTEX_OP(FUTEX_OP_OR, 0, FUTEX_OP_CMP_EQ, 0)) != -EFAULT;
+}
+
 std::byte* Victim::copy() const {
   order->is_sketched = 0;
   return &process->control->buffer[order->offset + (address - order->range.start)];
@@ -170,6 +172,7 @@ std::byte* Victim::copy() const {
 
 Staging::Staging(int userfaultfd, int guard) : userfaultfd_(userfaultfd), guard_(guard) {
   allow_every_key();
+  if (moves_lose_watch()) remapping_.emplace(userfaultfd, guard, page_map_);
 }
 
 Staging::Zone Staging::zone_of(const Victim& victim) {
@@ -199,6 +202,7 @@ void Staging::swap_in(Range range, bool from_device) const {
 void Staging::begin(std::span<Victim> victims) {
   has_swap_ = machine_has_swap();
   hole_ = 0;
+  if (remapping_) remapping_->begin();
   if (lacks_migration_ && victims.size() == kAllHalves) {
     for (Victim& victim : victims.last(2)) {
       if (victim.fate == Fate::untried) victim.fate = Fate::busy;
@@ -226,7 +230,7 @@ long Staging::take(std::span<Victim> run, Place place) {
   swap_in(from, std::ranges::any_of(
                     run, [](const Victim& victim) { return victim.order->task != Task::drop; }));
   uintptr_t to = all_staging().start + run.front().place * kOsPageBytes;
-  long bytes = move(userfaultfd_, from, to);
+  long bytes = remapping_ ? remapping_->take(from, to) : move(userfaultfd_, from, to);
   // A place in which a reader has left a page is passed over.
   for (; bytes == -EEXIST && place == Place::any; spare_ += from.bytes()) {
     littered_ = true;
@@ -249,6 +253,9 @@ void Staging::release(std::span<Victim> victims) {
       return victim.fate == Fate::staged && zone_of(victim) == zone;
     });
   };
+  // Not even a page of a file can stay staged, so nothing is left but to end the process.
+  if (remapping_ && !remapping_->sort_out(victims, !kernel_users_.has_merged_pages()))
+    end_job("the kernel refuses access to a process's pages on their way out; see ulimit -d");
   for (Victim& victim : victims) {
     if (victim.fate != Fate::staged) continue;
     if (victim.order->task == Task::copy_and_drop) {
@@ -260,6 +267,7 @@ void Staging::release(std::span<Victim> victims) {
   // A clean page that may have lost its write protection is put back, and so becomes dirty.
   const bool trusts_clean = any_in(kClean) && !kernel_users_.has_merged_pages();
   if (!trusts_clean && any_in(kClean)) process->control->distrusts_clean_pages = 1;
+  if (remapping_) return release_remapped(victims, trusts_clean);
 
   // MADV_FREE drops a page that has just been unmapped for swapping, whoever refers to it.
   const bool reclaims_dirty = !has_swap_ && any_in(kDirty) && !kernel_users_.may_write_unmarked();
@@ -275,12 +283,35 @@ void Staging::release(std::span<Victim> victims) {
   if ((!reclaims_dirty || lacks_pipe_) && any_in(kDirty)) release_intact(victims, kDirty);
 }
 
+// A pinned page is staged too, and its writer need not mark it. So a migration must show that
+// nothing refers to a dirty one before it is copied. But mbind passes over some in silence: a part
+// of a huge page that has lost its first, or one that a fork has just shared. Reclaiming finds
+// those.
+void Staging::release_remapped(std::span<Victim> victims, bool trusts_clean) {
+  // This advice splits huge pages.
+  advise(all_staging(), MADV_COLD);
+  release_by_migration(victims, kDirty);
+  if (has_swap_ && trusts_clean) release_by_migration(victims, kClean);
+  const auto is_left = [&](const Victim& victim) {
+    return victim.fate == Fate::staged && !victim.is_suspect;
+  };
+  for (const bool again : {false, true}) {
+    if (std::ranges::none_of(victims, is_left)) break;
+    if (again) empty_page_queues();
+    release_by_reclaim(victims, !lacks_pipe_, trusts_clean);
+  }
+  for (Victim& victim : victims) {
+    if (!lacks_pipe_ || !is_left(victim) || zone_of(victim) != kDirty) continue;
+    std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
+    victim.fate = Fate::gone;
+  }
+}
+
 void Staging::release_intact(std::span<Victim> victims, Zone zone) {
   if (!allow_migration() && !std::exchange(lacks_migration_, true))
     note("its pages leave slowly, since its sandbox forbids mbind (Docker: --cap-add SYS_NICE)");
   if (lacks_migration_) release_by_counting(victims, zone);
-  int calls_left = lacks_migration_ ? 0 : kMaxMigrations;
-  release_by_migration(victims, zone, calls_left);
+  release_by_migration(victims, zone);
 }
 
 // MADV_FREE marks a page as clean, and MADV_PAGEOUT then frees it only if it still is and nothing
@@ -290,7 +321,8 @@ bool Staging::reclaim(std::span<Victim> part, Zone zone) const {
   Victim* room[kMostInPart];
   size_t count = 0;
   for (Victim& victim : part) {
-    if (victim.fate == Fate::staged && zone_of(victim) == zone) room[count++] = &victim;
+    if (victim.fate == Fate::staged && zone_of(victim) == zone && !victim.is_suspect)
+      room[count++] = &victim;
   }
   const bool copies = zone == kDirty && count > 0;
   const bool may_go = !copies || free_and_copy({room, count});
@@ -312,7 +344,7 @@ bool Staging::reclaim(std::span<Victim> part, Zone zone) const {
 }
 
 void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean) {
-  if (!hand_over(userfaultfd_, guard_)) return void(hand_over(guard_, userfaultfd_));
+  if (!remapping_ && !hand_over(userfaultfd_, guard_)) return void(hand_over(guard_, userfaultfd_));
   for (Range& places : of_files_) {
     if (!places.empty()) advise(std::exchange(places, {}), MADV_DONTNEED);
   }
@@ -324,12 +356,40 @@ void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool cle
     }
   });
   // Each victim has now been freed, or touched so that it cannot be.
-  hand_over(guard_, userfaultfd_);
+  if (!remapping_) hand_over(guard_, userfaultfd_);
 }
 
 // This is several times slower than reclaiming, but the copy comes after the last reference has
-// gone. The kernel does not say which page it could not migrate, so the search halves the victims.
-void Staging::release_by_migration(std::span<Victim> victims, Zone zone, int& calls_left) const {
+// gone. A child that is forked before a page is back gets that copy.
+void Staging::release_by_migration(std::span<Victim> victims, Zone zone) const {
+  const auto is_wanted = [zone](const Victim& victim) {
+    return victim.fate == Fate::staged && zone_of(victim) == zone;
+  };
+  for (Victim& victim : victims) victim.is_suspect |= is_wanted(victim);
+  // Remapping puts a few pages back sooner than it could search them.
+  const int calls =
+      remapping_ ? std::min<int>(kMaxMigrations, std::ssize(victims) / 8) : kMaxMigrations;
+  if (!lacks_migration_ && !migrates(victims, zone)) search_by_migration(victims, zone, calls);
+  for (Victim& victim : victims) {
+    if (!is_wanted(victim) || (remapping_ && !victim.is_suspect)) continue;
+    if (zone == kDirty) std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
+    if (!remapping_ && !std::exchange(victim.is_suspect, false)) victim.fate = Fate::gone;
+  }
+}
+
+// The kernel does not say which page it could not migrate, so the search halves the victims.
+void Staging::search_by_migration(std::span<Victim> victims, Zone zone, int calls) const {
+  if (calls < 2 || victims.size() < 2) return;
+  const std::span low = victims.first(victims.size() / 2);
+  const std::span high = victims.subspan(low.size());
+  const bool is_low = !migrates(low, zone);
+  const bool is_high = !migrates(high, zone);
+  calls = (calls - 2) / (is_low && is_high ? 2 : 1);
+  if (is_low) search_by_migration(low, zone, calls);
+  if (is_high) search_by_migration(high, zone, calls);
+}
+
+bool Staging::migrates(std::span<Victim> victims, Zone zone) const {
   const auto is_wanted = [zone](const Victim& victim) {
     return victim.fate == Fate::staged && zone_of(victim) == zone;
   };
@@ -339,23 +399,16 @@ void Staging::release_by_migration(std::span<Victim> victims, Zone zone, int& ca
     range = {std::min(range.start, address_of(victim.staged)),
              std::max(range.end, address_of(victim.staged) + kOsPageBytes)};
   }
-  if (range.empty()) return;
+  if (range.empty()) return true;
   swap_in(range, false);
-  const bool alone = calls_left-- > 0 && !failed(migrate(range, MPOL_MF_MOVE | MPOL_MF_STRICT));
-  if (!alone && calls_left > 0 && range.bytes() > kOsPageBytes) {
-    release_by_migration(victims.first(victims.size() / 2), zone, calls_left);
-    release_by_migration(victims.subspan(victims.size() / 2), zone, calls_left);
-    return;
-  }
+  if (failed(migrate(range, MPOL_MF_MOVE | MPOL_MF_STRICT))) return false;
   // Only this thread maps a staged page again, so one that is mapped now was not passed over.
   const Halves passed_over = has_swap_ ? swapped_with_frame(page_map_, range) : Halves();
   for (Victim& victim : victims) {
-    if (!is_wanted(victim)) continue;
-    // A child that is forked before a page is back gets this copy.
-    if (zone == kDirty) std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
-    const size_t half = (address_of(victim.staged) - range.start) / kOsPageBytes;
-    if (alone && !passed_over[half]) victim.fate = Fate::gone;
+    if (is_wanted(victim))
+      victim.is_suspect = passed_over[(address_of(victim.staged) - range.start) / kOsPageBytes];
   }
+  return true;
 }
 
 // This is slower still, since it takes one half at a time. Under the guard, no event fails a move.
@@ -409,6 +462,7 @@ long Staging::put_back_to_locked(const Victim& victim) const {
 
 // A page that was read while it was on its way to swap counts as shared, until it is written.
 long Staging::put_back(const Victim& victim) const {
+  if (remapping_) return remapping_->put_back(address_of(victim.staged), victim.range());
   constexpr int kMaxTries = 100;
   const Range from = pages_at(address_of(victim.staged), kOsPageBytes);
   for (int tries = 1;; ++tries) {
@@ -416,6 +470,13 @@ long Staging::put_back(const Victim& victim) const {
     const long moved = move(userfaultfd_at(victim.address, userfaultfd_), from, victim.address);
     if (moved != -EBUSY || !has_swap_ || tries == kMaxTries) return std::min(0L, moved);
   }
+}
+
+long Staging::put_back_at_once(std::span<const Victim> run) const {
+  const Range range{run.front().address, run.back().range().end};
+  if (!remapping_ || run.back().staged + kOsPageBytes != run.front().staged + range.bytes())
+    return -ENOENT;
+  return remapping_->put_back(address_of(run.front().staged), range);
 }
 
 void Staging::turn_readers_away() const {
@@ -427,6 +488,7 @@ void Staging::turn_readers_away() const {
 
 // Each change of registration holds up all of the process's faults and installs.
 void Staging::clear() {
+  if (remapping_) return remapping_->clear();
   if (std::exchange(littered_, false) || !std::ranges::all_of(of_files_, &Range::empty)) {
     unwatch(userfaultfd_);
     advise(all_staging(), MADV_DONTNEED);

@@ -7,6 +7,7 @@
 #include "agent/evicting/crew.h"
 #include "agent/evicting/kernel_users.h"
 #include "agent/evicting/page_map.h"
+#include "agent/evicting/remapping.h"
 
 namespace pagelend::agent {
 
@@ -33,6 +34,8 @@ struct Victim {
   Fate fate = Fate::untried;
   /// Its mapping's, once it has been found `unmatched`.
   uint8_t protection = 0;
+  /// A migration was to show that nothing refers to it, and has not.
+  bool is_suspect = false;
   /// Its own place in the staging area, in halves.
   uint16_t place = 0;
   /// Of a read-only one, as it was put back.
@@ -68,6 +71,10 @@ class Shares {
   size_t size_;
 };
 
+/// Undoes MADV_FREE and swapping by writing to a page without changing it. False for one that is
+/// watched and is missing or write-protected, where any other write would wait.
+bool touch(uintptr_t half);
+
 /// The memory that pages are moved to on their way out. The agent's thread only.
 ///
 /// A move is refused for a page that is pinned, but not for one to which the kernel has a plain
@@ -77,6 +84,8 @@ class Shares {
 /// Whoever reads an empty place here may leave a page of zeros in it, which must never pass for a
 /// victim. So the kernel may free a victim only while `guard` watches the area. That userfaultfd
 /// lets no page in, and tells the node of no advice. The node fills nothing during a batch.
+///
+/// On a kernel without moves, Remapping takes pages and puts them back.
 class Staging {
  public:
   /// The crew may take several runs at once, but only to their `own` places.
@@ -96,12 +105,15 @@ class Staging {
   void release(std::span<Victim> victims);
   /// Moves a `staged` victim to where it came from, writable. Gives 0 or a negative errno.
   long put_back(const Victim& victim) const;
-  /// The same, if a raw call has locked that memory since.
+  /// The same for neighbours. After -ENOENT or -EAGAIN they are still staged.
+  long put_back_at_once(std::span<const Victim> run) const;
+  /// For one, if a raw call has locked that memory since.
   long put_back_to_locked(const Victim& victim) const;
   /// Ends the calls of other programs that wait for an empty place, and gives them a moment.
   void turn_readers_away() const;
   /// Drops whatever is left.
   void clear();
+  bool has_taken_a_stranger() const { return remapping_ && remapping_->has_taken_a_stranger(); }
   const PageMap& page_map() const { return page_map_; }
 
   /// The kernel moves pages only between mappings of the same protection and key. A `key` of -1
@@ -114,9 +126,14 @@ class Staging {
   static Zone zone_of(const Victim& victim);
   /// Maps the swapped pages that are still in memory, and the others too if `from_device`.
   void swap_in(Range range, bool from_device) const;
+  void release_remapped(std::span<Victim> victims, bool trusts_clean);
   /// By a check that keeps the page.
   void release_intact(std::span<Victim> victims, Zone zone);
-  void release_by_migration(std::span<Victim> victims, Zone zone, int& calls_left) const;
+  /// Under Remapping it only tells which are suspect.
+  void release_by_migration(std::span<Victim> victims, Zone zone) const;
+  void search_by_migration(std::span<Victim> victims, Zone zone, int calls) const;
+  /// If so, they are no longer suspect.
+  bool migrates(std::span<Victim> victims, Zone zone) const;
   void release_by_counting(std::span<Victim> victims, Zone zone);
   /// Nothing if the ballast cannot be had, as where a sandbox forbids that too.
   std::optional<bool> is_unreferenced(Victim& victim, const Ballast& ballast);
@@ -128,6 +145,7 @@ class Staging {
 
   int userfaultfd_;
   int guard_;
+  std::optional<Remapping> remapping_;
   /// From here on, no place is any victim's own.
   uintptr_t spare_ = 0;
   /// An empty place for `release_by_counting`, or 0 until the batch needs one.

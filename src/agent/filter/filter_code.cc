@@ -217,6 +217,29 @@ void refuse_growth(Code& code) {
   });
 }
 
+void refuse_moves(Code& code) {
+  constexpr uint32_t kMremapOf32Bits = 163;
+  const auto check = [&] {
+    code.load(low_of(5));
+    code.answer_if(kPassword, kAllow);
+    code.load(low_of(3));
+    code.when(BPF_JSET | BPF_K, MREMAP_FIXED | MREMAP_DONTUNMAP,
+              [&] { code.answer(refuse(ENOMEM)); });
+    code.when(BPF_JSET | BPF_K, MREMAP_MAYMOVE, [&] {
+      allow_unless_growing(code);
+      code.answer(refuse(ENOMEM));
+    });
+  };
+  code.load(offsetof(seccomp_data, arch));
+  code.when_equal(AUDIT_ARCH_I386, [&] {
+    code.load_number();
+    code.when_equal(kMremapOf32Bits, check);
+    code.answer(kAllow);
+  });
+  code.load_number();
+  code.when_equal(SYS_mremap, check);
+}
+
 void ignore_core_limits(Code& code) {
   const auto answer_if_null = [&](uint32_t argument, uint32_t action) {
     code.load(low_of(argument));
@@ -270,6 +293,9 @@ bool install(Filter filter) {
       break;
     case Filter::core_limit:
       ignore_core_limits(code);
+      break;
+    case Filter::moves:
+      refuse_moves(code);
       break;
     case Filter::arena:
       refuse_mapping_in_arena(code);

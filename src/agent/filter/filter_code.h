@@ -22,6 +22,9 @@ enum class Filter : uint8_t {
   /// Where cores go to a program, a limit of one byte stops them and one of 0 does not. So a change
   /// of the caller's own limit succeeds without effect, or gives EPERM if it asks for the old one.
   core_limit,
+  /// For job::Remapping, where an mremap that may move memory would take its watch off unseen. It
+  /// gives ENOMEM.
+  moves,
   /// A call that would map memory in job::kArena, or move any into it or out of it, fails as if the
   /// addresses were taken or memory were short.
   arena,

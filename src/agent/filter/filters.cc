@@ -11,6 +11,7 @@
 #include "agent/filter/ring_census.h"
 #include "agent/hooks/arena.h"
 #include "agent/hooks/grant.h"
+#include "agent/hooks/unwatched.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -80,6 +81,7 @@ void filter_at_attaching() {
   if (!has(Filter::fork_advice) && !puts_filters_off) {
     puts_filters_off = is_launcher() || !pay_for(Filter::fork_advice);
   }
+  if (moves_lose_watch() && !puts_filters_off) get(Filter::moves);
   tell_node();
 }
 
@@ -88,6 +90,11 @@ bool filter_before_paging() {
   if (is_ready_for_paging) return true;
   const bool had_rings_filtered = has(Filter::guards_and_rings);
   if (!pay_for(Filter::guards_and_rings) || !pay_for(Filter::fork_advice)) return false;
+  if (moves_lose_watch()) {
+    if (!pay_for(Filter::moves)) return false;
+    // A program with raw calls may well aim them at what the C library has mapped.
+    if (!makes_raw_calls && may_open_files()) get(Filter::arena);
+  }
   if (!had_rings_filtered) end_job_if_a_ring_is_unrestricted();
   if (gains_by_refusing_growth()) get(Filter::growth);
   tell_node();
@@ -102,6 +109,11 @@ bool guard_arena() {
 }
 
 bool is_arena_guarded() { return has(Filter::arena); }
+
+bool refuse_raw_moves() {
+  const std::scoped_lock lock(process->filter);
+  return may_open_files() ? pay_for(Filter::moves) : has(Filter::moves);
+}
 
 void bar_runners() { get(Filter::no_runners); }
 

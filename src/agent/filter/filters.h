@@ -29,6 +29,9 @@ bool filter_before_paging();
 bool guard_arena();
 bool is_arena_guarded();
 
+/// Where moves lose their watch, no memory may lack a page without this. Paging brings it too.
+bool refuse_raw_moves();
+
 /// From now on no runner starts in this process, nor in any child or later program of it. It takes
 /// the same rights as a filter of the program's own.
 void bar_runners();

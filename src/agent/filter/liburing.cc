@@ -43,6 +43,11 @@ int make_ring(const char* name, unsigned entries, LibraryRing* ring, io_uring_pa
   return result;
 }
 
+template <class... Args>
+int register_by(const iovec* buffers, unsigned count, const char* name, Args... args) {
+  return static_cast<int>(pin_buffers(buffers, count, [=] { return call_library(name, args...); }));
+}
+
 }  // namespace
 
 #pragma GCC visibility push(default)
@@ -63,8 +68,18 @@ int io_uring_queue_init_mem(unsigned entries, LibraryRing* ring, io_uring_params
 }
 
 int io_uring_register_buffers(LibraryRing* ring, const iovec* buffers, unsigned count) {
-  split_huge_pages_around(buffers, count);
-  return call_library("io_uring_register_buffers", ring, buffers, count);
+  return register_by(buffers, count, "io_uring_register_buffers", ring, buffers, count);
+}
+
+int io_uring_register_buffers_tags(LibraryRing* ring, const iovec* buffers, const uint64_t* tags,
+                                   unsigned count) {
+  return register_by(buffers, count, "io_uring_register_buffers_tags", ring, buffers, tags, count);
+}
+
+int io_uring_register_buffers_update_tag(LibraryRing* ring, unsigned first, const iovec* buffers,
+                                         const uint64_t* tags, unsigned count) {
+  return register_by(buffers, count, "io_uring_register_buffers_update_tag", ring, first, buffers,
+                     tags, count);
 }
 
 // Other libraries define this name too, and may fail in libc's way.

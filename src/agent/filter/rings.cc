@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "agent/evicting/held_pages.h"
 #include "agent/files/raw_reads.h"
 #include "agent/filter/filters.h"
 #include "agent/filter/ring_census.h"
@@ -18,6 +19,10 @@ constexpr unsigned kWithoutDescriptor = 1U << 15U;
 constexpr unsigned kByIndex = 1U << 31U;
 /// More than any kernel has of either kind of operation.
 constexpr uint8_t kMaxOperations = 128;
+
+/// The kernel takes no more.
+constexpr unsigned kMostBuffers = 16384;
+constexpr size_t kMostBufferBytes = size_t{1} << 30U;
 
 /// The inodes of the latest rings.
 std::array<std::atomic<uint32_t>, 16384> restricted;
@@ -55,6 +60,27 @@ bool can_read(const T* object) {
              sizeof(uint64_t)) == -EINVAL;
 }
 
+// A huge page that has a pin cannot be split, so none of it could leave. This advice splits one of
+// which it covers only a part.
+void split_huge_pages_around(const iovec* buffers, unsigned count) {
+  constexpr size_t kHugeBytes = size_t{2} << 20U;
+  const auto split_at = [](uintptr_t edge) {
+    if (edge % kHugeBytes != 0)
+      sys(SYS_madvise, round_down(edge, kOsPageBytes), kOsPageBytes, MADV_COLD);
+  };
+  if (!restricts_rings() || count > kMostBuffers) return;
+  uintptr_t end = 0;
+  for (; count > 0 && can_read(buffers); --count, ++buffers) {
+    const auto start = reinterpret_cast<uintptr_t>(buffers->iov_base);
+    if (start != end) {
+      split_at(end);
+      split_at(start);
+    }
+    end = start + buffers->iov_len;
+  }
+  split_at(end);
+}
+
 }  // namespace
 
 bool restricts_rings() { return process != nullptr; }
@@ -88,39 +114,46 @@ long on_io_uring_setup(unsigned entries, io_uring_params* parameters) {
   return -ENOSYS;
 }
 
-// This advice splits a huge page of which it covers only a part.
-void split_huge_pages_around(const iovec* buffers, unsigned count) {
-  constexpr size_t kHugeBytes = size_t{2} << 20U;
-  constexpr unsigned kMostBuffers = 16384;
-  const auto split_at = [](uintptr_t edge) {
-    if (edge % kHugeBytes != 0)
-      sys(SYS_madvise, round_down(edge, kOsPageBytes), kOsPageBytes, MADV_COLD);
-  };
-  if (!restricts_rings() || count > kMostBuffers) return;
-  uintptr_t end = 0;
-  for (; count > 0 && can_read(buffers); --count, ++buffers) {
-    const auto start = reinterpret_cast<uintptr_t>(buffers->iov_base);
-    if (start != end) {
-      split_at(end);
-      split_at(start);
+// Before Linux 6.2, a long-term pin fails on a page for which it would have to wait. A fork may
+// protect the pages again.
+long pin_buffers(const iovec* buffers, unsigned count, long (*pin)(const void*), const void* call) {
+  constexpr int kMaxTries = 8;
+  split_huge_pages_around(buffers, count);
+  long result = pin(call);
+  if (result != -EFAULT || !restricts_rings() || count > kMostBuffers) return result;
+  const auto each = [&](const auto& visit) {
+    for (unsigned i = 0; i < count && can_read(&buffers[i]); ++i) {
+      if (buffers[i].iov_len - 1 < kMostBufferBytes) visit(buffers[i].iov_base, buffers[i].iov_len);
     }
-    end = start + buffers->iov_len;
+  };
+  each(hold_pages);
+  for (int left = kMaxTries; left > 0 && result == -EFAULT; --left) {
+    each([](const void* base, size_t bytes) {
+      const auto start = reinterpret_cast<uintptr_t>(base);
+      advise({round_down(start, kOsPageBytes), start + bytes}, MADV_POPULATE_WRITE);
+    });
+    result = pin(call);
   }
-  split_at(end);
+  each(release_pages);
+  return result;
 }
 
 long on_io_uring_register(unsigned ring, unsigned request, const void* argument, unsigned count) {
-  const auto split_listed = [](const auto* list) {
-    if (can_read(list)) split_huge_pages_around(std::bit_cast<const iovec*>(list->data), list->nr);
+  const auto call = [=] { return sys(SYS_io_uring_register, ring, request, argument, count); };
+  const auto pin_listed = [&](const auto* list) {
+    return can_read(list) ? pin_buffers(std::bit_cast<const iovec*>(list->data), list->nr, call)
+                          : call();
   };
-  const unsigned kind = request & ~kByIndex;
-  if (kind == IORING_REGISTER_BUFFERS)
-    split_huge_pages_around(static_cast<const iovec*>(argument), count);
-  if (kind == IORING_REGISTER_BUFFERS2)
-    split_listed(static_cast<const io_uring_rsrc_register*>(argument));
-  if (kind == IORING_REGISTER_BUFFERS_UPDATE)
-    split_listed(static_cast<const io_uring_rsrc_update2*>(argument));
-  return sys(SYS_io_uring_register, ring, request, argument, count);
+  switch (request & ~kByIndex) {
+    case IORING_REGISTER_BUFFERS:
+      return pin_buffers(static_cast<const iovec*>(argument), count, call);
+    case IORING_REGISTER_BUFFERS2:
+      return pin_listed(static_cast<const io_uring_rsrc_register*>(argument));
+    case IORING_REGISTER_BUFFERS_UPDATE:
+      return pin_listed(static_cast<const io_uring_rsrc_update2*>(argument));
+    default:
+      return call();
+  }
 }
 
 long on_pidfd_getfd(int pidfd, int fd, unsigned flags) {

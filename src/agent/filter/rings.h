@@ -42,9 +42,13 @@ class RingRequest {
 
 long on_io_uring_setup(unsigned entries, io_uring_params* parameters);
 
-/// Call it before these are registered. A huge page that has a pin cannot be split, so none of it
-/// could leave.
-void split_huge_pages_around(const iovec* buffers, unsigned count);
+/// Registers these by `pin`, which gives a negative errno on failure, and may be called again.
+long pin_buffers(const iovec* buffers, unsigned count, long (*pin)(const void*), const void* call);
+template <class Call>
+long pin_buffers(const iovec* buffers, unsigned count, const Call& call) {
+  const auto pin = [](const void* same) -> long { return (*static_cast<const Call*>(same))(); };
+  return pin_buffers(buffers, count, pin, &call);
+}
 long on_io_uring_register(unsigned ring, unsigned request, const void* argument, unsigned count);
 
 /// Refuses a ring that another process has made, with EPERM.

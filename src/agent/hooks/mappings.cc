@@ -13,6 +13,7 @@
 #include "agent/hooks/refusals.h"
 #include "agent/hooks/slices.h"
 #include "agent/hooks/split_remap.h"
+#include "agent/hooks/unwatched.h"
 #include "agent/lines/lines.h"
 
 namespace pagelend::agent {
@@ -209,6 +210,9 @@ long protect_memory(uintptr_t address, size_t bytes, int protection, int key) {
     if (session.is_granted()) return protect();
   }
   if (hides) tell_of_hiding(range);
+  // A move may have joined it to its own memory, and so taken its watch off for the moment.
+  std::optional<Session> no_move;
+  if (moves_lose_watch()) no_move.emplace();
   const SignalsBlocked signals;
   return protect();
 }
@@ -232,10 +236,13 @@ long remap_memory(uintptr_t address, size_t bytes, size_t new_bytes, int flags, 
   if (new_bytes > bytes) before_growth(session, from);
   const Range to = pages_at(target, new_bytes);
   if (minds_lanes && changes_lanes(from, to, flags)) return -EXDEV;
+  UnwatchedMove unwatched(session, from, new_bytes, flags);
+  if (failed(unwatched.refusal())) return unwatched.refusal();
   const auto move = [=] { return remap(address, bytes, new_bytes, flags, target); };
   const long start =
       session.change_layout(from, to, move, (flags & MREMAP_FIXED) != 0 || new_bytes < bytes);
   if (failed(start)) return (flags & MREMAP_MAYMOVE) != 0 ? explain_refusal(start) : start;
+  unwatched.arrived(pages_at(start, new_bytes));
   move_barred_lines(from, pages_at(start, new_bytes));
   if ((flags & MREMAP_DONTUNMAP) == 0) tell_of_move(session, from, start);
   move_anchor(from, pages_at(start, new_bytes), (flags & MREMAP_DONTUNMAP) != 0);
@@ -293,6 +300,11 @@ long on_munmap(uintptr_t address, size_t bytes) {
 }
 
 long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+  // That is much quicker than an UnwatchedMove.
+  if (moves_lose_watch() && flags == MREMAP_MAYMOVE) {
+    const long stayed = remap_memory(address, bytes, new_bytes, 0, 0);
+    if (stayed != -ENOMEM && bytes != 0) return stayed;
+  }
   const auto move = [=] { return remap_memory(address, bytes, new_bytes, flags, target); };
   const long start = flags == MREMAP_MAYMOVE ? with_all_addresses(move) : move();
   if (start != -EXDEV) return start;

@@ -4,9 +4,11 @@
 
 #include <bit>
 
+#include "agent/base/apart.h"
 #include "agent/hooks/arena.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/marks.h"
+#include "agent/hooks/unwatched.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -65,6 +67,7 @@ long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) 
                : map_at(target, new_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE);
   if (failed(to)) return to;
   flags |= MREMAP_FIXED;
+  expect_move(kept, to);
   const long grown =
       pass_filter(SYS_mremap, last, kOsPageBytes, last_bytes, flags, to + (last - from.start));
   if (failed(grown)) {
@@ -77,6 +80,19 @@ long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) 
   return to;
 }
 
+long remap_whole(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target);
+
+long remap_to_known_place(Range from, size_t new_bytes) {
+  constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+  const long target = map_at(0, new_bytes, PROT_NONE, kFlags);
+  if (failed(target)) return target;
+  const long moved =
+      remap_whole(from.start, from.bytes(), new_bytes, MREMAP_MAYMOVE | MREMAP_FIXED, target);
+  // The kernel may have unmapped it and then failed, and somebody else may have got it since.
+  if (failed(moved) && !may_have_threads()) sys(SYS_munmap, target, new_bytes);
+  return moved;
+}
+
 // Only a plain move can fail halfway. The kernel checks any other request, and changes nothing.
 long remap_whole(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
   const auto ask_kernel = [=] {
@@ -84,6 +100,11 @@ long remap_whole(uintptr_t address, size_t bytes, size_t new_bytes, int flags, u
   };
   const Range from = pages_at(address, bytes);
   const Range to = pages_at(target, new_bytes);
+  if ((flags & MREMAP_FIXED) != 0) {
+    expect_move(from.within(pages_at(address, new_bytes)), target);
+  } else if (moves_lose_watch() && flags == MREMAP_MAYMOVE && to.bytes() > from.bytes()) {
+    return remap_to_known_place(from, new_bytes);
+  }
   const bool is_plain_move =
       (flags & MREMAP_FIXED) != 0 && to.bytes() == from.bytes() && !to.overlaps(from);
   // The kernel moves several mappings at once only if no userfaultfd watches them.

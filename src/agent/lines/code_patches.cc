@@ -56,12 +56,13 @@ bool replace(uintptr_t address, std::span<const uint8_t> code) {
   const long aside = sys(SYS_mmap, kPreferredWorkplace, kOsPageBytes, PROT_NONE,
                          MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (failed(aside)) return false;
-  if (!failed(sys(SYS_mremap, page, kOsPageBytes, kOsPageBytes, kMove | MREMAP_DONTUNMAP, aside)) &&
+  if (!failed(pass_filter(SYS_mremap, page, kOsPageBytes, kOsPageBytes, kMove | MREMAP_DONTUNMAP,
+                          aside)) &&
       !failed(sys(SYS_mprotect, aside, kOsPageBytes, PROT_READ | PROT_WRITE))) {
     std::memcpy(reinterpret_cast<void*>(aside + address - page), code.data(), code.size());
     if (!failed(sys(SYS_mprotect, aside, kOsPageBytes, PROT_READ | PROT_EXEC)) &&
         !failed(sys(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED_SYNC_CORE, 0, 0)) &&
-        !failed(sys(SYS_mremap, aside, kOsPageBytes, kOsPageBytes, kMove, page))) {
+        !failed(pass_filter(SYS_mremap, aside, kOsPageBytes, kOsPageBytes, kMove, page))) {
       return true;
     }
   }

@@ -28,7 +28,7 @@ constexpr Duration kCalmTime = 1ms;
 
 constexpr const char* kBrokenLatch = "its userfaultfd does not work";
 constexpr const char* kUnseenReplacement =
-    "the node was replacing a mapped file, and /proc/PID/wchan does not show whose unmap the "
+    "the node was replacing a mapping, and /proc/PID/wchan does not show whose unmap the "
     "kernel reports; run the daemon as root, on a kernel with symbols";
 
 Fd inherited(const kept::Found<kept::Agent>* earlier, size_t place) {
@@ -199,7 +199,8 @@ void AgentLink::await_move() {
          Time::clock::now() < give_up) {
     _mm_pause();
   }
-  if (is_replacing() && orders().is_giving_back() && !await_replacement_.running())
+  const bool replaces = orders().may_put_back() || (is_replacing() && orders().is_giving_back());
+  if (replaces && !await_replacement_.running())
     await_replacement_.start_in(next_glance_ = kRetryDelay);
 }
 
@@ -207,8 +208,9 @@ void AgentLink::await_move() {
 // So the agent keeps its turn in `mmap`, and we end that only when it waits for an event of its
 // own. If the kernel hides where it sleeps, nothing tells whose event is next.
 void AgentLink::await_replacement() {
-  if (!orders().is_giving_back()) return;
-  if (process_.look(sleeping_place).starts_with("userfaultfd_")) {
+  const bool replaces = orders().is_giving_back() || orders().is_putting_back();
+  if (!replaces && !orders().may_put_back()) return;
+  if (replaces && process_.look(sleeping_place).starts_with("userfaultfd_")) {
     orders().accept_replacement();
     return paging_.changes().apply();
   }

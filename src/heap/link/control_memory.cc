@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include "os/kernel_features.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -23,6 +25,8 @@ ControlMemory::ControlMemory(Fd inherited) : file_(inherited ? std::move(inherit
   must(mapped == MAP_FAILED ? -1 : 0, "mmap");
   control_.reset(static_cast<job::Control*>(mapped),
                  [](job::Control* control) { munmap(control, sizeof *control); });
+  control_->remapping.is_on = kernel::has_moves() ? 0 : 1;
+  control_->has_only_read_only_images = kernel::maps_write_protected() ? 0 : 1;
 }
 
 uint64_t ControlMemory::inode() const {

@@ -7,7 +7,9 @@
 
 #include <filesystem>
 
+#include "abi/userfaultfd.h"
 #include "os/interrupter.h"
+#include "os/kernel_features.h"
 
 namespace pagelend::pager {
 namespace {
@@ -65,12 +67,13 @@ bool is_userfaultfd(int fd) {
          "anon_inode:[userfaultfd]";
 }
 
+// Without moves the agent stages by mremap, which must not wait for the node: see job::Remapping.
 bool BlockingUserfault::enable() const {
+  const uint64_t remaps = kernel::has_moves() ? UFFD_FEATURE_EVENT_REMAP : 0;
   uffdio_api api{.api = UFFD_API,
-                 .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
-                             UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_EVENT_REMOVE |
-                             UFFD_FEATURE_THREAD_ID | UFFD_FEATURE_EXACT_ADDRESS |
-                             UFFD_FEATURE_PAGEFAULT_FLAG_WP};
+                 .features = UFFD_FEATURE_EVENT_FORK | remaps | UFFD_FEATURE_EVENT_UNMAP |
+                             UFFD_FEATURE_EVENT_REMOVE | UFFD_FEATURE_THREAD_ID |
+                             UFFD_FEATURE_EXACT_ADDRESS | UFFD_FEATURE_PAGEFAULT_FLAG_WP};
   return ioctl(fd(), UFFDIO_API, &api) == 0;
 }
 
@@ -215,13 +218,19 @@ BlockingUserfault::Filled BlockingUserfault::fill(Range range, const std::byte* 
   });
 }
 
+// Where that takes two steps, no writable mapping gets an image. The protection then only guards
+// against a raw mprotect that no search has found.
 BlockingUserfault::Filled BlockingUserfault::map_image(Range range) const {
-  /// UFFDIO_CONTINUE_MODE_WP, of Linux 6.3.
-  constexpr uint64_t kWriteProtected = 2;
+  const uint64_t protects = kernel::maps_write_protected() ? agent::kMapWriteProtected : 0;
   return fill_by(range, [&](Range part) {
     uffdio_continue request{.range = kernel_range(part),
-                            .mode = UFFDIO_CONTINUE_MODE_DONTWAKE | kWriteProtected};
+                            .mode = UFFDIO_CONTINUE_MODE_DONTWAKE | protects};
     call(part.start, UFFDIO_CONTINUE, &request);
+    if (protects == 0 && request.mapped > 0) {
+      uffdio_writeprotect protect{.range = {part.start, static_cast<size_t>(request.mapped)},
+                                  .mode = UFFDIO_WRITEPROTECT_MODE_WP};
+      call(part.start, UFFDIO_WRITEPROTECT, &protect);
+    }
     return request.mapped;
   });
 }
@@ -250,10 +259,10 @@ Status BlockingUserfault::make_piece_writable(Range piece) const {
   return first == Status::busy ? first : make_piece_writable({middle_of(piece), piece.end});
 }
 
-// UFFDIO_POISON, of Linux 6.6, has the layout of UFFDIO_CONTINUE.
+// Without it, whoever waits for the page does so until it is killed.
 void BlockingUserfault::poison(uintptr_t half) const {
   uffdio_continue request{.range = {half, kOsPageBytes}};
-  ioctl(fd(), _IOWR(UFFDIO, 8, uffdio_continue), &request);
+  if (kernel::has_poison()) ioctl(fd(), agent::kPoisonIoctl, &request);
 }
 
 // A fault that has been read before comes again once its thread is woken.

@@ -34,6 +34,9 @@ std::vector<KernelMapping> parse_mappings(std::istream& text) {
       mappings.back().flags = line.substr(8);
     }
   }
+  std::erase_if(mappings, [](const KernelMapping& mapping) {
+    return mapping.range.within(job::kRemapStaging) == mapping.range;
+  });
   return mappings;
 }
 

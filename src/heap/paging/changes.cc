@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "heap/paging/unwatched_moves.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -21,6 +23,7 @@ constexpr const char* kRestless =
 constexpr const char* kOutOfOrder = "the kernel had told of its raw system calls out of order";
 constexpr const char* kTooLate =
     "a raw system call moved memory, and the kernel told of that too late to follow it";
+constexpr const char* kUnwatched = "memory that it has moved could not be watched again";
 constexpr const char* kFailed =
     "the kernel told of an unmap by a raw system call that may have failed";
 constexpr const char* kFailedInUse =
@@ -332,6 +335,11 @@ bool Changes::apply(Moved& change) {
   const size_t bytes =
       std::min(space_.first_slice(change.from).bytes(), space_.first_slice(to).bytes());
   const Range slice{change.from.start, change.from.start + bytes};
+  if (listener_.moves_lose_watch()) {
+    const std::optional<bool> is_watched = watch_moved(space_, memory_, slice, change.to);
+    if (!is_watched) ask_again_.start_in(kRetryDelay);
+    if (is_watched != true) return is_watched.has_value() && give_up(kUnwatched);
+  }
   space_.move(slice, std::exchange(change.to, change.to + bytes), [&] {
     record.moving_bytes += bytes;
     kept::in_order();

@@ -36,6 +36,8 @@ class Changes {
     virtual std::optional<Range> growth() { return Range{}; }
     /// No raw mremap can add anything in job::kWithoutRawGrowth. It may be slow once.
     virtual bool rules_out_raw_growth() { return false; }
+    /// As in job::Remapping.
+    virtual bool moves_lose_watch() { return false; }
     /// Called at the end of each `apply`.
     virtual void applied() = 0;
   };

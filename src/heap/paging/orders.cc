@@ -6,6 +6,8 @@
 
 namespace pagelend::pager {
 
+using Return = job::Remapping::Return;
+
 void Orders::post(job::Kind kind, std::vector<Entry> orders, Settle settle, int file) {
   PL_CHECK(!is_full() && (!busy() || kind == kind_) && orders.size() <= job::Control::kMaxOrders);
   const size_t first = next_part() * job::Control::kMaxOrders;
@@ -93,7 +95,33 @@ bool Orders::is_giving_back() const {
          std::ranges::any_of(control_->batches(), &job::Order::is_giving_back);
 }
 
+bool Orders::may_put_back() const {
+  return moves_lose_watch() && (control_->turn & job::Control::kMoving) != 0;
+}
+
+bool Orders::is_putting_back() const {
+  return may_put_back() && control_->remapping.put_back == Return::under_way;
+}
+
+bool Orders::hears_put_back(Range unmapped) {
+  job::Remapping& remapping = control_->remapping;
+  if (remapping.put_back != Return::reported || unmapped != remapping.returning) return false;
+  remapping.put_back = Return::none;
+  return true;
+}
+
+std::optional<uintptr_t> Orders::target_of_move(Range unmapped) const {
+  const Range moving = control_->remapping.moving;
+  const uintptr_t to = control_->remapping.moving_to;
+  if (unmapped.within(moving) != unmapped || moving.start % kOsPageBytes != 0 ||
+      to % kOsPageBytes != 0 || !job::kEverywhere.contains(to)) {
+    return std::nullopt;
+  }
+  return to + (unmapped.start - moving.start);
+}
+
 void Orders::accept_replacement() {
+  if (is_putting_back()) control_->remapping.put_back = Return::reported;
   for (job::Order& order : control_->batches()) {
     if (order.is_giving_back()) order.events |= job::Order::kReplaced;
   }

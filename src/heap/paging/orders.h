@@ -76,8 +76,15 @@ class Orders {
   bool meets_give_back(Range range, bool is_move) const;
   /// Whether the agent has taken its turn in order to replace a mapping.
   bool is_giving_back() const;
+  /// Whether it has one in which it may put pages back by mremap, and whether it has begun to.
+  bool may_put_back() const;
+  bool is_putting_back() const;
   /// Ends that turn. The unmap of the order's range is then the agent's.
   void accept_replacement();
+  /// As in job::Remapping. The other two are about an unmap that is being heard.
+  bool moves_lose_watch() const { return control_->remapping.is_on != 0; }
+  bool hears_put_back(Range unmapped);
+  std::optional<uintptr_t> target_of_move(Range unmapped) const;
   /// At most Control::kMaxOrders, sorted by address. Only evictions may wait behind others. `file`
   /// goes with Kind::give_back.
   void post(job::Kind kind, std::vector<Entry> orders, Settle settle, int file = -1);

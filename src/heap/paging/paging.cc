@@ -73,7 +73,7 @@ void Paging::read_messages() {
   for (const KernelMessage& message : messages) {
     if (message.kind != Kind::fault) {
       memory_.hearing(&message);
-      on_event(message, before);
+      hear(message, before);
     }
     doorbell |= message.kind == Kind::fault && doorbell_.page().contains(message.fault.address);
   }
@@ -94,17 +94,34 @@ void Paging::read_messages() {
 void Paging::inherit_events(const std::vector<kept::Found<kept::Event>>& recorded,
                             const std::vector<KernelMessage>& unheard,
                             const std::function<int(int32_t)>& child) {
-  const auto hear = [&](KernelMessage event) {
+  Range last_move;
+  const auto repeat = [&](KernelMessage event) {
     if (event.kind == Kind::fork) event.child = child(event.child);
     if (event.kind != Kind::fork || event.child >= 0) on_event(event, hook_note());
+    last_move = event.kind == Kind::move ? event.range : Range{};
   };
   for (const auto& event : recorded) {
-    event->stage == kept::Event::Stage::heard ? hear(message_of(*event)) : changes_.inherit(event);
+    event->stage == kept::Event::Stage::heard ? repeat(message_of(*event))
+                                              : changes_.inherit(event);
   }
-  for (const KernelMessage& event : unheard) hear(event);
+  // It may have died between the move that an unmap stands for and the unmap itself.
+  for (const KernelMessage& event : unheard) {
+    const bool may_be_move = event.kind == Kind::unmap && event.range != last_move;
+    may_be_move ? hear(event, hook_note()) : repeat(event);
+  }
   if (agent_ && !memory_.is_mid_fork()) agent_->orders().end_reading();
   listener_.events_read();
   changes_.apply_later();
+}
+
+// An unmap may mean something else: see job::Remapping.
+void Paging::hear(const KernelMessage& event, const HookNote& before) {
+  if (event.kind == Kind::unmap && moves_lose_watch()) {
+    if (agent_->orders().hears_put_back(event.range)) return;
+    if (const std::optional<uintptr_t> to = agent_->orders().target_of_move(event.range))
+      on_event({.kind = Kind::move, .range = event.range, .to = *to}, before);
+  }
+  on_event(event, before);
 }
 
 void Paging::on_event(KernelMessage event, const HookNote& before) {

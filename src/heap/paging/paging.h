@@ -107,6 +107,7 @@ class Paging : Changes::Listener, Shards::Listener {
   bool has_one_thread() override { return listener_.has_one_thread(); }
   job::LayoutCall::State layout_call() override;
   std::optional<Range> growth() override;
+  bool moves_lose_watch() override { return agent_ && agent_->orders().moves_lose_watch(); }
   bool rules_out_raw_growth() override { return listener_.rules_out_raw_growth(); }
   void applied() override;
   bool may_lend() override;
@@ -116,6 +117,7 @@ class Paging : Changes::Listener, Shards::Listener {
   uint32_t clean_period() override { return faults_.clean_period(); }
   HookNote hook_note();
   /// `before` is from before the event was read.
+  void hear(const KernelMessage& event, const HookNote& before);
   void on_event(KernelMessage event, const HookNote& before);
   void on_fault(Fault fault);
   void on_doorbell();
