@@ -92,8 +92,7 @@ bool filter_before_paging() {
   if (!pay_for(Filter::guards_and_rings) || !pay_for(Filter::fork_advice)) return false;
   if (moves_lose_watch()) {
     if (!pay_for(Filter::moves)) return false;
-    // A program with raw calls may well aim them at what the C library has mapped.
-    if (!makes_raw_calls && may_open_files()) get(Filter::arena);
+    if (bears_guard() && may_open_files()) get(Filter::arena);
   }
   if (!had_rings_filtered) end_job_if_a_ring_is_unrestricted();
   if (gains_by_refusing_growth()) get(Filter::growth);
@@ -103,7 +102,7 @@ bool filter_before_paging() {
 
 bool guard_arena() {
   const std::scoped_lock lock(process->filter);
-  if (uses_arena() && may_open_files()) pay_for(Filter::arena);
+  if (bears_guard() && may_open_files()) pay_for(Filter::arena);
   if (process->control != nullptr) tell_node();
   return has(Filter::arena);
 }

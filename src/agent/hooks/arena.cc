@@ -75,7 +75,9 @@ std::optional<long> place_like(Range like, const auto& map) {
 
 void place_all_in_arena() { places_all = true; }
 
-bool uses_arena() { return places_all || (!makes_raw_calls && !makes_raw_remaps); }
+bool bears_guard() { return !makes_raw_calls && !makes_raw_remaps; }
+
+bool uses_arena() { return places_all || bears_guard(); }
 
 size_t used_of_arena() {
   const size_t all = all_addresses().bytes();

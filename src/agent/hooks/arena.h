@@ -7,7 +7,7 @@
 // An address is free again only once a hook's own call has unmapped it. That call returns after
 // every userfaultfd's event has been read. What a raw call unmaps is not used again.
 //
-// Only the first four need no Session.
+// Only the first five need no Session.
 
 #include <optional>
 
@@ -19,6 +19,8 @@ namespace pagelend::agent {
 /// raw calls the program has. Only what it asks for elsewhere does not. Call it at its start.
 void place_all_in_arena();
 /// False for a program that may well follow the C library's mmap with a raw one of its own.
+bool bears_guard();
+/// Such a program does only after `place_all_in_arena`, and then without the filter.
 bool uses_arena();
 /// No less than is mapped there.
 size_t used_of_arena();
