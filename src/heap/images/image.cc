@@ -1,6 +1,7 @@
 #include "heap/images/image.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace pagelend::pager {
 namespace {
@@ -179,7 +180,7 @@ void Image::settle() {
                                                         : void(evict(index));
   }
   if (spares_ > spares_before) spares_grew_();
-  punch(std::exchange(victims_, {}));
+  punch(with_holes(std::exchange(victims_, {})));
 }
 
 // A waiter may wait again, or end other claims, so the queue is looked up for each.
@@ -197,8 +198,27 @@ void Image::resume_waiters(PageIndex index) {
   if (queue->second.fetcher == nullptr && queue->second.waiters.empty()) queues_.erase(queue);
 }
 
-void Image::punch(std::vector<PageIndex> pages) {
-  std::ranges::sort(pages);
+// Each call interrupts the cores of all mappers, and a hole costs it nothing. So the holes between
+// two victims are punched with them, and nobody fills one meanwhile.
+std::vector<PageIndex> Image::with_holes(std::vector<PageIndex> victims) {
+  std::ranges::sort(victims);
+  std::vector<PageIndex> pages;
+  const auto is_idle_hole = [this](PageIndex index) {
+    const PageState state = state_of(index);
+    return !state.resident && !state.leaving && state.claims == 0;
+  };
+  for (const PageIndex victim : victims) {
+    const bool is_near = !pages.empty() && ImageFiles::can_punch_at_once(pages.back(), victim);
+    const auto between = std::views::iota(is_near ? pages.back() + 1 : victim, victim);
+    if (std::ranges::all_of(between, is_idle_hole)) {
+      for (const PageIndex hole : between) pages_[pages.emplace_back(hole)].leaving = true;
+    }
+    pages.push_back(victim);
+  }
+  return pages;
+}
+
+void Image::punch(const std::vector<PageIndex>& pages) {
   const auto file_of = [this](PageIndex index) {
     return files_->place_of(uint64_t{index} * kPageBytes).writable;
   };
@@ -217,8 +237,11 @@ void Image::punch(std::vector<PageIndex> pages) {
 void Image::punched(const std::vector<PageIndex>& pages) {
   for (const PageIndex index : pages) {
     PageState& state = pages_[index];
+    const bool was_resident = state.resident;
     state.resident = state.leaving = false;
-    for (Mapper* mapper : mappers_) mapper->gone(index);
+    if (was_resident) {
+      for (Mapper* mapper : mappers_) mapper->gone(index);
+    }
     if (queues_.contains(index)) look_at(index);
   }
 }

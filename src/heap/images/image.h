@@ -115,6 +115,7 @@ class Image {
     uint16_t payers : 13 = 0;
     bool spare : 1 = false;
     bool resident : 1 = false;
+    /// It is being punched, and may be a hole already.
     bool leaving : 1 = false;
   };
   /// Of a page that is being fetched or punched.
@@ -129,7 +130,9 @@ class Image {
   void set_spare(PageState& state, bool spare);
   void settle();
   void resume_waiters(PageIndex index);
-  void punch(std::vector<PageIndex> pages);
+  /// Gives them sorted.
+  std::vector<PageIndex> with_holes(std::vector<PageIndex> victims);
+  void punch(const std::vector<PageIndex>& pages);
   void punched(const std::vector<PageIndex>& pages);
   void end_long_waits();
   void release_kept();

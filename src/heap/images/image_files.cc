@@ -136,11 +136,15 @@ bool ImageFiles::read(PageIndex index, MutableBytes page) const {
          kPageBytes;
 }
 
+bool ImageFiles::can_punch_at_once(PageIndex first, PageIndex last) {
+  return first / (kHugeBytes / kPageBytes) == last / (kHugeBytes / kPageBytes);
+}
+
 // Each call interrupts every core on which one of the mappers runs, so neighbours go together.
 void ImageFiles::punch(std::span<const PageIndex> pages) const {
   for (size_t first = 0, end = 0; first < pages.size(); first = end) {
     const auto joins = [&](size_t next) {
-      return pages[next] == pages[next - 1] + 1 && pages[next] % (kHugeBytes / kPageBytes) != 0;
+      return pages[next] == pages[next - 1] + 1 && can_punch_at_once(pages[first], pages[next]);
     };
     for (end = first + 1; end < pages.size() && joins(end);) ++end;
     const Place place = place_of(uint64_t{pages[first]} * kPageBytes);

@@ -47,6 +47,8 @@ class ImageFiles {
   bool read(PageIndex index, MutableBytes page) const;
   /// Takes the pages from every process, and frees them. They are sorted, and in one file.
   void punch(std::span<const PageIndex> pages) const;
+  /// Whether one call can take these two, with all that lie between.
+  static bool can_punch_at_once(PageIndex first, PageIndex last);
 
  private:
   struct Part {
