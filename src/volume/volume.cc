@@ -33,7 +33,7 @@ Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
 
 Volume::~Volume() {
   frames_.for_each([this](PageIndex page, const Frame& frame) {
-    if (frame) resident_.remove(uses_[page]);
+    if (frame) resident_.remove(id_, page, uses_[page]);
   });
   resident_.detach(id_);
 }
@@ -255,7 +255,7 @@ void Volume::restore(Change change, std::function<void()> done) {
 }
 
 Frame Volume::take_out(PageIndex page) {
-  resident_.remove(uses_[page]);
+  resident_.remove(id_, page, uses_[page]);
   return std::exchange(frames_[page], {});
 }
 

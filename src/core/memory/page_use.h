@@ -16,13 +16,13 @@ struct [[gnu::packed]] PageUse {
   uint32_t touched : 1 = 0;
   /// It left as a victim, and has not been back since.
   uint32_t evicted : 1 = 0;
-  /// How it was taken from its class: a PageClasses::Way.
-  uint32_t way : 2 = 0;
+  /// As in PageClasses, when it was last a victim.
+  uint32_t generation : 2 = 0;
   /// For the front door: the page is resident, and somebody else's to evict.
   uint32_t is_shared : 1 = 0;
   /// For the front door too: its process's agent has an order for it.
   uint32_t ordered : 1 = 0;
-  /// While it is queued, what Replacement knows of its entry. From its eviction on, when that was.
+  /// While it is resident, when and why it came. From its eviction on, when that was.
   uint32_t mark : 24 = 0;
   /// How soon it has come back after its evictions. Zero if it never has.
   uint32_t heat : 8 = 0;

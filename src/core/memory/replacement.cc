@@ -1,7 +1,7 @@
 #include "core/memory/replacement.h"
 
 #include <algorithm>
-#include <bit>
+#include <cmath>
 #include <utility>
 
 #include "core/base/age_counter.h"
@@ -11,67 +11,76 @@
 namespace pagelend {
 namespace {
 
-/// In one turn of the loop. A process that stops or exits can leave millions of stale entries.
-constexpr size_t kMaxLookedAt = 16384;
+/// In one turn of the loop.
+constexpr size_t kMaxLookedAt = 65536;
+/// With fewer, a few cold pages among hot ones would not be enough.
+constexpr size_t kLooksForVictim = 16;
 /// Newcomers have this part of the resident pages, which is more than a stream reads ahead.
 constexpr size_t kNewcomersPart = 20;
-/// Lent pages go first while more than this share of other victims must be pushed.
-constexpr double kOftenPushed = 0.3;
-constexpr double kPushesRecalled = 32;
-/// This part of each batch is chosen as usual even then, or nothing would tell which is better.
-constexpr size_t kUsualPart = 16;
-/// Each entry's page is two misses in the processor's cache away, and this many can overlap.
-constexpr size_t kLookedUpAtOnce = 32;
+/// A page that a thread has waited for is used at once, and each that is spared cuts a run.
+constexpr size_t kMostDemandedNewcomers = 1024;
+/// A page that is seen in use again within this part of memory's turnover is no hotter for it.
+constexpr size_t kOneUsesPart = 4;
+/// The price changes by a factor of e for this part of the pages, taken too many or too few.
+constexpr size_t kSteadyPart = 8;
+constexpr size_t kLeastSteady = 16;
+constexpr size_t kMostSteady = 1024;
+/// This share of the sweeps has a higher price, with no bound. So every class gives a few victims,
+/// and one whose pages have gone cold is found out.
+constexpr double kTrials = 0.015;
 
-/// PageUse::mark, while the page is queued.
-struct Mark {
-  /// That of its entry.
-  uint32_t check : 8;
-  /// It is about to be used until Replacement::clock has come to this.
-  uint32_t until : 15;
-  /// And not only because it has just come.
-  uint32_t is_foreseen : 1;
-  uint32_t unused : 8;
-};
-constexpr uint32_t kClockMask = (1U << 15U) - 1;
-/// The clock ticks at most two to this power times while as many pages come as memory holds.
-constexpr unsigned kTickBits = 9;
+/// A run interrupts every core that its process is using, and the more quickly that evicts, the
+/// more it uses. So a run costs a miss for this many victims a second, within these bounds.
+constexpr double kVictimsForCost = 25'000;
+constexpr double kLeastRunCost = 0.3;
+constexpr double kMostRunCost = 2;
+constexpr Duration kPaceInterval = 50ms;
 
-Mark mark_of(const PageUse& use) { return std::bit_cast<Mark>(uint32_t{use.mark}); }
-void set_mark(PageUse& use, Mark mark) {
-  use.mark = std::bit_cast<uint32_t>(mark) & PageUse::kMarkMask;
-}
+/// Each page's cost is asked for only while more than this share has one.
+constexpr double kOftenCostly = 0.3;
+constexpr double kCostsRecalled = 32;
+/// A victim that must be pushed, or wait for the disk, should stay away this much longer.
+constexpr float kPushFactor = 1.5;
+constexpr float kWriteFactor = 3;
+/// Any page that is not about to be used goes at this price, even alone.
+constexpr double kHighestPrice = (2 + kMostRunCost) * kWriteFactor / PageClasses::kShortestExpected;
+
+/// PageUse::mark of a resident page is a Reason, below a clock that counts arrivals. That ticks at
+/// most two to this power times while as many come as memory holds.
+constexpr unsigned kTickBits = 18;
+constexpr unsigned kReasonBits = 2;
+constexpr uint32_t kClockMask = PageUse::kMarkMask >> kReasonBits;
 
 }  // namespace
 
 Replacement::Replacement(Timers& timers, size_t memory_pages)
     : timers_(timers),
       classes_(memory_pages),
-      stale_allowance_(std::clamp<size_t>(memory_pages / 256, 1, 64)),
       tick_shift_(static_cast<unsigned>(std::bit_width(memory_pages >> kTickBits))),
-      foresight_(Tuning{memory_pages}.scout_lead * 3 / 2) {}
+      foresight_(Tuning{memory_pages}.scout_lead * 3 / 2),
+      run_cost_(kLeastRunCost) {}
 
 void Replacement::set_residence(ResidenceId id, Residence* residence) {
   if (id >= residences_.size()) residences_.resize(id + 1);
   residences_[id] = residence;
+  if (id == found_in_) found_.clear();
 }
 
-void Replacement::add(ResidenceId residence, uint64_t key, PageUse& use) {
+void Replacement::add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival) {
   PL_CHECK(use.resident == 0);
-  const bool was_foreseen = use.touched == 1;
-  if (use.evicted == 1) classes_.returned(use, was_foreseen);
+  const Reason reason = arrival == Arrival::demanded ? kDemanded : kPrefetched;
+  if (use.evicted == 1) classes_.returned(use);
+  list(residence, key, use, use.touched == 1 ? kForeseen : reason);
   use.resident = 1;
   use.touched = 0;
   ++size_;
-  enqueue(residence, key, use);
-  if (was_foreseen) foresee(use);
 }
 
-void Replacement::remove(PageUse& use) {
+void Replacement::remove(ResidenceId residence, uint64_t key, PageUse& use) {
   PL_CHECK(use.resident == 1 && leaving_ >= use.leaving);
   leaving_ -= use.leaving;
   --size_;
-  if (use.leaving == 1) classes_.evicted(use, timers_.now());
+  use.leaving == 1 ? classes_.evicted(use, timers_.now()) : regions_.remove(residence, key);
   use.resident = use.leaving = use.touched = 0;
 }
 
@@ -79,193 +88,192 @@ void Replacement::keep(ResidenceId residence, uint64_t key, PageUse& use) {
   PL_CHECK(use.leaving == 1);
   use.leaving = 0;
   --leaving_;
-  enqueue(residence, key, use);
+  list(residence, key, use, kPrefetched);
 }
 
 void Replacement::foresee(PageUse& use) const {
-  if (use.resident == 0) return void(use.touched = 1);
-  set_mark(use, {.check = mark_of(use).check,
-                 .until = (clock(foresight_) + 1) & kClockMask,
-                 .is_foreseen = 1});
+  use.resident == 1 ? mark(use, kForeseen) : void(use.touched = 1);
 }
 
-uint32_t Replacement::clock(size_t later) const {
-  return static_cast<uint32_t>((last_ticket_ + later) >> tick_shift_);
+void Replacement::mark(PageUse& use, Reason reason) const {
+  use.mark = (arrivals_ >> tick_shift_ << kReasonBits | reason) & PageUse::kMarkMask;
 }
 
-bool Replacement::is_about_to_be_used(const PageUse& use) const {
-  return ((mark_of(use).until - clock(0) - 1) & kClockMask) < (1U << kTickBits) / 8;
+void Replacement::list(ResidenceId residence, uint64_t key, PageUse& use, Reason reason) {
+  ++arrivals_;
+  mark(use, reason);
+  regions_.add(residence, key);
+}
+
+size_t Replacement::age_of(const PageUse& use) const {
+  const size_t ticks = ((arrivals_ >> tick_shift_) - (use.mark >> kReasonBits)) & kClockMask;
+  return (std::max<size_t>(ticks, 1) - 1) << tick_shift_;
+}
+
+std::optional<unsigned> Replacement::generation_of(const PageUse& use) const {
+  const size_t newcomers = size_ / kNewcomersPart;
+  const std::array<size_t, kReasons> spared{std::min(newcomers, kMostDemandedNewcomers), newcomers,
+                                            foresight_};
+  const size_t age = age_of(use);
+  if (age <= spared[use.mark % (1U << kReasonBits)]) return std::nullopt;
+  return PageClasses::generation_of(age, size_);
+}
+
+void Replacement::take_page(ResidenceId residence, uint64_t key, PageUse& use, Victims& victims) {
+  use.leaving = 1;
+  use.generation = PageClasses::generation_of(age_of(use), size_);
+  ++leaving_;
+  regions_.remove(residence, key);
+  victims[residence].push_back(key);
 }
 
 size_t Replacement::take(size_t most, Victims& victims, bool disk_lags) {
-  const double costly = pushed_ + (disk_lags ? written_ : 0);
-  size_t taken =
-      costly > kOftenPushed ? take_lent(most * (kUsualPart - 1) / kUsualPart, victims) : 0;
-  while (taken < most) {
-    const std::optional<Entry> victim = next_victim(false);
-    if (!victim) break;
-    taken += take_run(*victim, PageClasses::neighbour, most - taken, victims);
+  size_t taken = 0;
+  while (taken < most && staying() > 0) {
+    if (!found_.empty()) {
+      const uint64_t key = found_.back().key;
+      found_.pop_back();
+      PageUse* use = residences_[found_in_]->use_of(key);
+      if (use == nullptr || use->resident == 0 || use->leaving == 1 || use->touched == 1 ||
+          !generation_of(*use)) {
+        continue;
+      }
+      take_page(found_in_, key, *use, victims);
+      ++taken;
+    } else if (!may_look()) {
+      break;
+    } else if (spared_regions_ < regions_.size()) {
+      sweep_next(disk_lags);
+    } else {
+      spared_regions_ = 0;
+      taken += take_oldest(most - taken, victims);
+    }
   }
+  follow_pace(taken);
   return taken;
 }
 
+// They are the oldest of a sample, which has all of a small tenant's pages.
 size_t Replacement::take_oldest(size_t most, Victims& victims) {
-  size_t taken = 0;
-  while (taken < most) {
-    const std::optional<Entry> victim = next_victim(true);
-    if (!victim) break;
-    taken += take_run(*victim, PageClasses::neighbour, 1, victims);
+  struct Page {
+    auto operator<=>(const Page&) const = default;
+    Duration youth;
+    ptrdiff_t lateness;
+    ResidenceId residence;
+    uint64_t key;
+  };
+  const size_t wanted = std::max(kLooksForVictim * most, kMaxLookedAt / 8);
+  std::vector<Page> sample;
+  size_t left = regions_.size();
+  for (; left > 0 && sample.size() < wanted && may_look(); --left) {
+    const Regions::Region& region = regions_.next();
+    region.for_each([&](uint64_t key) {
+      const PageUse& use = *residences_[region.residence]->use_of(key);
+      sample.push_back({-since(use.stamp, timers_.now()), -static_cast<ptrdiff_t>(age_of(use)),
+                        region.residence, key});
+      ++looked_;
+    });
   }
+  const size_t taken = std::min(most, left == 0 ? sample.size() : sample.size() / kLooksForVictim);
+  const std::span oldest = std::span(sample).first(taken);
+  std::ranges::partial_sort(sample, sample.begin() + std::ssize(oldest));
+  for (const Page& page : oldest)
+    take_page(page.residence, page.key, *residences_[page.residence]->use_of(page.key), victims);
   return taken;
 }
 
 bool Replacement::is_interrupted() const {
-  return looked_at_ == timers_.now() && looked_ > kMaxLookedAt;
-}
-
-void Replacement::enqueue(ResidenceId residence, uint64_t key, PageUse& use) {
-  const auto check = static_cast<uint8_t>(mix(++last_ticket_));
-  set_mark(use, {.check = check, .until = clock(size_ / kNewcomersPart + 1) & kClockMask});
-  newcomers_.push({key, residence, check});
-  ++entries_;
-  if (last_ticket_ % kLookedUpAtOnce == 0) expect_upcoming(newcomers_);
-  for (int moved = 0; moved < 2 && newcomers_.size() > size_ / kNewcomersPart + 1; ++moved) {
-    const Entry entry = newcomers_.pop_oldest();
-    if (const PageUse* settled = use_of(entry)) {
-      queues_.at(PageClasses::class_of(*settled)).push(entry);
-    } else {
-      --entries_;
-    }
-  }
-  if (entries_ > size_ + size_ / 4 + stale_allowance_) sweep();
-}
-
-PageUse* Replacement::use_of(Entry entry) const {
-  Residence* residence = residences_[entry.residence];
-  PageUse* use = residence != nullptr ? residence->use_of(entry.key) : nullptr;
-  const bool queued = use != nullptr && use->resident == 1 && use->leaving == 0;
-  return queued && mark_of(*use).check == entry.check ? use : nullptr;
-}
-
-void Replacement::expect_upcoming(const PageQueue& queue) const {
-  if (queue.upcoming() < kLookedUpAtOnce) return;
-  std::array<uint64_t, kLookedUpAtOnce> keys{};
-  for (size_t place = 0; uint64_t& key : keys) key = queue.upcoming(place++).key;
-  if (Residence* residence = residences_[queue.upcoming(0).residence]) residence->expect(keys);
-}
-
-// At least one entry in five is stale, so eight steps clear more than a new page adds.
-void Replacement::sweep() {
-  constexpr int kSteps = 8;
-  for (PageQueue& queue : queues_) {
-    entries_ -= queue.size();
-    for (int step = 0; step < kSteps; ++step) {
-      if (queue.upcoming() % kLookedUpAtOnce == 0) expect_upcoming(queue);
-      queue.sweep([this](Entry entry) { return use_of(entry) != nullptr; });
-    }
-    entries_ += queue.size();
-  }
-}
-
-std::optional<Replacement::Entry> Replacement::next_victim(bool oldest) {
-  while (entries_ > 0) {
-    PageClasses::Each<size_t> sizes{};
-    std::ranges::transform(queues_, sizes.begin(), &PageQueue::size);
-    const bool settled = entries_ > newcomers_.size();
-    auto source = settled ? classes_.choose(sizes) : PageClasses::Source{};
-    if (oldest) source.way = PageClasses::oldest;
-    PageQueue& queue = settled ? queues_.at(source.page_class) : newcomers_;
-    while (queue.size() > 0) {
-      if (!may_look()) return std::nullopt;
-      const Entry entry =
-          source.way == PageClasses::newest ? queue.pop_newest() : queue.pop_oldest();
-      PageUse* use = use_of(entry);
-      if (use != nullptr &&
-          (use->touched == 1 || (mark_of(*use).is_foreseen == 1 && is_about_to_be_used(*use)))) {
-        if (use->touched == 1) PageClasses::promote(*use);
-        use->touched = 0;
-        --entries_;
-        enqueue(static_cast<ResidenceId>(entry.residence), entry.key, *use);
-        continue;
-      }
-      --entries_;
-      if (use == nullptr) continue;
-      use->leaving = 1;
-      use->way = source.way;
-      ++leaving_;
-      return entry;
-    }
-  }
-  return std::nullopt;
+  return looked_at_ == timers_.now() && looked_ >= kMaxLookedAt;
 }
 
 bool Replacement::may_look() {
   if (std::exchange(looked_at_, timers_.now()) != timers_.now()) looked_ = 0;
-  return ++looked_ <= kMaxLookedAt;
+  return looked_ < kMaxLookedAt;
 }
 
-size_t Replacement::take_run(Entry victim, PageClasses::Way way, size_t most, Victims& victims) {
-  Residence& residence = *residences_[victim.residence];
-  std::vector<uint64_t>& keys = victims[static_cast<ResidenceId>(victim.residence)];
-  keys.push_back(uint64_t{victim.key});
-  most = std::min(most, residence.longest_run());
-  if (way != PageClasses::lent) {
-    const Residence::Cost cost = residence.cost_of(victim.key);
-    pushed_ += ((cost == Residence::Cost::push ? 1 : 0) - pushed_) / kPushesRecalled;
-    written_ += ((cost == Residence::Cost::write ? 1 : 0) - written_) / kPushesRecalled;
-  }
-  size_t taken = 1;
-  for (const uint64_t step : {uint64_t{1}, ~uint64_t{0}}) {
-    for (uint64_t key = victim.key + step; taken < most && take_as(way, residence, key);
-         key += step, ++taken) {
-      keys.push_back(key);
+void Replacement::sweep_next(bool disk_lags) {
+  const Regions::Region& region = regions_.next();
+  found_in_ = region.residence;
+  Residence& residence = *residences_[found_in_];
+  look_at(region);
+  const size_t seen = found_.size();
+  looked_ += seen;
+  const auto is_spared = [](const Candidate& page) { return page.absence < 0; };
+  spared_regions_ = std::ranges::all_of(found_, is_spared) ? spared_regions_ + 1 : 0;
+
+  const double luck = static_cast<double>(mix(++sweeps_) | 1U) * 0x1p-64;
+  const auto price = static_cast<float>(price_ * std::sqrt(std::max(kTrials / luck, 1.0)));
+  const Residence::Runs runs = residence.runs_at(found_.front().key);
+  narrow_down(price, runs);
+  if (!found_.empty() && weigh_costs(residence, disk_lags)) narrow_down(price, runs);
+  std::ranges::reverse(found_);
+  const size_t steady = std::clamp(size_ / kSteadyPart, kLeastSteady, kMostSteady);
+  const double lack =
+      static_cast<double>(seen) / kLooksForVictim - static_cast<double>(found_.size());
+  price_ = std::min(price_ * std::exp(lack / static_cast<double>(steady)), kHighestPrice);
+}
+
+// A page that has been seen in use is about to be used again.
+void Replacement::look_at(const Regions::Region& region) {
+  Residence& residence = *residences_[region.residence];
+  region.for_each([&](uint64_t key) {
+    PageUse& use = *residence.use_of(key);
+    if (use.touched == 1) {
+      if (age_of(use) > size_ / kOneUsesPart) PageClasses::promote(use);
+      use.touched = 0;
+      mark(use, kPrefetched);
     }
+    const std::optional<unsigned> generation = generation_of(use);
+    found_.push_back({key, generation ? classes_.expected_absence(use, *generation) : -1});
+  });
+}
+
+// A run ends where it has earned the most, once it has lost more since than another run would cost.
+void Replacement::narrow_down(float price, Residence::Runs runs) {
+  const float run_cost = runs == Residence::Runs::none ? 0 : run_cost_;
+  auto kept = found_.begin();
+  auto first = kept;
+  auto best_end = kept;
+  float earned = 0;
+  float best = 0;
+  const auto end_run = [&](auto next) {
+    while (best > run_cost && first != best_end) *kept++ = *first++;
+    first = best_end = next;
+    earned = best = 0;
+  };
+  for (auto page = found_.begin(); page != found_.end(); ++page) {
+    if (page != first && page[-1].key + 1 != page->key && runs != Residence::Runs::across_holes)
+      end_run(page);
+    earned += price * page->absence - 1;
+    if (earned > best) std::tie(best, best_end) = std::pair(earned, page + 1);
+    if (page->absence < 0 || earned < std::max(best - run_cost, 0.0F)) end_run(page + 1);
   }
-  return taken;
+  end_run(found_.end());
+  found_.erase(kept, found_.end());
 }
 
 // Lenders with no room for a copy of every resident page still have those that came last.
-size_t Replacement::take_lent(size_t most, Victims& victims) {
-  size_t taken = 0;
-  for (PageQueue& queue : queues_) {
-    while (taken < most && queue.size() > 0 && may_look()) {
-      const Entry entry = queue.pop_newest();
-      const bool is_live = use_of(entry) != nullptr;
-      if (is_live && !take_as(PageClasses::lent, *residences_[entry.residence], entry.key)) {
-        queue.push(entry);
-        break;
-      }
-      --entries_;
-      if (is_live) taken += take_run(entry, PageClasses::lent, most - taken, victims);
-    }
+bool Replacement::weigh_costs(Residence& residence, bool disk_lags) {
+  using Cost = Residence::Cost;
+  const Cost sample = residence.cost_of(found_[sweeps_ % found_.size()].key);
+  pushed_ += ((sample == Cost::push ? 1 : 0) - pushed_) / kCostsRecalled;
+  written_ += ((sample == Cost::write ? 1 : 0) - written_) / kCostsRecalled;
+  if (pushed_ + (disk_lags ? written_ : 0) <= kOftenCostly) return false;
+  for (Candidate& page : found_) {
+    const Cost cost = residence.cost_of(page.key);
+    if (cost != Cost::nothing)
+      page.absence /= cost == Cost::write && disk_lags ? kWriteFactor : kPushFactor;
   }
-  return taken;
-}
-
-// A page that has just been seen in use is about to be used again.
-std::optional<PageUse> Replacement::as_victim(PageClasses::Way way, const PageUse* use) const {
-  if (use == nullptr || use->resident == 0 || use->leaving == 1 || is_about_to_be_used(*use))
-    return std::nullopt;
-  PageUse going = *use;
-  if (going.touched == 1) {
-    if (since(going.stamp, timers_.now()) <= classes_.time_for(1.0 / kNewcomersPart))
-      return std::nullopt;
-    PageClasses::promote(going);
-  }
-  if (!classes_.may_go(going, way)) return std::nullopt;
-  going.leaving = 1;
-  going.way = way;
-  return going;
-}
-
-bool Replacement::take_as(PageClasses::Way way, Residence& residence, uint64_t key) {
-  PageUse* use = residence.use_of(key);
-  const std::optional<PageUse> going = as_victim(way, use);
-  if (!going) return false;
-  if (way == PageClasses::lent && residence.cost_of(key) != Residence::Cost::nothing) return false;
-  *use = *going;
-  ++leaving_;
   return true;
+}
+
+void Replacement::follow_pace(size_t taken) {
+  taken_since_paced_ += taken;
+  const std::chrono::duration<double> passed = timers_.now() - paced_at_;
+  if (passed < kPaceInterval) return;
+  const double pace = static_cast<double>(std::exchange(taken_since_paced_, 0)) / passed.count();
+  run_cost_ = static_cast<float>(std::clamp(pace / kVictimsForCost, kLeastRunCost, kMostRunCost));
+  paced_at_ = timers_.now();
 }
 
 }  // namespace pagelend

@@ -6,21 +6,26 @@
 
 #include "core/base/timers.h"
 #include "core/memory/page_classes.h"
-#include "core/memory/page_queue.h"
-#include "core/memory/residence.h"
+#include "core/memory/regions.h"
 
 namespace pagelend {
 
 /// The replacement policy for one tenant's resident pages: it says which of them go, when it is
 /// told how many.
+///
+/// A hand sweeps one region after another, and takes the runs of pages whose eviction pays. It
+/// counts in misses. A victim costs one, and earns the price of memory for as long as it is
+/// expected to stay away. Each run costs something too. The price rises and falls so that the hand
+/// takes a fixed part of what it sees. See journal/sweeps.md.
 class Replacement {
  public:
   using Victims = std::map<ResidenceId, std::vector<uint64_t>>;
+  enum class Arrival : uint8_t { demanded, prefetched };
 
   /// `memory_pages` is the most that the tenant can have.
   Replacement(Timers& timers, size_t memory_pages);
 
-  /// Null for one that has gone. Its entries stay behind, and its id may pass to another tenant.
+  /// Null for one that has gone, after its pages have.
   void set_residence(ResidenceId id, Residence* residence);
 
   size_t size() const { return size_; }
@@ -29,58 +34,70 @@ class Replacement {
   size_t staying() const { return size_ - leaving_; }
   const PageClasses& classes() const { return classes_; }
 
-  void add(ResidenceId residence, uint64_t key, PageUse& use);
-  void remove(PageUse& use);
+  void add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival);
+  void remove(ResidenceId residence, uint64_t key, PageUse& use);
   void keep(ResidenceId residence, uint64_t key, PageUse& use);
   /// The page stays until over Tuning::scout_lead more have come, unless no other can go. For one
   /// that is not resident, that starts with its arrival.
   void foresee(PageUse& use) const;
 
   /// These add up to `most` victims and give their number. The second goes by age alone.
-  /// While `disk_lags`, pages that need no write may go first.
+  /// While `disk_lags`, pages that need no write go first.
   size_t take(size_t most, Victims& victims, bool disk_lags = false);
   size_t take_oldest(size_t most, Victims& victims);
   /// The search has had its part of this turn of the loop, and finds nothing until the next.
   bool is_interrupted() const;
 
  private:
-  using Entry = PageQueue::Entry;
+  /// Why a page is about to be used, if it has just come.
+  enum Reason : uint8_t { kDemanded, kPrefetched, kForeseen, kReasons };
+  struct Candidate {
+    uint64_t key;
+    /// In memories. It is negative for a page that is about to be used.
+    float absence;
+  };
 
-  void enqueue(ResidenceId residence, uint64_t key, PageUse& use);
-  PageUse* use_of(Entry entry) const;
-  void expect_upcoming(const PageQueue& queue) const;
-  void sweep();
-  std::optional<Entry> next_victim(bool oldest);
-  /// These two add victims, with those of their neighbours that may go too, and give their number.
-  size_t take_run(Entry victim, PageClasses::Way way, size_t most, Victims& victims);
-  size_t take_lent(size_t most, Victims& victims);
-  bool take_as(PageClasses::Way way, Residence& residence, uint64_t key);
+  void mark(PageUse& use, Reason reason) const;
+  void list(ResidenceId residence, uint64_t key, PageUse& use, Reason reason);
+  /// The pages that have come since its mark, rounded down.
+  size_t age_of(const PageUse& use) const;
+  /// Empty for a page that is about to be used.
+  std::optional<unsigned> generation_of(const PageUse& use) const;
+  void take_page(ResidenceId residence, uint64_t key, PageUse& use, Victims& victims);
   bool may_look();
-  /// Empty unless the page may go in that way.
-  std::optional<PageUse> as_victim(PageClasses::Way way, const PageUse* use) const;
-  /// Counts arrivals, coarsely. This is what it will show after `later` more.
-  uint32_t clock(size_t later) const;
-  bool is_about_to_be_used(const PageUse& use) const;
+  void sweep_next(bool disk_lags);
+  void look_at(const Regions::Region& region);
+  void narrow_down(float price, Residence::Runs runs);
+  /// False unless many candidates cost more than others.
+  bool weigh_costs(Residence& residence, bool disk_lags);
+  void follow_pace(size_t taken);
 
   Timers& timers_;
   /// By id. Null for those of other tenants.
   std::vector<Residence*> residences_;
-  /// Every page waits here first, so that it is used before it can be evicted.
-  PageQueue newcomers_;
+  Regions regions_;
   PageClasses classes_;
-  PageClasses::Each<PageQueue> queues_;
-  size_t entries_ = 0;
-  /// Stale entries that are not worth a sweep.
-  size_t stale_allowance_;
   unsigned tick_shift_;
   size_t foresight_;
-  uint64_t last_ticket_ = 0;
+  uint64_t arrivals_ = 0;
   size_t size_ = 0;
   size_t leaving_ = 0;
-  /// The entries that the search for victims has looked at, at that instant.
+  /// The misses that a page's memory is worth, while as many pages are evicted as memory holds.
+  double price_ = 1;
+  /// The misses that a run of victims is worth.
+  float run_cost_;
+  Time paced_at_{};
+  size_t taken_since_paced_ = 0;
+  /// What the last sweep has found and no call has taken yet, last first.
+  std::vector<Candidate> found_;
+  ResidenceId found_in_ = 0;
+  uint64_t sweeps_ = 0;
+  /// Regions in a row whose pages were all about to be used.
+  size_t spared_regions_ = 0;
+  /// The pages that the search for victims has looked at, at that instant.
   Time looked_at_{};
   size_t looked_ = 0;
-  /// The share of the chosen victims that were clean and had to be pushed.
+  /// The share of the pages found that were clean and had to be pushed.
   double pushed_ = 0;
   /// And that of those that had to be written.
   double written_ = 0;

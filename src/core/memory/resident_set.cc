@@ -65,7 +65,7 @@ void Tenant::add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arri
   if (use.stamp != 0 && arrival == Arrival::demanded) count_reuse(use);
   if (arrival == Arrival::demanded) sleep.count_fault();
   stamp(use);
-  policy_.add(residence, key, use);
+  policy_.add(residence, key, use, arrival);
   ++set_.size_;
   ++set_.arrivals_;
   set_.memory_.tell_watchers();
@@ -87,12 +87,12 @@ void Tenant::stamp_again(PageUse& use) {
   stamp(use);
 }
 
-void Tenant::remove(PageUse& use) {
+void Tenant::remove(ResidenceId residence, uint64_t key, PageUse& use) {
   set_.leaving_ -= use.leaving;
   --set_.size_;
   if (use.leaving == 1) sleep.count_eviction();
   if (shows_every_use()) set_.ages_.remove(use.stamp, set_.context_.now());
-  policy_.remove(use);
+  policy_.remove(residence, key, use);
   set_.memory_.tell_watchers();
 }
 

@@ -18,7 +18,7 @@ class ResidentSet;
 /// its share loses that while it sleeps, to other tenants and to guests.
 class Tenant {
  public:
-  enum class Arrival : uint8_t { demanded, prefetched };
+  using Arrival = Replacement::Arrival;
 
   Tenant(ResidentSet& set, size_t cap_pages);
   Tenant(const Tenant&) = delete;
@@ -36,7 +36,7 @@ class Tenant {
   /// The page, which is no victim and may be absent, is about to be used.
   void foresee(PageUse& use);
   /// The page is no longer resident, whether it was evicted or unmapped.
-  void remove(PageUse& use);
+  void remove(ResidenceId residence, uint64_t key, PageUse& use);
   /// The victim could not be evicted, and stays.
   void keep(ResidenceId residence, uint64_t key, PageUse& use);
   /// The time since the page was last used, estimated from what faults tell.
@@ -106,7 +106,9 @@ class ResidentSet final : private Memory::Watcher {
     common_.add(residence, key, use, arrival);
   }
   void touch(PageUse& use) { common_.touch(use); }
-  void remove(PageUse& use) { common_.remove(use); }
+  void remove(ResidenceId residence, uint64_t key, PageUse& use) {
+    common_.remove(residence, key, use);
+  }
   void keep(ResidenceId residence, uint64_t key, PageUse& use) {
     common_.keep(residence, key, use);
   }

@@ -78,16 +78,6 @@ PageRef PageTable::at_key(uint64_t key) {
   return index < last_by_id_->pages.size() ? PageRef{last_by_id_, index} : PageRef{};
 }
 
-void PageTable::expect_keys(std::span<const uint64_t> keys) {
-  for (const uint64_t key : keys) {
-    if (const auto found = by_id_.find(key / Chunk::kMaxPages); found != by_id_.end())
-      expect(found->second);
-  }
-  for (const uint64_t key : keys) {
-    if (const PageRef page = at_key(key)) __builtin_prefetch(&*page);
-  }
-}
-
 void PageTable::expect_addresses(std::span<const uint64_t> addresses) {
   for (const uint64_t address : addresses) expect(shortcut_at(address));
   for (const uint64_t address : addresses) {
@@ -233,7 +223,7 @@ void PageTable::store(Chunk& chunk) const {
 Chunk& PageTable::insert(Chunk chunk) {
   store(chunk);
   do {
-    last_id_ = (last_id_ + 1) % (PageQueue::kKeys / Chunk::kMaxPages);
+    last_id_ = (last_id_ + 1) % (Residence::kKeys / Chunk::kMaxPages);
   } while (by_id_.contains(last_id_));
   chunk.id = last_id_;
   const uintptr_t start = chunk.range.start;

@@ -119,8 +119,7 @@ class PageTable {
   PageRef at_key(uint64_t key);
   /// Also empty if its chunk is folded.
   PageRef find_unfolded(uintptr_t address);
-  /// These two bring such pages into the processor's cache, with the misses side by side.
-  void expect_keys(std::span<const uint64_t> keys);
+  /// Brings such pages into the processor's cache, with the misses side by side.
   void expect_addresses(std::span<const uint64_t> addresses);
 
   /// The chunks that overlap the range, in order.

@@ -263,6 +263,10 @@ void Residency::evict(std::span<const uint64_t> keys) {
   }
 }
 
+Residence::Runs Residency::runs_at(uint64_t key) {
+  return table_.at_key(key).chunk->image ? Runs::across_holes : Runs::of_neighbours;
+}
+
 Residence::Cost Residency::cost_of(uint64_t key) {
   const PageRef page = table_.at_key(key);
   if (page->source != Page::Source::zeros && !needs_push(page)) return Cost::nothing;
@@ -276,7 +280,7 @@ void Residency::list(PageRef page, Arrival arrival) {
 
 void Residency::unlist(PageRef page) {
   --listed_;
-  set_.remove(page->use);
+  set_.remove(id_, page.key(), page->use);
 }
 
 // Each charge may have to drop a hosted page, so those are made in slices too.

@@ -88,10 +88,8 @@ class Residency : private Residence {
 
  private:
   PageUse* use_of(uint64_t key) override;
-  void expect(std::span<const uint64_t> keys) override { table_.expect_keys(keys); }
   void evict(std::span<const uint64_t> keys) override;
-  /// Each run of victims costs an interrupt on every core that the process is using.
-  size_t longest_run() const override { return kRunPages; }
+  Runs runs_at(uint64_t key) override;
   Cost cost_of(uint64_t key) override;
   void list(PageRef page, Arrival arrival);
   void unlist(PageRef page);

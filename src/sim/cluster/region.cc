@@ -110,7 +110,7 @@ void Region::install(PageIndex index, Urgency urgency) {
 }
 
 void Region::drop(Page& page) {
-  tenant_.remove(page.use);
+  tenant_.remove(id_, &page - pages_.data(), page.use);
   node_.cache.memory.release(1);
   page.state = State::away;
 }

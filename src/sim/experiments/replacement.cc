@@ -98,7 +98,7 @@ class Pagelend final : public Follower, private Residence {
     uses_[index] = {};
   }
   PageUse* use_of(uint64_t key) override { return key < uses_.size() ? &uses_[key] : nullptr; }
-  size_t longest_run() const override { return sees_hits_ ? 1 : kRunPages; }
+  Runs runs_at(uint64_t /*key*/) override { return sees_hits_ ? Runs::none : Runs::of_neighbours; }
   Cost cost_of(uint64_t key) override { return cost_of_page(static_cast<PageIndex>(key)); }
   void evict(std::span<const uint64_t> keys) override {
     for (const uint64_t key : keys) {
@@ -107,7 +107,7 @@ class Pagelend final : public Follower, private Residence {
     }
   }
   void remove(uint64_t key) {
-    resident_.remove(uses_[key]);
+    resident_.remove(id_, key, uses_[key]);
     memory_.release(1);
   }
 

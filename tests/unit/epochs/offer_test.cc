@@ -68,7 +68,7 @@ class Offers : public testing::Test, private Residence {
  private:
   PageUse* use_of(uint64_t key) override { return &uses_.at(key); }
   void evict(std::span<const uint64_t> keys) override {
-    for (const uint64_t key : keys) tenant_->remove(uses_.at(key));
+    for (const uint64_t key : keys) tenant_->remove(residence_, key, uses_.at(key));
     node_.memory.release(keys.size());
   }
 

@@ -38,7 +38,7 @@ struct QuotaTest : testing::Test {
 
     PageUse* use_of(uint64_t key) override { return &uses[key]; }
     void evict(std::span<const uint64_t> keys) override {
-      for (const uint64_t key : keys) quota.tenant().remove(uses[key]);
+      for (const uint64_t key : keys) quota.tenant().remove(id, key, uses[key]);
       quota.release(keys.size());
     }
 
@@ -181,7 +181,8 @@ TEST_F(QuotaTest, AJobWithinItsShareKeepsEveryPage) {
 TEST_F(QuotaTest, AJobNeverEvictsFromAnotherThatHasTheIdOfItsOldProcess) {
   Job first(*this);
   first.use_first(400);
-  for (uint64_t key = 0; key < 400; ++key) first.quota.tenant().remove(first.uses[key]);
+  for (uint64_t key = 0; key < 400; ++key)
+    first.quota.tenant().remove(first.id, key, first.uses[key]);
   first.quota.release(400);
   const ResidenceId old_id = first.id;
   first.quota.tenant().detach(old_id);
@@ -242,16 +243,16 @@ TEST_F(QuotaTest, AnIdleVolumeGivesUpAllThatAJobNeeds) {
     explicit Volume(QuotaTest& test) : test(test) {}
     PageUse* use_of(uint64_t key) override { return &uses[key]; }
     void evict(std::span<const uint64_t> keys) override {
-      for (const uint64_t key : keys) test.resident.remove(uses[key]);
+      for (const uint64_t key : keys) test.resident.remove(id, key, uses[key]);
       test.memory.release(keys.size());
     }
     QuotaTest& test;
     std::vector<PageUse> uses{400};
+    ResidenceId id = test.resident.attach(*this);
   } volume(*this);
-  const ResidenceId id = resident.attach(volume);
   for (uint64_t key = 0; key < volume.uses.size(); ++key) {
     memory.force_charge(1);
-    resident.add(id, key, volume.uses[key], Tenant::Arrival::demanded);
+    resident.add(volume.id, key, volume.uses[key], Tenant::Arrival::demanded);
   }
   world.run_for(3s);
   Job job(*this);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <deque>
 #include <random>
 
 #include "core/base/tuning.h"
@@ -37,7 +38,7 @@ class Program : public Residence {
     if (uses[key].resident == 1) return 0;
     timers.set_time(timers.now() + 10us);
     if (policy.size() == kMemory) give_up(kRunPages);
-    policy.add(0, key, uses[key]);
+    policy.add(0, key, uses[key], Replacement::Arrival::demanded);
     return 1;
   }
 
@@ -57,11 +58,11 @@ class Program : public Residence {
 
  private:
   PageUse* use_of(uint64_t key) override { return key < kPages ? &uses[key] : nullptr; }
-  size_t longest_run() const override { return kRunPages; }
+  Runs runs_at(uint64_t /*key*/) override { return Runs::of_neighbours; }
   void evict(std::span<const uint64_t> keys) override {
     for (size_t i = 0; i < keys.size(); ++i) {
       runs += i == 0 || keys[i] != keys[i - 1] + 1 ? 1 : 0;
-      policy.remove(uses[keys[i]]);
+      policy.remove(0, keys[i], uses[keys[i]]);
     }
   }
 };

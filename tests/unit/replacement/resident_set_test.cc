@@ -17,14 +17,14 @@ class ResidentSetTest : public testing::Test, public Residence {
     world.run_for(100us);
   }
   void remove(uint64_t key) {
-    set.remove(uses[key]);
+    set.remove(id, key, uses[key]);
     memory.release(1);
   }
   PageUse* use_of(uint64_t key) override {
     ++lookups;
     return key < uses.size() ? &uses[key] : nullptr;
   }
-  size_t longest_run() const override { return run; }
+  Runs runs_at(uint64_t /*key*/) override { return runs; }
   Cost cost_of(uint64_t key) override { return is_stored[key] ? Cost::nothing : Cost::write; }
   void evict(std::span<const uint64_t> keys) override {
     for (const uint64_t key : keys) {
@@ -49,16 +49,16 @@ class ResidentSetTest : public testing::Test, public Residence {
         if (const uint64_t key = next_key(); uses[key].resident == 0) add(key);
       }
     }
-    size_t runs = 1;
+    size_t breaks = 1;
     for (size_t i = 1, start = 0; i < victims.size(); ++i) {
       if (victims[i] == victims[i - 1] + 1 || victims[i] + 1 == victims[i - 1] ||
           victims[i] + 1 == victims[start]) {
         continue;
       }
       start = i;
-      ++runs;
+      ++breaks;
     }
-    return {victims.size(), static_cast<double>(victims.size()) / static_cast<double>(runs)};
+    return {victims.size(), static_cast<double>(victims.size()) / static_cast<double>(breaks)};
   }
 
   sim::World world{1};
@@ -69,7 +69,7 @@ class ResidentSetTest : public testing::Test, public Residence {
   std::vector<PageUse> uses{4 * kLimit};
   std::vector<uint64_t> victims;
   size_t lookups = 0;
-  size_t run = 1;
+  Runs runs = Runs::none;
   bool only_reads = false;
   std::vector<bool> is_stored = std::vector<bool>(uses.size());
   /// If set, a victim keeps a frame, and this is called.
@@ -111,7 +111,7 @@ TEST_F(ResidentSetTest, TheSearchThroughStaleEntriesLetsOtherEventsIn) {
     set.add(id, key, uses[key], ResidentSet::Arrival::demanded);
   }
   add(kGone);
-  for (uint64_t key = 0; key < kGone; ++key) set.remove(uses[key]);
+  for (uint64_t key = 0; key < kGone; ++key) set.remove(id, key, uses[key]);
   lookups = 0;
   set.shed(1);
   host.context().timers.fire_due();
@@ -139,7 +139,7 @@ TEST_F(ResidentSetTest, VictimsInTransitDoNotCallForMore) {
 }
 
 TEST_F(ResidentSetTest, APageStaysUntilOthersHaveArrivedAfterIt) {
-  run = kRunPages;
+  runs = Runs::of_neighbours;
   Random random(1);
   std::vector<size_t> arrived(uses.size());
   for (size_t arrivals = 0; arrivals < 50 * kLimit; victims.clear()) {
@@ -192,7 +192,7 @@ TEST_F(ResidentSetTest, VictimsGoInRunsWhereAnyPageIsAsGoodAsAnother) {
   Random random(1);
   const auto uniform = [&] { return random() % (kLimit * 14 / 10); };
   const Outcome single = access(uniform);
-  run = kRunPages;
+  runs = Runs::of_neighbours;
   const Outcome in_runs = access(uniform);
   EXPECT_LT(single.pages_a_run, 1.1);
   EXPECT_GT(in_runs.pages_a_run, 2);
@@ -205,7 +205,7 @@ TEST_F(ResidentSetTest, AHotPageDoesNotGoWithItsColdNeighbours) {
     return random() % 8 == 0 ? random() % (2 * kLimit) : random() % (kLimit / 2) * 4;
   };
   const Outcome single = access(every_fourth_is_hot);
-  run = kRunPages;
+  runs = Runs::of_neighbours;
   EXPECT_LT(access(every_fourth_is_hot).misses, single.misses * 110 / 100);
 }
 
