@@ -11,17 +11,17 @@ namespace {
 constexpr double kFirstAbsence = 1.0 / 10;
 constexpr double kLongestAbsence = 2;
 /// The weight of a page's latest absence in its mean.
-constexpr double kLatest = 0.33;
+constexpr double kLatest = 0.4;
 /// A victim that stays away for much longer than this is as good as one that never returns.
 constexpr double kHorizon = 0.35;
 /// What happened much longer ago than this is forgotten.
 constexpr double kRecall = 0.25;
 /// Each counts as having seen this many returns, at the rate that its class's name says.
-constexpr double kPriorReturns = 0.3;
+constexpr double kPriorReturns = 0.15;
 /// Other things being equal, a page that is a generation younger is back this much sooner.
-constexpr double kYounger = 0.85;
+constexpr double kYounger = 0.9;
 /// More would only tell which kind of page has given the most victims.
-constexpr double kLongestExpected = 8;
+constexpr double kLongestExpected = 16;
 constexpr size_t kReviewsInMemory = 256;
 
 constexpr unsigned kHeatInClass = PageClasses::kHeatInClass;

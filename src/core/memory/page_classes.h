@@ -20,8 +20,7 @@ class PageClasses {
 
   /// Of a page after which `age` others have come, among `pages`.
   static unsigned generation_of(size_t age, size_t pages) {
-    return (age >= pages / 11 ? 1 : 0) + (age >= pages * 3 / 10 ? 1 : 0) +
-           (age >= 2 * pages ? 1 : 0);
+    return (age >= pages / 8 ? 1 : 0) + (age >= pages / 2 ? 1 : 0) + (age >= 2 * pages ? 1 : 0);
   }
   static constexpr double kShortestExpected = 1.0 / 1024;
   float expected_absence(const PageUse& use, unsigned generation) const {

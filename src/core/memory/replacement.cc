@@ -18,6 +18,7 @@ constexpr size_t kLooksForVictim = 16;
 /// Newcomers have this part of the resident pages, which is more than a stream reads ahead.
 constexpr size_t kNewcomersPart = 20;
 /// A page that a thread has waited for is used at once, and each that is spared cuts a run.
+constexpr size_t kDemandedNewcomersPart = 32;
 constexpr size_t kMostDemandedNewcomers = 1024;
 /// A page that is seen in use again within this part of memory's turnover is no hotter for it.
 constexpr size_t kOneUsesPart = 4;
@@ -25,9 +26,9 @@ constexpr size_t kOneUsesPart = 4;
 constexpr size_t kSteadyPart = 8;
 constexpr size_t kLeastSteady = 16;
 constexpr size_t kMostSteady = 1024;
-/// This share of the sweeps has a higher price, with no bound. So every class gives a few victims,
-/// and one whose pages have gone cold is found out.
-constexpr double kTrials = 0.015;
+/// One sweep in this many takes a page at random. So every kind of page gives a few victims, and
+/// one that has gone cold is found out.
+constexpr size_t kSweepsForTrial = 64;
 
 /// A run interrupts every core that its process is using, and the more quickly that evicts, the
 /// more it uses. So a run costs a miss for this many victims a second, within these bounds.
@@ -57,8 +58,7 @@ Replacement::Replacement(Timers& timers, size_t memory_pages)
     : timers_(timers),
       classes_(memory_pages),
       tick_shift_(static_cast<unsigned>(std::bit_width(memory_pages >> kTickBits))),
-      foresight_(Tuning{memory_pages}.scout_lead * 3 / 2),
-      run_cost_(kLeastRunCost) {}
+      foresight_(Tuning{memory_pages}.scout_lead * 3 / 2) {}
 
 void Replacement::set_residence(ResidenceId id, Residence* residence) {
   if (id >= residences_.size()) residences_.resize(id + 1);
@@ -111,9 +111,9 @@ size_t Replacement::age_of(const PageUse& use) const {
 }
 
 std::optional<unsigned> Replacement::generation_of(const PageUse& use) const {
-  const size_t newcomers = size_ / kNewcomersPart;
-  const std::array<size_t, kReasons> spared{std::min(newcomers, kMostDemandedNewcomers), newcomers,
-                                            foresight_};
+  const std::array<size_t, kReasons> spared{
+      std::min(size_ / kDemandedNewcomersPart, kMostDemandedNewcomers), size_ / kNewcomersPart,
+      foresight_};
   const size_t age = age_of(use);
   if (age <= spared[use.mark % (1U << kReasonBits)]) return std::nullopt;
   return PageClasses::generation_of(age, size_);
@@ -201,11 +201,12 @@ void Replacement::sweep_next(bool disk_lags) {
   const auto is_spared = [](const Candidate& page) { return page.absence < 0; };
   spared_regions_ = std::ranges::all_of(found_, is_spared) ? spared_regions_ + 1 : 0;
 
-  const double luck = static_cast<double>(mix(++sweeps_) | 1U) * 0x1p-64;
-  const auto price = static_cast<float>(price_ * std::sqrt(std::max(kTrials / luck, 1.0)));
+  if (Candidate& tried = found_[mix(++sweeps_) % seen];
+      sweeps_ % kSweepsForTrial == 0 && !is_spared(tried))
+    tried.absence = static_cast<float>((2 + run_cost()) * kPushFactor / price_);
   const Residence::Runs runs = residence.runs_at(found_.front().key);
-  narrow_down(price, runs);
-  if (!found_.empty() && weigh_costs(residence, disk_lags)) narrow_down(price, runs);
+  narrow_down(runs);
+  if (!found_.empty() && weigh_costs(residence, disk_lags)) narrow_down(runs);
   std::ranges::reverse(found_);
   const size_t steady = std::clamp(size_ / kSteadyPart, kLeastSteady, kMostSteady);
   const double lack =
@@ -229,24 +230,24 @@ void Replacement::look_at(const Regions::Region& region) {
 }
 
 // A run ends where it has earned the most, once it has lost more since than another run would cost.
-void Replacement::narrow_down(float price, Residence::Runs runs) {
-  const float run_cost = runs == Residence::Runs::none ? 0 : run_cost_;
+void Replacement::narrow_down(Residence::Runs runs) {
+  const double cost = runs == Residence::Runs::none ? 0 : run_cost();
   auto kept = found_.begin();
   auto first = kept;
   auto best_end = kept;
-  float earned = 0;
-  float best = 0;
+  double earned = 0;
+  double best = 0;
   const auto end_run = [&](auto next) {
-    while (best > run_cost && first != best_end) *kept++ = *first++;
+    while (best > cost && first != best_end) *kept++ = *first++;
     first = best_end = next;
     earned = best = 0;
   };
   for (auto page = found_.begin(); page != found_.end(); ++page) {
     if (page != first && page[-1].key + 1 != page->key && runs != Residence::Runs::across_holes)
       end_run(page);
-    earned += price * page->absence - 1;
+    earned += price_ * page->absence - 1;
     if (earned > best) std::tie(best, best_end) = std::pair(earned, page + 1);
-    if (page->absence < 0 || earned < std::max(best - run_cost, 0.0F)) end_run(page + 1);
+    if (page->absence < 0 || earned < std::max(best - cost, 0.0)) end_run(page + 1);
   }
   end_run(found_.end());
   found_.erase(kept, found_.end());
@@ -271,9 +272,16 @@ void Replacement::follow_pace(size_t taken) {
   taken_since_paced_ += taken;
   const std::chrono::duration<double> passed = timers_.now() - paced_at_;
   if (passed < kPaceInterval) return;
-  const double pace = static_cast<double>(std::exchange(taken_since_paced_, 0)) / passed.count();
-  run_cost_ = static_cast<float>(std::clamp(pace / kVictimsForCost, kLeastRunCost, kMostRunCost));
+  pace_ = static_cast<double>(std::exchange(taken_since_paced_, 0)) / passed.count();
   paced_at_ = timers_.now();
+}
+
+double Replacement::pace() const {
+  return timers_.now() - paced_at_ < 2 * kPaceInterval ? pace_ : 0;
+}
+
+double Replacement::run_cost() const {
+  return std::clamp(pace() / kVictimsForCost, kLeastRunCost, kMostRunCost);
 }
 
 }  // namespace pagelend

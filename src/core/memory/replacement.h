@@ -32,6 +32,8 @@ class Replacement {
   /// Victims that have been neither removed nor kept.
   size_t leaving() const { return leaving_; }
   size_t staying() const { return size_ - leaving_; }
+  /// The victims that it has lately been giving in a second.
+  double pace() const;
   const PageClasses& classes() const { return classes_; }
 
   void add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival);
@@ -67,10 +69,12 @@ class Replacement {
   bool may_look();
   void sweep_next(bool disk_lags);
   void look_at(const Regions::Region& region);
-  void narrow_down(float price, Residence::Runs runs);
+  void narrow_down(Residence::Runs runs);
   /// False unless many candidates cost more than others.
   bool weigh_costs(Residence& residence, bool disk_lags);
   void follow_pace(size_t taken);
+  /// In misses.
+  double run_cost() const;
 
   Timers& timers_;
   /// By id. Null for those of other tenants.
@@ -84,8 +88,7 @@ class Replacement {
   size_t leaving_ = 0;
   /// The misses that a page's memory is worth, while as many pages are evicted as memory holds.
   double price_ = 1;
-  /// The misses that a run of victims is worth.
-  float run_cost_;
+  double pace_ = 0;
   Time paced_at_{};
   size_t taken_since_paced_ = 0;
   /// What the last sweep has found and no call has taken yet, last first.

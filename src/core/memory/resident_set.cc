@@ -23,8 +23,7 @@ ResidentSet::ResidentSet(Context& context, Memory& memory)
     : Watcher(memory),
       context_(context),
       memory_(memory),
-      batch_(memory.tuning().eviction_batch),
-      headroom_(2 * batch_),
+      batch_(memory.tuning().eviction_batch(0)),
       evict_(context.timers, [this] { evict_ahead(); }),
       unblock_(context.timers, [this] { unblock(); }) {}
 
@@ -178,7 +177,7 @@ size_t ResidentSet::claimed_beside(size_t pages) const {
   }
   if (claimed == 0) return 0;
   const size_t buffers = fixed_ - std::min(fixed_, counted) + memory_.awaited();
-  return claimed + buffers + memory_.limit() - memory_.usable() + headroom_ +
+  return claimed + buffers + memory_.limit() - memory_.usable() + headroom() +
          memory_.tuning().in_transit;
 }
 
@@ -198,8 +197,8 @@ Duration ResidentSet::longest_block() const {
 // is in transit. That is what fills write batches when they are needed, and only then.
 size_t ResidentSet::shortfall() const {
   const size_t room = memory_.usable() + leaving_;
-  const size_t wanted = memory_.own() + memory_.awaited() + headroom_;
-  const size_t kept = size_ + fixed_ + headroom_ + std::min<size_t>(memory_.awaited(), kRunPages) +
+  const size_t wanted = memory_.own() + memory_.awaited() + headroom();
+  const size_t kept = size_ + fixed_ + headroom() + std::min<size_t>(memory_.awaited(), kRunPages) +
                       memory_.tuning().in_transit;
   if (wanted <= room || kept <= room) return 0;
   return std::min(wanted, kept) - room;
@@ -295,6 +294,9 @@ void ResidentSet::evict(const Replacement::Victims& victims) {
 }
 
 void ResidentSet::evict_ahead() {
+  double pace = 0;
+  for (const Tenant* tenant : tenants_) pace += tenant->pace();
+  batch_ = memory_.tuning().eviction_batch(pace);
   const size_t missing = std::min(shortfall(), kMaxLeaving - std::min(leaving_, kMaxLeaving));
   const size_t wanted = missing == 0 || outsiders_must_give() ? 0 : std::max(missing, batch_);
   if (wanted + to_unblock_ + to_shed_ == 0) return;

@@ -50,6 +50,7 @@ class Tenant {
   size_t evict(size_t pages);
   size_t leaving() const { return policy_.leaving(); }
   size_t staying() const { return policy_.staying(); }
+  double pace() const { return policy_.pace(); }
   bool is_well_within_share() const;
 
   /// All that it has of the node's memory, if that is more than its pages here.
@@ -150,6 +151,7 @@ class ResidentSet final : private Memory::Watcher {
   void demand_grew() override;
   enum class Need : uint8_t { own, guests };
 
+  size_t headroom() const { return 2 * batch_; }
   size_t shortfall() const;
   bool disk_lags() const;
   bool pressed() const;
@@ -183,7 +185,6 @@ class ResidentSet final : private Memory::Watcher {
   size_t fixed_ = 0;
   size_t outsiders_ = 0;
   size_t batch_;
-  size_t headroom_;
   Timer evict_;
   Timer unblock_;
 };

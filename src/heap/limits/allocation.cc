@@ -11,11 +11,6 @@ constexpr size_t kEnoughToRun = 128;
 /// Evictions, forks and take-overs that are merely slow must not take the jobs over the cap.
 constexpr Duration kLongestBlock = 5s;
 
-size_t batch_for(size_t cap) { return std::max<size_t>(Tuning{cap}.eviction_batch, kRunPages); }
-
-/// Eviction starts this far below the cap, so that a fault seldom waits for it.
-size_t headroom_for(size_t cap) { return 2 * batch_for(cap); }
-
 }  // namespace
 
 Allocation::Allocation(Timers& timers, size_t cap_pages, bool entitles)
@@ -32,7 +27,7 @@ void Allocation::set_entitles(bool entitles) {
 // What a small member leaves unused is the larger ones' share.
 void Allocation::set_cap(size_t pages) {
   cap_ = pages;
-  if (crowded_ || held_ + headroom_for(cap_) > cap_) balance_.soon();
+  if (crowded_ || held_ + headroom() > cap_) balance_.soon();
   if (!entitles_) return;
   sort_members();
   size_t left = cap_;
@@ -108,7 +103,7 @@ bool Allocation::admits(const Quota& member, size_t pages) const {
 
 void Allocation::grew(size_t pages) {
   held_ += pages;
-  if (held_ + headroom_for(cap_) > cap_) balance_.soon();
+  if (held_ + headroom() > cap_) balance_.soon();
 }
 
 void Allocation::shrank(size_t pages) {
@@ -120,9 +115,15 @@ void Allocation::await() {
   if (!std::exchange(crowded_, true)) balance_.soon();
 }
 
+size_t Allocation::batch() const {
+  return std::max<size_t>(Tuning{cap_}.eviction_batch(pace_), kRunPages);
+}
+
 void Allocation::sort_members() { std::ranges::sort(members_, {}, &Quota::held_); }
 
 void Allocation::balance() {
+  pace_ = 0;
+  for (const Quota* member : members_) pace_ += member->tenant_.pace();
   look_for_block();
   sort_members();
   crowded_ = true;
@@ -130,8 +131,8 @@ void Allocation::balance() {
     member->serve_waiters();
     return !member->waiters_.empty() && !admits(*member, member->waiters_.front().pages);
   });
-  if (held_ + headroom_for(cap_) <= cap_ && !crowded_) return;
-  trim(std::clamp(held_ + headroom_for(cap_), cap_ + 1, cap_ + kMaxLeaving) - cap_);
+  if (held_ + headroom() <= cap_ && !crowded_) return;
+  trim(std::clamp(held_ + headroom(), cap_ + 1, cap_ + kMaxLeaving) - cap_);
   if (crowded_ || held_ > cap_) balance_.no_later_than(timers_.now() + (crowded_ ? 1ms : 10ms));
 }
 
@@ -142,7 +143,7 @@ void Allocation::trim(size_t pages) {
     const size_t kept = least_for(**member) / 4 * 3;
     size_t spare = (*member)->held_ - std::min((*member)->held_, floor() - floor() / 4);
     if (kept > 0) spare = std::min(spare, tenant.staying() - std::min(tenant.staying(), kept));
-    pages -= std::min(pages, tenant.evict(std::min(std::max(pages, batch_for(cap_)), spare)));
+    pages -= std::min(pages, tenant.evict(std::min(std::max(pages, batch()), spare)));
     if (tenant.staying() > kept || tenant.reserved > 0) break;
   }
 }

@@ -51,6 +51,9 @@ class Allocation {
   /// The evictable pages that a member may have whatever the cap says.
   size_t least_for(const Quota& member) const;
   void look_for_block();
+  size_t batch() const;
+  /// Eviction starts this far below the cap, so that a fault seldom waits for it.
+  size_t headroom() const { return 2 * batch(); }
   void sort_members();
   void balance();
   void trim(size_t pages);
@@ -64,6 +67,8 @@ class Allocation {
   size_t unpaged_ = 0;
   size_t discount_ = 0;
   std::vector<Quota*> members_;
+  /// Of the members' evictions, when it was last balanced.
+  double pace_ = 0;
   /// A member waits for room in it, so that nobody may pass.
   bool crowded_ = false;
   /// What cannot be evicted has left no room under the cap for a long time.

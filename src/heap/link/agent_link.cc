@@ -4,6 +4,7 @@
 
 #include "heap/linux/proc_threads.h"
 #include "heap/paging/chunk_content.h"
+#include "os/cores.h"
 #include "os/inherit_descriptor.h"
 #include "os/task_limits.h"
 
@@ -231,7 +232,10 @@ void AgentLink::batch_settled() {
 
 bool AgentLink::has_other_work() { return !record_ || post_give_back(); }
 
-bool AgentLink::may_hire() { return has_plenty_of_tasks(process_.pid()); }
+size_t AgentLink::most_threads() {
+  const size_t threads = std::clamp<size_t>(usable_cores() / 4, 3, job::kMostEvictingThreads);
+  return has_plenty_of_tasks(process_.pid()) ? threads : 1;
+}
 
 // A stop counts only if the node cannot make the agent run.
 bool AgentLink::is_stopped() const {

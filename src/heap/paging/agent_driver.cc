@@ -115,7 +115,7 @@ void AgentDriver::queue_batch() {
 size_t AgentDriver::threads_wanted() {
   if (const Duration passed = timers_.now() - reviewed_; passed >= kReviewInterval) {
     const double busy = 1.0 * std::exchange(worked_, {}) / passed;
-    if (busy > kTooBusy) threads_ = std::min(threads_ + 1, job::kMostEvictingThreads);
+    if (busy > kTooBusy) threads_ = std::min(threads_, most_threads_) + 1;
     if (busy < kTooIdle)
       threads_ = passed > 2 * kReviewInterval ? 1 : std::max<size_t>(threads_ - 1, 1);
     reviewed_ = timers_.now();
@@ -123,10 +123,10 @@ size_t AgentDriver::threads_wanted() {
   const size_t wanted = residency_.leaving() > kLongBacklog ? job::kMostEvictingThreads : threads_;
   const size_t threads = std::min(wanted, quota_.tuning().agent_buffer / kRunPages);
   if (threads > 1 && timers_.now() >= next_question_) {
-    may_hire_ = thread_.may_hire();
+    most_threads_ = thread_.most_threads();
     next_question_ = timers_.now() + kBetweenQuestions;
   }
-  return may_hire_ ? threads : 1;
+  return std::min(threads, most_threads_);
 }
 
 // Shells and the like stay able to start setuid programs.

@@ -1,4 +1,4 @@
-// What the policy makes of pages that it is told are about to be used.
+// What the policy makes of pages that it is told are about to be used, and of the cost of runs.
 
 #include <gtest/gtest.h>
 
@@ -36,7 +36,7 @@ class Program : public Residence {
 
   size_t bring(uint64_t key) {
     if (uses[key].resident == 1) return 0;
-    timers.set_time(timers.now() + 10us);
+    timers.set_time(timers.now() + between_misses);
     if (policy.size() == kMemory) give_up(kRunPages);
     policy.add(0, key, uses[key], Replacement::Arrival::demanded);
     return 1;
@@ -49,6 +49,8 @@ class Program : public Residence {
     evict(victims[0]);
   }
 
+  Duration between_misses = 10us;
+  Runs kind = Runs::of_neighbours;
   Timers timers;
   Replacement policy{timers, kMemory};
   std::vector<PageUse> uses{kPages};
@@ -58,11 +60,13 @@ class Program : public Residence {
 
  private:
   PageUse* use_of(uint64_t key) override { return key < kPages ? &uses[key] : nullptr; }
-  Runs runs_at(uint64_t /*key*/) override { return Runs::of_neighbours; }
+  Runs runs_at(uint64_t /*key*/) override { return kind; }
   void evict(std::span<const uint64_t> keys) override {
-    for (size_t i = 0; i < keys.size(); ++i) {
-      runs += i == 0 || keys[i] != keys[i - 1] + 1 ? 1 : 0;
-      policy.remove(0, keys[i], uses[keys[i]]);
+    for (uint64_t next = kPages; const uint64_t key : keys) {
+      while (kind == Runs::across_holes && next < key && uses[next].resident == 0) ++next;
+      runs += key != next ? 1 : 0;
+      next = key + 1;
+      policy.remove(0, key, uses[key]);
     }
   }
 };
@@ -74,13 +78,24 @@ TEST(Foresight, AForeseenPageStaysUntilItsUse) {
   EXPECT_EQ(program.surprises, 0);
 }
 
-TEST(Foresight, VictimsGoInLongerRunsWhileNobodyWaitsForMisses) {
-  Program blind;
-  blind.run(0);
-  Program seeing;
-  seeing.run(32);
-  EXPECT_LT(seeing.runs, blind.runs * 9 / 10);
-  EXPECT_LT(seeing.misses, blind.misses * 11 / 10);
+TEST(Sweeps, VictimsGoInLongerRunsWhereTheyGoQuickly) {
+  Program slow;
+  slow.between_misses = 200us;
+  slow.run(32);
+  Program quick;
+  quick.run(32);
+  EXPECT_LT(quick.runs, slow.runs / 2);
+  EXPECT_LT(quick.misses, slow.misses * 11 / 10);
+}
+
+TEST(Sweeps, HolesCutNoRunWhereTheyCostNothing) {
+  Program heap;
+  heap.run(0);
+  Program image;
+  image.kind = Residence::Runs::across_holes;
+  image.run(0);
+  EXPECT_LT(image.runs, heap.runs / 2);
+  EXPECT_LT(image.misses, heap.misses * 12 / 10);
 }
 
 TEST(Foresight, SomePagesGoEvenIfAllAreForeseen) {
