@@ -26,9 +26,7 @@ struct Tuning {
   size_t reserve = part(128, 0, 1024);
   /// Evicted at a time, with twice as many kept free, while this many go in a second. More costs
   /// misses. Less costs calls, and faults that wait: a batch takes a few milliseconds to leave.
-  constexpr size_t eviction_batch(double pace) const {
-    return std::clamp(static_cast<size_t>(pace / 250), part(256, 1, 1024), part(96, 1, 2048));
-  }
+  size_t eviction_batch(double pace) const;
   /// Dirty victims that may wait for the disk. More fills write batches, and leaves jobs less.
   size_t in_transit = part(16, 0, 8192);
   /// What each of two batches may pass through an agent's buffer, which is not charged.

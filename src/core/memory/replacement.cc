@@ -39,10 +39,10 @@ constexpr Duration kPaceInterval = 50ms;
 
 /// Each page's cost is asked for only while more than this share has one.
 constexpr double kOftenCostly = 0.3;
-constexpr double kCostsRecalled = 32;
+constexpr double kCostsRecalled = 256;
 /// A victim that must be pushed, or wait for the disk, should stay away this much longer.
-constexpr float kPushFactor = 1.5;
-constexpr float kWriteFactor = 3;
+constexpr float kPushFactor = 1.4;
+constexpr float kWriteFactor = 8;
 /// Any page that is not about to be used goes at this price, even alone.
 constexpr double kHighestPrice = (2 + kMostRunCost) * kWriteFactor / PageClasses::kShortestExpected;
 
@@ -257,8 +257,9 @@ void Replacement::narrow_down(Residence::Runs runs) {
 bool Replacement::weigh_costs(Residence& residence, bool disk_lags) {
   using Cost = Residence::Cost;
   const Cost sample = residence.cost_of(found_[sweeps_ % found_.size()].key);
-  pushed_ += ((sample == Cost::push ? 1 : 0) - pushed_) / kCostsRecalled;
-  written_ += ((sample == Cost::write ? 1 : 0) - written_) / kCostsRecalled;
+  const double weight = std::min(static_cast<double>(found_.size()) / kCostsRecalled, 1.0);
+  pushed_ = std::lerp(pushed_, sample == Cost::push ? 1 : 0, weight);
+  written_ = std::lerp(written_, sample == Cost::write ? 1 : 0, weight);
   if (pushed_ + (disk_lags ? written_ : 0) <= kOftenCostly) return false;
   for (Candidate& page : found_) {
     const Cost cost = residence.cost_of(page.key);

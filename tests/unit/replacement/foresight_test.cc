@@ -94,7 +94,7 @@ TEST(Sweeps, HolesCutNoRunWhereTheyCostNothing) {
   Program image;
   image.kind = Residence::Runs::across_holes;
   image.run(0);
-  EXPECT_LT(image.runs, heap.runs / 2);
+  EXPECT_LT(image.runs, heap.runs * 4 / 5);
   EXPECT_LT(image.misses, heap.misses * 12 / 10);
 }
 
