@@ -207,6 +207,8 @@ void Replacement::sweep_next(bool disk_lags) {
   const Residence::Runs runs = residence.runs_at(found_.front().key);
   narrow_down(runs);
   if (!found_.empty() && weigh_costs(residence, disk_lags)) narrow_down(runs);
+  // A region may be most of a small tenant.
+  found_.resize(std::min(found_.size(), size_ / kLooksForVictim + 1));
   std::ranges::reverse(found_);
   const size_t steady = std::clamp(size_ / kSteadyPart, kLeastSteady, kMostSteady);
   const double lack =
