@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMaxLookedAt = 65536;
 /// With fewer, a few cold pages among hot ones would not be enough.
 constexpr size_t kLooksForVictim = 16;
+constexpr size_t kSinglesPart = 8;
 /// Newcomers have this part of the resident pages, which is more than a stream reads ahead.
 constexpr size_t kNewcomersPart = 20;
 /// A page that a thread has waited for is used at once, and each that is spared cuts a run.
@@ -207,6 +208,13 @@ void Replacement::sweep_next(bool disk_lags) {
   const Residence::Runs runs = residence.runs_at(found_.front().key);
   narrow_down(runs);
   if (!found_.empty() && weigh_costs(residence, disk_lags)) narrow_down(runs);
+  // Where runs gain nothing, the oldest few go. Holes side by side would pass for a stream.
+  if (runs == Residence::Runs::none && found_.size() > seen / kSinglesPart + 1) {
+    std::ranges::stable_sort(found_, std::greater(), [&](const Candidate& page) {
+      return std::pair(page.absence, age_of(*residence.use_of(page.key)));
+    });
+    found_.resize(seen / kSinglesPart + 1);
+  }
   // A region may be most of a small tenant.
   found_.resize(std::min(found_.size(), size_ / kLooksForVictim + 1));
   std::ranges::reverse(found_);
