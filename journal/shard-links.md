@@ -70,3 +70,4 @@ A read of the disk passes the loop, and [the choice of a source](quick-disks.md)
 
 While the disk is preferred the table is closed, or shards would take every page that has a copy. While shards are, pages without a copy still come from the disk, which also refills lenders.
 A trial that fails has cost a push for each page, and the next waits twice as long, up to a minute.
+Unit tests drive this rule with modelled rates. Its thresholds are reasoned, and were not tuned on jobs.
