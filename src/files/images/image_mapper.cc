@@ -114,13 +114,12 @@ void ImageMapper::go_on() {
   if (!behind_.empty()) catch_up_.ask();
 }
 
+void ImageMapper::grew() {
+  if (!std::exchange(has_begun_filling_, true)) fill_.soon();
+}
+
 // If the page never gets there, a fault shows that.
 void ImageMapper::expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) {
-  // An index that is barely used is barely read.
-  if (image_->arrivals() >= std::max<size_t>(512, image_->files()->bytes() / kPageBytes / 256) &&
-      !std::exchange(has_begun_filling_, true)) {
-    fill_.soon();
-  }
   if (loader_.paused()) return;
   any_address(index, [&](uintptr_t address) {
     const PageRef page = space_.page_at(address);

@@ -42,6 +42,7 @@ class ImageMapper final : Image::Mapper {
   void fill();
   bool maps(PageIndex index) const override;
   void expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) override;
+  void grew() override;
   void gone(PageIndex index) override;
   bool hold(PageIndex index, bool is_demanded) override;
   const void* client() const override { return loader_.as_client(); }

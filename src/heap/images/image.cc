@@ -20,27 +20,27 @@ constexpr Duration kMaxWait = 1s;
 
 Image::Claim::Claim(std::shared_ptr<Image> image, PageIndex index, Client& client, uint64_t key)
     : image_(std::move(image)), index_(index), client_(client), key_(key) {
-  PageState& state = image_->pages_[index_];
-  ++state.claims;
-  image_->set_spare(state, false);
+  Use& use = image_->uses_[index_];
+  ++use.claims;
+  image_->set_spare(use, false);
 }
 
 Image::Claim::~Claim() {
-  PageState& state = image_->pages_[index_];
-  --state.claims;
+  Use& use = image_->uses_[index_];
+  --use.claims;
   const auto queue = image_->queues_.find(index_);
   const bool is_queued = queue != image_->queues_.end();
   if (is_queued) {
     std::erase(queue.value().waiters, this);
     if (queue->second.fetcher == this) queue.value().fetcher = nullptr;
   }
-  if (is_queued || (state.resident && state.payers == 0)) image_->look_at(index_);
+  if (is_queued || (use.payers == 0 && image_->has(index_))) image_->look_at(index_);
 }
 
 Image::Claim::Step Image::Claim::ask() {
   if (image_->has(index_)) return Step::map;
   Queue& queue = image_->queues_[index_];
-  if (queue.fetcher == nullptr && !image_->state_of(index_).leaving) {
+  if (queue.fetcher == nullptr && !image_->pages_->is_leaving(index_)) {
     queue.fetcher = this;
     queue.since = image_->loop_.timers().now();
     return Step::fetch;
@@ -57,10 +57,7 @@ void Image::Claim::hurry() const {
 }
 
 void Image::Claim::publish() {
-  PageState& state = image_->pages_[index_];
-  if (state.resident) return;
-  state.resident = true;
-  ++image_->arrivals_;
+  if (image_->pages_->publish(index_)) image_->count_arrival();
   if (const auto queue = image_->queues_.find(index_); queue != image_->queues_.end()) {
     queue.value().fetcher = nullptr;
     if (queue->second.waiters.empty())
@@ -72,16 +69,15 @@ void Image::Claim::publish() {
 
 // A job's policy learns from the returns of its own victims, and evicts their neighbours with them.
 // So each stretch of pages has a home, which holds them whoever has loaded them.
-bool Image::Claim::pass_on(bool is_demanded) {
-  const std::vector<Mapper*>& all = image_->mappers_;
-  const auto loader = std::ranges::find(all, static_cast<const void*>(&client_), &Mapper::client);
-  if (loader == all.end()) return false;
-  Mapper& home = *all[mix(index_ / kPagesOfStretch) % all.size()];
-  if (&home == *loader || home.credit_ <= -kMaxCredit || !home.hold(index_, is_demanded))
-    return false;
+bool Image::needs_payer(PageIndex index, const Claim::Client& loader, bool is_demanded) {
+  if (use_of(index).payers > 0) return false;
+  const auto own = std::ranges::find(mappers_, static_cast<const void*>(&loader), &Mapper::client);
+  if (own == mappers_.end()) return true;
+  Mapper& home = *mappers_[mix(index / kPagesOfStretch) % mappers_.size()];
+  if (&home == *own || home.credit_ <= -kMaxCredit || !home.hold(index, is_demanded)) return true;
   --home.credit_;
-  (*loader)->credit_ = std::min((*loader)->credit_ + 1, kMaxCredit);
-  return true;
+  (*own)->credit_ = std::min((*own)->credit_ + 1, kMaxCredit);
+  return false;
 }
 
 Image::Image(EventLoop& loop, Workers& punchers, std::shared_ptr<const ImageFiles> files,
@@ -93,14 +89,18 @@ Image::Image(EventLoop& loop, Workers& punchers, std::shared_ptr<const ImageFile
       settle_(loop.timers(), [this] { settle(); }),
       end_long_waits_(loop.timers(), [this] { end_long_waits(); }) {}
 
-Image::PageState Image::state_of(PageIndex index) const {
-  const PageState* state = pages_.find(index);
-  return state != nullptr ? *state : PageState{};
+Image::Use Image::use_of(PageIndex index) const {
+  const Use* use = uses_.find(index);
+  return use != nullptr ? *use : Use{};
 }
 
-bool Image::has(PageIndex index) const {
-  const PageState state = state_of(index);
-  return state.resident && !state.leaving;
+// An index that is barely used is barely read.
+void Image::count_arrival() {
+  if (++arrivals_ < std::max<size_t>(512, files_->bytes() / kPageBytes / 256) ||
+      mappers_.size() > kMaxEagerMappers) {
+    return;
+  }
+  for (Mapper* mapper : mappers_) mapper->grew();
 }
 
 std::vector<ProcessMemory::AlsoMapped> Image::expect(PageIndex index) {
@@ -112,17 +112,16 @@ std::vector<ProcessMemory::AlsoMapped> Image::expect(PageIndex index) {
 }
 
 void Image::remove_payer(PageIndex index) {
-  --pages_[index].payers;
+  --uses_[index].payers;
   if (has(index)) look_at(index);
 }
 
 Image::Eviction Image::evict(PageIndex index) {
-  PageState& state = pages_[index];
-  if (!state.resident) return Eviction::absent;
-  if (state.leaving) return Eviction::started;
-  if (state.claims > 0) return Eviction::claimed;
-  state.leaving = true;
-  set_spare(state, false);
+  Use& use = uses_[index];
+  set_spare(use, false);
+  if (pages_->is_hole(index)) return Eviction::absent;
+  if (pages_->is_leaving(index)) return Eviction::started;
+  if (use.claims > 0 || !pages_->begin_punch(index, true)) return Eviction::claimed;
   victims_.push_back(index);
   settle_.soon();
   return Eviction::started;
@@ -133,29 +132,35 @@ void Image::look_at(PageIndex index) {
   settle_.soon();
 }
 
-void Image::set_spare(PageState& state, bool spare) {
-  if (state.spare != spare) spare ? ++spares_ : --spares_;
-  state.spare = spare;
+void Image::set_spare(Use& use, bool spare) {
+  if (use.spare != spare) spare ? ++spares_ : --spares_;
+  use.spare = spare;
 }
 
 size_t Image::drop_spares(size_t pages) {
   const size_t left = spares_ - (pages = std::min(pages, spares_));
   for (; spares_ > left; hand_ = (hand_ + 1) % (files_->bytes() / kPageBytes)) {
-    if (state_of(hand_).spare) evict(hand_);
+    if (use_of(hand_).spare) evict(hand_);
   }
   return pages;
 }
 
 void Image::mapped(PageIndex index) {
-  PageState& state = pages_[index];
-  set_spare(state, false);
-  if (state.payers == 0) look_at(index);
+  Use& use = uses_[index];
+  set_spare(use, false);
+  if (use.payers == 0) look_at(index);
+}
+
+void Image::unpin(PageIndex index, bool was_fetched) {
+  pages_->unpin(index);
+  mapped(index);
+  if (was_fetched) count_arrival();
 }
 
 void Image::keep_while(PageIndex index, const std::weak_ptr<const void>& call) {
   if (call.expired()) return;
-  ++pages_[index].claims;
-  set_spare(pages_[index], false);
+  ++uses_[index].claims;
+  set_spare(uses_[index], false);
   kept_.emplace_back(index, call);
   release_kept_.no_later_than(loop_.timers().now() + kLongestRetryDelay);
 }
@@ -163,7 +168,7 @@ void Image::keep_while(PageIndex index, const std::weak_ptr<const void>& call) {
 void Image::release_kept() {
   for (const auto& [index, call] : std::exchange(kept_, {})) {
     keep_while(index, call);
-    if (--pages_[index].claims == 0) look_at(index);
+    if (--uses_[index].claims == 0) look_at(index);
   }
 }
 
@@ -171,12 +176,12 @@ void Image::settle() {
   const size_t spares_before = spares_;
   for (const PageIndex index : std::exchange(changed_, {})) {
     resume_waiters(index);
-    const PageState state = state_of(index);
-    if (!has(index) || state.payers > 0 || state.claims > 0) continue;
+    const Use use = use_of(index);
+    if (!has(index) || use.payers > 0 || use.claims > 0 || pages_->is_pinned(index)) continue;
     if (std::ranges::any_of(mappers_, [&](Mapper* each) { return each->hold(index, false); }))
       continue;
     const auto maps = [index](const Mapper* each) { return each->maps(index); };
-    spares_grew_&& std::ranges::none_of(mappers_, maps) ? set_spare(pages_[index], true)
+    spares_grew_&& std::ranges::none_of(mappers_, maps) ? set_spare(uses_[index], true)
                                                         : void(evict(index));
   }
   if (spares_ > spares_before) spares_grew_();
@@ -186,7 +191,8 @@ void Image::settle() {
 // A waiter may wait again, or end other claims, so the queue is looked up for each.
 void Image::resume_waiters(PageIndex index) {
   auto queue = queues_.find(index);
-  if (queue == queues_.end() || queue->second.fetcher != nullptr || state_of(index).leaving) return;
+  if (queue == queues_.end() || queue->second.fetcher != nullptr || pages_->is_leaving(index))
+    return;
   for (size_t left = queue->second.waiters.size(); left > 0; --left) {
     Claim* waiter = queue->second.waiters.front();
     queue.value().waiters.erase(queue.value().waiters.begin());
@@ -204,14 +210,15 @@ std::vector<PageIndex> Image::with_holes(std::vector<PageIndex> victims) {
   std::ranges::sort(victims);
   std::vector<PageIndex> pages;
   const auto is_idle_hole = [this](PageIndex index) {
-    const PageState state = state_of(index);
-    return !state.resident && !state.leaving && state.claims == 0;
+    return pages_->is_idle_hole(index) && use_of(index).claims == 0;
   };
   for (const PageIndex victim : victims) {
     const bool is_near = !pages.empty() && ImageFiles::can_punch_at_once(pages.back(), victim);
     const auto between = std::views::iota(is_near ? pages.back() + 1 : victim, victim);
     if (std::ranges::all_of(between, is_idle_hole)) {
-      for (const PageIndex hole : between) pages_[pages.emplace_back(hole)].leaving = true;
+      for (const PageIndex hole : between) {
+        if (pages_->begin_punch(hole, false)) pages.push_back(hole);
+      }
     }
     pages.push_back(victim);
   }
@@ -236,10 +243,7 @@ void Image::punch(const std::vector<PageIndex>& pages) {
 
 void Image::punched(const std::vector<PageIndex>& pages) {
   for (const PageIndex index : pages) {
-    PageState& state = pages_[index];
-    const bool was_resident = state.resident;
-    state.resident = state.leaving = false;
-    if (was_resident) {
+    if (pages_->end_punch(index)) {
       for (Mapper* mapper : mappers_) mapper->gone(index);
     }
     if (queues_.contains(index)) look_at(index);

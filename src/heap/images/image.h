@@ -4,7 +4,7 @@
 
 #include "core/base/lifetime.h"
 #include "core/base/sparse_array.h"
-#include "heap/images/image_files.h"
+#include "heap/images/image_pages.h"
 #include "heap/paging/process_memory.h"
 #include "os/event_loop.h"
 #include "os/workers.h"
@@ -13,9 +13,9 @@ namespace pagelend::pager {
 
 /// The one resident copy of an index on a node, which all of its readers map.
 ///
-/// Any reader can fill a hole in its files with zeros, so only this class knows which pages are
-/// resident, and a page is mapped into a process only under a Claim. Each resident page is charged
-/// to one process that maps it, its payer, whose job's policy decides when it goes from all.
+/// A page is mapped into a process only under a Claim, or under a shard's pin in ImagePages. Each
+/// resident page is charged to one process that maps it, its payer, whose job's policy decides when
+/// it goes from all. Only the loop calls it.
 class Image {
  public:
   /// A process that maps it.
@@ -24,6 +24,8 @@ class Image {
     virtual ~Mapper() = default;
     /// Adds where it wants a page that is being installed, and counts it as mapped there.
     virtual void expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) = 0;
+    /// The image is being used, and has just got another page.
+    virtual void grew() = 0;
     /// The kernel has taken the page from every process.
     virtual void gone(PageIndex index) = 0;
     /// Becomes the payer of the page, if it maps it and has room for it.
@@ -61,8 +63,6 @@ class Image {
     void hurry() const;
     /// The page's bytes have been written to the files.
     void publish();
-    /// Makes another process the payer of the page, if the page is better kept there.
-    bool pass_on(bool is_demanded);
     Image& image() const { return *image_; }
     PageIndex index() const { return index_; }
 
@@ -80,15 +80,18 @@ class Image {
 
   kept::Id record() const { return record_.id(); }
   const std::shared_ptr<const ImageFiles>& files() const { return files_; }
+  /// For shards. The last owner must let go on the loop's thread.
+  const std::shared_ptr<ImagePages>& pages() const { return pages_; }
   void add(Mapper& mapper) { mappers_.push_back(&mapper); }
   void remove(Mapper& mapper) { std::erase(mappers_, &mapper); }
 
-  /// Whether its bytes are there, and not about to go.
-  bool has(PageIndex index) const;
+  bool has(PageIndex index) const { return pages_->has(index); }
   /// Where to map a page that has been fetched, before threads fault on it.
   std::vector<ProcessMemory::AlsoMapped> expect(PageIndex index);
-  bool is_held(PageIndex index) const { return state_of(index).payers > 0; }
-  void add_payer(PageIndex index) { ++pages_[index].payers; }
+  /// Whether a process that has a charge for the page, and now maps it, is to keep that charge. If
+  /// the page is better kept elsewhere, another process becomes its payer.
+  bool needs_payer(PageIndex index, const Claim::Client& loader, bool is_demanded);
+  void add_payer(PageIndex index) { ++uses_[index].payers; }
   /// Unless another mapper takes the page over, it goes.
   void remove_payer(PageIndex index);
 
@@ -102,21 +105,18 @@ class Image {
   void mapped(PageIndex index);
   /// A page that it has is not punched while a late call may still map it.
   void keep_while(PageIndex index, const std::weak_ptr<const void>& call);
-  /// How many pages have been fetched into it.
-  size_t arrivals() const { return arrivals_; }
+  /// Takes a shard's pin out, once its process's table has the page if it is to have it.
+  void unpin(PageIndex index, bool was_fetched);
 
   enum class Eviction : uint8_t { started, claimed, absent };
   /// For the payer. Once it has started, Mapper::gone follows.
   Eviction evict(PageIndex index);
 
  private:
-  struct PageState {
+  struct Use {
     uint16_t claims = 0;
-    uint16_t payers : 13 = 0;
+    uint16_t payers : 15 = 0;
     bool spare : 1 = false;
-    bool resident : 1 = false;
-    /// It is being punched, and may be a hole already.
-    bool leaving : 1 = false;
   };
   /// Of a page that is being fetched or punched.
   struct Queue {
@@ -125,9 +125,10 @@ class Image {
     std::vector<Claim*> waiters;
   };
 
-  PageState state_of(PageIndex index) const;
+  Use use_of(PageIndex index) const;
+  void count_arrival();
   void look_at(PageIndex index);
-  void set_spare(PageState& state, bool spare);
+  void set_spare(Use& use, bool spare);
   void settle();
   void resume_waiters(PageIndex index);
   /// Gives them sorted.
@@ -142,7 +143,8 @@ class Image {
   std::shared_ptr<const ImageFiles> files_;
   kept::Record<kept::Image> record_;
   std::vector<Mapper*> mappers_;
-  SparseArray<PageState> pages_;
+  std::shared_ptr<ImagePages> pages_ = std::make_shared<ImagePages>(files_);
+  SparseArray<Use> uses_;
   tsl::robin_map<PageIndex, Queue, Hash> queues_;
   /// What `settle` has to do, at the end of the loop's turn.
   std::vector<PageIndex> changed_;
@@ -151,6 +153,7 @@ class Image {
   size_t spares_ = 0;
   /// Where the search for spares stands.
   PageIndex hand_ = 0;
+  /// How many pages have been fetched into it.
   size_t arrivals_ = 0;
   Timer settle_;
   Timer end_long_waits_;

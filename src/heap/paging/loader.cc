@@ -422,8 +422,8 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
   const auto arrival =
       load.faults.empty() ? Residency::Arrival::prefetched : Residency::Arrival::demanded;
   const bool dirty = install.writable || (filled.overlap && !page.is_read_only());
-  if (load.claim && (!is_charged || load.claim->image().is_held(page.file_page()) ||
-                     load.claim->pass_on(!load.faults.empty()))) {
+  if (load.claim && !(is_charged && load.claim->image().needs_payer(page.file_page(), *this,
+                                                                    !load.faults.empty()))) {
     space_.residency().share(page);
   } else {
     space_.residency().arrive(page, dirty ? State::dirty : State::clean, arrival, load.charge);
