@@ -1,5 +1,7 @@
 #include "files/images/image_mapper.h"
 
+#include "heap/shards/crew.h"
+
 namespace pagelend::pager {
 
 ImageMapper::ImageMapper(std::shared_ptr<Image> image, const Parts& parts)
@@ -120,7 +122,7 @@ void ImageMapper::grew() {
 
 // If the page never gets there, a fault shows that.
 void ImageMapper::expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) {
-  if (loader_.paused()) return;
+  if (loader_.paused() || (loader_.crew != nullptr && loader_.crew->is_running())) return;
   any_address(index, [&](uintptr_t address) {
     const PageRef page = space_.page_at(address);
     if (page && page->state == Page::State::absent && page->source != Page::Source::zeros &&
@@ -139,10 +141,30 @@ void ImageMapper::gone(PageIndex index) {
   });
 }
 
-bool ImageMapper::hold(PageIndex index, bool is_demanded) {
-  const auto arrival = is_demanded ? Residency::Arrival::demanded : Residency::Arrival::prefetched;
-  return any_entry(index, [&](PageRef page) {
-    return page->use.is_shared != 0 && space_.residency().take_charge(page, arrival);
+bool ImageMapper::hold(PageIndex index) {
+  return !space_.residency().parked() && any_entry(index, [&](PageRef page) {
+    Charge charge = page->use.is_shared != 0 ? quota_.try_charge(1) : Charge();
+    if (charge.pages() == 0) return false;
+    space_.residency().pay_for(page, Residency::Arrival::prefetched, charge);
+    return true;
+  });
+}
+
+// Its table may then have a page that the process has not, which costs it a fault.
+bool ImageMapper::take_over(PageIndex index, bool is_demanded, Charge& charge) {
+  if (loader_.paused() || space_.residency().parked()) return false;
+  return any_address(index, [&](uintptr_t address) {
+    const PageRef page = space_.page_at(address);
+    if (!page || page.chunk->image != image_ || page.file_page() != index ||
+        !(is_stored_only(page) || page->use.is_shared != 0)) {
+      return false;
+    }
+    Charge own = quota_.try_take_over(charge);
+    if (own.pages() == 0) return false;
+    if (!page->resident()) loader_.expect_mapping(page);
+    space_.residency().pay_for(
+        page, is_demanded ? Residency::Arrival::demanded : Residency::Arrival::prefetched, own);
+    return true;
   });
 }
 

@@ -44,7 +44,8 @@ class ImageMapper final : Image::Mapper {
   void expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) override;
   void grew() override;
   void gone(PageIndex index) override;
-  bool hold(PageIndex index, bool is_demanded) override;
+  bool hold(PageIndex index) override;
+  bool take_over(PageIndex index, bool is_demanded, Charge& charge) override;
   const void* client() const override { return loader_.as_client(); }
   /// Visits the addresses at which the page is mapped, until a visit gives true.
   template <class Visit>

@@ -69,12 +69,14 @@ void Image::Claim::publish() {
 
 // A job's policy learns from the returns of its own victims, and evicts their neighbours with them.
 // So each stretch of pages has a home, which holds them whoever has loaded them.
-bool Image::needs_payer(PageIndex index, const Claim::Client& loader, bool is_demanded) {
-  if (use_of(index).payers > 0) return false;
+bool Image::needs_payer(PageIndex index, const Claim::Client& loader, bool is_demanded,
+                        Charge& charge) {
+  if (charge.pages() == 0 || use_of(index).payers > 0) return false;
   const auto own = std::ranges::find(mappers_, static_cast<const void*>(&loader), &Mapper::client);
   if (own == mappers_.end()) return true;
   Mapper& home = *mappers_[mix(index / kPagesOfStretch) % mappers_.size()];
-  if (&home == *own || home.credit_ <= -kMaxCredit || !home.hold(index, is_demanded)) return true;
+  if (&home == *own || home.credit_ <= -kMaxCredit || !home.take_over(index, is_demanded, charge))
+    return true;
   --home.credit_;
   (*own)->credit_ = std::min((*own)->credit_ + 1, kMaxCredit);
   return false;
@@ -178,8 +180,7 @@ void Image::settle() {
     resume_waiters(index);
     const Use use = use_of(index);
     if (!has(index) || use.payers > 0 || use.claims > 0 || pages_->is_pinned(index)) continue;
-    if (std::ranges::any_of(mappers_, [&](Mapper* each) { return each->hold(index, false); }))
-      continue;
+    if (std::ranges::any_of(mappers_, [&](Mapper* each) { return each->hold(index); })) continue;
     const auto maps = [index](const Mapper* each) { return each->maps(index); };
     spares_grew_&& std::ranges::none_of(mappers_, maps) ? set_spare(uses_[index], true)
                                                         : void(evict(index));

@@ -5,6 +5,7 @@
 #include "core/base/lifetime.h"
 #include "core/base/sparse_array.h"
 #include "heap/images/image_pages.h"
+#include "heap/limits/quota.h"
 #include "heap/paging/process_memory.h"
 #include "os/event_loop.h"
 #include "os/workers.h"
@@ -29,7 +30,9 @@ class Image {
     /// The kernel has taken the page from every process.
     virtual void gone(PageIndex index) = 0;
     /// Becomes the payer of the page, if it maps it and has room for it.
-    virtual bool hold(PageIndex index, bool is_demanded) = 0;
+    virtual bool hold(PageIndex index) = 0;
+    /// The same with another's charge, and also if it has yet to map the page.
+    virtual bool take_over(PageIndex index, bool is_demanded, Charge& charge) = 0;
     virtual bool maps(PageIndex index) const = 0;
     /// The Claim::Client of its process.
     virtual const void* client() const = 0;
@@ -88,9 +91,9 @@ class Image {
   bool has(PageIndex index) const { return pages_->has(index); }
   /// Where to map a page that has been fetched, before threads fault on it.
   std::vector<ProcessMemory::AlsoMapped> expect(PageIndex index);
-  /// Whether a process that has a charge for the page, and now maps it, is to keep that charge. If
-  /// the page is better kept elsewhere, another process becomes its payer.
-  bool needs_payer(PageIndex index, const Claim::Client& loader, bool is_demanded);
+  /// Whether a process that has just mapped the page is to pay for it with this charge, which may
+  /// be empty. If the page is better kept elsewhere, another process takes the charge over.
+  bool needs_payer(PageIndex index, const Claim::Client& loader, bool is_demanded, Charge& charge);
   void add_payer(PageIndex index) { ++uses_[index].payers; }
   /// Unless another mapper takes the page over, it goes.
   void remove_payer(PageIndex index);

@@ -162,6 +162,13 @@ Charge Quota::try_charge(size_t pages) {
   return {*this, pages};
 }
 
+Charge Quota::try_take_over(Charge& other) {
+  if (!is_next(1)) return {};
+  const Charge given_back = other.split_off_one();
+  force_charge(1);
+  return {*this, 1};
+}
+
 void Quota::charge(size_t pages, Charged charged, bool urgent) {
   if (is_next(pages)) {
     ask_node(pages, std::move(charged), urgent);

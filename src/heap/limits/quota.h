@@ -92,6 +92,8 @@ class Quota {
 
   /// Empty if there is no room now.
   Charge try_charge(size_t pages);
+  /// Takes a page of any job's charge on this node, if its own caps have room for that now.
+  Charge try_take_over(Charge& other);
   /// Calls `charged` once there is room, perhaps before returning, unless the quota is destroyed.
   /// An `urgent` charge, for which a thread waits, goes ahead of read-ahead's.
   void charge(size_t pages, Charged charged, bool urgent = false);

@@ -62,14 +62,12 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
   page->state = State::loading;
   const Handle handle = load.handle;
   loads_.insert_or_assign(page.key(), OwnedLoad(&load));
-  if (load.is_ordered) return;
   if (page.chunk->image) {
     load.claim.emplace(page.chunk->image, page.file_page(),
                        static_cast<Image::Claim::Client&>(*this), page.key());
-    resume(page.key());
-  } else {
-    fetch(load, page);
   }
+  if (load.is_ordered) return;
+  load.claim ? resume(page.key()) : fetch(load, page);
   if (fault) plan_early_wake(handle, *fault);
 }
 
@@ -102,7 +100,10 @@ void Loader::resume(uint64_t key) {
   if (!page || page->state != State::loading) return abandon(*load, page);
   const Image::Claim::Step step = load->claim->ask();
   if (step == Image::Claim::Step::fetch) return fetch(*load, page);
-  if (step == Image::Claim::Step::map) return arrived(*load, {.outcome = Outcome::local});
+  if (step == Image::Claim::Step::map) {
+    if (on_fetch) on_fetch(page);
+    return arrived(*load, {.outcome = Outcome::local});
+  }
   if (!load->faults.empty()) load->claim->hurry();
 }
 
@@ -175,26 +176,33 @@ void Loader::expect_write(PageRef page) {
 void Loader::installed_by_shard(PageRef page, const PageEnded& ended, Charge charge) {
   const OwnedLoad load = page->state == State::loading ? take(page.key()) : nullptr;
   PageObserver* observer = space_.residency().observer;
-  if (!load && observer != nullptr) observer->loading(page.range(), true);
+  if (!load && observer != nullptr) observer->loading(page.range(), ended.fetch.has_value());
   const bool has_waiters = load && !load->faults.empty();
   if (has_waiters) memory_.wake(page.range());
   if (load && load->receipt) load->receipt->installed = true;
   status_.count([&](PagingCounters& counters) {
-    ++counters.remote;
+    ++(ended.fetch ? counters.remote : counters.local);
     ++counters.by_shards;
-    if (!ended.is_on_credit) ++counters.prefetched;
+    if (load && !ended.is_on_credit) ++counters.prefetched;
+    if (!ended.fetch) return;
     if (!page->touched) ++counters.first_reads;
     for (size_t left = ended.waiters; left > 0; --left) counters.waits.add(ended.wait);
     if (!has_waiters) return;
     for (const Time fault : load->faults) counters.waits.add(timers_.now() - fault);
   });
+  const bool is_demanded = has_waiters || ended.waiters > 0;
+  if (page->resident()) return is_demanded ? space_.residency().touch(page) : void();
   const bool is_dirty = ended.end == PageEnded::End::dirty;
-  const auto arrival = has_waiters || ended.waiters > 0 ? Residency::Arrival::demanded
-                                                        : Residency::Arrival::prefetched;
-  PL_CHECK(ended.is_on_credit || load);
-  space_.residency().arrive(page, is_dirty ? State::dirty : State::clean, arrival,
-                            ended.is_on_credit ? charge : load->charge);
+  enter(page, is_dirty, is_demanded, load && !ended.is_on_credit ? load->charge : charge);
   if (is_dirty) space_.make_dirty(page);
+}
+
+void Loader::enter(PageRef page, bool is_dirty, bool is_demanded, Charge& charge) {
+  Image* image = page.chunk->image.get();
+  if (image != nullptr && !image->needs_payer(page.file_page(), *this, is_demanded, charge))
+    return space_.residency().share(page);
+  const auto arrival = is_demanded ? Residency::Arrival::demanded : Residency::Arrival::prefetched;
+  space_.residency().arrive(page, is_dirty ? State::dirty : State::clean, arrival, charge);
 }
 
 void Loader::take_order_back(uint64_t key) {
@@ -203,7 +211,7 @@ void Loader::take_order_back(uint64_t key) {
   const PageRef page = space_.table().at_key(key);
   if (!crew->entry_of(page).take_back()) return;
   found->second->is_ordered = false;
-  fetch(*found->second, page);
+  found->second->claim ? resume(key) : fetch(*found->second, page);
 }
 
 void Loader::take_orders_back() {
@@ -416,18 +424,10 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
   } else if (install.waiters == 0 && !load.faults.empty() && !load.woken) {
     memory_.wake(install.range);
   }
-  const bool is_charged = load.charge.pages() > 0;
-  if (is_charged || !load.faults.empty()) count(load, page);
+  if (load.charge.pages() > 0 || !load.faults.empty()) count(load, page);
   if (load.receipt) load.receipt->installed = true;
-  const auto arrival =
-      load.faults.empty() ? Residency::Arrival::prefetched : Residency::Arrival::demanded;
   const bool dirty = install.writable || (filled.overlap && !page.is_read_only());
-  if (load.claim && !(is_charged && load.claim->image().needs_payer(page.file_page(), *this,
-                                                                    !load.faults.empty()))) {
-    space_.residency().share(page);
-  } else {
-    space_.residency().arrive(page, dirty ? State::dirty : State::clean, arrival, load.charge);
-  }
+  enter(page, dirty, !load.faults.empty(), load.charge);
   const OwnedLoad over = take(load.key);
   if (dirty) space_.make_dirty(page);
 }

@@ -146,6 +146,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   void installed(const ProcessMemory::Install& install, ProcessMemory::Filled filled,
                  Bytes bytes) override;
   void await_install(const ProcessMemory::Install& install, const ProcessMemory::Filled& filled);
+  void enter(PageRef page, bool is_dirty, bool is_demanded, Charge& charge);
   void delay(Load& load, Bytes bytes);
   void count(const Load& load, PageRef page);
   void abandon(const Load& load, PageRef page);

@@ -109,14 +109,11 @@ void Residency::share(PageRef page) {
   if (on_arrival) on_arrival(page);
 }
 
-bool Residency::take_charge(PageRef page, Arrival arrival) {
-  Charge charge = parked_ ? Charge() : quota_.try_charge(1);
-  if (charge.pages() == 0) return false;
+void Residency::pay_for(PageRef page, Arrival arrival, Charge& charge) {
   page->state = Page::State::absent;
   page->use.is_shared = 0;
   --shared_;
   arrive(page, Page::State::clean, arrival, charge);
-  return true;
 }
 
 void Residency::touch(PageRef page) {

@@ -52,8 +52,8 @@ class Residency : private Residence {
   size_t unpaid_halves() const { return unpaid_halves_; }
   /// As `adopt`, for a page of an image, which the process does not become the payer of.
   void share(PageRef page);
-  /// It becomes the payer of such a page after all, if it can evict and its job has room.
-  bool take_charge(PageRef page, Arrival arrival);
+  /// It becomes the payer of such a page after all.
+  void pay_for(PageRef page, Arrival arrival, Charge& charge);
   void touch(PageRef page);
   /// The page is about to be used, so it stays, once it is here. The agent has no order for it.
   void foresee(PageRef page);

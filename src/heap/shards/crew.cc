@@ -175,7 +175,7 @@ void Crew::tell_sets() {
 void Crew::enter(const PageEnded& ended, PageRef page, ShardDesk& desk) {
   if (ended.end < End::clean && page) declined_.push_back(page.key());
   if (ended.end == End::declined) return;
-  PL_CHECK(page && !page->resident());
+  PL_CHECK(page && (page.chunk->image || !page->resident()));
   entry_of(page).heard();
   if (ended.is_sketched) {
     desk.sketches.drain(
@@ -183,10 +183,16 @@ void Crew::enter(const PageEnded& ended, PageRef page, ShardDesk& desk) {
         1);
   }
   Charge charge = ended.is_on_credit ? creditor_.charge().split_off(1) : Charge();
-  if (ended.end == End::incomplete) return space_.mark_incomplete(page);
-  PL_CHECK(ended.fetch && ended.fetch->index == space_.stored(page).index);
-  ++tally_.arrived;
-  loader_.installed_by_shard(page, ended, std::move(charge));
+  Image* image = page.chunk->image.get();
+  const PageIndex index = space_.stored(page).index;
+  if (ended.end == End::incomplete) {
+    space_.mark_incomplete(page);
+  } else {
+    PL_CHECK(ended.fetch ? ended.fetch->index == index : image != nullptr);
+    ++tally_.arrived;
+    loader_.installed_by_shard(page, ended, std::move(charge));
+  }
+  if (image != nullptr) image->unpin(index, ended.fetch.has_value());
 }
 
 void Crew::fetch_declined() {
@@ -203,7 +209,8 @@ bool Crew::takes(PageRef page, bool is_awaited, bool is_written) {
     const Offers::Offer offer = entry.get();
     const size_t shard = offer.lane % size_;
     auto& orders = drivers_[shard]->shard().desk().orders;
-    if (orders.room() > 0 && commons_->offers.locate(offer)) {
+    if (orders.room() > 0 &&
+        (commons_->offers.is_at_hand(offer) || commons_->offers.locate(offer))) {
       if (entry.order(is_written) != Offers::State::offered) return true;
       ordered_ |= 1U << shard;
       publish_.soon();

@@ -29,7 +29,8 @@ struct PageEnded {
   enum class End : uint8_t {
     /// Nothing was installed. The loop loads it if it has ordered it.
     declined,
-    /// These are committed still. The process has a part of the page, or all.
+    /// These are committed still. The process has a part of the page, or all. Of an image's page
+    /// that is incomplete it may have nothing.
     incomplete,
     clean,
     dirty,
@@ -37,14 +38,15 @@ struct PageEnded {
 
   uintptr_t address = 0;
   End end = End::declined;
-  /// A page of credit has been taken for it. Otherwise the loop had ordered it.
+  /// A page of credit has been taken for it. Otherwise the loop had ordered it, or its image had
+  /// it.
   bool is_on_credit = false;
   /// Its sketch is the next in their ring.
   bool is_sketched = false;
   /// They have been woken if it has come, and the first had waited this long.
   uint16_t waiters = 0;
   Duration wait{};
-  /// What the page's set is to hear.
+  /// What the page's set is to hear. A page that has come without this was in its image.
   std::optional<ShardFetch> fetch;
 };
 using ShardNews = std::variant<PageMissed, FaultHandedBack, PageEnded>;

@@ -1,5 +1,7 @@
 #include "heap/shards/offering.h"
 
+#include "heap/images/image.h"
+
 namespace pagelend::pager {
 
 Offering::Offering(Timers& timers, AddressSpace& space, job::Stripes stripes, Offers& offers)
@@ -25,9 +27,21 @@ bool Offering::offer_chunk_of(PageRef page) {
   return true;
 }
 
+bool Offering::keeps_unused_image() {
+  const uint64_t version = space_.areas().version_of_images();
+  if (images_.empty() || version == version_of_images_) return false;
+  auto unused = images_;
+  for (const Area& area : space_.areas().within(job::kEverywhere)) {
+    if (area.image) unused.erase(area.image->pages().get());
+  }
+  if (unused.empty()) version_of_images_ = version;
+  return !unused.empty();
+}
+
+// A process may pay for a page of an image that it has not mapped yet.
 bool Offering::offer(PageRef page) {
-  if (!page || !is_stored_only(page) || page->use.ordered || page.chunk->image ||
-      !stripes_.cover(page.origin()) ||
+  if (!page || !(is_stored_only(page) || (page.chunk->image && page->resident())) ||
+      page->use.ordered || !stripes_.cover(page.origin()) ||
       page.range().within(stripes_.stripe_of(page.origin())).bytes() != kPageBytes) {
     return false;
   }
@@ -43,9 +57,14 @@ bool Offering::offer(PageRef page) {
 std::optional<uint8_t> Offering::source_of(PageRef page) {
   const bool is_heap = page->source == Page::Source::scratch;
   if (is_heap && heap_) return heap_;
-  const std::shared_ptr<Locators> locators = space_.stored(page).set.locators();
-  const std::optional<uint8_t> source = locators ? offers_.number_of(locators) : std::nullopt;
+  const std::shared_ptr<Image>& image = page.chunk->image;
+  const auto known = image ? images_.find(image->pages().get()) : images_.end();
+  if (known != images_.end()) return known->second;
+  const Offers::Source wanted{space_.stored(page).set.locators(), image ? image->pages() : nullptr,
+                              image};
+  const std::optional<uint8_t> source = wanted.locators ? offers_.number_of(wanted) : std::nullopt;
   if (is_heap) heap_ = source;
+  if (image && source) images_.emplace(wanted.pages.get(), *source);
   return source;
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "heap/images/image_pages.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -88,11 +90,17 @@ Offers::Entry Offers::find(uintptr_t address) const {
   return {};
 }
 
-std::optional<uint8_t> Offers::number_of(const std::shared_ptr<Locators>& source) {
-  auto* found = std::ranges::find_if(
-      sources_, [&](const auto& each) { return each == source || each == nullptr; });
+bool Offers::is_at_hand(Offer offer) const {
+  const ImagePages* pages = source_of(offer).pages.get();
+  return pages != nullptr && pages->has(offer.index);
+}
+
+std::optional<uint8_t> Offers::number_of(const Source& source) {
+  auto* found = std::ranges::find_if(sources_, [&](const Source& each) {
+    return !each.locators || (each.locators == source.locators && each.pages == source.pages);
+  });
   if (found == sources_.end()) return std::nullopt;
-  if (*found == nullptr) *found = source;
+  if (!found->locators) *found = source;
   return static_cast<uint8_t>(found - sources_.begin());
 }
 

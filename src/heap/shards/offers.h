@@ -11,6 +11,9 @@
 
 namespace pagelend::pager {
 
+class Image;
+class ImagePages;
+
 /// The absent pages of one process that its shards may load, by their addresses. A page goes
 /// through these states, each by one atomic change, so neither side waits for the other:
 ///
@@ -18,6 +21,9 @@ namespace pagelend::pager {
 ///
 /// The loop offers, and hears of the install. Until the commit it can take the page back at any
 /// time, which it does before it loads the page, and before the page gets other content.
+///
+/// A page of an image may keep its offer while it counts as resident, since to map it again does no
+/// harm. One that a shard leaves committed has a pin in the image, which the loop takes out.
 class Offers {
  public:
   enum class State : uint8_t { none, offered, claimed, committed };
@@ -39,6 +45,13 @@ class Offers {
     uint8_t is_written : 2 = 0;
   };
   static_assert(sizeof(Offer) == 8 && std::has_unique_object_representations_v<Offer>);
+
+  struct Source {
+    std::shared_ptr<const Locators> locators;
+    /// These two are set if its pages go into an image. Only the loop uses the second.
+    std::shared_ptr<ImagePages> pages;
+    std::weak_ptr<Image> image;
+  };
 
   /// A page's entry. It lasts as long as the table.
   class Entry {
@@ -73,14 +86,17 @@ class Offers {
 
   /// For any thread. Empty unless the page at this address has an offer, in whatever state.
   Entry find(uintptr_t address) const;
+  const Source& source_of(Offer offer) const { return sources_.at(offer.source); }
   std::optional<Locator> locate(Offer offer) const {
-    return sources_.at(offer.source)->find(offer.index);
+    return source_of(offer).locators->find(offer.index);
   }
+  /// Whether its image has the page, so that it only needs mapping.
+  bool is_at_hand(Offer offer) const;
 
   // The rest is for the loop.
 
   /// Nothing if there are too many.
-  std::optional<uint8_t> number_of(const std::shared_ptr<Locators>& source);
+  std::optional<uint8_t> number_of(const Source& source);
   /// For a whole page. It does nothing if that has an offer.
   void offer(uintptr_t origin, Offer offer);
   /// Takes back all that overlap the range. False if one is committed.
@@ -101,7 +117,7 @@ class Offers {
   std::atomic<Offer>* word_of(uint64_t number, uint64_t* skip = nullptr) const;
 
   Branch root_{};
-  std::array<std::shared_ptr<const Locators>, 256> sources_;
+  std::array<Source, 256> sources_;
   std::vector<std::unique_ptr<Branch>> branches_;
   std::vector<std::unique_ptr<Leaf>> leaves_;
 };

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "core/base/check.h"
+#include "heap/images/image.h"
 
 namespace pagelend::pager {
 namespace {
@@ -19,6 +20,9 @@ constexpr size_t kNewsOfFault = 3;
 /// Evictions that are under way make room sooner. After that the fault takes its turn among all
 /// that wait for the node's memory.
 constexpr Duration kLongestHunger = 4ms;
+/// A shard that takes longer for a page of an image may have lost its core. The loop does not wait
+/// for it, and fetches the page again.
+constexpr Duration kLongestWatch = 3ms;
 /// For credit, room in a ring or on the link, and a lane that the agent is moving pages out of.
 constexpr Duration kLookInterval = 25us;
 
@@ -32,6 +36,18 @@ Shard::Shard(std::shared_ptr<ShardCommons> commons, std::unique_ptr<ShardLink> l
   PL_CHECK(desk_.rest.ask());
 }
 
+// The process has gone, but others may map its images.
+Shard::~Shard() {
+  drop_work();
+  desk_.news.drain([this](const ShardNews& news) {
+    const auto* ended = std::get_if<PageEnded>(&news);
+    if (ended == nullptr || ended->end == End::declined) return;
+    const Offers::Offer offer = commons_->offers.find(ended->address).get();
+    if (const auto image = commons_->offers.source_of(offer).image.lock())
+      image->unpin(offer.index, false);
+  });
+}
+
 // Requests leave first, since their round trips can pass while other pages are installed.
 Shard::Stepped Shard::step(Lanes readable) {
   if (!desk_.rest.begin()) return {};
@@ -43,6 +59,8 @@ Shard::Stepped Shard::step(Lanes readable) {
     read(static_cast<size_t>(std::countr_zero(left)));
   take_orders();
   if (std::exchange(must_flush_, false)) link_->flush();
+  watch_images();
+  if (std::exchange(must_flush_, false)) link_->flush();
   desk_.news.publish();
   link_->receive(answered_);
   desk_.sketches.publish();
@@ -53,7 +71,8 @@ Shard::Stepped Shard::step(Lanes readable) {
                   .is_busy = has_worked_ || claims() > 0,
                   .lanes = lanes_ & ~unread_,
                   .link = link_->wait()};
-  const bool is_held_up = unread_ != 0 || !hungry_.empty() || !desk_.orders.empty();
+  const bool is_held_up =
+      unread_ != 0 || !hungry_.empty() || !watched_.empty() || !desk_.orders.empty();
   stepped.link.until =
       std::min(stepped.link.until, now_ + (is_held_up ? kLookInterval : ShardDesk::kHeartbeat));
   return desk_.rest.end() ? Stepped{.must_ring = true} : stepped;
@@ -66,6 +85,7 @@ void Shard::drop_work() {
     release(ticket, false);
   }
   hungry_.clear();
+  watched_.clear();
   desk_.orders.drain([](uintptr_t /*order*/) {});
 }
 
@@ -151,40 +171,74 @@ void Shard::follow(uintptr_t order) {
 // The copy is looked up under the claim. Should its slot get other content, the claim is void.
 Shard::Start Shard::start(Offers::Entry entry, Offers::Offer seen, const Fault* fault) {
   if (free_.empty()) return Start::refused;
-  const bool is_on_credit = seen.is_ordered == 0;
+  const bool is_on_credit = seen.is_ordered == 0 && !commons_->offers.is_at_hand(seen);
   if (is_on_credit && !commons_->credit.take_one())
     return commons_->offers.locate(seen) ? Start::needs_credit : Start::refused;
   const uint8_t ticket = last_ticket_ = free_.back();
   free_.pop_back();
   Claim& claim = claims_.at(ticket);
-  claim = {.entry = entry, .lane = seen.lane, .is_on_credit = is_on_credit};
+  claim = {.entry = entry,
+           .offer = seen,
+           .since = now_,
+           .image = commons_->offers.source_of(seen).pages.get(),
+           .is_on_credit = is_on_credit,
+           .waiters = fault != nullptr};
   if (!entry.claim(seen, ticket)) {
     release(ticket, false);
     return Start::changed;
   }
-  const std::optional<Locator> locator = commons_->offers.locate(seen);
-  must_flush_ = has_worked_ = true;
-  if (!locator || !link_->ask(ticket, *locator, fault != nullptr)) {
+  has_worked_ = true;
+  if (claim.image != nullptr && !begin_fetch(claim)) {
+    watched_.push_back(ticket);
+  } else if (!ask(ticket)) {
     release(ticket, false);
     // The loop may have ordered it during the claim.
     if (fault != nullptr) tell(PageEnded{.address = fault->address}, true);
     return Start::refused;
   }
   if (fault == nullptr) return Start::asked;
-  claim.waiters = 1;
   claim.fault = *fault;
   claim.is_written = fault->write || (is_on_credit && ++reads_ % commons_->clean_period != 0);
   return Start::asked;
 }
 
-void Shard::answered(Ticket ticket, Bytes page, const ShardFetch& fetch) {
+// No page comes into an image without a charge.
+bool Shard::begin_fetch(Claim& claim) {
+  claim.has_marked = (claim.is_on_credit || claim.offer.is_ordered != 0) &&
+                     claim.image->begin_fetch(claim.offer.index);
+  return claim.has_marked;
+}
+
+bool Shard::ask(Ticket ticket) {
+  const Claim& claim = claims_.at(ticket);
+  const std::optional<Locator> locator = commons_->offers.locate(claim.offer);
+  must_flush_ = true;
+  return locator && link_->ask(ticket, *locator, claim.waiters > 0);
+}
+
+void Shard::watch_images() {
+  std::erase_if(watched_, [this](uint8_t ticket) {
+    Claim& claim = claims_.at(ticket);
+    if (begin_fetch(claim)) {
+      if (ask(ticket)) return true;
+    } else if (const PageIndex index = claim.offer.index; !claim.image->has(index) &&
+                                                          !claim.image->is_idle_hole(index) &&
+                                                          now_ < claim.since + kLongestWatch) {
+      return false;
+    }
+    finish(ticket, {}, std::nullopt);
+    return true;
+  });
+}
+
+void Shard::finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& fetch) {
   const Claim& claim = claims_.at(ticket);
   const Range range = claim.entry.page();
   PageEnded ended{.address = range.start, .is_on_credit = claim.is_on_credit};
-  if (!page.empty()) ended.end = install(claim, static_cast<uint8_t>(ticket), page);
+  if (!page.empty() || !fetch) ended.end = install(claim, static_cast<uint8_t>(ticket), page);
   const bool has_come = ended.end >= End::clean;
   // If it has not come, one fault goes to the loop, and the other threads fault again.
-  if (claim.waiters > (has_come ? 0 : 1)) commons_->lanes[claim.lane]->wake(range);
+  if (claim.waiters > (has_come ? 0 : 1)) commons_->lanes[claim.offer.lane]->wake(range);
   if (has_come && claim.waiters > 0) {
     ended.waiters = claim.waiters;
     ended.wait = clock_() - claim.fault.seen;
@@ -199,12 +253,23 @@ void Shard::answered(Ticket ticket, Bytes page, const ShardFetch& fetch) {
 End Shard::install(const Claim& claim, uint8_t ticket, Bytes page) {
   const std::optional<Offers::Offer> offer = claim.entry.commit(ticket);
   if (!offer) return End::declined;
+  if (claim.image != nullptr) return map(claim, page);
   const bool may_write = offer->is_read_only == 0;
   const bool is_writable = may_write && (claim.is_written || offer->is_written != 0);
-  const auto filled = commons_->lanes[claim.lane]->install(claim.entry.page(), page, is_writable);
+  const auto filled =
+      commons_->lanes[claim.offer.lane]->install(claim.entry.page(), page, is_writable);
   if (filled.status != ProcessMemory::Status::done)
     return filled.progress ? End::incomplete : End::declined;
   return is_writable || (may_write && filled.overlap) ? End::dirty : End::clean;
+}
+
+// The page is published before the call that may wait, so no other process waits with it.
+End Shard::map(const Claim& claim, Bytes page) {
+  using enum ImagePages::Pin;
+  const ImagePages::Pin pin = claim.image->pin(claim.offer.index, page);
+  if (pin != there) return pin == refused ? End::declined : End::incomplete;
+  const auto mapped = commons_->lanes[claim.offer.lane]->map_image(claim.entry.page());
+  return mapped.status == ProcessMemory::Status::done ? End::clean : End::incomplete;
 }
 
 bool Shard::sketch(Offers::Offer offer, Bytes page) {
@@ -217,6 +282,7 @@ bool Shard::sketch(Offers::Offer offer, Bytes page) {
 void Shard::release(Ticket ticket, bool is_installed) {
   const Claim claim = std::exchange(claims_.at(ticket), {});
   free_.push_back(static_cast<uint8_t>(ticket));
+  if (claim.has_marked) claim.image->end_fetch(claim.offer.index);
   if (is_installed) return;
   claim.entry.give_up(static_cast<uint8_t>(ticket));
   if (claim.is_on_credit) commons_->credit.add(1);

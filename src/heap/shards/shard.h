@@ -6,7 +6,8 @@
 namespace pagelend::pager {
 
 /// Takes faults of one process from start to end: it reads a fault or an order, asks a lender,
-/// decrypts, installs and wakes. It tries once, and hands all else back to the loop.
+/// decrypts, installs and wakes. It tries once, and hands all else back to the loop. A page of an
+/// image is written there and mapped, or only mapped if another process has brought it.
 ///
 /// It is a state machine that does no I/O but through its lanes and its link, and takes no lock. A
 /// thread of the daemon drives it, or the simulator, one step at a time.
@@ -29,6 +30,8 @@ class Shard {
         std::function<Time()> clock);
   Shard(const Shard&) = delete;
   Shard& operator=(const Shard&) = delete;
+  /// For the loop, after the last step.
+  ~Shard();
 
   ShardDesk& desk() { return desk_; }
   const ShardCommons& commons() const { return *commons_; }
@@ -44,7 +47,13 @@ class Shard {
   struct Claim {
     /// Empty while the ticket is free.
     Offers::Entry entry;
-    uint8_t lane = 0;
+    /// As it was before.
+    Offers::Offer offer;
+    Time since;
+    /// Null unless the page goes into an image.
+    ImagePages* image = nullptr;
+    /// It has told others there that it fetches the page.
+    bool has_marked = false;
     bool is_on_credit = false;
     bool is_written = false;
     uint16_t waiters = 0;
@@ -62,15 +71,19 @@ class Shard {
   void take_orders();
   void follow(uintptr_t order);
   Start start(Offers::Entry entry, Offers::Offer seen, const Fault* fault);
-  void answered(Ticket ticket, Bytes page, const ShardFetch& fetch);
+  bool begin_fetch(Claim& claim);
+  bool ask(Ticket ticket);
+  void watch_images();
+  void finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& fetch);
   PageEnded::End install(const Claim& claim, uint8_t ticket, Bytes page);
+  PageEnded::End map(const Claim& claim, Bytes page);
   bool sketch(Offers::Offer offer, Bytes page);
   void release(Ticket ticket, bool is_installed);
 
   std::shared_ptr<ShardCommons> commons_;
   std::unique_ptr<ShardLink> link_;
   std::function<Time()> clock_;
-  const ShardLink::Answered answered_ = std::bind_front(&Shard::answered, this);
+  const ShardLink::Answered answered_ = std::bind_front(&Shard::finish, this);
   ShardDesk desk_;
   Lanes lanes_ = 0;
   /// Those that were busy, and are to be tried again.
@@ -79,6 +92,8 @@ class Shard {
   std::vector<uint8_t> free_;
   /// Faults that wait for credit, with their lanes.
   std::vector<std::pair<Fault, size_t>> hungry_;
+  /// The tickets of pages that their image has, or that another thread is fetching or punching.
+  std::vector<uint8_t> watched_;
   uint8_t last_ticket_ = 0;
   uint32_t reads_ = 0;
   uint32_t unsketched_ = 0;

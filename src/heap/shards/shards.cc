@@ -60,7 +60,8 @@ void Shards::count_fetch(PageRef page) {
   if (!host_.hire || !memory_.stripes().cover(page.origin())) return;
   const auto [set, index] = space_.stored(page);
   const std::shared_ptr<const Locators> locators = set.locators();
-  if (!locators || !locators->find(index) || page.chunk->image) return;
+  const bool is_at_hand = page.chunk->image && page.chunk->image->has(index);
+  if (!locators || !(is_at_hand || locators->find(index))) return;
   ++fetched_;
   if (review_.running()) return;
   reviewed_ = timers_.now();
@@ -106,7 +107,8 @@ void Shards::review() {
   review_.start_in(kReviewInterval);
   attend();
   // The offers of addresses that have been unmapped go only with the crew.
-  const bool is_bloated = crew_->commons().offers.bytes() > 2 * space_.table_bytes() + (1U << 20U);
+  const bool is_bloated = crew_->keeps_unused_image() ||
+                          crew_->commons().offers.bytes() > 2 * space_.table_bytes() + (1U << 20U);
   if (is_bloated) wanted_ = 0;
   if (!crew_->is_resting() || (!is_bloated && now < busy_at_ + kIdleUntilDismissed)) return;
   crew_->take_work_back();

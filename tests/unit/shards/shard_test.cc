@@ -80,7 +80,7 @@ class ShardTest : public testing::Test {
   std::shared_ptr<ShardCommons> commons = std::make_shared<ShardCommons>();
   std::shared_ptr<sim::FakeLane> lane = std::make_shared<sim::FakeLane>();
   std::shared_ptr<Locators> locators = std::make_shared<Locators>(SetId(), nullptr);
-  uint8_t source = commons->offers.number_of(locators).value_or(0);
+  uint8_t source = commons->offers.number_of({locators}).value_or(0);
   std::unique_ptr<sim::FakeShardLink> own_link = std::make_unique<sim::FakeShardLink>(4);
   sim::FakeShardLink* link = own_link.get();
   Shard shard{commons, std::move(own_link), [this] { return now; }};
