@@ -46,7 +46,7 @@ Filled FakeLane::install(Range range, Bytes bytes, bool is_writable) {
   return {.progress = is_new, .overlap = !is_new};
 }
 
-Filled FakeLane::map_image(Range /*range*/) { return {.status = Status::unmapped}; }
+Filled FakeLane::map_image(Range range) { return install(range, read_image(range.start), false); }
 
 void FakeLane::wake(Range range) {
   const std::scoped_lock lock(mutex_);

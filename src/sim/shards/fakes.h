@@ -27,6 +27,8 @@ class FakeLane final : public pager::Lane {
   size_t waiting_threads() const;
   /// While it has one, nothing is read or installed.
   std::atomic<bool> has_event = false;
+  /// What its image holds for this address.
+  std::function<PageBytes(uintptr_t page)> read_image;
 
   Read read(std::span<pager::Fault> room) override;
   pager::ProcessMemory::Filled install(pager::Range range, Bytes bytes, bool is_writable) override;
