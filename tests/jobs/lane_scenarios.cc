@@ -134,6 +134,26 @@ SCENARIO(overflow_between_vast_reserves) {
   for (uint64_t tag = 1; const char* memory : reserves) EXPECT(stripes_hold(memory, tag++));
 }
 
+// Each takes a byte of input first, and touches nothing that is paged on its way to the fork.
+SCENARIO(wait_and_fork_from_three_threads) {
+  char* memory = map(kPeriod);
+  stamp_stripes(memory, 1);
+  churn();
+  std::atomic<int> started = 0;
+  std::vector<std::jthread> threads;
+  for (int each = 0; each < 3; ++each) {
+    threads.emplace_back([&started, memory] {
+      char byte = 0;
+      hidden_call(SYS_getpid, 0, 0);
+      ++started;
+      hidden_call(SYS_read, STDIN_FILENO, &byte, 1);
+      in_raw_child([=] { return stripes_hold(memory, 1); });
+    });
+  }
+  while (started < 3) usleep(1000);
+  say_ready();
+}
+
 // Each line of input starts one.
 SCENARIO(wait_and_change_all_lanes) {
   char* memory = map(2 * kPeriod);

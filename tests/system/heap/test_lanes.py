@@ -3,13 +3,16 @@
 import json
 import os
 import re
+import signal
 import subprocess
 from pathlib import Path
 from subprocess import PIPE
 
 import pytest
-from pager_kit import TIMEOUT, copy_job_program, run_job
+from pager_kit import TIMEOUT, copy_job_program, run_job, start_job
 from tracer import Tracer
+
+from pagelend.cluster import wait_for
 
 SOURCE = Path(__file__).resolve().parents[2] / "jobs" / "lane_scenarios.cc"
 SCENARIOS = re.findall(r"^SCENARIO\((overflow\w+)\)", SOURCE.read_text(), re.MULTILINE) + [
@@ -19,7 +22,7 @@ SCENARIOS = re.findall(r"^SCENARIO\((overflow\w+)\)", SOURCE.read_text(), re.MUL
     "walks_between_memory_without_access",
     "overflow_guarded_and_copy_to_other_lanes",
 ]
-PREADV2 = 327
+FORK, PREADV2 = 57, 327
 
 
 @pytest.fixture(autouse=True)
@@ -45,6 +48,24 @@ def test_a_process_with_few_descriptors_goes_without(start_cluster, built_progra
     command = ["prlimit", "--nofile=12", program, "overflow_and_empty_stripes_beside_readers"]
     done, report = run_job(cluster, work, command)
     assert (done.returncode, done.stdout, report["processes_with_lanes"]) == (0, "passed\n", 0)
+
+
+def test_forks_that_wait_together_are_told_apart(start_cluster, scenarios):
+    cluster = start_cluster(1, memory="16M", disk="none")
+    job, pid = start_job(cluster, [scenarios, "wait_and_fork_from_three_threads"])
+
+    def all_fork():
+        tasks = Path(f"/proc/{pid}/task").iterdir()
+        return [(task / "syscall").read_text().split()[0] for task in tasks].count(str(FORK)) == 3
+
+    daemon = cluster.daemon(0)
+    os.kill(daemon, signal.SIGSTOP)
+    try:
+        print("go", file=job.stdin, flush=True)
+        wait_for(all_fork, "three forks", TIMEOUT)
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+    assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it traces the daemon")
