@@ -27,9 +27,18 @@ void close_lanes() {
   process->lane_count = 0;
 }
 
-// The guard would pass to all that a launcher starts. An eviction needs descriptors too.
+constexpr unsigned kPlentyOfDescriptors = 64;
+
+// The program may lower its limit, and the agent's other descriptors must then still fit below it.
+int set_aside(int lane) {
+  const long high = sys(SYS_fcntl, lane, F_DUPFD_CLOEXEC, kPlentyOfDescriptors - job::kMostLanes);
+  if (failed(high)) return lane;
+  sys(SYS_close, lane);
+  return static_cast<int>(high);
+}
+
+// The guard would pass to all that a launcher starts.
 bool make_lanes(size_t count, int device) {
-  constexpr unsigned kPlentyOfDescriptors = 64;
   constexpr size_t kMostStripedBytes = size_t{2} << 40U;
   if (count > job::kMostLanes || used_of_arena() > kMostStripedBytes || is_launcher() ||
       !may_open_files() || has_limit_below(RLIMIT_NOFILE, kPlentyOfDescriptors) || !guard_arena()) {
@@ -41,7 +50,7 @@ bool make_lanes(size_t count, int device) {
   while (has_first_anchor && process->lane_count < count) {
     const int lane = make_userfaultfd(device);
     if (lane < 0) return false;
-    process->lanes[process->lane_count++] = lane;
+    process->lanes[process->lane_count++] = set_aside(lane);
   }
   most_lanes = std::max(most_lanes, count);
   return has_first_anchor;
@@ -59,7 +68,7 @@ bool serve_lanes(const Link& link, const Link::Received& request) {
   const size_t number = request.message.number;
   if (request.message.kind == job::Kind::lane) {
     if (request.fd < 0) end_job("a process has too few descriptors; see ulimit -n");
-    process->lanes[number] = request.fd;
+    process->lanes[number] = set_aside(request.fd);
     process->lane_count = number + 1;
     return true;
   }

@@ -183,6 +183,7 @@ std::vector<Fd> Inboxes::child_lanes() const {
 }
 
 std::vector<Fd> Inboxes::abandon_fork() {
+  take_back();
   std::vector<Fd> children;
   for (const auto& inbox : all_) {
     if (inbox->parked() == nullptr || has_whole_fork_) continue;

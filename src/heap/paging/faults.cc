@@ -282,8 +282,10 @@ void Faults::fill_around(PageRef faulted) {
   Chunk& chunk = *faulted.chunk;
   const auto touched =
       std::ranges::count_if(chunk.pages, [](const Page& page) { return page.touched; });
-  if (touched < kScatteredTouches || memory_.watches_as_one(chunk.range) != true) return;
   const size_t start = round_down(faulted.index, kRunPages);
+  const uintptr_t origin = PageRef{&chunk, start}.origin();
+  const Range around = chunk.range.within({origin, origin + kRunPages * kPageBytes});
+  if (touched < kScatteredTouches || memory_.watches_as_one(around) != true) return;
   for (PageRef page{&chunk, start}; page && page.index < start + kRunPages; page = page.next()) {
     if (!is_untouched(page)) continue;
     const Streaks::Run run =
