@@ -9,7 +9,13 @@ The first holds `mv`, also inside a stage, and the second a shell's own `: >resu
 `test_nor_does_its_script_commit` stops the keeper, and committed in all 8 cases without this. It costs the node one small file for each program.
 
 **Still open, with status 125:** a program that is already running and commits by itself at the end of its input, as in `stage | python3 commit.py`, races with the keeper.
-So does a script without the agent, under kernel swap, unless its cgroup is its own under v2. If the stage has moved to another cgroup than that of `pagelend run`, its kill is not seen at all, and the job has the script's status.
+So does a script without the agent, under kernel swap, unless its cgroup is its own under v2.
+
+**A stage in another cgroup.** The kernel counts a kill in its victim's cgroup, so one in a cgroup of the stage's own left status 0. The node now notes the cgroup in which each program starts, and watches that count too: at the same moments, twice a second, and before the report.
+A cgroup's count goes when it is removed, so the job then fails if the whole machine's count has risen within the last second. `test_nor_if_the_stage_has_moved_to_a_cgroup_of_its_own` had status 0 in its four cases of a kill.
+Summing the counts of all lower cgroups lost: a job in the root or in a slice would end for any stranger's kill, and a stage that moves sideways would be missed. Under v2, a cgroup without the memory controller has no count, so the nearest one above it is read. That has no test.
+
+**Still status 0,** by reading: a process that is moved and runs no further program, one that a program without the agent starts in a new cgroup, and one that moves to the root cgroup. The node hears of none of them.
 
 | To prevent every commit | Outcome |
 |---|---|

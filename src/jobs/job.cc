@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
+#include <ranges>
 
 #include <climits>
 #include <nlohmann/json.hpp>
@@ -82,15 +83,27 @@ Job::~Job() {
   facts().log_as_finished(failure_);
 }
 
-void Job::keep_cgroups(std::span<const MemoryCgroup> cgroups, std::optional<uint64_t> kills) {
+void Job::keep_cgroups(std::span<const MemoryCgroup> cgroups,
+                       std::span<const kept::Found<kept::Cgroup>> earlier) {
   // A user can nest cgroups more deeply than any path may be.
   while (cgroups.back().path.native().size() > PATH_MAX)
     cgroups = cgroups.first(cgroups.size() - 1);
   innermost_ = cgroups.back();
   cgroup_ = {record_.id(),
              {static_cast<uint32_t>(cgroups.size() - 1), innermost_.v1,
-              kills.value_or(innermost_.kills())},
+              earlier.empty() ? innermost_.kills() : earlier.front()->kills},
              kept::tail_of(innermost_.path.native())};
+  for (const auto& entered : earlier | std::views::drop(1)) entered_.inherit(entered);
+}
+
+void Job::note_cgroup(const MemoryCgroup& cgroup) {
+  if (cgroup.path == innermost_.path || is_finishing_ || entered_.add(cgroup)) return;
+  fail("its processes are in more cgroups than its node can watch");
+}
+
+// The keeper watches only the job's own.
+void Job::heed_entered_cgroups() {
+  if (!is_finishing_ && !left_others_ && entered_.has_kill()) fail(job::kMemoryKill);
 }
 
 void Job::keep_terms(const kept::Terms& terms, const Allowance& allowed) {
@@ -291,6 +304,7 @@ void Job::on_runner(Parcel* parcel) {
     if (reported_ && !left_others_) return kill_the_rest();
     held_userfaults_.kill_unattached(kill_the_rest);
   } else if (parcel->message.kind == Kind::finish && !reported_) {
+    heed_entered_cgroups();
     left_others_ = parcel->message.number != 0;
     for (const auto& [number, process] : processes_) {
       if (left_others_) process->tell_unsupervised();

@@ -4,6 +4,7 @@
 #include "files/mapped/file_access.h"
 #include "files/mapped/mapped_file.h"
 #include "heap/linux/keeper_mark.h"
+#include "jobs/entered_cgroups.h"
 #include "jobs/held_userfaults.h"
 #include "jobs/job_history.h"
 #include "jobs/job_parts.h"
@@ -56,8 +57,11 @@ class Job final : Process::Family {
   void fail(const std::string& reason);
 
   /// Records them for the next daemon, since `pagelend run` may be gone by then. Outermost first.
-  /// `kills` is the innermost one's count, if an earlier daemon has recorded that.
-  void keep_cgroups(std::span<const MemoryCgroup> cgroups, std::optional<uint64_t> kills);
+  /// `earlier` has an earlier daemon's records of the innermost, and of those entered since.
+  void keep_cgroups(std::span<const MemoryCgroup> cgroups,
+                    std::span<const kept::Found<kept::Cgroup>> earlier);
+  /// That of a process which is about to run a program, or to be attached.
+  void note_cgroup(const MemoryCgroup& cgroup);
   /// Call it before the job has a page.
   void keep_terms(const kept::Terms& terms, const Allowance& allowed);
   void save_history() { history_.save(); }
@@ -65,8 +69,10 @@ class Job final : Process::Family {
   pid_t keeper() const { return marked_keeper(held_userfaults_.parked_files()); }
   bool is_in(const Allocation& allocation) const { return allocation.has_member(parts_.quota); }
   bool is_squeezed() const { return parts_.quota.is_squeezed(); }
-  /// Whether the kernel has killed in its cgroup. That counts only until the command has exited.
-  bool has_memory_kill() const { return !left_others_ && innermost_.kills() > cgroup_->kills; }
+  /// Whether the kernel has killed in its cgroups. That counts only until the command has exited.
+  bool has_memory_kill() {
+    return !left_others_ && (innermost_.kills() > cgroup_->kills || entered_.has_kill());
+  }
   bool awaits_disk() const { return parts_.scratch.counters().waiting_pages > 0; }
   const kept::Terms& terms() const { return *terms_; }
 
@@ -86,6 +92,7 @@ class Job final : Process::Family {
   void on_runner(Parcel* parcel);
   std::vector<pid_t> pids() const;
   Timeline::Phase progress();
+  void heed_entered_cgroups();
   void finish_if_due();
   void send_report();
   void halt_beside_loop();
@@ -101,6 +108,7 @@ class Job final : Process::Family {
   JobHistory history_;
   MemoryCgroup innermost_;
   kept::Record<kept::Cgroup> cgroup_;
+  EnteredCgroups entered_{node_.loop.timers(), record_.id(), [this] { heed_entered_cgroups(); }};
   kept::Record<kept::Terms> terms_;
   MappedFiles files_;
   SpaceReaper reaper_;

@@ -224,6 +224,12 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel,
     return reads_.peers().add(channel, {Rights::of_peer(channel->fd())}, {});
   if (found == jobs_.end()) return turn_away(*channel, message, "its job is over");
   Job& job = *found->second;
+  // A note is all that tells of a program without the agent.
+  if (message.kind == Kind::want_device || message.kind == Kind::note) {
+    const std::vector cgroups = allocations_.origin_of(channel->peer()).cgroups;
+    // A process that has gone seems to be in the root.
+    if (cgroups.size() > 1) job.note_cgroup(cgroups.back());
+  }
   switch (message.kind) {
     case Kind::want_reads:
       return reads_.peers().add(channel, {Rights::of_peer(channel->fd()), job.runner()},
@@ -328,8 +334,9 @@ Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& sta
   const std::string step(description.substr(0, description.find('\n')));
   pager::Allocations::Origin origin = allocations_.origin_of(runner->peer());
   origin.is_inherited = earlier.has_value();
-  const auto cgroup = earlier ? earlier->newest<kept::Cgroup>() : std::nullopt;
-  if (cgroup) origin.cgroups = cgroups_of(*cgroup);
+  std::vector<kept::Found<kept::Cgroup>> cgroups;
+  if (earlier) cgroups = earlier->all<kept::Cgroup>();
+  if (!cgroups.empty()) origin.cgroups = cgroups_of(cgroups.front());
   auto caps = allocations_.around(origin, step, start.step_bytes, terms.slurm_job_bytes);
   if (start.cap_bytes != 0) {
     caps.push_back(std::make_shared<pager::Allocation>(
@@ -341,7 +348,7 @@ Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& sta
   };
   auto job = std::make_unique<Job>(node_, std::move(runner), start, description, rules,
                                    std::move(caps), over, earlier);
-  job->keep_cgroups(origin.cgroups, cgroup ? std::optional((*cgroup)->kills) : std::nullopt);
+  job->keep_cgroups(origin.cgroups, cgroups);
   job->keep_terms(terms, allocations_.allowance_for(origin.user, step, terms));
   return *jobs_.emplace(token, std::move(job)).first->second;
 }

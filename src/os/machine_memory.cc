@@ -78,11 +78,18 @@ uint64_t MemoryCgroup::unreclaimable() const {
          stat[prefix + "unevictable"] + kernel + stat["sock"];
 }
 
+// Under v2, a cgroup without the memory controller counts in the nearest one above it that has it.
 fs::path MemoryCgroup::kills_file() const {
-  return path / (v1 ? "memory.oom_control" : "memory.events.local");
+  const char* name = v1 ? "memory.oom_control" : "memory.events.local";
+  fs::path folder = path;
+  for (std::error_code gone; !exists(folder / name, gone) && exists(folder / "cgroup.type", gone);)
+    folder = folder.parent_path();
+  return folder / name;
 }
 
 uint64_t MemoryCgroup::kills() const { return read_table(kills_file())["oom_kill"]; }
+
+uint64_t kills_on_machine() { return read_table("/proc/vmstat")["oom_kill"]; }
 
 std::vector<pid_t> MemoryCgroup::processes() const {
   std::ifstream list(path / "cgroup.procs");

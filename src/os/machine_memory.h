@@ -32,6 +32,9 @@ struct MemoryCgroup {
   bool v1 = false;
 };
 
+/// As MemoryCgroup::kills, in all cgroups together.
+uint64_t kills_on_machine();
+
 /// The memory of the machine as a process may use it: the tightest of the machine itself, the
 /// process's cgroup and that cgroup's ancestors, under cgroup v1 or v2.
 class MachineMemory {

@@ -169,14 +169,17 @@ struct ProgramUse {
   std::array<uint8_t, 4> outcomes;
 };
 
-/// The memory cgroup in which a Job was started. Its tail is the cgroup's folder.
+/// The memory cgroup in which a Job was started, or after that one which it has entered. Its tail
+/// is the cgroup's folder.
 struct Cgroup {
   static constexpr Kind kKind = Kind::cgroup;
   /// How many are above it.
   uint32_t depth;
   bool is_v1;
-  /// MemoryCgroup::kills at the job's start.
+  /// MemoryCgroup::kills at that time.
   uint64_t kills;
+  /// For one that it has entered: so many of the machine's are known to be none of the job's.
+  uint64_t kills_on_machine = 0;
 };
 
 /// What a Job's report is made of. It lags by a moment.

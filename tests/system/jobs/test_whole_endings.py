@@ -224,6 +224,46 @@ def test_nor_does_its_script_commit(
     assert not (work / "result").exists(), "it committed half a result"
 
 
+# It has no agent, and so asks the node nothing when its child dies. It removes the cgroup at once.
+SUPERVISES = r"""
+#include <sys/wait.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  if (!fork()) execvp(words[2], words + 2);
+  wait(0);
+  while (*words[1] && rmdir(words[1])) usleep(1000);
+}
+"""
+
+
+@pytest.mark.parametrize("case", ["shell", "restart", "static", "removed", "harmless"])
+def test_nor_if_the_stage_has_moved_to_a_cgroup_of_its_own(
+    in_cgroup, outgrows, start_cluster, work, case
+):
+    cluster = start_cluster(1, memory="512M", disk="none", restart_wait="5m")
+    folder = Path(in_cgroup[2].split()[3]).parent
+    last = "kill -9 $$" if case == "harmless" else f"exec {outgrows}"
+    stage = [*in_cgroup, "sh", "-c", f"echo ready >&2; read go; {last}"]
+    if case in ("static", "removed"):
+        build = ["cc", "-static", "-xc", "-", "-o", work / "supervises"]
+        assert run(build, input=SUPERVISES).returncode == 0
+        stage = [work / "supervises", folder if case == "removed" else "", *stage]
+    command = cluster.job(0, ["sh", "-c", '"$@" | cat >tmp && : >result', "sh", *stage])
+    pipes = dict.fromkeys(["stdin", "stderr"], subprocess.PIPE)
+    with subprocess.Popen(command, cwd=work, text=True, **pipes) as job:
+        assert "ready\n" in job.stderr
+        if case == "restart":
+            cluster.kill_daemon(0)
+            cluster.restart(0)
+        errors = job.communicate("\n", TIMEOUT)[1]
+    folder.mkdir(exist_ok=True)
+    if case == "harmless":
+        assert job.returncode == 0, errors
+    else:
+        assert job.returncode == 125 and "for lack of memory" in errors, errors
+        assert case in ("static", "removed") or not (work / "result").exists()
+
+
 def test_a_child_that_the_program_kills_ends_no_job(in_cgroup, outgrows, start_cluster, work):
     """The kernel has killed in the cgroup before the job began."""
     cluster = start_cluster(1, memory="512M", disk="none")
