@@ -1,12 +1,15 @@
 # A dead mount's error passes for the end of a file
 
-**Narrowed.** A job whose mount is killed now ends with status 125. Its script can still commit a short result in the moment before that. Only `umount -f` can still leave status 0.
+**Narrowed.** A job whose mount is killed now ends with status 125. Its script can still commit a short result in the moment before that. Only `umount -f -l` can still leave status 0.
 
 **How it showed.** Once both of a mount's processes are killed, the kernel fails each read with ENOTCONN, and each load from a mapping with SIGBUS. The agent ends a job whose `read`, `pread`, `readv` or stdio gets that error.
 A static program has no agent, and the agent sees no SIGBUS. So `program | cat >draft && mv draft result` committed what it had, with status 0.
 
 **Fix.** Both processes hold a pipe. Before the mount answers a job, it sends the reading end to that job's keeper. The keeper ends the job when the pipe ends, and looks once more before the job gets its status.
 An exiting process lets go of the pipe before the connection, so that look cannot come too early. A mount that has been unmounted says so by the pipe's mode, which only root can set.
+
+`umount -f` fails the job's reads before the mount's processes hear of it, so a quick job had status 0. With the pipe, the keeper now gets an epoll descriptor that watches the connection for errors. It is ready as soon as the kernel has cut that, and gives no access to it.
+If it is ready when the command exits, the keeper waits for the mount's word, for up to 10 s. `test_even_if_it_exits_before_the_mount_hears_of_that` had status 0 without it. Each request to the mount costs the kernel one callback for each job that has used it, which was not measured.
 
 | Option | Verdict |
 |---|---|
@@ -18,7 +21,8 @@ An exiting process lets go of the pipe before the connection, so that look canno
 **What stays.**
 
 - The keeper needs a few milliseconds to stop the job. A static or mapping program that fails meanwhile can let its script go on that long.
-- `umount -f` of a mount in use ends its jobs too, but the mount learns of it no sooner than they do. With `-l` as well, it cannot be told from an orderly unmounting.
+- `umount -f -l` cannot be told from `umount -l` followed by the last `close`. In both the mount has left the table, the connection ends with ENODEV, and the last file's release may never arrive.
+  Only a reference that the keeper held could tell them apart, and that would make every orderly `umount` fail while a job that has used the mount runs. A program with the agent is ended at its failed read. A static one gets the error that root has asked for, as on any file system.
 - A job that has finished with the mount is ended all the same.
 - Before Linux 5.6 the mount cannot reach the keeper's socket.
 

@@ -227,6 +227,7 @@ void Keeper::reap() {
     if (child != started_.command) continue;
     started_.command = 0;
     look_for_kills();
+    if (const auto reason = mounts_ ? mounts_->last_failure() : std::nullopt) fail(*reason);
     send_parcel(links_.run, {.kind = Kind::exited, .number = static_cast<uint64_t>(status)});
   }
   has_children_ = child == 0;

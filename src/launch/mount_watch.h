@@ -15,9 +15,11 @@ class MountWatch {
   /// Throws std::system_error.
   MountWatch();
 
-  /// Call `failure` when this is readable, after a SIGCHLD, and before the job gets its status.
+  /// Call `failure` when this is readable, and after a SIGCHLD.
   int fd() const { return events_.get(); }
   std::optional<std::string> failure();
+  /// The same, before the job gets its status. It waits for the word of a mount that is cut off.
+  std::optional<std::string> last_failure();
   /// All that it has open.
   std::set<int> descriptors() const;
 
@@ -29,6 +31,8 @@ class MountWatch {
   Fd notice_;
   /// By their inodes.
   std::map<ino_t, Fd> pipes_;
+  /// By the same. Each is ready once that mount's connection is cut.
+  std::map<ino_t, Fd> cuts_;
 };
 
 }  // namespace pagelend

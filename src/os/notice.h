@@ -5,7 +5,8 @@
 // and wakes the keeper with SIGCHLD.
 //
 // A mount that has been killed can write nothing. So when a job uses it, it sends the keeper the
-// reading end of a pipe that all its processes hold.
+// reading end of a pipe that all its processes hold. With it goes an epoll descriptor, which is
+// ready from the moment that the kernel cuts the connection, and gives no access to that.
 
 #include <sys/types.h>
 

@@ -1,7 +1,9 @@
 #include "files/mount/failed_jobs.h"
 
 #include <fcntl.h>
+#include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <charconv>
@@ -62,14 +64,25 @@ bool tell_keeper(pid_t thread, std::string_view reason) {
          kill(keeper.process, SIGCHLD) == 0;
 }
 
+ino_t inode_of(int file) {
+  struct stat status{};
+  fstat(file, &status);
+  return status.st_ino;
+}
+
 // Root's message must reach nobody but that process, which has made both ends of its socket.
-bool send_pipe(const JobsKeeper& keeper, int pipe) {
+bool send_pipe(const JobsKeeper& keeper, int pipe, int connection) {
+  // Each has its own, since a keeper could add to it.
+  const Fd cut(epoll_create1(EPOLL_CLOEXEC));
+  epoll_event only_errors{};
   const Fd process = open_process(keeper.process);
   const Fd socket(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), keeper.socket, 0)));
   ucred peer{};
   socklen_t size = sizeof peer;
   return getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         peer.pid == keeper.process && pager::send_parcel(socket.get(), {}, {}, pipe);
+         peer.pid == keeper.process && pager::send_parcel(socket.get(), {}, {}, pipe) &&
+         epoll_ctl(cut.get(), EPOLL_CTL_ADD, connection, &only_errors) == 0 &&
+         pager::send_parcel(socket.get(), {.number = inode_of(pipe)}, {}, cut.get());
 }
 
 }  // namespace
@@ -100,7 +113,8 @@ void UsingJobs::add(pid_t thread) {
     }
     if (thread == 0 || recent_.contains(thread)) return;
   }
-  if (const JobsKeeper keeper = keeper_from(thread); keeper.notice && !send_pipe(keeper, pipe_))
+  if (const JobsKeeper keeper = keeper_from(thread);
+      keeper.notice && !send_pipe(keeper, pipe_, connection_))
     return;
   const std::scoped_lock lock(mutex_);
   recent_.insert(thread);

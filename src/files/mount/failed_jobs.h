@@ -21,13 +21,14 @@ bool is_killed(pid_t thread);
 class UsingJobs {
  public:
   /// `pipe` is the reading end of the pipe of os/notice.h.
-  explicit UsingJobs(int pipe) : pipe_(pipe) {}
+  UsingJobs(int pipe, int connection) : pipe_(pipe), connection_(connection) {}
 
   /// Call it before the thread gets an answer. It need not belong to a job.
   void add(pid_t thread);
 
  private:
   int pipe_;
+  int connection_;
   std::mutex mutex_;
   /// They have been added lately. No thread's id is used again so soon.
   std::set<pid_t> recent_;

@@ -143,7 +143,7 @@ void serve(Fd fuse_connection, const Settings& settings, bool stands_by) {
     // They last as long as the process.
     if (!std::exchange(serves, true))
       new Threads(kernel, ledger,
-                  *new FolderView(kernel, ledger, settings, *new UsingJobs(kPipeFd)));
+                  *new FolderView(kernel, ledger, settings, *new UsingJobs(kPipeFd, kernel.fd())));
     int status = 0;
     if (standby < 0 || waitpid(standby, &status, 0) < 0 || WIFEXITED(status))
       std::this_thread::sleep_for(kPause);

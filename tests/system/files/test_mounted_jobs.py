@@ -9,6 +9,7 @@ import subprocess
 import pytest
 import test_mount
 import test_mount_changes as changes
+from harness import proc
 from pager_kit import TIMEOUT, is_gone, run, start_job
 from reads_kit import CONTENT, overwrite
 from test_mount_changes import USER, shell
@@ -167,6 +168,21 @@ def test_or_one_in_a_container(cluster, start, source, unsealed, is_run_inside):
 def test_or_whose_mount_is_cut_off_by_force(start, unsealed):
     job = start(unsealed / "index", options=["-static"])
     assert "busy" in run(["umount", "--force", unsealed]).stderr
+    check_ended_at_once(job)
+
+
+def test_even_if_it_exits_before_the_mount_hears_of_that(start, source, unsealed, work):
+    job = start(unsealed / "index", options=["-static"])
+    servers = test_mount.both_servers(source)
+    proc.signal_all(servers, signal.SIGSTOP)
+    try:
+        assert ctypes.CDLL(None).umount2(bytes(unsealed), 1) == -1, "it is in use"
+        print(file=job.stdin, flush=True)
+        wait_for((work / "out/result").exists, "its script's end")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            job.wait(0.5)
+    finally:
+        proc.signal_all(servers, signal.SIGCONT)
     check_ended_at_once(job)
 
 
