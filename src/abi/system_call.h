@@ -5,13 +5,25 @@
 
 #include <sys/syscall.h>
 
+#include <atomic>
 #include <cerrno>
+#include <cstdint>
 
 #ifndef __x86_64__
 #error "The agent supports x86-64 only."
 #endif
 
 namespace pagelend::agent {
+
+/// See agent/files/read_counts.h. A child of `vfork` shares these, but not the kernel's count.
+inline constinit std::atomic<long> counting_process = 0;
+inline constinit std::atomic<uint64_t> seen_bytes = 0;
+
+constexpr bool counts_as_read(long number) {
+  return number == SYS_read || number == SYS_pread64 || number == SYS_readv ||
+         number == SYS_preadv || number == SYS_preadv2 || number == SYS_sendfile ||
+         number == SYS_copy_file_range;
+}
 
 inline long system_call(long number, long a = 0, long b = 0, long c = 0, long d = 0, long e = 0,
                         long f = 0) {
@@ -28,7 +40,12 @@ inline long system_call(long number, long a = 0, long b = 0, long c = 0, long d 
 /// Gives a negative errno on failure.
 template <class... Args>
 long sys(long number, Args... args) {
-  return system_call(number, (long)args...);
+  const long result = system_call(number, (long)args...);
+  if (counts_as_read(number) && result > 0 && counting_process != 0 &&
+      counting_process == system_call(SYS_getpid)) {
+    seen_bytes += result;
+  }
+  return result;
 }
 
 inline bool failed(long result) { return result < 0 && result > -4096; }

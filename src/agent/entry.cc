@@ -24,6 +24,7 @@
 #include "agent/files/named_indexes.h"
 #include "agent/files/opens.h"
 #include "agent/files/raw_reads.h"
+#include "agent/files/read_counts.h"
 #include "agent/files/reads.h"
 #include "agent/filter/filter_code.h"
 #include "agent/filter/rings.h"
@@ -82,6 +83,9 @@ long mmap_by_number(uintptr_t address, size_t bytes, int protection, int flags, 
                     off_t offset) {
   return on_mmap(address, bytes, protection, flags, fd, offset, (flags & MAP_STACK) != 0);
 }
+
+// The C library reads files of /proc and /sys by it.
+long on_own_read(int fd, void* data, size_t bytes) { return sys(SYS_read, fd, data, bytes); }
 
 long on_mlock(uintptr_t address, size_t bytes) { return on_mlock2(address, bytes, 0); }
 
@@ -189,7 +193,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     default: break;
   }
   // clang-format on
-  return system_call(number, a, b, c, d, e, f);
+  return sys(number, a, b, c, d, e, f);
 }
 
 void note_self_sizing(char** arguments, char** environment) {
@@ -256,6 +260,7 @@ void enter_job(int count, char** arguments, char** environment) {
       redirect<on_getrlimit>("getrlimit"),
       redirect<on_setrlimit>("setrlimit"),
       redirect<on_prlimit>("prlimit"),
+      redirect<on_own_read>("__read_nocancel"),
       sigaction_redirect(),
       streams_redirect(),
       Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)},
@@ -291,8 +296,9 @@ void enter_job(int count, char** arguments, char** environment) {
   const Redirect exits[] = {{"_exit", reinterpret_cast<void*>(on_process_exit)}};
   if (!has_tracer() || !meets_breakpoint(exits)) redirect_libc(exits);
   follow_loader();
-  if (has_raw_reads_in_code) expect_raw_reads();
-  if (makes_raw_calls || has_replaced_reads()) expect_unseen_reads();
+  if (has_raw_reads_in_code || has_replaced_reads()) expect_raw_reads();
+  if (makes_raw_calls) expect_unseen_reads();
+  count_reads_from_the_start();
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "agent/attaching/namespaces.h"
 #include "agent/evicting/held_pages.h"
 #include "agent/files/index_reads.h"
+#include "agent/files/read_counts.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/futexes.h"
@@ -58,6 +59,7 @@ void before_fork() {
 // parent, which might exit next, lets that finish.
 long after_fork(long child) {
   if (process == nullptr) return child;
+  count_childs_reads();
   // A child's count starts at zero.
   if (process->forks > 0) {
     --process->forks;

@@ -7,6 +7,7 @@
 #include "agent/evicting/page_map.h"
 #include "agent/files/files.h"
 #include "agent/files/raw_reads.h"
+#include "agent/files/read_counts.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
 #include "agent/hooks/program_break.h"
@@ -18,6 +19,9 @@ namespace {
 
 /// Smaller static data counts as the program's code.
 constexpr size_t kMinPagedStaticBytes = size_t{1} << 20U;
+
+/// Of each library, by a call of its own. Any more pass for unseen reads.
+constexpr long kBytesThatLoaderReads = 832;
 
 constinit bool is_loader_hooked = false;
 /// The loader adds to the end of its list, and its lock guards this.
@@ -64,6 +68,7 @@ std::optional<dl_phdr_info> next_new_object() {
 
 void page_new_objects(void (*page)(const Session&, Range, int)) {
   while (const std::optional<dl_phdr_info> object = next_new_object()) {
+    as_seen(kBytesThatLoaderReads);
     look_at_library(object->dlpi_name);
     for (const Elf64_Phdr& part : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
       if (part.p_type != PT_LOAD || part.p_memsz < part.p_filesz + kMinPagedStaticBytes) continue;

@@ -11,6 +11,7 @@
 #include "agent/base/far_memory.h"
 #include "agent/files/index_reads.h"
 #include "agent/files/opened_files.h"
+#include "agent/files/read_counts.h"
 #include "agent/hooks/libc.h"
 
 namespace pagelend::agent {
@@ -125,13 +126,15 @@ ssize_t checked(int from, off_t* position, int to, size_t bytes, std::optional<S
 
 // NOLINTBEGIN(*-macro-parentheses)
 /// A C library may lack the name, and a program that looks for it then finds ours.
-#define COPY(name, symbol, number, parameters, splice, ...)                                  \
-  __attribute__((visibility("default"))) ssize_t name parameters __asm__(symbol);            \
-  ssize_t name parameters {                                                                  \
-    static constinit Found<decltype(name)> next(symbol);                                     \
-    return checked(from, position, to, bytes, splice, [=](size_t most) {                     \
-      return next.get() != nullptr ? next.get()(__VA_ARGS__) : syscall(number, __VA_ARGS__); \
-    });                                                                                      \
+#define COPY(name, symbol, number, parameters, splice, ...)                       \
+  __attribute__((visibility("default"))) ssize_t name parameters __asm__(symbol); \
+  ssize_t name parameters {                                                       \
+    static constinit Found<decltype(name)> next(symbol);                          \
+    return checked(from, position, to, bytes, splice, [=](size_t most) {          \
+      if (next.get() == nullptr) return syscall(number, __VA_ARGS__);             \
+      const ssize_t count = next.get()(__VA_ARGS__);                              \
+      return counts_as_read(number) ? as_seen(count) : count;                     \
+    });                                                                           \
   }
 #define SEND(name, symbol)                                                            \
   COPY(name, symbol, SYS_sendfile, (int to, int from, off_t* position, size_t bytes), \

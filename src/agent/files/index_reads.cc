@@ -14,6 +14,7 @@
 #include "agent/files/opened_files.h"
 #include "agent/files/positions.h"
 #include "agent/files/raw_reads.h"
+#include "agent/files/read_counts.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
 
@@ -109,6 +110,7 @@ bool open_index(int fd, const struct stat& file, bool is_in_open, HandlersWait& 
   forget_opening(fd);
   Opening opening{.fd = fd, .version = Version::of(file), .is_direct = (flags & O_DIRECT) != 0};
   if (find_index(opening, is_in_open, waiter)) {
+    start_counting_reads(is_in_open);
     opening.is_cached = is_in_page_cache(fd, file.st_size);
     if (keep_opening(opening)) return true;
   }
@@ -140,14 +142,8 @@ void examine(int fd, const struct stat& file, bool is_in_open) {
 }
 
 // For a descriptor of which the agent can keep no opening.
-[[gnu::noinline]] void refuse_index(int fd, const char* why) {
-  struct stat file{};
-  if (!look_at(fd, AT_STATX_DONT_SYNC, file) || !S_ISREG(file.st_mode) || file.st_size == 0 ||
-      (sys(SYS_fcntl, fd, F_GETFL) & (O_ACCMODE | O_PATH)) != O_RDONLY || Written(file)) {
-    return;
-  }
-  if (HandlersWait().on_own_stack([fd] { return is_named_or_sealed(fd); }) != 0)
-    end_job_about(fd, why);
+void refuse_index(int fd, const char* why) {
+  if (may_be_index(fd)) end_job_about(fd, why);
 }
 
 /// Moves the position as the kernel's read would, and gives where it was. A program that takes no
@@ -231,6 +227,14 @@ void be_cancellation_point() {
 
 }  // namespace
 
+[[gnu::noinline]] bool may_be_index(int fd) {
+  struct stat file{};
+  return (sys(SYS_fcntl, fd, F_GETFL) & (O_ACCMODE | O_PATH)) == O_RDONLY &&
+         look_at(fd, AT_STATX_DONT_SYNC, file) && S_ISREG(file.st_mode) && file.st_size > 0 &&
+         !Written(file) &&
+         HandlersWait().on_own_stack([fd] { return is_named_or_sealed(fd); }) != 0;
+}
+
 void look_for_index(int fd, const struct stat& file) {
   if (may_serve(fd) && !borrows_memory()) examine(fd, file, true);
 }
@@ -257,9 +261,10 @@ void before_write_lease(int fd) {
 }
 
 void forget_index(int fd) {
-  if (!may_serve(fd) || known[fd] == Known::nothing) return;
+  if (!may_serve(fd)) return;
   if (known[fd] == Known::plain) return known[fd].store(Known::nothing);
   check_after_raw_reads(fd);
+  if (known[fd] == Known::nothing) return;
   HandlersWait waiter;
   if (has_own_streams()) forget_opening(fd);
 }
@@ -272,7 +277,11 @@ int as_new(int fd) {
 
 void forget_plain_files(unsigned first, unsigned last) {
   last = std::min<unsigned>(last, highest_examined);
-  for (unsigned fd = first; fd <= last; ++fd) forget_plain_file(static_cast<int>(fd));
+  for (unsigned fd = first; fd <= last; ++fd) {
+    if (known[fd] == Known::index && may_serve(static_cast<int>(fd)) && !borrows_memory())
+      check_after_raw_reads(static_cast<int>(fd));
+    forget_plain_file(static_cast<int>(fd));
+  }
 }
 
 std::optional<Version> opened_version(int fd) {

@@ -36,6 +36,8 @@ bool is_index_of_silent_node(int fd);
 std::optional<long> seek_index(int fd, off_t offset, int whence);
 
 bool is_index(int fd);
+/// It asks no node, and records nothing.
+bool may_be_index(int fd);
 /// Call it before the program makes a child that shares its memory, and runs beside it.
 void before_borrower();
 /// Of a descriptor that is known to be an index's.

@@ -1,5 +1,6 @@
 #include "agent/files/one_read.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <algorithm>
 #include <utility>
@@ -114,12 +115,14 @@ long OneRead::fetch(Piece& piece) {
   const Verdict verdict = is_sealed && count > 0 ? check_seal(piece) : Verdict::unknown;
   if (verdict == Verdict::matches) return count;
   // There an older descriptor can fill the kernel's cache from the file that had the name before.
+  const bool is_cache_doubted =
+      !is_sealed && !has_moved && is_served_by_name(opening_.fd, now_.device);
   const bool needs_node =
-      is_sealed ? verdict == Verdict::unknown
-                : !has_moved && opening_.handle != 0 && is_served_by_name(opening_.fd, now_.device);
+      is_sealed ? verdict == Verdict::unknown : is_cache_doubted && opening_.handle != 0;
   if (count > 0 && !is_sealed && !has_moved && !needs_node) {
     if (may_have_server(opening_.version.device)) waiter_.waits();
-    if (fresh_version(opening_.fd) == opening_.version) return count;
+    if ((!is_cache_doubted || past_cache(piece)) && fresh_version(opening_.fd) == opening_.version)
+      return count;
   }
   // The node can do without a seal's file, and may have a page that this disk has lost or damaged.
   status = needs_node ? from_next_daemon(nodes) : from_node(nodes);
@@ -185,6 +188,28 @@ long OneRead::from_file(Piece& piece) {
   piece.bytes = piece.bytes.first(std::min<size_t>(got, piece.bytes.size()));
   piece.digest = digest_of(piece.bytes, piece.offset);
   return std::ssize(piece.bytes);
+}
+
+// A piece starts its buffer, which also has room for the rest of its first and last pages.
+bool OneRead::past_cache(Piece& piece) {
+  const size_t skew = piece.offset % kOsPageBytes;
+  const size_t wanted = skew + piece.bytes.size();
+  long got = 0;
+  const LocksKeptOut no_locks;
+  const auto read_anew = [&] {
+    if (!LocksKeptOut::may_close_twin_of(opening_.fd)) return;
+    // A server that was told of the flag might pass it on to a file that refuses it.
+    const long twin = sys(SYS_open, name_in_proc(opening_.fd).data(), O_RDONLY | O_CLOEXEC);
+    if (sys(SYS_fcntl, twin, F_SETFL, O_DIRECT) == 0) {
+      got = sys(SYS_pread64, twin, piece.bytes.data(), round_up(wanted, kOsPageBytes),
+                piece.offset - skew);
+    }
+    sys(SYS_close, twin);
+  };
+  if (!try_apart(read_anew, opening_.fd) || std::cmp_less(got, wanted)) return false;
+  std::memmove(piece.bytes.data(), piece.bytes.data() + skew, piece.bytes.size());
+  piece.digest = digest_of(piece.bytes, piece.offset);
+  return true;
 }
 
 // Only the node's watch can excuse a new status. It looks between two looks of ours, and after the

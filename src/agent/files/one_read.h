@@ -45,6 +45,8 @@ class OneRead {
   /// The same, and it waits for a daemon that is away.
   Status from_next_daemon(Piece& piece);
   long from_file(Piece& piece);
+  /// Reads it again, by a new and direct opening of whichever file has the name.
+  bool past_cache(Piece& piece);
   SealCheck::Verdict check_seal(const Piece& piece);
   /// Asks the node whether the new status of a file without a seal is harmless.
   void judge_change();

@@ -7,9 +7,11 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "agent/files/index_reads.h"
 #include "agent/files/offer.h"
+#include "agent/files/one_read.h"
 #include "agent/files/open_indexes.h"
 #include "agent/hooks/grant.h"
 
@@ -28,14 +30,14 @@ bool may_be_served(const struct stat& status) {
 }
 
 uint64_t digest_of(int fd, const struct stat& status) {
-  uint64_t digest = fd;
+  uint64_t digest = 1;
   for (const uint64_t field : {static_cast<long>(status.st_dev), static_cast<long>(status.st_ino),
                                status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec,
                                status.st_mtim.tv_sec, status.st_mtim.tv_nsec}) {
     digest = (digest ^ field) * 0x9e3779b97f4a7c15U;
     digest ^= digest >> 32U;
   }
-  return digest;
+  return digest + fd;
 }
 
 // Asking takes a round trip, so the last answer is kept.
@@ -104,6 +106,22 @@ void note_opened(int fd) {
     digest_place(fd) = is_opened_file ? digest_of(fd, status) : 0;
   }
   look_for_index(fd, status);
+}
+
+// The status may be another file's by the time that the copy is read, so it takes the opening over.
+int as_duplicate(int fd, int copy) {
+  if (copy < 0 || copy == fd) return copy;
+  if (opened_version(fd) && std::cmp_less(copy, known.size())) {
+    HandlersWait waiter;
+    std::optional<Opening> opening = find_opening(fd);
+    if (opening && opening->seal == 0 && is_served_by_name(fd, opening->version.device)) {
+      digest_place(copy) = digest_place(fd) - fd + copy;
+      forget_opening(opening->fd = copy);
+      if (opening->handle != 0) opening->handle = kNoHandleYet;
+      if (keep_opening(*opening)) return copy;
+    }
+  }
+  return as_new(copy);
 }
 
 void forget_opened(int fd) {

@@ -21,6 +21,8 @@ std::optional<Version> cached_version(int fd);
 std::optional<Version> fresh_version(int fd);
 
 void note_opened(int fd);
+/// For what a call that duplicates `fd` has given.
+int as_duplicate(int fd, int copy);
 void forget_opened(int fd);
 
 /// As on FUSE, CIFS and 9p.

@@ -15,6 +15,7 @@
 #include "agent/files/index_reads.h"
 #include "agent/files/offer.h"
 #include "agent/files/opened_files.h"
+#include "agent/files/read_counts.h"
 #include "agent/hooks/libc.h"
 #include "agent/hooks/memory_file.h"
 
@@ -149,6 +150,7 @@ __attribute__((visibility("default"))) int wrap_pclose(FILE* stream) __asm__("pc
 int wrap_pclose(FILE* stream) {
   static constinit Found<int(FILE*)> next("pclose");
   if (process != nullptr) forget_opened(stream->_fileno);
+  const Reaping reaping;
   return next.get()(stream);
 }
 

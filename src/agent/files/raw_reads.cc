@@ -12,6 +12,7 @@
 #include "agent/files/offer.h"
 #include "agent/files/open_indexes.h"
 #include "agent/files/opened_files.h"
+#include "agent/files/read_counts.h"
 #include "agent/filter/raw_calls.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/libc.h"
@@ -54,6 +55,20 @@ int highest_descriptor() {
 
 bool may_look() { return process != nullptr && may_open_files() && !borrows_memory(); }
 
+void heed_kernels_count() {
+  if (!makes_raw_reads && counts_reads() && may_look() && has_read_unseen()) expect_raw_reads();
+}
+
+// The old bytes may have been put back after a write, so a new mtime is enough to end the job.
+void check_version(int fd) {
+  const std::optional<Version> opened = opened_version(fd);
+  const std::optional<Version> now = opened ? fresh_version(fd) : std::nullopt;
+  if (!now || !may_be_same_file(fd, *opened, *now) || now == opened) return;
+  if (now->file.mtime_ns != opened->file.mtime_ns || now->file.size != opened->file.size)
+    end_job_about(fd, " has changed while the job could read it by raw or asynchronous calls");
+  check_whole(fd, *now);
+}
+
 }  // namespace
 
 void check_in_parts(int fd, uint64_t offset, uint64_t end) {
@@ -66,10 +81,17 @@ void expect_unseen_reads() {
 }
 
 bool has_replaced_reads() {
-  return membership.has_own_indexes &&
-         std::ranges::any_of(std::array{"read", "pread", "pread64"}, [](const char* name) {
-           return find_next(name) != find_in_libc(name);
-         });
+  return std::ranges::any_of(std::array{"read", "pread", "pread64"}, [](const char* name) {
+    return find_next(name) != find_in_libc(name);
+  });
+}
+
+void count_reads_from_the_start() {
+  bool has_index = membership.has_own_indexes;
+  if (!has_index)
+    for_each_number("/proc/self/fd",
+                    [&](long, const char*, int fd) { has_index |= may_be_index(fd); });
+  if (has_index) start_counting_reads(true);
 }
 
 // Searching reads all of a library's code, so only jobs with indexes of their own pay for it. The
@@ -117,21 +139,17 @@ void check_before_raw_reads(int fd) {
   if (const std::optional<Version> version = cached_version(fd)) check_whole(fd, *version);
 }
 
-// The old bytes may have been put back after a write, so a new mtime is enough to end the job.
+// No hook need have seen a read of a duplicated or inherited descriptor.
 void check_after_raw_reads(int fd) {
-  if (!makes_raw_reads) return;
-  const std::optional<Version> opened = opened_version(fd);
-  const std::optional<Version> now = opened ? fresh_version(fd) : std::nullopt;
-  if (!now || !may_be_same_file(fd, *opened, *now) || now == opened) return;
-  if (now->file.mtime_ns != opened->file.mtime_ns || now->file.size != opened->file.size)
-    end_job_about(fd, " has changed while the job could read it by raw or asynchronous calls");
-  check_whole(fd, *now);
+  if (known[fd] == Known::index || (counts_reads() && may_be_index(fd))) heed_kernels_count();
+  if (makes_raw_reads) check_version(fd);
 }
 
 void check_after_raw_reads() {
+  heed_kernels_count();
   if (!makes_raw_reads || !has_open_indexes() || !may_look()) return;
   for (size_t fd = 0; fd < known.size(); ++fd) {
-    if (known[fd] == Known::index) check_after_raw_reads(static_cast<int>(fd));
+    if (known[fd] == Known::index) check_version(static_cast<int>(fd));
   }
 }
 

@@ -5,6 +5,7 @@
 #include "agent/base/system.h"
 #include "agent/files/index_reads.h"
 #include "agent/files/opened_files.h"
+#include "agent/files/read_counts.h"
 #include "agent/files/read_notes.h"
 #include "agent/hooks/libc.h"
 #include "agent/hooks/memory_file.h"
@@ -28,7 +29,7 @@ ssize_t read_from_kernel(int fd, void* data, size_t bytes) {
   note_read(fd, data, bytes, -1);
   if (const auto count = read_index(fd, data, bytes, {})) return *count;
   return transfer_whole(fd, bytes, -1, false, [=](size_t done) {
-    return libc_read.get()(fd, static_cast<char*>(data) + done, bytes - done);
+    return as_seen(libc_read.get()(fd, static_cast<char*>(data) + done, bytes - done));
   });
 }
 
@@ -44,8 +45,8 @@ ssize_t on_pread(Pread* next, int fd, void* data, size_t bytes, off_t offset) {
     if (const auto count = read_index(fd, data, bytes, offset)) return *count;
   }
   return transfer_whole(fd, bytes, offset, false, [=](size_t done) {
-    return next(fd, static_cast<char*>(data) + done, bytes - done,
-                offset + static_cast<off_t>(done));
+    return as_seen(
+        next(fd, static_cast<char*>(data) + done, bytes - done, offset + static_cast<off_t>(done)));
   });
 }
 

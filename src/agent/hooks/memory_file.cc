@@ -10,6 +10,7 @@
 
 #include "agent/files/files.h"
 #include "agent/files/index_reads.h"
+#include "agent/files/read_counts.h"
 #include "agent/hooks/libc.h"
 
 namespace pagelend::agent {
@@ -162,6 +163,7 @@ ssize_t on_stdio_write(FILE* stream, const char* data, ssize_t bytes) {
     }                                                                                          \
     if (writes) before_vectors(static_cast<int>(fd), position);                                \
     const ssize_t result = next.get()(fd, vectors, count, offset, flags, last);                \
+    if (!writes && next.get() == libcs.get()) as_seen(result);                                 \
     return finish_vectors(static_cast<int>(fd), vectors, static_cast<int>(count), position,    \
                           writes, result);                                                     \
   }

@@ -11,6 +11,7 @@
 #include "agent/files/index_reads.h"
 #include "agent/files/offer.h"
 #include "agent/files/opened_files.h"
+#include "agent/files/read_counts.h"
 #include "agent/files/read_notes.h"
 #include "agent/hooks/hooks.h"
 #include "agent/hooks/libc.h"
@@ -107,16 +108,16 @@ WRAPPER(close, (int fd)) {
   return is_in_passage(fd) ? 0 : NEXT(close, fd);
 }
 
-#define REPLACES(symbol)                               \
-  WRAPPER(symbol, (int fd, int replaced, int flags)) { \
-    if (replaced != fd) forget_index(replaced);        \
-    return NEXT(symbol, fd, replaced, flags);          \
+#define REPLACES(symbol)                                        \
+  WRAPPER(symbol, (int fd, int replaced, int flags)) {          \
+    if (replaced != fd) forget_index(replaced);                 \
+    return as_duplicate(fd, NEXT(symbol, fd, replaced, flags)); \
   }
 
 REPLACES(dup2)
 REPLACES(dup3)
 
-WRAPPER(dup, (int fd)) { return as_new(NEXT(dup, fd)); }
+WRAPPER(dup, (int fd)) { return as_duplicate(fd, NEXT(dup, fd)); }
 
 WRAPPER(close_range, (unsigned first, unsigned last, int flags)) {
   if (has_passage()) return static_cast<int>(libc_syscall(SYS_close_range, first, last, flags));
@@ -137,7 +138,7 @@ WRAPPER(closefrom, (int first)) {
     if (sets_write_lease(command, argument)) before_write_lease(fd);      \
     if (sets_write_lease(command, argument)) before_lease();              \
     if (!duplicates(command)) return NEXT(symbol, fd, command, argument); \
-    return as_new(NEXT(symbol, fd, command, argument));                   \
+    return as_duplicate(fd, NEXT(symbol, fd, command, argument));         \
   }
 
 MAY_LOCK(fcntl, sets_record_lock(command))
@@ -218,22 +219,29 @@ SETS_HANDLER(signal)
 SETS_HANDLER(sigset)
 SETS_HANDLER(sysv_signal)
 
-/// `status` is where the child's goes, or zero.
-#define WAITS(symbol, options, status)                         \
-  WRAPPER(symbol, (long a, long b, long c, long d)) {          \
-    int child = 0;                                             \
-    {                                                          \
-      const WaitForChild wait(static_cast<int>(options));      \
-      child = NEXT(symbol, a, b, c, d);                        \
-    }                                                          \
-    if (child > 0 && is_kill(status)) after_child_is_killed(); \
-    return child;                                              \
+/// `status` is where the child's goes, or zero. The rest say which child.
+#define WAITS(symbol, options, status, ...)                                    \
+  WRAPPER(symbol, (long a, long b, long c, long d)) {                          \
+    int child = 0;                                                             \
+    {                                                                          \
+      const WaitForChild wait(static_cast<int>(options));                      \
+      const Reaping reaping(__VA_ARGS__, static_cast<int>(options));           \
+      child = reaping.result() ? *reaping.result() : NEXT(symbol, a, b, c, d); \
+    }                                                                          \
+    if (child > 0 && is_kill(status)) after_child_is_killed();                 \
+    return child;                                                              \
   }
 
-WAITS(wait3, b, a)
-WAITS(wait4, c, b)
-WAITS(waitid, d, 0)
-WAITS(waitpid, c, b)
+WAITS(wait, 0, a, -1)
+WAITS(wait3, b, a, -1)
+WAITS(wait4, c, b, static_cast<pid_t>(a))
+WAITS(waitid, d, 0, static_cast<idtype_t>(a), static_cast<id_t>(b))
+WAITS(waitpid, c, b, static_cast<pid_t>(a))
+
+WRAPPER(system, (long command)) {
+  const Reaping reaping;
+  return NEXT(system, command);
+}
 
 // A thread that is cancelled inside a stub could not be unwound.
 WRAPPER(pthread_setcanceltype, (int type, long before)) {

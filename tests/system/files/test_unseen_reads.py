@@ -86,7 +86,9 @@ def test_a_damaged_index_ends_the_job(cluster, index, work, way):
     assert (done.returncode, done.stdout.split()[-1]) == (0, RIGHT), done.stderr
     damage(cluster, index, PLACE)
     done = run(command, input="\n")
-    assert done.returncode == 125 and "differs from its seal" in done.stderr
+    # Beside a wrapper, the agent checks the file before it is read.
+    reason = "index could not be read" if way == "wrapper" else "differs from its seal"
+    assert done.returncode == 125 and reason in done.stderr
 
 
 @pytest.mark.parametrize("way", WAYS)
