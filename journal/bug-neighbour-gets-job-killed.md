@@ -12,7 +12,7 @@ The first holds `mv`, also inside a stage, and the second a shell's own `: >resu
 So does a script without the agent, under kernel swap, unless its cgroup is its own under v2.
 
 **A stage in another cgroup.** The kernel counts a kill in its victim's cgroup, so one in a cgroup of the stage's own left status 0. The node now notes the cgroup in which each program starts, and watches that count too: at the same moments, twice a second, and before the report.
-A cgroup's count goes when it is removed, so the job then fails if the whole machine's count has risen within the last second. `test_nor_if_the_stage_has_moved_to_a_cgroup_of_its_own` had status 0 in its four cases of a kill.
+A cgroup's count goes when it is removed, so the job then fails if the whole machine's count has risen since the last look. A job that is in over 256 cgroups at once is ended. `test_nor_if_the_stage_has_moved_to_a_cgroup_of_its_own` had status 0 in its four cases of a kill.
 Summing the counts of all lower cgroups lost: a job in the root or in a slice would end for any stranger's kill, and a stage that moves sideways would be missed. Under v2, a cgroup without the memory controller has no count, so the nearest one above it is read. That has no test.
 
 **Still status 0,** by reading: a process that is moved and runs no further program, one that a program without the agent starts in a new cgroup, and one that moves to the root cgroup. The node hears of none of them.

@@ -3,7 +3,7 @@
 **Open** for a mapping, `splice` or AIO by an instruction that no search finds: a generated one, one with a variable number, or a library's where `--index` is not used.
 Open too where such code reads, and then closes an unnamed index or ends its process past the hooks. None of these has a test.
 
-**Fixed** for all other reads by such instructions, which [the kernel's count shows](kernel-counts-unseen-reads.md), and for a preloaded `read`. The job's status is then 125, but it may have written its output. Tests: `test_counted_reads.py`.
+**Fixed** for all other reads by such instructions, and for a preloaded `read`: [the kernel's count shows them](kernel-counts-unseen-reads.md). The job's status is then 125, but it may have written its output. Tests: `test_counted_reads.py`.
 
 **Fixed** for reads by `syscall`, io_uring, AIO and an executable's own instructions: [the index is checked whole](raw-reads-are-checked-whole.md). Tests: `test_raw_reads.py`.
 For a program that opens it unseen, [`pagelend run` checks what the user has named](run-checks-named-files.md). The rest is a [stated limit](../docs/limits.md#indexes).

@@ -3,7 +3,7 @@
 **Result.** A process that can read an index compares `rchar` in `/proc/self/io` with the bytes that the agent has seen it read. It does so when it closes an index, exits or runs another program.
 If they differ, it counts as [a raw reader](raw-reads-are-checked-whole.md) from then on: its open indexes are checked whole, and `pagelend run` [checks the named ones](run-checks-named-files.md). Tests: `test_counted_reads.py`.
 
-**Problem.** A search of code [missed reads](bug-reads-pass-the-seal.md) by a library's instruction, by generated code, by an instruction with a variable number, and by a function that `dlsym` had found in the C library itself.
+**Problem.** A search of code [missed reads](bug-reads-pass-the-seal.md) by a library's instruction, by a preloaded `read`, by generated code, by an instruction with a variable number, and by a function that `dlsym` had found in the C library itself.
 Twelve such programs read a damaged, sealed index with status 0.
 
 Only the last option was built. The others were weighed by reading.
@@ -45,4 +45,4 @@ After that there was no false find in 220 runs of shell pipelines, Python with t
 - False finds: `system` and `pclose` beside other threads, `eventfd_read`, a library that is opened twice under different names, a failed `exec` of a script without `#!`, and a process that may not read its own `/proc/self/io`.
 
 **Cost.** Each program looks at its inherited descriptors as it starts. A process with an index, or in a job with `--index`, has one atomic addition for each read, and reads the count at each close of an index and twice at each reaping.
-Beside other threads that takes the agent's extra thread, and so waits for a daemon that is away. A preloaded `read` now has each index checked whole first, in any job.
+Beside other threads that takes the agent's extra thread, and so waits for a daemon that is away.

@@ -296,7 +296,7 @@ void enter_job(int count, char** arguments, char** environment) {
   const Redirect exits[] = {{"_exit", reinterpret_cast<void*>(on_process_exit)}};
   if (!has_tracer() || !meets_breakpoint(exits)) redirect_libc(exits);
   follow_loader();
-  if (has_raw_reads_in_code || has_replaced_reads()) expect_raw_reads();
+  if (has_raw_reads_in_code) expect_raw_reads();
   if (makes_raw_calls) expect_unseen_reads();
   count_reads_from_the_start();
 }

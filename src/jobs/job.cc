@@ -14,6 +14,8 @@
 namespace pagelend::pager {
 namespace {
 
+/// Each cgroup's count is read on the loop, whenever a program starts.
+constexpr size_t kMostEntered = 256;
 using job::Kind;
 
 /// Its latch, a copy of its userfaultfd on the way to the keeper, its Control block
@@ -93,17 +95,40 @@ void Job::keep_cgroups(std::span<const MemoryCgroup> cgroups,
              {static_cast<uint32_t>(cgroups.size() - 1), innermost_.v1,
               earlier.empty() ? innermost_.kills() : earlier.front()->kills},
              kept::tail_of(innermost_.path.native())};
-  for (const auto& entered : earlier | std::views::drop(1)) entered_.inherit(entered);
+  for (const auto& found : earlier | std::views::drop(1))
+    entered_[std::string(found.text())] = {record_.id(), *found, kept::tail_of(found.text())};
+  look_at_entered_.soon();
 }
 
 void Job::note_cgroup(const MemoryCgroup& cgroup) {
-  if (cgroup.path == innermost_.path || is_finishing_ || entered_.add(cgroup)) return;
-  fail("its processes are in more cgroups than its node can watch");
+  const std::string& path = cgroup.path.native();
+  if (cgroup.path == innermost_.path || is_finishing_ || entered_.contains(path)) return;
+  if (entered_.size() == kMostEntered || path.size() > PATH_MAX)
+    return fail("its processes are in more cgroups than its node can watch");
+  entered_[path] = {
+      record_.id(), {0, cgroup.v1, cgroup.kills(), kills_on_machine()}, kept::tail_of(path)};
+  look_at_entered_.soon();
+}
+
+// A cgroup's count goes with it, so any kill on the machine since the last look may have been its.
+bool Job::has_memory_kill() {
+  if (left_others_) return false;
+  const uint64_t on_machine = entered_.empty() ? 0 : kills_on_machine();
+  for (auto each = entered_.begin(); each != entered_.end();) {
+    kept::Cgroup& kept = *each->second;
+    if (MemoryCgroup{each->first, kept.is_v1}.kills() > kept.kills) return true;
+    const bool is_gone = access(each->first.c_str(), F_OK) != 0;
+    if (is_gone && kills_on_machine() > kept.kills_on_machine) return true;
+    kept.kills_on_machine = on_machine;
+    each = is_gone ? entered_.erase(each) : std::next(each);
+  }
+  return innermost_.kills() > cgroup_->kills;
 }
 
 // The keeper watches only the job's own.
 void Job::heed_entered_cgroups() {
-  if (!is_finishing_ && !left_others_ && entered_.has_kill()) fail(job::kMemoryKill);
+  if (entered_.empty() || is_finishing_ || left_others_) return;
+  has_memory_kill() ? fail(job::kMemoryKill) : look_at_entered_.start_in(500ms);
 }
 
 void Job::keep_terms(const kept::Terms& terms, const Allowance& allowed) {

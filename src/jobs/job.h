@@ -4,7 +4,6 @@
 #include "files/mapped/file_access.h"
 #include "files/mapped/mapped_file.h"
 #include "heap/linux/keeper_mark.h"
-#include "jobs/entered_cgroups.h"
 #include "jobs/held_userfaults.h"
 #include "jobs/job_history.h"
 #include "jobs/job_parts.h"
@@ -70,9 +69,7 @@ class Job final : Process::Family {
   bool is_in(const Allocation& allocation) const { return allocation.has_member(parts_.quota); }
   bool is_squeezed() const { return parts_.quota.is_squeezed(); }
   /// Whether the kernel has killed in its cgroups. That counts only until the command has exited.
-  bool has_memory_kill() {
-    return !left_others_ && (innermost_.kills() > cgroup_->kills || entered_.has_kill());
-  }
+  bool has_memory_kill();
   bool awaits_disk() const { return parts_.scratch.counters().waiting_pages > 0; }
   const kept::Terms& terms() const { return *terms_; }
 
@@ -108,7 +105,9 @@ class Job final : Process::Family {
   JobHistory history_;
   MemoryCgroup innermost_;
   kept::Record<kept::Cgroup> cgroup_;
-  EnteredCgroups entered_{node_.loop.timers(), record_.id(), [this] { heed_entered_cgroups(); }};
+  /// The other cgroups in which its programs have started. A kill counts in its victim's.
+  std::map<std::string, kept::Record<kept::Cgroup>> entered_;
+  Timer look_at_entered_{node_.loop.timers(), [this] { heed_entered_cgroups(); }};
   kept::Record<kept::Terms> terms_;
   MappedFiles files_;
   SpaceReaper reaper_;

@@ -29,16 +29,7 @@ bool may_be_served(const struct stat& status) {
   return S_ISREG(status.st_mode) && may_have_server(status.st_dev);
 }
 
-uint64_t digest_of(int fd, const struct stat& status) {
-  uint64_t digest = 1;
-  for (const uint64_t field : {static_cast<long>(status.st_dev), static_cast<long>(status.st_ino),
-                               status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec,
-                               status.st_mtim.tv_sec, status.st_mtim.tv_nsec}) {
-    digest = (digest ^ field) * 0x9e3779b97f4a7c15U;
-    digest ^= digest >> 32U;
-  }
-  return digest + fd;
-}
+uint64_t digest_of(int fd, const struct stat& status) { return name_of(Version::of(status)) + fd; }
 
 // Asking takes a round trip, so the last answer is kept.
 bool may_work_by_name(int fd, uint32_t device) {
@@ -71,6 +62,12 @@ bool open_after_look(int fd, struct stat& status) {
 }
 
 }  // namespace
+
+uint64_t name_of(const Version& version) {
+  const auto& file = version.file;
+  return mixed(mixed(mixed(mixed(mixed(1, version.device), file.inode), file.size), file.ctime_ns),
+               file.mtime_ns);
+}
 
 // Seccomp filters often forbid statx, and nothing tells of an inherited one. The older call takes
 // its flags too, but only together with a path.

@@ -15,6 +15,7 @@ bool look_at(int fd, int freshness, struct stat& status);
 
 /// False for a file on a block device, which has a major number. musl lacks what `major` calls.
 inline bool may_have_server(dev_t device) { return (device & 0xfff00U) == 0; }
+uint64_t name_of(const Version& version);
 /// As `fstat` shows it, or as it was last seen if its server no longer knows the file.
 std::optional<Version> cached_version(int fd);
 /// As `present_version`.

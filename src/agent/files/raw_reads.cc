@@ -28,13 +28,7 @@ constexpr uint64_t kPartBytes = 4 << 20;
 // A program may open one index many times, so the last versions that have passed are remembered.
 void check_whole(int fd, const Version& version) {
   static constinit std::atomic<uint64_t> passed[64]{};
-  uint64_t name = version.device;
-  for (const uint64_t field :
-       {version.file.inode, version.file.size, static_cast<uint64_t>(version.file.ctime_ns),
-        static_cast<uint64_t>(version.file.mtime_ns)}) {
-    name = (name ^ field) * 0x9e3779b97f4a7c15U;
-    name ^= name >> 32U;
-  }
+  const uint64_t name = name_of(version);
   std::atomic<uint64_t>& place = passed[name % std::size(passed)];
   if (place == name) return;
   check_in_parts(fd, 0, version.file.size);
@@ -80,17 +74,10 @@ void expect_unseen_reads() {
   if (process != nullptr && membership.has_own_indexes) tell_of_unseen_reads();
 }
 
-bool has_replaced_reads() {
-  return std::ranges::any_of(std::array{"read", "pread", "pread64"}, [](const char* name) {
-    return find_next(name) != find_in_libc(name);
-  });
-}
-
 void count_reads_from_the_start() {
   bool has_index = membership.has_own_indexes;
-  if (!has_index)
-    for_each_number("/proc/self/fd",
-                    [&](long, const char*, int fd) { has_index |= may_be_index(fd); });
+  const auto look = [&](long, const char*, int fd) { has_index |= may_be_index(fd); };
+  if (!has_index) for_each_number("/proc/self/fd", look);
   if (has_index) start_counting_reads(true);
 }
 

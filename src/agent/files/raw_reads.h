@@ -17,9 +17,7 @@ void check_in_parts(int fd, uint64_t offset, uint64_t end);
 void expect_unseen_reads();
 /// Call it before the process can make its first such read. It does the same, and more.
 void expect_raw_reads();
-/// Whether a preloaded library has taken the place of the C library's reads.
-bool has_replaced_reads();
-/// It does so if the job has indexes of its own, or if the program has inherited one.
+/// Starts counting if the job has indexes of its own, or if the program has inherited one.
 void count_reads_from_the_start();
 /// For a library that has been loaded and not yet started.
 void look_at_library(const char* path);

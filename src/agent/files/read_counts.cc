@@ -23,7 +23,7 @@ constexpr int kLooks = 1000;
 
 /// The kernel's count less ours, for as long as every read is seen.
 constinit std::atomic<uint64_t> lead = kNotYet;
-/// The thread that is, or zero.
+/// The thread that is reaping, or zero.
 constinit std::atomic<long> reaper = 0;
 
 /// Looks for a lead at a moment when no other thread is counting.

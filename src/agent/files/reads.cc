@@ -45,8 +45,9 @@ ssize_t on_pread(Pread* next, int fd, void* data, size_t bytes, off_t offset) {
     if (const auto count = read_index(fd, data, bytes, offset)) return *count;
   }
   return transfer_whole(fd, bytes, offset, false, [=](size_t done) {
-    return as_seen(
-        next(fd, static_cast<char*>(data) + done, bytes - done, offset + static_cast<off_t>(done)));
+    const ssize_t count =
+        next(fd, static_cast<char*>(data) + done, bytes - done, offset + static_cast<off_t>(done));
+    return next == libc_pread.get() ? as_seen(count) : count;
   });
 }
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <charconv>
@@ -64,12 +63,6 @@ bool tell_keeper(pid_t thread, std::string_view reason) {
          kill(keeper.process, SIGCHLD) == 0;
 }
 
-ino_t inode_of(int file) {
-  struct stat status{};
-  fstat(file, &status);
-  return status.st_ino;
-}
-
 // Root's message must reach nobody but that process, which has made both ends of its socket.
 bool send_pipe(const JobsKeeper& keeper, int pipe, int connection) {
   // Each has its own, since a keeper could add to it.
@@ -82,7 +75,7 @@ bool send_pipe(const JobsKeeper& keeper, int pipe, int connection) {
   return getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
          peer.pid == keeper.process && pager::send_parcel(socket.get(), {}, {}, pipe) &&
          epoll_ctl(cut.get(), EPOLL_CTL_ADD, connection, &only_errors) == 0 &&
-         pager::send_parcel(socket.get(), {.number = inode_of(pipe)}, {}, cut.get());
+         pager::send_parcel(socket.get(), {.number = fresh_status(pipe).st_ino}, {}, cut.get());
 }
 
 }  // namespace

@@ -86,7 +86,7 @@ def test_a_damaged_index_ends_the_job(cluster, index, work, way):
     assert (done.returncode, done.stdout.split()[-1]) == (0, RIGHT), done.stderr
     damage(cluster, index, PLACE)
     done = run(command, input="\n")
-    # Beside a wrapper, the agent checks the file before it is read.
+    # Beside a wrapper, the agent's own check comes first.
     reason = "index could not be read" if way == "wrapper" else "differs from its seal"
     assert done.returncode == 125 and reason in done.stderr
 
