@@ -368,6 +368,22 @@ bool Patches::would_watch(Slot slot) {
   return base_of(slot) != kZeros && (paid_ >= kLeastPaid || ++unwatched_ % kTrialPeriod == 0);
 }
 
+Patches::Slot Patches::lend(Slot slot, Rebuild& rebuild) {
+  Entry& entry = entry_of(slot);
+  entry.used = pool_.evictions_;
+  scratch_.retain(entry.base);
+  const Bytes packed = patches_.find(slot);
+  rebuild.patch.assign(packed.begin(), packed.end());
+  rebuild.slot = slot;
+  rebuild.is_watched = would_watch(slot);
+  return entry.base;
+}
+
+// The patch may have been written out meanwhile.
+void Patches::watch_rebuilt(const Rebuild& rebuild, Slot base) {
+  if (rebuild.is_watched && base_of(rebuild.slot) == base) watch(rebuild.slot, rebuild.watch);
+}
+
 uint32_t Patches::watch_period() const {
   if (most_words() == 0) return 0;
   return paid_ >= kLeastPaid ? 1 : kTrialPeriod;

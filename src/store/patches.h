@@ -58,6 +58,14 @@ class Patches : public PageSet, private Rebuild::Client {
   /// worth it, and none if that is 0.
   void watch_fetched(Slot slot, const Sketch& sketch);
   uint32_t watch_period() const;
+  /// Whether it is a patch to a slot of the Scratch.
+  bool has_base(Slot slot) { return slot >= kFirstSlot && base_of(slot) != kZeros; }
+  Slot base_of(Slot slot) { return slot < kFirstSlot ? slot : entry_of(slot).base; }
+  /// Prepares the rebuild of such a slot for whoever fetches its base past this. Gives that base,
+  /// which keeps its content until `end_loan`.
+  Slot lend(Slot slot, Rebuild& rebuild);
+  void watch_rebuilt(const Rebuild& rebuild, Slot base);
+  void end_loan(Slot base) { release_base(base); }
   const Sketcher& sketcher();
   /// Empty while sketches would be of little use.
   Bytes key() const;
@@ -137,7 +145,6 @@ class Patches : public PageSet, private Rebuild::Client {
   };
 
   Entry& entry_of(Slot slot) { return entries_[slot - kFirstSlot]; }
-  Slot base_of(Slot slot) { return slot < kFirstSlot ? slot : entry_of(slot).base; }
   std::optional<Slot> store_changes(Slot before, Bytes page, Age age,
                                     const Sketcher::Result* sketched);
   /// One without words if the slot has none. It lasts until the next change.

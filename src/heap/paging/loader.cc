@@ -53,12 +53,14 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
   load.urgency = urgency;
   load.writable = writable;
   load.receipt = std::move(receipt);
-  if (fault) load.faults.push_back(*fault);
   if (PageObserver* observer = space_.residency().observer) {
     observer->loading(page.range(),
                       !page.chunk->image || !page.chunk->image->has(page.file_page()));
   }
-  load.is_ordered = crew != nullptr && crew->takes(page, fault.has_value(), writable);
+  Crew::Taken taken = crew != nullptr ? crew->take(page, fault, writable) : Crew::Taken{};
+  load.is_ordered = taken.is_taken;
+  load.patch = std::move(taken.loan);
+  if (fault && !taken.has_fault) load.faults.push_back(*fault);
   page->state = State::loading;
   const Handle handle = load.handle;
   loads_.insert_or_assign(page.key(), OwnedLoad(&load));
@@ -180,10 +182,11 @@ void Loader::installed_by_shard(PageRef page, const PageEnded& ended, Charge cha
   const bool has_waiters = load && !load->faults.empty();
   if (has_waiters) memory_.wake(page.range());
   if (load && load->receipt) load->receipt->installed = true;
+  if (load && load->patch) load->patch->installed();
   status_.count([&](PagingCounters& counters) {
     ++(ended.fetch ? counters.remote : counters.local);
     ++counters.by_shards;
-    if (load && !ended.is_on_credit) ++counters.prefetched;
+    if (load && load->urgency != Urgency::fault && !ended.is_on_credit) ++counters.prefetched;
     if (!ended.fetch) return;
     if (!page->touched) ++counters.first_reads;
     for (size_t left = ended.waiters; left > 0; --left) counters.waits.add(ended.wait);
@@ -211,6 +214,7 @@ void Loader::take_order_back(uint64_t key) {
   const PageRef page = space_.table().at_key(key);
   if (!crew->entry_of(page).take_back()) return;
   found->second->is_ordered = false;
+  found->second->patch.reset();
   found->second->claim ? resume(key) : fetch(*found->second, page);
 }
 

@@ -7,11 +7,11 @@
 #include "heap/paging/held_page.h"
 #include "heap/paging/known_access.h"
 #include "heap/prefetch/early_wake.h"
+#include "heap/shards/patch_loan.h"
 
 namespace pagelend::pager {
 
 class Crew;
-struct PageEnded;
 
 /// Calls `done` when its last owner lets go, which is when a prefetch is over.
 struct Receipt {
@@ -124,6 +124,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
     bool lies_in = false;
     /// A shard has it in hand.
     bool is_ordered = false;
+    std::unique_ptr<PatchLoan> patch;
     /// For a page of an image.
     std::optional<Image::Claim> claim;
   };

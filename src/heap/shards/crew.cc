@@ -27,7 +27,7 @@ Crew::Crew(Timers& timers, Quota& quota, AddressSpace& space, ProcessMemory& mem
       publish_(timers, [this] {
         for (; ordered_ != 0; ordered_ &= ordered_ - 1) {
           ShardDriver& driver = *drivers_[static_cast<size_t>(std::countr_zero(ordered_))];
-          driver.shard().desk().orders.publish();
+          driver.shard().desk().publish_orders();
           driver.kick();
         }
       }) {
@@ -113,7 +113,7 @@ void Crew::deal(size_t shards) {
 void Crew::take_work_back() {
   if (std::exchange(taken_back_in_, stage_) == stage_) return;
   for (const auto& driver : active()) {
-    driver->shard().desk().orders.publish();
+    driver->shard().desk().publish_orders();
     if (is_resting()) driver->shard().drop_work();
   }
   creditor_.recall();
@@ -164,10 +164,13 @@ void Crew::tell_sets() {
   };
   for (const PageEnded& ended : ended_) {
     const PageRef page = ended.fetch ? space_.table().find_unfolded(ended.address) : PageRef{};
-    if (!page || page->source == Page::Source::zeros) continue;
+    if (!page || page->source == Page::Source::zeros || (ended.is_patched && page.chunk->file))
+      continue;
     const Stored stored = space_.stored(page);
     if (&stored.set != set) flush(&stored.set);
-    if (stored.index == ended.fetch->index) fetches_.push_back(*ended.fetch);
+    const PageIndex index =
+        ended.is_patched ? space_.slots().patches().base_of(stored.index) : stored.index;
+    if (index == ended.fetch->index) fetches_.push_back(*ended.fetch);
   }
   flush(nullptr);
 }
@@ -188,7 +191,7 @@ void Crew::enter(const PageEnded& ended, PageRef page, ShardDesk& desk) {
   if (ended.end == End::incomplete) {
     space_.mark_incomplete(page);
   } else {
-    PL_CHECK(ended.fetch ? ended.fetch->index == index : image != nullptr);
+    PL_CHECK(ended.fetch ? ended.is_patched || ended.fetch->index == index : image != nullptr);
     ++tally_.arrived;
     loader_.installed_by_shard(page, ended, std::move(charge));
   }
@@ -199,25 +202,46 @@ void Crew::fetch_declined() {
   for (const uint64_t key : std::exchange(declined_, {})) loader_.take_order_back(key);
 }
 
-bool Crew::takes(PageRef page, bool is_awaited, bool is_written) {
+Crew::Taken Crew::take(PageRef page, std::optional<Time> fault, bool is_written) {
   Offers::Entry entry = entry_of(page);
   if (!entry && offering_.offer_chunk_of(page)) {
     entry = entry_of(page);
     ++offered_chunks_;
   }
-  if (entry && is_running() && !is_awaited) {
-    const Offers::Offer offer = entry.get();
-    const size_t shard = offer.lane % size_;
-    auto& orders = drivers_[shard]->shard().desk().orders;
-    if (orders.room() > 0 &&
-        (commons_->offers.is_at_hand(offer) || commons_->offers.locate(offer))) {
-      if (entry.order(is_written) != Offers::State::offered) return true;
-      ordered_ |= 1U << shard;
-      publish_.soon();
-      return orders.push(page.origin());
-    }
+  if (!entry || !is_running()) return {.is_taken = !entry.take_back()};
+  Taken taken{.is_taken = true};
+  const size_t shard = entry.get().lane % size_;
+  ShardDesk& desk = drivers_[shard]->shard().desk();
+  if (desk.orders.room() == 0 || desk.faults.room() == 0) return {.is_taken = !entry.take_back()};
+  taken.loan = lend_patch(page, entry);
+  // A shard has refused any other fault already.
+  const Offers::Offer offer = entry.get();
+  if (!taken.loan && (fault || !(commons_->offers.is_at_hand(offer) || commons_->locate(offer))))
+    return {.is_taken = !entry.take_back()};
+  if (entry.order(is_written) != Offers::State::offered && !fault) return taken;
+  PL_CHECK(fault ? desk.faults.push({.address = page.origin(), .seen = *fault})
+                 : desk.orders.push(page.origin()));
+  taken.has_fault = fault.has_value();
+  ordered_ |= 1U << shard;
+  publish_.soon();
+  return taken;
+}
+
+// No shard can claim such a page by its own slot, for which no lender is ever known.
+std::unique_ptr<PatchLoan> Crew::lend_patch(PageRef page, Offers::Entry entry) {
+  Patches& patches = space_.slots().patches();
+  if (page->source != Page::Source::scratch || !patches.has_base(page->slot) ||
+      commons_->vacant_patches.empty()) {
+    return nullptr;
   }
-  return !entry.take_back();
+  Offers::Offer offer = entry.get();
+  offer.index = patches.base_of(page->slot);
+  if (!commons_->offers.locate(offer) || !entry.take_back()) return nullptr;
+  auto loan = std::make_unique<PatchLoan>(commons_, patches, page->slot);
+  offer.index = loan->number();
+  offer.is_patched = offer.is_ordered = 1;
+  commons_->offers.offer(page.origin(), offer);
+  return loan;
 }
 
 }  // namespace pagelend::pager

@@ -2,6 +2,7 @@
 
 // All the memory that the loop and a process's shards both use.
 
+#include <numeric>
 #include <variant>
 
 #include "abi/sketch.h"
@@ -10,6 +11,7 @@
 #include "heap/shards/offers.h"
 #include "heap/shards/rest.h"
 #include "heap/shards/ring.h"
+#include "store/rebuilds.h"
 
 namespace pagelend::pager {
 
@@ -41,6 +43,7 @@ struct PageEnded {
   /// A page of credit has been taken for it. Otherwise the loop had ordered it, or its image had
   /// it.
   bool is_on_credit = false;
+  bool is_patched = false;
   /// Its sketch is the next in their ring.
   bool is_sketched = false;
   /// They have been woken if it has come, and the first had waited this long.
@@ -53,8 +56,15 @@ using ShardNews = std::variant<PageMissed, FaultHandedBack, PageEnded>;
 
 /// Of one shard.
 struct ShardDesk {
+  void publish_orders() {
+    orders.publish();
+    faults.publish();
+  }
+
   /// From the loop: the addresses of pages that it has ordered.
   Ring<uintptr_t, 2048> orders;
+  /// The same for pages that threads wait for.
+  Ring<Fault, 256> faults;
   /// To the loop. None is dropped: a shard takes on work only if there is room for all that it may
   /// then have to tell.
   Ring<ShardNews, 1024> news;
@@ -70,8 +80,20 @@ struct ShardDesk {
   std::atomic<Duration> worked{};
 };
 
+/// See PatchLoan. The shard touches `rebuild` only once it has committed the page.
+struct LentPatch {
+  std::atomic<PageIndex> base = 0;
+  Rebuild rebuild;
+};
+
 /// Of all shards of one process.
 struct ShardCommons {
+  ShardCommons() { std::iota(vacant_patches.begin(), vacant_patches.end(), 0); }
+
+  std::optional<Locator> locate(Offers::Offer offer) const {
+    if (offer.is_patched != 0) offer.index = patches.at(offer.index).base;
+    return offers.locate(offer);
+  }
   /// The loop serves this thread's faults itself, unless another has taken its place here.
   std::atomic<pid_t>& place_of(pid_t thread) {
     return loops_threads[static_cast<size_t>(thread) % loops_threads.size()];
@@ -79,6 +101,9 @@ struct ShardCommons {
 
   std::vector<std::shared_ptr<Lane>> lanes;
   Offers offers;
+  std::array<LentPatch, 256> patches;
+  /// Only the loop uses it.
+  std::vector<PageIndex> vacant_patches = std::vector<PageIndex>(patches.size());
   alignas(kCacheLine) Credit credit;
 
   // The loop says how pages are to arrive.

@@ -41,8 +41,10 @@ class Offers {
     uint8_t is_read_only : 1 = 0;
     /// The loop has charged for it, and waits for it.
     uint8_t is_ordered : 1 = 0;
-    /// It is to arrive writable. This fills the word, since all of its bits are compared.
-    uint8_t is_written : 2 = 0;
+    /// It is to arrive writable.
+    uint8_t is_written : 1 = 0;
+    /// The index is that of a LentPatch, which has the page's base.
+    uint8_t is_patched : 1 = 0;
   };
   static_assert(sizeof(Offer) == 8 && std::has_unique_object_representations_v<Offer>);
 

@@ -15,6 +15,8 @@ constexpr size_t kFaultsAtOnce = 32;
 /// A fault behind this many orders waits for about a round trip more.
 constexpr size_t kOrdersAtOnce = 64;
 constexpr size_t kTicketsForFaults = 64;
+/// In place of the lane of a fault that the loop has seen already.
+constexpr size_t kOrdered = SIZE_MAX;
 /// A miss, the end of its claim, and the fault again if that has failed.
 constexpr size_t kNewsOfFault = 3;
 /// Evictions that are under way make room sooner. After that the fault takes its turn among all
@@ -72,7 +74,7 @@ Shard::Stepped Shard::step(Lanes readable) {
                   .lanes = lanes_ & ~unread_,
                   .link = link_->wait()};
   const bool is_held_up =
-      unread_ != 0 || !hungry_.empty() || !watched_.empty() || !desk_.orders.empty();
+      unread_ != 0 || !hungry_.empty() || !watched_.empty() || !desk_.orders.empty() || !desk_.faults.empty();
   stepped.link.until =
       std::min(stepped.link.until, now_ + (is_held_up ? kLookInterval : ShardDesk::kHeartbeat));
   return desk_.rest.end() ? Stepped{.must_ring = true} : stepped;
@@ -87,6 +89,7 @@ void Shard::drop_work() {
   hungry_.clear();
   watched_.clear();
   desk_.orders.drain([](uintptr_t /*order*/) {});
+  desk_.faults.drain([](const Fault& /*fault*/) {});
 }
 
 bool Shard::has_room_for(size_t faults) const {
@@ -126,9 +129,10 @@ void Shard::serve(const Fault& fault, size_t lane) {
 bool Shard::try_to_serve(const Fault& fault, size_t lane) {
   const Offers::Entry entry = commons_->offers.find(fault.address);
   const Offers::Offer offer = entry.get();
-  if (offer.state == State::none || offer.lane != lane) return false;
+  if (offer.state == State::none || (lane == kOrdered ? !has_lane(offer) : offer.lane != lane))
+    return false;
   if (offer.state == State::committed) {
-    commons_->lanes[lane]->wake(entry.page());
+    commons_->lanes[offer.lane]->wake(entry.page());
   } else if (offer.state == State::claimed) {
     Claim& claim = claims_.at(offer.ticket);
     if (claim.waiters == 0) claim.fault = fault;
@@ -141,6 +145,7 @@ bool Shard::try_to_serve(const Fault& fault, size_t lane) {
     hungry_.emplace_back(fault, lane);
     return true;
   }
+  if (lane == kOrdered) return true;
   const bool was_under_way = offer.state != State::offered || offer.is_ordered != 0;
   tell(PageMissed{fault, was_under_way, !was_under_way && claims_.at(last_ticket_).is_written},
        commons_->rings_for_misses);
@@ -148,6 +153,8 @@ bool Shard::try_to_serve(const Fault& fault, size_t lane) {
 }
 
 void Shard::take_orders() {
+  if (has_room_for(kFaultsAtOnce))
+    desk_.faults.drain([this](const Fault& fault) { serve(fault, kOrdered); }, kFaultsAtOnce);
   for (size_t left = kOrdersAtOnce; left > 0; --left) {
     if (desk_.orders.empty() || free_.size() <= kTicketsForFaults ||
         !has_room_for(kFaultsAtOnce + 1) || !link_->has_room_ahead()) {
@@ -161,8 +168,7 @@ void Shard::take_orders() {
 void Shard::follow(uintptr_t order) {
   const Offers::Entry entry = commons_->offers.find(order);
   const Offers::Offer offer = entry.get();
-  if (offer.state != State::offered || offer.is_ordered == 0 || (lanes_ >> offer.lane & 1U) == 0)
-    return;
+  if (offer.state != State::offered || offer.is_ordered == 0 || !has_lane(offer)) return;
   const Start started = start(entry, offer, nullptr);
   if (started == Start::changed) return follow(order);
   if (started == Start::refused) tell(PageEnded{.address = order}, true);
@@ -173,7 +179,7 @@ Shard::Start Shard::start(Offers::Entry entry, Offers::Offer seen, const Fault* 
   if (free_.empty()) return Start::refused;
   const bool is_on_credit = seen.is_ordered == 0 && !commons_->offers.is_at_hand(seen);
   if (is_on_credit && !commons_->credit.take_one())
-    return commons_->offers.locate(seen) ? Start::needs_credit : Start::refused;
+    return commons_->locate(seen) ? Start::needs_credit : Start::refused;
   const uint8_t ticket = last_ticket_ = free_.back();
   free_.pop_back();
   Claim& claim = claims_.at(ticket);
@@ -211,7 +217,7 @@ bool Shard::begin_fetch(Claim& claim) {
 
 bool Shard::ask(Ticket ticket) {
   const Claim& claim = claims_.at(ticket);
-  const std::optional<Locator> locator = commons_->offers.locate(claim.offer);
+  const std::optional<Locator> locator = commons_->locate(claim.offer);
   must_flush_ = true;
   return locator && link_->ask(ticket, *locator, claim.waiters > 0);
 }
@@ -234,7 +240,7 @@ void Shard::watch_images() {
 void Shard::finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& fetch) {
   const Claim& claim = claims_.at(ticket);
   const Range range = claim.entry.page();
-  PageEnded ended{.address = range.start, .is_on_credit = claim.is_on_credit};
+  PageEnded ended{.address = range.start, .is_on_credit = claim.is_on_credit, .is_patched = claim.offer.is_patched != 0};
   if (!page.empty() || !fetch) ended.end = install(claim, static_cast<uint8_t>(ticket), page);
   const bool has_come = ended.end >= End::clean;
   // If it has not come, one fault goes to the loop, and the other threads fault again.
@@ -244,7 +250,7 @@ void Shard::finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& f
     ended.wait = clock_() - claim.fault.seen;
   }
   if (has_come || page.empty()) ended.fetch = fetch;
-  ended.is_sketched = has_come && sketch(claim.entry.get(), page);
+  ended.is_sketched = has_come && !ended.is_patched && sketch(claim.entry.get(), page);
   tell(ended, !has_come);
   if (!has_come && claim.waiters > 0) tell(FaultHandedBack{claim.fault}, true);
   release(ticket, ended.end != End::declined);
@@ -254,6 +260,13 @@ End Shard::install(const Claim& claim, uint8_t ticket, Bytes page) {
   const std::optional<Offers::Offer> offer = claim.entry.commit(ticket);
   if (!offer) return End::declined;
   if (claim.image != nullptr) return map(claim, page);
+  if (offer->is_patched != 0) {
+    Rebuild& rebuild = commons_->patches.at(offer->index).rebuild;
+    std::ranges::copy(page, rebuilt_.begin());
+    page = rebuild.fetched.bytes = rebuild.fetched.own_bytes = rebuilt_;
+    rebuild.run();
+    if (rebuild.watch.empty()) return End::declined;
+  }
   const bool may_write = offer->is_read_only == 0;
   const bool is_writable = may_write && (claim.is_written || offer->is_written != 0);
   const auto filled =

@@ -63,6 +63,7 @@ class Shard {
   enum class Start : uint8_t { asked, refused, needs_credit, changed };
 
   size_t claims() const { return claims_.size() - free_.size(); }
+  bool has_lane(Offers::Offer offer) const { return (lanes_ >> offer.lane & 1U) != 0; }
   bool has_room_for(size_t faults) const;
   void tell(const ShardNews& news, bool is_urgent);
   void read(size_t lane);
@@ -85,6 +86,7 @@ class Shard {
   std::function<Time()> clock_;
   const ShardLink::Answered answered_ = std::bind_front(&Shard::finish, this);
   ShardDesk desk_;
+  alignas(kCacheLine) std::array<std::byte, kPageBytes> rebuilt_{};
   Lanes lanes_ = 0;
   /// Those that were busy, and are to be tried again.
   Lanes unread_ = 0;

@@ -150,6 +150,43 @@ TEST_F(ShardTest, ASketchIsOfThePageAsItCame) {
   EXPECT_EQ(desk.sketches.drain([&](const Sketch& got) { EXPECT_EQ(got.rows, right.rows); }), 1);
 }
 
+class PatchedShardTest : public ShardTest {
+ protected:
+  /// The loop has had the fault, and orders the page as the base with this first word.
+  void order_patched(uint64_t first_word, uint64_t checked_word) {
+    Words words;
+    words.add(0);
+    Patch::Room room;
+    const Bytes packed = Patch::pack({commons->sketcher(content(checked_word)).mac}, words,
+                                     content(first_word), room);
+    LentPatch& lent = commons->patches[3];
+    lent.base = kSlot;
+    lent.rebuild = {.sketcher = &commons->sketcher, .patch = {packed.begin(), packed.end()}};
+    ASSERT_TRUE(entry().take_back());
+    fault();
+    heard<FaultHandedBack>();
+    news.clear();
+    commons->offers.offer(kAddress,
+                          {.index = 3, .source = source, .is_ordered = 1, .is_patched = 1});
+    ASSERT_TRUE(desk.faults.push({.address = kAddress}));
+    desk.publish_orders();
+    shard.step(0);
+    answer();
+  }
+};
+
+TEST_F(PatchedShardTest, ThePageComesWithItsPatch) {
+  order_patched(99, 99);
+  EXPECT_EQ(lane->waiting_threads(), 0);
+  EXPECT_EQ(present().bytes, content(99));
+  EXPECT_TRUE(heard<PageMissed>().empty());
+}
+
+TEST_F(PatchedShardTest, OneThatFailsItsCheckIsNotInstalled) {
+  order_patched(99, 98);
+  expect_handed_back();
+}
+
 TEST_F(ShardTest, AFaultWaitsForCredit) {
   ASSERT_EQ(commons->credit.recall(), 1);
   EXPECT_TRUE(fault().must_ring);
