@@ -14,10 +14,7 @@ class UserfaultMemory final : public ProcessMemory {
   UserfaultMemory(
       Userfault& userfault, Installer& installer, EventLoop& loop,
       std::function<void(const char*)> fail = [](const char* /*reason*/) {})
-      : userfault_(userfault),
-        installer_(installer),
-        loop_(loop),
-        inboxes_(loop, userfault, std::move(fail)) {}
+      : userfault_(userfault), installer_(installer), inboxes_(loop, userfault, std::move(fail)) {}
 
   UserfaultMemory(const UserfaultMemory&) = delete;
   UserfaultMemory& operator=(const UserfaultMemory&) = delete;
@@ -71,12 +68,10 @@ class UserfaultMemory final : public ProcessMemory {
   bool are_lanes_lent() const override { return inboxes_.are_lent(); }
 
   Time clock() const override { return Time::clock::now(); }
-  Time polled_until() const override { return loop_.polling().until(); }
 
  private:
   Userfault& userfault_;
   Installer& installer_;
-  EventLoop& loop_;
   Inboxes inboxes_;
   std::shared_ptr<job::Control> control_;
   ProcessHandle process_;

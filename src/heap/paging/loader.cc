@@ -14,8 +14,6 @@ namespace {
 constexpr Duration kLieIn = 300us;
 constexpr size_t kLongStreamBytes = 128 * kPageBytes;
 constexpr size_t kKeptLoads = 256;
-/// With more loads than this, their times scatter too much for a thread to be woken early.
-constexpr size_t kMostEarlyWakes = 2;
 
 }  // namespace
 
@@ -27,7 +25,6 @@ Loader::Loader(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& sp
       space_(space),
       memory_(memory),
       retry_(timers, [this] { install_delayed(); }),
-      wake_early_(timers, [this] { wake_early(); }),
       wake_late_(timers, [this] {
         for (const Range range : std::exchange(lying_in_, {})) memory_.wake(range);
       }) {}
@@ -62,7 +59,6 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
   load.patch = std::move(taken.loan);
   if (fault && !taken.has_fault) load.faults.push_back(*fault);
   page->state = State::loading;
-  const Handle handle = load.handle;
   loads_.insert_or_assign(page.key(), OwnedLoad(&load));
   if (page.chunk->image) {
     load.claim.emplace(page.chunk->image, page.file_page(),
@@ -70,7 +66,6 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
   }
   if (load.is_ordered) return;
   load.claim ? resume(page.key()) : fetch(load, page);
-  if (fault) plan_early_wake(handle, *fault);
 }
 
 // Only whole pages are charged and evicted, so a half would be beyond the limit until its page is
@@ -126,7 +121,6 @@ void Loader::join(PageRef page, bool writable, Time fault) {
   constexpr size_t kMaxWaiters = 256;
   Load& load = *loads_.at(page.key());
   if (writable) expect_write(page);
-  if (std::exchange(load.woken, false)) return;
   if (load.faults.size() < kMaxWaiters) load.faults.push_back(fault);
   if (load.faults.size() > 1 || load.outcome || load.is_ordered) return;
   load.lies_in = load.urgency == Urgency::ahead && is_in_long_stream(page.origin());
@@ -138,35 +132,6 @@ bool Loader::is_in_long_stream(uintptr_t origin) {
     const PageRef later = space_.table().find_unfolded(origin + bytes);
     return later && later->state == State::loading;
   });
-}
-
-// It takes a loop that is awake, and has little else to attend to meanwhile.
-void Loader::plan_early_wake(Handle load, Time fault) {
-  if (pool().find(load) == nullptr || loads_.size() > kMostEarlyWakes ||
-      memory_.polled_until() < fault) {
-    return;
-  }
-  to_wake_.emplace_back(load, fault);
-  wake_early_.no_later_than(fault + early_.delay());
-  early_.planned();
-}
-
-void Loader::wake_early() {
-  for (; !to_wake_.empty(); to_wake_.pop_front()) {
-    const auto [handle, fault] = to_wake_.front();
-    Load* load = pool().find(handle);
-    if (load == nullptr || load->faults.size() > 1 || load->outcome) continue;
-    if (timers_.now() < fault + early_.delay()) return wake_early_.start_at(fault + early_.delay());
-    load->woken = true;
-    if (woken_.size() >= kMostEarlyWakes) woken_.erase(woken_.begin());
-    woken_.push_back(load->range);
-    memory_.wake(load->range);
-  }
-}
-
-void Loader::heard_fault(uintptr_t address) {
-  if (std::erase_if(woken_, [address](Range range) { return range.contains(address); }) > 0)
-    early_.too_soon();
 }
 
 void Loader::expect_write(PageRef page) {
@@ -377,14 +342,13 @@ void Loader::install(Load& load, Bytes bytes) {
   if (paused_) return delay(load, bytes);
   // A thread that has caught up with its read-ahead would be woken for each page. Unless we know
   // that it waits, its fault is still unread, and is served when this batch of pages is in.
-  // The same holds for one that was woken too soon.
   memory_.install(
       *this,
       {.key = load.key,
        .range = page.range(),
        .offset = page.range().start - page.origin(),
        .writable = load.writable,
-       .waiters = load.woken || load.lies_in ? 0 : load.faults.size(),
+       .waiters = load.lies_in ? 0 : load.faults.size(),
        .image = image != nullptr ? image->files().get() : nullptr,
        .image_page = page.file_page(),
        .also = image != nullptr && !bytes.empty() ? image->expect(page.file_page())
@@ -425,7 +389,7 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
   if (load.lies_in) {
     lying_in_.push_back(install.range);
     wake_late_.no_later_than(timers_.now() + kLieIn);
-  } else if (install.waiters == 0 && !load.faults.empty() && !load.woken) {
+  } else if (install.waiters == 0 && !load.faults.empty()) {
     memory_.wake(install.range);
   }
   if (load.charge.pages() > 0 || !load.faults.empty()) count(load, page);

@@ -6,7 +6,6 @@
 #include "heap/paging/address_space.h"
 #include "heap/paging/held_page.h"
 #include "heap/paging/known_access.h"
-#include "heap/prefetch/early_wake.h"
 #include "heap/shards/patch_loan.h"
 
 namespace pagelend::pager {
@@ -39,8 +38,6 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
             std::optional<Time> fault = {}, std::shared_ptr<Receipt> receipt = {});
   /// A thread has been waiting, since `fault`, for a page that is loading.
   void join(PageRef page, bool writable, Time fault);
-  /// Call it for each fault on a missing page, before that is served.
-  void heard_fault(uintptr_t address);
   /// The loading page is to arrive dirty.
   void expect_write(PageRef page);
 
@@ -118,8 +115,6 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
     /// These are set once it has arrived. It is held only if it could not be installed.
     std::optional<Outcome> outcome;
     std::unique_ptr<HeldPage> held;
-    /// Its one waiter has been woken early, and has not been seen to fault again.
-    bool woken = false;
     /// Its waiters are woken only a little after it has come.
     bool lies_in = false;
     /// A shard has it in hand.
@@ -154,8 +149,6 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   void install_delayed();
   void complete_marked();
   bool is_in_long_stream(uintptr_t origin);
-  void plan_early_wake(Handle load, Time fault);
-  void wake_early();
 
   Timers& timers_;
   Quota& quota_;
@@ -174,12 +167,6 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   std::deque<std::function<void()>> after_stall_;
   Time stalled_at_;
   Timer retry_;
-  EarlyWake early_;
-  /// With the times of their faults.
-  std::deque<std::pair<Handle, Time>> to_wake_;
-  /// The last pages whose threads have been woken early.
-  std::vector<Range> woken_;
-  Timer wake_early_;
   std::vector<Range> lying_in_;
   Timer wake_late_;
   Lifetime lifetime_;

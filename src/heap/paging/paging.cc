@@ -176,7 +176,6 @@ void Paging::on_fault(Fault fault) {
   if (fault.seen == Time()) fault.seen = timers_.now();
   if (!listener_.admit_fault(fault)) return;
   loader_.known_access().faulted(fault.address);
-  if (!fault.protection) loader_.heard_fault(fault.address);
   if (changes_.empty()) unmap_lost_halves(loader_.take_unmapped(), memory_, changes_);
   faults_.serve(fault);
 }

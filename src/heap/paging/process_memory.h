@@ -186,8 +186,6 @@ class ProcessMemory {
 
   /// The time now, which is later than the turn's by what the calls above have taken.
   virtual Time clock() const = 0;
-  /// Until then messages are read without sleeping.
-  virtual Time polled_until() const = 0;
 };
 
 }  // namespace pagelend::pager

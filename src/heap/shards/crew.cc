@@ -237,7 +237,7 @@ std::unique_ptr<PatchLoan> Crew::lend_patch(PageRef page, Offers::Entry entry) {
   Offers::Offer offer = entry.get();
   offer.index = patches.base_of(page->slot);
   if (!commons_->offers.locate(offer) || !entry.take_back()) return nullptr;
-  auto loan = std::make_unique<PatchLoan>(commons_, patches, page->slot);
+  auto loan = std::make_unique<PatchLoan>(commons_, patches, Patches::Slot{page->slot});
   offer.index = loan->number();
   offer.is_patched = offer.is_ordered = 1;
   commons_->offers.offer(page.origin(), offer);

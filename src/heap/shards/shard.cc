@@ -169,14 +169,16 @@ void Shard::follow(uintptr_t order) {
   const Offers::Entry entry = commons_->offers.find(order);
   const Offers::Offer offer = entry.get();
   if (offer.state != State::offered || offer.is_ordered == 0 || !has_lane(offer)) return;
-  const Start started = start(entry, offer, nullptr);
-  if (started == Start::changed) return follow(order);
-  if (started == Start::refused) tell(PageEnded{.address = order}, true);
+  if (start(entry, offer, nullptr) == Start::changed) follow(order);
 }
 
 // The copy is looked up under the claim. Should its slot get other content, the claim is void.
 Shard::Start Shard::start(Offers::Entry entry, Offers::Offer seen, const Fault* fault) {
-  if (free_.empty()) return Start::refused;
+  const auto refuse = [&](bool may_be_ordered) {
+    if (may_be_ordered) tell(PageEnded{.address = entry.page().start}, true);
+    return Start::refused;
+  };
+  if (free_.empty()) return refuse(seen.is_ordered != 0);
   const bool is_on_credit = seen.is_ordered == 0 && !commons_->offers.is_at_hand(seen);
   if (is_on_credit && !commons_->credit.take_one())
     return commons_->locate(seen) ? Start::needs_credit : Start::refused;
@@ -199,8 +201,7 @@ Shard::Start Shard::start(Offers::Entry entry, Offers::Offer seen, const Fault* 
   } else if (!ask(ticket)) {
     release(ticket, false);
     // The loop may have ordered it during the claim.
-    if (fault != nullptr) tell(PageEnded{.address = fault->address}, true);
-    return Start::refused;
+    return refuse(true);
   }
   if (fault == nullptr) return Start::asked;
   claim.fault = *fault;

@@ -29,7 +29,6 @@ class FakeMemory final : public pager::ProcessMemory {
   Status status_at(Range range) override;
   std::optional<bool> watches_as_one(Range range) override;
   Time clock() const override { return host_.context().now(); }
-  Time polled_until() const override { return kNever; }
 
  private:
   struct Queued {

@@ -7,7 +7,6 @@
 #include "heap/linux/proc_maps.h"
 #include "heap/paging/counters.h"
 #include "heap/paging/page_table.h"
-#include "heap/prefetch/early_wake.h"
 #include "heap/prefetch/streaks.h"
 #include "heap/prefetch/write_habit.h"
 
@@ -139,24 +138,6 @@ TEST(ProcMaps, TellsAnImagesSwappedPagesFromCopies) {
       "SwapPss:               8 kB\n");
   const auto mappings = parse_mappings(text);
   ASSERT_EQ(mappings.size(), 2);
-}
-
-TEST(EarlyWake, FollowsTheRoundTripAndIsSeldomTooSoon) {
-  constexpr int kFaults = 4000;
-  EarlyWake early;
-  Random random(1);
-  for (const Duration round_trip : {150us, 300us, 60us}) {
-    int too_soon = 0;
-    for (int fault = 0; fault < 2 * kFaults; ++fault) {
-      const Duration running = early.delay() + 25us + random() % 10 * 1us;
-      early.planned();
-      if (running >= round_trip) continue;
-      early.too_soon();
-      too_soon += fault >= kFaults ? 1 : 0;
-    }
-    EXPECT_LT(too_soon, kFaults / 7);
-    EXPECT_LT(early.delay(), round_trip - 15us);
-  }
 }
 
 agent::RawCalls raw_calls_in(std::span<const unsigned char> code) {
