@@ -39,7 +39,7 @@ struct NodeParts {
   ImageCatalog images{loop, blocking, descriptors, cache.memory, cache.resident};
   Slicer slicer{loop.timers()};
   Installer installer{loop};
-  ShardThreads shard_threads{loop, [this] {
+  ShardThreads shard_threads{loop, cache.memory, cache.resident, lanes.is_forced, [this] {
                                const auto& open = cache.owner.borrowing().open_shard_link;
                                return open ? open() : nullptr;
                              }};

@@ -15,6 +15,11 @@ namespace {
 /// A sleeping core takes a quarter of a round trip to wake, and costs whoever wakes it 10 µs. So a
 /// shard stays awake for this long after its last page, while the machine has cores to spare.
 constexpr Duration kLingering = 200us;
+/// Its rings, its stack, and its link's buffers as far as they are used.
+constexpr size_t kPagesOfThread = (size_t{1} << 20U) / kPageBytes;
+/// All take at most this part of the node's memory.
+constexpr size_t kPart = 32;
+constexpr size_t kForcedPart = 8;
 /// At the daemon's exit, for all steps to end.
 constexpr Duration kLongestFarewell = 100ms;
 
@@ -126,8 +131,13 @@ class ShardThreads::Driver final : public ShardDriver {
   Thread& thread_;
 };
 
-ShardThreads::ShardThreads(EventLoop& loop, OpenLink open_link)
-    : loop_(loop), open_link_(std::move(open_link)) {}
+ShardThreads::ShardThreads(EventLoop& loop, Memory& memory, ResidentSet& resident, bool is_forced,
+                           OpenLink open_link)
+    : loop_(loop),
+      memory_(memory),
+      resident_(resident),
+      most_threads_(memory.limit() / (is_forced ? kForcedPart : kPart) / kPagesOfThread),
+      open_link_(std::move(open_link)) {}
 
 // One that is still in a call keeps all that it uses.
 ShardThreads::~ShardThreads() {
@@ -136,12 +146,14 @@ ShardThreads::~ShardThreads() {
     while (!thread->is_over && now() < deadline) std::this_thread::sleep_for(100us);
     if (!thread->is_over) std::ignore = thread.release();
   }
+  charge(0);
 }
 
 std::unique_ptr<ShardDriver> ShardThreads::hire(const std::string& name,
                                                 std::shared_ptr<ShardCommons> commons,
                                                 std::function<void()> rung) try {
-  // Each process may have one, so that none depends on what the others do.
+  if (threads_.size() >= most_threads_) return nullptr;
+  // Further ones gain nothing once each core has one.
   const auto is_colleague = [&](const auto& each) {
     return &each->shard.commons() == commons.get();
   };
@@ -154,6 +166,7 @@ std::unique_ptr<ShardDriver> ShardThreads::hire(const std::string& name,
   std::unique_ptr<ShardLink> link = open_link_();
   if (!link) return nullptr;
   threads_.push_back(std::make_unique<Thread>(name, std::move(commons), std::move(link), bell_));
+  charge(threads_.size());
   threads_.back()->rung = std::move(rung);
   return std::make_unique<Driver>(*threads_.back());
 } catch (const std::system_error&) {
@@ -166,6 +179,15 @@ void ShardThreads::answer_bell() {
     if (thread->has_rung && thread->has_rung.exchange(false) && thread->rung) thread->rung();
   }
   std::erase_if(threads_, [](const auto& thread) { return thread->is_over.load(); });
+  charge(threads_.size());
+}
+
+void ShardThreads::charge(size_t threads) {
+  const size_t pages = threads * kPagesOfThread;
+  const size_t before = std::exchange(charged_pages_, pages);
+  if (pages == before) return;
+  pages > before ? memory_.charge_unbidden(pages - before) : memory_.release(before - pages);
+  resident_.add_fixed(static_cast<ptrdiff_t>(pages - before));
 }
 
 }  // namespace pagelend::pager

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "core/memory/resident_set.h"
 #include "heap/shards/shard_host.h"
 #include "os/event_loop.h"
 
@@ -13,7 +14,9 @@ class ShardThreads {
  public:
   using OpenLink = std::function<std::unique_ptr<ShardLink>()>;
 
-  ShardThreads(EventLoop& loop, OpenLink open_link);
+  /// With `is_forced`, as in ShardHost, they may take more of a small node.
+  ShardThreads(EventLoop& loop, Memory& memory, ResidentSet& resident, bool is_forced,
+               OpenLink open_link);
   ShardThreads(const ShardThreads&) = delete;
   ShardThreads& operator=(const ShardThreads&) = delete;
   ~ShardThreads();
@@ -27,8 +30,13 @@ class ShardThreads {
   class Driver;
 
   void answer_bell();
+  void charge(size_t threads);
 
   EventLoop& loop_;
+  Memory& memory_;
+  ResidentSet& resident_;
+  size_t most_threads_;
+  size_t charged_pages_ = 0;
   OpenLink open_link_;
   /// These two come with the first thread.
   std::shared_ptr<const Fd> bell_;

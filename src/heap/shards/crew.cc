@@ -9,8 +9,6 @@ using End = PageEnded::End;
 
 /// With a fetch's own 13 ms before the disk, a fault then stays well within its deadline.
 constexpr Duration kLongestSilence = 3 * ShardDesk::kHeartbeat;
-/// Its stack, as far as that is used.
-constexpr size_t kBytesOfThread = size_t{64} << 10U;
 
 }  // namespace
 
@@ -61,8 +59,7 @@ Crew::Tally Crew::take_tally() {
 }
 
 void Crew::count_bytes() {
-  const size_t bytes = sizeof(ShardCommons) + commons_->offers.bytes() +
-                       drivers_.size() * (sizeof(Shard) + kBytesOfThread);
+  const size_t bytes = sizeof(ShardCommons) + commons_->offers.bytes();
   space_.tables().add(bytes - std::exchange(counted_bytes_, bytes));
 }
 
@@ -95,7 +92,6 @@ void Crew::deal(size_t shards) {
     std::unique_ptr<ShardDriver> driver = host_.hire(commons_, rung_);
     if (!driver) break;
     drivers_.push_back(std::move(driver));
-    count_bytes();
   }
   shards = std::bit_floor(std::min(shards, drivers_.size()));
   if (shards == size_) return;

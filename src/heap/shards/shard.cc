@@ -73,8 +73,8 @@ Shard::Stepped Shard::step(Lanes readable) {
                   .is_busy = has_worked_ || claims() > 0,
                   .lanes = lanes_ & ~unread_,
                   .link = link_->wait()};
-  const bool is_held_up =
-      unread_ != 0 || !hungry_.empty() || !watched_.empty() || !desk_.orders.empty() || !desk_.faults.empty();
+  const bool is_held_up = unread_ != 0 || !hungry_.empty() || !watched_.empty() ||
+                          !desk_.orders.empty() || !desk_.faults.empty();
   stepped.link.until =
       std::min(stepped.link.until, now_ + (is_held_up ? kLookInterval : ShardDesk::kHeartbeat));
   return desk_.rest.end() ? Stepped{.must_ring = true} : stepped;
@@ -241,7 +241,9 @@ void Shard::watch_images() {
 void Shard::finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& fetch) {
   const Claim& claim = claims_.at(ticket);
   const Range range = claim.entry.page();
-  PageEnded ended{.address = range.start, .is_on_credit = claim.is_on_credit, .is_patched = claim.offer.is_patched != 0};
+  PageEnded ended{.address = range.start,
+                  .is_on_credit = claim.is_on_credit,
+                  .is_patched = claim.offer.is_patched != 0};
   if (!page.empty() || !fetch) ended.end = install(claim, static_cast<uint8_t>(ticket), page);
   const bool has_come = ended.end >= End::clean;
   // If it has not come, one fault goes to the loop, and the other threads fault again.

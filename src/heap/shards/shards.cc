@@ -63,7 +63,8 @@ void Shards::count_fetch(PageRef page) {
   Patches& patches = space_.slots().patches();
   const bool is_patched = page->source == Page::Source::scratch && patches.has_base(index);
   const bool is_at_hand = page.chunk->image && page.chunk->image->has(index);
-  if (!locators || !(is_at_hand || locators->find(is_patched ? patches.base_of(index) : index))) return;
+  if (!locators || !(is_at_hand || locators->find(is_patched ? patches.base_of(index) : index)))
+    return;
   ++fetched_;
   if (review_.running()) return;
   reviewed_ = timers_.now();
