@@ -47,6 +47,8 @@ A job that had to wait for its turn gave up all its pages. In a cluster at 100%,
 
 In the simulator no job now gives up over 1.5 times what was lost, and the disks refill under twice that. A user who is over their share still gives up whole jobs.
 
+So does a job that is larger than all idle memory. At first it kept its pages too. The cluster then stayed full, and a job that paused lost three nodes' worth of pages to it, which an existing test caught.
+
 It may cost a little in a lasting shortage, since running jobs that grow find less memory free. `pagelend-sim queue --nodes 32 --pages 4096`, jobs an hour with three seeds:
 
 | Demand | Gives up all | Gives up what is lacking |

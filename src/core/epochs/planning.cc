@@ -38,8 +38,14 @@ void relieve(Plan& plan, const Summary& cluster, Duration epoch) {
   Age& stale_from = plan.relief.stale_from;
   plan.admitted = choose_admitted(cluster.starved, cluster.free + held.at_least(stale_from),
                                   cluster.oldest_running);
-  plan.given_up =
-      choose_given_up(cluster.starved, cluster.free + held.at_least(stale_from), plan.admitted);
+  // One that can never fit would only keep the cluster full, where jobs that pause lose pages.
+  const auto waits_in_vain = [&](const StarvedJobs& jobs) {
+    return jobs.rank > plan.admitted && jobs.evicted > plan.totals.pool;
+  };
+  if (std::ranges::none_of(cluster.starved, waits_in_vain)) {
+    plan.given_up =
+        choose_given_up(cluster.starved, cluster.free + held.at_least(stale_from), plan.admitted);
+  }
   if (turns_gain_nothing(plan, cluster.starved, held.at_least(stale_from)))
     plan.relief.served_in_turn_below = plan.relief.served_below;
   plan.user_limits = choose_limits(cluster.users, cluster.free + held.at_least(stale_from));
