@@ -253,6 +253,8 @@ void Eviction::take(Victims victims) {
     victim.order->events |= Order::kAbandoned;
     victim.fate = Fate::gone;
   }
+  // No event keeps mremap from putting a page back, so a fork from just before may be unheard of.
+  if (moves_lose_watch() && any_is(victims, Fate::put_back)) await_events();
   damaged_ |= staging_.has_taken_a_stranger();
   staging_.clear();
 }
