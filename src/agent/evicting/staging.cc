@@ -253,7 +253,8 @@ void Staging::release(std::span<Victim> victims) {
       return victim.fate == Fate::staged && zone_of(victim) == zone;
     });
   };
-  // Not even a page of a file can stay staged, so nothing is left but to end the process.
+  if (!any_in(kDirty) && !any_in(kClean) && !any_in(kOfFiles)) return;
+  // Without access they can be neither checked nor copied.
   if (remapping_ && !remapping_->sort_out(victims, !kernel_users_.has_merged_pages()))
     end_job("the kernel refuses access to a process's pages on their way out; see ulimit -d");
   for (Victim& victim : victims) {
