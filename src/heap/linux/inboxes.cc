@@ -1,5 +1,6 @@
 #include "heap/linux/inboxes.h"
 
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 
 #include <ranges>
@@ -38,12 +39,12 @@ std::vector<KernelMessage> unheard_in(const kept::Messages& earlier, const kept:
 
 }  // namespace
 
-Inboxes::Inboxes(EventLoop& loop, const Userfault& userfault, std::function<void(const char*)> fail)
+Inboxes::Inboxes(Timers& timers, const Userfault& userfault, std::function<void(const char*)> fail)
     : userfault_(userfault),
       fail_(std::move(fail)),
       all_{std::make_shared<Inbox>(userfault)},
-      look_again_(loop.timers(), [this] { look_again(); }),
-      wake_strays_(loop.timers(), [this] { userfault_.wake_all(); }) {}
+      look_again_(timers, [this] { look_again(); }),
+      wake_strays_(timers, [this] { userfault_.wake_all(); }) {}
 
 void Inboxes::set_owner(kept::Id process) {
   owner_ = process;

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/base/timers.h"
 #include "heap/linux/inbox.h"
-#include "os/event_loop.h"
 
 namespace pagelend::pager {
 
@@ -16,7 +16,7 @@ namespace pagelend::pager {
 class Inboxes {
  public:
   /// `fail` ends the job.
-  Inboxes(EventLoop& loop, const Userfault& userfault, std::function<void(const char*)> fail);
+  Inboxes(Timers& timers, const Userfault& userfault, std::function<void(const char*)> fail);
 
   /// Readable while `gather` has work. It changes when lanes are added.
   int fd() const { return poll_ ? poll_.get() : userfault_.fd(); }

@@ -14,7 +14,9 @@ class UserfaultMemory final : public ProcessMemory {
   UserfaultMemory(
       Userfault& userfault, Installer& installer, EventLoop& loop,
       std::function<void(const char*)> fail = [](const char* /*reason*/) {})
-      : userfault_(userfault), installer_(installer), inboxes_(loop, userfault, std::move(fail)) {}
+      : userfault_(userfault),
+        installer_(installer),
+        inboxes_(loop.timers(), userfault, std::move(fail)) {}
 
   UserfaultMemory(const UserfaultMemory&) = delete;
   UserfaultMemory& operator=(const UserfaultMemory&) = delete;
