@@ -1,7 +1,7 @@
 # Reads pass the seal
 
 **Open** for a mapping, `splice` or AIO by an instruction that no search finds: a generated one, one with a variable number, or a library's where `--index` is not used.
-Open too where such code reads, and then closes an unnamed index or ends its process past the hooks. None of these has a test.
+Open too where such code reads, and then closes an unnamed index or ends its process past the hooks. Expected to fail: `test_so_is_one_that_is_mapped_unseen`. The others have no test.
 
 **Fixed** for all other reads by such instructions, and for a preloaded `read`: [the kernel's count shows them](kernel-counts-unseen-reads.md). The job's status is then 125, but it may have written its output. Tests: `test_counted_reads.py`.
 

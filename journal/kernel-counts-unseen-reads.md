@@ -34,7 +34,7 @@ A read that is wrongly taken for unseen costs a pass over each open index, and l
 **Wrong guesses.** A wait at first demanded that the counts agree before it reaped. Then `echo $(date)` after a pipeline was taken for an unseen read in 30 runs of 60: bash reaps in a handler of SIGCHLD, which can run between a `read` and its counting.
 Only the difference across the reaping counts now. And threads that reaped side by side spoiled each other's looks, until they took turns.
 
-After that there was no false find in 220 runs of shell pipelines, Python with threads and children, bwa, minimap2, samtools, Perl and gcc under `--index`, on a busy machine. Nor was there in one of Java on a sealed index.
+After that there was no false find in 220 runs of shell pipelines, Python with threads and children, bwa, minimap2, samtools, Perl and gcc under `--index`, on a busy machine. Nor was there in seven of a paged kraken2, or in one of Java on a sealed index.
 
 ## What is left
 

@@ -31,3 +31,4 @@ The search misses a call that jumps to another's `syscall` instruction. Such a c
 | Unmap with the tripwire on | A second task must read the event. In a stopped job only the agent's thread runs, so it would hang. |
 | Let a process of its own unmap with the tripwire on, and kill it once its event shows | Nobody reads an event, so this would close it. But that process is the program's child, whose status a thread in `wait4` with `__WALL` would get. A start can be put off for such a thread, and an end cannot. |
 | Move the span's parts aside by `mremap`, and check them there | It needs gigabytes of addresses and `/proc`, just when `ulimit -v` or `chroot` has taken them. |
+| Move the runners beside [the arena](arena.md), above V8's addresses, and let its filter refuse raw mappings there | It would close this. But every job with a scout would get that filter and its price, and the tripwire would still be needed for raw unmaps. |

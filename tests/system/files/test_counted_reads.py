@@ -103,6 +103,16 @@ def test_a_named_index_is_checked_though_it_is_opened_unseen_too(cluster, index,
     assert done.returncode == 125 and "differs from its seal" in done.stderr
 
 
+@pytest.mark.open_bug("reads-pass-the-seal", "it has mapped a damaged index")
+def test_so_is_one_that_is_mapped_unseen(cluster, index, work):
+    maps = "memcpy(room, ((char* (*)())by_number)(0, 9, PROT_READ, MAP_PRIVATE, fd, at, 9), 9)"
+    source = READER.replace("mov %r8, %rax", "mov 8(%rsp), %eax").replace("OPEN;", OPEN + ";")
+    command = cluster.job(0, [compiled(work, source.replace("READ;", maps + ";")), index])
+    assert run(command, input="\n").stdout.split()[-1] == RIGHT
+    damage(cluster, index, PLACE)
+    assert run(command, input="\n").returncode == 125, "it has mapped a damaged index"
+
+
 ORDINARY = """
 import os, sys
 index = open(sys.argv[1], "rb")
