@@ -15,6 +15,7 @@ constexpr size_t kDescriptorsBesideLanes = 3;
 
 void add_lanes(Userfault& userfault, std::vector<Fd> descriptors) {
   std::vector<Userfault> lanes;
+  lanes.reserve(descriptors.size());
   for (Fd& lane : descriptors) lanes.emplace_back(std::move(lane));
   userfault.add_lanes(lanes);
 }
@@ -73,7 +74,7 @@ Userfault HeldUserfaults::inherit(const kept::Estate::Node& job, int32_t earlier
 }
 
 bool HeldUserfaults::has_room_for_lanes() const {
-  constexpr size_t kSpare = 512;
+  constexpr size_t kSpare = 2048;
   return descriptors_.has_room(blocking_.user(), kSpare);
 }
 

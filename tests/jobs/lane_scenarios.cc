@@ -140,9 +140,9 @@ SCENARIO(wait_and_fork_from_three_threads) {
   stamp_stripes(memory, 1);
   churn();
   std::atomic<int> started = 0;
-  std::vector<std::jthread> threads;
-  for (int each = 0; each < 3; ++each) {
-    threads.emplace_back([&started, memory] {
+  std::vector<std::jthread> threads(3);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&started, memory] {
       char byte = 0;
       hidden_call(SYS_getpid, 0, 0);
       ++started;

@@ -7,8 +7,6 @@ namespace {
 
 constexpr size_t kProofsInMostGuesses = 32;
 constexpr size_t kRepeatsForOne = 16;
-/// An answer takes about 5 µs. After a raw mprotect, so many pages of each stripe can go astray.
-constexpr size_t kGuessesOnOneAnswer = 32;
 
 }  // namespace
 
@@ -35,15 +33,14 @@ void KnownAccess::sort_in() {
 bool KnownAccess::is_readable_stripe(Range range) {
   if (!memory_.stripes().cover(range.start)) return false;
   range = range.within(memory_.stripes().stripe_of(range.start));
+  if (++guesses_in_stripes_ % (most_guesses_ / 2 + 1) == 0) stripes_.clear();
   auto known = stripes_.upper_bound(range.start);
-  if (known == stripes_.end() || known->second.start > range.start) {
+  if (known == stripes_.end() || known->second > range.start) {
     const Range found = memory_.readable_around(range.start);
     if (found.empty()) return false;
-    known = stripes_.insert_or_assign(found.end, Answer{found.start, kGuessesOnOneAnswer}).first;
+    known = stripes_.insert_or_assign(found.end, found.start).first;
   }
-  const bool is_whole = range.end <= known->first;
-  if (--known->second.guesses_left == 0) stripes_.erase(known);
-  return is_whole;
+  return range.end <= known->first;
 }
 
 bool KnownAccess::admit_guess(Range range) {
@@ -61,7 +58,7 @@ bool KnownAccess::admit_guess(Range range) {
 void KnownAccess::forget(Range range) {
   if (range.empty()) return;
   auto last = stripes_.upper_bound(range.start);
-  while (last != stripes_.end() && last->second.start < range.end) last = stripes_.erase(last);
+  while (last != stripes_.end() && last->second < range.end) last = stripes_.erase(last);
   proven_.clear();
   sort_in();
   halves_.erase(halves_.lower_bound(range.start), halves_.lower_bound(range.end));

@@ -33,11 +33,6 @@ class KnownAccess {
     size_t guesses_before = 0;
   };
 
-  struct Answer {
-    uintptr_t start = 0;
-    size_t guesses_left = 0;
-  };
-
   bool is_readable_stripe(Range range);
   bool covers(Range range);
   bool prove(Range range);
@@ -58,8 +53,10 @@ class KnownAccess {
   /// The starts, by their ends, of ranges that the kernel has just shown to lie in one mapping with
   /// such a fault. They spare the next few guesses three system calls each.
   std::map<uintptr_t, uintptr_t> proven_;
-  /// Stripes, or parts of them, that the kernel has called readable, by their ends.
-  std::map<uintptr_t, Answer> stripes_;
+  /// The same for stripes, or parts of them, that the kernel has called readable. They are asked
+  /// about again after half of `most_guesses`.
+  std::map<uintptr_t, uintptr_t> stripes_;
+  size_t guesses_in_stripes_ = 0;
 };
 
 }  // namespace pagelend::pager
