@@ -244,8 +244,8 @@ SCENARIO(limits_and_closed_descriptors) {
 // Says "ready" when its heap overflows, then checks it until its input ends.
 SCENARIO(keep_checking) {
   char* memory = filled(kOverflow, 1);
-  start_child([&] {
-    for (const pid_t parent = getppid(); getppid() == parent;) EXPECT(holds(memory, kOverflow, 1));
+  start_child([memory, parent = getpid()] {
+    while (getppid() == parent) EXPECT(holds(memory, kOverflow, 1));
   });
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
   fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
