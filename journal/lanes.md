@@ -98,4 +98,7 @@ A process with eight lanes takes 11 more of the daemon's descriptors, so a user 
 ## Tests
 
 `tests/system/heap/test_lanes.py` has four threads that fork at once, a process that is killed between a fork's events, raw discards and unmaps beside faults, and a daemon that dies at several events of a fork, a discard and a move.
-With `PAGELEND_LANES=8`, the other tests of heaps and restarts pass too, but for those that map or grow memory in the arena by raw calls, which the guard refuses, and one that measures discards by their events.
+Reading the main userfaultfd in batches fails the test of three forks, and without the look at a dead child the killed process's test hangs.
+
+With `PAGELEND_LANES=8`, about 50 of 1,200 other system tests fail, and none by a wrong byte. Most map or move memory in the arena by raw calls, which the guard refuses.
+The others count filters, descriptors, events or memory, of which lanes and shards take more than a node of 16 to 32 MB would give them.

@@ -102,7 +102,7 @@ SCENARIO(overflow_and_kill_a_sharer_that_forks) {
   char* memory = map(kPeriod);
   stamp_stripes(memory, 1);
   churn();
-  char* stack = map(16 * kHalf, kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
+  alignas(16) static char stack[4 * kHalf];
   const auto fork_for_ever = [](void* /*unused*/) -> int {
     for (;;) {
       if (hidden_call(SYS_fork, 0, 0) == 0) hidden_call(SYS_exit_group, 0, 0);
@@ -111,7 +111,7 @@ SCENARIO(overflow_and_kill_a_sharer_that_forks) {
   };
   hidden_call(SYS_getpid, 0, 0);
   for (uint64_t tag = 1; tag <= 30; ++tag) {
-    const pid_t sharer = clone(fork_for_ever, stack + 16 * kHalf, CLONE_VM | SIGCHLD, nullptr);
+    const pid_t sharer = clone(fork_for_ever, std::end(stack), CLONE_VM | SIGCHLD, nullptr);
     usleep(200 + 60 * tag);
     EXPECT(kill(sharer, SIGKILL) == 0 && status_of(sharer) == SIGKILL);
     EXPECT(stripes_hold(memory, tag));
