@@ -15,7 +15,10 @@ namespace {
 constexpr size_t kMaxLookedAt = 65536;
 /// With fewer, a few cold pages among hot ones would not be enough.
 constexpr size_t kLooksForVictim = 16;
-constexpr size_t kSinglesPart = 8;
+/// Looking is most of what a victim costs the loop, so from this pace on it is halved.
+constexpr double kHurriedPace = 60'000;
+/// The most of a region that one sweep takes where runs gain nothing.
+constexpr size_t kSinglesPart = 4;
 /// Newcomers have this part of the resident pages, which is more than a stream reads ahead.
 constexpr size_t kNewcomersPart = 20;
 /// A page that a thread has waited for is used at once, and each that is spared cuts a run.
@@ -106,12 +109,12 @@ void Replacement::list(ResidenceId residence, uint64_t key, PageUse& use, Reason
   regions_.add(residence, key);
 }
 
-size_t Replacement::age_of(const PageUse& use) const {
+inline size_t Replacement::age_of(const PageUse& use) const {
   const size_t ticks = ((arrivals_ >> tick_shift_) - (use.mark >> kReasonBits)) & kClockMask;
   return (std::max<size_t>(ticks, 1) - 1) << tick_shift_;
 }
 
-std::optional<unsigned> Replacement::generation_of(const PageUse& use) const {
+inline std::optional<unsigned> Replacement::generation_of(const PageUse& use) const {
   const std::array<size_t, kReasons> spared{
       std::min(size_ / kDemandedNewcomersPart, kMostDemandedNewcomers), size_ / kNewcomersPart,
       foresight_};
@@ -220,7 +223,8 @@ void Replacement::sweep_next(bool disk_lags) {
   std::ranges::reverse(found_);
   const size_t steady = std::clamp(size_ / kSteadyPart, kLeastSteady, kMostSteady);
   const double lack =
-      static_cast<double>(seen) / kLooksForVictim - static_cast<double>(found_.size());
+      static_cast<double>(seen) / kLooksForVictim * (pace() < kHurriedPace ? 1 : 2) -
+      static_cast<double>(found_.size());
   price_ = std::min(price_ * std::exp(lack / static_cast<double>(steady)), kHighestPrice);
 }
 

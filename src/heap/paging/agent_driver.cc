@@ -121,7 +121,9 @@ size_t AgentDriver::threads_wanted() {
     reviewed_ = timers_.now();
   }
   const size_t wanted = residency_.leaving() > kLongBacklog ? job::kMostEvictingThreads : threads_;
-  const size_t threads = std::min(wanted, quota_.tuning().agent_buffer / kRunPages);
+  // Clean pages need no buffer, so their batches can feed more threads than it has runs.
+  const size_t runs = quota_.tuning().agent_buffer / kRunPages;
+  const size_t threads = std::min(wanted, runs > 1 ? 2 * runs : 1);
   if (threads > 1 && timers_.now() >= next_question_) {
     most_threads_ = thread_.most_threads();
     next_question_ = timers_.now() + kBetweenQuestions;
