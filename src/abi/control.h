@@ -249,7 +249,7 @@ struct Remapping {
 };
 
 /// The agent's thread and its helpers, which have this name.
-inline constexpr size_t kMostEvictingThreads = 8;
+inline constexpr size_t kMostEvictingThreads = 3;
 inline constexpr const char* kHelpersName = "pagelend-evict";
 
 /// The agent hashes a dirty page for Patches while that is in its cache. Each job has its own key,

@@ -65,7 +65,7 @@ SCENARIO(crew_loses_no_write) {
       for (int i = 0; i < 1000; ++i, usleep(1)) ++word(++steps);
     });
     page_out(memory);
-    EXPECT(round > 0 || helpers() >= 2);
+    EXPECT(round > 0 || helpers() == 2);
     for (size_t at = 0; at < kBytes; at += kHalf) std::ignore = std::atomic_ref(memory[at]).load();
   }
   for (; steps > 0; --steps) --word(steps);
@@ -82,7 +82,7 @@ SCENARIO(crew_keeps_no_rights) {
   char* memory = paged_memory();
   page_out(memory);
   const auto before = folders_of_helpers();
-  EXPECT(before.size() >= 2 && setgid(getgid()) == 0);
+  EXPECT(before.size() == 2 && setgid(getgid()) == 0);
   // A thread that has exited may be listed for a while, without memory.
   for (const auto& folder : before) {
     size_t pages = 0;
@@ -101,7 +101,7 @@ SCENARIO(crew_goes_before_a_filter) {
   const sock_fprog filter{std::size(rules), rules};
   char* memory = paged_memory();
   page_out(memory);
-  EXPECT(helpers() >= 2 && prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  EXPECT(helpers() == 2 && prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
   EXPECT(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter) == 0);
   EXPECT(setgid(getgid()) == 0 && holds(memory, kBytes, 1));
 }
@@ -115,7 +115,7 @@ SCENARIO(crew_leaves_scarce_tasks_alone) {
 
 SCENARIO(crew_outlives_no_thread) {
   page_out(paged_memory());
-  EXPECT(helpers() >= 2);
+  EXPECT(helpers() == 2);
   syscall(SYS_exit, 7);
 }
 
@@ -124,7 +124,7 @@ SCENARIO(crew_is_stopped_at_work) {
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
   EXPECT(madvise(memory, kBytes, MADV_PAGEOUT) == 0);
   while (is_present(memory + kBytes / 8)) sched_yield();
-  EXPECT(helpers() >= 2 && raise(SIGSTOP) == 0 && holds(memory, kBytes, 1));
+  EXPECT(helpers() == 2 && raise(SIGSTOP) == 0 && holds(memory, kBytes, 1));
 }
 
 }  // namespace

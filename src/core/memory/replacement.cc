@@ -36,9 +36,9 @@ constexpr size_t kSweepsForTrial = 64;
 
 /// A run interrupts every core that its process is using, and the more quickly that evicts, the
 /// more it uses. So a run costs a miss for this many victims a second, within these bounds.
-constexpr double kVictimsForCost = 60'000;
+constexpr double kVictimsForCost = 25'000;
 constexpr double kLeastRunCost = 0.3;
-constexpr double kMostRunCost = 1.5;
+constexpr double kMostRunCost = 2;
 constexpr Duration kPaceInterval = 50ms;
 
 /// Each page's cost is asked for only while more than this share has one.

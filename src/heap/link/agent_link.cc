@@ -4,7 +4,6 @@
 
 #include "heap/linux/proc_threads.h"
 #include "heap/paging/chunk_content.h"
-#include "os/cores.h"
 #include "os/inherit_descriptor.h"
 #include "os/task_limits.h"
 
@@ -232,10 +231,7 @@ void AgentLink::batch_settled() {
 
 bool AgentLink::has_other_work() { return !record_ || post_give_back(); }
 
-size_t AgentLink::most_threads() {
-  const size_t threads = std::clamp<size_t>(usable_cores() / 4, 3, job::kMostEvictingThreads);
-  return has_plenty_of_tasks(process_.pid()) ? threads : 1;
-}
+bool AgentLink::may_hire() { return has_plenty_of_tasks(process_.pid()); }
 
 // A stop counts only if the node cannot make the agent run.
 bool AgentLink::is_stopped() const {

@@ -83,7 +83,7 @@ class AgentLink final : AgentDriver::Thread {
   void batch_settled() override;
   bool has_other_work() override;
   bool may_queue() override { return !giving_back_ && !is_replacing(); }
-  size_t most_threads() override;
+  bool may_hire() override;
   void search_code() override {
     code_.tell_agent([] {});
   }

@@ -111,24 +111,23 @@ void AgentDriver::queue_batch() {
   if (orders_.is_full()) ++queued_;
 }
 
-// Each further thread costs wake-ups, and is interrupted by the others' moves.
+// Each further thread costs wake-ups, and is interrupted by the others' moves. Eight were slower
+// than three: see journal/sweeps.md.
 size_t AgentDriver::threads_wanted() {
   if (const Duration passed = timers_.now() - reviewed_; passed >= kReviewInterval) {
     const double busy = 1.0 * std::exchange(worked_, {}) / passed;
-    if (busy > kTooBusy) threads_ = std::min(threads_, most_threads_) + 1;
+    if (busy > kTooBusy) threads_ = std::min(threads_ + 1, job::kMostEvictingThreads);
     if (busy < kTooIdle)
       threads_ = passed > 2 * kReviewInterval ? 1 : std::max<size_t>(threads_ - 1, 1);
     reviewed_ = timers_.now();
   }
   const size_t wanted = residency_.leaving() > kLongBacklog ? job::kMostEvictingThreads : threads_;
-  // Clean pages need no buffer, so their batches can feed more threads than it has runs.
-  const size_t runs = quota_.tuning().agent_buffer / kRunPages;
-  const size_t threads = std::min(wanted, runs > 1 ? 2 * runs : 1);
+  const size_t threads = std::min(wanted, quota_.tuning().agent_buffer / kRunPages);
   if (threads > 1 && timers_.now() >= next_question_) {
-    most_threads_ = thread_.most_threads();
+    may_hire_ = thread_.may_hire();
     next_question_ = timers_.now() + kBetweenQuestions;
   }
-  return std::min(threads, most_threads_);
+  return may_hire_ ? threads : 1;
 }
 
 // Shells and the like stay able to start setuid programs.

@@ -16,8 +16,8 @@ class AgentDriver {
     virtual bool has_other_work() = 0;
     /// Whether a batch of evictions may wait behind the present one.
     virtual bool may_queue() { return true; }
-    /// The most that may evict, if the program is to keep its cores and the tasks that it may want.
-    virtual size_t most_threads() { return 1; }
+    /// Whether further threads would leave the program all that it may want to start.
+    virtual bool may_hire() { return false; }
     /// Read-only pages leave only once the process's code has been searched.
     virtual void search_code() {}
     virtual bool is_stopped() const = 0;
@@ -90,7 +90,7 @@ class AgentDriver {
   /// When that number was last reviewed, and what batches have taken since.
   Time reviewed_{};
   Duration worked_{};
-  size_t most_threads_ = 1;
+  bool may_hire_ = false;
   Time next_question_{};
   Timer work_;
   Timer silence_;
