@@ -234,8 +234,13 @@ std::optional<bool> Faults::may_have_guard(Range page) {
   const uintptr_t middle = page.start + kOsPageBytes;
   std::optional<bool> is_one = memory_.watches_as_one(page);
   if (is_one == false) {
-    is_one = memory_.watches_as_one({middle, middle + kBeyondGuard});
-    if (is_one == true) is_one = memory_.watches_as_one({middle - kBeyondGuard, middle});
+    // A mapping that ends with its stripe goes on in the next.
+    const auto is_long = [&, stripes = memory_.stripes()](Range side, uintptr_t half) {
+      return memory_.watches_as_one(stripes.cover(half) ? side.within(stripes.stripe_of(half))
+                                                        : side);
+    };
+    is_one = is_long({middle, middle + kBeyondGuard}, middle);
+    if (is_one == true) is_one = is_long({middle - kBeyondGuard, middle}, page.start);
   }
   return is_one ? std::optional(!*is_one) : std::nullopt;
 }

@@ -55,7 +55,12 @@ def test_pages_that_cannot_leave_are_awaited_once_at_most(calls_of):
     assert 0 < calls_of(STAYING_PAGES).partition("mlock2")[2].count("nanosleep") <= 1250
 
 
-def test_a_reserve_that_is_opened_bit_by_bit_keeps_whole_pages(cluster, work):
+@pytest.fixture(params=["0", "8"], ids=["plain", "lanes"])
+def lanes(request, monkeypatch):
+    monkeypatch.setenv("PAGELEND_LANES", request.param)
+
+
+def test_a_reserve_that_is_opened_bit_by_bit_keeps_whole_pages(lanes, cluster, work):
     """So malloc grows a thread's heap. Half of a page would be charged like a whole one."""
     script = """
 memory, start, size = make(24 << 20)
