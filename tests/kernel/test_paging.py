@@ -19,7 +19,8 @@ SCENARIOS = """
     static_data deep_thread_stack every_kind_of_fork fork_and_write_everything pinned_writes
     pinned_writes_to_code pipe_holds_pages another_process_reads_and_writes another_process_writes
     file_mapping_changes library_discards ring_reads_into_a_fixed_buffer
-    pinned_writes_under_a_key read_only_table
+    pinned_writes_under_a_key read_only_table pipe_holds_a_huge_page_without_its_head
+    moves_back_between_hidden_neighbours
 """
 STRICT = {"ratio": "1000", "memory": "2"}
 

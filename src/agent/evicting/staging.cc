@@ -247,13 +247,7 @@ long Staging::take(std::span<Victim> run, Place place) {
   return std::ssize(taken);
 }
 
-void Staging::release(std::span<Victim> victims) {
-  const auto any_in = [&](Zone zone) {
-    return std::ranges::any_of(victims, [&](const Victim& victim) {
-      return victim.fate == Fate::staged && zone_of(victim) == zone;
-    });
-  };
-  if (!any_in(kDirty) && !any_in(kClean) && !any_in(kOfFiles)) return;
+void Staging::begin_release(std::span<Victim> victims) {
   // Without access they can be neither checked nor copied.
   if (remapping_ && !remapping_->sort_out(victims, !kernel_users_.has_merged_pages()))
     end_job("the kernel refuses access to a process's pages on their way out; see ulimit -d");
@@ -265,6 +259,16 @@ void Staging::release(std::span<Victim> victims) {
     // Nobody can write to a page of a file, so its holder misses nothing.
     if (zone_of(victim) == kOfFiles) victim.fate = Fate::gone;
   }
+}
+
+void Staging::release(std::span<Victim> victims) {
+  const auto any_in = [&](Zone zone) {
+    return std::ranges::any_of(victims, [&](const Victim& victim) {
+      return victim.fate == Fate::staged && zone_of(victim) == zone;
+    });
+  };
+  if (!any_in(kDirty) && !any_in(kClean) && !any_in(kOfFiles)) return;
+  begin_release(victims);
   // A clean page that may have lost its write protection is put back, and so becomes dirty.
   const bool trusts_clean = any_in(kClean) && !kernel_users_.has_merged_pages();
   if (!trusts_clean && any_in(kClean)) process->control->distrusts_clean_pages = 1;

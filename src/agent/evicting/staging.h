@@ -126,6 +126,8 @@ class Staging {
   static Zone zone_of(const Victim& victim);
   /// Maps the swapped pages that are still in memory, and the others too if `from_device`.
   void swap_in(Range range, bool from_device) const;
+  /// Does what needs no check.
+  void begin_release(std::span<Victim> victims);
   void release_remapped(std::span<Victim> victims, bool trusts_clean);
   /// By a check that keeps the page.
   void release_intact(std::span<Victim> victims, Zone zone);

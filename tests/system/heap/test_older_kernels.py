@@ -1,4 +1,4 @@
-"""The ways of Linux 6.1 and RHEL 9, which a setting makes this kernel take. tests/kernel has 6.1."""
+"""The ways of Linux 6.1 and RHEL 9, which a setting makes this kernel take."""
 
 import os
 import random
