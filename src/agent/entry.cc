@@ -310,7 +310,9 @@ void start_agent(int count, char** arguments, char** environment) {
   enter_job(count, arguments, environment);
   // A program that is left unpaged need not suffer from its parent's filters.
   if (process != nullptr) return;
-  if (is_in_force(Filter::growth)) redirect_libc(std::array{redirect<remap_unpaged>("mremap")});
+  // Filter::growth and Filter::moves both answer so, and the kernel would refuse the address.
+  if (sys(SYS_mremap, 1, kOsPageBytes, 2 * kOsPageBytes, MREMAP_MAYMOVE, 0, 0) == -ENOMEM)
+    redirect_libc(std::array{redirect<remap_unpaged>("mremap")});
   if (is_in_force(Filter::fork_advice))
     redirect_libc(std::array{redirect<advise_unpaged>("madvise")});
 }

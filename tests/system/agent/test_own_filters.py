@@ -166,7 +166,13 @@ def test_a_program_that_fits_under_a_filter_that_fails_madvise(start_cluster, wo
     assert report["processes"] == (3 if what == "forks" else 1)
 
 
-def test_a_program_that_starts_under_such_a_filter_runs_with_a_warning(cluster, work, filtered):
+@pytest.mark.parametrize("old_kernel", ["0", "1"])
+def test_a_program_that_starts_under_such_a_filter_runs_with_a_warning(
+    request, monkeypatch, work, filtered, old_kernel
+):
+    """On an old kernel it also inherits the filter against raw moves."""
+    monkeypatch.setenv("PAGELEND_OLD_KERNEL", old_kernel)
+    cluster = request.getfixturevalue("cluster")
     done, _ = run_job(cluster, work, [filtered, "execs", 8])
     assert done.returncode == 0, done.stderr
     assert done.stderr.count("\n") == 1 and "refuses madvise" in done.stderr
