@@ -39,12 +39,15 @@ Task FakeAgent::change_layout(Range from, Range to, pid_t thread, Task change) {
   const bool announces = forks_ > 0;
   if (announces) co_await call(CallKind::announce, from, thread);
   co_await layout_.lock();
+  const bool stills = !from.empty() && (from.overlaps(job::kArena) || to.overlaps(job::kArena));
+  if (stills) co_await still_lanes();
   co_await change;
   co_await process_.threads.yield();
   for (Order& order : control_->batches()) {
     if (order.range.overlaps(from) || order.range.overlaps(to))
       order.leave_posted(State::cancelled);
   }
+  if (stills) let_lanes_go();
   layout_.unlock();
   if (announces) co_await call(CallKind::announce, Range(), thread);
 }
@@ -125,6 +128,12 @@ Task FakeAgent::carry_out(std::span<Order> orders) {
   co_await threads.yield();
 }
 
+Task FakeAgent::still_lanes() {
+  control_->lanes_turn += Control::kWantsLanesStill;
+  while (control_->lanes_turn % Control::kWantsLanesStill != 0)
+    co_await process_.threads.sleep(10us);
+}
+
 Task FakeAgent::begin_turn() {
   while (control_->turn != 0) co_await process_.threads.yield();
   control_->turn = Control::kMoving;
@@ -142,7 +151,7 @@ bool FakeAgent::is_in_run(const Victim& earlier, const Victim& later) {
   const OsPage& low = process_.at(earlier.address);
   const OsPage& high = process_.at(later.address);
   return later.address == earlier.address + kOsPageBytes && low.mapping == high.mapping &&
-         is_plain(low) && is_plain(high);
+         low.watcher == high.watcher && is_plain(low) && is_plain(high);
 }
 
 Task FakeAgent::take(std::span<Victim> run) {
@@ -151,7 +160,8 @@ Task FakeAgent::take(std::span<Victim> run) {
   const bool has_events =
       std::ranges::any_of(run, [](const Victim& each) { return each.order->events != 0; });
   co_await process_.threads.yield();
-  if (has_events || process_.is_changing()) {
+  // The staging area has the main userfaultfd.
+  if (has_events || process_.userfaults.front().changing > 0) {
     verdict_.probe("kernel: move refused for an event");
   } else {
     for (size_t i = 0; i < run.size(); ++i) {
@@ -184,15 +194,19 @@ FakeAgent::Victim::Fate FakeAgent::move_out(Victim& victim) {
 Task FakeAgent::put_back(Victim& victim) {
   verdict_.probe("kernel: moved page still in use");
   for (;;) {
+    co_await still_lanes();
     co_await begin_turn();
     const uint8_t events = victim.order->events;
     const bool emptied = (events & Order::emptied_at(victim.address)) != 0;
     const bool moved = (events & Order::kMoved) != 0;
     co_await process_.threads.yield();
     end_turn();
-    if ((emptied && !moved) || !process_.is_changing()) {
-      OsPage& page = process_.at(victim.address);
-      damaged_ |= moved || (!emptied && (!page.is_watched || page.frame));
+    let_lanes_go();
+    OsPage& page = process_.at(victim.address);
+    const bool fails = moved || (!emptied && (!page.is_watched || page.frame));
+    const bool is_refused = !emptied && process_.watcher_at(victim.address).changing > 0;
+    if (fails ? !process_.is_changing() : !is_refused) {
+      damaged_ |= fails;
       if (!emptied && !damaged_) page.frame = std::move(victim.frame);
       if (emptied && (events & Order::kUnmapped) != 0) victim.order->events |= Order::kAbandoned;
       victim.fate = emptied ? Victim::Fate::gone : Victim::Fate::put_back;

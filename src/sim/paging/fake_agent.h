@@ -14,7 +14,7 @@ class FakeAgent {
   FakeAgent(FakeProcess& process, Verdict& verdict, std::function<void(Says)> say)
       : session(process.threads), process_(process), verdict_(verdict), say_(std::move(say)) {}
 
-  job::Control& control() { return *control_; }
+  const std::shared_ptr<job::Control>& control() { return control_; }
   bool is_accepted() const { return is_accepted_; }
   /// These two are the daemon's messages.
   void accepted();
@@ -43,6 +43,9 @@ class FakeAgent {
 
   Task serve();
   Task carry_out(std::span<job::Order> orders);
+  /// Shards read no lane from the end of this until `let_lanes_go`.
+  Task still_lanes();
+  void let_lanes_go() { control_->lanes_turn -= job::Control::kWantsLanesStill; }
   Task begin_turn();
   void end_turn();
   /// Whether one move can take both.
@@ -56,7 +59,7 @@ class FakeAgent {
   FakeProcess& process_;
   Verdict& verdict_;
   std::function<void(Says)> say_;
-  std::unique_ptr<job::Control> control_ = std::make_unique<job::Control>();
+  std::shared_ptr<job::Control> control_ = std::make_shared<job::Control>();
   Mutex layout_{process_.threads};
   Signal received_{process_.threads};
   bool is_accepted_ = false;

@@ -1,6 +1,6 @@
 #include "sim/paging/fake_memory.h"
 
-#include <cstring>
+#include <ranges>
 
 #include "sim/world/dice.h"
 
@@ -9,10 +9,68 @@ namespace pagelend::sim {
 using pager::KernelMessage;
 using Status = FakeMemory::Status;
 
-Status FakeMemory::begin_call() {
-  process_.threads.overlap();
-  if (process_.is_dead()) return Status::dead;
-  return process_.is_changing() ? Status::busy : Status::done;
+namespace {
+
+/// A shard can also lose its core before a gate, and after it.
+class PausingLane final : public pager::Lane {
+ public:
+  explicit PausingLane(std::shared_ptr<Lane> lane) : lane_(std::move(lane)) {}
+
+  Read read(std::span<pager::Fault> room) override {
+    return pausing([&] { return lane_->read(room); });
+  }
+  FakeMemory::Filled install(Range range, Bytes bytes, bool is_writable) override {
+    return pausing([&] { return lane_->install(range, bytes, is_writable); });
+  }
+  FakeMemory::Filled map_image(Range range) override { return lane_->map_image(range); }
+  void wake(Range range) override { lane_->wake(range); }
+  int fd() const override { return lane_->fd(); }
+
+ private:
+  template <class Call>
+  static std::invoke_result_t<Call> pausing(Call call) {
+    Fiber::may_pause();
+    auto result = call();
+    Fiber::may_pause();
+    return result;
+  }
+
+  std::shared_ptr<Lane> lane_;
+};
+
+}  // namespace
+
+FakeMemory::FakeMemory(Host& host, Verdict& verdict, FakeProcess& process, Pace pace, double queued,
+                       std::function<void(const char*)> fail)
+    : host_(host),
+      verdict_(verdict),
+      process_(process),
+      pace_(pace),
+      queued_(queued),
+      inboxes_(host.context().timers, userfault_, std::move(fail)) {
+  if (process.stripes.lanes == 0) return;
+  std::vector<pager::BlockingUserfault> lanes;
+  for (const FakeUserfault& lane : process.userfaults | std::views::drop(1))
+    lanes.emplace_back(Fd(lane.number()));
+  calls().add_lanes(std::move(lanes));
+  FakePoll::next = &poll_;
+  inboxes_.add_lanes();
+  FakePoll::next = nullptr;
+  calls().set_stripes(process.stripes);
+}
+
+bool FakeMemory::is_readable() const { return FakeFile::find(inboxes_.fd())->is_readable(); }
+
+bool FakeMemory::hides_event() const {
+  return is_mid_fork() || std::ranges::any_of(calls().lanes(), [](const auto& lane) {
+           return lane.gate().has_unheard() || lane.gate().is_being_read();
+         });
+}
+
+std::vector<std::shared_ptr<pager::Lane>> FakeMemory::lanes() {
+  std::vector<std::shared_ptr<pager::Lane>> lanes = inboxes_.lanes();
+  for (auto& lane : lanes) lane = std::make_shared<PausingLane>(lane);
+  return lanes;
 }
 
 template <class Call>
@@ -34,27 +92,20 @@ FakeMemory::Filled FakeMemory::attempt(const Call& call) {
 
 FakeMemory::Filled FakeMemory::fill(Range range, Bytes bytes) {
   return attempt([this, range, kept = std::vector(bytes.begin(), bytes.end())] {
-    return copy(range, kept.data(), true, true);
+    return calls().fill(range, kept.data(), true);
   });
 }
 
 FakeMemory::Filled FakeMemory::zero(Range range) {
-  return attempt([this, range] { return copy(range, nullptr, true, true); });
+  return attempt([this, range] { return calls().fill_with_zeros(range); });
 }
 
 std::span<const KernelMessage> FakeMemory::read(Client& client) {
+  inboxes_.clear();
   if (is_stalled_ || (!queue_.empty() && chance(host_.world().random, 0.2))) return {};
   report(client);
-  messages_.clear();
-  while (const auto message = process_.read()) {
-    messages_.push_back(*message);
-    process_.threads.overlap();
-  }
-  const auto is_event = [](const KernelMessage& each) {
-    return each.kind != KernelMessage::Kind::fault;
-  };
-  if (std::ranges::any_of(messages_, is_event)) withdraw(client);
-  return messages_;
+  if (inboxes_.gather()) withdraw(client);
+  return inboxes_.messages();
 }
 
 void FakeMemory::install(Client& client, const Install& install, Bytes page) {
@@ -95,67 +146,21 @@ void FakeMemory::report(Client& client) {
 
 FakeMemory::Filled FakeMemory::carry_out(const Install& install, Bytes page) {
   const Filled filled = attempt([this, install, kept = std::vector(page.begin(), page.end())] {
-    return copy(install.range, &kept[install.offset], install.writable, false);
+    return calls().fill(install.range, &kept[install.offset], install.writable, false);
   });
   if (install.waiters > 0 && filled.status == Status::done) wake(install.range);
   return filled;
 }
 
-// One request to the kernel ends at a page that is present, and at the end of a mapping.
-FakeMemory::Filled FakeMemory::copy(Range range, const std::byte* bytes, bool writable,
-                                    bool wakes) {
-  Filled filled;
-  bool asks_again = true;
-  for (size_t index = 0; index < range.bytes() / kOsPageBytes; ++index) {
-    const uintptr_t address = range.start + index * kOsPageBytes;
-    if (asks_again) filled.status = begin_call();
-    OsPage& page = process_.at(address);
-    if (filled.status == Status::done && !page.is_watched) filled.status = Status::unmapped;
-    if (filled.status != Status::done) break;
-    asks_again = page.frame || process_.at(address + kOsPageBytes).mapping != page.mapping;
-    if (page.frame) {
-      filled.overlap = true;
-      continue;
-    }
-    page.frame = process_.new_frame();
-    page.is_protected = !writable;
-    if (bytes != nullptr)
-      std::memcpy(page.frame->words.data(), bytes + index * kOsPageBytes, kOsPageBytes);
-    filled.progress = true;
-    if (index < 64) filled.halves |= uint64_t{1} << index;
-    if (wakes) wake({address, address + kOsPageBytes});
-  }
-  if (filled.overlap || filled.status == Status::unmapped) wake(range);
-  if (filled.overlap) verdict_.probe("kernel: install met a present page");
-  if (filled.status == Status::busy) verdict_.probe("kernel: install refused for an event");
-  process_.threads.overlap();
-  return filled;
-}
-
 Status FakeMemory::unprotect(Range range) {
-  return attempt([this, range] { return Filled{lift_protection(range)}; }).status;
-}
-
-Status FakeMemory::lift_protection(Range range) {
-  Status status = begin_call();
-  if (status != Status::done) return status;
-  for (uintptr_t address = range.start; address < range.end; address += kOsPageBytes) {
-    OsPage& page = process_.at(address);
-    page.is_protected = false;
-    if (!page.is_watched) status = Status::unmapped;
-  }
-  wake(range);
-  process_.threads.overlap();
-  return status;
+  return attempt([this, range] { return Filled{calls().make_writable(range)}; }).status;
 }
 
 std::optional<bool> FakeMemory::watch(Range range) {
-  const Status status = attempt([this, range] {
-                          if (begin_call() == Status::dead) return Filled{Status::dead};
-                          for (OsPage& page : process_.pages(range))
-                            page.is_watched = page.is_mapped;
-                          return Filled{};
-                        }).status;
+  const auto call = [this, range] {
+    return Filled{calls().watch(range) ? Status::done : Status::failed};
+  };
+  const Status status = attempt(call).status;
   if (status == Status::late || status == Status::busy) return std::nullopt;
   return status == Status::done;
 }
@@ -166,15 +171,8 @@ std::optional<bool> FakeMemory::watches_as_one(Range range) {
 }
 
 Status FakeMemory::status_at(Range range) {
-  const Status status = attempt([this] { return Filled{begin_call()}; }).status;
-  if (status == Status::late) return Status::busy;
-  if (status != Status::done) return status;
-  for (uintptr_t address = range.start; address < range.end; address += kOsPageBytes) {
-    const OsPage& page = process_.at(address);
-    if (!page.is_watched || page.mapping != process_.at(range.start).mapping)
-      return Status::unmapped;
-  }
-  return Status::done;
+  const Status status = attempt([this, range] { return Filled{calls().status_at(range)}; }).status;
+  return status == Status::late ? Status::busy : status;
 }
 
 }  // namespace pagelend::sim

@@ -4,18 +4,18 @@
 
 namespace pagelend::sim {
 
-using pager::KernelMessage;
-using Kind = KernelMessage::Kind;
-
 FakeProcess::FakeProcess(World& world, Verdict& verdict, Pace pace, size_t os_pages,
-                         size_t& frames_in_use)
+                         size_t& frames_in_use, job::Stripes stripes)
     : threads(world, pace),
+      stripes(stripes),
       world_(world),
       verdict_(verdict),
       late_events_(pace.late_events),
       frames_in_use_(frames_in_use),
       pages_(os_pages) {
   pages_.front() = {.is_mapped = true, .is_watched = true};
+  if (stripes.lanes != 0) at(job::kFirstAnchor.start) = pages_.front();
+  for (uint8_t place = 0; place <= stripes.lanes; ++place) userfaults.emplace_back(*this, place);
 }
 
 OsPage& FakeProcess::at(uintptr_t address) {
@@ -33,9 +33,12 @@ Task FakeProcess::fault_in(uintptr_t address, bool write, pid_t thread) {
   OsPage& page = at(address);
   while (!page.frame || (write && page.is_protected)) {
     PL_CHECK(page.is_watched);
-    KernelMessage message;
-    message.fault = {address, write, page.frame != nullptr, thread};
-    co_await wait_in(faults_, message);
+    uffd_msg message{.event = UFFD_EVENT_PAGEFAULT};
+    message.arg.pagefault.address = address;
+    message.arg.pagefault.flags =
+        (write ? UFFD_PAGEFAULT_FLAG_WRITE : 0U) | (page.frame ? UFFD_PAGEFAULT_FLAG_WP : 0U);
+    message.arg.pagefault.feat.ptid = static_cast<uint32_t>(thread);
+    co_await watcher_at(address).wait(message);
   }
   if (write) unshare(page);
 }
@@ -45,49 +48,75 @@ void FakeProcess::map(Range range) {
                                          .mapping = static_cast<uint8_t>(below(world_.random, 3))});
 }
 
-bool FakeProcess::clear(Range range) {
-  const bool watched = std::ranges::any_of(pages(range), &OsPage::is_watched);
-  std::ranges::fill(pages(range), OsPage{});
-  return watched;
+Range FakeProcess::first_piece(Range range) {
+  Range piece{range.start, range.start};
+  while (piece.end < range.end && at(piece.end).watcher == at(range.start).watcher)
+    piece.end += kOsPageBytes;
+  return piece;
+}
+
+FakeProcess::Watchers FakeProcess::begin_events(Range range) {
+  Watchers watchers;
+  for (const OsPage& page : pages(range)) {
+    if (!page.is_watched || std::ranges::count(watchers, page.watcher) > 0) continue;
+    watchers.push_back(page.watcher);
+    ++userfaults[page.watcher].changing;
+  }
+  return watchers;
+}
+
+// Each watcher hears of the whole range.
+Task FakeProcess::report_unmap(Watchers watchers, Range range) {
+  if (watchers.size() > 1) verdict_.probe("kernel: unmap on several lanes");
+  const uffd_msg event{.event = UFFD_EVENT_UNMAP, .arg = {.remove = {range.start, range.end}}};
+  for (const uint8_t watcher : watchers) co_await report(watcher, event);
 }
 
 Task FakeProcess::unmap(Range range, bool maps_again) {
-  const bool watched = clear(range);
-  if (maps_again) map(range);
-  if (!watched) co_return;
-  ++changing_;
-  co_await report(Kind::unmap, range);
+  const Watchers watchers = begin_events(range);
+  maps_again ? map(range) : clear(range);
+  const auto unmapping = unmapping_.insert(unmapping_.end(), range);
+  co_await report_unmap(watchers, range);
+  unmapping_.erase(unmapping);
+}
+
+bool FakeProcess::is_being_unmapped(Range range) const {
+  return std::ranges::any_of(unmapping_, [range](Range each) { return each.overlaps(range); });
 }
 
 Task FakeProcess::fail_to_unmap(Range range) {
-  if (std::ranges::none_of(pages(range), &OsPage::is_watched)) co_return;
   verdict_.probe("kernel: unmap failed");
-  ++changing_;
-  co_await report(Kind::unmap, range);
+  co_await report_unmap(begin_events(range), range);
 }
 
-// This event alone comes before its change.
+// These events alone come before their change, and each is counted only in its turn.
 Task FakeProcess::discard(Range range) {
-  ++changing_;
-  co_await report(Kind::discard, range);
-  co_await threads.yield();
-  for (OsPage& page : pages(range)) {
-    page.frame.reset();
-    page.expected.reset();
-    page.is_protected = false;
+  for (Range piece; !range.empty(); range.start = piece.end) {
+    piece = first_piece(range);
+    const uffd_msg event{.event = UFFD_EVENT_REMOVE, .arg = {.remove = {piece.start, piece.end}}};
+    co_await report(begin_events(piece).front(), event);
+    co_await threads.yield();
+    for (OsPage& page : pages(piece)) {
+      page.frame.reset();
+      page.expected.reset();
+      page.is_protected = false;
+    }
   }
 }
 
 Task FakeProcess::remap(Range from, Range to, bool is_raw) {
   const OsPage added{.is_mapped = true,
                      .is_watched = true,
+                     .watcher = at(from.end - 1).watcher,
                      .mapping = at(from.start).mapping,
                      .is_unpaged = is_raw || at(from.end - 1).is_unpaged};
   if (to.start == from.start) {
     std::ranges::fill(pages({from.end, to.end}), added);
     co_return;
   }
-  const bool replaces = clear(to);
+  PL_CHECK(first_piece(from) == from);
+  const Watchers replaced = begin_events(to);
+  userfaults[added.watcher].changing += 2;
   std::ranges::fill(pages(to), added);
   std::ranges::move(pages(from), pages(to).begin());
   clear(from);
@@ -95,80 +124,61 @@ Task FakeProcess::remap(Range from, Range to, bool is_raw) {
   uint8_t mapping = 0;
   while (mapping == at(to.start - 1).mapping || mapping == at(to.end).mapping) ++mapping;
   for (OsPage& page : pages(to)) page.mapping = mapping;
-  changing_ += replaces ? 3 : 2;
-  if (replaces) co_await report(Kind::unmap, to);
-  co_await report(Kind::move, from, to.start);
-  co_await report(Kind::unmap, from);
+  const uffd_msg moved{.event = UFFD_EVENT_REMAP,
+                       .arg = {.remap = {from.start, to.start, from.bytes()}}};
+  co_await report_unmap(replaced, to);
+  co_await report(added.watcher, moved);
+  co_await report_unmap(Watchers(1, added.watcher), from);
 }
 
 // The child must not use what another thread was changing, since it cannot tell how far that got.
-Task FakeProcess::fork(FakeProcess& child, int number) {
+Task FakeProcess::fork(FakeProcess& child) {
   for (size_t i = 1; i < pages_.size(); ++i) {
     OsPage& page = child.pages_[i] = pages_[i];
     page.users = 0;
     page.is_usable &= !page.is_being_discarded;
     if (page.frame && page.frame->pins + page.frame->references > 0) child.unshare(page);
   }
-  ++changing_;
+  // Each lane also watches an anchor above all else.
+  Watchers watchers = begin_events({kDoorbell.start, addresses().end});
+  for (uint8_t place = 0; place <= stripes.lanes; ++place) {
+    if (std::ranges::count(watchers, place) > 0) continue;
+    watchers.push_back(place);
+    ++userfaults[place].changing;
+  }
   ++forking_;
-  co_await report(Kind::fork, Range(), 0, number);
+  for (const uint8_t place : watchers) {
+    const auto number = static_cast<uint32_t>(child.userfaults[place].number());
+    const uffd_msg event{.event = UFFD_EVENT_FORK, .arg = {.fork = {number}}};
+    co_await report(place, event);
+  }
   co_await threads.sleep(1ns);
   while (latch_holds_ > 0) co_await latch_opened_.wait();
   --forking_;
 }
 
 // Linux unlocks the mappings before it queues the event, so another thread's can overtake it.
-Task FakeProcess::report(Kind kind, Range range, uintptr_t to, int child) {
+Task FakeProcess::report(uint8_t watcher, uffd_msg event) {
   const uint64_t number = ++changes_made_;
-  if (kind != Kind::discard && chance(world_.random, late_events_))
+  if (event.event != UFFD_EVENT_REMOVE && chance(world_.random, late_events_))
     co_await threads.sleep(between(world_.random, 0ns, 300us));
   co_await threads.yield();
   if (number < std::exchange(last_reported_, number)) verdict_.probe("kernel: event overtaken");
-  const KernelMessage message{.kind = kind, .range = range, .to = to, .child = child};
-  co_await wait_in(events_, message);
-  --changing_;
+  co_await userfaults[watcher].wait(event);
+  --userfaults[watcher].changing;
 }
 
 void FakeProcess::kill() {
   threads.kill();
-  faults_.clear();
-  events_.clear();
+  std::ranges::for_each(userfaults, &FakeUserfault::clear);
   pages_.clear();
-  changing_ = forking_ = 0;
+  forking_ = 0;
 }
 
-bool FakeProcess::has_unread() const {
-  return !events_.empty() || !std::ranges::all_of(faults_, &Waiter::is_read);
-}
-
-std::optional<KernelMessage> FakeProcess::read() {
-  const auto fault = std::ranges::find(faults_, false, &Waiter::is_read);
-  if (fault != faults_.end()) {
-    fault->is_read = true;
-    return fault->message;
-  }
-  if (events_.empty()) return std::nullopt;
-  const Waiter event = events_.front();
-  events_.pop_front();
-  threads.make_ready(event.thread);
-  return event.message;
-}
-
-void FakeProcess::wake(Range range) {
-  std::erase_if(faults_, [&](const Waiter& waiter) {
-    if (!range.contains(waiter.message.fault.address)) return false;
-    threads.make_ready(waiter.thread);
-    return true;
-  });
-}
-
-void FakeProcess::interrupt() {
-  if (faults_.empty()) return;
-  verdict_.probe("kernel: fault withdrawn");
-  const auto waiter =
-      faults_.begin() + static_cast<ptrdiff_t>(below(world_.random, faults_.size()));
-  threads.make_ready(waiter->thread);
-  faults_.erase(waiter);
+void FakeProcess::interleave() {
+  if (Fiber::is_running()) return Fiber::may_pause();
+  threads.overlap();
+  overlap_shards();
 }
 
 void FakeProcess::release_latch() {

@@ -4,7 +4,8 @@
 
 #include "heap/paging/process_memory.h"
 #include "sim/cluster/verdict.h"
-#include "sim/paging/threads.h"
+#include "sim/paging/fake_files.h"
+#include "sim/paging/fiber.h"
 
 namespace pagelend::sim {
 
@@ -31,7 +32,9 @@ struct PageFrame {
 struct OsPage {
   bool is_mapped = false;
   bool is_watched = false;
-  /// Neighbours with the same number are in one of the kernel's mappings.
+  /// 0 for the main userfaultfd, and else one more than the lane.
+  uint8_t watcher = 0;
+  /// Neighbours with the same watcher and number are in one of the kernel's mappings.
   uint8_t mapping = 0;
   /// Null while the page is missing.
   std::shared_ptr<PageFrame> frame;
@@ -48,16 +51,20 @@ struct OsPage {
   int users = 0;
 };
 
-/// What Linux keeps for one process: its page tables, its threads and the queues of its
-/// userfaultfd. The system calls take the same steps as Linux's, and other threads run in between.
+/// What Linux keeps for one process: its page tables, its threads and its
+/// userfaultfds. The system calls take the same steps as Linux's, and other threads run in between.
 class FakeProcess {
  public:
-  /// The first page of the addresses is the agent's doorbell.
-  static constexpr Range kDoorbell{0x7f00'0000'0000, 0x7f00'0000'0000 + kOsPageBytes};
+  /// The first page of the addresses is the agent's doorbell. Most of them lie in the arena.
+  static constexpr Range kDoorbell{job::kArena.start - 128 * kOsPageBytes,
+                                   job::kArena.start - 127 * kOsPageBytes};
 
-  /// Its frames are counted in `frames_in_use`.
-  FakeProcess(World& world, Verdict& verdict, Pace pace, size_t os_pages, size_t& frames_in_use);
+  /// Its frames are counted in `frames_in_use`. It has its lanes from the start.
+  FakeProcess(World& world, Verdict& verdict, Pace pace, size_t os_pages, size_t& frames_in_use,
+              job::Stripes stripes = {});
 
+  Verdict& verdict() { return verdict_; }
+  Random& random() { return world_.random; }
   Range addresses() const {
     return {kDoorbell.end, kDoorbell.start + pages_.size() * kOsPageBytes};
   }
@@ -82,51 +89,47 @@ class FakeProcess {
   Task discard(Range range);
   /// mremap, of a part of one mapping. `to` may be longer, and may start where `from` does.
   Task remap(Range from, Range to, bool is_raw);
-  /// `child` is new, and the fork's event calls it `number`.
-  Task fork(FakeProcess& child, int number);
+  /// `child` is new.
+  Task fork(FakeProcess& child);
+  /// As much of the range's start as has one watcher.
+  Range first_piece(Range range);
+  /// Whether an unmap there has yet to return.
+  bool is_being_unmapped(Range range) const;
   /// None of its threads may be the caller.
   void kill();
   bool is_dead() const { return pages_.empty(); }
 
   /// Some thread is between changing the mappings and going on after its event has been read.
-  bool is_changing() const { return changing_ > 0; }
-  bool has_unread() const;
-  /// Gives faults before events.
-  std::optional<pager::KernelMessage> read();
-  /// Ends the waits of faults in the range, whether they have been read or not.
-  void wake(Range range);
-  /// A signal makes one waiting thread withdraw its fault.
-  void interrupt();
-  /// Called when a message is queued.
+  bool is_changing() const { return std::ranges::any_of(userfaults, &FakeUserfault::changing); }
+  FakeUserfault& watcher_at(uintptr_t address) { return userfaults[at(address).watcher]; }
+  /// The daemon is at a system call, so other threads may run: the process's, and shards.
+  void interleave();
+  std::function<void()> overlap_shards = [] {};
+  /// Called when the loop may have got something to read.
   std::function<void()> readable = [] {};
 
-  /// The second userfaultfd, by which the daemon holds a thread inside fork.
+  /// The last userfaultfd, by which the daemon holds a thread inside fork.
   void hold_latch() { ++latch_holds_; }
   void release_latch();
   bool latch_has_event() const { return forking_ > 0; }
 
   Threads threads;
+  const job::Stripes stripes;
+  /// The main one, and then the lanes.
+  std::deque<FakeUserfault> userfaults;
   /// Of the program, without the agent's.
   size_t running_threads = 0;
   bool refuses_raw_growth = false;
 
  private:
-  struct Waiter {
-    pager::KernelMessage message;
-    std::coroutine_handle<> thread;
-    bool is_read = false;
-  };
+  /// Places in `userfaults`.
+  using Watchers = std::vector<uint8_t>;
 
-  auto wait_in(std::deque<Waiter>& queue, const pager::KernelMessage& message) {
-    return Threads::Block([this, &queue, &message](std::coroutine_handle<> thread) {
-      queue.push_back({message, thread});
-      readable();
-    });
-  }
-  /// The caller has counted the event in `changing_`.
-  Task report(pager::KernelMessage::Kind kind, Range range, uintptr_t to = 0, int child = -1);
-  /// True if some of it was watched.
-  bool clear(Range range);
+  /// Counts an event on each watcher of the range. Gives them in the order of their addresses.
+  Watchers begin_events(Range range);
+  Task report(uint8_t watcher, uffd_msg event);
+  Task report_unmap(Watchers watchers, Range range);
+  void clear(Range range) { std::ranges::fill(pages(range), OsPage{}); }
 
   World& world_;
   Verdict& verdict_;
@@ -134,9 +137,7 @@ class FakeProcess {
   size_t& frames_in_use_;
   std::vector<OsPage> pages_;
   OsPage outside_;
-  std::deque<Waiter> faults_;
-  std::deque<Waiter> events_;
-  int changing_ = 0;
+  std::list<Range> unmapping_;
   /// Events are numbered as their changes are made, to count those that are overtaken.
   uint64_t changes_made_ = 0;
   uint64_t last_reported_ = 0;

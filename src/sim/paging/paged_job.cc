@@ -30,15 +30,18 @@ void for_each_paged_frame(FakeProcess& process, Visit visit) {
 // The addresses have room for the heap and half as much again, so that freed ones are soon reused.
 PagedJob::Guest::Guest(PagedJob& job, int number)
     : process(job.world_, job.node_.verdict, job.options_.pace,
-              job.options_.habits.heap_os_pages * 3 / 2, job.frames_in_use_),
+              job.options_.habits.heap_os_pages * 3 / 2, job.frames_in_use_, job.options_.stripes),
       agent(process, job.node_.verdict,
             [&job, number](FakeAgent::Says message) {
               job.send(number, [message](Guest& guest) { guest.paged->hear(message); });
             }),
       memory(job.node_.host, job.node_.verdict, process, job.options_.pace,
-             job.options_.queued_installs),
+             job.options_.queued_installs,
+             [&job](const char* reason) { job.status_.fail(reason); }),
       program(job.world_, job.node_.verdict, job.node_.host.node(), job, number, process, agent,
-              job.options_.habits) {}
+              job.options_.habits) {
+  process.overlap_shards = [&job] { job.node_.shards->overlap(); };
+}
 
 PagedJob::PagedJob(PagingNode& node, const Options& options, Narrate narrate)
     : node_(node),
@@ -55,12 +58,13 @@ PagedJob::PagedJob(PagingNode& node, const Options& options, Narrate narrate)
       reaper_(node.slicer, [] {}) {
   slots_.reads = this;
   add_process().start(false);
-  page(0)->start();
+  page(guests_.front().process.userfaults.front().number())->start();
 }
 
 PagedJob::~PagedJob() {
   for (Guest& guest : guests_) guest.process.kill();
   for (Guest& guest : guests_) guest.paged.reset();
+  node_.shards->finish_steps();
 }
 
 void PagedJob::stored(uintptr_t /*address*/, pager::Slots::Slot /*slot*/, Bytes /*page*/) {
@@ -81,14 +85,21 @@ Program& PagedJob::add_process() {
   return guests_.emplace_back(*this, number).program;
 }
 
-PagedProcess* PagedJob::page(int number) {
-  Guest& guest = guests_[static_cast<size_t>(number)];
+PagedProcess* PagedJob::page(int userfaultfd) {
+  Guest& guest = *std::ranges::find(guests_, userfaultfd, [](const Guest& each) {
+    return each.process.userfaults.front().number();
+  });
   if (!failure_.empty()) return nullptr;
   auto space = std::make_unique<pager::AddressSpace>(node_.slicer, quota_, node_.parked_pages,
                                                      tables_, slots_, status_);
   guest.paged = std::make_unique<PagedProcess>(
       node_.host, node_.slicer, options_.pace,
-      PagedProcess::Job{quota_, status_, node_.fork_pages, std::bind_front(&PagedJob::page, this)},
+      PagedProcess::Job{
+          quota_,
+          status_,
+          node_.fork_pages,
+          std::bind_front(&PagedJob::page, this),
+          {std::bind_front(&ShardThreads::hire, &*node_.shards), options_.forces_shards}},
       reaper_.share(std::move(space), {}), guest.process, guest.agent, guest.memory);
   return guest.paged.get();
 }
@@ -184,7 +195,9 @@ std::string PagedJob::stalled_since(Duration time) const {
 
 PagedJob::Guest& PagedJob::draw_guest() { return guests_[below(world_.random, guests_.size())]; }
 
-void PagedJob::interrupt() { draw_guest().process.interrupt(); }
+void PagedJob::interrupt() {
+  for (FakeUserfault& each : draw_guest().process.userfaults) each.interrupt(world_.random);
+}
 
 void PagedJob::guess() {
   const Guest& guest = draw_guest();

@@ -3,6 +3,7 @@
 #include "sim/cluster/node.h"
 #include "sim/paging/paged_process.h"
 #include "sim/paging/program.h"
+#include "sim/paging/shard_threads.h"
 #include "sim/trials/chaos.h"
 
 namespace pagelend::sim {
@@ -17,6 +18,7 @@ struct PagingNode : Node {
   pager::FixedPages fork_pages{cache.resident};
   Patches::Pool patches{[this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }};
   PagingCounters counters;
+  std::optional<ShardThreads> shards;
 };
 
 /// A model job on a fake kernel, paged by the daemon's own classes.
@@ -29,6 +31,9 @@ class PagedJob final : Program::Job, pager::Slots::Reads {
     double queued_installs = 0;
     /// In pages. Zero for none.
     size_t cap = 0;
+    job::Stripes stripes;
+    /// As in pager::ShardHost.
+    bool forces_shards = false;
   };
 
   /// Starts the first process. Call it in one of the node's turns.
@@ -81,7 +86,7 @@ class PagedJob final : Program::Job, pager::Slots::Reads {
   void exited(int number) override;
   bool starts_pages_halfway(uintptr_t /*address*/) const override { return false; }
   void stored(uintptr_t address, pager::Slots::Slot slot, Bytes page) override;
-  PagedProcess* page(int number);
+  PagedProcess* page(int userfaultfd);
   void send(int number, std::function<void(Guest&)> message);
   void fail(const std::string& reason);
   Guest& draw_guest();

@@ -25,11 +25,13 @@ PagedProcess::PagedProcess(Host& host, Slicer& slicer, Pace pace, Job job,
                  [](uint64_t /*hint*/, bool /*is_present*/) {}),
       fork_room_(slicer.timers(), job_.quota, job_.fork_pages, space_->residency()) {
   process_.readable = lifetime_.guard([this] { poll(); });
+  paging_.shards().use(job_.shards);
 }
 
 PagedProcess::~PagedProcess() {
   paging_.loader().pause();
   if (paging_.agent() != nullptr) paging_.detach();
+  memory_.take_lanes_back();
 }
 
 void PagedProcess::start() {
@@ -38,13 +40,17 @@ void PagedProcess::start() {
 }
 
 bool PagedProcess::is_current() {
-  return !process_.is_changing() && paging_.changes().empty() && !memory_.is_stalled() &&
-         !paging_.loader().paused() && !paging_.evictor().is_busy();
+  return !process_.is_changing() && !memory_.hides_event() && paging_.changes().empty() &&
+         !memory_.is_stalled() && !paging_.loader().paused() && !paging_.evictor().is_busy();
 }
 
 pager::Page PagedProcess::entry_at(uintptr_t address) {
   const pager::PageRef page = space_->table().find(address);
-  return page ? *page : pager::Page{};
+  pager::Page entry = page ? *page : pager::Page{};
+  if (entry.state == pager::Page::State::absent && space_->offers != nullptr &&
+      space_->offers->find(address).get().state == pager::Offers::State::committed)
+    entry.state = pager::Page::State::loading;
+  return entry;
 }
 
 void PagedProcess::later(std::function<void()> action) {
@@ -55,7 +61,7 @@ void PagedProcess::later(std::function<void()> action) {
 }
 
 void PagedProcess::poll() {
-  if (!is_started_ || !is_reading_ || !process_.has_unread() || std::exchange(is_polling_, true))
+  if (!is_started_ || !is_reading_ || !memory_.is_readable() || std::exchange(is_polling_, true))
     return;
   later([this] {
     is_polling_ = false;
@@ -73,7 +79,8 @@ void PagedProcess::hear(FakeAgent::Says message) {
   using Says = FakeAgent::Says;
   if (message == Says::read_events) return paging_.changes().apply();
   if (message == Says::done) return paging_.agent()->batch_done();
-  paging_.attach(agent_.control(), *this);
+  memory_.control = agent_.control();
+  paging_.attach(*agent_.control(), *this);
   paging_.agent()->wake();
   residency().charge_inherited(
       0, {nullptr, lifetime_.guard([this](void* /*none*/) { agent_.accepted(); })});
@@ -95,7 +102,8 @@ bool PagedProcess::admit_event(const KernelMessage& event) {
 }
 
 void PagedProcess::events_read() {
-  if (!process_.is_changing()) return fork_order_.calm();
+  mid_fork_ = memory_.is_mid_fork() ? keep_latch_closed() : nullptr;
+  if (!memory_.has_event()) return fork_order_.calm();
   if (!process_.latch_has_event() || has_one_thread()) fork_order_.no_fork_is_late();
 }
 
@@ -119,9 +127,13 @@ void PagedProcess::carry_out(const pager::Call& call) {
 // The daemon would adopt such memory by way of /proc. Here it stays with the kernel.
 void PagedProcess::unknown_memory(uintptr_t /*address*/) {}
 
-Changes::MakeChild PagedProcess::forked(int number) {
-  return [this, number]() -> std::optional<Changes::Child> {
-    PagedProcess* child = job_.add_child(number);
+// A process's userfaultfds have numbers in a row.
+Changes::MakeChild PagedProcess::forked(int userfaultfd) {
+  for (int expected = userfaultfd; const Fd& lane : memory_.inboxes().child_lanes()) {
+    if (lane.get() != ++expected) job_.status.fail("a child has got another's lane");
+  }
+  return [this, userfaultfd]() -> std::optional<Changes::Child> {
+    PagedProcess* child = job_.add_child(userfaultfd);
     if (child == nullptr) return std::nullopt;
     return Changes::Child{child->space_.get(), [this, child] { child->inherit(*this); }};
   };
@@ -143,7 +155,7 @@ std::shared_ptr<void> PagedProcess::keep_latch_closed() {
 void PagedProcess::finish_fork(PagedProcess& child,
                                const std::shared_ptr<pager::ForkDoubts>& doubts) {
   later([this, &child, doubts] {
-    if (process_.is_changing()) return finish_fork(child, doubts);
+    if (memory_.has_event()) return finish_fork(child, doubts);
     fork_order_.calm();
     if (doubts->is_undecided()) return finish_fork(child, doubts);
     doubts->settle(child.paging_, child.space_->areas());

@@ -15,13 +15,14 @@ namespace pagelend::sim {
 /// pager::Process wires them to Linux, and stands in for the fork latch.
 class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
  public:
-  /// Gives the daemon's side of the forked process with this number, or null.
-  using AddChild = std::function<PagedProcess*(int number)>;
+  /// Gives the daemon's side of the forked process with this main userfaultfd, or null.
+  using AddChild = std::function<PagedProcess*(int userfaultfd)>;
   struct Job {
     pager::Quota& quota;
     pager::JobStatus& status;
     pager::FixedPages& fork_pages;
     AddChild add_child;
+    pager::ShardHost shards;
   };
 
   PagedProcess(Host& host, Slicer& slicer, Pace pace, Job job, pager::SpaceReaper::Space space,
@@ -37,7 +38,7 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   pager::Residency& residency() { return space_->residency(); }
   /// Whether the tables have caught up with the kernel and with the agent.
   bool is_current();
-  /// Gives an empty entry where there is none.
+  /// Gives an empty entry where there is none. A page that a shard is installing is loading.
   pager::Page entry_at(uintptr_t address);
   /// It unfolds no table.
   bool is_evicted(uintptr_t address) {
@@ -51,7 +52,7 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   void events_read() override;
   bool admit_fault(pager::Fault& /*fault*/) override { return true; }
   bool admit_call(const pager::Call& call) override;
-  pager::Changes::MakeChild forked(int number) override;
+  pager::Changes::MakeChild forked(int userfaultfd) override;
   void vacating(Range /*range*/) override {}
   void carry_out(const pager::Call& call) override;
   bool has_one_thread() override { return process_.running_threads == 1; }
@@ -87,6 +88,7 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   pager::Foresight foresight_;
   pager::ForkRoom fork_room_;
   pager::ForkOrder fork_order_;
+  std::shared_ptr<void> mid_fork_;
   bool is_started_ = false;
   bool is_reading_ = true;
   bool is_polling_ = false;

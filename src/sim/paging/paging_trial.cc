@@ -15,6 +15,9 @@ constexpr Duration kLongestStop = 1500ms;
 /// A real node has a reserve for the pages that a change of the mappings cuts in two. The simulated
 /// ones are too small to, so they may pass their limit by this many.
 constexpr size_t kPagesOver = 4;
+/// The same reserve has room for a job's first table of locators, which is charged once it is
+/// there.
+constexpr size_t kPagesOfLocators = 12;
 /// The pager counts pages of two OS pages.
 constexpr size_t kOsPagesInPage = kPageBytes / kOsPageBytes;
 
@@ -76,8 +79,15 @@ class PagingTrial {
     const size_t limit = node_->cache.memory.limit();
     const Pace pace{.preempted = one_of(random, {0.0, 0.02, 0.2}),
                     .late_events = one_of(random, {0.0, 0.1, 0.6}),
-                    .overlaps = one_of(random, {0.0, 0.1, 0.7})};
+                    .overlaps = one_of(random, {0.0, 0.1, 0.7}),
+                    .stalled_shards = one_of(random, {0.0, 0.0005, 0.005})};
+    node_->shards.emplace(node_->host, pace);
+    const auto lanes = one_of<uint8_t>(random, {0, 0, 1, 2, 2, 4, 4, 8});
+    const job::Stripes stripes{lanes, one_of<uint8_t>(random, {14, 15, 16, 18})};
+    narrate_(
+        fmt::format("processes have {} lanes, in stripes of {} KB", lanes, stripes.bytes() >> 10U));
     const size_t jobs = one_of(random, {1, 1, 2});
+    if (lanes > 0) pages_over_ += jobs * kPagesOfLocators;
     for (size_t number = 0; number < jobs; ++number) {
       const size_t cap = chance(random, 0.3) ? between(random, limit / 2, limit) : 0;
       const size_t fitting = (cap > 0 ? cap : limit) * kOsPagesInPage;
@@ -95,7 +105,8 @@ class PagingTrial {
       narrate_(
           fmt::format("job {} has {} threads, {} OS pages, a cap of {} pages and {}% raw calls",
                       number, habits.threads, habits.heap_os_pages, cap, habits.raw_calls * 100));
-      const PagedJob::Options options{habits, pace, one_of(random, {0.0, 0.5, 1.0}), cap};
+      const PagedJob::Options options{habits, pace,    one_of(random, {0.0, 0.5, 1.0}),
+                                      cap,    stripes, chance(random, 0.8)};
       node_->host.turn([&] {
         jobs_.emplace_back(*node_, options, [this, number](std::string_view line) {
           narrate_(fmt::format("job {}: {}", number, line));
@@ -130,7 +141,7 @@ class PagingTrial {
   bool check_limits() {
     const Memory& memory = node_->cache.memory;
     const bool may_have_excess = stopped_for_ > 0ns;
-    if (memory.own() - (may_have_excess ? memory.excess() : 0) > memory.limit() + kPagesOver) {
+    if (memory.own() - (may_have_excess ? memory.excess() : 0) > memory.limit() + pages_over_) {
       node_->broken(Promise::within_limit,
                     fmt::format("{} of {} pages are charged", memory.own(), memory.limit()));
     }
@@ -155,6 +166,9 @@ class PagingTrial {
     for (const Running& each : jobs_) {
       verdict_.probe(each.job.failure().empty() ? "job finished" : "job ended for a raw call");
     }
+    if (verdict_.failure().empty() &&
+        !world_.run_until([this] { return node_->shards->empty(); }, 3 * kEpoch))
+      node_->broken(Promise::leaves_nothing, "a shard is left");
     node_->host.turn([this] { jobs_.clear(); });
     const Memory& memory = node_->cache.memory;
     if (world_.run_until([&] { return memory.own() == 0; }, 3 * kEpoch) &&
@@ -166,6 +180,8 @@ class PagingTrial {
   void count_probes() {
     const PagingCounters& counters = node_->counters;
     verdict_.probe("page fetched from a lender", counters.remote);
+    verdict_.probe("page installed by a shard", counters.by_shards);
+    verdict_.probe("seed with shards", counters.by_shards > 0 ? 1 : 0);
     verdict_.probe("page read from disk", counters.disk);
     verdict_.probe("page fetched ahead", counters.prefetched);
     verdict_.probe("clean page evicted", counters.evicted_clean);
@@ -180,6 +196,7 @@ class PagingTrial {
   Machines lenders_;
   std::optional<PagingNode> node_;
   std::list<Running> jobs_;
+  size_t pages_over_ = kPagesOver;
   double interrupts_ = 0;
   double guesses_ = 0;
   int stops_left_ = 0;

@@ -143,7 +143,7 @@ Task Program::fork(Thread& thread) {
   co_await agent_.before_fork(thread.id);
   co_await process_.threads.yield();
   Program& child = job_.add_process();
-  co_await process_.fork(child.process_, child.number_);
+  co_await process_.fork(child.process_);
   child.last_changed_ = last_changed_;
   child.start(true);
   co_await agent_.after_fork(thread.id);

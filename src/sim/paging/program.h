@@ -82,6 +82,9 @@ class Program {
   Task remap(Thread& thread, Range from, bool raw);
   Task move_in_hook(Range from, size_t added, Range& to);
   Task move_somewhere(Range from, size_t bytes, bool raw, Range& to);
+  Task move_by_stripes(Range from, Range to);
+  /// Whether the guard and the hooks would let memory go there.
+  bool may_move(Range from, Range to) const;
   /// Runs the system call under the agent's hook for it, unless it is `raw`.
   Task hooked(Thread& thread, Range range, bool raw, Task call);
 
@@ -89,7 +92,7 @@ class Program {
   size_t draw_os_pages();
   /// Usable pages of one mapping that no thread is using. Both may give an empty range.
   Range find_idle(size_t most_os_pages);
-  Range find_free(size_t bytes);
+  Range find_free(size_t bytes, Range to_be_moved = {});
   void set_usable(Range range, bool usable);
 
   World& world_;

@@ -20,13 +20,14 @@ Task Program::change(Thread& thread) {
   last_changed_ = range.start;
   const bool raw = chance(random, habits_.raw_calls);
   const uint64_t how = below(random, 10);
-  if (range.bytes() <= 2 * kOsPageBytes && chance(random, 0.05)) {
+  const bool is_guarded = process_.stripes.cover(range.start);
+  if (range.bytes() <= 2 * kOsPageBytes && !is_guarded && chance(random, 0.05)) {
     begin(thread, "program: unreported unmap");
     process_.replace_unseen(range);
   } else if (how < 3) {
     co_await discard(thread, range, raw);
   } else if (how < 6) {
-    co_await remap(thread, range, raw);
+    co_await remap(thread, range, raw && !is_guarded);
   } else if (how < 7 && raw && chance(random, 0.5)) {
     begin(thread, "program: raw munmap that fails");
     // In doubt, the pager leaves the range to the kernel.
@@ -94,7 +95,7 @@ Task Program::remap(Thread& thread, Range from, bool raw) {
   const bool grows = chance(random, raw ? 0.3 : 0.5) && !(raw && process_.refuses_raw_growth);
   const size_t added = grows ? between(random, 1, 40) * kOsPageBytes : 0;
   Range to = chance(random, 0.3) ? find_idle(from.bytes() / kOsPageBytes) : Range();
-  if (to.bytes() != from.bytes()) to = {};
+  if (to.bytes() != from.bytes() || !may_move(from, to)) to = {};
   set_usable(to, false);
   if (raw) {
     co_await move_somewhere(from, from.bytes() + added, raw, to);
@@ -102,7 +103,7 @@ Task Program::remap(Thread& thread, Range from, bool raw) {
     co_await agent_.session.lock();
     co_await agent_.change_layout(from, to, thread.id, move_in_hook(from, added, to));
     co_await agent_.call(CallKind::grow, {to.start + from.bytes(), to.end}, thread.id);
-    agent_.control().growth.end = 0;
+    agent_.control()->growth.end = 0;
     agent_.session.unlock();
   }
   set_usable(to, true);
@@ -110,7 +111,7 @@ Task Program::remap(Thread& thread, Range from, bool raw) {
 }
 
 Task Program::move_in_hook(Range from, size_t added, Range& to) {
-  job::Growth& growth = agent_.control().growth;
+  job::Growth& growth = agent_.control()->growth;
   growth.is_under_way = added > 0 ? 1 : 0;
   co_await move_somewhere(from, from.bytes() + added, false, to);
   co_await process_.threads.yield();
@@ -123,12 +124,37 @@ Task Program::move_in_hook(Range from, size_t added, Range& to) {
 Task Program::move_somewhere(Range from, size_t bytes, bool raw, Range& to) {
   const Range after{from.end, from.start + bytes};
   if (to.empty() && !after.empty() && after.end <= process_.addresses().end &&
+      may_move(from, {from.start, after.end}) &&
       std::ranges::none_of(process_.pages(after), &OsPage::is_mapped)) {
     to = {from.start, after.end};
   }
-  if (to.empty()) to = find_free(bytes);
+  if (to.empty()) to = find_free(bytes, from);
   if (to.empty()) to = from;
-  co_await process_.remap(from, to, raw);
+  if (to.start == from.start || process_.first_piece(from) == from) {
+    co_await process_.remap(from, to, raw);
+  } else {
+    co_await move_by_stripes(from, to);
+  }
+}
+
+// The last page goes first, with the growth.
+Task Program::move_by_stripes(Range from, Range to) {
+  verdict_.probe("program: mremap over stripes");
+  const uintptr_t last = from.end - kOsPageBytes;
+  const uintptr_t distance = to.start - from.start;
+  co_await process_.remap({last, from.end}, {last + distance, to.end}, false);
+  for (Range left{from.start, last}, piece; !left.empty(); left.start = piece.end) {
+    piece = process_.first_piece(left);
+    co_await process_.remap(piece, {piece.start + distance, piece.end + distance}, false);
+  }
+}
+
+bool Program::may_move(Range from, Range to) const {
+  const job::Stripes stripes = process_.stripes;
+  if (!stripes.cover(from.start)) return !stripes.cover(to.start);
+  const bool keeps_lanes =
+      stripes.cover(to.start) && (to.start - from.start) % stripes.period() == 0;
+  return keeps_lanes && !process_.is_being_unmapped(to);
 }
 
 size_t Program::draw_os_pages() {
@@ -148,7 +174,7 @@ Range Program::find_idle(size_t most_os_pages) {
 }
 
 // Addresses that have only just been left are the most likely to be taken.
-Range Program::find_free(size_t bytes) {
+Range Program::find_free(size_t bytes, Range to_be_moved) {
   const Range all = process_.addresses();
   for (const uintptr_t start : {std::max(last_changed_, all.start), all.start}) {
     Range free{start, start};
@@ -156,6 +182,8 @@ Range Program::find_free(size_t bytes) {
       const bool is_mapped = process_.at(free.end).is_mapped;
       free.end += kOsPageBytes;
       if (is_mapped) free.start = free.end;
+      if (free.bytes() == bytes && !to_be_moved.empty() && !may_move(to_be_moved, free))
+        free.start += kOsPageBytes;
     }
     if (free.bytes() == bytes) return free;
   }

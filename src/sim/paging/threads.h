@@ -20,6 +20,8 @@ struct Pace {
   double late_events = 0;
   /// The probability that threads take steps in the middle of one of the daemon's turns.
   double overlaps = 0;
+  /// The probability that a shard which has lost its core in a step stays without for long.
+  double stalled_shards = 0;
 };
 
 /// The threads of one simulated process. They run one at a time, from one `co_await` to the next.

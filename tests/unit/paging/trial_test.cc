@@ -14,16 +14,33 @@ TEST(PagingTrials, KeepEveryPromiseAndReachEveryRareBranch) {
     EXPECT_EQ(result.failure, "") << "pagelend-sim replay --paging " << seed;
     for (const auto& [name, times] : result.probes) probes[name] += times;
   }
-  for (const char* rare :
-       {"kernel: event overtaken", "kernel: fault withdrawn", "kernel: install met a present page",
-        "kernel: install refused for an event", "kernel: install withdrawn",
-        "kernel: move refused for a pin", "kernel: move refused for an event",
-        "kernel: moved page still in use", "program: fork", "program: raw discard",
-        "program: raw mremap", "program: raw munmap", "program: unreported unmap",
-        "page fetched from a lender", "page read from disk", "clean page evicted",
-        "first write to a clean page", "fault: kill", "job finished"}) {
+  for (const char* rare : {"kernel: event overtaken",
+                           "kernel: fault withdrawn",
+                           "kernel: install met a present page",
+                           "kernel: install refused for an event",
+                           "kernel: install withdrawn",
+                           "kernel: move refused for a pin",
+                           "kernel: move refused for an event",
+                           "kernel: moved page still in use",
+                           "program: fork",
+                           "program: raw discard",
+                           "program: raw mremap",
+                           "program: raw munmap",
+                           "program: unreported unmap",
+                           "page fetched from a lender",
+                           "page read from disk",
+                           "clean page evicted",
+                           "first write to a clean page",
+                           "fault: kill",
+                           "job finished",
+                           "kernel: unmap on several lanes",
+                           "kernel: memory changed its watcher",
+                           "program: mremap over stripes",
+                           "shard: event read"}) {
     EXPECT_GT(probes[rare], 0) << rare;
   }
+  EXPECT_GE(probes["seed with shards"], 10);
+  EXPECT_GT(probes["page installed by a shard"], 1000);
 }
 
 TEST(PagingTrials, FailedAndUnreportedUnmapsChangeNoByte) {
