@@ -3,4 +3,80 @@
 ## Problem
 
 Each page that arrives needs an eviction, and shards want 200,000 a second from one process. Each run of victims interrupts every core that the process is using.
-The [queues of single pages](replacement.md) gave runs of 4.5 for even reads at twice the memory, and 1.0 to 1.6 for skewed ones.
+The [queues of single pages](replacement.md) gave runs of 4.5 for even reads at twice the memory, and 1.0 to 1.6 for skewed ones. An image's victims were punched run by run.
+
+**The target is missed.** The policy gives longer runs, but eviction still bound one process at about 50,000 pages a second when it was last timed.
+
+## Choice
+
+There is one policy, and no queue of pages. A hand visits regions of 128 pages in a scattered order, and counts in misses. A victim costs one, and earns the price of memory for as long as pages of its kind
+stay away. A run costs between 0.3 and 2, by the pace of eviction. The hand takes the runs that pay, and the price moves so that those are a 16th of what it sees, or an 8th in a hurry.
+A plain sweep was not built: by arithmetic it gives runs of 4.9 at twice the memory, and the queues had 4.5.
+
+The figures are of the policy alone, in thousands of misses, with the pages in a run in brackets. *Slow* is 6,700 misses a second and *quick* 200,000. Memory is 65,536 pages, and the data twice that unless a row says otherwise.
+
+| Reads | Queues | Sweeps, slow | Quick | Quick, on an image |
+|---|---|---|---|---|
+| Even, 1.4 times | 452 (13.5) | 451 (16.2) | 452 (23.0) | 451 (67) |
+| Even | 788 (4.5) | 787 (6.3) | 787 (6.8) | 788 (56) |
+| Even, 2.5 times | 945 (3.0) | 944 (4.1) | 944 (4.3) | 945 (51) |
+| Even, and foreseen | 787 (3.9) | 788 (5.8) | 787 (6.1) | 788 (32) |
+| Half go to a 16th | 354 (1.6) | 328 (1.4) | 353 (4.0) | 384 (18) |
+| 90% go to a tenth | 295 (1.4) | 293 (1.5) | 311 (3.7) | 328 (11) |
+| Zipf, scattered | 448 (1.3) | 405 (1.1) | 450 (3.3) | 511 (12) |
+| Zipf, clustered | 382 (1.0) | 370 (1.3) | **494** (4.3) | 362 (14) |
+| A loop of 1.4 times | 683 (130) | 617 (49) | 640 (75) | 644 (76) |
+
+Clustered Zipf pays 29% more misses for a third of the runs, since its cold pages lie alone. That is right only if a run costs over 0.4 of a miss.
+
+On traces, as the mean of 7,600, 8,048 and 8,700 pages. MEGAHIT had only the middle size. The constants were chosen on these traces, by two random searches, so the figures flatter them a little.
+
+| | bwa | kraken2 | minimap2 | SPAdes | MEGAHIT | OLTP | P3 | P6 |
+|---|---|---|---|---|---|---|---|---|
+| Queues | 93.3 (1.3) | 431 (8.2) | 114 (7.1) | 38.4 | 162 | 210 | 146 | 241 |
+| Sweeps, slow | 91.0 (1.5) | 423 (5.4) | 110 (5.9) | 34.3 | 160 | 205 | 137 | 231 |
+| Quick | 98.6 (3.0) | 426 (13.6) | 114 (16.2) | 31.7 | | 208 | 145 | 239 |
+
+A volume shows its hits, and takes no runs. On the three block traces it misses within 3% of before, and up to 15% more in a hurry.
+
+## What each change gains by itself
+
+| Change | Gain |
+|---|---|
+| Punching the holes between an image's victims | Nothing with the queues' victims (4.5 pages a call). With regions, 56. |
+| A run's cost follows the pace | The columns above |
+| Trials take one page at random, in one sweep of 64 | Against a random price for a whole region: SPAdes 42 to 31, bwa 97 to 93, P6 with hits 323 to 202 |
+| A sweep takes at most a 16th of a small tenant | A loop of 360 pages under a cap of 300 missed 12,174 times, and now 7,689. |
+| Without runs, a region gives only its oldest quarter | Holes side by side passed for a stream. The read-ahead's victims then used up a small lender's budget, and seed 374 sent 22 of 145 misses to the disk. |
+| Half the looks in a hurry | The same runs, and up to 6% more misses in a loop |
+| Batches and free memory grow with the pace | Not timed alone. Growing from any pace cost small nodes 2% more misses. |
+
+## On running nodes
+
+`bench/run shards` with eight lanes, three runs in turn on 32 quiet cores. The host took about 1 s from each run, and 10 s from the second with sweeps. Thousands of pages a second:
+
+| 64 threads | Queues, three evicting threads | Sweeps, eight (the code of f20d3b28, on the same shards) |
+|---|---|---|
+| Even | 52, 53, 51 | 51, 50, 51 |
+| Skewed | 29, 30, 29 | **19, 20, 23** |
+| Even, at a fast site | 49, 46, 29 | 45, 40, 46 |
+| Cores that evict | 2.2 | 3.5 to 6 |
+
+So eight threads were taken out again, and runs were made dearer at this pace. **Sweeps with three threads have not been timed,** so this does not show which of the two changes lost.
+The agent's own thread was over 80% busy in most runs of both. The loop spent about 1.8 µs on each eviction, by a profile on a busy machine, and half of that on looks, which have since been halved.
+
+Single runs of three tools on a busy machine, with nodes of 64 MB, `nvme` and no lines, gave the same output as 0.5.0. Thousands of pages fetched, there and with sweeps: bwa 159 and 109,
+kraken2 475 and 460, minimap2 31 and 31. Other changes lie between those builds. The nights and the twelve tools were not run.
+
+## What binds, as far as we know
+
+- A move holds the lock of its target's page table while it interrupts other cores, and the staging area has three tables. Further threads probably spin there, and are themselves cores to interrupt.
+  The next thing to try is 2 MB of staging for each thread. No profile of a quiet machine confirms this.
+- After a heap has been filled, its dirty half leaves only as quickly as the disk takes it. Until then clean pages turn over in what is left, in runs of 3 to 5. With lenders that were short of copies they were about 2.
+- A batch of dirty pages is 128 on a node of 512 MB, since its buffer is not charged. The loop copies, compares and encrypts each. We did not get near 100,000 a second, nor work on it.
+
+## Wrong guesses
+
+- That more threads would evict more. We raised the limit before timing it.
+- That a heavy tail on the price would try every kind of page. Pages that had died in the hottest class needed a price 100 times the usual, which came once in a million sweeps.
+- That a run costs little below 60,000 evictions a second. Eviction binds before that.
