@@ -23,7 +23,7 @@ The guard refuses raw moves and growth. What a hook adds is watched by the last 
 - A program that names a target while another of its threads is still unmapping it has a race under the kernel too.
 
 **3. A move to the staging area goes through the main userfaultfd, which does not notice a lane's event.** The move must not take other memory for a victim. By the same four points none can come there: a hook that replaces memory waits for `layout`,
-which the batch holds, and any other mapping stays empty until its Call has been answered. A move beside an unheard discard or unmap takes the victim or nothing, and the event then applies as if it had come a moment later.
+which the batch holds, and any other mapping stays empty until its Call has been answered. A move beside an unheard discard or unmap takes the victim or nothing, and the event then applies as if it had come a moment later. That was [untrue of `MADV_FREE`](bug-write-after-a-raw-free-is-lost.md).
 Putting a page back is different: after an unheard discard it would revive old bytes. So that, and all else that needs the agent's turn, goes through the lane, and first has shards stop reading.
 
 Wherever these differ from one userfaultfd, it is by argument and by the tests below. No model checker has seen them.

@@ -30,9 +30,10 @@
 // ------------
 // Hooks place large mappings in job::kArena, where the kernel chooses no address
 // (agent/hooks/arena.h). Once job::Control::guards_arena is set, a raw call can only unmap, shrink,
-// discard or protect there. So other memory takes a page's place only by a hook, which uses an
+// empty or protect there. So other memory takes a page's place only by a hook, which uses an
 // address again only after its own unmap has returned, and by then every userfaultfd's event has
-// been read. A program that fixes an address itself gets it at any time.
+// been read. A program that fixes an address itself gets it at any time. Nor does a page outlast
+// a raw discard, to be written before the node has heard of that.
 //
 // A hook's mremap moves a stripe at a time, to where each page keeps its lane. If the program names
 // another target, the hook copies. What it adds is at first watched like the page before it.

@@ -130,6 +130,7 @@ SCENARIO(overflow_guarded_from_raw_calls) {
   void* attached = shmat(segment, reinterpret_cast<void*>(kArena.start), 0);
   EXPECT(shmctl(segment, IPC_RMID, nullptr) == 0 && number(attached) == kArena.start);
   EXPECT(hidden_call(SYS_shmat, segment, memory, SHM_REMAP) == -EINVAL);
+  EXPECT(hidden_call(SYS_madvise, memory, kOverflow, MADV_FREE) == 0);
   EXPECT(hidden_call(SYS_shmat, segment, 0) > 0 && holds(memory, kOverflow, 1));
 
   EXPECT(map_raw(kArena.end, kHalf, MAP_FIXED) == long{kArena.end});

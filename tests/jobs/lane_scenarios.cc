@@ -97,6 +97,24 @@ SCENARIO(overflow_and_empty_stripes_beside_readers) {
   }
 }
 
+// The pauses let shards have the lanes again, and the call meets each moment of an eviction.
+SCENARIO(overflow_and_write_to_freed_pages_beside_readers) {
+  constexpr size_t kBytes = 32 * kHalf;
+  const Readers readers;
+  char* memory = map(kStripe);
+  for (uint64_t tag = 1; tag <= 400; ++tag) {
+    EXPECT(madvise(memory, kBytes, MADV_DONTNEED) == 0);
+    fill(memory, kBytes, tag);
+    usleep(600);
+    madvise(memory, kBytes, MADV_PAGEOUT);
+    for (uint64_t spin = 0; spin < tag % 40; ++spin) std::ignore = resident_bytes();
+    EXPECT(hidden_call(SYS_madvise, memory, kBytes, MADV_FREE) == 0);
+    fill(memory, kBytes, ~tag);
+    usleep(500);
+    EXPECT(holds(memory, kBytes, ~tag));
+  }
+}
+
 // It spends most of its time between the events of its forks. The others never come.
 SCENARIO(overflow_and_kill_a_sharer_that_forks) {
   char* memory = map(kPeriod);

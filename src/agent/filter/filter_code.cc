@@ -71,7 +71,7 @@ class Code {
   sock_fprog program() { return {count_, steps_.data()}; }
 
  private:
-  std::array<sock_filter, 128> steps_{};
+  std::array<sock_filter, 192> steps_{};
   uint16_t count_ = 0;
 };
 
@@ -190,6 +190,23 @@ void refuse_mapping_in_arena(Code& code) {
   code.when_equal(SYS_shmat, [&] { refuse_segment_at(code, job::kArena); });
 }
 
+// Such a page stays, and may be written as soon as a shard has read the event. If it were evicted
+// before the node has heard that, the new bytes would be discarded. The kernel need not free it.
+void ignore_lazy_frees_in_arena(Code& code) {
+  code.load_number();
+  code.when_equal(SYS_process_madvise, [&] {
+    code.load(low_of(3));
+    code.answer_if(MADV_FREE, refuse(EINVAL));
+    code.answer(kAllow);
+  });
+  code.when_equal(SYS_madvise, [&] {
+    code.load(low_of(3));
+    code.answer_if(kPassword, kAllow);
+    code.load(low_of(2));
+    code.when_equal(MADV_FREE, [&] { when_in_arena(code, 0, 1, [&] { code.answer(refuse(0)); }); });
+  });
+}
+
 // musl measures the main stack by trying to make one page after another into two, for as long as
 // that gives ENOMEM. It gets the kernel's answer where stacks are, and one that stops it elsewhere.
 void spare_probe_of_stack(Code& code) {
@@ -299,6 +316,7 @@ bool install(Filter filter) {
       break;
     case Filter::arena:
       refuse_mapping_in_arena(code);
+      ignore_lazy_frees_in_arena(code);
       break;
     case Filter::no_runners:
       break;
