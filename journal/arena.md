@@ -46,6 +46,9 @@ The target is reserved first, which under `ulimit -v` would need room for both c
 `MREMAP_FIXED` can name a target in other lanes. Letting the stripes stray was the first plan, but outside the arena a raw `mmap` can take a stray's place while its event is unread.
 So the hook copies to a spare mapping with the target's lanes, and moves that. A copy would lose another thread's write under `MREMAP_DONTUNMAP`, so that is refused beside threads.
 
+Growth beyond the stripes that a process may have at first gave ENOMEM, on which `realloc` copies. But a sparse vector that called `mremap` itself could then not pass 32 GB on a node of 128 MB, so the hook copies it out of the arena.
+The copy at first read every page, which took 2.2 s for an untouched gigabyte on a busy VM. It now skips what neither the kernel nor the node has. The node's word alone would lose memory that it does not page.
+
 ## The filter's price
 
 A correct program may get memory from the C library and then replace, move or grow it by a `syscall` instruction of its own. The filter fails that call.

@@ -152,6 +152,24 @@ SCENARIO(overflow_between_vast_reserves) {
   for (uint64_t tag = 1; const char* memory : reserves) EXPECT(stripes_hold(memory, tag++));
 }
 
+// It outgrows the stripes that a process may have, with pages here and pages away.
+SCENARIO(overflow_and_grow_a_sparse_vector) {
+  constexpr size_t kVast = 131'072 * kMiB;
+  char* memory = map(kPeriod, kReadWrite, kAnonymous | MAP_NORESERVE);
+  stamp_stripes(memory, 1);
+  churn();
+  for (size_t bytes = kPeriod; bytes < kVast; bytes *= 16) {
+    memory = static_cast<char*>(mremap(memory, bytes, 16 * bytes, MREMAP_MAYMOVE));
+    EXPECT(memory != MAP_FAILED);
+    fill(memory + 3 * bytes, kHalf, bytes);
+    churn();
+    fill(memory + 5 * bytes, kHalf, bytes);
+  }
+  EXPECT(stripes_hold(memory, 1));
+  for (size_t bytes = kPeriod; bytes < kVast; bytes *= 16)
+    EXPECT(holds(memory + 3 * bytes, kHalf, bytes) && holds(memory + 5 * bytes, kHalf, bytes));
+}
+
 // Each takes a byte of input first, and touches nothing that is paged on its way to the fork.
 SCENARIO(wait_and_fork_from_three_threads) {
   char* memory = map(kPeriod);

@@ -27,8 +27,9 @@ class PageMap {
   }
   /// At least the range's resident bytes. It is quick in a range that is mostly untouched.
   size_t most_resident_bytes(Range range) const {
-    return most_bytes(range).value_or(range.bytes());
+    return most_bytes(range, kPresent).value_or(range.bytes());
   }
+  bool is_surely_empty(Range range) const { return most_bytes(range, kPresent | kSwapped) == 0; }
   /// Until somebody clears them every page shows one, on a kernel that has them.
   bool has_all_soft_dirty_bits() const { return shows_soft_dirty_bit(&kNeverWritten, 1); }
   bool has_cleared_soft_dirty_bits() const {
@@ -44,8 +45,9 @@ class PageMap {
   static bool is_swapped(uint64_t entry) { return entry >> 62U == 1; }
 
  private:
-  /// A kind of page in PAGEMAP_SCAN, of Linux 6.7.
+  /// Kinds of page in PAGEMAP_SCAN, of Linux 6.7.
   static constexpr uint64_t kPresent = 8;
+  static constexpr uint64_t kSwapped = 16;
 
   static constexpr char kNeverWritten = 1;
 
@@ -55,7 +57,7 @@ class PageMap {
     return read(pages_at(half, kOsPageBytes), &entry) && (entry >> 55U & 1U) == bit;
   }
 
-  std::optional<size_t> most_bytes(Range range) const {
+  std::optional<size_t> most_bytes(Range range, uint64_t kinds) const {
     struct Run {
       Range range;
       uint64_t kinds;
@@ -70,7 +72,7 @@ class PageMap {
            .range = range,
            .runs = runs,
            .most_runs = std::size(runs),
-           .all_of = kPresent};
+           .any_of = kinds};
     const long found = sys(SYS_ioctl, file_, _IOWR('f', 16, scan), &scan);
     if (failed(found)) return std::nullopt;
     size_t bytes = range.end - scan.reached;

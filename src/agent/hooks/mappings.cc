@@ -308,11 +308,13 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   const auto move = [=] { return remap_memory(address, bytes, new_bytes, flags, target); };
   const long start = flags == MREMAP_MAYMOVE ? with_all_addresses(move) : move();
   if (start != -EXDEV) return start;
-  return move_by_copy(pages_at(address, bytes), pages_at(target, new_bytes), flags,
-                      [](Range from, Range to, int how) {
-                        return remap_memory(from.start, from.bytes(), to.bytes(), how, to.start,
-                                            false);
-                      });
+  const auto move_part = [](Range from, Range to, int how) {
+    return remap_memory(from.start, from.bytes(), to.bytes(), how, to.start, false);
+  };
+  const Range from = pages_at(address, bytes);
+  if (flags == MREMAP_MAYMOVE) return grow_out_of_arena(from, new_bytes, move_part);
+  if ((flags & MREMAP_FIXED) == 0) return -ENOMEM;
+  return move_by_copy(from, pages_at(target, new_bytes), flags, move_part);
 }
 
 long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) {

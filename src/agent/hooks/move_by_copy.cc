@@ -6,6 +6,7 @@
 
 #include "agent/base/apart.h"
 #include "agent/base/proc_file.h"
+#include "agent/evicting/page_map.h"
 #include "agent/hooks/arena.h"
 #include "agent/hooks/hooks.h"
 #include "agent/hooks/locked_memory.h"
@@ -74,7 +75,25 @@ long reserve_spare(const Session& session, Range target) {
   return other;
 }
 
+// A page may go from the kernel to the node meanwhile, so the node is asked second.
+bool is_untouched(Range range) {
+  const Session session;
+  bool is_empty = false;
+  run_apart(session, [&] { is_empty = PageMap().is_surely_empty(range); });
+  return is_empty &&
+         (session.is_granted() || session.call(job::Call::Kind::skip_untouched, range) ==
+                                      static_cast<int64_t>(range.bytes()));
+}
+
+// A read would fill what has never been touched, which may be most of a reserve.
 void copy_all_but_zeros(Range from, uintptr_t to) {
+  constexpr size_t kWorthALook = size_t{1} << 20U;
+  if (from.bytes() > kWorthALook) {
+    if (is_untouched(from)) return;
+    const size_t half = round_down(from.bytes() / 2, kOsPageBytes);
+    copy_all_but_zeros({from.start, from.start + half}, to);
+    return copy_all_but_zeros({from.start + half, from.end}, to + half);
+  }
   for (uintptr_t at = from.start; at < from.end; at += kOsPageBytes) {
     const auto* page = reinterpret_cast<const uint64_t*>(at);
     if (std::any_of(page, page + kOsPageBytes / sizeof *page, std::identity()))
@@ -139,6 +158,17 @@ long move_by_copy(Range from, Range to, int flags, Move move) {
   }
   if (kept != from) on_munmap(kept.end, from.end - kept.end);
   return static_cast<long>(to.start);
+}
+
+// It takes only what is one piece, since a second might fail.
+long grow_out_of_arena(Range from, size_t new_bytes, Move move) {
+  const Piece piece = first_piece(from);
+  if (piece.range != from || piece.traits.has_file || may_be_sealed(from)) return -ENOMEM;
+  const long target = map_at(0, new_bytes, PROT_NONE, kAnonymous);
+  if (failed(target)) return target;
+  const long moved = copy_piece(piece, pages_at(target, new_bytes), kMove, move);
+  if (failed(moved)) on_munmap(target, new_bytes);
+  return moved;
 }
 
 }  // namespace pagelend::agent

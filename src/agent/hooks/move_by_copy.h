@@ -13,5 +13,7 @@ using Move = long (*)(Range from, Range to, int flags);
 /// memory is copied to a spare mapping that has the target's lanes. That, and any other memory,
 /// then goes to `move`.
 long move_by_copy(Range from, Range to, int flags, Move move);
+/// The same for growth that finds no room in the arena.
+long grow_out_of_arena(Range from, size_t new_bytes, Move move);
 
 }  // namespace pagelend::agent

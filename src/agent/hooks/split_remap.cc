@@ -121,14 +121,13 @@ long remap_within_arena(Range from, size_t new_bytes, int flags) {
   const auto remap_to = [=](int how, uintptr_t target) {
     return remap_whole(from.start, from.bytes(), new_bytes, how, target);
   };
-  // realloc then copies, to a mapping outside the arena.
   if (job::is_in_arena(from) && grown.end > from.end && !has_stripes_for(grown.end - from.end))
-    return -ENOMEM;
+    return -EXDEV;
   if (flags == MREMAP_MAYMOVE && may_take({from.end, grown.end})) {
     if (const long stayed = remap_to(0, 0); stayed != -ENOMEM) return stayed;
   }
   const std::optional<long> target = job::is_in_arena(from) ? reserve_like(grown) : std::nullopt;
-  if (!target) return may_have_lanes() ? -ENOMEM : remap_to(flags, 0);
+  if (!target) return may_have_lanes() ? -EXDEV : remap_to(flags, 0);
   const long moved = remap_to(flags | MREMAP_FIXED, *target);
   if (failed(moved)) unmap(*target, new_bytes);
   return moved;
