@@ -80,7 +80,9 @@ bool is_cut_off() { return has_passage() && !can_reach_node(); }
 const char* obstacle_to_attaching() {
   rlimit descriptors{RLIM_INFINITY, RLIM_INFINITY};
   if (may_open_files()) sys(SYS_getrlimit, RLIMIT_NOFILE, &descriptors);
-  if (descriptors.rlim_cur < kDescriptorsOfAgent + most_inherited_lanes())
+  // Lanes come last, when the thread has also opened files that it could do without.
+  const size_t lanes = most_inherited_lanes();
+  if (descriptors.rlim_cur < kDescriptorsOfAgent + (lanes > 0 ? kDescriptorsOfAgent + lanes : 0))
     return "it has too few descriptors; see ulimit -n";
   if (is_cut_off()) return kNoWay;
   return reserve_control_again() ? nullptr : "it has no address space left; see ulimit -v";

@@ -1,6 +1,7 @@
 // For a node whose processes have eight lanes, with stripes of 256 KB.
 
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <atomic>
 #include <csignal>
@@ -168,6 +169,17 @@ SCENARIO(overflow_and_grow_a_sparse_vector) {
   EXPECT(stripes_hold(memory, 1));
   for (size_t bytes = kPeriod; bytes < kVast; bytes *= 16)
     EXPECT(holds(memory + 3 * bytes, kHalf, bytes) && holds(memory + 5 * bytes, kHalf, bytes));
+}
+
+SCENARIO(fork_with_ever_fewer_descriptors) {
+  char* memory = map(kPeriod);
+  stamp_stripes(memory, 1);
+  churn();
+  for (rlim_t most = 24; most >= 5; --most) {
+    const rlimit limit{most, most};
+    EXPECT(setrlimit(RLIMIT_NOFILE, &limit) == 0);
+    in_child([=] { EXPECT(stripes_hold(memory, 1)); });
+  }
 }
 
 // Each takes a byte of input first, and touches nothing that is paged on its way to the fork.

@@ -8,6 +8,7 @@
 #include "agent/base/proc_file.h"
 #include "agent/evicting/page_map.h"
 #include "agent/hooks/arena.h"
+#include "agent/hooks/grant.h"
 #include "agent/hooks/hooks.h"
 #include "agent/hooks/locked_memory.h"
 #include "agent/hooks/marks.h"
@@ -79,7 +80,7 @@ long reserve_spare(const Session& session, Range target) {
 bool is_untouched(Range range) {
   const Session session;
   bool is_empty = false;
-  run_apart(session, [&] { is_empty = PageMap().is_surely_empty(range); });
+  if (may_open_files()) run_apart(session, [&] { is_empty = PageMap().is_surely_empty(range); });
   return is_empty &&
          (session.is_granted() || session.call(job::Call::Kind::skip_untouched, range) ==
                                       static_cast<int64_t>(range.bytes()));

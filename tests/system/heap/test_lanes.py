@@ -50,6 +50,12 @@ def test_a_process_with_few_descriptors_goes_without(start_cluster, built_progra
     assert (done.returncode, done.stdout, report["processes_with_lanes"]) == (0, "passed\n", 0)
 
 
+def test_a_child_with_too_few_descriptors_for_its_lanes_runs(start_cluster, scenarios, work):
+    cluster = start_cluster(1, memory="16M", disk="none")
+    done, report = run_job(cluster, work, [scenarios, "fork_with_ever_fewer_descriptors"])
+    assert (done.returncode, done.stdout, report["processes_with_lanes"]) == (0, "passed\n", 21)
+
+
 def test_forks_that_wait_together_are_told_apart(start_cluster, scenarios):
     cluster = start_cluster(1, memory="16M", disk="none")
     job, pid = start_job(cluster, [scenarios, "wait_and_fork_from_three_threads"])
