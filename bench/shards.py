@@ -50,6 +50,7 @@ class Row:
     options: Sequence[str] = ()
     data: Sequence[str] = DATA
     reads: Sequence[str] = READS
+    jobs: int = 1
 
 
 ROWS = {
@@ -63,6 +64,7 @@ ROWS = {
     "ahead": Row(FAST, "probes", 8),
     "scan": Row(FAST, "sequential", 1, reads=["uniform"]),
     "crowd": Row(TEST, "crowded", 64, reads=["uniform"]),
+    "four": Row(TEST, "random", 16, ["apart"], data=["index"], jobs=4),
     "serve": Row(FAST_BORROWING, "sequential", 1, data=["heap"], reads=["uniform"]),
 }
 ON_REQUEST = {
@@ -145,7 +147,7 @@ def one_owner(options: argparse.Namespace, row: Row, data: str, reads: str, work
     if data == "index":
         walk.append(f"index={sealed_index(options.pagelend, work, mib)}")
     with local_cluster(options.pagelend, 9, memory=f"{options.mib}M", **row.site.options) as nodes:
-        return measure(nodes, [0], walk, 0, row.site, reads)
+        return measure(nodes, [0] * row.jobs, walk, 0, row.site, reads)
 
 
 def one_lender(options: argparse.Namespace, row: Row) -> Result:

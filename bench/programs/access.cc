@@ -5,12 +5,14 @@
 //   skewed       A tenth of the pages, scattered over the data, get over half of the accesses.
 //   settled      Checks all of the data once before it warms up.
 //   compute      Computes for about 100 us after each access.
+//   apart        Takes other paths than any other process.
 //   index=FILE   Maps a file of `pagelend-read-index make`, in place of a heap.
 //
 // It fills the heap, warms up, prints "measuring", and then one line of JSON.
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -46,6 +48,7 @@ struct Options {
   bool skewed = false;
   bool settled = false;
   bool compute = false;
+  uint64_t seed = 0;
   std::string index;
 };
 
@@ -59,10 +62,10 @@ uint64_t content(size_t word, uint64_t pass) { return mix(word + (pass << 40)); 
 /// One thread's view of the data. Each step touches one page.
 class Walker {
  public:
-  Walker(std::span<uint64_t> heap, bool skewed, size_t thread, size_t threads)
+  Walker(std::span<uint64_t> heap, const Options& options, size_t thread, size_t threads)
       : heap_(heap),
-        skewed_(skewed),
-        state_(mix(thread)),
+        skewed_(options.skewed),
+        state_(mix(options.seed + thread)),
         next_word_(pages() * thread / threads * kPageWords) {}
 
   /// Each address depends on the last value read, so no prefetcher can know it.
@@ -214,7 +217,7 @@ void measure(Pattern pattern, size_t bytes, size_t threads, Seconds length,
   if (options.settled) check_all(heap, 0);
   std::vector<Walker> walkers;
   walkers.reserve(threads);
-  for (size_t i = 0; i < threads; ++i) walkers.emplace_back(heap, options.skewed, i, threads);
+  for (size_t i = 0; i < threads; ++i) walkers.emplace_back(heap, options, i, threads);
   walk(walkers, pattern, options.compute, kWarmUp);
 
   std::cout << "measuring\n" << std::flush;
@@ -241,10 +244,12 @@ Options options_of(std::span<char*> words) {
       options.settled = true;
     } else if (word == "compute") {
       options.compute = true;
+    } else if (word == "apart") {
+      options.seed = mix(static_cast<uint64_t>(getpid()));
     } else if (word.starts_with("index=")) {
       options.index = word.substr(word.find('=') + 1);
     } else {
-      throw std::invalid_argument("the options are skewed, settled, compute and index=FILE");
+      throw std::invalid_argument("the options are skewed, settled, compute, apart and index=FILE");
     }
   }
   return options;
