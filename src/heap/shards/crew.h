@@ -44,7 +44,7 @@ class Crew {
   /// Whether one has missed several heartbeats.
   bool has_laggard();
   Tally take_tally();
-  bool keeps_unused_image() { return offering_.keeps_unused_image(); }
+  bool has_stale_sources() { return offering_.has_stale_sources(); }
 
   /// The loop reads the lanes from now on. True once all shards rest and have been heard. Otherwise
   /// one will ring.

@@ -27,15 +27,15 @@ bool Offering::offer_chunk_of(PageRef page) {
   return true;
 }
 
-bool Offering::keeps_unused_image() {
+bool Offering::has_stale_sources() {
   const uint64_t version = space_.areas().version_of_images();
-  if (images_.empty() || version == version_of_images_) return false;
+  if (images_.empty() || version == version_of_images_) return has_too_many_sources_;
   auto unused = images_;
   for (const Area& area : space_.areas().within(job::kEverywhere)) {
     if (area.image) unused.erase(area.image->pages().get());
   }
   if (unused.empty()) version_of_images_ = version;
-  return !unused.empty();
+  return has_too_many_sources_ || !unused.empty();
 }
 
 // A process may pay for a page of an image that it has not mapped yet.
@@ -58,13 +58,12 @@ std::optional<uint8_t> Offering::source_of(PageRef page) {
   const bool is_heap = page->source == Page::Source::scratch;
   if (is_heap && heap_) return heap_;
   const std::shared_ptr<Image>& image = page.chunk->image;
-  const auto known = image ? images_.find(image->pages().get()) : images_.end();
-  if (known != images_.end()) return known->second;
   const Offers::Source wanted{space_.stored(page).set.locators(), image ? image->pages() : nullptr,
                               image};
   const std::optional<uint8_t> source = wanted.locators ? offers_.number_of(wanted) : std::nullopt;
   if (is_heap) heap_ = source;
-  if (image && source) images_.emplace(wanted.pages.get(), *source);
+  if (image && source) images_.insert(wanted.pages.get());
+  has_too_many_sources_ |= wanted.locators && !source;
   return source;
 }
 

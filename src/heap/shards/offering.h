@@ -17,8 +17,8 @@ class Offering {
 
   /// For an absent page that has no offer. False if it can have none.
   bool offer_chunk_of(PageRef page);
-  /// Whether the offers keep the files of an image that the process no longer maps.
-  bool keeps_unused_image();
+  /// Whether the offers have no room for another file, or keep an image that is no longer mapped.
+  bool has_stale_sources();
 
  private:
   bool offer(PageRef page);
@@ -28,8 +28,9 @@ class Offering {
   job::Stripes stripes_;
   Offers& offers_;
   std::optional<uint8_t> heap_;
-  /// The sources that have images, by those.
-  std::map<const ImagePages*, uint8_t> images_;
+  /// Those of its sources.
+  std::set<const ImagePages*> images_;
+  bool has_too_many_sources_ = false;
   /// Of the areas, when all of those images were last seen in them.
   uint64_t version_of_images_ = 0;
   /// Keys. Their entries are final only at the end of the turn, and until then the next daemon

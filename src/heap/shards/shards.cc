@@ -110,7 +110,7 @@ void Shards::review() {
   review_.start_in(kReviewInterval);
   attend();
   // The offers of addresses that have been unmapped go only with the crew.
-  const bool is_bloated = crew_->keeps_unused_image() ||
+  const bool is_bloated = crew_->has_stale_sources() ||
                           crew_->commons().offers.bytes() > 2 * space_.table_bytes() + (1U << 20U);
   if (is_bloated) wanted_ = 0;
   if (!crew_->is_resting() || (!is_bloated && now < busy_at_ + kIdleUntilDismissed)) return;
