@@ -39,11 +39,16 @@ def run_job(cluster, folder, command, node=0, prefix=(), **options):
     return done, json.loads(path.read_text()) if path.exists() else None
 
 
-def start_job(cluster, command, node=0, **options):
+def start_job(cluster, command, node=0, report=None, **options):
     """Starts a scenario that says "ready PID", and gives `pagelend run` and that pid."""
     pipe = subprocess.PIPE
     job = subprocess.Popen(
-        cluster.job(node, command), stdin=pipe, stdout=pipe, stderr=pipe, text=True, **options
+        cluster.job(node, command, report),
+        stdin=pipe,
+        stdout=pipe,
+        stderr=pipe,
+        text=True,
+        **options,
     )
     word, pid = job.stdout.readline().split()
     assert word == "ready"

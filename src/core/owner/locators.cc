@@ -1,5 +1,7 @@
 #include "core/owner/locators.h"
 
+#include "core/owner/aliases.h"
+
 namespace pagelend {
 namespace {
 
@@ -20,6 +22,8 @@ uint32_t number_in(uint64_t entry) { return static_cast<uint32_t>((entry & ~kHid
 
 std::optional<Locator> Locators::find(PageIndex index) const {
   const uint64_t entry = entries_[index / pages_in_entry_];
+  if (const Aliases* aliases = aliases_; entry == 0 && aliases != nullptr)
+    return aliases->find(index);
   if (entry == 0 || entry >= kHidden || is_closed_) return std::nullopt;
   const uint32_t at = number_in(entry) * kWordsInPlace;
   const uint64_t head = places_[at];

@@ -10,12 +10,23 @@
 
 namespace pagelend {
 
+class Aliases;
+class Sketcher;
+
 /// Where a lender has a page. It lasts as long as the Locators that gave it.
 struct Locator {
   PageName name;
   Peer lender;
   /// Any thread may decrypt with it.
   const std::shared_ptr<PageCipher>* cipher = nullptr;
+  /// The page at this index was wanted, and the name is of another set's. That is as good only if
+  /// it has this MAC.
+  struct Alias {
+    PageIndex index;
+    const Sketcher* sketcher;
+    uint64_t mac;
+  };
+  std::optional<Alias> alias;
 };
 
 /// What became of a shard's request for a page. The page's set hears of it.
@@ -31,6 +42,8 @@ struct ShardFetch {
   Duration round_trip{};
   uint32_t room = 0;
   uint32_t hosted = 0;
+  /// The index is that of an alias, and the rest is about the page that it stands for.
+  bool is_of_alias = false;
 };
 
 /// A set's lent copies, for other threads to read. Only the loop writes, and nobody waits.
@@ -56,6 +69,10 @@ class Locators {
   void set_closed(bool is_closed) {
     if (is_closed_ != is_closed) is_closed_ = is_closed;
   }
+  /// From now on, a page of which nothing is published is looked for there. Call it once.
+  void fall_back_on(std::shared_ptr<const Aliases> aliases) {
+    aliases_ = (own_aliases_ = std::move(aliases)).get();
+  }
   size_t bytes() const { return entries_.bytes() + places_.bytes(); }
 
  private:
@@ -77,6 +94,8 @@ class Locators {
   const std::shared_ptr<PageCipher> cipher_;
   const PageIndex pages_in_entry_;
   std::atomic<bool> is_closed_ = false;
+  std::shared_ptr<const Aliases> own_aliases_;
+  std::atomic<const Aliases*> aliases_ = nullptr;
   PublishedWords entries_;
   PublishedWords places_;
   tsl::robin_map<Place, uint32_t, PlaceHash> numbers_;

@@ -3,7 +3,7 @@
 namespace pagelend::pager {
 namespace {
 
-constexpr size_t kMaxImports = 64;
+constexpr size_t kMaxImports = Aliases::kMostSets;
 /// So many readers divide the loading finely enough that it hardly delays their own writes.
 constexpr size_t kManyReaders = 8;
 /// A page takes a slow disk 40 µs, so half of this means that the disk has time to spare.
@@ -15,6 +15,7 @@ constexpr Duration kMaxPause = 15s;
 constexpr Duration kMaxFaultWait = 35ms;
 constexpr Duration kMaxWait = 500ms;
 constexpr Duration kBetweenSweeps = 10ms;
+constexpr PageIndex kAliasesAtOnce = 128;
 
 uint64_t first_ticket(PageIndex slot) { return uint64_t{slot} << 32U; }
 
@@ -67,6 +68,7 @@ void ImportedSlots::suggest(PageIndex slot, Bytes bytes, uint8_t import, PageInd
 
 void ImportedSlots::count_tables() {
   size_t bytes = entries_.chunks() * sizeof(SparseArray<Entry>::Chunk) + line_checks_.bytes();
+  if (aliases_) bytes += aliases_->bytes();
   for (const Source& source : sources_) {
     bytes += (source.fresh.size() + source.missed.size()) * sizeof(PageIndex);
     if (source.is_used) bytes += shared_table_bytes(source.import->file().bytes());
@@ -160,6 +162,31 @@ void ImportedSlots::checked(PageIndex slot, const Entry& asked, Urgency urgency,
   source.pause = {};
   if (!std::exchange(source.is_used, true)) on_first_use(entry->import);
   behind_->forget(slot);
+  add_alias(slot);
+}
+
+void ImportedSlots::add_alias(PageIndex slot) {
+  const Entry* entry = locators_ ? find(slot, State::shared) : nullptr;
+  std::shared_ptr<Locators> set = entry != nullptr ? pages_of(*entry).locators() : nullptr;
+  if (!set || !tables_.has_plenty_for(sizeof(SparseArray<Entry>::Chunk))) return;
+  if (!aliases_) locators_->fall_back_on(aliases_ = std::make_shared<Aliases>(*sketcher_));
+  aliases_->add(slot, entry->mac, entry->import, std::move(set), entry->page);
+}
+
+void ImportedSlots::fetched_by_shards(std::span<const ShardFetch> fetches) {
+  if (!aliases_) return behind_->fetched_by_shards(fetches);
+  std::map<PageSet*, std::vector<ShardFetch>> by_set;
+  for (ShardFetch fetch : fetches) {
+    PageSet* set = behind_.get();
+    if (std::exchange(fetch.is_of_alias, false)) {
+      const Entry* entry = find(fetch.index, State::shared);
+      if (entry == nullptr) continue;
+      set = &pages_of(*entry);
+      fetch.index = entry->page;
+    }
+    by_set[set].push_back(fetch);
+  }
+  for (const auto& [set, some] : by_set) set->fetched_by_shards(some);
 }
 
 void ImportedSlots::fetch(PageIndex slot, Urgency urgency, FetchDone done) {
@@ -172,6 +199,12 @@ void ImportedSlots::fetch(PageIndex slot, Urgency urgency, FetchDone done) {
           got.outcome == Outcome::superseded && find(slot, State::shared) != nullptr;
       has_moved ? fetch(slot, Urgency::fault, done) : done(got);
     });
+  }
+  // It and its neighbours were shared before the job had any use for shards.
+  if (locators_ && !(aliases_ && aliases_->has(slot))) {
+    const PageIndex first = slot - slot % kAliasesAtOnce;
+    for (PageIndex each = first; each < first + kAliasesAtOnce; ++each) add_alias(each);
+    count_tables();
   }
   const uint64_t ticket = first_ticket(slot) + ++fetches_;
   waiters_.emplace(ticket, Waiter{slot, urgency, timers_.now(), std::move(done)});
@@ -198,6 +231,7 @@ void ImportedSlots::take_back(PageIndex slot) {
   Entry* entry = find(slot, State::shared);
   if (entry == nullptr) return;
   entry->state = State::suggested;
+  if (aliases_) aliases_->remove(slot);
   if (entry->is_written) behind_->on_disk(slot, 1);
   sources_[entry->import].missed.push_back(slot);
   check_some_.no_later_than(timers_.now() + kBetweenLooks);
@@ -264,6 +298,7 @@ void ImportedSlots::evicted(PageIndex slot, Frame frame, Age age) {
 
 void ImportedSlots::forget(PageIndex slot) {
   if (Entry* entry = entries_.find(slot)) *entry = {};
+  if (aliases_) aliases_->remove(slot);
   behind_->forget(slot);
   for (;;) {
     const auto found = waiters_.lower_bound(first_ticket(slot));

@@ -5,6 +5,7 @@
 
 #include "abi/sketch.h"
 #include "core/base/sparse_array.h"
+#include "core/owner/aliases.h"
 #include "files/imports/import.h"
 #include "files/imports/line_checks.h"
 #include "heap/limits/table_budget.h"
@@ -35,11 +36,9 @@ class ImportedSlots final : public PrivateSet {
   void hurry(PageIndex slot) override;
   void fetch_lines(std::span<LineRequest> requests,
                    const std::shared_ptr<LineReceiver>& receiver) override;
-  /// A slot that is fetched from an import has no copy of its own.
-  std::shared_ptr<Locators> locators() override { return behind_->locators(); }
-  void fetched_by_shards(std::span<const ShardFetch> fetches) override {
-    behind_->fetched_by_shards(fetches);
-  }
+  /// A slot that is fetched from an import is an alias there.
+  std::shared_ptr<Locators> locators() override { return locators_ = behind_->locators(); }
+  void fetched_by_shards(std::span<const ShardFetch> fetches) override;
   bool wants_bytes(PageIndex slot) override;
   void evicted(PageIndex slot, Frame frame, Age age) override;
   size_t lent_pages() const override { return behind_->lent_pages(); }
@@ -80,6 +79,8 @@ class ImportedSlots final : public PrivateSet {
   Entry* find(PageIndex slot, State state) const;
   PageSet& pages_of(const Entry& entry) const { return *import(entry.import).pages(); }
   void count_tables();
+  /// Lets shards fetch the slot from its import, if it is shared and they are in use.
+  void add_alias(PageIndex slot);
   void check_some();
   void check(std::deque<PageIndex>& slots, Urgency urgency);
   void ask_for(PageIndex slot, Urgency urgency);
@@ -98,6 +99,9 @@ class ImportedSlots final : public PrivateSet {
   std::unique_ptr<Sketcher> sketcher_;
   SparseArray<Entry> entries_;
   LineChecks line_checks_;
+  /// Null until they are asked for, and until the first alias.
+  std::shared_ptr<Locators> locators_;
+  std::shared_ptr<Aliases> aliases_;
   size_t table_bytes_ = 0;
   std::deque<Source> sources_;
   /// By slot, and then by a count.

@@ -217,9 +217,10 @@ bool Shard::begin_fetch(Claim& claim) {
 }
 
 bool Shard::ask(Ticket ticket) {
-  const Claim& claim = claims_.at(ticket);
+  Claim& claim = claims_.at(ticket);
   const std::optional<Locator> locator = commons_->locate(claim.offer);
   must_flush_ = true;
+  if (locator) claim.alias = locator->alias;
   return locator && link_->ask(ticket, *locator, claim.waiters > 0);
 }
 
@@ -253,6 +254,10 @@ void Shard::finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& f
     ended.wait = clock_() - claim.fault.seen;
   }
   if (has_come || page.empty()) ended.fetch = fetch;
+  if (ended.fetch && claim.alias) {
+    ended.fetch->index = claim.alias->index;
+    ended.fetch->is_of_alias = true;
+  }
   ended.is_sketched = has_come && !ended.is_patched && sketch(claim.entry.get(), page);
   tell(ended, !has_come);
   if (!has_come && claim.waiters > 0) tell(FaultHandedBack{claim.fault}, true);
@@ -260,6 +265,7 @@ void Shard::finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& f
 }
 
 End Shard::install(const Claim& claim, uint8_t ticket, Bytes page) {
+  if (claim.alias && (*claim.alias->sketcher)(page).mac != claim.alias->mac) return End::declined;
   const std::optional<Offers::Offer> offer = claim.entry.commit(ticket);
   if (!offer) return End::declined;
   if (claim.image != nullptr) return map(claim, page);

@@ -54,6 +54,7 @@ class Shard {
     ImagePages* image = nullptr;
     /// It has told others there that it fetches the page.
     bool has_marked = false;
+    std::optional<Locator::Alias> alias;
     bool is_on_credit = false;
     bool is_written = false;
     uint16_t waiters = 0;

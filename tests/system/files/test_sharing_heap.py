@@ -86,11 +86,12 @@ def await_sharing(cluster, jobs):
 
 
 @contextmanager
-def sharing(run, first, then="", second=None, **second_user):
+def sharing(run, first, then="", second=None, report=None, **second_user):
     """Runs two jobs, on nodes 0 and 1. Only the first goes on with `then`."""
     scripts = (first + UNTIL_SHARED + then, (second or first) + UNTIL_SHARED)
+    options = ({"report": report}, second_user)
     jobs = [
-        start_job(run.cluster, run.command(script), node=node, **(second_user if node else {}))[0]
+        start_job(run.cluster, run.command(script), node=node, **options[node])[0]
         for node, script in enumerate(scripts)
     ]
     await_sharing(run.cluster, jobs)
@@ -523,3 +524,20 @@ for number in range(70):
 """
     with sharing(run, inputs + READ_ALL, "check(16, 0, size)"):
         pass
+
+
+def test_shards_fetch_from_the_one_copy_what_has_not_been_written(start_cluster, work, monkeypatch):
+    monkeypatch.setenv("PAGELEND_LANES", "4")
+    run = runner(start_cluster(8, memory="24M", disk="none", always_borrow=True), work)
+    then = """
+for _ in range(4):
+    check(16, 0, size)
+    for at in range(16, size, 3 * 8192): heap[at] ^= 1
+    assert all(heap[at] ^ 1 == os.pread(model, 1, at - 16)[0] for at in range(16, size, 3 * 8192))
+    for at in range(16, size, 3 * 8192): heap[at] ^= 1
+"""
+    with sharing(run, READ_ALL, then, report=work / "report"):
+        pass
+    node = run.cluster.nodes()[0]
+    of_its_own = node["owner"]["fetched_remote"] - node["directory"]["arrived"]
+    assert json.loads((work / "report").read_text())["by_shards"] > of_its_own + 1000

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "core/owner/aliases.h"
 #include "sim/shards/fakes.h"
 
 namespace pagelend::pager {
@@ -217,6 +218,45 @@ TEST_F(ShardTest, ALendersOlderVersionIsAMiss) {
   fault();
   answer();
   EXPECT_TRUE(heard<PageEnded>().at(0).fetch);
+  expect_handed_back();
+}
+
+// The slot has no copy of its own, and was seen to equal page 3 of an index.
+class AliasTest : public ShardTest {
+ protected:
+  AliasTest() {
+    const auto index = std::make_shared<Locators>(SetId(), nullptr);
+    index->publish(3, {{.port = 1}}, 0);
+    aliases->add(kSlot, sketcher(content(5)).mac, 0, index, 3);
+    locators->withdraw(kSlot);
+    locators->fall_back_on(aliases);
+  }
+
+  const Sketcher sketcher;
+  std::shared_ptr<Aliases> aliases = std::make_shared<Aliases>(sketcher);
+};
+
+TEST_F(AliasTest, ItComesFromTheIndex) {
+  link->host({.index = 3}, content(5));
+  fault();
+  answer();
+  EXPECT_EQ(present().bytes, content(5));
+  const ShardFetch fetch = heard<PageEnded>().at(0).fetch.value_or(ShardFetch());
+  EXPECT_TRUE(fetch.is_of_alias && fetch.index == kSlot);
+}
+
+TEST_F(AliasTest, OtherBytesThatTheIndexHasSinceGotAreRefused) {
+  link->host({.index = 3}, content(6));
+  fault();
+  answer();
+  expect_handed_back();
+}
+
+TEST_F(AliasTest, OneThatWasRemovedIsNotFollowed) {
+  link->host({.index = 3}, content(5));
+  aliases->remove(kSlot);
+  fault();
+  answer();
   expect_handed_back();
 }
 
