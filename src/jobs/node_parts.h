@@ -36,7 +36,8 @@ struct NodeParts {
   DescriptorBudget descriptors;
   BlockingPool blocking{loop, descriptors};
   Indexes indexes{blocking, descriptors, disk, seals};
-  ImageCatalog images{loop, blocking, descriptors, cache.memory, cache.resident};
+  ImageCatalog images{loop,         blocking,       descriptors,
+                      cache.memory, cache.resident, lanes.stripes.lanes > 0};
   Slicer slicer{loop.timers()};
   Installer installer{loop};
   ShardThreads shard_threads{loop, cache.memory, cache.resident, lanes.is_forced, [this] {

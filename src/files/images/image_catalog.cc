@@ -6,7 +6,7 @@ namespace pagelend::pager {
 namespace {
 
 constexpr size_t kPunchers = 4;
-/// An empty image takes a 512th of its size, so this is a 32nd of the node's memory.
+/// An empty image takes up to a 256th of its size, so this is a 16th of the node's memory.
 constexpr uint64_t kMaxMemories = 16;
 /// Each takes some of its first user's descriptors.
 constexpr size_t kMaxWarm = 8;
@@ -19,13 +19,14 @@ struct Making {
 }  // namespace
 
 ImageCatalog::ImageCatalog(EventLoop& loop, BlockingPool& blocking, DescriptorBudget& descriptors,
-                           Memory& memory, ResidentSet& resident)
+                           Memory& memory, ResidentSet& resident, bool has_shards)
     : Guest(memory, Rank::images),
       loop_(loop),
       blocking_(blocking),
       descriptors_(descriptors),
       memory_(memory),
       resident_(resident),
+      has_shards_(has_shards),
       punchers_(loop.timers(), kPunchers) {}
 
 void ImageCatalog::open(const Index& index, uid_t user, Opened done) {
@@ -60,10 +61,11 @@ void ImageCatalog::give_way() {
 }
 
 void ImageCatalog::make_image(const std::string& content, uint64_t bytes, uid_t user) {
-  const size_t overhead = ImageFiles::overhead_bytes(bytes) / kPageBytes;
-  if (overhead_ + overhead > memory_.limit() * kMaxMemories / 1024)
+  const size_t overhead = ImageFiles::overhead_bytes(bytes, has_shards_) / kPageBytes;
+  const size_t most = memory_.limit() * kMaxMemories / (has_shards_ ? 256 : 512);
+  if (overhead_ + overhead > most / 2)
     std::erase_if(warm_, [](const auto& image) { return image.use_count() == 1; });
-  if (overhead_ + overhead > memory_.limit() * kMaxMemories / 512) {
+  if (overhead_ + overhead > most) {
     return made(content, nullptr,
                 "the files that are shared would be over 16 times the node's memory");
   }
@@ -88,7 +90,8 @@ std::function<void(void*)> ImageCatalog::count_overhead(size_t pages,
 
 std::shared_ptr<Image> ImageCatalog::inherit(const kept::Found<kept::Image>& earlier) {
   const auto making = blocking_.keep(earlier->user, Making{std::make_unique<ImageFiles>(earlier)});
-  const size_t overhead = ImageFiles::overhead_bytes(earlier->bytes) / kPageBytes;
+  if (has_shards_) making->files->open_window();
+  const size_t overhead = ImageFiles::overhead_bytes(earlier->bytes, has_shards_) / kPageBytes;
   memory_.force_charge(overhead);
   resident_.add_fixed(static_cast<ptrdiff_t>(overhead));
   const std::shared_ptr<void> charge(
@@ -114,9 +117,10 @@ void ImageCatalog::charge_overhead(size_t pages, const std::function<void()>& ch
 void ImageCatalog::make_files(const std::string& content, uint64_t bytes, uid_t user,
                               const std::shared_ptr<void>& charge) {
   const std::shared_ptr<Making> making = blocking_.keep(user, Making{});
-  const auto work = [&making = *making, bytes] {
+  const auto work = [&making = *making, bytes, has_shards = has_shards_] {
     try {
       making.files = std::make_unique<ImageFiles>(bytes);
+      if (has_shards) making.files->open_window();
     } catch (const std::runtime_error& error) {
       making.why_not = error.what();
     }

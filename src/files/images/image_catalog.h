@@ -16,7 +16,7 @@ class ImageCatalog final : Memory::Guest {
   using Opened = std::function<void(const std::shared_ptr<Image>&, std::string_view why_not)>;
 
   ImageCatalog(EventLoop& loop, BlockingPool& blocking, DescriptorBudget& descriptors,
-               Memory& memory, ResidentSet& resident);
+               Memory& memory, ResidentSet& resident, bool has_shards);
 
   /// For a user who has opened the index. `done` may be called before this returns.
   void open(const Index& index, uid_t user, Opened done);
@@ -47,8 +47,9 @@ class ImageCatalog final : Memory::Guest {
   DescriptorBudget& descriptors_;
   Memory& memory_;
   ResidentSet& resident_;
+  bool has_shards_;
   std::map<std::string, Entry> entries_;
-  /// The pages that all images take while they are empty.
+  /// What all images take beside their pages.
   size_t overhead_ = 0;
   Workers punchers_;
   /// The least recently opened comes first.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "os/time_slice.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -236,6 +238,9 @@ void Image::punch(const std::vector<PageIndex>& pages) {
     std::vector<PageIndex> part(first, end);
     std::function<void()> done = lifetime_.guard([this, part, kept = files_] { punched(part); });
     punchers_.run([&loop = loop_, &files = *files_, part, done = std::move(done)]() mutable {
+      // Faults wait for the room that it makes.
+      if (thread_local bool has_asked = false; !std::exchange(has_asked, true))
+        ask_for_precedence();
       files.punch(part);
       loop.post(std::exchange(done, {}));
     });

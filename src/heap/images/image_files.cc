@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <numeric>
@@ -19,6 +20,9 @@ constexpr uint64_t kHugeBytes = uint64_t{2} << 20U;
 /// Writing and punching lock a whole file, so an image has several.
 constexpr uint64_t kMaxParts = ImageFiles::kDescriptors / 3;
 constexpr uint64_t kMinPartBytes = 4 * kHugeBytes;
+
+/// A small page for each huge page's worth, which is what the guards take, and a window's tables.
+size_t one_in_512(uint64_t bytes) { return (bytes / kHugeBytes + 1) * kOsPageBytes; }
 
 uint64_t part_bytes_for(uint64_t bytes) {
   return std::max(round_up(bytes / kMaxParts + 1, kHugeBytes), kMinPartBytes);
@@ -42,8 +46,8 @@ bool may_get_large_pages() {
 
 }  // namespace
 
-size_t ImageFiles::overhead_bytes(uint64_t bytes) {
-  return (bytes / kHugeBytes + 1) * kOsPageBytes;
+size_t ImageFiles::overhead_bytes(uint64_t bytes, bool has_window) {
+  return (has_window ? 2 : 1) * one_in_512(bytes);
 }
 
 ImageFiles::ImageFiles(uint64_t bytes) : bytes_(bytes), part_bytes_(part_bytes_for(bytes)) {
@@ -88,9 +92,27 @@ kept::Record<kept::Image> ImageFiles::keep(std::string_view content, uid_t user)
   return {0, image, kept::tail_of(content)};
 }
 
-// A job may have kept a descriptor.
+void ImageFiles::open_window() {
+  void* whole = mmap(nullptr, bytes_, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (whole == MAP_FAILED) return;
+  auto* start = static_cast<std::byte*>(whole);
+  bool is_open = true;
+  for (uint64_t done = 0; done < bytes_ && is_open; done += part_bytes_) {
+    is_open = mmap(start + done, std::min(part_bytes_, bytes_ - done), PROT_READ | PROT_WRITE,
+                   MAP_SHARED | MAP_FIXED, place_of(done).writable, 0) != MAP_FAILED;
+  }
+  is_open = is_open && madvise(start, bytes_, MADV_DONTFORK) == 0 &&
+            madvise(start, bytes_, MADV_DONTDUMP) == 0;
+  is_open ? void(window_ = start) : void(munmap(start, bytes_));
+}
+
+// A job may have kept a descriptor. The loop needs the daemon's mapping lock too, so no call holds
+// that for long.
 ImageFiles::~ImageFiles() {
   for (const Part& part : parts_) std::ignore = ftruncate(part.writable.get(), 0);
+  constexpr uint64_t kStep = 256 * kHugeBytes;
+  for (uint64_t done = 0; window_ != nullptr && done < bytes_; done += kStep)
+    munmap(window_ + done, std::min(kStep, bytes_ - done));
 }
 
 // Punching a part of a large page fills it with zeros, under whoever is sending it to a pipe or a
@@ -109,7 +131,7 @@ ImageFiles::Part ImageFiles::make_part(uint64_t bytes) {
   must(pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), kRefused);
   part.guards = Fd(ends[0]);
   const Fd inlet(ends[1]);
-  must(fcntl(inlet.get(), F_SETPIPE_SZ, overhead_bytes(bytes)), kRefused);
+  must(fcntl(inlet.get(), F_SETPIPE_SZ, one_in_512(bytes)), kRefused);
   for (uint64_t start = 0; start < bytes; start += kHugeBytes) {
     auto offset = static_cast<loff_t>(start);
     must(pwrite(file, "", 1, offset), kRefused);
@@ -124,7 +146,13 @@ ImageFiles::Place ImageFiles::place_of(uint64_t position) const {
   return {part.writable.get(), part.for_jobs.get(), offset, part_bytes_ - offset};
 }
 
+// A store alone would kill the daemon where the kernel has no memory.
 bool ImageFiles::write(PageIndex index, Bytes page) const {
+  if (std::byte* to = window_ != nullptr ? window_ + uint64_t{index} * kPageBytes : nullptr;
+      to != nullptr && madvise(to, kPageBytes, MADV_POPULATE_WRITE) == 0) {
+    std::memcpy(to, page.data(), kPageBytes);
+    return true;
+  }
   const Place place = place_of(uint64_t{index} * kPageBytes);
   return pwrite(place.writable, page.data(), kPageBytes, static_cast<off_t>(place.offset)) ==
          kPageBytes;

@@ -25,8 +25,8 @@ class ImageFiles {
 
   /// The most that it keeps open.
   static constexpr size_t kDescriptors = 24;
-  /// What an image of this size takes while it is empty.
-  static size_t overhead_bytes(uint64_t bytes);
+  /// What an image of this size takes beside its pages.
+  static size_t overhead_bytes(uint64_t bytes, bool has_window);
 
   /// Throws std::runtime_error.
   explicit ImageFiles(uint64_t bytes);
@@ -36,6 +36,10 @@ class ImageFiles {
   ImageFiles(const ImageFiles&) = delete;
   ImageFiles& operator=(const ImageFiles&) = delete;
   ~ImageFiles();
+
+  /// Maps them into the daemon, if it can, so that `write` takes no lock of a whole file. That is
+  /// for shards, each of which would hold its lanes up during any punch. Call it before any other.
+  void open_window();
 
   /// `content` is the name of what they hold. Call it on the loop's thread.
   kept::Record<kept::Image> keep(std::string_view content, uid_t user) const;
@@ -63,6 +67,8 @@ class ImageFiles {
   uint64_t bytes_;
   uint64_t part_bytes_;
   std::vector<Part> parts_;
+  /// Null if there is none. Only `write` touches it, since a read would fill a hole.
+  std::byte* window_ = nullptr;
 };
 
 }  // namespace pagelend::pager

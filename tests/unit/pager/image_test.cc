@@ -45,10 +45,16 @@ struct ImageTest : testing::Test, Image::Claim::Client {
     loop.run();
   }
 
+  static std::shared_ptr<ImageFiles> make_files() {
+    auto files = std::make_shared<ImageFiles>(512 * kPageBytes);
+    files->open_window();
+    return files;
+  }
+
   EventLoop loop;
   Workers punchers{loop.timers(), 1};
-  std::shared_ptr<Image> image = std::make_shared<Image>(
-      loop, punchers, std::make_shared<ImageFiles>(512 * kPageBytes), "content", 0);
+  std::shared_ptr<Image> image =
+      std::make_shared<Image>(loop, punchers, make_files(), "content", 0);
   ImagePages& pages = *image->pages();
   const std::vector<std::byte> content = std::vector(kPageBytes, kContent);
 };
