@@ -30,4 +30,3 @@ A slot that equals a page of an [import](images-and-imports-by-default.md) has n
 The slot is now an *alias* in its job's table of locators: it names the shared page, and the MAC of the right bytes. The shard checks that MAC as the loop does, since an unsealed index may have been loaded again with other bytes.
 Offers, patches and the policy of shards needed no change. It costs 16 bytes a page, only in jobs that have lanes.
 
-FIGURES
