@@ -153,11 +153,12 @@ std::unique_ptr<ShardDriver> ShardThreads::hire(const std::string& name,
                                                 std::shared_ptr<ShardCommons> commons,
                                                 std::function<void()> rung) try {
   if (threads_.size() >= most_threads_) return nullptr;
-  // Further ones gain nothing once each core has one.
+  // Further ones gain nothing once each core has one, and leave a third for others' first.
   const auto is_colleague = [&](const auto& each) {
     return &each->shard.commons() == commons.get();
   };
-  if (threads_.size() >= std::max(usable_cores(), job::kMostLanes) &&
+  if (threads_.size() >=
+          std::min(std::max(usable_cores(), job::kMostLanes), most_threads_ - most_threads_ / 3) &&
       std::ranges::any_of(threads_, is_colleague)) {
     return nullptr;
   }
