@@ -46,7 +46,7 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<Lender>(32, 32);
   expect<LentBlock>(33, 4112);
   expect<LineEdits>(34, 8);
-  expect<Cgroup>(35, 16);
+  expect<Cgroup>(35, 24);
   expect<History>(36, 12648);
   expect<Note>(37, 8);
   expect<ExpectedForks>(38, 8);
