@@ -76,6 +76,7 @@ A fork may meet lanes that are half made. They count only once all are anchored 
 - A reserve of 64 GB in stripes of 256 KB used up the process's 65,530 mappings, and `mmap` failed. Stripes now grow with what is mapped when the lanes come, and later mappings beyond 32,768 stripes lie outside the arena.
 - A guess was admitted only in a mapping with a recent fault, which now meant in the same stripe. The node asks the kernel instead, by `PROCMAP_QUERY`. Before Linux 6.11 the old rule holds.
   At first an answer lasted for 32 guesses in its stripe, and 24 MB went into memory that a raw call had hidden. Now all answers expire together, as faults do.
+- A child [that cannot evict](bug-child-in-chroot.md) makes no Calls, so what its `realloc` added kept the last page's lane, and its next move ended the job. Such memory is not paged, so a move now passes if its addresses keep their lanes.
 - The guard refused the agent's own page below the arena, and all tests passed without any lane. The report now counts processes with lanes, and the tests look at that.
 
 ## Costs

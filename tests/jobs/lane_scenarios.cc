@@ -182,6 +182,28 @@ SCENARIO(fork_with_ever_fewer_descriptors) {
   }
 }
 
+// Nobody tells the node of its growth, which so keeps the lane of the page before it.
+SCENARIO(grow_in_a_child_without_a_thread) {
+  char* memory = map(kPeriod);
+  stamp_stripes(memory, 1);
+  churn();
+  const rlimit limit{4, 4};
+  EXPECT(setrlimit(RLIMIT_NOFILE, &limit) == 0);
+  in_child([=]() mutable {
+    for (uint64_t count = 1; count < 8; ++count) {
+      char* end = memory + count * kPeriod;
+      std::ignore = mmap(end, kHalf, PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE, -1, 0);
+      memory = static_cast<char*>(
+          mremap(memory, count * kPeriod, (count + 1) * kPeriod, MREMAP_MAYMOVE));
+      EXPECT(memory != MAP_FAILED);
+      if (count % 2 == 0) stamp_stripes(memory + count * kPeriod, count);
+    }
+    EXPECT(stripes_hold(memory, 1));
+    for (uint64_t count = 1; count < 8; ++count)
+      EXPECT(stripes_hold(memory + count * kPeriod, count % 2 == 0 ? count : 0));
+  });
+}
+
 // Each takes a byte of input first, and touches nothing that is paged on its way to the fork.
 SCENARIO(wait_and_fork_from_three_threads) {
   char* memory = map(kPeriod);

@@ -142,8 +142,8 @@ void Inboxes::give(Inbox& inbox, uffd_msg& message) {
   if (has_lanes()) check(inbox, messages_.back());
 }
 
-// Memory that is not paged may have had its watcher before there were lanes. Whatever serves a
-// fault there wakes only the lane.
+// Memory that is not paged may have had its watcher before there were lanes, or have grown where no
+// agent tells of that. Whatever serves a fault there wakes only the lane.
 void Inboxes::check(const Inbox& inbox, const KernelMessage& message) {
   const BlockingUserfault& process = userfault_.blocking();
   const auto is_its = [&](Range range) {
@@ -155,9 +155,11 @@ void Inboxes::check(const Inbox& inbox, const KernelMessage& message) {
       wake_strays_.start_in(1ms);
   } else if (message.kind != Kind::discard && message.range.overlaps(job::kFirstAnchor)) {
     fail_(kLostOrder);
-  } else if (message.kind == Kind::move &&
-             !is_its({message.to, message.to + message.range.bytes()})) {
-    fail_(kStrayed);
+  } else if (message.kind == Kind::move) {
+    const Range to{message.to, message.to + message.range.bytes()};
+    const bool keeps_lanes = job::is_in_arena(message.range) && job::is_in_arena(to) &&
+                             (to.start - message.range.start) % process.stripes().period() == 0;
+    if (!keeps_lanes && !is_its(to)) fail_(kStrayed);
   }
 }
 
