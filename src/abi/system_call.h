@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cerrno>
 #include <cstdint>
+#include <ctime>
 
 #ifndef __x86_64__
 #error "The agent supports x86-64 only."
@@ -18,6 +19,8 @@ namespace pagelend::agent {
 /// See agent/files/read_counts.h. A child of `vfork` shares these, but not the kernel's count.
 inline constinit std::atomic<long> counting_process = 0;
 inline constinit std::atomic<uint64_t> seen_bytes = 0;
+/// The threads that have compared the counts in vain, since others keep reading.
+inline constinit std::atomic<int> wanting_quiet = 0;
 
 constexpr bool counts_as_read(long number) {
   return number == SYS_read || number == SYS_pread64 || number == SYS_readv ||
@@ -37,13 +40,20 @@ inline long system_call(long number, long a = 0, long b = 0, long c = 0, long d 
   return number;
 }
 
+/// The counts can be compared only while no thread is between a read and this.
+inline void count_as_seen(long bytes) {
+  static constexpr timespec kPause{.tv_nsec = 2'000'000};
+  seen_bytes += bytes;
+  if (wanting_quiet > 0) system_call(SYS_nanosleep, reinterpret_cast<long>(&kPause));
+}
+
 /// Gives a negative errno on failure.
 template <class... Args>
 long sys(long number, Args... args) {
   const long result = system_call(number, (long)args...);
   if (counts_as_read(number) && result > 0 && counting_process != 0 &&
       counting_process == system_call(SYS_getpid)) {
-    seen_bytes += result;
+    count_as_seen(result);
   }
   return result;
 }

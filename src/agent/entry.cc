@@ -295,6 +295,7 @@ void enter_job(int count, char** arguments, char** environment) {
   if (!redirect_libc(others)) give_up("its C library cannot be patched");
   const Redirect exits[] = {{"_exit", reinterpret_cast<void*>(on_process_exit)}};
   if (!has_tracer() || !meets_breakpoint(exits)) redirect_libc(exits);
+  follow_libcs_waits();
   follow_loader();
   if (has_raw_reads_in_code) expect_raw_reads();
   if (makes_raw_calls) expect_unseen_reads();

@@ -10,6 +10,7 @@
 #include "agent/attaching/passage.h"
 #include "agent/base/apart.h"
 #include "agent/files/raw_reads.h"
+#include "agent/files/read_counts.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/hooks.h"
@@ -32,6 +33,7 @@ long execute(int folder, const char* path, char* const* arguments, char* const* 
                           ? sys(SYS_execve, path, arguments, environment)
                           : sys(SYS_execveat, folder, path, arguments, environment, flags);
   reclaim_core_limit();
+  if (result == -ENOEXEC) count_failed_exec(folder, path, flags);
   if (is_attached) --process->control->execs;
   return result;
 }

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <charconv>
+#include <utility>
 
 #include "agent/attaching/tracing.h"
 #include "agent/base/apart.h"
@@ -20,6 +22,8 @@ constexpr uint64_t kUnknown = uint64_t{1} << 63U;
 constexpr uint64_t kNotYet = kUnknown + 1;
 /// Another thread may have been preempted between its read and its counting.
 constexpr int kLooks = 1000;
+/// By then the threads that keep reading have paused.
+constexpr int kLooksUntilQuiet = 4;
 
 /// The kernel's count less ours, for as long as every read is seen.
 constinit std::atomic<uint64_t> lead = kNotYet;
@@ -42,18 +46,21 @@ void Search::run() {
   lacks_descriptor = file == -EMFILE;
   if (process->control == nullptr && !may_have_threads()) patience = 0;
   uint64_t last = kUnknown;
+  bool wants_quiet = false;
   for (int look = 0; look < patience + kLooks && found == kUnknown; ++look) {
+    if (look > 1 && !std::exchange(wants_quiet, true)) ++wanting_quiet;
     if (look > 1) pause_briefly();
     char text[32];
     const uint64_t seen = seen_bytes;
-    const long bytes = sys(SYS_pread64, file, text, sizeof text, 0);
+    const long bytes = system_call(SYS_pread64, file, reinterpret_cast<long>(text), sizeof text);
     if (bytes <= std::ssize(kName)) break;
     uint64_t all = 0;
     std::from_chars(&text[kName.size()], text + bytes, all);
-    if (seen_bytes != seen + bytes) continue;
+    if (seen_bytes.fetch_add(bytes) != seen) continue;
     if (all - seen == lead || (all - seen == last && look >= patience)) found = all - seen;
     last = all - seen;
   }
+  if (wants_quiet) --wanting_quiet;
   sys(SYS_close, file);
 }
 
@@ -82,6 +89,12 @@ bool may_look() {
   return counts_reads() && lead != kNotYet && lead != kUnknown && !borrows_memory() && !is_orphan();
 }
 
+pid_t on_waitpid(pid_t child, int* status, int options) {
+  static constinit Found<decltype(wait4), find_in_libc> libc_wait("wait4");
+  const Reaping reaping(child, options);
+  return reaping.result() ? *reaping.result() : libc_wait.get()(child, status, options, nullptr);
+}
+
 }  // namespace
 
 void start_counting_reads(bool may_open) {
@@ -94,7 +107,7 @@ void start_counting_reads(bool may_open) {
 void count_childs_reads() {
   if (!counts_reads() || counting_process == sys(SYS_getpid)) return;
   seen_bytes = lead = 0;
-  reaper = 0;
+  reaper = wanting_quiet = 0;
   counting_process = sys(SYS_getpid);
 }
 
@@ -105,6 +118,21 @@ bool has_read_unseen() {
     if (const uint64_t found = find_lead({.patience = kLooks}); found != lead) lead = kUnknown;
   }
   return lead == kUnknown;
+}
+
+void count_failed_exec(int folder, const char* path, int flags) {
+  constexpr long kBytesThatKernelReads = 256;
+  struct stat file{};
+  if (counting_process == sys(SYS_getpid) && sys(SYS_newfstatat, folder, path, &file, flags) == 0)
+    as_seen(std::min(file.st_size, kBytesThatKernelReads));
+}
+
+// In a glibc that has this variable, `waitpid` only calls `wait4`. An older `wait4` cannot be
+// cancelled.
+void follow_libcs_waits() {
+  const Redirect waits[] = {{"waitpid", reinterpret_cast<void*>(on_waitpid)}};
+  if (find_in_libc("__libc_single_threaded") == nullptr) return;
+  if (!has_tracer() || !meets_breakpoint(waits)) redirect_libc(waits);
 }
 
 // Other threads' reads are excused along with the child's, so that time is kept short.
@@ -150,7 +178,7 @@ void Reaping::begin() {
 Reaping::~Reaping() {
   if (!before_) return;
   const SignalsBlocked signals;
-  const uint64_t after = find_lead({});
+  const uint64_t after = find_lead({.patience = may_have_threads() ? kLooksUntilQuiet : 0});
   // Only the difference counts, since this may be a handler between a read and its counting.
   if (lead != kUnknown && before_ != kUnknown && after != kUnknown) lead += after - *before_;
   reaper = 0;

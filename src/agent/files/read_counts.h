@@ -23,9 +23,14 @@ bool has_read_unseen();
 
 /// For what a read or copy by the C library has given.
 inline long as_seen(long count) {
-  if (count > 0 && counts_reads()) seen_bytes += count;
+  if (count > 0 && counts_reads()) count_as_seen(count);
   return count;
 }
+
+/// The kernel has read the start of a file that it could not execute.
+void count_failed_exec(int folder, const char* path, int flags);
+/// For the C library's own waits, as in `system` and `pclose`. Call it with one thread.
+void follow_libcs_waits();
 
 /// The kernel adds a child's count to its parent's as it is reaped, so do that while this lasts.
 class Reaping {
@@ -34,7 +39,7 @@ class Reaping {
   Reaping(idtype_t kind, id_t id, int options);
   /// The same for `waitpid`.
   Reaping(pid_t child, int options);
-  /// For a call that waits by itself. Beside other threads, its child's reads pass for unseen.
+  /// For a call that waits by itself. Beside other threads it does nothing.
   Reaping();
   Reaping(const Reaping&) = delete;
   Reaping& operator=(const Reaping&) = delete;

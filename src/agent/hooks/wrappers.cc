@@ -243,6 +243,12 @@ WRAPPER(system, (long command)) {
   return NEXT(system, command);
 }
 
+WRAPPER(eventfd_read, (int fd, long value)) {
+  const int result = NEXT(eventfd_read, fd, value);
+  if (result == 0) as_seen(sizeof(uint64_t));
+  return result;
+}
+
 // A thread that is cancelled inside a stub could not be unwound.
 WRAPPER(pthread_setcanceltype, (int type, long before)) {
   if (type != PTHREAD_CANCEL_DEFERRED) end_lines();

@@ -57,6 +57,7 @@ WAYS = {
     "duplicated": (OPEN + "; dup2(fd, 8); close(fd); fd = 8", "read_it(0); close(fd)"),
     "ended-thread": (OPEN, "pthread_create(&thread, 0, read_it, 0); pthread_join(thread, 0)"),
     "before-a-child": (THREADED, "read_it(0); if (!fork()) _exit(0); wait(0)"),
+    "before-system": (THREADED, 'read_it(0); system("true")'),
     "in-a-child": (OPEN, "if (fork()) return wait(0) < 0; read_it(0)"),
 }
 
@@ -139,3 +140,41 @@ def test_an_ordinary_job_pays_for_no_such_check(cluster, index, work, is_named):
     script = 'exec 9<"$2"; cat /etc/passwd | wc -l; "$0" -c "$1" "$2"; echo $(date)'
     done = run(cluster.job(0, ["bash", "-c", script, sys.executable, ORDINARY, index]), cwd=work)
     assert (done.returncode, "Traceback" in done.stderr) == (0, False), done.stderr
+
+
+INNOCENT = r"""
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/eventfd.h>
+#include <sys/time.h>
+#include <unistd.h>
+char room[4096];
+void* idle(void* none) { pause(); }
+void* keep_reading(void* none) {
+  for (int zeros = open("/dev/zero", 0);;) read(zeros, room, sizeof room);
+}
+int main(int count, char** words) {
+  pthread_t thread;
+  eventfd_t value;
+  read(open(words[1], 0), room, 9);
+  DEED;
+  return utimes(words[1], 0);
+}
+"""
+BESIDE = "pthread_create(&thread, 0, idle, 0); "
+DEEDS = {
+    "system": BESIDE + 'system("cat /etc/passwd >/dev/null")',
+    "pclose": BESIDE + 'pclose(popen("cat /etc/passwd >/dev/null", "r"))',
+    "eventfd": "eventfd_read(eventfd(1, 0), &value)",
+    "no-program": 'write(creat("s", 0700), "true", 4); closefrom(4); execl("./s", "s", NULL)',
+    "readers": "for (int i = 0; i < 8; ++i) pthread_create(&thread, 0, keep_reading, 0); sleep(1)",
+}
+
+
+@pytest.mark.parametrize("deed", DEEDS)
+def test_nor_does_one_whose_count_is_hard_to_follow(cluster, index, work, deed):
+    program = compiled(work, INNOCENT.replace("DEED", DEEDS[deed]))
+    done = run(cluster.job(0, [program, index]), cwd=work)
+    assert (done.returncode, done.stderr) == (0, "")
