@@ -39,6 +39,10 @@ The least size is `malloc`'s 128 KB and not some megabytes, since `realloc` grow
 
 A hook moves by a multiple of 1 GB, which keeps the lanes of any 1, 2, 4 or 8 stripes of up to 128 MB. I first read the process's own period. But a stand-in's place is chosen before the call that may give the process its lanes.
 
+That now holds only for stand-ins, and under an inherited filter. `malloc` starts each large block at the address that the last has left, so every block that `realloc` had moved lay in a gigabyte of its own.
+6,000 of them took 48 MB of page tables instead of 6, in a process that fitted. The gaps filled the list of free ranges, so mapping and unmapping took 47 µs instead of 5. Those that it forgot counted as stripes, so after 4,500 blocks a paged process placed no more.
+A process without the filter now moves by pages, or huge pages, and one with lanes by its own period. Lanes wait for a hook for half a second. If one stalls for longer just as they come, its move can end the job.
+
 The old search for the kernel's mappings halved a range, which by count costs about nine more moves for each border, each with two events. It now cuts at the roundest address, and a stripe takes one.
 On a VM at a load of 80, growing 4 GB in 2,048 mappings took 62, 82, 143 and 224 ms, against 1.2 to 2.3 ms for one mapping. One page in each was touched, and one userfaultfd watched them all.
 The target is reserved first, which under `ulimit -v` would need room for both copies. Under the filter the kernel's ENOMEM is as good, since it says EEXIST first.

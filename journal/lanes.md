@@ -12,7 +12,7 @@ The thread then gives the events one after the other, in the order of addresses,
 
 ## The three hazards
 
-**1. `mremap` refuses a range that spans stripes.** The hook moves a stripe at a time, by multiples of 1 GB, so each page keeps its lane. Where the program names another target, it copies.
+**1. `mremap` refuses a range that spans stripes.** The hook moves a stripe at a time, by multiples of the lanes' period, so each page keeps its lane. Where the program names another target, it copies.
 The guard refuses raw moves and growth. What a hook adds is watched by the last page's lane until its Call, and then registered again, while nobody can use it yet. The node checks every move, and ends the job if one changes a page's watcher.
 
 **2. One `munmap` gives an event on each lane, and a late one could discard what has been mapped since.** Each event has the whole range, and each is applied. That is harmless as long as nothing paged arrives there between the first and the last:

@@ -81,6 +81,16 @@ SCENARIO(overflow_in_the_arena) {
   in_child([=] { EXPECT(is_placed(filled(kMiB, 4)) && holds(second, kMiB, 2)); });
 }
 
+// Each starts at the address that the last has left.
+SCENARIO(overflow_and_keep_grown_blocks_together) {
+  constexpr size_t kBytes = kMiB / 8;
+  const char* top = filled(kOverflow, 1);
+  for (uint64_t tag = 1; tag <= 100; ++tag) {
+    const char* grown = remap(filled(kBytes, tag), kBytes, 2 * kBytes, MREMAP_MAYMOVE);
+    EXPECT(holds(grown, kBytes, tag) && number(grown) > number(top) - Stripes::kPeriod);
+  }
+}
+
 SCENARIO(overflow_past_a_taken_and_a_full_arena) {
   char* last = filled(kOverflow, 1);
   char* taken = last - kOverflow;

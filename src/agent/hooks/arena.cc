@@ -66,9 +66,17 @@ std::optional<long> place(size_t bytes, size_t unit, uintptr_t like, const auto&
   return std::nullopt;
 }
 
-std::optional<long> place_like(Range like, const auto& map) {
+std::optional<long> place_like(Range like, size_t unit, const auto& map) {
   if (!kArena.contains(like.start) || like.empty()) return std::nullopt;
-  return place(like.bytes(), job::Stripes::kPeriod, like.start, map);
+  return place(like.bytes(), unit, like.start, map);
+}
+
+// malloc's blocks start out at one address, so each that moves lies a unit from the last, and may
+// need page tables of its own. No lanes come during a hook but by its Calls.
+size_t unit_of_move(size_t bytes) {
+  if (!may_have_lanes()) return bytes >= kHugeBytes ? kHugeBytes : kOsPageBytes;
+  const size_t period = process->control != nullptr ? process->control->stripes.load().period() : 0;
+  return period != 0 ? period : job::Stripes::kPeriod;
 }
 
 }  // namespace
@@ -122,14 +130,15 @@ long map_in_arena(uintptr_t address, size_t bytes, int protection, int flags, in
 
 std::optional<long> map_like(Range like, int protection, int flags, int fd, uint64_t offset) {
   const Request request{like.bytes(), protection, flags, fd, offset};
-  return place_like(like, [&](uintptr_t address) { return request.map(address); });
+  return place_like(like, job::Stripes::kPeriod,
+                    [&](uintptr_t address) { return request.map(address); });
 }
 
 // A limit on addresses may leave room for the growth alone. The kernel looks at that only once it
 // has found the place free, and under the filter nobody else can take it.
 std::optional<long> reserve_like(Range like) {
   const Request request{like.bytes(), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0};
-  return place_like(like, [&](uintptr_t address) {
+  return place_like(like, unit_of_move(like.bytes()), [&](uintptr_t address) {
     const long start = request.map(address);
     const bool stays_free = start == -ENOMEM && may_open_files() && is_arena_guarded();
     return stays_free ? static_cast<long>(address) : start;

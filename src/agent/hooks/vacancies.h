@@ -33,8 +33,9 @@ class Vacancies {
                                [=](Range free) { return range.within(free) == range; });
   }
 
+  /// With those that it has forgotten.
   size_t bytes() const {
-    size_t all = 0;
+    size_t all = forgotten_;
     for (const Range free : std::span(ranges_).first(count_)) all += free.bytes();
     return all;
   }
@@ -63,10 +64,12 @@ class Vacancies {
     if (range.empty()) return;
     if (count_ < kMostRanges) return void(ranges_[count_++] = range);
     Range& smallest = *std::ranges::min_element(ranges_, {}, &Range::bytes);
+    forgotten_ += std::min(smallest.bytes(), range.bytes());
     if (smallest.bytes() < range.bytes()) smallest = range;
   }
 
   size_t count_ = 0;
+  size_t forgotten_ = 0;
   std::array<Range, kMostRanges> ranges_{};
 };
 

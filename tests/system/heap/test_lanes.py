@@ -20,6 +20,7 @@ SCENARIOS = re.findall(r"^SCENARIO\((overflow\w+)\)", SOURCE.read_text(), re.MUL
     "pipe_holds_dirty_pages",
     "read_only_table",
     "walks_between_memory_without_access",
+    "overflow_and_keep_grown_blocks_together",
     "overflow_guarded_and_copy_to_other_lanes",
 ]
 FORK, PREADV2 = 57, 327

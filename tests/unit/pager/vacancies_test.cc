@@ -42,6 +42,7 @@ TEST(Vacancies, ForgetsTheSmallestOfTooMany) {
   vacancies->add({0, 1});
   for (uintptr_t i = 1; i <= Vacancies::kMostRanges; ++i) vacancies->add({4 * i, 4 * i + 2});
   EXPECT_FALSE(vacancies->contain({0, 1}));
+  EXPECT_EQ(vacancies->bytes(), 1 + 2 * Vacancies::kMostRanges);
   for (uintptr_t i = 1; i <= Vacancies::kMostRanges; ++i)
     ASSERT_TRUE(vacancies->contain({4 * i, 4 * i + 2}));
 }
