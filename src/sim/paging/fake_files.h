@@ -46,6 +46,9 @@ class FakeUserfault final : public FakeFile {
   }
   /// A signal makes one waiting thread withdraw its fault.
   void interrupt(Random& random);
+  /// Whether a thread has long been left waiting for a page that it could use. So much time counts
+  /// since the last call.
+  bool has_forgotten(Duration passed);
   /// The process has been killed.
   void clear();
 
@@ -64,6 +67,7 @@ class FakeUserfault final : public FakeFile {
     uffd_msg message;
     std::coroutine_handle<> thread;
     bool is_read = false;
+    Duration needless{};
   };
 
   void queue_changed() const;

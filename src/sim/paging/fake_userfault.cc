@@ -10,6 +10,8 @@ namespace {
 
 /// A copy from here cannot be made.
 constexpr uintptr_t kNeverMapped = 0x10000;
+/// Less than the time after which idle shards are dismissed, which wakes all threads.
+constexpr Duration kLongestNeedlessWait = 15ms;
 
 Range range_of(uffdio_range range) { return {range.start, range.start + range.len}; }
 
@@ -26,6 +28,17 @@ void FakeUserfault::interrupt(Random& random) {
   const auto waiter = faults_.begin() + static_cast<ptrdiff_t>(below(random, faults_.size()));
   process_.threads.make_ready(waiter->thread);
   faults_.erase(waiter);
+}
+
+bool FakeUserfault::has_forgotten(Duration passed) {
+  return std::ranges::count_if(faults_, [&](Waiter& waiter) {
+           const auto& fault = waiter.message.arg.pagefault;
+           const OsPage& page = process_.at(fault.address);
+           const bool must_wait =
+               !page.frame || (page.is_protected && (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0);
+           waiter.needless = must_wait || !waiter.is_read ? 0ns : waiter.needless + passed;
+           return waiter.needless > kLongestNeedlessWait;
+         }) > 0;
 }
 
 void FakeUserfault::clear() {

@@ -32,6 +32,7 @@ class Fiber {
     return !is_paused_;
   }
 
+  bool is_paused() const { return is_paused_; }
   void finish() {
     while (is_paused_) run();
   }

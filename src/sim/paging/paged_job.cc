@@ -153,8 +153,9 @@ size_t PagedJob::count_frames_beyond(size_t os_pages) {
   double frames = 0;
   for (Guest& guest : guests_) {
     if (guest.process.is_dead() || !guest.agent.is_accepted()) continue;
+    pager::PageRef near;
     for_each_paged_frame(guest.process, [&](uintptr_t address, const OsPage& page) {
-      if (!guest.paged->entry_at(address).incomplete)
+      if (!guest.paged->entry_at(address, near).incomplete)
         frames += 1.0 / static_cast<double>(page.frame.use_count());
     });
   }
@@ -166,8 +167,9 @@ std::string PagedJob::find_unmarked_half() {
   std::string found;
   for (size_t number = 0; Guest & guest : guests_) {
     if (!guest.process.is_dead() && guest.agent.is_accepted() && guest.paged->is_current()) {
+      pager::PageRef near;
       for_each_paged_frame(guest.process, [&](uintptr_t address, const OsPage& /*page*/) {
-        const pager::Page entry = guest.paged->entry_at(address);
+        const pager::Page entry = guest.paged->entry_at(address, near);
         if (entry.state == pager::Page::State::absent && !entry.incomplete)
           found = fmt::format("process {} has an unmarked half at {:#x}", number, address);
       });
@@ -191,6 +193,14 @@ std::string PagedJob::stalled_since(Duration time) const {
                        step->first / 1ms);
   }
   return {};
+}
+
+bool PagedJob::has_forgotten_thread(Duration passed) {
+  bool has_one = false;
+  for (Guest& guest : guests_) {
+    for (FakeUserfault& each : guest.process.userfaults) has_one |= each.has_forgotten(passed);
+  }
+  return has_one;
 }
 
 PagedJob::Guest& PagedJob::draw_guest() { return guests_[below(world_.random, guests_.size())]; }

@@ -58,6 +58,8 @@ class PagedJob final : Program::Job, pager::Slots::Reads {
   bool has_uncounted_pages() const;
   /// Says which step has lasted since `time`, if one has.
   std::string stalled_since(Duration time) const;
+  /// As in FakeUserfault.
+  bool has_forgotten_thread(Duration passed);
 
   /// These three strike a process at random. `guess` does what run-ahead may, in a turn of the
   /// node.

@@ -44,9 +44,11 @@ bool PagedProcess::is_current() {
          !memory_.is_stalled() && !paging_.loader().paused() && !paging_.evictor().is_busy();
 }
 
-pager::Page PagedProcess::entry_at(uintptr_t address) {
-  const pager::PageRef page = space_->table().find(address);
-  pager::Page entry = page ? *page : pager::Page{};
+pager::Page PagedProcess::entry_at(uintptr_t address, pager::PageRef& near) {
+  if (!near || !near.chunk->range.contains(address)) near = space_->table().find(address);
+  if (!near) return pager::Page{};
+  near.index = (address - near.chunk->origin) / kPageBytes;
+  pager::Page entry = *near;
   if (entry.state == pager::Page::State::absent && space_->offers != nullptr &&
       space_->offers->find(address).get().state == pager::Offers::State::committed)
     entry.state = pager::Page::State::loading;

@@ -39,7 +39,8 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   /// Whether the tables have caught up with the kernel and with the agent.
   bool is_current();
   /// Gives an empty entry where there is none. A page that a shard is installing is loading.
-  pager::Page entry_at(uintptr_t address);
+  /// `near` is the last page that it has found, and speeds a walk up.
+  pager::Page entry_at(uintptr_t address, pager::PageRef& near);
   /// It unfolds no table.
   bool is_evicted(uintptr_t address) {
     return !space_->table().is_folded_at(address) && paging_.loader().is_worth_prefetching(address);

@@ -37,8 +37,9 @@ class PagingTrial {
     start_jobs();
     while (verdict_.failure().empty() &&
            !std::ranges::all_of(jobs_, &PagedJob::is_over, &Running::job)) {
-      world_.run_until([this] { return !check_limits(); }, between(world_.random, 0ns, 1ms));
-      for (Running& each : jobs_) look_after(each);
+      const Duration time = between(world_.random, 0ns, 1ms);
+      world_.run_until([this] { return !check_limits(); }, time);
+      for (Running& each : jobs_) look_after(each, time);
     }
     chaos.end();
     check_nothing_is_left();
@@ -115,7 +116,7 @@ class PagingTrial {
     }
   }
 
-  void look_after(Running& each) {
+  void look_after(Running& each, Duration passed) {
     Random& random = world_.random;
     if (chance(random, interrupts_)) each.job.interrupt();
     if (chance(random, guesses_)) node_->host.turn([&] { each.job.guess(); });
@@ -127,6 +128,9 @@ class PagingTrial {
     }
     const std::string stalled = each.job.stalled_since(world_.now() - kLongestStep - stopped_for_);
     if (!stalled.empty()) node_->broken(Promise::refusal_blocks_nothing, stalled);
+    if (each.job.has_forgotten_thread(node_->shards->has_paused() ? 0ns : passed))
+      node_->broken(Promise::refusal_blocks_nothing,
+                    "a thread's page has come, and nobody wakes it");
     const std::string half = each.job.failure().empty() ? each.job.find_unmarked_half() : "";
     if (!half.empty()) node_->broken(Promise::newest_version, half);
     // The manual lets the daemon end a job whose raw system calls it cannot follow.

@@ -20,6 +20,7 @@ class ShardThreads::Thread {
   }
 
   Shard& shard() { return shard_; }
+  bool is_paused() const { return fiber_.is_paused(); }
   void finish_step() { fiber_.finish(); }
   void kick() {
     is_kicked_ = true;
@@ -128,6 +129,10 @@ ShardThreads::ShardThreads(Host& host, Pace pace)
 }
 
 ShardThreads::~ShardThreads() { host_.world().network.divert = nullptr; }
+
+bool ShardThreads::has_paused() const {
+  return std::ranges::any_of(hired_, [](const auto& each) { return each.second->is_paused(); });
+}
 
 void ShardThreads::finish_steps() {
   threads_.kill();

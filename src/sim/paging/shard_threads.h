@@ -19,6 +19,8 @@ class ShardThreads {
                                            std::function<void()> rung);
   /// As in Threads.
   void overlap() { threads_.overlap(); }
+  /// Whether one has lost its core in a step.
+  bool has_paused() const;
   bool empty() const { return hired_.empty(); }
   /// No shard runs again. Call it before a process goes that one may be using.
   void finish_steps();
