@@ -198,6 +198,8 @@ std::string PagedJob::stalled_since(Duration time) const {
 bool PagedJob::has_forgotten_thread(Duration passed) {
   bool has_one = false;
   for (Guest& guest : guests_) {
+    // A fault keeps its turn for memory, also if its page has come meanwhile.
+    if (!guest.paged || guest.paged->awaits_memory()) continue;
     for (FakeUserfault& each : guest.process.userfaults) has_one |= each.has_forgotten(passed);
   }
   return has_one;

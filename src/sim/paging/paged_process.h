@@ -36,6 +36,7 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   void hear(FakeAgent::Says message);
   pager::Foresight& foresight() { return foresight_; }
   pager::Residency& residency() { return space_->residency(); }
+  bool awaits_memory() { return paging_.faults().any_awaits_memory(); }
   /// Whether the tables have caught up with the kernel and with the agent.
   bool is_current();
   /// Gives an empty entry where there is none. A page that a shard is installing is loading.

@@ -83,6 +83,7 @@ class Program {
   Task move_in_hook(Range from, size_t added, Range& to);
   Task move_somewhere(Range from, size_t bytes, bool raw, Range& to);
   Task move_by_stripes(Range from, Range to);
+  void check_lanes(Range range);
   /// Whether the guard and the hooks would let memory go there.
   bool may_move(Range from, Range to) const;
   /// Runs the system call under the agent's hook for it, unless it is `raw`.

@@ -104,6 +104,7 @@ Task Program::remap(Thread& thread, Range from, bool raw) {
     co_await agent_.change_layout(from, to, thread.id, move_in_hook(from, added, to));
     co_await agent_.call(CallKind::grow, {to.start + from.bytes(), to.end}, thread.id);
     agent_.control()->growth.end = 0;
+    check_lanes(to);
     agent_.session.unlock();
   }
   set_usable(to, true);
@@ -146,6 +147,15 @@ Task Program::move_by_stripes(Range from, Range to) {
   for (Range left{from.start, last}, piece; !left.empty(); left.start = piece.end) {
     piece = process_.first_piece(left);
     co_await process_.remap(piece, {piece.start + distance, piece.end + distance}, false);
+  }
+}
+
+// The daemon would end the job at its next move.
+void Program::check_lanes(Range range) {
+  const job::Stripes stripes = process_.stripes;
+  for (uintptr_t at = range.start; at < range.end && stripes.cover(at); at += kOsPageBytes) {
+    if (process_.at(at).watcher != stripes.lane_of(at) + 1)
+      verdict_.broken(Promise::job_runs, node_, "mremap has left memory with another's lane");
   }
 }
 
