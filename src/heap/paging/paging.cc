@@ -261,10 +261,20 @@ std::optional<int64_t> Paging::map(const Area& area) {
   return 0;
 }
 
+// Memory that has come into doubt has no area, and is still watched. So is what it grows by, but by
+// the lane of the page before, and its next move would end the job.
+bool Paging::give_to_lanes(Range added) {
+  if (!memory_.stripes().cover(added.start)) return true;
+  const auto status = memory_.status_at({added.start - kOsPageBytes, added.start});
+  if (status == ProcessMemory::Status::busy) return false;
+  return status == ProcessMemory::Status::unmapped || memory_.watch(added).has_value();
+}
+
 std::optional<int64_t> Paging::grow(Range range) {
   space_.forget_unconfirmed(range);
   const Area* below = space_.areas().find(range.start - 1);
-  if (below == nullptr || below->file) return 0;
+  if (below == nullptr) return give_to_lanes(range) ? std::optional(0) : std::nullopt;
+  if (below->file) return 0;
   Area added = *below;
   added.range = range;
   return map(added);

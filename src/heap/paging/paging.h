@@ -122,6 +122,8 @@ class Paging : Changes::Listener, Shards::Listener {
   void on_fault(Fault fault);
   void on_doorbell();
   void ring_back();
+  /// False if it must be repeated.
+  bool give_to_lanes(Range added);
 
   Timers& timers_;
   Quota& quota_;
