@@ -159,7 +159,9 @@ Task FakeAgent::take(std::span<Victim> run) {
   co_await begin_turn();
   const bool has_events =
       std::ranges::any_of(run, [](const Victim& each) { return each.order->events != 0; });
+  process_.contested = run.front().address;
   co_await process_.threads.yield();
+  process_.contested = 0;
   // The staging area has the main userfaultfd.
   if (has_events || process_.userfaults.front().changing > 0) {
     verdict_.probe("kernel: move refused for an event");

@@ -14,12 +14,14 @@ namespace {
 /// A shard can also lose its core before a gate, and after it.
 class PausingLane final : public pager::Lane {
  public:
-  explicit PausingLane(std::shared_ptr<Lane> lane) : lane_(std::move(lane)) {}
+  PausingLane(FakeProcess& process, std::shared_ptr<Lane> lane)
+      : process_(process), lane_(std::move(lane)) {}
 
   Read read(std::span<pager::Fault> room) override {
     return pausing([&] { return lane_->read(room); });
   }
   FakeMemory::Filled install(Range range, Bytes bytes, bool is_writable) override {
+    process_.dwell_on(range.start);
     return pausing([&] { return lane_->install(range, bytes, is_writable); });
   }
   FakeMemory::Filled map_image(Range range) override { return lane_->map_image(range); }
@@ -35,6 +37,7 @@ class PausingLane final : public pager::Lane {
     return result;
   }
 
+  FakeProcess& process_;
   std::shared_ptr<Lane> lane_;
 };
 
@@ -69,7 +72,7 @@ bool FakeMemory::hides_event() const {
 
 std::vector<std::shared_ptr<pager::Lane>> FakeMemory::lanes() {
   std::vector<std::shared_ptr<pager::Lane>> lanes = inboxes_.lanes();
-  for (auto& lane : lanes) lane = std::make_shared<PausingLane>(lane);
+  for (auto& lane : lanes) lane = std::make_shared<PausingLane>(process_, lane);
   return lanes;
 }
 

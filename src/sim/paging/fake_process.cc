@@ -181,6 +181,13 @@ void FakeProcess::interleave() {
   overlap_shards();
 }
 
+void FakeProcess::dwell_on(uintptr_t address) {
+  if (!Fiber::is_running() || at(address).users > 0) return;
+  contested = address;
+  Fiber::may_pause(20);
+  contested = 0;
+}
+
 void FakeProcess::release_latch() {
   if (--latch_holds_ == 0) latch_opened_.notify();
 }

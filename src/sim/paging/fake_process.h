@@ -104,6 +104,8 @@ class FakeProcess {
   FakeUserfault& watcher_at(uintptr_t address) { return userfaults[at(address).watcher]; }
   /// The daemon is at a system call, so other threads may run: the process's, and shards.
   void interleave();
+  /// A shard is about to install this page. It is most likely to stall where a change can meet it.
+  void dwell_on(uintptr_t address);
   std::function<void()> overlap_shards = [] {};
   /// Called when the loop may have got something to read.
   std::function<void()> readable = [] {};
@@ -120,6 +122,8 @@ class FakeProcess {
   /// Of the program, without the agent's.
   size_t running_threads = 0;
   bool refuses_raw_growth = false;
+  /// The page that a shard is about to install or the agent to take, or 0.
+  uintptr_t contested = 0;
 
  private:
   /// Places in `userfaults`.

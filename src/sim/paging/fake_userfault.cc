@@ -68,16 +68,17 @@ size_t FakeUserfault::read(std::span<uffd_msg> room) {
 }
 
 int FakeUserfault::control(unsigned long command, void* request) {
+  if (command == UFFDIO_COPY) process_.dwell_on(static_cast<uffdio_copy*>(request)->dst);
   process_.interleave();
   const int error = carry_out(command, request);
   if (command != UFFDIO_CONTINUE) process_.interleave();
   return error;
 }
 
-// Each request starts with its range.
+// The other requests start with their range.
 int FakeUserfault::carry_out(unsigned long command, void* request) {
-  const Range range = range_of(*static_cast<uffdio_range*>(request));
   if (command == UFFDIO_COPY) return copy(*static_cast<uffdio_copy*>(request));
+  const Range range = range_of(*static_cast<uffdio_range*>(request));
   if (command == UFFDIO_WRITEPROTECT) return unprotect(range);
   if (command == UFFDIO_REGISTER || command == UFFDIO_UNREGISTER)
     return set_watched(range, command == UFFDIO_REGISTER);

@@ -14,7 +14,7 @@ namespace pagelend::sim {
 class Fiber {
  public:
   /// `pauses` decides at each such call.
-  Fiber(std::function<void()> work, std::function<bool()> pauses)
+  Fiber(std::function<void()> work, std::function<bool(double risk)> pauses)
       : work_(std::move(work)), pauses_(std::move(pauses)) {
     getcontext(&inside_);
     inside_.uc_stack = {.ss_sp = stack_->data(), .ss_size = stack_->size()};
@@ -38,9 +38,9 @@ class Fiber {
   }
 
   static bool is_running() { return running != nullptr; }
-  /// It does nothing outside a fiber.
-  static void may_pause() {
-    if (is_running() && running->pauses_()) running->leave(true);
+  /// It does nothing outside a fiber. A long pause is `risk` times as likely as elsewhere.
+  static void may_pause(double risk = 1) {
+    if (is_running() && running->pauses_(risk)) running->leave(true);
   }
 
  private:
@@ -56,7 +56,7 @@ class Fiber {
 
   static inline thread_local Fiber* running = nullptr;
   std::function<void()> work_;
-  std::function<bool()> pauses_;
+  std::function<bool(double risk)> pauses_;
   std::unique_ptr<Stack> stack_ = std::make_unique_for_overwrite<Stack>();
   ucontext_t inside_{};
   ucontext_t outside_{};

@@ -17,7 +17,7 @@ constexpr Duration kLongestStop = 1500ms;
 constexpr size_t kPagesOver = 4;
 /// The same reserve has room for a job's first table of locators, which is charged once it is
 /// there.
-constexpr size_t kPagesOfLocators = 12;
+constexpr size_t kPagesOfLocators = 20;
 /// The pager counts pages of two OS pages.
 constexpr size_t kOsPagesInPage = kPageBytes / kOsPageBytes;
 
@@ -81,7 +81,7 @@ class PagingTrial {
     const Pace pace{.preempted = one_of(random, {0.0, 0.02, 0.2}),
                     .late_events = one_of(random, {0.0, 0.1, 0.6}),
                     .overlaps = one_of(random, {0.0, 0.1, 0.7}),
-                    .stalled_shards = one_of(random, {0.0, 0.0005, 0.005})};
+                    .stalled_shards = one_of(random, {0.0, 0.0005, 0.003})};
     node_->shards.emplace(node_->host, pace);
     const auto lanes = one_of<uint8_t>(random, {0, 0, 1, 2, 2, 4, 4, 8});
     const job::Stripes stripes{lanes, one_of<uint8_t>(random, {14, 15, 16, 18})};
@@ -100,6 +100,7 @@ class PagingTrial {
                           .changes = one_of(random, {0.01, 0.1, 0.3}),
                           .forks = one_of(random, {0.0, 0.003, 0.03}),
                           .pins = one_of(random, {0.0, 0.02}),
+                          .meddling = one_of(random, {0.0, 0.3, 0.8}),
                           .raw_calls = one_of(random, {0.0, 0.0, 0.1, 0.7}),
                           .refuses_raw_growth = chance(random, 0.6),
                           .exits_abruptly = chance(random, 0.5)};

@@ -58,9 +58,12 @@ Task Program::run(Thread& thread) {
 Task Program::step(Thread& thread) {
   // Changes are most likely to go wrong beside a fork.
   if (chance(world_.random, process_.latch_has_event() ? 0.7 : habits_.changes))
-    return change(thread);
+    return change(thread, draw_address());
+  if (process_.contested != 0 && chance(world_.random, habits_.meddling))
+    return meddle(thread, std::exchange(process_.contested, 0));
   if (chance(world_.random, habits_.pins)) return lend_to_kernel(thread);
-  if (chance(world_.random, habits_.forks) && job_.admit_fork()) return fork(thread);
+  if (chance(world_.random, forking_ > 0 ? 0.3 : habits_.forks) && job_.admit_fork())
+    return fork(thread);
   return walk(thread);
 }
 
@@ -68,6 +71,11 @@ void Program::begin(Thread& thread, std::string_view doing) {
   verdict_.probe(doing);
   thread.began = world_.now();
   thread.doing = doing;
+}
+
+Task Program::meddle(Thread& thread, uintptr_t address) {
+  co_await change(thread, address);
+  co_await access(thread, address, false);
 }
 
 // A walk enters each page at its edge, as the pager expects of one.
@@ -141,7 +149,7 @@ Task Program::fork(Thread& thread) {
   begin(thread, "program: fork");
   ++forking_;
   co_await agent_.before_fork(thread.id);
-  co_await process_.threads.yield();
+  co_await process_.threads.sleep(between(world_.random, 0ns, 2 * habits_.think));
   Program& child = job_.add_process();
   co_await process_.fork(child.process_);
   child.last_changed_ = last_changed_;

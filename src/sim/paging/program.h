@@ -17,6 +17,8 @@ struct Habits {
   double changes = 0;
   double forks = 0;
   double pins = 0;
+  /// The share of steps that go for the page which a shard or the agent is just at.
+  double meddling = 0;
   /// The share of changes that bypass the agent's hooks.
   double raw_calls = 0;
   /// It has the filter against a raw mremap that grows.
@@ -68,6 +70,7 @@ class Program {
   Task step(Thread& thread);
   void begin(Thread& thread, std::string_view doing);
 
+  Task meddle(Thread& thread, uintptr_t address);
   Task walk(Thread& thread);
   Task access(Thread& thread, uintptr_t address, bool write);
   void check(uintptr_t address);
@@ -75,11 +78,12 @@ class Program {
   Task lend_to_kernel(Thread& thread);
   Task fork(Thread& thread);
 
-  Task change(Thread& thread);
+  Task change(Thread& thread, uintptr_t address);
   Task map(Thread& thread, size_t os_pages);
   Task replace(Thread& thread, Range range);
   Task discard(Thread& thread, Range range, bool raw);
   Task remap(Thread& thread, Range from, bool raw);
+  Range find_target(Range& from);
   Task move_in_hook(Range from, size_t added, Range& to);
   Task move_somewhere(Range from, size_t bytes, bool raw, Range& to);
   Task move_by_stripes(Range from, Range to);
@@ -92,7 +96,7 @@ class Program {
   uintptr_t draw_address();
   size_t draw_os_pages();
   /// Usable pages of one mapping that no thread is using. Both may give an empty range.
-  Range find_idle(size_t most_os_pages);
+  Range find_idle(uintptr_t start, size_t most_os_pages);
   Range find_free(size_t bytes, Range to_be_moved = {});
   void set_usable(Range range, bool usable);
 

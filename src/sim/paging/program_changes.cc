@@ -7,7 +7,7 @@ namespace pagelend::sim {
 
 using CallKind = job::Call::Kind;
 
-Task Program::change(Thread& thread) {
+Task Program::change(Thread& thread, uintptr_t address) {
   Random& random = world_.random;
   const auto usable = static_cast<size_t>(
       std::ranges::count_if(process_.pages(process_.addresses()), &OsPage::is_usable));
@@ -15,7 +15,7 @@ Task Program::change(Thread& thread) {
     co_await map(thread, draw_os_pages());
     co_return;
   }
-  const Range range = find_idle(draw_os_pages());
+  const Range range = find_idle(address, draw_os_pages());
   if (range.empty()) co_return;
   last_changed_ = range.start;
   const bool raw = chance(random, habits_.raw_calls);
@@ -31,7 +31,7 @@ Task Program::change(Thread& thread) {
   } else if (how < 7 && raw && chance(random, 0.5)) {
     begin(thread, "program: raw munmap that fails");
     // In doubt, the pager leaves the range to the kernel.
-    for (OsPage& page : process_.pages(range)) page.is_unpaged |= !process_.refuses_raw_growth;
+    for (OsPage& page : process_.pages(range)) page.is_unpaged = true;
     co_await process_.fail_to_unmap(range);
   } else if (how < 8) {
     begin(thread, raw ? "program: raw munmap" : "program: munmap");
@@ -91,11 +91,9 @@ Task Program::discard(Thread& thread, Range range, bool raw) {
 Task Program::remap(Thread& thread, Range from, bool raw) {
   Random& random = world_.random;
   begin(thread, raw ? "program: raw mremap" : "program: mremap");
-  set_usable(from, false);
+  Range to = find_target(from);
   const bool grows = chance(random, raw ? 0.3 : 0.5) && !(raw && process_.refuses_raw_growth);
   const size_t added = grows ? between(random, 1, 40) * kOsPageBytes : 0;
-  Range to = chance(random, 0.3) ? find_idle(from.bytes() / kOsPageBytes) : Range();
-  if (to.bytes() != from.bytes() || !may_move(from, to)) to = {};
   set_usable(to, false);
   if (raw) {
     co_await move_somewhere(from, from.bytes() + added, raw, to);
@@ -109,6 +107,19 @@ Task Program::remap(Thread& thread, Range from, bool raw) {
   }
   set_usable(to, true);
   last_changed_ = chance(random, 0.5) ? to.start : from.start;
+}
+
+// For MREMAP_FIXED, and mostly empty. `from` becomes unusable, and may be cut to fit.
+Range Program::find_target(Range& from) {
+  set_usable(from, false);
+  if (!chance(world_.random, 0.3)) return {};
+  uintptr_t start = process_.contested != 0 ? process_.contested : draw_address();
+  if (process_.stripes.cover(from.start)) start -= (start - from.start) % process_.stripes.period();
+  const Range to = find_idle(start, from.bytes() / kOsPageBytes);
+  if (to.empty() || !may_move(from, to)) return {};
+  set_usable({from.start + to.bytes(), from.end}, true);
+  from.end = from.start + to.bytes();
+  return to;
 }
 
 Task Program::move_in_hook(Range from, size_t added, Range& to) {
@@ -171,8 +182,7 @@ size_t Program::draw_os_pages() {
   return between(world_.random, 1, one_of<size_t>(world_.random, {2, 8, 8, 40, 400}));
 }
 
-Range Program::find_idle(size_t most_os_pages) {
-  const uintptr_t start = draw_address();
+Range Program::find_idle(uintptr_t start, size_t most_os_pages) {
   Range range{start, start};
   for (; range.bytes() < most_os_pages * kOsPageBytes; range.end += kOsPageBytes) {
     const OsPage& page = process_.at(range.end);

@@ -63,8 +63,8 @@ class ShardThreads::Thread {
     tell_loop([&hired = node_.hired_, boot = boot_] { hired.erase(boot); });
   }
   Task lose_core() {
-    const Duration most = chance(world_.random, 0.5) ? Duration(2ms) : Duration(60ms);
-    if (chance(world_.random, node_.pace_.stalled_shards)) {
+    const Duration most = chance(world_.random, 0.5) ? Duration(2ms) : Duration(40ms);
+    if (stalls_) {
       co_await node_.threads_.sleep(between(world_.random, 0ns, most));
     } else {
       co_await node_.threads_.yield();
@@ -93,9 +93,13 @@ class ShardThreads::Thread {
   Shard::Stepped stepped_;
   Signal changed_{node_.threads_};
   bool is_kicked_ = false;
+  bool stalls_ = false;
   Lifetime lifetime_;
   Fiber fiber_{[this] { stepped_ = shard_.step(readable()); },
-               [this] { return chance(world_.random, node_.pace_.overlaps); }};
+               [this](double risk) {
+                 stalls_ = chance(world_.random, risk * node_.pace_.stalled_shards);
+                 return stalls_ || chance(world_.random, node_.pace_.overlaps);
+               }};
 };
 
 class ShardThreads::Driver final : public pager::ShardDriver {

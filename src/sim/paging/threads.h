@@ -20,7 +20,7 @@ struct Pace {
   double late_events = 0;
   /// The probability that threads take steps in the middle of one of the daemon's turns.
   double overlaps = 0;
-  /// The probability that a shard which has lost its core in a step stays without for long.
+  /// The probability that a shard loses its core for long, at each of its calls.
   double stalled_shards = 0;
 };
 
