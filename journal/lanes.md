@@ -26,7 +26,7 @@ The guard refuses raw moves and growth. What a hook adds is watched by the last 
 which the batch holds, and any other mapping stays empty until its Call has been answered. A move beside an unheard discard or unmap takes the victim or nothing, and the event then applies as if it had come a moment later. That was [untrue of `MADV_FREE`](bug-write-after-a-raw-free-is-lost.md).
 Putting a page back is different: after an unheard discard it would revive old bytes. So that, and all else that needs the agent's turn, goes through the lane, and first has shards stop reading.
 
-Wherever these differ from one userfaultfd, it is by argument and by the tests below. No model checker has seen them.
+Wherever these differ from one userfaultfd, it is by argument by the tests below and by [the simulator](simulated-shards.md).
 
 ## Events that a shard reads
 

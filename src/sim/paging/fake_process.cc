@@ -69,7 +69,13 @@ FakeProcess::Watchers FakeProcess::begin_events(Range range) {
 Task FakeProcess::report_unmap(Watchers watchers, Range range) {
   if (watchers.size() > 1) verdict_.probe("kernel: unmap on several lanes");
   const uffd_msg event{.event = UFFD_EVENT_UNMAP, .arg = {.remove = {range.start, range.end}}};
-  for (const uint8_t watcher : watchers) co_await report(watcher, event);
+  for (const uint8_t watcher : watchers) {
+    if (watcher != watchers.front() && chance(world_.random, late_events_)) {
+      contested = range.start;
+      co_await threads.sleep(between(world_.random, 0ns, 3ms));
+    }
+    co_await report(watcher, event);
+  }
 }
 
 Task FakeProcess::unmap(Range range, bool maps_again) {

@@ -122,7 +122,7 @@ class FakeProcess {
   /// Of the program, without the agent's.
   size_t running_threads = 0;
   bool refuses_raw_growth = false;
-  /// The page that a shard is about to install or the agent to take, or 0.
+  /// A page that is about to be installed by a shard, taken by the agent or reported again, or 0.
   uintptr_t contested = 0;
 
  private:
