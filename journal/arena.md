@@ -52,6 +52,7 @@ So the hook copies to a spare mapping with the target's lanes, and moves that. A
 
 Growth beyond the stripes that a process may have at first gave ENOMEM, on which `realloc` copies. But a sparse vector that called `mremap` itself could then not pass 32 GB on a node of 128 MB, so the hook copies it out of the arena.
 The copy at first read every page, which took 2.2 s for an untouched gigabyte on a busy VM. It now skips what neither the kernel nor the node has. The node's word alone would lose memory that it does not page.
+My first version also trusted the kernel alone wherever no node could be asked, and so gave zeros to a child without an agent, whose pages were away. No release had that.
 
 ## The filter's price
 

@@ -189,6 +189,11 @@ SCENARIO(grow_in_a_child_without_a_thread) {
   churn();
   const rlimit limit{4, 4};
   EXPECT(setrlimit(RLIMIT_NOFILE, &limit) == 0);
+  in_child([=] {
+    char* target = map(kPeriod + kHalf) + kHalf;
+    EXPECT(mremap(memory, kPeriod, kPeriod, MREMAP_MAYMOVE | MREMAP_FIXED, target) == target);
+    EXPECT(stripes_hold(target, 1));
+  });
   in_child([=]() mutable {
     for (uint64_t count = 1; count < 8; ++count) {
       char* end = memory + count * kPeriod;

@@ -76,14 +76,15 @@ long reserve_spare(const Session& session, Range target) {
   return other;
 }
 
-// A page may go from the kernel to the node meanwhile, so the node is asked second.
+// A page may go from the kernel to the node meanwhile, so the node is asked second. A child without
+// an agent seems to be granted, and has pages away all the same.
 bool is_untouched(Range range) {
   const Session session;
+  if (session.is_granted() || !may_open_files()) return false;
   bool is_empty = false;
-  if (may_open_files()) run_apart(session, [&] { is_empty = PageMap().is_surely_empty(range); });
-  return is_empty &&
-         (session.is_granted() || session.call(job::Call::Kind::skip_untouched, range) ==
-                                      static_cast<int64_t>(range.bytes()));
+  run_apart(session, [&] { is_empty = PageMap().is_surely_empty(range); });
+  return is_empty && session.call(job::Call::Kind::skip_untouched, range) ==
+                         static_cast<int64_t>(range.bytes());
 }
 
 // A read would fill what has never been touched, which may be most of a reserve.

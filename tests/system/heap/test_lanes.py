@@ -60,7 +60,7 @@ def test_a_child_with_too_few_descriptors_for_its_lanes_runs(start_cluster, scen
 def test_a_child_without_a_thread_moves_what_it_has_added(start_cluster, scenarios, work):
     cluster = start_cluster(1, memory="16M", disk="none")
     done, report = run_job(cluster, work, [scenarios, "grow_in_a_child_without_a_thread"])
-    assert (done.returncode, done.stdout, report["processes_with_lanes"]) == (0, "passed\n", 2)
+    assert (done.returncode, done.stdout, report["processes_with_lanes"]) == (0, "passed\n", 3)
     assert "ulimit -n" in done.stderr
 
 
