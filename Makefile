@@ -3,12 +3,11 @@ PYTHON := /usr/bin/python3 -B
 PYTEST := $(PYTHON) -m pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --durations 10
 NEED := scripts/install-packages.sh
 
-# The agent needs Linux 6.1, or RHEL 9's features. Without them the demo runs in an emulated guest,
-# since turning kernel swap on would change this machine. The system tests expect Linux 6.8.
-HAS_AGENT = build/pagelend doctor 2>&1 | grep -q 'Agent: yes'
+# The agent needs Linux 6.8. On an older kernel, such as Debian 12's own, whatever runs jobs does so
+# in an emulated guest, since turning kernel swap on would change this machine.
 IN_GUEST ?= $(shell dpkg --compare-versions $$(uname -r | cut -d- -f1) lt 6.8 && echo yes)
 
-.PHONY: build everything demo demo-in-guest bench test-programs test test-area sanitize fuzz lint package rpm test-kernel test-upgrade clean
+.PHONY: build everything demo bench test-programs test test-area sanitize fuzz lint package rpm test-kernel test-upgrade clean
 
 build: build/build.ninja
 	cmake --build build --target pagelend pagelend-static
@@ -20,15 +19,15 @@ build/build.ninja: scripts/packages/build.txt
 	@$(NEED) build
 	cmake -S . -B build -G Ninja
 
-demo: build
-	@$(NEED) demo
-	@if $(HAS_AGENT); then bench/run demo; else $(MAKE) demo-in-guest; fi
-
-demo-in-guest: package
-	@$(NEED) demo kernel
+demo: build $(if $(filter yes,$(IN_GUEST)),package)
+	@$(NEED) demo $(if $(filter yes,$(IN_GUEST)),kernel)
+ifeq ($(IN_GUEST),yes)
 	@PAGELEND_GENOMES=build/genomes bench/run demo --pairs 300 --inputs-only
-	@echo "This kernel cannot page jobs, so a short run follows in a slow, emulated guest."
+	@echo "This kernel is older than 6.8, so a short run follows in a slow, emulated guest."
 	@tests/kernel/boot.sh 6.12 env PAGELEND_GENOMES=build/genomes bench/run demo --pairs 300
+else
+	@bench/run demo
+endif
 
 bench: everything
 	@$(NEED) demo bench

@@ -1,7 +1,8 @@
 # Evicting without moves
 
 Most genomics clusters run RHEL 9, and `make demo` is run on Debian 12. Neither kernel has `UFFDIO_MOVE`, so the agent paged nothing there.
-It now stages pages by `mremap(MREMAP_DONTUNMAP)` where the kernel lacks moves. `PAGELEND_OLD_KERNEL=1` makes a daemon on any kernel take every old way.
+With `page_on_old_kernel`, it stages pages by `mremap(MREMAP_DONTUNMAP)` where the kernel lacks moves. That is off by default, since it [can give wrong bytes](bug-old-kernels-give-wrong-bytes.md).
+`PAGELEND_OLD_KERNEL=1` makes a daemon on any kernel take every old way.
 
 ## What the code uses that is newer than 5.14
 

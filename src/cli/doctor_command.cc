@@ -15,6 +15,13 @@ struct Arguments {
   std::string host;
 };
 
+// A later check reports what is wrong with the file.
+bool pages_on_old_kernel(const Arguments& arguments) try {
+  return read_config_as_client(arguments.config_file).page_on_old_kernel;
+} catch (const std::exception&) {
+  return false;
+}
+
 /// Returns whether there is no problem. A check is left out if one that it rests on has failed.
 bool examine(const Arguments& arguments) {
   bool healthy = true;
@@ -34,7 +41,7 @@ bool examine(const Arguments& arguments) {
     return passed;
   };
 
-  check("kernel", check_kernel);
+  check("kernel", [&] { return check_kernel(pages_on_old_kernel(arguments)); });
   check("permissions", check_permissions);
   check("run-ahead", check_run_ahead);
   check("socket buffers", check_socket_buffers);

@@ -190,7 +190,7 @@ int run(const RunOptions& options, bool& has_started) {
       fmt::format("{}\n{:.{}}", slurm_step().name, fmt::to_string(fmt::join(options.command, " ")),
                   JobFacts::kMaxCommandBytes);
   const SwapFloor swap(run_dir, asked_bytes(options), description, options.or_unpaged);
-  Launch launch(options.command, swap, options.swap);
+  Launch launch(options.command, swap, options.swap, options.target.pages_on_old_kernel());
   if (!launch.has_agent() && !named.why_unknown().empty())
     throw RunFailure(job::kFailureStatus, named.why_unknown());
   if (options.or_unpaged && !launch.has_agent())

@@ -40,6 +40,10 @@ uid_t Target::sealer() const {
   return (dir.empty() ? site_of(config_file) : ClusterLayout::open(dir).config(node)).sealer;
 }
 
+bool Target::pages_on_old_kernel() const {
+  return dir.empty() && site_of(config_file).page_on_old_kernel;
+}
+
 OptionRules Target::programs() const {
   return dir.empty() ? site_of(config_file).programs : OptionRules();
 }

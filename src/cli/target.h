@@ -24,6 +24,7 @@ struct Target {
   IndexFolders indexes() const;
   Duration restart_wait() const;
   uid_t sealer() const;
+  bool pages_on_old_kernel() const;
 
   std::string dir;
   size_t node = 0;

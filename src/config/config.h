@@ -93,6 +93,11 @@ struct Config {
   std::vector<std::string> lift_cgroups;
   /// If there is one, only root and its members may start jobs that get a userfaultfd.
   std::optional<uint32_t> userfaultfd_group;
+  /// True: the agent pages jobs on a kernel without UFFDIO_MOVE, such as 6.1, where they otherwise
+  /// need kernel swap. It is off because a correct program can get a wrong byte that way. Turn it
+  /// on to try programs whose results you can check. See
+  /// journal/bug-old-kernels-give-wrong-bytes.md.
+  bool page_on_old_kernel = false;
 
   /// The most Gb/s of pages that the node fetches, and that it pushes. Zero for no cap.
   double max_gbps = 0;

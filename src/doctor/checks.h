@@ -21,7 +21,7 @@ inline Finding problem(std::string text) { return {Finding::Level::problem, std:
 // The checks of `pagelend doctor`. They change nothing, and a node may be running or not. An
 // exception stands for a problem.
 
-Finding check_kernel();
+Finding check_kernel(bool may_be_old);
 Finding check_permissions();
 Finding check_users(const std::filesystem::path& config_file, const Config& config);
 Finding check_run_ahead();

@@ -59,13 +59,13 @@ Finding look_at_store(const Config& config) try {
 
 }  // namespace
 
-Finding check_kernel() {
+Finding check_kernel(bool may_be_old) {
   utsname system{};
   must(uname(&system), "uname");
   const auto verdict = [](const char* lacking) {
     return lacking == nullptr ? "yes" : fmt::format("no, it lacks {}", lacking);
   };
-  const char* lacking = kernel::lacks_for_agent();
+  const char* lacking = kernel::lacks_for_agent(may_be_old);
   std::string agent = verdict(lacking);
   if (const auto slower = kernel::lacks_for_speed(); lacking == nullptr && !slower.empty())
     agent += fmt::format(", in the older way without {}", fmt::join(slower, ", "));
@@ -82,11 +82,12 @@ Finding check_kernel() {
                     "device into the container",
                     kFaultDevice));
   }
-  return fine(ways);
+  if (kernel::has_moves() && kernel::maps_write_protected()) return fine(ways);
+  return warning(ways + ". That way can give a job wrong bytes: see page_on_old_kernel");
 }
 
 Finding check_permissions() {
-  if (kernel::lacks_for_agent() != nullptr && geteuid() == 0) return fine("this user is root");
+  if (kernel::lacks_for_agent(true) != nullptr && geteuid() == 0) return fine("this user is root");
   const Fd device(open(kFaultDevice, O_RDWR | O_CLOEXEC));
   if (!device) {
     return problem(fmt::format("this user cannot open {}: run the node, and this check, as root",

@@ -111,6 +111,7 @@ class Pager::Lobby {
   pager::Rivals& rivals() { return node_.rivals; }
   pager::Allocations& allocations() { return allocations_; }
   void set_userfaultfd_group(gid_t group) { userfaultfd_group_ = group; }
+  void refuse_jobs(std::string reason) { refusal_ = std::move(reason); }
   const auto& jobs() const { return jobs_; }
   std::vector<JobFacts> facts() const;
   std::vector<Account> accounts() const {
@@ -144,6 +145,7 @@ class Pager::Lobby {
   std::vector<job::Token> over_;
   Accounts accounts_;
   std::optional<gid_t> userfaultfd_group_;
+  std::string refusal_;
   /// By user. Any user can make the node log, so that happens at most once a second.
   std::map<uid_t, Time> next_log_;
   Timer reap_;
@@ -196,6 +198,7 @@ std::vector<JobFacts> Pager::Lobby::facts() const {
 }
 
 void Pager::Lobby::admit_job(std::unique_ptr<Channel>& channel, Parcel& parcel, bool is_full) {
+  if (!refusal_.empty()) return channel->refuse(refusal_);
   // Only a job's token gets a process the device that makes userfaultfds.
   if (userfaultfd_group_ && !is_root_or_in(*userfaultfd_group_, Rights::of_peer(channel->fd()))) {
     return channel->refuse(
@@ -426,6 +429,8 @@ void Pager::set_default_borrow(uint64_t bytes) {
 void Pager::set_lift_cgroups(std::vector<std::string> names) {
   lobby_->allocations().lift_cgroups = std::move(names);
 }
+
+void Pager::refuse_jobs(std::string reason) { lobby_->refuse_jobs(std::move(reason)); }
 
 void Pager::set_userfaultfd_group(gid_t group) { lobby_->set_userfaultfd_group(group); }
 

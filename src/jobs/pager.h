@@ -32,6 +32,8 @@ class Pager {
   void set_lift_cgroups(std::vector<std::string> names);
   /// As Config::userfaultfd_group.
   void set_userfaultfd_group(gid_t group);
+  /// New ones that want the agent. Those that are taken over go on.
+  void refuse_jobs(std::string reason);
 
   /// The job needs none of the estate's descriptors any more.
   using TakenOver = std::function<void(kept::Id job)>;

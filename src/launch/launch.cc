@@ -62,14 +62,12 @@ uint64_t resident_limit() {
 
 }  // namespace
 
-Launch::Launch(std::vector<std::string> command, const SwapFloor& swap, bool prefers_swap)
+Launch::Launch(std::vector<std::string> command, const SwapFloor& swap, bool prefers_swap,
+               bool may_be_old)
     : command_(std::move(command)), swap_(swap), program_(find_program(command_.at(0))) {
-  const char* lacking = kernel::lacks_for_agent();
-  if (lacking != nullptr && !swap.is_on()) {
-    throw RunFailure(job::kFailureStatus,
-                     fmt::format("this kernel cannot page the job, since it lacks {}: {}", lacking,
-                                 kernel::advice_without_agent()));
-  }
+  const char* lacking = kernel::lacks_for_agent(may_be_old);
+  if (lacking != nullptr && !swap.is_on())
+    throw RunFailure(job::kFailureStatus, kernel::refusal_without(lacking));
   const char* reason =
       prefers_swap ? "--swap was given" : agent::why_not_loadable(AT_FDCWD, program_.c_str(), 0);
   if (reason != nullptr && !swap.is_on()) {

@@ -27,7 +27,9 @@ class Launch {
  public:
   /// Throws RunFailure if the command or the agent is not there, or the command cannot be paged.
   /// `prefers_swap` leaves out the agent even where it would work.
-  Launch(std::vector<std::string> command, const SwapFloor& swap, bool prefers_swap);
+  /// `may_be_old` is Config::page_on_old_kernel.
+  Launch(std::vector<std::string> command, const SwapFloor& swap, bool prefers_swap,
+         bool may_be_old);
 
   bool has_agent() const { return !agent_.empty(); }
 

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "config/resolve.h"
+#include "os/kernel_features.h"
 #include "wire/key_file.h"
 
 namespace pagelend {
@@ -69,6 +70,8 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
   };
   pager.set_lift_cgroups(config.lift_cgroups);
   if (config.userfaultfd_group) pager.set_userfaultfd_group(*config.userfaultfd_group);
+  if (const char* lacking = kernel::lacks_for_agent(config.page_on_old_kernel))
+    pager.refuse_jobs(kernel::refusal_without(lacking));
   pager.set_full_disk_wait(config.full_disk_wait);
   cache.owner.borrowing().links.inward.cap(config.max_gbps * 1e9);
   cache.owner.borrowing().links.outward.cap(config.max_gbps * 1e9);

@@ -86,9 +86,14 @@ const char* lacks_for_any_job() {
 
 }  // namespace
 
-const char* lacks_for_agent() {
+const char* lacks_for_agent(bool may_be_old) {
   if (const char* feature = lacks_for_any_job()) return feature;
   if (lacks_fault_device()) return "/dev/userfaultfd";
+  if (!may_be_old && !is_taken_for_old()) {
+    if (!has_moves()) return "UFFDIO_MOVE";
+    if (!maps_write_protected()) return "UFFDIO_CONTINUE_MODE_WP";
+    return has_peer_pidfd() ? nullptr : "SO_PEERPIDFD";
+  }
   const Trial trial;
   if (trial.lacks(UFFD_FEATURE_PAGEFAULT_FLAG_WP)) return "UFFDIO_WRITEPROTECT";
   if (trial.lacks(UFFD_FEATURE_EXACT_ADDRESS)) return "UFFD_FEATURE_EXACT_ADDRESS";
@@ -151,9 +156,14 @@ const char* lacks_for_mount() { return lacks_file("/dev/fuse") ? "/dev/fuse" : n
 
 const char* advice_without_agent() {
   return lacks_for_swap() == nullptr
-             ? "upgrade to Linux 6.1 or later, or turn kernel swap on (pagelend swap on, or "
+             ? "upgrade to Linux 6.8 or later, or turn kernel swap on (pagelend swap on, or "
                "pagelend-swap.service)"
-             : "upgrade to Linux 6.1 or later. Until then, the node can only lend and serve mounts";
+             : "upgrade to Linux 6.8 or later. Until then, the node can only lend and serve mounts";
+}
+
+std::string refusal_without(const char* feature) {
+  return std::string("this kernel cannot page the job, since it lacks ") + feature + ": " +
+         advice_without_agent();
 }
 
 }  // namespace pagelend::kernel

@@ -7,6 +7,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 from pagelend.cluster import wait_for
 
 MB = 1 << 20
@@ -16,6 +18,9 @@ KERNEL = tuple(int(part) for part in re.findall(r"\d+", os.uname().release)[:2])
 NOBODY = {"user": "nobody", "group": "nogroup", "extra_groups": [], "cwd": "/tmp"}
 AS_NOBODY = "setpriv --reuid=nobody --regid=nogroup --clear-groups"
 ON_PEER = ["pagelend", "run", "--config", "/etc/pagelend/peer.toml", "--"]
+
+HAS_AGENT = KERNEL >= (6, 8) or os.environ.get("PAGELEND_OLD_KERNEL") == "1"
+needs_the_agent = pytest.mark.skipif(not HAS_AGENT, reason="the agent needs Linux 6.8")
 
 
 def attempt(script, timeout=SECONDS_A_COMMAND, **how):

@@ -8,5 +8,6 @@ if ((!$#)); then
   set -- tests/kernel
   [[ $kernel == 6.1 ]] || set -- "$@" tests/bugs
 fi
-exec "$(dirname "$0")/boot.sh" "$kernel" env PYTEST_DISABLE_PLUGIN_AUTOLOAD=1 python3 -B -m pytest \
+exec "$(dirname "$0")/boot.sh" "$kernel" env PYTEST_DISABLE_PLUGIN_AUTOLOAD=1 \
+  PAGELEND_OLD_KERNEL="${PAGELEND_OLD_KERNEL-}" python3 -B -m pytest \
   -v -rP --color=no --tb=short --durations=0 --durations-min=5 -p no:cacheprovider "$@"

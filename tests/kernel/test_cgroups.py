@@ -5,10 +5,12 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from guest import AS_NOBODY, BUILD, attempt, shell
+from guest import AS_NOBODY, BUILD, attempt, needs_the_agent, shell
 from heap_job import heap_job
 
 from pagelend.cluster import wait_for
+
+pytestmark = needs_the_agent
 
 
 @pytest.mark.parametrize("own_cgroups", [False, True], ids=["in one cgroup", "in cgroups below it"])

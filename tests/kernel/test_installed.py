@@ -10,12 +10,12 @@ import time
 from pathlib import Path
 
 import pytest
-from guest import KERNEL, MB, NOBODY, ON_PEER, nodes, shell, wait_until_joined
+from guest import KERNEL, MB, NOBODY, ON_PEER, needs_the_agent, nodes, shell, wait_until_joined
 from heap_job import heap_command, heap_job
 
 from pagelend.cluster import wait_for
 
-pytestmark = pytest.mark.usefixtures("site")
+pytestmark = [pytest.mark.usefixtures("site"), needs_the_agent]
 
 
 def test_the_doctor_is_content():

@@ -4,8 +4,9 @@ import hashlib
 import os
 import subprocess
 
-from guest import MB, shell
+from guest import MB, needs_the_agent, shell
 
+pytestmark = needs_the_agent
 
 HASHES = """
 import os, socket, sys

@@ -1,7 +1,7 @@
 """What a machine's own settings still break. Each is an open bug."""
 
 import pytest
-from guest import MB, shell
+from guest import MB, needs_the_agent, shell
 from pager_kit import run
 from swap_kit import CGROUPS, NODE_MB, V2, hold, run_alone, swap
 from test_paging import strict_overcommit  # noqa: F401
@@ -12,6 +12,7 @@ bug = pytest.mark.open_bug
 
 
 @bug("strict-overcommit", "under a strict one: .*Cannot allocate memory")
+@needs_the_agent
 def test_a_job_maps_more_than_a_strict_kernel_commits(start_cluster, request):
     script = "import mmap; mmap.mmap(-1, 16 << 30, mmap.MAP_PRIVATE)[0] = 1"
     command = start_cluster(3, "64M").job(0, ["/usr/bin/python3", "-c", script])

@@ -8,10 +8,11 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from guest import AS_NOBODY, MB, attempt, make_old, shell
+from guest import AS_NOBODY, MB, attempt, make_old, needs_the_agent, shell
 
 from pagelend.site import Site
 
+pytestmark = needs_the_agent
 
 EXPORT = Path("/srv/export")
 OWNER, READER, GROUP = 2001, 2002, 3000

@@ -7,9 +7,10 @@ import time
 
 import pytest
 import test_nfs_mounts_and_seals as kit
+from guest import needs_the_agent
 from test_nfs import EXPORT, OWNER, digest, read_as_named_index, user
 
-pytestmark = kit.only("3")
+pytestmark = [needs_the_agent, kit.only("3")]
 server, nfs = kit.server, kit.nfs
 
 INDEX = EXPORT / "index"

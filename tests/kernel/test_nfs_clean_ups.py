@@ -5,9 +5,10 @@ import subprocess
 import pytest
 import test_nfs
 import test_nfs_mounts_and_seals as kit
-from guest import shell
+from guest import needs_the_agent, shell
 from test_nfs import EXPORT, OWNER, user
 
+pytestmark = needs_the_agent
 server, nfs, cluster, slow_link = kit.server, kit.nfs, kit.cluster, test_nfs.slow_link
 
 CLEANS_UP = """

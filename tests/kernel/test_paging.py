@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from guest import AS_NOBODY, BUILD, attempt, shell
+from guest import AS_NOBODY, BUILD, HAS_AGENT, attempt, needs_the_agent, shell
 from test_core_files import NO_CORE
 from test_runners import UNDISTURBED
 
@@ -32,6 +32,7 @@ def run_as_job(cluster, work, program, arguments):
     return attempt(f"{AS_NOBODY} {' '.join(command)}", cwd=work)
 
 
+@needs_the_agent
 @pytest.mark.parametrize(
     "program, arguments",
     [("scenarios", name) for name in SCENARIOS.split()] + [("memory_model", "1 2 300")],
@@ -42,6 +43,7 @@ def test_scenario(start_cluster, work, program, arguments):
     assert sum(json.loads((work / "report").read_text())["evictions"].values()) > 0
 
 
+@needs_the_agent
 @pytest.mark.parametrize("act", ["fork", "exec", "discard", "unmap"])
 def test_a_runner_leaves_no_trace(start_cluster, work, monkeypatch, act):
     monkeypatch.setenv("PAGELEND_SCOUTS", "always")
@@ -50,6 +52,7 @@ def test_a_runner_leaves_no_trace(start_cluster, work, monkeypatch, act):
     assert json.loads((work / "report").read_text())["run_ahead"]["runners"] > 0
 
 
+@needs_the_agent
 def test_several_threads_evict(start_cluster, work):
     """The job looks for them itself."""
     done = run_as_job(start_cluster(2, "384M"), work, "scenarios", "crew_loses_no_write")
@@ -64,6 +67,7 @@ def set_core_pattern():
     path.write_text(before)
 
 
+@needs_the_agent
 @pytest.mark.parametrize("user", ["", AS_NOBODY], ids=["root", "nobody"])
 @pytest.mark.parametrize(
     "limit, name",
@@ -97,6 +101,7 @@ def test_a_piped_core_is_whole_or_absent(set_core_pattern, start_cluster, work, 
     assert (work / "core").read_bytes().startswith(b"\x7fELF")
 
 
+@needs_the_agent
 @pytest.mark.parametrize(
     "pattern, is_traceable", [("|/bin/dd of=/dev/null", True), ("@/run/cores", False)]
 )
@@ -139,6 +144,13 @@ def strict_overcommit():
         path.write_text(before[path])
 
 
+@needs_the_agent
 def test_a_strict_kernel_lets_no_memory_escape(strict_overcommit, start_cluster, work):
     done = run_as_job(start_cluster(3, "64M"), work, "scenarios", "overflow_in_small_pieces")
     assert (done.returncode, done.stderr) == (0, "")
+
+
+@pytest.mark.skipif(HAS_AGENT, reason="this kernel gets the agent")
+def test_an_old_kernel_without_swap_is_refused(start_cluster, work):
+    done = run_as_job(start_cluster(1, "16M"), work, "scenarios", "overflow")
+    assert done.returncode in (125, 126) and "6.8" in done.stderr

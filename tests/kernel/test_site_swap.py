@@ -7,8 +7,9 @@ import time
 from pathlib import Path
 
 import pytest
-from guest import BUILD, shell
+from guest import BUILD, needs_the_agent, shell
 
+pytestmark = needs_the_agent
 
 GROUP = Path("/sys/fs/cgroup/swapped")
 # The longest job takes two minutes, and twice that on a busy host.

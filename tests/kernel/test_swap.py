@@ -17,7 +17,7 @@ import time
 from pathlib import Path
 
 import pytest
-from guest import AS_NOBODY, BUILD, MB, NOBODY, attempt, nodes, shell
+from guest import AS_NOBODY, BUILD, KERNEL, MB, NOBODY, attempt, needs_the_agent, nodes, shell
 from heap_job import heap_job
 from swap_kit import (
     ALLOWANCE,
@@ -108,7 +108,7 @@ def test_three_times_the_node_is_held_within_it(swapping, work, program, kind):
     if program == "holder_musl":
         shell(f"musl-gcc -O2 {Path(__file__).parent}/holder.c -o {work}/{program}")
     # The agent would take a dynamic program, and cannot know what memory it will use.
-    options = ["--swap"] if program == "holder" else []
+    options = ["--swap"] if program == "holder" and KERNEL >= (6, 8) else []
     how = {"options": options, "preexec_fn": unlimit_stack}
     with held_within(NODE_MB * MB + ALLOWANCE, in_a_file=kind == "file"):
         with hold(swapping, work, program, kind, 3 * NODE_MB, 2, **how) as job:
@@ -195,6 +195,7 @@ def test_a_program_that_sizes_itself_is_advised_without_the_agent(swapping, work
     assert done.returncode == 1 and "give it -m GIGABYTES" in done.stderr
 
 
+@needs_the_agent
 def test_a_job_with_the_agent_never_swaps_and_names_what_escapes(swapping, work):
     with hold(swapping, work, "holder", "shared", 3 * NODE_MB) as job:
         job.check()

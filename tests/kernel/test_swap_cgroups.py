@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from guest import AS_NOBODY, MB, attempt, shell
+from guest import AS_NOBODY, MB, attempt, needs_the_agent, shell
 from heap_job import heap_job
 from swap_kit import CGROUPS, NODE_MB, finish, hold, kilobytes, status, swap
 
@@ -152,6 +152,7 @@ def test_a_job_that_has_no_safe_place_is_refused_or_runs_unpaged(swapping, tasks
     assert (done.returncode, done.stdout) == (0, "ran\n") and "runs unpaged" in done.stderr
 
 
+@needs_the_agent
 def test_a_job_with_the_agent_keeps_its_share_beside_one_that_swaps(start_cluster, work):
     cluster = start_cluster(2, "64M")
     swap(cluster, "on")

@@ -2,6 +2,7 @@
 
 import os
 import random
+import subprocess
 import zlib
 
 import pytest
@@ -85,3 +86,23 @@ def test_the_doctor_names_what_is_lacking(built_program):
     assert "Agent: yes, in the older way without UFFDIO_MOVE, UFFDIO_POISON, SO_PEERPIDFD" in (
         run([built_program, "doctor"]).stdout
     )
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a node's jobs need root")
+@pytest.mark.parametrize("is_allowed", [False, True])
+def test_only_the_configuration_allows_the_old_ways(
+    make_site, built_program, work, monkeypatch, is_allowed
+):
+    """The node refuses too, since a job may name another file or be unable to ask the kernel."""
+    monkeypatch.delenv("PAGELEND_OLD_KERNEL")
+    site = make_site(1, started=False, **({"page_on_old_kernel": True} if is_allowed else {}))
+    old = copy_job_program(built_program, work, "old_kernel")
+    site.daemons[0] = subprocess.Popen([old, *site.command(0, "node")])
+    site.wait_until_joined()
+    for prefix in ([old], []):
+        done = run([*prefix, *site.job(0, [PYTHON, "-c", RAW_MOVE])])
+        assert (done.returncode, done.stdout) == ((0, "-12 True\n") if is_allowed else (125, ""))
+        assert ("it lacks UFFDIO_MOVE" in done.stderr) != is_allowed
+    line = run([old, *site.command(0, "doctor")]).stdout.splitlines()[0]
+    assert line.startswith("WARNING" if is_allowed else "PROBLEM")
+    assert ("wrong bytes" in line) == is_allowed

@@ -96,19 +96,21 @@ def test_a_raw_program_maps_a_sealed_file(cluster, built_program, work, ordinary
     assert sum(report["evictions"].values()) > 0
 
 
-def test_a_kernel_without_pidfds_is_refused(cluster, built_program, work, ordinary_user):
-    prefix = [copy_job_program(built_program, work, "linux_4_18")]
+@pytest.mark.parametrize(
+    "kernel, lack", [("old_kernel", "UFFDIO_MOVE"), ("linux_4_18", "pidfd_open")]
+)
+def test_an_old_kernel_is_refused(cluster, built_program, work, ordinary_user, kernel, lack):
+    prefix = [copy_job_program(built_program, work, kernel)]
     done, _report = run_job(cluster, work, ["echo", "ran"], prefix=prefix, **ordinary_user)
     assert (done.returncode, done.stdout) == (125, "")
-    assert "upgrade to Linux 6.1" in done.stderr and "it lacks pidfd_open" in done.stderr
+    assert "upgrade to Linux 6.8" in done.stderr and f"it lacks {lack}" in done.stderr
 
 
-@pytest.mark.parametrize("options", [[], ["--sandboxed"]], ids=["plain", "sandboxed"])
 def test_a_job_that_may_not_move_pages_is_ended(
-    cluster, built_program, scenarios, work, ordinary_user, options
+    cluster, built_program, scenarios, work, ordinary_user
 ):
     """Its node's kernel has moves, so its userfaultfds are made for those."""
-    prefix = [copy_job_program(built_program, work, "old_kernel"), *options]
+    prefix = [copy_job_program(built_program, work, "old_kernel"), "--sandboxed"]
     done, _report = run_job(cluster, work, [scenarios, "overflow"], prefix=prefix, **ordinary_user)
     assert (done.returncode, done.stdout) == (125, "") and "forbids UFFDIO_MOVE" in done.stderr
 

@@ -169,14 +169,14 @@ def test_keygen_never_overwrites(make_site):
     "kernel, ways, advice",
     [
         (None, "Agent: yes.", ""),
-        ("old_kernel", "Agent: yes, in the older way without UFFDIO_MOVE.", ""),
+        ("old_kernel", "Agent: no, it lacks UFFDIO_MOVE.", "upgrade to Linux 6.8"),
         ("linux_4_18", "lacks pidfd_open. Swap: no, it lacks pidfd_open.", "lend and serve mounts"),
     ],
 )
 def test_the_doctor_asks_the_kernel_and_not_its_version(built_program, work, kernel, ways, advice):
     prefix = [copy_job_program(built_program, work, kernel)] if kernel else []
     line = outcome([*prefix, built_program, "doctor"]).stdout.splitlines()[0]
-    assert line.startswith("PROBLEM" if advice else "ok") and os.uname().release in line
+    assert line.startswith("PROBLEM" if kernel else "ok") and os.uname().release in line
     assert ways in line and advice in line and "Mount: " in line
 
 
