@@ -75,7 +75,7 @@ def test_an_index_and_a_heap_outlive_their_daemon(start_cluster, work, protectio
     cluster.indexes = [work / "index"]
     job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, work / "index", protection])
     with open(f"/proc/{pid}/maps") as maps:
-        assert any(" r--p " in line and "/memfd:" in line for line in maps) == (protection == 1)
+        assert ("/memfd:pagelend-image" in maps.read()) == (protection == 1)
     cluster.kill_daemon(0)
     cluster.restart(0)
     assert job.communicate("\n") == (f"{zlib.crc32(content)} {zlib.crc32(content)}\n", "")
