@@ -187,6 +187,9 @@ SCENARIO(grow_in_a_child_without_a_thread) {
   char* memory = map(kPeriod);
   stamp_stripes(memory, 1);
   churn();
+  for (size_t at = 0; at < kPeriod; at += kHalf) {
+    for (; is_present(memory + at); usleep(1000)) madvise(memory, kPeriod, MADV_PAGEOUT);
+  }
   const rlimit limit{4, 4};
   EXPECT(setrlimit(RLIMIT_NOFILE, &limit) == 0);
   in_child([=] {
