@@ -67,6 +67,9 @@
 // A take-over   from the last daemon's records, before any page is served (job_inheritance.cc).
 // SpaceReaper   once the process has ended.
 //
+// Shards install only pages that are on offer, and all rest and have been heard before Changes
+// applies anything (Loader::withdraw). AddressSpace takes offers back wherever content changes.
+//
 // Workers install pages, but never while a userfaultfd is read, and an event withdraws the installs
 // that wait (Installer). While a Grant leaves the memory with the kernel, no page is away, and its
 // events go to the Grant instead of Changes.

@@ -41,7 +41,7 @@ struct PagingCounters {
   uint64_t disk = 0;
   /// Those of them that were fetched before a fault asked.
   uint64_t prefetched = 0;
-  /// Those from a lender that a shard has served.
+  /// Those that a shard has installed.
   uint64_t by_shards = 0;
   /// Those from a lender or the disk that had never been resident: no memory would have saved them.
   uint64_t first_reads = 0;
