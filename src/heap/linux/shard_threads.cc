@@ -70,7 +70,7 @@ class ShardThreads::Thread {
     Crowding crowding;
     Time polls_until{};
     for (Shard::Lanes readable = 0; !is_dismissed;) {
-      const Shard::Stepped stepped = shard.step(readable);
+      const Shard::Stepped stepped = shard.step(readable, now() < polls_until);
       if (stepped.must_ring && !has_rung.exchange(true)) eventfd_write(loops_bell_->get(), 1);
       if (const Time time = now(); stepped.is_busy)
         polls_until = crowding.is_quiet(time) ? time + kLingering : Time();

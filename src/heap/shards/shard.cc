@@ -15,6 +15,8 @@ constexpr size_t kFaultsAtOnce = 32;
 /// A fault behind this many orders waits for about a round trip more.
 constexpr size_t kOrdersAtOnce = 64;
 constexpr size_t kTicketsForFaults = 64;
+/// With more claims than this, their times scatter too much for a thread to be woken early.
+constexpr size_t kMostEarlyWakes = 4;
 /// In place of the lane of a fault that the loop has seen already.
 constexpr size_t kOrdered = SIZE_MAX;
 /// A miss, the end of its claim, and the fault again if that has failed.
@@ -51,10 +53,11 @@ Shard::~Shard() {
 }
 
 // Requests leave first, since their round trips can pass while other pages are installed.
-Shard::Stepped Shard::step(Lanes readable) {
+Shard::Stepped Shard::step(Lanes readable, bool is_polled) {
   if (!desk_.rest.begin()) return {};
   now_ = clock_();
   desk_.stepped_at.store(now_, std::memory_order_relaxed);
+  is_polled_ = is_polled;
   has_worked_ = must_ring_ = false;
   for (const auto& [fault, lane] : std::exchange(hungry_, {})) serve(fault, lane);
   for (Lanes left = (std::exchange(unread_, 0) | readable) & lanes_; left != 0; left &= left - 1)
@@ -65,6 +68,7 @@ Shard::Stepped Shard::step(Lanes readable) {
   if (std::exchange(must_flush_, false)) link_->flush();
   desk_.news.publish();
   link_->receive(answered_);
+  const Time next_wake = wake_early();
   desk_.sketches.publish();
   desk_.news.publish();
   if (has_worked_) desk_.worked.store(desk_.worked.load() + (clock_() - now_));
@@ -75,8 +79,8 @@ Shard::Stepped Shard::step(Lanes readable) {
                   .link = link_->wait()};
   const bool is_held_up = unread_ != 0 || !hungry_.empty() || !watched_.empty() ||
                           !desk_.orders.empty() || !desk_.faults.empty();
-  stepped.link.until =
-      std::min(stepped.link.until, now_ + (is_held_up ? kLookInterval : ShardDesk::kHeartbeat));
+  stepped.link.until = std::min(
+      {stepped.link.until, next_wake, now_ + (is_held_up ? kLookInterval : ShardDesk::kHeartbeat)});
   return desk_.rest.end() ? Stepped{.must_ring = true} : stepped;
 }
 
@@ -131,14 +135,17 @@ bool Shard::try_to_serve(const Fault& fault, size_t lane) {
   const Offers::Offer offer = entry.get();
   if (offer.state == State::none || (lane == kOrdered ? !has_lane(offer) : offer.lane != lane))
     return false;
-  if (offer.state == State::committed) {
-    commons_->lanes[offer.lane]->wake(entry.page());
-  } else if (offer.state == State::claimed) {
+  if (offer.state == State::committed) commons_->lanes[offer.lane]->wake(entry.page());
+  if (offer.state != State::offered && is_too_soon(fault, offer)) return true;
+  if (offer.state == State::claimed) {
     Claim& claim = claims_.at(offer.ticket);
     if (claim.waiters == 0) claim.fault = fault;
     if (claim.waiters < UINT16_MAX) ++claim.waiters;
     claim.is_written |= fault.write;
-  } else if (const Start started = start(entry, offer, &fault); started != Start::asked) {
+    claim.is_woken = false;
+  } else if (const Start started =
+                 offer.state == State::offered ? start(entry, offer, &fault) : Start::asked;
+             started != Start::asked) {
     if (started == Start::changed) return try_to_serve(fault, lane);
     if (started == Start::refused || now_ - fault.seen > kLongestHunger) return false;
     must_ring_ |= fault.seen == now_;
@@ -150,6 +157,34 @@ bool Shard::try_to_serve(const Fault& fault, size_t lane) {
   tell(PageMissed{fault, was_under_way, !was_under_way && claims_.at(last_ticket_).is_written},
        commons_->rings_for_misses);
   return true;
+}
+
+bool Shard::is_too_soon(const Fault& fault, Offers::Offer offer) {
+  auto* woken = std::ranges::find(woken_, fault);
+  if (woken == woken_.end()) return false;
+  *woken = {};
+  early_.too_soon();
+  if (offer.state == State::claimed) claims_.at(offer.ticket).is_woken = false;
+  return true;
+}
+
+// Gives when the next is due.
+Time Shard::wake_early() {
+  Time next = kNever;
+  std::erase_if(to_wake_, [&](uint8_t ticket) {
+    Claim& claim = claims_.at(ticket);
+    if (!claim.is_to_wake || claim.waiters != 1) return true;
+    if (const Time due = claim.fault.seen + early_.delay(); clock_() < due) {
+      next = std::min(next, due);
+      return false;
+    }
+    claim.is_to_wake = false;
+    claim.is_woken = has_worked_ = true;
+    woken_.at(next_woken_++ % woken_.size()) = claim.fault;
+    commons_->lanes[claim.offer.lane]->wake(claim.entry.page());
+    return true;
+  });
+  return next;
 }
 
 void Shard::take_orders() {
@@ -205,6 +240,11 @@ Shard::Start Shard::start(Offers::Entry entry, Offers::Offer seen, const Fault* 
   }
   if (fault == nullptr) return Start::asked;
   claim.fault = *fault;
+  claim.is_to_wake = is_polled_ && is_on_credit && claims() <= kMostEarlyWakes;
+  if (claim.is_to_wake) {
+    to_wake_.push_back(ticket);
+    early_.planned();
+  }
   claim.is_written = fault->write || (is_on_credit && ++reads_ % commons_->clean_period != 0);
   return Start::asked;
 }
@@ -248,7 +288,9 @@ void Shard::finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& f
   if (!page.empty() || !fetch) ended.end = install(claim, static_cast<uint8_t>(ticket), page);
   const bool has_come = ended.end >= End::clean;
   // If it has not come, one fault goes to the loop, and the other threads fault again.
-  if (claim.waiters > (has_come ? 0 : 1)) commons_->lanes[claim.offer.lane]->wake(range);
+  // One that was woken too soon has a fault that is still unread.
+  if (claim.waiters > (has_come && !claim.is_woken ? 0 : 1))
+    commons_->lanes[claim.offer.lane]->wake(range);
   if (has_come && claim.waiters > 0) {
     ended.waiters = claim.waiters;
     ended.wait = clock_() - claim.fault.seen;

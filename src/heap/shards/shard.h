@@ -2,6 +2,7 @@
 
 #include "core/owner/shard_link.h"
 #include "heap/shards/desk.h"
+#include "heap/shards/early_wake.h"
 
 namespace pagelend::pager {
 
@@ -35,8 +36,9 @@ class Shard {
 
   ShardDesk& desk() { return desk_; }
   const ShardCommons& commons() const { return *commons_; }
-  /// Does a bounded batch of work, unless it must rest. `readable` lanes may have messages.
-  Stepped step(Lanes readable);
+  /// Does a bounded batch of work, unless it must rest. `readable` lanes may have messages. Only
+  /// a shard that `is_polled` is sure to get its next steps on time.
+  Stepped step(Lanes readable, bool is_polled = false);
 
   /// These two are for the loop, while it rests. Its lanes change only while it has no work.
   void assign(Lanes lanes) { lanes_ = lanes; }
@@ -60,6 +62,9 @@ class Shard {
     uint16_t waiters = 0;
     /// The first of those.
     Fault fault;
+    /// That one is to be woken early, or has been and has not faulted again.
+    bool is_to_wake = false;
+    bool is_woken = false;
   };
   enum class Start : uint8_t { asked, refused, needs_credit, changed };
 
@@ -70,6 +75,8 @@ class Shard {
   void read(size_t lane);
   void serve(const Fault& fault, size_t lane);
   bool try_to_serve(const Fault& fault, size_t lane);
+  bool is_too_soon(const Fault& fault, Offers::Offer offer);
+  Time wake_early();
   void take_orders();
   void follow(uintptr_t order);
   Start start(Offers::Entry entry, Offers::Offer seen, const Fault* fault);
@@ -97,11 +104,18 @@ class Shard {
   std::vector<std::pair<Fault, size_t>> hungry_;
   /// The tickets of pages that their image has, or that another thread is fetching or punching.
   std::vector<uint8_t> watched_;
+  EarlyWake early_;
+  /// Tickets, some of which may have ended.
+  std::vector<uint8_t> to_wake_;
+  /// The last faults that have been woken early.
+  std::array<Fault, 8> woken_{};
+  size_t next_woken_ = 0;
   uint8_t last_ticket_ = 0;
   uint32_t reads_ = 0;
   uint32_t unsketched_ = 0;
   /// These are of the present step.
   Time now_;
+  bool is_polled_ = false;
   bool has_worked_ = false;
   bool must_ring_ = false;
   bool must_flush_ = false;
