@@ -14,15 +14,19 @@ class Creditor {
   Charge& charge() { return charge_; }
   /// Keeps about this many pages at hand.
   void grant(size_t pages);
-  /// Gives back what no shard has taken.
-  void recall();
+  /// Gives back what no shard has taken, or all if they have dropped their work.
+  void recall(bool is_all_unused);
 
  private:
+  void ask(size_t pages, size_t& asked);
+  void add(Charge more);
+
   Quota& quota_;
   Credit& credit_;
   Charge charge_{quota_, 0};
-  size_t wanted_ = 0;
-  size_t asked_ = 0;
+  bool is_wanted_ = false;
+  size_t asked_urgently_ = 0;
+  size_t asked_ahead_ = 0;
   Lifetime lifetime_;
 };
 

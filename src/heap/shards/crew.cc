@@ -112,9 +112,10 @@ void Crew::take_work_back() {
     driver->shard().desk().publish_orders();
     if (is_resting()) driver->shard().drop_work();
   }
-  creditor_.recall();
+  creditor_.recall(is_resting());
   loader_.take_orders_back();
   memory_.wake_all();
+  woke_all_at_ = timers_.now();
 }
 
 bool Crew::take_event() {
@@ -137,7 +138,9 @@ void Crew::hear(ShardDesk& desk) {
     } else if (const auto* missed = std::get_if<PageMissed>(&news)) {
       faults_.missed.push_back(*missed);
     } else {
-      faults_.handed_back.push_back(std::get<FaultHandedBack>(news).fault);
+      Fault& fault = faults_.handed_back.emplace_back(std::get<FaultHandedBack>(news).fault);
+      // That wait has ended, and its thread has faulted again if it had to.
+      if (fault.seen < woke_all_at_) fault.seen = timers_.now();
       ++tally_.handed_back;
     }
   });

@@ -103,6 +103,7 @@ class Crew {
   Stage stage_ = Stage::resting;
   /// The last in which their work was taken back, or `running` if it has not been since.
   Stage taken_back_in_ = Stage::resting;
+  Time woke_all_at_{};
   bool is_hearing_ = false;
   Tally tally_;
   size_t offered_chunks_ = 0;

@@ -21,9 +21,6 @@ constexpr size_t kMostEarlyWakes = 4;
 constexpr size_t kOrdered = SIZE_MAX;
 /// A miss, the end of its claim, and the fault again if that has failed.
 constexpr size_t kNewsOfFault = 3;
-/// Evictions that are under way make room sooner. After that the fault takes its turn among all
-/// that wait for the node's memory.
-constexpr Duration kLongestHunger = 4ms;
 /// A shard that takes longer for a page of an image may have lost its core. The loop does not wait
 /// for it, and fetches the page again.
 constexpr Duration kLongestWatch = 3ms;
@@ -59,7 +56,7 @@ Shard::Stepped Shard::step(Lanes readable, bool is_polled) {
   desk_.stepped_at.store(now_, std::memory_order_relaxed);
   is_polled_ = is_polled;
   has_worked_ = must_ring_ = false;
-  for (const auto& [fault, lane] : std::exchange(hungry_, {})) serve(fault, lane);
+  feed_hungry();
   for (Lanes left = (std::exchange(unread_, 0) | readable) & lanes_; left != 0; left &= left - 1)
     read(static_cast<size_t>(std::countr_zero(left)));
   take_orders();
@@ -106,6 +103,24 @@ void Shard::tell(const ShardNews& news, bool is_urgent) {
   must_ring_ |= is_urgent;
 }
 
+void Shard::feed_hungry() {
+  while (!hungry_.empty() && commons_->credit.is_served(hungry_.front().place)) {
+    const Hungry hungry = hungry_.front();
+    hungry_.pop_front();
+    place_ = hungry.place;
+    serve(hungry.fault, hungry.lane);
+    if (std::exchange(place_, {})) commons_->credit.add(1);
+  }
+}
+
+// It leaves `place_` set if that is still to be served.
+bool Shard::take_credit() {
+  if (!place_) place_ = commons_->credit.queue();
+  if (!commons_->credit.is_served(*place_)) return false;
+  place_.reset();
+  return true;
+}
+
 void Shard::read(size_t lane) {
   std::array<Fault, kFaultsAtOnce> room;
   const bool has_room = has_room_for(room.size());
@@ -143,14 +158,14 @@ bool Shard::try_to_serve(const Fault& fault, size_t lane) {
     if (claim.waiters < UINT16_MAX) ++claim.waiters;
     claim.is_written |= fault.write;
     claim.is_woken = false;
-  } else if (const Start started =
-                 offer.state == State::offered ? start(entry, offer, &fault) : Start::asked;
-             started != Start::asked) {
+  } else if (offer.state == State::offered) {
+    const Start started = start(entry, offer, &fault);
     if (started == Start::changed) return try_to_serve(fault, lane);
-    if (started == Start::refused || now_ - fault.seen > kLongestHunger) return false;
-    must_ring_ |= fault.seen == now_;
-    hungry_.emplace_back(fault, lane);
-    return true;
+    if (started == Start::needs_credit) {
+      must_ring_ = true;
+      hungry_.push_back({fault, lane, std::exchange(place_, {}).value_or(0)});
+    }
+    if (started != Start::asked) return started == Start::needs_credit;
   }
   if (lane == kOrdered) return true;
   const bool was_under_way = offer.state != State::offered || offer.is_ordered != 0;
@@ -161,7 +176,9 @@ bool Shard::try_to_serve(const Fault& fault, size_t lane) {
 
 bool Shard::is_too_soon(const Fault& fault, Offers::Offer offer) {
   auto* woken = std::ranges::find(woken_, fault);
-  if (woken == woken_.end()) return false;
+  if (woken == woken_.end() ||
+      (offer.state == State::claimed && !claims_.at(offer.ticket).is_woken))
+    return false;
   *woken = {};
   early_.too_soon();
   if (offer.state == State::claimed) claims_.at(offer.ticket).is_woken = false;
@@ -215,8 +232,9 @@ Shard::Start Shard::start(Offers::Entry entry, Offers::Offer seen, const Fault* 
   };
   if (free_.empty()) return refuse(seen.is_ordered != 0);
   const bool is_on_credit = seen.is_ordered == 0 && !commons_->offers.is_at_hand(seen);
-  if (is_on_credit && !commons_->credit.take_one())
-    return commons_->locate(seen) ? Start::needs_credit : Start::refused;
+  if (is_on_credit && commons_->credit.left() == 0 && !commons_->locate(seen))
+    return Start::refused;
+  if (is_on_credit && !take_credit()) return Start::needs_credit;
   const uint8_t ticket = last_ticket_ = free_.back();
   free_.pop_back();
   Claim& claim = claims_.at(ticket);

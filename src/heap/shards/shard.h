@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "core/owner/shard_link.h"
 #include "heap/shards/desk.h"
 #include "heap/shards/early_wake.h"
@@ -42,7 +44,8 @@ class Shard {
 
   /// These two are for the loop, while it rests. Its lanes change only while it has no work.
   void assign(Lanes lanes) { lanes_ = lanes; }
-  /// Drops its faults and orders without a word. The loop must wake all threads.
+  /// Drops its faults and orders without a word. The loop must wake all threads, and reset the
+  /// credit.
   void drop_work();
 
  private:
@@ -66,12 +69,19 @@ class Shard {
     bool is_to_wake = false;
     bool is_woken = false;
   };
+  struct Hungry {
+    Fault fault;
+    size_t lane = 0;
+    uint64_t place = 0;
+  };
   enum class Start : uint8_t { asked, refused, needs_credit, changed };
 
   size_t claims() const { return claims_.size() - free_.size(); }
   bool has_lane(Offers::Offer offer) const { return (lanes_ >> offer.lane & 1U) != 0; }
   bool has_room_for(size_t faults) const;
   void tell(const ShardNews& news, bool is_urgent);
+  void feed_hungry();
+  bool take_credit();
   void read(size_t lane);
   void serve(const Fault& fault, size_t lane);
   bool try_to_serve(const Fault& fault, size_t lane);
@@ -100,8 +110,10 @@ class Shard {
   Lanes unread_ = 0;
   std::array<Claim, ShardLink::kTickets> claims_;
   std::vector<uint8_t> free_;
-  /// Faults that wait for credit, with their lanes.
-  std::vector<std::pair<Fault, size_t>> hungry_;
+  /// Faults that wait for credit, in the order of their places in its queue.
+  std::deque<Hungry> hungry_;
+  /// Of the one that is being served again, or has just been refused.
+  std::optional<uint64_t> place_;
   /// The tickets of pages that their image has, or that another thread is fetching or punching.
   std::vector<uint8_t> watched_;
   EarlyWake early_;

@@ -27,6 +27,8 @@ constexpr Duration kIdleUntilDismissed = 1s;
 /// Credit for this long at the present rate, and a burst of faults.
 constexpr size_t kMillisecondsOfCredit = 2;
 constexpr size_t kLeastCredit = 32;
+/// If no room is made for so long, the process may be stopped. The loop knows what to do then.
+constexpr Duration kLongestFamine = 100ms;
 
 /// A store would take the line from every shard's cache.
 template <class Value>
@@ -155,7 +157,11 @@ void Shards::attend() {
 
 // The whole daemon may have been stopped, so it is given one more look.
 void Shards::look_for_laggard() {
-  const bool has_laggard = crew_->has_laggard();
+  const Credit& credit = crew_->commons().credit;
+  if (const uint64_t granted = credit.granted();
+      std::exchange(granted_, granted) != granted || credit.awaited() == 0)
+    fed_at_ = timers_.now();
+  const bool has_laggard = crew_->has_laggard() || timers_.now() > fed_at_ + kLongestFamine;
   if (!std::exchange(has_seen_laggard_, has_laggard) || !has_laggard) return;
   has_seen_laggard_ = false;
   give_up_for(kFirstPause);
@@ -176,6 +182,7 @@ void Shards::steer() {
   const Time now = timers_.now();
   if (crew_->is_resting() && now >= disturbed_at_ + kCalm && may_run() && !memory_.has_event()) {
     crew_->resume(wanted_);
+    fed_at_ = now;
     if (crew_->size() == 0) give_up_for(kLongestPause);
   }
   if (crew_->is_running()) {

@@ -74,6 +74,9 @@ class Shards {
   Time disturbed_at_{};
   Time stopped_at_{};
   bool is_rest_awaited_ = false;
+  /// When the queue for credit last moved or was empty, and where it stood.
+  Time fed_at_{};
+  uint64_t granted_ = 0;
   bool has_seen_laggard_ = false;
   Timer review_;
   Timer attend_;

@@ -41,17 +41,21 @@ TEST(CreditTest, EachPageIsTakenOrRecalledOnce) {
   Credit credit;
   size_t taken = 0;
   size_t recalled = 0;
+  uint64_t place = 0;
   {
     const std::jthread shard([&](const std::stop_token& stop) {
-      while (!stop.stop_requested()) taken += credit.take_one() ? 1 : 0;
+      for (place = credit.queue(); !stop.stop_requested(); std::this_thread::yield()) {
+        for (; credit.is_served(place); place = credit.queue()) ++taken;
+      }
     });
     for (size_t round = 0; round < kRounds; ++round) {
       credit.add(8);
       if (round % 16 == 0) recalled += credit.recall();
     }
   }
+  taken += credit.is_served(place) ? 1 : 0;
   EXPECT_EQ(taken + recalled + credit.recall(), 8 * kRounds);
-  EXPECT_FALSE(credit.take_one());
+  EXPECT_FALSE(credit.is_served(credit.queue()));
 }
 
 TEST(RestTest, AnIdleShardRestsAtOnceAndAWorkingOneAfterItsStep) {

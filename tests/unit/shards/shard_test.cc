@@ -199,12 +199,52 @@ TEST_F(ShardTest, AFaultWaitsForCredit) {
   EXPECT_EQ(present().bytes, content(1));
 }
 
-TEST_F(ShardTest, ButNotForLong) {
+TEST_F(ShardTest, NoLaterFaultOfAnyShardGetsItsCredit) {
   ASSERT_EQ(commons->credit.recall(), 1);
   fault();
-  now += 5ms;
+  const uint64_t later = commons->credit.queue();
+  commons->credit.add(1);
+  EXPECT_FALSE(commons->credit.is_served(later));
+  shard.step(0);
   answer();
-  expect_handed_back(0);
+  EXPECT_EQ(present().bytes, content(1));
+}
+
+TEST_F(ShardTest, CreditThatIsNoLongerNeededGoesBack) {
+  ASSERT_EQ(commons->credit.recall(), 1);
+  fault();
+  ASSERT_TRUE(entry().take_back());
+  commons->credit.add(1);
+  answer();
+  expect_handed_back();
+}
+
+TEST_F(ShardTest, AThreadIsWokenJustBeforeItsPageIsDueAndSeldomTooSoon) {
+  constexpr int kFaults = 4000;
+  int too_soon = 0;
+  Duration ahead{};
+  for (int round = 0; round < kFaults; ++round) {
+    const Time due = now + 150us;
+    ASSERT_FALSE(lane->touch({.address = kAddress}));
+    const Time wake = std::min(shard.step(1, true).link.until, due);
+    now = wake;
+    if (wake < due) shard.step(1, true);
+    // It runs 25 µs after its wake-up.
+    const bool faults_again = lane->waiting_threads() == 0 && wake + 25us < due;
+    if (faults_again) fault();
+    too_soon += faults_again ? 1 : 0;
+    ahead = due - wake;
+    answer();
+    ASSERT_EQ(lane->waiting_threads(), 0);
+    ASSERT_EQ(heard<PageMissed>().size(), 1);
+    news.clear();
+    entry().heard();
+    lane->evict(kAddress);
+    offer(kSlot);
+    commons->credit.add(1);
+  }
+  EXPECT_LT(too_soon, kFaults / 7);
+  EXPECT_GT(ahead, 20us);
 }
 
 TEST_F(ShardTest, TheLoopGetsTheFaultsOfAThreadThatItWants) {
