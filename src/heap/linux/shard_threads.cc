@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kLingering = 200us;
 /// Its rings, its stack, and its link's buffers as far as they are used.
 constexpr size_t kPagesOfThread = (size_t{1} << 20U) / kPageBytes;
+/// Whoever has asked for the room comes back for it sooner.
+constexpr Duration kKeptSpare = 100ms;
 /// All take at most this part of the node's memory.
 constexpr size_t kPart = 32;
 constexpr size_t kForcedPart = 8;
@@ -137,7 +139,8 @@ ShardThreads::ShardThreads(EventLoop& loop, Memory& memory, ResidentSet& residen
       memory_(memory),
       resident_(resident),
       most_threads_(memory.limit() / (is_forced ? kForcedPart : kPart) / kPagesOfThread),
-      open_link_(std::move(open_link)) {}
+      open_link_(std::move(open_link)),
+      release_spare_(loop.timers(), [this] { release_beyond(threads_.size()); }) {}
 
 // One that is still in a call keeps all that it uses.
 ShardThreads::~ShardThreads() {
@@ -146,7 +149,7 @@ ShardThreads::~ShardThreads() {
     while (!thread->is_over && now() < deadline) std::this_thread::sleep_for(100us);
     if (!thread->is_over) std::ignore = thread.release();
   }
-  charge(0);
+  release_beyond(0);
 }
 
 std::unique_ptr<ShardDriver> ShardThreads::hire(const std::string& name,
@@ -162,12 +165,12 @@ std::unique_ptr<ShardDriver> ShardThreads::hire(const std::string& name,
       std::ranges::any_of(threads_, is_colleague)) {
     return nullptr;
   }
+  if (!charge_next()) return nullptr;
   if (!bell_) bell_ = std::make_shared<Fd>(open_bell());
   if (!watch_) watch_.emplace(loop_, bell_->get(), EPOLLIN, [this](uint32_t) { answer_bell(); });
   std::unique_ptr<ShardLink> link = open_link_();
   if (!link) return nullptr;
   threads_.push_back(std::make_unique<Thread>(name, std::move(commons), std::move(link), bell_));
-  charge(threads_.size());
   threads_.back()->rung = std::move(rung);
   return std::make_unique<Driver>(*threads_.back());
 } catch (const std::system_error&) {
@@ -179,16 +182,30 @@ void ShardThreads::answer_bell() {
   for (const std::unique_ptr<Thread>& thread : threads_) {
     if (thread->has_rung && thread->has_rung.exchange(false) && thread->rung) thread->rung();
   }
-  std::erase_if(threads_, [](const auto& thread) { return thread->is_over.load(); });
-  charge(threads_.size());
+  if (std::erase_if(threads_, [](const auto& thread) { return thread->is_over.load(); }) > 0)
+    release_beyond(threads_.size());
 }
 
-void ShardThreads::charge(size_t threads) {
-  const size_t pages = threads * kPagesOfThread;
-  const size_t before = std::exchange(charged_pages_, pages);
-  if (pages == before) return;
-  pages > before ? memory_.charge_unbidden(pages - before) : memory_.release(before - pages);
-  resident_.add_fixed(static_cast<ptrdiff_t>(pages - before));
+bool ShardThreads::charge_next() {
+  const size_t wanted = (threads_.size() + 1) * kPagesOfThread;
+  const auto charged = [this] {
+    asked_pages_ -= kRunPages;
+    charged_pages_ += kRunPages;
+    resident_.add_fixed(kRunPages);
+    release_spare_.start_in(kKeptSpare);
+  };
+  while (charged_pages_ + asked_pages_ < wanted) {
+    asked_pages_ += kRunPages;
+    memory_.charge_ahead(kRunPages, lifetime_.guard(charged));
+  }
+  return charged_pages_ >= wanted;
+}
+
+void ShardThreads::release_beyond(size_t threads) {
+  const size_t spare = charged_pages_ - threads * kPagesOfThread;
+  charged_pages_ -= spare;
+  memory_.release(spare);
+  resident_.add_fixed(-static_cast<ptrdiff_t>(spare));
 }
 
 }  // namespace pagelend::pager

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "core/base/lifetime.h"
 #include "core/memory/resident_set.h"
 #include "heap/shards/shard_host.h"
 #include "os/event_loop.h"
@@ -30,18 +31,23 @@ class ShardThreads {
   class Driver;
 
   void answer_bell();
-  void charge(size_t threads);
+  /// False until room has been made for one more.
+  bool charge_next();
+  void release_beyond(size_t threads);
 
   EventLoop& loop_;
   Memory& memory_;
   ResidentSet& resident_;
   size_t most_threads_;
   size_t charged_pages_ = 0;
+  size_t asked_pages_ = 0;
   OpenLink open_link_;
   /// These two come with the first thread.
   std::shared_ptr<const Fd> bell_;
   std::optional<Watch> watch_;
   std::list<std::unique_ptr<Thread>> threads_;
+  Timer release_spare_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

@@ -75,8 +75,7 @@ bool Crew::rest() {
 
 void Crew::resume(size_t shards) {
   PL_CHECK(stage_ == Stage::resting);
-  if (would_change(shards)) deal(asked_ = std::min(shards, commons_->lanes.size()));
-  if (size_ == 0) asked_ = 0;
+  deal(size_for(shards));
   if (size_ == 0 || !memory_.lend_lanes()) return;
   stage_ = Stage::running;
   taken_back_in_ = stage_;
@@ -87,13 +86,15 @@ void Crew::resume(size_t shards) {
   }
 }
 
-void Crew::deal(size_t shards) {
-  while (drivers_.size() < shards) {
+void Crew::hire(size_t shards) {
+  while (drivers_.size() < std::min(shards, commons_->lanes.size())) {
     std::unique_ptr<ShardDriver> driver = host_.hire(commons_, rung_);
-    if (!driver) break;
+    if (!driver) return;
     drivers_.push_back(std::move(driver));
   }
-  shards = std::bit_floor(std::min(shards, drivers_.size()));
+}
+
+void Crew::deal(size_t shards) {
   if (shards == size_) return;
   take_work_back();
   size_ = shards;

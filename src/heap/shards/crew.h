@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bit>
+
 #include "heap/paging/loader.h"
 #include "heap/shards/creditor.h"
 #include "heap/shards/offering.h"
@@ -35,10 +37,10 @@ class Crew {
   Creditor& creditor() { return creditor_; }
   /// How many shards have lanes.
   size_t size() const { return size_; }
-  /// Whether `resume` would deal the lanes anew for this many.
-  bool would_change(size_t shards) const {
-    return std::min(shards, commons_->lanes.size()) != asked_;
-  }
+  /// Gets this many in all, as far as the node can spare them now.
+  void hire(size_t shards);
+  /// The size that `resume` would give it for this many.
+  size_t size_for(size_t shards) const { return std::bit_floor(std::min(shards, drivers_.size())); }
   bool is_running() const { return stage_ == Stage::running; }
   bool is_resting() const { return stage_ == Stage::resting; }
   /// Whether one has missed several heartbeats.
@@ -98,7 +100,6 @@ class Crew {
   Offering offering_;
   Creditor creditor_;
   std::vector<std::unique_ptr<ShardDriver>> drivers_;
-  size_t asked_ = 0;
   size_t size_ = 0;
   Stage stage_ = Stage::resting;
   /// The last in which their work was taken back, or `running` if it has not been since.

@@ -16,8 +16,8 @@ class ShardDriver {
 
 /// Where one process gets its shards.
 struct ShardHost {
-  /// Gives a further shard, or null if the node can spare none. `rung` is called on the loop after
-  /// a step that must ring, for as long as the result exists.
+  /// Gives a further shard, or null if the node can spare none yet. `rung` is called on the loop
+  /// after a step that must ring, for as long as the result exists.
   std::function<std::unique_ptr<ShardDriver>(std::shared_ptr<ShardCommons> commons,
                                              std::function<void()> rung)>
       hire;

@@ -109,6 +109,7 @@ void Shards::review() {
   if (wanted_ > 0 && !crew_ && may_run())
     crew_.emplace(timers_, quota_, space_, memory_, loader_, host_, [this] { attend(); });
   if (!crew_) return;
+  crew_->hire(wanted_);
   review_.start_in(kReviewInterval);
   attend();
   // The offers of addresses that have been unmapped go only with the crew.
@@ -148,7 +149,8 @@ void Shards::attend() {
   if (crew_->take_event()) (void)rest();
   crew_->hear();
   if (crew_->is_running()) look_for_laggard();
-  if (crew_->is_running() && (!may_run() || crew_->would_change(wanted_))) (void)rest();
+  if (crew_->is_running() && (!may_run() || crew_->size_for(wanted_) != crew_->size()))
+    (void)rest();
   if (!crew_->is_running() && crew_->rest() && std::exchange(is_rest_awaited_, false))
     listener_.shards_rest();
   serve_faults();
@@ -183,7 +185,6 @@ void Shards::steer() {
   if (crew_->is_resting() && now >= disturbed_at_ + kCalm && may_run() && !memory_.has_event()) {
     crew_->resume(wanted_);
     fed_at_ = now;
-    if (crew_->size() == 0) give_up_for(kLongestPause);
   }
   if (crew_->is_running()) {
     crew_->creditor().grant(kLeastCredit + kMillisecondsOfCredit * rate_);
@@ -196,7 +197,7 @@ void Shards::steer() {
   }
   const bool is_over = wanted_ == 0 || now >= stopped_at_ + kLongRest;
   if (is_over) crew_->take_work_back();
-  if (!crew_->is_resting() || wanted_ > 0)
+  if (!crew_->is_resting() || crew_->size_for(wanted_) > 0)
     attend_.start_in(now < stopped_at_ + 4 * kLongRest ? kCalm : kLookInterval);
 }
 
