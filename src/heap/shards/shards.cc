@@ -17,7 +17,7 @@ constexpr Duration kFirstPause = 50ms;
 constexpr Duration kLongestPause = 2s;
 /// A fault waits behind others once its shard works for this part of the time.
 constexpr double kTooBusy = 0.5;
-constexpr double kTooIdle = 0.15;
+constexpr double kTooIdle = 0.22;
 constexpr size_t kSlackReviewsToShrink = 8;
 /// Events and calls come in bursts.
 constexpr Duration kCalm = 100us;
