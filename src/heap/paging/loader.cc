@@ -57,7 +57,8 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
   Crew::Taken taken = crew != nullptr ? crew->take(page, fault, writable) : Crew::Taken{};
   load.is_ordered = taken.is_taken;
   load.patch = std::move(taken.loan);
-  if (fault && !taken.has_fault) load.faults.push_back(*fault);
+  load.has_ordered_fault = taken.has_fault;
+  if (fault) load.faults.push_back(*fault);
   page->state = State::loading;
   loads_.insert_or_assign(page.key(), OwnedLoad(&load));
   if (page.chunk->image) {
@@ -144,6 +145,8 @@ void Loader::installed_by_shard(PageRef page, const PageEnded& ended, Charge cha
   const OwnedLoad load = page->state == State::loading ? take(page.key()) : nullptr;
   PageObserver* observer = space_.residency().observer;
   if (!load && observer != nullptr) observer->loading(page.range(), ended.fetch.has_value());
+  if (load && load->has_ordered_fault && ended.waiters > 0)
+    load->faults.erase(load->faults.begin());
   const bool has_waiters = load && !load->faults.empty();
   if (has_waiters) memory_.wake(page.range());
   if (load && load->receipt) load->receipt->installed = true;

@@ -119,6 +119,8 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
     bool lies_in = false;
     /// A shard has it in hand.
     bool is_ordered = false;
+    /// That has the first of `faults` too, but knows only its page.
+    bool has_ordered_fault = false;
     std::unique_ptr<PatchLoan> patch;
     /// For a page of an image.
     std::optional<Image::Claim> claim;

@@ -68,7 +68,7 @@ class Crew {
   struct Taken {
     /// A shard has the page in hand, and news will follow. Otherwise none will install it.
     bool is_taken = false;
-    /// The shard also wakes the thread, or hands its fault back.
+    /// The shard also wakes the thread, if it installs the page.
     bool has_fault = false;
     std::unique_ptr<PatchLoan> loan;
   };
