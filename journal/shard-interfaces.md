@@ -1,7 +1,7 @@
 # What a shard and the loop share
 
 **Result.** Seven small headers in `src/heap/shards` fix how a shard meets the loop, the kernel and lenders. Three are working code: `Ring`, `Credit` and `Rest`. The others have fakes in `src/sim/shards`.
-The daemon runs no shard yet, so nothing here is a measured gain.
+Nothing here is a measured gain. [shards.md](shards.md) has what was then built.
 
 ## Problem
 
