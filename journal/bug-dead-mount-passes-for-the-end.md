@@ -14,6 +14,7 @@ If it is ready when the command exits, the keeper waits for the mount's word, fo
 | Option | Verdict |
 |---|---|
 | The keeper holds the connection, so that reads wait | It would close the rest, but its user could then answer for the mount. |
+| The keeper holds a restricted `io_uring` in which the connection is registered | Not built. It might make reads wait until the job is stopped, and give no access. Such a ring kept a pipe open in a trial, and FUSE was not tried. Many sites turn `io_uring` off. |
 | A third process holds it | What kills two kills three. |
 | The keeper watches every mount | It would end jobs that never used it. |
 | The keeper counts the job's open files | The last `close` after `umount -l` never reaches the mount, so a correct job would be ended. |

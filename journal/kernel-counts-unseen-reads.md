@@ -37,8 +37,8 @@ Only the difference across the reaping counts now. And threads that reaped side 
 
 After that there was no false find in 220 runs of shell pipelines, Python with threads and children, bwa, minimap2, samtools, Perl and gcc under `--index`, on a busy machine. Nor was there in seven of a paged kraken2, or in one of Java on a sealed index.
 
-A second tester tried 51 kinds of program, and 16 small C programs were taken for raw readers. Java, R, Perl, Ruby, Node, PHP, Python, awk and shells were not.
-The worst was a thread that keeps reading, as one that decompresses input does: no look found the counts at rest, in two runs of three. With the sleep there was no false find in 180 runs, of which 120 also reaped children.
+A second tester tried 51 kinds of program, and 17 small C programs were taken for raw readers. Java, R, Perl, Ruby, Node, PHP, Python, awk and shells were not.
+The worst was a thread that keeps reading, as one that decompresses input does: no look found the counts at rest, in one run of two with two such threads, and in four of four with eight. With the sleep there was no false find in 180 runs, of which 120 also reaped children.
 
 ## What is left
 
