@@ -1,6 +1,7 @@
 #include "ahead/lines/line_server.h"
 
 #include "ahead/stubs/run_on.h"
+#include "heap/images/image.h"
 
 namespace pagelend::pager {
 namespace {
@@ -165,6 +166,12 @@ void LineServer::fetch_fresh(Urgency urgency) {
       // Dropping lines changes patches, on which the requests rest.
       send_requests();
       if (page) marks_.withdraw(page.range());
+      continue;
+    }
+    // Another process has brought the whole page, which only needs mapping.
+    if (page.chunk->image && page.chunk->image->has(page.file_page())) {
+      window_.settle(way, false);
+      refused_.push_back(address);
       continue;
     }
     LineRequest request{.line = static_cast<uint8_t>((address - page.origin()) >> kLineBits),

@@ -1,7 +1,5 @@
 #include "files/images/image_mapper.h"
 
-#include "heap/shards/crew.h"
-
 namespace pagelend::pager {
 
 ImageMapper::ImageMapper(std::shared_ptr<Image> image, const Parts& parts)
@@ -79,7 +77,8 @@ uintptr_t ImageMapper::map_run(Range range) {
        page && page.chunk->image == image_ && page->state == Page::State::absent &&
        image_->has(page.file_page());
        page = page.next()) {
-    run.end = loader_.expect_mapping(page).range.end;
+    loader_.expect_mapping(page);
+    run.end = page.range().end;
     image_->mapped(page.file_page());
   }
   if (const auto late = run.empty() ? nullptr : memory_.map_image(run).late) {
@@ -118,19 +117,6 @@ void ImageMapper::go_on() {
 
 void ImageMapper::grew() {
   if (!std::exchange(has_begun_filling_, true)) fill_.soon();
-}
-
-// If the page never gets there, a fault shows that.
-void ImageMapper::expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) {
-  if (loader_.paused() || (loader_.crew != nullptr && loader_.crew->is_running())) return;
-  any_address(index, [&](uintptr_t address) {
-    const PageRef page = space_.page_at(address);
-    if (page && page->state == Page::State::absent && page->source != Page::Source::zeros &&
-        page.chunk->image == image_ && page.file_page() == index) {
-      also.push_back(loader_.expect_mapping(page));
-    }
-    return false;
-  });
 }
 
 void ImageMapper::gone(PageIndex index) {

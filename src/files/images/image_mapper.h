@@ -41,7 +41,6 @@ class ImageMapper final : Image::Mapper {
   uintptr_t map_run(Range range);
   void fill();
   bool maps(PageIndex index) const override;
-  void expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) override;
   void grew() override;
   void gone(PageIndex index) override;
   bool hold(PageIndex index) override;

@@ -8,9 +8,8 @@
 namespace pagelend::pager {
 namespace {
 
-/// A page is used by three or four processes before it goes again. With many more than that,
-/// mapping it into all costs more than their faults.
-constexpr size_t kMaxEagerMappers = 8;
+/// More processes than this fill an image by their faults alone, since each would map all of it.
+constexpr size_t kMostFillers = 8;
 constexpr PageIndex kPagesOfStretch = 128;
 /// A process takes at most this many more pages from others than it has given, so that they cannot
 /// push its own out.
@@ -101,18 +100,10 @@ Image::Use Image::use_of(PageIndex index) const {
 // An index that is barely used is barely read.
 void Image::count_arrival() {
   if (++arrivals_ < std::max<size_t>(512, files_->bytes() / kPageBytes / 256) ||
-      mappers_.size() > kMaxEagerMappers) {
+      mappers_.size() > kMostFillers) {
     return;
   }
   for (Mapper* mapper : mappers_) mapper->grew();
-}
-
-std::vector<ProcessMemory::AlsoMapped> Image::expect(PageIndex index) {
-  std::vector<ProcessMemory::AlsoMapped> also;
-  if (mappers_.size() > kMaxEagerMappers) return also;
-  also.reserve(mappers_.size());
-  for (Mapper* mapper : mappers_) mapper->expect(index, also);
-  return also;
 }
 
 void Image::remove_payer(PageIndex index) {

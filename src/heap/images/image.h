@@ -23,8 +23,6 @@ class Image {
   class Mapper {
    public:
     virtual ~Mapper() = default;
-    /// Adds where it wants a page that is being installed, and counts it as mapped there.
-    virtual void expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) = 0;
     /// The image is being used, and has just got another page.
     virtual void grew() = 0;
     /// The kernel has taken the page from every process.
@@ -89,8 +87,6 @@ class Image {
   void remove(Mapper& mapper) { std::erase(mappers_, &mapper); }
 
   bool has(PageIndex index) const { return pages_->has(index); }
-  /// Where to map a page that has been fetched, before threads fault on it.
-  std::vector<ProcessMemory::AlsoMapped> expect(PageIndex index);
   /// Whether a process that has just mapped the page is to pay for it with this charge, which may
   /// be empty. If the page is better kept elsewhere, another process takes the charge over.
   bool needs_payer(PageIndex index, const Claim::Client& loader, bool is_demanded, Charge& charge);

@@ -29,7 +29,6 @@ Userfault::Filled copy(Userfault& userfault, const Install& install, Bytes page)
   if (install.image != nullptr) {
     if (!page.empty() && !install.image->write(install.image_page, page))
       return {.status = Status::failed};
-    for (const auto& other : install.also) other.late = other.memory->map_image(other.range).late;
     return userfault.map_image(install.range);
   }
   return userfault.fill(install.range, &page[install.offset], install.writable, false);
@@ -198,7 +197,6 @@ void Installer::report(const Client* client) {
 // Tasks can be taken only in order, so the loop carries out those of other clients.
 void Installer::refuse_waiting(const Client& client) {
   while (Task* task = ring_.take()) {
-    std::erase_if(task->install.also, [&](const auto& other) { return other.client == &client; });
     task->filled = task->client == &client ? Userfault::Filled{.status = Status::busy}
                                            : copy(*task->userfault, task->install, task->page);
     if (wakes(task->install, task->filled)) task->userfault->wake(task->install.range);

@@ -112,10 +112,9 @@ void Loader::hurry(uint64_t key) {
   set.hurry(index);
 }
 
-ProcessMemory::AlsoMapped Loader::expect_mapping(PageRef page) {
+void Loader::expect_mapping(PageRef page) {
   if (PageObserver* observer = space_.residency().observer) observer->loading(page.range(), false);
   space_.residency().share(page);
-  return {this, &memory_, page.range()};
 }
 
 void Loader::join(PageRef page, bool writable, Time fault) {
@@ -345,18 +344,15 @@ void Loader::install(Load& load, Bytes bytes) {
   if (paused_) return delay(load, bytes);
   // A thread that has caught up with its read-ahead would be woken for each page. Unless we know
   // that it waits, its fault is still unread, and is served when this batch of pages is in.
-  memory_.install(
-      *this,
-      {.key = load.key,
-       .range = page.range(),
-       .offset = page.range().start - page.origin(),
-       .writable = load.writable,
-       .waiters = load.lies_in ? 0 : load.faults.size(),
-       .image = image != nullptr ? image->files().get() : nullptr,
-       .image_page = page.file_page(),
-       .also = image != nullptr && !bytes.empty() ? image->expect(page.file_page())
-                                                  : std::vector<ProcessMemory::AlsoMapped>{}},
-      bytes);
+  memory_.install(*this,
+                  {.key = load.key,
+                   .range = page.range(),
+                   .offset = page.range().start - page.origin(),
+                   .writable = load.writable,
+                   .waiters = load.lies_in ? 0 : load.faults.size(),
+                   .image = image != nullptr ? image->files().get() : nullptr,
+                   .image_page = page.file_page()},
+                  bytes);
 }
 
 void Loader::delay(Load& load, Bytes bytes) {
@@ -379,8 +375,6 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
   const PageRef page = space_.table().at_key(load.key);
   // A thread may write to the half that has come.
   if (filled.progress && filled.status != ProcessMemory::Status::done) space_.mark_incomplete(page);
-  for (const ProcessMemory::AlsoMapped& other : install.also)
-    load.claim->image().keep_while(install.image_page, other.late);
   if (filled.late) await_install(install, filled);
   if (filled.late || filled.status == ProcessMemory::Status::busy) return delay(load, bytes);
   if (load.claim && filled.status != ProcessMemory::Status::failed) load.claim->publish();

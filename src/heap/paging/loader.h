@@ -50,8 +50,8 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
              const std::shared_ptr<Receipt>& receipt = {});
   KnownAccess& known_access() { return known_access_; }
   bool is_worth_prefetching(uintptr_t address);
-  /// Another process's install is about to map this absent page of an image.
-  ProcessMemory::AlsoMapped expect_mapping(PageRef page);
+  /// Counts an absent page that its image has as mapped. If it never is, a fault shows that.
+  void expect_mapping(PageRef page);
   const Image::Claim::Client* as_client() const { return this; }
   size_t under_way() const { return loads_.size() + awaiting_memory_; }
   bool awaits_memory() const { return awaiting_memory_ > 0; }

@@ -98,15 +98,6 @@ class ProcessMemory {
     std::shared_ptr<const Filled> late;
   };
 
-  class Client;
-  /// Where another process maps the same page of an image. It hears nothing of the result.
-  struct AlsoMapped {
-    const Client* client;
-    ProcessMemory* memory;
-    Range range;
-    /// The install sets it to Filled::late.
-    mutable std::weak_ptr<const Filled> late;
-  };
   struct Install {
     /// For the client.
     uint64_t key = 0;
@@ -119,7 +110,6 @@ class ProcessMemory {
     /// If set, the range maps this page of an image. Any bytes are written there first.
     const ImageFiles* image = nullptr;
     PageIndex image_page = 0;
-    std::vector<AlsoMapped> also;
   };
   class Client {
    public:
@@ -152,7 +142,7 @@ class ProcessMemory {
   /// `zero` takes at most 64 halves.
   virtual Filled fill(Range range, Bytes bytes) = 0;
   virtual Filled zero(Range range) = 0;
-  /// Maps pages that an image has, write-protected, and wakes nobody. Any thread may call it.
+  /// Maps pages that an image has, write-protected, and wakes nobody.
   virtual Filled map_image(Range range) = 0;
   /// As `watch`, and also for the pages that the image has and the process does not map.
   virtual std::optional<bool> watch_image(Range range) = 0;
