@@ -182,6 +182,7 @@ void FakeProcess::kill() {
 }
 
 void FakeProcess::interleave() {
+  was_called = true;
   if (Fiber::is_running()) return Fiber::may_pause();
   threads.overlap();
   overlap_shards();

@@ -122,6 +122,8 @@ class FakeProcess {
   /// Of the program, without the agent's.
   size_t running_threads = 0;
   bool refuses_raw_growth = false;
+  /// The daemon has made a system call since a checker cleared this.
+  bool was_called = false;
   /// A page that is about to be installed by a shard, taken by the agent or reported again, or 0.
   uintptr_t contested = 0;
 

@@ -166,7 +166,8 @@ size_t PagedJob::count_frames_beyond(size_t os_pages) {
 std::string PagedJob::find_unmarked_half() {
   std::string found;
   for (size_t number = 0; Guest & guest : guests_) {
-    if (!guest.process.is_dead() && guest.agent.is_accepted() && guest.paged->is_current()) {
+    if (!guest.process.is_dead() && guest.agent.is_accepted() && guest.paged->is_current() &&
+        std::exchange(guest.process.was_called, false)) {
       pager::PageRef near;
       for_each_paged_frame(guest.process, [&](uintptr_t address, const OsPage& /*page*/) {
         const pager::Page entry = guest.paged->entry_at(address, near);

@@ -74,8 +74,11 @@ void Program::begin(Thread& thread, std::string_view doing) {
 }
 
 Task Program::meddle(Thread& thread, uintptr_t address) {
-  co_await change(thread, address);
-  co_await access(thread, address, false);
+  last_changed_ = address;
+  const bool is_mapped = process_.at(address).is_mapped;
+  Task step = is_mapped ? change(thread, address) : map(thread, 2);
+  co_await step;
+  co_await access(thread, address, !is_mapped);
 }
 
 // A walk enters each page at its edge, as the pager expects of one.
