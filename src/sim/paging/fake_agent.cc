@@ -22,8 +22,8 @@ void FakeAgent::evict(size_t first, size_t orders) {
 Task FakeAgent::attach(bool is_forked) {
   if (is_forked) co_await process_.fault_in(FakeProcess::kDoorbell.start, false, 1);
   say_(Says::attach);
-  while (!is_accepted_) co_await received_.wait();
   process_.threads.start(serve());
+  while (!is_accepted_) co_await received_.wait();
 }
 
 Task FakeAgent::call(CallKind kind, Range range, pid_t thread) {

@@ -51,8 +51,10 @@ class ShardThreads::Thread {
   }
   void tell_loop(std::function<void()> news) {
     world_.scheduler.in(node_.pace_.draw(world_.random),
-                        lifetime_.guard([&host = node_.host_, news] { host.turn(news); }));
-  }
+                        lifetime_.guard([&host = node_.host_, news = std::move(news)] {
+                          host.turn(std::cref(news));
+                        }));
+  }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the scheduler owns the action.
 
   Task run() {
     while (rung) {
