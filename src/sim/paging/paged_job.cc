@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxForks = 16;
 constexpr size_t kMaxRunning = 4;
+/// Of a process's addresses, which are searched in turn. All at once would double a seed's time.
+constexpr size_t kBytesInLook = 512 * kOsPageBytes;
 
 pager::Quota::Caps caps_for(Timers& timers, size_t cap) {
   if (cap == 0) return {};
@@ -16,9 +18,8 @@ pager::Quota::Caps caps_for(Timers& timers, size_t cap) {
 }
 
 template <class Visit>
-void for_each_paged_frame(FakeProcess& process, Visit visit) {
-  for (uintptr_t address = process.addresses().start;
-       const OsPage& page : process.pages(process.addresses())) {
+void for_each_paged_frame(FakeProcess& process, Range range, Visit visit) {
+  for (uintptr_t address = range.start; const OsPage& page : process.pages(range)) {
     if (page.frame && page.is_usable && !page.is_being_discarded && !page.is_unpaged)
       visit(address, page);
     address += kOsPageBytes;
@@ -154,10 +155,11 @@ size_t PagedJob::count_frames_beyond(size_t os_pages) {
   for (Guest& guest : guests_) {
     if (guest.process.is_dead() || !guest.agent.is_accepted()) continue;
     pager::PageRef near;
-    for_each_paged_frame(guest.process, [&](uintptr_t address, const OsPage& page) {
-      if (!guest.paged->entry_at(address, near).incomplete)
-        frames += 1.0 / static_cast<double>(page.frame.use_count());
-    });
+    for_each_paged_frame(guest.process, guest.process.addresses(),
+                         [&](uintptr_t address, const OsPage& page) {
+                           if (!guest.paged->entry_at(address, near).incomplete)
+                             frames += 1.0 / static_cast<double>(page.frame.use_count());
+                         });
   }
   return static_cast<size_t>(frames);
 }
@@ -169,7 +171,11 @@ std::string PagedJob::find_unmarked_half() {
     if (!guest.process.is_dead() && guest.agent.is_accepted() && guest.paged->is_current() &&
         std::exchange(guest.process.was_called, false)) {
       pager::PageRef near;
-      for_each_paged_frame(guest.process, [&](uintptr_t address, const OsPage& /*page*/) {
+      const Range all = guest.process.addresses();
+      const uintptr_t start = guest.looked_until < all.end ? guest.looked_until : all.start;
+      const Range part = all.within({start, start + kBytesInLook});
+      guest.looked_until = part.end;
+      for_each_paged_frame(guest.process, part, [&](uintptr_t address, const OsPage& /*page*/) {
         const pager::Page entry = guest.paged->entry_at(address, near);
         if (entry.state == pager::Page::State::absent && !entry.incomplete)
           found = fmt::format("process {} has an unmarked half at {:#x}", number, address);

@@ -79,6 +79,7 @@ class PagedJob final : Program::Job, pager::Slots::Reads {
     std::unique_ptr<PagedProcess> paged;
     bool has_ended = false;
     bool was_stopped = false;
+    uintptr_t looked_until = UINTPTR_MAX;
     /// Keeps the agent's messages in order.
     Duration last_message{};
   };
