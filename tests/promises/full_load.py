@@ -35,7 +35,7 @@ def start_job(jobs, data, mib, *options):
     """Returns its thread and the file of its accesses, once it is past its first pages."""
     file = jobs.seal(jobs.stamp(jobs.cluster.dir / "index", mib, 1)) if data == "index" else None
     accesses = jobs.record.jobs / "0"
-    work = ("--threads", THREADS, "--heap-mib", 0 if file else mib, *options)
+    work = ("--threads", THREADS, "--heap-mib", *((0, "--scan") if file else (mib,)), *options)
     job = in_thread(jobs.record, functools.partial(jobs.run_blocks, file=file), 0, *work)
     filled = mib * CELLS_IN_MIB * ENTRY.size
     wait_for(lambda: accesses.exists() and accesses.stat().st_size > filled, "the job", 120)
@@ -92,6 +92,7 @@ def longest_waits(verdict, data, how, node_mib, lost_s=MEASURED_S, **options):
                 during = max(during, wait_us)
             elif began_us - 1e6 < at_us < began_us:
                 before = max(before, wait_us)
+    verdict.require(during, EVIDENCE, f"{data}, {how}: the job had ended before the fault")
     return before / 1000, during / 1000, max(stalls)
 
 

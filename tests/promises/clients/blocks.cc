@@ -36,6 +36,7 @@ struct Options {
   uint32_t change_ms = 0;
   bool forks = false;
   bool light = false;
+  bool scan = false;
   std::string map;
   std::string nap_until;
 };
@@ -114,6 +115,7 @@ class Job {
   void run() {
     record_.mark(Act::start);
     for (uint32_t at = 0; at < heap_blocks_; ++at) fill(blocks_[at], random_);
+    if (options_.scan) read_all();
     work(options_.seconds, options_.forks);
     if (!options_.nap_until.empty()) nap();
     read_all();
@@ -390,6 +392,7 @@ int main(int argc, char** argv) try {
   app.add_option("--change-ms", options.change_ms, "The mean pause of each thread that changes");
   app.add_flag("--forks", options.forks, "Fork about once a second");
   app.add_flag("--light", options.light, "Change only a few words of a cell");
+  app.add_flag("--scan", options.scan, "Read everything in order first");
   app.add_option("--map", options.map, "Read this file through a mapping too");
   app.add_option("--nap-until", options.nap_until, "After its work, sleep until this file exists");
   CLI11_PARSE(app, argc, argv);
