@@ -11,18 +11,26 @@ from harness import proc
 
 PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
 ALL_CHILDREN = 0x40000000  # __WALL
-OF_A_PROCESS = "page-c-"  # The daemon's threads that serve one process, its shards among them.
+NICE_FIELD = 16  # Of a thread's stat, after its name.
 
 
-def usage(daemon, prefix=""):
-    """The nanoseconds that each thread with such a name has run, and how often it got a core."""
+def usage(daemon):
+    """The nanoseconds that each thread has run, and how often it got a core."""
     nanoseconds, runs = Counter(), Counter()
     for thread in proc.threads(daemon):
-        folder = Path(f"/proc/{daemon}/task/{thread}")
-        times = proc.read(folder / "schedstat").split()
-        if times and proc.read(folder / "comm").startswith(prefix):
+        if times := proc.read(Path(f"/proc/{daemon}/task/{thread}/schedstat")).split():
             nanoseconds[thread], _, runs[thread] = map(int, times)
     return nanoseconds, runs
+
+
+def shards_of(daemon):
+    """Of the threads that serve one process, only shards have a raised priority."""
+    shards = []
+    for thread in proc.threads(daemon):
+        name, _, rest = proc.read(Path(f"/proc/{daemon}/task/{thread}/stat")).rpartition(")")
+        if "(page-c-" in name and int(rest.split()[NICE_FIELD]) < os.nice(0):
+            shards.append(thread)
+    return shards
 
 
 def ptrace(request, thread):
@@ -31,10 +39,11 @@ def ptrace(request, thread):
 
 def stop_busiest_shard(daemon, for_s):
     """It stands still wherever it is, while the other threads run. Tells whether there was one."""
-    before, _ = usage(daemon, OF_A_PROCESS)
+    before, _ = usage(daemon)
     time.sleep(0.03)
-    for thread, _ in (usage(daemon, OF_A_PROCESS)[0] - before).most_common(1):
-        if ptrace(PTRACE_SEIZE, thread):
+    shards = shards_of(daemon)
+    for thread, _ in (usage(daemon)[0] - before).most_common():
+        if thread in shards and ptrace(PTRACE_SEIZE, thread):
             ptrace(PTRACE_INTERRUPT, thread)
             with contextlib.suppress(ChildProcessError):
                 if os.WIFSTOPPED(os.waitpid(thread, ALL_CHILDREN)[1]):
