@@ -180,14 +180,16 @@ class Job {
     for (const Block& block : blocks_) read(block, 0, block.cells.size());
   }
 
-  // Thread t has a heap's cells t, t + threads, and so on. In every fourth burst, the threads of
-  // the same millisecond go to the same pages.
+  // Where any thread writes, thread t has the cells t, t + threads, and so on. In every fourth
+  // burst, the threads of the same millisecond go to the same pages.
   void burst(const Block& block, uint32_t thread, bool may_write, Random& random) const {
-    const uint32_t rows = block.cells.size() / options_.threads;
+    const bool is_divided = block.kind != Kind::file && options_.write_percent > 0;
+    const uint32_t columns = is_divided ? options_.threads : 1;
+    const uint32_t rows = block.cells.size() / columns;
     const bool follows = random() % 4 == 0;
     for_each(0, kBurst, [&](uint32_t /*step*/) {
       const uint64_t draw = follows ? noise(now_us() / 1000, 1) : random();
-      const uint32_t at = draw % rows * options_.threads + thread;
+      const uint32_t at = draw % rows * columns + thread % columns;
       const bool writes = may_write && random() % 100 < options_.write_percent;
       return writes ? write(block, at, random()) : read(block, at);
     });
