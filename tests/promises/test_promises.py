@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from . import rounds, timing
+from . import full_load, rounds, timing
 from .checker import Verdict, check
 from .checker.jobs import BY_FILE
 from .checker.verdict import MEMORY, NO_EXCESS
@@ -70,6 +70,37 @@ def test_promises_hold_under_faults(name):
     assert is_known, f"{verdict}\nThe record is in {record.folder}"
     shutil.rmtree(record.folder, ignore_errors=True)
     assert not broken, f"{OPEN_BUG}: {broken[0]}"
+
+
+SHARDED = {
+    "shards": 6,
+    "shards-changes": 5,
+    "shards-index": 5,
+    "shards-old-kernel": 4,
+    "restarts-shards-changes": 6,
+}
+
+
+@pytest.mark.parametrize("name", SHARDED)
+def test_promises_hold_while_shards_serve(name):
+    record = Record(tempfile.mkdtemp(prefix=f"promises-{name}-"))
+    plan = rounds.ROUNDS[name]
+    plan = replace(plan, style=replace(plan.style, seconds=(1, 2)), gap_s=0.4)
+    rounds.play(plan, record, seed=1, faults=SHARDED[name])
+    verdict = check(record)
+    assert not verdict.broken, f"{verdict}\nThe record is in {record.folder}"
+    shutil.rmtree(record.folder, ignore_errors=True)
+
+
+@pytest.mark.parametrize("how", ["pause", "shard"])
+def test_no_fault_of_a_full_load_waits_for_a_lost_lender_or_shard(how):
+    full_load.check_silence(verdict := Verdict(), how)
+    assert not verdict.broken, str(verdict)
+
+
+def test_a_node_sleeps_once_its_shards_are_idle():
+    full_load.check_sleep(verdict := Verdict(), "heap")
+    assert not verdict.broken, str(verdict)
 
 
 @pytest.mark.open_bug("untraced-excesses", "it had an excess", race=True)
