@@ -40,9 +40,15 @@ FAULTS = {
     "racks": 5,
     "containers": 5,
     "workers-patches": 5,
+    "shards": 6,
+    "shards-changes": 5,
+    "shards-index": 5,
+    "shards-old-kernel": 4,
+    "restarts-shards-changes": 6,
 }
 # Their jobs map no files, so they cannot meet the open bug.
 STRICT = "crashes stale ordinary flushes silent-witnesses replaced-files mounts strict".split()
+STRICT += [name for name in FAULTS if name.startswith("shards")]  # Or only indexes.
 OPEN_BUG = "memory that is left to the kernel, or goes back to it, can pass the limit"
 
 
@@ -63,6 +69,8 @@ MAY_SHOW_IT = pytest.mark.open_bug("kernels-mappings-pass-the-limit", OPEN_BUG, 
 def test_promises_hold_under_faults(name):
     record = Record(tempfile.mkdtemp(prefix=f"promises-{name}-"))  # Where other users can reach it.
     plan = rounds.ROUNDS[name]
+    if plan.block_nodes:
+        plan = replace(plan, style=replace(plan.style, seconds=(1, 2)), gap_s=0.4)
     rounds.play(replace(plan, genomics=plan.genomics[:2]), record, seed=1, faults=FAULTS[name])
     verdict = check(record)
     broken = broken_by(verdict)
@@ -70,26 +78,6 @@ def test_promises_hold_under_faults(name):
     assert is_known, f"{verdict}\nThe record is in {record.folder}"
     shutil.rmtree(record.folder, ignore_errors=True)
     assert not broken, f"{OPEN_BUG}: {broken[0]}"
-
-
-SHARDED = {
-    "shards": 6,
-    "shards-changes": 5,
-    "shards-index": 5,
-    "shards-old-kernel": 4,
-    "restarts-shards-changes": 6,
-}
-
-
-@pytest.mark.parametrize("name", SHARDED)
-def test_promises_hold_while_shards_serve(name):
-    record = Record(tempfile.mkdtemp(prefix=f"promises-{name}-"))
-    plan = rounds.ROUNDS[name]
-    plan = replace(plan, style=replace(plan.style, seconds=(1, 2)), gap_s=0.4)
-    rounds.play(plan, record, seed=1, faults=SHARDED[name])
-    verdict = check(record)
-    assert not verdict.broken, f"{verdict}\nThe record is in {record.folder}"
-    shutil.rmtree(record.folder, ignore_errors=True)
 
 
 @pytest.mark.parametrize("how", ["pause", "shard"])
