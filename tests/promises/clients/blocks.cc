@@ -239,6 +239,8 @@ class Job {
       reallocate(block, random);
     } else if (block.kind == Kind::moved && which > 2) {
       which == 3 ? move_to_any_address(block, random) : grow(block, random);
+    } else if (which == 1) {
+      free_and_reuse(block, at, random);
     } else {
       discard(block, at, random);
     }
@@ -309,6 +311,16 @@ class Job {
       require(madvise(cells.data(), cells.size_bytes(), MADV_DONTNEED) == 0, "madvise");
     }
     note({.stamp = cells.size(), .cell = block.first + at, .act = Act::discard});
+  }
+
+  // As an allocator does. Half of the cells are written again, and must stay.
+  void free_and_reuse(const Block& block, uint32_t at, Random& random) const {
+    const auto cells = block.cells.subspan(at, 2 * (1 + random() % (kRunCells / 2)));
+    require(madvise(cells.data(), cells.size_bytes(), MADV_FREE) == 0, "madvise");
+    note({.stamp = cells.size(), .cell = block.first + at, .act = Act::free});
+    for_each(at, at + cells.size(), [&](uint32_t each) {
+      return each / 2 % 2 == 0 ? write(block, each, random()) : read(block, each);
+    });
   }
 
   // Threads go on reading meanwhile. Returns true in the child.
