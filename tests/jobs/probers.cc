@@ -900,7 +900,11 @@ SCENARIO(attaches_a_segment_over_lines) {
 // The kernel gives the addresses away before the node has heard of the unmap.
 SCENARIO(attaches_a_segment_where_another_thread_unmaps) {
   constexpr size_t kVictims = 100;
-  char* victims = map(kVictims * kVictimBytes);
+  // An address that is taken leaves the choice to the kernel, which also places the segment.
+  static char taken;
+  char* victims =
+      static_cast<char*>(mmap(&taken, kVictims * kVictimBytes, kReadWrite, kAnonymous, -1, 0));
+  size_t replaced = 0;
   for (size_t i = 0; i < kVictims; ++i) fill(victims + i * kVictimBytes, kVictimBytes, kTableTag);
   const int segment = shmget(IPC_PRIVATE, kVictimBytes, 0600);
   EXPECT(shmat(segment, nullptr, 0) != MAP_FAILED && shmctl(segment, IPC_RMID, nullptr) == 0);
@@ -916,8 +920,10 @@ SCENARIO(attaches_a_segment_where_another_thread_unmaps) {
       char* view = static_cast<char*>(shmat(segment, nullptr, 0));
       EXPECT(probes_right(view, offset, 0));
       if (view < victims) shmdt(view);
+      replaced += victims <= view && view <= victim ? 1 : 0;
     }
   }
+  EXPECT(replaced > kVictims / 2);
 }
 
 // The first store to a block sends that back to the kernel, and the later ones meet its return.

@@ -99,6 +99,8 @@ void overtake_fork(void (*change)(SystemCall, char* block, char* spare)) {
     char* other = filled(kBlockBytes, 2);
     char* spare = map(kBlockBytes);
     churn();
+    // A child needs no page from the node that it has inherited.
+    while (is_job() && is_present(block)) madvise(block, kBlockBytes, MADV_PAGEOUT);
     std::jthread forker([=] {
       in_child([=] {
         EXPECT(holds(other, kBlockBytes, 2) && (!reads_block || holds(block, kBlockBytes, 1)));

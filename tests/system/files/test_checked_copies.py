@@ -119,10 +119,13 @@ def test_more_small_indexes_than_the_node_has_descriptors_for(cluster, work):  #
 
 def test_a_local_index_stays_warm_for_the_next_job(cluster, index, work):  # noqa: F811
     script = "import mmap, os; print(sum(mmap.mmap(os.open('index', 0), 0, prot=1)[::4096]))"
-    reports = []
+    faults, read_bytes = [], []
     for _ in range(2):
         uncache(index)
         done, report = run_job(cluster, work, [sys.executable, "-c", script])
         assert done.stdout == f"{sum(CONTENT[::4096])}\n"
-        reports.append(report["faults"]["disk"] + report["faults"]["remote"])
-    assert reports[0] > len(CONTENT) // MIB and reports[1] == 0
+        # A page counts as local while the run that the node has read for it is still here.
+        faults.append(sum(report["faults"].values()))
+        read_bytes.append(sum(node["disk"]["read_bytes"] for node in cluster.nodes()))
+    assert faults[0] > len(CONTENT) // MIB and faults[1] == 0
+    assert read_bytes[1] == read_bytes[0] >= len(CONTENT)
