@@ -3,6 +3,7 @@
 #include <asm/prctl.h>
 #include <sys/shm.h>
 
+#include "agent/files/raw_reads.h"
 #include "agent/files/stand_in.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/lines/handlers.h"
@@ -62,6 +63,11 @@ long on_setrlimit(int resource, const rlimit* limit) {
 
 long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
   if (resource == RLIMIT_CORE) return on_core_limit(pid, limit, before);
+  // Without a descriptor it could neither see the kernel's count of its reads nor tell the node.
+  if (resource == RLIMIT_NOFILE && limit != nullptr && is_readable(&limit->rlim_cur) &&
+      limit->rlim_cur == 0) {
+    expect_raw_reads();
+  }
   const auto set = [=] { return sys(SYS_prlimit64, pid, resource, limit, before); };
   const WithoutScouts within(
       limit != nullptr &&
