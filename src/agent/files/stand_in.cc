@@ -79,8 +79,8 @@ long place_directly(const Session& session, const FileMapping& file, Range range
     };
     return !failed(session.change_layout(range, {}, map, true));
   };
-  const bool is_placed =
-      refuse_raw_moves() && replace(PROT_NONE, flags_for(source), source.image, source.offset);
+  const bool is_placed = (!moves_lose_watch() || refuse_raw_moves()) &&
+                         replace(PROT_NONE, flags_for(source), source.image, source.offset);
   sys(SYS_close, source.image);
   if (is_placed) unlock(range);
   long paged = is_placed ? tell_node(session, range, source, value) : -ENOMEM;
@@ -130,6 +130,10 @@ long place_stand_in(const Session& session, const FileMapping& file, bool has_im
                         (file.is_writable() ? Call::kWritableMapping : 0);
   if (process->control->has_only_read_only_images != 0)
     has_image &= !file.is_writable() && !makes_raw_protections;
+  // Each stripe would take a move, and no thread knows the mapping yet.
+  const bool is_direct =
+      moves_lose_watch() ||
+      (may_have_lanes() && (file.flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) == 0);
   long result = 0;
   for (Range rest = file.range; !rest.empty() && result == 0;) {
     const uint64_t offset = file.offset + (rest.start - file.range.start);
@@ -138,8 +142,8 @@ long place_stand_in(const Session& session, const FileMapping& file, bool has_im
     const Range part = pages_at(rest.start, source.bytes);
     rest.start = part.end;
     const uint64_t value = offset | kind | (rest.empty() ? 0 : Call::kMoreFollows);
-    result = moves_lose_watch() ? place_directly(session, file, part, source, value)
-                                : place(session, part, source, value);
+    result = is_direct ? place_directly(session, file, part, source, value)
+                       : place(session, part, source, value);
   }
   return result;
 }

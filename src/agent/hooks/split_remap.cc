@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "agent/base/apart.h"
+#include "agent/base/clock.h"
 #include "agent/hooks/arena.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/marks.h"
@@ -39,12 +40,25 @@ bool has_no_hole(Range range) {
   return has_no_hole({range.start, middle}) && has_no_hole({middle, range.end});
 }
 
+// The node finishes with events only in a moment without one, and closes the barrier when it needs
+// that. Otherwise it would take the process for restless. But it may also be waiting for this hook.
+void pause_between_moves() {
+  constexpr size_t kMovesAtOnce = 32;
+  constexpr int kMostPauses = 100;
+  static constinit std::atomic<size_t> moves = 0;
+  if (process->control == nullptr || ++moves % kMovesAtOnce != 0) return;
+  for (int left = kMostPauses; left > 0 && process->control->barrier.is_closed != 0; --left)
+    pause_briefly();
+}
+
 // From Linux 6.17 a move of several mappings can fail halfway, and does not say how far it came.
 // A range is cut at its roundest address, so each stripe takes one move.
 bool move_pieces(Range from, uintptr_t to, int flags) {
   if (from.empty()) return true;
-  if (!spans_mappings(from))
+  if (!spans_mappings(from)) {
+    pause_between_moves();
     return !failed(pass_filter(SYS_mremap, from.start, from.bytes(), from.bytes(), flags, to));
+  }
   const uintptr_t cut = round_down(from.end - 1, std::bit_floor(from.start ^ (from.end - 1)));
   return move_pieces({from.start, cut}, to, flags) &&
          move_pieces({cut, from.end}, to + (cut - from.start), flags);
