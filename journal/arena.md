@@ -81,3 +81,14 @@ A correct program may get memory from the C library and then replace, move or gr
 - So they are if a program names an address in the arena, by `MAP_FIXED_NOREPLACE` or growth in place, while another thread's raw unmap of it has not returned. And a raw call that has begun passes a later filter.
 - A copy leaves a device or a ring with the old pages, if the program has registered them and then moves them to other lanes.
 - Runners [stay outside](bug-raw-mapping-over-a-runner.md). Their tripwire is needed for raw unmaps in any case, and most jobs that have runners would get the filter for nothing else.
+
+## A move for each stripe
+
+A stand-in was moved into place one stripe at a time, as memory is by `mremap`. The node settles an unmap only while no event is on its way, and such a series left it no such moment.
+After 1,024 events it took the process for restless, read its events slowly and jammed its mapping lock. On a busy VM with a node of 16 GB, mapping 40 GB took over 20 s, and 126 GB over 240 s.
+
+| Option | Result |
+|---|---|
+| Sleep for 0.2 ms after 32 moves | No cure: the node stayed restless. |
+| **Wait while the node has its barrier closed,** which it does when it needs a calm | 20 GB at a fixed address took 1.1 s. Growing 8 GB of heap took 0.1 s. |
+| **Map a stand-in in place** if the kernel has chosen the address, since no thread knows it yet | 40 GB took 0.6 s. |

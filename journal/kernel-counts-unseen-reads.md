@@ -31,6 +31,7 @@ A read that is wrongly taken for unseen costs a pass over each open index, and l
 | An `exec` of a script without `#!` | The kernel has read up to 256 bytes of it. |
 | Another thread between its read and its counting | The look is repeated for up to 0.2 s. Meanwhile each thread sleeps for 2 ms after it has counted a read. |
 | A table without a free descriptor | A short thread with an empty table looks. Without that, `test_a_reader_with_no_free_descriptor_outlasts_touch` failed. |
+| A limit of no descriptors at all | Nothing can look, so the process counts as a raw reader from before it sets that limit. It used to be ended as it exited. |
 
 **Wrong guesses.** A wait at first demanded that the counts agree before it reaped. Then `echo $(date)` after a pipeline was taken for an unseen read in 30 runs of 60: bash reaps in a handler of SIGCHLD, which can run between a `read` and its counting.
 Only the difference across the reaping counts now. And threads that reaped side by side spoiled each other's looks, until they took turns.
