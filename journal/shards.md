@@ -51,7 +51,7 @@ Options without a number were weighed and not timed.
 | Do shards rest for lines? | Yes. They install only read-only pages meanwhile. | Yes. A written line changes an absent page, and most misses are lines then. |
 | Foreseen pages | Hints that the loop forgets. A `Load` that a shard carries out. | The `Load`, so receipts, streams and joins work as before. That is what binds a scan. |
 | Patched pages | Hand them back. Let shards read patches. The loop orders each with a copy of its patch. | The copy. The loop moves patches about as it packs them. It costs a second hop, which is why `write` has a median of 1.1 ms. |
-| Scouts that hold a thread | Hand all faults back. Tell of misses afterwards. | Afterwards, but the loop names the threads whose next fault it wants first. |
+| Faults for scouts | Hand all faults back. Tell of misses afterwards. | Afterwards, but the loop names the threads whose next fault it wants first. |
 | How many shards? | Eight. By their work. | By their work. Halving below 15% kept eight for 8 threads, at 233 µs of CPU a page. Four made 29.1 against 28.9, at 148. So they halve below 22%, which was not timed again. |
 | Early wake-ups | None: one thread's median 223 µs, and 27.5 with 8 threads. On a shard that polls: **188, and 28.9.** | They were deleted from the loop, as planned. A lone thread would then have been slower than the 203 of 0.5.0, so shards have them. |
 | Sitters | Delete them. Give them to shards. Leave them to the loop. | Left. They still serve memory outside the arena and nodes under 100 MB. They were not tried on shards. |
@@ -61,6 +61,10 @@ Options without a number were weighed and not timed.
 - **Credit as a pool.** A fault waited 4 ms for credit, and then went to the loop. There it queued behind up to 256 pages that had been asked for as credit, while newer faults took those.
   On a loaded machine its p99 was 30 to 40 ms, against 13 to 15 without shards. Faults now draw places in one queue, and little is asked for beyond those that wait.
   **That alone did not cure it:** at a load of 85 on 32 cores the p99 stayed near 30 ms, and the job was a third slower than without lanes. The agent's batches took about 15 ms each there.
+- **Scouts that heard too late.** A scout must start while its thread still waits. At first only a fault at which it might hold the thread went to the loop, and it heard of the others in a batch.
+  `pagelend-access probes` with four threads, on a node of 256 MB and a loaded machine, then made 13,000 reads a second, against 35,000 to 43,000 without lanes. Scouts had foreseen 1,400 pages, against 95,000.
+  Handing back each fault that may start any run gave 32,000 and 35,000. Leaving faults on ordered pages to the shard, and waking the loop for their arrival, gave 38,000 and 46,000.
+  **The table above is from before that.** Its `ahead` shows the loss, and its other rows now hand more faults back while scouts are on trial.
 - **Charging a thread as a table.** Its 0.8 MB lay within the tables' allowance, so several processes took a daemon past its bound. Charging it afterwards then showed as an excess. Room is now made first.
 - **A lost wake-up,** which the simulator found. A patched page's fault went to the shard by its page's address alone, and the loop forgot it. If the shard declined, a thread in the second half slept on. The loop now keeps that fault too.
 - **A wrong guess:** that the loop's 4 µs a page would bind first. It takes 9 to 12 with polling, and is idle enough at these rates.

@@ -37,8 +37,8 @@ constexpr int kLongMemory = 64;
 
 }  // namespace
 
-bool Payoff::affordable() const {
-  return !is_resting_ || is_unbounded() || stalls_ % kStallsForLoneRun == 0;
+bool Payoff::affordable(uint32_t after_stalls) const {
+  return !is_resting_ || is_unbounded() || (stalls_ + after_stalls) % kStallsForLoneRun == 0;
 }
 
 Trust Payoff::trust() const {

@@ -19,7 +19,7 @@ class Payoff {
   explicit Payoff(uint64_t seed) : random_(seed) {}
 
   /// Whether the account allows another run.
-  bool affordable() const;
+  bool affordable(uint32_t after_stalls = 0) const;
   Trust trust() const;
   double accuracy() const { return accuracy_; }
   /// The scout's work that a right guess is worth while cores are idle.

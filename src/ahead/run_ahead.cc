@@ -43,7 +43,7 @@ class RunAhead::Escort {
   ~Escort() { --lines_.scouts; }
 
   OptionOutcome outcome() const { return policy_.outcome(); }
-  bool would_split() const { return policy_.would_split(); }
+  bool would_run() const { return policy_.would_run(); }
 
   // Only a fault can be left unanswered for a survey.
   void stalled(pid_t thread, const Stall& stall) {
@@ -118,9 +118,9 @@ void RunAhead::offer_again() {
   pages_.foresee(std::vector(hints.begin(), hints.end()));
 }
 
-bool RunAhead::would_split(pid_t thread) const {
+bool RunAhead::would_run(pid_t thread) const {
   const auto found = threads_.find(thread);
-  return found != threads_.end() && found->second.escort && found->second.escort->would_split() &&
+  return found != threads_.end() && found->second.escort && found->second.escort->would_run() &&
          hooks_.setting() != Setting::off;
 }
 

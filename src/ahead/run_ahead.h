@@ -31,8 +31,8 @@ class RunAhead {
   /// Call it before a fault is served. If it is true, the fault must stay unanswered: a scout
   /// surveys the thread, and wakes it afterwards.
   bool splits_at(pid_t thread, uint64_t address);
-  /// Whether that may be so at its next fault.
-  bool would_split(pid_t thread) const;
+  /// Whether its next fault may start a run of any kind.
+  bool would_run(pid_t thread) const;
 
   /// Call it whenever the process's patched loads change. `sink` must last until the next call,
   /// and is null if there are none.

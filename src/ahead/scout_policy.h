@@ -43,6 +43,8 @@ class ScoutPolicy {
   std::optional<Command> splits_at(uint64_t address);
   /// Whether one would start at the next.
   bool would_split() const;
+  /// Whether its next stall may start a run, for which the thread must still be waiting.
+  bool would_run() const { return would_split() || payoff_.affordable(1); }
   const SplitPolicy& split() const { return split_policy_; }
 
   /// Returns the command for the scout, if any.

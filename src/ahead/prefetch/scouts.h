@@ -32,7 +32,7 @@ class Scouts final : public Runners, public ahead::RunAhead, public Predictor {
         status_(status) {}
 
   bool holds(const Miss& miss) override { return splits_at(miss.thread, miss.address); }
-  bool may_hold(pid_t thread) const override { return would_split(thread); }
+  bool must_hear_first(pid_t thread) const override { return would_run(thread); }
   void before_fetch(const Miss& miss) override {
     options_.stalled();
     if (stalls_++ % kStallsForMedian == 0) usual_wait_ = status_.counters().waits.quantile(0.5);

@@ -140,16 +140,21 @@ void Loader::expect_write(PageRef page) {
   if (load.is_ordered) crew->entry_of(page).order(load.writable);
 }
 
+Loader::OwnedLoad Loader::take_ordered(PageRef page, const PageEnded& ended) {
+  if (page->state != State::loading) return nullptr;
+  OwnedLoad load = take(page.key());
+  if (load->has_ordered_fault && ended.waiters > 0) load->faults.erase(load->faults.begin());
+  if (!load->faults.empty()) memory_.wake(page.range());
+  if (load->receipt) load->receipt->installed = true;
+  if (load->patch) load->patch->installed();
+  return load;
+}
+
 void Loader::installed_by_shard(PageRef page, const PageEnded& ended, Charge charge) {
-  const OwnedLoad load = page->state == State::loading ? take(page.key()) : nullptr;
+  const OwnedLoad load = take_ordered(page, ended);
   PageObserver* observer = space_.residency().observer;
   if (!load && observer != nullptr) observer->loading(page.range(), ended.fetch.has_value());
-  if (load && load->has_ordered_fault && ended.waiters > 0)
-    load->faults.erase(load->faults.begin());
   const bool has_waiters = load && !load->faults.empty();
-  if (has_waiters) memory_.wake(page.range());
-  if (load && load->receipt) load->receipt->installed = true;
-  if (load && load->patch) load->patch->installed();
   status_.count([&](PagingCounters& counters) {
     ++(ended.fetch ? counters.remote : counters.local);
     ++counters.by_shards;

@@ -133,6 +133,8 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   /// It has all of a thread's loads, since a fetch may be answered after its loader has gone.
   static Pool<Load>& pool();
   OwnedLoad take(uint64_t key);
+  /// Null unless the loop has waited for this page, which a shard has installed.
+  OwnedLoad take_ordered(PageRef page, const PageEnded& ended);
 
   void prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
                         bool writable, const std::shared_ptr<Receipt>& receipt);

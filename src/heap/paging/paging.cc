@@ -160,14 +160,14 @@ bool Paging::may_lend() {
 bool Paging::handed_back(const Fault& fault) {
   if (listener_.turns_away(fault)) return true;
   on_fault(fault);
-  return faults_.predictors().may_hold(fault.thread);
+  return faults_.predictors().must_hear_first(fault.thread);
 }
 
 bool Paging::missed(const PageMissed& miss) {
   if (listener_.turns_away(miss.fault)) return true;
   loader_.known_access().faulted(miss.fault.address);
   faults_.hear(miss);
-  return faults_.predictors().may_hold(miss.fault.thread);
+  return faults_.predictors().must_hear_first(miss.fault.thread);
 }
 
 void Paging::on_fault(Fault fault) {

@@ -26,8 +26,8 @@ class Predictor {
   virtual ~Predictor() = default;
   /// True if the fault is to stay unanswered. The predictor then wakes the thread soon.
   virtual bool holds(const Miss& /*miss*/) { return false; }
-  /// Whether it may hold the next miss of this thread.
-  virtual bool may_hold(pid_t /*thread*/) const { return false; }
+  /// Whether it needs this thread's next miss before the page is asked for.
+  virtual bool must_hear_first(pid_t /*thread*/) const { return false; }
   /// A predictor that takes time to answer starts here, before the missing page is asked for.
   virtual void before_fetch(const Miss& /*miss*/) {}
   /// One that answers at once does so here, so that its pages queue behind the missing one.
@@ -51,9 +51,9 @@ class Predictors {
     return false;
   }
 
-  bool may_hold(pid_t thread) const {
+  bool must_hear_first(pid_t thread) const {
     for (const Predictor* predictor : all_) {
-      if (predictor->may_hold(thread)) return true;
+      if (predictor->must_hear_first(thread)) return true;
       if (predictor->explains_misses()) break;
     }
     return false;

@@ -94,10 +94,12 @@ struct ShardCommons {
     if (offer.is_patched != 0) offer.index = patches.at(offer.index).base;
     return offers.locate(offer);
   }
-  /// The loop serves this thread's faults itself, unless another has taken its place here.
+  /// The loop starts on this thread's missing pages itself, unless another has taken its place
+  /// here.
   std::atomic<pid_t>& place_of(pid_t thread) {
     return loops_threads[static_cast<size_t>(thread) % loops_threads.size()];
   }
+  bool is_loops(pid_t thread) { return thread != 0 && place_of(thread) == thread; }
 
   std::vector<std::shared_ptr<Lane>> lanes;
   Offers offers;
@@ -113,7 +115,7 @@ struct ShardCommons {
   /// One of this many pages of the heap is sketched. 0 means none.
   std::atomic<uint32_t> sketch_period = 0;
   Sketcher sketcher;
-  /// The loop looks for news only now and then, so a miss is to wake it.
+  /// The loop looks for news only now and then, so a miss or an ordered page is to wake it.
   std::atomic<bool> rings_for_misses = true;
   std::array<std::atomic<pid_t>, 512> loops_threads{};
 };

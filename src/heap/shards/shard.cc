@@ -139,9 +139,7 @@ void Shard::read(size_t lane) {
 }
 
 void Shard::serve(const Fault& fault, size_t lane) {
-  const bool is_loops =
-      fault.protection || (fault.thread != 0 && commons_->place_of(fault.thread) == fault.thread);
-  if (is_loops || !try_to_serve(fault, lane)) tell(FaultHandedBack{fault}, true);
+  if (fault.protection || !try_to_serve(fault, lane)) tell(FaultHandedBack{fault}, true);
 }
 
 // Only this shard claims in its lanes, and it installs right after a commit.
@@ -159,6 +157,7 @@ bool Shard::try_to_serve(const Fault& fault, size_t lane) {
     claim.is_written |= fault.write;
     claim.is_woken = false;
   } else if (offer.state == State::offered) {
+    if (offer.is_ordered == 0 && commons_->is_loops(fault.thread)) return false;
     const Start started = start(entry, offer, &fault);
     if (started == Start::changed) return try_to_serve(fault, lane);
     if (started == Start::needs_credit) {
@@ -319,7 +318,7 @@ void Shard::finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& f
     ended.fetch->is_of_alias = true;
   }
   ended.is_sketched = has_come && !ended.is_patched && sketch(claim.entry.get(), page);
-  tell(ended, !has_come);
+  tell(ended, !has_come || (claim.offer.is_ordered != 0 && commons_->rings_for_misses));
   if (!has_come && claim.waiters > 0) tell(FaultHandedBack{claim.fault}, true);
   release(ticket, ended.end != End::declined);
 }

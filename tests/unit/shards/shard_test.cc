@@ -253,6 +253,16 @@ TEST_F(ShardTest, TheLoopGetsTheFaultsOfAThreadThatItWants) {
   expect_handed_back();
 }
 
+TEST_F(ShardTest, ButNotThoseOnAnOrderedPageWhoseArrivalWakesTheLoop) {
+  commons->place_of(42) = 42;
+  order(false);
+  fault({.address = kAddress, .thread = 42});
+  link->answer_all();
+  EXPECT_TRUE(shard.step(0).must_ring);
+  EXPECT_EQ(lane->waiting_threads(), 0);
+  EXPECT_TRUE(heard<FaultHandedBack>().empty());
+}
+
 TEST_F(ShardTest, ALendersOlderVersionIsAMiss) {
   link->host({.index = kSlot, .version = 0}, content(0));
   fault();
