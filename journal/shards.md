@@ -61,6 +61,7 @@ Options without a number were weighed and not timed.
 - **Credit as a pool.** A fault waited 4 ms for credit, and then went to the loop. There it queued behind up to 256 pages that had been asked for as credit, while newer faults took those.
   On a loaded machine its p99 was 30 to 40 ms, against 13 to 15 without shards. Faults now draw places in one queue, and little is asked for beyond those that wait.
   **That alone did not cure it:** at a load of 85 on 32 cores the p99 stayed near 30 ms, and the job was a third slower than without lanes. The agent's batches took about 15 ms each there.
+  With the next cure too, scouts foresaw 43,000 and 47,000 pages against 52,000, and the job was no slower. Its p99 is still 23 to 30 ms, against 15.
 - **Scouts that heard too late.** A scout must start while its thread still waits. At first only a fault at which it might hold the thread went to the loop, and it heard of the others in a batch.
   `pagelend-access probes` with four threads, on a node of 256 MB and a loaded machine, then made 13,000 reads a second, against 35,000 to 43,000 without lanes. Scouts had foreseen 1,400 pages, against 95,000.
   Handing back each fault that may start any run gave 32,000 and 35,000. Leaving faults on ordered pages to the shard, and waking the loop for their arrival, gave 38,000 and 46,000.
