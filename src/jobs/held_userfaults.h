@@ -28,6 +28,8 @@ class HeldUserfaults {
   Userfault hold_child(int userfault, std::vector<Fd> lanes, job::Stripes stripes);
   /// Holds one of the earlier daemon's, with its lanes. Throws std::runtime_error.
   Userfault inherit(const kept::Estate::Node& job, int32_t earlier);
+  /// For inherited ones that the earlier daemon may not have parked.
+  void park(std::span<const int> userfaults);
   /// Lanes are a help, so they leave most of a user's descriptors to what is needed.
   bool has_room_for_lanes() const;
   /// Holds the lanes that have been added to a held one, and gives it these stripes.
@@ -55,7 +57,6 @@ class HeldUserfaults {
 
   Userfault add(Fd userfault);
   void keep_lanes(const Userfault& userfault, job::Stripes stripes);
-  void park(std::span<const int> userfaults);
   bool any_left();
   void kill_marked();
   void refuse_faults();

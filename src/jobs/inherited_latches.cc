@@ -17,13 +17,28 @@ InheritedLatches::InheritedLatches(EventLoop& loop, Timers& timers, HeldUserfaul
 
 void InheritedLatches::add(Fd latch) {
   if (!latch) return;
-  const int fd = latch.get();
-  const auto on_ready = [this, fd](uint32_t /*events*/) { serve(fd); };
   // Once it is parked it stays open, and a fork waits for whoever reads it.
-  kept::Record<kept::InheritedLatch> record(job_, {{fd}});
-  latches_.emplace(fd,
-                   Latch{held_userfaults_.hold(std::move(latch)),
-                         std::make_unique<Watch>(loop_, fd, EPOLLIN, on_ready), std::move(record)});
+  Record record(job_, {{latch.get()}});
+  watch(held_userfaults_.hold(std::move(latch)), std::move(record));
+}
+
+// That daemon may have died before it had parked one. They go in together, since the socket takes
+// few messages, and none can leave it during a take-over.
+void InheritedLatches::inherit(const kept::Estate::Node& job) {
+  std::vector<int> all;
+  for (const auto& found : job.all<kept::InheritedLatch>()) {
+    const Userfault latch = held_userfaults_.inherit(job, found->descriptors[0]);
+    all.push_back(latch.fd());
+    watch(latch, Record(job_, {{latch.fd()}}));
+  }
+  held_userfaults_.park(all);
+}
+
+void InheritedLatches::watch(const Userfault& latch, Record record) {
+  const int fd = latch.fd();
+  const auto on_ready = [this, fd](uint32_t /*events*/) { serve(fd); };
+  latches_.emplace(
+      fd, Latch{latch, std::make_unique<Watch>(loop_, fd, EPOLLIN, on_ready), std::move(record)});
   if (!remove_dead_.running()) remove_dead_.start_in(kLookInterval);
 }  // NOLINT(*NewDeleteLeaks): the analyzer loses track of a pointer in an aggregate.
 

@@ -14,14 +14,18 @@ class InheritedLatches {
                    kept::Id job = kept::kNobody);
 
   void add(Fd latch);
+  /// Takes the earlier daemon's. Throws std::runtime_error.
+  void inherit(const kept::Estate::Node& job);
 
  private:
+  using Record = kept::Record<kept::InheritedLatch>;
   struct Latch {
     Userfault userfault;
     std::unique_ptr<Watch> watch;
-    kept::Record<kept::InheritedLatch> record;
+    Record record;
   };
 
+  void watch(const Userfault& latch, Record record);
   void serve(int latch);
   void remove(int latch);
   void remove_dead();

@@ -49,8 +49,7 @@ void Job::reserve_inherited() {
 }
 
 void Job::resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir) {
-  for (const auto& latch : earlier.all<kept::InheritedLatch>())
-    latches_.add(inherit_descriptor(latch, latch->descriptors[0]));
+  latches_.inherit(earlier);
   for (const auto& [process, found] : all) {
     if (const auto agent = found.newest<kept::Agent>()) {
       process->attach(node_, parts_,

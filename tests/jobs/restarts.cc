@@ -74,4 +74,25 @@ SCENARIO(moves_without_a_pause) {
   EXPECT(holds(moving, kMiB, 1));
 }
 
+// Each has a fork latch, and the job's socket of parked files takes fewer messages than that.
+SCENARIO(has_many_children_without_an_agent) {
+  constexpr int kChildren = 320;
+  const char* memory = filled(kHalf, 1);
+  churn();
+  int ends[2] = {};
+  EXPECT(pipe(ends) == 0);
+  for (int i = 0; i < kChildren; ++i) {
+    const long child = pagelend::agent::system_call(SYS_fork);
+    EXPECT(child >= 0);
+    if (child != 0) continue;
+    char none = 0;
+    EXPECT(close(ends[1]) == 0 && read(ends[0], &none, 1) == 0 && holds(memory, kHalf, 1));
+    _exit(0);
+  }
+  say_ready();
+  await_line();
+  EXPECT(close(ends[1]) == 0);
+  for (int i = 0; i < kChildren; ++i) EXPECT(status_of(-1) == 0);
+}
+
 int main(int count, char** arguments) { return run_scenario(count, arguments); }

@@ -276,3 +276,11 @@ def test_a_finished_command_whose_report_was_about_to_be_sent(start_cluster):
     daemon.run_to(lambda number, _: number == SENDMSG)
     daemon.kill()
     passes(job)
+
+
+def test_hundreds_of_children_without_an_agent(start_cluster, restarts):
+    cluster = start_cluster(1, memory="256M", disk="none", restart_wait="5m")
+    job, _pid = start_job(cluster, [restarts, "has_many_children_without_an_agent"])
+    cluster.kill_daemon(0)
+    cluster.restart(0)
+    passes(job, "\n")
