@@ -8,7 +8,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from guest import AS_NOBODY, BUILD, HAS_AGENT, attempt, needs_the_agent, shell
+from guest import AS_NOBODY, BUILD, HAS_AGENT, KERNEL, attempt, needs_the_agent, shell
 from test_core_files import NO_CORE
 from test_runners import UNDISTURBED
 
@@ -154,3 +154,11 @@ def test_a_strict_kernel_lets_no_memory_escape(strict_overcommit, start_cluster,
 def test_an_old_kernel_without_swap_is_refused(start_cluster, work):
     done = run_as_job(start_cluster(1, "16M"), work, "scenarios", "overflow")
     assert done.returncode in (125, 126) and "6.8" in done.stderr
+
+
+@needs_the_agent
+@pytest.mark.skipif(KERNEL >= (6, 5), reason="this kernel pins the pages of a direct read")
+@pytest.mark.open_bug("old-kernels-give-wrong-bytes", "keeps_its_bytes", race=True)
+def test_a_direct_read_beside_a_fork(start_cluster, work):
+    done = run_as_job(start_cluster(2, "16M"), work, "scenarios", "direct_reads_beside_forks")
+    assert done.returncode == 0, done.stderr

@@ -53,6 +53,26 @@ def test_scenario(cluster, built_program, scenarios, work, ordinary_user, name):
     assert sum(report["evictions"].values()) > 0
 
 
+def race(name, symptom):
+    mark = pytest.mark.open_bug("old-kernels-give-wrong-bytes", symptom, race=True)
+    return pytest.param(name, marks=mark)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        race("outsider_reads_the_target_of_a_move", "keeps_its_bytes"),
+        race("library_protects_pages_that_are_put_back", "keeps_its_protection"),
+        race("thread_maps_where_a_library_has_unmapped", "keeps_its_bytes|middle of its eviction"),
+    ],
+)
+def test_race(cluster, built_program, scenarios, work, name):
+    copy_job_program(built_program, work, "raw_library")
+    done, report = run_job(cluster, work, [scenarios, name])
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+    assert was_paged(report)
+
+
 def test_pages_are_staged_by_mremap_and_a_raw_move_is_refused(cluster, work):
     done, _report = run_job(cluster, work, [PYTHON, "-c", RAW_MOVE])
     assert (done.returncode, done.stderr, done.stdout) == (0, "", "-12 True\n")
