@@ -473,6 +473,19 @@ SCENARIO(execs_during_holds) {
   }
 }
 
+// The kernel refuses some kinds of new threads while another is inside exec.
+SCENARIO(execs_fail_during_holds) {
+  const int file = open("no_program", O_WRONLY | O_CREAT | O_TRUNC, 0755);
+  EXPECT(write(file, "text", 4) == 4 && close(file) == 0);
+  const std::jthread trier([call = from_library()](const std::stop_token& stop) {
+    char name[] = "no_program";
+    char* const words[] = {name, nullptr};
+    while (!stop.stop_requested())
+      EXPECT(call(SYS_execve, name, reinterpret_cast<size_t>(words), 0, 0, 0) == -ENOEXEC);
+  });
+  for (int round = 0; round < 100; ++round) cause_hold();
+}
+
 SCENARIO(stops_during_holds) {
   const pid_t worker = start_child([] {
     for (;;) cause_hold();

@@ -148,9 +148,10 @@ bool try_apart(const Session* session, void (*work)(const void*), const void* ar
   return false;
 }
 
+// With CLONE_FS the kernel would refuse it while another thread is inside exec.
 void start_errand() {
-  constexpr int kFlags = CLONE_VM | CLONE_FS | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM |
-                         CLONE_SETTLS | CLONE_CHILD_CLEARTID;
+  constexpr int kFlags =
+      CLONE_VM | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM | CLONE_SETTLS | CLONE_CHILD_CLEARTID;
   Errand& errand = process->errand;
   if (!errand.is_wanted.exchange(false) ||
       libc_clone.get()(run_errand, std::end(errand.stack), kFlags | flags_against_tracer(), nullptr,

@@ -54,6 +54,7 @@ WITH_RAW_CODE = [
     "waits_that_are_held_late",
     "signals_still_end_calls",
     "execs_during_holds",
+    "execs_fail_during_holds",
     "stops_during_holds",
 ]
 
