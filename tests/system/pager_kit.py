@@ -42,14 +42,8 @@ def run_job(cluster, folder, command, node=0, prefix=(), **options):
 def start_job(cluster, command, node=0, report=None, **options):
     """Starts a scenario that says "ready PID", and gives `pagelend run` and that pid."""
     pipe = subprocess.PIPE
-    job = subprocess.Popen(
-        cluster.job(node, command, report),
-        stdin=pipe,
-        stdout=pipe,
-        stderr=pipe,
-        text=True,
-        **options,
-    )
+    words = cluster.job(node, command, report) if report else cluster.job(node, command)
+    job = subprocess.Popen(words, stdin=pipe, stdout=pipe, stderr=pipe, text=True, **options)
     word, pid = job.stdout.readline().split()
     assert word == "ready"
     return job, int(pid)
