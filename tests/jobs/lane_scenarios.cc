@@ -171,7 +171,7 @@ SCENARIO(overflow_and_grow_a_sparse_vector) {
     EXPECT(holds(memory + 3 * bytes, kHalf, bytes) && holds(memory + 5 * bytes, kHalf, bytes));
 }
 
-SCENARIO(fork_with_ever_fewer_descriptors) {
+SCENARIO(keep_forking_with_fewer_descriptors) {
   char* memory = map(kPeriod);
   stamp_stripes(memory, 1);
   churn();
@@ -183,7 +183,7 @@ SCENARIO(fork_with_ever_fewer_descriptors) {
 }
 
 // Nobody tells the node of its growth, which so keeps the lane of the page before it.
-SCENARIO(grow_in_a_child_without_a_thread) {
+SCENARIO(keep_growing_in_a_lone_child) {
   char* memory = map(kPeriod);
   stamp_stripes(memory, 1);
   churn();

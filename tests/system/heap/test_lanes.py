@@ -53,13 +53,13 @@ def test_a_process_with_few_descriptors_goes_without(start_cluster, built_progra
 
 def test_a_child_with_too_few_descriptors_for_its_lanes_runs(start_cluster, scenarios, work):
     cluster = start_cluster(1, memory="16M", disk="none")
-    done, report = run_job(cluster, work, [scenarios, "fork_with_ever_fewer_descriptors"])
+    done, report = run_job(cluster, work, [scenarios, "keep_forking_with_fewer_descriptors"])
     assert (done.returncode, done.stdout, report["processes_with_lanes"]) == (0, "passed\n", 21)
 
 
 def test_a_child_without_a_thread_moves_what_it_has_added(start_cluster, scenarios, work):
     cluster = start_cluster(1, memory="16M", disk="none")
-    done, report = run_job(cluster, work, [scenarios, "grow_in_a_child_without_a_thread"])
+    done, report = run_job(cluster, work, [scenarios, "keep_growing_in_a_lone_child"])
     assert (done.returncode, done.stdout, report["processes_with_lanes"]) == (0, "passed\n", 3)
     assert "ulimit -n" in done.stderr
 
