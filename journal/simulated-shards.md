@@ -20,7 +20,7 @@ That [lanes](lanes.md) remove the three hazards of [deputy.md](deputy.md) was on
 |---|---|
 | Run the loop's turns from inside the fake's calls | Pauses would nest, so the first shard could never go on before the second. |
 | Real threads that pass a baton | A wake-up by the kernel at each switch, on a loaded machine |
-| **A stack for each shard, by `swapcontext`** | Chosen. The switches take under 1% of a seed's time. |
+| **A stack for each shard, by `swapcontext`** | Chosen. The switches take about 1% of a seed's time. |
 
 Nothing runs between two atomic steps that have no call between them. Those are left to the unit tests under ThreadSanitizer.
 
@@ -38,7 +38,7 @@ threads go for that page, for the agent's next victim and for an unmap between t
 | `lane-fork` | The main userfaultfd as a turnstile |
 | `shard-claim`, `shard-rest`, `shard-wake`, `shard-credit` | Taking a claim back; resting for a change; the wake; the charge |
 
-`lane-unmap` needs more than 30 seeds. Two further mutants were not caught and were dropped, so these safeguards rest on argument alone:
+`lane-unmap` needs more than 30 seeds, and `lane-fork` now does too. Two further mutants were not caught and were dropped, so these safeguards rest on argument alone:
 a shard that keeps its bit in `lanes_turn` until its event has been heard (60 seeds), and a hook that does not move memory to where an unmap is under way (100 seeds).
 
 ## What it found

@@ -63,7 +63,7 @@ class ShardThreads::Thread {
       co_await await_work();
     }
     tell_loop([&hired = node_.hired_, boot = boot_] { hired.erase(boot); });
-  }
+  }  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the same.
   Task lose_core() {
     const Duration most = chance(world_.random, 0.5) ? Duration(2ms) : Duration(40ms);
     if (stalls_) {
