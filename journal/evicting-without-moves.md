@@ -93,7 +93,7 @@ In the writing run, the agent's calls took 388 ms in `mbind`, 143 in `madvise` a
 | 7.3 with the setting, `test_pager_semantics.py` on a full node | 177 of 183 pass. Three meet a call that is now refused, and two expect an open bug that this way lacks. One ran out of 60 s at a load of 85, and takes 7 to 19 s or more alone. |
 | The same, 246 tests of raw races, references, limits, filters, images and restarts | 37 fail, none by a wrong byte. Most make a raw move, expect a writable image, refuse `mbind`, or look for a move's own calls or limits. Three are processes beyond `ulimit -v` or `-d`. One found the bug of unpaged programs above. |
 | The same, four rounds of the promise check with lanes, 40 faults | No promise broken. The round of indexes lacked its evidence, since shards served no image yet. |
-| Debian's 6.1, emulated on that crowded machine | `bench/run demo --pairs 300` gives the plain run's bytes through a lender's death. Of the 22 scenarios of `tests/kernel/test_paging.py`, 13 pass, and two more with 900 s instead of 200. Two are right but print the warning about a file that is no index, which that test does not expect. `pipe_holds_pages` ran out of 200 s once, and then passed in a guest of its own, as did `pipe_holds_dirty_pages`. **`pinned_writes` was twice cut off unfinished,** and its two variants and the memory model have no result. |
+| Debian's 6.1, emulated on that crowded machine | `bench/run demo --pairs 300` gives the plain run's bytes through a lender's death. Of the 22 scenarios of `tests/kernel/test_paging.py`, 13 pass, and two more with 900 s instead of 200. Two are right but print the warning about a file that is no index, which that test does not expect. `pipe_holds_pages` ran out of 200 s once, and then passed in a guest of its own, as did `pipe_holds_dirty_pages`. **`pinned_writes` was three times cut off unfinished,** the last after 240 s and 5,600 fetched pages. Its two variants and the memory model have no result. |
 | RHEL 9 | **Never booted.** Its source was not to be had as a whole. CentOS Stream 9's `mm/migrate.c` refuses an anonymous page with a further reference, as the check needs. All else rests on 9.5's headers and on 6.1's source. |
 
 `pipe_holds_a_huge_page_without_its_head` passes on 7.3 even without the second check, so only the 6.1 guest can show that need, and it has not been tried there without it.
