@@ -79,7 +79,7 @@ A correct program may get memory from the C library and then replace, move or gr
 - A child without the agent that draws hints from all 47 bits gets ENOMEM for one in 16.
 - The kernel does choose the arena once about 50 TB above it are taken, and no filter sees that. The hazards are then back for raw unmaps that race with such a mapping.
 - So they are if a program names an address in the arena, by `MAP_FIXED_NOREPLACE` or growth in place, while another thread's raw unmap of it has not returned. And a raw call that has begun passes a later filter.
-- A copy leaves a device or a ring with the old pages, if the program has registered them and then moves them to other lanes.
+- A copy would leave a device or a ring with the old pages, so it is refused while the kernel counts any of the process's memory as pinned. A driver that pins without counting is not seen.
 - Runners [stay outside](bug-raw-mapping-over-a-runner.md). Their tripwire is needed for raw unmaps in any case, and most jobs that have runners would get the filter for nothing else.
 
 ## A move for each stripe

@@ -80,3 +80,26 @@ kraken2 475 and 460, minimap2 31 and 31. Other changes lie between those builds.
 - That more threads would evict more. We raised the limit before timing it.
 - That a heavy tail on the price would try every kind of page. Pages that had died in the hottest class needed a price 100 times the usual, which came once in a million sweeps.
 - That a run costs little below 60,000 evictions a second. Eviction binds before that.
+
+## What binds: the kernel's moves
+
+Two profiles of 64 threads on a heap, on 32 cores.
+
+| Kernel | Where the evicting threads are | Why |
+|---|---|---|
+| 6.18 | 53% to 77% wait for a lock in `move_pages_ptes` | A move holds its source's `anon_vma` for writing, also while it interrupts other cores. Stripes are split from one mapping, so they share that lock, and the process makes one move at a time. |
+| 7.3, on a busy host | 90% in the flush, mostly waiting for other cores | That lock is gone. We think that the flush also wakes idle cores that have lately run the process. |
+
+Runs were 4.6 to 5.0 pages with even reads, whatever a run was made to cost, and about 3 with skewed ones.
+
+The suspicion of shared page tables was tried by giving each thread 2 MB of staging. On 6.18, three runs of 6 s each, in thousands of pages a second. The host took 0.5 to 5.6 s from a run.
+
+| | Even | Skewed |
+|---|---|---|
+| Three threads | 64, 66, 66 | 34, 30, 39 |
+| Eight, and batches three times as large | 54, 54, 57 | 32, 31, 31 |
+
+So more threads only queue for that lock, and the change was not kept. On 7.3 the host was too busy to tell. Two ways are left:
+
+- Give stripes an `anon_vma` each. They must then be split before their first touch, and differ in some flag, or the kernel shares a neighbour's.
+- Drop clean pages in place, which needs no move and flushes once for a region.

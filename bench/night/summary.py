@@ -63,7 +63,7 @@ def figures(record: Record, site: mix.Site) -> dict[str, Any]:
 
 def time_table(record: Record) -> str:
     """A row for each entry of the queue, in the order in which they ended."""
-    rows = {}
+    rows: dict[str, dict[str, float]] = {}
     for entry in sorted(record.entries, key=lambda entry: max(done.ended for done in entry)):
         job = entry[0].job
         rows[f"{len(rows) + 1} {job.program}" + (f" x{len(entry)}" if entry[1:] else "")] = {

@@ -11,6 +11,7 @@
 #include "cues.h"
 #include "hidden_call.h"
 #include "kit.h"
+#include "ring.h"
 
 using namespace kit;  // NOLINT(google-build-using-namespace)
 
@@ -254,4 +255,21 @@ SCENARIO(wait_and_change_all_lanes) {
     churn();
     dprintf(STDOUT_FILENO, "done\n");
   }
+}
+
+// A copy would leave the ring with the old pages.
+SCENARIO(overflow_and_move_a_registered_buffer) {
+  char* const memory = filled(kOverflow, 1);
+  char* const buffer = filled(kMiB, 2);
+  char* const target = map(2 * kMiB) + kHalf;
+  Ring ring;
+  if (!ring.exists()) return;
+  const iovec pinned{buffer, 16 * kHalf};
+  const auto move = [=] {
+    return mremap(buffer, kMiB, kMiB, MREMAP_MAYMOVE | MREMAP_FIXED, target);
+  };
+  EXPECT(syscall(SYS_io_uring_register, ring.fd(), IORING_REGISTER_BUFFERS, &pinned, 1) == 0);
+  EXPECT(move() == MAP_FAILED && errno == ENOMEM && holds(buffer, kMiB, 2));
+  EXPECT(syscall(SYS_io_uring_register, ring.fd(), IORING_UNREGISTER_BUFFERS, nullptr, 0) == 0);
+  EXPECT(move() == target && holds(target, kMiB, 2) && holds(memory, kOverflow, 1));
 }

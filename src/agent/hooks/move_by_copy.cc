@@ -65,6 +65,19 @@ Piece first_piece(Range range) {
   return mapped == range.end ? piece : Piece{};
 }
 
+// A device or a ring would go on using the old pages. The kernel does not say which it has.
+bool has_pinned_memory() {
+  bool has_pins = false;
+  const auto visit = [&](std::string_view line) {
+    has_pins =
+        line.starts_with("VmPin:") && line.find_first_of("123456789") != std::string_view::npos;
+    return !has_pins;
+  };
+  const Session session;
+  run_apart(session, [&] { for_each_line("/proc/thread-self/status", visit); });
+  return has_pins;
+}
+
 // The target may be free, and so be chosen.
 long reserve_spare(const Session& session, Range target) {
   const long spare = target.overlaps(job::kArena)
@@ -104,6 +117,7 @@ void copy_all_but_zeros(Range from, uintptr_t to) {
 }
 
 long copy_piece(const Piece& piece, Range to, int flags, Move move) {
+  if (has_pinned_memory()) return -ENOMEM;
   const auto& [from, traits] = piece;
   const long spare = reserve_spare(Session(), to);
   if (failed(spare)) return spare;

@@ -154,6 +154,14 @@ LenderCounters Lender::counters() const {
   return counters;
 }
 
+// A reader may not have heard yet that the replica is now a hosted page.
+std::optional<HostedPages::Encrypted> Lender::fetch_from(HostedPages& store,
+                                                         const HostedPages::Key& key) {
+  if (const auto page = store.get(key, 1)) return page;
+  const auto shared = replicas_.shared_set_of(key.set);
+  return shared ? pages_.get({*shared, key.index}, 1) : std::nullopt;
+}
+
 void Lender::serve(const Peer& from, const FetchPages& fetch) {
   if (fetch.pages.size() > FetchPages::kMaxPages) return;
   const auto later = [&] { return [this, from, fetch] { serve(from, fetch); }; };
@@ -175,11 +183,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
     reply.missing.clear();
   };
   for (const auto [ticket, index] : fetch.pages) {
-    auto page = store.get({fetch.set, index}, 1);
-    // A reader may not have heard yet that the replica is now a hosted page.
-    if (const auto shared = page ? std::nullopt : replicas_.shared_set_of(fetch.set))
-      page = pages_.get({*shared, index}, 1);
-    if (page) {
+    if (const auto page = fetch_from(store, {fetch.set, index})) {
       reply.found.push_back(ticket);
       for (const Bytes piece : *page) payload.at(pieces++) = piece;
       if (reply.found.size() == kMaxPagesInMessage) send();

@@ -127,6 +127,7 @@ class Lender final : private Memory::Guest, Replicas::Host {
   bool is_lost(const Peer& lender) override { return probe && probe(lender); }
   bool can_inherit() const override;
   void inherit(const HostedPages::Key& key, Bytes page) override;
+  std::optional<HostedPages::Encrypted> fetch_from(HostedPages& store, const HostedPages::Key& key);
   void serve(const Peer& from, const FetchPages& fetch);
   void serve(const Peer& from, const FetchLines& fetch);
   void host(const Peer& from, const PushPages& push, Bytes payload);
