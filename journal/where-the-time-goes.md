@@ -3,6 +3,49 @@
 `bench/run night --large --time-use` and `bench/run burst` look at each job from outside, five times a second. The kernel counts a thread's computing and its waits for a core.
 The rest goes to what the thread was last seen to sleep for: a page, or a call to the node, such as a read of an index or a line. Threads that wait for each other are left out. A thread that spins for a line counts as computing.
 
+## The large night, before and after shards
+
+Seven jobs on three of sixteen nodes of 1 GiB, under the test conditions, on 32 quiet cores with Linux 6.18. The builds ran in turn, three times each, and every answer was right.
+The host took 32, 14 and 5 s from the runs of 0.5.0, and 14, 5 and 94 s from the others. That build, 5f558b78, still hid most faults from scouts while shards ran.
+
+| | 0.5.0 | Shards and sweeps |
+|---|---|---|
+| Jobs an hour | 282, 250, 286 | 261, 257, 257 |
+| The night, s | 89, 101, 88 | 97, 98, 98 |
+| **The limit,** s | 17 | 17 |
+| Half of the jobs had finished, s | 44, 41, 38 | 38, 35, 35 |
+| All but one; the last | 85, 81, 85; 89, 101, 88 | 91, 86, 97; 97, 98, 98 |
+| The slowest 1% of waits, ms | 5.8, 4.2, 4.4 | 5.6, 5.2, 7.6 |
+| The longest | 119, 66, 119 | 56, 67, 56 |
+
+The limit is a third of this sum: 27 s of the jobs in RAM, 22 s to read three indexes from disk once, and 2 s to write a table's overflow.
+
+Each job in its middle run, before and after. Shares are of the threads that were not idle, and of the job's time for its node's link and disk.
+
+| | Seconds (in RAM) | Computing | Waiting for a core | For a page | For a line or a read | Link, in | Disk | The loop |
+|---|---|---|---|---|---|---|---|---|
+| kraken2 | 19 (3.5) | 24% | 29% | 16% | 31% | 13% | 24% | 73% |
+| | 16 | 30% | 11% | 13% | 46% | 16% | 28% | 72% |
+| kraken2, mapped | 27 (2.5) | 17% | 10% | 47% | 26% | 17% | 28% | 79% |
+| | 24 | 20% | 12% | 40% | 28% | 19% | 32% | 82% |
+| Four of those | 21 (1.1) | 11% | 4% | 60% | 26% | 13% | 6% | 79% |
+| | 20 | 13% | 9% | 62% | 16% | 13% | 2% | 81% |
+| bwa | 20 (3.3) | 30% | 17% | 11% | 43% | 1% | 19% | 74% |
+| | **32** | 18% | 14% | 29% | 39% | 4% | 23% | 80% |
+| minimap2 | 67 (6.8) | 19% | 15% | 8% | 58% | 3% | 9% | 80% |
+| | 73 | 18% | 14% | 6% | 63% | 3% | 6% | 81% |
+| Random writes | 55 (3.4) | 9% | 5% | 86% | 0% | 34% | 15% | 81% |
+| | 59 | 9% | 6% | 85% | 0% | 31% | 13% | 77% |
+| MEGAHIT, which fits | 8.5 (6.8) | 84% | 16% | 0% | 0% | 0% | 0% | 12% |
+| | 8.5 | 94% | 4% | 2% | 0% | 0% | 0% | 7% |
+
+**The nodes mostly wait, for round trips.** No link or disk is over a third busy. The loop's share includes its polling. The machine spends 1,650 s of CPU, of which the programs need 152.
+
+**The last two have more work, and shards do not help either.** They start after 15 to 35 s, and then decide the night.
+
+- minimap2 waits for lines, and shards rest while a process's lines are open.
+- Random writes has eight threads with one page in flight each, at about 45,000 pages a second. That is near what eight threads can ask for at 150 µs. Only lines or scouts can shorten it.
+
 ## On 500 machines, before shards
 
 **The question.** On one machine, hundreds of overflowing jobs would only wait for cores. When half of a site overflows at once, how long do half, 90% and all of its jobs take, what do they wait for, and why are the last ones last?

@@ -48,7 +48,10 @@ def test_a_script_goes_on_under_strace_from_outside_its_job(cluster, work, plain
     done, report = run_job(cluster, work, command, prefix=prefix, input="\n")
     assert (done.returncode, done.stdout.split()[-1]) == (0, plain), done.stderr
     assert was_paged(report)
-    assert ("UFFDIO_CONTINUE" in (work / "calls").read_text()) == bool(options)
+    calls = [line.split(maxsplit=1) for line in (work / "calls").read_text().splitlines()]
+    launcher = calls[0][0]  # It makes such a call itself, to ask the kernel for its features.
+    callers = {thread for thread, call in calls if "UFFDIO_CONTINUE" in call} - {launcher}
+    assert bool(callers) == bool(options)
 
 
 @pytest.mark.open_bug("strace-deadlocks", "TimeoutExpired: .*strace", race=True)
