@@ -101,13 +101,16 @@ void PageClasses::review(Time now) {
   const double recalled = std::exp(-step / kRecall);
   const double in_sight = std::exp(-step / kHorizon);
   for (size_t i = 0; i < kKinds; ++i) {
-    const double youth = kYouth[i % kGenerations];
+    const bool is_zone = i >= kClasses * kGenerations;
+    const size_t generation = i % kGenerations;
+    // What has only been filled is mostly read from its start, so there the newest go first.
+    const double youth =
+        kYouth[is_zone || i < kGenerations ? kGenerations - 1 - generation : generation];
     Record& record = records_[i];
     record.time_away = record.time_away * recalled + step * std::max(record.away, 0.0);
     record.returns *= recalled;
     record.away *= in_sight;
-    const bool is_zone = i >= kClasses * kGenerations;
-    const double prior = is_zone ? absences_[i % kGenerations] : youth / (1U << i / kGenerations);
+    const double prior = is_zone ? absences_[generation] : youth / (1U << i / kGenerations);
     const double returns = is_zone ? kZonesPriorReturns : kPriorReturns;
     const double absence = (record.time_away + returns * prior) / (record.returns + returns);
     absences_[i] =
