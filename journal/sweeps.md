@@ -68,23 +68,6 @@ The agent's own thread was over 80% busy in most runs of both. The loop spent ab
 Single runs of three tools on a busy machine, with nodes of 64 MB, `nvme` and no lines, gave the same output as 0.5.0. Thousands of pages fetched, there and with sweeps: bwa 159 and 109,
 kraken2 475 and 460, minimap2 31 and 31. Other changes lie between those builds. The nights and the twelve tools were not run.
 
-## A table that only just fits
-
-The large bwa became half as slow again. Its first table is 57% of its index and only just fits. Four loads of it cannot be redirected, since each lies within the jump of the load before, so each absent page of it is fetched whole.
-Loading evicted that table first. Sweeps then could not tell its remaining pages from those of the other tables, so every page went through the disk once, at 7,000 a second.
-
-Pages that never came back are now measured by zones of a 16th of memory, and without evidence their newest go first. The policy alone, in thousands of misses after a fill of 1.62 times 110,000 pages, when 0.93 memories are in use:
-
-| The part in use | Queues | Sweeps | With zones | And the newest first |
-|---|---|---|---|---|
-| First | 68 | 91 | 67 | 10 |
-| Middle | 34 | 68 | 45 | 44 |
-| Last | 1.4 | 60 | 18 | **70** |
-
-So a program that reads only what it filled last now fetches that once. On the traces, the slow pace misses at most 2% more than before.
-`bench/run large-job bwa` took 41.7 and 38.1 s without zones, and 31.9 and 32.6 with them. The host took 22 s of CPU from the second, and at most 1.3 from the others. **The newest first has not been timed on a node.**
-With zones and no lanes it took 27.6 s, with 13,000 clean victims against 73,000 and 118,000. That is not explained.
-
 ## What binds, as far as we know
 
 - A move holds the lock of its target's page table while it interrupts other cores, and the staging area has three tables. Further threads probably spin there, and are themselves cores to interrupt.

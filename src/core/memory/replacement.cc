@@ -74,7 +74,6 @@ void Replacement::add(ResidenceId residence, uint64_t key, PageUse& use, Arrival
   PL_CHECK(use.resident == 0);
   const Reason reason = arrival == Arrival::demanded ? kDemanded : kPrefetched;
   if (use.evicted == 1) classes_.returned(use);
-  classes_.place(use, key);
   list(residence, key, use, use.touched == 1 ? kForeseen : reason);
   use.resident = 1;
   use.touched = 0;

@@ -98,18 +98,6 @@ TEST(Sweeps, HolesCutNoRunWhereTheyCostNothing) {
   EXPECT_LT(image.misses, heap.misses * 12 / 10);
 }
 
-TEST(Sweeps, ATableInUseDisplacesOneThatWasOnlyFilled) {
-  constexpr size_t kInUse = kMemory * 7 / 8;
-  for (const size_t start : {size_t{0}, kPages - kInUse}) {
-    Program program;
-    for (uint64_t key = 0; key < kPages; ++key) program.bring(key);
-    std::mt19937_64 random(start);
-    size_t misses = 0;
-    for (size_t i = 0; i < 50 * kMemory; ++i) misses += program.bring(start + random() % kInUse);
-    EXPECT_LT(misses, (kPages - kMemory) * (start == 0 ? 3 : 6) / 4) << start;
-  }
-}
-
 TEST(Foresight, SomePagesGoEvenIfAllAreForeseen) {
   Program program;
   for (uint64_t key = 0; key < kMemory; ++key) program.bring(key);
