@@ -103,3 +103,25 @@ So more threads only queue for that lock, and the change was not kept. On 7.3 th
 
 - Give stripes an `anon_vma` each. They must then be split before their first touch, and differ in some flag, or the kernel shares a neighbour's.
 - Drop clean pages in place, which needs no move and flushes once for a region.
+
+## bwa loses
+
+On the large night bwa takes 31 to 33 s, against 18 to 21 in 0.5.0. Its BWT is loaded first and only just fits, and four of its loads get no lines. Sweeps evict the BWT during the load,
+and then cannot tell what is left of it from the other tables. So the whole dirty heap goes through the disk. That the queues kept it is an inference.
+
+Two changes of policy were tried, and taken out again because they came too late to be checked. b45bd613 measures pages that never came back by zones of keys. 4f161437 also evicts the newest of those first, and has never run on a node.
+
+| `bench/run large-job bwa`, one run for each figure | Seconds | Clean evictions, thousands |
+|---|---|---|
+| Sweeps | 42, 38 | 130, 125 |
+| With zones | 32, 33 | 73, 118 |
+| With zones, and no lanes | 28 | 13 |
+| No lanes, no cost for a run, and the least batch | 28 | 13 |
+
+| The policy alone: thousands of misses after a fill, by the part that is then used | Queues | Sweeps | Zones | Both changes |
+|---|---|---|---|---|
+| The first, as in bwa | 68 | 91 | 67 | 10 |
+| The middle | 34 | 68 | 45 | 44 |
+| The last | 1.4 | 60 | 18 | 70 |
+
+A second cause is unexplained: with lanes there are six to ten times as many clean evictions, even where shards serve next to nothing. The memory that is charged for them may keep the BWT from fitting.
