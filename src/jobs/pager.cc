@@ -80,6 +80,11 @@ std::vector<MemoryCgroup> cgroups_of(const kept::Found<kept::Cgroup>& innermost)
   return all;
 }
 
+// A process that has gone seems to be in the root.
+void note_cgroup(Job& job, const std::vector<MemoryCgroup>& cgroups) {
+  if (cgroups.size() > 1) job.note_cgroup(cgroups.back());
+}
+
 }  // namespace
 
 /// Takes connections, and passes each to the job that it names.
@@ -228,11 +233,8 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel,
   if (found == jobs_.end()) return turn_away(*channel, message, "its job is over");
   Job& job = *found->second;
   // A note is all that tells of a program without the agent.
-  if (message.kind == Kind::want_device || message.kind == Kind::note) {
-    const std::vector cgroups = allocations_.origin_of(channel->peer()).cgroups;
-    // A process that has gone seems to be in the root.
-    if (cgroups.size() > 1) job.note_cgroup(cgroups.back());
-  }
+  if (message.kind == Kind::want_device || message.kind == Kind::note)
+    note_cgroup(job, allocations_.origin_of(channel->peer()).cgroups);
   switch (message.kind) {
     case Kind::want_reads:
       return reads_.peers().add(channel, {Rights::of_peer(channel->fd()), job.runner()},
