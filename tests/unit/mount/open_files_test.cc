@@ -16,7 +16,8 @@ namespace {
 struct Server {
   explicit Server(const std::filesystem::path& source)
       : inodes(ledger, records, source),
-        files(kernel, ledger, openings, records, inodes, {.source = source, .run_dir = source}) {}
+        files(kernel, ledger, openings, records, inodes, {.source = source, .run_dir = source}),
+        folder(source) {}
 
   Ledger::Opening& open(const std::string& name) {
     fuse_in_header request{.uid = geteuid(), .gid = getegid()};
@@ -26,12 +27,13 @@ struct Server {
     Ledger::Opening& opening =
         openings.reserve(request, records.number_of(text_of(rights_of(request))));
     files.open(opening, 0);
+    sizes[opening.handle] = std::filesystem::file_size(folder / name);
     return opening;
   }
 
   /// Gives an errno, or zero.
   int read(const Ledger::Opening& opening) try {
-    files.at(opening.handle)->read(PageRun(0, 1, opening.version.file.size));
+    files.at(opening.handle)->read(PageRun(0, 1, sizes.at(opening.handle)));
     return 0;
   } catch (const std::system_error& error) {
     return error.code().value();
@@ -44,6 +46,9 @@ struct Server {
   Openings openings{ledger};
   Inodes inodes;
   OpenFiles files;
+  std::filesystem::path folder;
+  /// By handle. An opening's own version is another thread's to change.
+  std::map<uint64_t, uint64_t> sizes;
 };
 
 TEST(OpenFiles, AClosedFileLeavesItsRoomForChecksumsToAnother) {
