@@ -16,7 +16,7 @@ from pagelend.cluster import Cluster, Word
 
 from harness import proc
 from harness.cache import BUILD, tool
-from harness.cluster import local_cluster, resize
+from harness.cluster import FAST_SITE, local_cluster, resize
 from harness.histogram import quantile
 from micro import kernel
 
@@ -33,13 +33,12 @@ class Site:
     times_the_node: float  # The size of the data.
 
 
-FAST_OPTIONS: dict[str, Word] = {"link_speed": 100, "net_delay": "40us", "disk": "nvme"}
 TEST = Site({}, 10, 100, 2)
 NVME = Site({"disk": "nvme"}, 10, 50, 2)
-FAST = Site(FAST_OPTIONS, 100, 25, 2.5)
-FAST_OFF = Site({**FAST_OPTIONS, "lend": "off"}, 100, 25, 2.5)
+FAST = Site(FAST_SITE, 100, 25, 2.5)
+FAST_OFF = Site({**FAST_SITE, "lend": "off"}, 100, 25, 2.5)
 UNDELAYED = Site({"net_delay": 0, "disk": "none"}, 100, 10, 2)
-FAST_BORROWING = Site({**FAST_OPTIONS, "always_borrow": True}, 100, 25, 4)
+FAST_BORROWING = Site({**FAST_SITE, "always_borrow": True}, 100, 25, 4)
 
 
 @dataclass(frozen=True)

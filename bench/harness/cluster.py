@@ -10,6 +10,8 @@ from pagelend.cluster import Cluster, Word, wait_for
 
 from . import proc
 
+FAST_SITE: dict[str, Word] = {"link_speed": 100, "net_delay": "40us", "disk": "nvme"}
+
 
 @contextmanager
 def local_cluster(program: Path, nodes: int, **options: Word) -> Iterator[Cluster]:
