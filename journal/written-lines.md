@@ -1,5 +1,8 @@
 # Written lines
 
+**Deleted in 0.6.0.** No listed build used them. With `--lines auto` on a loaded machine they took `random-writes` (3 million steps) from 27 s to 17.5, and jellyfish from 53 s to 52, in one run each.
+For that, a page's content could change while it was absent, so shards had to rest while any process's lines were open, and only the loop could drop a line. They were about 500 lines.
+
 ## Problem
 
 Eight threads that count k-mers in a table of 1.4 times a 1 GB node took 130 s in b0467c2, and 82 to 124 s with

@@ -11,8 +11,6 @@
 #include <cstdint>
 #include <span>
 
-#include "abi/line_edit.h"
-
 namespace pagelend::lines {
 
 /// The name of the files that hold a Window and Seats.
@@ -65,8 +63,6 @@ struct LineCache {
 
   /// A power of two.
   alignas(64) std::atomic<uint32_t> lines;
-  /// Once it is 1, a line is its bytes here with its edits in the Seats on top.
-  std::atomic<uint32_t> takes_edits;
   alignas(64) std::array<std::atomic<uint64_t>, kMaxLines> tags;
   /// Readers copy whole words, and so may read a little of the line after the last.
   alignas(4096) std::array<std::array<std::byte, kLineBytes>, kMaxLines + 1> bytes;
@@ -84,8 +80,7 @@ struct Patch {
 
   uint64_t address = 0;
   uint8_t length = 0;
-  /// Its first bytes that a branch may skip, as one does a `lock` prefix. The jump comes after
-  /// them.
+  /// Its idle prefixes, which a branch may skip. The jump comes after them.
   uint8_t skippable = 0;
   std::array<uint8_t, kMaxBytes> original{};
   std::array<uint8_t, kMaxBytes> patched{};
@@ -105,7 +100,6 @@ struct Window {
   alignas(64) std::atomic<uint32_t> patch_count;
   std::array<Patch, kMaxPatches> patches;
   alignas(4096) AbsenceMap map;
-  /// It ends the file in every version, so that a later daemon can find it.
   LineCache cache;
 };
 
@@ -132,17 +126,7 @@ struct StubFrame {
 
   Registers registers;
   std::array<std::byte, kMaxOperandBytes + sizeof(uint64_t)> operand;
-
-  /// For a store, the agent keeps here what it found when it gave the operand.
-  Edit* edit;
-  uint64_t head;
-  uint64_t value;
-  uint64_t word;
-  uint64_t address;
 };
-
-/// Why a stub calls the agent. A store runs on its operand between two calls.
-enum class Access : uint8_t { load, begin_store, end_store };
 
 /// Where one thread asks for a line. Everything here is a hint.
 struct Seat {
@@ -192,17 +176,12 @@ struct Seats {
   alignas(64) std::atomic<uint64_t> lines_used;
   /// The low bits of the tag that was last counted for each set.
   alignas(64) std::array<std::atomic<uint16_t>, LineCache::kMaxLines / LineCache::kWays> counted;
-
-  /// For each way. They can change only this process's own memory. They end the file in every
-  /// version, so that a later daemon can find them.
-  using Edits = std::array<std::array<Edit, Edit::kOfLine>, LineCache::kMaxLines>;
-  alignas(4096) Edits edits;
 };
 
 /// Where these lie in a process, from the address that its agent has reserved for them.
 struct Layout {
   /// It covers all of this file. An agent of another version than its daemon gets no lines.
-  static constexpr uint64_t kVersion = 4;
+  static constexpr uint64_t kVersion = 5;
 
   /// Far from where the kernel puts mappings, so that the window seldom takes a place that the
   /// program means to map.

@@ -20,8 +20,6 @@ struct PatchedLoad {
   /// The memory of which it reads lines.
   uint64_t start = 0;
   uint64_t end = 0;
-  /// It writes its lines too.
-  bool is_store = false;
 
   bool covers(uint64_t data) const { return data - start < end - start; }
 };

@@ -33,10 +33,7 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
     process->files().kernel_mappings().inherit(found.the<kept::Space>(), left);
   parts_.patches.finish_inheriting(earlier);
   parts_.scratch.finish_inheriting();
-  for (const auto& [process, found] : all) {
-    process->space().tell_sets_of_resident();
-    LineEdits::inherit(process->space(), found.the<kept::Space>());
-  }
+  for (const auto& [process, found] : all) process->space().tell_sets_of_resident();
 
   resume(earlier, all, heir);
   if (killed_) return;

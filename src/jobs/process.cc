@@ -271,7 +271,6 @@ void Process::go_on_without_agent() {
   agent_->orders().finish();
   faults().predictors().remove(*lines_);
   faults().predictors().remove(*run_ahead_);
-  lines_->flush();
   lines_.reset();
   run_ahead_.reset();
   unpaged_watch_.reset();

@@ -49,7 +49,7 @@ nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks)
       {"lines",
        {{"fetched", counters.lines},
         {"foreseen", job.run_ahead.lines},
-        {"written", counters.lines_written},
+        {"written", 0},
         {"awaited", counters.lines_awaited},
         {"looked_ahead", 0},
         {"patched_loads", counters.patched_loads}}},

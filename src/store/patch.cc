@@ -41,15 +41,6 @@ Bytes Words::bytes() const {
   return std::as_bytes(std::span(this, 1)).first(sizeof size_ + size_ * sizeof numbers_[0]);
 }
 
-bool Words::insert(size_t word) {
-  const ptrdiff_t place = std::ranges::lower_bound(*this, word) - begin();
-  if (place < size_ && begin()[place] == word) return true;
-  if (size_ == kMost) return false;
-  add(word);
-  std::rotate(numbers_.begin() + place, numbers_.begin() + size_ - 1, numbers_.begin() + size_);
-  return true;
-}
-
 std::optional<Words> Words::not_zero(Bytes page, size_t most) {
   Words words;
   for (size_t first = 0; first < kPageBytes / kWordBytes; first += 32) {

@@ -33,8 +33,6 @@ class Words {
   const uint16_t* end() const { return begin() + size_; }
   /// It is higher than all the others.
   void add(size_t word) { numbers_.at(size_++) = static_cast<uint16_t>(word); }
-  /// It may be any. False if there is no room for it.
-  bool insert(size_t word);
 
  private:
   uint16_t size_ = 0;
@@ -45,10 +43,7 @@ class Words {
 /// kept::kFormat: the Check, the Words and the values.
 struct Patch {
   struct Check {
-    static constexpr uint64_t kWhole = UINT64_MAX;
     uint64_t mac = 0;
-    /// Unless the whole page has been seen, `mac` is only by how much it differs from this base's.
-    uint64_t relative_to = kWhole;
   };
   using Room = std::array<std::byte, sizeof(Check) + sizeof(Words) + Words::kMost * kWordBytes>;
 

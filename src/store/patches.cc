@@ -8,9 +8,7 @@ namespace {
 
 /// A patch costs its size in memory for as long as its page is away. A third of a page is the most.
 constexpr size_t kMaxWords = 270;
-constexpr size_t kWordsInLine = kLineBytes / kWordBytes;
-// All lines of a page may be amended after its patch has reached that size.
-static_assert(kMaxWords + kPageBytes / kLineBytes * Patches::kMaxAmendedInLine <= Words::kMost);
+static_assert(kMaxWords <= Words::kMost);
 /// A sketch takes a 28th of a page, so pages are watched only while this share of them pay.
 constexpr double kLeastPaid = 0.25;
 constexpr double kOutcomesRecalled = 128;
@@ -80,10 +78,8 @@ void Patches::finish_inheriting(const kept::Estate::Node& earlier) {
   Shelves::for_each(earlier, [&](Slot slot, Bytes patch) {
     if (!sketcher_) throw std::runtime_error("the key of its patches is missing");
     if (!has(slot) || entry_of(slot).references == 0 || !patches_.find(slot).empty()) return;
-    // The daemon may have died in `rebase`. The new base then has the patch's bytes already.
-    const uint64_t relative_to = Patch::unpack(patch).check.relative_to;
-    if (relative_to == Patch::Check::kWhole || relative_to == entry_of(slot).base)
-      patches_.put(slot, patch);
+    // If the daemon died in `rebase`, the new base has these bytes already.
+    patches_.put(slot, patch);
   });
   settle();
 }
@@ -134,46 +130,6 @@ std::optional<Patches::Slot> Patches::store_changes(Slot before, Bytes page, Age
   scratch_.retain(base);
   scratch_.pages().evicted(base, {}, age);
   return words->size() == 0 ? base : add(base, {now.mac}, *words, page);
-}
-
-Patch Patches::patch_of(Slot slot) {
-  const Bytes packed = patches_.find(slot);
-  return packed.empty() ? Patch{.check = {.relative_to = base_of(slot)}} : Patch::unpack(packed);
-}
-
-Patches::Line Patches::line_of(Slot slot, size_t line) {
-  const Patch patch = patch_of(slot);
-  Line parts{.base = base_of(slot), .may_amend = patch.words.size() < most_words()};
-  const uint16_t* first = std::ranges::lower_bound(patch.words, line * kWordsInLine);
-  for (const uint16_t* word = first; word != patch.words.end() && *word / kWordsInLine == line;
-       ++word)
-    parts.words |= 1U << *word % kWordsInLine;
-  parts.bytes = patch.values.subspan(static_cast<size_t>(first - patch.words.begin()) * kWordBytes,
-                                     std::popcount(parts.words) * kWordBytes);
-  return parts;
-}
-
-// Only the line and the patch's words are known of the page.
-std::optional<Patches::Slot> Patches::amend(Slot slot, size_t offset, Bytes before, Bytes after) {
-  Patch patch = patch_of(slot);
-  PageBytes page;  // NOLINT(*-member-init)
-  std::memcpy(&page[offset], before.data(), kLineBytes);
-  patch.write_to(page);
-  Words words = patch.words;
-  for (size_t at = 0; at < kLineBytes; at += kBlockBytes) {
-    const std::byte* was = &page[offset + at];
-    if (std::memcmp(was, &after[at], kBlockBytes) == 0) continue;
-    patch.check.mac ^= sketcher().mac_of_block(offset + at, was) ^
-                       sketcher().mac_of_block(offset + at, &after[at]);
-    for (size_t in = 0; in < kBlockBytes; in += kWordBytes) {
-      if (std::memcmp(was + in, &after[at + in], kWordBytes) == 0) continue;
-      if (!words.insert((offset + at + in) / kWordBytes)) return std::nullopt;
-    }
-  }
-  std::memcpy(&page[offset], after.data(), kLineBytes);
-  const Slot base = base_of(slot);
-  if (base != kZeros) scratch_.retain(base);
-  return add(base, patch.check, words, page);
 }
 
 Patches::Slot Patches::add(Slot base, const Patch::Check& check, const Words& words, Bytes page) {

@@ -74,22 +74,6 @@ class Patches : public PageSet, private Rebuild::Client {
   void expect_watch(Slot before) const;
   void expect_words(Slot before, const std::byte* page) const;
 
-  /// What a line of a page is made of. It lasts until the next change.
-  struct Line {
-    /// The slot whose line `fetch_line` may be able to give.
-    Slot base = 0;
-    /// A bit for each of the line's words that the patch replaces, and those words in a row.
-    uint32_t words = 0;
-    Bytes bytes;
-    /// Whether there is room to `amend` this line once.
-    bool may_amend = false;
-  };
-  Line line_of(Slot slot, size_t line);
-  /// Gives a slot with one reference, for a page that differs from that of `slot` in one line: at
-  /// `offset` it has `after` for `before`, which changes at most kMaxAmendedInLine words. A page
-  /// that has the change already stays as it is. It gives nothing only if `may_amend` was ignored.
-  std::optional<Slot> amend(Slot slot, size_t offset, Bytes before, Bytes after);
-  static constexpr size_t kMaxAmendedInLine = 4;
   /// As Pool::tick.
   void tick() { pool_.tick(); }
 
@@ -147,8 +131,6 @@ class Patches : public PageSet, private Rebuild::Client {
   Entry& entry_of(Slot slot) { return entries_[slot - kFirstSlot]; }
   std::optional<Slot> store_changes(Slot before, Bytes page, Age age,
                                     const Sketcher::Result* sketched);
-  /// One without words if the slot has none. It lasts until the next change.
-  Patch patch_of(Slot slot);
   Slot add(Slot base, const Patch::Check& check, const Words& words, Bytes page);
   void rebuild(Slot slot, Slot base, Urgency urgency, const Fetched& fetched, FetchDone done);
   void rebuilt(Rebuild& rebuild) override;

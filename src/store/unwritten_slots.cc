@@ -40,7 +40,8 @@ void UnwrittenSlots::fetch_lines(std::span<LineRequest> requests,
   const std::span<LineRequest> rest = std::ranges::partition(
       requests, [this](const LineRequest& request) { return holds(request.page); });
   for (const LineRequest& request : std::span(requests.data(), rest.data())) {
-    request.write(held_.at(request.page).frame.bytes().subspan(request.line * kLineBytes));
+    const Bytes page = held_.at(request.page).frame.bytes();
+    std::memcpy(request.into, &page[request.line * kLineBytes], kLineBytes);
     receiver->end({&request, 1}, LineReceiver::End::landed);
   }
   set_->fetch_lines(rest, receiver);

@@ -1,5 +1,5 @@
 # Programs that tests/system/test_pager*.py run, plainly and as jobs. Each checks what it reads.
-foreach(name holds long_reads lookers probers writers memory_model over_ram scenarios raw_scenarios
+foreach(name holds long_reads lookers probers memory_model over_ram scenarios raw_scenarios
         restarts library_prober beside_runner)
   add_executable(job_${name} ${name}.cc)
   target_link_libraries(job_${name} PRIVATE Threads::Threads)

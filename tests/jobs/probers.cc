@@ -24,6 +24,7 @@
 #include <thread>
 #include <utility>
 
+#include "abi/line_window.h"
 #include "kit.h"
 
 // The load is three bytes long, so its jump borrows the instruction after it. It has a page to
@@ -243,6 +244,15 @@ SCENARIO(probes_until_told) {
 }
 
 /// For each line of input, it waits for a patch, and prints how many of its stubs are mapped.
+SCENARIO(tells_its_caches_size) {
+  using namespace pagelend::lines;  // NOLINT(google-build-using-namespace)
+  Probers probers;
+  probers.patched();
+  const auto* window = reinterpret_cast<const Window*>(Layout::kBase + Layout::kWindow);
+  dprintf(STDOUT_FILENO, "ready %u\n", window->cache.lines.load());
+  std::ignore = getchar();
+}
+
 SCENARIO(counts_its_stubs) {
   const Probers probers(filled(kTableBytes, kTableTag),
                         reinterpret_cast<Probers::Probe>(+many_probes));

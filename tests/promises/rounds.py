@@ -514,7 +514,7 @@ ROUNDS = {
         style=POKERS,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
-        reaches=("lines written",),
+        reaches=("loads redirected", "lines fetched"),
     ),
     "short-lines": Round(
         6,
@@ -522,7 +522,7 @@ ROUNDS = {
         style=replace(POKERS, always=(*POKERS.always, "--short")),
         kinds=without(*schedule.DISKS),
         spare_owners=True,
-        reaches=("lines fetched", "lines written"),
+        reaches=("lines fetched",),
     ),
     "handlers": Round(
         6,

@@ -26,7 +26,6 @@ struct LineReader {
   /// good.
   std::atomic<uintptr_t> base;
   Barred unreadable;
-  Barred unwritable;
 
  private:
   using Layout = lines::Layout;
@@ -44,8 +43,7 @@ struct LineReader {
 extern constinit LineReader line_reader;  // NOLINT(*-dynamic-static-initializers)
 
 /// Stubs call this for absent memory. It gives the operand's bytes, or false if the thread must
-/// take the ordinary fault. At the end of a store it takes them, or gives false if the store must
-/// start again. It changes no vector register.
-bool use_lines(lines::StubFrame& frame, uintptr_t address, size_t bytes, lines::Access access);
+/// take the ordinary fault. It changes no vector register.
+bool use_lines(lines::StubFrame& frame, uintptr_t address, size_t bytes);
 
 }  // namespace pagelend::agent

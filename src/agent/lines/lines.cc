@@ -233,14 +233,12 @@ void forget_inherited_lines() {
 }
 
 void move_barred_lines(Range from, Range to) {
-  for (Barred* barred : {&line_reader.unreadable, &line_reader.unwritable}) {
-    if (from.start != to.start && barred->overlaps(from)) barred->add(to);
-  }
+  if (from.start != to.start && line_reader.unreadable.overlaps(from))
+    line_reader.unreadable.add(to);
 }
 
 void prepare_lines_for(Range range, int protection, int key) {
   if ((protection & PROT_READ) == 0 || key != -1) line_reader.unreadable.add(range);
-  if ((protection & PROT_WRITE) == 0) line_reader.unwritable.add(range);
   uintptr_t end = range.end;
   const bool is_stack = end_of_new_stack.compare_exchange_strong(end, 0);
   if ((protection & PROT_EXEC) != 0) before_executable_memory(is_stack);

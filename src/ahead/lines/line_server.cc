@@ -81,7 +81,6 @@ LineServer::~LineServer() {
 LineServer::Counts LineServer::take_counts() {
   const uint64_t used = window_.seats().lines_used.exchange(0);
   counts_.used = used - std::min(used, std::exchange(repeats_, 0));
-  counts_.written = edits_.take_count();
   return std::exchange(counts_, {});
 }
 
@@ -163,8 +162,6 @@ void LineServer::fetch_fresh(Urgency urgency) {
       page = marks_.is_current() ? space_.page_at(address) : space_.table().find(address);
     if (!page || !is_stored_only(page) || window_.line_in(way) == 0) {
       window_.settle(way, false);
-      // Dropping lines changes patches, on which the requests rest.
-      send_requests();
       if (page) marks_.withdraw(page.range());
       continue;
     }
@@ -178,7 +175,7 @@ void LineServer::fetch_fresh(Urgency urgency) {
                         .urgency = urgency,
                         .into = window_.bytes_of(way),
                         .cookie = way | address % kLineBytes << kWayBits};
-    const auto [set, index] = edits_.prepare(way, page, request);
+    const auto [set, index] = space_.stored(page);
     if (&set != requested_set_) send_requests();
     requested_set_ = &set;
     request.page = index;

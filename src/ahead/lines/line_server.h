@@ -3,7 +3,6 @@
 #include "ahead/job_pages.h"
 #include "ahead/lines.h"
 #include "ahead/lines/absence_marks.h"
-#include "ahead/lines/line_edits.h"
 #include "ahead/stubs/miss_history.h"
 #include "os/event_loop.h"
 
@@ -32,7 +31,6 @@ class LineServer final : public ahead::JobLines {
     uint64_t used = 0;
     /// Pages that were fetched whole because their lines are much in demand.
     uint64_t promoted = 0;
-    uint64_t written = 0;
   };
 
   /// Throws std::system_error.
@@ -41,7 +39,6 @@ class LineServer final : public ahead::JobLines {
   ~LineServer() override;
 
   lines::SharedWindow& window() { return window_; }
-  LineEdits& edits() { return edits_; }
   AbsenceMarks& marks() { return marks_; }
   /// Those since the last call.
   Counts take_counts();
@@ -110,7 +107,6 @@ class LineServer final : public ahead::JobLines {
   std::shared_ptr<lines::SharedWindow> shared_window_;
   lines::SharedWindow& window_ = *shared_window_;
   AbsenceMarks marks_;
-  LineEdits edits_{space_, window_};
   std::shared_ptr<LineReceiver> receiver_;
   /// At most one for each seat, the oldest first. So are those who waited in vain.
   std::vector<Waiter> waiters_;

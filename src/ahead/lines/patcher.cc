@@ -24,10 +24,8 @@ std::vector<ahead::PatchedLoad> Patcher::loads() const {
   std::vector<ahead::PatchedLoad> loads;
   for (const Site& site : sites_) {
     if (!site.is_patched) continue;
-    loads.push_back({.address = site.patch.address,
-                     .length = site.patch.length,
-                     .fallback = site.fallback,
-                     .is_store = site.hot.load.is_store()});
+    loads.push_back(
+        {.address = site.patch.address, .length = site.patch.length, .fallback = site.fallback});
     std::ranges::copy(site.patch.original, loads.back().original.begin());
   }
   return loads;
@@ -69,13 +67,6 @@ void Patcher::open(lines::SharedWindow& window, const Opened& done) {
           lifetime_.guard(done));
     });
   });
-}
-
-void Patcher::search_code(lines::Calls calls, std::function<void(bool lacks_them)> done) {
-  blocking_.fetch(
-      process().user(),
-      [process = process(), calls] { return calls_only_through_agent(process, calls); },
-      lifetime_.guard(std::move(done)));
 }
 
 void Patcher::patch(std::vector<HotLoad> loads, std::function<void()> done) {

@@ -31,8 +31,6 @@ class Patcher {
   /// loaded an unlisted library since the survey.
   using Opened = std::function<void(std::optional<OptionOutcome> refusal)>;
   void open(lines::SharedWindow& window, const Opened& done);
-  /// The answer holds for as long as the window is open.
-  void search_code(lines::Calls calls, std::function<void(bool lacks_them)> done);
   /// Patches those that it can. The window is open.
   void patch(std::vector<HotLoad> loads, std::function<void()> done);
   /// Takes the patches out, and has the agent unmap the window.

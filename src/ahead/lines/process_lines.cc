@@ -24,8 +24,6 @@ constexpr size_t kHeadroomDivisor = 32;
 constexpr size_t kTableDivisor = 4;
 constexpr uint64_t kReviewsOfSeat = 40;
 constexpr Duration kLongestRefusalPause = 300s;
-/// These take about a millisecond.
-constexpr size_t kLinesDroppedAtOnce = 1024;
 constexpr size_t kPagesChargedAtOnce = 64;
 
 size_t lines_for(const Quota& quota, size_t processes) {
@@ -39,19 +37,11 @@ size_t pages_for(size_t lines) {
   return round_up(lines * (lines::kLineBytes + 2 * sizeof(uint64_t)), kPageBytes) / kPageBytes;
 }
 
-// A line's edits may all go into patches at once, where the smallest takes as much as the line.
-size_t pages_for_edits(size_t lines) {
-  constexpr size_t kBytes = lines::Edit::kOfLine * sizeof(lines::Edit) + lines::kLineBytes;
-  return round_up(lines * kBytes, kPageBytes) / kPageBytes;
-}
-
 std::optional<OptionOutcome> refusal_from_the_start(bool makes_raw_calls) {
   // A thread finds its seat by reading its fs base.
   if ((getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) return OptionOutcome::old_processor;
   return makes_raw_calls ? std::optional(OptionOutcome::raw_calls) : std::nullopt;
 }
-
-bool is_store(const HotLoad& hot) { return hot.load.is_store(); }
 
 // A file's image is many areas, and scouts translate anew whenever they hear of one more.
 Range whole_of(const Area& area) {
@@ -151,12 +141,10 @@ void ProcessLines::review() {
   if (server_) {
     const LineServer::Counts counts = server_->take_counts();
     activity.lines = counts.used;
-    activity.written_lines = counts.written;
     activity.pages -= std::min(activity.pages, counts.promoted);
     status_.count([&](PagingCounters& total) {
       total.lines += counts.fetched;
       total.remote += counts.fetched;
-      total.lines_written += counts.written;
     });
     remote_before_ = counters.remote;
     if (++reviews_ % kReviewsOfSeat == 0) server_->free_seats();
@@ -217,7 +205,7 @@ void ProcessLines::use(const Survey& survey) {
     if (!options_.is_on(Option::lines)) return rest(OptionOutcome::would_help);
     return rest(survey.has_unreadable_file ? OptionOutcome::unreadable : OptionOutcome::unlisted);
   }
-  // It leaves room for its own edits, and for the next process.
+  // It leaves room for the next process.
   const size_t room = run_ahead_.pool().room_for_lines();
   size_t lines = lines_for(quota_, missing_processes_);
   while (lines > kMinLines && pages_for(lines) > room / 4) lines /= 2;
@@ -263,25 +251,7 @@ void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
   end();
 }
 
-// A fork that the agent does not see would let later stores reach the child.
-void ProcessLines::take_edits(std::vector<HotLoad> loads) {
-  patcher_.search_code(lines::Calls::forking, [this, loads](bool lacks_them) mutable {
-    const size_t pages = pages_for_edits(server_->window().lines());
-    if (!lacks_them || pages > run_ahead_.pool().room_for_lines()) {
-      std::erase_if(loads, is_store);
-      return patch(loads);
-    }
-    take_room(pages, [this, loads] {
-      server_->edits().begin();
-      patch(loads);
-    });
-  });
-}
-
 void ProcessLines::patch(const std::vector<HotLoad>& loads) {
-  if (!server_->window().takes_edits() && std::ranges::any_of(loads, is_store)) {
-    return take_edits(loads);
-  }
   patcher_.on_jump = [this] {
     status_.count([](PagingCounters& counters) { ++counters.patched_loads; });
     options_.tell(Option::lines, OptionOutcome::used);
@@ -296,7 +266,7 @@ void ProcessLines::patch(const std::vector<HotLoad>& loads) {
       options_.tell(Option::lines, OptionOutcome::no_hot_loads);
       return end();
     }
-    tell_scouts();
+    run_ahead_.use_lines(&*server_, loads_);
     is_busy_ = false;
     is_spreading_ = loads_.size() > before.size();
     if (!is_spreading_) return trial_.rest(loop_.timers().now());
@@ -310,29 +280,12 @@ void ProcessLines::end() {
   patcher_.close([this] {
     loads_.clear();
     run_ahead_.use_lines(nullptr, {});
-    finish();
+    server_.reset();
+    shards_away_.reset();
+    release_charges();
+    trial_.ended(loop_.timers().now());
+    is_busy_ = false;
   });
-}
-
-void ProcessLines::finish() {
-  if (server_ && server_->window().drop_editable(kLinesDroppedAtOnce)) return finish_.ask();
-  server_.reset();
-  shards_away_.reset();
-  release_charges();
-  trial_.ended(loop_.timers().now());
-  is_busy_ = false;
-}
-
-// A store seldom misses a line itself, since a load has just brought it. So it gets the memory of
-// the load that reads the most.
-void ProcessLines::tell_scouts() {
-  const auto bytes = [](const ahead::PatchedLoad& each) { return each.end - each.start; };
-  const ahead::PatchedLoad widest = std::ranges::max(loads_, {}, bytes);
-  for (ahead::PatchedLoad& load : loads_) {
-    if (load.is_store && load.end == 0)
-      std::tie(load.start, load.end) = std::tie(widest.start, widest.end);
-  }
-  run_ahead_.use_lines(&*server_, loads_);
 }
 
 // Scouts hear which memory a load reads only once it has missed there. Blind ones then read
@@ -345,7 +298,7 @@ void ProcessLines::on_stall(pid_t thread, const ahead::Stall& stall) {
   if (table.bytes() > quota_.limit() * kPageBytes / kTableDivisor) {
     load->start = load->end == 0 ? table.start : std::min(load->start, table.start);
     load->end = std::max(load->end, table.end);
-    tell_scouts();
+    run_ahead_.use_lines(&*server_, loads_);
   }
   if (!is_spreading_) run_ahead_.stalled(thread, stall);
 }

@@ -30,9 +30,6 @@ class ProcessLines final : public Predictor, private PageObserver {
   void before_fetch(const Miss& miss) override;
   /// When the thread that has faulted began to wait, which is earlier if it asked for a line first.
   Time wait_began(pid_t thread, uint64_t address);
-  /// Makes the pages hold all that has been written in lines. Call it before destroying this,
-  /// unless nobody will use the pages again.
-  void flush() { changing(job::kEverywhere); }
   /// What the job is charged for the window.
   size_t bytes() const { return charged_ * kPageBytes; }
   void answered(const job::Message& answer) { patcher_.answered(answer); }
@@ -49,11 +46,8 @@ class ProcessLines final : public Predictor, private PageObserver {
   bool must_end();
   void use(const Survey& survey);
   void open(size_t lines, const std::vector<HotLoad>& loads);
-  void take_edits(std::vector<HotLoad> loads);
   void patch(const std::vector<HotLoad>& loads);
   void end();
-  void finish();
-  void tell_scouts();
   void on_stall(pid_t thread, const ahead::Stall& stall);
   size_t prefetch(uint64_t address, size_t pages);
   void take_room(size_t pages, std::function<void()> done);
@@ -106,7 +100,6 @@ class ProcessLines final : public Predictor, private PageObserver {
   Time ask_again_at_{};
   Duration refusal_pause_ = 1s;
   Timer review_;
-  SlicedTask finish_{slicer_, [this] { finish(); }};
   Lifetime lifetime_;
 };
 

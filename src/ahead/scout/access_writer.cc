@@ -143,9 +143,7 @@ void AccessWriter::log_probe(const Xbyak::Reg64& pointer, const Xbyak::Reg64& sc
   code_.and_(scratch, state.probes.addresses.size() - 1);
   const size_t log = code_.offset_of(state.probes.addresses.data());
   code_.mov(qword[code_.in_span(scratch.cvt32() * sizeof(uint64_t) + log)], pointer);
-  code_.mov(pointer,
-            state.span + code_.offset_of(load.is_store ? state.sink.data() : state.zeros.data()));
-  if (load.is_store) code_.mov(qword[code_.at(&state.sink)], 0);
+  code_.mov(pointer, state.span + code_.offset_of(state.zeros.data()));
   code_.jmp(done);
   code_.L(outside);
 }

@@ -217,8 +217,6 @@ struct MachineState : Processor {
   JumpTable jumps;
   /// What is read in place of a missing page, and by a patched load in a blind run.
   alignas(64) std::array<std::byte, kLineBytes> zeros{};
-  /// Where a patched store writes in one.
-  std::array<std::byte, sizeof(uint64_t)> sink{};
   ProbeLog probes;
 };
 static_assert(Span::kState + sizeof(MachineState) <= Span::kStrands);

@@ -18,19 +18,10 @@ constexpr ZydisMnemonic kMovable[] = {
     ZYDIS_MNEMONIC_VMOVQ,   ZYDIS_MNEMONIC_VMOVSS, ZYDIS_MNEMONIC_VMOVSD, ZYDIS_MNEMONIC_VMOVDQU,
     ZYDIS_MNEMONIC_VMOVUPS, ZYDIS_MNEMONIC_VMOVUPD};
 
-/// Each changes nothing but its operand, general registers and flags, so a stub can take it back.
-constexpr ZydisMnemonic kStores[] = {
-    ZYDIS_MNEMONIC_MOV,     ZYDIS_MNEMONIC_ADD,   ZYDIS_MNEMONIC_ADC,   ZYDIS_MNEMONIC_SUB,
-    ZYDIS_MNEMONIC_SBB,     ZYDIS_MNEMONIC_AND,   ZYDIS_MNEMONIC_OR,    ZYDIS_MNEMONIC_XOR,
-    ZYDIS_MNEMONIC_INC,     ZYDIS_MNEMONIC_DEC,   ZYDIS_MNEMONIC_XCHG,  ZYDIS_MNEMONIC_XADD,
-    ZYDIS_MNEMONIC_CMPXCHG, ZYDIS_MNEMONIC_MOVD,  ZYDIS_MNEMONIC_MOVQ,  ZYDIS_MNEMONIC_MOVSS,
-    ZYDIS_MNEMONIC_MOVSD,   ZYDIS_MNEMONIC_VMOVD, ZYDIS_MNEMONIC_VMOVQ, ZYDIS_MNEMONIC_VMOVSS,
-    ZYDIS_MNEMONIC_VMOVSD};
-
 /// The prefix for the cs segment, which changes nothing about a jump.
 constexpr uint8_t kIdlePrefix = 0x2e;
-/// `lock` and the idle segments. With one, an instruction does all that it would without.
-constexpr uint8_t kSkippablePrefixes[] = {0xf0, 0x26, 0x2e, 0x36, 0x3e};
+/// The idle segments. With one, an instruction does all that it would without.
+constexpr uint8_t kSkippablePrefixes[] = {0x26, 0x2e, 0x36, 0x3e};
 constexpr uint8_t kJumpOpcode = 0xe9;
 
 bool is_stack_pointer(ZydisRegister name) {
@@ -72,9 +63,9 @@ std::optional<Load> Load::decode(uint64_t address, const Code& code) {
 // A stub moves the stack pointer, and a mask would let the instruction skip part of its operand.
 bool Load::is_movable() const {
   if (memory_ >= info_.operand_count_visible) return false;
-  const auto known = is_store() ? std::span<const ZydisMnemonic>(kStores) : kMovable;
-  const size_t most_bytes = is_store() ? Edit::kWordBytes : StubFrame::kMaxOperandBytes;
-  if (std::ranges::count(known, info_.mnemonic) == 0 || operands_[memory_].size > 8 * most_bytes ||
+  if (std::ranges::count(kMovable, info_.mnemonic) == 0 ||
+      (operands_[memory_].actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0 ||
+      operands_[memory_].size > 8 * StubFrame::kMaxOperandBytes ||
       (info_.encoding != ZYDIS_INSTRUCTION_ENCODING_LEGACY &&
        info_.encoding != ZYDIS_INSTRUCTION_ENCODING_VEX) ||
       !is_plain_memory(operands_[memory_])) {

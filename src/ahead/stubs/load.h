@@ -10,8 +10,7 @@
 
 namespace pagelend::lines {
 
-/// An instruction that reads one small operand from memory, and can do so from another place. A
-/// *store* is one that writes its operand, of at most a word, and perhaps reads it first.
+/// An instruction that reads one small operand from memory, and can do so from another place.
 class Load {
  public:
   /// Enough of the code at an address for `decode`.
@@ -42,9 +41,6 @@ class Load {
   static std::optional<Load> decode(uint64_t address, const Code& code);
 
   uint64_t address() const { return address_; }
-  bool is_store() const {
-    return (operands_[memory_].actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0;
-  }
   const Code& code() const { return code_; }
   /// The bytes on which a patch depends, whichever jump it is.
   job::Range span() const { return {address_, address_ + unpatched().span()}; }

@@ -2,10 +2,8 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 
 #include <bit>
-#include <memory>
 
 #include "core/base/check.h"
 
@@ -40,33 +38,6 @@ void for_each_part(Range range, uint64_t unit, Visit visit) {
     visit(part);
     start = part.end;
   }
-}
-
-// A thread reaches an edit only past used ones, so those after the first unused need no seal.
-void collect(std::span<Edit> edits, uint64_t line, const std::array<std::byte, kLineBytes>& before,
-             const SharedWindow::Edited& edited) {
-  edits.front().head |= Edit::kSealed;
-  if ((edits.front().head & Edit::kUsed) == 0) return;
-  std::array<std::byte, kLineBytes> after = before;
-  for (Edit& edit : edits) {
-    edit.head |= Edit::kSealed;
-    const uint64_t head = edit.head;
-    if ((head & Edit::kUsed) == 0) break;
-    const uint64_t value = edit.value;
-    std::memcpy(&after[(head & Edit::kPlaceMask) * sizeof value], &value, sizeof value);
-  }
-  if (std::memcmp(after.data(), before.data(), kLineBytes) != 0)
-    edited(line << kLineBits, before, after);
-}
-
-template <class Part>
-std::shared_ptr<Part> map_end_of_file(int fd, int protection) {
-  struct stat file = {};
-  must(fstat(fd, &file), "fstat");
-  const off_t start = file.st_size - static_cast<off_t>(sizeof(Part));
-  void* memory = mmap(nullptr, sizeof(Part), protection, MAP_SHARED, fd, start);
-  must(memory == MAP_FAILED ? -1 : 0, "mmap");
-  return {static_cast<Part*>(memory), [memory](Part* /*part*/) { munmap(memory, sizeof(Part)); }};
 }
 
 }  // namespace
@@ -178,42 +149,12 @@ void SharedWindow::expect_place(uint64_t line) const {
   const size_t first = LineCache::set_of(line, lines());
   __builtin_prefetch(&tags_[first / kWays]);
   prefetch_for_writing(&window().cache.tags[first]);
-  const Set& set = sets_[first / kWays];
-  if (set.editable != 0) prefetch_for_writing(&seats().edits[first + (set.order >> 28U)]);
 }
 
 void SharedWindow::expect_settle(Way way) const {
   __builtin_prefetch(&tags_[way / kWays]);
   __builtin_prefetch(&sets_[way / kWays]);
   prefetch_for_writing(&window().cache.tags[way]);
-}
-
-// No thread looks at the edits before `settle` has set the tag.
-void SharedWindow::open_edits(Way way) {
-  if (!takes_edits()) return;
-  sets_[way / kWays].editable |= bit_of(way);
-  ++editable_;
-  for (Edit& edit : seats().edits[way]) {
-    edit.head.store(Edit::blank(tag_of(way), LineCache::kTurnBits), std::memory_order_relaxed);
-  }
-}
-
-bool SharedWindow::drop_editable(size_t count) {
-  for (; editable_ > 0 && count > 0; hand_ = (hand_ + 1) % lines()) {
-    if ((sets_[hand_ / kWays].editable & bit_of(hand_)) == 0) continue;
-    empty(hand_);
-    --count;
-  }
-  return editable_ > 0;
-}
-
-void SharedWindow::collect_abandoned(int window_fd, int seats_fd, const Edited& edited) {
-  const auto cache = map_end_of_file<const LineCache>(window_fd, PROT_READ);
-  const auto edits = map_end_of_file<Seats::Edits>(seats_fd, PROT_READ | PROT_WRITE);
-  for (size_t way = 0; way < cache->lines; ++way) {
-    const uint64_t head = (*edits)[way][0].head;
-    if (head != 0) collect((*edits)[way], line_of(head), cache->bytes[way], edited);
-  }
 }
 
 std::optional<size_t> SharedWindow::way_of(uint64_t line) const {
@@ -234,15 +175,7 @@ void SharedWindow::use(size_t way) {
 }
 
 void SharedWindow::empty(size_t way) {
-  Set& set = sets_[way / kWays];
   window().cache.tags[way].store(0, std::memory_order_release);
-  if ((set.editable & bit_of(way)) != 0) {
-    set.editable &= ~bit_of(way);
-    --editable_;
-    if ((set.awaited & bit_of(way)) == 0)
-      collect(seats().edits[way], line_in(way), window().cache.bytes[way], edited);
-    seats().edits[way][0].head.store(0, std::memory_order_release);
-  }
   tag_of(way) %= kTurns;
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <vector>
 
@@ -60,21 +59,6 @@ class SharedWindow {
   void expect_place(uint64_t line) const;
   void expect_settle(Way way) const;
 
-  /// Lets the process write in a fresh way's line, if the window takes edits.
-  void open_edits(Way way);
-  /// From now on it does.
-  void take_edits() { window().cache.takes_edits = 1; }
-  bool takes_edits() const { return window().cache.takes_edits != 0; }
-  /// Hears of each line that has been written, as it is dropped. It must not use the window.
-  using Edited = std::function<void(uint64_t address, Bytes before, Bytes after)>;
-  Edited edited;
-  /// Seals the edits in the files of a daemon that has gone, and reports them. It may be repeated,
-  /// and the last that the daemon reported may come again. The addresses come from the job. Throws
-  /// std::system_error.
-  static void collect_abandoned(int window_fd, int seats_fd, const Edited& edited);
-  /// Drops up to this many of the lines that can be written. False if there is none left.
-  bool drop_editable(size_t count);
-
  private:
   struct SharedFile {
     SharedFile(size_t bytes, int seals);
@@ -96,7 +80,6 @@ class SharedWindow {
     uint32_t order = 0;
     /// A bit for each way.
     uint8_t awaited = 0;
-    uint8_t editable = 0;
   };
 
   uint64_t& tag_of(size_t way) { return tags_[way / LineCache::kWays].of[way % LineCache::kWays]; }
@@ -110,9 +93,6 @@ class SharedWindow {
   SharedFile seats_;
   std::vector<Tags> tags_;
   std::vector<Set> sets_;
-  size_t editable_ = 0;
-  /// Where the search for editable lines stands.
-  size_t hand_ = 0;
   uint16_t leaves_ = 1;
 };
 

@@ -88,7 +88,7 @@ class StubWriter : public Xbyak::CodeGenerator {
   }
 
   /// Builds a StubFrame and calls the agent. Its answer is in the zero flag.
-  void begin(Access access, uint64_t site) {
+  void call_agent(uint64_t site) {
     lea(rsp, ptr[rsp - (sizeof(StubFrame) - sizeof(Registers))]);
     push_registers();
     lea(rsi, ptr[address()]);
@@ -97,17 +97,14 @@ class StubWriter : public Xbyak::CodeGenerator {
     mov(rax, site);
     mov(ptr[rsp + offsetof(Registers, rip)], rax);
     mov(rdi, rsp);
-    call_agent(access);
-  }
-
-  /// Has the agent keep what the store has made of the frame's operand, or else goes to `lost`.
-  void end_store(Xbyak::Label& lost) {
-    push_registers();
-    lea(rdi, ptr[rsp + sizeof(Registers)]);
-    call_agent(Access::end_store);
-    jz(lost, T_NEAR);
-    load_registers();
-    skip(sizeof(Registers));
+    mov(edx, operand_.size / 8);
+    mov(rbx, rsp);
+    and_(rsp, -16);
+    cld();
+    mov(rax, agent_.reader);
+    call(rax);
+    mov(rsp, rbx);
+    test(al, al);
   }
 
   /// From the Registers at the top of the stack, which stay there.
@@ -119,8 +116,6 @@ class StubWriter : public Xbyak::CodeGenerator {
         mov(Xbyak::Reg64(number), ptr[rsp + sizeof(uint64_t) * number]);
     }
   }
-
-  void skip(size_t bytes) { lea(rsp, ptr[rsp + bytes]); }
 
   void jump_to(uint64_t place) {
     db(0xe9);
@@ -141,18 +136,6 @@ class StubWriter : public Xbyak::CodeGenerator {
     for (int number = kGeneralRegisters - 1; number >= 0; --number) push(Xbyak::Reg64(number));
   }
 
-  void call_agent(Access access) {
-    mov(edx, operand_.size / 8);
-    mov(ecx, static_cast<uint32_t>(access));
-    mov(rbx, rsp);
-    and_(rsp, -16);
-    cld();
-    mov(rax, agent_.reader);
-    call(rax);
-    mov(rsp, rbx);
-    test(al, al);
-  }
-
   Xbyak::RegExp address() const {
     const auto named = [](ZydisRegister name) { return Xbyak::Reg64(name - ZYDIS_REGISTER_RAX); };
     const auto& memory = operand_.mem;
@@ -171,14 +154,11 @@ Load::Stub Load::stub(uint64_t target, Agent agent) const {
   const uint64_t next = address_ + info_.length;
   std::vector<uint8_t> bytes(job::kOsPageBytes);
   StubWriter code(bytes, target, operands_[memory_], agent);
-  Xbyak::Label start;
   Xbyak::Label absent;
   Xbyak::Label present;
   Xbyak::Label plain;
   Xbyak::Label refused;
-  Xbyak::Label lost;
 
-  code.L(start);
   code.check_map(absent);
   code.L(present);
   code.end_check();
@@ -190,12 +170,11 @@ Load::Stub Load::stub(uint64_t target, Agent agent) const {
   code.L(absent);
   code.take_stack(present);
   code.end_check();
-  code.begin(is_store() ? Access::begin_store : Access::load, address_);
+  code.call_agent(address_);
   code.jz(refused, StubWriter::T_NEAR);
   code.load_registers();
   const std::vector<uint8_t> moved = from_stack();
   code.db(moved.data(), moved.size());
-  if (is_store()) code.end_store(lost);
   code.leave_stack();
   code.jump_to(next);
 
@@ -203,13 +182,6 @@ Load::Stub Load::stub(uint64_t target, Agent agent) const {
   code.load_registers();
   code.leave_stack();
   code.jmp(plain, StubWriter::T_NEAR);
-
-  // Another thread has changed the word first, or the line has gone. The store starts again.
-  code.L(lost);
-  code.skip(sizeof(Registers));
-  code.load_registers();
-  code.leave_stack();
-  code.jmp(start, StubWriter::T_NEAR);
   bytes.resize(code.getSize());
   return {std::move(bytes), fallback};
 }

@@ -70,7 +70,6 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
     }
     sum_.pages += activity.pages;
     sum_.lines += activity.lines;
-    sum_.written_lines += activity.written_lines;
     sum_.stalls += activity.stalls;
     sum_.line_waits += activity.line_waits;
     if (now - since_ >= kJudgedOver && !judge(now)) return Step::end;
@@ -124,14 +123,10 @@ bool Trial::judge(Time now) {
   const bool waits_less = waits * pace_ < kMostWaits * stall_pace_ * misses &&
                           misses >= kLeastPaceIfFewWaits * pace_ * reviews;
   const bool may_gain = was_busy() || waits < kMostWaitsIfCalm * misses;
-  // Such a process fills its lines one after another, and one page would have spared many waits.
-  const bool waits_to_write =
-      sum.written_lines * kPagesForEachWritten > sum.lines && 2 * sum.line_waits > sum.lines;
-  const bool pays = !waits_to_write && sum.lines >= kLinesForEachPage * sum.pages && may_gain &&
-                    (misses >= least || waits_less);
+  const bool pays =
+      sum.lines >= kLinesForEachPage * sum.pages && may_gain && (misses >= least || waits_less);
   has_paid_ |= pays;
-  const bool may_yet_pay =
-      !waits_to_write && sum.lines > sum.pages && !has_paid_ && !was_busy() && pace_at_end_ == 0;
+  const bool may_yet_pay = sum.lines > sum.pages && !has_paid_ && !was_busy() && pace_at_end_ == 0;
   strikes_ += may_yet_pay ? kStrikeWhileScoutsLearn : 1;
   if (insists ? sum.lines + sum.pages > 0 : pays) strikes_ = 0;
   return strikes_ < (has_paid_ || was_busy() ? kMaxStrikes : kMaxStrikes - 1);

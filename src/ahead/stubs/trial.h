@@ -16,7 +16,6 @@ class Trial {
     /// Lines that were used, and would each have been a fault.
     uint64_t lines = 0;
     uint64_t line_waits = 0;
-    uint64_t written_lines = 0;
     /// How many threads of all the node's processes often stall.
     uint64_t node_threads = 0;
     /// These are of its whole job.

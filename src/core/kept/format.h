@@ -50,8 +50,7 @@ enum class Kind : uint8_t {
   set = 31,
   lender,
   lent_block,
-  line_edits,
-  cgroup,
+  cgroup = 35,
   history,
   note,
   expected_forks,
@@ -332,14 +331,6 @@ struct Overtaken {
   static constexpr Kind kKind = Kind::overtaken;
   uint64_t start;
   uint64_t end;
-};
-
-/// It belongs to a Space whose process may write in lines.
-struct LineEdits {
-  static constexpr Kind kKind = Kind::line_edits;
-  /// The files of its Window and its Seats, whose layout in abi/line_window.h is part of the
-  /// format.
-  Descriptors<2> descriptors;
 };
 
 /// Where the child of a fork that is under way may differ from its parent's tables. It belongs to

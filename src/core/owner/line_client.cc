@@ -240,12 +240,7 @@ void LineClient::Batch::open(Bytes payload, std::span<const uint8_t> missing) {
 bool LineClient::Batch::decrypt(const Line& line, Bytes encrypted) const {
   const LineRequest& request = line.request;
   const PageName page{set, request.page, line.version};
-  if (request.kept == 0)
-    return cipher->decrypt_line(page, request.line, encrypted, {request.into, kLineBytes});
-  std::array<std::byte, kLineBytes> plain;  // NOLINT(*-member-init)
-  if (!cipher->decrypt_line(page, request.line, encrypted, plain)) return false;
-  request.write(plain);
-  return true;
+  return cipher->decrypt_line(page, request.line, encrypted, {request.into, kLineBytes});
 }
 
 }  // namespace pagelend

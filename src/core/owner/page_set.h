@@ -48,20 +48,10 @@ struct Fetched {
 using FetchDone = std::function<void(const Fetched&)>;
 
 struct LineRequest {
-  static constexpr size_t kPartBytes = kLineBytes / 32;
-
-  void write(Bytes plain) const {
-    for (size_t at = 0; at < kLineBytes; at += kPartBytes) {
-      if ((kept >> at / kPartBytes & 1U) == 0) std::memcpy(into + at, &plain[at], kPartBytes);
-    }
-  }
-
   PageIndex page = 0;
   uint8_t line = 0;
   /// `fault` leaves at once, `ahead` soon, and `guess` when others have had time to join it.
   Urgency urgency = Urgency::guess;
-  /// A bit for each part of the line that stays as it is at `into`.
-  uint32_t kept = 0;
   /// Any thread may write the line here until the receiver, who keeps this memory, has heard of it.
   std::byte* into = nullptr;
   uint64_t cookie = 0;

@@ -27,7 +27,7 @@ struct Checker final : LineReceiver {
         result.end = End::lost;
         continue;
       }
-      line.asked.write(line.bytes);
+      std::memcpy(line.asked.into, line.bytes.data(), kLineBytes);
       result.is_notable = receiver->is_notable(line.asked);
     }
     receiver->ended(checked);
@@ -56,7 +56,6 @@ std::shared_ptr<LineReceiver> LineChecks::divert(std::span<LineRequest> requests
   checker->lines.reserve(requests.size());
   for (LineRequest& request : requests) {
     checker->lines.push_back({request, hashes_.find(request.page)->at(request.line)});
-    request.kept = 0;
     request.into = checker->lines.back().bytes.data();
     request.cookie = checker->lines.size() - 1;
   }

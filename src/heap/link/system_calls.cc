@@ -21,7 +21,6 @@ constexpr uint32_t kProtecting[] = {
     SYS_shmat,      SYS_rt_sigaction,  SYS_clone,   SYS_clone3,
     SYS_arch_prctl, SYS_rseq,          SYS_seccomp, SYS_prctl,
     SYS_setrlimit,  SYS_prlimit64};
-constexpr uint32_t kForking[] = {SYS_fork};
 constexpr uint32_t kRemapping[] = {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap,  SYS_mremap,
                                    SYS_munmap,   SYS_brk,           SYS_shmat, SYS_madvise,
                                    SYS_clone,    SYS_clone3,        SYS_fork};
@@ -47,7 +46,7 @@ Numbers numbers_of(Calls calls) {
   if (calls == Calls::protecting) return kProtecting;
   if (calls == Calls::mprotecting) return kMprotecting;
   if (calls == Calls::signalling) return kSignalling;
-  return calls == Calls::forking ? Numbers(kForking) : kRemapping;
+  return kRemapping;
 }
 
 ZydisRegister whole(ZydisRegister name) {

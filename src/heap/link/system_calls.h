@@ -12,7 +12,7 @@ inline constexpr size_t kSystemCallReach = 4096;
 /// System calls that the agent must see. `protecting` ones change memory, or what stubs rely on.
 /// `remapping` ones change or copy mappings. `signalling` ones set a signal's action, or make a
 /// task that shares those. `mprotecting` ones change a protection.
-enum class Calls : uint8_t { protecting, forking, remapping, signalling, mprotecting };
+enum class Calls : uint8_t { protecting, remapping, signalling, mprotecting };
 
 /// Whether a `syscall` instruction that starts in `part` of `code` may make one of these calls.
 /// It may unless every way to it is seen to load the number of some other call. Restartable

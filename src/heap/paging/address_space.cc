@@ -70,17 +70,6 @@ void AddressSpace::make_dirty(PageRef page) {
   if (had_slot) slots_.release(page->slot);
 }
 
-// The page's entry is right at every instant, for the sake of a daemon that takes over.
-void AddressSpace::replace_slot(PageRef page, Slots::Slot slot) {
-  take_offers_back(page.range());
-  const Slots::Slot old = page->slot;
-  kept::in_order();
-  page->slot = slot;
-  kept::in_order();
-  page.chunk->is_forked = false;
-  slots_.release(old);
-}
-
 // No half of an image's page is the process's own.
 void AddressSpace::mark_incomplete(PageRef page) {
   if (page.chunk->image) return;

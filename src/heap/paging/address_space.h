@@ -48,8 +48,6 @@ class AddressSpace {
   Stored stored(PageRef page);
   /// The resident page is about to be written, so its stored copies are dead.
   void make_dirty(PageRef page);
-  /// The absent page of the heap has other content from now on. It takes over the reference.
-  void replace_slot(PageRef page, Slots::Slot slot);
   /// The process may have a half of this page, which is stored and not resident. Whoever keeps
   /// lines of it has been told.
   void mark_incomplete(PageRef page);

@@ -53,7 +53,6 @@ struct PagingCounters {
   /// Lines that came from lenders. They count in `remote` too.
   uint64_t lines = 0;
   uint64_t lines_awaited = 0;
-  uint64_t lines_written = 0;
   uint64_t patched_loads = 0;
 
   uint64_t evicted_clean = 0;

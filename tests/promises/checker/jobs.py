@@ -244,7 +244,6 @@ def check_report(job, verdict):
     verdict.counts["pages fetched ahead"] += report["prefetched"]
     verdict.counts["jobs that evicted"] += any(report["evictions"].values())
     verdict.counts["loads redirected"] += report["lines"]["patched_loads"]
-    verdict.counts["lines written"] += report["lines"]["written"]
     verdict.counts["lines fetched"] += report["lines"]["fetched"]
     verdict.counts["jobs that evicted in a container"] += bool(
         job.get("container") and any(report["evictions"].values())

@@ -320,3 +320,14 @@ def test_a_new_handler_runs_in_no_stub_of_a_starved_thread(lending, work):
         running.kill()
     assert running.returncode != 3, "the handler ran in a stub"
     assert running.returncode == 125 and STAYED in errors, errors
+
+
+def test_caches_get_smaller_before_they_fill_their_node(start_cluster, job, monkeypatch):
+    monkeypatch.setenv("PAGELEND_LINES", "always")
+    cluster = start_cluster(9, memory="24M", disk="none")
+    jobs = [start_job(cluster, [job, "tells_its_caches_size"])]
+    while len(jobs) < 8 and jobs[-1][1] >= jobs[0][1]:
+        jobs.append(start_job(cluster, [job, "tells_its_caches_size"]))
+    for running, _ in jobs:
+        assert running.communicate("\n", TIMEOUT) == ("passed\n", "")
+    assert jobs[-1][1] < jobs[0][1]

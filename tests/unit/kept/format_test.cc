@@ -45,7 +45,6 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<Set>(31, 16);
   expect<Lender>(32, 32);
   expect<LentBlock>(33, 4112);
-  expect<LineEdits>(34, 8);
   expect<Cgroup>(35, 24);
   expect<History>(36, 12648);
   expect<Note>(37, 8);

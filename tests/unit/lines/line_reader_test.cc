@@ -41,7 +41,7 @@ TEST(LineReader, UsesNoLineOfADaemonThatIsReplacedMeanwhile) {
   window().cache.lines = kLines;
   tag() = kLine << lines::LineCache::kTurnBits;
   lines::StubFrame frame{};
-  ASSERT_TRUE(use_lines(frame, kAddress, sizeof(uint64_t), lines::Access::load));
+  ASSERT_TRUE(use_lines(frame, kAddress, sizeof(uint64_t)));
 
   const auto before = signal(SIGSEGV, [](int /*signal*/) {
     line_reader.is_mapped() = 0;
@@ -49,7 +49,7 @@ TEST(LineReader, UsesNoLineOfADaemonThatIsReplacedMeanwhile) {
     mprotect(process->control, kOsPageBytes, PROT_READ);
   });
   mprotect(process->control, kOsPageBytes, PROT_NONE);
-  EXPECT_FALSE(use_lines(frame, kAddress, sizeof(uint64_t), lines::Access::load));
+  EXPECT_FALSE(use_lines(frame, kAddress, sizeof(uint64_t)));
   EXPECT_EQ(tag(), 0U);
   signal(SIGSEGV, before);
 }

@@ -40,30 +40,6 @@ TEST_F(SharedWindowTest, WithdrawsTheLinesOfAPageOrOfEverything) {
   EXPECT_FALSE(window.has(kLine + 16));
 }
 
-TEST_F(SharedWindowTest, SealsAndReportsTheEditsOfALineThatItDrops) {
-  std::vector<uint64_t> edited;
-  window.edited = [&](uint64_t address, Bytes before, Bytes after) {
-    edited.push_back(address);
-    EXPECT_TRUE(std::ranges::equal(before, kBytes));
-    EXPECT_EQ(std::ranges::count(after, std::byte{0}), kLineBytes - 1);
-    EXPECT_EQ(after[3 * Edit::kWordBytes], std::byte{7});
-  };
-  window.take_edits();
-  const SharedWindow::Way way = window.place(kLine).way;
-  window.open_edits(way);
-  window.settle(way, true);
-  auto& edits =
-      *std::ranges::find_if(window.seats().edits, [](auto& of) { return of[0].head != 0; });
-  const uint64_t blank = edits[1].head;
-  edits[0].head = blank | Edit::kUsed | 3;
-  edits[0].value = 7;
-  EXPECT_FALSE(window.drop_editable(1));
-  EXPECT_EQ(edited, std::vector{kTable.start});
-  EXPECT_FALSE(window.has(kLine));
-  EXPECT_NE(edits[0].head, blank | Edit::kUsed | 3);
-  EXPECT_NE(edits[1].head, blank);
-}
-
 TEST_F(SharedWindowTest, DropsALineThatWasOnItsWayWhenItsPageWasWithdrawn) {
   const SharedWindow::Way stale = window.place(kLine).way;
   window.withdraw(kTable);

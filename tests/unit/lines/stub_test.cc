@@ -34,24 +34,17 @@ struct Reader {
   int calls = 0;
   Registers registers{};
   uint8_t* line = nullptr;
-  /// So many stores are not taken.
-  int losses = 0;
 } reader;
 
 thread_local Scratch scratch;
 
 [[gnu::target("general-regs-only"), gnu::no_sanitize("address", "thread", "undefined")]] bool
-read_operand(StubFrame& frame, uintptr_t /*address*/, size_t bytes, Access access) {
+read_operand(StubFrame& frame, uintptr_t /*address*/, size_t bytes) {
   const auto copy = [](volatile void* to, const void* from, size_t size) {
     for (size_t i = 0; i < size; ++i) {
       static_cast<volatile uint8_t*>(to)[i] = static_cast<const uint8_t*>(from)[i];
     }
   };
-  if (access == Access::end_store) {
-    if (reader.losses-- > 0) return false;
-    copy(reader.line, &frame.operand, bytes);
-    return true;
-  }
   ++reader.calls;
   copy(&reader.registers, &frame.registers, sizeof frame.registers);
   if (reader.has_line) copy(&frame.operand, reader.line, bytes);
@@ -160,13 +153,13 @@ class StubTest : public testing::Test {
   std::vector<std::byte> stacks_{Layout::kStackCount * Layout::kStackBytes};
 };
 
-TEST_F(StubTest, LeavesEveryRegisterAsTheLoadOrStoreWould) {
+TEST_F(StubTest, LeavesEveryRegisterAsTheLoadWould) {
   if (!__builtin_cpu_supports("bmi2")) GTEST_SKIP() << "the processor lacks some of the loads";
   make_usable(code_, 2 * kOsPageBytes);
   const Range page{uintptr_t(data_), uintptr_t(data_) + kOsPageBytes};
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
-  std::map<std::pair<ZydisMnemonic, bool>, int> tried;
+  std::map<ZydisMnemonic, int> tried;
   std::set<std::pair<int, size_t>> shapes;
   for (int round = 0; round < 2'000'000; ++round) {
     Load::Code code = random_code();
@@ -174,7 +167,7 @@ TEST_F(StubTest, LeavesEveryRegisterAsTheLoadOrStoreWould) {
     ZydisDecodedInstruction info;
     std::array<ZydisDecodedOperand, ZYDIS_MAX_OPERAND_COUNT> operands{};
     ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &info, operands.data());
-    if (++tried[{info.mnemonic, Load::decode(0, code)->is_store()}] > 400) continue;
+    if (++tried[info.mnemonic] > 400) continue;
     const Harness harness(code_, std::span(code).first(info.length));
     std::copy_n(harness.site, code.size(), code.begin());
     const Load load = *Load::decode(uintptr_t(harness.site), code);
@@ -198,7 +191,7 @@ TEST_F(StubTest, LeavesEveryRegisterAsTheLoadOrStoreWould) {
     std::ranges::copy(stub.code, reinterpret_cast<uint8_t*>(target));
     std::copy_n(load.patch(jump, target).patched.begin(), info.length, harness.site);
     // A branch past the first byte must find the same jump.
-    const bool is_skippable = code[0] == 0xf0 || (code[0] & 0xe7U) == 0x26;
+    const bool is_skippable = (code[0] & 0xe7U) == 0x26;
     ASSERT_TRUE(!is_skippable || jump.prefixes > 0);
     if (!is_skippable) shapes.emplace(std::min<int>(info.length, 5), jump.prefixes);
     SCOPED_TRACE(testing::PrintToString(code));
@@ -213,10 +206,9 @@ TEST_F(StubTest, LeavesEveryRegisterAsTheLoadOrStoreWould) {
       window_.mark_absent(page);
     }
     reader.has_line = true;
-    const int losses = reader.losses = load.is_store() ? static_cast<int>(random_() % 3) : 0;
     for (size_t i = 0; i < line.size(); ++i) address[i] = ~line[i];
     const std::vector<uint8_t> absent(address, address + line.size());
-    ASSERT_TRUE(harness.run(before) == expected && reader.calls == 2 + losses) << "from a line";
+    ASSERT_TRUE(harness.run(before) == expected && reader.calls == 2) << "from a line";
     ASSERT_TRUE(std::ranges::equal(line, written) &&
                 std::equal(absent.begin(), absent.end(), address));
 
@@ -226,13 +218,14 @@ TEST_F(StubTest, LeavesEveryRegisterAsTheLoadOrStoreWould) {
     ASSERT_EQ(reader.registers.rip, load.address());
     ASSERT_EQ(reader.registers.flags & (kStatusFlags | kDirectionFlag), before.flags);
   }
-  EXPECT_GE(tried.size(), 50U);
+  EXPECT_GE(tried.size(), 33U);
   EXPECT_EQ(shapes.size(), 2U + 3 + 4 + 1);
 }
 
 TEST(LoadTest, RefusesWhatAStubCannotStandFor) {
   const std::map<std::string, Load::Code> refused{
-      {"a store of two words", {0xf3, 0x0f, 0x7f, 0x07}},
+      {"a store", {0x48, 0x89, 0x07}},
+      {"an addition to memory", {0x48, 0x01, 0x07}},
       {"an exchange of two words", {0x48, 0x0f, 0xc7, 0x0f}},
       {"a bit that may lie beyond the operand", {0x48, 0x0f, 0xab, 0x07}},
       {"an exchange with the stack pointer", {0x48, 0x87, 0x27}},

@@ -70,14 +70,6 @@ TEST_F(TrialTest, DoesNotJudgePatchesWhilePagesFillFreeMemory) {
   EXPECT_EQ(go_on(2s, {.has_room = true}, true), Step::end);
 }
 
-TEST_F(TrialTest, EndsPatchesWhoseThreadsWaitForTheLinesThatTheyWrite) {
-  go_on(1s, kBusy, false);
-  trial.patched(now);
-  EXPECT_EQ(go_on(5s, {.lines = 5000, .line_waits = 100, .written_lines = 4000}, true), Step::wait);
-  EXPECT_EQ(go_on(5s, {.lines = 5000, .line_waits = 4000}, true), Step::wait);
-  EXPECT_EQ(go_on(2s, {.lines = 5000, .line_waits = 4000, .written_lines = 4000}, true), Step::end);
-}
-
 TEST_F(TrialTest, DoesNotJudgePatchesWhileASlowDiskHoldsTheJobBack) {
   go_on(1s, kBusy, false);
   trial.patched(now);

@@ -25,14 +25,10 @@ struct Received : LineReceiver {
     if (end != End::landed) return;
     auto page = content(static_cast<PageIndex>(cookie / kLines), 0);
     const auto line = std::span(page).subspan(cookie % kLines * kLineBytes, kLineBytes);
-    for (size_t at = 0; at < kLineBytes; ++at) {
-      if ((kept >> at / LineRequest::kPartBytes & 1U) != 0) line[at] = {};
-    }
     EXPECT_TRUE(std::ranges::equal(places[cookie], line));
   }
 
   std::array<std::array<std::byte, kLineBytes>, kLent * kLines> places{};
-  uint32_t kept = 0;
   size_t refused = 0;
   size_t right = 0;
   size_t missed = 0;
@@ -53,7 +49,6 @@ class Lines : public testing::Test {
     for (uint64_t each = 0; each < kLent * kLines; ++each) {
       ASSERT_TRUE(ask({.page = static_cast<PageIndex>(each / kLines),
                        .line = static_cast<uint8_t>(each % kLines),
-                       .kept = received->kept,
                        .cookie = each}));
     }
   }
@@ -87,13 +82,6 @@ TEST_F(Lines, EveryLineArrivesAtAboutTheSpeedOfTheLink) {
   EXPECT_EQ(received->right, kLent * kLines);
   EXPECT_EQ(received->missed, 0);
   EXPECT_FALSE(ask({.page = kLent}));
-}
-
-TEST_F(Lines, PartsThatAreKeptStayAsTheyWere) {
-  received->kept = 0b100010;
-  ask_for_all();
-  world.run_for(2ms);
-  EXPECT_EQ(received->right, kLent * kLines);
 }
 
 TEST_F(Lines, AGuessWaitsForCompanyAndLeavesWithAFault) {

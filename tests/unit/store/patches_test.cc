@@ -90,29 +90,6 @@ struct PatchesTest : testing::Test, Rig {
     for (; bytes > 0; --bytes) page.content[random() % kPageBytes] = std::byte(random());
   }
 
-  /// Changes some words of one line of a page that is away, as a patched store does.
-  void amend(Page& page, size_t line, size_t words) {
-    const Content before = page.content;
-    const Patches::Line parts = patches.line_of(*page.slot, line);
-    for (size_t word = 0, at = 0; word < kLineBytes / kWordBytes; ++word) {
-      if ((parts.words >> word & 1U) == 0) continue;
-      EXPECT_EQ(std::memcmp(&parts.bytes[kWordBytes * at++],
-                            &before[line * kLineBytes + word * kWordBytes], kWordBytes),
-                0);
-    }
-    for (; words > 0; --words)
-      page.content[line * kLineBytes + random() % kLineBytes] = std::byte(random());
-    const auto line_in = [line](const Content& all) {
-      return Bytes(all).subspan(line * kLineBytes, kLineBytes);
-    };
-    // A daemon that takes over may make the last amendment again.
-    for (uint64_t times = 1 + random() % 2; times > 0; --times) {
-      const auto slot =
-          patches.amend(*page.slot, line * kLineBytes, line_in(before), line_in(page.content));
-      patches.release(*std::exchange(page.slot, slot.value()));
-    }
-  }
-
   std::vector<Page> evicted_pages(size_t count) {
     std::vector<Page> pages;
     while (pages.size() < count) evict(pages.emplace_back(content_of(pages.size() + 1)));
@@ -215,25 +192,6 @@ TEST_F(PatchesTest, WatchesLeaveHalfOfTheReserve) {
   memory.release(rest);
 }
 
-TEST_F(PatchesTest, EveryLineMayBeAmendedOnceAfterThePatchIsFull) {
-  Page page = evicted_pages(1).front();
-  while (patches.line_of(*page.slot, 0).may_amend) amend(page, random() % 32, 1);
-  for (size_t line = 0; line < 32; ++line) amend(page, line, Patches::kMaxAmendedInLine);
-  read(page);
-  EXPECT_EQ(scratch.counters().stored_pages, 1);
-}
-
-TEST_F(PatchesTest, AnAmendmentToALineThatThePageNeverHadIsFoundOut) {
-  Page page = evicted_pages(1).front();
-  page.content = content_of(77);
-  amend(page, 3, 1);
-  std::optional<Outcome> outcome;
-  patches.fetch(*page.slot, Urgency::fault,
-                [&](const Fetched& fetched) { outcome = fetched.outcome; });
-  ASSERT_TRUE(run_until([&] { return outcome.has_value(); }));
-  EXPECT_EQ(outcome, Outcome::damaged);
-}
-
 /// Its workers do nothing until `collect`.
 struct RebuildsTest : PatchesTest {
   RebuildsTest() {
@@ -306,9 +264,6 @@ TEST_F(PatchesTest, EveryCopyOfAForkedPageKeepsItsOwnContent) {
       if (parent.slot) patches.retain(*parent.slot);
       if (page.slot) patches.release(*page.slot);
       page = parent;
-    } else if (choice > 12 && !page.resident) {
-      const size_t line = random() % 32;
-      if (patches.line_of(*page.slot, line).may_amend) amend(page, line, 1 + random() % 4);
     } else if (choice < 8) {
       evict(page, choice == 1);
       // The fake owner knows a page only if it was away when it was written.
