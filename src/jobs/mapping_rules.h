@@ -70,6 +70,6 @@
 // Shards install only pages that are on offer, and all rest and have been heard before Changes
 // applies anything (Loader::withdraw). AddressSpace takes offers back wherever content changes.
 //
-// Workers install pages, but never while a userfaultfd is read, and an event withdraws the installs
-// that wait (Installer). While a Grant leaves the memory with the kernel, no page is away, and its
+// The loop makes the installs that it has gathered before it reads a userfaultfd, so none follows
+// an event (Installer). While a Grant leaves the memory with the kernel, no page is away, and its
 // events go to the Grant instead of Changes.

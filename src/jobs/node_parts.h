@@ -11,7 +11,6 @@
 #include "heap/limits/rivals.h"
 #include "heap/limits/table_budget.h"
 #include "heap/linux/blocking_pool.h"
-#include "heap/linux/installer.h"
 #include "heap/linux/shard_threads.h"
 #include "heap/paging/counters.h"
 #include "heap/unpaged/kernel_files.h"
@@ -39,7 +38,6 @@ struct NodeParts {
   ImageCatalog images{loop,         blocking,       descriptors,
                       cache.memory, cache.resident, lanes.stripes.lanes > 0};
   Slicer slicer{loop.timers()};
-  Installer installer{loop};
   ShardThreads shard_threads{loop, cache.memory, cache.resident, lanes.is_forced, [this] {
                                const auto& open = cache.owner.borrowing().open_shard_link;
                                return open ? open() : nullptr;
@@ -54,8 +52,7 @@ struct NodeParts {
       cache.owner,
       {.fetched = [this] { return counters.paging.remote + counters.paging.disk; },
        .grew = [this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }}};
-  Rebuilds rebuilds{loop.workers(), loop.buffers()};
-  Patches::Pool patches{[this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }, &rebuilds};
+  Patches::Pool patches{[this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }};
   /// Charged pages of processes that cannot evict at present.
   FixedPages parked_pages{cache.resident};
   /// Charged for children that are about to be forked.

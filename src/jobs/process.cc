@@ -131,7 +131,6 @@ void Process::events_read() {
 
 bool Process::admit_fault(Fault& fault) {
   loop_.polling().faulted(loop_.timers().now());
-  memory_.expect_wait(pid(), fault);
   if (!forks_.require_known_pages()) return false;
   if (fault.protection && grant_.intercept_write(fault.address)) return false;
   if (!fault.protection && grant_.is_open() && space_.areas().find(fault.address) == nullptr &&

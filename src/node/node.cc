@@ -7,9 +7,6 @@
 namespace pagelend {
 namespace {
 
-/// Workers' stacks and buffers take about 2 MB beyond the limit, too much for a smaller node.
-constexpr uint64_t kLeastBytesForWorkers = uint64_t{64} << 20U;
-
 std::optional<NetworkShape> network_shape(const Config& config) {
   if (!config.injected) return std::nullopt;
   const Injected& local = *config.injected;
@@ -58,13 +55,6 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
       volumes(loop, cache, disk, admin, config),
       pager(loop, cache, disk, seals, config.run_dir, earlier) {
   if (earlier != nullptr) cache.owner.succeed(*earlier, cipher.generation());
-  if (const size_t fixed = config.injected ? config.injected->workers : 0;
-      fixed > 0 || config.memory_bytes < kLeastBytesForWorkers) {
-    loop.workers().fix_size(fixed);
-  }
-  loop.buffers().limit_to(cache.memory.tuning().page_buffers);
-  cache.owner.borrowing().fetches.land_at(transport.landing());
-  cache.owner.borrowing().lines.land_at(transport.landing());
   cache.owner.borrowing().open_shard_link = [this] {
     return transport.open_shard_link(cache.owner.borrowing().fetches.shard_room());
   };

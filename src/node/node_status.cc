@@ -94,7 +94,6 @@ Json node_status(const Node& node) {
       {"lender", cache.lender.counters()},
       {"epochs", cache.epochs.counters()},
       {"directory", directory_status(cache.directory, cache.epochs)},
-      {"worker_tasks", node.loop.workers().tasks()},
       {"wire", node.transport.counters()},
       {"disk", disk_status(node.disk)}};
   status.update(shared_status(cache.directory));

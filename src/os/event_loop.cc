@@ -40,10 +40,7 @@ void EventLoop::run() {
 
 void EventLoop::turn() {
   const Time now = refresh_time();
-  const Duration longest =
-      now < polling_.until() && !workers_.on_duty() ? 0ns : workers_.longest_sleep();
-  const Time deadline =
-      std::clamp(timers_.next_deadline(), now, longest == Duration::max() ? kNever : now + longest);
+  const Time deadline = now < polling_.until() ? now : std::max(timers_.next_deadline(), now);
   const Duration wait = deadline - now;
   const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
   const int count = await_events(epoll_.get(), events_, deadline == kNever ? nullptr : &timeout);
@@ -58,7 +55,6 @@ void EventLoop::turn() {
     (*handler)(event.events);
     refresh_time();
   }
-  workers_.tend(timers_.now());
   timers_.fire_due();
 }
 

@@ -11,10 +11,7 @@
 
 #include "core/base/timers.h"
 #include "os/fd.h"
-#include "os/page_buffers.h"
 #include "os/polling.h"
-#include "os/waker.h"
-#include "os/worker_pool.h"
 
 namespace pagelend {
 
@@ -35,9 +32,6 @@ class EventLoop {
   void post(std::function<void()> task);
 
   Polling& polling() { return polling_; }
-  WorkerPool& workers() { return workers_; }
-  PageBuffers& buffers() { return buffers_; }
-  Waker& waker() { return waker_; }
 
  private:
   friend class Watch;
@@ -53,9 +47,6 @@ class EventLoop {
   std::span<epoll_event> ready_;
   Crowding crowding_;
   Polling polling_{crowding_};
-  PageBuffers buffers_{timers_};
-  WorkerPool workers_{crowding_};
-  Waker waker_{workers_};
   bool stopped_ = false;
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_;

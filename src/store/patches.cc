@@ -85,7 +85,6 @@ void Patches::finish_inheriting(const kept::Estate::Node& earlier) {
 }
 
 Patches::~Patches() {
-  if (pool_.rebuilds_ != nullptr) pool_.rebuilds_->withdraw(*this);
   std::erase(pool_.members_, this);
   pool_.pages_ -= pages_;
   if (pages_ > 0) pool_.grew_(-static_cast<ptrdiff_t>(pages_));
@@ -174,8 +173,7 @@ void Patches::fetch(Slot slot, Urgency urgency, FetchDone done) {
   const Slot base = base_of(slot);
   if (base == kZeros) {
     static constexpr PageBytes kZeroPage{};
-    return rebuild(slot, base, urgency, {.outcome = Outcome::local, .bytes = kZeroPage},
-                   std::move(done));
+    return rebuild(slot, base, {.outcome = Outcome::local, .bytes = kZeroPage}, std::move(done));
   }
   if (slot == base && !would_watch(slot)) {
     return scratch_.pages().fetch(slot, urgency, std::move(done));
@@ -183,12 +181,12 @@ void Patches::fetch(Slot slot, Urgency urgency, FetchDone done) {
   // The patch has long left the processor's caches, and can come back while the page does.
   bring_into_cache(patches_.find(slot));
   Awaited& awaited = awaited_.make();
-  awaited = {awaited.handle, slot, base, urgency, std::move(done)};
+  awaited = {awaited.handle, slot, base, std::move(done)};
   scratch_.pages().fetch(base, urgency, [this, handle = awaited.handle](const Fetched& fetched) {
-    Awaited over = std::move(*awaited_.find(handle));
+    const Awaited over = std::move(*awaited_.find(handle));
     awaited_.drop(handle);
     if (fetched.bytes.empty()) return over.done(fetched);
-    rebuild(over.slot, over.base, over.urgency, fetched, std::move(over.done));
+    rebuild(over.slot, over.base, fetched, over.done);
   });
 }
 
@@ -204,9 +202,7 @@ bool Patches::wants_bytes(Slot slot) {
   return base_of(slot) != kZeros && scratch_.pages().wants_bytes(base_of(slot));
 }
 
-// The slot is retained meanwhile, so that its number keeps its meaning.
-void Patches::rebuild(Slot slot, Slot base, Urgency urgency, const Fetched& fetched,
-                      FetchDone done) {
+void Patches::rebuild(Slot slot, Slot base, const Fetched& fetched, const FetchDone& done) {
   if (slot != base) {
     Entry& entry = entry_of(slot);
     if (entry.references == 0 || entry.base != base) return done({.outcome = Outcome::superseded});
@@ -215,19 +211,7 @@ void Patches::rebuild(Slot slot, Slot base, Urgency urgency, const Fetched& fetc
   const Bytes packed = patches_.find(slot);
   const bool is_watched = slot == base || would_watch(slot);
   if (packed.empty() && !is_watched) return done(fetched);
-  const bool may_wait = pool_.rebuilds_ != nullptr && urgency != Urgency::fault;
-  Rebuild* const posted = may_wait ? pool_.rebuilds_->vacancy(*this, fetched) : nullptr;
-  Rebuild own{.fetched = fetched};
-  Rebuild& task = posted != nullptr ? *posted : own;
-  task.sketcher = &sketcher();
-  task.patch.assign(packed.begin(), packed.end());
-  task.slot = slot;
-  task.is_watched = is_watched;
-  task.done = std::move(done);
-  if (posted != nullptr) {
-    retain(slot);
-    return pool_.rebuilds_->post();
-  }
+  Rebuild own{.sketcher = &sketcher(), .patch = {packed.begin(), packed.end()}, .fetched = fetched};
   alignas(64) PageBytes copy;  // NOLINT(*-member-init)
   if (fetched.own_bytes.empty() && !packed.empty()) {
     std::memcpy(copy.data(), fetched.bytes.data(), kPageBytes);
@@ -235,23 +219,9 @@ void Patches::rebuild(Slot slot, Slot base, Urgency urgency, const Fetched& fetc
     own.fetched.frame = nullptr;
   }
   own.run();
-  finish(own);
-}
-
-void Patches::rebuilt(Rebuild& rebuild) {
-  const Slot slot = rebuild.slot;
-  const uint64_t references =
-      slot < kFirstSlot ? scratch_.references(slot) : entry_of(slot).references;
-  release(slot);
-  if (references > 1) return finish(rebuild);
-  std::exchange(rebuild.done, nullptr)({.outcome = Outcome::superseded});
-}
-
-void Patches::finish(Rebuild& rebuild) {
-  const FetchDone done = std::exchange(rebuild.done, nullptr);
-  if (rebuild.watch.empty()) return done({.outcome = Outcome::damaged});
-  if (rebuild.is_watched) watch(rebuild.slot, rebuild.watch);
-  done(rebuild.fetched);
+  if (own.watch.empty()) return done({.outcome = Outcome::damaged});
+  if (is_watched) watch(slot, own.watch);
+  done(own.fetched);
 }
 
 // A lender that wants a patched page cannot be given its base, so the page becomes the base.

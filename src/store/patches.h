@@ -2,7 +2,7 @@
 
 #include "core/base/pool.h"
 #include "store/compressed/shelves.h"
-#include "store/rebuilds.h"
+#include "store/rebuild.h"
 #include "store/scratch.h"
 
 namespace pagelend {
@@ -13,7 +13,7 @@ namespace pagelend {
 /// that is mostly zeros is a patch alone. A patch that stays unused is written out after all.
 ///
 /// Its slots are the Scratch's, and from kFirstSlot on its own. Core's thread only.
-class Patches : public PageSet, private Rebuild::Client {
+class Patches : public PageSet {
  public:
   using Slot = Scratch::Slot;
   static constexpr Slot kEndOfSlots = Slot{1} << 31U;
@@ -23,8 +23,7 @@ class Patches : public PageSet, private Rebuild::Client {
   class Pool {
    public:
     /// `grew` is called when they have taken that many more charged pages, or fewer.
-    explicit Pool(std::function<void(ptrdiff_t pages)> grew, Rebuilds* rebuilds = nullptr)
-        : grew_(std::move(grew)), rebuilds_(rebuilds) {}
+    explicit Pool(std::function<void(ptrdiff_t pages)> grew) : grew_(std::move(grew)) {}
 
     size_t pages() const { return pages_; }
     /// Call it for every page that the node evicts, which is the clock by which patches age.
@@ -33,7 +32,6 @@ class Patches : public PageSet, private Rebuild::Client {
    private:
     friend class Patches;
     std::function<void(ptrdiff_t pages)> grew_;
-    Rebuilds* rebuilds_;
     std::vector<Patches*> members_;
     size_t pages_ = 0;
     uint32_t evictions_ = 0;
@@ -124,7 +122,6 @@ class Patches : public PageSet, private Rebuild::Client {
     Handle handle;
     Slot slot = 0;
     Slot base = 0;
-    Urgency urgency{};
     FetchDone done;
   };
 
@@ -132,9 +129,7 @@ class Patches : public PageSet, private Rebuild::Client {
   std::optional<Slot> store_changes(Slot before, Bytes page, Age age,
                                     const Sketcher::Result* sketched);
   Slot add(Slot base, const Patch::Check& check, const Words& words, Bytes page);
-  void rebuild(Slot slot, Slot base, Urgency urgency, const Fetched& fetched, FetchDone done);
-  void rebuilt(Rebuild& rebuild) override;
-  void finish(Rebuild& rebuild);
+  void rebuild(Slot slot, Slot base, const Fetched& fetched, const FetchDone& done);
   void rebase(Slot slot, Frame frame, Age age);
   void release_base(Slot base);
   void write_out_if_unused();

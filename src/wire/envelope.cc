@@ -20,11 +20,10 @@ struct Prefix {
   uint64_t nonce = 0;
   /// Counts the sender's datagrams to this boot alone, so that a small window is enough.
   uint64_t sequence = 0;
-  Labels labels{};
 
   size_t bytes_before_payload() const { return sizeof(Prefix) + header_bytes + kTagBytes; }
 };
-static_assert(sizeof(Prefix) == 80 && std::has_unique_object_representations_v<Prefix>);
+static_assert(sizeof(Prefix) == 64 && std::has_unique_object_representations_v<Prefix>);
 
 Key header_key(const Key& cluster_key, const BootId& sender) {
   return derive_key(cluster_key, "header", std::as_bytes(std::span(&sender, 1)));
@@ -70,8 +69,7 @@ void Envelope::wrap(Kind kind, const BootId& to, const Outgoing& message, Mutabl
                       .from = self_.boot,
                       .to = to,
                       .nonce = ++sent_,
-                      .sequence = sequence,
-                      .labels = kind == Kind::covered ? Labels{} : message.labels};
+                      .sequence = sequence};
   std::memcpy(datagram.data(), &prefix, sizeof prefix);
   if (kind == Kind::covered) {
     const MutableBytes body = datagram.subspan(sizeof prefix);
@@ -86,17 +84,6 @@ void Envelope::wrap(Kind kind, const BootId& to, const Outgoing& message, Mutabl
   for (const Bytes part : message.payload) next = std::copy(part.begin(), part.end(), next);
 }
 
-Envelope::Labelled Envelope::labelled(MutableBytes datagram) {
-  Prefix prefix;
-  if (datagram.size() < sizeof prefix) return {};
-  std::memcpy(static_cast<void*>(&prefix), datagram.data(), sizeof prefix);
-  if (prefix.version != kProtocolVersion || prefix.labels == Labels{} ||
-      datagram.size() != prefix.bytes_before_payload() + prefix.payload_bytes) {
-    return {};
-  }
-  return {prefix.labels, datagram.last(prefix.payload_bytes)};
-}
-
 std::optional<Envelope::Opened> Envelope::open(MutableBytes datagram) {
   const auto reject = [](uint64_t& counter) {
     ++counter;
@@ -108,9 +95,6 @@ std::optional<Envelope::Opened> Envelope::open(MutableBytes datagram) {
   Prefix prefix;
   if (datagram.size() < sizeof prefix) return reject(counters_.damaged);
   std::memcpy(static_cast<void*>(&prefix), datagram.data(), sizeof prefix);
-  if (prefix.labels != Labels{} && datagram.size() == prefix.bytes_before_payload()) {
-    prefix.payload_bytes = 0;
-  }
   if (datagram.size() != prefix.bytes_before_payload() + prefix.payload_bytes) {
     return reject(counters_.damaged);
   }
@@ -136,7 +120,7 @@ std::optional<Envelope::Opened> Envelope::open(MutableBytes datagram) {
     sender->sends_with = {prefix.key_id, key};
     if (!sender->received.admit(prefix.sequence)) return reject(counters_.replays);
   }
-  return Opened{.kind = is_covered ? Kind::message : prefix.kind,
+  return Opened{.kind = is_covered || prefix.kind == Kind::fetch ? Kind::message : prefix.kind,
                 .from = {{prefix.from_host, prefix.from_port}, prefix.from},
                 .header = plain.first(prefix.header_bytes),
                 .payload = (is_covered ? plain : datagram).last(prefix.payload_bytes)};

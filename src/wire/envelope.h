@@ -25,6 +25,8 @@ class Envelope {
     me,
     /// A message whose payload is encrypted with it. `open` gives it as a `message`.
     covered,
+    /// A message that asks for pages or lines. `open` gives it as a `message` too.
+    fetch,
   };
 
   struct Opened {
@@ -32,11 +34,6 @@ class Envelope {
     Peer from;
     Bytes header;
     Bytes payload;
-  };
-
-  struct Labelled {
-    Labels labels{};
-    MutableBytes payload;
   };
 
   /// Once a boot has been silent while this many others spoke, only its last number is kept.
@@ -51,11 +48,7 @@ class Envelope {
   /// `datagram` is `size_of(message)` long.
   void wrap(Kind kind, const BootId& to, const Outgoing& message, MutableBytes datagram);
 
-  /// Finds the payload, if it has labels. Nothing vouches for either.
-  static Labelled labelled(MutableBytes datagram);
-
-  /// Decrypts in place. Whatever it rejects, it counts. A payload with labels may have been cut
-  /// off.
+  /// Decrypts in place. Whatever it rejects, it counts.
   std::optional<Opened> open(MutableBytes datagram);
 
  private:

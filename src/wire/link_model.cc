@@ -55,8 +55,7 @@ std::optional<LinkModel::Stamps> LinkModel::leave(const Address& node, size_t by
   return stamps;
 }
 
-std::optional<LinkModel::Arrival> LinkModel::arrive(MutableBytes stamped, size_t unloaded,
-                                                    Time now) {
+std::optional<LinkModel::Arrival> LinkModel::arrive(MutableBytes stamped, Time now) {
   if (stamped.size() <= sizeof(Stamps)) return std::nullopt;
   const Stamps stamps = stamps_of(stamped);
   const Address node{stamps.host, static_cast<uint16_t>(stamps.port)};
@@ -67,7 +66,7 @@ std::optional<LinkModel::Arrival> LinkModel::arrive(MutableBytes stamped, size_t
     return arrival;
   }
   if (faults_.cut_from.contains(node) || happens(faults_.loss)) return std::nullopt;
-  const size_t bytes = stamped.size() + unloaded;
+  const size_t bytes = stamped.size();
   const auto crossed = shape_.uplinks ? shape_.uplinks->cross(node, node_, bytes, now) : Time();
   if (!crossed) return std::nullopt;
 

@@ -73,8 +73,8 @@ class LinkModel {
 
   /// Takes the link for a datagram to that node. Nothing if it is not to be sent.
   std::optional<Stamps> leave(const Address& node, size_t bytes);
-  /// The same for one that has come, and was longer by what is `unloaded`. Nothing if it is lost.
-  std::optional<Arrival> arrive(MutableBytes stamped, size_t unloaded, Time now);
+  /// The same for one that has come. Nothing if it is lost.
+  std::optional<Arrival> arrive(MutableBytes stamped, Time now);
 
   static Stamps stamps_of(Bytes datagram);
   static void put(const Stamps& stamps, MutableBytes datagram);

@@ -13,7 +13,7 @@ constexpr Duration kServing = 10ms;
 
 }  // namespace
 
-LocalNetwork::LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shape, Deliver receiver)
+LocalNetwork::LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shape, Arrived receiver)
     : loop_(loop),
       socket_(socket),
       self_(socket.address()),
@@ -21,21 +21,10 @@ LocalNetwork::LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shap
       receiver_(std::move(receiver)),
       due_(loop.timers(), [this] { deliver_due(); }),
       early_(loop.timers(), [this] { woke_early(); }),
-      listen_(loop.timers(), [this] { socket_.receiver().listen(); }) {
-  socket_.on_leaving(restamp);
-}
+      listen_(loop.timers(), [this] { socket_.listen(); }) {}
 
-// A request's round trip begins when it really leaves, however long it waited for a worker.
-void LocalNetwork::restamp(MutableBytes datagram) {
-  LinkModel::Stamps stamps = LinkModel::stamps_of(datagram);
-  const Duration late = std::max<Duration>(std::chrono::steady_clock::now() - stamps.left, 0ns);
-  stamps.left += late;
-  stamps.through += late;
-  LinkModel::put(stamps, datagram);
-}
-
-MutableBytes LocalNetwork::prepare(size_t bytes, const Outgoing& message) {
-  prepared_ = socket_.prepare(bytes + LinkModel::kStampBytes, message);
+MutableBytes LocalNetwork::prepare(size_t bytes) {
+  prepared_ = socket_.prepare(bytes + LinkModel::kStampBytes);
   return prepared_.first(bytes);
 }
 
@@ -61,17 +50,17 @@ void LocalNetwork::sleep_through_round_trip(Time left) {
   const bool expects_more = left < std::exchange(last_request_, left) + round_trip_ ||
                             left < last_reply_ + kServing || !held_.empty();
   if (expects_more || listen_.running() || loop_.polling().until() > left) return;
-  socket_.receiver().stop_listening();
+  socket_.stop_listening();
   listen_.start_at(left + round_trip_ - lead());
 }
 
 Duration LocalNetwork::lead() const { return lateness_ < kMaxPolling ? lateness_ : 0ns; }
 
-void LocalNetwork::arrived(const Address& from, MutableBytes datagram, size_t unloaded) {
-  const size_t bytes = datagram.size() + unloaded;
+void LocalNetwork::arrived(const Address& from, MutableBytes datagram) {
+  const size_t bytes = datagram.size();
   if (from != self_ && held_bytes_ + bytes > kMaxHeldBytes) return;
   const Time now = loop_.refresh_time();
-  const auto arrival = model_.arrive(datagram, unloaded, now);
+  const auto arrival = model_.arrive(datagram, now);
   if (!arrival) return;
   const Origin origin{from, arrival->node, arrival->left, bytes};
   if (arrival->again) hold(*arrival->again, origin, arrival->datagram);
@@ -105,12 +94,6 @@ void LocalNetwork::deliver_due() {
 
 void LocalNetwork::set_alarms() {
   const Time due = held_.begin()->first;
-  if (socket_.receiver().is_left_to_workers()) {
-    // Pages that flow in bulk are worth no turn of their own.
-    const Time now = loop_.timers().now();
-    const Duration nap = std::min(loop_.workers().longest_sleep(), WorkerPool::kNap);
-    return due_.no_later_than(std::max(due, now + nap));
-  }
   due_.start_at(due);
   early_at_ = due - lead();
   if (early_at_ > loop_.timers().now()) {

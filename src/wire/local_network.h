@@ -13,18 +13,16 @@ namespace pagelend {
 /// round trip after it is sent. So real work overlaps the delay, and never shortens it.
 class LocalNetwork final : public Link {
  public:
-  using Deliver = std::function<void(const Address& from, MutableBytes datagram)>;
-
   /// Past this, arrivals are lost, as they are at a switch with a full buffer.
   static constexpr size_t kMaxHeldBytes = 4 << 20;
 
   /// All that `socket` receives is to be handed to `arrived`.
-  LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shape, Deliver receiver);
+  LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shape, Arrived receiver);
 
   LinkModel& model() { return model_; }
-  void arrived(const Address& from, MutableBytes datagram, size_t unloaded);
+  void arrived(const Address& from, MutableBytes datagram);
 
-  MutableBytes prepare(size_t bytes, const Outgoing& message) override;
+  MutableBytes prepare(size_t bytes) override;
   void send(const Address& to, const Outgoing& message) override;
 
  private:
@@ -40,8 +38,6 @@ class LocalNetwork final : public Link {
     std::vector<std::byte> datagram;
   };
 
-  static void restamp(MutableBytes datagram);
-
   void hold(Time due, const Origin& origin, Bytes datagram);
   void deliver(const Origin& origin, MutableBytes datagram);
   void deliver_due();
@@ -56,7 +52,7 @@ class LocalNetwork final : public Link {
   Address self_;
   LinkModel model_;
   Duration round_trip_ = model_.shape().round_trip;
-  Deliver receiver_;
+  Arrived receiver_;
   MutableBytes prepared_;
   std::optional<Origin> delivering_;
   std::multimap<Time, Held> held_;

@@ -46,7 +46,6 @@ struct Packets {
   Address from;
   MutableBytes bytes;
   size_t each = 0;
-  size_t unloaded = 0;
 };
 
 /// Those that the kernel has put into a message of one part, joined in place if they can be.

@@ -89,7 +89,7 @@ void ShardSocket::open(const Address& from, MutableBytes datagram, Time now,
                        const Arrived& arrived) {
   ++voice_.counters.received;
   voice_.counters.received_bytes += datagram.size();
-  const auto arrival = model_ ? model_->arrive(datagram, 0, now) : LinkModel::Arrival{datagram};
+  const auto arrival = model_ ? model_->arrive(datagram, now) : LinkModel::Arrival{datagram};
   auto opened = arrival ? voice_.envelope.open(arrival->datagram) : std::nullopt;
   if (!opened) return;
   if (opened->from.address.host == INADDR_ANY) opened->from.address.host = from.host;

@@ -80,7 +80,7 @@ void UdpShardLink::flush() {
     header_.clear();
     encode(FetchPages::kType, header_);
     encode(request_, header_);
-    socket_.send(Envelope::Kind::message, first.fetch.lender, header_);
+    socket_.send(Envelope::Kind::fetch, first.fetch.lender, header_);
   }
   socket_.flush();
 }

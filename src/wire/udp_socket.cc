@@ -13,6 +13,8 @@ namespace {
 
 /// A daemon that dies while it starts a scout leaves that child with its descriptors for a moment.
 constexpr Duration kMaxWaitForPort = 2s;
+/// In one turn, so that a flood does not starve faults.
+constexpr int kMostReads = 64;
 
 bool set_option(const Fd& socket, int level, int option, int value) {
   return setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
@@ -52,34 +54,53 @@ Address address_of(const Fd& socket) {
 
 void set_dscp(const Fd& socket, int dscp) { set_option(socket, IPPROTO_IP, IP_TOS, dscp * 4); }
 
-UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, PageLanding& landing,
-                     Arrived arrived)
+std::optional<Packets> read_packets(int socket, PacketRoom& room) {
+  sockaddr_in from{};
+  iovec part{room.data(), room.size()};
+  Control control{};
+  msghdr message{&from, sizeof from, &part, 1, &control, sizeof control};
+  const ssize_t bytes = recvmsg(socket, &message, 0);
+  if (bytes < 0) return std::nullopt;
+  return packets_in(message, static_cast<size_t>(bytes));
+}
+
+UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, Arrived arrived)
     : timers_(loop.timers()),
       counters_(counters),
       fd_(bind_udp(address)),
-      loose_(loop.workers(), fd(), counters.unsent, Sender::Order::any),
-      ordered_(loop.workers(), fd(), counters.unsent, Sender::Order::kept),
-      receiver_(loop, fd(), counters, landing, std::move(arrived)) {}
+      arrived_(std::move(arrived)),
+      readable_(loop, fd_.get(), EPOLLIN, [this](uint32_t) { receive(); }) {}
 
 void UdpSocket::shape_packets(int dscp, std::optional<int> mtu) {
   set_dscp(fd_, dscp);
-  paths_.most_mtu = mtu.value_or(paths_.most_mtu);
+  if (mtu) sender_.paths().most_mtu = *mtu;
 }
 
-MutableBytes UdpSocket::prepare(size_t bytes, const Outgoing& message) {
+MutableBytes UdpSocket::prepare(size_t bytes) {
   PL_CHECK(bytes <= kMaxDatagramBytes);
-  // Threads wait for an answer of a page or two, and a worker that naps would hold it up.
-  if (message.any_order && message.labels.front() != 0 && bytes < 3 * kPageBytes)
-    return loose_.prepare_own(bytes);
-  // What threads wait for is asked for singly.
-  constexpr size_t kShortRequest = 190;
-  const bool awaited = message.any_order && !message.is_reply && bytes <= kShortRequest;
-  return sender_of(message).prepare(bytes, awaited);
+  return sender_.prepare(bytes);
 }
 
-void UdpSocket::send(const Address& to, const Outgoing& message) {
-  ++counters_.sent;
-  counters_.sent_bytes += sender_of(message).send(to, paths_, timers_.now());
+void UdpSocket::send(const Address& to, const Outgoing& /*message*/) {
+  sender_.send(to, timers_.now());
+}
+
+void UdpSocket::listen() {
+  receive();
+  readable_.set_events(EPOLLIN);
+}
+
+void UdpSocket::receive() {
+  for (int reads = 0; reads < kMostReads; ++reads) {
+    const std::optional<Packets> packets = read_packets(fd_.get(), *room_);
+    if (!packets) break;
+    joiner_.unpack(*packets, timers_.now(), [&](MutableBytes datagram) {
+      ++counters_.received;
+      counters_.received_bytes += datagram.size();
+      arrived_(packets->from, datagram);
+    });
+    counters_.incomplete = joiner_.lost();
+  }
 }
 
 }  // namespace pagelend

@@ -6,8 +6,7 @@
 #include "os/event_loop.h"
 #include "wire/counters.h"
 #include "wire/link.h"
-#include "wire/paths.h"
-#include "wire/receiver.h"
+#include "wire/pieces.h"
 #include "wire/sender.h"
 
 namespace pagelend {
@@ -17,6 +16,10 @@ Fd bind_udp(const Address& address);
 Address address_of(const Fd& socket);
 void set_dscp(const Fd& socket, int dscp);
 
+using PacketRoom = std::array<std::byte, 65536>;
+/// Nothing if none waits.
+std::optional<Packets> read_packets(int socket, PacketRoom& room);
+
 /// A UDP socket. It is never connected, so it hears nothing of a
 /// peer's death. What exceeds the MTU goes in pieces.
 class UdpSocket final : public Link {
@@ -25,8 +28,7 @@ class UdpSocket final : public Link {
   static constexpr int kBufferBytes = 16 << 20;
 
   /// Throws if the address cannot be bound. Port 0 stands for any free port.
-  UdpSocket(EventLoop& loop, Address address, WireCounters& counters, PageLanding& landing,
-            Arrived arrived);
+  UdpSocket(EventLoop& loop, Address address, WireCounters& counters, Arrived arrived);
   UdpSocket(const UdpSocket&) = delete;
   UdpSocket& operator=(const UdpSocket&) = delete;
   ~UdpSocket() override = default;
@@ -35,25 +37,25 @@ class UdpSocket final : public Link {
   /// As the settings of these names.
   void shape_packets(int dscp, std::optional<int> mtu);
 
-  MutableBytes prepare(size_t bytes, const Outgoing& message) override;
-  /// It leaves at once, or goes to a worker.
+  MutableBytes prepare(size_t bytes) override;
   void send(const Address& to, const Outgoing& message) override;
-  Receiver& receiver() { return receiver_; }
 
-  /// As Sender::on_leaving.
-  void on_leaving(Sender::Edit edit) { loose_.on_leaving = ordered_.on_leaving = edit; }
+  /// Until `listen`, arrivals wait in the kernel and wake nobody.
+  void stop_listening() { readable_.set_events(0); }
+  void listen();
 
  private:
-  Sender& sender_of(const Outgoing& message) { return message.any_order ? loose_ : ordered_; }
-  int fd() const { return fd_.get(); }
+  void receive();
 
   Timers& timers_;
   WireCounters& counters_;
   Fd fd_;
-  Sender loose_;
-  Sender ordered_;
-  Paths paths_{counters_.unsent};
-  Receiver receiver_;
+  Sender sender_{fd_.get(), counters_};
+  Arrived arrived_;
+  /// It is resident only as far as it has been used.
+  std::unique_ptr<PacketRoom> room_ = std::make_unique_for_overwrite<PacketRoom>();
+  Joiner joiner_{kMaxDatagramBytes};
+  Watch readable_;
 };
 
 }  // namespace pagelend

@@ -7,10 +7,9 @@ namespace pagelend {
 UdpTransport::UdpTransport(EventLoop& loop, const Peer& self, const KeyRing& keys,
                            std::optional<NetworkShape> shape)
     : timers_(loop.timers()),
-      landing_(loop.workers(), loop.buffers(), shape ? LinkModel::kStampBytes : 0),
-      socket_(loop, self.address, counters_, landing_,
-              [this](const Address& from, MutableBytes datagram, size_t unloaded) {
-                local_ ? local_->arrived(from, datagram, unloaded) : receive(from, datagram);
+      socket_(loop, self.address, counters_,
+              [this](const Address& from, MutableBytes datagram) {
+                local_ ? local_->arrived(from, datagram) : receive(from, datagram);
               }),
       self_{socket_.address(), self.boot},
       envelope_(self_, keys, counters_) {
@@ -38,27 +37,23 @@ std::unique_ptr<ShardLink> UdpTransport::open_shard_link(ShardRoom& room) {
 
 void UdpTransport::set_faults(NetworkFaults faults) {
   if (!local_) throw std::runtime_error("network faults can be injected in a local cluster only");
-  damages_ = faults.damage > 0;
-  landing_.set_closed(covers_ || damages_);  // Or pages would escape it.
   shard_ports_.change([&](auto& settings) { settings.faults = faults; });
   local_->model().set_faults(std::move(faults));
 }
 
-// A page lands before any message vouches for it, so an earlier key could forge it.
-void UdpTransport::cover_payloads(bool covers) {
-  covers_ = covers;
-  landing_.set_closed(covers_ || damages_);
-}
-
 void UdpTransport::send(const Peer& to, const Outgoing& message) {
   if (!to.boot) return ask_who(to, message);
-  const bool is_covered = covers_ && !message.payload.empty();
-  transmit(is_covered ? Envelope::Kind::covered : Envelope::Kind::message, to, message);
+  transmit(kind_of(message), to, message);
+}
+
+Envelope::Kind UdpTransport::kind_of(const Outgoing& message) const {
+  if (covers_ && !message.payload.empty()) return Envelope::Kind::covered;
+  return message.is_fetch ? Envelope::Kind::fetch : Envelope::Kind::message;
 }
 
 void UdpTransport::transmit(Envelope::Kind kind, const Peer& to, const Outgoing& message) {
   Link& link = local_ ? static_cast<Link&>(*local_) : socket_;
-  envelope_.wrap(kind, to.boot, message, link.prepare(Envelope::size_of(message), message));
+  envelope_.wrap(kind, to.boot, message, link.prepare(Envelope::size_of(message)));
   link.send(to.address, message);
 }
 
@@ -104,6 +99,7 @@ bool UdpTransport::dispatch(const Envelope::Opened& opened) {
   switch (opened.kind) {
     case Envelope::Kind::message:
     case Envelope::Kind::covered:
+    case Envelope::Kind::fetch:
       return router_ != nullptr && router_->deliver(opened.from, opened.header, opened.payload);
     case Envelope::Kind::who:
       if (opened.header.size() != sizeof last_question_) return false;

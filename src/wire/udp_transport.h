@@ -4,7 +4,6 @@
 
 #include "wire/envelope.h"
 #include "wire/local_network.h"
-#include "wire/page_landing.h"
 #include "wire/shard_ports.h"
 
 namespace pagelend {
@@ -30,7 +29,7 @@ class UdpTransport final : public Transport {
   void set_keys(const KeyRing& keys);
 
   /// Whether payloads are encrypted and authenticated with their messages: see `has_changed_key`.
-  void cover_payloads(bool covers);
+  void cover_payloads(bool covers) { covers_ = covers; }
 
   void shape_packets(int dscp, std::optional<int> mtu);
 
@@ -40,7 +39,6 @@ class UdpTransport final : public Transport {
   /// As Borrowing::open_shard_link.
   std::unique_ptr<ShardLink> open_shard_link(ShardRoom& room);
 
-  Landing& landing() { return landing_; }
   const Peer& self() const { return self_; }
   WireCounters counters() const { return shard_ports_.counters_with(counters_); }
 
@@ -58,6 +56,7 @@ class UdpTransport final : public Transport {
     bool is_reply;
   };
 
+  Envelope::Kind kind_of(const Outgoing& message) const;
   void transmit(Envelope::Kind kind, const Peer& to, const Outgoing& message);
   void ask_who(const Peer& to, const Outgoing& message);
   bool heard_who(const Envelope::Opened& answer);
@@ -66,7 +65,6 @@ class UdpTransport final : public Transport {
 
   Timers& timers_;
   WireCounters counters_;
-  PageLanding landing_;
   UdpSocket socket_;
   std::optional<LocalNetwork> local_;
   Peer self_;
@@ -76,7 +74,6 @@ class UdpTransport final : public Transport {
   std::map<uint64_t, Unbound> unbound_;
   uint64_t last_question_ = 0;
   bool covers_ = false;
-  bool damages_ = false;
 };
 
 }  // namespace pagelend

@@ -37,7 +37,7 @@ class Wire {
       const auto flipped = input.any<std::byte>();
       datagram[input.below(datagram.size())] ^= flipped;
     }
-    std::ranges::copy(datagram, socket_.prepare(datagram.size(), {}).begin());
+    std::ranges::copy(datagram, socket_.prepare(datagram.size()).begin());
     socket_.send(receiver_.self().address, {});
     turn(loop_);
     turn(loop_);
@@ -76,9 +76,7 @@ class Wire {
 
   EventLoop loop_;
   WireCounters counters_;
-  PageLanding landing_{loop_.workers(), loop_.buffers(), 0};
-  UdpSocket socket_{loop_, kAnyLoopbackPort, counters_, landing_,
-                    [](const Address&, MutableBytes, size_t) {}};
+  UdpSocket socket_{loop_, kAnyLoopbackPort, counters_, [](const Address&, MutableBytes) {}};
   Peer sender_{socket_.address(), {1, 1}};
   Envelope member_{sender_, {Key{}}, counters_};
   Envelope stranger_{sender_, {Key{std::byte{1}}}, counters_};

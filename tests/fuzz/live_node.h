@@ -21,12 +21,10 @@ struct LiveNode {
 
   Config configure(size_t nodes) {
     WireCounters counters;
-    PageLanding landing(loop.workers(), loop.buffers(), 0);
     std::list<UdpSocket> unused;
     std::vector<Host> hosts(nodes, {"fuzz"});
     for (Host& host : hosts) {
-      host.address =
-          unused.emplace_back(loop, kAnyLoopbackPort, counters, landing, nullptr).address();
+      host.address = unused.emplace_back(loop, kAnyLoopbackPort, counters, nullptr).address();
     }
     generate_key_file(run_dir.path() / "key");
     write_file(run_dir.path() / kLockFile, {});

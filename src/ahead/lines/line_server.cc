@@ -1,5 +1,8 @@
 #include "ahead/lines/line_server.h"
 
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
 #include "ahead/stubs/run_on.h"
 #include "heap/images/image.h"
 
@@ -326,8 +329,7 @@ std::optional<Time> LineServer::take_lost_wait(pid_t thread, uint64_t address) {
 void LineServer::wake(size_t seat) {
   using enum lines::Seat::Wait;
   auto& wait = window_.seats().seats[seat].wait;
-  if (wait.exchange(over) == asleep)
-    loop_.waker().wake(reinterpret_cast<std::atomic<uint32_t>*>(&wait));
+  if (wait.exchange(over) == asleep) syscall(SYS_futex, &wait, FUTEX_WAKE, INT32_MAX);
 }
 
 void LineServer::free_seats() {

@@ -14,9 +14,6 @@ inline constexpr size_t kMaxPagesInMessage = 4;
 /// The longest encoded message, not counting its pages.
 inline constexpr size_t kMaxHeaderBytes = 16384;
 
-/// Zero, or a number for each page of a payload.
-using Labels = std::array<uint32_t, kMaxPagesInMessage>;
-
 /// A message is `header`, which the transport encrypts and authenticates, and `payload`: pages that
 /// their owner has encrypted, which the transport carries as they are.
 struct Outgoing {
@@ -24,10 +21,8 @@ struct Outgoing {
   std::span<const Bytes> payload;
   /// Whether this completes a round trip. The network of a local cluster delays such messages.
   bool is_reply = false;
-  /// Later messages lose nothing by overtaking it, so another thread may send it.
-  bool any_order = false;
-  /// They travel in the clear, so that the pages can be dealt with before the header is opened.
-  Labels labels{};
+  /// It asks a lender for pages or lines, so it may go to another thread there.
+  bool is_fetch = false;
 };
 
 /// Best-effort datagrams: they may be lost, late or reordered, and nothing reports that.
@@ -41,11 +36,11 @@ class Transport {
 };
 
 template <class Message>
-concept GoesInAnyOrder = Message::kAnyOrder;
+concept IsFetch = Message::kIsFetch;
 
 /// Turns typed messages into bytes and back. A message type has `fields`, a `bool kIsReply` and a
 /// `uint8_t kType`: 1-31 for pages, 32-63 for epochs and 64-95 for the directory. It may have a
-/// `kAnyOrder`, for Outgoing::any_order, and `labels()`.
+/// `kIsFetch`, for Outgoing::is_fetch.
 class Router {
  public:
   explicit Router(Transport& transport) : transport_(transport) {}
@@ -67,13 +62,10 @@ class Router {
     encode(Message::kType, header_);
     encode(message, header_);
     PL_CHECK(header_.size() <= kMaxHeaderBytes);
-    Labels labels{};
-    if constexpr (requires { message.labels(); }) labels = message.labels();
     transport_.send(to, {.header = header_,
                          .payload = payload,
                          .is_reply = Message::kIsReply,
-                         .any_order = GoesInAnyOrder<Message>,
-                         .labels = labels});
+                         .is_fetch = IsFetch<Message>});
   }
 
   /// Hands in an authenticated message. False if it is malformed or of an unknown type.

@@ -53,8 +53,6 @@ struct Tuning {
   /// How far one stream may be fetched ahead of its reader. Several extents keep several lenders
   /// busy.
   size_t stream_window = std::max(part(24, 1, 512), part(64, 0, 2048));
-  /// Fetched pages that can be with workers. A window of requests and its installs should fit.
-  size_t page_buffers = 160 + part(192);
   /// What one process's guesses may wait to be charged for. Further ones are dropped.
   size_t queued_prefetch = part(8);
   /// What is charged in advance for one process's shards. The most lasts a millisecond or two.

@@ -7,11 +7,6 @@ namespace {
 /// so its pages are worth less than others' second copies.
 constexpr Duration kForsakenAfter = 1min;
 
-/// It must not overtake the news of where its missing pages went.
-struct LackingPages : FetchedPages {
-  static constexpr bool kAnyOrder = false;
-};
-
 }  // namespace
 
 Lender::Lender(Context& context, Memory& memory, Duration epoch)
@@ -174,9 +169,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
   std::array<Bytes, 2 * kMaxPagesInMessage> payload;
   size_t pieces = 0;
   const auto send = [&] {
-    const auto pages = std::span(payload).first(std::exchange(pieces, 0));
-    reply.missing.empty() ? context_.router.send(from, reply, pages)
-                          : context_.router.send(from, LackingPages{reply}, pages);
+    context_.router.send(from, reply, std::span(payload).first(std::exchange(pieces, 0)));
     counters_.served += reply.found.size();
     counters_.missed += reply.missing.size();
     reply.found.clear();

@@ -18,7 +18,7 @@ using Ticket = uint32_t;
 struct FetchPages {
   static constexpr uint8_t kType = 1;
   static constexpr bool kIsReply = false;
-  static constexpr bool kAnyOrder = true;
+  static constexpr bool kIsFetch = true;
   static constexpr size_t kMaxPages = 64;
   struct Page {
     Ticket ticket = 0;
@@ -37,7 +37,6 @@ struct FetchPages {
 struct FetchedPages {
   static constexpr uint8_t kType = 2;
   static constexpr bool kIsReply = true;
-  static constexpr bool kAnyOrder = true;
 
   uint32_t room = 0;
   /// How many pages of the set the lender has.
@@ -47,17 +46,12 @@ struct FetchedPages {
   static auto fields(auto& self) {
     return std::tie(self.room, self.pages, self.found, self.missing);
   }
-  Labels labels() const {
-    Labels labels{};
-    std::copy_n(found.begin(), std::min(found.size(), labels.size()), labels.begin());
-    return labels;
-  }
 };
 
 struct FetchLines {
   static constexpr uint8_t kType = 14;
   static constexpr bool kIsReply = false;
-  static constexpr bool kAnyOrder = true;
+  static constexpr bool kIsFetch = true;
   /// Their answer is no longer than one of whole pages.
   static constexpr size_t kMaxLines = kMaxPagesInMessage * kPageBytes / kEncryptedLineBytes;
 
@@ -71,14 +65,11 @@ struct FetchLines {
 struct FetchedLines {
   static constexpr uint8_t kType = 15;
   static constexpr bool kIsReply = true;
-  static constexpr bool kAnyOrder = true;
 
   Ticket ticket = 0;
   /// Positions in the request, in order.
   std::vector<uint8_t> missing;
   static auto fields(auto& self) { return std::tie(self.ticket, self.missing); }
-  /// The zero tells them from those of pages.
-  Labels labels() const { return {0, ticket}; }
 };
 
 /// The payload has the pages as PageCipher::encrypt_for_lender makes them.

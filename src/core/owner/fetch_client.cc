@@ -54,16 +54,8 @@ void FetchClient::hurry(Handle handle) {
   release_hurried();
 }
 
-// A request that has ended may be amid its delivery, which still needs the landed page.
 void FetchClient::cancel(Handle handle) {
-  if (Request* request = find(handle)) {
-    forget(request->ticket);
-    end(*request);
-  }
-}
-
-void FetchClient::settle() {
-  if (landing_ != nullptr) landing_->settle();
+  if (Request* request = find(handle)) end(*request);
 }
 
 FetchClient::Request* FetchClient::find(Handle handle) const {
@@ -92,8 +84,6 @@ void FetchClient::make_ready(Request& request) {
   if (request.tries++ == 0) {
     give_ticket(request);
     window_.sent(1);
-    if (landing_ != nullptr)
-      landing_->expect(request.ticket, request.asker->cipher(), request.name());
   }
   request.sent = kNever;
   ready_.push_back(request.handle);
@@ -187,7 +177,7 @@ void FetchClient::ask_again() {
 }
 
 void FetchClient::receive(const Peer& from, const FetchedPages& reply, Bytes payload) {
-  const size_t each = payload.empty() ? 0 : plain_.size() + kTagBytes;
+  const size_t each = plain_.size() + kTagBytes;
   if (payload.size() != reply.found.size() * each) return;
   links_.heard(from, reply.room, 0);
   for (size_t place = 0; const Ticket ticket : reply.found) {
@@ -198,22 +188,19 @@ void FetchClient::receive(const Peer& from, const FetchedPages& reply, Bytes pay
       if (context_.now() < repeated_until_) links_.answered_after_all(from);
       continue;
     }
-    const Bytes landed = landing_ != nullptr ? landing_->landed(ticket) : Bytes();
-    if (request->lender != from || (landed.empty() && encrypted.empty())) continue;
+    if (request->lender != from) continue;
     const PageName name = request->name();
     Asker& asker = answered(*request);
-    if (!landed.empty() || asker.cipher().decrypt(name, encrypted, plain_)) {
-      asker.found(name.index, landed.empty() ? plain_ : landed, reply.pages);
+    if (asker.cipher().decrypt(name, encrypted, plain_)) {
+      asker.found(name.index, plain_, reply.pages);
     } else {
       asker.rejected(name.index);
     }
-    forget(ticket);
   }
   for (const Ticket ticket : reply.missing) {
     Request* request = in_flight(ticket);
     if (request == nullptr || request->lender != from) continue;
     const PageIndex index = request->index;
-    forget(ticket);
     answered(*request).missing(index);
   }
 }
@@ -277,10 +264,6 @@ FetchClient::Asker& FetchClient::end(Request& request) {
   if (!request.is_queued) requests_.drop(request.handle);
   if (held_ > 0) send_.soon();
   return asker;
-}
-
-void FetchClient::forget(Ticket ticket) {
-  if (landing_ != nullptr && ticket != 0) landing_->forget(ticket);
 }
 
 }  // namespace pagelend

@@ -4,7 +4,6 @@
 
 #include "core/base/pool.h"
 #include "core/lender/messages.h"
-#include "core/owner/landing.h"
 #include "core/owner/links.h"
 #include "core/owner/shard_link.h"
 #include "core/owner/window.h"
@@ -33,16 +32,11 @@ class FetchClient {
 
   FetchClient(Context& context, Links& links, size_t page_bytes, OwnerCounters& counters);
 
-  /// Without one, it decrypts every page itself.
-  void land_at(Landing& landing) { landing_ = &landing; }
-
   Handle ask(Asker& asker, const Peer& lender, const SetId& set, PageIndex index, uint64_t version,
              bool urgent);
   /// These two ignore a request that has ended.
   void hurry(Handle handle);
   void cancel(Handle handle);
-  /// An asker that has cancelled its requests calls it before its cipher goes.
-  void settle();
 
   ShardRoom& shard_room() { return shard_room_; }
   /// Learns from shards' requests as it does from its own.
@@ -89,14 +83,12 @@ class FetchClient {
   void receive(const Peer& from, const FetchedPages& reply, Bytes payload);
   void health_fell(const Peer& lender, Health health);
   void give_up(Handle handle);
-  /// These two end the request. Its page stays at the landing.
+  /// These two end the request.
   Asker& answered(Request& request);
   Asker& end(Request& request);
-  void forget(Ticket ticket);
 
   Context& context_;
   Links& links_;
-  Landing* landing_ = nullptr;
   std::vector<std::byte> plain_;
   OwnerCounters& counters_;
   Pool<Request> requests_{64};

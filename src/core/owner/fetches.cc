@@ -22,7 +22,6 @@ Fetches::Fetches(Borrowing& borrowing, const SetId& set, PageCipher& cipher, Bac
 
 Fetches::~Fetches() {
   for (const auto& [index, pending] : pending_) borrowing_.fetches.cancel(pending->request);
-  borrowing_.fetches.settle();
 }
 
 void Fetches::fetch(PageIndex index, Urgency urgency, FetchDone done) {

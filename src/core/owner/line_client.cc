@@ -1,7 +1,6 @@
 #include "core/owner/line_client.h"
 
 #include <algorithm>
-#include <thread>
 
 namespace pagelend {
 namespace {
@@ -101,10 +100,7 @@ void LineClient::leave(Source& source) {
   };
   for (auto each = open_.begin(); each != open_.end(); ++each) forget(each.value());
   std::ranges::for_each(closed_, forget);
-  for (auto& [ticket, batch] : sent_) {
-    while (batch.source == &source && !recall(ticket)) std::this_thread::yield();
-    forget(batch);
-  }
+  for (auto& [ticket, batch] : sent_) forget(batch);
 }
 
 // While the window is full, open batches go on filling.
@@ -138,8 +134,6 @@ void LineClient::start(Batch batch) {
   }
   window_.sent(batch.pages());
   Batch& sent = sent_[++last_ticket_] = std::move(batch);
-  if (landing_ != nullptr && landing_->takes_lines(sent.lines.size()))
-    landing_->lines.expect(last_ticket_, sent);
   transmit(last_ticket_, sent);
 }
 
@@ -166,30 +160,23 @@ void LineClient::ask_again() {
     } else if (batch.tries < kMaxTries && batch.source != nullptr) {
       links_.late(batch.target.peer);
       transmit(ticket, batch);
-    } else if (recall(ticket)) {
-      hopeless.push_back(ticket);
     } else {
-      ask_again_.no_later_than(context_.now() + kLinger);
+      hopeless.push_back(ticket);
     }
   }
   for (const Ticket ticket : hopeless) finish(ticket);
 }
 
-// If another thread is opening a copy of the answer, this one counts as lost.
 void LineClient::receive(const Peer& from, const FetchedLines& reply, Bytes payload) {
   links_.heard(from);
   const auto found = sent_.find(reply.ticket);
-  if (found == sent_.end() || found->second.target.peer != from || !recall(reply.ticket)) return;
+  if (found == sent_.end() || found->second.target.peer != from) return;
   Batch& batch = found->second;
   if (batch.tries == 1) {
     window_.answered(batch.pages(), links_.timed(from, context_.now() - batch.sent));
   }
   if (batch.source != nullptr && !payload.empty()) batch.open(payload, reply.missing);
   finish(reply.ticket);
-}
-
-bool LineClient::recall(Ticket ticket) {
-  return landing_ == nullptr || landing_->lines.forget(ticket);
 }
 
 void LineClient::finish(Ticket ticket) {
@@ -213,12 +200,6 @@ void LineClient::deliver(const Batch& batch) {
     if (at < batch.lines.size() && batch.lines[at].receiver == receiver) continue;
     receiver->ended(std::span(results).first(at).subspan(std::exchange(told, at)));
   }
-}
-
-bool LineClient::Batch::open(Bytes payload) {
-  if (payload.size() != lines.size() * kEncryptedLineBytes) return false;
-  open(payload, {});
-  return passed.count() == lines.size();
 }
 
 void LineClient::Batch::open(Bytes payload, std::span<const uint8_t> missing) {

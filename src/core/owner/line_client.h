@@ -8,7 +8,6 @@
 
 #include "core/base/cipher.h"
 #include "core/lender/messages.h"
-#include "core/owner/landing.h"
 #include "core/owner/links.h"
 #include "core/owner/page_set.h"
 #include "core/owner/window.h"
@@ -33,8 +32,6 @@ class LineClient {
 
   LineClient(Context& context, Links& links, KnownMirrors& mirrors, OwnerCounters& counters);
 
-  void land_at(Landing& landing) { landing_ = &landing; }
-
   /// For a page that the lender has in that version. If it is not answering, its mirror is asked.
   /// If this is true, the receiver hears of the line later.
   bool ask(Source& source, const Peer& lender, uint64_t version, const LineRequest& request,
@@ -49,8 +46,7 @@ class LineClient {
     uint64_t version;
     LineReceiver* receiver;
   };
-  struct Batch final : LineLanding::Opener {
-    bool open(Bytes payload) override;
+  struct Batch {
     void open(Bytes payload, std::span<const uint8_t> missing);
     bool decrypt(const Line& line, Bytes encrypted) const;
     /// Its share of the window, which counts pages.
@@ -58,7 +54,7 @@ class LineClient {
 
     /// Null once it has left.
     Source* source = nullptr;
-    /// The source's, for other threads.
+    /// The source's.
     PageCipher* cipher = nullptr;
     SetId set;
     Mirror target;
@@ -87,8 +83,6 @@ class LineClient {
   void transmit(Ticket ticket, Batch& batch);
   void ask_again();
   void receive(const Peer& from, const FetchedLines& reply, Bytes payload);
-  /// True once no other thread can use the batch.
-  bool recall(Ticket ticket);
   void finish(Ticket ticket);
   void deliver(const Batch& batch);
 
@@ -97,7 +91,6 @@ class LineClient {
   KnownMirrors& mirrors_;
   OwnerCounters& counters_;
   Window window_{links_.inward};
-  Landing* landing_ = nullptr;
   /// Batches that still take lines, by a hash of where they go, those that wait for their turn, and
   /// those that have been sent.
   tsl::robin_map<uint64_t, Batch, Hash> open_;

@@ -12,7 +12,6 @@ inline constexpr const char* kTampered = "it tampered with its userfaultfd";
 /// One process's userfaultfd, for a thread that serves others too. No call waits for the process,
 /// which is stalled instead, as ProcessMemory describes. BlockingUserfault describes the calls.
 /// Those that can give nothing do so for a stall, and are to be repeated after it.
-/// Workers may fill, map and wake, and all else is for one thread.
 class Userfault {
  public:
   using Status = ProcessMemory::Status;

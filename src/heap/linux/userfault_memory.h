@@ -7,15 +7,15 @@
 
 namespace pagelend::pager {
 
-/// A real process's memory: its userfaultfds, and the node's workers that copy pages into it.
+/// A real process's memory: its userfaultfds.
 class UserfaultMemory final : public ProcessMemory {
  public:
   /// `fail` ends the job.
   UserfaultMemory(
-      Userfault& userfault, Installer& installer, EventLoop& loop,
+      Userfault& userfault, EventLoop& loop,
       std::function<void(const char*)> fail = [](const char* /*reason*/) {})
       : userfault_(userfault),
-        installer_(installer),
+        installer_(loop.timers(), userfault),
         inboxes_(loop.timers(), userfault, std::move(fail)) {}
 
   UserfaultMemory(const UserfaultMemory&) = delete;
@@ -27,9 +27,10 @@ class UserfaultMemory final : public ProcessMemory {
   void attach(const ProcessHandle& process, std::shared_ptr<job::Control> control);
   void detach();
 
-  std::span<const KernelMessage> read(Client& client) override {
+  std::span<const KernelMessage> read(Client& /*client*/) override {
+    installer_.finish();
     inboxes_.clear();
-    installer_.read(client, [this] { return inboxes_.gather(); });
+    inboxes_.gather();
     return inboxes_.messages();
   }
   void hearing(const KernelMessage* event) override { inboxes_.hearing(event); }
@@ -38,9 +39,9 @@ class UserfaultMemory final : public ProcessMemory {
   bool is_stalled() const override { return userfault_.lock().is_stalled(); }
 
   void install(Client& client, const Install& install, Bytes page) override {
-    installer_.install(client, userfault_, install, page);
+    installer_.install(client, install, page);
   }
-  void withdraw(Client& client) override { installer_.withdraw(client); }
+  void withdraw(Client& /*client*/) override { installer_.withdraw(); }
   Filled fill(Range range, Bytes bytes) override {
     return userfault_.fill(range, bytes.data(), true);
   }
@@ -50,10 +51,7 @@ class UserfaultMemory final : public ProcessMemory {
   }
   Filled map_image(Range range) override { return userfault_.map_image(range); }
   Status unprotect(Range range) override { return userfault_.make_writable(range); }
-  void wake(Range range) override { installer_.wake(userfault_, range); }
-  void expect_wait(pid_t process, const Fault& fault) {
-    installer_.expect_wait(userfault_, process, fault);
-  }
+  void wake(Range range) override { userfault_.wake(range); }
   void wake_all() override { userfault_.wake_all(); }
 
   std::optional<bool> watch(Range range) override { return userfault_.watch(range); }
@@ -73,7 +71,7 @@ class UserfaultMemory final : public ProcessMemory {
 
  private:
   Userfault& userfault_;
-  Installer& installer_;
+  Installer installer_;
   Inboxes inboxes_;
   std::shared_ptr<job::Control> control_;
   ProcessHandle process_;

@@ -58,7 +58,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
 
   /// As ProcessMemory::read, for which it is the client.
   std::span<const KernelMessage> read() { return memory_.read(*this); }
-  /// Takes back the pages that wait for a worker, and has shards rest. No change to the address
+  /// Takes back the pages that wait to be installed, and has shards rest. No change to the address
   /// space may begin until this has given true. Shards says when it would.
   [[nodiscard]] bool withdraw();
   /// While paused, the kernel's mappings have changed and ours have not, so nothing is installed.

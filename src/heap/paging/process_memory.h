@@ -133,7 +133,7 @@ class ProcessMemory {
   virtual bool has_event() = 0;
   virtual bool is_stalled() const = 0;
 
-  /// Fills what is missing of a page, perhaps on another thread. The client hears of the result
+  /// Fills what is missing of a page, now or later in the turn. The client hears of the result
   /// once, perhaps before this returns.
   virtual void install(Client& client, const Install& install, Bytes page) = 0;
   /// Ends the client's installs, one way or the other, before it returns.

@@ -11,7 +11,7 @@
 #include "heap/shards/offers.h"
 #include "heap/shards/rest.h"
 #include "heap/shards/ring.h"
-#include "store/rebuilds.h"
+#include "store/rebuild.h"
 
 namespace pagelend::pager {
 

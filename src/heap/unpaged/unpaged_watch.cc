@@ -2,7 +2,6 @@
 
 #include "abi/line_window.h"
 #include "abi/span.h"
-#include "heap/linux/installer.h"
 #include "heap/linux/proc_maps.h"
 #include "os/units.h"
 
@@ -73,11 +72,12 @@ void UnpagedWatch::look(Look look, Use use) {
   }));
 }
 
-// The kernel may show these while the tables do not: pages that a worker has only just installed,
+// The kernel may show these while the tables do not: pages that a shard has only just installed,
 // which are charged already, and those that are being discarded.
 size_t UnpagedWatch::bytes_in_transit() const {
+  constexpr size_t kMostUnheard = 256;
   const Range discarded = grant_.discarded().within(job::kEverywhere);
-  return std::min(loader_.under_way(), Installer::kMostWaiting) * kPageBytes +
+  return std::min(loader_.under_way(), kMostUnheard) * kPageBytes +
          (discarded.empty() ? 0 : discarded.bytes());
 }
 

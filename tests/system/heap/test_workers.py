@@ -22,5 +22,4 @@ def test_a_table_gives_its_plain_answer(start_cluster, work, built_program, verb
     assert (done.returncode, (work / "answer").read_text()) == (0, plain)
     assert report["faults"]["remote"] > 0
     owner = cluster.nodes()[0]
-    assert owner["worker_tasks"] > 0
     assert owner["wire"]["damaged"] == 0

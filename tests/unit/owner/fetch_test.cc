@@ -71,44 +71,6 @@ TEST_F(Fetch, PagesThatNobodyWaitsForShareMessagesAsTheyGetFrequent) {
   EXPECT_LT(messages, kCount / 3);
 }
 
-/// Has one page, which lands at once, and whose buffer is reused as soon as it is forgotten.
-struct ThriftyLanding final : Landing {
-  void expect(Ticket ticket, PageCipher& /*cipher*/, const PageName& /*name*/) override {
-    expected = ticket;
-  }
-  Bytes landed(Ticket ticket) override { return ticket == expected ? buffer : Bytes(); }
-  void forget(Ticket ticket) override {
-    if (ticket != expected) return;
-    expected = 0;
-    std::ranges::fill(buffer, std::byte{0xff});
-  }
-  void settle() override {}
-
-  Ticket expected = 0;
-  std::vector<std::byte> buffer;
-};
-
-struct LandedFetch : SmallCluster {
-  LandedFetch() { owner.borrowing().fetches.land_at(landing); }
-  void TearDown() override { set.reset(); }
-  ThriftyLanding landing;
-};
-
-TEST_F(LandedFetch, APageKeepsItsBufferUntilEveryWaiterHasHadIt) {
-  lend(1);
-  landing.buffer = sim::make_page(backing.file().at(0), kBytes);
-  int served = 0;
-  for (int waiter = 0; waiter < 2; ++waiter) {
-    set->fetch(0, Urgency::fault, [&](const Fetched& page) {
-      EXPECT_EQ(page.bytes.data(), landing.buffer.data());
-      EXPECT_EQ(sim::content_of(page.bytes), backing.file().at(0));
-      ++served;
-    });
-  }
-  EXPECT_TRUE(world.run_until([&] { return served == 2; }, 1s));
-  EXPECT_EQ(landing.expected, 0);
-}
-
 TEST_F(Fetch, APageOnItsWayIsServedFromMemory) {
   evict(5);
   EXPECT_EQ(read(5), Outcome::local);

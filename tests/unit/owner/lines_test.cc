@@ -142,29 +142,6 @@ TEST_F(Lines, ASetThatGoesTakesItsRequestsAlong) {
   EXPECT_EQ(received->missed, kLent * kLines);
 }
 
-TEST(LineLanding, OpensAnAnswerUntilItPassesAndHoldsItsRequestMeanwhile) {
-  static constexpr Ticket kTicket = 7;
-  struct : LineLanding::Opener {
-    bool open(Bytes /*payload*/) override {
-      EXPECT_FALSE(landing.forget(kTicket));
-      EXPECT_FALSE(landing.land(kTicket, {}));
-      return ++opened == 2;
-    }
-    LineLanding landing;
-    int opened = 0;
-  } opener;
-  LineLanding& landing = opener.landing;
-  landing.expect(kTicket, opener);
-  EXPECT_FALSE(landing.land(kTicket + 256, {}));
-  EXPECT_TRUE(landing.forget(kTicket + 256));
-  for (const bool has_landed : {false, true, true})
-    EXPECT_EQ(landing.land(kTicket, {}), has_landed);
-  EXPECT_TRUE(landing.forget(kTicket));
-  EXPECT_FALSE(landing.land(kTicket, {}));
-  EXPECT_FALSE(landing.expects_any());
-  EXPECT_EQ(opener.opened, 2);
-}
-
 TEST_F(Lines, TheirTagsCountAsTheLendersMemory) {
   for (PageIndex index = kLent; index < 400; ++index) evict(index, 0);
   world.run_for(50ms);

@@ -9,9 +9,6 @@
 #include <future>
 #include <map>
 
-#include "heap/linux/local_wakers.h"
-#include "os/cores.h"
-
 namespace pagelend::pager {
 namespace {
 
@@ -37,10 +34,9 @@ struct InstallerTest : testing::Test, Installer::Client {
     const uintptr_t start = std::bit_cast<uintptr_t>(memory) + number * kPageBytes;
     return {start, start + kPageBytes};
   }
-  void install(size_t number) {
+  void install(size_t number, size_t waiters = 0) {
     results.erase(number);
-    installer.install(*this, userfault, {.key = number, .range = range_of(number), .waiters = 1},
-                      page);
+    installer.install(*this, {.key = number, .range = range_of(number), .waiters = waiters}, page);
   }
   void installed(const Installer::Install& install, Userfault::Filled filled,
                  Bytes /*page*/) override {
@@ -61,89 +57,35 @@ struct InstallerTest : testing::Test, Installer::Client {
   /// False if there was no message.
   bool read() {
     std::array<uffd_msg, 4> room{};
-    std::span<uffd_msg> messages;
-    installer.read(*this,
-                   [&] { return std::ranges::any_of(messages = userfault.read(room), is_event); });
-    return !messages.empty();
-  }
-  void drain() {
-    WorkerPool& workers = loop.workers();
-    workers.fix_size(0);
-    while (workers.tend(loop.refresh_time())) continue;
+    installer.finish();
+    return !userfault.read(room).empty();
   }
 
   void* memory =
       mmap(nullptr, kPages* kPageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   const std::vector<std::byte> page = std::vector(kPageBytes, std::byte{7});
   Userfault userfault{Fd()};
-  EventLoop loop;
-  Installer installer{loop};
+  Timers timers;
+  Installer installer{timers, userfault};
   std::map<uint64_t, Status> results;
   std::vector<uint64_t> overlapped;
 };
 
-TEST_F(InstallerTest, AWorkerInstallsThePageAndWakesItsThread) {
-  loop.workers().fix_size(2);
+TEST_F(InstallerTest, AnAwaitedPageIsInstalledAtOnceAndItsThreadWoken) {
   std::byte seen{};
   std::jthread reader([&] { seen = static_cast<volatile std::byte*>(memory)[kPageBytes + 5]; });
   while (!read()) std::this_thread::yield();
-  install(1);
+  install(1, 1);
   reader.join();
-  drain();
   EXPECT_EQ(seen, std::byte{7});
   EXPECT_EQ(results.at(1), Status::done);
 }
 
-/// A thread that waits for page 1, which has been filled without waking it.
-struct LocalWakersTest : InstallerTest {
-  void SetUp() override {
-    InstallerTest::SetUp();
-    if (IsSkipped()) return;
-    reader = std::jthread([this] {
-      cpu_set_t one{};
-      core = sched_getcpu();
-      CPU_SET(core.load(), &one);
-      sched_setaffinity(0, sizeof one, &one);
-      seen = static_cast<volatile std::byte*>(memory)[kPageBytes];
-    });
-    std::array<uffd_msg, 1> room{};
-    while (userfault.read(room).empty()) std::this_thread::yield();
-    fault = {.address = range_of(1).start,
-             .thread = static_cast<pid_t>(room[0].arg.pagefault.feat.ptid)};
-    userfault.fill(range_of(1), page.data(), true, false);
-  }
-
-  std::atomic<int> core = -1;
-  std::atomic<std::byte> seen{};
-  std::jthread reader;
-  Fault fault;
-  LocalWakers wakers{loop, 1h};
-};
-
-TEST_F(LocalWakersTest, ASitterWakesTheThreadOfItsCore) {
-  EXPECT_EQ(last_core_of(getpid(), fault.thread), core);
-  wakers.expect(userfault, getpid(), fault);
-  while (!wakers.is_ready(userfault, range_of(1))) std::this_thread::sleep_for(1ms);
-  loop.workers().fix_size(1, true);  // Nobody else would wake it.
-  wakers.wake(userfault, range_of(1));
-  reader.join();
-  EXPECT_EQ(seen, std::byte{7});
-}
-
-TEST_F(LocalWakersTest, AThreadThatCannotBeFoundIsWokenFromAfar) {
-  wakers.expect(userfault, getppid(), fault);
-  EXPECT_FALSE(wakers.is_ready(userfault, range_of(1)));
-  wakers.wake(userfault, range_of(1));
-  reader.join();
-  EXPECT_EQ(seen, std::byte{7});
-}
-
-TEST_F(InstallerTest, AnInstallThatWaitsWhenAnEventIsReadNeverHappens) {
-  loop.workers().fix_size(1, true);
+TEST_F(InstallerTest, AWithdrawnInstallNeverHappens) {
   install(3);
-  discard([] {});
+  installer.withdraw();
   EXPECT_EQ(results.at(3), Status::busy);
-  drain();
+  timers.fire_due();
   EXPECT_EQ(present_pages(), 0);
 }
 
@@ -161,10 +103,9 @@ TEST_F(InstallerTest, AReadDoesNotWaitThoughTheJobHasMadeItsUserfaultfdBlock) {
 TEST_F(InstallerTest, EachPageOfARunHasItsOwnResult) {
   const std::vector<std::byte> half(kOsPageBytes, std::byte{9});
   userfault.fill({range_of(2).start, range_of(2).start + kOsPageBytes}, half.data(), true);
-  loop.workers().fix_size(1, true);
   for (size_t number = 0; number < 4; ++number) install(number);
   EXPECT_TRUE(results.empty());
-  drain();
+  timers.fire_due();
   EXPECT_EQ(overlapped, std::vector<uint64_t>{2});
   for (size_t number = 0; number < 4; ++number) ASSERT_EQ(results.at(number), Status::done);
   for (size_t number = 0; number < 8; ++number) {
@@ -172,8 +113,7 @@ TEST_F(InstallerTest, EachPageOfARunHasItsOwnResult) {
   }
 }
 
-TEST_F(InstallerTest, NoPageOutlivesADiscardThatRacesWithWorkers) {
-  loop.workers().fix_size(3);
+TEST_F(InstallerTest, NoPageOutlivesADiscardThatRacesWithInstalls) {
   for (size_t number = 0; number < kPages; ++number) results[number] = Status::done;
   for (int round = 0; round < 300; ++round) {
     discard([this] {

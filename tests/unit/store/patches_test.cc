@@ -99,9 +99,7 @@ struct PatchesTest : testing::Test, Rig {
 
   std::mt19937_64 random{2};
   ptrdiff_t fixed = 0;
-  EventLoop loop;
-  Rebuilds rebuilds{loop.workers(), loop.buffers()};
-  Patches::Pool pool{[this](ptrdiff_t pages) { fixed += pages; }, &rebuilds};
+  Patches::Pool pool{[this](ptrdiff_t pages) { fixed += pages; }};
   Scratch scratch{timers, memory, disk, owner, [](const std::string& reason) { FAIL() << reason; }};
   Patches patches{memory, scratch, pool};
 };
@@ -190,63 +188,6 @@ TEST_F(PatchesTest, WatchesLeaveHalfOfTheReserve) {
   EXPECT_GT(pool.pages(), 0);
   EXPECT_LE(memory.own(), memory.usable() + memory.tuning().reserve / 2);
   memory.release(rest);
-}
-
-/// Its workers do nothing until `collect`.
-struct RebuildsTest : PatchesTest {
-  RebuildsTest() {
-    loop.workers().fix_size(1, true);
-    owner.lender = FakeOwner::Lender::answering;
-  }
-
-  void guess(Patches& from, Slot slot) {
-    outcome.reset();
-    from.fetch(slot, Urgency::guess, [this](const Fetched& fetched) {
-      outcome = fetched.outcome;
-      std::ranges::copy(fetched.bytes, content.begin());
-    });
-    EXPECT_FALSE(outcome);
-  }
-  void collect() {
-    while (loop.workers().tend(Time::clock::now())) continue;
-  }
-
-  std::optional<Outcome> outcome;
-  Content content{};
-};
-
-TEST_F(RebuildsTest, APageThatAWorkerHasRebuiltLeavesAsAPatchAgain) {
-  Page page = evicted_pages(1).front();
-  for (int round = 0; round < 5; ++round) {
-    guess(patches, *page.slot);
-    collect();
-    ASSERT_EQ(outcome, Outcome::remote);
-    ASSERT_EQ(content, page.content);
-    page.resident = true;
-    write(page, 3);
-    evict(page);
-  }
-  EXPECT_EQ(scratch.counters().stored_pages, 1);
-}
-
-TEST_F(RebuildsTest, ASlotThatIsReleasedMeanwhileLeavesNothingBehind) {
-  for (const size_t changes : {0, 3}) {
-    Page page = evicted_pages(1).front();
-    write(page, changes);
-    evict(page);
-    guess(patches, *page.slot);
-    patches.release(*page.slot);
-    collect();
-    EXPECT_EQ(outcome, Outcome::superseded);
-    EXPECT_EQ(pool.pages() + scratch.counters().live_pages, 0);
-  }
-}
-
-TEST_F(RebuildsTest, AJobThatEndsMeanwhileHearsNothing) {
-  const Page page = evicted_pages(1).front();
-  guess(*std::make_unique<Patches>(memory, scratch, pool), *page.slot);
-  collect();
-  EXPECT_FALSE(outcome);
 }
 
 TEST_F(PatchesTest, EveryCopyOfAForkedPageKeepsItsOwnContent) {

@@ -16,9 +16,6 @@ struct Numbered {
 };
 using Ping = Numbered<1, false>;
 using Pong = Numbered<2, true>;
-struct LoosePing : Ping {
-  static constexpr bool kAnyOrder = true;
-};
 template <class Message>
 struct Extended : Message {
   std::string added = "default";
@@ -67,30 +64,7 @@ struct TransportTest : testing::Test {
   std::vector<Bytes> pages = std::vector<Bytes>(kMaxPagesInMessage, page);
 };
 
-TEST_F(TransportTest, WaitingForAWorkerIsNoPartOfARoundTrip) {
-  Node x(loop, key, NetworkShape{.round_trip = 20ms});
-  Node y(loop, key, NetworkShape{.round_trip = 20ms});
-  loop.workers().fix_size(1, true);
-  x.router.send(y.transport.self(), LoosePing{{1}});
-  std::this_thread::sleep_for(30ms);
-  const Time left = clock_now();
-  run_until([&] { return !x.pongs.empty(); });
-  EXPECT_GE(x.pongs.at(1) - left, 20ms);
-}
-
-TEST_F(TransportTest, AnAnswerOfOnePageOvertakesThoseThatWaitForAWorker) {
-  Node x(loop, key, {});
-  Node y(loop, key, {});
-  std::vector<Ticket> order;
-  y.router.on<FetchedPages>([&](auto&, auto& reply, Bytes) { order.push_back(reply.found[0]); });
-  loop.workers().fix_size(1, true);
-  x.router.send(y.transport.self(), FetchedPages{.found = {1, 2, 3, 4}}, pages);
-  x.router.send(y.transport.self(), FetchedPages{.found = {5}}, std::span(pages).first(1));
-  run_until([&] { return order.size() == 2; });
-  EXPECT_EQ(order, (std::vector<Ticket>{5, 1}));
-}
-
-TEST_F(TransportTest, DatagramsOfAnySizeKeepTheirOrderAndBytesWhileWorkersLag) {
+TEST_F(TransportTest, DatagramsOfAnySizeKeepTheirOrderAndBytes) {
   constexpr uint32_t kMessages = 600;
   Node x(loop, key, {});
   Node y(loop, key, {});
@@ -103,7 +77,6 @@ TEST_F(TransportTest, DatagramsOfAnySizeKeepTheirOrderAndBytesWhileWorkersLag) {
     EXPECT_TRUE(std::ranges::equal(payload, content(ping.number)));
   });
   if (geteuid() != 0) GTEST_SKIP() << "only root's sockets hold that much";
-  loop.workers().fix_size(1, true);
   for (uint32_t number = 0; number < kMessages; ++number) {
     const std::vector<std::byte> bytes = content(number);
     x.router.send(y.transport.self(), Ping{number}, std::array{Bytes(bytes)});
@@ -203,9 +176,8 @@ TEST_F(TransportTest, APartitionMayCutOneWayAndHeals) {
 }
 
 TEST_F(TransportTest, AMessageThatWasCutOffDoesNotLeaveInPlaceOfTheNext) {
-  loop.workers().fix_size(1, true);
   a.transport.set_faults({.cut_to = {b.transport.self().address}});
-  a.router.send(b.transport.self(), LoosePing{{1}});
+  a.router.send(b.transport.self(), Ping{1});
   a.transport.set_faults({});
   a.router.send(b.transport.self(), Ping{2});
   run_until([&] { return !a.pongs.empty(); });
