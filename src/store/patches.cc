@@ -173,7 +173,7 @@ void Patches::fetch(Slot slot, Urgency urgency, FetchDone done) {
   const Slot base = base_of(slot);
   if (base == kZeros) {
     static constexpr PageBytes kZeroPage{};
-    return rebuild(slot, base, {.outcome = Outcome::local, .bytes = kZeroPage}, std::move(done));
+    return rebuild(slot, base, {.outcome = Outcome::local, .bytes = kZeroPage}, done);
   }
   if (slot == base && !would_watch(slot)) {
     return scratch_.pages().fetch(slot, urgency, std::move(done));

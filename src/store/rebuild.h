@@ -16,6 +16,10 @@ struct Rebuild {
   Fetched fetched;
   /// The result: the page's Sketch, and the Words that are not its base's. Empty if it is damaged.
   std::vector<std::byte> watch;
+
+  /// For Patches::lend.
+  PageIndex slot = 0;
+  bool is_watched = false;
 };
 
 }  // namespace pagelend

@@ -238,7 +238,6 @@ void FetchClient::health_fell(const Peer& lender, Health health) {
 void FetchClient::give_up(Handle handle) {
   if (Request* request = find(handle)) {
     const PageIndex index = request->index;
-    forget(request->ticket);
     end(*request).unanswered(index);
   }
 }

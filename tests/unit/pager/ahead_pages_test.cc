@@ -25,7 +25,7 @@ struct GuessTest : testing::Test, LiveJob {
   std::unique_ptr<AddressSpace> parent = job.make_space(node);
   std::unique_ptr<AddressSpace> child = job.make_space(node);
   Userfault userfault{Fd(), 1min};
-  UserfaultMemory memory{userfault, node.installer, live.loop};
+  UserfaultMemory memory{userfault, live.loop};
   Loader loader{timers, job.quota, job.status, *child, memory};
   AheadPages pages{timers, job.quota, *child, memory, loader, cache.epochs.placement()};
 };

@@ -39,7 +39,7 @@ struct LateEventTest : testing::Test, LiveJob, Changes::Listener {
   SpaceReaper reaper{node.slicer, [] {}};
   SpaceReaper::Space space = reaper.share(job.make_space(node), {});
   Userfault userfault{Fd(), 1min};
-  UserfaultMemory memory{userfault, node.installer, live.loop};
+  UserfaultMemory memory{userfault, live.loop};
   Loader loader{timers, job.quota, job.status, *space, memory};
   Evictor evictor{job.quota, job.status, *space, [] {}};
   Changes changes{node.slicer, job.status, *space, memory, loader, evictor, *this};

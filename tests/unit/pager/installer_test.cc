@@ -8,6 +8,7 @@
 
 #include <future>
 #include <map>
+#include <thread>
 
 namespace pagelend::pager {
 namespace {
