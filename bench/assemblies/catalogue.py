@@ -96,8 +96,8 @@ class Flye(Unrepeatable):
     """It stops at the draft, since Debian 12's minimap2 lacks an option that its polisher uses."""
 
     program = "flye"
-    genome_bases = 3_500_000
-    read_count = 5_800
+    genome_bases = 4_600_000
+    read_count = 9_000
     read_options = LONG_READS
     output = "assembly/00-assembly/draft_assembly.fasta"
     most_errors = 0.031  # A draft has its reads' errors.
