@@ -69,7 +69,7 @@ void add_up(CLI::App& cluster, const Shared& arguments) {
       ->type_name("GBPS")
       ->check(CLI::Range(1U, Injected::kMaxLinkGbps));
   up.add_option("--workers", options.injected.workers,
-                "Keeps this many of each daemon's workers on duty (default 0: as the load needs)")
+                "Has this many threads serve each lender's pages (default 0: as the load needs)")
       ->type_name("N")
       ->envname("PAGELEND_WORKERS")
       ->check(CLI::Range(0U, 6U));

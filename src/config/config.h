@@ -45,7 +45,7 @@ struct Injected {
   Duration net_delay = 150us;
   Disk disk = Disk::hdd;
   unsigned link_gbps = 10;
-  /// Unless it is zero, so many workers are always on duty. That lets small tests reach them.
+  /// Unless it is zero, so many threads always serve pages. That lets small tests reach them.
   unsigned workers = 0;
   /// Zero if the nodes are in none.
   size_t racks = 0;

@@ -10,6 +10,7 @@
 #include "store/file_disk.h"
 #include "volume/nbd/volumes.h"
 #include "wire/private_cipher.h"
+#include "wire/serving_threads.h"
 #include "wire/udp_transport.h"
 
 namespace pagelend {
@@ -30,6 +31,9 @@ struct Node {
   Context context;
   PrivateCipher cipher;
   Cache cache;
+  ServingThreads serving{loop.timers(),  transport,
+                         cache.lender,   cache.memory,
+                         cache.resident, {.fixed = config.injected ? config.injected->workers : 0}};
   FileDisk disk;
   SealedFiles seals;
   AdminServer admin;

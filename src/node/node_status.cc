@@ -90,6 +90,7 @@ Json node_status(const Node& node) {
       {"index_read_bytes", jobs.index_read_bytes},
       {"disk_faults_by_choice", paging.borrowable},
       {"waits", waits_status(paging.waits)},
+      {"worker_tasks", node.serving.requests()},
       {"owner", cache.owner.counters()},
       {"lender", cache.lender.counters()},
       {"epochs", cache.epochs.counters()},

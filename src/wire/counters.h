@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <bit>
 #include <cstdint>
 
 namespace pagelend {
@@ -27,5 +29,14 @@ struct WireCounters {
   /// Authentic, but not a message that this node knows.
   uint64_t malformed = 0;
 };
+
+using WireCounts = std::array<uint64_t, sizeof(WireCounters) / sizeof(uint64_t)>;
+
+inline WireCounters& operator+=(WireCounters& counters, const WireCounters& more) {
+  auto sums = std::bit_cast<WireCounts>(counters);
+  for (std::size_t at = 0; const uint64_t count : std::bit_cast<WireCounts>(more))
+    sums.at(at++) += count;
+  return counters = std::bit_cast<WireCounters>(sums);
+}
 
 }  // namespace pagelend

@@ -1,6 +1,7 @@
 #include "wire/envelope.h"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 namespace pagelend {
@@ -48,6 +49,7 @@ Envelope::Envelope(const Peer& self, const KeyRing& keys, WireCounters& counters
 
 void Envelope::set_keys(const KeyRing& keys) {
   PL_CHECK(!keys.empty());
+  const std::scoped_lock lock(lock_);
   keys_.clear();
   for (const Key& key : keys) keys_.push_back({id_of(key), key});
   sending_.set_key(header_key(keys.front(), self_.boot));
@@ -58,6 +60,7 @@ size_t Envelope::size_of(const Outgoing& message) {
 }
 
 void Envelope::wrap(Kind kind, const BootId& to, const Outgoing& message, MutableBytes datagram) {
+  std::unique_lock lock(lock_);
   const uint64_t sequence = ++remember(to).last_sent;
   const Prefix prefix{.version = kProtocolVersion,
                       .kind = kind,
@@ -74,17 +77,34 @@ void Envelope::wrap(Kind kind, const BootId& to, const Outgoing& message, Mutabl
   if (kind == Kind::covered) {
     const MutableBytes body = datagram.subspan(sizeof prefix);
     auto end = std::ranges::copy(message.header, body.begin()).out;
-    for (const Bytes part : message.payload) end = std::ranges::copy(part, end).out;
+    for (const Bytes part : message.payload) end = std::copy(part.begin(), part.end(), end);
     return sending_.encrypt({.low = prefix.nonce}, datagram.first(sizeof prefix),
                             {body.begin(), end}, body);
   }
   const MutableBytes header = datagram.subspan(sizeof prefix, message.header.size() + kTagBytes);
   sending_.encrypt({.low = prefix.nonce}, datagram.first(sizeof prefix), message.header, header);
+  lock.unlock();
   auto next = header.end();
   for (const Bytes part : message.payload) next = std::copy(part.begin(), part.end(), next);
 }
 
+void Envelope::count(const WireCounters& more) {
+  const std::scoped_lock lock(lock_);
+  counters_ += more;
+}
+
+WireCounters Envelope::counters() const {
+  const std::scoped_lock lock(lock_);
+  return counters_;
+}
+
+bool Envelope::is_fetch(Bytes datagram) {
+  return datagram.size() > 1 && datagram[0] == std::byte{kProtocolVersion} &&
+         datagram[1] == static_cast<std::byte>(Kind::fetch);
+}
+
 std::optional<Envelope::Opened> Envelope::open(MutableBytes datagram) {
+  const std::scoped_lock lock(lock_);
   const auto reject = [](uint64_t& counter) {
     ++counter;
     return std::nullopt;

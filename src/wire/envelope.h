@@ -3,6 +3,7 @@
 #include <optional>
 #include <unordered_map>
 
+#include "core/base/brief_lock.h"
 #include "core/base/router.h"
 #include "wire/counters.h"
 #include "wire/key_file.h"
@@ -14,7 +15,8 @@ namespace pagelend {
 inline constexpr uint8_t kProtocolVersion = 6;
 
 /// Puts messages into datagrams and takes them out again: encrypted, authenticated, bound to both
-/// boots and accepted once. docs/security.md has the format. It does no I/O.
+/// boots and accepted once. docs/security.md has the format. It does no I/O, and
+/// threads may share it.
 class Envelope {
  public:
   enum class Kind : uint8_t {
@@ -48,8 +50,15 @@ class Envelope {
   /// `datagram` is `size_of(message)` long.
   void wrap(Kind kind, const BootId& to, const Outgoing& message, MutableBytes datagram);
 
+  /// Whether it claims to be of that kind.
+  static bool is_fetch(Bytes datagram);
+
   /// Decrypts in place. Whatever it rejects, it counts.
   std::optional<Opened> open(MutableBytes datagram);
+
+  /// For threads that share it, and so its counters.
+  void count(const WireCounters& more);
+  WireCounters counters() const;
 
  private:
   struct ClusterKey {
@@ -72,6 +81,7 @@ class Envelope {
   Correspondent* find(const BootId& boot);
   Correspondent& remember(const BootId& boot);
 
+  mutable BriefLock lock_;
   Peer self_;
   WireCounters& counters_;
   std::vector<ClusterKey> keys_;

@@ -57,17 +57,19 @@ void LocalNetwork::sleep_through_round_trip(Time left) {
 Duration LocalNetwork::lead() const { return lateness_ < kMaxPolling ? lateness_ : 0ns; }
 
 void LocalNetwork::arrived(const Address& from, MutableBytes datagram) {
-  const size_t bytes = datagram.size();
-  if (from != self_ && held_bytes_ + bytes > kMaxHeldBytes) return;
-  const Time now = loop_.refresh_time();
-  const auto arrival = model_.arrive(datagram, now);
-  if (!arrival) return;
-  const Origin origin{from, arrival->node, arrival->left, bytes};
-  if (arrival->again) hold(*arrival->again, origin, arrival->datagram);
-  if (!arrival->due || (*arrival->due <= now && (held_.empty() || held_.begin()->first > now))) {
-    deliver(origin, arrival->datagram);
+  if (from != self_ && held_bytes_ + datagram.size() > kMaxHeldBytes) return;
+  if (const auto arrival = model_.arrive(datagram, loop_.refresh_time())) take(from, *arrival);
+}
+
+void LocalNetwork::take(const Address& from, const LinkModel::Arrival& arrival) {
+  const Time now = loop_.timers().now();
+  const Origin origin{from, arrival.node, arrival.left,
+                      arrival.datagram.size() + LinkModel::kStampBytes};
+  if (arrival.again) hold(*arrival.again, origin, arrival.datagram);
+  if (!arrival.due || (*arrival.due <= now && (held_.empty() || held_.begin()->first > now))) {
+    deliver(origin, arrival.datagram);
   } else {
-    hold(*arrival->due, origin, arrival->datagram);
+    hold(*arrival.due, origin, arrival.datagram);
   }
 }
 
@@ -78,9 +80,7 @@ void LocalNetwork::hold(Time due, const Origin& origin, Bytes datagram) {
 }
 
 void LocalNetwork::deliver(const Origin& origin, MutableBytes datagram) {
-  delivering_ = origin;
-  receiver_(origin.from, datagram);
-  delivering_.reset();
+  while_delivering(origin, [&] { receiver_(origin.from, datagram); });
 }
 
 void LocalNetwork::deliver_due() {

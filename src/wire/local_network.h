@@ -13,6 +13,14 @@ namespace pagelend {
 /// round trip after it is sent. So real work overlaps the delay, and never shortens it.
 class LocalNetwork final : public Link {
  public:
+  struct Origin {
+    Address from;
+    Address node;
+    Time left;
+    /// As it was sent.
+    size_t bytes = 0;
+  };
+
   /// Past this, arrivals are lost, as they are at a switch with a full buffer.
   static constexpr size_t kMaxHeldBytes = 4 << 20;
 
@@ -21,18 +29,20 @@ class LocalNetwork final : public Link {
 
   LinkModel& model() { return model_; }
   void arrived(const Address& from, MutableBytes datagram);
+  /// The same for one that another thread's model has let through.
+  void take(const Address& from, const LinkModel::Arrival& arrival);
+  /// What `deliver` sends to that origin is an answer to it.
+  template <class Deliver>
+  void while_delivering(const Origin& origin, Deliver deliver) {
+    delivering_ = origin;
+    deliver();
+    delivering_.reset();
+  }
 
   MutableBytes prepare(size_t bytes) override;
   void send(const Address& to, const Outgoing& message) override;
 
  private:
-  struct Origin {
-    Address from;
-    Address node;
-    Time left;
-    /// As it was sent.
-    size_t bytes = 0;
-  };
   struct Held {
     Origin origin;
     std::vector<std::byte> datagram;

@@ -23,8 +23,7 @@ int mtu_towards(const Address& peer) {
 size_t Paths::room_for(size_t bytes, const Address& peer, Time now) {
   constexpr size_t kFitsAnyRoute = 1024;
   if (bytes <= kFitsAnyRoute) return kFitsAnyRoute;
-  if (now >= expires_ || known_unsent_ != unsent_) {
-    known_unsent_ = unsent_;
+  if (now >= expires_) {
     mtus_.clear();
     expires_ = now + 10s;
   }

@@ -14,8 +14,8 @@ int mtu_towards(const Address& peer);
 /// Remembers for some seconds how long a UDP packet to each host may be.
 class Paths {
  public:
-  /// It looks again when `unsent` has grown, since a router may have told the kernel a smaller MTU.
-  explicit Paths(const uint64_t& unsent) : unsent_(unsent) {}
+  /// Call it when the kernel has refused a datagram: a router may have told it a smaller MTU.
+  void forget() { expires_ = {}; }
 
   /// It does not look if `bytes` fit any route.
   size_t room_for(size_t bytes, const Address& peer, Time now);
@@ -24,8 +24,6 @@ class Paths {
   int most_mtu = std::numeric_limits<int>::max();
 
  private:
-  const uint64_t& unsent_;
-  uint64_t known_unsent_ = 0;
   tsl::robin_map<uint32_t, int> mtus_;
   Time expires_{};
 };

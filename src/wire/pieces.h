@@ -43,6 +43,15 @@ MutableBytes join_in_place(MutableBytes packets, size_t each);
 
 /// What one call has taken: packets of one sender, all but the last `each` bytes long.
 struct Packets {
+  template <class Use>
+  void for_each(Use use) const {
+    for (MutableBytes rest = bytes; !rest.empty();) {
+      const MutableBytes packet = rest.first(std::min(each, rest.size()));
+      rest = rest.subspan(packet.size());
+      use(packet);
+    }
+  }
+
   Address from;
   MutableBytes bytes;
   size_t each = 0;
@@ -63,15 +72,13 @@ class Joiner {
   /// Calls `use(datagram)` for each that is among the packets, or that they complete.
   template <class Use>
   void unpack(const Packets& packets, Time now, Use use) {
-    for (MutableBytes rest = packets.bytes; !rest.empty();) {
-      const MutableBytes packet = rest.first(std::min(packets.each, rest.size()));
-      rest = rest.subspan(packet.size());
+    packets.for_each([&](MutableBytes packet) {
       if (!is_piece(packet)) {
         use(packet);
       } else if (auto joined = add(packets.from, packet, now)) {
         use(*joined);
       }
-    }
+    });
     expire(now);
   }
   /// Gives up on datagrams whose pieces have long stopped coming.

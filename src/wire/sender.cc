@@ -25,10 +25,10 @@ bool send_pieces(int socket, sockaddr_in address, std::vector<Piece> pieces) {
   segment->cmsg_level = SOL_UDP;
   segment->cmsg_type = UDP_SEGMENT;
   std::memcpy(CMSG_DATA(segment), &each, sizeof each);
-  if (sendmsg(socket, &all, 0) >= 0) return true;
+  if (sendmsg(socket, &all, MSG_DONTWAIT) >= 0) return true;
   for (size_t first = 0; first < parts.size(); first += 2) {
     const msghdr one{&address, sizeof address, &parts[first], 2};
-    if (sendmsg(socket, &one, 0) < 0) return false;
+    if (sendmsg(socket, &one, MSG_DONTWAIT) < 0) return false;
   }
   return true;
 }
@@ -47,9 +47,11 @@ void Sender::send(const Address& to, Time now) {
   const size_t room = paths_.room_for(prepared_.size(), to, now);
   const bool is_sent = prepared_.size() > room
                            ? send_pieces(socket_, address, cut(prepared_, room, ++last_cut_))
-                           : sendto(socket_, prepared_.data(), prepared_.size(), 0,
+                           : sendto(socket_, prepared_.data(), prepared_.size(), MSG_DONTWAIT,
                                     generic(address), sizeof address) >= 0;
-  if (!is_sent) ++counters_.unsent;
+  if (is_sent) return;
+  ++counters_.unsent;
+  paths_.forget();
 }
 
 }  // namespace pagelend

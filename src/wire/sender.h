@@ -19,7 +19,7 @@ class Sender {
  private:
   int socket_;
   WireCounters& counters_;
-  Paths paths_{counters_.unsent};
+  Paths paths_;
   std::vector<std::byte> space_;
   MutableBytes prepared_;
   /// Neither a restarted node nor another thread begins with the same numbers.

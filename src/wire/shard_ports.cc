@@ -3,7 +3,7 @@
 namespace pagelend {
 
 void ShardPorts::Voice::show_counters() {
-  for (size_t at = 0; const uint64_t count : std::bit_cast<Counts>(counters))
+  for (size_t at = 0; const uint64_t count : std::bit_cast<WireCounts>(counters))
     shown.at(at++).store(count, std::memory_order_relaxed);
 }
 
@@ -15,7 +15,7 @@ ShardPorts::Voice& ShardPorts::take_voice() {
 }
 
 WireCounters ShardPorts::counters_with(const WireCounters& own) const {
-  auto sums = std::bit_cast<Voice::Counts>(own);
+  auto sums = std::bit_cast<WireCounts>(own);
   for (const Voice& voice : voices) {
     for (size_t at = 0; at < sums.size(); ++at) sums.at(at) += voice.shown.at(at);
   }

@@ -21,15 +21,13 @@ struct ShardPorts {
   /// A boot id that is one link's alone, and with it a key, nonces and replay windows. Lenders
   /// remember every boot id, so it passes from a closed link to the next.
   struct Voice {
-    using Counts = std::array<uint64_t, sizeof(WireCounters) / sizeof(uint64_t)>;
-
     explicit Voice(const KeyRing& keys) : envelope({.boot = random_boot_id()}, keys, counters) {}
     /// Lets the loop see the counters.
     void show_counters();
 
     WireCounters counters;
     Envelope envelope;
-    std::array<std::atomic<uint64_t>, Counts().size()> shown{};
+    std::array<std::atomic<uint64_t>, WireCounts().size()> shown{};
     bool is_taken = false;
   };
 
@@ -42,6 +40,15 @@ struct ShardPorts {
   }
   Voice& take_voice();
   WireCounters counters_with(const WireCounters& own) const;
+
+  /// For any thread: calls `apply(settings)` unless it has `seen` them.
+  template <class Apply>
+  void follow(std::optional<uint64_t>& seen, Apply apply) {
+    if (seen == revision) return;
+    const std::scoped_lock lock(mutex);
+    seen = revision;
+    apply(settings);
+  }
 
   Peer owner;
   /// The loop's, in a local cluster. Only the loop reads it.

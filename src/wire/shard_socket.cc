@@ -22,12 +22,11 @@ size_t ShardSocket::pages_that_fit() const {
 }
 
 void ShardSocket::follow_settings() {
-  if (revision_ == ports_.revision) return;
-  const std::scoped_lock lock(ports_.mutex);
-  revision_ = ports_.revision;
-  voice_.envelope.set_keys(ports_.settings.keys);
-  set_dscp(fd_, ports_.settings.dscp);
-  if (model_) model_->set_faults(ports_.settings.faults);
+  ports_.follow(revision_, [this](const ShardPorts::Settings& settings) {
+    voice_.envelope.set_keys(settings.keys);
+    set_dscp(fd_, settings.dscp);
+    if (model_) model_->set_faults(settings.faults);
+  });
 }
 
 void ShardSocket::send(Envelope::Kind kind, const Peer& to, Bytes header) {

@@ -22,7 +22,7 @@ bool set_option(const Fd& socket, int level, int option, int value) {
 
 }  // namespace
 
-Fd bind_udp(const Address& address) {
+Fd bind_udp(const Address& address, Port port) {
   Fd fd(must(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "socket"));
   for (const auto [forced, capped] :
        {std::array{SO_RCVBUFFORCE, SO_RCVBUF}, std::array{SO_SNDBUFFORCE, SO_SNDBUF}}) {
@@ -32,6 +32,7 @@ Fd bind_udp(const Address& address) {
   }
   set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   set_option(fd, SOL_UDP, UDP_GRO, 1);
+  if (port == Port::shared) set_option(fd, SOL_SOCKET, SO_REUSEPORT, 1);
   sockaddr_in local = to_socket_address(address);
   std::array<char, INET_ADDRSTRLEN> host{};
   inet_ntop(AF_INET, &local.sin_addr, host.data(), host.size());
@@ -94,13 +95,17 @@ void UdpSocket::receive() {
   for (int reads = 0; reads < kMostReads; ++reads) {
     const std::optional<Packets> packets = read_packets(fd_.get(), *room_);
     if (!packets) break;
-    joiner_.unpack(*packets, timers_.now(), [&](MutableBytes datagram) {
-      ++counters_.received;
-      counters_.received_bytes += datagram.size();
-      arrived_(packets->from, datagram);
-    });
-    counters_.incomplete = joiner_.lost();
+    take(*packets);
   }
+}
+
+void UdpSocket::take(const Packets& packets) {
+  joiner_.unpack(packets, timers_.now(), [&](MutableBytes datagram) {
+    ++counters_.received;
+    counters_.received_bytes += datagram.size();
+    arrived_(packets.from, datagram);
+  });
+  counters_.incomplete = joiner_.lost();
 }
 
 }  // namespace pagelend

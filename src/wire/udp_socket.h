@@ -11,8 +11,9 @@
 
 namespace pagelend {
 
+enum class Port : uint8_t { own, shared };
 /// A socket that never blocks, with large buffers. Throws if the address cannot be bound.
-Fd bind_udp(const Address& address);
+Fd bind_udp(const Address& address, Port port = Port::own);
 Address address_of(const Fd& socket);
 void set_dscp(const Fd& socket, int dscp);
 
@@ -34,11 +35,16 @@ class UdpSocket final : public Link {
   ~UdpSocket() override = default;
 
   Address address() const { return address_of(fd_); }
+  const Fd& fd() const { return fd_; }
   /// As the settings of these names.
   void shape_packets(int dscp, std::optional<int> mtu);
+  int most_mtu() { return sender_.paths().most_mtu; }
 
   MutableBytes prepare(size_t bytes) override;
   void send(const Address& to, const Outgoing& message) override;
+
+  /// As if they had come by this socket.
+  void take(const Packets& packets);
 
   /// Until `listen`, arrivals wait in the kernel and wake nobody.
   void stop_listening() { readable_.set_events(0); }

@@ -6,19 +6,25 @@ namespace pagelend {
 
 UdpTransport::UdpTransport(EventLoop& loop, const Peer& self, const KeyRing& keys,
                            std::optional<NetworkShape> shape)
-    : timers_(loop.timers()),
+    : loop_(loop),
+      timers_(loop.timers()),
       socket_(loop, self.address, counters_,
               [this](const Address& from, MutableBytes datagram) {
                 local_ ? local_->arrived(from, datagram) : receive(from, datagram);
               }),
       self_{socket_.address(), self.boot},
-      envelope_(self_, keys, counters_) {
+      envelope_(self_, keys, envelopes_counters_) {
   if (shape) {
     local_.emplace(loop, socket_, *shape,
                    [this](const Address& from, MutableBytes datagram) { receive(from, datagram); });
     shard_ports_.model = &local_->model();
   }
   shard_ports_.settings.keys = keys;
+}
+
+WireCounters UdpTransport::counters() const {
+  WireCounters counters = envelope_.counters();
+  return shard_ports_.counters_with(counters += counters_);
 }
 
 void UdpTransport::set_keys(const KeyRing& keys) {
@@ -88,11 +94,30 @@ bool UdpTransport::heard_who(const Envelope::Opened& answer) {
 }
 
 void UdpTransport::receive(const Address& from, MutableBytes datagram) {
+  if (const auto opened = open(from, datagram)) deliver(*opened);
+}
+
+std::optional<Envelope::Opened> UdpTransport::open(const Address& from, MutableBytes datagram) {
   auto opened = envelope_.open(datagram);
-  if (!opened) return;
   // A tool that listens on every interface does not know its own address.
-  if (opened->from.address.host == INADDR_ANY) opened->from.address.host = from.host;
-  if (!dispatch(*opened)) ++counters_.malformed;
+  if (opened && opened->from.address.host == INADDR_ANY) opened->from.address.host = from.host;
+  return opened;
+}
+
+void UdpTransport::post(Bytes bytes, std::function<void(MutableBytes)> use) {
+  constexpr size_t kBytesOfTask = 256;
+  const size_t cost = bytes.size() + kBytesOfTask;
+  if (posted_bytes_ > kMostPostedBytes) return;
+  posted_bytes_ += cost;
+  loop_.post(lifetime_.guard(
+      [this, cost, use = std::move(use), copy = std::vector(bytes.begin(), bytes.end())]() mutable {
+        posted_bytes_ -= cost;
+        use(copy);
+      }));
+}
+
+void UdpTransport::deliver(const Envelope::Opened& opened) {
+  if (!dispatch(opened)) ++counters_.malformed;
 }
 
 bool UdpTransport::dispatch(const Envelope::Opened& opened) {

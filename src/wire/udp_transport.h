@@ -2,14 +2,15 @@
 
 #include <map>
 
+#include "core/base/lifetime.h"
 #include "wire/envelope.h"
 #include "wire/local_network.h"
 #include "wire/shard_ports.h"
 
 namespace pagelend {
 
-/// The daemon's Transport. Every message is wrapped and opened on the loop's thread, so nonces
-/// and replay windows are its alone. Each shard's link has its own.
+/// The daemon's Transport. Its nonces and replay windows are shared by the loop and the threads
+/// that serve pages. Each shard's link has its own.
 ///
 /// A message for a zero boot id first asks the address for its boot, and follows one round trip
 /// later. So every message is bound to one boot, and none can be replayed to a later one.
@@ -40,9 +41,14 @@ class UdpTransport final : public Transport {
   std::unique_ptr<ShardLink> open_shard_link(ShardRoom& room);
 
   const Peer& self() const { return self_; }
-  WireCounters counters() const { return shard_ports_.counters_with(counters_); }
+  const Fd& socket() const { return socket_.fd(); }
+  WireCounters counters() const;
 
  private:
+  friend class ServingThread;
+
+  /// Beyond this, what serving threads leave to a loop that lags is lost.
+  static constexpr size_t kMostPostedBytes = 256 * size_t{1024};
   /// Messages for a zero boot id that wait for an answer. The oldest is lost to make room.
   static constexpr size_t kMaxUnbound = 1024;
   static constexpr Duration kUnboundLife = 2s;
@@ -61,19 +67,27 @@ class UdpTransport final : public Transport {
   void ask_who(const Peer& to, const Outgoing& message);
   bool heard_who(const Envelope::Opened& answer);
   void receive(const Address& from, MutableBytes datagram);
+  void deliver(const Envelope::Opened& opened);
+  /// These two are for any thread. The loop calls `use` with a copy of the bytes.
+  std::optional<Envelope::Opened> open(const Address& from, MutableBytes datagram);
+  void post(Bytes bytes, std::function<void(MutableBytes)> use);
   bool dispatch(const Envelope::Opened& opened);
 
+  EventLoop& loop_;
   Timers& timers_;
   WireCounters counters_;
   UdpSocket socket_;
   std::optional<LocalNetwork> local_;
   Peer self_;
+  WireCounters envelopes_counters_;
   Envelope envelope_;
   ShardPorts shard_ports_{self_};
   Router* router_ = nullptr;
   std::map<uint64_t, Unbound> unbound_;
   uint64_t last_question_ = 0;
-  bool covers_ = false;
+  std::atomic<bool> covers_ = false;
+  std::atomic<size_t> posted_bytes_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend

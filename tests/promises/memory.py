@@ -105,10 +105,7 @@ def note_memory(record, node, jobs):
     least = first & second & third
     files = {name: least.pop(name) for name in list(least) if isinstance(name, str)}
     sizes = {"daemon": least.pop(node["pid"], 0), "others": list(least.values()), "files": files}
-    facts = {
-        "limit": node["memory_bytes"],
-        "workers": threads_named("pagelend-worker", node["pid"]),
-    }
+    facts = {"limit": node["memory_bytes"]}
     processes = (pid for job in jobs for pid in proc.family(job))
     facts["evictors"] = sum(threads_named("pagelend-evict", pid) for pid in processes)
     record.note("memory", node=node["id"], began=began, **facts, **sizes)

@@ -50,7 +50,7 @@ class Round:
     shared_mib: int = FILE_MIB  # The size of the sealed file.
     disk: str = "nvme"
     settings: tuple[tuple[str, str], ...] = ()  # In the daemons' environment.
-    workers: int = 0  # That each daemon keeps, whatever its size and load.
+    workers: int = 0  # Serving threads that each lender keeps, whatever its size and load.
     racks: int = 0  # Of equal size, behind thin uplinks.
     always_borrow: bool = True  # Or so quick a disk would leave the lenders idle.
     kinds: tuple[str, ...] = schedule.KINDS
@@ -667,7 +667,7 @@ ROUNDS["scouts"] = replace(
     kinds=(*[schedule.SCOUTS] * 4, "kill", "partition", "bad-network"),
     reaches=("scouts signalled", "pages that scouts fetched"),
 )
-# So many pages move that the daemons need workers.
+# So many pages move that lenders serve on threads.
 ROUNDS["workers"] = Round(
     6,
     job_nodes=(0,),
@@ -684,7 +684,7 @@ ROUNDS["workers"] = Round(
     variants=DEFAULTS,
     kinds=(*schedule.PACKETS, "damage", "kill", "stutter", "one-way"),
     spare_owners=True,
-    reaches=("readings of a node with workers",),
+    reaches=("requests that serving threads took",),
 )
 ROUNDS["evictors"] = Round(
     4,

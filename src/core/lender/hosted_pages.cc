@@ -19,10 +19,17 @@ void HostedPages::put(const Key& key, Bytes encrypted, Age age) {
            encrypted.size() == memory_.hosted_page_bytes());
   const std::optional<Arena::Cell> old = find(key);
   if (old && changed) changed(key, false);
-  const Arena::Cell cell = old ? *old : add(key);
-  old ? requeue(cell, age) : queues_.add(cell, age, timers_.now());
+  const Arena::Cell cell = old ? *old : arena_.take();
+  // Fresh memory can take milliseconds, so a cell that no reader can find is written first.
+  auto alone = old ? keep_readers_out() : std::unique_lock<BriefLock>();
   arena_.write(cell, encrypted, encrypted.subspan(memory_.encrypted_page_bytes()));
+  if (!old) {
+    alone = keep_readers_out();
+    add(key, cell);
+  }
   std::memcpy(pages_[cell].tag.data(), &encrypted[memory_.page_bytes()], kTagBytes);
+  alone = {};
+  old ? requeue(cell, age) : queues_.add(cell, age, timers_.now());
   if (changed) changed(key, true);
 }
 
@@ -167,7 +174,7 @@ std::optional<Arena::Cell> HostedPages::find(const Key& key) const {
   return runs_[*id].cells.at(position);
 }
 
-Arena::Cell HostedPages::add(const Key& key) {
+void HostedPages::add(const Key& key, Arena::Cell cell) {
   auto& set = *sets_.try_emplace(key.set).first;
   const uint32_t number = key.index / kRunPages;
   const RunId* known = set.second.runs.find(number);
@@ -181,7 +188,6 @@ Arena::Cell HostedPages::add(const Key& key) {
     runs_[*known] = {.set = &set, .mask = {.run = number}};
   }
   const RunId id = *known;
-  const Arena::Cell cell = arena_.take();
   if (cell == pages_.size()) pages_.emplace_back();
   const PageIndex position = key.index % kRunPages;
   pages_[cell] = {.run = id, .position = position};
@@ -191,12 +197,12 @@ Arena::Cell HostedPages::add(const Key& key) {
   ++set.second.pages;
   ++size_;
   count();
-  return cell;
 }
 
 void HostedPages::erase(Arena::Cell cell) {
   if (changed) changed(key_of(cell), false);
   if (erasing) erasing(key_of(cell));
+  const auto alone = keep_readers_out();
   const Page& page = pages_[cell];
   Run& run = runs_[page.run];
   Set& set = run.set->second;
@@ -217,6 +223,7 @@ void HostedPages::count() {
 }
 
 void HostedPages::moved(Arena::Cell from, Arena::Cell to) {
+  const auto alone = keep_readers_out();
   const Page& page = pages_[to] = pages_[from];
   runs_[page.run].cells.at(page.position) = to;
   queues_.move(from, to);

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <mutex>
+#include <shared_mutex>
 #include <unordered_map>
 #include <utility>
 
+#include "core/base/brief_lock.h"
 #include "core/base/cipher.h"
 #include "core/base/run_table.h"
 #include "core/lender/age_queues.h"
@@ -33,6 +36,13 @@ class HostedPages {
   std::function<void(const Key&, bool stored)> changed;
   /// The same for a page that is about to be erased.
   std::function<void(const Key&)> erasing;
+
+  /// While another thread holds this, it may find pages and lines, and read their bytes.
+  std::shared_lock<BriefLock> lock_for_reading() const { return std::shared_lock(lock_); }
+  /// Each change does this by itself. Doing it around many saves waiting for readers each time.
+  std::unique_lock<BriefLock> keep_readers_out() const {
+    return lock_.has_writer() ? std::unique_lock<BriefLock>() : std::unique_lock(lock_);
+  }
 
   /// Replaces any page of that name. Without the tags of its lines, only the whole page is of use.
   void put(const Key& key, Bytes encrypted, Age age);
@@ -97,7 +107,7 @@ class HostedPages {
 
   std::optional<RunId> find_run(const SetId& set, uint32_t run) const;
   std::optional<Arena::Cell> find(const Key& key) const;
-  Arena::Cell add(const Key& key);
+  void add(const Key& key, Arena::Cell cell);
   void erase(Arena::Cell cell);
   void requeue(Arena::Cell cell, Age age);
   void moved(Arena::Cell from, Arena::Cell to);
@@ -115,6 +125,7 @@ class HostedPages {
   AgeQueues queues_;
   AgeHistogram fetches_;
   size_t size_ = 0;
+  mutable BriefLock lock_;
 };
 
 }  // namespace pagelend

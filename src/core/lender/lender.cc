@@ -36,6 +36,7 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
 
 void Lender::give_way() {
   if (memory_.surplus_hosted() == 0) return;
+  const auto alone = pages_.keep_readers_out();
   leases_.abandon(memory_.surplus_hosted());
   while (memory_.surplus_hosted() > 0 && pages_.size() > 0) drop_oldest();
 }
@@ -48,6 +49,7 @@ void Lender::drop_oldest() {
 }
 
 void Lender::shed(size_t pages, size_t doomed) {
+  const auto alone = pages_.keep_readers_out();
   pages_.wipe_outermost(doomed);
   for (auto key = pages_.outermost(); key && pages-- > 0; key = pages_.outermost()) {
     drop(*key);
@@ -165,6 +167,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
   const Peer& owner = fetch.owner.boot ? fetch.owner : from;
   if (leased && !leases_.extend(fetch.set, owner)) return;
   HostedPages& store = store_for(owner, fetch.set);
+  if (&store == &pages_) serving_.permit(fetch.set, leases_.owner_of(fetch.set));
   FetchedPages reply{room_to_tell(), static_cast<uint32_t>(store.size(fetch.set))};
   std::array<Bytes, 2 * kMaxPagesInMessage> payload;
   size_t pieces = 0;
@@ -201,15 +204,34 @@ void Lender::serve(const Peer& from, const FetchLines& fetch) {
   const auto later = [&] { return [this, from, fetch] { serve(from, fetch); }; };
   if (replicas_.defers(fetch.set, fetch.lines, &LineName::page, later)) return;
   const bool leased = leases_.owner_of(fetch.set) != nullptr;
-  if (leased && !leases_.extend(fetch.set, from)) return;
-  const LineServer::Answer answer = lines_.answer(store_for(from, fetch.set), fetch);
+  const Peer& owner = fetch.owner.boot ? fetch.owner : from;
+  if (leased && !leases_.extend(fetch.set, owner)) return;
+  const HostedPages& store = store_for(owner, fetch.set);
+  if (&store == &pages_) serving_.permit(fetch.set, leases_.owner_of(fetch.set));
+  const LineServer::Answer answer = lines_.answer(store, fetch);
   ++counters_.line_requests;
+  counters_.served += answer.sampled.size();
   context_.router.send(from, answer.message, answer.payload);
-  for (const PageIndex index : answer.sampled) {
-    pages_.get({fetch.set, index}, kPageBytes / kLineBytes);
-    ++counters_.served;
-    if (!leased && sharing_ != nullptr) sharing_->served({fetch.set, index});
+  for (const PageIndex index : answer.sampled)
+    count_use({fetch.set, index}, kPageBytes / kLineBytes);
+}
+
+void Lender::count_use(const HostedPages::Key& key, size_t fetches) {
+  pages_.get(key, fetches);
+  if (sharing_ != nullptr && leases_.owner_of(key.set) == nullptr) sharing_->served(key);
+}
+
+// No lease is extended, since its owner may have given it up meanwhile. Renewals keep it.
+void Lender::hear_of_serving() {
+  const Serving::Report report = serving_.take_report();
+  counters_.served += report.pages;
+  counters_.line_requests += report.line_requests;
+  for (const auto& [set, uses] : report.sets) {
+    if (used_by) std::ranges::for_each(uses.users, used_by);
+    for (const PageIndex index : uses.pages) count_use({set, index}, 1);
+    for (const PageIndex index : uses.sampled) count_use({set, index}, kPageBytes / kLineBytes);
   }
+  serving_.set_room(room_to_tell());
 }
 
 void Lender::host(const Peer& from, const PushPages& push, Bytes payload) {

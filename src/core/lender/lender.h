@@ -8,6 +8,7 @@
 #include "core/lender/page_lists.h"
 #include "core/lender/past_moves.h"
 #include "core/lender/reservations.h"
+#include "core/lender/serving.h"
 #include "core/memory/memory.h"
 #include "core/replicas/replicas.h"
 
@@ -115,6 +116,10 @@ class Lender final : private Memory::Guest, Replicas::Host {
   void passed(const SetId& set, RunMask pages, const Peer& to);
   void drop_oldest();
 
+  /// For threads that answer fetches. Call `hear_of_serving` every few milliseconds while any do.
+  Serving& serving() { return serving_; }
+  void hear_of_serving();
+
   /// For the directory, which answers for shared sets.
   HostedPages& pages() { return pages_; }
   void set_sharing(Sharing& sharing) { sharing_ = &sharing; }
@@ -130,6 +135,7 @@ class Lender final : private Memory::Guest, Replicas::Host {
   std::optional<HostedPages::Encrypted> fetch_from(HostedPages& store, const HostedPages::Key& key);
   void serve(const Peer& from, const FetchPages& fetch);
   void serve(const Peer& from, const FetchLines& fetch);
+  void count_use(const HostedPages::Key& key, size_t fetches);
   void host(const Peer& from, const PushPages& push, Bytes payload);
   void adopt(const Peer& owner, const AdoptReplicas& request);
   void grant(const Peer& from, const AskRoom& ask);
@@ -157,6 +163,7 @@ class Lender final : private Memory::Guest, Replicas::Host {
   HostedPages pages_;
   Replicas replicas_{context_, memory_, *this};
   LineServer lines_;
+  Serving serving_{pages_};
   Leases leases_;
   /// Enough for a drain of whole runs. They take under a thousandth of the memory.
   PastMoves past_moves_{context_.timers, memory_.limit() * 5 / 4 / kRunPages + 1024};

@@ -58,7 +58,9 @@ struct FetchLines {
   Ticket ticket = 0;
   SetId set;
   std::vector<LineName> lines;
-  static auto fields(auto& self) { return std::tie(self.ticket, self.set, self.lines); }
+  /// As in FetchPages.
+  Peer owner;
+  static auto fields(auto& self) { return std::tie(self.ticket, self.set, self.lines, self.owner); }
 };
 
 /// The payload has the encrypted lines that are not missing, in the order of the request.

@@ -68,7 +68,6 @@ def check_memory(readings, jobs, verdict):
     """The readings are of /proc, so they do not rely on what the node counts."""
     for reading in readings:
         verdict.counts["readings of a node's memory"] += 1
-        verdict.counts["readings of a node with workers"] += bool(reading.get("workers"))
         verdict.counts["readings of a job with evicting threads"] += bool(reading.get("evictors"))
         images = (name for name in reading["files"] if "pagelend-image" in name)
         verdict.counts["readings with one copy of an index"] += any(images)
@@ -186,6 +185,7 @@ def check_cluster(record, excuses, verdict):
     verdict.counts["files changed from outside"] = len(record.events("change"))
     for node in boots:
         verdict.counts["pages from lenders"] += node["owner"]["fetched_remote"]
+        verdict.counts["requests that serving threads took"] += node.get("worker_tasks", 0)
         verdict.counts["pages from their own node"] += node["faults"]["local"]
         verdict.counts["pages from disk"] += node["owner"]["fetched_disk"]
         verdict.counts["shared pages from holders"] += node["directory"]["arrived"]

@@ -6,7 +6,8 @@
 #include <thread>
 
 #include "core/lender/lender.h"
-#include "wire/udp_transport.h"
+#include "wire/serving_threads.h"
+#include "wire/socket_address.h"
 
 namespace pagelend {
 namespace {
@@ -34,7 +35,8 @@ struct Host {
   Router router{transport};
   Random random{1};
   Context context;
-  Memory memory{context.timers, 1024, kPageBytes};
+  Memory memory{context.timers, 65536, kPageBytes};
+  ResidentSet resident{context, memory};
   Lender lender{context, memory, 1h};
 };
 
@@ -279,6 +281,116 @@ TEST_F(ShardLinkTest, ShardsFetchWhileTheLoopChangesCopiesKeysAndFaults) {
   });
   EXPECT_EQ(room.in_flight, 0);
   EXPECT_GE(other->lender.counters().served, 800);
+}
+
+class ServingThreadsTest : public ShardLinkTest {
+ protected:
+  void serve(ServingThreads::Options options) {
+    threads.emplace(loop.timers(), other->transport, other->lender, other->memory, other->resident,
+                    std::move(options));
+  }
+  /// Returns once a thread has answered for the set.
+  void serve_on_threads() {
+    serve({.fixed = 2});
+    while (threads->requests() < 3) fetch(0);
+  }
+  void run_for(Duration time) {
+    run_until([] { return false; }, time);
+  }
+
+  std::optional<ServingThreads> threads;
+};
+
+TEST_F(ServingThreadsTest, TheyAnswerWhileTheLoopStandsStill) {
+  start();
+  serve_on_threads();
+  HostedPages& pages = other->lender.pages();
+  pages.redate(kSet, {1, ~0U}, kAgeBuckets - 1);
+  const uint64_t before = other->lender.counters().served;
+  shard(*link, 200, 4);
+  run_until([&] { return other->lender.counters().served >= before + 200; });
+  EXPECT_GE(other->lender.counters().served, before + 200);
+  EXPECT_LT(pages.age({kSet, 40}), kAgeBuckets - 1);
+}
+
+TEST_F(ServingThreadsTest, TheLoopAnswersForMissingPagesAndNobodyForAStranger) {
+  start(NetworkShape{.round_trip = 1ms});
+  serve_on_threads();
+  EXPECT_GE(fetch(1).round_trip, 1ms);
+  table.publish(kPages, lender(), kVersion);
+  EXPECT_EQ(fetch(kPages).end, End::missing);
+  Host stranger(loop, key, NetworkShape{});
+  const uint64_t before = threads->requests();
+  stranger.router.send(lender(), FetchPages{.set = kSet, .pages = {{1, 1}}});
+  stranger.router.send(lender(), FetchLines{.set = kSet, .lines = {{1, 1}}});
+  run_until([&] { return threads->requests() >= before + 2; });
+  run_for(20ms);
+  EXPECT_EQ(stranger.transport.counters().received, 0);
+}
+
+TEST_F(ServingThreadsTest, NoPageIsTornWhileTheLoopReplacesAndPacksThem) {
+  start();
+  serve_on_threads();
+  HostedPages& pages = other->lender.pages();
+  std::vector<std::byte> page;
+  PageIndex turn = 0;
+  run_shards(500, [&] {
+    pages.erase_some({3, 4}, SIZE_MAX);
+    pages.copy({kSet, ++turn % kPages}, page);
+    pages.erase({kSet, turn % kPages});
+    for (PageIndex index = 0; index < 80; ++index) pages.put({{3, 4}, index}, page, 0);
+    pages.put({kSet, turn % kPages}, page, 0);
+    other->transport.set_keys({key, random_key()});
+  });
+  EXPECT_GT(threads->requests(), 100);
+}
+
+TEST_F(ServingThreadsTest, ARequestThatTheLoopHasTakenIsAReplayToThem) {
+  start(std::nullopt);
+  WireCounters unused;
+  const Fd socket = bind_udp({INADDR_LOOPBACK, 0});
+  Envelope envelope({address_of(socket), random_boot_id()}, {key}, unused);
+  std::vector<std::byte> header;
+  encode(FetchPages::kType, header);
+  encode(FetchPages{kSet, {{1, 1}}, owner->transport.self()}, header);
+  std::vector<std::byte> datagram(Envelope::size_of({header}));
+  envelope.wrap(Envelope::Kind::fetch, lender().boot, {header}, datagram);
+  sockaddr_in address = to_socket_address(lender().address);
+  const auto send = [&] {
+    sendto(socket.get(), datagram.data(), datagram.size(), 0, generic(address), sizeof address);
+  };
+  send();
+  run_until([&] { return other->lender.counters().served == 1; });
+  serve_on_threads();
+  send();
+  const Time end = clock_now() + 30s;
+  while (other->transport.counters().replays == 0 && clock_now() < end) std::this_thread::yield();
+  EXPECT_EQ(other->transport.counters().replays, 1);
+
+  const Fd rival(::socket(AF_INET, SOCK_DGRAM, 0));
+  EXPECT_LT(bind(rival.get(), generic(address), sizeof address), 0);
+}
+
+TEST_F(ServingThreadsTest, TheyAreChargedAndLeaveALenderThatIsIdleOrCrowded) {
+  start();
+  bool is_quiet = true;
+  serve({.cores = 32, .has_spare_cores = [&](Time) { return is_quiet; }});
+  const auto is_charged_under_load = [&] {
+    for (int request = 0; request < 100; ++request) other->lender.serving().asked();
+    return other->memory.own() > 0;
+  };
+  for (const bool becomes_idle : {true, false}) {
+    const uint64_t before = threads->requests();
+    run_until(is_charged_under_load);
+    while (threads->requests() == before) {
+      is_charged_under_load();
+      fetch(1);
+    }
+    is_quiet = becomes_idle;
+    run_until([&] { return becomes_idle ? other->memory.own() == 0 : !is_charged_under_load(); });
+    EXPECT_EQ(other->memory.own(), 0);
+    EXPECT_EQ(fetch(2).end, End::found);
+  }
 }
 
 }  // namespace

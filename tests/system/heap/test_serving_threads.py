@@ -1,4 +1,4 @@
-"""Jobs get the right bytes from daemons whose workers move all pages, whatever the load."""
+"""Jobs get the right bytes from lenders that serve on threads, whatever the load."""
 
 import subprocess
 
@@ -17,9 +17,11 @@ def test_a_table_gives_its_plain_answer(start_cluster, work, built_program, verb
     plain = (work / "answer").read_text()
     (work / "answer").unlink()
     cluster = start_cluster(4, memory="24M", disk="none", workers=2)
-    cluster.fault(0, **faults)
+    for node in (0, 1):
+        cluster.fault(node, **faults)
     done, report = run_job(cluster, work, command)
     assert (done.returncode, (work / "answer").read_text()) == (0, plain)
     assert report["faults"]["remote"] > 0
-    owner = cluster.nodes()[0]
-    assert owner["wire"]["damaged"] == 0
+    owner, *lenders = cluster.nodes()
+    assert sum(lender["worker_tasks"] for lender in lenders) > 0
+    assert owner["wire"]["damaged"] == owner["owner"]["rejected"] == 0
