@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 from harness import proc
@@ -203,6 +204,19 @@ class Injector:
             volume.crashed("daemon killed" if fault.kind in KILLS else "daemon stopped")
             volume.connect()
 
+    def hand_over(self, fault):
+        """Lenders' daemons are told to stop, and others start. Whatever comes then meets the pages
+        on their way."""
+        for _ in range(1 + (fault.options["then"] == "again")):
+            for node in fault.nodes:
+                self.cluster.kill_daemon(node, signal.SIGTERM)
+            time.sleep(fault.for_s)
+            self.cluster.restart(*fault.nodes)
+        if fault.options["then"] == "demand":
+            self.mass_demand(fault)
+        elif fault.options["then"] == "kill":
+            self.death(fault)
+
     def kill_holder(self, fault):
         daemon = self.cluster.daemon(fault.nodes[0])
         holder = wait_for(lambda: holder_of(daemon), "a holder")
@@ -375,8 +389,17 @@ class Injector:
         self.record.note("scouts", processes=len(scouts))
 
     def stop_shard(self, fault):
-        stopped = threads.stop_busiest_shard(self.cluster.daemon(fault.nodes[0]), fault.for_s)
-        self.record.note("shard", threads=int(stopped))
+        self.stop_thread(fault, "shards", threads.shards_of)
+
+    def stop_serving(self, fault):
+        self.stop_thread(fault, "serving threads", partial(threads.named, "pagelend-serve"))
+
+    def stop_lines(self, fault):
+        self.stop_thread(fault, "line threads", partial(threads.named, "lines"))
+
+    def stop_thread(self, fault, what, among):
+        stopped = threads.stop_busiest(self.cluster.daemon(fault.nodes[0]), fault.for_s, among)
+        self.record.note("thread", what=what, threads=int(stopped))
 
     def stop_server(self, fault):
         own = {pid: proc.read(Path(f"/proc/{pid}/cmdline")) for pid in proc.family(os.getpid())}

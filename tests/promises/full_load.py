@@ -75,7 +75,7 @@ def longest_waits(verdict, data, how, node_mib, lost_s=MEASURED_S, **options):
         with machines_stalls() as stalls:
             began_us = time.monotonic() * 1e6
             if how == "shard":
-                stopped = threads.stop_busiest_shard(jobs.cluster.daemon(0), lost_s)
+                stopped = threads.stop_busiest(jobs.cluster.daemon(0), lost_s)
                 verdict.require(stopped, EVIDENCE, f"{data}: no shard was busy")
             else:
                 silence_fullest(jobs.cluster, how, 1, verdict)

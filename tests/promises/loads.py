@@ -58,6 +58,7 @@ class Style:
     containers: tuple[str, ...] = ()  # Each job draws a command that starts it in one.
     plain: bool = False  # Their program makes no raw call.
     raw: bool = False  # It has one even if they map their own file.
+    static: bool = False  # Their program is linked statically.
     outsider: bool = False  # Another program changes their own file, when they ask.
     stalled: str = ""  # What stands still meanwhile: the "daemon", or the whole "node".
 
@@ -90,6 +91,7 @@ class Jobs:
         self.user = pwd.getpwuid(os.geteuid())
         self.as_user = {}
         self.prefix = []
+        self.suffix = ""  # Of its programs' names.
         self.record = record
         self.client = cluster.program.parent / "promise_job"
         self.numbers = itertools.count()
@@ -98,14 +100,18 @@ class Jobs:
         self.stalling = []  # A lock for each who may stall a node until then.
         record.jobs.chmod(0o777)
 
-    def of(self, user, prefix=()):
+    def of(self, user, prefix=(), static=False):
         """The same, for jobs that `user` runs, through the command `prefix`."""
         jobs = copy.copy(self)
         jobs.prefix = prefix
+        jobs.suffix = "_static" * static
         if user:
             jobs.user = pwd.getpwnam(user)
             jobs.as_user = {"user": user, "group": jobs.user.pw_gid, "extra_groups": []}
         return jobs
+
+    def program(self, name):
+        return self.client.with_name(f"promise_{name}{self.suffix}")
 
     def give(self, path):
         os.chown(path, self.user.pw_uid, self.user.pw_gid)
@@ -188,7 +194,7 @@ class Jobs:
         number = next(self.numbers)
         # A program with a raw fork gets no lines.
         is_plain = plain or "--probe" in options
-        client = self.client.with_name("promise_poker") if is_plain else self.client
+        client = self.program("poker" if is_plain else "job")
         if name:
             (folder := self.record.folder / f"program{number}").mkdir()
             client = shutil.copy(client, folder / name)
@@ -203,7 +209,7 @@ class Jobs:
 
     def run_table(self, node, draw, style):
         number, stamp = next(self.numbers), draw.getrandbits(62) + 1
-        command = [self.client.with_name("promise_table"), "--record"]
+        command = [self.program("table"), "--record"]
         command += [self.record.jobs / str(number), "--seed", draw.getrandbits(62)]
         command += ["--stamp", stamp, "--seconds", draw.uniform(3, 8)]
         if "--items" in style.always:
@@ -219,7 +225,7 @@ class Jobs:
 
     def run_blocks(self, node, *options, file=None):
         number = next(self.numbers)
-        command = [self.client.with_name("promise_blocks"), "--record"]
+        command = [self.program("blocks"), "--record"]
         command += [self.record.jobs / str(number), *options]
         command += ["--map", file["path"]] if file else []
         return self.run(node, command, number=number, stamps=[0, file["stamp"] if file else 0])
@@ -232,7 +238,7 @@ class Jobs:
         return self.run_blocks(node, *options, file=shared if style.maps_shared else None)
 
     def run_meddler(self, node, file, draw):
-        meddler = self.client.with_name("promise_meddler")
+        meddler = self.program("meddler")
         command = [meddler, draw.getrandbits(62), file["path"]]
         return self.run(node, command, lines="always", meddles=True)
 

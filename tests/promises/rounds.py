@@ -32,6 +32,7 @@ UPLINK_GBPS = 2
 FORCED_SHARDS = (("PAGELEND_LANES", "4"),)
 BY_SHARDS = "pages that shards served"
 CLIENTS = [f"promise_{name}" for name in ("job", "poker", "blocks", "meddler", "reader", "table")]
+CLIENTS += [f"promise_{name}_static" for name in ("job", "poker", "blocks")]
 PARTS = ("pagelend", "libpagelend-agent.so", "pagelend-scout", *CLIENTS)
 
 
@@ -1090,6 +1091,61 @@ ROUNDS["watched-shards"] = replace(
     gap_s=0.5,
     reaches=(BY_SHARDS, "processes traced", "processes stopped", "processes frozen"),
 )
+ROUNDS["shards-lines"] = replace(
+    ROUNDS["written-lines"],
+    settings=FORCED_SHARDS,
+    kinds=(*ROUNDS["shards"].kinds, *[schedule.SHARD, schedule.LINE_THREAD] * 3),
+    gap_s=0.4,
+    reaches=("jobs with lines and shards",),
+)
+# Threads serve every lender's pages, while these are replaced, dropped and passed on.
+CHURN = (*[schedule.SERVING] * 3, *schedule.RECLAIMS, "drain", "repeat", *OF_LENDERS)
+ROUNDS |= {
+    f"serving-{name}": replace(
+        ROUNDS[name],
+        workers=2,
+        kinds=CHURN,
+        gap_s=0.3,
+        reaches=(*ROUNDS[name].reaches, *ROUNDS["workers"].reaches, "serving threads stopped"),
+    )
+    for name in ("shards", "shards-index", "written-lines")
+}
+ROUNDS["hand-overs"] = replace(
+    ROUNDS["outages"],
+    lenders=6,
+    roomy=False,
+    kinds=(*[schedule.HAND_OVER] * 5, "kill", "partition", "bad-network", "spike", "repeat"),
+    restart_wait="2m",
+    gap_s=0.6,
+    reaches=("pages that outlived their daemon",),
+)
+ROUNDS |= {
+    f"hand-overs-{name}": replace(
+        ROUNDS[name],
+        kinds=(*ROUNDS["hand-overs"].kinds, *more),
+        restart_wait="2m",
+        gap_s=0.8,
+        clears=True,
+        reaches=(*ROUNDS["hand-overs"].reaches, *ROUNDS[name].reaches[:1]),
+    )
+    for name, more in (
+        ("shards", ()),
+        ("shards-index", ()),
+        ("written-lines", ()),
+        ("stripes", [schedule.RACK] * 2),
+        ("restarts-patches", KILL_OR_STOP),
+    )
+}
+STATIC = "mixed reshaped pinned pool late calls restarts shards-changes restarts-shards-changes"
+ROUNDS |= {
+    f"static-{name}": replace(
+        plan,
+        style=replace(plan.style, static=True),
+        reaches=(*plan.reaches, "static jobs that evicted"),
+    )
+    for name in STATIC.split()
+    for plan in [ROUNDS[name]]
+}
 
 
 def note_status(cluster, record):
@@ -1200,14 +1256,15 @@ def job_loads(plan, jobs, shared, seed, prefix):
     for number, node in enumerate(plan.block_nodes):
         draw = random.Random(f"{seed}/blocks/{number}")
         user = plan.users[number % len(plan.users)] if plan.users else None
-        run = jobs.of(user, prefix).run_drawn_blocks
+        run = jobs.of(user, prefix, plan.style.static).run_drawn_blocks
         loads.append(functools.partial(run, node, draw, plan.style, shared))
     for node in plan.page_out_nodes:
         options = ("--page-out", "--heap-mib", 1, "--seconds", 2, "--seed", seed)
         loads.append(functools.partial(jobs.run_stamped, node, *options))
     for number, node in enumerate(plan.job_nodes):
         user = plan.users[number % len(plan.users)] if plan.users else None
-        loads.append(StampedJobs(jobs.of(user, prefix), number, node, shared, seed, plan.style))
+        theirs = jobs.of(user, prefix, plan.style.static)
+        loads.append(StampedJobs(theirs, number, node, shared, seed, plan.style))
     for number, node in enumerate(plan.meddler_nodes):
         draw = random.Random(f"{seed}/meddlers/{number}")
         loads.append(functools.partial(jobs.of("games").run_meddler, node, shared, draw))

@@ -37,6 +37,9 @@ RENAME, OVERWRITE, MOUNT, SILENCE = "rename-index", "overwrite-index", "kill-mou
 PRELOAD = "preload"  # Of that index, which may be pinned meanwhile. Likewise.
 SCOUTS = "signal-scouts"  # They crash, are killed or stand still. Likewise.
 SHARD = "stop-shard"  # One thread of the daemon loses its core. Likewise.
+LINE_THREAD = "stop-lines"  # So does one that fetches a process's lines. Likewise.
+SERVING = "stop-serving"  # So does one that serves a lender's pages. Likewise.
+HAND_OVER = "hand-over"  # Lenders leave their pages to their next daemons. Likewise.
 SERVER = "stop-server"  # The index's file server stands still. Likewise.
 OUTAGE = "outage"  # An owner's link is down for longer than a lease, one way or both. Likewise.
 # Jobs start on a third of the lenders, unannounced or after a prolog. Likewise.
@@ -51,7 +54,8 @@ LENGTHS_S = {
     "stop-job": (1, 3),
     "replace-at-once": (0, 0.02),
     SLOW: (1, 3),
-    SHARD: (0.01, 0.4),
+    **dict.fromkeys((SHARD, LINE_THREAD, SERVING), (0.01, 0.4)),
+    HAND_OVER: (0, 0.6),
     "long-pause": (2, 4),
     "spike": (0.02, 0.06),
 }
@@ -77,7 +81,7 @@ class Fault:
         if self.kind in (*NEIGHBOURS, MOUNT, SCOUTS):
             return {("jobs", node) for node in self.nodes}
         parts = ["conditions"] if self.kind in (*PACKETS, SLOW) else ["process"]
-        if self.kind in (*DISKS, *DEATHS, *REPLACEMENTS, RACK, FILLED):
+        if self.kind in (*DISKS, *DEATHS, *REPLACEMENTS, RACK, FILLED, HAND_OVER):
             parts.append("conditions")
         return {(part, node) for part in parts for node in self.nodes}
 
@@ -93,6 +97,8 @@ def options_of(kind, draw):
         return {"one_way": draw.random() < 0.25}
     if kind == "prolog":
         return {"lead_s": draw.uniform(0, 1)}
+    if kind == HAND_OVER:
+        return {"then": draw.choice((None, None, "again", "demand", "kill"))}
     if kind == OVERWRITE:
         return {"keep_time": draw.random() < 0.5}
     if kind == PRELOAD:
@@ -128,7 +134,9 @@ def nodes_of(kind, draw, owners, lenders, spare_owners, racks):
         return [draw.choice(owners), *draw.sample(lenders, 2)]
     if kind == "snapshot-among-dead":
         return [draw.choice(owners), *draw.sample(lenders, draw.randint(1, len(lenders)))]
-    if kind in ("replace-at-once", HOLDER, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
+    if kind in (SERVING, HAND_OVER):
+        return draw.sample(lenders, 1 if kind == SERVING else draw.choice((1, 1, 2, len(lenders))))
+    if kind in ("replace-at-once", LINE_THREAD, HOLDER, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
         return [draw.choice(owners)]
     if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS, SERVER, OUTAGE, FILLED, SHARD):
         return [draw.choice(owners)]

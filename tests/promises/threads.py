@@ -1,4 +1,4 @@
-"""Looks at a daemon's threads from outside, and takes a shard's core away."""
+"""Looks at a daemon's threads from outside, and takes the core of one away."""
 
 import contextlib
 import ctypes
@@ -33,17 +33,22 @@ def shards_of(daemon):
     return shards
 
 
+def named(name, daemon):
+    comms = {tid: Path(f"/proc/{daemon}/task/{tid}/comm") for tid in proc.threads(daemon)}
+    return [thread for thread, comm in comms.items() if proc.read(comm) == f"{name}\n"]
+
+
 def ptrace(request, thread):
     return ctypes.CDLL(None).ptrace(request, thread, None, None) == 0
 
 
-def stop_busiest_shard(daemon, for_s):
+def stop_busiest(daemon, for_s, among=shards_of):
     """It stands still wherever it is, while the other threads run. Tells whether there was one."""
     before, _ = usage(daemon)
     time.sleep(0.03)
-    shards = shards_of(daemon)
+    candidates = among(daemon)
     for thread, _ in (usage(daemon)[0] - before).most_common():
-        if thread in shards and ptrace(PTRACE_SEIZE, thread):
+        if thread in candidates and ptrace(PTRACE_SEIZE, thread):
             ptrace(PTRACE_INTERRUPT, thread)
             with contextlib.suppress(ChildProcessError):
                 if os.WIFSTOPPED(os.waitpid(thread, ALL_CHILDREN)[1]):

@@ -3,7 +3,7 @@
 import itertools
 import statistics
 
-from ..schedule import DEATHS, RACK, REPLACEMENTS
+from ..schedule import DEATHS, HAND_OVER, RACK, REPLACEMENTS
 from .verdict import (
     BORROW,
     EVIDENCE,
@@ -50,7 +50,7 @@ def check_deaths(statuses, excuses, verdict):
     for event in statuses:
         for node in (node for node in event["status"]["nodes"] if node["state"] == "down"):
             kinds = excuses.kinds(node["id"], event["began"], event["t"])
-            killed = kinds & {*DEATHS, *REPLACEMENTS, RACK}
+            killed = kinds & {*DEATHS, *REPLACEMENTS, RACK, HAND_OVER}
             verdict.require(killed, ONLY_SPEED, f"node {node['id']} died before {event['t']}")
 
 
@@ -181,7 +181,8 @@ def check_cluster(record, excuses, verdict):
     verdict.counts["processes frozen"] = sum(e["processes"] for e in record.events("freeze"))
     verdict.counts["ignored signals sent"] = sum(e["sent"] for e in record.events("signals"))
     verdict.counts["scouts signalled"] = sum(e["processes"] for e in record.events("scouts"))
-    verdict.counts["shards stopped"] = sum(e["threads"] for e in record.events("shard"))
+    for event in record.events("thread"):
+        verdict.counts[f"{event['what']} stopped"] += event["threads"]
     verdict.counts["files changed from outside"] = len(record.events("change"))
     for node in boots:
         verdict.counts["pages from lenders"] += node["owner"]["fetched_remote"]
@@ -193,6 +194,7 @@ def check_cluster(record, excuses, verdict):
         verdict.counts["pages rejected by their owner"] += node["owner"]["rejected"]
         verdict.counts["lapsed pages that gave way"] += node["lender"]["abandoned"]
         verdict.counts["pages that lenders passed on"] += node["lender"]["returned"]
+        verdict.counts["pages that outlived their daemon"] += node["lender"].get("inherited", 0)
     for event in record.events("united"):
         took = event["t"] - event["began"]
         what = f"{took:.1f} s after the last fault, the nodes were still not one cluster"
