@@ -5,7 +5,7 @@
 #include "core/lender/passer.h"
 #include "core/memory/resident_set.h"
 #include "core/owner/owner.h"
-#include "core/replicas/replicator.h"
+#include "core/replicas/bequest.h"
 
 namespace pagelend {
 
@@ -43,6 +43,7 @@ struct Cache {
   Directory directory;
   Passer passer{owner.borrowing(), lender};
   Replicator replicator{context, lender, owner.borrowing().links, epochs.placement()};
+  Bequest bequest{context, lender, replicator};
 };
 
 }  // namespace pagelend

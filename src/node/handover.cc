@@ -79,12 +79,29 @@ void Handover::take_over(std::unique_ptr<holder::Inheritance> inheritance,
   }
   holder_.take_office();
   close_later(std::move(inheritance));
+  heir_.emplace(node_.loop, node_.config.run_dir, node_.cache.bequest, node_.config.lend);
+}
+
+bool Handover::leave_hosted_pages() try {
+  Bequest& bequest = node_.cache.bequest;
+  if (has_announced_) {
+    holder::start_courier(node_.config.run_dir, node_.config.restart_wait, bequest,
+                          node_.cache.lender.pages());
+  } else if (node_.config.restart_wait > 0s && bequest.announce()) {
+    has_announced_ = true;
+    leave_.start_in(1ms);
+    return false;
+  }
+  return true;
+} catch (const std::system_error& error) {
+  spdlog::warn("hosted pages are not kept for the next daemon: {}", error.what());
+  return true;
 }
 
 // Destroying the node would give up the jobs' lent pages.
 void Handover::leave() {
   const uint64_t jobs = node_.pager.counters().jobs_running;
-  if (jobs == 0) return node_.loop.stop();
+  if (jobs == 0) return leave_hosted_pages() ? node_.loop.stop() : void();
   const Time now = node_.loop.timers().now();
   give_up_ = std::min(give_up_, now + kMaxWaitForDoubts);
   const kept::Heap& heap = *kept::Heap::current();
@@ -94,6 +111,7 @@ void Handover::leave() {
   const bool is_reading = node_.disk.hold_users_reads(!must_wait);
   if (!must_wait) give_up_on_reads_ = std::min(give_up_on_reads_, now + kMaxWaitForReads);
   if (must_wait || (is_reading && now < give_up_on_reads_)) return leave_.start_in(1ms);
+  if (!leave_hosted_pages()) return;
   node_.pager.save_histories();
   spdlog::info("stopping; {} jobs wait up to {} for the next daemon", jobs,
                format_duration(node_.config.restart_wait));

@@ -3,12 +3,14 @@
 #include <memory>
 
 #include "node/node.h"
+#include "restart/courier.h"
 #include "restart/holder.h"
 #include "restart/inheritance.h"
 
 namespace pagelend {
 
-/// Passes a node's jobs from the last daemon to this one, and from this one to the next.
+/// Passes a node's jobs and hosted pages from the last daemon to this one, and from this one to the
+/// next.
 class Handover {
  public:
   Handover(Node& node, holder::Holder& holder);
@@ -23,6 +25,8 @@ class Handover {
   void watch_holder();
   void replace_holder();
   void await_holder();
+  /// False while the news of that has yet to leave.
+  bool leave_hosted_pages();
 
   Node& node_;
   holder::Holder& holder_;
@@ -32,6 +36,8 @@ class Handover {
   Time give_up_ = kNever;
   Time give_up_on_reads_ = kNever;
   Timer leave_;
+  bool has_announced_ = false;
+  std::optional<holder::Heir> heir_;
 };
 
 }  // namespace pagelend

@@ -11,7 +11,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwnerCounters, fetched_local, fetched_remote,
                                    not_placed, dropped, moved, refilled, fetched_lines,
                                    lenders_lost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LenderCounters, accepted, refused, served, line_requests, missed,
-                                   released, displaced, reclaimed, returned, abandoned)
+                                   released, displaced, reclaimed, returned, abandoned, inherited)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochCounters, plans, coordinated, takeovers, renewals, messages)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WireCounters, sent, sent_bytes, received, received_bytes, unsent,
                                    incomplete, other_version, bad_key, damaged, replays, other_boot,

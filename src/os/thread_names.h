@@ -11,5 +11,7 @@ inline constexpr const char* kCallingThread = "page-c-";
 
 /// The process of holder::Holder.
 inline constexpr const char* kHolderName = "page-holder";
+/// The one of holder::start_courier.
+inline constexpr const char* kCourierName = "page-courier";
 
 }  // namespace pagelend

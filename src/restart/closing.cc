@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <atomic>
 #include <condition_variable>
 #include <filesystem>
+#include <fstream>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -63,6 +65,16 @@ void close_all_but(const std::set<int>& kept) {
   // One of them was the folder's own.
   std::erase_if(others, [&](int fd) { return kept.contains(fd) || fcntl(fd, F_GETFD) < 0; });
   close_all(std::move(others));
+}
+
+void unmap_shared_memory() {
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string range, access, rest; std::getline(mappings >> range >> access, rest);) {
+    if (!access.ends_with('s')) continue;
+    const uintptr_t start = std::stoull(range, nullptr, 16);
+    munmap(reinterpret_cast<void*>(start),
+           std::stoull(range.substr(range.find('-') + 1), nullptr, 16) - start);
+  }
 }
 
 }  // namespace pagelend::holder

@@ -14,7 +14,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <fstream>
 #include <functional>
 #include <set>
 
@@ -45,17 +44,6 @@ Fd make_event() { return Fd(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventf
 ino_t inode_of(const std::filesystem::path& path) {
   struct stat status{};
   return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
-}
-
-// It would keep the memory of jobs that have gone.
-void unmap_shared_memory() {
-  std::ifstream mappings("/proc/self/maps");
-  for (std::string range, access, rest; std::getline(mappings >> range >> access, rest);) {
-    if (!access.ends_with('s')) continue;
-    const uintptr_t start = std::stoull(range, nullptr, 16);
-    munmap(reinterpret_cast<void*>(start),
-           std::stoull(range.substr(range.find('-') + 1), nullptr, 16) - start);
-  }
 }
 
 // Another of the daemon's threads may have had one of the C library's locks when this process was

@@ -69,7 +69,7 @@ const std::vector<Metric>& metrics() {
        "/lender",
        "event",
        {"accepted", "refused", "served", "released", "displaced", "reclaimed", "abandoned",
-        "returned"}},
+        "returned", "inherited"}},
       {"directory_fetches_total", "Shared pages asked of a provider.", "/directory/fetches"},
       {"directory_wasted_fetches_total", "Of those, pages that the provider lacked.",
        "/directory/wasted_fetches"},

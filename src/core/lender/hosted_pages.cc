@@ -219,7 +219,7 @@ void HostedPages::erase(Arena::Cell cell) {
 }
 
 void HostedPages::count() {
-  kind_ == Kind::hosted ? memory_.set_hosted(size_) : memory_.set_replicas(size_);
+  kind_ == Kind::hosted ? memory_.set_hosted(size_ + expected_) : memory_.set_replicas(size_);
 }
 
 void HostedPages::moved(Arena::Cell from, Arena::Cell to) {

@@ -73,7 +73,19 @@ class HostedPages {
   std::optional<Key> outermost();
   /// Does to that many outermost pages what the kernel may do to any.
   void wipe_outermost(size_t pages) { arena_.wipe_last(pages); }
+  /// As in DenseArena.
+  void let_fork_copy() const { arena_.let_fork_copy(); }
+  void give_away(const std::function<bool(const Key&)>& visit) const {
+    arena_.give_away([&](Arena::Cell cell) { return visit(key_of(cell)); });
+  }
+  /// The last daemon's courier still has this many, which count in the ledger too.
+  void expect(size_t pages) {
+    expected_ = pages;
+    count();
+  }
+  size_t expected() const { return expected_; }
 
+  size_t stored_bytes() const { return memory_.hosted_page_bytes(); }
   size_t size() const { return size_; }
   size_t size(const SetId& set) const;
   /// Which pages of the run are here, as in RunMask.
@@ -126,6 +138,7 @@ class HostedPages {
   AgeHistogram fetches_;
   size_t size_ = 0;
   mutable BriefLock lock_;
+  size_t expected_ = 0;
 };
 
 }  // namespace pagelend

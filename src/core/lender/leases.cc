@@ -34,6 +34,13 @@ bool Leases::extend(const SetId& set, const Peer& owner) {
   return true;
 }
 
+std::vector<Leases::Entry> Leases::all() const {
+  std::vector<Entry> all;
+  all.reserve(leases_.size());
+  for (const auto& [set, lease] : leases_) all.push_back({set, lease.owner});
+  return all;
+}
+
 const Peer* Leases::owner_of(const SetId& set) const {
   const auto found = leases_.find(set);
   return found == leases_.end() ? nullptr : &found->second.owner;

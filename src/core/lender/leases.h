@@ -15,6 +15,12 @@ class Leases {
   /// A machine that has been away for so long is taken for dead.
   static constexpr Duration kLongestSilence = 1h;
 
+  struct Entry {
+    SetId set;
+    Peer owner;
+    static auto fields(auto& self) { return std::tie(self.set, self.owner); }
+  };
+
   Leases(Context& context, HostedPages& pages, Duration epoch, LapsedSets::Tell tell_dropped);
 
   /// The member that has an address, or null.
@@ -23,6 +29,7 @@ class Leases {
 
   /// Starts or extends the lease. False if the set is another node's.
   bool extend(const SetId& set, const Peer& owner);
+  std::vector<Entry> all() const;
   /// Null for a shared set.
   const Peer* owner_of(const SetId& set) const;
   /// The pages of leases that lapsed at least that long ago. Their memory is as good as free.

@@ -39,6 +39,21 @@ void Lender::give_way() {
   const auto alone = pages_.keep_readers_out();
   leases_.abandon(memory_.surplus_hosted());
   while (memory_.surplus_hosted() > 0 && pages_.size() > 0) drop_oldest();
+  if (memory_.surplus_hosted() > 0 && pages_.expected() > 0) give_up_expected();
+}
+
+bool Lender::expect(size_t pages) {
+  pages_.expect(pages);
+  give_way();
+  return pages_.expected() == pages;
+}
+
+bool Lender::take_over(const HostedPages::Key& key, Bytes page, Age age) {
+  if (pages_.contains(key)) return false;
+  pages_.put(key, page, age);
+  ++counters_.inherited;
+  if (sharing_ != nullptr && owner_of(key.set) == nullptr) sharing_->stored(key);
+  return true;
 }
 
 void Lender::drop_oldest() {
@@ -50,6 +65,11 @@ void Lender::drop_oldest() {
 
 void Lender::shed(size_t pages, size_t doomed) {
   const auto alone = pages_.keep_readers_out();
+  if (const size_t expected = pages_.expected(); expected > 0) {
+    give_up_expected();
+    pages -= std::min(pages, expected);
+    doomed -= std::min(doomed, expected);
+  }
   pages_.wipe_outermost(doomed);
   for (auto key = pages_.outermost(); key && pages-- > 0; key = pages_.outermost()) {
     drop(*key);
@@ -266,7 +286,7 @@ void Lender::host(const Peer& from, const PushPages& push, Bytes payload) {
 void Lender::adopt(const Peer& owner, const AdoptReplicas& request) {
   const SetId name = Mirror{.id = request.mirror}.name_of(request.set);
   const auto later = [&] { return [this, owner, request] { adopt(owner, request); }; };
-  if (replicas_.defers(name, request.pages, std::identity(), later)) return;
+  if (replicas_.defers(name, request.pages, std::identity(), later, false)) return;
   AdoptedReplicas reply{
       .moved = {.set = request.set, .pages = {.run = request.pages.run}, .to = context_.self},
       .asked = request.pages.pages,

@@ -42,6 +42,7 @@ struct LenderCounters {
   uint64_t reclaimed = 0;      ///< Dropped for this node's own demand.
   uint64_t returned = 0;       ///< Passed on to another lender.
   uint64_t abandoned = 0;      ///< Dropped because their owner fell silent.
+  uint64_t inherited = 0;      ///< Left by the last daemon.
 };
 
 /// Hosts other nodes' encrypted pages. It may refuse or drop any page at any time, and tells the
@@ -119,6 +120,13 @@ class Lender final : private Memory::Guest, Replicas::Host {
   /// For threads that answer fetches. Call `hear_of_serving` every few milliseconds while any do.
   Serving& serving() { return serving_; }
   void hear_of_serving();
+
+  /// For the bequest. False if so many do not fit, and `give_up_expected` has then been called.
+  bool expect(size_t pages);
+  std::function<void()> give_up_expected;
+  /// Hosts one of those. False if the page is here already, and may be newer.
+  bool take_over(const HostedPages::Key& key, Bytes page, Age age);
+  Leases& leases() { return leases_; }
 
   /// For the directory, which answers for shared sets.
   HostedPages& pages() { return pages_; }

@@ -146,6 +146,19 @@ using ReleasePages = PageList<5>;
 /// The lender has given these up.
 using DroppedPages = PageList<6>;
 
+/// To an owner, while the daemon of a lender is replaced: these pages of the earlier one are now
+/// with the sender. Unless it is the last such message, more will be, so none should be rebuilt.
+struct KeptPages {
+  static constexpr uint8_t kType = 24;
+  static constexpr bool kIsReply = false;
+  static constexpr size_t kMaxPages = 256;
+
+  SetId set;
+  std::vector<PageIndex> pages;
+  bool is_last = false;
+  static auto fields(auto& self) { return std::tie(self.set, self.pages, self.is_last); }
+};
+
 /// Extends a private set's lease. With `pages` zero, ends it.
 struct RenewLease {
   /// As `pages`, from a daemon that is about to take the set over and cannot renew meanwhile.

@@ -81,6 +81,17 @@ void DenseArena::wipe_last(size_t cells) {
   release(round_up(taken_.size() - std::min(cells, taken_.size()), extent_), touched_);
 }
 
+void DenseArena::let_fork_copy() const {
+  for (const auto each : {reserved_, line_tags_}) madvise(each.data(), each.size(), MADV_DOFORK);
+}
+
+void DenseArena::give_away(const std::function<bool(Cell)>& visit) const {
+  for (Cell cell = 0; cell < taken_.size(); ++cell) {
+    if (taken_[cell] && !is_wiped(cell) && !visit(cell)) return;
+    if ((cell + 1) % extent_ == 0) release(cell + 1 - extent_, cell + 1);
+  }
+}
+
 // `mincore` would miss a page that has been read or moved since.
 bool DenseArena::is_wiped(Cell cell) const {
   constexpr std::array<std::byte, 16> kZeros{};

@@ -31,6 +31,11 @@ class DenseArena {
   std::optional<Cell> last();
   /// Returns the memory of that many last cells at once, ahead of their being given back.
   void wipe_last(size_t cells);
+  /// A child of this process then has the cells too.
+  void let_fork_copy() const;
+  /// For that child: visits the cells that are not wiped until `visit` gives false, and returns
+  /// their memory.
+  void give_away(const std::function<bool(Cell)>& visit) const;
 
   Bytes bytes(Cell cell) const { return {address(cell), cell_bytes_}; }
   /// Whether the kernel has taken any of a cell that was given ciphertext.

@@ -59,7 +59,8 @@ class BulkLoader {
   }
   /// Puts the page's stretch ahead of the search. False if too many are waiting.
   bool want(PageIndex index);
-  /// Call it before a fault's hole is read. True if the stretch has been claimed for that read.
+  /// Call it as a fault turns to the disk for a hole. True if the stretch has been claimed for that
+  /// read.
   bool widen(PageIndex index);
   /// Answers the claim that begins at `first`.
   void read(PageIndex first, const std::vector<PageIndex>& pages);

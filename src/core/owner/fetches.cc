@@ -168,6 +168,7 @@ void Fetches::turn_to_disk(PageIndex index, Pending& pending) {
   if (std::exchange(pending.on_disk, true)) return;
   pending.before_disk = borrowing_.context.now() - pending.since;
   pending.by_choice = choice_.disk_is_quick() || locator_.is_kept_by_choice(index);
+  if (pending.urgency == Urgency::fault) locator_.reads_for_fault(index);
   disk_.read(index, pending.urgency == Urgency::fault);
 }
 

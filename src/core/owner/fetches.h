@@ -41,6 +41,8 @@ class Fetches : FetchClient::Asker {
     /// Whether the page was not lent because the disk was the quicker at that time.
     virtual bool is_kept_by_choice(PageIndex /*index*/) const { return false; }
     virtual void replica_failed(PageIndex /*index*/) {}
+    /// A fault is about to read this page from the disk. What is fetched now shares that request.
+    virtual void reads_for_fault(PageIndex /*index*/) {}
     virtual void failed(PageIndex index, const Copy& copy, Failure failure) = 0;
     /// The page has come, and its waiters are about to be told.
     virtual void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) = 0;

@@ -55,6 +55,19 @@ std::optional<Peer> LentCopies::lender_of_run(PageIndex index) const {
   return std::nullopt;
 }
 
+RunMask LentCopies::lost_in(uint32_t run) const {
+  RunMask pages{.run = run};
+  const auto block = blocks_.find(run * kRunPages / Block::kPages);
+  if (block == blocks_.end()) return pages;
+  uint64_t usable = 0;
+  for (const PageIndex index : RunMask{run, ~0U}) {
+    const uint64_t id = block->second.rows[index % Block::kPages];
+    if (id == 0 || id == usable) continue;
+    lost(rows_[id]) ? void(pages.pages |= bit_of(index)) : void(usable = id);
+  }
+  return pages;
+}
+
 size_t LentCopies::count_held() const {
   size_t pages = 0;
   for (const auto& [lender, id] : ids_) {

@@ -29,6 +29,8 @@ class LentCopies {
   std::optional<Fetches::Copy> recorded(PageIndex index) const;
   bool is_at(PageIndex index, const Peer& lender) const;
   std::optional<Peer> lender_of_run(PageIndex index) const;
+  /// The pages of the run whose copy is recorded, but not usable.
+  RunMask lost_in(uint32_t run) const;
   size_t size() const { return size_; }
   /// Those whose lender is not lost.
   size_t count_usable() const;

@@ -1,6 +1,7 @@
 #include "core/owner/owned_set.h"
 
 #include "core/owner/owner.h"
+#include "core/replicas/bequest.h"
 
 namespace pagelend {
 
@@ -40,7 +41,6 @@ OwnedSet::~OwnedSet() {
 void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   activity_.count();
   need_.fetched();
-  if (urgency == Urgency::fault && is_hole(index)) loader_.widen(index);
   // A guess may be skipped, so the page is back only once it has arrived.
   if (urgency != Urgency::guess) set_away(index, false);
   fetches_.fetch(index, urgency, std::move(done));
@@ -178,25 +178,40 @@ void OwnedSet::dropped(const Peer& lender, std::span<const PageIndex> pages) {
   for (const PageIndex index : pages) {
     if (!copies_.is_at(index, lender)) continue;
     may_have_replica(index, lender) ? copies_.orphan(index) : copies_.erase(index);
-    adoptions_.try_again(index);
+    adoptions_.look_at(index, index + 1);
     ++borrowing_.counters.dropped;
     if (away(index)) lost(1);
   }
 }
 
 // The version stays, so whatever the new lender has is checked as it would have been.
-void OwnedSet::moved(const MovedPages& news) {
+void OwnedSet::changed_hands(PageIndex index, const Address& from, const Peer& to) {
   moved_at_ = borrowing_.context.now();
-  for (const PageIndex index : news.pages) {
-    if (const auto copy = copies_.recorded(index); copy && copy->lender == news.from) {
-      // A lender that was taken for lost may still have its copy.
-      copies_.usable(index) ? copies_.erase(index) : copies_.release(index);
-      copies_.record(index, news.to, copy->version);
-      ++borrowing_.counters.moved;
-    } else {
-      release_stray(index, news.to);
-    }
-  }
+  const auto copy = copies_.recorded(index);
+  if (!copy || copy->lender.address != from || copy->lender == to) return release_stray(index, to);
+  // A lender that was taken for lost may still have its copy.
+  copies_.usable(index) || from == to.address ? copies_.erase(index) : copies_.release(index);
+  copies_.record(index, to, copy->version);
+  ++borrowing_.counters.moved;
+}
+
+void OwnedSet::moved(const MovedPages& news) {
+  for (const PageIndex index : news.pages) changed_hands(index, news.from.address, news.to);
+}
+
+void OwnedSet::kept(const Peer& lender, const KeptPages& news) {
+  for (const PageIndex index : news.pages) changed_hands(index, lender.address, lender);
+  const Time until = borrowing_.context.now() + (news.is_last ? 0s : Bequest::kAwaitedFor);
+  restart_overdue_.no_later_than(restarting_[lender.address] = until);
+}
+
+void OwnedSet::give_up_on_restarts() {
+  const size_t overdue = std::erase_if(
+      restarting_, [this](const auto& each) { return each.second <= borrowing_.context.now(); });
+  for (const auto& [address, until] : restarting_) restart_overdue_.no_later_than(until);
+  if (overdue == 0) return;
+  adoptions_.look_at(0, pages());
+  lost(copies_.size() - copies_.count_usable());
 }
 
 void OwnedSet::adopted(const AdoptedReplicas& reply) {
@@ -229,7 +244,8 @@ void OwnedSet::renewed(const Peer& lender, const LeaseRenewed& reply) {
 }
 
 void OwnedSet::lender_lost(const Peer& lender) {
-  if (copies_.count_at(lender) > 0) adoptions_.try_again();
+  if (restarting_.contains(lender.address)) return;
+  if (copies_.count_at(lender) > 0) adoptions_.look_at(0, pages());
   lost(copies_.count_at(lender));
 }
 
@@ -312,7 +328,9 @@ bool OwnedSet::has_place(PageIndex index) const {
 }
 
 bool OwnedSet::is_hole(PageIndex index) const {
-  return away(index) && !has_place(index) && !fetches_.pending(index);
+  if (!away(index) || has_place(index) || fetches_.pending(index)) return false;
+  const auto copy = restarting_.empty() ? std::nullopt : copies_.recorded(index);
+  return !copy || !restarting_.contains(copy->lender.address);
 }
 
 // Copies of resident pages make it too few, but they are freed once memory is scarce.
@@ -337,9 +355,8 @@ BulkLoader::Room OwnedSet::room() const {
 bool OwnedSet::claim(PageIndex first, PageIndex end) {
   std::vector<PageIndex> holes;
   for (PageIndex index = first; index < end; ++index) {
-    if (is_hole(index) && is_allowed(index)) holes.push_back(index);
+    if (is_hole(index) && is_allowed(index) && !adoptions_.awaits(index)) holes.push_back(index);
   }
-  adoptions_.take(holes);
   const size_t fewest = borrowing_.placement.fleeting() ? (end - first) / 16 : 0;
   if (holes.empty() || holes.size() < fewest) return false;
   loader_.read(first, holes);

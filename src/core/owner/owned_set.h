@@ -19,6 +19,7 @@ class OwnedSet : public PrivateSet,
                  Fetches::Locator,
                  Pushes::Listener,
                  BulkLoader::Source,
+                 Adoptions::Source,
                  LineClient::Source,
                  Admission::Applicant {
  public:
@@ -42,6 +43,7 @@ class OwnedSet : public PrivateSet,
 
   /// News from lenders.
   void moved(const MovedPages& news);
+  void kept(const Peer& lender, const KeptPages& news);
   void adopted(const AdoptedReplicas& reply);
   void dropped(const Peer& lender, std::span<const PageIndex> pages);
   void renewed(const Peer& lender, const LeaseRenewed& reply);
@@ -67,7 +69,10 @@ class OwnedSet : public PrivateSet,
   Frame held(PageIndex index) override;
   Fetches::Whereabouts locate(PageIndex index, Urgency urgency) override;
   std::optional<Fetches::Copy> lost_copy(PageIndex index) override {
-    return copies_.recorded(index);
+    return adoptions_.is_lacking(index) ? std::nullopt : copies_.recorded(index);
+  }
+  void reads_for_fault(PageIndex index) override {
+    if (!has_place(index)) loader_.widen(index);
   }
   bool is_kept_by_choice(PageIndex index) const override {
     return index < kept_by_choice_.size() && kept_by_choice_[index];
@@ -89,11 +94,14 @@ class OwnedSet : public PrivateSet,
 
   BulkLoader::Room room() const override;
   PageIndex pages() const override { return static_cast<PageIndex>(away_.size()); }
-  size_t backlog() const override { return adoptions_.is_busy() ? SIZE_MAX : pushes_.waiting(); }
+  size_t backlog() const override { return pushes_.waiting(); }
   bool claim(PageIndex first, PageIndex end) override;
   void loaded(PageIndex index, const Fetched& fetched) override;
   /// These many pages have become holes through no fault of the set.
-  void lost(size_t pages);
+  void lost(size_t pages) override;
+  bool may_lend_more() const override {
+    return room() == BulkLoader::Room::free && fetches_.choice().worth_refilling();
+  }
 
   size_t take_disk_faults() override { return std::exchange(disk_faults_, 0); }
   bool is_busy() const override { return activity_.busy(); }
@@ -104,6 +112,9 @@ class OwnedSet : public PrivateSet,
     if (waiting_) copies_.make_way(lent_pages);
   }
 
+  /// The lender at `from` had the page, and `to` has it now.
+  void changed_hands(PageIndex index, const Address& from, const Peer& to);
+  void give_up_on_restarts();
   void release_stray(PageIndex index, const Peer& lender);
   void set_away(PageIndex index, bool is_away);
   /// Whether the disk is too quick for a push. The page is marked if so.
@@ -114,7 +125,7 @@ class OwnedSet : public PrivateSet,
   bool away(PageIndex index) const { return index < away_.size() && away_[index]; }
   bool may_have_replica(PageIndex index, const Peer& lender) const;
   bool has_place(PageIndex index) const;
-  bool is_hole(PageIndex index) const;
+  bool is_hole(PageIndex index) const override;
   /// About how many there are.
   size_t holes() const;
   /// Those for which its allowance has room.
@@ -140,12 +151,15 @@ class OwnedSet : public PrivateSet,
   size_t away_count_ = 0;
   size_t disk_faults_ = 0;
   Time moved_at_ = Time::min();
+  /// Lenders whose daemon is being replaced. Until then their pages are no holes.
+  std::map<Address, Time> restarting_;
+  Timer restart_overdue_{borrowing_.context.timers, [this] { give_up_on_restarts(); }};
   Activity activity_;
   /// For its turn, in a shortage.
   bool waiting_ = false;
   Allowance::Use allowed_;
   LentCopies copies_;
-  Adoptions adoptions_{borrowing_, id_, copies_, [this](size_t pages) { lost(pages); }};
+  Adoptions adoptions_{borrowing_, id_, copies_, *this};
   Recount recount_;
   Need need_;
   Duplicates duplicates_;

@@ -29,6 +29,10 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
     if (from == news.from) borrowing_.placement.heard(from, 0, 0);  // It takes no more.
     set->second->moved(news);
   });
+  context.router.on<KeptPages>([this](const Peer& from, const KeptPages& news, Bytes) {
+    const auto set = sets_.find(news.set);
+    if (set != sets_.end()) set->second->kept(from, news);
+  });
   context.router.on<AdoptedReplicas>([this](const Peer& from, const AdoptedReplicas& reply, Bytes) {
     borrowing_.links.heard(from);
     const auto set = sets_.find(reply.moved.set);

@@ -19,12 +19,13 @@ KnownMirrors::KnownMirrors(Context& context, Links& links)
   });
 }
 
-const Mirror* KnownMirrors::find(const Peer& lender, const SetId& set, PageIndex index) {
+const Mirror* KnownMirrors::find(const Peer& lender, const SetId& set, PageIndex index,
+                                 Health worst) {
   const auto found = known_.find(lender);
   if (found == known_.end()) return nullptr;
   found->second.used = true;
   const Mirror& mirror = found->second.mirrors.all.at(Mirrors::place_of(set, index));
-  return mirror.id != 0 && links_.health(mirror.peer) == Health::answering ? &mirror : nullptr;
+  return mirror.id != 0 && links_.health(mirror.peer) <= worst ? &mirror : nullptr;
 }
 
 const Mirror* KnownMirrors::find_quicker(const Peer& lender, const SetId& set, PageIndex index) {

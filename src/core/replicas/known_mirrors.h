@@ -12,8 +12,10 @@ class KnownMirrors {
  public:
   KnownMirrors(Context& context, Links& links);
 
-  /// Where the lender would have put the page's replica. Null unless that node is answering.
-  const Mirror* find(const Peer& lender, const SetId& set, PageIndex index);
+  /// Where the lender would have put the page's replica. Null if that node's health is below
+  /// `worst`.
+  const Mirror* find(const Peer& lender, const SetId& set, PageIndex index,
+                     Health worst = Health::answering);
   /// The same, but null unless the lender is slow and the mirror has its pages at hand.
   const Mirror* find_quicker(const Peer& lender, const SetId& set, PageIndex index);
 

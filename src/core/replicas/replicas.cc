@@ -5,7 +5,9 @@ namespace {
 
 constexpr Duration kUsualSilence = Mirrors::kBetweenReviews * 9 / 8;
 constexpr size_t kDroppedAtOnce = 512;
-constexpr size_t kMaxDeferred = 512;
+/// Two for each of a thousand owners, and more places that only faults get.
+constexpr size_t kMaxDeferred = 2048;
+constexpr size_t kMaxDeferredForFaults = 512;
 constexpr Duration kBetweenSlices = 200us;
 
 }  // namespace
@@ -21,6 +23,7 @@ Replicas::Replicas(Context& context, Memory& memory, Host& host)
   Router& router = context.router;
   router.on<ReplicaChanges>(std::bind_front(&Replicas::take, this));
   router.on<WithdrawnPages>(std::bind_front(&Replicas::take, this));
+  stripes_.is_lost = [this](const Peer& lender) { return host_.is_lost(lender); };
   stripes_.settled = [this] { answer_deferred(); };
   router.on<OrphanReplicas>([this](const Peer&, auto& news, Bytes) { adopt(news); });
   router.on<EndMirror>([this](const Peer& from, auto& message, Bytes) { end(from, message); });
@@ -102,14 +105,17 @@ MirrorState Replicas::state_of(uint64_t mirror) const {
 
 void Replicas::take(const Peer& from, const ReplicaChanges& message, Bytes payload) {
   Held& held = mirrors_.try_emplace(message.mirror, Held{.lender = from}).first->second;
-  if (held.lender != from) return;
+  if (held.lender.address != from.address) return;
+  // The next daemon there knows this mirror's id only if it has inherited the pages.
+  if (std::exchange(held.lender, from) != from) {
+    for (const SetId& set : held.sets) stripes_.set_lender(set, from);
+  }
   held.expires = context_.now() + kKeptFor;
   tidy_.no_later_than(held.expires);
   held.next_check = context_.now() + kUsualSilence;
   held.checks = 0;
   held.is_lost = false;
   check_.no_later_than(held.next_check);
-  stripes_.heard(from);
   if (!payload.empty() && spare() < kMaxPagesInMessage && spare(host_.forsaken()) > 0)
     host_.drop_forsaken();
   uint32_t vacated = 0;
@@ -147,10 +153,10 @@ void Replicas::take(const Peer& from, const ReplicaChanges& message, Bytes paylo
   context_.router.send(from, state);
 }
 
-bool Replicas::defer(Deferred deferred) {
-  if (deferred_.size() == kMaxDeferred) return false;
+bool Replicas::defer(Deferred deferred, bool is_urgent) {
+  if (deferred_.size() >= kMaxDeferred + (is_urgent ? kMaxDeferredForFaults : 0)) return false;
   std::erase_if(deferred.pages, [&](PageIndex index) {
-    stripes_.rebuild({deferred.set, index});
+    stripes_.rebuild({deferred.set, index}, is_urgent);
     return !stripes_.is_rebuilding({deferred.set, index});
   });
   if (deferred.pages.empty()) return false;

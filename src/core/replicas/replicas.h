@@ -44,11 +44,12 @@ class Replicas final : private Memory::Guest {
   /// True if some of the pages must first be rebuilt. What `answer` returns is then called once
   /// they have been, or cannot be, and may come here again.
   template <class Pages, class Index, class Answer>
-  bool defers(const SetId& set, const Pages& pages, Index index, const Answer& answer) {
+  bool defers(const SetId& set, const Pages& pages, Index index, const Answer& answer,
+              bool is_urgent = true) {
     if (answering_ || stripes_.size(set) == 0) return false;
     Deferred deferred{.set = set, .answer = answer()};
     for (const auto& page : pages) deferred.pages.push_back(std::invoke(index, page));
-    return defer(std::move(deferred));
+    return defer(std::move(deferred), is_urgent);
   }
   /// The lender whose replicas these are. Null if there are none.
   const Peer* lender_of(const SetId& set) const;
@@ -113,7 +114,7 @@ class Replicas final : private Memory::Guest {
   void end(const Peer& from, const EndMirror& message);
   void take(const Peer& from, const ReplicaChanges& message, Bytes payload);
   void erase(const HostedPages::Key& key);
-  bool defer(Deferred deferred);
+  bool defer(Deferred deferred, bool is_urgent);
   void answer_deferred();
   void drop_outermost(size_t pages);
   void adopt(const OrphanReplicas& news);

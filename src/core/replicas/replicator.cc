@@ -67,6 +67,36 @@ Replicator::Replicator(Context& context, Lender& lender, Links& links, Placement
       [this](const Peer& from, const MirrorState& state, Bytes) { receive(from, state); });
 }
 
+bool Replicator::is_copied(const HostedPages::Key& key) const {
+  const Run& run = *runs_.at(key.set).find(key.index / kRunPages);
+  return (run.copied & bit_of(key.index)) != 0 &&
+         run.generation == generations_.at(Mirrors::place_of(key.set, key.index));
+}
+
+void Replicator::inherit(const Mirrors& mirrors) {
+  orphans_until_ = context_.now() + Replicas::kKeptFor;
+  if (std::exchange(compares_from_, kNever) == kNever) return;
+  inherited_ = mirrors;
+  for (size_t place = 0; place < Mirrors::kCount; ++place) {
+    if (mirrors_.all.at(place).id != 0) continue;
+    mirrors_.all.at(place) = mirrors.all.at(place);
+    progress_.at(place) = {.started = context_.now()};
+    folds_ |= mirrors.all.at(place).folds();
+  }
+  review_.soon();
+}
+
+void Replicator::count_on(const HostedPages::Key& key) {
+  const size_t place = Mirrors::place_of(key.set, key.index);
+  if (mirrors_.all.at(place).id != inherited_.all.at(place).id) return;
+  find({key.set, key.index / kRunPages})->copied |= bit_of(key.index);
+  ++progress_.at(place).copied;
+}
+
+void Replicator::end_inheriting(bool is_whole) {
+  if (compares_from_ == kNever) compares_from_ = is_whole ? context_.now() : orphans_until_;
+}
+
 Replicator::Run* Replicator::find(const RunName& name) {
   const auto set = runs_.find(name.first);
   Run* run = set == runs_.end() ? nullptr : set->second.find(name.second);
@@ -284,7 +314,8 @@ void Replicator::review() {
     if (!is_needed || is_lost || changes) end(place);
     if (pages_.size() > 0 && mirror.id == 0 && may_copy(folds_)) start(place);
     if (mirror.id == 0) continue;
-    send_changes(place, {static_cast<uint32_t>(progress_.at(place).copied)});
+    const auto copied = static_cast<uint32_t>(progress_.at(place).copied);
+    context_.now() < compares_from_ ? send_changes(place) : send_changes(place, {copied});
     links_.asked(mirror.peer);
     if (falls_short(place)) seek_successor(place);
   }
@@ -318,7 +349,7 @@ void Replicator::list_some() {
 }
 
 void Replicator::compare(const Peer& from, const MirrorsList& list) {
-  if (list.runs.size() > MirrorsList::kMaxRuns) return;
+  if (list.runs.size() > MirrorsList::kMaxRuns || context_.now() < compares_from_) return;
   const std::optional<size_t> place = place_of(from, list.mirror);
   LendersList answer{.mirror = list.mirror, .is_answer = true};
   for (auto [name, pages] : list.runs) {

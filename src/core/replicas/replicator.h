@@ -28,6 +28,16 @@ class Replicator {
     lender_.probe = nullptr;
   }
 
+  /// For the bequest, in the daemon that stops.
+  const Mirrors& mirrors() const { return mirrors_; }
+  bool is_copied(const HostedPages::Key& key) const;
+  void send_all_changes();
+  /// And in the next one, whose mirrors these become unless it has some. They have more pages than
+  /// it knows of, so nothing is compared until the end, or for longer if some never came.
+  void inherit(const Mirrors& mirrors);
+  void count_on(const HostedPages::Key& key);
+  void end_inheriting(bool is_whole);
+
  private:
   using RunName = std::pair<SetId, uint32_t>;
   /// Sets of a run's pages, as in RunMask.
@@ -63,7 +73,6 @@ class Replicator {
   void note(const HostedPages::Key& key, ReplicaChanges::Kind kind);
   template <class Message = ReplicaChanges>
   void send_changes(size_t place, std::vector<uint32_t> count = {});
-  void send_all_changes();
   template <uint8_t Type>
   void uncover(const Peer& from, const PageList<Type>& list);
   bool should_fold();
@@ -122,6 +131,9 @@ class Replicator {
   PageLists<OrphanReplicas> orphans_;
   /// Until then owners may come for orphans, and must find the same mirrors.
   Time orphans_until_{};
+  /// As the last daemon left them.
+  Mirrors inherited_;
+  Time compares_from_{};
   RunName next_listed_;
   RunName next_requeued_;
   Timer requeue_{context_.timers, [this] { requeue_some(); }};

@@ -9,6 +9,8 @@ constexpr size_t kMaxWidth = 8;
 /// The pages that come for so many fit in a link's queue.
 constexpr size_t kRebuiltAtOnce = 32;
 constexpr Duration kPatience = 30ms;
+/// A lender that is merely late must not send pages to the disk. A dead one is lost by then.
+constexpr int kMostTries = 5;
 
 /// It notices another version, or a page that the kernel has emptied. The owner's check is what
 /// keeps a wrong page out.
@@ -144,25 +146,30 @@ void Stripes::unlist(PageIndex stripe) {
   if (alike->second.empty()) by_racks_.erase(alike);
 }
 
-void Stripes::rebuild(const Key& key) {
+bool Stripes::can_be_solved(const Key& key) const {
+  return std::ranges::none_of(stripes_[stripe_of(key).value()].members, [&](const Member& each) {
+    return each.set->first != key.set && is_lost(each.set->second.lender);
+  });
+}
+
+void Stripes::rebuild(const Key& key, bool is_urgent) {
   const std::optional<PageIndex> stripe = stripe_of(key);
-  if (!stripe || stripes_[*stripe].rebuilding) return;
+  if (!stripe) return;
   std::vector<Member>& members = stripes_[*stripe].members;
-  if (members.size() == 1) return finish(*stripe);
-  for (const Member& member : members) {
-    const auto asked = asked_since_.find(member.set->second.lender);
-    if (member.set->first != key.set && asked != asked_since_.end() &&
-        asked->second + kPatience <= context_.now()) {
-      return;
-    }
+  const auto is_wanted = [&](const Member& each) {
+    return each.index == key.index && each.set->first == key.set;
+  };
+  if (stripes_[*stripe].rebuilding) {
+    if (is_urgent && is_wanted(members.front())) wanted_.push_back(key);
+    return;
   }
+  if (members.size() == 1) return finish(*stripe);
+  if (!can_be_solved(key)) return;
   unlist(*stripe);
   stripes_[*stripe].rebuilding = true;
   // The wanted page comes first, which is how `take_out` knows it.
-  std::ranges::partition(members, [&](const Member& each) {
-    return each.index == key.index && each.set->first == key.set;
-  });
-  wanted_.push_back(key);
+  std::ranges::partition(members, is_wanted);
+  is_urgent ? wanted_.push_back(key) : wanted_.push_front(key);
   ask_.soon();
 }
 
@@ -174,27 +181,41 @@ void Stripes::finish(PageIndex stripe) {
   pages_.put(key, scratch_, 0);
 }
 
-// The newest go first, since somebody still waits for them.
+void Stripes::withdraw_others(const Key& key) {
+  for (const auto& [set, index, sum] : stripes_[stripe_of(key).value()].members) {
+    if (set->first != key.set) withdrawals_.add(set->second.lender, set->first, index);
+  }
+}
+
+// Of those that faults want the newest go first, since somebody still waits for them.
 void Stripes::ask_for_more() {
-  std::erase_if(under_way_, [this](const auto& each) {
-    if (!is_rebuilding(each.first)) return true;
-    if (context_.now() < each.second + kPatience) return false;
-    const PageIndex stripe = stripe_of(each.first).value();
+  const Time now = context_.now();
+  const auto give_up = [this](const Key& key) {
+    const PageIndex stripe = stripe_of(key).value();
     stripes_[stripe].rebuilding = false;
     list(stripe);
     return true;
+  };
+  std::erase_if(under_way_, [&](const Rebuild& each) {
+    if (!is_rebuilding(each.key)) return true;
+    return now >= each.asked + kPatience &&
+           (each.tries == kMostTries || !can_be_solved(each.key)) && give_up(each.key);
   });
   for (; !wanted_.empty() && under_way_.size() < kRebuiltAtOnce; wanted_.pop_back()) {
     const Key& key = wanted_.back();
-    if (!is_rebuilding(key)) continue;
-    under_way_.emplace_back(key, context_.now());
-    for (const auto& [set, index, sum] : stripes_[stripe_of(key).value()].members) {
-      if (set->first == key.set) continue;
-      withdrawals_.add(set->second.lender, set->first, index);
-      asked_since_.try_emplace(set->second.lender, context_.now());
-    }
+    const auto is_same = [&](const Rebuild& each) {
+      return each.key.index == key.index && each.key.set == key.set;
+    };
+    if (!is_rebuilding(key) || std::ranges::any_of(under_way_, is_same)) continue;
+    can_be_solved(key) ? under_way_.push_back({key, now - kPatience, 0}) : void(give_up(key));
   }
-  if (!under_way_.empty()) ask_.start_at(under_way_.front().second + kPatience);
+  for (Rebuild& each : under_way_) {
+    if (now >= each.asked + kPatience) {
+      each = {each.key, now, each.tries + 1};
+      withdraw_others(each.key);
+    }
+    ask_.no_later_than(each.asked + kPatience);
+  }
   settled();
 }
 

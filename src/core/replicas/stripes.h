@@ -24,18 +24,23 @@ class Stripes {
 
   /// A rebuild has ended, well or not.
   std::function<void()> settled;
+  /// As Replicas::Host::is_lost.
+  std::function<bool(const Peer&)> is_lost = [](const Peer&) { return false; };
 
   /// There may be `room` more stripes. The lender is told if the page has no place.
   void add(const Peer& lender, uint64_t rack, const Key& key, Bytes page, size_t room);
   /// Dissolves its stripe unless `page` is what was added.
   void take_out(const Key& key, Bytes page = {});
   void dissolve(PageIndex stripe);
+  void set_lender(const SetId& set, const Peer& lender) {
+    if (const auto found = sets_.find(set); found != sets_.end()) found->second.lender = lender;
+  }
   /// As HostedPages::erase_some.
   bool erase_some(const SetId& set, size_t pages);
-  void heard(const Peer& lender) { asked_since_.erase(lender); }
 
-  /// Does nothing unless the page is in a stripe whose other lenders seem to answer.
-  void rebuild(const Key& key);
+  /// Does nothing unless the page is in a stripe whose other lenders seem to answer. Pages that
+  /// a fault waits for go ahead of the others.
+  void rebuild(const Key& key, bool is_urgent = true);
   bool is_rebuilding(const Key& key) const;
 
   /// Of the pages in stripes.
@@ -69,6 +74,12 @@ class Stripes {
     bool rebuilding : 1 = false;
   };
 
+  struct Rebuild {
+    Key key;
+    Time asked;
+    int tries = 0;
+  };
+
   std::optional<PageIndex> stripe_of(const Key& key) const;
   std::optional<PageIndex> choose(uint32_t rack_bit, size_t room);
   void fold(PageIndex stripe, Bytes page);
@@ -76,6 +87,8 @@ class Stripes {
   void unlist(PageIndex stripe);
   void remove(PageIndex stripe, size_t member);
   void finish(PageIndex stripe);
+  bool can_be_solved(const Key& key) const;
+  void withdraw_others(const Key& key);
   void ask_for_more();
 
   Context& context_;
@@ -87,11 +100,9 @@ class Stripes {
   std::vector<PageIndex> unused_;
   /// The narrowest come first.
   std::map<std::pair<size_t, uint32_t>, std::vector<PageIndex>> by_racks_;
-  /// Pages to rebuild, and those whose turn has come, each with the time that it did.
+  /// Pages to rebuild, of which the last is the next, and those whose turn has come.
   std::deque<Key> wanted_;
-  std::vector<std::pair<Key, Time>> under_way_;
-  /// Lenders that have been asked for pages, and not heard of since.
-  std::map<Peer, Time> asked_since_;
+  std::vector<Rebuild> under_way_;
   std::vector<std::byte> scratch_;
   PageLists<WithdrawReplicas> withdrawals_;
   PageLists<LostReplicas> losses_;

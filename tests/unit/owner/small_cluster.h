@@ -21,7 +21,9 @@ inline constexpr Duration kEpoch = 1s;
 /// Takes the lenders in turn, but for those that are silent or full.
 class InTurn : public Placement {
  public:
-  bool would_place(Age /*age*/) override { return unusable_.size() < lenders.size(); }
+  bool would_place(Age /*age*/) override {
+    return std::ranges::any_of(lenders, [this](auto& each) { return !unusable_.contains(each); });
+  }
   std::optional<Peer> draw(size_t /*pages*/, Age age) override {
     if (!would_place(age)) return std::nullopt;
     while (unusable_.contains(lenders[++turn_ % lenders.size()])) continue;
