@@ -11,7 +11,7 @@ constexpr const char* kTooManyTables =
 
 }  // namespace
 
-JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& sets,
+JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps,
                    const std::function<void(const std::string&)>& fail, const kept::Place& place)
     : allowance{.user = user},
       blocking(node.blocking, user),
@@ -20,7 +20,8 @@ JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& set
       quota(node.cache.memory, node.cache.resident, std::move(caps)),
       tables(
           node.tables, user, [this] { status.fail(kTooManyTables); }, &quota.tenant()),
-      imports(node.loop.timers(), node.cache.memory, sets, files, node.seals, tables, status),
+      imports(node.loop.timers(), node.cache.memory, node.cache.owner, files, node.seals, tables,
+              status),
       scratch(node.loop.timers(), node.cache.memory, node.disk, imports, fail, place, &allowance),
       rival(node.rivals, user, status, scratch),
       patches(node.cache.memory, scratch, node.patches, place),

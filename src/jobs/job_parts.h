@@ -20,8 +20,8 @@ struct NodeParts;
 
 /// Owns what all processes of a job share. Like NodeParts, it is only for putting things together.
 struct JobParts {
-  /// `fail` is as in JobStatus. `sets` opens the set of the job's heap.
-  JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& sets,
+  /// `fail` is as in JobStatus.
+  JobParts(NodeParts& node, uid_t user, Quota::Caps caps,
            const std::function<void(const std::string&)>& fail, const kept::Place& place = {});
 
   std::unique_ptr<AddressSpace> make_space(NodeParts& node);

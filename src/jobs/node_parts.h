@@ -16,7 +16,6 @@
 #include "heap/unpaged/kernel_files.h"
 #include "jobs/process_lanes.h"
 #include "seal/opener.h"
-#include "store/compressed/tier.h"
 #include "store/file_disk.h"
 #include "store/patches.h"
 
@@ -46,12 +45,6 @@ struct NodeParts {
   Rivals rivals{loop.timers(), disk, cache.memory.limit()};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
   PagerCounters counters;
-  CompressedTier compressed{
-      loop.timers(),
-      cache.memory,
-      cache.owner,
-      {.fetched = [this] { return counters.paging.remote + counters.paging.disk; },
-       .grew = [this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }}};
   Patches::Pool patches{[this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }};
   /// Charged pages of processes that cannot evict at present.
   FixedPages parked_pages{cache.resident};

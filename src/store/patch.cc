@@ -5,11 +5,16 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "core/base/check.h"
 
 namespace pagelend {
 namespace {
+
+constexpr size_t kMacBytes = sizeof(uint64_t);
+constexpr uint16_t kCompressed = UINT16_MAX;
+static_assert(kMacBytes + sizeof(Words) + Words::kMost * kWordBytes <= sizeof(Patch::Room));
 
 uint64_t word_at(const std::byte* bytes) {
   uint64_t word = 0;
@@ -72,38 +77,53 @@ std::optional<Words> Words::with(const Blocks& blocks, size_t most) const {
   return all;
 }
 
-Patch Patch::unpack(Bytes packed) {
-  Patch patch{.words = Words(packed.subspan(sizeof(Check)))};
-  std::memcpy(&patch.check, packed.data(), sizeof(Check));
-  patch.values =
-      packed.subspan(sizeof(Check) + patch.words.bytes().size(), patch.words.size() * kWordBytes);
-  return patch;
+Bytes PageWatch::bytes() const {
+  return std::as_bytes(std::span(this, 1)).first(sizeof sketch + patched.bytes().size());
 }
 
-Bytes Patch::pack(const Check& check, const Words& words, Bytes page, Room& room) {
+Bytes Patch::pack(uint64_t mac, const Words& words, Bytes page, Room& room) {
   size_t bytes = 0;
   const auto append = [&](Bytes more) {
     std::memcpy(room.data() + bytes, more.data(), more.size());
     bytes += more.size();
   };
-  append(std::as_bytes(std::span(&check, 1)));
+  append(std::as_bytes(std::span(&mac, 1)));
   append(words.bytes());
   for (const size_t word : words) append(page.subspan(word * kWordBytes, kWordBytes));
   return Bytes(room).first(bytes);
 }
 
-void Patch::write_to(MutableBytes page) const {
-  for (size_t next = 0; const size_t word : words)
-    std::memcpy(&page[word * kWordBytes], &values[next++ * kWordBytes], kWordBytes);
+Bytes Patch::compress(uint64_t mac, PageCodec& codec, Bytes page, Room& room) {
+  constexpr size_t kHead = kMacBytes + sizeof kCompressed;
+  std::memcpy(room.data(), &mac, kMacBytes);
+  std::memcpy(&room[kMacBytes], &kCompressed, sizeof kCompressed);
+  const size_t bytes = codec.compress(page, std::span(room).subspan(kHead));
+  return Bytes(room).first(bytes == 0 ? 0 : kHead + bytes);
 }
 
-Words Patch::differing_from(Bytes base) const {
-  Words differing;
-  for (size_t next = 0; const size_t word : words) {
-    if (word_at(&base[word * kWordBytes]) != word_at(&values[next++ * kWordBytes]))
-      differing.add(word);
+bool Patch::is_compressed(Bytes packed) {
+  return std::memcmp(&packed[kMacBytes], &kCompressed, sizeof kCompressed) == 0;
+}
+
+// A sketch names whole blocks, and sometimes too many. With the base at hand, the watch keeps only
+// the words that are needed.
+bool Patch::apply(const Sketcher& sketcher, Bytes packed, std::span<std::byte, kPageBytes> page,
+                  PageWatch& watch) {
+  watch.patched.clear();
+  if (!packed.empty() && is_compressed(packed)) {
+    if (!PageCodec::expand(packed.subspan(kMacBytes + sizeof kCompressed), page)) return false;
+  } else if (!packed.empty()) {
+    const Words words(packed.subspan(kMacBytes));
+    const std::byte* value = &packed[kMacBytes + words.bytes().size()];
+    for (const size_t word : words) {
+      std::byte* place = &page[word * kWordBytes];
+      if (word_at(place) != word_at(value)) watch.patched.add(word);
+      std::memcpy(place, std::exchange(value, value + kWordBytes), kWordBytes);
+    }
   }
-  return differing;
+  const Sketcher::Result rebuilt = sketcher(page);
+  watch.sketch = rebuilt.sketch;
+  return packed.empty() || rebuilt.mac == word_at(packed.data());
 }
 
 }  // namespace pagelend

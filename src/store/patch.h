@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "abi/sketch.h"
+#include "store/page_codec.h"
 
 namespace pagelend {
 
@@ -16,7 +17,8 @@ inline void bring_into_cache(Bytes bytes) {
 /// Some words of a page, by their numbers, in rising order.
 class Words {
  public:
-  static constexpr size_t kMost = 400;
+  /// A patch costs its size in memory for as long as its page is away, so it is at most a third.
+  static constexpr size_t kMost = 270;
 
   // Most of the numbers are never used, so they are not cleared.
   Words() {}  // NOLINT(*-member-init, *-use-equals-default)
@@ -31,6 +33,7 @@ class Words {
   size_t size() const { return size_; }
   const uint16_t* begin() const { return numbers_.data(); }
   const uint16_t* end() const { return begin() + size_; }
+  void clear() { size_ = 0; }
   /// It is higher than all the others.
   void add(size_t word) { numbers_.at(size_++) = static_cast<uint16_t>(word); }
 
@@ -39,27 +42,32 @@ class Words {
   std::array<uint16_t, kMost> numbers_;
 };
 
+/// Tells later how a resident page differs from its base.
+struct PageWatch {
+  Bytes bytes() const;
+
+  /// Of the page as it came.
+  Sketch sketch;
+  /// Those that were not its base's then.
+  Words patched;
+};
+
 /// How a page differs from its base. The next daemon reads the packed form, so that is a part of
-/// kept::kFormat: the Check, the Words and the values.
+/// kept::kFormat: the whole page's MAC, and then either the Words and their values, or a count that
+/// no Words has and the whole page, compressed.
 struct Patch {
-  struct Check {
-    uint64_t mac = 0;
-  };
-  using Room = std::array<std::byte, sizeof(Check) + sizeof(Words) + Words::kMost * kWordBytes>;
+  /// Two of these fit in a frame.
+  using Room = std::array<std::byte, kPageBytes / 2 - sizeof(PageIndex)>;
 
-  /// Its values stay where they are.
-  static Patch unpack(Bytes packed);
   /// Only those words of `page` are read.
-  static Bytes pack(const Check& check, const Words& words, Bytes page, Room& room);
+  static Bytes pack(uint64_t mac, const Words& words, Bytes page, Room& room);
+  /// Empty if it needs more room.
+  static Bytes compress(uint64_t mac, PageCodec& codec, Bytes page, Room& room);
+  static bool is_compressed(Bytes packed);
 
-  void write_to(MutableBytes page) const;
-  /// A sketch names whole blocks, and sometimes too many. Once the base is at hand, this tells
-  /// which of the words are needed.
-  Words differing_from(Bytes base) const;
-
-  Check check;
-  Words words;
-  Bytes values;
+  /// Turns a base into its page, and tells whether that has passed its check. Any thread may.
+  [[nodiscard]] static bool apply(const Sketcher& sketcher, Bytes packed,
+                                  std::span<std::byte, kPageBytes> page, PageWatch& watch);
 };
 
 }  // namespace pagelend

@@ -1,14 +1,10 @@
 #include "store/patches.h"
 
-#include <bit>
 #include <cstring>
 
 namespace pagelend {
 namespace {
 
-/// A patch costs its size in memory for as long as its page is away. A third of a page is the most.
-constexpr size_t kMaxWords = 270;
-static_assert(kMaxWords <= Words::kMost);
 /// A sketch takes a 28th of a page, so pages are watched only while this share of them pay.
 constexpr double kLeastPaid = 0.25;
 constexpr double kOutcomesRecalled = 128;
@@ -40,17 +36,20 @@ Patches::Patches(Memory& memory, Scratch& scratch, Pool& pool, const kept::Place
     : memory_(memory), scratch_(scratch), pool_(pool), owner_(place.owner) {
   if (place.earlier) {
     bases_.inherit(*place.earlier);
-    for (Slot index = 0; index < bases_.end(); ++index) entries_.push_back({.base = bases_[index]});
     if (const auto key = place.earlier->newest<kept::Patches>())
-      use(std::make_unique<Sketcher>(key->tail()));
+      use(std::make_shared<PublishedPatches>(key->tail()));
+    if (bases_.end() > 0 && !published_)
+      throw std::runtime_error("the key of its patches is missing");
+    entries_.resize(bases_.end());
+    for (Slot index = 0; index < bases_.end(); ++index)
+      published_->set_base(kFirstSlot + index, bases_[index]);
   }
   pool_.members_.push_back(this);
 }
 
 bool Patches::has(Slot slot) const {
   if (slot >= kFirstSlot && slot - kFirstSlot >= entries_.size()) return false;
-  const Slot base = slot < kFirstSlot ? slot : entries_[slot - kFirstSlot].base;
-  return base == kZeros || scratch_.has(base);
+  return base_of(slot) == kZeros || scratch_.has(base_of(slot));
 }
 
 void Patches::expect(Slot slot) const {
@@ -58,6 +57,7 @@ void Patches::expect(Slot slot) const {
   __builtin_prefetch(&entries_[slot - kFirstSlot]);
   watches_.expect(slot);
   patches_.expect(slot);
+  published_->expect(slot);
 }
 
 void Patches::expect_watch(Slot before) const { bring_into_cache(watches_.find(before)); }
@@ -69,22 +69,24 @@ void Patches::expect_words(Slot before, const std::byte* page) const {
     __builtin_prefetch(page + word * kWordBytes, 0, 2);
 }
 
-Bytes Patches::key() const { return sketcher_ && paid_ >= kLeastPaid ? sketcher_->key() : Bytes(); }
+Bytes Patches::key() const {
+  return published_ && paid_ >= kLeastPaid ? published_->sketcher.key() : Bytes();
+}
 
 void Patches::finish_inheriting(const kept::Estate::Node& earlier) {
   for (auto index = static_cast<Slot>(entries_.size()); index-- > 0;) {
     if (entries_[index].references == 0) free_slots_.push_back(kFirstSlot + index);
   }
   Shelves::for_each(earlier, [&](Slot slot, Bytes patch) {
-    if (!sketcher_) throw std::runtime_error("the key of its patches is missing");
-    if (!has(slot) || entry_of(slot).references == 0 || !patches_.find(slot).empty()) return;
     // If the daemon died in `rebase`, the new base has these bytes already.
-    patches_.put(slot, patch);
+    if (slot >= kFirstSlot && has(slot) && entry_of(slot).references > 0 && patch_of(slot).empty())
+      put_patch(slot, patch);
   });
   settle();
 }
 
 Patches::~Patches() {
+  count_compressed(-compressed_bytes_);
   std::erase(pool_.members_, this);
   pool_.pages_ -= pages_;
   if (pages_ > 0) pool_.grew_(-static_cast<ptrdiff_t>(pages_));
@@ -93,7 +95,7 @@ Patches::~Patches() {
 // The resident page has the patch's bytes, and nobody else needs them.
 bool Patches::follow_changes(Slot slot) {
   if (watches_.find(slot).empty()) return false;
-  if (slot >= kFirstSlot && entry_of(slot).references == 1) patches_.erase(slot);
+  if (slot >= kFirstSlot && entry_of(slot).references == 1) erase_patch(slot);
   settle();
   return true;
 }
@@ -104,14 +106,28 @@ std::optional<Patches::Slot> Patches::store(std::optional<Slot> before, Bytes pa
     return slot;
   const std::optional<Words> words = Words::not_zero(page, most_words());
   if (!words) return std::nullopt;
-  return add(kZeros, {sketched != nullptr ? sketched->mac : sketch(page).mac}, *words, page);
+  return add(kZeros, mac_of(page, sketched), *words, page);
+}
+
+uint64_t Patches::mac_of(Bytes page, const Sketcher::Result* sketched) {
+  return sketched != nullptr ? sketched->mac : sketcher()(page).mac;
+}
+
+std::optional<Patches::Slot> Patches::compress(Bytes page, const Sketcher::Result* sketched) {
+  Patch::Room room;  // NOLINT(*-member-init)
+  const Bytes packed = Patch::compress(mac_of(page, sketched), codec_, page, room);
+  return packed.empty() ? std::nullopt : std::optional(add(kZeros, packed));
+}
+
+bool Patches::may_compress(bool is_clean) const {
+  return pool_.compressed_bytes_ / kPageBytes < compressed_budget() / 16 * (is_clean ? 13 : 15);
 }
 
 std::optional<Patches::Slot> Patches::store_changes(Slot before, Bytes page, Age age,
                                                     const Sketcher::Result* sketched) {
   const Bytes watched = watches_.find(before);
   if (watched.empty()) return std::nullopt;
-  const Sketcher::Result now = sketched != nullptr ? *sketched : sketch(page);
+  const Sketcher::Result now = sketched != nullptr ? *sketched : sketcher()(page);
   Sketch fetched;  // NOLINT(*-member-init)
   std::memcpy(&fetched, watched.data(), sizeof fetched);
   const Words patched(watched.subspan(sizeof fetched));
@@ -128,38 +144,59 @@ std::optional<Patches::Slot> Patches::store_changes(Slot before, Bytes page, Age
   if (!pays) return std::nullopt;
   scratch_.retain(base);
   scratch_.pages().evicted(base, {}, age);
-  return words->size() == 0 ? base : add(base, {now.mac}, *words, page);
+  return words->size() == 0 ? base : add(base, now.mac, *words, page);
 }
 
-Patches::Slot Patches::add(Slot base, const Patch::Check& check, const Words& words, Bytes page) {
+Patches::Slot Patches::add(Slot base, uint64_t mac, const Words& words, Bytes page) {
+  Patch::Room room;  // NOLINT(*-member-init)
+  return add(base, Patch::pack(mac, words, page, room));
+}
+
+Patches::Slot Patches::add(Slot base, Bytes packed) {
   if (free_slots_.empty()) {
     free_slots_.push_back(kFirstSlot + static_cast<Slot>(entries_.size()));
     entries_.emplace_back();
   }
   const Slot slot = free_slots_.back();
   free_slots_.pop_back();
-  entry_of(slot) = {base, 1, pool_.evictions_};
+  entry_of(slot) = {.references = 1, .used = pool_.evictions_};
+  published()->set_base(slot, base);
   bases_.set(slot - kFirstSlot, base);
-  Patch::Room room;  // NOLINT(*-member-init)
-  patches_.put(slot, Patch::pack(check, words, page, room));
+  put_patch(slot, packed);
   settle();
   return slot;
+}
+
+void Patches::put_patch(Slot slot, Bytes packed) {
+  patches_.put(slot, packed);
+  entry_of(slot).is_compressed = Patch::is_compressed(packed);
+  if (is_compressed(slot)) count_compressed(patch_of(slot).size());
+}
+
+void Patches::erase_patch(Slot slot) {
+  if (is_compressed(slot)) count_compressed(-patch_of(slot).size());
+  entry_of(slot).is_compressed = false;
+  patches_.erase(slot);
+}
+
+void Patches::count_compressed(size_t more_bytes) {
+  compressed_bytes_ += more_bytes;
+  pool_.compressed_bytes_ += more_bytes;
 }
 
 void Patches::retain(Slot slot) {
   if (slot < kFirstSlot) return scratch_.retain(slot);
   // Only an entry that has been inherited is retained without a reference.
-  Entry& entry = entry_of(slot);
-  if (entry.references++ == 0 && entry.base != kZeros) scratch_.retain(entry.base);
+  if (entry_of(slot).references++ == 0 && base_of(slot) != kZeros) scratch_.retain(base_of(slot));
 }
 
 void Patches::release(Slot slot) {
   if (slot >= kFirstSlot && --entry_of(slot).references > 0) return;
   watches_.erase(slot);
   if (slot < kFirstSlot) return release_base(slot);
-  patches_.erase(slot);
+  erase_patch(slot);
   free_slots_.push_back(slot);
-  release_base(entry_of(slot).base);
+  release_base(base_of(slot));
 }
 
 // Its number may come to mean another content.
@@ -179,7 +216,7 @@ void Patches::fetch(Slot slot, Urgency urgency, FetchDone done) {
     return scratch_.pages().fetch(slot, urgency, std::move(done));
   }
   // The patch has long left the processor's caches, and can come back while the page does.
-  bring_into_cache(patches_.find(slot));
+  bring_into_cache(patch_of(slot));
   Awaited& awaited = awaited_.make();
   awaited = {awaited.handle, slot, base, std::move(done)};
   scratch_.pages().fetch(base, urgency, [this, handle = awaited.handle](const Fetched& fetched) {
@@ -204,24 +241,27 @@ bool Patches::wants_bytes(Slot slot) {
 
 void Patches::rebuild(Slot slot, Slot base, const Fetched& fetched, const FetchDone& done) {
   if (slot != base) {
-    Entry& entry = entry_of(slot);
-    if (entry.references == 0 || entry.base != base) return done({.outcome = Outcome::superseded});
-    entry.used = pool_.evictions_;
+    if (entry_of(slot).references == 0 || base_of(slot) != base)
+      return done({.outcome = Outcome::superseded});
+    entry_of(slot).used = pool_.evictions_;
   }
-  const Bytes packed = patches_.find(slot);
+  const Bytes packed = patch_of(slot);
   const bool is_watched = slot == base || would_watch(slot);
   if (packed.empty() && !is_watched) return done(fetched);
-  Rebuild own{.sketcher = &sketcher(), .patch = {packed.begin(), packed.end()}, .fetched = fetched};
+  Fetched rebuilt = fetched;
   alignas(64) PageBytes copy;  // NOLINT(*-member-init)
-  if (fetched.own_bytes.empty() && !packed.empty()) {
+  if (fetched.own_bytes.empty()) {
     std::memcpy(copy.data(), fetched.bytes.data(), kPageBytes);
-    own.fetched.bytes = own.fetched.own_bytes = copy;
-    own.fetched.frame = nullptr;
+    rebuilt.own_bytes = copy;
   }
-  own.run();
-  if (own.watch.empty()) return done({.outcome = Outcome::damaged});
-  if (is_watched) watch(slot, own.watch);
-  done(own.fetched);
+  PageWatch seen;  // NOLINT(*-member-init)
+  if (!Patch::apply(sketcher(), packed, rebuilt.own_bytes.first<kPageBytes>(), seen))
+    return done({.outcome = Outcome::damaged});
+  if (is_watched) watch(slot, seen);
+  if (packed.empty()) return done(fetched);
+  rebuilt.bytes = rebuilt.own_bytes;
+  rebuilt.frame = nullptr;
+  done(rebuilt);
 }
 
 // A lender that wants a patched page cannot be given its base, so the page becomes the base.
@@ -229,40 +269,48 @@ void Patches::evicted(Slot slot, Frame frame, Age age) {
   if (!watches_.find(slot).empty()) learn(false);
   watches_.erase(slot);
   settle();
-  if (frame && !patches_.find(slot).empty()) return rebase(slot, std::move(frame), age);
+  if (frame && !patch_of(slot).empty()) return rebase(slot, std::move(frame), age);
   if (base_of(slot) != kZeros) scratch_.pages().evicted(base_of(slot), std::move(frame), age);
 }
 
 // The patch goes last. Should the daemon die before, it changes nothing in the new base.
 void Patches::rebase(Slot slot, Frame frame, Age age) {
   const Slot base = scratch_.store(std::move(frame), age);
+  const Slot old = base_of(slot);
+  published_->set_base(slot, base);
   bases_.set(slot - kFirstSlot, base);
   watches_.erase(slot);
-  patches_.erase(slot);
-  release_base(std::exchange(entry_of(slot).base, base));
+  erase_patch(slot);
+  release_base(old);
 }
 
 // It is not worth a read from the disk.
 void Patches::write_out_if_unused() {
   if (entries_.empty()) return;
-  const Slot slot = kFirstSlot + static_cast<Slot>(++hand_ % entries_.size());
-  if (pool_.evictions_ - entry_of(slot).used < kMemoriesUnused * memory_.limit() ||
-      patches_.find(slot).empty()) {
-    return;
-  }
-  write_out(slot, Urgency::guess);
+  const Slot slot = next_in_turn();
+  if (pool_.evictions_ - entry_of(slot).used >= kMemoriesUnused * memory_.limit() &&
+      !patch_of(slot).empty())
+    write_out(slot, Urgency::guess);
+}
+
+void Patches::write_out_compressed() {
+  if (compressed_bytes_ == 0) return;
+  if (const Slot slot = next_in_turn(); is_compressed(slot)) write_out(slot, Urgency::guess);
 }
 
 // No memory can be waited for, since the patches may have it all. One page may always go ahead.
 bool Patches::shed() {
-  const auto has_excess = [this] { return !patches_.empty() && pool_.pages_ > budget(); };
+  const auto has_excess = [this] {
+    return !patches_.empty() && (uncompressed_pages() > budget() ||
+                                 pool_.pages_ - uncompressed_pages() > compressed_budget());
+  };
   least_own_ = std::min(least_own_, memory_.own());
   const size_t ceiling = std::max(least_own_ + kSheddingPages, memory_.limit());
   size_t room = std::clamp<size_t>(ceiling - std::min(ceiling, memory_.own()), 1, kSheddingPages);
   room -= std::min(room, writing_out_);
   for (size_t looks = 0; looks < kLooksToShed && room > 0 && has_excess(); ++looks) {
-    const Slot slot = kFirstSlot + static_cast<Slot>(++hand_ % entries_.size());
-    if (patches_.find(slot).empty()) continue;
+    const Slot slot = next_in_turn();
+    if (patch_of(slot).empty()) continue;
     --room;
     write_out(slot, Urgency::ahead);
   }
@@ -273,41 +321,31 @@ void Patches::write_out(Slot slot, Urgency urgency) {
   ++writing_out_;
   fetch(slot, urgency, [this, slot, urgency](const Fetched& fetched) {
     --writing_out_;
-    if (fetched.bytes.empty() || patches_.find(slot).empty()) return;
+    if (fetched.bytes.empty() || patch_of(slot).empty()) return;
     // Nothing has been charged for its frame.
     if (urgency == Urgency::guess && !memory_.can_spare_frame()) return;
     rebase(slot, memory_.copy_to_frame(fetched.bytes), 0);
   });
 }
 
-void Patches::use(std::unique_ptr<Sketcher> sketcher) {
-  sketcher_ = std::move(sketcher);
-  key_ = {owner_, {}, sketcher_->key()};
+void Patches::use(std::shared_ptr<PublishedPatches> published) {
+  published_ = std::move(published);
+  key_ = {owner_, {}, published_->sketcher.key()};
 }
 
-const Sketcher& Patches::sketcher() {
-  if (!sketcher_) use(std::make_unique<Sketcher>());
-  return *sketcher_;
+const std::shared_ptr<PublishedPatches>& Patches::published() {
+  if (!published_) use(std::make_shared<PublishedPatches>());
+  return published_;
 }
 
 bool Patches::would_watch(Slot slot) {
   return base_of(slot) != kZeros && (paid_ >= kLeastPaid || ++unwatched_ % kTrialPeriod == 0);
 }
 
-Patches::Slot Patches::lend(Slot slot, Rebuild& rebuild) {
-  Entry& entry = entry_of(slot);
-  entry.used = pool_.evictions_;
-  scratch_.retain(entry.base);
-  const Bytes packed = patches_.find(slot);
-  rebuild.patch.assign(packed.begin(), packed.end());
-  rebuild.slot = slot;
-  rebuild.is_watched = would_watch(slot);
-  return entry.base;
-}
-
-// The patch may have been written out meanwhile.
-void Patches::watch_rebuilt(const Rebuild& rebuild, Slot base) {
-  if (rebuild.is_watched && base_of(rebuild.slot) == base) watch(rebuild.slot, rebuild.watch);
+// If the patch has been written out meanwhile, the watch only names more words than it need.
+void Patches::fetched(Slot slot, const PageWatch* watch) {
+  if (slot >= kFirstSlot) entry_of(slot).used = pool_.evictions_;
+  if (watch != nullptr) this->watch(slot, *watch);
 }
 
 uint32_t Patches::watch_period() const {
@@ -315,20 +353,11 @@ uint32_t Patches::watch_period() const {
   return paid_ >= kLeastPaid ? 1 : kTrialPeriod;
 }
 
-void Patches::watch_fetched(Slot slot, const Sketch& sketch) {
-  const struct {
-    Sketch sketch;
-    Words none;
-  } watched{sketch, {}};
-  watch(slot,
-        std::as_bytes(std::span(&watched, 1)).first(sizeof sketch + watched.none.bytes().size()));
-}
-
 // Nothing has been charged for its frame.
-void Patches::watch(Slot slot, Bytes watch) {
+void Patches::watch(Slot slot, const PageWatch& watch) {
   if (most_words() == 0 || !memory_.can_spare_frame()) return;
   watches_.erase(slot);
-  watches_.put(slot, watch);
+  watches_.put(slot, watch.bytes());
   settle();
 }
 
@@ -336,10 +365,18 @@ size_t Patches::budget() const {
   return std::min(memory_.tuning().patch_pool, Shelves::kMaxFrames / 2);
 }
 
+size_t Patches::compressed_budget() const {
+  return std::min(memory_.tuning().compressed_pool, Shelves::kMaxFrames / 2);
+}
+
+size_t Patches::uncompressed_pages() const {
+  return pool_.pages_ - std::min(pool_.pages_, pool_.compressed_bytes_ / kPageBytes);
+}
+
 // As the pool fills, only ever smaller patches are made, which save the most for their memory.
 size_t Patches::most_words() const {
-  if (pool_.pages_ >= budget()) return 0;
-  return std::min(kMaxWords, 2 * kMaxWords * (budget() - pool_.pages_) / budget());
+  const size_t room = budget() - std::min(budget(), uncompressed_pages());
+  return room == 0 ? 0 : std::min(Words::kMost, 2 * Words::kMost * room / budget());
 }
 
 void Patches::learn(bool paid) { paid_ += ((paid ? 1 : 0) - paid_) / kOutcomesRecalled; }

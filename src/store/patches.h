@@ -1,23 +1,24 @@
 #pragma once
 
 #include "core/base/pool.h"
-#include "store/compressed/shelves.h"
-#include "store/rebuild.h"
+#include "store/published_patches.h"
 #include "store/scratch.h"
+#include "store/shelves.h"
 
 namespace pagelend {
 
 /// Stands in front of a job's Scratch, and spares it the pages that have changed only a little.
 /// Such a page is kept as the slot that it came from, whose copies on disk and at a lender stay as
 /// they are, and a patch in this node's memory. So it leaves as cheaply as a clean page. A page
-/// that is mostly zeros is a patch alone. A patch that stays unused is written out after all.
+/// that is mostly zeros is a patch alone, and so is one that is kept compressed. A patch that stays
+/// unused is written out after all.
 ///
 /// Its slots are the Scratch's, and from kFirstSlot on its own. Core's thread only.
 class Patches : public PageSet {
  public:
   using Slot = Scratch::Slot;
-  static constexpr Slot kEndOfSlots = Slot{1} << 31U;
-  static constexpr Slot kFirstSlot = kEndOfSlots / 16 * 15;
+  static constexpr Slot kEndOfSlots = PublishedPatches::kZeros;
+  static constexpr Slot kFirstSlot = PublishedPatches::kFirstSlot;
 
   /// What the patches of all jobs on a node share.
   class Pool {
@@ -34,6 +35,8 @@ class Patches : public PageSet {
     std::function<void(ptrdiff_t pages)> grew_;
     std::vector<Patches*> members_;
     size_t pages_ = 0;
+    /// The part of them that compressed pages take.
+    size_t compressed_bytes_ = 0;
     uint32_t evictions_ = 0;
   };
 
@@ -52,19 +55,23 @@ class Patches : public PageSet {
   /// It may have been `sketched` already, under `key`.
   std::optional<Slot> store(std::optional<Slot> before, Bytes page, Age age,
                             const Sketcher::Result* sketched = nullptr);
-  /// For a slot without a patch that was fetched past this. One such page in `watch_period` is
-  /// worth it, and none if that is 0.
-  void watch_fetched(Slot slot, const Sketch& sketch);
+  /// The same for a page that is to stay in the node. Nothing if it does not shrink to half.
+  std::optional<Slot> compress(Bytes page, const Sketcher::Result* sketched = nullptr);
+  /// Whether the node has room for that. One that is clean needs more, since it could have left
+  /// for nothing, and must be written if there is none next time.
+  bool may_compress(bool is_clean) const;
+  bool is_compressed(Slot slot) { return slot >= kFirstSlot && entry_of(slot).is_compressed; }
+  size_t compressed_pages() const { return compressed_bytes_ / kPageBytes; }
+  /// Call it for each page that the job evicts while compressed ones do not pay.
+  void write_out_compressed();
+
+  /// For whoever fetches and patches pages past this.
+  const std::shared_ptr<PublishedPatches>& published();
+  Slot base_of(Slot slot) const { return slot < kFirstSlot ? slot : published_->base_of(slot); }
+  /// Call it for each of those. One page in `watch_period` is worth a watch, and none if that is 0.
+  void fetched(Slot slot, const PageWatch* watch);
   uint32_t watch_period() const;
-  /// Whether it is a patch to a slot of the Scratch.
-  bool has_base(Slot slot) { return slot >= kFirstSlot && base_of(slot) != kZeros; }
-  Slot base_of(Slot slot) { return slot < kFirstSlot ? slot : entry_of(slot).base; }
-  /// Prepares the rebuild of such a slot for whoever fetches its base past this. Gives that base,
-  /// which keeps its content until `end_loan`.
-  Slot lend(Slot slot, Rebuild& rebuild);
-  void watch_rebuilt(const Rebuild& rebuild, Slot base);
-  void end_loan(Slot base) { release_base(base); }
-  const Sketcher& sketcher();
+
   /// Empty while sketches would be of little use.
   Bytes key() const;
   /// After `expect`, these bring what `store` reads into the processor's cache, one after the
@@ -106,13 +113,12 @@ class Patches : public PageSet {
   void at_home(Slot slot) override;
 
  private:
-  /// The base of a patch that is alone.
-  static constexpr Slot kZeros = kEndOfSlots;
+  static constexpr Slot kZeros = PublishedPatches::kZeros;
 
   /// It has no patch once that has been written out, or while only dirty pages refer to it.
   struct Entry {
-    Slot base = 0;
-    uint32_t references = 0;
+    uint32_t references : 31 = 0;
+    bool is_compressed : 1 = false;
     /// By the pool's clock.
     uint32_t used = 0;
   };
@@ -128,17 +134,27 @@ class Patches : public PageSet {
   Entry& entry_of(Slot slot) { return entries_[slot - kFirstSlot]; }
   std::optional<Slot> store_changes(Slot before, Bytes page, Age age,
                                     const Sketcher::Result* sketched);
-  Slot add(Slot base, const Patch::Check& check, const Words& words, Bytes page);
+  uint64_t mac_of(Bytes page, const Sketcher::Result* sketched);
+  Slot add(Slot base, Bytes packed);
+  Slot add(Slot base, uint64_t mac, const Words& words, Bytes page);
+  /// Empty if it has none. It lasts until the next change.
+  Bytes patch_of(Slot slot) const { return published_ ? published_->patch_of(slot) : Bytes(); }
+  void put_patch(Slot slot, Bytes packed);
+  void erase_patch(Slot slot);
+  void count_compressed(size_t more_bytes);
   void rebuild(Slot slot, Slot base, const Fetched& fetched, const FetchDone& done);
   void rebase(Slot slot, Frame frame, Age age);
   void release_base(Slot base);
+  Slot next_in_turn() { return kFirstSlot + static_cast<Slot>(++hand_ % entries_.size()); }
   void write_out_if_unused();
   void write_out(Slot slot, Urgency urgency);
   size_t budget() const;
-  void use(std::unique_ptr<Sketcher> sketcher);
-  Sketcher::Result sketch(Bytes page) { return sketcher()(page); }
+  size_t compressed_budget() const;
+  size_t uncompressed_pages() const;
+  void use(std::shared_ptr<PublishedPatches> published);
+  const Sketcher& sketcher() { return published()->sketcher; }
   bool would_watch(Slot slot);
-  void watch(Slot slot, Bytes watch);
+  void watch(Slot slot, const PageWatch& watch);
   size_t most_words() const;
   void learn(bool paid);
   void settle();
@@ -147,7 +163,7 @@ class Patches : public PageSet {
   Scratch& scratch_;
   Pool& pool_;
   /// It has 8 KiB of key, which a job that fetches nothing does without.
-  std::unique_ptr<Sketcher> sketcher_;
+  std::shared_ptr<PublishedPatches> published_;
   kept::Id owner_;
   kept::Record<kept::Patches> key_;
   /// Each entry's base, for the next daemon.
@@ -155,9 +171,12 @@ class Patches : public PageSet {
   std::deque<Entry> entries_;
   std::vector<Slot> free_slots_;
   pagelend::Pool<Awaited> awaited_{kRunPages};
-  /// For a resident page, its Sketch as it was fetched, and the Words that were not its base's.
+  /// For a resident page, its PageWatch.
   Shelves watches_{memory_};
-  Shelves patches_{memory_, owner_};
+  Shelves patches_{memory_, owner_,
+                   [this](Slot slot, Bytes packed) { published_->set_patch(slot, packed); }};
+  PageCodec codec_;
+  size_t compressed_bytes_ = 0;
   size_t pages_ = 0;
   /// Where the search for unused patches stands.
   size_t hand_ = 0;

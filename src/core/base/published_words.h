@@ -13,11 +13,11 @@ namespace pagelend {
 class PublishedWords {
  public:
   uint64_t operator[](uint32_t index) const {
-    const Branch* branch = root_[index / kLeaf / kBranch].load(std::memory_order_acquire);
-    if (branch == nullptr) return 0;
-    const Leaf* leaf = (*branch)[index / kLeaf % kBranch].load(std::memory_order_acquire);
-    return leaf == nullptr ? 0 : (*leaf)[index % kLeaf].load(std::memory_order_acquire);
+    const std::atomic<uint64_t>* word = find(index);
+    return word == nullptr ? 0 : word->load(std::memory_order_acquire);
   }
+  /// Brings it into the processor's cache.
+  void expect(uint32_t index) const { __builtin_prefetch(find(index)); }
 
   void set(uint32_t index, uint64_t word) {
     if ((*this)[index] == word) return;
@@ -35,6 +35,13 @@ class PublishedWords {
   static constexpr uint32_t kBranch = 2048;
   using Leaf = std::array<std::atomic<uint64_t>, kLeaf>;
   using Branch = std::array<std::atomic<Leaf*>, kBranch>;
+
+  const std::atomic<uint64_t>* find(uint32_t index) const {
+    const Branch* branch = root_[index / kLeaf / kBranch].load(std::memory_order_acquire);
+    if (branch == nullptr) return nullptr;
+    const Leaf* leaf = (*branch)[index / kLeaf % kBranch].load(std::memory_order_acquire);
+    return leaf == nullptr ? nullptr : &(*leaf)[index % kLeaf];
+  }
 
   template <class Part>
   static Part& grown(std::atomic<Part*>& link, std::vector<std::unique_ptr<Part>>& all) {

@@ -72,8 +72,8 @@ struct Tuning {
   /// A mapping that it has hardly touched is reserved in blocks of this size. Each costs a fault.
   /// One that is smaller than a huge page is not worth that, so a small job has none.
   size_t reserved_block = memory_pages < 256 * 192 ? 0 : std::bit_floor(part(192, 0, 4096));
-  /// The compressed tier, while it pays.
-  size_t compressed_tier = part(4);
+  /// Pages that stay in the node compressed, while that pays.
+  size_t compressed_pool = part(4);
   /// Patches and sketches, which spare writes of pages that changed little.
   size_t patch_pool = part(8);
 };

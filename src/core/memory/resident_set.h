@@ -41,9 +41,9 @@ class Tenant {
   void keep(ResidenceId residence, uint64_t key, PageUse& use);
   /// The time since the page was last used, estimated from what faults tell.
   Age age(const PageUse& use) const;
-  /// Whether the page was a victim, and a 32nd of memory has not been evicted since.
-  bool has_just_left(const PageUse& use) const {
-    return use.evicted == 1 && policy_.classes().absence(use) < 1.0 / 32;
+  /// Whether the page was a victim, and this part of memory has not been evicted since.
+  bool has_just_left(const PageUse& use, double part = 1.0 / 32) const {
+    return use.evicted == 1 && policy_.classes().absence(use) < part;
   }
 
   /// Evicts up to this many pages at once, for the sake of a cap. Gives how many it found.

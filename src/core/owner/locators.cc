@@ -5,18 +5,17 @@
 namespace pagelend {
 namespace {
 
-/// An entry is one word: whether it is hidden, its place's number, and the low bits of its version.
+/// An entry is one word: its place's number, and the low bits of its version.
 /// Those tell a page's versions apart by themselves. So a reader who meets a place that has just
 /// been given to another lender names no other version of the page, and only misses.
 constexpr unsigned kLowBits = 48;
 constexpr uint64_t kLow = (uint64_t{1} << kLowBits) - 1;
-constexpr uint64_t kHidden = uint64_t{1} << 63U;
-constexpr uint32_t kMostPlaces = kHidden >> kLowBits;
+constexpr uint32_t kMostPlaces = 1U << 15U;
 /// A place's address beside the versions' high bits, and its boot id. The first is zero once the
 /// place has been withdrawn.
 constexpr uint32_t kWordsInPlace = 3;
 
-uint32_t number_in(uint64_t entry) { return static_cast<uint32_t>((entry & ~kHidden) >> kLowBits); }
+uint32_t number_in(uint64_t entry) { return static_cast<uint32_t>(entry >> kLowBits); }
 
 }  // namespace
 
@@ -24,7 +23,7 @@ std::optional<Locator> Locators::find(PageIndex index) const {
   const uint64_t entry = entries_[index / pages_in_entry_];
   if (const Aliases* aliases = aliases_; entry == 0 && aliases != nullptr)
     return aliases->find(index);
-  if (entry == 0 || entry >= kHidden || is_closed_) return std::nullopt;
+  if (entry == 0 || is_closed_) return std::nullopt;
   const uint32_t at = number_in(entry) * kWordsInPlace;
   const uint64_t head = places_[at];
   if (head == 0) return std::nullopt;
@@ -51,11 +50,6 @@ void Locators::withdraw_at(const Peer& lender) {
   }
 }
 
-void Locators::hide(PageIndex index, bool is_hidden) {
-  const uint32_t at = index / pages_in_entry_;
-  entries_.set(at, (entries_[at] & ~kHidden) | (is_hidden ? kHidden : 0));
-}
-
 uint32_t Locators::number_of(const Place& place) {
   if (const auto found = numbers_.find(place); found != numbers_.end()) return found->second;
   if (free_numbers_.empty()) {
@@ -76,7 +70,7 @@ uint32_t Locators::number_of(const Place& place) {
 void Locators::replace(PageIndex index, uint64_t copy) {
   const uint32_t at = index / pages_in_entry_;
   const uint64_t before = entries_[at];
-  entries_.set(at, (before & kHidden) | copy);
+  entries_.set(at, copy);
   const uint32_t number = number_in(before);
   if (number == 0 || --uses_[number].entries > 0) return;
   if (places_[number * kWordsInPlace] != 0) numbers_.erase(uses_[number].place);

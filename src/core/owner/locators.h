@@ -63,9 +63,7 @@ class Locators {
   void withdraw(PageIndex index);
   /// All that has been published of that lender so far.
   void withdraw_at(const Peer& lender);
-  /// A hidden page is not found, whatever is published of it.
-  void hide(PageIndex index, bool is_hidden);
-  /// While it is closed, no page is.
+  /// While it is closed, no page is found.
   void set_closed(bool is_closed) {
     if (is_closed_ != is_closed) is_closed_ = is_closed;
   }

@@ -54,6 +54,20 @@ bool Evictor::needs_push(PageRef page) {
   return page.range().bytes() == kPageBytes && set.wants_bytes(index);
 }
 
+bool Evictor::would_compress(PageRef page, bool is_clean) {
+  return slots_.compression.would_try() && !page.chunk->file &&
+         page.range().bytes() == kPageBytes && slots_.patches().may_compress(is_clean) &&
+         !(is_clean && slots_.patches().base_of(page->slot) == PublishedPatches::kZeros);
+}
+
+std::optional<Slots::Slot> Evictor::compress(PageRef page, bool is_clean, const std::byte* bytes,
+                                             const Sketcher::Result* sketched) {
+  if (bytes == nullptr || !would_compress(page, is_clean)) return std::nullopt;
+  const auto slot = slots_.patches().compress({bytes, kPageBytes}, sketched);
+  slots_.compression.tried(slot.has_value());
+  return slot;
+}
+
 void Evictor::post() {
   // Only an idle agent is asked whether it is fruitless, which ends a search among pinned pages.
   if (to_replace_ > 0 && !is_busy()) trim(std::exchange(to_replace_, 0));
@@ -79,7 +93,7 @@ void Evictor::post() {
     if (!of_file && orders_->distrusts_clean_pages()) space_.make_dirty(page);
     Task task = Task::take_dirty;
     if (page->state == Page::State::clean)
-      task = needs_push(page) ? Task::copy_and_drop : Task::drop;
+      task = needs_push(page) || would_compress(page, true) ? Task::copy_and_drop : Task::drop;
     if (task != Task::drop) copied_bytes += page.range().bytes();
     batch.push_back({.range = page.range(), .task = task, .of_file = of_file, .key = page.key()});
     if (page->source == Page::Source::scratch) batch.back().slot = uint32_t{page->slot};
@@ -100,7 +114,7 @@ void Evictor::offer_key(bool is_wanted) {
   using Way = job::Sketching::Way;
   job::Sketching& sketching = orders_->sketching();
   const Bytes key = is_wanted ? slots_.patches().key() : Bytes();
-  std::ranges::copy(key, sketching.key.begin());
+  if (!key.empty()) std::memcpy(sketching.key.data(), key.data(), key.size());
   sketching.way = Sketcher::goes_by_blocks() ? Way::by_blocks : Way::by_half_blocks;
   if (key.empty()) sketching.way = Way::none;
 }
@@ -241,16 +255,25 @@ void Evictor::settle(const Orders::Entry& order, Orders::State state, const std:
 
 void Evictor::count_success() {
   slots_.patches().tick();
+  slots_.compression.evicted(quota_.limit(), status_.counters().lines);
+  if (!slots_.compression.pays()) slots_.patches().write_out_compressed();
   refusals_ -= std::min(refusals_, kRefusalsForEachEviction);
   if (++evicted_since_fruitless_ > space_.residency().size() / 8) fruitless_rounds_ = 0;
 }
 
 void Evictor::release_clean(PageRef page, const std::byte* bytes) {
   const Age age = space_.residency().leave(page);
+  status_.count([](PagingCounters& counters) { ++counters.evicted_clean; });
+  if (const auto compressed = compress(page, true, bytes, nullptr)) {
+    const Slots::Slot old = page->slot;
+    kept::in_order();
+    page->slot = *compressed;
+    kept::in_order();
+    return slots_.release(old);
+  }
   const auto [set, index] = space_.stored(page);
   set.evicted(index, bytes != nullptr && set.wants_bytes(index) ? frame_of(page, bytes) : Frame(),
               age);
-  status_.count([](PagingCounters& counters) { ++counters.evicted_clean; });
 }
 
 void Evictor::store_dirty(PageRef page, const Orders::Entry& order, const std::byte* bytes) {
@@ -264,11 +287,11 @@ void Evictor::store_dirty(PageRef page, const Orders::Entry& order, const std::b
     status_.count([](PagingCounters& counters) { ++counters.evicted_zero; });
   } else {
     const auto followed_slot = followed ? std::optional(before.slot) : std::nullopt;
-    const auto patched = page.range().bytes() == kPageBytes
-                             ? slots_.patches().store(followed_slot, {bytes, kPageBytes}, age,
-                                                      order.is_sketched ? &sketched : nullptr)
-                             : std::nullopt;
-    page->slot = patched ? *patched : store_whole(page, bytes, age);
+    const Sketcher::Result* sketch = order.is_sketched ? &sketched : nullptr;
+    std::optional<Slots::Slot> slot = compress(page, false, bytes, sketch);
+    if (!slot && page.range().bytes() == kPageBytes)
+      slot = slots_.patches().store(followed_slot, {bytes, kPageBytes}, age, sketch);
+    page->slot = slot ? *slot : store_whole(page, bytes, age);
     page->source = Page::Source::scratch;
     status_.count([](PagingCounters& counters) { ++counters.evicted_dirty; });
   }

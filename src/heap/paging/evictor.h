@@ -44,6 +44,9 @@ class Evictor {
 
  private:
   bool needs_push(PageRef page);
+  bool would_compress(PageRef page, bool is_clean);
+  std::optional<Slots::Slot> compress(PageRef page, bool is_clean, const std::byte* bytes,
+                                      const Sketcher::Result* sketched);
   void evict_from_image(PageRef page);
   void offer_key(bool is_wanted);
   Orders::Settle settling();

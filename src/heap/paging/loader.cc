@@ -54,10 +54,7 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
     observer->loading(page.range(),
                       !page.chunk->image || !page.chunk->image->has(page.file_page()));
   }
-  Crew::Taken taken = crew != nullptr ? crew->take(page, fault, writable) : Crew::Taken{};
-  load.is_ordered = taken.is_taken;
-  load.patch = std::move(taken.loan);
-  load.has_ordered_fault = taken.has_fault;
+  load.is_ordered = crew != nullptr && crew->take(page, fault.has_value(), writable);
   if (fault) load.faults.push_back(*fault);
   page->state = State::loading;
   loads_.insert_or_assign(page.key(), OwnedLoad(&load));
@@ -140,20 +137,19 @@ void Loader::expect_write(PageRef page) {
   if (load.is_ordered) crew->entry_of(page).order(load.writable);
 }
 
-Loader::OwnedLoad Loader::take_ordered(PageRef page, const PageEnded& ended) {
+Loader::OwnedLoad Loader::take_ordered(PageRef page) {
   if (page->state != State::loading) return nullptr;
   OwnedLoad load = take(page.key());
-  if (load->has_ordered_fault && ended.waiters > 0) load->faults.erase(load->faults.begin());
   if (!load->faults.empty()) memory_.wake(page.range());
   if (load->receipt) load->receipt->installed = true;
-  if (load->patch) load->patch->installed();
   return load;
 }
 
 void Loader::installed_by_shard(PageRef page, const PageEnded& ended, Charge charge) {
-  const OwnedLoad load = take_ordered(page, ended);
+  const OwnedLoad load = take_ordered(page);
   PageObserver* observer = space_.residency().observer;
-  if (!load && observer != nullptr) observer->loading(page.range(), ended.fetch.has_value());
+  if (!load && observer != nullptr)
+    observer->loading(page.range(), ended.fetch || !page.chunk->image);
   const bool has_waiters = load && !load->faults.empty();
   status_.count([&](PagingCounters& counters) {
     ++(ended.fetch ? counters.remote : counters.local);
@@ -169,15 +165,27 @@ void Loader::installed_by_shard(PageRef page, const PageEnded& ended, Charge cha
   if (page->resident()) return is_demanded ? space_.residency().touch(page) : void();
   const bool is_dirty = ended.end == PageEnded::End::dirty;
   enter(page, is_dirty, is_demanded, load && !ended.is_on_credit ? load->charge : charge);
-  if (is_dirty) space_.make_dirty(page);
 }
 
+// A page that was compressed would stay in memory twice if it kept its slot.
 void Loader::enter(PageRef page, bool is_dirty, bool is_demanded, Charge& charge) {
   Image* image = page.chunk->image.get();
   if (image != nullptr && !image->needs_payer(page.file_page(), *this, is_demanded, charge))
     return space_.residency().share(page);
+  if (page->source == Page::Source::scratch) {
+    Patches& patches = space_.slots().patches();
+    const bool was_compressed = patches.is_compressed(page->slot);
+    const double part =
+        static_cast<double>(patches.compressed_pages()) / static_cast<double>(quota_.limit());
+    if (is_demanded) {
+      space_.slots().compression.faulted(was_compressed,
+                                         quota_.tenant().has_just_left(page->use, part));
+    }
+    is_dirty |= was_compressed;
+  }
   const auto arrival = is_demanded ? Residency::Arrival::demanded : Residency::Arrival::prefetched;
   space_.residency().arrive(page, is_dirty ? State::dirty : State::clean, arrival, charge);
+  if (is_dirty) space_.make_dirty(page);
 }
 
 void Loader::take_order_back(uint64_t key) {
@@ -186,7 +194,6 @@ void Loader::take_order_back(uint64_t key) {
   const PageRef page = space_.table().at_key(key);
   if (!crew->entry_of(page).take_back()) return;
   found->second->is_ordered = false;
-  found->second->patch.reset();
   found->second->claim ? resume(key) : fetch(*found->second, page);
 }
 
@@ -397,9 +404,8 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
   if (load.charge.pages() > 0 || !load.faults.empty()) count(load, page);
   if (load.receipt) load.receipt->installed = true;
   const bool dirty = install.writable || (filled.overlap && !page.is_read_only());
-  enter(page, dirty, !load.faults.empty(), load.charge);
   const OwnedLoad over = take(load.key);
-  if (dirty) space_.make_dirty(page);
+  enter(page, dirty, !load.faults.empty(), load.charge);
 }
 
 // The load is among the delayed ones meanwhile.

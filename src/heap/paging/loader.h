@@ -6,7 +6,7 @@
 #include "heap/paging/address_space.h"
 #include "heap/paging/held_page.h"
 #include "heap/paging/known_access.h"
-#include "heap/shards/patch_loan.h"
+#include "heap/shards/desk.h"
 
 namespace pagelend::pager {
 
@@ -119,9 +119,6 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
     bool lies_in = false;
     /// A shard has it in hand.
     bool is_ordered = false;
-    /// That has the first of `faults` too, but knows only its page.
-    bool has_ordered_fault = false;
-    std::unique_ptr<PatchLoan> patch;
     /// For a page of an image.
     std::optional<Image::Claim> claim;
   };
@@ -134,7 +131,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   static Pool<Load>& pool();
   OwnedLoad take(uint64_t key);
   /// Null unless the loop has waited for this page, which a shard has installed.
-  OwnedLoad take_ordered(PageRef page, const PageEnded& ended);
+  OwnedLoad take_ordered(PageRef page);
 
   void prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
                         bool writable, const std::shared_ptr<Receipt>& receipt);

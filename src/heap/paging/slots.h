@@ -1,5 +1,6 @@
 #pragma once
 
+#include "heap/paging/compression_choice.h"
 #include "heap/paging/late_releases.h"
 #include "heap/paging/twins.h"
 #include "store/patches.h"
@@ -54,6 +55,7 @@ class Slots {
   Twins& twins() { return twins_; }
   /// It may be null.
   Reads* reads = nullptr;
+  CompressionChoice compression;
 
  private:
   /// So the slots that wait take at most a thousandth of the job's memory.

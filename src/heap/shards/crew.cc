@@ -25,12 +25,12 @@ Crew::Crew(Timers& timers, Quota& quota, AddressSpace& space, ProcessMemory& mem
       publish_(timers, [this] {
         for (; ordered_ != 0; ordered_ &= ordered_ - 1) {
           ShardDriver& driver = *drivers_[static_cast<size_t>(std::countr_zero(ordered_))];
-          driver.shard().desk().publish_orders();
+          driver.shard().desk().orders.publish();
           driver.kick();
         }
       }) {
   commons_->lanes = memory_.lanes();
-  commons_->sketcher = space_.slots().patches().sketcher();
+  commons_->patches = space_.slots().patches().published();
   loader_.crew = this;
 }
 
@@ -110,7 +110,7 @@ void Crew::deal(size_t shards) {
 void Crew::take_work_back() {
   if (std::exchange(taken_back_in_, stage_) == stage_) return;
   for (const auto& driver : active()) {
-    driver->shard().desk().publish_orders();
+    driver->shard().desk().orders.publish();
     if (is_resting()) driver->shard().drop_work();
   }
   creditor_.recall(is_resting());
@@ -180,10 +180,11 @@ void Crew::enter(const PageEnded& ended, PageRef page, ShardDesk& desk) {
   if (ended.end == End::declined) return;
   PL_CHECK(page && (page.chunk->image || !page->resident()));
   entry_of(page).heard();
-  if (ended.is_sketched) {
-    desk.sketches.drain(
-        [&](const Sketch& sketch) { space_.slots().patches().watch_fetched(page->slot, sketch); },
-        1);
+  Patches& patches = space_.slots().patches();
+  if (ended.is_watched) {
+    desk.watches.drain([&](const PageWatch& watch) { patches.fetched(page->slot, &watch); }, 1);
+  } else if (ended.is_patched) {
+    patches.fetched(page->slot, nullptr);
   }
   Charge charge = ended.is_on_credit ? creditor_.charge().split_off(1) : Charge();
   Image* image = page.chunk->image.get();
@@ -191,7 +192,7 @@ void Crew::enter(const PageEnded& ended, PageRef page, ShardDesk& desk) {
   if (ended.end == End::incomplete) {
     space_.mark_incomplete(page);
   } else {
-    PL_CHECK(ended.fetch ? ended.is_patched || ended.fetch->index == index : image != nullptr);
+    PL_CHECK(ended.is_patched || (ended.fetch ? ended.fetch->index == index : image != nullptr));
     ++tally_.arrived;
     loader_.installed_by_shard(page, ended, std::move(charge));
   }
@@ -202,46 +203,24 @@ void Crew::fetch_declined() {
   for (const uint64_t key : std::exchange(declined_, {})) loader_.take_order_back(key);
 }
 
-Crew::Taken Crew::take(PageRef page, std::optional<Time> fault, bool is_written) {
+bool Crew::take(PageRef page, bool is_awaited, bool is_written) {
   Offers::Entry entry = entry_of(page);
   if (!entry && offering_.offer_chunk_of(page)) {
     entry = entry_of(page);
     ++offered_chunks_;
   }
-  if (!entry || !is_running()) return {.is_taken = !entry.take_back()};
-  Taken taken{.is_taken = true};
-  const size_t shard = entry.get().lane % size_;
-  ShardDesk& desk = drivers_[shard]->shard().desk();
-  if (desk.orders.room() == 0 || desk.faults.room() == 0) return {.is_taken = !entry.take_back()};
-  taken.loan = lend_patch(page, entry);
-  // A shard has refused any other fault already.
+  // A shard has refused a fault already.
+  if (!entry || !is_running() || is_awaited) return !entry.take_back();
   const Offers::Offer offer = entry.get();
-  if (!taken.loan && (fault || !(commons_->offers.is_at_hand(offer) || commons_->locate(offer))))
-    return {.is_taken = !entry.take_back()};
-  if (entry.order(is_written) != Offers::State::offered && !fault) return taken;
-  PL_CHECK(fault ? desk.faults.push({.address = page.origin(), .seen = *fault})
-                 : desk.orders.push(page.origin()));
-  taken.has_fault = fault.has_value();
+  const size_t shard = offer.lane % size_;
+  ShardDesk& desk = drivers_[shard]->shard().desk();
+  if (desk.orders.room() == 0 || !(commons_->offers.is_at_hand(offer) || commons_->can_get(offer)))
+    return !entry.take_back();
+  if (entry.order(is_written) != Offers::State::offered) return true;
+  PL_CHECK(desk.orders.push(page.origin()));
   ordered_ |= 1U << shard;
   publish_.soon();
-  return taken;
-}
-
-// No shard can claim such a page by its own slot, for which no lender is ever known.
-std::unique_ptr<PatchLoan> Crew::lend_patch(PageRef page, Offers::Entry entry) {
-  Patches& patches = space_.slots().patches();
-  if (page->source != Page::Source::scratch || !patches.has_base(page->slot) ||
-      commons_->vacant_patches.empty()) {
-    return nullptr;
-  }
-  Offers::Offer offer = entry.get();
-  offer.index = patches.base_of(page->slot);
-  if (!commons_->offers.locate(offer) || !entry.take_back()) return nullptr;
-  auto loan = std::make_unique<PatchLoan>(commons_, patches, Patches::Slot{page->slot});
-  offer.index = loan->number();
-  offer.is_patched = offer.is_ordered = 1;
-  commons_->offers.offer(page.origin(), offer);
-  return loan;
+  return true;
 }
 
 }  // namespace pagelend::pager

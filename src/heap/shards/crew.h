@@ -65,15 +65,9 @@ class Crew {
   void fetch_declined();
   Faults take_faults() { return std::exchange(faults_, {}); }
 
-  struct Taken {
-    /// A shard has the page in hand, and news will follow. Otherwise none will install it.
-    bool is_taken = false;
-    /// The shard also wakes the thread, if it installs the page.
-    bool has_fault = false;
-    std::unique_ptr<PatchLoan> loan;
-  };
-  /// For the loader, before it starts on an absent page. `fault` is as there.
-  Taken take(PageRef page, std::optional<Time> fault, bool is_written);
+  /// For the loader, before it starts on an absent page. True if a shard has the page in hand, and
+  /// news will follow. Otherwise none will install it.
+  bool take(PageRef page, bool is_awaited, bool is_written);
   /// The entry of a page that it has taken.
   Offers::Entry entry_of(PageRef page) const { return commons_->offers.find(page.range().start); }
 
@@ -87,7 +81,6 @@ class Crew {
   void hear(ShardDesk& desk);
   void tell_sets();
   void enter(const PageEnded& ended, PageRef page, ShardDesk& desk);
-  std::unique_ptr<PatchLoan> lend_patch(PageRef page, Offers::Entry entry);
   void count_bytes();
 
   Timers& timers_;

@@ -2,16 +2,14 @@
 
 // All the memory that the loop and a process's shards both use.
 
-#include <numeric>
 #include <variant>
 
-#include "abi/sketch.h"
 #include "heap/shards/credit.h"
 #include "heap/shards/lane.h"
 #include "heap/shards/offers.h"
 #include "heap/shards/rest.h"
 #include "heap/shards/ring.h"
-#include "store/rebuild.h"
+#include "store/published_patches.h"
 
 namespace pagelend::pager {
 
@@ -44,32 +42,26 @@ struct PageEnded {
   /// it.
   bool is_on_credit = false;
   bool is_patched = false;
-  /// Its sketch is the next in their ring.
-  bool is_sketched = false;
+  /// Its watch is the next in their ring.
+  bool is_watched = false;
   /// They have been woken if it has come, and the first had waited this long.
   uint16_t waiters = 0;
   Duration wait{};
-  /// What the page's set is to hear. A page that has come without this was in its image.
+  /// What the page's set is to hear. A page that has come without this was in its image, or
+  /// a patch alone.
   std::optional<ShardFetch> fetch;
 };
 using ShardNews = std::variant<PageMissed, FaultHandedBack, PageEnded>;
 
 /// Of one shard.
 struct ShardDesk {
-  void publish_orders() {
-    orders.publish();
-    faults.publish();
-  }
-
   /// From the loop: the addresses of pages that it has ordered.
   Ring<uintptr_t, 2048> orders;
-  /// The same for pages that threads wait for.
-  Ring<Fault, 256> faults;
   /// To the loop. None is dropped: a shard takes on work only if there is room for all that it may
   /// then have to tell.
   Ring<ShardNews, 1024> news;
   /// A page that finds no room here leaves whole if it is written.
-  Ring<Sketch, 128> sketches;
+  Ring<PageWatch, 128> watches;
   Rest rest;
   /// One of its lanes has an event. It rests meanwhile.
   std::atomic<bool> has_event = false;
@@ -80,19 +72,15 @@ struct ShardDesk {
   std::atomic<Duration> worked{};
 };
 
-/// See PatchLoan. The shard touches `rebuild` only once it has committed the page.
-struct LentPatch {
-  std::atomic<PageIndex> base = 0;
-  Rebuild rebuild;
-};
-
 /// Of all shards of one process.
 struct ShardCommons {
-  ShardCommons() { std::iota(vacant_patches.begin(), vacant_patches.end(), 0); }
-
-  std::optional<Locator> locate(Offers::Offer offer) const {
-    if (offer.is_patched != 0) offer.index = patches.at(offer.index).base;
-    return offers.locate(offer);
+  /// The page that a lender is to be asked for, or PublishedPatches::kZeros.
+  PageIndex base_of(Offers::Offer offer) const {
+    return offer.is_patched != 0 ? patches->base_of(offer.index) : offer.index;
+  }
+  bool can_get(Offers::Offer offer) const {
+    const PageIndex base = base_of(offer);
+    return base == PublishedPatches::kZeros || offers.source_of(offer).locators->find(base);
   }
   /// The loop starts on this thread's missing pages itself, unless another has taken its place
   /// here.
@@ -103,18 +91,15 @@ struct ShardCommons {
 
   std::vector<std::shared_ptr<Lane>> lanes;
   Offers offers;
-  std::array<LentPatch, 256> patches;
-  /// Only the loop uses it.
-  std::vector<PageIndex> vacant_patches = std::vector<PageIndex>(patches.size());
+  std::shared_ptr<const PublishedPatches> patches;
   alignas(kCacheLine) Credit credit;
 
   // The loop says how pages are to arrive.
 
   /// Of reads, all but one in this many get their pages writable. 1 means none.
   alignas(kCacheLine) std::atomic<uint32_t> clean_period = 1;
-  /// One of this many pages of the heap is sketched. 0 means none.
-  std::atomic<uint32_t> sketch_period = 0;
-  Sketcher sketcher;
+  /// One of this many pages of the heap is watched. 0 means none.
+  std::atomic<uint32_t> watch_period = 0;
   /// The loop looks for news only now and then, so a miss or an ordered page is to wake it.
   std::atomic<bool> rings_for_misses = true;
   std::array<std::atomic<pid_t>, 512> loops_threads{};

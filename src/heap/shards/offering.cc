@@ -50,7 +50,9 @@ bool Offering::offer(PageRef page) {
   offers_.offer(page.origin(), {.index = space_.stored(page).index,
                                 .source = *source,
                                 .lane = static_cast<uint8_t>(stripes_.lane_of(page.origin())),
-                                .is_read_only = page.is_read_only()});
+                                .is_read_only = page.is_read_only(),
+                                .is_patched = page->source == Page::Source::scratch &&
+                                              page->slot >= Patches::kFirstSlot});
   return true;
 }
 

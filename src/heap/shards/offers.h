@@ -43,7 +43,7 @@ class Offers {
     uint8_t is_ordered : 1 = 0;
     /// It is to arrive writable.
     uint8_t is_written : 1 = 0;
-    /// The index is that of a LentPatch, which has the page's base.
+    /// The index is a slot of PublishedPatches.
     uint8_t is_patched : 1 = 0;
   };
   static_assert(sizeof(Offer) == 8 && std::has_unique_object_representations_v<Offer>);
@@ -89,9 +89,6 @@ class Offers {
   /// For any thread. Empty unless the page at this address has an offer, in whatever state.
   Entry find(uintptr_t address) const;
   const Source& source_of(Offer offer) const { return sources_.at(offer.source); }
-  std::optional<Locator> locate(Offer offer) const {
-    return source_of(offer).locators->find(offer.index);
-  }
   /// Whether its image has the page, so that it only needs mapping.
   bool is_at_hand(Offer offer) const;
 

@@ -23,6 +23,9 @@ class Ring {
     slots_[pushed_++ % kSlots] = std::move(item);
     return true;
   }
+  /// The same for a large item, which is filled in where it lies. There must be room.
+  Item& next() { return slots_[pushed_ % kSlots]; }
+  void push_next() { ++pushed_; }
   void publish() { published_.store(pushed_, std::memory_order_release); }
 
   /// For the reader.

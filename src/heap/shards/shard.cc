@@ -1,6 +1,7 @@
 #include "heap/shards/shard.h"
 
 #include <bit>
+#include <cstring>
 
 #include "core/base/check.h"
 #include "heap/images/image.h"
@@ -17,8 +18,6 @@ constexpr size_t kOrdersAtOnce = 64;
 constexpr size_t kTicketsForFaults = 64;
 /// With more claims than this, their times scatter too much for a thread to be woken early.
 constexpr size_t kMostEarlyWakes = 4;
-/// In place of the lane of a fault that the loop has seen already.
-constexpr size_t kOrdered = SIZE_MAX;
 /// A miss, the end of its claim, and the fault again if that has failed.
 constexpr size_t kNewsOfFault = 3;
 /// A shard that takes longer for a page of an image may have lost its core. The loop does not wait
@@ -61,12 +60,14 @@ Shard::Stepped Shard::step(Lanes readable, bool is_polled) {
     read(static_cast<size_t>(std::countr_zero(left)));
   take_orders();
   if (std::exchange(must_flush_, false)) link_->flush();
+  for (const uint8_t ticket : alone_) finish(ticket, {}, std::nullopt);
+  alone_.clear();
   watch_images();
   if (std::exchange(must_flush_, false)) link_->flush();
   desk_.news.publish();
   link_->receive(answered_);
   const Time next_wake = wake_early();
-  desk_.sketches.publish();
+  desk_.watches.publish();
   desk_.news.publish();
   if (has_worked_) desk_.worked.store(desk_.worked.load() + (clock_() - now_));
 
@@ -74,8 +75,8 @@ Shard::Stepped Shard::step(Lanes readable, bool is_polled) {
                   .is_busy = has_worked_ || claims() > 0,
                   .lanes = lanes_ & ~unread_,
                   .link = link_->wait()};
-  const bool is_held_up = unread_ != 0 || !hungry_.empty() || !watched_.empty() ||
-                          !desk_.orders.empty() || !desk_.faults.empty();
+  const bool is_held_up =
+      unread_ != 0 || !hungry_.empty() || !watched_.empty() || !desk_.orders.empty();
   stepped.link.until = std::min(
       {stepped.link.until, next_wake, now_ + (is_held_up ? kLookInterval : ShardDesk::kHeartbeat)});
   return desk_.rest.end() ? Stepped{.must_ring = true} : stepped;
@@ -90,7 +91,6 @@ void Shard::drop_work() {
   hungry_.clear();
   watched_.clear();
   desk_.orders.drain([](uintptr_t /*order*/) {});
-  desk_.faults.drain([](const Fault& /*fault*/) {});
 }
 
 bool Shard::has_room_for(size_t faults) const {
@@ -146,8 +146,7 @@ void Shard::serve(const Fault& fault, size_t lane) {
 bool Shard::try_to_serve(const Fault& fault, size_t lane) {
   const Offers::Entry entry = commons_->offers.find(fault.address);
   const Offers::Offer offer = entry.get();
-  if (offer.state == State::none || (lane == kOrdered ? !has_lane(offer) : offer.lane != lane))
-    return false;
+  if (offer.state == State::none || offer.lane != lane) return false;
   if (offer.state == State::committed) commons_->lanes[offer.lane]->wake(entry.page());
   if (offer.state != State::offered && is_too_soon(fault, offer)) return true;
   if (offer.state == State::claimed) {
@@ -166,7 +165,6 @@ bool Shard::try_to_serve(const Fault& fault, size_t lane) {
     }
     if (started != Start::asked) return started == Start::needs_credit;
   }
-  if (lane == kOrdered) return true;
   const bool was_under_way = offer.state != State::offered || offer.is_ordered != 0;
   tell(PageMissed{fault, was_under_way, !was_under_way && claims_.at(last_ticket_).is_written},
        commons_->rings_for_misses);
@@ -204,8 +202,6 @@ Time Shard::wake_early() {
 }
 
 void Shard::take_orders() {
-  if (has_room_for(kFaultsAtOnce))
-    desk_.faults.drain([this](const Fault& fault) { serve(fault, kOrdered); }, kFaultsAtOnce);
   for (size_t left = kOrdersAtOnce; left > 0; --left) {
     if (desk_.orders.empty() || free_.size() <= kTicketsForFaults ||
         !has_room_for(kFaultsAtOnce + 1) || !link_->has_room_ahead()) {
@@ -231,7 +227,7 @@ Shard::Start Shard::start(Offers::Entry entry, Offers::Offer seen, const Fault* 
   };
   if (free_.empty()) return refuse(seen.is_ordered != 0);
   const bool is_on_credit = seen.is_ordered == 0 && !commons_->offers.is_at_hand(seen);
-  if (is_on_credit && commons_->credit.left() == 0 && !commons_->locate(seen))
+  if (is_on_credit && commons_->credit.left() == 0 && !commons_->can_get(seen))
     return Start::refused;
   if (is_on_credit && !take_credit()) return Start::needs_credit;
   const uint8_t ticket = last_ticket_ = free_.back();
@@ -257,7 +253,8 @@ Shard::Start Shard::start(Offers::Entry entry, Offers::Offer seen, const Fault* 
   }
   if (fault == nullptr) return Start::asked;
   claim.fault = *fault;
-  claim.is_to_wake = is_polled_ && is_on_credit && claims() <= kMostEarlyWakes;
+  claim.is_to_wake = is_polled_ && is_on_credit && claims() <= kMostEarlyWakes &&
+                     claim.base != PublishedPatches::kZeros;
   if (claim.is_to_wake) {
     to_wake_.push_back(ticket);
     early_.planned();
@@ -275,7 +272,12 @@ bool Shard::begin_fetch(Claim& claim) {
 
 bool Shard::ask(Ticket ticket) {
   Claim& claim = claims_.at(ticket);
-  const std::optional<Locator> locator = commons_->locate(claim.offer);
+  claim.base = commons_->base_of(claim.offer);
+  if (claim.base == PublishedPatches::kZeros) {
+    alone_.push_back(static_cast<uint8_t>(ticket));
+    return true;
+  }
+  const auto locator = commons_->offers.source_of(claim.offer).locators->find(claim.base);
   must_flush_ = true;
   if (locator) claim.alias = locator->alias;
   return locator && link_->ask(ticket, *locator, claim.waiters > 0);
@@ -302,7 +304,9 @@ void Shard::finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& f
   PageEnded ended{.address = range.start,
                   .is_on_credit = claim.is_on_credit,
                   .is_patched = claim.offer.is_patched != 0};
-  if (!page.empty() || !fetch) ended.end = install(claim, static_cast<uint8_t>(ticket), page);
+  PageWatch* watch = would_watch(claim) ? &desk_.watches.next() : nullptr;
+  if (!page.empty() || !fetch)
+    ended.end = install(claim, static_cast<uint8_t>(ticket), page, watch);
   const bool has_come = ended.end >= End::clean;
   // If it has not come, one fault goes to the loop, and the other threads fault again.
   // One that was woken too soon has a fault that is still unread.
@@ -317,23 +321,32 @@ void Shard::finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& f
     ended.fetch->index = claim.alias->index;
     ended.fetch->is_of_alias = true;
   }
-  ended.is_sketched = has_come && !ended.is_patched && sketch(claim.entry.get(), page);
+  ended.is_watched = has_come && watch != nullptr;
+  if (ended.is_watched) desk_.watches.push_next();
   tell(ended, !has_come || (claim.offer.is_ordered != 0 && commons_->rings_for_misses));
   if (!has_come && claim.waiters > 0) tell(FaultHandedBack{claim.fault}, true);
   release(ticket, ended.end != End::declined);
 }
 
-End Shard::install(const Claim& claim, uint8_t ticket, Bytes page) {
+// Only the commit shows that the patch which has been copied is this page's.
+End Shard::install(const Claim& claim, uint8_t ticket, Bytes page, PageWatch* watch) {
   if (claim.alias && (*claim.alias->sketcher)(page).mac != claim.alias->mac) return End::declined;
-  const std::optional<Offers::Offer> offer = claim.entry.commit(ticket);
+  const PublishedPatches* patches = commons_->patches.get();
+  const std::optional<Bytes> patch =
+      claim.offer.is_patched != 0 ? patches->copy(claim.offer.index, claim.base, patch_) : Bytes();
+  const std::optional<Offers::Offer> offer = patch ? claim.entry.commit(ticket) : std::nullopt;
   if (!offer) return End::declined;
   if (claim.image != nullptr) return map(claim, page);
-  if (offer->is_patched != 0) {
-    Rebuild& rebuild = commons_->patches.at(offer->index).rebuild;
-    std::ranges::copy(page, rebuilt_.begin());
-    page = rebuild.fetched.bytes = rebuild.fetched.own_bytes = rebuilt_;
-    rebuild.run();
-    if (rebuild.watch.empty()) return End::declined;
+  if (claim.offer.is_patched != 0) {
+    page.empty() ? std::memset(rebuilt_.data(), 0, kPageBytes)
+                 : std::memcpy(rebuilt_.data(), page.data(), kPageBytes);
+    PageWatch unwanted;  // NOLINT(*-member-init)
+    if (!Patch::apply(patches->sketcher, *patch, rebuilt_, watch != nullptr ? *watch : unwanted))
+      return End::declined;
+    page = rebuilt_;
+  } else if (watch != nullptr) {
+    watch->sketch = patches->sketcher(page).sketch;
+    watch->patched.clear();
   }
   const bool may_write = offer->is_read_only == 0;
   const bool is_writable = may_write && (claim.is_written || offer->is_written != 0);
@@ -353,10 +366,10 @@ End Shard::map(const Claim& claim, Bytes page) {
   return mapped.status == ProcessMemory::Status::done ? End::clean : End::incomplete;
 }
 
-bool Shard::sketch(Offers::Offer offer, Bytes page) {
-  const uint32_t period = commons_->sketch_period;
-  if (offer.is_read_only != 0 || period == 0 || ++unsketched_ % period != 0) return false;
-  return desk_.sketches.room() > 0 && desk_.sketches.push(commons_->sketcher(page).sketch);
+bool Shard::would_watch(const Claim& claim) {
+  const uint32_t period = commons_->watch_period;
+  return claim.offer.is_read_only == 0 && claim.base != PublishedPatches::kZeros && period != 0 &&
+         ++unwatched_ % period == 0 && desk_.watches.room() > 0;
 }
 
 // A page that the process has a part of stays committed, with its credit, until the loop hears.

@@ -55,6 +55,8 @@ class Shard {
     /// As it was before.
     Offers::Offer offer;
     Time since;
+    /// As in ShardCommons::base_of.
+    PageIndex base = 0;
     /// Null unless the page goes into an image.
     ImagePages* image = nullptr;
     /// It has told others there that it fetches the page.
@@ -94,9 +96,9 @@ class Shard {
   bool ask(Ticket ticket);
   void watch_images();
   void finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& fetch);
-  PageEnded::End install(const Claim& claim, uint8_t ticket, Bytes page);
+  PageEnded::End install(const Claim& claim, uint8_t ticket, Bytes page, PageWatch* watch);
   PageEnded::End map(const Claim& claim, Bytes page);
-  bool sketch(Offers::Offer offer, Bytes page);
+  bool would_watch(const Claim& claim);
   void release(Ticket ticket, bool is_installed);
 
   std::shared_ptr<ShardCommons> commons_;
@@ -105,6 +107,7 @@ class Shard {
   const ShardLink::Answered answered_ = std::bind_front(&Shard::finish, this);
   ShardDesk desk_;
   alignas(kCacheLine) std::array<std::byte, kPageBytes> rebuilt_{};
+  Patch::Room patch_{};
   Lanes lanes_ = 0;
   /// Those that were busy, and are to be tried again.
   Lanes unread_ = 0;
@@ -116,6 +119,8 @@ class Shard {
   std::optional<uint64_t> place_;
   /// The tickets of pages that their image has, or that another thread is fetching or punching.
   std::vector<uint8_t> watched_;
+  /// The tickets of pages that are patches alone. They end in the step that began them.
+  std::vector<uint8_t> alone_;
   EarlyWake early_;
   /// Tickets, some of which may have ended.
   std::vector<uint8_t> to_wake_;
@@ -124,7 +129,7 @@ class Shard {
   size_t next_woken_ = 0;
   uint8_t last_ticket_ = 0;
   uint32_t reads_ = 0;
-  uint32_t unsketched_ = 0;
+  uint32_t unwatched_ = 0;
   /// These are of the present step.
   Time now_;
   bool is_polled_ = false;

@@ -62,11 +62,11 @@ void Shards::count_fetch(PageRef page) {
   if (!host_.hire || !memory_.stripes().cover(page.origin())) return;
   const auto [set, index] = space_.stored(page);
   const std::shared_ptr<const Locators> locators = set.locators();
-  Patches& patches = space_.slots().patches();
-  const bool is_patched = page->source == Page::Source::scratch && patches.has_base(index);
-  const bool is_at_hand = page.chunk->image && page.chunk->image->has(index);
-  if (!locators || !(is_at_hand || locators->find(is_patched ? patches.base_of(index) : index)))
-    return;
+  const PageIndex base =
+      page->source == Page::Source::scratch ? space_.slots().patches().base_of(index) : index;
+  const bool is_at_hand =
+      page.chunk->image ? page.chunk->image->has(index) : base == PublishedPatches::kZeros;
+  if (!locators || !(is_at_hand || locators->find(base))) return;
   ++fetched_;
   if (review_.running()) return;
   reviewed_ = timers_.now();
@@ -191,7 +191,7 @@ void Shards::steer() {
     const bool has_batches = rate_ >= kRateOfBatches;
     ShardCommons& commons = crew_->commons();
     set(commons.clean_period, listener_.clean_period());
-    set(commons.sketch_period, space_.slots().patches().watch_period());
+    set(commons.watch_period, space_.slots().patches().watch_period());
     set(commons.rings_for_misses, !has_batches);
     return attend_.start_in(has_batches ? kBatchInterval : kLookInterval);
   }

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "store/compressed/shelves.h"
+#include "store/shelves.h"
 #include "unit/kept/kept_memory.h"
 
 namespace pagelend::test {

@@ -98,10 +98,7 @@ TEST(Locators, VersionsComeBackWholeAndPlacesAreUsedAgain) {
     ASSERT_EQ(table.find(3).value().lender, lender);
     ASSERT_EQ(table.find(3).value().name.version, mix(life));
   }
-  table.hide(3, true);
   table.publish(3, {{1, 1}}, 5);
-  EXPECT_FALSE(table.find(3));
-  table.hide(3, false);
   EXPECT_TRUE(table.find(3));
   table.withdraw_at({{1, 1}});
   table.publish(4, {{1, 1}}, 5);

@@ -18,7 +18,6 @@ struct LiveJob {
   JobParts job{node,
                geteuid(),
                {std::make_shared<Allocation>(timers, 256)},
-               cache.owner,
                [this](const std::string& reason) { failure = reason; }};
 };
 

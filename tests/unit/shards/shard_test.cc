@@ -27,6 +27,7 @@ class ShardTest : public testing::Test {
  protected:
   ShardTest() {
     commons->lanes = {lane};
+    commons->patches = patches;
     commons->credit.add(1);
     shard.assign(1);
     desk.rest.resume();
@@ -79,6 +80,7 @@ class ShardTest : public testing::Test {
 
   Time now = Time() + 1s;
   std::shared_ptr<ShardCommons> commons = std::make_shared<ShardCommons>();
+  std::shared_ptr<PublishedPatches> patches = std::make_shared<PublishedPatches>();
   std::shared_ptr<sim::FakeLane> lane = std::make_shared<sim::FakeLane>();
   std::shared_ptr<Locators> locators = std::make_shared<Locators>(SetId(), nullptr);
   uint8_t source = commons->offers.number_of({locators}).value_or(0);
@@ -143,48 +145,61 @@ TEST_F(ShardTest, AnOrderWithoutACopyIsDeclined) {
 }
 
 TEST_F(ShardTest, ASketchIsOfThePageAsItCame) {
-  commons->sketch_period = 1;
+  commons->watch_period = 1;
   fault();
   answer();
-  ASSERT_TRUE(heard<PageEnded>().at(0).is_sketched);
-  const Sketch right = commons->sketcher(content(1)).sketch;
-  EXPECT_EQ(desk.sketches.drain([&](const Sketch& got) { EXPECT_EQ(got.rows, right.rows); }), 1);
+  ASSERT_TRUE(heard<PageEnded>().at(0).is_watched);
+  const Sketch right = patches->sketcher(content(1)).sketch;
+  EXPECT_EQ(
+      desk.watches.drain([&](const PageWatch& got) { EXPECT_EQ(got.sketch.rows, right.rows); }), 1);
 }
 
 class PatchedShardTest : public ShardTest {
  protected:
-  /// The loop has had the fault, and orders the page as the base with this first word.
-  void order_patched(uint64_t first_word, uint64_t checked_word) {
+  static constexpr PageIndex kPatched = PublishedPatches::kFirstSlot + 3;
+
+  /// The page is that base with this first word.
+  void fault_on_patch(PageIndex base, uint64_t first_word, uint64_t checked_word) {
     Words words;
     words.add(0);
-    Patch::Room room;
-    const Bytes packed = Patch::pack({commons->sketcher(content(checked_word)).mac}, words,
-                                     content(first_word), room);
-    LentPatch& lent = commons->patches[3];
-    lent.base = kSlot;
-    lent.rebuild = {.sketcher = &commons->sketcher, .patch = {packed.begin(), packed.end()}};
+    patches->set_base(kPatched, base);
+    patches->set_patch(kPatched, Patch::pack(patches->sketcher(content(checked_word)).mac, words,
+                                             content(first_word), room));
     ASSERT_TRUE(entry().take_back());
+    commons->offers.offer(kAddress, {.index = kPatched, .source = source, .is_patched = 1});
     fault();
-    heard<FaultHandedBack>();
-    news.clear();
-    commons->offers.offer(kAddress,
-                          {.index = 3, .source = source, .is_ordered = 1, .is_patched = 1});
-    ASSERT_TRUE(desk.faults.push({.address = kAddress}));
-    desk.publish_orders();
-    shard.step(0);
-    answer();
   }
+
+  Patch::Room room{};
 };
 
 TEST_F(PatchedShardTest, ThePageComesWithItsPatch) {
-  order_patched(99, 99);
+  commons->watch_period = 1;
+  fault_on_patch(kSlot, 99, 99);
+  answer();
   EXPECT_EQ(lane->waiting_threads(), 0);
   EXPECT_EQ(present().bytes, content(99));
-  EXPECT_TRUE(heard<PageMissed>().empty());
+  EXPECT_TRUE(heard<FaultHandedBack>().empty());
+  EXPECT_EQ(desk.watches.drain([](const PageWatch& got) { EXPECT_EQ(got.patched.size(), 1); }), 1);
+}
+
+TEST_F(PatchedShardTest, APatchAloneNeedsNoLender) {
+  fault_on_patch(PublishedPatches::kZeros, 99, 99);
+  EXPECT_EQ(present().bytes, content(99));
+  EXPECT_FALSE(heard<PageEnded>().at(0).fetch);
 }
 
 TEST_F(PatchedShardTest, OneThatFailsItsCheckIsNotInstalled) {
-  order_patched(99, 98);
+  fault_on_patch(kSlot, 99, 98);
+  answer();
+  expect_handed_back();
+}
+
+TEST_F(PatchedShardTest, TheOldBaseOfOneThatIsWrittenOutMeanwhileIsNotInstalled) {
+  fault_on_patch(kSlot, 99, 99);
+  patches->set_base(kPatched, kSlot + 1);
+  patches->set_patch(kPatched, {});
+  answer();
   expect_handed_back();
 }
 

@@ -3,8 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <ranges>
+#include <thread>
 
-#include "os/event_loop.h"
 #include "unit/store/rig.h"
 
 namespace pagelend {
@@ -188,6 +189,79 @@ TEST_F(PatchesTest, WatchesLeaveHalfOfTheReserve) {
   EXPECT_GT(pool.pages(), 0);
   EXPECT_LE(memory.own(), memory.usable() + memory.tuning().reserve / 2);
   memory.release(rest);
+}
+
+/// The first `noise` bytes cannot be compressed. The rest suits grouping for odd numbers only.
+Content compressible(uint64_t number, size_t noise) {
+  Content content = content_of(number);
+  for (size_t at = noise; at < kPageBytes; ++at) {
+    if (number % 2 == 0 || at % 8 != 0) content[at] = std::byte{1};
+  }
+  return content;
+}
+
+TEST_F(PatchesTest, CompressedPagesKeepToAQuarterAndAreWrittenOnlyWhenTheyStopPaying) {
+  EXPECT_FALSE(patches.compress(content_of(1)));
+  std::vector<Page> pages;
+  while (patches.may_compress(false)) {
+    const Content content = compressible(pages.size() / 500, random() % 2000);
+    if (const auto slot = patches.compress(content)) pages.push_back({content, slot, false, false});
+    ASSERT_LE(pool.pages(), memory.limit() / 4);
+  }
+  EXPECT_GT(pages.size(), memory.limit() / 2);
+  for (Page page : pages) read(page);
+  EXPECT_EQ(scratch.counters().stored_pages, 0);
+
+  Page sparse;
+  sparse.content = {};
+  write(sparse, 20);
+  evict(sparse);
+  for (size_t turn = 0; turn <= pages.size(); ++turn) {
+    patches.write_out_compressed();
+    run_for(10ms);
+  }
+  EXPECT_EQ(scratch.counters().stored_pages, pages.size());
+  EXPECT_EQ(pool.pages(), 1);
+  for (Page& page : pages) read(page);
+}
+
+TEST_F(PatchesTest, ADamagedCompressedPageIsFoundOut) {
+  const Slot slot = patches.compress(compressible(2, 1000)).value();
+  const_cast<std::byte&>(patches.published()->patch_of(slot)[500]) ^= std::byte{1};  // NOLINT
+  std::optional<Outcome> outcome;
+  patches.fetch(slot, Urgency::fault, [&](const Fetched& fetched) { outcome = fetched.outcome; });
+  EXPECT_EQ(outcome, Outcome::damaged);
+}
+
+// All are patches alone, so another page's would pass its check too.
+TEST_F(PatchesTest, AnotherThreadNeverTakesAPatchThatIsBeingMovedForItsOwn) {
+  const auto store = [&](uint64_t number) {
+    Content content{};
+    fill(std::span(content).first(800), number);
+    return patches.store({}, content, 0).value();
+  };
+  for (int round = 0; round < 200; ++round) {
+    std::vector<Slot> others;
+    for (uint64_t number = 2; number < 40; ++number) others.push_back(store(number));
+    const Slot own = store(1);
+    const Bytes packed = patches.published()->patch_of(own);
+    const std::vector<std::byte> right(packed.begin(), packed.end());
+    std::atomic<int> copies = 0;
+    std::jthread reader([&, published = patches.published()](const std::stop_token& stop) {
+      for (Patch::Room room; !stop.stop_requested(); ++copies) {
+        const auto copy = published->copy(own, PublishedPatches::kZeros, room);
+        EXPECT_TRUE(!copy || std::ranges::equal(*copy, right));
+      }
+    });
+    while (copies == 0) std::this_thread::yield();
+    for (const Slot other : others | std::views::reverse) {
+      patches.release(other);
+      patches.release(store(99));
+    }
+    EXPECT_NE(patches.published()->patch_of(own).data(), packed.data());
+    reader = {};
+    patches.release(own);
+  }
 }
 
 TEST_F(PatchesTest, EveryCopyOfAForkedPageKeepsItsOwnContent) {

@@ -10,8 +10,8 @@ class PageCodec {
  public:
   /// Gives the bytes written to `out`, or 0 if it has too few.
   size_t compress(Bytes page, MutableBytes out);
-  /// `packed` starts with what `compress` wrote.
-  static void expand(Bytes packed, std::span<std::byte, kPageBytes> page);
+  /// `packed` starts with what `compress` wrote. False if that has been damaged.
+  [[nodiscard]] static bool expand(Bytes packed, std::span<std::byte, kPageBytes> page);
 
  private:
   uint32_t pages_ = 0;

@@ -1,5 +1,6 @@
-#include "store/compressed/page_codec.h"
+#include "store/page_codec.h"
 
+#include <emmintrin.h>
 #include <lz4.h>
 
 #include <cstring>
@@ -20,18 +21,33 @@ struct Header {
 };
 using Page = std::array<std::byte, kPageBytes>;
 
-template <size_t kRows, size_t kColumns>
-void transpose(const std::byte* __restrict from, std::byte* __restrict to) {
-  for (size_t row = 0; row < kRows; ++row) {
-    for (size_t column = 0; column < kColumns; ++column) {
-      to[column * kRows + row] = from[row * kColumns + column];
+/// Takes sixteen words at a time from their order to that by ranks, or back. To interleave the two
+/// halves of their 128 bytes rotates each byte's place by one bit.
+template <bool kGroups>
+void transpose(const std::byte* from, std::byte* to) {
+  constexpr size_t kWide = sizeof(__m128i);
+  for (size_t word = 0; word < kWords; word += kWide) {
+    const auto place = [word](bool is_grouped, size_t part) {
+      return is_grouped ? part * kWords + word : word * kRanks + part * kWide;
+    };
+    __m128i parts[2][kRanks];
+    for (size_t i = 0; i < kRanks; ++i) std::memcpy(&parts[0][i], from + place(!kGroups, i), kWide);
+    constexpr size_t kRounds = kGroups ? 4 : 3;
+#pragma GCC unroll 16
+    for (size_t step = 0; step < kRounds * 4; ++step) {
+      const __m128i* old = parts[step / 4 % 2] + step % 4;
+      __m128i* next = parts[1 - step / 4 % 2] + step % 4 * 2;
+      next[0] = _mm_unpacklo_epi8(old[0], old[4]);
+      next[1] = _mm_unpackhi_epi8(old[0], old[4]);
     }
+    for (size_t i = 0; i < kRanks; ++i)
+      std::memcpy(to + place(kGroups, i), &parts[kRounds % 2][i], kWide);
   }
 }
 
 size_t compress_one_way(Bytes page, MutableBytes out, bool grouped) {
   Page copy;  // NOLINT(*-member-init)
-  if (grouped) transpose<kWords, kRanks>(page.data(), copy.data());
+  if (grouped) transpose<true>(page.data(), copy.data());
   const int bytes =
       LZ4_compress_default(reinterpret_cast<const char*>(grouped ? copy.data() : page.data()),
                            reinterpret_cast<char*>(&out[sizeof(Header)]), kPageBytes,
@@ -56,16 +72,17 @@ size_t PageCodec::compress(Bytes page, MutableBytes out) {
   return usual;
 }
 
-void PageCodec::expand(Bytes packed, std::span<std::byte, kPageBytes> page) {
+bool PageCodec::expand(Bytes packed, std::span<std::byte, kPageBytes> page) {
   Header header{};
   std::memcpy(&header, packed.data(), sizeof header);
+  if (sizeof header + header.bytes > packed.size()) return false;
   Page copy;  // NOLINT(*-member-init)
   const int bytes =
       LZ4_decompress_safe(reinterpret_cast<const char*>(&packed[sizeof header]),
                           reinterpret_cast<char*>(header.grouped != 0 ? copy.data() : page.data()),
                           header.bytes, kPageBytes);
-  PL_CHECK(bytes == kPageBytes);
-  if (header.grouped != 0) transpose<kRanks, kWords>(copy.data(), page.data());
+  if (header.grouped != 0) transpose<false>(copy.data(), page.data());
+  return bytes == kPageBytes;
 }
 
 }  // namespace pagelend

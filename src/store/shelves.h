@@ -12,38 +12,34 @@ namespace pagelend {
 /// a few gaps for the next strings. Beyond those, its last string fills the place of one that goes.
 class Shelves {
  public:
-  /// Two to a frame, each after its index. A longer string takes a whole frame, and saves nothing.
-  static constexpr size_t kMaxBytes = kPageBytes / 2 - sizeof(PageIndex);
   /// A Place can number the cells of this many.
   static constexpr size_t kMaxFrames = size_t{1} << 22U;
 
+  /// Hears where a string lies from now on, which is nowhere once it is erased. Its earlier place
+  /// is still as it was.
+  using Placed = std::function<void(PageIndex, Bytes)>;
+
   /// With an `owner`, the next daemon finds each string whole, whenever this one dies.
-  explicit Shelves(Memory& memory, kept::Id owner = kept::kNobody)
-      : memory_(memory), owner_(owner) {}
+  explicit Shelves(Memory& memory, kept::Id owner = kept::kNobody, Placed placed = {})
+      : memory_(memory), owner_(owner), placed_(std::move(placed)) {}
   /// Visits the strings of such shelves, some perhaps twice.
   static void for_each(const kept::Estate::Node& owner,
                        const std::function<void(PageIndex, Bytes)>& visit);
 
   bool empty() const { return frames_ == 0; }
   size_t frames() const { return frames_; }
-  /// The chunks of its table.
-  size_t table_chunks() const { return places_.chunks(); }
 
   /// Empty if there is none. It may be longer than what was put, and lasts until the next change.
   Bytes find(PageIndex index) const;
   /// Brings what `find` reads into the processor's cache.
   void expect(PageIndex index) const { __builtin_prefetch(places_.find(index)); }
-  /// There is none for this index yet.
+  /// There is none for this index yet. With that, it takes at most half a frame.
   void put(PageIndex index, Bytes bytes);
   void erase(PageIndex index);
-  /// Takes a gap, or else a string, from a random shelf. It is not empty.
-  void erase_any(Random& random);
-  /// Gives up all frames at once. Only destruction may follow.
-  void abandon(std::deque<std::deque<Frame>>& frames);
 
  private:
-  static constexpr std::array<uint32_t, 15> kCellsInFrame{64, 32, 28, 24, 20, 16, 12, 10,
-                                                          8,  6,  5,  4,  3,  2,  1};
+  static constexpr std::array<uint32_t, 14> kCellsInFrame{64, 32, 28, 24, 20, 16, 12,
+                                                          10, 8,  6,  5,  4,  3,  2};
 
   struct Place {
     /// One more than its number, so that zero is no place.
@@ -67,6 +63,7 @@ class Shelves {
 
   Memory& memory_;
   kept::Id owner_;
+  Placed placed_;
   std::array<Shelf, kCellsInFrame.size()> shelves_;
   SparseArray<Place> places_;
   size_t frames_ = 0;

@@ -1,4 +1,4 @@
-#include "store/compressed/shelves.h"
+#include "store/shelves.h"
 
 #include <algorithm>
 #include <cstring>
@@ -63,6 +63,7 @@ void Shelves::put(PageIndex index, Bytes bytes) {
   label(cell, index);
   places_[index] = {number + 1, shelf.gaps.back()};
   shelf.gaps.pop_back();
+  if (placed_) placed_(index, cell.subspan(sizeof index));
 }
 
 void Shelves::erase(PageIndex index) {
@@ -71,6 +72,7 @@ void Shelves::erase(PageIndex index) {
   const Place place = std::exchange(*found, {});
   const size_t number = place.shelf - 1U;
   Shelf& shelf = shelves_[number];
+  if (placed_) placed_(index, {});
   label(cell_at(number, place.cell), kUnused);
   shelf.gaps.push_back(uint32_t{place.cell});
   while (shelf.gaps.size() > std::min(shelf.cells / kCellsForEachGap, kMostGaps)) close_gap(number);
@@ -88,6 +90,7 @@ void Shelves::close_gap(size_t number) {
     shelf.gaps.pop_back();
     std::memcpy(&gap[sizeof moved], &last[sizeof moved], last.size() - sizeof moved);
     label(gap, moved);
+    if (placed_) placed_(moved, gap.subspan(sizeof moved));
     label(last, kUnused);
   }
   if (shelf.cells % kCellsInFrame[number] != 0) return;
@@ -95,21 +98,6 @@ void Shelves::close_gap(size_t number) {
   shelf.frames.pop_back();
   shelf.starts.pop_back();
   --frames_;
-}
-
-void Shelves::erase_any(Random& random) {
-  size_t number = 0;
-  for (size_t frame = random() % frames_; frame >= shelves_[number].frames.size(); ++number) {
-    frame -= shelves_[number].frames.size();
-  }
-  if (!shelves_[number].gaps.empty()) return close_gap(number);
-  erase(index_in(number, static_cast<uint32_t>(random() % shelves_[number].cells)));
-}
-
-void Shelves::abandon(std::deque<std::deque<Frame>>& frames) {
-  for (Shelf& shelf : shelves_) {
-    if (!shelf.frames.empty()) frames.push_back(std::move(shelf.frames));
-  }
 }
 
 MutableBytes Shelves::cell_at(size_t shelf, uint32_t cell) const {
