@@ -53,6 +53,9 @@ struct Tuning {
   /// How far one stream may be fetched ahead of its reader. Several extents keep several lenders
   /// busy.
   size_t stream_window = std::max(part(24, 1, 512), part(64, 0, 2048));
+  /// The same while it has the faults to itself. A shard takes whole stripes, so only a long window
+  /// keeps several busy.
+  size_t lone_stream_window = part(24, 1, 4096);
   /// What one process's guesses may wait to be charged for. Further ones are dropped.
   size_t queued_prefetch = part(8);
   /// What is charged in advance for one process's shards. The most lasts a millisecond or two.

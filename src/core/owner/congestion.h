@@ -16,6 +16,9 @@ class Congestion {
  public:
   explicit Congestion(Timers& timers);
 
+  /// The shortest round trip to any other node, or zero while none is known.
+  Duration path{};
+
   /// Zero lifts the cap.
   void cap(double bits_a_second);
   /// The timer runs soon whenever there is room again. It outlives the object's use.

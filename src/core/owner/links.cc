@@ -89,7 +89,8 @@ Duration Links::timed(const Peer& peer, Duration round_trip) {
   Link& link = links_[peer];
   if (link.shortest == Duration::max()) link.smoothed = round_trip;
   link.shortest = std::min(link.shortest, round_trip);
-  if (peer != context_.self) shortest_ = std::min(shortest_, round_trip);
+  if (peer != context_.self)
+    inward.path = outward.path = shortest_ = std::min(shortest_, round_trip);
   link.quickest_lately = std::min(link.quickest_lately, round_trip);
   link.deviation += (std::chrono::abs(round_trip - link.smoothed) - link.deviation) / 4;
   link.smoothed += (round_trip - link.smoothed) / 8;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr int64_t kMaxStride = 16;
 constexpr int64_t kFirstWindow = 4;
+constexpr int64_t kLongTopUp = 256;
 /// Steps of one stride before anything is fetched. With fewer, chance alone starts streams.
 constexpr uint8_t kStepsToTrust = 2;
 /// Pages that were resident do not fault, so a trusted stream may skip this many.
@@ -33,7 +34,8 @@ int64_t next_window(int64_t window, uint64_t strays) {
 }  // namespace
 
 ReadAhead::ReadAhead(size_t memory_pages)
-    : max_window_(static_cast<int64_t>(Tuning{memory_pages}.stream_window)) {}
+    : max_window_(static_cast<int64_t>(Tuning{memory_pages}.stream_window)),
+      max_lone_window_(static_cast<int64_t>(Tuning{memory_pages}.lone_stream_window)) {}
 
 ReadAhead::Pages ReadAhead::on_fault(int64_t page, int64_t walked) {
   ++faults_;
@@ -75,7 +77,7 @@ void ReadAhead::missed(int64_t page) {
 }
 
 bool ReadAhead::is_alone(const Stream& stream) const {
-  return stream.window == max_window_ && stream.used + 1 == faults_;
+  return stream.window >= max_window_ && stream.used + 1 == faults_;
 }
 
 bool ReadAhead::has_strided(const Stream& stream, int64_t distance) const {
@@ -91,16 +93,20 @@ bool ReadAhead::has_walked(const Stream& stream, int64_t distance, int64_t walke
          distance * step <= stream.fetched + 1 + std::abs(walked);
 }
 
-// The window is topped up once half of it is used, so that requests stay long.
+// The window is topped up once half of it is used, so that requests stay long, or sooner if they
+// are long enough. It grows by no more than twice what has been used.
 ReadAhead::Pages ReadAhead::advance(Stream& stream, int64_t page) {
+  const int64_t most = is_alone(stream) ? max_lone_window_ : std::max(max_window_, stream.window);
   if (is_alone(stream)) streaming_until_ = strays_ + kStraysInStream;
   stream.fetched = std::max<int64_t>(stream.fetched - (page - stream.last) / stream.stride, 0);
   stream.last = page;
   stream.used = faults_;
   const uint64_t strays = strays_ - std::exchange(stream.strays, strays_);
   if (stream.steps < kStepsToTrust) ++stream.steps;
-  if (stream.steps < kStepsToTrust || 2 * stream.fetched > stream.window) return {};
-  stream.window = std::min(next_window(stream.window, strays), max_window_);
+  const int64_t used = stream.window - stream.fetched;
+  if (stream.steps < kStepsToTrust || 2 * used < std::min(stream.window, 2 * kLongTopUp)) return {};
+  stream.window =
+      std::min({next_window(stream.window, strays), stream.window + 2 * used + kFirstWindow, most});
   if (stream.window <= stream.fetched) return {};
   const Pages pages{.first = page + (stream.fetched + 1) * stream.stride,
                     .stride = stream.stride,

@@ -53,6 +53,7 @@ class ReadAhead {
 
   std::array<Stream, 32> streams_{};
   int64_t max_window_;
+  int64_t max_lone_window_;
   uint64_t faults_ = 0;
   /// Faults that were part of no stream.
   uint64_t strays_ = 0;

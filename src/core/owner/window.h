@@ -37,6 +37,8 @@ class Window {
  private:
   static constexpr Duration kQueueing = 2ms;
   static constexpr Duration kHardlyQueueing = 700us;
+  /// However its answers are delayed, it lets the path carry a page in this time.
+  static constexpr Duration kSlowestPage = 16us;
   static constexpr size_t kSmallest = 16;
   static constexpr size_t kUsual = 128;
 

@@ -8,7 +8,8 @@ class CongestedLink : public SmallCluster {
   static constexpr PageIndex kLent = 2048;
   static constexpr size_t kFetches = 8 * kLent;
 
-  CongestedLink() {
+  explicit CongestedLink(std::optional<Duration> one_way = {}) {
+    conditions.one_way = one_way.value_or(conditions.one_way);
     lend(kLent);
     world.run_for(100ms);
     EXPECT_EQ(hosted(), kLent);
@@ -48,6 +49,22 @@ TEST_F(CongestedLink, ManyFaultsFillAShallowBufferWithoutOverrunningIt) {
 TEST_F(CongestedLink, ALongQueueDoesNotMakeEachPageComeTwice) {
   conditions.bits_a_second = 2e8;
   EXPECT_GT(stream(64, Urgency::fault), 1.8e8);
+}
+
+class LongLink : public CongestedLink {
+ protected:
+  LongLink() : CongestedLink(1ms) {}
+};
+
+TEST_F(LongLink, DelaysThatComeAndGoDoNotCloseAStreamsWindow) {
+  conditions.jitter = 3ms;
+  EXPECT_GT(stream(512, Urgency::ahead), 1.5e9);
+}
+
+TEST_F(LongLink, ButASlowLinkIsNotFlooded) {
+  conditions.bits_a_second = 2e8;
+  EXPECT_GT(stream(512, Urgency::ahead), 1.8e8);
+  EXPECT_EQ(link().overruns, 0);
 }
 
 TEST_F(CongestedLink, ACapHoldsForFaultsAndGuesses) {

@@ -56,6 +56,24 @@ TEST(ReadAhead, IsStreamingAcrossAJumpButNotAmongRandomFaults) {
   }
 }
 
+TEST(ReadAhead, OnlyALoneStreamGetsTheLongWindowAndKeepsItNearlyFull) {
+  const auto least_lead = [](int64_t streams) {
+    ReadAhead read_ahead(131072);
+    int64_t fetched_until = 0;
+    int64_t least = INT64_MAX;
+    for (int64_t page = 0; page < 20'000; ++page) {
+      for (int64_t other = 1; other < streams; ++other) read_ahead.on_fault(other << 20U | page);
+      const ReadAhead::Pages ahead = read_ahead.on_fault(page);
+      if (ahead.count > 0) fetched_until = ahead.first + static_cast<int64_t>(ahead.count);
+      EXPECT_LE(fetched_until - page, 2 * page + 32);
+      if (page > 10'000) least = std::min(least, fetched_until - page);
+    }
+    return least;
+  };
+  EXPECT_NEAR(least_lead(1), 4096 - 256, 2);
+  EXPECT_NEAR(least_lead(2), 2048 - 256, 2);
+}
+
 TEST(ReadAhead, FetchesAgainWhatWasLostBeforeItsUse) {
   Reader reader;
   for (int64_t i = 0; i < 2000; ++i) {
