@@ -29,6 +29,12 @@ class PublishedWords {
   size_t bytes() const {
     return sizeof root_ + branches_.size() * sizeof(Branch) + leaves_.size() * sizeof(Leaf);
   }
+  /// What it would take once that word has been set.
+  size_t bytes_with(uint32_t index) const {
+    const Branch* branch = root_[index / kLeaf / kBranch];
+    if (branch == nullptr) return bytes() + sizeof(Branch) + sizeof(Leaf);
+    return bytes() + ((*branch)[index / kLeaf % kBranch] == nullptr ? sizeof(Leaf) : 0);
+  }
 
  private:
   static constexpr uint32_t kLeaf = 1024;

@@ -69,12 +69,14 @@ bool SharedSet::fetch_line(const LineRequest& request,
 }
 
 std::shared_ptr<Locators> SharedSet::locators() {
-  if (!locators_.table()) {
+  if (!locators_.is_started()) {
     hints_.changed = [this](Run run) { publish(run); };
-    locators_.start(std::make_shared<Locators>(set_id(), share_->shared_cipher(), kRunPages),
-                    layout_.runs(), hints_.changed);
-    fetches_.choice().serve_shards(locators_.table());
+    const auto make = [this] {
+      return std::make_shared<Locators>(set_id(), share_->shared_cipher(), kRunPages);
+    };
+    locators_.start(make, layout_.runs(), hints_.changed);
   }
+  fetches_.choice().serve_shards(locators_.table());
   return locators_.table();
 }
 
@@ -85,10 +87,9 @@ void SharedSet::publish(Run run) {
   std::erase_if(all,
                 [this](const Peer& each) { return borrowing_.links.health(each) == Health::lost; });
   const Peer& self = borrowing_.context.self;
-  if (all.empty() || std::ranges::count(all, self) > 0)
-    return locators_.table()->withdraw(run * kRunPages);
-  locators_.table()->publish(run * kRunPages, all[mix(Hash{}(self) + run) % all.size()], 0);
-  locators_.grew();
+  const bool is_elsewhere = !all.empty() && std::ranges::count(all, self) == 0;
+  const Peer* provider = is_elsewhere ? &all[mix(Hash{}(self) + run) % all.size()] : nullptr;
+  locators_.publish(run, run * kRunPages, provider, 0);
 }
 
 // A page that failed its check is fetched again by the loop, which tells the two causes apart.

@@ -1,12 +1,14 @@
 #pragma once
 
+#include "core/base/lifetime.h"
 #include "core/memory/memory.h"
 #include "core/owner/locators.h"
 
 namespace pagelend {
 
 /// A set's Locators, which exist only once a shard has needed them. They are filled in slices, and
-/// charged like pages for as long as the set lives.
+/// each part is charged like pages before it is made. A copy that must wait for that is not found
+/// meanwhile.
 class ChargedLocators {
  public:
   ChargedLocators(Timers& timers, Memory& memory)
@@ -15,39 +17,34 @@ class ChargedLocators {
   ChargedLocators& operator=(const ChargedLocators&) = delete;
   ~ChargedLocators() { memory_.release(charged_); }
 
-  /// `publish(number)` is called for each number below `end`. What changes meanwhile or later is
-  /// the set's to publish.
-  void start(std::shared_ptr<Locators> table, size_t end, std::function<void(uint32_t)> publish) {
-    table_ = std::move(table);
-    unfilled_ = end;
-    publish_ = std::move(publish);
-    fill_.soon();
-  }
-  /// Null until then.
+  /// `make` gives the empty table. `publish(entry)` is called for each entry below `end`, and again
+  /// for those that have had to wait. What changes meanwhile or later is the set's to publish.
+  void start(std::function<std::shared_ptr<Locators>()> make, size_t end,
+             std::function<void(uint32_t)> publish);
+  bool is_started() const { return publish_ != nullptr; }
+  /// Null until some time after that.
   const std::shared_ptr<Locators>& table() const { return table_; }
 
-  /// Charges what the table has grown by, soon: a charge may drop pages, and so call the set.
-  void grew() {
-    if (table_->bytes() > charged_ * memory_.page_bytes()) fill_.soon();
-  }
+  /// As in Locators, for the page `index` of that entry. With no lender, it withdraws the copy.
+  void publish(uint32_t entry, PageIndex index, const Peer* lender, uint64_t version);
 
  private:
-  static constexpr size_t kInSlice = 4096;
-
-  void fill_some() {
-    for (size_t left = std::min(unfilled_, kInSlice); left > 0; --left)
-      publish_(static_cast<uint32_t>(--unfilled_));
-    const size_t pages = (table_->bytes() - 1) / memory_.page_bytes() + 1;
-    memory_.force_charge(pages - std::exchange(charged_, pages));
-    unfilled_ > 0 ? fill_.start_in(200us) : fill_.cancel();
-  }
+  size_t charged_bytes() const { return charged_ * memory_.page_bytes(); }
+  void fill_some();
+  void charge_more();
 
   Memory& memory_;
-  std::shared_ptr<Locators> table_;
+  std::function<std::shared_ptr<Locators>()> make_;
   std::function<void(uint32_t)> publish_;
-  size_t unfilled_ = 0;
+  std::shared_ptr<Locators> table_;
+  /// The entries that are still to be published lie between these.
+  size_t first_unfilled_ = 0;
+  size_t unfilled_end_ = 0;
+  size_t wanted_bytes_ = 0;
   size_t charged_ = 0;
+  bool is_charging_ = false;
   Timer fill_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend

@@ -119,20 +119,18 @@ bool LentCopies::names(const Peer& lender) const {
 
 // The cipher is the node's, which outlives all shards.
 std::shared_ptr<Locators> LentCopies::locators(PageCipher& cipher, size_t end) {
-  if (!locators_.table()) {
+  if (!locators_.is_started()) {
     const std::shared_ptr<PageCipher> unowned(std::shared_ptr<void>(), &cipher);
-    locators_.start(std::make_shared<Locators>(set_, unowned), end,
+    locators_.start([this, unowned] { return std::make_shared<Locators>(set_, unowned); }, end,
                     [this](PageIndex index) { publish(index); });
   }
   return locators_.table();
 }
 
 void LentCopies::publish(PageIndex index) {
-  if (!locators_.table()) return;
+  if (!locators_.is_started()) return;
   const auto [lender, version] = at_lender(index);
-  if (lender == nullptr) return locators_.table()->withdraw(index);
-  locators_.table()->publish(index, *lender, version);
-  locators_.grew();
+  locators_.publish(index, index, lender, version);
 }
 
 void LentCopies::withdraw_at(const Peer& lender) {

@@ -40,6 +40,11 @@ void Locators::publish(PageIndex index, const Peer& lender, uint64_t version) {
   replace(index, number << kLowBits | (version & kLow));
 }
 
+size_t Locators::bytes_with(PageIndex index) const {
+  const auto last_of_next_place = static_cast<uint32_t>((uses_.size() + 1) * kWordsInPlace - 1);
+  return entries_.bytes_with(index / pages_in_entry_) + places_.bytes_with(last_of_next_place);
+}
+
 void Locators::withdraw(PageIndex index) { replace(index, 0); }
 
 void Locators::withdraw_at(const Peer& lender) {

@@ -72,6 +72,8 @@ class Locators {
     aliases_ = (own_aliases_ = std::move(aliases)).get();
   }
   size_t bytes() const { return entries_.bytes() + places_.bytes(); }
+  /// The most that it would take once that page has been published.
+  size_t bytes_with(PageIndex index) const;
 
  private:
   /// A lender, and the high bits of versions. An entry has its number and the low bits.

@@ -15,9 +15,6 @@ constexpr Duration kLongestStop = 1500ms;
 /// A real node has a reserve for the pages that a change of the mappings cuts in two. The simulated
 /// ones are too small to, so they may pass their limit by this many.
 constexpr size_t kPagesOver = 4;
-/// The same reserve has room for a job's first table of locators, which is charged once it is
-/// there.
-constexpr size_t kPagesOfLocators = 20;
 /// The pager counts pages of two OS pages.
 constexpr size_t kOsPagesInPage = kPageBytes / kOsPageBytes;
 
@@ -88,7 +85,6 @@ class PagingTrial {
     narrate_(
         fmt::format("processes have {} lanes, in stripes of {} KB", lanes, stripes.bytes() >> 10U));
     const size_t jobs = one_of(random, {1, 1, 2});
-    if (lanes > 0) pages_over_ += jobs * kPagesOfLocators;
     for (size_t number = 0; number < jobs; ++number) {
       const size_t cap = chance(random, 0.3) ? between(random, limit / 2, limit) : 0;
       const size_t fitting = (cap > 0 ? cap : limit) * kOsPagesInPage;
@@ -146,7 +142,7 @@ class PagingTrial {
   bool check_limits() {
     const Memory& memory = node_->cache.memory;
     const bool may_have_excess = stopped_for_ > 0ns;
-    if (memory.own() - (may_have_excess ? memory.excess() : 0) > memory.limit() + pages_over_) {
+    if (memory.own() - (may_have_excess ? memory.excess() : 0) > memory.limit() + kPagesOver) {
       node_->broken(Promise::within_limit,
                     fmt::format("{} of {} pages are charged", memory.own(), memory.limit()));
     }
@@ -201,7 +197,6 @@ class PagingTrial {
   Machines lenders_;
   std::optional<PagingNode> node_;
   std::list<Running> jobs_;
-  size_t pages_over_ = kPagesOver;
   double interrupts_ = 0;
   double guesses_ = 0;
   int stops_left_ = 0;

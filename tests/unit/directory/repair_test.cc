@@ -53,6 +53,8 @@ TEST_F(Repair, ShardsAloneKeepTheirLocatorsUpWithRunsThatMove) {
   warm_up(1, 4);
   world.run_for(2s);
   nodes[0]->next.cancel();
+  nodes[0]->set->locators();
+  world.run_for(5ms);
   const auto table = nodes[0]->set->locators();
   // Plays a shard that asks for a page of each run, and gives how many it did not get.
   const auto sweep = [&] {

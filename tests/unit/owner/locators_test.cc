@@ -8,9 +8,9 @@ using End = ShardFetch::End;
 class LocatorsTest : public SmallCluster {
  protected:
   std::shared_ptr<Locators> filled() {
-    const auto table = set->locators();
+    set->locators();
     world.run_for(5ms);
-    return table;
+    return set->locators();
   }
   /// Whether the locator leads to the page's content.
   bool is_right(const Locator& locator) {
@@ -42,6 +42,26 @@ TEST_F(LocatorsTest, TheyHaveCopiesFromBeforeAndAfterAndAreCharged) {
   set.reset();
   EXPECT_FALSE(table->find(0));
   EXPECT_EQ(memory.own(), own);
+}
+
+TEST_F(LocatorsTest, NoPartOfThemIsMadeBeforeItIsCharged) {
+  lend(100);
+  size_t taken = memory.room();
+  ASSERT_TRUE(memory.try_charge(taken));
+  EXPECT_EQ(filled(), nullptr);
+  memory.release(taken);
+  const auto table = filled();
+  ASSERT_TRUE(table->find(99));
+
+  const size_t bytes = table->bytes();
+  evict(5000);
+  ASSERT_TRUE(memory.try_charge(taken = memory.room()));
+  memory.force_charge(1);  // For the frame that the push gives back.
+  world.run_for(5ms);
+  EXPECT_EQ(table->bytes(), bytes);
+  memory.release(taken + 1);
+  world.run_for(5ms);
+  EXPECT_TRUE(is_right(table->find(5000).value()));
 }
 
 TEST_F(LocatorsTest, ACopyGoesWithItsContent) {
