@@ -62,10 +62,11 @@ class Wire {
     const Datagram pages(input.number() % 40000);
     const Bytes payload = pages;
     const Outgoing message{.header = header, .payload = {&payload, 1}};
-    const auto kind = static_cast<Envelope::Kind>(input.one_of({0, 0, 0, 1, 2, 3, 4, 255}));
+    const auto kind = static_cast<Envelope::Kind>(input.one_of({0, 0, 0, 1, 2, 3, 4, 5, 255}));
     const BootId to = input.one_in(8) ? input.any<BootId>() : receiver_.self().boot;
     const bool has_key = !input.one_in(8);
-    const bool is_message = kind == Envelope::Kind::message || kind == Envelope::Kind::covered;
+    const bool is_message = kind == Envelope::Kind::message || kind == Envelope::Kind::covered ||
+                            kind == Envelope::Kind::fetch;
     if (has_key && is_message && to == receiver_.self().boot && meant != meanings.end()) {
       undelivered_.insert(meant->second);
     }
