@@ -105,8 +105,8 @@ class PageSet {
     receiver->refuse(requests);
   }
 
-  /// Where shards can fetch its pages, or null if they never can. The table is made and charged at
-  /// the first call, and fills within moments. Any thread may keep it, also beyond the set's life.
+  /// Where shards can fetch its pages, or null. The first call has the table charged, made and
+  /// filled, which takes moments. Any thread may keep it, also beyond the set's life.
   virtual std::shared_ptr<Locators> locators() { return nullptr; }
   /// Shards have asked for these pages by that table. Those that were found count as fetched, so
   /// leave out any that were not installed after all. The others need a `fetch` if they are wanted.
