@@ -12,7 +12,7 @@ constexpr size_t kMostDroppedAtOnce = 64;
 
 void PushQueue::queue(PageIndex index, Frame frame, Age age) {
   if (holds(index)) return;
-  if (waiting_.empty() && sent_.empty()) stalled_since_ = kNever;
+  if (waiting_.empty() && sent_.empty()) stalled_since_ = first_failure_ = kNever;
   waiting_.emplace(index, Page{.frame = std::move(frame), .age = age});
   borrowing_.pushes.wake(*this);
 }
@@ -99,17 +99,19 @@ void PushQueue::answered(Ticket ticket, uint8_t accepted) {
     failed(index, flight.lender, failures);
   }
   stalled_since_ = accepted != 0 ? kNever : std::min(stalled_since_, flight.sent);
+  first_failure_ = accepted != 0 ? kNever : std::min(first_failure_, borrowing_.context.now());
+  give_up_if_stalled(flight.sent >= first_failure_);
   flights_.erase(ticket);
-  give_up_if_stalled();
   if (!waiting_.empty()) borrowing_.pushes.wake(*this);
 }
 
 // A node that is cut off finds its lenders silent one after another, and whoever needs the pages'
-// frames must not wait for that.
-void PushQueue::give_up_if_stalled() {
+// frames must not wait for that. But one late lender can have the whole window, and thousands of
+// pages may wait behind it. So until a second try has failed, only the frames that are needed go.
+void PushQueue::give_up_if_stalled(bool has_failed_again) {
   if (stalled_since_ > borrowing_.context.now() - kLongestStall) return;
   if (borrowing_.memory.awaited() == 0) return;
-  to_give_up_ = waiting_.size();
+  to_give_up_ = has_failed_again ? waiting_.size() : borrowing_.memory.awaited();
   if (!give_up_.running()) give_up_some();
 }
 

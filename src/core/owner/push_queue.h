@@ -65,7 +65,7 @@ class PushQueue : PushClient::Pusher {
 
   bool push_some() override;
   void answered(Ticket ticket, uint8_t accepted) override;
-  void give_up_if_stalled();
+  void give_up_if_stalled(bool has_failed_again);
   void give_up_some();
   void send(const Peer& lender, Pages::iterator next);
 
@@ -81,6 +81,8 @@ class PushQueue : PushClient::Pusher {
   PageIndex cursor_ = 0;
   /// When the first of the pushes was sent that have failed since a page was last taken.
   Time stalled_since_ = kNever;
+  /// And when that became known.
+  Time first_failure_ = kNever;
   size_t to_give_up_ = 0;
   Timer give_up_{borrowing_.context.timers, [this] { give_up_some(); }};
 };

@@ -38,5 +38,23 @@ TEST_F(Turns, SoAreThoseOfANodeThatIsCutOff) {
   EXPECT_LE(most_dropped_at_once(), 1024);
 }
 
+TEST_F(Turns, OneLateLenderCostsOnlyThePagesWhoseFramesAreAwaited) {
+  const std::vector<Peer> all = std::exchange(placement.lenders, {placement.lenders[0]});
+  // On a path of this length it takes 15 ms and more to find a lender silent.
+  world.network.conditions.one_way = 1500us;
+  lend(64);
+  world.network.isolate({1});
+  PageIndex end = 64;
+  for (; memory.room() > 0; ++end) evict(end);
+  world.run_for(1ms);
+  placement.lenders = all;
+  bool is_charged = false;
+  memory.charge(kRunPages, [&] { is_charged = true; });
+  EXPECT_TRUE(world.run_until([&] { return is_charged; }, 50ms));
+  world.run_for(2s);
+  EXPECT_GT(owner.counters().refused, 0);
+  EXPECT_LT(owner.counters().not_placed, end / 10);
+}
+
 }  // namespace
 }  // namespace pagelend::test
