@@ -109,6 +109,18 @@ class Cluster:
         finally:
             os.close(process)
 
+    def couriers(self, node: int) -> list[int]:
+        """The processes that keep a stopped daemon's hosted pages for the next."""
+        mark = f"={self.dir}/node{node}/run\0".encode()
+        found = []
+        for process in Path("/proc").glob("[0-9]*"):
+            try:
+                if (process / "comm").read_text() == "page-courier\n":
+                    found += [int(process.name)] * (mark in (process / "environ").read_bytes())
+            except OSError:
+                continue
+        return found
+
     def power_loss(self, *nodes: int, seed: int = 0) -> None:
         self.verb("power-loss", *nodes, seed=seed)
 

@@ -207,15 +207,21 @@ class Injector:
     def hand_over(self, fault):
         """Lenders' daemons are told to stop, and others start. Whatever comes then meets the pages
         on their way."""
-        for _ in range(1 + (fault.options["then"] == "again")):
+        then = fault.options["then"]
+        for _ in range(1 + (then == "again")):
             for node in fault.nodes:
                 self.cluster.kill_daemon(node, signal.SIGTERM)
             time.sleep(fault.for_s)
+            couriers = [pid for node in fault.nodes for pid in self.cluster.couriers(node)]
+            if then in ("SIGKILL", "SIGSTOP"):
+                signal_all(couriers, signal.Signals[then])
             self.cluster.restart(*fault.nodes)
-        if fault.options["then"] == "demand":
+        if then == "demand":
             self.mass_demand(fault)
-        elif fault.options["then"] == "kill":
+        elif then == "kill":
             self.death(fault)
+        elif then == "SIGSTOP":  # Its pages then come late.
+            self.stop(couriers, 3 * fault.for_s)
 
     def kill_holder(self, fault):
         daemon = self.cluster.daemon(fault.nodes[0])

@@ -159,6 +159,7 @@ ROUNDS = {
         job_nodes=(0, 1, 2, 2),
         style=Style(threads=(1, 1, 2), heap_mib=20, options=("--compressible",)),
         spare_owners=True,
+        reaches=("dirty pages that were never written",),
     ),
     "damaged": Round(
         2,

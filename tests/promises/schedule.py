@@ -98,7 +98,7 @@ def options_of(kind, draw):
     if kind == "prolog":
         return {"lead_s": draw.uniform(0, 1)}
     if kind == HAND_OVER:
-        return {"then": draw.choice((None, None, "again", "demand", "kill"))}
+        return {"then": draw.choice((None, None, "again", "demand", "kill", "SIGKILL", "SIGSTOP"))}
     if kind == OVERWRITE:
         return {"keep_time": draw.random() < 0.5}
     if kind == PRELOAD:

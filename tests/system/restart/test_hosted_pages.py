@@ -13,18 +13,6 @@ from pagelend.cluster import wait_for
 PAGE = 8192
 
 
-def couriers(cluster, node):
-    mark = f"={cluster.dir}/node{node}/run\0".encode()
-    found = []
-    for process in Path("/proc").glob("[0-9]*"):
-        try:
-            if (process / "comm").read_text() == "page-courier\n":
-                found += [int(process.name)] if mark in (process / "environ").read_bytes() else []
-        except OSError:
-            continue
-    return found
-
-
 def memory_of(pid):
     lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()[1:]
     return {line.split(":")[0]: int(line.split()[1]) << 10 for line in lines}
@@ -41,7 +29,7 @@ def lending(start_cluster):
 
 def stop_lender(cluster):
     cluster.kill_daemon(1, signal.SIGTERM)
-    return wait_for(lambda: couriers(cluster, 1), "the courier")[0]
+    return wait_for(lambda: cluster.couriers(1), "the courier")[0]
 
 
 def test_the_next_daemon_serves_them(lending):
