@@ -345,6 +345,8 @@ struct Control {
   /// Set by the agent: how often code from a file has been loaded. The thread that counts then
   /// waits at the barrier, so the code cannot run beside a replacement that has not seen the count.
   std::atomic<uint32_t> loads_of_code;
+  /// Set by the agent: the code of a static program, in which it has hooked the memory calls.
+  Range hooked_code;
   /// Set by the agent: threads that are inside exec, so that what ends the process next may be
   /// another program's doing.
   std::atomic<uint32_t> execs;

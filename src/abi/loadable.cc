@@ -70,16 +70,19 @@ const char* inspect_elf(long file, const Elf64_Ehdr& header) {
     return "its static arrays are larger than the machine's memory, so the kernel starts it only "
            "with vm.overcommit_memory=1";
   }
+  bool has_writable_code = false;
   for (size_t i = 0; i < header.e_phnum; ++i) {
     Elf64_Phdr part{};
     sys(SYS_pread64, file, &part, sizeof part, header.e_phoff + i * sizeof part);
     if (part.p_type == PT_DYNAMIC && has_soname(file, part)) return nullptr;
+    has_writable_code |= part.p_type == PT_LOAD && (~part.p_flags & (PF_W | PF_X)) == 0;
     if (part.p_type != PT_INTERP) continue;
     char loader[256] = {};
     sys(SYS_pread64, file, loader, sizeof loader - 1, part.p_offset);
-    return std::strstr(loader, "ld-musl") != nullptr ? kLacksGnuLibc : nullptr;
+    return std::strstr(loader, "ld-musl") != nullptr ? kUsesMusl : nullptr;
   }
-  return "it is statically linked";
+  if (header.e_shnum == 0) return "it is static, and packed or without sections that show its code";
+  return has_writable_code ? "it is static, and may write to its own code" : kIsStatic;
 }
 
 const char* inspect(long file, int depth);

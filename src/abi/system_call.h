@@ -60,4 +60,22 @@ long sys(long number, Args... args) {
 
 inline bool failed(long result) { return result < 0 && result > -4096; }
 
+/// As libc's `clone`, which a static program does not lend. `id` is the word for both of the flags
+/// that name one. The task ends when `run` returns.
+inline long start_task(int (*run)(void*), void* argument, void* stack_top, long flags,
+                       void* id = nullptr, void* storage = nullptr) {
+  long result = SYS_clone;
+  register void* r10 asm("r10") = id;
+  register void* r8 asm("r8") = storage;
+  register void* r9 asm("r9") = argument;
+  asm volatile(
+      "syscall; test %%rax, %%rax; jnz 1f; xor %%ebp, %%ebp; and $-16, %%rsp; mov %%r9, %%rdi;"
+      "call *%%rbx; mov %%eax, %%edi; mov %[exit], %%eax; syscall; 1:"
+      : "+a"(result)
+      : "D"(flags), "S"(stack_top), "d"(id), "r"(r10), "r"(r8), "r"(r9),
+        "b"(run), [exit] "i"(SYS_exit)
+      : "rcx", "r11", "memory", "cc");
+  return result;
+}
+
 }  // namespace pagelend::agent

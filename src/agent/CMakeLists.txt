@@ -14,6 +14,8 @@ set_target_properties(pagelend_agent PROPERTIES LINK_DEPENDS ${CMAKE_CURRENT_SOU
 # A debugger would put `break strlen` or `break read` into its like-named functions too, and a thread
 # that is hidden from tracers dies there. Take this out to debug the agent itself.
 target_link_options(pagelend_agent PRIVATE LINKER:--strip-all)
+# A static program jumps there: see abi/entering.h.
+target_link_options(pagelend_agent PRIVATE LINKER:--entry=pagelend_arrival)
 # A container may have no C++ library, so any use of it must fail here.
 target_link_libraries(pagelend_agent PRIVATE pagelend_abi_sources -nodefaultlibs c gcc)
 install(TARGETS pagelend_agent DESTINATION ${CMAKE_INSTALL_LIBDIR}/pagelend)

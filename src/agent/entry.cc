@@ -27,6 +27,7 @@
 #include "agent/files/read_counts.h"
 #include "agent/files/reads.h"
 #include "agent/filter/filter_code.h"
+#include "agent/filter/raw_calls.h"
 #include "agent/filter/rings.h"
 #include "agent/hooks/futexes.h"
 #include "agent/hooks/hooks.h"
@@ -48,9 +49,6 @@ extern "C" __attribute__((weak, visibility("default"))) int __register_atfork(vo
 
 namespace pagelend::agent {
 namespace {
-
-/// Of Linux 6.10.
-constexpr long kSysMseal = 462;
 
 long as_libc(long result) {
   if (!failed(result)) return result;
@@ -128,6 +126,56 @@ std::optional<long> read_by_number(long number, int fd, long data, long count, l
   return got == -1 ? -errno : got;
 }
 
+void note_self_sizing(char** arguments, char** environment) {
+  const auto until_null = [](char** words) {
+    return std::span(words, std::ranges::find(words, std::unreachable_sentinel, nullptr));
+  };
+  const std::string_view advice = sizing_advice(until_null(arguments), until_null(environment));
+  if (!advice.empty()) note(advice);
+}
+
+// It runs before every other library's start-up code, libc's included, so `environ` is not set yet.
+// musl runs it later, and without arguments.
+__attribute__((constructor)) void start(int count, char** arguments, char** environment) {
+  if (has_gnu_libc()) return start_agent(count, arguments, environment);
+  adopt_passage();
+  if (!membership.read(environ)) return;
+  read_named_indexes(environ);
+  start_again_with_musl(environ);
+}
+
+long remap_unpaged(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+  if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) target = 0;
+  return pass_filter(SYS_mremap, address, bytes, new_bytes, flags, target);
+}
+
+long advise_unpaged(uintptr_t address, size_t bytes, int advice) {
+  return pass_filter(SYS_madvise, address, bytes, advice);
+}
+
+void enter_job(int count, char** arguments, char** environment, const char* (*put_hooks)()) {
+  adopt_passage();
+  const char* program = count > 0 ? arguments[0] : "a program";
+  look_at_tracer();
+  if (sees_tracers_thread()) {
+    warn_unpaged(program, "nothing is paged under PRoot, except by pagelend run --swap");
+    return leave_job(environment);
+  }
+  if (is_emulated()) return;
+  int device = -1;
+  if (!confirm_job(environment, device)) return;
+  const bool is_pageable = can_page(device);
+  sys(SYS_close, device);
+  step_aside_for_apptainer(arguments, environment);
+  note_self_sizing(arguments, environment);
+  if (const char* obstacle = put_hooks()) return warn_unpaged(program, obstacle);
+  look_at_preload(environment);
+  // Attaching says what is wrong, and the program must not have done anything by then.
+  if (!is_pageable) attach_now();
+}
+
+}  // namespace
+
 long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
   const long values[] = {a, b, c, d, e, f};
   const auto to = [&]<class... Args>(long (*hook)(Args...)) {
@@ -196,48 +244,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
   return sys(number, a, b, c, d, e, f);
 }
 
-void note_self_sizing(char** arguments, char** environment) {
-  const auto until_null = [](char** words) {
-    return std::span(words, std::ranges::find(words, std::unreachable_sentinel, nullptr));
-  };
-  const std::string_view advice = sizing_advice(until_null(arguments), until_null(environment));
-  if (!advice.empty()) note(advice);
-}
-
-// It runs before every other library's start-up code, libc's included, so `environ` is not set yet.
-// musl runs it later, and without arguments.
-__attribute__((constructor)) void start(int count, char** arguments, char** environment) {
-  if (has_gnu_libc()) return start_agent(count, arguments, environment);
-  adopt_passage();
-  if (!membership.read(environ)) return;
-  read_named_indexes(environ);
-  warn_unpaged(program_invocation_name, kLacksGnuLibc);
-}
-
-long remap_unpaged(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
-  if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) target = 0;
-  return pass_filter(SYS_mremap, address, bytes, new_bytes, flags, target);
-}
-
-long advise_unpaged(uintptr_t address, size_t bytes, int advice) {
-  return pass_filter(SYS_madvise, address, bytes, advice);
-}
-
-void enter_job(int count, char** arguments, char** environment) {
-  adopt_passage();
-  const char* program = count > 0 ? arguments[0] : "a program";
-  look_at_tracer();
-  if (sees_tracers_thread()) {
-    warn_unpaged(program, "nothing is paged under PRoot, except by pagelend run --swap");
-    return leave_job(environment);
-  }
-  if (is_emulated()) return;
-  int device = -1;
-  if (!confirm_job(environment, device)) return;
-  const bool is_pageable = can_page(device);
-  sys(SYS_close, device);
-  step_aside_for_apptainer(arguments, environment);
-  note_self_sizing(arguments, environment);
+const char* hook_libc() {
   const Redirect execs[] = {redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
                             redirect<on_execveat>("execveat")};
   const Redirect others[] = {
@@ -269,19 +276,13 @@ void enter_job(int count, char** arguments, char** environment) {
   };
   constexpr const char* kBreakpoint =
       "its debugger has a breakpoint in mmap or a like function; set that once it has started";
-  if (has_tracer() && meets_breakpoint(execs)) return warn_unpaged(program, kBreakpoint);
-  if (!redirect_libc(execs))
-    return warn_unpaged(program, "its code may not be changed, as under MemoryDenyWriteExecute");
-  if (has_sanitizer()) return warn_unpaged(program, "its sanitizer maps memory by itself");
-  // A forked child would take its parent's state for its own.
-  if (failed(advise({}, MADV_WIPEONFORK)))
-    return warn_unpaged(program, "its seccomp filter refuses madvise");
-  if (has_tracer() && meets_breakpoint(others)) return warn_unpaged(program, kBreakpoint);
-  if (!attach_program())
-    return warn_unpaged(program, "it has no address space left; see ulimit -v and -d");
-  look_at_preload(environment);
-  // Attaching says what is wrong, and the program must not have done anything by then.
-  if (!is_pageable) attach_now();
+  if (has_tracer() && meets_breakpoint(execs)) return kBreakpoint;
+  if (!redirect_libc(execs)) return kUnchangeable;
+  if (has_sanitizer()) return "its sanitizer maps memory by itself";
+  if (has_tracer() && meets_breakpoint(others)) return kBreakpoint;
+  const bool enters_namespaces = is_used_by_program("unshare") || is_used_by_program("setns");
+  if (const char* obstacle = attach_program(raw_calls_of_program(), enters_namespaces))
+    return obstacle;
   // The fork of an attached process lasts for as long as its daemon is away.
   const auto forks = [] {
     before_fork();
@@ -300,15 +301,14 @@ void enter_job(int count, char** arguments, char** environment) {
   if (has_raw_reads_in_code) expect_raw_reads();
   if (makes_raw_calls) expect_unseen_reads();
   count_reads_from_the_start();
+  return nullptr;
 }
 
-}  // namespace
-
-void start_agent(int count, char** arguments, char** environment) {
+void start_agent(int count, char** arguments, char** environment, const char* (*put_hooks)()) {
   static bool has_started = false;
   if (std::exchange(has_started, true) || !membership.read(environment)) return;
   read_named_indexes(environment);
-  enter_job(count, arguments, environment);
+  enter_job(count, arguments, environment, put_hooks);
   // A program that is left unpaged need not suffer from its parent's filters.
   if (process != nullptr) return;
   // Filter::growth and Filter::moves both answer so, and the kernel would refuse the address.

@@ -7,6 +7,7 @@
 
 #include <utility>
 
+#include "abi/loadable.h"
 #include "abi/protocol.h"
 #include "agent/attaching/link.h"
 #include "agent/attaching/passage.h"
@@ -20,7 +21,6 @@
 #include "agent/filter/rings.h"
 #include "agent/hooks/core_limit.h"
 #include "agent/hooks/grant.h"
-#include "agent/hooks/libc.h"
 #include "agent/hooks/raw_code.h"
 #include "agent/thread.h"
 
@@ -30,9 +30,6 @@ extern "C" __attribute__((visibility("hidden"))) char __bss_start[], _end[];
 
 namespace pagelend::agent {
 namespace {
-
-/// The start of libc's record of a thread, which has its id and its robust list.
-constexpr size_t kThreadBlockBytes = 1024;
 
 /// The node does not watch the main stack of a process that is not attached.
 constexpr size_t kUsualStackBytes = size_t{8} << 20U;
@@ -55,13 +52,10 @@ bool start_thread() {
                          CLONE_SYSVSEM | CLONE_CHILD_CLEARTID;
   look_for_sharers();
   process->has_thread = 1;
-  const auto libc_clone = reinterpret_cast<decltype(&clone)>(find_in_libc("clone"));
-  if (libc_clone == nullptr ||
-      libc_clone(run_agent_thread, std::end(process->stack), kFlags | flags_against_tracer(),
-                 nullptr, nullptr, nullptr, &process->has_thread) < 0) {
-    if (libc_clone != nullptr && errno == EINVAL) process->obstacle = kNewNamespace;
-    return false;
-  }
+  const long thread = start_task(run_agent_thread, nullptr, std::end(process->stack),
+                                 kFlags | flags_against_tracer(), &process->has_thread);
+  if (thread == -EINVAL) process->obstacle = kNewNamespace;
+  if (failed(thread)) return false;
   while (process->started.load() == 0) {
     sys(SYS_futex, &process->started, FUTEX_WAIT_PRIVATE, 0, 0);
   }
@@ -129,6 +123,8 @@ bool stay_unattached(const char* reason) {
 }  // namespace
 
 constinit Process* process = nullptr;
+constinit bool is_at_sites = false;
+constinit Range hooked_code{};
 constinit bool makes_raw_calls = false;
 constinit bool makes_raw_protections = false;
 constinit bool makes_raw_remaps = false;
@@ -148,12 +144,14 @@ void give_up(const char* reason) {
   for (;;) sys(SYS_exit_group, job::kFailureStatus);
 }
 
-bool attach_program() {
+const char* attach_program(const RawCalls& raw_calls, bool enters_namespaces) {
+  // A forked child would take its parent's state for its own.
+  if (failed(advise({}, MADV_WIPEONFORK))) return "its seccomp filter refuses madvise";
   // libc's code counts against the limit of data while it is patched, which comes next.
   constexpr long kSpareBytes = 2L << 20U;
   const long spare = sys(SYS_mmap, 0, kSpareBytes + sizeof(Process), PROT_READ | PROT_WRITE,
                          MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (failed(spare)) return false;
+  if (failed(spare)) return kNoAddresses;
   sys(SYS_munmap, spare, kSpareBytes);
   const long memory = spare + kSpareBytes;
   advise(pages_at(memory, sizeof(Process)), MADV_WIPEONFORK);
@@ -161,7 +159,6 @@ bool attach_program() {
   process = reinterpret_cast<Process*>(memory);
   reserve_places();
   reserve_anchors();
-  const RawCalls raw_calls = raw_calls_of_program();
   makes_raw_calls = raw_calls.changes_memory;
   makes_raw_protections = raw_calls.calls_mprotect;
   makes_raw_remaps = raw_calls.calls_mremap;
@@ -171,22 +168,23 @@ bool attach_program() {
     if (!site.empty() && restricts_rings()) divert_ring_site(site);
   }
   advise(own_data(), job::kNeverPagedAdvice);
-  // The kernel reads the first thread's list of robust mutexes here, when that thread has died.
-  const auto thread = reinterpret_cast<uintptr_t>(__builtin_thread_pointer());
-  advise({round_down(thread, kOsPageBytes), round_up(thread + kThreadBlockBytes, kOsPageBytes)},
-         job::kNeverPagedAdvice);
+  if (!is_at_sites) keep_first_thread(reinterpret_cast<uintptr_t>(__builtin_thread_pointer()));
   sys(SYS_prctl, kSetMemoryMerge, 0);
   process->owner = sys(SYS_getpid);
   filter_at_start();
   spare_heir_of_orphans();
   rlimit stack{};
   sys(SYS_getrlimit, RLIMIT_STACK, &stack);
-  // The agent's thread would keep a program such as `unshare` from entering a user namespace.
-  const bool enters_namespaces = is_used_by_program("unshare") || is_used_by_program("setns");
   const bool must_be_seen =
       stack.rlim_cur > kUsualStackBytes || (membership.attaches_at_once && can_afford_thread());
   if (makes_raw_calls || (must_be_seen && !enters_namespaces)) attach_now();
-  return true;
+  return nullptr;
+}
+
+// The kernel reads its list of robust mutexes there, when that thread has died.
+void keep_first_thread(uintptr_t record) {
+  advise({round_down(record, kOsPageBytes), round_up(record + kThreadBlockBytes, kOsPageBytes)},
+         job::kNeverPagedAdvice);
 }
 
 void end_job_by_doorbell() {

@@ -68,6 +68,7 @@ struct Errand {
 };
 
 class Session;
+struct RawCalls;
 
 /// The agent's state for one address space. It is never paged, and fork leaves the child all zeros.
 struct Process {
@@ -157,6 +158,11 @@ struct Process {
 };
 /// Null outside a job.
 extern constinit Process* process;  // NOLINT(*-dynamic-static-initializers)
+/// The program is static or uses musl, so its hooks are at its `syscall` instructions, and the
+/// agent has no C library. See entering/.
+extern constinit bool is_at_sites;  // NOLINT(*-dynamic-static-initializers)
+/// The code in which that is so for all memory calls, if any.
+extern constinit Range hooked_code;  // NOLINT(*-dynamic-static-initializers)
 /// The program makes memory system calls of its own, so the node must look for its mappings.
 extern constinit bool makes_raw_calls;  // NOLINT(*-dynamic-static-initializers)
 /// The same for mprotect, of which nothing tells.
@@ -168,8 +174,13 @@ extern constinit bool has_raw_reads_in_code;  // NOLINT(*-dynamic-static-initial
 
 /// Makes a new program part of its job, or exits with a message. Most programs are short and small,
 /// so each is attached to the node only when it grows, starts a thread or needs the node otherwise.
-/// False if its limits leave no room for Process. Nothing has then been changed.
-bool attach_program();
+/// Gives why it cannot be paged, or null. Nothing has then been changed. The agent's thread would
+/// keep one that `enters_namespaces`, such as `unshare`, out of a user namespace.
+const char* attach_program(const RawCalls& raw_calls, bool enters_namespaces);
+/// The start of libc's record of a thread, which has its id and its robust list.
+inline constexpr size_t kThreadBlockBytes = 1024;
+/// Keeps the node from adopting the first thread's.
+void keep_first_thread(uintptr_t record);
 /// Call it before anything that could keep the process from attaching later, or hide its growth.
 void attach_now();
 /// For a process that cannot reach the node's socket. One that is not attached can only wait.

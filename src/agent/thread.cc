@@ -137,6 +137,7 @@ bool attach(const Link& link, Userfaultfds& fds) {
     return fail("its sandbox forbids UFFDIO_MOVE, by which its node has pages taken");
   process->control = shared;
   process->control->variables = membership.variables;
+  process->control->hooked_code = hooked_code;
   learn_of_moves();
   filter_at_attaching();
   return true;

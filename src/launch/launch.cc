@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "abi/entering.h"
 #include "abi/loadable.h"
 #include "abi/names.h"
 #include "abi/say.h"
@@ -70,6 +71,9 @@ Launch::Launch(std::vector<std::string> command, const SwapFloor& swap, bool pre
     throw RunFailure(job::kFailureStatus, kernel::refusal_without(lacking));
   const char* reason =
       prefers_swap ? "--swap was given" : agent::why_not_loadable(AT_FDCWD, program_.c_str(), 0);
+  needs_entering_ = agent::needs_entering(reason);
+  // Only a trial shows whether this process may be traced.
+  if (needs_entering_) reason = agent::Entering(find_agent().c_str()).obstacle();
   if (reason != nullptr && !swap.is_on()) {
     throw RunFailure(
         kCannotRun, fmt::format("{} cannot be paged: {}, and kernel swap is off (pagelend swap on)",
@@ -117,6 +121,11 @@ void Launch::become(const fs::path& run_dir, const job::Token& token) const {
   setrlimit(RLIMIT_NOFILE, &descriptors_);
   sigaction(SIGCHLD, &on_child_, nullptr);
   for (const int kind : kTimers) setitimer(kind, &timers_.at(kind), nullptr);
+  std::optional<agent::Entering> entering;
+  if (has_agent() && needs_entering_ && entering.emplace(agent_.c_str()).obstacle() != nullptr) {
+    agent::say({program_.c_str(), " cannot be paged: ", entering->obstacle()});
+    _exit(kCannotRun);
+  }
   sigprocmask(SIG_SETMASK, &blocked_, nullptr);
   execvp(program_.c_str(), arguments.data());
   const int error = errno;

@@ -44,6 +44,7 @@ class Launch {
   const SwapFloor& swap_;
   std::string program_;
   std::string agent_;
+  bool needs_entering_ = false;
   pid_t run_ = getpid();
   sigset_t blocked_{};
   struct sigaction on_child_{};

@@ -107,8 +107,8 @@ def unlimit_stack():
 def test_three_times_the_node_is_held_within_it(swapping, work, program, kind):
     if program == "holder_musl":
         shell(f"musl-gcc -O2 {Path(__file__).parent}/holder.c -o {work}/{program}")
-    # The agent would take a dynamic program, and cannot know what memory it will use.
-    options = ["--swap"] if program == "holder" and KERNEL >= (6, 8) else []
+    # The agent would take the others, and cannot know what memory they will use.
+    options = ["--swap"] if program != "holder_static" and KERNEL >= (6, 8) else []
     how = {"options": options, "preexec_fn": unlimit_stack}
     with held_within(NODE_MB * MB + ALLOWANCE, in_a_file=kind == "file"):
         with hold(swapping, work, program, kind, 3 * NODE_MB, 2, **how) as job:
@@ -132,8 +132,7 @@ def test_a_real_program(swapping, work, command):
         file.writelines(f"x{os.urandom(width // 2).hex()} a b | c d\n" for _ in range(lines))
     plain = shell(f"{command} | md5sum", cwd=work)
     run = " ".join(swapping.job(0, [], work / "report"))
-    if "|" in command:
-        run = run.replace(" run ", " run --swap ")
+    run = run.replace(" run ", " run --swap ")
     with held_within(NODE_MB * MB + ALLOWANCE * (2 if "|" in command else 1)):
         done = attempt(f"{AS_NOBODY} {run} {command} | md5sum", cwd=work)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain)

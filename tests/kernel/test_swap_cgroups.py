@@ -47,6 +47,7 @@ def tasks():
 
 def test_slurm_finds_signals_and_kills_every_process(swapping, tasks):
     command = swapping.job(0, ["busybox", "sh", "-c", SAYS_ITS_SIGNALS])
+    command.insert(2, "--swap")
     with heap_job([*inside(tasks[0])["prefix"], *command]) as job:
         assert status(swapping)["jobs"] == 1
         assert {job.process.pid, job.pid} < set(processes_in(tasks[0]))
@@ -95,7 +96,7 @@ def service(swapping, work):
     """A unit like ssh's, from which a user has started a job. Gives the job's shell."""
     unit = Path("/run/systemd/system/logins.service")
     (work / "job").write_text(SAYS_ITS_SIGNALS)
-    run = " ".join(swapping.job(0, ["busybox", "sh", "job"]))
+    run = " ".join(swapping.job(0, ["busybox", "sh", "job"])).replace(" run ", " run --swap ")
     (work / "serve").write_text(f"[ -e said ] || {AS_NOBODY} {run} >said &\nexec sleep 1d\n")
     settings = f"WorkingDirectory={work}\nExecStart=/bin/sh serve\nExecReload=true\n"
     unit.write_text(f"[Service]\nType=exec\nKillMode=process\n{settings}")
@@ -144,7 +145,7 @@ def test_a_job_leaves_no_limit_behind(swapping, work, limit):
 def test_a_job_that_has_no_safe_place_is_refused_or_runs_unpaged(swapping, tasks, why):
     if why == "no memory controller":
         (tasks[0].parent / "cgroup.subtree_control").write_text("-memory")
-    run = " ".join(swapping.job(0, ["busybox", "echo", "ran"]))
+    run = " ".join(swapping.job(0, ["busybox", "echo", "ran"])).replace(" run ", " run --swap ")
     in_task = f"echo 0 >{tasks[0]}/cgroup.procs; {AS_NOBODY} {run}; exit"
     done = attempt(in_task)
     assert (done.returncode, done.stdout) == (125, "") and why in done.stderr

@@ -12,6 +12,8 @@ from pathlib import Path
 TIMEOUT = int(os.environ.get("PAGER_TIMEOUT", "240"))
 MIB = 1 << 20
 PROTOCOL_VERSION = 8  # Of the job socket.
+# A compiler's options for a static program that gets no agent.
+UNPAGED = ["-static", str(Path(__file__).parents[1] / "jobs/writable_code.c")]
 
 
 def copy_job_program(built_program, folder, name):

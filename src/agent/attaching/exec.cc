@@ -1,7 +1,10 @@
 #include <alloca.h>
 #include <fcntl.h>
+#include <linux/limits.h>
+#include <sys/auxv.h>
 #include <sys/prctl.h>
 
+#include "abi/entering.h"
 #include "abi/loadable.h"
 #include "abi/names.h"
 #include "agent/attaching/environment.h"
@@ -72,19 +75,21 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
   check_after_raw_reads();
   const char* reason = nullptr;
   try_apart([&] { reason = why_not_loadable(folder, path, flags); }, std::max(folder, -1));
-  // A program with musl loads the agent, which then says so itself.
+  const char* agent = preloadable_agent();
+  // The relay of another job has seen to all that.
+  if (is_for_another_job(environment)) return execute(folder, path, arguments, environment, flags);
+  std::optional<Entering> entering;
+  if (needs_entering(reason))
+    reason = agent != nullptr ? entering.emplace(agent).obstacle() : nullptr;
   bool is_named = reason != nullptr;
   if (reason == kGainsPrivileges && has_paid_for_filter()) {
     warn(path, " gains no privileges: start it from the job's shell script");
     is_named = false;
-  } else if (reason != nullptr && reason != kLacksGnuLibc) {
+  } else if (reason != nullptr) {
     warn_unpaged(path, reason);
   }
-  const char* agent = preloadable_agent();
-  if (is_for_another_job(environment) ||
-      (is_ready(environment, agent) && names_our_job(environment) && !is_named)) {
+  if (is_ready(environment, agent) && names_our_job(environment) && !is_named)
     return execute(folder, path, arguments, environment, flags);
-  }
   if (agent == nullptr && !failed(sys(SYS_faccessat, folder, path, X_OK))) {
     warn_unpaged(path,
                  "the agent reaches a container only if that has /proc mounted, and if ulimit -f "
@@ -101,6 +106,33 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
   if (agent != nullptr) changed.rejoin(agent, environment, is_path(path) ? path : "");
   if (is_named) changed.mark_as_named();
   return execute(folder, path, arguments, changed.entries(), flags);
+}
+
+// Only the libraries' start-up code may have run. The arguments lie before the first environment,
+// behind their count.
+void start_again_with_musl(char** environment) {
+  char text[PATH_MAX] = {};
+  std::to_chars(text, std::end(text), sys(SYS_getpid));
+  if (std::strcmp(value_of(find_entry(environment, kNamedVariable)), text) == 0) return;
+  const auto place = reinterpret_cast<uintptr_t>(environment);
+  const Range stack{reinterpret_cast<uintptr_t>(text), getauxval(AT_RANDOM)};
+  text[std::max(sys(SYS_readlink, "/proc/self/exe", text, sizeof text - 1), 0L)] = '\0';
+  const char* reason = "it uses musl, and was started past the agent";
+  if (stack.contains(place) && why_not_loadable(AT_FDCWD, text, 0) == kUsesMusl) {
+    char** arguments = environment - 1;
+    while (reinterpret_cast<intptr_t>(arguments[-1]) != environment - 1 - arguments) --arguments;
+    const ExecRoom room(JobEnvironment::bytes_for(environment));
+    const Entering entering(agent_path());
+    if (entering.obstacle() != nullptr) reason = entering.obstacle();
+    if (entering.obstacle() == nullptr && !failed(room.address())) {
+      JobEnvironment again(environment, reinterpret_cast<void*>(room.address()));
+      again.rejoin(agent_path(), environment, text);
+      // It gets here again if it cannot be hooked.
+      again.mark_as_named();
+      sys(SYS_execve, text, arguments, again.entries());
+    }
+  }
+  warn_unpaged(program_invocation_name, reason);
 }
 
 }  // namespace pagelend::agent

@@ -41,13 +41,17 @@ Threads read_threads(long file) {
 
 }  // namespace
 
-long on_thread_exit(int status) {
+void before_thread_exit(int status) {
   // A child that shares its parent's memory has no thread of the agent's.
   if (process != nullptr && process->pid == sys(SYS_getpid)) {
     const long alive = without_crew([] { return long{count_threads()}; });
     if (alive == 2) on_process_exit(status);
     if (alive > 2 && sys(SYS_gettid) == process->pid) process->outlived_first_thread = true;
   }
+}
+
+long on_thread_exit(int status) {
+  before_thread_exit(status);
   return sys(SYS_exit, status);
 }
 

@@ -8,6 +8,8 @@ namespace pagelend::agent {
 
 /// Ends the calling thread of the program, and the process with it if it is the last.
 long on_thread_exit(int status);
+/// The same, but the caller ends a thread that is not the last.
+void before_thread_exit(int status);
 
 /// Lets the agent's thread find that it has been left alone, by threads that passed no hook.
 class LastThreadWatch {

@@ -266,7 +266,8 @@ void end_job(std::string_view reason) {
 
 void end_job_of_unpageable(const char* reason, int errors) {
   char text[300] = "a process cannot be paged: ";
-  std::strncat(text, reason, sizeof text - std::strlen(text) - 1);
+  const size_t start = std::strlen(text);
+  std::memcpy(text + start, reason, strnlen(reason, sizeof text - start - 1));
   say_to_job({"this process cannot be paged: ", reason}, errors);
   ask_to_end_job(text);
 }

@@ -11,7 +11,6 @@
 #include "agent/base/proc_file.h"
 #include "agent/filter/filters.h"
 #include "agent/hooks/grant.h"
-#include "agent/hooks/libc.h"
 
 namespace pagelend::agent {
 namespace {
@@ -94,10 +93,9 @@ int flags_against_tracer() { return flags; }
 void run_untraced(int (*work)(void*), void* argument) {
   constexpr int kFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
                          CLONE_SYSVSEM | CLONE_VFORK | CLONE_UNTRACED;
-  static constinit Found<decltype(clone), find_in_libc> libc_clone("clone");
   char* stack = static_cast<char*>(__builtin_frame_address(0)) - kOsPageBytes;
   is_hiding = !is_traced && may_open_files() && is_stopped_at_each_call();
-  if (is_hiding && libc_clone.get()(work, stack, kFlags, argument) >= 0) return;
+  if (is_hiding && !failed(start_task(work, argument, stack, kFlags))) return;
   is_hiding = false;
   work(argument);
 }

@@ -16,7 +16,6 @@ namespace {
 constexpr int kAttempts = 3;
 
 constinit Found<char, find_libc_variable> has_one_thread("__libc_single_threaded");
-constinit Found<decltype(clone), find_in_libc> libc_clone("clone");
 
 // The agent's own threads have tables of their own. On `hook_stack`, none could be started.
 bool is_on_agents_stack() {
@@ -85,7 +84,7 @@ bool send_errand(const Session& session, void (*work)(const void*), const void* 
   sys(SYS_readlink, "/proc/thread-self", errand.caller.data(), errand.caller.size() - 1);
   // The passage leads through /proc.
   errand.passage = describe(errand.caller[0] != '\0' ? passage_to_node() : -1);
-  errand.storage = __builtin_thread_pointer();
+  errand.storage = is_at_sites ? nullptr : __builtin_thread_pointer();
   errand.is_done = false;
   errand.runs = 1;
   errand.waits = 1;
@@ -140,7 +139,7 @@ bool try_apart(const Session* session, void (*work)(const void*), const void* ar
   }
   std::optional<Session> own;
   if (session == nullptr) session = Session::is_this_threads() ? process->session : &own.emplace();
-  if (libc_clone.get() == nullptr || !session->attach()) return false;
+  if (!session->attach()) return false;
   // Another thread may replace the descriptor meanwhile.
   for (int attempt = 0; attempt < kAttempts; ++attempt) {
     if (send_errand(*session, work, argument, kept)) return true;
@@ -154,8 +153,8 @@ void start_errand() {
       CLONE_VM | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM | CLONE_SETTLS | CLONE_CHILD_CLEARTID;
   Errand& errand = process->errand;
   if (!errand.is_wanted.exchange(false) ||
-      libc_clone.get()(run_errand, std::end(errand.stack), kFlags | flags_against_tracer(), nullptr,
-                       nullptr, errand.storage, &errand.runs) >= 0) {
+      !failed(start_task(run_errand, nullptr, std::end(errand.stack),
+                         kFlags | flags_against_tracer(), &errand.runs, errand.storage))) {
     return;
   }
   errand.runs = 0;

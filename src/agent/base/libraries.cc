@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "agent/base/objects.h"
 #include "agent/evicting/page_map.h"
 #include "agent/files/files.h"
 #include "agent/files/raw_reads.h"
@@ -75,10 +76,7 @@ void page_new_objects(void (*page)(const Session&, Range, int)) {
       const uintptr_t start = object->dlpi_addr + part.p_vaddr;
       const Range array{round_up(start + part.p_filesz, kOsPageBytes),
                         round_up(start + part.p_memsz, kOsPageBytes)};
-      const int protection = ((part.p_flags & PF_R) != 0 ? PROT_READ : 0) |
-                             ((part.p_flags & PF_W) != 0 ? PROT_WRITE : 0) |
-                             ((part.p_flags & PF_X) != 0 ? PROT_EXEC : 0);
-      if (!array.overlaps(own_data())) page(Session(), array, protection);
+      if (!array.overlaps(own_data())) page(Session(), array, protection_of(part.p_flags));
     }
   }
 }
@@ -118,7 +116,8 @@ bool hook_loader() {
 }  // namespace
 
 void follow_loader() {
-  is_loader_hooked = hook_loader();
+  // A static program maps its libraries through the hooks, as if it generated them.
+  is_loader_hooked = is_at_sites ? !hooked_code.empty() : hook_loader();
   redirect_break_of_ucx();
   page_new_objects(page_array);
 }

@@ -3,6 +3,7 @@
 // The loader's list of the program and its libraries, and their tables. Nothing here takes a lock.
 
 #include <link.h>
+#include <sys/mman.h>
 
 #include <cstdint>
 #include <cstring>
@@ -19,6 +20,12 @@ const link_map* find_object(IsWanted is_wanted) {
 }
 
 const link_map* find_agent();
+
+/// For a segment's flags.
+inline int protection_of(uint32_t flags) {
+  return ((flags & PF_R) != 0 ? PROT_READ : 0) | ((flags & PF_W) != 0 ? PROT_WRITE : 0) |
+         ((flags & PF_X) != 0 ? PROT_EXEC : 0);
+}
 
 /// Of an entry of the dynamic section, or 0.
 uint64_t value_of(const link_map& object, Elf64_Sxword tag);

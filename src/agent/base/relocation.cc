@@ -37,7 +37,7 @@ const link_map* first_object() {
   return debug != nullptr ? debug->r_map : nullptr;
 }
 
-void* look_up(const link_map* object, const char* name) {
+void* look_up(const char* name, const link_map* object) {
   for (; object != nullptr; object = object->l_next) {
     if (const Elf64_Sym* symbol = find_definition(*object, name))
       return address_of(*object, *symbol);
@@ -45,7 +45,8 @@ void* look_up(const link_map* object, const char* name) {
   return nullptr;
 }
 
-void relocate(const link_map* first, const link_map& agent, Elf64_Sxword table, Elf64_Sxword size) {
+void relocate_table(const link_map& agent, Elf64_Sxword table, Elf64_Sxword size,
+                    const auto& find) {
   for (const Elf64_Rela& entry :
        std::span(table_of<Elf64_Rela>(agent, table), value_of(agent, size) / sizeof(Elf64_Rela))) {
     auto& place = *reinterpret_cast<uintptr_t*>(agent.l_addr + entry.r_offset);
@@ -53,8 +54,10 @@ void relocate(const link_map* first, const link_map& agent, Elf64_Sxword table, 
     if (type == R_X86_64_RELATIVE) place = agent.l_addr + entry.r_addend;
     if (type != R_X86_64_GLOB_DAT && type != R_X86_64_JUMP_SLOT) continue;
     const Elf64_Sym& symbol = table_of<Elf64_Sym>(agent, DT_SYMTAB)[ELF64_R_SYM(entry.r_info)];
-    place = reinterpret_cast<uintptr_t>(
-        look_up(first, table_of<char>(agent, DT_STRTAB) + symbol.st_name));
+    place =
+        symbol.st_shndx != SHN_UNDEF
+            ? agent.l_addr + symbol.st_value
+            : reinterpret_cast<uintptr_t>(find(table_of<char>(agent, DT_STRTAB) + symbol.st_name));
   }
 }
 
@@ -62,13 +65,18 @@ void relocate(const link_map* first, const link_map& agent, Elf64_Sxword table, 
 [[gnu::noinline]] void relocate_agent() {
   const link_map* first = first_object();
   for (const link_map* object = first; object != nullptr; object = object->l_next) {
-    if (object->l_addr != reinterpret_cast<uintptr_t>(&__ehdr_start)) continue;
-    relocate(first, *object, DT_RELA, DT_RELASZ);
-    relocate(first, *object, DT_JMPREL, DT_PLTRELSZ);
+    if (object->l_addr == reinterpret_cast<uintptr_t>(&__ehdr_start))
+      relocate(*object, look_up, first);
   }
 }
 
 }  // namespace
+
+void relocate(const link_map& agent, FindSymbol* find, const link_map* first) {
+  const auto find_it = [=](const char* name) { return find(name, first); };
+  relocate_table(agent, DT_RELA, DT_RELASZ, find_it);
+  relocate_table(agent, DT_JMPREL, DT_PLTRELSZ, find_it);
+}
 
 void relocate_if_early() {
   if (self != &self) relocate_agent();

@@ -93,6 +93,10 @@ HIDDEN(const char*, strchr, (const char* text, int letter)) {
   return text;
 }
 
+HIDDEN(const char*, strrchr, (const char* text, int letter)) {
+  return own_memrchr(text, letter, own_strlen(text) + 1);
+}
+
 HIDDEN(const char*, strstr, (const char* text, const char* part)) {
   const size_t length = own_strlen(part);
   while (own_strncmp(text, part, length) != 0) {

@@ -49,8 +49,10 @@ class Written {
 constinit std::atomic<int> highest_examined = 0;
 constinit std::atomic<bool> has_borrowers = false;
 
+// Sites do not show which descriptors are opened and closed.
 bool may_serve(int fd) {
-  return process != nullptr && static_cast<size_t>(fd) < known.size() && may_open_files();
+  return process != nullptr && !is_at_sites && static_cast<size_t>(fd) < known.size() &&
+         may_open_files();
 }
 
 void forget_plain_file(int fd) {

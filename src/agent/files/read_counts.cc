@@ -67,14 +67,13 @@ void Search::run() {
 // The program's table is full, so a thread with an empty one looks.
 [[gnu::noinline]] void run_with_own_table(Search& search) {
   constexpr int kFlags = CLONE_VM | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_VFORK;
-  static constinit Found<decltype(clone), find_in_libc> libc_clone("clone");
   const auto run = [](void* same) {
     if (sys(SYS_close_range, 0, ~0U, CLOSE_RANGE_UNSHARE) == 0) static_cast<Search*>(same)->run();
     return 0;
   };
   alignas(16) std::byte stack[1024];
   const uint64_t mask = block_signals(kEverySignal);
-  libc_clone.get()(run, std::end(stack), kFlags | flags_against_tracer(), &search);
+  start_task(run, &search, std::end(stack), kFlags | flags_against_tracer());
   sys(SYS_rt_sigprocmask, SIG_SETMASK, &mask, 0, sizeof mask);
 }
 

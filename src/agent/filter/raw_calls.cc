@@ -1,20 +1,16 @@
 #include "agent/filter/raw_calls.h"
 
 #include <elf.h>
-#include <emmintrin.h>
 #include <fcntl.h>
 #include <link.h>
 #include <sys/auxv.h>
 
-#include <bit>
 #include <cstring>
 
 #include "agent/hooks/libc.h"
 
 namespace pagelend::agent {
 namespace {
-
-using Code = std::span<const unsigned char>;
 
 /// How far before its `syscall` a call's number may be loaded.
 constexpr size_t kReach = 64;
@@ -80,11 +76,6 @@ bool ends_in_read(Code code) {
   return site_bytes(code, kLoadZero) != 0 || std::ranges::any_of(kNumbers, is_loaded);
 }
 
-unsigned matches(const unsigned char* sixteen, char byte) {
-  const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(sixteen));
-  return static_cast<unsigned>(_mm_movemask_epi8(_mm_cmpeq_epi8(bytes, _mm_set1_epi8(byte))));
-}
-
 void search_segment(RawCalls& calls, long file, const Elf64_Phdr& part) {
   constexpr size_t kStepBytes = 32768;
   // A thread that loads a library may have a small stack.
@@ -99,23 +90,29 @@ void search_segment(RawCalls& calls, long file, const Elf64_Phdr& part) {
 
 }  // namespace
 
-void RawCalls::search(Code code, uintptr_t address) {
-  for (size_t at = 0; at + 17 <= code.size(); at += 16) {
-    unsigned found = matches(&code[at], 0x0f) & matches(&code[at + 1], 0x05);
-    for (; found != 0; found &= found - 1) {
-      const size_t end = at + std::countr_zero(found);
-      const Code before = code.first(end).last(std::min(end, kReach));
-      changes_memory |= loads(before, SYS_mmap) || loads(before, SYS_madvise);
-      calls_mprotect |= loads(before, SYS_mprotect);
-      calls_mremap |= loads(before, SYS_mremap);
-      reads |= ends_in_read(before);
-      const Range site{address + end - ring_site_bytes(before), address + end};
-      if (site.empty()) continue;
-      auto* const place = std::ranges::find_if(
-          ring_sites, [&](Range known) { return known.empty() || known == site; });
-      if (place != ring_sites.end()) *place = site;
-    }
+void RawCalls::add_call(Code code) {
+  const Code before = code.last(std::min(code.size(), kReach));
+  for (const unsigned char number : {SYS_mmap, SYS_madvise, SYS_mprotect, SYS_mremap}) {
+    if (loads(before, number)) add_number(number);
   }
+  reads |= ends_in_read(before);
+}
+
+void RawCalls::add_number(uint32_t number) {
+  changes_memory |= number == SYS_mmap || number == SYS_madvise;
+  calls_mprotect |= number == SYS_mprotect;
+  calls_mremap |= number == SYS_mremap;
+}
+
+void RawCalls::search(Code code, uintptr_t address) {
+  for_each_system_call(code, [&](size_t end) {
+    add_call(code.first(end));
+    const size_t bytes = ring_site_bytes(code.first(end).last(std::min(end, kReach)));
+    const Range site{address + end - bytes, address + end};
+    auto* const place = std::ranges::find_if(
+        ring_sites, [&](Range known) { return known.empty() || known == site; });
+    if (!site.empty() && place != ring_sites.end()) *place = site;
+  });
 }
 
 // Reading the file leaves the process no larger, as reading its mapping would.

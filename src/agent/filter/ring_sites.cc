@@ -1,8 +1,5 @@
 #include "agent/filter/ring_sites.h"
 
-#include <sys/auxv.h>
-#include <sys/mman.h>
-
 #include <cstring>
 
 #include "agent/base/system.h"
@@ -40,19 +37,6 @@ extern "C" __attribute__((naked)) void pagelend_ring_syscall() {
 namespace pagelend::agent {
 namespace {
 
-// Just below the program, where a short jump reaches it.
-unsigned char* map_page_nearby() {
-  constexpr int kMaxTries = 64;
-  uintptr_t address = round_down(getauxval(AT_PHDR), kOsPageBytes);
-  for (int tries = 0; tries < kMaxTries; ++tries) {
-    address -= kOsPageBytes;
-    const long page = sys(SYS_mmap, address, kOsPageBytes, PROT_READ | PROT_EXEC,
-                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
-    if (!failed(page)) return reinterpret_cast<unsigned char*>(page);
-  }
-  return nullptr;
-}
-
 bool write_short_jump(unsigned char* from, const unsigned char* to) {
   struct __attribute__((packed)) {
     unsigned char operation;
@@ -71,7 +55,7 @@ void divert_ring_site(Range range) {
                           0,    0,    0x41, 0xff, 0xd3, 0x48, 0x8d, 0xa4, 0x24, 0x80, 0, 0, 0};
   const auto target = reinterpret_cast<uintptr_t>(pagelend_ring_syscall);
   std::memcpy(call + 7, &target, sizeof target);
-  unsigned char* detour = map_page_nearby();
+  unsigned char* detour = map_code_below(range, kOsPageBytes);
   if (detour != nullptr && write_code(detour, site.data(), site.size()) &&
       write_code(detour + site.size(), call, sizeof call) &&
       write_short_jump(detour + site.size() + sizeof call, site.data() + site.size() + 2)) {

@@ -98,6 +98,28 @@ void keep_thread_id(uintptr_t address) {
   make_writable(address);
 }
 
+// The list is the kernel's layout. Nobody sees those mutexes being unlocked, so they stay held.
+void hold_robust_mutexes() {
+  const robust_list_head* head = nullptr;
+  size_t bytes = 0;
+  sys(SYS_get_robust_list, 0, &head, &bytes);
+  const auto can_read = [](const void* at) {
+    return is_readable(static_cast<const uint64_t*>(at));
+  };
+  if (!can_read(head)) return;
+  const robust_list* entry = &head->list;
+  for (int left = ROBUST_LIST_LIMIT; left > 0; --left) {
+    // The lowest bit says that it inherits priority.
+    const uintptr_t next = reinterpret_cast<uintptr_t>(entry->next) & ~uintptr_t{1};
+    entry = reinterpret_cast<const robust_list*>(next);
+    if (entry == &head->list || !can_read(entry)) return;
+    for (const uintptr_t word : {next, next + head->futex_offset}) {
+      hold_pages(reinterpret_cast<const void*>(word), 1);
+      make_writable(word);
+    }
+  }
+}
+
 long on_set_tid_address(uintptr_t address) {
   keep_thread_id(address);
   return sys(SYS_set_tid_address, address);

@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "agent/base/apart.h"
+#include "agent/entering/site_calls.h"
 #include "agent/hooks/split_remap.h"
 
 namespace pagelend::agent {
@@ -147,7 +148,8 @@ void enter_grant(const Session& session) {
   job::Grant& grant = own_grant();
   if (process->control == nullptr) grant.bytes.store(kUnattachedBytes, std::memory_order_relaxed);
   grant.protected_bytes.store(protected_bytes, std::memory_order_relaxed);
-  grant.agent_bytes.store(sizeof(Process) + own_data().bytes(), std::memory_order_relaxed);
+  grant.agent_bytes.store(sizeof(Process) + own_data().bytes() + site_stack_bytes(),
+                          std::memory_order_relaxed);
   ++grant.hooks;
   if (grant.manager == Manager::changing) session.call(job::Call::Kind::grant, {});
   follow_takeover();

@@ -10,8 +10,17 @@
 
 namespace pagelend::agent {
 
+/// Of Linux 6.10.
+inline constexpr long kSysMseal = 462;
+
+/// Puts the hooks into the GNU C library. Gives why the program cannot be paged, or null.
+const char* hook_libc();
 /// Makes the program part of the job that its environment names. Only the first call counts.
-void start_agent(int count, char** arguments, char** environment);
+void start_agent(int count, char** arguments, char** environment,
+                 const char* (*put_hooks)() = hook_libc);
+
+/// Any call, by its number.
+long on_syscall(long number, long a, long b, long c, long d, long e, long f);
 
 /// `is_thread_stack` need not be set for one that goes to `on_thread_stack` or `before_clone`
 /// later.
@@ -44,5 +53,8 @@ long on_clone3(const uint64_t* request, size_t bytes);
 /// May run in a child of vfork.
 long on_execveat(int folder, const char* path, char* const* arguments, char* const* environment,
                  int flags);
+/// For a program that musl's loader has given the agent, as after Apptainer's raw `exec`. It
+/// returns if the program must go on unpaged.
+void start_again_with_musl(char** environment);
 
 }  // namespace pagelend::agent

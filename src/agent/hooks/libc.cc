@@ -19,15 +19,6 @@ void* find_symbol(const link_map& object, const char* name) {
   return symbol != nullptr ? behind_hook(address_of(object, *symbol)) : nullptr;
 }
 
-template <class Write>
-bool while_writable(Range code, Write write) {
-  code.start = round_down(code.start, kOsPageBytes);
-  if (failed(sys(SYS_mprotect, code.start, code.bytes(), PROT_READ | PROT_WRITE | PROT_EXEC)))
-    return false;
-  write();
-  return !failed(sys(SYS_mprotect, code.start, code.bytes(), PROT_READ | PROT_EXEC));
-}
-
 const link_map* find_libc() {
   return find_object(
       [](const link_map& object) { return std::strstr(object.l_name, "/libc.so.6") != nullptr; });
@@ -47,6 +38,20 @@ Jump jump_to(void* target) {
 bool write_code(void* to, const void* code, size_t bytes) {
   const auto address = reinterpret_cast<uintptr_t>(to);
   return while_writable({address, address + bytes}, [&] { std::memcpy(to, code, bytes); });
+}
+
+uint8_t* map_code_below(Range code, size_t bytes) {
+  constexpr size_t kReach = size_t{1} << 31U;
+  constexpr size_t kStep = size_t{64} << 10U;
+  // The steps grow, since the kernel's next mappings lie just below a movable program.
+  for (size_t gap = bytes; gap < code.start && gap + code.bytes() < kReach;
+       gap += gap / 4 + kStep) {
+    const long start =
+        sys(SYS_mmap, round_down(code.start - gap, kOsPageBytes), bytes, PROT_READ | PROT_EXEC,
+            MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+    if (!failed(start)) return reinterpret_cast<uint8_t*>(start);
+  }
+  return nullptr;
 }
 
 void visit_objects(int (*visit)(dl_phdr_info*, size_t, void*), void* data) {

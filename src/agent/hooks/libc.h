@@ -5,6 +5,7 @@
 // program's allocator must not start before that.
 
 #include <link.h>
+#include <sys/mman.h>
 
 #include <array>
 #include <atomic>
@@ -12,6 +13,7 @@
 #include <span>
 
 #include "agent/base/relocation.h"
+#include "agent/base/system.h"
 
 // musl lacks it, and must be able to load the agent.
 #pragma weak _r_debug
@@ -87,8 +89,23 @@ void* find_after_agent(const char* name);
 using Jump = std::array<uint8_t, 12>;
 Jump jump_to(void* target);
 
-/// Overwrites code, while the process has one thread. False if the kernel does not allow it.
+inline constexpr char kUnchangeable[] =
+    "its code may not be changed, as under MemoryDenyWriteExecute";
+
+/// Lets `write` change code, while the process has one thread. False if the kernel does not allow
+/// it.
+template <class Write>
+bool while_writable(Range code, Write write) {
+  code.start = round_down(code.start, kOsPageBytes);
+  if (failed(sys(SYS_mprotect, code.start, code.bytes(), PROT_READ | PROT_WRITE | PROT_EXEC)))
+    return false;
+  write();
+  return !failed(sys(SYS_mprotect, code.start, code.bytes(), PROT_READ | PROT_EXEC));
+}
 bool write_code(void* to, const void* code, size_t bytes);
+
+/// New pages for code, which a short jump reaches from anywhere in `code`, or null.
+uint8_t* map_code_below(Range code, size_t bytes);
 
 /// This library's path, as it stands in LD_PRELOAD.
 const char* agent_path();

@@ -278,7 +278,7 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   if (!failed(start) && populates_in_slices(bytes, protection, flags))
     populate(pages_at(start, bytes), protection, flags);
   if (!failed(start) && (protection & PROT_EXEC) != 0)
-    before_new_code((flags & MAP_ANONYMOUS) == 0);
+    before_new_code((flags & MAP_ANONYMOUS) == 0 && !is_at_sites);
   return start;
 }
 

@@ -92,11 +92,15 @@ uintptr_t change_break(const Session& session, uintptr_t wanted, size_t step_byt
 
 long on_brk(uintptr_t wanted) { return static_cast<long>(change_break(Session(), wanted, 1)); }
 
-long on_brk_of_libc(uintptr_t wanted) {
+long on_brk_in_steps(uintptr_t wanted) {
   const Session session;
   const uintptr_t now = change_break(session, wanted, kBreakStepBytes);
   __curbrk = reinterpret_cast<void*>(now);
-  return now < wanted ? -ENOMEM : 0;
+  return static_cast<long>(now);
+}
+
+long on_brk_of_libc(uintptr_t wanted) {
+  return static_cast<uintptr_t>(on_brk_in_steps(wanted)) < wanted ? -ENOMEM : 0;
 }
 
 void redirect_break_of_ucx() {

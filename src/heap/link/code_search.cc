@@ -14,8 +14,13 @@ struct Result {
 };
 
 // The node may have no right to open a file in a container or on a server. It then reads memory.
-Result search_now(const ProcessHandle& process, lines::Calls calls) {
+Result search_now(const ProcessHandle& process, lines::Calls calls, job::Range hooked) {
   const std::vector<job::Range> code = foreign_code(process, calls);
+  const auto is_hooked = [hooked](job::Range part) { return part.within(hooked) == part; };
+  // No hook at a site sees a signal's action being set.
+  if (calls != lines::Calls::signalling && !code.empty() && std::ranges::all_of(code, is_hooked))
+    return {.lacks_calls = true};
+  if (!hooked.empty()) return {};
   if (files_lack_calls(process, code, calls)) return {.lacks_calls = true};
   if (bytes_of(code) > kMaxResidentBytes) return {};
   return {lacks_calls(process, code, calls), bytes_of(code)};
@@ -30,7 +35,8 @@ void CodeSearch::search(lines::Calls calls, std::function<void(Found)> done) {
   const auto key = std::pair(calls, loads);
   waiting_[key].push_back(std::move(done));
   if (waiting_[key].size() > 1) return;
-  blocking_.fetch([process = process_, calls] { return search_now(process, calls); },
+  blocking_.fetch([process = process_, calls,
+                   hooked = control_.hooked_code] { return search_now(process, calls, hooked); },
                   lifetime_.guard([=, this](const Result& result) {
                     searched_bytes_ = std::max(searched_bytes_, result.resident_bytes);
                     const Found found = found_[calls] = {result.lacks_calls, loads};

@@ -5,7 +5,7 @@ import shutil
 import sys
 
 import pytest
-from pager_kit import run, run_job
+from pager_kit import UNPAGED, run, run_job
 
 # Each argument is a step, and each step that makes a call prints its errno.
 STEPS = """
@@ -142,14 +142,14 @@ def test_a_paged_process_grows_its_mappings_only_through_the_c_library(errors_of
 
 
 def test_a_static_child_of_a_script_is_refused_nothing(errors_of, build, user):
-    script = f"./steps overflow; {build('static', 'gcc', '-static')} grow advise; true"
+    script = f"./steps overflow; {build('static', 'gcc', *UNPAGED)} grow advise; true"
     assert errors_of("sh", "-c", script, **user) == [0, *GIVEN]
 
 
 @pytest.mark.parametrize("first", ["child", "thread"])
 def test_a_driver_passes_no_filter_against_growth_on(errors_of, build, first):
     """Its last child has lost the agent, and calls the C library's mremap."""
-    static = build("static", "gcc", "-static")
+    static = build("static", "gcc", *UNPAGED)
     steps = [first, "overflow", "exec", static, "grow", "raw_exec", "./steps", "grow"]
     assert errors_of("./steps", *steps) == [0, 0]
 
@@ -168,16 +168,23 @@ SCRIPTS = {
 @pytest.mark.parametrize("language", SCRIPTS)
 def test_nor_does_a_script_that_overflows_first(errors_of, build, language):
     """With the filter, the child's realloc would copy the whole block for each page."""
-    child = f"{build('static', 'gcc', '-static')} grow # after an overflow"
+    child = f"{build('static', 'gcc', *UNPAGED)} grow # after an overflow"
     assert errors_of(*SCRIPTS[language], child) == [0]
+
+
+@pytest.mark.parametrize("compiler", ["gcc", "musl-gcc"])
+def test_a_child_without_the_agent_lives_with_that_filter(errors_of, build, compiler):
+    child = build("child", compiler, *UNPAGED)
+    steps = ["overflow", "exec", child, "grow", "realloc", "measure_stack"]
+    assert errors_of("./steps", *steps) == [errno.ENOMEM, 0, 0]
 
 
 @pytest.mark.parametrize(
     "how", [("gcc", "-static"), ("musl-gcc", "-static"), ("musl-gcc",)], ids="".join
 )
-def test_a_child_without_the_agent_lives_with_that_filter(errors_of, build, how):
+def test_a_static_child_passes_it(errors_of, build, how):
     steps = ["overflow", "exec", build("child", *how), "grow", "realloc", "measure_stack"]
-    assert errors_of("./steps", *steps) == [errno.ENOMEM, 0, 0]
+    assert errors_of("./steps", *steps) == [0, 0, 0]
 
 
 def test_a_child_with_the_agent_passes_it_even_if_it_is_not_paged(errors_of, build):

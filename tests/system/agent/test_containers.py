@@ -31,6 +31,7 @@ LAUNCHERS = [
     "unshare -rm",
     "unshare -rmpfn",
 ]
+HOLDER = Path(__file__).parents[2] / "jobs/static_holder.c"
 
 # Threads fill a heap. Then sort starts without the descriptors and the environment, by `subprocess`
 # and by `system`, and a forked child checks the heap.
@@ -280,15 +281,14 @@ def test_a_container_is_paged_under_a_small_limit_of_file_size(cluster, work, in
 
 
 @pytest.mark.parametrize("launcher", ["apptainer --cleanenv", "bwrap"])
-def test_a_program_with_musl_runs_and_is_named(cluster, work, data, inside, user, launcher):
-    source = "#include <unistd.h>\nint main() { char t[6]; write(1, t, read(0, t, 6)); close(0); }"
-    assert run(["musl-gcc", "-xc", "-", "-o", data / "musl"], input=source).returncode == 0
-    done, report = run_job(
-        cluster, work, [*inside(launcher), data / "musl"], input="right\n", **user
-    )
-    warning = f"{data}/musl runs outside the node's memory limit: it does not use the GNU C library"
-    assert (done.returncode, done.stdout, done.stderr) == (0, "right\n", f"pagelend: {warning}\n")
-    assert report["notes"] == [warning]
+def test_a_program_with_musl_is_paged(cluster, work, data, inside, user, launcher):
+    """Apptainer starts it by a raw call. Its child is static."""
+    for name, options in ("musl", []), ("static", ["-static"]):
+        run(["musl-gcc", *options, HOLDER, "-o", data / name], check=True)
+    command = [*inside(launcher), data / "musl", str(4 * NODE_MIB), data / "static", "8"]
+    done, report = run_job(cluster, work, command, input="\n", **user)
+    assert (done.returncode, done.stdout.count("right"), done.stderr) == (0, 3, "")
+    assert was_paged(report) and (report["processes"], report["notes"]) == (4, [])
 
 
 def test_a_job_of_its_own_inside_a_jobs_mount_namespace(cluster, work, user):

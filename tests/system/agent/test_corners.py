@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, copy_job_program, run, run_job, start_job
+from pager_kit import MIB, UNPAGED, copy_job_program, run, run_job, start_job
 from test_agents_filters import build, errors_of  # noqa: F401
 
 JOB = Path(__file__).parents[1] / "corner_job.py"
@@ -83,7 +83,7 @@ def test_a_job_inherits_a_ring(cluster, built_program, work):
 
 @bug("raw-calls-are-refused", rf"assert \[{errno.ENOMEM}\] ==")
 def test_a_static_child_grows_a_mapping(errors_of, build):  # noqa: F811
-    child = build("child", "gcc", "-static")
+    child = build("child", "gcc", *UNPAGED)
     assert errors_of("./steps", "overflow", "exec", child, "grow") == [0]
 
 

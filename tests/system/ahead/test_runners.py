@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness.proc import children, threads
-from pager_kit import TIMEOUT, copy_job_program, run_job
+from pager_kit import TIMEOUT, UNPAGED, copy_job_program, run_job
 from test_ahead import read, status_of
 
 from pagelend.cluster import wait_for
@@ -147,7 +147,7 @@ int main(int count, char** words) {
 
 
 def test_a_static_first_process_gets_only_its_own_childs_status(cluster, runner_job, work):
-    build = ["gcc", "-static", "-xc", "-", "-o", work / "first"]
+    build = ["gcc", *UNPAGED, "-xc", "-", "-o", work / "first"]
     subprocess.run(build, input=WAITS_FOR_ITS_ONLY_CHILD, text=True, check=True)
     container = ["unshare", "-rpf", "--mount-proc", work / "first"]
     done, report = run_job(cluster, work, [*container, runner_job, "none"])

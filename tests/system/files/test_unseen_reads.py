@@ -4,7 +4,7 @@ import sys
 
 import pytest
 import test_unchecked_reads as unchecked
-from pager_kit import TIMEOUT, run, start_job
+from pager_kit import TIMEOUT, UNPAGED, run, start_job
 from reads_kit import CONTENT, damage, overwrite, overwrite_behind_old_mtime
 from test_missed_bounds import compiled
 from test_unchecked_reads import PLACE
@@ -56,6 +56,7 @@ WAYS = {
     "wrapper": (PLAIN, "", WRAPPER),
     "filter": (FILTER + PLAIN, "", ""),
     "static": (PLAIN, "", ""),
+    "unpaged": (PLAIN, "", ""),
 }
 RIGHT = CONTENT[PLACE : PLACE + 9].hex()
 
@@ -72,7 +73,8 @@ def library(path, source):
 def reader(work, way, path):
     """The shell has the agent, whatever its child is."""
     read, own, shared = WAYS[way]
-    words = [library(work / "libown.so", shared)] if shared else ["-static"] * (way == "static")
+    linking = {"static": ["-static"], "unpaged": UNPAGED}.get(way, [])
+    words = [library(work / "libown.so", shared)] if shared else linking
     preload = f"LD_PRELOAD=$LD_PRELOAD:{words.pop()}" if way == "wrapper" else ""
     program = compiled(work, READER.replace("READ;", read + ";") + own, *words)
     return ["sh", "-c", preload + ' "$0" "$1"; exit', program, path]
@@ -126,9 +128,10 @@ sys.exit(subprocess.call(sys.argv[1:]))
 """
 
 
-def test_a_process_with_threads_tells_of_its_static_child(cluster, index, work):
+@pytest.mark.parametrize("way", ["static", "unpaged"])
+def test_a_process_with_threads_tells_of_its_static_child(cluster, index, work, way):
     cluster.indexes = [index]
-    command = cluster.job(0, [sys.executable, "-c", SPAWNS, *reader(work, "static", index)[-2:]])
+    command = cluster.job(0, [sys.executable, "-c", SPAWNS, *reader(work, way, index)[-2:]])
     assert run(command, input="\n").returncode == 0
     damage(cluster, index, PLACE)
     done = run(command, input="\n")

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import proc
-from pager_kit import TIMEOUT, is_gone, parent_of, run
+from pager_kit import TIMEOUT, UNPAGED, is_gone, parent_of, run
 
 from pagelend.cluster import holder_of, wait_for
 
@@ -179,9 +179,9 @@ int main() {
 
 @pytest.fixture
 def outgrows(work):
-    """A static program is not paged, and this one takes more than its cgroup has. Shared memory
+    """This program is not paged, and takes more than its cgroup has. Shared memory
     would outlast its process for a moment, in which the kernel may kill another."""
-    build = ["cc", "-static", "-xc", "-", "-o", work / "outgrows"]
+    build = ["cc", *UNPAGED, "-xc", "-", "-o", work / "outgrows"]
     assert run(build, input=OUTGROWS).returncode == 0
     return work / "outgrows"
 
@@ -245,7 +245,7 @@ def test_nor_if_the_stage_has_moved_to_a_cgroup_of_its_own(
     last = "kill -9 $$" if case == "harmless" else f"exec {outgrows}"
     stage = [*in_cgroup, "sh", "-c", f"echo ready >&2; read go; {last}"]
     if case in ("static", "removed"):
-        build = ["cc", "-static", "-xc", "-", "-o", work / "supervises"]
+        build = ["cc", *UNPAGED, "-xc", "-", "-o", work / "supervises"]
         assert run(build, input=SUPERVISES).returncode == 0
         stage = [work / "supervises", folder if case == "removed" else "", *stage]
     command = cluster.job(0, ["sh", "-c", '"$@" | cat >tmp && : >result', "sh", *stage])

@@ -87,13 +87,13 @@ def test_what_cannot_be_paged_is_refused(cluster, work, built_program):
     script.chmod(0o755)
     for command in (static, script):
         done, _ = run_job(cluster, work, [command])
-        assert done.returncode == 126 and "statically linked" in done.stderr
+        assert done.returncode == 126 and "may write to its own code" in done.stderr
     assert run_job(cluster, work, ["no-such-program"])[0].returncode == 127
     assert run_job(cluster, work, ["/lib64/ld-linux-x86-64.so.2", "/bin/true"])[0].returncode == 0
 
     done, report = run_job(cluster, work, ["sh", "-c", f"{static}; echo $?"])
     assert done.stdout == "0\n" and "outside the node's memory limit" in done.stderr
-    assert "statically linked" in report["notes"][0]
+    assert "may write to its own code" in report["notes"][0]
 
 
 def test_an_emptied_environment_stays_in_the_job(cluster, work, scenarios):

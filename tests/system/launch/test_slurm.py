@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from heap_job import heap_command, heap_job
-from pager_kit import open_files
+from pager_kit import copy_job_program, open_files
 
 from pagelend.cluster import wait_for
 from pagelend.slurm import Slurm, running
@@ -211,9 +211,12 @@ def test_a_container_is_paged_or_told_that_it_is_not(as_user, work):
 
 
 @needs_slurm
-def test_such_jobs_run_unpaged_with_a_warning_if_they_cannot_be_paged(as_user, site):
-    static = slurm(as_user, "srun", "-p", "paged", "/sbin/ldconfig", "--version")
-    assert static.returncode == 0 and "ldconfig" in static.stdout
+def test_such_jobs_run_unpaged_with_a_warning_if_they_cannot_be_paged(
+    as_user, site, built_program, work
+):
+    program = copy_job_program(built_program, work, "static")
+    static = slurm(as_user, "srun", "-p", "paged", program)
+    assert static.returncode == 0
     assert "this job runs unpaged" in static.stderr and "static" in static.stderr
 
     site.kill()

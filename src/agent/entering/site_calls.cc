@@ -1,0 +1,326 @@
+#include "agent/entering/site_calls.h"
+
+#include <linux/sched.h>
+#include <sys/auxv.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+
+#include <cstring>
+#include <utility>
+
+#include "agent/attaching/last_thread.h"
+#include "agent/attaching/namespaces.h"
+#include "agent/entering/sites.h"
+#include "agent/hooks/arena.h"
+#include "agent/hooks/futexes.h"
+#include "agent/hooks/hooks.h"
+#include "agent/hooks/program_break.h"
+
+namespace pagelend::agent {
+namespace {
+
+/// What `pagelend_site_call` has pushed on the program's stack.
+struct Frame {
+  uint64_t signal_mask;
+  /// It is set if the site is to go on behind its `syscall`.
+  long is_done;
+  long rbp, rbx;
+  /// The call's number, and then its result.
+  long rax;
+  long arguments[6];
+  long flags;
+  uintptr_t stub;
+};
+constexpr size_t kRedZoneBytes = 128;
+
+// Go's stacks have no room for a hook, and a thread that ends may have unmapped its own. So hooks
+// borrow one of these, with every signal blocked: a handler may scan the stack that it runs on, or
+// never return. The first page has a word for each that is taken, and a fork wipes it.
+constexpr size_t kStacks = 32;
+constexpr size_t kStackBytes = 65536;
+constexpr size_t kPoolBytes = kOsPageBytes + kStacks * kStackBytes;
+
+// clang-format off
+constexpr uint16_t kHooked[] = {
+    SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_pkey_mprotect, SYS_brk, SYS_madvise,
+    SYS_mlock, SYS_mlock2, SYS_mlockall, SYS_munlockall, SYS_shmat, kSysMseal,
+    SYS_fork, SYS_clone, SYS_clone3, SYS_execve, SYS_execveat, SYS_exit,
+    SYS_futex, SYS_set_tid_address, SYS_set_robust_list,
+    SYS_io_uring_setup, SYS_io_uring_register, SYS_pidfd_getfd, SYS_close_range,
+    SYS_unshare, SYS_setns, SYS_chroot, SYS_pivot_root, SYS_landlock_restrict_self,
+    SYS_prctl, SYS_seccomp, SYS_getrlimit, SYS_setrlimit, SYS_prlimit64,
+    SYS_setuid, SYS_setreuid, SYS_setresuid, SYS_setgid, SYS_setregid, SYS_setresgid,
+    SYS_setgroups, SYS_capset};
+// clang-format on
+
+/// A stub looks up the lower half of any number, so that it need not change the flags.
+constinit std::array<uint8_t, 65536> ways_of_calls{};
+/// The C library has not yet said where its first thread's id is.
+constinit bool awaits_thread_id = false;
+constinit uintptr_t first_thread_id = 0;
+constinit bool steers_heap = false;
+constinit bool has_loader = false;
+
+// Go reserves its heap at the first of its hints that it gets, and some of those are in the arena.
+bool is_hint_to_refuse(uintptr_t address, long protection, long flags) {
+  return steers_heap && address != 0 && address < job::kArena.start && protection == PROT_NONE &&
+         flags == (MAP_PRIVATE | MAP_ANONYMOUS);
+}
+
+// musl's loader maps the first of LD_PRELOAD before any other file, and goes on if that fails.
+bool is_second_agent(long flags, long fd) {
+  struct stat agent{};
+  struct stat file{};
+  return (flags & MAP_ANONYMOUS) == 0 && std::exchange(has_loader, false) &&
+         sys(SYS_stat, agent_path(), &agent) == 0 && sys(SYS_fstat, fd, &file) == 0 &&
+         agent.st_dev == file.st_dev && agent.st_ino == file.st_ino;
+}
+
+/// Of the calling thread, or 0.
+uintptr_t thread_id_address() {
+  uintptr_t address = 0;
+  sys(SYS_prctl, PR_GET_TID_ADDRESS, &address);
+  return address;
+}
+
+// The first thread's record lies in small static data or at the start of the break, and neither is
+// paged. So a small program need not be attached for it.
+void keep_record_of_thread(uintptr_t address) {
+  if (std::exchange(awaits_thread_id, false)) first_thread_id = address;
+  const bool is_unpaged = process->control == nullptr && address == first_thread_id;
+  is_unpaged ? keep_first_thread(address) : keep_thread_id(address);
+}
+
+// A child that shares the memory must start at the site. Any other starts here, and gets its stack
+// afterwards.
+Frame* on_any_clone(Frame* frame, clone_args request) {
+  if ((request.flags & CLONE_VM) != 0) {
+    (request.flags & CLONE_VFORK) != 0 ? before_new_namespaces(static_cast<long>(request.flags))
+                                       : void(before_clone(request.flags, request.child_tid));
+    return frame;
+  }
+  const uintptr_t top = std::exchange(request.stack, 0) + std::exchange(request.stack_size, 0);
+  const long* given = frame->arguments;
+  // The word that the kernel is to clear is the forking thread's own, which is kept already.
+  before_clone(request.flags & ~uint64_t{CLONE_CHILD_CLEARTID}, 0);
+  frame->rax = after_fork(frame->rax == SYS_clone3
+                              ? sys(SYS_clone3, &request, given[1])
+                              : sys(SYS_clone, request.flags, 0, given[2], given[3], given[4]));
+  frame->is_done = 1;
+  if (frame->rax != 0 || top == 0) return frame;
+  return static_cast<Frame*>(
+      std::memmove(reinterpret_cast<Frame*>(top - kRedZoneBytes) - 1, frame, sizeof *frame));
+}
+
+Frame* on_clone3_at_site(Frame* frame) {
+  const auto* given = reinterpret_cast<const uint64_t*>(frame->arguments[0]);
+  const auto bytes = static_cast<size_t>(frame->arguments[1]);
+  clone_args request{};
+  if (bytes < CLONE_ARGS_SIZE_VER0 || bytes > sizeof request || !is_readable(given) ||
+      !is_readable(given + bytes / sizeof *given - 1)) {
+    return frame;
+  }
+  std::memcpy(&request, given, bytes);
+  return on_any_clone(frame, request);
+}
+
+/// Does what must precede the call. False if the site is then to make it.
+bool prepare(const Frame& frame) {
+  const long a = frame.arguments[0];
+  const auto own = reinterpret_cast<uintptr_t>(&frame);
+  switch (frame.rax) {
+    // A thread may do that to the stack that it is on.
+    case SYS_munmap:
+    case SYS_madvise:
+      return !pages_at(a, frame.arguments[1]).overlaps({own, own + sizeof frame});
+    case SYS_brk:
+      return !awaits_thread_id;
+    case SYS_set_tid_address:
+      keep_record_of_thread(a);
+      return false;
+    // glibc has the list beside the thread's id.
+    case SYS_set_robust_list:
+      if (a - thread_id_address() >= kThreadBlockBytes) keep_thread_id(a);
+      return false;
+    case SYS_setrlimit:
+    case SYS_prlimit64:
+      if (frame.rax == SYS_setrlimit || frame.arguments[2] != 0) attach_now();
+      return true;
+    case SYS_prctl:
+      if (a != PR_SET_SECCOMP) return true;
+      [[fallthrough]];
+    // The filter may forbid what a hook does next.
+    case SYS_seccomp:
+      before_own_filter();
+      ways_of_calls[SYS_exit] = 0;
+      return false;
+    default:
+      return true;
+  }
+}
+
+long call_hook(const Frame& frame, uint32_t* is_taken) {
+  const long* given = frame.arguments;
+  const auto call = [&] {
+    return on_syscall(frame.rax, given[0], given[1], given[2], given[3], given[4], given[5]);
+  };
+  if (frame.rax == SYS_brk) return on_brk_in_steps(given[0]);
+  if (frame.rax == SYS_mmap && is_second_agent(given[3], given[4])) return -EEXIST;
+  if (frame.rax == SYS_mmap && is_hint_to_refuse(given[0], given[2], given[3])) return -ENOMEM;
+  if (frame.rax != SYS_execve && frame.rax != SYS_execveat) return call();
+  // The next program inherits the mask.
+  sys(SYS_rt_sigprocmask, SIG_SETMASK, &frame.signal_mask, nullptr, sizeof frame.signal_mask);
+  // A child of vfork does not come back, so the kernel frees the stack when that has left.
+  const bool frees = borrows_memory() && thread_id_address() == 0;
+  if (frees) sys(SYS_set_tid_address, is_taken);
+  const long error = call();
+  if (frees) sys(SYS_set_tid_address, nullptr);
+  block_signals(kEverySignal);
+  return error;
+}
+
+}  // namespace
+
+extern "C" {
+[[gnu::used]] constinit uintptr_t pagelend_site_stacks = 0;
+[[gnu::visibility("hidden")]] void pagelend_site_call();
+[[gnu::visibility("hidden")]] void pagelend_site_exit();
+
+/// Gives the frame from which the thread goes on.
+[[gnu::used]] void* pagelend_on_site_call(void* pushed, uint32_t* is_taken) {
+  auto* frame = static_cast<Frame*>(pushed);
+  const auto* given = reinterpret_cast<const uint64_t*>(frame->arguments);
+  if (frame->rax == SYS_clone3) return on_clone3_at_site(frame);
+  if (frame->rax == SYS_clone)
+    return on_any_clone(frame, {.flags = given[0], .child_tid = given[3], .stack = given[1]});
+  if (!prepare(*frame)) return frame;
+  frame->rax = call_hook(*frame, is_taken);
+  frame->is_done = 1;
+  return frame;
+}
+
+[[gnu::used]] void pagelend_on_site_exit(int status) {
+  hold_robust_mutexes();
+  before_thread_exit(status);
+}
+}
+
+// A futex's call may last long, so it keeps the program's stack and signals. The kernel writes to
+// the word only in those of futexes.cc, whose bits are set in the mask. Go makes none of them.
+static_assert(SYS_rt_sigprocmask == 14 && SYS_nanosleep == 35 && SYS_exit == 60 &&
+              SYS_futex == 202 && kStacks == 32 && kStackBytes == 1U << 16U &&
+              sizeof(Frame) == 104);
+asm(R"(
+  .macro set_signal_mask from, to
+  mov $2, %edi
+  lea \from, %rsi
+  lea \to, %rdx
+  mov $8, %r10d
+  mov $14, %eax
+  syscall
+  .endm
+
+  # It leaves the address of the stack's word in %rbx.
+  .macro take_stack
+7:mov pagelend_site_stacks(%rip), %rdx
+  xor %ecx, %ecx
+8:lea (%rdx, %rcx, 4), %rbx
+  inc %ecx
+  lock btsl $0, (%rbx)
+  jnc 9f
+  cmp $32, %ecx
+  jb 8b
+  lea .Lpause(%rip), %rdi
+  xor %esi, %esi
+  mov $35, %eax
+  syscall
+  jmp 7b
+9:shl $16, %ecx
+  lea 4096(%rdx, %rcx), %rsp
+  .endm
+
+  .pushsection .text
+pagelend_site_call:
+  pushf
+  .irp register, r9, r8, r10, rdx, rsi, rdi, rax, rbx, rbp
+  push %\register
+  .endr
+  push $0
+  push $0
+  mov %rsp, %rbp
+  xor %ebx, %ebx
+  cmp $202, %eax
+  jne 1f
+  mov $0x39e0, %ecx
+  bt %esi, %ecx
+  jnc 3f
+  and $-16, %rsp
+  jmp 2f
+1:set_signal_mask .Levery_signal(%rip), (%rbp)
+  take_stack
+2:sub $512, %rsp
+  fxsave64 (%rsp)
+  cld
+  mov %rbp, %rdi
+  mov %rbx, %rsi
+  call pagelend_on_site_call
+  fxrstor64 (%rsp)
+  mov %rax, %rsp
+  test %rbx, %rbx
+  jz 3f
+  movl $0, (%rbx)
+  set_signal_mask (%rsp), 0
+3:.irp register, rcx, rcx, rbp, rbx, rax, rdi, rsi, rdx, r10, r8, r9
+  pop %\register
+  .endr
+  popf
+  ret
+
+pagelend_site_exit:
+  mov %edi, %ebp
+  set_signal_mask .Levery_signal(%rip), 0
+  take_stack
+  mov %ebp, %edi
+  call pagelend_on_site_exit
+  movl $0, (%rbx)
+  mov %ebp, %edi
+  mov $60, %eax
+  syscall
+
+  .section .rodata
+  .balign 8
+.Levery_signal: .quad -1
+.Lpause: .quad 0, 100000
+  .popsection
+)");
+
+bool is_hooked(uint32_t number) { return std::ranges::count(kHooked, number) > 0; }
+
+std::array<const void*, 3> site_targets() {
+  return {ways_of_calls.data(), reinterpret_cast<void*>(pagelend_site_call),
+          reinterpret_cast<void*>(pagelend_site_exit)};
+}
+
+bool reserve_site_stacks() {
+  const long pool =
+      sys(SYS_mmap, 0, kPoolBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (failed(pool)) return false;
+  advise(pages_at(pool, kPoolBytes), job::kNeverPagedAdvice);
+  advise(pages_at(pool, kPoolBytes), MADV_NOHUGEPAGE);
+  advise(pages_at(pool, kOsPageBytes), MADV_WIPEONFORK);
+  pagelend_site_stacks = pool;
+  return true;
+}
+
+size_t site_stack_bytes() { return pagelend_site_stacks != 0 ? kPoolBytes : 0; }
+
+void open_sites(const Sites& sites) {
+  awaits_thread_id = sites.sets_thread_id;
+  has_loader = getauxval(AT_BASE) != 0;
+  // Go's race detector needs its usual addresses, and has a C library.
+  steers_heap = sites.is_go && !sites.sets_thread_id && uses_arena();
+  for (const uint16_t number : kHooked) ways_of_calls[number] = number == SYS_exit ? 1 : 2;
+}
+
+}  // namespace pagelend::agent
