@@ -22,8 +22,4 @@ No job was ended in those runs. The default wait is 10 s, and a real node has a 
 | Count the wait from the last thread's end | Every fault would wait as long. |
 | **The holder gives such threads the usual policy and all its cores** | Chosen. It hears of the main thread's end at once. |
 
-**Test.** `TheLastThreadOfADaemonGetsAnyCoreAndItsShareOfIt`.
-
-**What is left.** In a local cluster of an ordinary user, the kernel lets the holder change only the cores.
-
-**KH29, open.** In an ordinary user's cluster, a sitter keeps a dead daemon alive for seconds. The holder may not raise its priority. Expected to fail: `test_a_dead_daemons_last_thread_needs_no_idle_core[nobody]`, which shows the thread's policy and not the delay.
+In an ordinary user's cluster the holder could not raise the priority, so the bug stayed there (KH29). Sitters then [went with the workers](serving-threads.md), and so did this cure and its tests.

@@ -34,7 +34,7 @@ What had been loosened:
 | The sleepers' lucky seed | Epochs 10 to 30 are judged, with one seed. Beside slow jobs there are four, and [an open bug](bug-sleepers-keep-their-pages.md). **Many seeds, and epochs 6 to 9, are not restored.** |
 | A tiny stack, and a core with zeros | The first is [fixed](bug-import-leftovers.md) but for 512 bytes. The second is [open](bug-core-has-zeros.md), with a test. |
 | Failed runs that became limits | [Serving reads](bug-index-reads-pass-the-limit.md) has a test. [The take-over](bug-excess-in-a-take-over.md), [four paging seeds](bug-failed-unmap-leaves-memory-uncounted.md) and [26 late jobs](bug-kraken2-hangs-in-rolling-restart.md) did not recur when tried, and **have none**. |
-| Workers' memory | [Open](bug-workers-are-uncharged.md), with **no test**. |
+| Workers' memory | [Gone with the workers](bug-workers-are-uncharged.md). |
 | test_ahead.py forces scouts | The quick round `ordinary` demands pages that scouts fetched by default. |
 | The test of racks | Restored: near lenders, and mirrors on each node of the other rack. It passed 45 runs of 45 on a crowded machine. |
 | One address in 400 lost a split run | **Not traced** |

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Usage: sanitize.sh [untimed|timed]
 # Runs the unit tests and the simulator under AddressSanitizer and UndefinedBehaviorSanitizer, and
-# all that has threads under ThreadSanitizer. Every part runs, even after one has failed.
+# all that has threads under ThreadSanitizer, daemons too. Every part runs, even after a failure.
 # `untimed` only builds and runs the simulator, which a busy machine cannot fail. `timed` is the rest.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -20,7 +20,7 @@ run_tests() {
 }
 
 build address address,undefined unit-tests pagelend-sim
-build thread thread unit-tests
+build thread thread unit-tests pagelend
 
 if [[ ${1-} != timed ]]; then
   build/address/pagelend-sim check --seeds 500 --threads "$cores" || status=1
@@ -34,5 +34,8 @@ if [[ ${1-} != untimed ]]; then
   # at addresses that the sanitizer reserves. The last count a child's threads, to which it adds one.
   suites='(Machine|Scout|SplitRun|Translator|OtherProcess)Test'
   run_tests thread "^(directory|epochs|owner|paging|replacement|sim)_test|$suites"
+  cmake -S . -B build -G Ninja >/dev/null
+  cmake --build build --parallel "$cores" --target pagelend pagelend-access pagelend-read-index
+  /usr/bin/python3 -B -m pytest -q tests/sanitized_daemons.py || status=1
 fi
 exit $status

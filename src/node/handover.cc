@@ -85,6 +85,7 @@ void Handover::take_over(std::unique_ptr<holder::Inheritance> inheritance,
 bool Handover::leave_hosted_pages() try {
   Bequest& bequest = node_.cache.bequest;
   if (has_announced_) {
+    node_.serving.stop();  // The courier must not inherit their locks.
     holder::start_courier(node_.config.run_dir, node_.config.restart_wait, bequest,
                           node_.cache.lender.pages());
   } else if (node_.config.restart_wait > 0s && bequest.announce()) {

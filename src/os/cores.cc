@@ -4,7 +4,6 @@
 #include <sched.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <charconv>
 #include <fstream>
 #include <sstream>
@@ -17,8 +16,6 @@ namespace {
 
 /// Room for as many cores as Linux supports.
 using Cores = std::array<cpu_set_t, 8>;
-
-std::atomic<Duration::rep> kept_awake = 0;  // NOLINT(*-non-const-global-variables)
 
 Cores affinity() {
   Cores cores{};
@@ -45,8 +42,7 @@ size_t online_cores() { return static_cast<size_t>(sysconf(_SC_NPROCESSORS_ONLN)
 
 Duration idle_time_of_machine() {
   static const Fd file(open("/proc/uptime", O_RDONLY | O_CLOEXEC));
-  return std::chrono::duration_cast<Duration>(number_in(file, 1) * 1s) +
-         Duration(kept_awake.load());
+  return std::chrono::duration_cast<Duration>(number_in(file, 1) * 1s);
 }
 
 Duration idle_time_of_usable_cores() {
@@ -63,40 +59,7 @@ Duration idle_time_of_usable_cores() {
     std::istringstream(line.substr(3)) >> core >> busy >> busy >> busy >> idle >> awaiting_disk;
     if (CPU_ISSET_S(core, sizeof cores, cores.data())) ticks += idle + awaiting_disk;
   }
-  return ticks * (Duration(1s) / sysconf(_SC_CLK_TCK)) + Duration(kept_awake.load());
-}
-
-void count_as_idle(Duration time) { kept_awake += time.count(); }
-
-bool take_idle_time_of(int core) {
-  Cores cores = affinity();
-  if (!CPU_ISSET_S(core, sizeof cores, cores.data())) return false;
-  cores = {};
-  CPU_SET_S(core, sizeof cores, cores.data());
-  const sched_param none{};
-  return sched_setaffinity(0, sizeof cores, cores.data()) == 0 &&
-         sched_setscheduler(0, SCHED_IDLE | SCHED_RESET_ON_FORK, &none) == 0;
-}
-
-void end_idle_time_of(int thread) {
-  if ((sched_getscheduler(thread) & ~SCHED_RESET_ON_FORK) != SCHED_IDLE) return;
-  const sched_param none{};
-  sched_setscheduler(thread, SCHED_OTHER | SCHED_RESET_ON_FORK, &none);
-  sched_setaffinity(thread, sizeof(Cores), affinity().data());
-}
-
-int last_core_of(int process, int thread) {
-  constexpr int kWordsAfterName = 37;
-  const std::string path = fmt::format("/proc/{}/task/{}/stat", process, thread);
-  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  std::array<char, 1024> buffer{};
-  std::string_view text(buffer.data(),
-                        std::max<ssize_t>(read(file.get(), buffer.data(), buffer.size()), 0));
-  text.remove_prefix(text.rfind(')') + 1);
-  for (int word = 0; word < kWordsAfterName; ++word) text.remove_prefix(text.find(' ') + 1);
-  int core = -1;
-  std::from_chars(text.begin(), text.end(), core);
-  return core;
+  return ticks * (Duration(1s) / sysconf(_SC_CLK_TCK));
 }
 
 Duration time_waited_for_core() {

@@ -14,17 +14,6 @@ size_t online_cores();
 /// read.
 Duration idle_time_of_machine();
 
-/// For time that a thread has only kept a core awake. Both idle times include it.
-void count_as_idle(Duration time);
-
-/// From now on the calling thread runs only on this core, and only while nothing else wants to.
-bool take_idle_time_of(int core);
-/// Undoes that for any thread, which gets the caller's cores. It takes root's rights.
-void end_idle_time_of(int thread);
-
-/// Where the thread ran last, or -1.
-int last_core_of(int process, int thread);
-
 /// How long the usable cores have been idle, added up. It grows in steps of 10 ms.
 Duration idle_time_of_usable_cores();
 

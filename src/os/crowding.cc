@@ -9,22 +9,16 @@ namespace {
 constexpr Duration kLookInterval = 4ms;
 /// The idle time of some of a machine's cores takes long to read.
 constexpr Duration kLookIntervalInCpuset = 32ms;
-/// A thread is disturbed or crowded if it has lately waited for a core for this part of the time.
+/// A thread is disturbed if it has lately waited for a core for this part of the time.
 constexpr double kDisturbed = 0.15;
-constexpr double kCrowded = 0.5;
 /// Times are averaged over this long, which is several steps of the idle time.
 constexpr std::chrono::duration<double> kRecalled = 40ms;
 /// Cores are slow to wake, so even an overloaded machine can be idle for this part of the time.
 constexpr double kSometimesIdle = 0.25;
-/// But this many idle cores are room enough for a loop and its workers.
+/// But this many idle cores are room enough for a daemon's threads.
 constexpr double kAmpleCores = 4;
 
 }  // namespace
-
-bool Crowding::is_crowded(Time now) {
-  look(now);
-  return waiting_ > kCrowded;
-}
 
 bool Crowding::is_quiet(Time now) {
   look(now);

@@ -10,8 +10,6 @@ namespace pagelend {
 /// microseconds, although others are idle. It is cheap enough for every turn of a loop.
 class Crowding {
  public:
-  /// Whether the thread has lately spent much of its time waiting for a core.
-  bool is_crowded(Time now);
   /// Whether its cores have much to spare, and the thread has hardly had to wait for its own core.
   bool is_quiet(Time now);
 

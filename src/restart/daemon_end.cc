@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <csignal>
 
-#include "os/cores.h"
 #include "os/process_handle.h"
 #include "os/socket_pair.h"
 #include "os/systemd.h"
@@ -82,11 +81,8 @@ void await_main_threads_end(pid_t daemon, int handle) {
   for (siginfo_t signal{}; signal.si_pid != daemon;) sigwaitinfo(&death, &signal);
 }
 
-// The last thread frees all the memory. On a busy node that is a sitter, which hardly gets to run.
 bool await_last_write(pid_t daemon, int handle, Time deadline) {
-  while (!has_exited(handle)) {
-    std::ranges::for_each(threads_of(daemon), end_idle_time_of);
-    if (has_exited(handle, kPatience)) break;
+  while (!has_exited(handle, kPatience)) {
     if (has_only_harmless_threads(daemon)) {
       report_death();
       break;

@@ -18,7 +18,7 @@ bool has_dead_memory(int userfaultfd);
 
 /// One process's userfaultfd. No call throws, since the process can change or die at any time.
 /// Most wait for as long as the process holds its mapping lock, and no signal ends that. So the
-/// daemon's loop and its workers use a Userfault instead.
+/// daemon's loop uses a Userfault instead.
 ///
 /// It may have lanes, which are further userfaultfds of the process. Each call then goes through
 /// the one that watches its address, and only `fd`, `gate`, `enable` and `read` are its own.

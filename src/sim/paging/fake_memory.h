@@ -7,10 +7,10 @@
 namespace pagelend::sim {
 
 /// The daemon's side of a FakeProcess's userfaultfds. Their calls, gates and inboxes are the real
-/// ones. This stands in for the workers, and for the thread that waits for the mapping lock.
+/// ones. This stands in for the Installer, and for the thread that waits for the mapping lock.
 class FakeMemory final : public pager::ProcessMemory {
  public:
-  /// `queued` is the share of installs that wait for a worker. `fail` ends the job.
+  /// `queued` is the share of installs that wait for their batch. `fail` ends the job.
   FakeMemory(Host& host, Verdict& verdict, FakeProcess& process, Pace pace, double queued,
              std::function<void(const char*)> fail = nullptr);
 

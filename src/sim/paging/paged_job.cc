@@ -164,7 +164,7 @@ size_t PagedJob::count_frames_beyond(size_t os_pages) {
   return static_cast<size_t>(frames);
 }
 
-// A worker may have installed a page that is still loading.
+// A shard may have installed a page that is still loading.
 std::string PagedJob::find_unmarked_half() {
   std::string found;
   for (size_t number = 0; Guest & guest : guests_) {

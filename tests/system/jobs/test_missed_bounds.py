@@ -2,7 +2,6 @@
 
 import hashlib
 import os
-import signal
 import subprocess
 import sys
 import time
@@ -18,11 +17,10 @@ from promises.memory import measure
 from reads_kit import uncache
 from test_corners import case
 from test_forecast import explain
-from test_needless_ends import LIBC, PTRACE_DETACH, held_at_exit
 from test_runners import runners_below
-from tracer import ANY_CHILD, Tracer
+from tracer import Tracer
 
-from pagelend.cluster import Cluster, holder_of, wait_for
+from pagelend.cluster import wait_for
 from pagelend.lan import Lan
 
 bug = pytest.mark.open_bug
@@ -55,10 +53,6 @@ def test_a_file_that_fitted_is_first_read_on_a_full_node(start_cluster, work):
 def compiled(work, source, *libraries):
     run(["gcc", "-xc", "-", "-xnone", *libraries, "-o", work / "job"], input=source, check=True)
     return work / "job"
-
-
-def other_threads(pid):
-    return sorted(set(map(int, os.listdir(f"/proc/{pid}/task"))) - {pid})
 
 
 UNSHARES = r"""
@@ -318,30 +312,6 @@ def test_a_large_job_is_taken_over_with_as_little_work_as_a_small_one(start_clus
 
     small, large = map(nanoseconds_of_the_loop, (64, 16 << 10))
     assert large < 2 * small, "it grows with the job"
-
-
-@pytest.mark.parametrize(
-    "user", ["root", case("nobody", "sitter-delays-daemons-end", "for it to get its share")]
-)
-def test_a_dead_daemons_last_thread_needs_no_idle_core(program, work, user):
-    cluster = Cluster(program, work / "cluster", 1)
-    up = [program, "cluster", "up", "--dir", cluster.dir, "--nodes=1", "--memory=16M"]
-    run(["prlimit", "--nice=0", *up], user=user, cwd=work, check=True)
-    daemon = cluster.daemon(0)
-    wait_for(lambda: holder_of(daemon), "a holder", TIMEOUT)
-    sitter = held_at_exit((daemon, thread) for thread in other_threads(daemon))
-    os.sched_setscheduler(sitter, os.SCHED_IDLE, os.sched_param(0))
-    os.kill(daemon, signal.SIGKILL)
-    try:
-        wait_for(
-            lambda: os.sched_getscheduler(sitter) != os.SCHED_IDLE,
-            "it to get its share",
-            TIMEOUT if user == "root" else 3,
-        )
-    finally:
-        os.waitpid(sitter, ANY_CHILD)
-        LIBC.ptrace(PTRACE_DETACH, sitter, None, None)
-        run([program, "cluster", "down", "--dir", cluster.dir], user=user, cwd=work)
 
 
 # With MAP_FIXED, it would replace whatever lies there.

@@ -11,7 +11,6 @@
 
 #include "heap/linux/lone_thread.h"
 #include "heap/linux/proc_threads.h"
-#include "os/cores.h"
 #include "restart/daemon_end.h"
 
 namespace pagelend::pager {
@@ -123,19 +122,6 @@ TEST_F(OtherProcessTest, AContinuedProcessCanExecWhileItsHelperIsBeingSeized) {
   EXPECT_TRUE(holder::has_exited(process.fd(), kPatience));
   kill(child, SIGKILL);
   remove_all(folder);
-}
-
-TEST_F(OtherProcessTest, TheLastThreadOfADaemonGetsAnyCoreAndItsShareOfIt) {
-  start([this] {
-    std::thread([this, cores = usable_cores()] {
-      shared.steps = take_idle_time_of(sched_getcpu()) ? 1 : 0;
-      const auto is_idle = [] { return (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) != 0; };
-      while (is_idle() || usable_cores() < cores) usleep(10'000);
-    }).join();
-  });
-  const Fd handle = open_process(child);
-  ASSERT_TRUE(comes_true([&] { return shared.steps == 1; }));
-  EXPECT_TRUE(holder::await_last_write(child, handle.get(), Time::clock::now() + kPatience));
 }
 
 }  // namespace
