@@ -53,9 +53,9 @@ bool Patches::has(Slot slot) const {
 }
 
 void Patches::expect(Slot slot) const {
+  watches_.expect(slot);
   if (slot < kFirstSlot || slot - kFirstSlot >= entries_.size()) return;
   __builtin_prefetch(&entries_[slot - kFirstSlot]);
-  watches_.expect(slot);
   patches_.expect(slot);
   published_->expect(slot);
 }

@@ -4,6 +4,10 @@
 
 namespace pagelend {
 
+void UnwrittenSlots::hold(PageIndex slot, Frame frame) {
+  if (held_.insert_or_assign(slot, Held{std::move(frame)}).second) ++held_near_[near(slot)];
+}
+
 Frame UnwrittenSlots::held(PageIndex slot) const {
   const auto found = held_.find(slot);
   return found == held_.end() ? Frame() : found->second.frame;
@@ -13,13 +17,13 @@ void UnwrittenSlots::written(PageIndex slot, bool is_shared) {
   const auto found = held_.find(slot);
   if (found == held_.end()) return;
   Held page = std::move(found.value());
-  held_.erase(found);
+  drop(slot);
   if (page.evicted || is_shared) set_->evicted(slot, std::move(page.frame), page.age);
 }
 
 // The set may know what a slot holds before it has been given the page.
 void UnwrittenSlots::forget(PageIndex slot) {
-  held_.erase(slot);
+  drop(slot);
   set_->forget(slot);
 }
 

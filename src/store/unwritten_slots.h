@@ -16,11 +16,10 @@ class UnwrittenSlots : public PageSet {
 
   /// The slot's content, which is about to be written. The front door has the page too, until it
   /// calls `evicted`.
-  void hold(PageIndex slot, Frame frame) { held_[slot] = {std::move(frame)}; }
+  void hold(PageIndex slot, Frame frame);
   /// Empty unless the slot is held.
   Frame held(PageIndex slot) const;
-  /// The table never shrinks, so even a look into an empty one misses the processor's cache.
-  bool holds(PageIndex slot) const { return !held_.empty() && held_.contains(slot); }
+  bool holds(PageIndex slot) const { return held_near_[near(slot)] != 0 && held_.contains(slot); }
   /// The slot is on disk now. Does nothing unless it is held.
   /// One that `is_shared` by a fork is lent even if it has been fetched, since others lack it.
   void written(PageIndex slot, bool is_shared = false);
@@ -49,7 +48,14 @@ class UnwrittenSlots : public PageSet {
     Age age = 0;
   };
 
+  /// Slots are written in turn, so few of these groups have any that are held.
+  static size_t near(PageIndex slot) { return slot / 128 % kGroups; }
+  void drop(PageIndex slot) { held_near_[near(slot)] -= held_.erase(slot); }
+
+  static constexpr size_t kGroups = 512;
   std::unique_ptr<PrivateSet> set_;
+  /// It spares most looks into the table, each of which misses the processor's cache.
+  std::array<uint32_t, kGroups> held_near_{};
   tsl::robin_map<PageIndex, Held, Hash> held_;
 };
 

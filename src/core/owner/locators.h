@@ -58,6 +58,7 @@ class Locators {
 
   /// For any thread, and any index.
   std::optional<Locator> find(PageIndex index) const;
+  void expect(PageIndex index) const { entries_.expect(index / pages_in_entry_); }
 
   void publish(PageIndex index, const Peer& lender, uint64_t version);
   void withdraw(PageIndex index);

@@ -2,11 +2,16 @@
 
 #include <algorithm>
 
+#include "core/base/types.h"
+
 namespace pagelend::pager {
 namespace {
 
 constexpr size_t kProofsInMostGuesses = 32;
 constexpr size_t kRepeatsForOne = 16;
+/// So `most_guesses` go astray unseen with a chance of e^-32 at most.
+constexpr size_t kChecksInMostGuesses = 32;
+constexpr size_t kLongestCheckPeriod = 128;
 
 }  // namespace
 
@@ -33,14 +38,23 @@ void KnownAccess::sort_in() {
 bool KnownAccess::is_readable_stripe(Range range) {
   if (!memory_.stripes().cover(range.start)) return false;
   range = range.within(memory_.stripes().stripe_of(range.start));
-  if (++guesses_in_stripes_ % (most_guesses_ / 2 + 1) == 0) stripes_.clear();
-  auto known = stripes_.upper_bound(range.start);
-  if (known == stripes_.end() || known->second > range.start) {
-    const Range found = memory_.readable_around(range.start);
-    if (found.empty()) return false;
-    known = stripes_.insert_or_assign(found.end, found.start).first;
-  }
-  return range.end <= known->first;
+  const auto known = stripes_.upper_bound(range.start);
+  const bool is_known = known != stripes_.end() && known->second <= range.start;
+  const size_t period =
+      std::clamp<size_t>(most_guesses_ / kChecksInMostGuesses, 1, kLongestCheckPeriod);
+  if (is_known && mix(++guesses_in_stripes_) % period != 0) return range.end <= known->first;
+  const Range found = memory_.readable_around(range.start);
+  if (is_known && found.end < range.end) stripes_.clear();
+  if (!is_known && !found.empty()) add_stripe(found);
+  return range.end <= found.end;
+}
+
+// Neighbours are joined, so a large table is found without a miss in the processor's cache.
+void KnownAccess::add_stripe(Range range) {
+  auto near = stripes_.lower_bound(range.start);
+  for (; near != stripes_.end() && near->second <= range.end; near = stripes_.erase(near))
+    range = {std::min(range.start, near->second), std::max(range.end, near->first)};
+  stripes_.emplace(range.end, range.start);
 }
 
 bool KnownAccess::admit_guess(Range range) {
@@ -58,7 +72,12 @@ bool KnownAccess::admit_guess(Range range) {
 void KnownAccess::forget(Range range) {
   if (range.empty()) return;
   auto last = stripes_.upper_bound(range.start);
-  while (last != stripes_.end() && last->second < range.end) last = stripes_.erase(last);
+  while (last != stripes_.end() && last->second < range.end) {
+    const auto [end, start] = *last;
+    last = stripes_.erase(last);
+    if (start < range.start) stripes_.emplace(range.start, start);
+    if (end > range.end) stripes_.emplace(end, range.end);
+  }
   proven_.clear();
   sort_in();
   halves_.erase(halves_.lower_bound(range.start), halves_.lower_bound(range.end));

@@ -34,6 +34,7 @@ class KnownAccess {
   };
 
   bool is_readable_stripe(Range range);
+  void add_stripe(Range range);
   bool covers(Range range);
   bool prove(Range range);
   void forget_oldest();
@@ -53,8 +54,8 @@ class KnownAccess {
   /// The starts, by their ends, of ranges that the kernel has just shown to lie in one mapping with
   /// such a fault. They spare the next few guesses three system calls each.
   std::map<uintptr_t, uintptr_t> proven_;
-  /// The same for stripes, or parts of them, that the kernel has called readable. They are asked
-  /// about again after half of `most_guesses`.
+  /// The same for stripes, or parts of them, that the kernel has called readable. A sample of the
+  /// guesses is asked about again, and all is forgotten if one has lost its access.
   std::map<uintptr_t, uintptr_t> stripes_;
   size_t guesses_in_stripes_ = 0;
 };

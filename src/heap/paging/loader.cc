@@ -254,6 +254,7 @@ bool Loader::is_worth_prefetching(uintptr_t address) {
 
 void Loader::prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
                               bool writable, const std::shared_ptr<Receipt>& receipt) {
+  if (crew != nullptr) crew->expect(addresses);
   for (const uintptr_t address : addresses) {
     if (charge.pages() == 0 || !is_worth_prefetching(address)) continue;
     const PageRef page = space_.page_at(address);

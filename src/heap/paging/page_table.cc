@@ -81,7 +81,11 @@ PageRef PageTable::at_key(uint64_t key) {
 void PageTable::expect_addresses(std::span<const uint64_t> addresses) {
   for (const uint64_t address : addresses) expect(shortcut_at(address));
   for (const uint64_t address : addresses) {
-    if (const PageRef page = find_unfolded(address)) __builtin_prefetch(&*page);
+    const PageRef page = find_unfolded(address);
+    if (!page) continue;
+    // Its state may lie in the next line.
+    __builtin_prefetch(&*page);
+    __builtin_prefetch(reinterpret_cast<const std::byte*>(&*page + 1) - 1);
   }
 }
 

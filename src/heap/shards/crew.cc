@@ -147,6 +147,11 @@ void Crew::hear(ShardDesk& desk) {
   });
   if (ended_.empty()) return;
   space_.table().expect_addresses(addresses_);
+  for (const uint64_t address : addresses_) {
+    commons_->offers.expect(address);
+    const PageRef page = space_.table().find_unfolded(address);
+    if (page && page->source == Page::Source::scratch) space_.slots().expect(page->slot);
+  }
   tell_sets();
   for (const PageEnded& ended : ended_)
     enter(ended, space_.table().find_unfolded(ended.address), desk);
@@ -201,6 +206,17 @@ void Crew::enter(const PageEnded& ended, PageRef page, ShardDesk& desk) {
 
 void Crew::fetch_declined() {
   for (const uint64_t key : std::exchange(declined_, {})) loader_.take_order_back(key);
+}
+
+// Each pass needs what the one before it has brought, and its own misses overlap.
+void Crew::expect(std::span<const uintptr_t> addresses) const {
+  if (!is_running()) return;
+  for (const uintptr_t address : addresses) commons_->offers.expect(address);
+  for (const uintptr_t address : addresses) {
+    const Offers::Offer offer = commons_->offers.find(address).get();
+    if (offer.state == Offers::State::offered)
+      commons_->offers.source_of(offer).locators->expect(commons_->base_of(offer));
+  }
 }
 
 bool Crew::take(PageRef page, bool is_awaited, bool is_written) {

@@ -65,6 +65,8 @@ class Crew {
   void fetch_declined();
   Faults take_faults() { return std::exchange(faults_, {}); }
 
+  /// Brings what `take` reads of these pages into the processor's cache.
+  void expect(std::span<const uintptr_t> addresses) const;
   /// For the loader, before it starts on an absent page. True if a shard has the page in hand, and
   /// news will follow. Otherwise none will install it.
   bool take(PageRef page, bool is_awaited, bool is_written);

@@ -88,6 +88,8 @@ class Offers {
 
   /// For any thread. Empty unless the page at this address has an offer, in whatever state.
   Entry find(uintptr_t address) const;
+  /// Brings that into the processor's cache.
+  void expect(uintptr_t address) const { __builtin_prefetch(word_of(address / kPageBytes)); }
   const Source& source_of(Offer offer) const { return sources_.at(offer.source); }
   /// Whether its image has the page, so that it only needs mapping.
   bool is_at_hand(Offer offer) const;

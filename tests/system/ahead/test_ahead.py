@@ -314,7 +314,11 @@ def test_nor_of_shared_memory_that_a_hidden_call_has_just_mapped(start_cluster, 
     assert done.stdout == "pages 0\n", f"a hole was filled: {done.stdout}"
 
 
-def test_guesses_do_not_fill_memory_that_a_raw_call_has_hidden(start_cluster, job_program, work):
+@pytest.mark.parametrize("lanes", ["0", "4"])
+def test_guesses_do_not_fill_memory_that_a_raw_call_has_hidden(
+    start_cluster, job_program, work, monkeypatch, lanes
+):
+    monkeypatch.setenv("PAGELEND_LANES", lanes)
     done, report = run_job(
         start_cluster(7, memory=MEMORY, disk="none"), work, [job_program, "hidden"]
     )
