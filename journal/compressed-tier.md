@@ -55,3 +55,5 @@ programs of the night it opened in one period of 138 (at 75%), and their counts 
   the first test.
 - A guess that the tier answers earns a scout nothing. So a job that loses its scout for a while may
   settle on the tier: minimap2 then takes 9.5 s instead of 4.9. We saw that only with scouts removed.
+
+Since 0.6.0 a compressed page is a patch alone, and no longer a cached copy: see [patches-on-shards.md](patches-on-shards.md).
