@@ -647,6 +647,12 @@ ROUNDS = {
         spare_owners=True,
     ),
 }
+# Most jobs of `late` ask for an eviction, and so are paged before they grow.
+ROUNDS["growing"] = replace(
+    ROUNDS["late"],
+    job_nodes=(0, 1),
+    style=Style(options=("--thorough",), always=("--grow-mib=200",), seconds=(0.2, 2), loading=0),
+)
 # More nodes than a volume has witnesses.
 ROUNDS["strict-many"] = replace(
     ROUNDS["strict"],
@@ -1137,7 +1143,7 @@ ROUNDS |= {
         ("restarts-patches", KILL_OR_STOP),
     )
 }
-STATIC = "mixed reshaped pinned pool late calls restarts shards-changes restarts-shards-changes"
+STATIC = "mixed reshaped pinned pool growing calls restarts shards-changes restarts-shards-changes"
 ROUNDS |= {
     f"static-{name}": replace(
         plan,

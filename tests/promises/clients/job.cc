@@ -241,7 +241,7 @@ class Job {
     const uint64_t began = clock();
     if (pins_) {
       pins_->write(heap()[cell], content);
-    } else if (options_.odd_calls && draw % 16 == 0) {
+    } else if (options_.odd_calls && draw % 16 == 0 && !is_static()) {
       write_as_debugger(heap()[cell], content);
     } else {
       heap()[cell] = content;

@@ -4,6 +4,7 @@
 // the record.
 
 #include <spawn.h>
+#include <sys/auxv.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -19,6 +20,9 @@ namespace promises {
 enum class Call : uint8_t { lock, unlock, store_to_read_only, map_over_limit, spawn, long_write };
 
 inline int error_of(int result) { return result < 0 ? errno : 0; }
+
+// The calls of such a program on /proc/self/mem are raw ones, which fail at an evicted page.
+inline bool is_static() { return getauxval(AT_BASE) == 0; }
 
 inline void write_as_debugger(Cell& to, const Cell& content) {
   const int fd = open("/proc/self/mem", O_RDWR);
