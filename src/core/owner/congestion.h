@@ -40,6 +40,8 @@ class Congestion {
 
   /// Pages were answered after `delay` more than the path's shortest round trip.
   void answered(size_t pages, Duration delay);
+  /// Of the answers of the last two rounds.
+  Duration least_delay() const { return std::min(round_.least_delay, last_round_.least_delay); }
   /// A lender has answered, but not with these pages, or only when it was asked again.
   void missed(size_t pages);
   /// An answer that was missed has come after all.

@@ -37,8 +37,7 @@ class Window {
  private:
   static constexpr Duration kQueueing = 2ms;
   static constexpr Duration kHardlyQueueing = 700us;
-  /// However its answers are delayed, it lets the path carry a page in this time.
-  static constexpr Duration kSlowestPage = 16us;
+  static constexpr Duration kLongPath = 1ms;
   static constexpr size_t kSmallest = 16;
   static constexpr size_t kUsual = 128;
 
@@ -46,6 +45,7 @@ class Window {
   size_t largest_;
   size_t size_ = 2 * kSmallest;
   size_t in_flight_ = 0;
+  size_t quick_answers_ = 0;
 };
 
 }  // namespace pagelend
