@@ -183,6 +183,7 @@ const char* attach_program(const RawCalls& raw_calls, bool enters_namespaces) {
 
 // The kernel reads its list of robust mutexes there, when that thread has died.
 void keep_first_thread(uintptr_t record) {
+  constexpr size_t kThreadBlockBytes = 1024;
   advise({round_down(record, kOsPageBytes), round_up(record + kThreadBlockBytes, kOsPageBytes)},
          job::kNeverPagedAdvice);
 }

@@ -177,9 +177,7 @@ extern constinit bool has_raw_reads_in_code;  // NOLINT(*-dynamic-static-initial
 /// Gives why it cannot be paged, or null. Nothing has then been changed. The agent's thread would
 /// keep one that `enters_namespaces`, such as `unshare`, out of a user namespace.
 const char* attach_program(const RawCalls& raw_calls, bool enters_namespaces);
-/// The start of libc's record of a thread, which has its id and its robust list.
-inline constexpr size_t kThreadBlockBytes = 1024;
-/// Keeps the node from adopting the first thread's.
+/// Keeps the node from adopting libc's record of the first thread, with its id and robust list.
 void keep_first_thread(uintptr_t record);
 /// Call it before anything that could keep the process from attaching later, or hide its growth.
 void attach_now();

@@ -7,6 +7,7 @@
 #include <sys/utsname.h>
 #include <sys/vfs.h>
 
+#include <fstream>
 #include <thread>
 
 #include "admin/client.h"
@@ -111,6 +112,10 @@ Finding check_users(const std::filesystem::path& config_file, const Config& conf
             fmt::format("not all can run jobs, since {} is closed to others", path.native()));
     }
   }
+  int yama = 0;
+  std::ifstream("/proc/sys/kernel/yama/ptrace_scope") >> yama;
+  if (yama >= 2)
+    return warning("static programs need kernel swap, since kernel.yama.ptrace_scope is above 1");
   return fine("all can reach the node");
 }
 

@@ -1,6 +1,7 @@
 """The pager's main scenarios, on this kernel. Each checks what it reads."""
 
 import json
+import os
 import shlex
 import shutil
 import signal
@@ -50,6 +51,30 @@ def test_a_runner_leaves_no_trace(start_cluster, work, monkeypatch, act):
     done = run_as_job(start_cluster(4, "32M"), work, "beside_runner", act)
     assert (done.returncode, done.stdout, done.stderr) == (0, UNDISTURBED, "")
     assert json.loads((work / "report").read_text())["run_ahead"]["runners"] > 0
+
+
+@needs_the_agent
+@pytest.mark.parametrize(
+    "command",
+    ["./job_static_holder 48", "./musl 48", "shfmt input", "busybox sh -c 'sort <wide | cat'"],
+    ids=["glibc", "musl", "Go", "busybox"],
+)
+def test_a_static_program(start_cluster, work, command):
+    """Debian's kernels have Yama."""
+    shutil.copy(BUILD / "job_static_holder", work)
+    if "musl" in command:
+        shell(f"musl-gcc -O2 -static {BUILD}/../tests/jobs/static_holder.c -o {work}/musl")
+    (work / "input").write_text("".join(f"x{line} a b | c d\n" for line in range(25_000)))
+    (work / "wide").write_text("".join(f"{os.urandom(12_000).hex()}\n" for _ in range(2000)))
+    script = f"{command} </dev/null | grep -v ^ready | md5sum"
+    run = " ".join(start_cluster(3, "16M").job(0, [], work / "report"))
+    yama = Path("/proc/sys/kernel/yama/ptrace_scope")
+    before = yama.read_text()
+    yama.write_text("1")
+    done = attempt(f"{AS_NOBODY} {run} {script}", cwd=work)
+    yama.write_text(before)
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", shell(script, cwd=work))
+    assert sum(json.loads((work / "report").read_text())["evictions"].values()) > 0
 
 
 @needs_the_agent

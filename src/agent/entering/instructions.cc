@@ -53,7 +53,7 @@ class Reader {
         (opcode == 0xff && extension >= 2 && extension <= 5)) {
       found_.flow = Flow::leaves;
     }
-    if (std::strchr("mBZtT", form) != nullptr) skip_operand();
+    if (form == 'm' || form == 'B' || form == 'Z' || form == 't' || form == 'T') skip_operand();
     at_ += immediate_bytes(form, extension);
     found_.bytes = at_;
     return at_ <= std::min(code_.size(), kLongestBytes) ? found_ : Instruction{};
@@ -80,7 +80,7 @@ class Reader {
 
   char form_in(unsigned map) {
     const char form = kAfterEscape[take()];
-    if (map == 1) return std::strchr("m0B", form) != nullptr ? form : '.';
+    if (map == 1) return form == 'm' || form == '0' || form == 'B' ? form : '.';
     return map < 7 ? "..mB.mm"[map] : '.';
   }
 
@@ -203,7 +203,7 @@ std::optional<Site> site_at(Code section, size_t at) {
     if (next.bytes >= kJumpBytes) site.movable_bytes = at - place;
     // A byte of padding and the function behind it can read as one `add`.
     if (next.flow != Flow::goes_on || code[0] == 0) site.movable_bytes = 0;
-    is_cancellable |= std::ranges::equal(code.first(std::min(code.size(), 6UL)), kCancellable);
+    is_cancellable |= std::ranges::mismatch(kCancellable, code).in1 == std::end(kCancellable);
     is_cancellable &= next.flow != Flow::leaves;
     if (std::ranges::equal(code.first(at - place), kMovesOfGo) &&
         reinterpret_cast<uintptr_t>(code.data()) % 16 == 0) {

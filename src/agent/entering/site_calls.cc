@@ -15,6 +15,7 @@
 #include "agent/hooks/arena.h"
 #include "agent/hooks/futexes.h"
 #include "agent/hooks/hooks.h"
+#include "agent/hooks/own_stacks.h"
 #include "agent/hooks/program_break.h"
 
 namespace pagelend::agent {
@@ -33,6 +34,8 @@ struct Frame {
   uintptr_t stub;
 };
 constexpr size_t kRedZoneBytes = 128;
+/// They cover the head of glibc's list of robust mutexes.
+constexpr size_t kBytesFromThreadId = 64;
 
 // Go's stacks have no room for a hook, and a thread that ends may have unmapped its own. So hooks
 // borrow one of these, with every signal blocked: a handler may scan the stack that it runs on, or
@@ -84,26 +87,32 @@ uintptr_t thread_id_address() {
   return address;
 }
 
-// The first thread's record lies in small static data or at the start of the break, and neither is
-// paged. So a small program need not be attached for it.
+// The first thread's record lies at the start of the break, which is not paged, or in static data.
+// That is paged only if it is so large that the program has been attached for it.
 void keep_record_of_thread(uintptr_t address) {
   if (std::exchange(awaits_thread_id, false)) first_thread_id = address;
-  const bool is_unpaged = process->control == nullptr && address == first_thread_id;
-  is_unpaged ? keep_first_thread(address) : keep_thread_id(address);
+  if (address != first_thread_id) return keep_thread_id(address);
+  keep_first_thread(address);
+  if (process->control != nullptr)
+    Session().call(job::Call::Kind::pin, pages_at(round_down(address, kOsPageBytes), 1));
 }
 
 // A child that shares the memory must start at the site. Any other starts here, and gets its stack
 // afterwards.
 Frame* on_any_clone(Frame* frame, clone_args request) {
-  if ((request.flags & CLONE_VM) != 0) {
-    (request.flags & CLONE_VFORK) != 0 ? before_new_namespaces(static_cast<long>(request.flags))
-                                       : void(before_clone(request.flags, request.child_tid));
+  // In a fork, the word that the kernel is to clear is the forking thread's own, and kept already.
+  const uint64_t flags = request.flags & ~uint64_t{CLONE_CHILD_CLEARTID};
+  if ((flags & CLONE_VM) != 0) {
+    if ((flags & CLONE_VFORK) != 0) return before_new_namespaces(static_cast<long>(flags)), frame;
+    before_clone(flags, 0);
+    // glibc has a thread's id at the top of its stack, and musl has one word for all.
+    if (flags != request.flags && request.child_tid != 0 && request.child_tid != first_thread_id)
+      on_thread_stack(sys(SYS_gettid), request.child_tid + kBytesFromThreadId);
     return frame;
   }
   const uintptr_t top = std::exchange(request.stack, 0) + std::exchange(request.stack_size, 0);
   const long* given = frame->arguments;
-  // The word that the kernel is to clear is the forking thread's own, which is kept already.
-  before_clone(request.flags & ~uint64_t{CLONE_CHILD_CLEARTID}, 0);
+  before_clone(flags, 0);
   frame->rax = after_fork(frame->rax == SYS_clone3
                               ? sys(SYS_clone3, &request, given[1])
                               : sys(SYS_clone, request.flags, 0, given[2], given[3], given[4]));
@@ -141,7 +150,7 @@ bool prepare(const Frame& frame) {
       return false;
     // glibc has the list beside the thread's id.
     case SYS_set_robust_list:
-      if (a - thread_id_address() >= kThreadBlockBytes) keep_thread_id(a);
+      if (a - thread_id_address() >= kBytesFromThreadId) keep_thread_id(a);
       return false;
     case SYS_setrlimit:
     case SYS_prlimit64:
@@ -201,7 +210,7 @@ extern "C" {
 }
 
 [[gnu::used]] void pagelend_on_site_exit(int status) {
-  hold_robust_mutexes();
+  abandon_robust_mutexes();
   before_thread_exit(status);
 }
 }

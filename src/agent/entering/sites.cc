@@ -7,7 +7,7 @@
 #include "agent/base/proc_file.h"
 #include "agent/entering/instructions.h"
 #include "agent/entering/site_calls.h"
-#include "agent/hooks/libc.h"
+#include "agent/hooks/hooks.h"
 
 // A stub has a copy of a site's instructions, and then this. Like `syscall` it changes only %rax,
 // %rcx and %r11. A call that has no hook is made at its site, and needs no stack. The addresses of
@@ -55,8 +55,18 @@ struct Diversions {
 
 uintptr_t address_of(const uint8_t* code) { return reinterpret_cast<uintptr_t>(code); }
 
+// Decoding takes most of a start, and most sites end in `mov $number, %eax`.
+bool is_plainly_unhooked(Code before) {
+  uint32_t number = 0;
+  if (before.size() <= kJumpBytes || before.last(kJumpBytes)[0] != 0xb8) return false;
+  std::memcpy(&number, before.last(sizeof number).data(), sizeof number);
+  return number < kSysMseal && !is_hooked(number) &&
+         (before.last(kJumpBytes).data()[-1] & 0xf0U) != 0x40;
+}
+
 void search_section(Code section, Diversions& diversions, Sites& sites) {
   for_each_system_call(section, [&](size_t at) {
+    if (is_plainly_unhooked(section.first(at))) return;
     const std::optional<Site> site = site_at(section, at);
     if (!site || (site->number && !is_hooked(*site->number))) return;
     if (site->movable_bytes == 0) {

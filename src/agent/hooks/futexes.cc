@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <utility>
+
 #include "agent/attaching/link.h"
 #include "agent/evicting/held_pages.h"
 #include "agent/hooks/libc.h"
@@ -98,25 +100,28 @@ void keep_thread_id(uintptr_t address) {
   make_writable(address);
 }
 
-// The list is the kernel's layout. Nobody sees those mutexes being unlocked, so they stay held.
-void hold_robust_mutexes() {
-  const robust_list_head* head = nullptr;
+// The kernel would do the same, but cannot wait for a page. It still hands a mutex that inherits
+// priority to a waiter, whose call holds the page. An entry's lowest bit marks those.
+void abandon_robust_mutexes() {
+  robust_list_head* head = nullptr;
   size_t bytes = 0;
   sys(SYS_get_robust_list, 0, &head, &bytes);
-  const auto can_read = [](const void* at) {
-    return is_readable(static_cast<const uint64_t*>(at));
-  };
-  if (!can_read(head)) return;
-  const robust_list* entry = &head->list;
+  const auto can_read = [](uintptr_t at) { return is_readable(reinterpret_cast<uint64_t*>(at)); };
+  const auto end = reinterpret_cast<uintptr_t>(head);
+  if (!can_read(end)) return;
+  const long self = sys(SYS_gettid);
+  auto next = reinterpret_cast<uintptr_t>(std::exchange(head->list.next, &head->list));
   for (int left = ROBUST_LIST_LIMIT; left > 0; --left) {
-    // The lowest bit says that it inherits priority.
-    const uintptr_t next = reinterpret_cast<uintptr_t>(entry->next) & ~uintptr_t{1};
-    entry = reinterpret_cast<const robust_list*>(next);
-    if (entry == &head->list || !can_read(entry)) return;
-    for (const uintptr_t word : {next, next + head->futex_offset}) {
-      hold_pages(reinterpret_cast<const void*>(word), 1);
-      make_writable(word);
+    const uintptr_t entry = next & ~uintptr_t{1};
+    if (entry == end || !can_read(entry) || !can_read(entry + head->futex_offset)) return;
+    // The next owner may change the entry.
+    const bool inherits = std::exchange(next, *reinterpret_cast<uintptr_t*>(entry)) != entry;
+    auto& word = *reinterpret_cast<std::atomic<uint32_t>*>(entry + head->futex_offset);
+    uint32_t seen = word;
+    while ((seen & FUTEX_TID_MASK) == self &&
+           !word.compare_exchange_weak(seen, (seen & FUTEX_WAITERS) | FUTEX_OWNER_DIED)) {
     }
+    if (!inherits && (seen & FUTEX_WAITERS) != 0) sys(SYS_futex, &word, FUTEX_WAKE, 1);
   }
 }
 

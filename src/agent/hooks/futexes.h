@@ -17,6 +17,6 @@ long on_set_robust_list(uintptr_t head, size_t bytes);
 /// The kernel will clear the word at `address` when a thread has ended.
 void keep_thread_id(uintptr_t address);
 /// For a thread that is about to end, in a program whose mutexes pass no hook.
-void hold_robust_mutexes();
+void abandon_robust_mutexes();
 
 }  // namespace pagelend::agent

@@ -17,8 +17,8 @@ def case() -> Verdict:
     ticker = build("ticker.c", "-static")
     with site(1, memory="256M") as nodes, swap_on("--size 32M"):
         job = nodes.job(
-            f"systemd-run --scope --quiet --collect {PAGELEND} run --memory 24M -- {ticker} 120"
-            f" {int(not CONTROL)}"
+            f"systemd-run --scope --quiet --collect {PAGELEND} run --swap --memory 24M -- {ticker}"
+            f" 120 {int(not CONTROL)}"
         )
         wait_for(lambda: len(job.output().split()) >= 52, "a full device", 120)
         time.sleep(10)

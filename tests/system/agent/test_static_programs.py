@@ -53,8 +53,10 @@ static int check(void* unused) {
   return 0;
 }
 static void evict(void* address) {
-  for (unsigned char is_there = 1, *page = (void*)((long)address & -8192L); is_there & 1;)
-    check(0), madvise(page, 8192, MADV_PAGEOUT), mincore((void*)((long)address & -4096L), 1, &is_there);
+  for (unsigned char is_there = 1, *page = (void*)((long)address & -8192L); is_there & 1;) {
+    check(0), madvise(page, 8192, MADV_PAGEOUT);
+    mincore((void*)((long)address & -4096L), 1, &is_there);
+  }
 }
 static void make_mutex(int is_robust, int protocol) {
   pthread_mutexattr_t kind;
@@ -63,10 +65,18 @@ static void make_mutex(int is_robust, int protocol) {
   overflow(), mutex = malloc(1 << 20), mutex += 4096, pthread_mutex_init(mutex, &kind);
 }
 static void* die_as_owner(void* unused) { return pthread_mutex_lock(mutex), evict(mutex), NULL; }
+static void* die_beside_waiter(void* unused) {
+  return pthread_mutex_lock(mutex), pthread_barrier_wait(&both), check(0), NULL;
+}
 static void robust_mutex(void) {
   pthread_t thread;
-  make_mutex(1, PTHREAD_PRIO_NONE), pthread_create(&thread, 0, die_as_owner, 0);
-  EXPECT(!pthread_join(thread, 0) && pthread_mutex_trylock(mutex) == EOWNERDEAD);
+  for (int protocol = PTHREAD_PRIO_NONE; protocol <= PTHREAD_PRIO_INHERIT; ++protocol) {
+    make_mutex(1, protocol), pthread_create(&thread, 0, die_as_owner, 0);
+    EXPECT(!pthread_join(thread, 0) && pthread_mutex_trylock(mutex) == EOWNERDEAD);
+    evict(mutex), make_mutex(1, protocol), pthread_barrier_init(&both, 0, 2);
+    pthread_create(&thread, 0, die_beside_waiter, 0), pthread_barrier_wait(&both);
+    EXPECT(pthread_mutex_lock(mutex) == EOWNERDEAD);
+  }
 }
 static void* contend(void* count) {
   for (int left = 3000; left--;) {
