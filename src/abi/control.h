@@ -118,6 +118,7 @@ struct Order {
     drop,
     copy_and_drop,
     take_dirty,
+    hole,  ///< It is absent, and the node installs nothing there until the order is settled.
     map_private,
     map_shared,
     map_writable
@@ -138,6 +139,7 @@ struct Order {
     State expected = State::posted;
     return state.compare_exchange_strong(expected, next);
   }
+  static bool copies(Task task) { return task == Task::copy_and_drop || task == Task::take_dirty; }
   bool is_giving_back() const { return task >= Task::map_private && state == State::claimed; }
 
   Range range;
@@ -152,6 +154,8 @@ struct Order {
   uint8_t is_sketched;
   /// What the node has read of its addresses since it was posted.
   std::atomic<uint8_t> events;
+  /// Set by the agent: it has been staged with a whole stretch.
+  uint8_t was_in_stretch;
   /// Written last.
   std::atomic<State> state;
 };
@@ -234,11 +238,17 @@ struct Growth {
 
 /// On a kernel without UFFDIO_MOVE, pages are staged by mremap. No userfaultfd then reports a move.
 /// Memory that is moved loses its watch, and the node hears only that its old place was unmapped.
+///
+/// On any kernel, one mremap stages a stretch of clean victims with the holes between them, and
+/// interrupts other cores only once. Where moves are reported, the lane's reader drops that event.
 struct Remapping {
   enum class Return : uint8_t { none, under_way, reported };
 
   /// Set by the node.
   std::atomic<uint8_t> is_on;
+  /// These two are set by the agent. It refuses as long as holes would be held for nothing.
+  std::atomic<uint8_t> is_taking_stretches;
+  std::atomic<uint8_t> refuses_stretches;
   /// The agent is putting `returning` back, in its turn. The node ends that turn once the agent
   /// waits for its own event, and goes back to `none` when it has heard and dropped that.
   std::atomic<Return> put_back;

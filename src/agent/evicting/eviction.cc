@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cstring>
+#include <functional>
 
 #include "abi/userfaultfd.h"
 #include "agent/evicting/held_pages.h"
@@ -26,6 +27,9 @@ using Task = Order::Task;
 constexpr int kProtectionKeys = 16;
 /// The kernel's own references to a page soon pass, unlike those of a pipe or a direct read.
 constexpr int kMaxReleases = 8;
+/// A stretch costs about as much as this many moves.
+constexpr int kLeastRunsOfStretch = 3;
+constexpr size_t kMostStretches = 2 * Control::kMaxOrders / (2 * kLeastRunsOfStretch - 1);
 /// They take a minute or more.
 constexpr int kMaxWaitsForReaders = 600'000;
 
@@ -109,6 +113,15 @@ bool is_dirty(const Victim& victim) { return victim.order->task == Task::take_di
 
 bool is_staged(const Victim& victim) { return victim.fate == Fate::staged; }
 
+bool is_untried(const Victim& victim) { return victim.fate == Fate::untried; }
+
+bool is_worth_a_stretch(std::span<Victim> neighbours) {
+  int runs = 0;
+  for_each_run(neighbours, std::not_fn(&Victim::is_hole), [&](auto /*run*/) { ++runs; });
+  return runs >= kLeastRunsOfStretch && !is_dirty(neighbours.front()) &&
+         process->control->stripes.load().cover(neighbours.front().address);
+}
+
 bool has_left(const Victim& half) { return half.fate == Fate::gone || half.fate == Fate::missing; }
 
 bool any_has_events(std::span<Victim> victims) {
@@ -170,7 +183,8 @@ void Eviction::carry_out(std::span<Order> orders) {
   }
   Victims victims(room, count);
   const bool is_guarded = guard_soft_dirty_bits(victims);
-  take(victims);
+  take_stretches(victims);
+  if (any_is(victims, Fate::untried)) take(victims);
   if (any_is(victims, Fate::unmatched)) take_unmatched(victims);
   if (is_guarded) unprotect_what_stays(victims);
   while (!victims.empty()) {
@@ -222,9 +236,43 @@ void Eviction::unprotect_what_stays(Victims victims) const {
   });
 }
 
+// No turn is held, since each mremap waits for its event to be read. None is needed either: see
+// "In the arena" in jobs/mapping_rules.h. A thread takes a lane at a time, so none meets another's
+// event. Whatever fails is left to the moves.
+void Eviction::take_stretches(Victims victims) {
+  job::Remapping& shared = process->control->remapping;
+  const job::Stripes stripes = process->control->stripes;
+  if (stripes.lanes == 0) return;
+  if (shared.refuses_stretches != 0 || std::ranges::any_of(victims, &Victim::is_hole))
+    shared.refuses_stretches = staging_.may_take_stretches() ? 0 : 1;
+  for_each_run(victims, is_untried, [&](Victims run) {
+    if (shared.refuses_stretches == 0 && is_worth_a_stretch(run)) return;
+    for (Victim& victim : run) victim.fate = Fate::later;
+  });
+  if (any_is(victims, Fate::untried)) {
+    shared.is_taking_stretches = 1;
+    staging_.begin(victims, Staging::Way::by_stretches);
+    Victims stretches[kMostStretches];
+    size_t count = 0;
+    for_each_run(victims, is_untried, [&](Victims run) { stretches[count++] = run; });
+    share_work(stripes.lanes, [&](size_t lane) {
+      for (const Victims run : std::span(stretches, count)) {
+        if (stripes.lane_of(run.front().address) == lane && !any_has_events(run))
+          staging_.take(run, Staging::Place::own);
+      }
+    });
+    for (const Victim& victim : victims) victim.order->was_in_stretch |= is_staged(victim) ? 1 : 0;
+    release(victims);
+    shared.is_taking_stretches = 0;
+  }
+  for (Victim& victim : victims) {
+    if (victim.fate == Fate::later) victim.fate = Fate::untried;
+    if (victim.is_hole()) victim.fate = Fate::missing;
+  }
+}
+
 void Eviction::take(Victims victims) {
-  const auto is_untried = [](const Victim& victim) { return victim.fate == Fate::untried; };
-  staging_.begin(victims);
+  staging_.begin(victims, Staging::Way::by_runs);
   Shares(victims).visit_at_once([&](Victims part) {
     for_each_run(part, is_untried, [this](Victims run) { stage(run, Staging::Place::own); });
   });
@@ -239,6 +287,10 @@ void Eviction::take(Victims victims) {
       before = &victim;
     }
   });
+  release(victims);
+}
+
+void Eviction::release(Victims victims) {
   for (int left = kMaxReleases; left > 0; --left) {
     staging_.release(victims);
     for_each_run(victims, is_staged, [this](Victims run) { put_back_at_once(run); });
@@ -254,7 +306,7 @@ void Eviction::take(Victims victims) {
     victim.fate = Fate::gone;
   }
   // No event keeps mremap from putting a page back, so a fork from just before may be unheard of.
-  if (moves_lose_watch() && any_is(victims, Fate::put_back)) await_events();
+  if (staging_.is_remapping() && any_is(victims, Fate::put_back)) await_events();
   damaged_ |= staging_.has_taken_a_stranger();
   staging_.clear();
 }

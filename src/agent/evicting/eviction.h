@@ -25,7 +25,10 @@ class Eviction {
   /// True if it has write-protected the dirty ones.
   bool guard_soft_dirty_bits(Victims victims) const;
   void unprotect_what_stays(Victims victims) const;
+  void take_stretches(Victims victims);
   void take(Victims victims);
+  /// Ends the stay of the `staged` victims, one way or the other.
+  void release(Victims victims);
   /// As Staging::take.
   long stage(Victims run, Staging::Place place = Staging::Place::any);
   void take_one(Victim& victim);

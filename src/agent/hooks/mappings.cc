@@ -4,6 +4,7 @@
 #include "agent/evicting/hiding.h"
 #include "agent/files/anchors.h"
 #include "agent/files/files.h"
+#include "agent/filter/filters.h"
 #include "agent/hooks/arena.h"
 #include "agent/hooks/grant.h"
 #include "agent/hooks/hooks.h"
@@ -141,8 +142,13 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
     return (anonymous || may_be_paged ? map_in_arena : map_at)(address, bytes, protection, flags,
                                                                fd, offset);
   };
-  // A stand-in may lie for a moment at the address that is asked for.
-  const auto add = [=] { return address != 0 ? past_barrier(map) : map(); };
+  // A stand-in may lie for a moment at the address that is asked for. In the arena, a raw call may
+  // just have unmapped victims there, and mremap would stage whatever has taken their place.
+  const auto add = [=] {
+    if (pages_at(address, bytes).overlaps(job::kArena) && address != 0 && is_arena_guarded())
+      return between_evictions(map);
+    return address != 0 ? past_barrier(map) : map();
+  };
   const long start = (flags & MAP_FIXED) != 0
                          ? session.change_layout(pages_at(address, bytes), {}, map, true)
                          : add();

@@ -54,8 +54,9 @@ bool AheadPages::expect_use(uint64_t address, bool write) {
   if (space_.table().is_folded_at(address)) return true;
   const PageRef page = space_.table().find(address);
   if (!page) return true;
+  if (page->use.ordered) return false;
   if (write && page->state == Page::State::loading) loader_.expect_write(page);
-  if (!page->resident() || page->use.ordered) return !page->use.ordered;
+  if (!page->resident()) return true;
   foresight_.expect_use(page, write);
   return true;
 }

@@ -116,7 +116,10 @@ class BlockingUserfault {
   UserfaultGate::Who who_ = UserfaultGate::Who::loop;
 };
 
-inline bool is_event(const uffd_msg& message) { return message.event != UFFD_EVENT_PAGEFAULT; }
+/// A message that has been dealt with has no kind.
+inline bool is_event(const uffd_msg& message) {
+  return message.event != 0 && message.event != UFFD_EVENT_PAGEFAULT;
+}
 bool is_userfaultfd(int fd);
 
 }  // namespace pagelend::pager

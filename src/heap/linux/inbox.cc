@@ -1,5 +1,6 @@
 #include "heap/linux/inbox.h"
 
+#include <sched.h>
 #include <sys/eventfd.h>
 
 #include "core/base/check.h"
@@ -31,6 +32,14 @@ KernelMessage decode(const uffd_msg& message) {
   }
 }
 
+bool is_of_staging(const uffd_msg& message) {
+  const KernelMessage about = decode(message);
+  if (about.kind == KernelMessage::Kind::fault)
+    return job::kRemapStaging.contains(about.fault.address);
+  if (about.kind == KernelMessage::Kind::move) return job::kRemapStaging.contains(about.to);
+  return !about.range.empty() && about.range.within(job::kRemapStaging) == about.range;
+}
+
 Inbox::Inbox(Userfault process, size_t lane, std::shared_ptr<Fd> bell)
     : process_(std::move(process)),
       own_(process_.blocking().lanes()[lane]),
@@ -41,9 +50,17 @@ std::span<uffd_msg> Inbox::room() const {
   return {reinterpret_cast<uffd_msg*>(record_->messages.data()), kept::Messages::kMessages};
 }
 
+std::span<uffd_msg> Inbox::read_into(std::span<uffd_msg> part) const {
+  const std::span<uffd_msg> messages = own_.read(part);
+  for (uffd_msg& message : messages) {
+    if (bit_ != 0 && is_of_staging(message)) message.event = 0;
+  }
+  return messages;
+}
+
 bool Inbox::fill(bool singly) {
   if (!own_.gate().begin_read(Who::loop)) return false;
-  untaken_ = singly ? 0 : own_.read(room()).size();
+  untaken_ = singly ? 0 : read_into(room()).size();
   while (singly && untaken_ < room().size() && !own_.read(room().subspan(untaken_, 1)).empty())
     singly = !is_event(room()[untaken_++]);
   own_.gate().end_read(std::ranges::any_of(room().first(untaken_), is_event));
@@ -112,18 +129,38 @@ Lane::Read Inbox::read(std::span<Fault> faults) {
   const bool is_wanted = control_->lanes_turn.fetch_or(bit_) >= job::Control::kWantsLanesStill;
   const std::span<uffd_msg> messages =
       is_wanted ? std::span<uffd_msg>()
-                : own_.read(room().first(std::min(faults.size(), room().size())));
+                : read_into(room().first(std::min(faults.size(), room().size())));
   const bool has_event = std::ranges::any_of(messages, is_event);
-  if (has_event) {
-    untaken_ = messages.size();
-  } else {
-    let_agent_go_on();
-    std::ranges::transform(messages, faults.begin(), [](auto& each) { return decode(each).fault; });
+  has_event ? void(untaken_ = messages.size()) : let_agent_go_on();
+  size_t count = 0;
+  for (const uffd_msg& message : messages) {
+    if (message.event == UFFD_EVENT_PAGEFAULT) faults[count++] = decode(message).fault;
   }
   gate.end_read(has_event);
-  if (!has_event && !is_wanted) return {Found::faults, faults.first(messages.size())};
+  if (!has_event && !is_wanted) return {Found::faults, faults.first(count)};
   eventfd_write(bell_->get(), 1);
   return {Found::event};
+}
+
+// The kernel refuses it from a stretch's mremap until that event has been read and the agent has
+// run again. Waiting is far cheaper than another fetch. Faults that are read meanwhile come again.
+ProcessMemory::Filled Inbox::install(Range range, Bytes bytes, bool is_writable) {
+  constexpr int kMostTries = 200;
+  for (int tries = 1;; ++tries) {
+    ProcessMemory::Filled filled = shards_.fill(range, bytes.data(), is_writable, false);
+    if (filled.status != ProcessMemory::Status::busy || filled.progress || tries == kMostTries ||
+        !control_ || control_->remapping.is_taking_stretches == 0) {
+      return filled;
+    }
+    std::array<Fault, 8> faults;
+    const Read got = read(faults);
+    if (got.found == Found::event) return filled;
+    for (const Fault& fault : got.faults) {
+      const uintptr_t half = round_down(fault.address, kOsPageBytes);
+      wake({half, half + kOsPageBytes});
+    }
+    sched_yield();
+  }
 }
 
 }  // namespace pagelend::pager

@@ -7,6 +7,9 @@
 namespace pagelend::pager {
 
 KernelMessage decode(const uffd_msg& message);
+/// For a lane's message. The agent's stretches bring their watch into job::kRemapStaging, where
+/// nothing concerns the node. A thread that faults there is woken as the agent ends that watch.
+bool is_of_staging(const uffd_msg& message);
 
 /// One userfaultfd of a process, and its last read. The kernel writes that into a record, so the
 /// next daemon finds an event whichever thread has read it. The gate stays closed from then until
@@ -48,15 +51,14 @@ class Inbox final : public Lane {
   void lend(std::shared_ptr<job::Control> control);
 
   Read read(std::span<Fault> room) override;
-  ProcessMemory::Filled install(Range range, Bytes bytes, bool is_writable) override {
-    return shards_.fill(range, bytes.data(), is_writable, false);
-  }
+  ProcessMemory::Filled install(Range range, Bytes bytes, bool is_writable) override;
   ProcessMemory::Filled map_image(Range range) override { return shards_.map_image(range); }
   void wake(Range range) override { own_.wake(range); }
   int fd() const override { return own_.fd(); }
 
  private:
   std::span<uffd_msg> room() const;
+  std::span<uffd_msg> read_into(std::span<uffd_msg> part) const;
   void let_agent_go_on() const;
 
   /// It sees to the last close.

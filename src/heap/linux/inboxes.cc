@@ -25,13 +25,14 @@ bool is_same(const KernelMessage& event, const kept::Event* record) {
          std::tie(event.kind, event.range, event.to, event.child);
 }
 
-std::vector<KernelMessage> unheard_in(const kept::Messages& earlier, const kept::Event* last) {
+std::vector<KernelMessage> unheard_in(const kept::Messages& earlier, const kept::Event* last,
+                                      bool is_lane) {
   const std::span room(reinterpret_cast<const uffd_msg*>(earlier.messages.data()),
                        kept::Messages::kMessages);
   std::vector<KernelMessage> events;
   for (size_t place = 1; const uffd_msg& message : room) {
     const bool may_be_made = place++ == earlier.hearing;
-    if (message.event == 0 || !is_event(message)) continue;
+    if (!is_event(message) || (is_lane && is_of_staging(message))) continue;
     if (!may_be_made || !is_same(decode(message), last)) events.push_back(decode(message));
   }
   return events;
@@ -68,7 +69,7 @@ std::vector<KernelMessage> Inboxes::inherit(const kept::Estate::Node& process,
   std::vector<KernelMessage> events;
   const auto records = process.all<kept::Messages>();
   for (size_t place = 0; place < std::min(records.size(), all_.size()); ++place) {
-    for (const KernelMessage& event : unheard_in(*records[place], last)) {
+    for (const KernelMessage& event : unheard_in(*records[place], last, place > 0)) {
       if (event.kind != Kind::fork || !has_lanes()) {
         events.push_back(event);
       } else if (place == 0 || is_mid_fork()) {
@@ -122,8 +123,10 @@ void Inboxes::gather_from_all() {
 
 void Inboxes::take(Inbox& inbox) {
   if (inbox.userfault().gate().has_unheard()) unheard_.push_back(&inbox);
-  for (uffd_msg& message : inbox.take())
-    message.event == UFFD_EVENT_FORK ? take_fork(inbox, message) : give(inbox, message);
+  for (uffd_msg& message : inbox.take()) {
+    if (message.event != 0)
+      message.event == UFFD_EVENT_FORK ? take_fork(inbox, message) : give(inbox, message);
+  }
 }
 
 // Until there are stripes a lane watches only its anchor, and a child needs no copy of it.

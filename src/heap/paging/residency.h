@@ -75,6 +75,8 @@ class Residency : private Residence {
   /// Pages that were left uncharged because it was parked are charged at once, as an excess.
   void unpark();
 
+  /// The agent takes clean victims together with the holes between them.
+  bool loses_stretches = false;
   /// It may be null.
   PageObserver* observer = nullptr;
   PresenceObserver* presence = nullptr;
