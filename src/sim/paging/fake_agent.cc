@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "sim/world/dice.h"
+
 namespace pagelend::sim {
 
 using job::Control;
@@ -91,30 +93,11 @@ Task FakeAgent::carry_out(std::span<Order> orders) {
       victims.push_back({&order, half});
     }
   }
-  for (size_t first = 0, end = 0; first < victims.size(); first = end) {
-    end = first + 1;
-    while (end < victims.size() && is_in_run(victims[end - 1], victims[end])) ++end;
-    // A half that stays behind its page would no longer be counted.
-    const Victim* before = first > 0 ? &victims[first - 1] : nullptr;
-    if (before != nullptr && before->order == victims[first].order &&
-        (before->fate == Fate::stays || before->fate == Fate::busy)) {
-      victims[first].fate = before->fate;
-      end = first + 1;
-      continue;
-    }
-    co_await take(std::span(victims).subspan(first, end - first));
-  }
-  co_await threads.yield();
-  for (Victim& victim : victims) {
-    if (victim.fate != Fate::staged) continue;
-    if (victim.frame->references > 0) {
-      co_await put_back(victim);
-    } else {
-      victim.fate = Fate::gone;
-    }
-    victim.frame.reset();
-  }
-  co_await threads.yield();
+  co_await take_stretches(victims);
+  co_await release(victims);
+  control_->remapping.is_taking_stretches = 0;
+  co_await take_runs(victims);
+  co_await release(victims);
   for (std::span<Victim> left = victims; !left.empty();) {
     Order& order = *left.front().order;
     const std::span<Victim> halves = left.first(order.range.bytes() / kOsPageBytes);
@@ -126,6 +109,85 @@ Task FakeAgent::carry_out(std::span<Order> orders) {
     left = left.subspan(halves.size());
   }
   co_await threads.yield();
+}
+
+// The real one also leaves those with too few holes to the moves.
+Task FakeAgent::take_stretches(std::span<Victim> victims) {
+  const auto is_hole = [](const Victim& each) { return each.order->task == Order::Task::hole; };
+  const auto ends = [this](const Victim& earlier, const Victim& later) {
+    return later.address != earlier.address + kOsPageBytes ||
+           process_.at(later.address).watcher != process_.at(earlier.address).watcher ||
+           earlier.order->task == Order::Task::take_dirty ||
+           later.order->task == Order::Task::take_dirty;
+  };
+  for (std::span left = victims; !left.empty();) {
+    const auto last = std::ranges::adjacent_find(left, ends);
+    const std::span run(left.begin(), last == left.end() ? last : last + 1);
+    if (std::ranges::any_of(run, is_hole) && chance(process_.random(), 0.9))
+      co_await take_stretch(run);
+    left = left.subspan(run.size());
+  }
+  for (Victim& victim : victims) {
+    if (is_hole(victim)) victim.fate = Victim::Fate::missing;
+  }
+}
+
+// mremap takes whatever is there, pinned or shared, and no event refuses it.
+Task FakeAgent::take_stretch(std::span<Victim> run) {
+  const Range range{run.front().address, run.back().address + kOsPageBytes};
+  if (!process_.stripes.cover(range.start) || process_.watcher_at(range.start).changing > 0 ||
+      std::ranges::any_of(run, [](const Victim& each) { return each.order->events != 0; })) {
+    co_return;
+  }
+  control_->remapping.is_taking_stretches = 1;
+  process_.contested = range.start;
+  co_await process_.threads.yield();
+  process_.contested = 0;
+  const auto is_in_one_mapping = [&](const OsPage& page) {
+    return page.is_watched && page.mapping == process_.at(range.start).mapping;
+  };
+  if (!std::ranges::all_of(process_.pages(range), is_in_one_mapping)) co_return;
+  verdict_.probe("agent: stretch staged");
+  for (Victim& victim : run) {
+    OsPage& page = process_.at(victim.address);
+    std::shared_ptr<PageFrame> frame = std::move(page.frame);
+    page.is_protected = false;
+    const bool is_own = frame.use_count() == 1 && victim.order->task != Order::Task::hole;
+    victim.fate = is_own ? stage(victim, std::move(frame)) : Victim::Fate::missing;
+  }
+  co_await process_.report_staged(range);
+}
+
+Task FakeAgent::take_runs(std::span<Victim> victims) {
+  using Fate = Victim::Fate;
+  for (size_t first = 0, end = 0; first < victims.size(); first = end) {
+    end = first + 1;
+    if (victims[first].fate != Fate::untried) continue;
+    while (end < victims.size() && is_in_run(victims[end - 1], victims[end])) ++end;
+    // A half that stays behind its page would no longer be counted.
+    const Victim* before = first > 0 ? &victims[first - 1] : nullptr;
+    if (before != nullptr && before->order == victims[first].order &&
+        (before->fate == Fate::stays || before->fate == Fate::busy)) {
+      victims[first].fate = before->fate;
+      end = first + 1;
+      continue;
+    }
+    co_await take(std::span(victims).subspan(first, end - first));
+  }
+}
+
+Task FakeAgent::release(std::span<Victim> victims) {
+  co_await process_.threads.yield();
+  for (Victim& victim : victims) {
+    if (victim.fate != Victim::Fate::staged) continue;
+    if (victim.frame->references + victim.frame->pins > 0) {
+      co_await put_back(victim);
+    } else {
+      victim.fate = Victim::Fate::gone;
+    }
+    victim.frame.reset();
+  }
+  co_await process_.threads.yield();
 }
 
 Task FakeAgent::still_lanes() {
@@ -150,8 +212,9 @@ bool FakeAgent::is_in_run(const Victim& earlier, const Victim& later) {
   };
   const OsPage& low = process_.at(earlier.address);
   const OsPage& high = process_.at(later.address);
-  return later.address == earlier.address + kOsPageBytes && low.mapping == high.mapping &&
-         low.watcher == high.watcher && is_plain(low) && is_plain(high);
+  return later.fate == Victim::Fate::untried && later.address == earlier.address + kOsPageBytes &&
+         low.mapping == high.mapping && low.watcher == high.watcher && is_plain(low) &&
+         is_plain(high);
 }
 
 Task FakeAgent::take(std::span<Victim> run) {
@@ -165,6 +228,7 @@ Task FakeAgent::take(std::span<Victim> run) {
   // The staging area has the main userfaultfd.
   if (has_events || process_.userfaults.front().changing > 0) {
     verdict_.probe("kernel: move refused for an event");
+    for (Victim& victim : run) victim.fate = Fate::busy;
   } else {
     for (size_t i = 0; i < run.size(); ++i) {
       const bool follows =
@@ -185,12 +249,16 @@ FakeAgent::Victim::Fate FakeAgent::move_out(Victim& victim) {
     return Fate::stays;
   }
   process_.unshare(page);
-  victim.frame = std::move(page.frame);
-  victim.was_staged = true;
   page.is_protected = false;
-  if (victim.order->task != Order::Task::drop)
+  return stage(victim, std::move(page.frame));
+}
+
+FakeAgent::Victim::Fate FakeAgent::stage(Victim& victim, std::shared_ptr<PageFrame> frame) {
+  victim.frame = std::move(frame);
+  victim.was_staged = true;
+  if (Order::copies(victim.order->task))
     std::memcpy(copy_of(victim), victim.frame->words.data(), kOsPageBytes);
-  return Fate::staged;
+  return Victim::Fate::staged;
 }
 
 Task FakeAgent::put_back(Victim& victim) {

@@ -137,6 +137,12 @@ Task FakeProcess::remap(Range from, Range to, bool is_raw) {
   co_await report_unmap(Watchers(1, added.watcher), from);
 }
 
+Task FakeProcess::report_staged(Range range) {
+  const uffd_msg event{.event = UFFD_EVENT_REMAP,
+                       .arg = {.remap = {range.start, job::kRemapStaging.start, range.bytes()}}};
+  co_await report(begin_events(range).front(), event);
+}
+
 // The child must not use what another thread was changing, since it cannot tell how far that got.
 Task FakeProcess::fork(FakeProcess& child) {
   for (size_t i = 1; i < pages_.size(); ++i) {
