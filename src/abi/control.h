@@ -154,7 +154,7 @@ struct Order {
   uint8_t is_sketched;
   /// What the node has read of its addresses since it was posted.
   std::atomic<uint8_t> events;
-  /// Set by the agent: it has been staged with a whole stretch.
+  /// Set by the agent: it has left with a Stretch.
   uint8_t was_in_stretch;
   /// Written last.
   std::atomic<State> state;
@@ -238,17 +238,11 @@ struct Growth {
 
 /// On a kernel without UFFDIO_MOVE, pages are staged by mremap. No userfaultfd then reports a move.
 /// Memory that is moved loses its watch, and the node hears only that its old place was unmapped.
-///
-/// On any kernel, one mremap stages a stretch of clean victims with the holes between them, and
-/// interrupts other cores only once. Where moves are reported, the lane's reader drops that event.
 struct Remapping {
   enum class Return : uint8_t { none, under_way, reported };
 
   /// Set by the node.
   std::atomic<uint8_t> is_on;
-  /// These two are set by the agent. It refuses as long as holes would be held for nothing.
-  std::atomic<uint8_t> is_taking_stretches;
-  std::atomic<uint8_t> refuses_stretches;
   /// The agent is putting `returning` back, in its turn. The node ends that turn once the agent
   /// waits for its own event, and goes back to `none` when it has heard and dropped that.
   std::atomic<Return> put_back;
@@ -258,8 +252,22 @@ struct Remapping {
   uintptr_t moving_to;
 };
 
+/// Clean victims and the holes between them, which the agent empties in place by one discard. The
+/// kernel does not say whose discard it reports, so the lane's reader tells that by this.
+struct Stretch {
+  enum class State : uint8_t {
+    none,
+    announced,
+    heard,      ///< An event with just this range has been dropped.
+    ambiguous,  ///< Another has lain within it. That may be the program's, or a part of ours.
+  };
+
+  Range range;
+  std::atomic<State> state;
+};
+
 /// The agent's thread and its helpers, which have this name.
-inline constexpr size_t kMostEvictingThreads = 3;
+inline constexpr size_t kMostEvictingThreads = 4;
 inline constexpr const char* kHelpersName = "pagelend-evict";
 
 /// The agent hashes a dirty page for Patches while that is in its cache. Each job has its own key,
@@ -350,6 +358,12 @@ struct Control {
   LayoutCall layout_call;
   Growth growth;
   Remapping remapping;
+  /// One for each lane.
+  std::array<Stretch, kMostLanes> stretches;
+  /// Set by the agent, for as long as holes would be held for nothing.
+  std::atomic<uint8_t> refuses_stretches;
+  /// Set by the node: a raw call has emptied or unmapped a part of the arena.
+  std::atomic<uint8_t> has_raw_changes;
   /// Set by the node: an image's page is not write-protected from the moment that it is mapped.
   std::atomic<uint8_t> has_only_read_only_images;
   /// Set by the agent: how often code from a file has been loaded. The thread that counts then

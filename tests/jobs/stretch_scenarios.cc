@@ -1,10 +1,10 @@
-// Correct programs that meet the staging of clean pages with the holes between them.
+// Correct programs that meet the dropping of clean pages with the holes between them.
 
+#include <sys/ioctl.h>
 #include <sys/uio.h>
 
 #include <array>
 
-#include "abi/control.h"
 #include "readers.h"
 
 using namespace kit;  // NOLINT(google-build-using-namespace)
@@ -53,25 +53,23 @@ void during_evictions(const auto& meet) {
   }
 }
 
-void pipe_sees_later_writes(uint64_t tag, int protection) {
+void pipe_sees_later_writes(uint64_t tag) {
   char* memory = comb(tag);
   std::array<int, 2> ends{};
-  EXPECT(pipe(ends.data()) == 0 && mprotect(memory, kBytes, protection) == 0);
+  EXPECT(pipe(ends.data()) == 0);
   for (size_t page = 0; page < kPages; page += 2) {
     const iovec held{memory + page * kPage, kPage};
     EXPECT(vmsplice(ends[1], &held, 1, 0) == kPage);
   }
   page_out_and_wait(memory);
-  const int zeros = open("/dev/zero", O_RDONLY);
-  EXPECT(holds(memory, kBytes, tag) && (read(zeros, memory, 1) == 1) == (protection == kReadWrite));
-  EXPECT(mprotect(memory, kBytes, kReadWrite) == 0);
+  EXPECT(holds(memory, kBytes, tag));
   fill(memory, kBytes, ~tag);
   for (size_t page = 0; page < kPages; page += 2) {
     std::array<char, kPage> piped{};
     EXPECT(read(ends[0], piped.data(), kPage) == kPage);
     EXPECT(std::memcmp(piped.data(), memory + page * kPage, kPage) == 0);
   }
-  EXPECT(close(zeros) == 0 && close(ends[0]) == 0 && close(ends[1]) == 0);
+  EXPECT(close(ends[0]) == 0 && close(ends[1]) == 0);
   EXPECT(munmap(memory, kBytes) == 0);
 }
 
@@ -89,17 +87,11 @@ SCENARIO(overflow_and_write_into_stretches) {
   });
 }
 
-SCENARIO(overflow_and_discard_stretches) {
-  during_evictions([](char* memory, uint64_t tag) {
-    EXPECT(hidden_call(SYS_madvise, memory + kBytes / 2, kBytes / 2, MADV_DONTNEED) == 0);
-    EXPECT(holds(memory + kBytes / 2, kBytes / 2, 0) && holds(memory, kBytes / 2, tag));
-  });
-}
-
-// No move would take a file's private pages, but mremap does.
+// No move would take a file's private pages, but a discard does.
 SCENARIO(overflow_and_map_a_file_in_place_of_stretches) {
   const int file = make_file("zeros", kBytes, 0);
   during_evictions([file](char* memory, uint64_t tag) {
+    if (tag < kRounds / 2) return;
     EXPECT(hidden_call(SYS_munmap, memory, kBytes) == 0);
     EXPECT(mmap(memory, kBytes, kReadWrite, MAP_PRIVATE | MAP_FIXED_NOREPLACE, file, 0) == memory);
     fill(memory, kBytes, ~tag);
@@ -116,25 +108,37 @@ SCENARIO(overflow_and_fork_beside_stretches) {
   });
 }
 
-// Only mremap can put a read-only page back, and the agent then takes no more stretches.
-SCENARIO(overflow_while_a_pipe_holds_stretches) {
-  const Readers readers;
-  for (uint64_t tag = 1; tag <= 60; ++tag)
-    pipe_sees_later_writes(tag, tag <= 40 ? kReadWrite : PROT_READ);
+SCENARIO(overflow_and_split_the_mappings_of_stretches) {
+  during_evictions([](char* memory, uint64_t tag) {
+    char* part = memory + kBytes / 2;
+    if (tag % 3 == 0) EXPECT(madvise(part, kPage, MADV_NOHUGEPAGE) == 0);
+    if (tag % 3 == 1) EXPECT(madvise(part, kPage, MADV_DONTDUMP) == 0);
+    if (tag % 3 == 2) EXPECT(mprotect(part, kPage, PROT_READ) == 0);
+    usleep(300);
+    EXPECT(holds(memory, kBytes, tag));
+  });
 }
 
-// As a debugger does. A page of zeros that it left there must not pass for a victim.
-SCENARIO(overflow_while_an_outsider_reads_staged_stretches) {
-  const pid_t parent = getpid();
-  const pid_t reader = start_child([parent] {
-    for (size_t half = 0; getppid() == parent; ++half) {
-      char byte = 0;
-      const iovec to{&byte, 1};
-      const uintptr_t address = pagelend::job::kRemapStaging.start + half % 64 * kHalf;
-      const iovec from{reinterpret_cast<void*>(address), 1};
-      process_vm_readv(parent, &to, 1, &from, 1, 0);
-    }
+// Stretches are dropped until the first pipe comes.
+SCENARIO(overflow_and_give_stretches_to_a_pipe) {
+  during_evictions([](char* /*memory*/, uint64_t tag) {
+    if (tag > kRounds - 20) pipe_sees_later_writes(tag);
   });
+  const iovec held{&errno, 1};
+  EXPECT(!is_job() || hidden_call(SYS_vmsplice, -1, &held, 1) == -ENOSYS);
+}
+
+SCENARIO(overflow_after_a_request_to_a_driver) {
+  constexpr unsigned long kOfInfiniBand = 0x1b01;
+  EXPECT(ioctl(-1, kOfInfiniBand) < 0);
   during_evictions([](char* memory, uint64_t tag) { EXPECT(holds(memory, kBytes, tag)); });
-  EXPECT(kill(reader, SIGKILL) == 0 && status_of(reader) != 0);
+}
+
+// The job may be ended instead, if the first of these calls meets a stretch.
+SCENARIO(overflow_and_discard_within_stretches) {
+  during_evictions([](char* memory, uint64_t tag) {
+    if (tag < kRounds / 2) return;
+    EXPECT(hidden_call(SYS_madvise, memory + kBytes / 4, kBytes / 4, MADV_DONTNEED) == 0);
+    EXPECT(holds(memory, kBytes / 4, tag) && holds(memory + kBytes / 4, kBytes / 4, 0));
+  });
 }

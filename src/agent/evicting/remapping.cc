@@ -8,10 +8,7 @@
 #include "agent/base/proc_file.h"
 #include "agent/evicting/eviction.h"
 #include "agent/filter/filters.h"
-#include "agent/hooks/grant.h"
 #include "agent/hooks/marks.h"
-#include "agent/hooks/raw_code.h"
-#include "agent/hooks/unwatched.h"
 
 namespace pagelend::agent {
 namespace {
@@ -29,10 +26,6 @@ bool fill(Range range, int how = MAP_FIXED) {
   return map_at(range.start, range.bytes(), PROT_READ | PROT_WRITE,
                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | how) ==
          static_cast<long>(range.start);
-}
-
-bool open_up(Range range) {
-  return !failed(sys(SYS_mprotect, range.start, range.bytes(), PROT_READ | PROT_WRITE));
 }
 
 bool watch(int userfaultfd, Range range, uint64_t more_modes = 0) {
@@ -100,15 +93,6 @@ const char* Remapping::prepare() {
   return nullptr;
 }
 
-// A page that goes back by mremap could undo a raw mprotect. Under a limit or a filter of its own,
-// the program could suffer for the staging area or for the calls.
-bool Remapping::prepare_for_stretches() {
-  return is_arena_guarded() && lacks_raw(job::RawCall::mprotect) && may_open_files() &&
-         !has_limit_below(RLIMIT_AS, RLIM_INFINITY) &&
-         !has_limit_below(RLIMIT_DATA, RLIM_INFINITY) &&
-         (is_mapped = is_mapped || fill(kRemapStaging, MAP_FIXED_NOREPLACE));
-}
-
 void Remapping::begin() { spares_kernels_addresses_ = makes_raw_calls && has_several_threads(); }
 
 long Remapping::take(Range from, uintptr_t to) {
@@ -122,8 +106,6 @@ long Remapping::take(Range from, uintptr_t to) {
     // A raw call has come between.
     return result == -EFAULT ? -EAGAIN : -EPERM;
   }
-  if (!moves_lose_watch())
-    call_on(userfaultfd_at(from.start, -1), UFFDIO_UNREGISTER, pages_at(to, from.bytes()));
   if (!(job::is_in_arena(from) && is_arena_guarded()) && is_stranger(from, to))
     has_taken_a_stranger_ = true;
   return static_cast<long>(from.bytes());
@@ -149,19 +131,15 @@ bool Remapping::is_stranger(Range from, uintptr_t to) const {
 // of zeros, which a reader has left in a hole before the guard came, so its bytes are not believed.
 bool Remapping::sort_out(std::span<Victim> victims, bool trusts_clean) const {
   if (is_any_locked(kRemapStaging)) sys(SYS_munlock, kRemapStaging.start, kRemapStaging.bytes());
-  // An mremap that has failed may have left a gap.
-  const auto is_open = [](const Victim& victim) {
-    return victim.fate != Fate::staged ||
-           open_up(pages_at(reinterpret_cast<uintptr_t>(victim.staged), kOsPageBytes));
-  };
-  if (!(open_up(kRemapStaging) || std::ranges::all_of(victims, is_open)) ||
+  if (failed(
+          sys(SYS_mprotect, kRemapStaging.start, kRemapStaging.bytes(), PROT_READ | PROT_WRITE)) ||
       !watch(guard_, kRemapStaging)) {
     return false;
   }
   uint64_t entries[kRemapStaging.bytes() / kOsPageBytes];
   const bool known = page_map_.read(kRemapStaging, entries);
   for (Victim& victim : victims) {
-    if (victim.fate != Fate::staged || victim.is_hole()) continue;
+    if (victim.fate != Fate::staged) continue;
     const auto half = reinterpret_cast<uintptr_t>(victim.staged);
     const uint64_t entry = known ? entries[(half - kRemapStaging.start) / kOsPageBytes] : 0;
     if (PageMap::is_own(entry)) continue;

@@ -1,8 +1,7 @@
 #pragma once
 
-// Staging by mremap, for stretches and for kernels without UFFDIO_MOVE: see job::Remapping. It
-// takes pages of any protection, and also those that are pinned, shared or missing, which the check
-// must sort out.
+// Staging by mremap, for kernels without UFFDIO_MOVE: see job::Remapping. It takes pages of any
+// protection, and also those that are pinned, shared or missing, which the check must sort out.
 //
 // Unlike a move, mremap is not refused while an event is unread. So between the look at a victim
 // and its staging, a raw call may unmap it and another thread may get that address. The filter
@@ -24,12 +23,9 @@ class Remapping {
   Remapping(int userfaultfd, int guard, const PageMap& page_map);
   /// Comes before each batch. Gives why the process cannot be paged, or null.
   static const char* prepare();
-  /// Whether stretches may be taken now, on whichever kernel.
-  static bool prepare_for_stretches();
 
   void begin();
-  /// Gives the bytes that it has taken, or a negative errno as a move would. Outside the guarded
-  /// arena it needs a turn. Where moves are reported it must have none, since it awaits the node.
+  /// Within a turn. Gives the bytes that it has taken, or a negative errno as a move would.
   long take(Range from, uintptr_t to);
   /// It may have taken other memory than a victim.
   bool has_taken_a_stranger() const { return has_taken_a_stranger_; }

@@ -29,8 +29,10 @@ constexpr int kMaxMigrations = 18;
 
 uintptr_t address_of(const std::byte* bytes) { return reinterpret_cast<uintptr_t>(bytes); }
 
-/// That of moves.
-Range all_staging() { return pages_at(address_of(process->staging), sizeof process->staging); }
+Range all_staging() {
+  return moves_lose_watch() ? job::kRemapStaging
+                            : pages_at(address_of(process->staging), sizeof process->staging);
+}
 
 // A swapped page keeps its frame for as long as anything refers to it.
 bool has_frame(uintptr_t half) {
@@ -121,7 +123,8 @@ Range first_stretch(std::span<Victim*> halves) {
 bool free_and_copy(std::span<Victim*> dirty, const int (&pipe)[2]) {
   while (!dirty.empty()) {
     const iovec from{dirty.front()->staged, first_stretch(dirty).bytes()};
-    const long held = sys(SYS_vmsplice, pipe[1], &from, 1, SPLICE_F_NONBLOCK);
+    const long held = pass_filter(SYS_vmsplice, pipe[1], reinterpret_cast<uintptr_t>(&from), 1,
+                                  SPLICE_F_NONBLOCK);
     if (held <= 0) return false;
     advise(pages_at(address_of(dirty.front()->staged), held), MADV_FREE);
     iovec to[kMostInPart];
@@ -168,16 +171,9 @@ std::byte* Victim::copy() const {
   return &process->control->buffer[order->offset + (address - order->range.start)];
 }
 
-Staging::Staging(int userfaultfd, int guard)
-    : userfaultfd_(userfaultfd), guard_(guard), remapper_(userfaultfd, guard, page_map_) {
+Staging::Staging(int userfaultfd, int guard) : userfaultfd_(userfaultfd), guard_(guard) {
   allow_every_key();
-}
-
-Range Staging::area() const { return remapping_ != nullptr ? job::kRemapStaging : all_staging(); }
-
-// With swap, the check for references costs far more than the moves do.
-bool Staging::may_take_stretches() const {
-  return !has_remapped_back_ && !machine_has_swap() && Remapping::prepare_for_stretches();
+  if (moves_lose_watch()) remapping_.emplace(userfaultfd, guard, page_map_);
 }
 
 Staging::Zone Staging::zone_of(const Victim& victim) {
@@ -204,8 +200,7 @@ void Staging::swap_in(Range range, bool from_device) const {
 }
 
 // A move holds the lock of a page table while it waits for other cores, so shares lie far apart.
-void Staging::begin(std::span<Victim> victims, Way way) {
-  remapping_ = way == Way::by_stretches || moves_lose_watch() ? &remapper_ : nullptr;
+void Staging::begin(std::span<Victim> victims) {
   has_swap_ = machine_has_swap();
   hole_ = 0;
   if (remapping_) remapping_->begin();
@@ -214,16 +209,16 @@ void Staging::begin(std::span<Victim> victims, Way way) {
       if (victim.fate == Fate::untried) victim.fate = Fate::busy;
     }
   }
-  const Shares shares(victims, way == Way::by_runs ? crew_size() : 1);
+  const Shares shares(victims);
   const size_t gap = (kAllHalves - victims.size()) / shares.size() * kOsPageBytes;
-  spare_ = area().start - gap;
+  spare_ = all_staging().start - gap;
   for (size_t share = 0; share < shares.size(); ++share) {
     spare_ += gap;
     for (const Zone zone : {kDirty, kClean, kOfFiles}) {
       of_files_[share].start = spare_;
       for (Victim& victim : shares[share]) {
         if (victim.fate != Fate::untried || zone_of(victim) != zone) continue;
-        victim.place = (spare_ - area().start) / kOsPageBytes;
+        victim.place = (spare_ - all_staging().start) / kOsPageBytes;
         spare_ += kOsPageBytes;
       }
     }
@@ -235,7 +230,7 @@ long Staging::take(std::span<Victim> run, Place place) {
   const Range from{run.front().address, run.back().range().end};
   swap_in(from, std::ranges::any_of(
                     run, [](const Victim& victim) { return victim.order->task != Task::drop; }));
-  uintptr_t to = area().start + run.front().place * kOsPageBytes;
+  uintptr_t to = all_staging().start + run.front().place * kOsPageBytes;
   long bytes = remapping_ ? remapping_->take(from, to) : move(userfaultfd_, from, to);
   // A place in which a reader has left a page is passed over.
   for (; bytes == -EEXIST && place == Place::any; spare_ += from.bytes()) {
@@ -299,8 +294,8 @@ void Staging::release(std::span<Victim> victims) {
 // of a huge page that has lost its first, or one that a fork has just shared. Reclaiming finds
 // those.
 void Staging::release_remapped(std::span<Victim> victims, bool trusts_clean) {
-  // This advice splits huge pages, which are never clean.
-  if (moves_lose_watch()) advise(area(), MADV_COLD);
+  // This advice splits huge pages.
+  advise(all_staging(), MADV_COLD);
   release_by_migration(victims, kDirty);
   if (has_swap_ && trusts_clean) release_by_migration(victims, kClean);
   const auto is_left = [&](const Victim& victim) {
@@ -312,7 +307,6 @@ void Staging::release_remapped(std::span<Victim> victims, bool trusts_clean) {
     release_by_reclaim(victims, !lacks_pipe_, trusts_clean);
   }
   for (Victim& victim : victims) {
-    if (victim.is_hole()) victim.fate = Fate::gone;
     if (!lacks_pipe_ || !is_left(victim) || zone_of(victim) != kDirty) continue;
     std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
     victim.fate = Fate::gone;
@@ -347,7 +341,7 @@ bool Staging::reclaim(std::span<Victim> part, Zone zone) const {
     const bool known = may_go && page_map_.read(stretch, entries);
     for (const uint64_t& entry : std::span(entries, stretch.bytes() / kOsPageBytes)) {
       Victim& victim = *rest.front();
-      const bool freed = victim.is_hole() || (known && !PageMap::has_content(entry));
+      const bool freed = known && !PageMap::has_content(entry);
       if (freed || !touch(address_of(victim.staged))) victim.fate = Fate::gone;
       rest = rest.subspan(1);
     }
@@ -465,7 +459,7 @@ long Staging::move_to_hole(Victim& victim) {
 }
 
 // The kernel moves no page between memory that is locked and memory that is not.
-long Staging::put_back_to_locked(const Victim& victim) {
+long Staging::put_back_to_locked(const Victim& victim) const {
   sys(SYS_mlock2, victim.staged, kOsPageBytes, MLOCK_ONFAULT);
   const long result = put_back(victim);
   sys(SYS_munlock, victim.staged, kOsPageBytes);
@@ -473,19 +467,15 @@ long Staging::put_back_to_locked(const Victim& victim) {
 }
 
 // A page that was read while it was on its way to swap counts as shared, until it is written.
-// mremap stages what no move would have taken, and only mremap can bring that back.
-long Staging::put_back(const Victim& victim) {
+long Staging::put_back(const Victim& victim) const {
+  if (remapping_) return remapping_->put_back(address_of(victim.staged), victim.range());
   constexpr int kMaxTries = 100;
   const Range from = pages_at(address_of(victim.staged), kOsPageBytes);
-  for (int tries = 1; !moves_lose_watch(); ++tries) {
-    if (has_swap_ || remapping_) touch(from.start);
+  for (int tries = 1;; ++tries) {
+    if (has_swap_) touch(from.start);
     const long moved = move(userfaultfd_at(victim.address, userfaultfd_), from, victim.address);
-    if (moved == -EBUSY && has_swap_ && tries < kMaxTries) continue;
-    if (!remapping_ || (moved != -EBUSY && moved != -EINVAL)) return std::min(0L, moved);
-    has_remapped_back_ = true;
-    break;
+    if (moved != -EBUSY || !has_swap_ || tries == kMaxTries) return std::min(0L, moved);
   }
-  return remapping_->put_back(from.start, victim.range());
 }
 
 long Staging::put_back_at_once(std::span<const Victim> run) const {
@@ -504,9 +494,8 @@ void Staging::turn_readers_away() const {
 
 // Each change of registration holds up all of the process's faults and installs.
 void Staging::clear() {
-  if (remapping_) {
-    remapping_->clear();
-  } else if (std::exchange(littered_, false) || !std::ranges::all_of(of_files_, &Range::empty)) {
+  if (remapping_) return remapping_->clear();
+  if (std::exchange(littered_, false) || !std::ranges::all_of(of_files_, &Range::empty)) {
     unwatch(userfaultfd_);
     advise(all_staging(), MADV_DONTNEED);
     watch(userfaultfd_);

@@ -15,7 +15,7 @@ namespace pagelend::agent {
 struct Victim {
   enum class Fate : uint8_t {
     untried,
-    later,      ///< It is in no stretch, and is tried after those.
+    later,      ///< It waits for its stretch.
     busy,       ///< The kernel had an event for the node. A later order may succeed.
     stays,      ///< It is pinned, locked or without access.
     unmatched,  ///< Its protection is not that of the staging area.
@@ -47,8 +47,9 @@ struct Victim {
 /// The victims, divided among the crew. No page is divided.
 class Shares {
  public:
-  explicit Shares(std::span<Victim> victims, size_t most = crew_size())
-      : victims_(victims), size_(std::clamp<size_t>(victims.size() / kLeast, 1, most)) {}
+  explicit Shares(std::span<Victim> victims)
+      : victims_(victims),
+        size_(std::clamp<size_t>(victims.size() / kLeast, 1, std::min(crew_size(), kMost))) {}
 
   size_t size() const { return size_; }
   std::span<Victim> operator[](size_t share) const {
@@ -62,6 +63,8 @@ class Shares {
  private:
   /// Fewer are not worth waking a thread.
   static constexpr size_t kLeast = 64;
+  /// More only queue for the kernel's locks: see journal/sweeps.md.
+  static constexpr size_t kMost = 3;
 
   size_t start_of(size_t share) const {
     const size_t start = victims_.size() * share / size_;
@@ -87,19 +90,16 @@ bool touch(uintptr_t half);
 /// victim. So the kernel may free a victim only while `guard` watches the area. That userfaultfd
 /// lets no page in, and tells the node of no advice. The node fills nothing during a batch.
 ///
-/// Remapping takes stretches, and on a kernel without moves all pages.
+/// On a kernel without moves, Remapping takes pages and puts them back.
 class Staging {
  public:
   /// The crew may take several runs at once, but only to their `own` places.
   enum class Place : uint8_t { own, any };
-  enum class Way : uint8_t { by_runs, by_stretches };
 
   Staging(int userfaultfd, int guard);
 
   /// Comes before the first `take` of a batch, and gives each `untried` victim its place.
-  void begin(std::span<Victim> victims, Way way);
-  bool may_take_stretches() const;
-  bool is_remapping() const { return remapping_ != nullptr; }
+  void begin(std::span<Victim> victims);
   /// Whether one move can take `later` with `earlier`.
   static bool are_neighbours(const Victim& earlier, const Victim& later);
   /// Gives how many of the neighbours are now `staged`, or a negative errno if none is. It waits
@@ -109,16 +109,17 @@ class Staging {
   /// kernel still refers to stays `staged`.
   void release(std::span<Victim> victims);
   /// Moves a `staged` victim to where it came from, writable. Gives 0 or a negative errno.
-  long put_back(const Victim& victim);
+  long put_back(const Victim& victim) const;
   /// The same for neighbours. After -ENOENT or -EAGAIN they are still staged.
   long put_back_at_once(std::span<const Victim> run) const;
   /// For one, if a raw call has locked that memory since.
-  long put_back_to_locked(const Victim& victim);
+  long put_back_to_locked(const Victim& victim) const;
   /// Ends the calls of other programs that wait for an empty place, and gives them a moment.
   void turn_readers_away() const;
   /// Drops whatever is left.
   void clear();
-  bool has_taken_a_stranger() const { return remapper_.has_taken_a_stranger(); }
+  bool has_taken_a_stranger() const { return remapping_ && remapping_->has_taken_a_stranger(); }
+  bool trusts_clean_pages() const { return !kernel_users_.has_merged_pages(); }
   const PageMap& page_map() const { return page_map_; }
 
   /// The kernel moves pages only between mappings of the same protection and key. A `key` of -1
@@ -129,7 +130,6 @@ class Staging {
   enum Zone : uint8_t { kDirty, kClean, kOfFiles, kZones };
 
   static Zone zone_of(const Victim& victim);
-  Range area() const;
   /// Maps the swapped pages that are still in memory, and the others too if `from_device`.
   void swap_in(Range range, bool from_device) const;
   /// Does what needs no check.
@@ -153,12 +153,7 @@ class Staging {
 
   int userfaultfd_;
   int guard_;
-  PageMap page_map_;
-  Remapping remapper_;
-  /// Null while pages are moved.
-  Remapping* remapping_ = nullptr;
-  /// The process has pinned a clean page, or has made one read-only that the kernel refers to.
-  bool has_remapped_back_ = false;
+  std::optional<Remapping> remapping_;
   /// From here on, no place is any victim's own.
   uintptr_t spare_ = 0;
   /// An empty place for `release_by_counting`, or 0 until the batch needs one.
@@ -173,6 +168,7 @@ class Staging {
   /// Or mbind.
   bool lacks_migration_ = false;
   KernelUsers kernel_users_;
+  PageMap page_map_;
 };
 
 }  // namespace pagelend::agent

@@ -4,6 +4,7 @@
 #include "agent/attaching/identity.h"
 #include "agent/evicting/crew.h"
 #include "agent/evicting/move_turn.h"
+#include "agent/evicting/stretches.h"
 #include "agent/files/anchors.h"
 #include "agent/files/files.h"
 #include "agent/files/raw_reads.h"
@@ -106,6 +107,7 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
   switch (advice) {
     case MADV_DONTDUMP:
     case MADV_DODUMP: {
+      const WithoutStretches whole(range);
       const SignalsBlocked signals;
       return past_barrier(pass_on);
     }
@@ -129,9 +131,22 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
       return advise_and_tell(Session(), range, advice, Kind::will_need);
     case MADV_PAGEOUT:
       return advise_and_tell(Session(), range, advice, Kind::page_out);
-    default:
+    default: {
+      const WithoutStretches whole(range);
       return pass_on();
+    }
   }
+}
+
+long on_vmsplice(int pipe, uintptr_t pieces, size_t count, unsigned flags) {
+  forgo_stretches();
+  return pass_filter(SYS_vmsplice, pipe, pieces, count, flags);
+}
+
+// Terminals, sockets, file systems and disks keep no page beyond a call. Any other driver might.
+void before_ioctl(unsigned long request) {
+  constexpr std::string_view kHarmless = "TfX\x12\x89\x94";
+  if (kHarmless.find(static_cast<char>(request >> 8U)) == std::string_view::npos) forgo_stretches();
 }
 
 // Stubs make system calls too.

@@ -143,7 +143,7 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
                                                                fd, offset);
   };
   // A stand-in may lie for a moment at the address that is asked for. In the arena, a raw call may
-  // just have unmapped victims there, and mremap would stage whatever has taken their place.
+  // just have unmapped victims there, and the agent would drop whatever has taken their place.
   const auto add = [=] {
     if (pages_at(address, bytes).overlaps(job::kArena) && address != 0 && is_arena_guarded())
       return between_evictions(map);

@@ -65,16 +65,11 @@ Piece first_piece(Range range) {
   return mapped == range.end ? piece : Piece{};
 }
 
-// A device or a ring would go on using the old pages. The kernel does not say which it has.
+// A device or a ring would go on using the old pages.
 bool has_pinned_memory() {
   bool has_pins = false;
-  const auto visit = [&](std::string_view line) {
-    has_pins =
-        line.starts_with("VmPin:") && line.find_first_of("123456789") != std::string_view::npos;
-    return !has_pins;
-  };
   const Session session;
-  run_apart(session, [&] { for_each_line("/proc/thread-self/status", visit); });
+  run_apart(session, [&] { has_pins = may_have_pins(); });
   return has_pins;
 }
 

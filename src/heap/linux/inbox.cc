@@ -32,14 +32,6 @@ KernelMessage decode(const uffd_msg& message) {
   }
 }
 
-bool is_of_staging(const uffd_msg& message) {
-  const KernelMessage about = decode(message);
-  if (about.kind == KernelMessage::Kind::fault)
-    return job::kRemapStaging.contains(about.fault.address);
-  if (about.kind == KernelMessage::Kind::move) return job::kRemapStaging.contains(about.to);
-  return !about.range.empty() && about.range.within(job::kRemapStaging) == about.range;
-}
-
 Inbox::Inbox(Userfault process, size_t lane, std::shared_ptr<Fd> bell)
     : process_(std::move(process)),
       own_(process_.blocking().lanes()[lane]),
@@ -50,10 +42,32 @@ std::span<uffd_msg> Inbox::room() const {
   return {reinterpret_cast<uffd_msg*>(record_->messages.data()), kept::Messages::kMessages};
 }
 
+// A mapping that is split meanwhile makes the kernel report the agent's discard in parts. Those
+// pass for the program's, but nothing is applied before the agent has seen this and ended the job.
+void Inbox::sift(uffd_msg& message) const {
+  using State = job::Stretch::State;
+  if (!control_ || message.event != UFFD_EVENT_REMOVE) return;
+  const Range range = decode(message).range;
+  State seen = stretch().state;
+  const Range own = stretch().range;
+  if (seen == State::none || range.within(own) != range) return;
+  const bool is_own = seen == State::announced && range == own;
+  if (is_own) message.event = 0;
+  kept::in_order();
+  stretch().state.compare_exchange_strong(seen, is_own ? State::heard : State::ambiguous);
+}
+
+// A hook has the lanes still from before its call until its event has been read.
 std::span<uffd_msg> Inbox::read_into(std::span<uffd_msg> part) const {
+  const auto is_hooked = [this] {
+    return !control_ || control_->lanes_turn >= job::Control::kWantsLanesStill;
+  };
+  const bool was_hooked = is_hooked();
   const std::span<uffd_msg> messages = own_.read(part);
   for (uffd_msg& message : messages) {
-    if (bit_ != 0 && is_of_staging(message)) message.event = 0;
+    sift(message);
+    if (is_event(message) && message.event != UFFD_EVENT_FORK && !was_hooked && !is_hooked())
+      control_->has_raw_changes = 1;
   }
   return messages;
 }
@@ -112,11 +126,6 @@ void Inbox::drop_child() {
   const Userfault closed_apart{Fd(unpark())};
 }
 
-void Inbox::lend(std::shared_ptr<job::Control> control) {
-  control_ = std::move(control);
-  own_.gate().set_lent(true);
-}
-
 void Inbox::let_agent_go_on() const {
   if (control_) control_->lanes_turn &= ~bit_;
 }
@@ -131,30 +140,30 @@ Lane::Read Inbox::read(std::span<Fault> faults) {
       is_wanted ? std::span<uffd_msg>()
                 : read_into(room().first(std::min(faults.size(), room().size())));
   const bool has_event = std::ranges::any_of(messages, is_event);
-  has_event ? void(untaken_ = messages.size()) : let_agent_go_on();
   size_t count = 0;
   for (const uffd_msg& message : messages) {
     if (message.event == UFFD_EVENT_PAGEFAULT) faults[count++] = decode(message).fault;
   }
+  has_event ? void(untaken_ = messages.size()) : let_agent_go_on();
   gate.end_read(has_event);
   if (!has_event && !is_wanted) return {Found::faults, faults.first(count)};
   eventfd_write(bell_->get(), 1);
   return {Found::event};
 }
 
-// The kernel refuses it from a stretch's mremap until that event has been read and the agent has
-// run again. Waiting is far cheaper than another fetch. Faults that are read meanwhile come again.
+// The kernel refuses it from the start of the agent's discard until that has been read and the
+// agent has run again. Waiting is far cheaper than another fetch. Faults that are read meanwhile
+// come again.
 ProcessMemory::Filled Inbox::install(Range range, Bytes bytes, bool is_writable) {
   constexpr int kMostTries = 200;
   for (int tries = 1;; ++tries) {
     ProcessMemory::Filled filled = shards_.fill(range, bytes.data(), is_writable, false);
     if (filled.status != ProcessMemory::Status::busy || filled.progress || tries == kMostTries ||
-        !control_ || control_->remapping.is_taking_stretches == 0) {
+        !own_.gate().is_open_to(Who::shard) || stretch().state == job::Stretch::State::none) {
       return filled;
     }
     std::array<Fault, 8> faults;
-    const Read got = read(faults);
-    if (got.found == Found::event) return filled;
+    const Read got = stretch().state == job::Stretch::State::announced ? read(faults) : Read{};
     for (const Fault& fault : got.faults) {
       const uintptr_t half = round_down(fault.address, kOsPageBytes);
       wake({half, half + kOsPageBytes});

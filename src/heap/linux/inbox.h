@@ -7,9 +7,6 @@
 namespace pagelend::pager {
 
 KernelMessage decode(const uffd_msg& message);
-/// For a lane's message. The agent's stretches bring their watch into job::kRemapStaging, where
-/// nothing concerns the node. A thread that faults there is woken as the agent ends that watch.
-bool is_of_staging(const uffd_msg& message);
 
 /// One userfaultfd of a process, and its last read. The kernel writes that into a record, so the
 /// next daemon finds an event whichever thread has read it. The gate stays closed from then until
@@ -47,8 +44,11 @@ class Inbox final : public Lane {
   /// The same for a child that will never run.
   void drop_child();
 
-  /// The agent's memory must be given before the first time.
-  void lend(std::shared_ptr<job::Control> control);
+  /// Gives a lane the agent's memory, before it is lent or meets a job::Stretch.
+  void attach(std::shared_ptr<job::Control> control) { control_ = std::move(control); }
+  /// Takes the kind off a message that is the agent's own discard. The next daemon does it again
+  /// for one that it inherits.
+  void sift(uffd_msg& message) const;
 
   Read read(std::span<Fault> room) override;
   ProcessMemory::Filled install(Range range, Bytes bytes, bool is_writable) override;
@@ -59,6 +59,7 @@ class Inbox final : public Lane {
  private:
   std::span<uffd_msg> room() const;
   std::span<uffd_msg> read_into(std::span<uffd_msg> part) const;
+  job::Stretch& stretch() const { return control_->stretches.at(std::countr_zero(bit_)); }
   void let_agent_go_on() const;
 
   /// It sees to the last close.

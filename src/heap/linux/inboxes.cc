@@ -26,13 +26,14 @@ bool is_same(const KernelMessage& event, const kept::Event* record) {
 }
 
 std::vector<KernelMessage> unheard_in(const kept::Messages& earlier, const kept::Event* last,
-                                      bool is_lane) {
+                                      const Inbox& inbox) {
   const std::span room(reinterpret_cast<const uffd_msg*>(earlier.messages.data()),
                        kept::Messages::kMessages);
   std::vector<KernelMessage> events;
-  for (size_t place = 1; const uffd_msg& message : room) {
+  for (size_t place = 1; uffd_msg message : room) {
     const bool may_be_made = place++ == earlier.hearing;
-    if (!is_event(message) || (is_lane && is_of_staging(message))) continue;
+    inbox.sift(message);
+    if (!is_event(message)) continue;
     if (!may_be_made || !is_same(decode(message), last)) events.push_back(decode(message));
   }
   return events;
@@ -60,6 +61,7 @@ void Inboxes::add_lanes() {
   for (size_t lane = 0; lane < userfault_.blocking().lanes().size(); ++lane)
     all_.push_back(std::make_shared<Inbox>(userfault_, lane, bell_));
   set_owner(owner_);
+  attach(control_);
   poll_those_to_read();
 }
 
@@ -69,7 +71,7 @@ std::vector<KernelMessage> Inboxes::inherit(const kept::Estate::Node& process,
   std::vector<KernelMessage> events;
   const auto records = process.all<kept::Messages>();
   for (size_t place = 0; place < std::min(records.size(), all_.size()); ++place) {
-    for (const KernelMessage& event : unheard_in(*records[place], last, place > 0)) {
+    for (const KernelMessage& event : unheard_in(*records[place], last, *all_[place])) {
       if (event.kind != Kind::fork || !has_lanes()) {
         events.push_back(event);
       } else if (place == 0 || is_mid_fork()) {
@@ -214,16 +216,23 @@ void Inboxes::hearing(const KernelMessage* event) {
   poll_those_to_read();
 }
 
-bool Inboxes::lend(const std::shared_ptr<job::Control>& control) {
+// A shard may still be at a lane, which so keeps the memory.
+void Inboxes::attach(std::shared_ptr<job::Control> control) {
+  control_ = std::move(control);
+  if (!control_) return take_back();
+  for (const auto& inbox : all_ | std::views::drop(1)) inbox->attach(control_);
+}
+
+bool Inboxes::lend() {
   const auto is_open = [](const auto& inbox) {
     return inbox->userfault().gate().is_open_to(UserfaultGate::Who::loop);
   };
   if (are_lent_) return true;
-  if (!has_lanes() || !control || control->lanes_turn >= job::Control::kWantsLanesStill ||
+  if (!has_lanes() || !control_ || control_->lanes_turn >= job::Control::kWantsLanesStill ||
       !std::ranges::all_of(all_, is_open)) {
     return false;
   }
-  for (const auto& inbox : all_ | std::views::drop(1)) inbox->lend(control);
+  for (const auto& inbox : all_ | std::views::drop(1)) inbox->userfault().gate().set_lent(true);
   are_lent_ = true;
   poll_those_to_read();
   return true;

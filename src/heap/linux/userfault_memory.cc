@@ -7,14 +7,13 @@
 namespace pagelend::pager {
 
 void UserfaultMemory::attach(const ProcessHandle& process, std::shared_ptr<job::Control> control) {
-  control_ = std::move(control);
+  inboxes_.attach(std::move(control));
   process_ = process;
   maps_ = std::make_shared<Fd>();
 }
 
 void UserfaultMemory::detach() {
-  take_lanes_back();
-  control_.reset();
+  inboxes_.attach(nullptr);
   process_ = {};
   maps_.reset();
 }

@@ -100,7 +100,8 @@ void Evictor::post() {
     if (page->state == Page::State::clean)
       task = needs_push(page) || would_compress(page, true) ? Task::copy_and_drop : Task::drop;
     if (task != Task::drop) copied_bytes += page.range().bytes();
-    if (has_stretches && task != Task::take_dirty) bridge_to(page, batch);
+    if (has_stretches && !batch.empty() && (task == Task::drop || batch.back().task == Task::drop))
+      bridge_to(page, batch);
     batch.push_back({.range = page.range(), .task = task, .of_file = of_file, .key = page.key()});
     if (page->source == Page::Source::scratch) batch.back().slot = uint32_t{page->slot};
   }
@@ -118,7 +119,6 @@ void Evictor::post() {
 
 // The policy gives a region's victims in the order of their keys.
 void Evictor::bridge_to(PageRef page, std::vector<Orders::Entry>& batch) {
-  if (batch.empty() || batch.back().task == Task::take_dirty) return;
   const uint64_t gap = page.key() - batch.back().key - 1;
   if (gap > std::min(kLongestGap, page.index) || !job::is_in_arena(page.range())) return;
   for (PageRef hole{page.chunk, page.index - gap}; hole.index < page.index && hold_hole(hole);
@@ -274,8 +274,8 @@ void Evictor::settle(const Orders::Entry& order, Orders::State state, const std:
   page->use.ordered = false;
   if (state == Orders::State::damaged) {
     status_.fail(
-        "a raw system call moved, protected or forked memory in the middle of its eviction, "
-        "or a store reached a read-only page then");
+        "a raw system call moved, emptied, protected or forked memory in the middle of its "
+        "eviction, or a store reached a read-only page then");
   }
   if (order.task == Task::hole) return release_hole(page);
   if (order.was_in_stretch)

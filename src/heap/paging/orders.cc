@@ -96,8 +96,7 @@ bool Orders::is_giving_back() const {
 }
 
 bool Orders::may_put_back() const {
-  return (moves_lose_watch() || control_->remapping.is_taking_stretches != 0) &&
-         (control_->turn & job::Control::kMoving) != 0;
+  return moves_lose_watch() && (control_->turn & job::Control::kMoving) != 0;
 }
 
 bool Orders::is_putting_back() const {

@@ -61,7 +61,7 @@ class Orders {
   /// As in Changes::Listener.
   std::optional<Range> growth() const;
   bool distrusts_clean_pages() const { return control_->distrusts_clean_pages != 0; }
-  bool refuses_stretches() const { return control_->remapping.refuses_stretches != 0; }
+  bool refuses_stretches() const { return control_->refuses_stretches != 0; }
   bool busy() const { return !batches_.empty(); }
   bool is_full() const { return batches_.size() == job::Control::kBatches; }
   /// Which part of the orders, and of the buffer, the next batch gets.

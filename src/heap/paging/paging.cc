@@ -116,8 +116,8 @@ void Paging::inherit_events(const std::vector<kept::Found<kept::Event>>& recorde
 
 // An unmap may mean something else: see job::Remapping.
 void Paging::hear(const KernelMessage& event, const HookNote& before) {
-  if (event.kind == Kind::unmap && agent_ && agent_->orders().hears_put_back(event.range)) return;
   if (event.kind == Kind::unmap && moves_lose_watch()) {
+    if (agent_->orders().hears_put_back(event.range)) return;
     if (const std::optional<uintptr_t> to = agent_->orders().target_of_move(event.range))
       on_event({.kind = Kind::move, .range = event.range, .to = *to}, before);
   }

@@ -93,9 +93,10 @@ Task FakeAgent::carry_out(std::span<Order> orders) {
       victims.push_back({&order, half});
     }
   }
-  co_await take_stretches(victims);
+  set_stretches_aside(victims);
+  co_await take_runs(victims);
   co_await release(victims);
-  control_->remapping.is_taking_stretches = 0;
+  co_await drop_stretches(victims);
   co_await take_runs(victims);
   co_await release(victims);
   for (std::span<Victim> left = victims; !left.empty();) {
@@ -104,58 +105,76 @@ Task FakeAgent::carry_out(std::span<Order> orders) {
     const auto is_in_place = [](const Victim& half) {
       return half.fate != Fate::gone && half.fate != Fate::missing;
     };
-    order.has_rest = std::ranges::any_of(halves, is_in_place) ? 1 : 0;
+    const bool may_be_in_child = order.was_in_stretch != 0 && (order.events & Order::kForked) != 0;
+    order.has_rest = std::ranges::any_of(halves, is_in_place) || may_be_in_child ? 1 : 0;
     order.state = damaged_ ? State::damaged : outcome_of(halves);
     left = left.subspan(halves.size());
   }
   co_await threads.yield();
 }
 
-// The real one also leaves those with too few holes to the moves.
-Task FakeAgent::take_stretches(std::span<Victim> victims) {
-  const auto is_hole = [](const Victim& each) { return each.order->task == Order::Task::hole; };
-  const auto ends = [this](const Victim& earlier, const Victim& later) {
-    return later.address != earlier.address + kOsPageBytes ||
-           process_.at(later.address).watcher != process_.at(earlier.address).watcher ||
-           earlier.order->task == Order::Task::take_dirty ||
-           later.order->task == Order::Task::take_dirty;
+// The real one forgoes stretches once it has seen a raw call. Here those go on meeting them.
+void FakeAgent::set_stretches_aside(std::span<Victim> victims) {
+  const bool has_stretches = chance(process_.random(), 0.8);
+  for (Victim& victim : victims) {
+    if (victim.order->task == Order::Task::hole) victim.fate = Victim::Fate::missing;
+    if (victim.order->task == Order::Task::drop && process_.stripes.cover(victim.address) &&
+        has_stretches)
+      victim.fate = Victim::Fate::later;
+  }
+}
+
+Task FakeAgent::drop_stretches(std::span<Victim> victims) {
+  using Fate = Victim::Fate;
+  if (std::ranges::count(victims, Fate::later, &Victim::fate) == 0) co_return;
+  const auto stays = [](const Victim& each) {
+    return each.fate != Fate::later && each.fate != Fate::gone && each.fate != Fate::missing;
+  };
+  const auto ends = [&](const Victim& earlier, const Victim& later) {
+    return later.address != earlier.address + kOsPageBytes || stays(earlier) || stays(later) ||
+           process_.at(later.address).watcher != process_.at(earlier.address).watcher;
   };
   for (std::span left = victims; !left.empty();) {
     const auto last = std::ranges::adjacent_find(left, ends);
     const std::span run(left.begin(), last == left.end() ? last : last + 1);
-    if (std::ranges::any_of(run, is_hole) && chance(process_.random(), 0.9))
-      co_await take_stretch(run);
     left = left.subspan(run.size());
+    if (std::ranges::count(run, Fate::later, &Victim::fate) == 0) continue;
+    bool has_dropped = false;
+    co_await drop_stretch(run, has_dropped);
+    for (Victim& victim : run) {
+      if (victim.fate != Fate::later) continue;
+      victim.fate = has_dropped ? Fate::gone : Fate::untried;
+      victim.order->was_in_stretch |= has_dropped ? 1 : 0;
+    }
   }
-  for (Victim& victim : victims) {
-    if (is_hole(victim)) victim.fate = Victim::Fate::missing;
-  }
+  while (process_.is_changing() || control_->turn != 0) co_await process_.threads.sleep(50us);
 }
 
-// mremap takes whatever is there, pinned or shared, and no event refuses it.
-Task FakeAgent::take_stretch(std::span<Victim> run) {
+Task FakeAgent::drop_stretch(std::span<Victim> run, bool& has_dropped) {
+  using Hearing = job::Stretch::State;
   const Range range{run.front().address, run.back().address + kOsPageBytes};
+  const auto is_fit = [&](const OsPage& page) {
+    return page.is_watched && page.mapping == process_.at(range.start).mapping;
+  };
   if (!process_.stripes.cover(range.start) || process_.watcher_at(range.start).changing > 0 ||
+      !std::ranges::all_of(process_.pages(range), is_fit) ||
       std::ranges::any_of(run, [](const Victim& each) { return each.order->events != 0; })) {
     co_return;
   }
-  control_->remapping.is_taking_stretches = 1;
+  const size_t lane = process_.stripes.lane_of(range.start);
+  job::Stretch& stretch = control_->stretches.at(lane);
+  stretch.range = range;
+  stretch.state = Hearing::announced;
   process_.contested = range.start;
   co_await process_.threads.yield();
   process_.contested = 0;
-  const auto is_in_one_mapping = [&](const OsPage& page) {
-    return page.is_watched && page.mapping == process_.at(range.start).mapping;
-  };
-  if (!std::ranges::all_of(process_.pages(range), is_in_one_mapping)) co_return;
-  verdict_.probe("agent: stretch staged");
-  for (Victim& victim : run) {
-    OsPage& page = process_.at(victim.address);
-    std::shared_ptr<PageFrame> frame = std::move(page.frame);
-    page.is_protected = false;
-    const bool is_own = frame.use_count() == 1 && victim.order->task != Order::Task::hole;
-    victim.fate = is_own ? stage(victim, std::move(frame)) : Victim::Fate::missing;
-  }
-  co_await process_.report_staged(range);
+  co_await process_.drop(range);
+  while ((control_->lanes_turn >> lane & 1U) != 0) co_await process_.threads.sleep(10us);
+  while ((control_->turn & Control::kReading) != 0) co_await process_.threads.sleep(10us);
+  const bool is_ambiguous = stretch.state.exchange(Hearing::none) == Hearing::ambiguous;
+  verdict_.probe(is_ambiguous ? "agent: stretch met a raw call" : "agent: stretch dropped");
+  damaged_ |= is_ambiguous;
+  has_dropped = true;
 }
 
 Task FakeAgent::take_runs(std::span<Victim> victims) {
@@ -180,7 +199,7 @@ Task FakeAgent::release(std::span<Victim> victims) {
   co_await process_.threads.yield();
   for (Victim& victim : victims) {
     if (victim.fate != Victim::Fate::staged) continue;
-    if (victim.frame->references + victim.frame->pins > 0) {
+    if (victim.frame->references > 0) {
       co_await put_back(victim);
     } else {
       victim.fate = Victim::Fate::gone;
@@ -249,16 +268,12 @@ FakeAgent::Victim::Fate FakeAgent::move_out(Victim& victim) {
     return Fate::stays;
   }
   process_.unshare(page);
-  page.is_protected = false;
-  return stage(victim, std::move(page.frame));
-}
-
-FakeAgent::Victim::Fate FakeAgent::stage(Victim& victim, std::shared_ptr<PageFrame> frame) {
-  victim.frame = std::move(frame);
+  victim.frame = std::move(page.frame);
   victim.was_staged = true;
+  page.is_protected = false;
   if (Order::copies(victim.order->task))
     std::memcpy(copy_of(victim), victim.frame->words.data(), kOsPageBytes);
-  return Victim::Fate::staged;
+  return Fate::staged;
 }
 
 Task FakeAgent::put_back(Victim& victim) {

@@ -32,7 +32,7 @@ class FakeAgent {
 
  private:
   struct Victim {
-    enum class Fate : uint8_t { untried, staged, gone, put_back, missing, stays, busy };
+    enum class Fate : uint8_t { untried, later, staged, gone, put_back, missing, stays, busy };
 
     job::Order* order;
     uintptr_t address;
@@ -48,15 +48,15 @@ class FakeAgent {
   void let_lanes_go() { control_->lanes_turn -= job::Control::kWantsLanesStill; }
   Task begin_turn();
   void end_turn();
-  Task take_stretches(std::span<Victim> victims);
-  Task take_stretch(std::span<Victim> run);
+  void set_stretches_aside(std::span<Victim> victims);
+  Task drop_stretches(std::span<Victim> victims);
+  Task drop_stretch(std::span<Victim> run, bool& has_dropped);
   Task take_runs(std::span<Victim> victims);
   Task release(std::span<Victim> victims);
   /// Whether one move can take both.
   bool is_in_run(const Victim& earlier, const Victim& later);
   Task take(std::span<Victim> run);
   Victim::Fate move_out(Victim& victim);
-  Victim::Fate stage(Victim& victim, std::shared_ptr<PageFrame> frame);
   Task put_back(Victim& victim);
   job::Order::State outcome_of(std::span<Victim> halves);
   std::byte* copy_of(const Victim& victim);

@@ -1,34 +1,40 @@
-"""Clean pages leave together with the holes between them, and their program cannot tell."""
-
-import re
-from pathlib import Path
+"""Clean pages are dropped in place with the holes between them, and their program cannot tell."""
 
 import pytest
 from pager_kit import run_job
 
-SOURCE = Path(__file__).resolve().parents[2] / "jobs" / "stretch_scenarios.cc"
-SCENARIOS = re.findall(r"^SCENARIO\((\w+)\)", SOURCE.read_text(), re.MULTILINE)
-
 
 @pytest.fixture
-def cluster(start_cluster, monkeypatch):
+def run(start_cluster, scenarios, work, monkeypatch):
     monkeypatch.setenv("PAGELEND_LANES", "4")
-    return start_cluster(4, memory="16M", disk="none", net_delay=0, always_borrow=True)
+    cluster = start_cluster(4, memory="16M", disk="none", net_delay=0, always_borrow=True)
+    return lambda name: run_job(cluster, work, [scenarios, f"overflow_{name}"])
 
 
-def staged_in_stretches(cluster, work, command):
-    done, report = run_job(cluster, work, command)
+@pytest.mark.parametrize(
+    "name",
+    [
+        "and_write_into_stretches",
+        "and_map_a_file_in_place_of_stretches",
+        "and_fork_beside_stretches",
+        "and_split_the_mappings_of_stretches",
+        "and_give_stretches_to_a_pipe",
+    ],
+)
+def test_scenario(run, name):
+    done, report = run(name)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", "passed\n")
-    assert report["by_shards"] > 0
-    return report["evicted_in_stretches"]
+    assert report["evicted_in_stretches"] > 0
 
 
-@pytest.mark.parametrize("name", SCENARIOS)
-def test_scenario(cluster, scenarios, work, name):
-    has_swap = len(Path("/proc/swaps").read_text().splitlines()) > 1
-    assert (staged_in_stretches(cluster, work, [scenarios, name]) == 0) == has_swap
+def test_a_process_that_talks_to_a_driver_goes_without(run):
+    done, report = run("after_a_request_to_a_driver")
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", "passed\n")
+    assert report["by_shards"] > 0 and report["evicted_in_stretches"] == 0
 
 
-def test_a_process_with_a_limit_on_its_addresses_goes_without(cluster, scenarios, work):
-    command = ["prlimit", f"--as={1 << 40}", scenarios, "overflow_and_write_into_stretches"]
-    assert staged_in_stretches(cluster, work, command) == 0
+def test_a_raw_discard_is_never_taken_for_the_agents(run):
+    done, report = run("and_discard_within_stretches")
+    assert "does not hold" not in done.stderr
+    assert done.stdout == "passed\n" or "in the middle of its eviction" in done.stderr
+    assert report["evicted_in_stretches"] > 0
