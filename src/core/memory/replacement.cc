@@ -39,6 +39,10 @@ constexpr size_t kSweepsForTrial = 64;
 constexpr double kVictimsForCost = 25'000;
 constexpr double kLeastRunCost = 0.3;
 constexpr double kMostRunCost = 2;
+/// A run across holes costs as much as this many others, and each hole this part of that. So the
+/// fullest regions go first.
+constexpr double kCallsAcrossHoles = 2;
+constexpr double kHoleCost = 0.015;
 constexpr Duration kPaceInterval = 50ms;
 
 /// Each page's cost is asked for only while more than this share has one.
@@ -245,7 +249,8 @@ void Replacement::look_at(const Regions::Region& region) {
 
 // A run ends where it has earned the most, once it has lost more since than another run would cost.
 void Replacement::narrow_down(Residence::Runs runs) {
-  const double cost = runs == Residence::Runs::none ? 0 : run_cost();
+  const double calls = runs == Residence::Runs::across_holes ? kCallsAcrossHoles : 1;
+  const double cost = runs == Residence::Runs::none ? 0 : calls * run_cost();
   auto kept = found_.begin();
   auto first = kept;
   auto best_end = kept;
@@ -259,6 +264,8 @@ void Replacement::narrow_down(Residence::Runs runs) {
   for (auto page = found_.begin(); page != found_.end(); ++page) {
     if (page != first && page[-1].key + 1 != page->key && runs != Residence::Runs::across_holes)
       end_run(page);
+    if (page != first)
+      earned -= kHoleCost * cost * static_cast<double>(page->key - page[-1].key - 1);
     earned += price_ * page->absence - 1;
     if (earned > best) std::tie(best, best_end) = std::pair(earned, page + 1);
     if (page->absence < 0 || earned < std::max(best - cost, 0.0)) end_run(page + 1);
