@@ -32,8 +32,11 @@
 // (agent/hooks/arena.h). Once job::Control::guards_arena is set, a raw call can only unmap, shrink,
 // empty or protect there. So other memory takes a page's place only by a hook, which uses an
 // address again only after its own unmap has returned, and by then every userfaultfd's event has
-// been read. A program that fixes an address itself gets it at any time. Nor does a page outlast
-// a raw discard, to be written before the node has heard of that.
+// been read. A program that names an address itself gets it between batches. Nor does a page
+// outlast a raw discard, to be written before the node has heard of that.
+//
+// So the agent needs no turn to drop a job::Stretch there. All of it has claimed orders, also its
+// holes, and the lane's reader drops its event (Inbox::sift).
 //
 // A hook's mremap moves a stripe at a time, to where each page keeps its lane. If the program names
 // another target, the hook copies. What it adds is at first watched like the page before it.

@@ -47,7 +47,7 @@ constexpr size_t kPoolBytes = kOsPageBytes + kStacks * kStackBytes;
 // clang-format off
 constexpr uint16_t kHooked[] = {
     SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_pkey_mprotect, SYS_brk, SYS_madvise,
-    SYS_mlock, SYS_mlock2, SYS_mlockall, SYS_munlockall, SYS_shmat, kSysMseal,
+    SYS_mlock, SYS_mlock2, SYS_mlockall, SYS_munlockall, SYS_shmat, kSysMseal, SYS_mbind,
     SYS_fork, SYS_clone, SYS_clone3, SYS_execve, SYS_execveat, SYS_exit,
     SYS_futex, SYS_set_tid_address, SYS_set_robust_list,
     SYS_io_uring_setup, SYS_io_uring_register, SYS_pidfd_getfd, SYS_close_range,
