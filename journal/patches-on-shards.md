@@ -61,6 +61,8 @@ It costs three things.
 - Such a page arrives dirty, or it would be in memory twice. So a clean victim is compressed only while there is ample room.
 - A restart copies them with the other patches, so the node has up to a quarter more for that time.
 
+The cache never saw the faults that shards served. This does, so it stays shut for more than a dozen threads, which lenders serve faster than one loop compresses. That number is by arithmetic, and was not timed.
+
 Grouping the bytes of words took 18% of the loop as a plain transposition, and is now done with SSE2.
 
 ## The rest of the loop
@@ -74,6 +76,8 @@ Shares of its samples in `random-writes`, with callers:
 | Hearing shards | 17% | Their slots and offers are prefetched. |
 | Choosing victims | 9% | A small filter spares the look among unwritten slots. |
 | Pages that are written whole, or fetched by the loop | about 20% | Left. They are mostly the first pass over the table. |
+
+Together these three changes took the loop from 15.9 to 15.0 µs a page, in two runs side by side on 512 MB. The samples had promised twice that.
 
 ## Not built
 

@@ -1,6 +1,7 @@
 #include "heap/paging/compression_choice.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace pagelend::pager {
@@ -12,6 +13,8 @@ constexpr uint64_t kPeriodsInMemory = 32;
 /// A hit takes about a quarter as long as a fetch. The rest is a margin.
 constexpr double kHitsForEachCaused = 1.5;
 constexpr double kLeastShareOfFaults = 0.6;
+/// More get their pages from lenders faster than the loop can compress their victims.
+constexpr int kMostThreads = 12;
 constexpr int kWorthOfSuccess = 3;
 /// After too many failures, each period still tries this many.
 constexpr int kRetries = 4;
@@ -37,7 +40,8 @@ void CompressionChoice::evicted(size_t limit, uint64_t lines) {
   if (++period_.evictions < std::max(kShortestPeriod, limit / kPeriodsInMemory)) return;
   const Period past = std::exchange(period_, {.lines_before = lines});
   const uint64_t misses = past.evictions + lines - past.lines_before;
-  pays_ = is_at_least(past.faults, kLeastShareOfFaults, misses) &&
+  pays_ = std::popcount(past.threads) <= kMostThreads &&
+          is_at_least(past.faults, kLeastShareOfFaults, misses) &&
           is_at_least(past.hits, kHitsForEachCaused, past.caused);
   failures_ = std::min(failures_, kMostFailures - kRetries);
 }

@@ -96,6 +96,7 @@ void Faults::hear(const PageMissed& missed) {
   Miss miss = miss_of(missed.fault, page);
   miss.under_way = missed.was_under_way;
   misses_forked_ = page.chunk->is_forked;
+  space_.slots().compression.missed_by(miss.thread);
   if (!miss.under_way && !missed.is_written && !page.is_read_only())
     write_habit_.arrives_protected(miss.origin);
   predictors_.missed(miss, [] {});
@@ -171,6 +172,7 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
   }
   if (is_untouched(page)) return fill_with_zeros(fault, page, std::move(charge));
   const Miss miss = miss_of(fault, page);
+  space_.slots().compression.missed_by(miss.thread);
   if (!is_exempt(fault) && predictors_.hold(miss)) return;
   predictors_.missed(miss, [&] {
     // One page that is wrongly taken for written would keep its whole chunk from being shared.

@@ -42,5 +42,7 @@ def test_serves_a_chain_of_misses_and_gives_its_memory_back(start_cluster, work)
     assert (done.returncode, done.stderr) == (0, "")
     faults = report["faults"]
     assert faults["local"] > 25_000 > 2 * (faults["remote"] + faults["disk"])
+    written = cluster.nodes()[0]["disk"]["written_bytes"] // 8192
+    assert written < report["evictions"]["dirty"] / 2
     assert report["peak_resident_bytes"] <= 32 * MIB
     wait_for(lambda: cluster.nodes()[0]["own_bytes"] == 0, "the node to be empty")

@@ -12,6 +12,7 @@ struct Tenths {
   int hits = 0;
   int caused = 0;
   int lines = 0;
+  int threads = 8;
 };
 
 struct CompressionChoiceTest : testing::Test {
@@ -19,6 +20,7 @@ struct CompressionChoiceTest : testing::Test {
     for (int page = 0; page < 256; ++page) {
       if (page % 10 < tenths.faults)
         choice.faulted(page % 10 < tenths.hits, page % 10 < tenths.caused);
+      choice.missed_by(4000 + page % tenths.threads);
       lines += page % 10 == 0 ? tenths.lines : 0;
       choice.evicted(1024, lines);
     }
@@ -38,6 +40,7 @@ TEST_F(CompressionChoiceTest, TakesOverAChainOfMissesAndLeavesWhenItEnds) {
 TEST_F(CompressionChoiceTest, StaysShutWhileMissesOverlapOrAreLines) {
   EXPECT_FALSE(pays_after({.faults = 4}));
   EXPECT_FALSE(pays_after({.lines = 20}));
+  EXPECT_FALSE(pays_after({.threads = 32}));
 }
 
 TEST_F(CompressionChoiceTest, GivesWayToThePagesThatItDisplaces) {
