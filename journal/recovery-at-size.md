@@ -38,6 +38,16 @@ The guesses were the budget, and the sweep of duplicates. A count by cause showe
 On a busy machine 5,000 to 10,000 pages wait to be pushed, and a run of them goes to one lender, which then has the whole window. If it was 15 ms late, all that waited were dropped.
 Now only as many go as memory is awaited for, until a push that was sent after the first failure has failed too. With that, 2.0% of a rack's pages came from disk, against 22%, 26% and 32%.
 
+## A quick repair can cost rate
+
+On 32 idle cores, a job kept 86% of its rate after a rack's death before these changes, and 58% with them. Neither read from disk.
+Before, nothing was adopted in those 10 s, so the pages stayed in their stripes with no protection, and their memory still counted as free. Now they are hosted again after 2 s, and 77% of the lenders' memory is in use.
+From 70% on, owners free the copies of resident pages, and each fault then costs a push. When the old build did adopt, after two deaths, it fell to the same level.
+
+That the pushes are the limit is inferred. On a busy machine at that load, each fault had its push, the loop worked 46 µs for it, and no function had a tenth of that. Shards that push their victims themselves would be the cure.
+
+Adoption reached 207 MB/s, against a target of 625. The simulator, which charges nothing for processors, does over 470. What binds on running nodes was not profiled.
+
 ## A mass reclaim: a wider code, or spilling
 
 Neither was built. The simulator gave what the lenders drop and when. A job of 2.5 times a node of 512 MiB uses 62% of fifteen lenders, and jobs take nine tenths of five of those. Cells are shares of those five lenders' pages.
@@ -64,6 +74,8 @@ A spill saves what its disk can write between a lender's first drop and its last
 
 None comes under the target of 5% in both columns. A code of 1.5 needs 93% of the idle memory before the event, where stripes stop at 90%, and each page that a fault moves would cost three or four transfers.
 A spill does nothing on a hard disk. Among 400 lenders and 400 owners, a third of the lenders also have fewer disks to read it back from than the owners have. On a fast site it is the better of the two, but there the owner's disk is quick as well.
+
+On running nodes with jobs 2 s apart, 23% came from disk at 62% load, where the other lenders end up full, and 1.1% at 45%.
 
 So what decides is how early pages leave. A lender that is told of its job, or whose job grows at half the link's speed, drops nothing in the simulator.
 

@@ -32,7 +32,7 @@ Single parity had lost once, for three reasons. Each has an answer now.
 | Bursts of leaving pages left stripes behind. | Each message names those that left in the one before, and each page has a sum. A stripe that cannot be solved is dissolved, and its lenders send their pages again. |
 | Faults still went to the disk. | Pages are folded after 40 ms, since at this load every fault moves one. A rebuild needs no snapshot: a page that leaves meanwhile is taken out by the same message. |
 
-The mirror then *adopts* the page, at its owner's request. Nothing passes the owner, so the fixed 32 MB/s no longer holds.
+The mirror then *adopts* the page, at its owner's request. Nothing passes the owner, so the fixed 32 MB/s no longer holds. [Its pace](recovery-at-size.md) was later parted from the refill's.
 
 At first 9% came from disk in the simulator. Owners' duplicates filled the lenders to 75%, the mirrors were chosen unevenly, and full ones were sent 10,000 pages a second that they refused.
 Duplicates now leave three tenths free, and a full mirror takes only as many pages as have left. Together with even mirrors, that gave 0.7%.
