@@ -41,7 +41,7 @@ Now only as many go as memory is awaited for, until a push that was sent after t
 ## A quick repair can cost rate
 
 On 32 idle cores, a job kept 86% of its rate after a rack's death before these changes, and 58% with them. Neither read from disk.
-Before, nothing was adopted in those 10 s, so the pages stayed in their stripes with no protection, and their memory still counted as free. Now they are hosted again after 2 s, and 77% of the lenders' memory is in use.
+Before, nothing was adopted in those 10 s, so the pages stayed in their stripes with no protection, and their memory still counted as free. Now they are hosted again after 2 s, and about 78% of the lenders' memory is in use.
 From 70% on, owners free the copies of resident pages, and each fault then costs a push. When the old build did adopt, after two deaths, it fell to the same level.
 
 That the pushes are the limit is inferred. On a busy machine at that load, each fault had its push, the loop worked 46 µs for it, and no function had a tenth of that. Shards that push their victims themselves would be the cure.
