@@ -25,6 +25,8 @@ When a third of the lenders lost power, their pages came back at 40 MiB/s from a
 The first two changes were made together, since the second needs to know what the first has asked for. In the simulator the disk reads 177 MB/s, of which half is wanted.
 The gaps are pages that are resident or have been adopted. Reading around one of under 256 KB takes longer than reading it.
 
+At first, pages whose mirror turned out to be dead too were left on the disk, since the refill had passed them over while they waited. `test_resident_pages_are_not_refilled` failed by that in 3 runs of 28.
+
 | Option | Why not |
 |---|---|
 | Mirrors begin by themselves | They learn of a death after 1.1 s, and the owner after 50 ms. They would also rebuild copies of resident pages, and pages of a lender that only they cannot reach. The owner's part is one message for each 32 pages. |

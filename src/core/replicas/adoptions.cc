@@ -23,14 +23,15 @@ void Adoptions::look_at(PageIndex first, PageIndex end) {
   turn_.no_later_than(borrowing_.context.now() + kBetweenTurns);
 }
 
-const Mirror* Adoptions::mirror_of(PageIndex index) const {
+const Mirror* Adoptions::mirror_of(PageIndex index, Health worst) const {
   const auto copy = copies_.recorded(index);
-  return copy ? borrowing_.mirrors.find(copy->lender, set_, index, Health::silent) : nullptr;
+  return copy ? borrowing_.mirrors.find(copy->lender, set_, index, worst) : nullptr;
 }
 
 bool Adoptions::awaits(PageIndex index) const {
   const uint32_t run = index / kRunPages;
-  return (state_of(run) == State::due || requests_.contains(run)) && mirror_of(index) != nullptr;
+  return (state_of(run) == State::due || requests_.contains(run)) &&
+         mirror_of(index, Health::silent) != nullptr;
 }
 
 void Adoptions::take_turn() {
@@ -59,10 +60,17 @@ void Adoptions::take_turn() {
 bool Adoptions::ask_for(uint32_t run) {
   if (requests_.contains(run)) return false;
   std::map<uint64_t, Request> asks;
+  // The refill may have passed them over before their mirror was found dead.
+  size_t without_mirror = 0;
   for (const PageIndex index : copies_.lost_in(run)) {
-    const Mirror* mirror = source_.is_hole(index) ? mirror_of(index) : nullptr;
+    const Mirror* mirror = source_.is_hole(index) ? mirror_of(index, Health::lost) : nullptr;
     if (mirror == nullptr) continue;
-    if (borrowing_.links.health(mirror->peer) != Health::answering) return false;
+    const Health health = borrowing_.links.health(mirror->peer);
+    if (health == Health::silent) return false;
+    if (health == Health::lost) {
+      ++without_mirror;
+      continue;
+    }
     asks.try_emplace(mirror->id, Request{mirror->peer, 0, borrowing_.context.now()})
         .first->second.pages |= bit_of(index);
   }
@@ -71,6 +79,7 @@ bool Adoptions::ask_for(uint32_t run) {
     borrowing_.links.asked(ask.mirror);
     requests_.emplace(run, ask);
   }
+  source_.lost(without_mirror);
   return true;
 }
 

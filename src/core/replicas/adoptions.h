@@ -41,7 +41,7 @@ class Adoptions {
   };
 
   State state_of(uint32_t run) const { return run < runs_.size() ? runs_[run] : State::done; }
-  const Mirror* mirror_of(PageIndex index) const;
+  const Mirror* mirror_of(PageIndex index, Health worst) const;
   void take_turn();
   void give_up_late();
   /// False if it must be tried again later.

@@ -84,6 +84,18 @@ TEST_F(Replication, PagesThatMirrorsServeButDoNotAdoptAreLentAnewAtAGentlePace) 
   EXPECT_EQ(hosted() + other.memory.hosted(), kLent - 2);
 }
 
+// The mirrors are found dead only when they are asked, by when the refill has passed those pages.
+TEST_F(Replication, PagesWhoseMirrorsHaveDiedTooAreAllRefilled) {
+  for (PageIndex index = kLent; index < 4 * kLent; ++index) evict(index);
+  world.run_for(3s);
+  LenderNode other(world, 4);
+  kill_lender();
+  lenders.clear();
+  placement.lenders = {other.host.peer()};
+  world.run_for(3s);
+  EXPECT_EQ(other.memory.hosted(), 4 * kLent - 1);
+}
+
 // tests/system/core/test_simulated_gaps.py runs it, and expects it to fail.
 TEST_F(Replication, DISABLED_ARefillThatIsRefusedKeepsItsSecondCopies) {
   LenderNode other(world, 4);
