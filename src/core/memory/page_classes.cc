@@ -20,15 +20,20 @@ constexpr double kRecall = 0.25;
 constexpr double kPriorReturns = 0.15;
 /// Other things being equal, a page that is a generation younger is back this much sooner.
 constexpr double kYounger = 0.9;
+constexpr double kYouth[] = {kYounger * kYounger * kYounger, kYounger* kYounger, kYounger, 1};
 /// More would only tell which kind of page has given the most victims.
 constexpr double kLongestExpected = 16;
 constexpr size_t kReviewsInMemory = 256;
+constexpr size_t kZonesInMemory = 16;
+constexpr size_t kLeastZonePages = 128;
+/// A zone counts as having seen this many returns, at the rate of all zones together.
+constexpr double kZonesPriorReturns = 16;
 
 constexpr unsigned kHeatInClass = PageClasses::kHeatInClass;
-constexpr unsigned kMaxHeat = 255;
+constexpr unsigned kMaxHeat = 223;
 
 double absence_of(unsigned heat) {
-  return heat == 0 ? kFirstAbsence : kLongestAbsence * std::exp2((1.0 - heat) / kHeatInClass);
+  return kLongestAbsence * std::exp2((1.0 - heat) / kHeatInClass);
 }
 
 uint8_t heat_of(double absence) {
@@ -41,15 +46,30 @@ uint8_t heat_of(double absence) {
 PageClasses::PageClasses(size_t memory_pages)
     : memory_(static_cast<double>(memory_pages)),
       mark_shift_(static_cast<unsigned>(std::bit_width(memory_pages >> 14U))),
+      zone_pages_(std::max<size_t>(memory_pages / kZonesInMemory, kLeastZonePages)),
       evictions_in_review_(std::max<size_t>(memory_pages / kReviewsInMemory, 1)) {
+  static_assert(kMaxHeat < kFirstZone);
   review(kNever);
+}
+
+void PageClasses::place(PageUse& use, uint64_t key) const {
+  if (!has_come_back(use)) use.heat = kFirstZone + key / zone_pages_ % kZones;
+}
+
+void PageClasses::count(const PageUse& use, double away, double returns) {
+  const auto add_to = [&](Record& record) {
+    record.away += away;
+    record.returns += returns;
+  };
+  add_to(records_[kind_of(use, use.generation)]);
+  if (use.heat >= kFirstZone) add_to(records_[use.generation]);
 }
 
 void PageClasses::evicted(PageUse& use, Time now) {
   if (evictions_ % evictions_in_review_ == 0) review(now);
   use.evicted = 1;
   use.mark = (++evictions_ >> mark_shift_) & PageUse::kMarkMask;
-  records_[kind_of(use, use.generation)].away += 1;
+  count(use, 1, 0);
 }
 
 double PageClasses::absence(const PageUse& use) const {
@@ -60,15 +80,14 @@ double PageClasses::absence(const PageUse& use) const {
 void PageClasses::returned(PageUse& use) {
   const double away = absence(use);
   const double counts_for = std::exp(-away / kHorizon);
-  Record& record = records_[kind_of(use, use.generation)];
-  record.away -= counts_for;
-  record.returns += counts_for;
+  count(use, -counts_for, counts_for);
   use.evicted = 0;
-  use.heat = heat_of(std::lerp(absence_of(use.heat), std::min(away, kLongestAbsence), kLatest));
+  const double usual = has_come_back(use) ? absence_of(use.heat) : kFirstAbsence;
+  use.heat = heat_of(std::lerp(usual, std::min(away, kLongestAbsence), kLatest));
 }
 
 void PageClasses::promote(PageUse& use) {
-  use.heat = heat_of(use.heat == 0 ? 1.0 / 3 : absence_of(use.heat) / 2);
+  use.heat = heat_of(has_come_back(use) ? absence_of(use.heat) / 2 : 1.0 / 3);
 }
 
 Duration PageClasses::usual_absence(const PageUse& use) const {
@@ -81,16 +100,16 @@ void PageClasses::review(Time now) {
   const double step = static_cast<double>(evictions_in_review_) / memory_;
   const double recalled = std::exp(-step / kRecall);
   const double in_sight = std::exp(-step / kHorizon);
-  double youth = 1;
-  for (size_t i = records_.size(); i-- > 0;) {
-    youth = i % kGenerations == kGenerations - 1 ? 1 : youth * kYounger;
+  for (size_t i = 0; i < kKinds; ++i) {
+    const double youth = kYouth[i % kGenerations];
     Record& record = records_[i];
     record.time_away = record.time_away * recalled + step * std::max(record.away, 0.0);
     record.returns *= recalled;
     record.away *= in_sight;
-    const double prior = youth / (1U << i / kGenerations);
-    const double absence =
-        (record.time_away + kPriorReturns * prior) / (record.returns + kPriorReturns);
+    const bool is_zone = i >= kClasses * kGenerations;
+    const double prior = is_zone ? absences_[i % kGenerations] : youth / (1U << i / kGenerations);
+    const double returns = is_zone ? kZonesPriorReturns : kPriorReturns;
+    const double absence = (record.time_away + returns * prior) / (record.returns + returns);
     absences_[i] =
         static_cast<float>(std::clamp(absence, kShortestExpected, youth * kLongestExpected));
   }

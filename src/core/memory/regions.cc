@@ -13,6 +13,11 @@ uint64_t bit_of(uint64_t key) { return uint64_t{1} << key % 64; }
 
 }  // namespace
 
+uint64_t Regions::Region::any_page(uint64_t draw) const {
+  while ((pages[draw % kPages / 64] & bit_of(draw)) == 0) ++draw;
+  return first + draw % kPages;
+}
+
 void Regions::add(ResidenceId residence, uint64_t key) {
   const auto [place, is_new] = places_.try_emplace(name_of(residence, key), regions_.size());
   if (is_new) regions_.push_back({key - key % kPages, residence});

@@ -25,6 +25,9 @@ class Regions {
       }
     }
 
+    /// The first of its pages from a place that `draw` chooses, going round.
+    uint64_t any_page(uint64_t draw) const;
+
     uint64_t first : 48;
     ResidenceId residence;
     std::array<uint64_t, kPages / 64> pages{};

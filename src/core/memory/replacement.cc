@@ -34,6 +34,13 @@ constexpr size_t kMostSteady = 1024;
 /// one that has gone cold is found out.
 constexpr size_t kSweepsForTrial = 64;
 
+/// A tenant is being filled while fewer than this share of its arrivals have been here before.
+constexpr double kFewReturns = 1.0 / 8;
+/// It then gives the oldest of this many regions. A page that has come back is left to the sweeps
+/// until this many times as many pages have come as it has.
+constexpr size_t kRegionsForOldest = 32;
+constexpr size_t kTurnoversForReturned = 8;
+
 /// A run interrupts every core that its process is using, and the more quickly that evicts, the
 /// more it uses. So a run costs a miss for this many victims a second, within these bounds.
 constexpr double kVictimsForCost = 25'000;
@@ -77,7 +84,9 @@ void Replacement::set_residence(ResidenceId id, Residence* residence) {
 void Replacement::add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival) {
   PL_CHECK(use.resident == 0);
   const Reason reason = arrival == Arrival::demanded ? kDemanded : kPrefetched;
+  returning_ = std::lerp(returning_, use.evicted, 1 / steady());
   if (use.evicted == 1) classes_.returned(use);
+  classes_.place(use, key);
   list(residence, key, use, use.touched == 1 ? kForeseen : reason);
   use.resident = 1;
   use.touched = 0;
@@ -151,7 +160,7 @@ size_t Replacement::take(size_t most, Victims& victims, bool disk_lags) {
     } else if (!may_look()) {
       break;
     } else if (spared_regions_ < regions_.size()) {
-      sweep_next(disk_lags);
+      if (returning_ >= kFewReturns || !find_oldest_region(disk_lags)) sweep_next(disk_lags);
     } else {
       spared_regions_ = 0;
       taken += take_oldest(most - taken, victims);
@@ -199,6 +208,47 @@ bool Replacement::may_look() {
   return looked_ < kMaxLookedAt;
 }
 
+// Nothing has been learnt yet, and by price any region would do as well as any other.
+bool Replacement::find_oldest_region(bool disk_lags) {
+  const Regions::Region* oldest = nullptr;
+  double most = 0;
+  for (size_t left = std::min(regions_.size(), kRegionsForOldest); left > 0; --left, ++looked_) {
+    const Regions::Region& region = regions_.next();
+    Residence& residence = *residences_[region.residence];
+    const uint64_t key = region.any_page(mix(++sweeps_));
+    const PageUse& use = *residence.use_of(key);
+    if (residence.runs_at(key) == Residence::Runs::none) return false;
+    if (use.touched == 1 || !goes_by_age(use)) continue;
+    const bool waits = disk_lags && residence.cost_of(key) == Residence::Cost::write;
+    const double age = static_cast<double>(age_of(use)) / (waits ? kWriteFactor : 1);
+    if (age > most) std::tie(most, oldest) = std::pair(age, &region);
+  }
+  if (oldest == nullptr) return false;
+  found_in_ = oldest->residence;
+  look_at(*oldest);
+  looked_ += found_.size();
+  std::erase_if(found_, [&](const Candidate& page) {
+    return !goes_by_age(*residences_[found_in_]->use_of(page.key));
+  });
+  line_up();
+  return true;
+}
+
+bool Replacement::goes_by_age(const PageUse& use) const {
+  return PageClasses::has_come_back(use) ? age_of(use) > kTurnoversForReturned * size_
+                                         : generation_of(use).has_value();
+}
+
+// A region may be most of a small tenant.
+void Replacement::line_up() {
+  found_.resize(std::min(found_.size(), size_ / kLooksForVictim + 1));
+  std::ranges::reverse(found_);
+}
+
+double Replacement::steady() const {
+  return static_cast<double>(std::clamp(size_ / kSteadyPart, kLeastSteady, kMostSteady));
+}
+
 void Replacement::sweep_next(bool disk_lags) {
   const Regions::Region& region = regions_.next();
   found_in_ = region.residence;
@@ -222,14 +272,11 @@ void Replacement::sweep_next(bool disk_lags) {
     });
     found_.resize(seen / kSinglesPart + 1);
   }
-  // A region may be most of a small tenant.
-  found_.resize(std::min(found_.size(), size_ / kLooksForVictim + 1));
-  std::ranges::reverse(found_);
-  const size_t steady = std::clamp(size_ / kSteadyPart, kLeastSteady, kMostSteady);
+  line_up();
   const double lack =
       static_cast<double>(seen) / kLooksForVictim * (pace() < kHurriedPace ? 1 : 2) -
       static_cast<double>(found_.size());
-  price_ = std::min(price_ * std::exp(lack / static_cast<double>(steady)), kHighestPrice);
+  price_ = std::min(price_ * std::exp(lack / steady()), kHighestPrice);
 }
 
 // A page that has been seen in use is about to be used again.

@@ -16,7 +16,8 @@ namespace pagelend {
 /// A hand sweeps one region after another, and takes the runs of pages whose eviction pays. It
 /// counts in misses. A victim costs one, and earns the price of memory for as long as it is
 /// expected to stay away. Each run costs something too. The price rises and falls so that the hand
-/// takes a fixed part of what it sees. See journal/sweeps.md.
+/// takes a fixed part of what it sees. While hardly any victim returns, the oldest regions go.
+/// See journal/sweeps.md.
 class Replacement {
  public:
   using Victims = std::map<ResidenceId, std::vector<uint64_t>>;
@@ -67,6 +68,12 @@ class Replacement {
   std::optional<unsigned> generation_of(const PageUse& use) const;
   void take_page(ResidenceId residence, uint64_t key, PageUse& use, Victims& victims);
   bool may_look();
+  /// False if it leaves the choice to a sweep.
+  bool find_oldest_region(bool disk_lags);
+  bool goes_by_age(const PageUse& use) const;
+  void line_up();
+  /// The pages over which a change is smoothed.
+  double steady() const;
   void sweep_next(bool disk_lags);
   void look_at(const Regions::Region& region);
   void narrow_down(Residence::Runs runs);
@@ -88,6 +95,8 @@ class Replacement {
   size_t leaving_ = 0;
   /// The misses that a page's memory is worth, while as many pages are evicted as memory holds.
   double price_ = 1;
+  /// The share of the latest arrivals that had been evicted.
+  double returning_ = 0;
   double pace_ = 0;
   Time paced_at_{};
   size_t taken_since_paced_ = 0;

@@ -124,7 +124,8 @@ void Tenant::stamp(PageUse& use) {
 // as good a measure, and is known, except of pages that a node with room gives up as idle.
 Age Tenant::age(const PageUse& use) const {
   if (sleep.asleep()) return kAgeAsleep;
-  const bool idle = use.heat == 0 && set_.memory_.room() > set_.memory_.limit() / 8;
+  const bool idle =
+      !PageClasses::has_come_back(use) && set_.memory_.room() > set_.memory_.limit() / 8;
   return age_of(idle ? since(use.stamp, set_.context_.now())
                      : policy_.classes().usual_absence(use));
 }

@@ -98,6 +98,25 @@ TEST(Sweeps, HolesCutNoRunWhereTheyCostNothing) {
   EXPECT_LT(image.misses, heap.misses * 12 / 10);
 }
 
+TEST(Sweeps, AFillLeavesNothingOldBehind) {
+  Program program;
+  for (uint64_t key = 0; key < kPages; ++key) program.bring(key);
+  const std::span old = std::span(program.uses).first((kPages - kMemory) * 3 / 4);
+  EXPECT_EQ(std::ranges::count_if(old, [](const PageUse& use) { return use.resident == 1; }), 0);
+}
+
+TEST(Sweeps, ATableInUseDisplacesOneThatWasOnlyFilled) {
+  constexpr size_t kInUse = kMemory * 7 / 8;
+  for (const size_t start : {size_t{0}, kPages - kInUse}) {
+    Program program;
+    for (uint64_t key = 0; key < kPages; ++key) program.bring(key);
+    std::mt19937_64 random(start);
+    size_t misses = 0;
+    for (size_t i = 0; i < 50 * kMemory; ++i) misses += program.bring(start + random() % kInUse);
+    EXPECT_LT(misses, start == 0 ? (kPages - kMemory) * 3 / 2 : kMemory / 100) << start;
+  }
+}
+
 TEST(Foresight, SomePagesGoEvenIfAllAreForeseen) {
   Program program;
   for (uint64_t key = 0; key < kMemory; ++key) program.bring(key);
