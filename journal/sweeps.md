@@ -104,12 +104,12 @@ So more threads only queue for that lock, and the change was not kept. On 7.3 th
 - Give stripes an `anon_vma` each. They must then be split before their first touch, and differ in some flag, or the kernel shares a neighbour's.
 - Drop clean pages in place, which needs no move and flushes once for a region. [That was built.](stretches.md)
 
-## bwa loses
+## Fills, and why bwa lost
 
-On the large night bwa takes 31 to 33 s, against 18 to 21 in 0.5.0. Its BWT is loaded first and only just fits, and four of its loads get no lines. Sweeps evict the BWT during the load,
-and then cannot tell what is left of it from the other tables. So the whole dirty heap goes through the disk. That the queues kept it is an inference.
+On the large night bwa took 31 to 33 s, against 18 to 21 in 0.5.0. Its BWT is loaded first and only just fits, and four of its loads get no lines. Sweeps evict the BWT during the load,
+and then cannot tell what is left of it from the other tables. So the whole dirty heap went through the disk.
 
-Two changes of policy were tried, and taken out again because they came too late to be checked. b45bd613 measures pages that never came back by zones of keys. 4f161437 also evicts the newest of those first, and has never run on a node.
+Two changes of policy were tried first. b45bd613 measures pages that never came back by zones of keys. 4f161437 also evicts the newest of those first, and has never run on a node.
 
 | `bench/run large-job bwa`, one run for each figure | Seconds | Clean evictions, thousands |
 |---|---|---|
@@ -124,4 +124,21 @@ Two changes of policy were tried, and taken out again because they came too late
 | The middle | 34 | 68 | 45 | 44 |
 | The last | 1.4 | 60 | 18 | 70 |
 
-A second cause is unexplained: with lanes there are six to ten times as many clean evictions, even where shards serve next to nothing. The memory that is charged for them may keep the BWT from fitting.
+With lanes there were six to ten times as many clean evictions, even where shards served next to nothing. The memory that is charged for them may keep the BWT from fitting.
+
+**Sweeps chose at random during a fill,** since no victim had come back and every region paid alike. That also made a test fail once in 400 runs: the first of 32 MB was still resident on a node of 16.
+
+Now, while under an eighth of the arrivals have been here before, the oldest of 32 regions goes. It spares what has come back, and what the job already had when its memory was taken over, until eight memories have passed.
+Zones stay, for the time after the fill. "The newest first" does not: it gains what sparing gains, and loses where the first table is dead.
+
+| bwa, one run each | Node of 1 GiB, quiet: seconds; MB written | 280 MiB, busy: thousands fetched; MB written |
+|---|---|---|
+| 0.5.0 | 14.7; 680 | 225; 275 |
+| The oldest regions in a fill | 41.4; 1,518 | |
+| And zones | 35.7; 1,483 | 298; 340 |
+| And sparing what was found | See [where-the-time-goes.md](where-the-time-goes.md) | **183; 163** |
+
+- We first took the oldest-first order for what 0.5.0 did right. Its 680 MB were exactly the two later tables: it kept the BWT only because a take-over happened to list that last.
+- Sparing is a guess too. A program whose first table is dead fetches its overflow once more than it needs to.
+- Without the exception for pages that have come back, a scan beside a hot set missed 0.39 of LRU's misses, and with it 0.20.
+- Where the BWT cannot fit (256 MiB), random victims fetched 385,000, the oldest regions 659,000 and 0.5.0 910,000. That was before sparing.

@@ -31,7 +31,7 @@ class PageClasses {
   }
 
   static bool has_come_back(const PageUse& use) { return use.heat != 0 && use.heat < kFirstZone; }
-  /// The page becomes resident.
+  /// Notes a resident page's zone.
   void place(PageUse& use, uint64_t key) const;
   void evicted(PageUse& use, Time now);
   /// How long an evicted page has been away.

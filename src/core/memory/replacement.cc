@@ -36,8 +36,9 @@ constexpr size_t kSweepsForTrial = 64;
 
 /// A tenant is being filled while fewer than this share of its arrivals have been here before.
 constexpr double kFewReturns = 1.0 / 8;
-/// It then gives the oldest of this many regions. A page that has come back is left to the sweeps
-/// until this many times as many pages have come as it has.
+/// It then gives the oldest of this many regions. A page that has come back, or was found, may be
+/// in use. It is left to the sweeps until this many times as many pages have come as the tenant
+/// has.
 constexpr size_t kRegionsForOldest = 32;
 constexpr size_t kTurnoversForReturned = 8;
 
@@ -83,11 +84,9 @@ void Replacement::set_residence(ResidenceId id, Residence* residence) {
 
 void Replacement::add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival) {
   PL_CHECK(use.resident == 0);
-  const Reason reason = arrival == Arrival::demanded ? kDemanded : kPrefetched;
   returning_ = std::lerp(returning_, use.evicted, 1 / steady());
   if (use.evicted == 1) classes_.returned(use);
-  classes_.place(use, key);
-  list(residence, key, use, use.touched == 1 ? kForeseen : reason);
+  list(residence, key, use, use.touched == 1 ? kForeseen : static_cast<Reason>(arrival));
   use.resident = 1;
   use.touched = 0;
   ++size_;
@@ -130,7 +129,7 @@ inline size_t Replacement::age_of(const PageUse& use) const {
 inline std::optional<unsigned> Replacement::generation_of(const PageUse& use) const {
   const std::array<size_t, kReasons> spared{
       std::min(size_ / kDemandedNewcomersPart, kMostDemandedNewcomers), size_ / kNewcomersPart,
-      foresight_};
+      size_ / kNewcomersPart, foresight_};
   const size_t age = age_of(use);
   if (age <= spared[use.mark % (1U << kReasonBits)]) return std::nullopt;
   return PageClasses::generation_of(age, size_);
@@ -235,8 +234,9 @@ bool Replacement::find_oldest_region(bool disk_lags) {
 }
 
 bool Replacement::goes_by_age(const PageUse& use) const {
-  return PageClasses::has_come_back(use) ? age_of(use) > kTurnoversForReturned * size_
-                                         : generation_of(use).has_value();
+  return PageClasses::has_come_back(use) || use.mark % (1U << kReasonBits) == kFound
+             ? age_of(use) > kTurnoversForReturned * size_
+             : generation_of(use).has_value();
 }
 
 // A region may be most of a small tenant.
@@ -279,11 +279,14 @@ void Replacement::sweep_next(bool disk_lags) {
   price_ = std::min(price_ * std::exp(lack / steady()), kHighestPrice);
 }
 
-// A page that has been seen in use is about to be used again.
+// A page that has been seen in use is about to be used again. Zones are for those who take runs,
+// since the others show their hits.
 void Replacement::look_at(const Regions::Region& region) {
   Residence& residence = *residences_[region.residence];
+  const bool has_zones = residence.runs_at(region.any_page(0)) != Residence::Runs::none;
   region.for_each([&](uint64_t key) {
     PageUse& use = *residence.use_of(key);
+    if (has_zones) classes_.place(use, key);
     if (use.touched == 1) {
       if (age_of(use) > size_ / kOneUsesPart) PageClasses::promote(use);
       use.touched = 0;

@@ -16,12 +16,13 @@ namespace pagelend {
 /// A hand sweeps one region after another, and takes the runs of pages whose eviction pays. It
 /// counts in misses. A victim costs one, and earns the price of memory for as long as it is
 /// expected to stay away. Each run costs something too. The price rises and falls so that the hand
-/// takes a fixed part of what it sees. While hardly any victim returns, the oldest regions go.
-/// See journal/sweeps.md.
+/// takes a fixed part of what it sees. While hardly any victim returns, the oldest regions go
+/// of those that it saw come. See journal/sweeps.md.
 class Replacement {
  public:
   using Victims = std::map<ResidenceId, std::vector<uint64_t>>;
-  enum class Arrival : uint8_t { demanded, prefetched };
+  /// A page is `found` if it was resident before, where nobody saw it come.
+  enum class Arrival : uint8_t { demanded, prefetched, found };
 
   /// `memory_pages` is the most that the tenant can have.
   Replacement(Timers& timers, size_t memory_pages);
@@ -52,8 +53,8 @@ class Replacement {
   bool is_interrupted() const;
 
  private:
-  /// Why a page is about to be used, if it has just come.
-  enum Reason : uint8_t { kDemanded, kPrefetched, kForeseen, kReasons };
+  /// Why a page is about to be used, if it has just come. The first are those of Arrival.
+  enum Reason : uint8_t { kDemanded, kPrefetched, kFound, kForeseen, kReasons };
   struct Candidate {
     uint64_t key;
     /// In memories. It is negative for a page that is about to be used.

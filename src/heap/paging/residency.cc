@@ -76,7 +76,7 @@ void Residency::adopt(PageRef page, Page::State state) {
     quota_.force_charge(1);
   }
   Charge charge(quota_, 1);
-  arrive(page, state, Arrival::prefetched, charge);
+  arrive(page, state, Arrival::found, charge);
 }
 
 void Residency::inherit(PageRef page, Page::State state) {
@@ -295,7 +295,7 @@ void Residency::settle() {
     for (PageRef page{chunk}; page; page = page.next()) {
       if (!page->resident() || page->use.is_shared != 0 || (page->use.resident != 0) != parked_)
         continue;
-      parked_ ? unlist(page) : list(page, Arrival::prefetched);
+      parked_ ? unlist(page) : list(page, Arrival::found);
     }
   }
   if (!settled() || (!parked_ && uncharged_ > owed_)) settle_.ask();

@@ -105,6 +105,16 @@ TEST(Sweeps, AFillLeavesNothingOldBehind) {
   EXPECT_EQ(std::ranges::count_if(old, [](const PageUse& use) { return use.resident == 1; }), 0);
 }
 
+TEST(Sweeps, AFillSparesWhatWasFound) {
+  constexpr size_t kFound = kMemory * 3 / 4;
+  Program program;
+  for (uint64_t key = 0; key < kFound; ++key)
+    program.policy.add(0, key, program.uses[key], Replacement::Arrival::found);
+  for (uint64_t key = kFound; key < kPages; ++key) program.bring(key);
+  const std::span found = std::span(program.uses).first(kFound);
+  EXPECT_EQ(std::ranges::count_if(found, [](const PageUse& use) { return use.resident == 0; }), 0);
+}
+
 TEST(Sweeps, ATableInUseDisplacesOneThatWasOnlyFilled) {
   constexpr size_t kInUse = kMemory * 7 / 8;
   for (const size_t start : {size_t{0}, kPages - kInUse}) {
