@@ -112,7 +112,7 @@ int outlive_without_agent(void* /*unused*/) {
   static char text[32];
   EXPECT(write(STDOUT_FILENO, text, snprintf(text, sizeof text, "ready %d\n", getpid())) > 0);
   char byte = 0;
-  EXPECT(read(STDIN_FILENO, &byte, 1) == 0 && holds(inherited, kMiB, 1));
+  EXPECT(read(STDIN_FILENO, &byte, 1) == 0 && holds(inherited, kOverflow, 1));
   for (;;) pause();
 }
 
