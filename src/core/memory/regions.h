@@ -40,6 +40,7 @@ class Regions {
   /// There is one. They come far apart, so that any few are a fair sample, and while none is added
   /// or removed, each comes once in a round.
   const Region& next();
+  const Region& at_hand() const { return regions_[hand_ % regions_.size()]; }
 
  private:
   std::vector<Region> regions_;

@@ -209,6 +209,7 @@ bool Replacement::may_look() {
 
 // Nothing has been learnt yet, and by price any region would do as well as any other.
 bool Replacement::find_oldest_region(bool disk_lags) {
+  if (!takes_runs(regions_.at_hand())) return false;
   const Regions::Region* oldest = nullptr;
   double most = 0;
   for (size_t left = std::min(regions_.size(), kRegionsForOldest); left > 0; --left, ++looked_) {
@@ -216,7 +217,6 @@ bool Replacement::find_oldest_region(bool disk_lags) {
     Residence& residence = *residences_[region.residence];
     const uint64_t key = region.any_page(mix(++sweeps_));
     const PageUse& use = *residence.use_of(key);
-    if (residence.runs_at(key) == Residence::Runs::none) return false;
     if (use.touched == 1 || !goes_by_age(use)) continue;
     const bool waits = disk_lags && residence.cost_of(key) == Residence::Cost::write;
     const double age = static_cast<double>(age_of(use)) / (waits ? kWriteFactor : 1);
@@ -231,6 +231,10 @@ bool Replacement::find_oldest_region(bool disk_lags) {
   });
   line_up();
   return true;
+}
+
+bool Replacement::takes_runs(const Regions::Region& region) const {
+  return residences_[region.residence]->runs_at(region.any_page(0)) != Residence::Runs::none;
 }
 
 bool Replacement::goes_by_age(const PageUse& use) const {
@@ -283,7 +287,7 @@ void Replacement::sweep_next(bool disk_lags) {
 // since the others show their hits.
 void Replacement::look_at(const Regions::Region& region) {
   Residence& residence = *residences_[region.residence];
-  const bool has_zones = residence.runs_at(region.any_page(0)) != Residence::Runs::none;
+  const bool has_zones = takes_runs(region);
   region.for_each([&](uint64_t key) {
     PageUse& use = *residence.use_of(key);
     if (has_zones) classes_.place(use, key);

@@ -71,6 +71,7 @@ class Replacement {
   bool may_look();
   /// False if it leaves the choice to a sweep.
   bool find_oldest_region(bool disk_lags);
+  bool takes_runs(const Regions::Region& region) const;
   bool goes_by_age(const PageUse& use) const;
   void line_up();
   /// The pages over which a change is smoothed.
