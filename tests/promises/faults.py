@@ -32,6 +32,7 @@ from .schedule import (
 )
 
 DUMP_HANG_S = 40
+LOANS_S = 10
 IGNORED = (signal.SIGWINCH, signal.SIGURG, signal.SIGCHLD, signal.SIGCONT)
 
 
@@ -204,10 +205,16 @@ class Injector:
             volume.crashed("daemon killed" if fault.kind in KILLS else "daemon stopped")
             volume.connect()
 
+    def hosted_bytes(self, nodes):
+        status = self.cluster.nodes()
+        return sum(status[node].get("hosted_bytes", 0) for node in nodes)
+
     def hand_over(self, fault):
         """Lenders' daemons are told to stop, and others start. Whatever comes then meets the pages
         on their way."""
         then = fault.options["then"]
+        with contextlib.suppress(TimeoutError):  # Between two jobs they host nothing.
+            wait_for(lambda: self.hosted_bytes(fault.nodes) > 1 << 20, "loans", LOANS_S)
         for _ in range(1 + (then == "again")):
             for node in fault.nodes:
                 self.cluster.kill_daemon(node, signal.SIGTERM)

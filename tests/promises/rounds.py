@@ -1143,7 +1143,10 @@ ROUNDS |= {
         ("restarts-patches", KILL_OR_STOP),
     )
 }
-STATIC = "mixed reshaped pinned pool growing calls restarts shards-changes restarts-shards-changes"
+STATIC = (
+    "mixed reshaped pinned pool growing calls restarts shards shards-changes "
+    "restarts-shards-changes"
+)
 ROUNDS |= {
     f"static-{name}": replace(
         plan,

@@ -44,6 +44,7 @@ FAULTS = {
     "restarts-shards-changes": 6,
 }
 SHARDED = {"shards": 6, "shards-changes": 5, "shards-index": 5, "shards-old-kernel": 4}
+SHARDED |= {"hand-overs-shards": 5, "static-shards": 3}
 # Their jobs map no files, so they cannot meet the open bug.
 STRICT = "crashes stale ordinary flushes silent-witnesses replaced-files mounts strict".split()
 OPEN_BUG = "memory that is left to the kernel, or goes back to it, can pass the limit"
