@@ -182,17 +182,15 @@ void Crew::tell_sets() {
 
 void Crew::enter(const PageEnded& ended, PageRef page, ShardDesk& desk) {
   if (ended.end < End::clean && page) declined_.push_back(page.key());
-  const auto note = [&](const PageWatch* watch) {
-    if (ended.end >= End::clean) space_.slots().patches().fetched(page->slot, watch);
-  };
-  PL_CHECK(ended.end == End::declined || (page && (page.chunk->image || !page->resident())));
-  if (ended.is_watched) {
-    desk.watches.drain([&](const PageWatch& watch) { note(&watch); }, 1);
-  } else if (ended.is_patched) {
-    note(nullptr);
-  }
   if (ended.end == End::declined) return;
+  PL_CHECK(page && (page.chunk->image || !page->resident()));
   entry_of(page).heard();
+  Patches& patches = space_.slots().patches();
+  if (ended.is_watched) {
+    desk.watches.drain([&](const PageWatch& watch) { patches.fetched(page->slot, &watch); }, 1);
+  } else if (ended.is_patched) {
+    patches.fetched(page->slot, nullptr);
+  }
   Charge charge = ended.is_on_credit ? creditor_.charge().split_off(1) : Charge();
   Image* image = page.chunk->image.get();
   const PageIndex index = space_.stored(page).index;

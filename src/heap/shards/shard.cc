@@ -66,7 +66,6 @@ Shard::Stepped Shard::step(Lanes readable, bool is_polled) {
   if (std::exchange(must_flush_, false)) link_->flush();
   desk_.news.publish();
   link_->receive(answered_);
-  install_run(*run_bytes_);
   const Time next_wake = wake_early();
   desk_.watches.publish();
   desk_.news.publish();
@@ -299,44 +298,45 @@ void Shard::watch_images() {
   });
 }
 
-// Ordered pages come in runs, and a call costs as much as a page does. So neighbours share one.
 void Shard::finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& fetch) {
-  Claim& claim = claims_.at(ticket);
-  claim.fetch = fetch;
-  if (page.empty() && fetch) return conclude(ticket, End::declined);
-  const End end = commit(claim, static_cast<uint8_t>(ticket), page);
-  if (end < End::clean) return conclude(ticket, end);
-  const bool is_writable = end == End::dirty;
-  if (!run_.empty()) {
-    const Claim& last = claims_.at(run_.back());
-    if (run_.size() == kRunOfInstall || last.entry.page().end != claim.entry.page().start ||
-        last.offer.lane != claim.offer.lane || last.image != claim.image ||
-        is_run_writable_ != is_writable) {
-      install_run(*run_bytes_);
-    }
+  const Claim& claim = claims_.at(ticket);
+  const Range range = claim.entry.page();
+  PageEnded ended{.address = range.start,
+                  .is_on_credit = claim.is_on_credit,
+                  .is_patched = claim.offer.is_patched != 0};
+  PageWatch* watch = would_watch(claim) ? &desk_.watches.next() : nullptr;
+  if (!page.empty() || !fetch)
+    ended.end = install(claim, static_cast<uint8_t>(ticket), page, watch);
+  const bool has_come = ended.end >= End::clean;
+  // If it has not come, one fault goes to the loop, and the other threads fault again.
+  // One that was woken too soon has a fault that is still unread.
+  if (claim.waiters > (has_come && !claim.is_woken ? 0 : 1))
+    commons_->lanes[claim.offer.lane]->wake(range);
+  if (has_come && claim.waiters > 0) {
+    ended.waiters = claim.waiters;
+    ended.wait = clock_() - claim.fault.seen;
   }
-  is_run_writable_ = is_writable;
-  run_.push_back(static_cast<uint8_t>(ticket));
-  if (run_.size() == 1 && claim.offer.is_ordered == 0) return install_run(page);
-  if (claim.image == nullptr)
-    std::memcpy(&run_bytes_->at((run_.size() - 1) * kPageBytes), page.data(), kPageBytes);
+  if (has_come || page.empty()) ended.fetch = fetch;
+  if (ended.fetch && claim.alias) {
+    ended.fetch->index = claim.alias->index;
+    ended.fetch->is_of_alias = true;
+  }
+  ended.is_watched = has_come && watch != nullptr;
+  if (ended.is_watched) desk_.watches.push_next();
+  tell(ended, !has_come || (claim.offer.is_ordered != 0 && commons_->rings_for_misses));
+  if (!has_come && claim.waiters > 0) tell(FaultHandedBack{claim.fault}, true);
+  release(ticket, ended.end != End::declined);
 }
 
-// Gives how it would end. Only the commit shows that the patch which has been copied is this
-// page's. An image has its page before the call that may wait, so no other process waits with it.
-End Shard::commit(Claim& claim, uint8_t ticket, Bytes& page) {
+// Only the commit shows that the patch which has been copied is this page's.
+End Shard::install(const Claim& claim, uint8_t ticket, Bytes page, PageWatch* watch) {
   if (claim.alias && (*claim.alias->sketcher)(page).mac != claim.alias->mac) return End::declined;
   const PublishedPatches* patches = commons_->patches.get();
   const std::optional<Bytes> patch =
       claim.offer.is_patched != 0 ? patches->copy(claim.offer.index, claim.base, patch_) : Bytes();
   const std::optional<Offers::Offer> offer = patch ? claim.entry.commit(ticket) : std::nullopt;
   if (!offer) return End::declined;
-  if (claim.image != nullptr) {
-    using enum ImagePages::Pin;
-    const ImagePages::Pin pin = claim.image->pin(claim.offer.index, page);
-    return pin == there ? End::clean : pin == refused ? End::declined : End::incomplete;
-  }
-  PageWatch* watch = would_watch(claim) ? &desk_.watches.next() : nullptr;
+  if (claim.image != nullptr) return map(claim, page);
   if (claim.offer.is_patched != 0) {
     page.empty() ? std::memset(rebuilt_.data(), 0, kPageBytes)
                  : std::memcpy(rebuilt_.data(), page.data(), kPageBytes);
@@ -348,60 +348,22 @@ End Shard::commit(Claim& claim, uint8_t ticket, Bytes& page) {
     watch->sketch = patches->sketcher(page).sketch;
     watch->patched.clear();
   }
-  claim.is_watched = watch != nullptr;
-  if (claim.is_watched) desk_.watches.push_next();
-  const bool is_written = claim.is_written || offer->is_written != 0;
-  return is_written && offer->is_read_only == 0 ? End::dirty : End::clean;
+  const bool may_write = offer->is_read_only == 0;
+  const bool is_writable = may_write && (claim.is_written || offer->is_written != 0);
+  const auto filled =
+      commons_->lanes[claim.offer.lane]->install(claim.entry.page(), page, is_writable);
+  if (filled.status != ProcessMemory::Status::done)
+    return filled.progress ? End::incomplete : End::declined;
+  return is_writable || (may_write && filled.overlap) ? End::dirty : End::clean;
 }
 
-// A thread may have written to a half that was there before.
-void Shard::install_run(Bytes bytes) {
-  if (run_.empty()) return;
-  const Claim& first = claims_.at(run_.front());
-  const bool is_image = first.image != nullptr;
-  const Range range{first.entry.page().start, claims_.at(run_.back()).entry.page().end};
-  Lane& lane = *commons_->lanes[first.offer.lane];
-  ProcessMemory::Filled filled =
-      is_image ? lane.map_image(range)
-               : lane.install(range, bytes.first(range.bytes()), is_run_writable_);
-  for (const uint8_t ticket : run_) {
-    const uint64_t halves = std::exchange(filled.halves, filled.halves >> 2U) & 3U;
-    const bool is_dirty =
-        is_run_writable_ || (halves != 3 && claims_.at(ticket).offer.is_read_only == 0);
-    if (halves == 3 || filled.status == ProcessMemory::Status::done)
-      conclude(ticket, is_dirty && !is_image ? End::dirty : End::clean);
-    else
-      conclude(ticket, halves != 0 || is_image ? End::incomplete : End::declined);
-  }
-  run_.clear();
-}
-
-void Shard::conclude(Ticket ticket, End end) {
-  const Claim& claim = claims_.at(ticket);
-  const Range range = claim.entry.page();
-  PageEnded ended{.address = range.start,
-                  .end = end,
-                  .is_on_credit = claim.is_on_credit,
-                  .is_patched = claim.offer.is_patched != 0,
-                  .is_watched = claim.is_watched};
-  const bool has_come = end >= End::clean;
-  // If it has not come, one fault goes to the loop, and the other threads fault again.
-  // One that was woken too soon has a fault that is still unread.
-  if (claim.waiters > (has_come && !claim.is_woken ? 0 : 1))
-    commons_->lanes[claim.offer.lane]->wake(range);
-  if (has_come && claim.waiters > 0) {
-    ended.waiters = claim.waiters;
-    ended.wait = clock_() - claim.fault.seen;
-  }
-  if (has_come || (claim.fetch && claim.fetch->end != ShardFetch::End::found))
-    ended.fetch = claim.fetch;
-  if (ended.fetch && claim.alias) {
-    ended.fetch->index = claim.alias->index;
-    ended.fetch->is_of_alias = true;
-  }
-  tell(ended, !has_come || (claim.offer.is_ordered != 0 && commons_->rings_for_misses));
-  if (!has_come && claim.waiters > 0) tell(FaultHandedBack{claim.fault}, true);
-  release(ticket, end != End::declined);
+// The page is published before the call that may wait, so no other process waits with it.
+End Shard::map(const Claim& claim, Bytes page) {
+  using enum ImagePages::Pin;
+  const ImagePages::Pin pin = claim.image->pin(claim.offer.index, page);
+  if (pin != there) return pin == refused ? End::declined : End::incomplete;
+  const auto mapped = commons_->lanes[claim.offer.lane]->map_image(claim.entry.page());
+  return mapped.status == ProcessMemory::Status::done ? End::clean : End::incomplete;
 }
 
 bool Shard::would_watch(const Claim& claim) {

@@ -62,9 +62,6 @@ class Shard {
     /// It has told others there that it fetches the page.
     bool has_marked = false;
     std::optional<Locator::Alias> alias;
-    /// These two are set once its answer has come.
-    std::optional<ShardFetch> fetch;
-    bool is_watched = false;
     bool is_on_credit = false;
     bool is_written = false;
     uint16_t waiters = 0;
@@ -79,9 +76,6 @@ class Shard {
     size_t lane = 0;
     uint64_t place = 0;
   };
-  /// About two messages.
-  static constexpr size_t kRunOfInstall = 16;
-  using RunBytes = std::array<std::byte, kRunOfInstall * kPageBytes>;
   enum class Start : uint8_t { asked, refused, needs_credit, changed };
 
   size_t claims() const { return claims_.size() - free_.size(); }
@@ -102,9 +96,8 @@ class Shard {
   bool ask(Ticket ticket);
   void watch_images();
   void finish(Ticket ticket, Bytes page, const std::optional<ShardFetch>& fetch);
-  PageEnded::End commit(Claim& claim, uint8_t ticket, Bytes& page);
-  void install_run(Bytes bytes);
-  void conclude(Ticket ticket, PageEnded::End end);
+  PageEnded::End install(const Claim& claim, uint8_t ticket, Bytes page, PageWatch* watch);
+  PageEnded::End map(const Claim& claim, Bytes page);
   bool would_watch(const Claim& claim);
   void release(Ticket ticket, bool is_installed);
 
@@ -115,10 +108,6 @@ class Shard {
   ShardDesk desk_;
   alignas(kCacheLine) std::array<std::byte, kPageBytes> rebuilt_{};
   Patch::Room patch_{};
-  /// The tickets of neighbours that are committed, and will be installed within this step.
-  std::vector<uint8_t> run_;
-  std::unique_ptr<RunBytes> run_bytes_ = std::make_unique_for_overwrite<RunBytes>();
-  bool is_run_writable_ = false;
   Lanes lanes_ = 0;
   /// Those that were busy, and are to be tried again.
   Lanes unread_ = 0;

@@ -39,21 +39,11 @@ pager::Lane::Read FakeLane::read(std::span<Fault> room) {
 
 Filled FakeLane::install(Range range, Bytes bytes, bool is_writable) {
   const std::scoped_lock lock(mutex_);
-  PL_CHECK(range.bytes() == bytes.size());
-  ++installs;
-  Filled filled;
-  for (size_t page = 0; page < bytes.size() / kPageBytes; ++page) {
-    if (has_event || range.start + page * kPageBytes == meets_event_at) {
-      filled.status = Status::busy;
-      break;
-    }
-    const Bytes own = bytes.subspan(page * kPageBytes, kPageBytes);
-    const Present present{{own.begin(), own.end()}, is_writable};
-    const bool is_new = present_.try_emplace(range.start + page * kPageBytes, present).second;
-    (is_new ? filled.progress : filled.overlap) = true;
-    if (is_new) filled.halves |= uint64_t{3} << 2 * page;
-  }
-  return filled;
+  PL_CHECK(range.bytes() == kPageBytes && bytes.size() == kPageBytes);
+  if (has_event) return {.status = Status::busy};
+  const bool is_new =
+      present_.try_emplace(range.start, Present{{bytes.begin(), bytes.end()}, is_writable}).second;
+  return {.progress = is_new, .overlap = !is_new};
 }
 
 Filled FakeLane::map_image(Range range) { return install(range, read_image(range.start), false); }

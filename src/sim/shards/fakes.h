@@ -27,9 +27,6 @@ class FakeLane final : public pager::Lane {
   size_t waiting_threads() const;
   /// While it has one, nothing is read or installed.
   std::atomic<bool> has_event = false;
-  /// An install gets only so far.
-  uintptr_t meets_event_at = 0;
-  size_t installs = 0;
   /// What its image holds for this address.
   std::function<PageBytes(uintptr_t page)> read_image;
 

@@ -136,49 +136,6 @@ TEST_F(ShardTest, AnOrderBringsItsPageWithoutCredit) {
   EXPECT_EQ(commons->credit.left(), 1);
 }
 
-class RunTest : public ShardTest {
- protected:
-  static uintptr_t address_of(PageIndex page) { return kAddress + page * kPageBytes; }
-  /// Gives how they ended.
-  std::vector<End> bring(const std::vector<PageIndex>& pages, PageIndex written = 0) {
-    for (const PageIndex page : pages) {
-      lend(kSlot + page, 10 + page);
-      offer(kSlot + page, address_of(page));
-      commons->offers.find(address_of(page)).order(page == written);
-      EXPECT_TRUE(desk.orders.push(address_of(page)));
-    }
-    desk.orders.publish();
-    shard.step(0);
-    answer();
-    std::vector<End> ends;
-    for (const PageEnded& ended : heard<PageEnded>()) {
-      ends.push_back(ended.end);
-      const auto page = lane->touch({.address = ended.address});
-      EXPECT_EQ(page.has_value(), ended.end != End::declined);
-      if (!page) continue;
-      EXPECT_EQ(page->bytes, content(10 + (ended.address - kAddress) / kPageBytes));
-      EXPECT_EQ(page->is_writable, ended.end == End::dirty);
-    }
-    return ends;
-  }
-};
-
-TEST_F(RunTest, OrderedNeighboursShareAnInstall) {
-  EXPECT_EQ(bring({1, 2, 3, 5}), std::vector(4, End::clean));
-  EXPECT_EQ(lane->installs, 2);
-}
-
-TEST_F(RunTest, ButOnlyThoseThatAreToBeWrittenComeWritable) {
-  EXPECT_EQ(bring({1, 2, 3}, 2), std::vector({End::clean, End::dirty, End::clean}));
-}
-
-TEST_F(RunTest, AnEventInTheMiddleLeavesTheRestOffered) {
-  lane->meets_event_at = address_of(3);
-  EXPECT_EQ(bring({1, 2, 3}), std::vector({End::clean, End::clean, End::declined}));
-  EXPECT_EQ(commons->offers.find(address_of(2)).get().state, State::committed);
-  EXPECT_EQ(commons->offers.find(address_of(3)).get().state, State::offered);
-}
-
 TEST_F(ShardTest, AnOrderWithoutACopyIsDeclined) {
   order(false);
   locators->withdraw(kSlot);
