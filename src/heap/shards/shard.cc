@@ -103,13 +103,21 @@ void Shard::tell(const ShardNews& news, bool is_urgent) {
   must_ring_ |= is_urgent;
 }
 
+// An order or the loop may bring a fault's page meanwhile. Its place then stays, without a fault.
 void Shard::feed_hungry() {
   while (!hungry_.empty() && commons_->credit.is_served(hungry_.front().place)) {
     const Hungry hungry = hungry_.front();
     hungry_.pop_front();
     place_ = hungry.place;
-    serve(hungry.fault, hungry.lane);
+    if (hungry.fault.address != 0) serve(hungry.fault, hungry.lane);
     if (std::exchange(place_, {})) commons_->credit.add(1);
+  }
+  for (size_t at = hungry_.size(); at-- > 0;) {
+    Hungry& hungry = hungry_[at];
+    if (hungry.fault.address == 0 || !has_room_for(1)) continue;
+    const Offers::Offer offer = commons_->offers.find(hungry.fault.address).get();
+    if (offer.state != State::offered || offer.is_ordered != 0)
+      serve(std::exchange(hungry.fault, {}), hungry.lane);
   }
 }
 

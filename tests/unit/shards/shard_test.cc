@@ -234,6 +234,18 @@ TEST_F(ShardTest, CreditThatIsNoLongerNeededGoesBack) {
   expect_handed_back();
 }
 
+TEST_F(ShardTest, AFaultNoLongerWaitsForCreditOnceItsPageIsOrdered) {
+  commons->credit.reset();
+  fault();
+  order(false);
+  shard.step(0);
+  answer();
+  EXPECT_EQ(lane->waiting_threads(), 0);
+  commons->credit.add(1);
+  shard.step(0);
+  EXPECT_EQ(commons->credit.left(), 1);
+}
+
 TEST_F(ShardTest, AThreadIsWokenJustBeforeItsPageIsDueAndSeldomTooSoon) {
   constexpr int kFaults = 4000;
   int too_soon = 0;
