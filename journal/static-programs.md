@@ -55,6 +55,11 @@ A static program's mutexes pass no hook. Those that inherit priority do make a s
 
 A process that is killed runs no hook. If a private robust mutex lies before a shared one on its list, and is evicted, the shared one's waiters hang. That is left.
 
+## Linux 6.1
+
+On the emulated guest, with the older way of evicting and Yama at 1, static programs with glibc and musl and a busybox pipeline gave the right output at 1.5 to 3 times their node.
+So did Go's shfmt. While the host had a load of 130, two of those ran out of their 200 s, so the test now has smaller heaps and 600 s.
+
 ## Go's heap
 
 Go asks for `0xc000000000`, outside the arena, and so got one userfaultfd and no shards. It tries 128 hints a terabyte apart, so the hook refuses those below the arena, and the 66th lies in it.

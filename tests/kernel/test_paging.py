@@ -9,7 +9,16 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from guest import AS_NOBODY, BUILD, HAS_AGENT, KERNEL, attempt, needs_the_agent, shell
+from guest import (
+    AS_NOBODY,
+    BUILD,
+    HAS_AGENT,
+    KERNEL,
+    SECONDS_A_COMMAND,
+    attempt,
+    needs_the_agent,
+    shell,
+)
 from test_core_files import NO_CORE
 from test_runners import UNDISTURBED
 
@@ -56,7 +65,7 @@ def test_a_runner_leaves_no_trace(start_cluster, work, monkeypatch, act):
 @needs_the_agent
 @pytest.mark.parametrize(
     "command",
-    ["./job_static_holder 48", "./musl 48", "shfmt input", "busybox sh -c 'sort <wide | cat'"],
+    ["./job_static_holder 24", "./musl 24", "shfmt input", "busybox sh -c 'sort <wide | cat'"],
     ids=["glibc", "musl", "Go", "busybox"],
 )
 def test_a_static_program(start_cluster, work, command):
@@ -65,13 +74,13 @@ def test_a_static_program(start_cluster, work, command):
     if "musl" in command:
         shell(f"musl-gcc -O2 -static {BUILD}/../tests/jobs/static_holder.c -o {work}/musl")
     (work / "input").write_text("".join(f"x{line} a b | c d\n" for line in range(25_000)))
-    (work / "wide").write_text("".join(f"{os.urandom(12_000).hex()}\n" for _ in range(2000)))
+    (work / "wide").write_text("".join(f"{os.urandom(12_000).hex()}\n" for _ in range(1000)))
     script = f"{command} </dev/null | grep -v ^ready | md5sum"
     run = " ".join(start_cluster(3, "16M").job(0, [], work / "report"))
     yama = Path("/proc/sys/kernel/yama/ptrace_scope")
     before = yama.read_text()
     yama.write_text("1")
-    done = attempt(f"{AS_NOBODY} {run} {script}", cwd=work)
+    done = attempt(f"{AS_NOBODY} {run} {script}", 3 * SECONDS_A_COMMAND, cwd=work)
     yama.write_text(before)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", shell(script, cwd=work))
     assert sum(json.loads((work / "report").read_text())["evictions"].values()) > 0
