@@ -1098,6 +1098,9 @@ ROUNDS["watched-shards"] = replace(
     gap_s=0.5,
     reaches=(BY_SHARDS, "processes traced", "processes stopped", "processes frozen"),
 )
+ROUNDS["storm-shards"] = replace(
+    ROUNDS["restarts-shards-changes"], kinds=("replace-at-once",), gap_s=0.6
+)
 ROUNDS["shards-lines"] = replace(
     ROUNDS["written-lines"],
     settings=FORCED_SHARDS,
@@ -1142,6 +1145,21 @@ ROUNDS |= {
         ("stripes", [schedule.RACK] * 2),
         ("restarts-patches", KILL_OR_STOP),
     )
+}
+STRETCHED = (
+    "shards-changes restarts-shards-changes stopped-shards-changes watched-shards storm-shards "
+    "storm-users reshaped pool lines"
+)
+# Most victims are clean, and so are dropped in place, while a few threads come to write them.
+ROUNDS |= {
+    f"stretches-{name}": replace(
+        plan,
+        settings=FORCED_SHARDS,
+        style=replace(plan.style, write_percents=(1, 2, 5), seconds=(3, 8)),
+        reaches=(*plan.reaches, "pages dropped in stretches"),
+    )
+    for name in STRETCHED.split()
+    for plan in [ROUNDS[name]]
 }
 STATIC = (
     "mixed reshaped pinned pool growing calls restarts shards shards-changes "
