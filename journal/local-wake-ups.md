@@ -1,5 +1,7 @@
 # Waking a thread from its own core
 
+**Replaced** by [shards](shards.md) and [serving threads](serving-threads.md).
+
 ## Problem
 
 The kernel wakes a faulting thread under the userfaultfd's lock, and interrupts its core from there. In these virtual machines that takes the caller 10 to 14 µs, and the core 25 more.

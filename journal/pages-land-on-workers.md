@@ -1,5 +1,7 @@
 # Pages land on workers
 
+**Replaced** by [shards](shards.md) and [serving threads](serving-threads.md).
+
 ## Problem
 
 The loop spent [12.5 µs on a page](page-path.md) of a stream, and a 10 Gb/s link brings one every 6.6. It touched each page's bytes up to five times: to receive,

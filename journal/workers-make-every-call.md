@@ -1,5 +1,7 @@
 # Workers make every call
 
+**Replaced** by [shards](shards.md) and [serving threads](serving-threads.md).
+
 ## Problem
 
 Real jobs got 28,000 to 45,000 scattered pages a second, where the link carries 152,000. We had blamed the structure of the loop, since no function of ours stood out.
