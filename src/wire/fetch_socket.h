@@ -14,8 +14,8 @@ class FetchSocket {
 
   int fd() const { return fd_.get(); }
   void set_dscp(int dscp) const;
-  /// Without it, nothing more arrives here.
-  void set_steering(bool steers);
+  /// Without it, nothing more arrives here. False if the kernel has no memory for the filter.
+  bool set_steering(bool steers);
   /// From now on, reads give an empty packet at once.
   void shut_down() const;
 
