@@ -8,7 +8,22 @@ The hand-over of the loop's calls to another thread stays, and installs share it
 A lender's loop opened every request, found and copied every page, and left at most the sending to [workers](workers-make-every-call.md). One lender gave 24 Gb/s at best, and a request waited behind whatever else the loop did.
 On the owner's side [shards](shards.md) carry 90% to 99% of a busy process's pages, so two mechanisms did one job.
 
-@@FIGURES
+## Figures
+
+**None is from a quiet machine, so 40 Gb/s is neither shown nor refuted.** These are single runs of 2 s on 32 cores at a load of about 100, where rates say little. CPU is the daemon's µs for a page.
+Serving threads were forced, since they do not come on such a machine.
+
+| Row of `bench/run shards` | | Thousands of pages a second | CPU | The loop's |
+|---|---|---|---|---|
+| `serve`, the lender | Two workers | 133, 141 | 7, 7 | 3.4, 3.8 |
+| | Two serving threads | 114, 91 | 5, 6 | 0.6, 0.6 |
+| | Neither, before; after | 145; 147 | 6; 5 | 3.8; 4.6 |
+| `scan --mib 64`, an owner that reads its disk | Before | 23 | 33 | 16.5 |
+| | Batches of installs | 38 | 21 | 9.8 |
+
+At 5 to 6 µs a page, 40 Gb/s takes about four threads, and a third of the loop. But the eight owners of `serve` have 64 MB, and so now neither workers nor shards. Each would have to take a page in 13 µs, and they may bind that row first.
+The mount, reads of indexes, volumes, preloading and pushes had workers for sending, receiving and decrypting, and now have only the loop. They were not timed again.
+The gate for lenders' own jobs has nodes of 64 MB, which get no serving threads, and was not run again.
 
 ## Choices
 

@@ -307,9 +307,16 @@ TEST_F(ServingThreadsTest, TheyAnswerWhileTheLoopStandsStill) {
   HostedPages& pages = other->lender.pages();
   pages.redate(kSet, {1, ~0U}, kAgeBuckets - 1);
   const uint64_t before = other->lender.counters().served;
-  shard(*link, 200, 4);
-  run_until([&] { return other->lender.counters().served >= before + 200; });
-  EXPECT_GE(other->lender.counters().served, before + 200);
+  const uint64_t sent = other->transport.counters().sent_bytes;
+  owner->router.send(lender(), FetchPages{.set = kSet, .pages = {{1, 40}, {2, 41}, {3, 42}}});
+  const auto is_answered = [&] {
+    return other->transport.counters().sent_bytes > sent + 3 * kPageBytes;
+  };
+  for (const Time end = clock_now() + 30s; !is_answered() && clock_now() < end;)
+    std::this_thread::sleep_for(1ms);
+  ASSERT_TRUE(is_answered());
+  run_until([&] { return pages.age({kSet, 40}) < kAgeBuckets - 1; });
+  EXPECT_GE(other->lender.counters().served, before + 3);
   EXPECT_LT(pages.age({kSet, 40}), kAgeBuckets - 1);
 }
 
