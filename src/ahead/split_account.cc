@@ -6,8 +6,13 @@ namespace {
 constexpr Duration kMaxCredit = 1s;
 /// Runs of many threads can seem to lose at once, when the program only enters a slower phase.
 constexpr Duration kMaxDebt = 200ms;
-/// About 2% of a wait goes to further trials, since a program may change.
-constexpr Duration kTrialShareOfStall = 4us;
+/// This much of each wait goes to further trials. Surveys often fail while scouts translate, or a
+/// batch ends, so it is a third at first and once runs have paid. It halves with each further loss
+/// of this size, to 2%, since a program may change.
+constexpr Duration kTrialShareOfStall = 64us;
+constexpr Duration kLossThatHalves = 250ms;
+constexpr Duration kWorstRecord = -4 * kLossThatHalves;
+constexpr Duration kBestRecord = 4s;
 /// The pace follows about this many stalls.
 constexpr double kMemory = 128;
 constexpr double kAmpleMissesForStall = 8;
@@ -20,7 +25,8 @@ constexpr uint64_t kShortRunDivisor = 16;
 void SplitAccount::passed_without(double misses, Duration time, bool was_foreseen) {
   misses_ += misses - misses_ / kMemory;
   time_ += time - time_ / kMemory;
-  if (!was_foreseen && credit_ < kFirstCredit) credit_ += kTrialShareOfStall;
+  if (was_foreseen || credit_ >= kFirstCredit) return;
+  credit_ += kTrialShareOfStall / (1U << std::max(-record_, 0ns) / kLossThatHalves);
 }
 
 Duration SplitAccount::time_without(double misses) const {
@@ -31,6 +37,7 @@ bool SplitAccount::others_suffice() const { return misses_ > kMemory * kAmpleMis
 
 void SplitAccount::earn(Duration amount) {
   credit_ = std::clamp(credit_ + amount, -kMaxDebt, kMaxCredit);
+  record_ = std::clamp(record_ + amount, kWorstRecord, kBestRecord);
 }
 
 bool SplitAccount::wants_comparison(Time now) {

@@ -34,6 +34,8 @@ class SplitAccount {
   static constexpr Duration kFirstCredit = 250ms;
 
   Duration credit_ = kFirstCredit;
+  /// What runs have saved or lost, without the shares for trials.
+  Duration record_{};
   /// Sums that fade.
   double misses_ = 1;
   std::chrono::duration<double> time_ = 200us;
