@@ -52,8 +52,11 @@ struct LineCache {
   static constexpr size_t kWays = 8;
   static constexpr size_t kMaxLines = size_t{1} << 17U;
   /// A tag is the line's number, followed by this many bits that count the way's contents. An empty
-  /// way has the tag 0.
-  static constexpr unsigned kTurnBits = 64 - (AbsenceMap::kAddressBits - kLineBits);
+  /// way has the number 0, and one whose line is still to come has the top bit too.
+  static constexpr unsigned kTurnBits = 63 - (AbsenceMap::kAddressBits - kLineBits);
+  static constexpr uint64_t kAwaited = uint64_t{1} << 63U;
+
+  static bool can_have(uint64_t line) { return line != 0 && line < kAwaited >> kTurnBits; }
 
   /// The first way of the line's set. The lines of one page have neighbouring sets.
   static size_t set_of(uint64_t line, size_t lines) {

@@ -30,14 +30,15 @@ class JobLines {
  public:
   virtual ~JobLines() = default;
 
-  /// Starts fetching, in this order, the lines that these probes lack. Returns how many of the
-  /// probes lacked one.
+  /// Starts fetching, in this order, the lines that these probes lack. Returns how many probes
+  /// have been found to lack one since the last call.
   virtual size_t want(std::span<const uint64_t> probes) = 0;
 
   /// The same for addresses that are exact, so that no line beyond theirs is fetched.
   virtual size_t want_exactly(std::span<const uint64_t> probes) { return want(probes); }
 
-  /// Ends the thread's wait without its line, so that it takes the ordinary fault.
+  /// Call it while hearing of a stall. Ends the thread's wait without its line, so that it takes
+  /// the ordinary fault.
   virtual void dismiss(pid_t /*thread*/) {}
 
   /// The window's descriptor, through which it can only be read.

@@ -18,6 +18,7 @@
 #include "seal/opener.h"
 #include "store/file_disk.h"
 #include "store/patches.h"
+#include "wire/shard_ports.h"
 
 namespace pagelend::pager {
 
@@ -41,6 +42,8 @@ struct NodeParts {
                                const auto& open = cache.owner.borrowing().open_shard_link;
                                return open ? open() : nullptr;
                              }};
+  /// Null on a node without a real network.
+  ShardPorts* shard_ports = nullptr;
   TableBudget tables{cache.memory, cache.resident};
   Rivals rivals{loop.timers(), disk, cache.memory.limit()};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);

@@ -114,6 +114,7 @@ class Pager::Lobby {
 
   const PagerCounters& counters() const { return node_.counters; }
   pager::Rivals& rivals() { return node_.rivals; }
+  void set_shard_ports(ShardPorts& ports) { node_.shard_ports = &ports; }
   pager::Allocations& allocations() { return allocations_; }
   void set_userfaultfd_group(gid_t group) { userfaultfd_group_ = group; }
   void refuse_jobs(std::string reason) { refusal_ = std::move(reason); }
@@ -427,6 +428,8 @@ void Pager::set_full_disk_wait(Duration wait) { lobby_->rivals().full_disk_wait 
 void Pager::set_default_borrow(uint64_t bytes) {
   lobby_->allocations().default_borrow_pages = bytes / kPageBytes;
 }
+
+void Pager::set_shard_ports(ShardPorts& ports) { lobby_->set_shard_ports(ports); }
 
 void Pager::set_lift_cgroups(std::vector<std::string> names) {
   lobby_->allocations().lift_cgroups = std::move(names);

@@ -13,6 +13,7 @@ namespace pagelend {
 
 class FileDisk;
 class SealOpener;
+struct ShardPorts;
 
 /// The front door for jobs: it listens on the job socket in `run_dir`, and pages the processes that
 /// `pagelend run` starts. Destroying it ends them. The loop's thread only, and one a process, since
@@ -28,6 +29,8 @@ class Pager {
   void set_full_disk_wait(Duration wait);
   /// As Config::borrow_bytes.
   void set_default_borrow(uint64_t bytes);
+  /// For threads that fetch lines. They outlive this.
+  void set_shard_ports(ShardPorts& ports);
   /// As Config::lift_cgroups.
   void set_lift_cgroups(std::vector<std::string> names);
   /// As Config::userfaultfd_group.

@@ -97,6 +97,8 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
                      Runners::Parts{node.slicer, space_, *agent_});
   lines_.emplace(node.loop, node.slicer, node.blocking, node.cache.resident, job.quota, job.status,
                  space_, ahead_pages_, *run_ahead_, *agent_, options_, paging_.shards(),
+                 LineServer::Network{node.cache.owner.borrowing().lines, node.shard_ports,
+                                     node.lanes.is_forced},
                  job.missing_processes, program_.makes_raw_calls);
   faults().predictors().add(*run_ahead_);
   faults().predictors().add(*lines_);

@@ -51,6 +51,7 @@ nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks)
        {{"fetched", counters.lines},
         {"foreseen", job.run_ahead.lines},
         {"written", 0},
+        {"by_thread", counters.lines_by_thread},
         {"awaited", counters.lines_awaited},
         {"looked_ahead", 0},
         {"patched_loads", counters.patched_loads}}},

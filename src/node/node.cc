@@ -58,6 +58,7 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
   cache.owner.borrowing().open_shard_link = [this] {
     return transport.open_shard_link(cache.owner.borrowing().fetches.shard_room());
   };
+  pager.set_shard_ports(transport.shard_ports());
   pager.set_lift_cgroups(config.lift_cgroups);
   if (config.userfaultfd_group) pager.set_userfaultfd_group(*config.userfaultfd_group);
   if (const char* lacking = kernel::lacks_for_agent(config.page_on_old_kernel))

@@ -42,6 +42,7 @@ class UdpTransport final : public Transport {
 
   const Peer& self() const { return self_; }
   const Fd& socket() const { return socket_.fd(); }
+  ShardPorts& shard_ports() { return shard_ports_; }
   WireCounters counters() const;
 
  private:

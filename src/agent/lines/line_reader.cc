@@ -47,10 +47,11 @@ bool copy_from_cache(std::byte* to, Range from) {
   const lines::Window& window = line_reader.window();
   const LineCache& cache = window.cache;
   const uint64_t line = from.start >> kLineBits;
+  if (!LineCache::can_have(line)) return false;
   const size_t set = LineCache::set_of(line, cache.lines.load(std::memory_order_relaxed));
   for (size_t way = set; way < set + LineCache::kWays; ++way) {
     const uint64_t tag = cache.tags[way];
-    if (tag >> LineCache::kTurnBits != line || tag == 0) continue;
+    if (tag >> LineCache::kTurnBits != line) continue;
     copy_words(to, &cache.bytes[way][from.start % kLineBytes], from.bytes());
     if (way == set) count_use(set, tag);
     std::atomic_thread_fence(std::memory_order_acquire);

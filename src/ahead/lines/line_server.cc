@@ -1,8 +1,5 @@
 #include "ahead/lines/line_server.h"
 
-#include <linux/futex.h>
-#include <sys/syscall.h>
-
 #include "ahead/stubs/run_on.h"
 #include "heap/images/image.h"
 
@@ -10,21 +7,17 @@ namespace pagelend::pager {
 namespace {
 
 using lines::kLineBits;
-using Place = lines::SharedWindow::Place;
 
-/// A probe often goes on through the next few cells, and a scout that reads zeros cannot tell. This
-/// is how far it is taken to go, unless its line is looked at as it arrives.
-constexpr uint64_t kReachBytes = 128;
-/// How often the loop looks at the seats while it is awake anyway, and while it must wake for it.
-constexpr Duration kBusyPollInterval = 5us;
-constexpr Duration kPollInterval = 30us;
-constexpr Duration kListenFor = 5ms;
-/// Each step is taken for this many probes at a time, so that their cache misses overlap.
-constexpr size_t kProbesAtOnce = 256;
-constexpr Duration kLongestWait = 30ms;
-/// A thread whose misses are this many times in a row within a page's length is walking, and is
-/// better served by pages and their read-ahead.
-constexpr uint32_t kStepsOfWalk = 3;
+/// How often the loop makes the shard's steps while it is awake anyway.
+constexpr Duration kBusyInterval = 5us;
+/// With a thread, it hears the news that can wait after this long.
+constexpr Duration kHearingInterval = 2ms;
+/// A cache of 4 MB is worth the thread's memory.
+constexpr size_t kLeastLinesForThread = 16384;
+/// A thread that faults this much later has not waited all the time.
+constexpr Duration kLongestLostWait = 60ms;
+/// Of so many probes, one is looked up to see whether its image has the page by now.
+constexpr uint64_t kProbesForLook = 8;
 
 /// One page is fetched whole for this many lines, so that pages become resident in proportion to
 /// their use. With the eviction, a page costs about as much as 50 lines.
@@ -51,8 +44,18 @@ class LineServer::Receiver final : public LineReceiver {
     return landed.urgency == Urgency::guess &&
            lines::may_run_on({landed.into, kLineBytes}, landed.cookie >> kWayBits);
   }
+  void located(const LineRequest& request, const Locator& page) override {
+    if (server != nullptr && server->thread_)
+      server->located(window_->line_in(way_of(request.cookie)) << kLineBits, request, page);
+  }
   void ended(std::span<const Result> results) override {
-    if (server != nullptr) server->ended(results);
+    if (server == nullptr) return;
+    for (const auto [cookie, end, runs_on] : results) {
+      if (end == End::refused)
+        server->refused_.push_back(window_->line_in(way_of(cookie)) << kLineBits);
+      server->end({way_of(cookie), end == End::landed, runs_on});
+    }
+    server->kick();
   }
 
   LineServer* server;
@@ -62,23 +65,36 @@ class LineServer::Receiver final : public LineReceiver {
   std::shared_ptr<lines::SharedWindow> window_;
 };
 
+bool LineServer::Network::has_thread_for(size_t lines) const {
+  return ports != nullptr && (is_forced || lines >= kLeastLinesForThread);
+}
+
 LineServer::LineServer(EventLoop& loop, Slicer& slicer, const ProcessHandle& process,
-                       AddressSpace& space, size_t lines, size_t resident_pages, Hooks hooks)
+                       AddressSpace& space, Network network, size_t lines, size_t resident_pages,
+                       Hooks hooks)
     : loop_(loop),
       space_(space),
+      network_(network),
       hooks_(std::move(hooks)),
       shared_window_(std::make_shared<lines::SharedWindow>(lines)),
       marks_(slicer, process, space, window_),
       receiver_(std::make_shared<Receiver>(*this)),
       history_(resident_pages),
-      poll_(loop.timers(), [this] { poll(); }) {}
+      shard_(*desk_, window_,
+             network.has_thread_for(lines)
+                 ? std::make_unique<LineLink>(*network.ports, *desk_, window_)
+                 : nullptr) {
+  if (network.has_thread_for(lines)) thread_.emplace(loop, shard_, [this] { hear(); });
+}
 
 // The process may keep the window, and must find nothing usable in it.
 LineServer::~LineServer() {
+  thread_.reset();
   static_cast<Receiver&>(*receiver_).server = nullptr;
   marks_.set_current(false);
-  window_.window().is_listening = 0;
-  for (size_t seat = 0; seat < lines::Seats::kCount; ++seat) wake(seat);
+  window_.set_listening(false);
+  for (size_t seat = 0; seat < lines::Seats::kCount; ++seat) window_.wake(seat);
+  space_.tables().remove(table_bytes_);
 }
 
 LineServer::Counts LineServer::take_counts() {
@@ -87,105 +103,115 @@ LineServer::Counts LineServer::take_counts() {
   return std::exchange(counts_, {});
 }
 
+// Lines are placed a little later, so the count is that of earlier probes, of any scout.
 size_t LineServer::want(std::span<const uint64_t> probes, bool is_exact) {
-  std::array<uint64_t, kProbesAtOnce> absent;  // NOLINT(*-member-init): it is written first.
-  const uint64_t reach = is_exact ? 0 : kReachBytes;
-  size_t lacking = 0;
-  listen();
-  last_scouted_ = last_use_;
-  while (!probes.empty()) {
-    const std::span part = probes.first(std::min(probes.size(), kProbesAtOnce));
-    probes = probes.subspan(part.size());
-    size_t count = 0;
-    for (uint64_t probe : part) {
-      if (probe % kOsPageBytes + reach >= kOsPageBytes && !may_have_line(probe))
-        probe = round_up(probe, kOsPageBytes);
-      // A branch could not be predicted.
-      absent[count] = probe;
-      count += static_cast<size_t>(may_have_line(probe));
-    }
-    const std::span wanted = std::span(absent).first(count);
-    for (const uint64_t address : wanted) window_.expect_place(address >> kLineBits);
-    for (const uint64_t address : wanted) {
-      if (place(address).state == Place::State::filled) place_beyond(address, reach);
-    }
-    if (fresh_.empty()) continue;
-    const size_t fresh = fresh_.size();
-    const uint64_t last = fresh_.back().address;
-    fetch_fresh(is_exact ? Urgency::ahead : Urgency::guess);
-    for (const uint64_t address : refused_) hooks_.prefetch(address, 1);
-    promotes(last, is_exact || hooks_.room() == Room::plenty
-                       ? fresh
-                       : (fresh + kWorthOfBlindLine - 1) / kWorthOfBlindLine);
-    lacking += fresh;
+  const uint64_t reach = is_exact ? 0 : LineShard::kReachBytes;
+  const bool shares = thread_ && space_.residency().shared() > 0;
+  for (uint64_t probe : probes) {
+    if (probe % kOsPageBytes + reach >= kOsPageBytes && !window_.may_have_line(probe))
+      probe = round_up(probe, kOsPageBytes);
+    if (!window_.may_have_line(probe)) continue;
+    if (shares && ++probes_ % kProbesForLook == 0 &&
+        maps_if_at_hand(space_.table().find_unfolded(probe)))
+      continue;
+    (void)desk_->probes.push({probe, is_exact ? 1U : 0U});
   }
-  serve_seats();
-  return lacking;
+  desk_->probes.publish();
+  last_scouted_ = loop_.timers().now();
+  listen();
+  const size_t placed = desk_->placed.at(is_exact ? 1 : 0).exchange(0);
+  const bool are_dear = is_exact || hooks_.room() == Room::plenty;
+  promote_by_count(desk_->last_placed,
+                   are_dear ? placed : (placed + kWorthOfBlindLine - 1) / kWorthOfBlindLine);
+  return placed;
 }
 
 bool LineServer::lacks(uint64_t probe) {
   return window_.is_absent(probe) && !window_.has(probe >> kLineBits);
 }
 
-bool LineServer::may_have_line(uint64_t address) const {
-  return address >= kOsPageBytes && address >> lines::AbsenceMap::kAddressBits == 0 &&
-         window_.is_absent(address);
+void LineServer::listen() {
+  desk_->used_at = loop_.timers().now();
+  kick();
 }
 
-Place LineServer::place(uint64_t address) {
-  const Place place = window_.place(address >> kLineBits);
-  if (place.state == Place::State::fresh) fresh_.push_back({address, place.way});
-  return place;
+void LineServer::kick() {
+  desk_->ended.publish();
+  if (!thread_) return attend_.soon();
+  thread_->kick();
+  if (!attend_.running()) attend_.start_in(kHearingInterval);
 }
 
-void LineServer::place_beyond(uint64_t address, uint64_t reach) {
-  if (address % kLineBytes + reach >= kLineBytes && may_have_line(address + reach))
-    place(round_up(address, kLineBytes));
-}
-
-void LineServer::fetch_sequels() {
-  for (const uint64_t address : sequels_) window_.expect_place(address >> kLineBits);
-  for (const uint64_t address : sequels_) {
-    if (may_have_line(address)) place(address);
+void LineServer::step() {
+  const Time now = loop_.timers().now();
+  if (!thread_) {
+    const LineShard::Stepped stepped = shard_.step(now);
+    const Duration interval =
+        loop_.polling().until() > now ? kBusyInterval : LineShard::kLookInterval;
+    if (stepped.is_listening) attend_.no_later_than(std::min(now + interval, stepped.link.until));
   }
-  sequels_.clear();
-  fetch_fresh(Urgency::guess);
+  hear();
 }
 
-void LineServer::fetch_fresh(Urgency urgency) {
-  refused_.clear();
-  for (Fresh& fresh : fresh_) {
-    fresh.page = space_.table().find_unfolded(fresh.address);
-    if (fresh.page) __builtin_prefetch(&fresh.page->slot);
-  }
-  bool may_have_moved = false;
-  for (auto [address, way, page] : fresh_) {
-    may_have_moved |= !page;
-    if (may_have_moved)
-      page = marks_.is_current() ? space_.page_at(address) : space_.table().find(address);
-    if (!page || !is_stored_only(page) || window_.line_in(way) == 0) {
-      window_.settle(way, false);
-      if (page) marks_.withdraw(page.range());
+void LineServer::hear() {
+  desk_->handed.drain([this](const PlacedLine& line) { handed_.push_back(line); });
+  if (!handed_.empty()) fetch_handed();
+  desk_->stalls.drain([this](const LineDesk::Stall& stall) { stalled(stall); });
+  desk_->waits.drain(std::ref(hooks_.waited));
+  desk_->answers.drain([this](const LineClient::Answer& answer) {
+    counts_.fetched += answer.lines;
+    counts_.by_thread += answer.lines;
+    network_.client.heard_of(answer);
+  });
+  desk_->room = network_.client.room();
+  desk_->opens_at = network_.client.opens_at();
+}
+
+void LineServer::stalled(const LineDesk::Stall& stall) {
+  const uint64_t address = stall.wait.address;
+  if (!thread_) loop_.polling().faulted(stall.wait.since);
+  stalling_ = &stall.wait;
+  hooks_.stalled(stall.wait.thread,
+                 {address, round_down(address, kLineBytes), stall.was_under_way, stall.registers});
+  stalling_ = nullptr;
+  if (!stall.was_under_way && window_.is_absent(address) &&
+      !maps_if_at_hand(space_.table().find_unfolded(address)))
+    promote_missed(address);
+}
+
+bool LineServer::maps_if_at_hand(PageRef page) {
+  if (!page || !page.chunk->image || !page.chunk->image->has(page.file_page())) return false;
+  hooks_.prefetch(page.range().start, 1);
+  return true;
+}
+
+// The shard may have placed a line after its page had lost its mark.
+void LineServer::fetch_handed() {
+  for (const auto [address, way, urgency] : handed_) {
+    window_.set_origin(address, std::nullopt);
+    const PageRef page = !window_.is_absent(address) ? PageRef{}
+                         : marks_.is_current()       ? space_.page_at(address)
+                                                     : space_.table().find(address);
+    if (page && !is_stored_only(page)) marks_.withdraw(page.range());
+    const bool is_at_hand = page && page.chunk->image && page.chunk->image->has(page.file_page());
+    if (is_at_hand) refused_.push_back(address);
+    if (!page || is_at_hand || !is_stored_only(page) || window_.line_in(way) == 0) {
+      end({way});
       continue;
     }
-    // Another process has brought the whole page, which only needs mapping.
-    if (page.chunk->image && page.chunk->image->has(page.file_page())) {
-      window_.settle(way, false);
-      refused_.push_back(address);
-      continue;
-    }
-    LineRequest request{.line = static_cast<uint8_t>((address - page.origin()) >> kLineBits),
-                        .urgency = urgency,
-                        .into = window_.bytes_of(way),
-                        .cookie = way | address % kLineBytes << kWayBits};
     const auto [set, index] = space_.stored(page);
     if (&set != requested_set_) send_requests();
     requested_set_ = &set;
-    request.page = index;
-    requests_.push_back(request);
+    requests_.push_back({.page = index,
+                         .line = static_cast<uint8_t>((address - page.origin()) >> kLineBits),
+                         .urgency = urgency,
+                         .into = window_.bytes_of(way),
+                         .cookie = way | address % kLineBytes << kWayBits});
   }
+  handed_.clear();
   send_requests();
-  fresh_.clear();
+  for (const uint64_t address : std::exchange(refused_, {})) hooks_.prefetch(address, 1);
+  kick();
 }
 
 void LineServer::send_requests() {
@@ -193,22 +219,50 @@ void LineServer::send_requests() {
   requests_.clear();
 }
 
-bool LineServer::promotes(uint64_t address, size_t lines) {
-  until_promotion_ -= static_cast<int64_t>(lines);
-  if (until_promotion_ > 0) return false;
-  const bool has_room = hooks_.room() == Room::plenty;
-  until_promotion_ = has_room ? kLinesForRunInRoom : kLinesForPageInPlace;
-  return promote(address, has_room ? kRunPages : 1);
+// The address is 0 if the line has been dropped.
+void LineServer::located(uint64_t address, const LineRequest& request, const Locator& page) {
+  if (address == 0 || page.lender == network_.ports->owner ||
+      !space_.tables().has_plenty_for(kPageBytes)) {
+    return;
+  }
+  const uint64_t key = Hash{}(page.lender) ^ Hash {}(page.name.set);
+  if (!routes_.contains(key)) {
+    if (routes_.size() == desk_->routes.size()) return;
+    const auto number = static_cast<uint16_t>(routes_.size());
+    desk_->routes.at(number) =
+        std::make_unique<LineRoute>(LineRoute{page.name.set, page.lender, *page.cipher});
+    routes_.emplace(key, number);
+  }
+  const uint16_t number = routes_.at(key);
+  const LineRoute& route = *desk_->routes.at(number);
+  if (route.set != page.name.set || route.lender != page.lender) return;
+  window_.set_origin(address, {{page.name.version, page.name.index, number, request.line}});
+  const size_t bytes = window_.bytes_of_origins();
+  if (bytes != table_bytes_) space_.tables().add(bytes - std::exchange(table_bytes_, bytes));
 }
 
-bool LineServer::promotes_missed(uint64_t address) {
+void LineServer::end(EndedLine line) {
+  counts_.fetched += line.has_come ? 1 : 0;
+  PL_CHECK(desk_->ended.push(line));
+}
+
+void LineServer::promote_by_count(uint64_t address, size_t lines) {
+  until_promotion_ -= static_cast<int64_t>(lines);
+  if (until_promotion_ > 0 || lines == 0) return;
+  const bool has_room = hooks_.room() == Room::plenty;
+  until_promotion_ = has_room ? kLinesForRunInRoom : kLinesForPageInPlace;
+  promote(address, has_room ? kRunPages : 1);
+}
+
+void LineServer::promote_missed(uint64_t address) {
   const lines::MissHistory::Verdict verdict = history_.missed(address / kPageBytes);
   repeats_ += verdict.is_repeat ? 1 : 0;
   const Room room = hooks_.room();
-  if (room == Room::plenty) return promote(address, kRunPages);
+  if (room == Room::plenty) return void(promote(address, kRunPages));
   // A line that scouts name costs little, and the last room is then better left to the heap.
-  const bool fills = room == Room::some && last_use_ - last_scouted_ > kListenFor;
-  return ((verdict.is_hot || fills) && promote(address, 1)) || promotes(address, 1);
+  const bool fills =
+      room == Room::some && loop_.timers().now() - last_scouted_ > LineShard::kListenFor;
+  if (!((verdict.is_hot || fills) && promote(address, 1))) promote_by_count(address, 1);
 }
 
 bool LineServer::promote(uint64_t address, size_t pages) {
@@ -217,119 +271,25 @@ bool LineServer::promote(uint64_t address, size_t pages) {
   return promoted > 0;
 }
 
-void LineServer::listen() {
-  last_use_ = loop_.timers().now();
-  if (poll_.running()) return;
-  window_.window().is_listening = 1;
-  poll_.start_in(kPollInterval);
-}
-
-// A thread that has seen `is_listening` has rung before, so one more look finds it.
-void LineServer::poll() {
-  const Time now = loop_.timers().now();
-  const bool is_idle = now - last_use_ > kListenFor && waiters_.empty();
-  if (is_idle) window_.window().is_listening = 0;
-  if (!serve_seats() && is_idle) return;
-  while (!waiters_.empty() && now - waiters_.front().since > kLongestWait) {
-    give_up(waiters_.front());
-    waiters_.erase(waiters_.begin());
-  }
-  if (is_idle) window_.window().is_listening = 1;
-  poll_.start_in(loop_.polling().until() > now ? kBusyPollInterval : kPollInterval);
-}
-
-bool LineServer::serve_seats() {
-  return window_.seats().rung.take([this](size_t seat) { serve(seat); });
-}
-
-void LineServer::serve(size_t seat) {
-  using enum Place::State;
-  const lines::Seat& asking = window_.seats().seats[seat];
-  Waiter waiter{.seat = seat,
-                .thread = asking.thread,
-                .address = asking.address,
-                .since = loop_.timers().now()};
-  const uint64_t address = waiter.address;
-  const ahead::Registers registers{asking.registers.general, asking.registers.rip,
-                                   asking.registers.flags, asking.owner};
-  last_use_ = waiter.since;
-  loop_.polling().faulted(waiter.since);
-  std::erase_if(waiters_, [seat](const Waiter& other) { return other.seat == seat; });
-
-  Walk& walk = walks_[seat];
-  const bool is_near = address - walk.address + kPageBytes < 2 * kPageBytes;
-  walk = {address, is_near ? walk.steps + 1 : 0};
-  if (walk.steps >= kStepsOfWalk || !may_have_line(address)) return wake(seat);
-  const auto [way, state] = place(address);
-  if (state == none) return wake(seat);
-  if (state == fresh) {
-    place_beyond(address, kReachBytes);
-    fetch_fresh(Urgency::fault);
-    if (window_.line_in(way) == 0) return wake(seat);
-  }
-  waiter.way = way;
-  window_.has(address >> kLineBits) ? wake(seat) : waiters_.push_back(waiter);
-  hooks_.stalled(waiter.thread,
-                 {address, round_down(address, lines::kLineBytes), state != fresh, registers});
-  // The thread goes on to fault on the page, which it finds on its way.
-  if (state == fresh && promotes_missed(address)) end_waits(way, false);
-}
-
-void LineServer::ended(std::span<const LineReceiver::Result> results) {
-  for (const LineReceiver::Result& result : results) window_.expect_settle(way_of(result.cookie));
-  for (const auto [cookie, end, runs_on] : results) {
-    const Way way = way_of(cookie);
-    const uint64_t address = window_.line_in(way) << kLineBits;
-    if (end == LineReceiver::End::refused) refused_.push_back(address);
-    const bool has_come = end == LineReceiver::End::landed;
-    counts_.fetched += has_come ? 1 : 0;
-    const bool is_usable = window_.settle(way, has_come);
-    if (runs_on && is_usable) sequels_.push_back(address + kLineBytes);
-    if (std::ranges::find(waiters_, way, &Waiter::way) != waiters_.end()) end_waits(way, is_usable);
-  }
-  if (!sequels_.empty()) fetch_sequels_.soon();
-}
-
-void LineServer::end_waits(Way way, bool is_usable) {
-  std::erase_if(waiters_, [&](const Waiter& waiter) {
-    if (waiter.way != way) return false;
-    if (is_usable) {
-      wake(waiter.seat);
-      hooks_.waited(std::chrono::steady_clock::now() - waiter.since);
-    } else {
-      give_up(waiter);
-    }
-    return true;
-  });
-}
-
-void LineServer::give_up(const Waiter& waiter) {
-  std::erase_if(disappointed_, [&](const Waiter& other) { return other.seat == waiter.seat; });
-  disappointed_.push_back(waiter);
-  wake(waiter.seat);
-}
-
 void LineServer::dismiss(pid_t thread) {
-  const auto waiter = std::ranges::find(waiters_, thread, &Waiter::thread);
-  if (waiter == waiters_.end()) return;
-  wake(waiter->seat);
-  waiters_.erase(waiter);
+  if (stalling_ != nullptr && stalling_->thread == thread &&
+      window_.seats().seats[stalling_->seat].address == stalling_->address) {
+    window_.wake(stalling_->seat);
+  }
 }
 
 std::optional<Time> LineServer::take_lost_wait(pid_t thread, uint64_t address) {
-  const auto found = std::ranges::find(disappointed_, thread, &Waiter::thread);
-  if (found == disappointed_.end()) return std::nullopt;
-  const Waiter waiter = *found;
-  disappointed_.erase(found);
-  const bool is_same = waiter.address / kOsPageBytes == address / kOsPageBytes &&
-                       loop_.timers().now() - waiter.since < 2 * kLongestWait;
-  return is_same ? std::optional(waiter.since) : std::nullopt;
-}
-
-void LineServer::wake(size_t seat) {
-  using enum lines::Seat::Wait;
-  auto& wait = window_.seats().seats[seat].wait;
-  if (wait.exchange(over) == asleep) syscall(SYS_futex, &wait, FUTEX_WAKE, INT32_MAX);
+  desk_->lost_waits.drain([this](const LineDesk::Wait& lost) {
+    std::erase_if(lost_waits_, [&](const auto& other) { return other.seat == lost.seat; });
+    lost_waits_.push_back(lost);
+  });
+  const auto found = std::ranges::find(lost_waits_, thread, &LineDesk::Wait::thread);
+  if (found == lost_waits_.end()) return std::nullopt;
+  const LineDesk::Wait lost = *found;
+  lost_waits_.erase(found);
+  const bool is_same = lost.address / kOsPageBytes == address / kOsPageBytes &&
+                       loop_.timers().now() - lost.since < kLongestLostWait;
+  return is_same ? std::optional(lost.since) : std::nullopt;
 }
 
 void LineServer::free_seats() {

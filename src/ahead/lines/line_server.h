@@ -3,13 +3,14 @@
 #include "ahead/job_pages.h"
 #include "ahead/lines.h"
 #include "ahead/lines/absence_marks.h"
+#include "ahead/lines/line_thread.h"
 #include "ahead/stubs/miss_history.h"
-#include "os/event_loop.h"
 
 namespace pagelend::pager {
 
-/// Fetches lines into one process's window: those that its scouts name, and those that its threads
-/// ask for in their seats. Where a line cannot be had, the thread takes the ordinary fault.
+/// The loop's side of one process's lines. It passes scouts' probes to the LineShard, fetches what
+/// that hands back and notes where it came from, and chooses the pages that come whole. Where a
+/// line cannot be had, the thread takes the ordinary fault.
 class LineServer final : public ahead::JobLines {
  public:
   /// For pages to come in without others' leaving.
@@ -24,8 +25,20 @@ class LineServer final : public ahead::JobLines {
     /// it has asked for, which is none while too many are on their way.
     std::function<size_t(uint64_t address, size_t pages)> prefetch;
   };
+  struct Network {
+    /// Whether a cache of this size gets a thread.
+    bool has_thread_for(size_t lines) const;
+
+    LineClient& client;
+    /// Without them the loop does all.
+    ShardPorts* ports = nullptr;
+    /// The smallest cache gets one too, so that tests reach it.
+    bool is_forced = false;
+  };
   struct Counts {
     uint64_t fetched = 0;
+    /// Those of them that the loop has not seen.
+    uint64_t by_thread = 0;
     /// About how many lines were read for the first time, but for those whose page had just missed.
     /// Without lines, each would have been a fault.
     uint64_t used = 0;
@@ -35,7 +48,7 @@ class LineServer final : public ahead::JobLines {
 
   /// Throws std::system_error.
   LineServer(EventLoop& loop, Slicer& slicer, const ProcessHandle& process, AddressSpace& space,
-             size_t lines, size_t resident_pages, Hooks hooks);
+             Network network, size_t lines, size_t resident_pages, Hooks hooks);
   ~LineServer() override;
 
   lines::SharedWindow& window() { return window_; }
@@ -58,77 +71,55 @@ class LineServer final : public ahead::JobLines {
   size_t capacity() const override { return window_.lines(); }
 
  private:
-  using Way = lines::SharedWindow::Way;
   class Receiver;
 
-  /// A line that has just been given its way.
-  struct Fresh {
-    uint64_t address;
-    Way way;
-    PageRef page;
-  };
-  struct Waiter {
-    Way way;
-    size_t seat;
-    pid_t thread;
-    uint64_t address;
-    Time since;
-  };
-  /// A seat's latest request, and how many before it were close by.
-  struct Walk {
-    uint64_t address = 0;
-    uint32_t steps = 0;
-  };
-
   size_t want(std::span<const uint64_t> probes, bool is_exact);
-  bool may_have_line(uint64_t address) const;
-  lines::SharedWindow::Place place(uint64_t address);
-  void place_beyond(uint64_t address, uint64_t reach);
-  /// Asks for the lines that have been placed since the last call.
-  void fetch_fresh(Urgency urgency);
+  void step();
+  void kick();
+  void hear();
+  void stalled(const LineDesk::Stall& stall);
+  void fetch_handed();
   void send_requests();
-  /// These say whether they have asked for the page of a line that is being fetched. The second is
-  /// for a line that a thread needs at once.
-  bool promotes(uint64_t address, size_t lines);
-  bool promotes_missed(uint64_t address);
+  void located(uint64_t address, const LineRequest& request, const Locator& page);
+  void end(EndedLine line);
+  /// Another process may have brought the whole page, which then only needs mapping.
+  bool maps_if_at_hand(PageRef page);
+  void promote_by_count(uint64_t address, size_t lines);
+  void promote_missed(uint64_t address);
   bool promote(uint64_t address, size_t pages);
-  void poll();
-  bool serve_seats();
-  void serve(size_t seat);
-  void ended(std::span<const LineReceiver::Result> results);
-  void fetch_sequels();
-  void end_waits(Way way, bool is_usable);
-  void give_up(const Waiter& waiter);
-  void wake(size_t seat);
 
   EventLoop& loop_;
   AddressSpace& space_;
+  Network network_;
   Hooks hooks_;
   std::shared_ptr<lines::SharedWindow> shared_window_;
   lines::SharedWindow& window_ = *shared_window_;
   AbsenceMarks marks_;
   std::shared_ptr<LineReceiver> receiver_;
-  /// At most one for each seat, the oldest first. So are those who waited in vain.
-  std::vector<Waiter> waiters_;
-  std::vector<Waiter> disappointed_;
-  std::array<Walk, lines::Seats::kCount> walks_{};
+  std::unique_ptr<LineDesk> desk_ = std::make_unique<LineDesk>();
+  /// Their numbers, by a hash.
+  tsl::robin_map<uint64_t, uint16_t> routes_;
+  size_t table_bytes_ = 0;
+  /// At most one for each seat.
+  std::vector<LineDesk::Wait> lost_waits_;
   /// These are used within one call. The requests are all for one set.
-  std::vector<Fresh> fresh_;
+  std::vector<PlacedLine> handed_;
   std::vector<LineRequest> requests_;
   PageSet* requested_set_ = nullptr;
   std::vector<uint64_t> refused_;
-  /// Addresses in the lines into which probes will run on.
-  std::vector<uint64_t> sequels_;
+  const LineDesk::Wait* stalling_ = nullptr;
   Counts counts_;
   lines::MissHistory history_;
   /// Lines whose pages had only just missed.
   uint64_t repeats_ = 0;
   /// How much more may be fetched by lines before a page is promoted.
   int64_t until_promotion_ = 0;
-  Time last_use_;
+  uint64_t probes_ = 0;
   Time last_scouted_;
-  Timer poll_;
-  Timer fetch_sequels_{loop_.timers(), [this] { fetch_sequels(); }};
+  LineShard shard_;
+  std::optional<LineThread> thread_;
+  /// It makes the shard's steps too, if there is no thread.
+  Timer attend_{loop_.timers(), [this] { step(); }};
 };
 
 }  // namespace pagelend::pager

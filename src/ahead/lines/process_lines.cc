@@ -32,11 +32,6 @@ size_t lines_for(const Quota& quota, size_t processes) {
                     lines::LineCache::kMaxLines);
 }
 
-// Each line has its tag twice, in the window and in the daemon.
-size_t pages_for(size_t lines) {
-  return round_up(lines * (lines::kLineBytes + 2 * sizeof(uint64_t)), kPageBytes) / kPageBytes;
-}
-
 std::optional<OptionOutcome> refusal_from_the_start(bool makes_raw_calls) {
   // A thread finds its seat by reading its fs base.
   if ((getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) return OptionOutcome::old_processor;
@@ -56,7 +51,8 @@ ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocki
                            ResidentSet& resident, Quota& quota, JobStatus& status,
                            AddressSpace& space, ahead::JobPages& pages, ahead::RunAhead& run_ahead,
                            AgentLink& agent, ProcessOptions& options, Shards& shards,
-                           size_t& missing_processes, bool makes_raw_calls)
+                           LineServer::Network network, size_t& missing_processes,
+                           bool makes_raw_calls)
     : loop_(loop),
       slicer_(slicer),
       blocking_(blocking),
@@ -68,6 +64,7 @@ ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocki
       run_ahead_(run_ahead),
       options_(options),
       shards_(shards),
+      network_(network),
       missing_processes_(missing_processes),
       patcher_(loop.timers(), blocking, agent.channel()),
       refusal_(refusal_from_the_start(makes_raw_calls)),
@@ -80,6 +77,12 @@ ProcessLines::~ProcessLines() {
   if (server_) run_ahead_.use_lines(nullptr, {});
   release_charges();
   set_missing(false);
+}
+
+size_t ProcessLines::pages_for(size_t lines) const {
+  const size_t bytes = lines * (lines::kLineBytes + sizeof(uint64_t)) + sizeof(LineDesk) +
+                       (network_.has_thread_for(lines) ? LineThread::kBytes : 0);
+  return round_up(bytes, kPageBytes) / kPageBytes;
 }
 
 void ProcessLines::set_missing(bool is_missing) {
@@ -145,6 +148,7 @@ void ProcessLines::review() {
     status_.count([&](PagingCounters& total) {
       total.lines += counts.fetched;
       total.remote += counts.fetched;
+      total.lines_by_thread += counts.by_thread;
     });
     remote_before_ = counters.remote;
     if (++reviews_ % kReviewsOfSeat == 0) server_->free_seats();
@@ -229,7 +233,7 @@ void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
            : quota_.spare() > 0                               ? some
                                                               : none;
   };
-  server_.emplace(loop_, slicer_, patcher_.process(), space_, lines, quota_.limit(),
+  server_.emplace(loop_, slicer_, patcher_.process(), space_, network_, lines, quota_.limit(),
                   LineServer::Hooks{.stalled = std::bind_front(&ProcessLines::on_stall, this),
                                     .waited = waited,
                                     .room = room,

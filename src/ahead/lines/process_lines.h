@@ -21,7 +21,8 @@ class ProcessLines final : public Predictor, private PageObserver {
   ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocking, ResidentSet& resident,
                Quota& quota, JobStatus& status, AddressSpace& space, ahead::JobPages& pages,
                ahead::RunAhead& run_ahead, AgentLink& agent, ProcessOptions& options,
-               Shards& shards, size_t& missing_processes, bool makes_raw_calls);
+               Shards& shards, LineServer::Network network, size_t& missing_processes,
+               bool makes_raw_calls);
   ~ProcessLines() override;
 
   /// Call it with false before reading the userfaultfd, which lets a thread that has changed its
@@ -39,6 +40,7 @@ class ProcessLines final : public Predictor, private PageObserver {
   void loading(Range page, bool fetches) override;
   void leaving(Range page) override;
 
+  size_t pages_for(size_t lines) const;
   void set_missing(bool is_missing);
   void review();
   void survey();
@@ -64,10 +66,11 @@ class ProcessLines final : public Predictor, private PageObserver {
   ahead::JobPages& pages_;
   ahead::RunAhead& run_ahead_;
   ProcessOptions& options_;
-  /// How many of the job's processes miss pages or lines at present, and whether this is one.
   Shards& shards_;
   /// A shard would make a page writable before its lines have been withdrawn.
   std::shared_ptr<void> shards_away_;
+  LineServer::Network network_;
+  /// How many of the job's processes miss pages or lines at present, and whether this is one.
   size_t& missing_processes_;
   bool is_missing_ = false;
   /// For the window.

@@ -53,6 +53,7 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
 
   const SetId& set_id() const override { return layout_.set(); }
   PageCipher& cipher() override { return share_->cipher(); }
+  std::shared_ptr<PageCipher> shared_cipher() override { return share_->shared_cipher(); }
   bool fetch_line(const LineRequest& request, const std::shared_ptr<LineReceiver>& receiver);
   bool is_current(PageIndex /*index*/, uint64_t /*version*/) const override { return true; }
   Frame held(PageIndex index) override { return share_->held(index); }

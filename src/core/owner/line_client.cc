@@ -7,20 +7,6 @@ namespace {
 
 /// A thread that gets no line still has to fetch the page within the fault's deadline.
 constexpr uint8_t kMaxTries = 2;
-/// The link carries these in about 15 ms. Later lines would come after their thread needs them.
-constexpr size_t kMaxClosedBatches = 512;
-/// A message costs both nodes as much as a hundred lines do. So a batch waits this long for more.
-constexpr Duration kLinger = 500us;
-/// Those that are wanted soon leave at this interval, but after a pause some may go at once.
-constexpr Duration kSpacing = 25us;
-constexpr Duration kBurst = 8 * kSpacing;
-/// The processor fetches a line's place this many lines before it is written.
-constexpr size_t kLinesAhead = 6;
-
-// The job's cores have copies, which a plain prefetch would leave valid.
-void prefetch_for_writing(const std::byte* line) {
-  for (size_t at = 0; at < kLineBytes; at += 64) asm volatile("prefetchw (%0)" : : "r"(line + at));
-}
 
 uint64_t key_of(const void* source, const Peer& target, uint64_t mirror) {
   return target.boot.low ^ mirror ^ std::hash<const void*>()(source);
@@ -57,6 +43,8 @@ bool LineClient::ask(Source& source, const Peer& lender, uint64_t version,
   if (batch->lines.empty() || batch->lines.back().receiver != receiver.get())
     batch->receivers.push_back(receiver);
   batch->lines.push_back({request, version, receiver.get()});
+  if (batch->target.id == 0)
+    receiver->located(request, {{batch->set, request.page, version}, lender, &batch->cipher});
   if (request.urgency < batch->urgency) hasten(*batch, request.urgency);
   if (batch->lines.size() == FetchLines::kMaxLines) close(*batch);
   return true;
@@ -68,12 +56,12 @@ LineClient::Batch* LineClient::batch_for(Source& source, const Mirror& target) {
   if (batch.source == &source) return &batch;
   close(batch);
   batch.source = &source;
-  batch.cipher = &source.cipher();
+  batch.cipher = source.shared_cipher();
   batch.set = source.set_id();
   batch.target = target;
   batch.changes = changes_;
   batch.lines.reserve(FetchLines::kMaxLines);
-  batch.due = context_.now() + kLinger;
+  batch.due = context_.now() + LinePace::kLinger;
   send_.no_later_than(batch.due);
   return &batch;
 }
@@ -81,8 +69,7 @@ LineClient::Batch* LineClient::batch_for(Source& source, const Mirror& target) {
 void LineClient::hasten(Batch& batch, Urgency urgency) {
   batch.urgency = urgency;
   if (urgency == Urgency::fault) return send_.soon();
-  next_turn_ = std::clamp(next_turn_ + kSpacing, context_.now() - kBurst, context_.now() + kLinger);
-  batch.due = std::min(batch.due, next_turn_);
+  batch.due = std::min(batch.due, pace_.due(urgency, context_.now()));
   send_.no_later_than(batch.due);
 }
 
@@ -179,6 +166,14 @@ void LineClient::receive(const Peer& from, const FetchedLines& reply, Bytes payl
   finish(reply.ticket);
 }
 
+void LineClient::heard_of(const Answer& answer) {
+  const size_t pages = pages_of(answer.lines);
+  counters_.fetched_lines += answer.lines;
+  links_.heard(answer.lender);
+  links_.inward.carried(pages, pages);
+  window_.answered(pages, links_.timed(answer.lender, answer.round_trip));
+}
+
 void LineClient::finish(Ticket ticket) {
   const auto entry = sent_.extract(ticket);
   window_.finished(entry.mapped().pages());
@@ -204,24 +199,13 @@ void LineClient::deliver(const Batch& batch) {
 
 void LineClient::Batch::open(Bytes payload, std::span<const uint8_t> missing) {
   passed.reset();
-  for (size_t at = 0, fetched = 0; at < lines.size(); ++at) {
-    for (; fetched < std::min(at + kLinesAhead, lines.size()); ++fetched) {
-      prefetch_for_writing(lines[fetched].request.into);
-    }
-    if (!missing.empty() && missing.front() == at) {
-      missing = missing.subspan(1);
-    } else if (payload.size() >= kEncryptedLineBytes) {
-      passed[at] = decrypt(lines[at], payload.first(kEncryptedLineBytes));
-      notable[at] = passed[at] && lines[at].receiver->is_notable(lines[at].request);
-      payload = payload.subspan(kEncryptedLineBytes);
-    }
-  }
-}
-
-bool LineClient::Batch::decrypt(const Line& line, Bytes encrypted) const {
-  const LineRequest& request = line.request;
-  const PageName page{set, request.page, line.version};
-  return cipher->decrypt_line(page, request.line, encrypted, {request.into, kLineBytes});
+  const auto place_of = [this](size_t at) { return lines[at].request.into; };
+  for_each_line(lines.size(), payload, missing, place_of, [this](size_t at, Bytes encrypted) {
+    const auto& [request, version, receiver] = lines[at];
+    passed[at] = cipher->decrypt_line({set, request.page, version}, request.line, encrypted,
+                                      {request.into, kLineBytes});
+    notable[at] = passed[at] && receiver->is_notable(request);
+  });
 }
 
 }  // namespace pagelend

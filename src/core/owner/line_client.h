@@ -8,8 +8,8 @@
 
 #include "core/base/cipher.h"
 #include "core/lender/messages.h"
+#include "core/owner/line_batches.h"
 #include "core/owner/links.h"
-#include "core/owner/page_set.h"
 #include "core/owner/window.h"
 #include "core/replicas/known_mirrors.h"
 
@@ -26,9 +26,22 @@ class LineClient {
     virtual ~Source() = default;
     virtual const SetId& set_id() const = 0;
     virtual PageCipher& cipher() = 0;
+    /// The same, for another thread to keep. By default it is the node's, which outlives those.
+    virtual std::shared_ptr<PageCipher> shared_cipher() {
+      return {std::shared_ptr<void>(), &cipher()};
+    }
     /// Whether that version is still the page's content.
     virtual bool is_current(PageIndex index, uint64_t version) const = 0;
   };
+
+  /// A lender has sent these lines to a thread that asks by itself.
+  struct Answer {
+    Peer lender;
+    size_t lines = 0;
+    Duration round_trip{};
+  };
+  /// The link carries these in about 15 ms. Later lines would come after their thread needs them.
+  static constexpr size_t kMaxClosedBatches = 512;
 
   LineClient(Context& context, Links& links, KnownMirrors& mirrors, OwnerCounters& counters);
 
@@ -40,6 +53,11 @@ class LineClient {
   /// A source calls this before a page gets other content.
   void changing(PageIndex page) { last_change(page) = ++changes_; }
 
+  void heard_of(const Answer& answer);
+  /// How many lines such a thread may have on their way that nobody waits for, and from when.
+  size_t room() const { return window_.room() * (kPageBytes / kLineBytes); }
+  Time opens_at() const { return links_.inward.open_at(); }
+
  private:
   struct Line {
     LineRequest request;
@@ -48,14 +66,11 @@ class LineClient {
   };
   struct Batch {
     void open(Bytes payload, std::span<const uint8_t> missing);
-    bool decrypt(const Line& line, Bytes encrypted) const;
-    /// Its share of the window, which counts pages.
-    size_t pages() const { return (lines.size() * kLineBytes + kPageBytes - 1) / kPageBytes; }
+    size_t pages() const { return pages_of(lines.size()); }
 
     /// Null once it has left.
     Source* source = nullptr;
-    /// The source's.
-    PageCipher* cipher = nullptr;
+    std::shared_ptr<PageCipher> cipher;
     SetId set;
     Mirror target;
     /// `changes_` when it began.
@@ -73,6 +88,10 @@ class LineClient {
     Time sent{};
   };
 
+  /// Their share of the window, which counts pages.
+  static size_t pages_of(size_t lines) {
+    return (lines * kLineBytes + kPageBytes - 1) / kPageBytes;
+  }
   uint64_t& last_change(PageIndex page) { return last_changes_.at(page % last_changes_.size()); }
   /// Null if the target is not answering.
   Batch* batch_for(Source& source, const Mirror& target);
@@ -96,8 +115,7 @@ class LineClient {
   tsl::robin_map<uint64_t, Batch, Hash> open_;
   std::deque<Batch> closed_;
   std::map<Ticket, Batch> sent_;
-  /// When the next batch that is wanted soon may leave.
-  Time next_turn_{};
+  LinePace pace_;
   /// They spare nearly every line a second look at its page.
   uint64_t changes_ = 0;
   std::array<uint64_t, 512> last_changes_{};

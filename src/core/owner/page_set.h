@@ -74,6 +74,9 @@ class LineReceiver {
   virtual ~LineReceiver() = default;
   /// The thread that has written a line may ask this, while the bytes are in its cache.
   virtual bool is_notable(const LineRequest& /*landed*/) const { return false; }
+  /// The line is asked for there. Any line of that page that passes its check under that name is
+  /// right for as long as the page keeps its content.
+  virtual void located(const LineRequest& /*request*/, const Locator& /*page*/) {}
   /// It must not use the set.
   virtual void ended(std::span<const Result> results) = 0;
   void end(std::span<const LineRequest> requests, End end) {

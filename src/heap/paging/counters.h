@@ -52,6 +52,7 @@ struct PagingCounters {
 
   /// Lines that came from lenders. They count in `remote` too.
   uint64_t lines = 0;
+  uint64_t lines_by_thread = 0;
   uint64_t lines_awaited = 0;
   uint64_t patched_loads = 0;
 
