@@ -143,9 +143,9 @@ void RunAhead::stalled(pid_t thread, const Stall& stall) {
   if (++stalling.stalls >= kStallsForScout && !stalling.escort) start_scout(thread, stalling);
   if (!stalling.escort) return;
   stalling.escort->stalled(thread, stall);
-  if (const OptionOutcome outcome = stalling.escort->outcome();
-      outcome != OptionOutcome::not_needed)
-    hooks_.tell(outcome);
+  const OptionOutcome outcome = stalling.escort->outcome();
+  if (outcome == OptionOutcome::used) on_trial_ = SIZE_MAX;
+  if (outcome != OptionOutcome::not_needed) hooks_.tell(outcome);
 }
 
 void RunAhead::use_lines(JobLines* sink, std::vector<PatchedLoad> loads) {
@@ -166,6 +166,11 @@ size_t RunAhead::bytes() const {
 void RunAhead::start_scout(pid_t id, Thread& thread) {
   if (pool_.loop().timers().now() < refused_until_) return thread.seat.reset();
   if (!thread.seat && thread.pause == 0) {
+    const auto has_seat = [](const auto& entry) { return entry.second.seat.has_value(); };
+    if (threads_.size() > on_trial_ && !commons_.ignores_time &&
+        std::cmp_greater_equal(std::ranges::count_if(threads_, has_seat), on_trial_)) {
+      return;
+    }
     if (pool_.full()) return hooks_.tell(OptionOutcome::no_seat);
     thread.seat.emplace(pool_, threads_.size());
   }
@@ -205,6 +210,8 @@ void RunAhead::review() {
     thread.stalls = 0;
     if (thread.pause > 0) --thread.pause;
   }
+  // Other threads may do other work.
+  if (on_trial_ < threads_.size()) ++on_trial_;
   if (!threads_.empty()) review_.start_in(kReviewPeriod);
 }
 

@@ -72,6 +72,8 @@ class RunAhead {
   /// What has refused one thread a scout is likely to refuse all.
   Time refused_until_{};
   uint32_t next_refusal_pause_ = 1;
+  /// The most scouts that it may have, until one has been of use.
+  size_t on_trial_ = 8;
   Commons commons_;
   std::map<pid_t, Thread> threads_;
   Timer review_;
