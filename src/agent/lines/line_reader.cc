@@ -18,8 +18,8 @@ using lines::Seat;
 using lines::Seats;
 using lines::StubFrame;
 
-/// The node answers much sooner, unless it has stopped.
-constexpr timespec kLongestWait{.tv_nsec = 100'000'000};
+/// The node gives up a little sooner, unless it has stopped. A fault may still help then.
+constexpr timespec kLongestWait{.tv_nsec = 32'000'000};
 /// The node takes a few microseconds to read its userfaultfd, and the cache is unusable meanwhile.
 constexpr int kSpinsForCurrent = 200;
 constexpr size_t kMaxSeatProbes = 16;

@@ -79,11 +79,9 @@ LineServer::LineServer(EventLoop& loop, Slicer& slicer, const ProcessHandle& pro
       shared_window_(std::make_shared<lines::SharedWindow>(lines)),
       marks_(slicer, process, space, window_),
       receiver_(std::make_shared<Receiver>(*this)),
-      history_(resident_pages),
-      shard_(*desk_, window_,
-             network.has_thread_for(lines)
-                 ? std::make_unique<LineLink>(*network.ports, *desk_, window_)
-                 : nullptr) {
+      shard_(std::make_shared<LineShard>(shared_window_,
+                                         network.has_thread_for(lines) ? network.ports : nullptr)),
+      history_(resident_pages) {
   if (network.has_thread_for(lines)) thread_.emplace(loop, shard_, [this] { hear(); });
 }
 
@@ -114,14 +112,14 @@ size_t LineServer::want(std::span<const uint64_t> probes, bool is_exact) {
     if (shares && ++probes_ % kProbesForLook == 0 &&
         maps_if_at_hand(space_.table().find_unfolded(probe)))
       continue;
-    (void)desk_->probes.push({probe, is_exact ? 1U : 0U});
+    (void)desk_.probes.push({probe, is_exact ? 1U : 0U});
   }
-  desk_->probes.publish();
+  desk_.probes.publish();
   last_scouted_ = loop_.timers().now();
   listen();
-  const size_t placed = desk_->placed.at(is_exact ? 1 : 0).exchange(0);
+  const size_t placed = desk_.placed.at(is_exact ? 1 : 0).exchange(0);
   const bool are_dear = is_exact || hooks_.room() == Room::plenty;
-  promote_by_count(desk_->last_placed,
+  promote_by_count(desk_.last_placed,
                    are_dear ? placed : (placed + kWorthOfBlindLine - 1) / kWorthOfBlindLine);
   return placed;
 }
@@ -131,12 +129,12 @@ bool LineServer::lacks(uint64_t probe) {
 }
 
 void LineServer::listen() {
-  desk_->used_at = loop_.timers().now();
+  desk_.used_at = loop_.timers().now();
   kick();
 }
 
 void LineServer::kick() {
-  desk_->ended.publish();
+  desk_.ended.publish();
   if (!thread_) return attend_.soon();
   thread_->kick();
   if (!attend_.running()) attend_.start_in(kHearingInterval);
@@ -145,7 +143,7 @@ void LineServer::kick() {
 void LineServer::step() {
   const Time now = loop_.timers().now();
   if (!thread_) {
-    const LineShard::Stepped stepped = shard_.step(now);
+    const LineShard::Stepped stepped = shard_->step(now);
     const Duration interval =
         loop_.polling().until() > now ? kBusyInterval : LineShard::kLookInterval;
     if (stepped.is_listening) attend_.no_later_than(std::min(now + interval, stepped.link.until));
@@ -154,17 +152,17 @@ void LineServer::step() {
 }
 
 void LineServer::hear() {
-  desk_->handed.drain([this](const PlacedLine& line) { handed_.push_back(line); });
+  desk_.handed.drain([this](const PlacedLine& line) { handed_.push_back(line); });
   if (!handed_.empty()) fetch_handed();
-  desk_->stalls.drain([this](const LineDesk::Stall& stall) { stalled(stall); });
-  desk_->waits.drain(std::ref(hooks_.waited));
-  desk_->answers.drain([this](const LineClient::Answer& answer) {
+  desk_.stalls.drain([this](const LineDesk::Stall& stall) { stalled(stall); });
+  desk_.waits.drain(std::ref(hooks_.waited));
+  desk_.answers.drain([this](const LineClient::Answer& answer) {
     counts_.fetched += answer.lines;
     counts_.by_thread += answer.lines;
     network_.client.heard_of(answer);
   });
-  desk_->room = network_.client.room();
-  desk_->opens_at = network_.client.opens_at();
+  desk_.room = network_.client.room();
+  desk_.opens_at = network_.client.opens_at();
 }
 
 void LineServer::stalled(const LineDesk::Stall& stall) {
@@ -227,14 +225,14 @@ void LineServer::located(uint64_t address, const LineRequest& request, const Loc
   }
   const uint64_t key = Hash{}(page.lender) ^ Hash {}(page.name.set);
   if (!routes_.contains(key)) {
-    if (routes_.size() == desk_->routes.size()) return;
+    if (routes_.size() == desk_.routes.size()) return;
     const auto number = static_cast<uint16_t>(routes_.size());
-    desk_->routes.at(number) =
+    desk_.routes.at(number) =
         std::make_unique<LineRoute>(LineRoute{page.name.set, page.lender, *page.cipher});
     routes_.emplace(key, number);
   }
   const uint16_t number = routes_.at(key);
-  const LineRoute& route = *desk_->routes.at(number);
+  const LineRoute& route = *desk_.routes.at(number);
   if (route.set != page.name.set || route.lender != page.lender) return;
   window_.set_origin(address, {{page.name.version, page.name.index, number, request.line}});
   const size_t bytes = window_.bytes_of_origins();
@@ -243,7 +241,7 @@ void LineServer::located(uint64_t address, const LineRequest& request, const Loc
 
 void LineServer::end(EndedLine line) {
   counts_.fetched += line.has_come ? 1 : 0;
-  PL_CHECK(desk_->ended.push(line));
+  PL_CHECK(desk_.ended.push(line));
 }
 
 void LineServer::promote_by_count(uint64_t address, size_t lines) {
@@ -279,7 +277,7 @@ void LineServer::dismiss(pid_t thread) {
 }
 
 std::optional<Time> LineServer::take_lost_wait(pid_t thread, uint64_t address) {
-  desk_->lost_waits.drain([this](const LineDesk::Wait& lost) {
+  desk_.lost_waits.drain([this](const LineDesk::Wait& lost) {
     std::erase_if(lost_waits_, [&](const auto& other) { return other.seat == lost.seat; });
     lost_waits_.push_back(lost);
   });

@@ -96,7 +96,8 @@ class LineServer final : public ahead::JobLines {
   lines::SharedWindow& window_ = *shared_window_;
   AbsenceMarks marks_;
   std::shared_ptr<LineReceiver> receiver_;
-  std::unique_ptr<LineDesk> desk_ = std::make_unique<LineDesk>();
+  std::shared_ptr<LineShard> shard_;
+  LineDesk& desk_ = shard_->desk();
   /// Their numbers, by a hash.
   tsl::robin_map<uint64_t, uint16_t> routes_;
   size_t table_bytes_ = 0;
@@ -116,7 +117,6 @@ class LineServer final : public ahead::JobLines {
   int64_t until_promotion_ = 0;
   uint64_t probes_ = 0;
   Time last_scouted_;
-  LineShard shard_;
   std::optional<LineThread> thread_;
   /// It makes the shard's steps too, if there is no thread.
   Timer attend_{loop_.timers(), [this] { step(); }};

@@ -24,10 +24,12 @@ class LineShard {
   /// This is how far it is taken to go, unless its line is looked at as it arrives.
   static constexpr uint64_t kReachBytes = 128;
 
-  /// `link` may be null.
-  LineShard(LineDesk& desk, lines::SharedWindow& window, std::unique_ptr<LineLink> link)
-      : desk_(desk), window_(window), link_(std::move(link)) {}
+  /// Without `ports` it has no link. The loop makes and destroys it. Throws std::system_error.
+  LineShard(std::shared_ptr<lines::SharedWindow> window, ShardPorts* ports)
+      : shared_window_(std::move(window)),
+        link_(ports != nullptr ? std::make_unique<LineLink>(*ports, desk_, window_) : nullptr) {}
 
+  LineDesk& desk() { return desk_; }
   Stepped step(Time now);
 
  private:
@@ -53,8 +55,9 @@ class LineShard {
   void give_up(const Waiter& waiter);
   void hand_over();
 
-  LineDesk& desk_;
-  lines::SharedWindow& window_;
+  LineDesk desk_;
+  std::shared_ptr<lines::SharedWindow> shared_window_;
+  lines::SharedWindow& window_ = *shared_window_;
   std::unique_ptr<LineLink> link_;
   /// At most one for each seat, the oldest first.
   std::vector<Waiter> waiters_;
