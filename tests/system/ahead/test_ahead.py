@@ -192,6 +192,18 @@ def test_gives_up_where_every_guess_is_wrong(start):
     assert report["run_ahead"]["prefetched"] < misses(report) / 5
 
 
+def test_few_threads_get_scouts_while_none_helps(start_cluster, built_program, monkeypatch):
+    monkeypatch.delenv("PAGELEND_SCOUTS")
+    cluster = start_cluster(3, memory="192M", disk="none", always_borrow=True)
+    node, most, began = cluster.nodes()[0]["pid"], 0, time.monotonic()
+    command = [built_program.parent / "pagelend-access", "random", 256, 24, 2]
+    with subprocess.Popen(cluster.job(0, command), stdout=subprocess.DEVNULL) as job:
+        while job.poll() is None:
+            most = max(most, sum("scout" in read(f"/proc/{pid}/comm") for pid in children(node)))
+            time.sleep(0.05)
+    assert job.returncode == 0 and 0 < most <= 9 + time.monotonic() - began
+
+
 def test_a_scout_is_confined(start):
     run = start()
 

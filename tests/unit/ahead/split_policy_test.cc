@@ -107,6 +107,20 @@ TEST_F(SplitPolicyTest, NoticesThatOtherRunsHaveBecomeQuicker) {
   EXPECT_LT(play(400'000, 60us, 10us), 0.3);
 }
 
+TEST_F(SplitPolicyTest, TriesAgainSoonAfterFailuresUnlessThereHasBeenNothingElse) {
+  const auto stalls_after_failure = [this] {
+    commons_.account.earn(-1s);
+    int stalls = 0;
+    for (; !policy_->may_start(); ++stalls) policy_->stalled({}, 0);
+    return stalls;
+  };
+  play(100'000, 20us, 10us);
+  policy_->end();
+  EXPECT_LT(stalls_after_failure() + stalls_after_failure(), 4000);
+  for (int failures = 0; failures < 4; ++failures) stalls_after_failure();
+  EXPECT_GT(stalls_after_failure(), 40'000);
+}
+
 TEST_F(SplitPolicyTest, NewThreadsGetNoNewTrials) {
   double share = 0;
   for (int thread = 0; thread < 400; ++thread) {

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <set>
+#include <thread>
 
 #include "ahead/stubs/run_on.h"
 
@@ -47,6 +48,50 @@ TEST_F(SharedWindowTest, DropsALineThatWasOnItsWayWhenItsPageWasWithdrawn) {
   EXPECT_EQ(window.place(kLine).state, State::fresh);
   EXPECT_FALSE(window.settle(stale, true));
   EXPECT_FALSE(window.has(kLine));
+}
+
+TEST_F(SharedWindowTest, KnowsAnOriginOnlyWhileItsPageStaysMarked) {
+  const SharedWindow::Origin origin{.version = 9, .page = 7, .route = 300, .line = 18};
+  window.set_origin(kTable.start + 2 * kLineBytes, origin);
+  const auto found = window.origin_of(kTable.start + 5 * kLineBytes).value();
+  EXPECT_EQ(std::tuple(found.version, found.page, found.route, found.line),
+            std::tuple(9, 7, 300, 21));
+  EXPECT_FALSE(window.origin_of(kTable.start + 4096));
+  window.withdraw(kTable);
+  window.set_origin(kTable.start, origin);
+  window.mark_absent(kTable);
+  EXPECT_FALSE(window.origin_of(kTable.start));
+}
+
+// The other thread does as a LineShard, and each line's bytes are the version that it has asked
+// for.
+TEST_F(SharedWindowTest, KeepsNoLineOfAnEarlierOriginBesideAThreadThatFetches) {
+  const auto version_in = [this](SharedWindow::Way way) {
+    return std::atomic_ref(*reinterpret_cast<uint64_t*>(window.bytes_of(way)));
+  };
+  const std::jthread shard([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const auto [way, state] = window.place(kLine);
+      if (state != State::fresh) continue;
+      std::atomic_thread_fence(std::memory_order_seq_cst);
+      const auto origin = window.origin_of(kTable.start);
+      if (origin) version_in(way) = origin->version;
+      window.settle(way, origin.has_value());
+    }
+  });
+  const Range page{kTable.start, kTable.start + 4096};
+  const size_t first = LineCache::set_of(kLine, window.lines());
+  for (uint64_t version = 1, seen = 0; version < 100'000 || seen == 0; ++version) {
+    window.withdraw(page);
+    window.mark_absent(page);
+    window.set_origin(page.start, {{.version = version}});
+    for (size_t look = 0; look < version % 256; ++look) {
+      const auto way = static_cast<SharedWindow::Way>(first + look % LineCache::kWays);
+      if (window.window().cache.tags[way] >> LineCache::kTurnBits != kLine) continue;
+      ASSERT_EQ(version_in(way), version);
+      ++seen;
+    }
+  }
 }
 
 // Another thread may still write there.
