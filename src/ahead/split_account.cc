@@ -6,13 +6,13 @@ namespace {
 constexpr Duration kMaxCredit = 1s;
 /// Runs of many threads can seem to lose at once, when the program only enters a slower phase.
 constexpr Duration kMaxDebt = 200ms;
-/// This much of each wait goes to further trials. Surveys often fail while scouts translate, or a
-/// batch ends, so it is a third at first and once runs have paid. It halves with each further loss
-/// of this size, to 2%, since a program may change.
-constexpr Duration kTrialShareOfStall = 64us;
-constexpr Duration kLossThatHalves = 250ms;
-constexpr Duration kWorstRecord = -4 * kLossThatHalves;
-constexpr Duration kBestRecord = 4s;
+/// About 2% of a wait goes to further trials, since a program may change.
+constexpr Duration kTrialShareOfStall = 4us;
+/// Surveys often fail while their scouts translate, or as a batch ends. So many are forgiven for
+/// each scout, unless they take it from runs of other kinds that spare a thread most of its stalls.
+constexpr size_t kFailuresForgiven = 6;
+constexpr double kFewMissesForStall = 2;
+constexpr uint64_t kMissesOfGoodRun = 1024;
 /// The pace follows about this many stalls.
 constexpr double kMemory = 128;
 constexpr double kAmpleMissesForStall = 8;
@@ -25,8 +25,7 @@ constexpr uint64_t kShortRunDivisor = 16;
 void SplitAccount::passed_without(double misses, Duration time, bool was_foreseen) {
   misses_ += misses - misses_ / kMemory;
   time_ += time - time_ / kMemory;
-  if (was_foreseen || credit_ >= kFirstCredit) return;
-  credit_ += kTrialShareOfStall / (1U << std::max(-record_, 0ns) / kLossThatHalves);
+  if (!was_foreseen && credit_ < kFirstCredit) credit_ += kTrialShareOfStall;
 }
 
 Duration SplitAccount::time_without(double misses) const {
@@ -37,7 +36,12 @@ bool SplitAccount::others_suffice() const { return misses_ > kMemory * kAmpleMis
 
 void SplitAccount::earn(Duration amount) {
   credit_ = std::clamp(credit_ + amount, -kMaxDebt, kMaxCredit);
-  record_ = std::clamp(record_ + amount, kWorstRecord, kBestRecord);
+}
+
+void SplitAccount::failed(size_t scouts) {
+  if (++failures_ <= kFailuresForgiven * std::max<size_t>(scouts, 1) &&
+      misses_ < kMemory * kFewMissesForStall)
+    credit_ = std::max(credit_, kFirstCredit);
 }
 
 bool SplitAccount::wants_comparison(Time now) {
@@ -49,6 +53,7 @@ bool SplitAccount::wants_comparison(Time now) {
 }
 
 void SplitAccount::followed(const SplitSites& sites, uint64_t misses) {
+  if (misses >= kMissesOfGoodRun) failures_ = 0;
   if (misses <= (sites == sites_ ? misses_at_sites_ : misses_at_sites_ / kShortRunDivisor)) return;
   sites_ = sites;
   misses_at_sites_ = misses;

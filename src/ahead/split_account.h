@@ -20,6 +20,8 @@ class SplitAccount {
   bool others_suffice() const;
   bool affords_survey() const { return credit_ > Duration::zero() && !others_suffice(); }
   void earn(Duration amount);
+  /// A run has ended that its thread never followed. The process has this many scouts.
+  void failed(size_t scouts);
 
   /// Call it during a run. True if that is to end, so that the pace without it is measured again.
   bool wants_comparison(Time now);
@@ -34,8 +36,8 @@ class SplitAccount {
   static constexpr Duration kFirstCredit = 250ms;
 
   Duration credit_ = kFirstCredit;
-  /// What runs have saved or lost, without the shares for trials.
-  Duration record_{};
+  /// Since a thread was last far into a run.
+  size_t failures_ = 0;
   /// Sums that fade.
   double misses_ = 1;
   std::chrono::duration<double> time_ = 200us;

@@ -131,6 +131,7 @@ uint32_t SplitPolicy::pass_on(std::span<const Sighting> sightings) {
 void SplitPolicy::end() {
   if (!std::exchange(is_running_, false)) return;
   commons_.account.earn((followed_ > 0 ? kTimeOfSurvey : 0ms) - named_ * kCostOfPage);
+  if (followed_ == 0) commons_.account.failed(commons_.lines.scouts);
   release();
 }
 

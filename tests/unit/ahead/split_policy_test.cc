@@ -107,18 +107,20 @@ TEST_F(SplitPolicyTest, NoticesThatOtherRunsHaveBecomeQuicker) {
   EXPECT_LT(play(400'000, 60us, 10us), 0.3);
 }
 
-TEST_F(SplitPolicyTest, TriesAgainSoonAfterFailuresUnlessThereHasBeenNothingElse) {
-  const auto stalls_after_failure = [this] {
-    commons_.account.earn(-1s);
-    int stalls = 0;
-    for (; !policy_->may_start(); ++stalls) policy_->stalled({}, 0);
-    return stalls;
+TEST_F(SplitPolicyTest, ForgivesAFewSurveysThatFailAndAgainAfterAGoodRun) {
+  const auto fail_while_allowed = [this] {
+    int surveys = 0;
+    for (; policy_->may_start() && policy_->starts(++surveys);)
+      policy_->reported({.ended = 1, .busy_ns = 1'000'000'000}, {}, 1);
+    return surveys;
   };
+  commons_.lines.scouts = 4;
+  for (int stall = 0; stall < 256; ++stall) policy_->stalled({}, 0);
+  EXPECT_EQ(fail_while_allowed(), 25);
   play(100'000, 20us, 10us);
   policy_->end();
-  EXPECT_LT(stalls_after_failure() + stalls_after_failure(), 4000);
-  for (int failures = 0; failures < 4; ++failures) stalls_after_failure();
-  EXPECT_GT(stalls_after_failure(), 40'000);
+  while (!policy_->may_start()) policy_->stalled({}, 0);
+  EXPECT_EQ(fail_while_allowed(), 25);
 }
 
 TEST_F(SplitPolicyTest, NewThreadsGetNoNewTrials) {
