@@ -48,7 +48,7 @@ class Patcher {
   struct Site {
     HotLoad hot;
     lines::Patch patch;
-    uint64_t fallback = 0;
+    std::vector<uint64_t> fallbacks;
     bool is_patched = false;
   };
 
