@@ -17,6 +17,14 @@ constexpr uint64_t kWaitsForDismissal = 16;
 constexpr size_t kMaxRefusedHints = 256;
 constexpr Duration kOfferInterval = 1ms;
 
+// Guesses are fetched on trust at first, so only those count that were seen to be right.
+bool have_helped(const Counters& of_job) {
+  constexpr uint64_t kLeastNamed = 256;
+  constexpr uint64_t kLeastRight = 8;
+  return of_job.followed + of_job.lines >= kLeastNamed ||
+         of_job.audits_right >= kLeastRight + of_job.audits / 4;
+}
+
 }  // namespace
 
 /// A scout and its policy.
@@ -144,7 +152,6 @@ void RunAhead::stalled(pid_t thread, const Stall& stall) {
   if (!stalling.escort) return;
   stalling.escort->stalled(thread, stall);
   const OptionOutcome outcome = stalling.escort->outcome();
-  if (outcome == OptionOutcome::used) on_trial_ = SIZE_MAX;
   if (outcome != OptionOutcome::not_needed) hooks_.tell(outcome);
 }
 
@@ -167,7 +174,7 @@ void RunAhead::start_scout(pid_t id, Thread& thread) {
   if (pool_.loop().timers().now() < refused_until_) return thread.seat.reset();
   if (!thread.seat && thread.pause == 0) {
     const auto has_seat = [](const auto& entry) { return entry.second.seat.has_value(); };
-    if (threads_.size() > on_trial_ && !commons_.ignores_time &&
+    if (!have_helped(counters_) && !commons_.ignores_time &&
         std::cmp_greater_equal(std::ranges::count_if(threads_, has_seat), on_trial_)) {
       return;
     }

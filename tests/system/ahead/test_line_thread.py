@@ -1,7 +1,7 @@
 """A thread of the daemon fetches a process's lines, and its program cannot tell."""
 
 import pytest
-from pager_kit import TIMEOUT, start_job
+from pager_kit import TIMEOUT, run, start_job
 from test_lines import as_plain_run, job, lending  # noqa: F401
 
 from pagelend.cluster import wait_for
@@ -16,6 +16,7 @@ def forced(monkeypatch):
 
 @pytest.mark.parametrize("scenario", ["probes", "probes_a_mapped_file", "writes_beside_readers"])
 def test_it_serves_a_program_that(lending, job, scenario):  # noqa: F811
+    assert run([job, "makes_the_table"], cwd=job.parent).returncode == 0
     lines = as_plain_run(lending, job, scenario)["lines"]
     assert 0 < lines["by_thread"] < lines["fetched"]
 
