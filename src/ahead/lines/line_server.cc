@@ -46,7 +46,7 @@ class LineServer::Receiver final : public LineReceiver {
   }
   void located(const LineRequest& request, const Locator& page) override {
     if (server != nullptr && server->thread_)
-      server->located(window_->line_in(way_of(request.cookie)) << kLineBits, request, page);
+      server->located(window_->line_in(way_of(request.cookie)) << kLineBits, page);
   }
   void ended(std::span<const Result> results) override {
     if (server == nullptr) return;
@@ -218,7 +218,7 @@ void LineServer::send_requests() {
 }
 
 // The address is 0 if the line has been dropped.
-void LineServer::located(uint64_t address, const LineRequest& request, const Locator& page) {
+void LineServer::located(uint64_t address, const Locator& page) {
   if (address == 0 || page.lender == network_.ports->owner ||
       !space_.tables().has_plenty_for(kPageBytes)) {
     return;
@@ -234,7 +234,12 @@ void LineServer::located(uint64_t address, const LineRequest& request, const Loc
   const uint16_t number = routes_.at(key);
   const LineRoute& route = *desk_.routes.at(number);
   if (route.set != page.name.set || route.lender != page.lender) return;
-  window_.set_origin(address, {{page.name.version, page.name.index, number, request.line}});
+  const PageRef whole = space_.table().find_unfolded(address);
+  const Range range = whole ? whole.range() : Range{};
+  for (uint64_t half = range.start; half < range.end; half += kOsPageBytes) {
+    const auto line = static_cast<uint8_t>((half - whole.origin()) >> kLineBits);
+    window_.set_origin(half, {{page.name.version, page.name.index, number, line}});
+  }
   const size_t bytes = window_.bytes_of_origins();
   if (bytes != table_bytes_) space_.tables().add(bytes - std::exchange(table_bytes_, bytes));
 }

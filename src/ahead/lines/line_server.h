@@ -80,7 +80,7 @@ class LineServer final : public ahead::JobLines {
   void stalled(const LineDesk::Stall& stall);
   void fetch_handed();
   void send_requests();
-  void located(uint64_t address, const LineRequest& request, const Locator& page);
+  void located(uint64_t address, const Locator& page);
   void end(EndedLine line);
   /// Another process may have brought the whole page, which then only needs mapping.
   bool maps_if_at_hand(PageRef page);
